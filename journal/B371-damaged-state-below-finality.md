@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Found by the author of a fix of [B58](B58-repairs-of-the-state.md), in seed 3700107 of `TestHarmedStatesAreFetchedAsTheyAreSalvaged`, which also fails without that fix. The node ended at the tip, saying that it had lost the record of its former head. Only files of the state had been harmed.
+Found by the author of a fix of [B58](B58-repairs-of-the-state.md), in seeds 3700107 and 3710222 of `TestHarmedStatesAreFetchedAsTheyAreSalvaged`, which also fail without that fix. The node ended at the tip, saying that it had lost the record of its former head. In the first, only files of the state had been harmed.
 
 ## Cause
 
@@ -12,7 +12,7 @@ While a node has no state, its saved Tip is dropped once finality rules it out. 
 
 ## Fix
 
-None is in the code. In a trial `FoundState` passed over a state at or below the last final block, and this bug's test and that seed passed.
+None is in the code. In a trial `FoundState` passed over a state at or below the last final block, and this bug's test and both seeds passed.
 
 ## Tests
 

@@ -81,6 +81,7 @@ An archive without one received under 0.2 MB in every case, and kept block 0 as 
 
 Two tests had demanded the replay, and now demand that at most ten blocks are applied. Their harm and their checks of the state are as before: `TestAnArchiveKeepsWhatIsSoundThoughADiffThatItNeedsIsDamagedToo` and `TestAnArchiveThatCannotMendManyPartsBuildsThemFromItsBlocks`.
 Nobody else has yet reviewed these three fixes or those two tests. Real processes were not made to use them.
+The ordeals ran on seeds 3,700,001 to 3,700,150 and, after the last change, 3,710,001 to 3,710,250. Two seeds failed, as they do without these fixes: see [B371](B371-damaged-state-below-finality.md). A storm with power cuts and 63 harms to disks broke no promise (seed 373).
 
 ## Cost
 
