@@ -241,3 +241,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B351](B351-late-block-during-the-hearing.md) | A late block undid the fresh head of a damaged node that was hearing its peers out | fixed |
 | [B370](B370-fresh-head-ruled-out.md) | A damaged node keeps refusing if finality rules out its fresh head while it hears its peers out | **open** |
 | [B371](B371-damaged-state-below-finality.md) | A damaged state that finality has passed makes a node wait for a fresh block | **open** |
+| [B405](B405-pruned-below-a-state-on-a-lost-branch.md) | A pruned node deleted blocks that its state on disk still needed | fixed |

@@ -199,7 +199,18 @@ func (r *Recovery) attempt() (run, done func()) {
 	r.applier.DropBranch()
 	var found point
 	var err error
-	return func() { found, err = s.run() }, func() {
+	var from, to, durable uint64
+	run = func() {
+		from = r.state.Head().Height
+		found, err = s.run()
+		to, durable = r.state.Head().Height, r.state.Durable().Height
+	}
+	return run, func() {
+		// However a search ends, the disk may still have the blocks that it has undone.
+		// Only a state that it has emptied is empty on disk too.
+		if emptied := to == 0 && durable == 0; to < from && !emptied {
+			r.applier.NoteUnwind(from, to)
+		}
 		if r.loop.Succeeded(err) {
 			r.skippedFrom = nil
 			r.resumeFrom(found)
@@ -220,14 +231,10 @@ func (r *Recovery) resumeFrom(p point) {
 	}
 	if p.snapshot == nil && p.invalid.Height > 0 { // the state had left that block only in memory
 		r.unvouched = true
-		r.applier.NoteUnwind(p.at.Height, p.at.Height-1)
 		return
 	}
 	r.remains.kept, r.remains.keptFrom = p.kept, p.at.Height
 	r.window.Resume(p.plan, p.amidSpills)
-	if p.unwoundFrom > 0 {
-		r.applier.NoteUnwind(p.unwoundFrom, p.at.Height)
-	}
 	if r.overtaken(p.recent) {
 		r.newFinality = r.saver.Barrier()
 		return
@@ -253,7 +260,6 @@ func (r *Recovery) resumeFrom(p point) {
 		at = r.tree.Get(p.at)
 		if at == nil || !at.Ready() {
 			r.unvouched = true
-			r.applier.NoteUnwind(p.at.Height, p.at.Height-1)
 			return
 		}
 	}

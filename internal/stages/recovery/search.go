@@ -58,8 +58,7 @@ type point struct {
 	remainsHead  uint64
 	remainsBytes int64
 	// recent is the headers up to the state's block, if the tree may lack them; see trunk.go.
-	recent      []blockstore.Entry
-	unwoundFrom uint64 // where the state was, if that was on a trunk that could not stand
+	recent []blockstore.Entry
 }
 
 func (s *search) run() (p point, err error) {
@@ -80,7 +79,6 @@ func (s *search) run() (p point, err error) {
 	if err := s.undoUnsaved(); err != nil {
 		return p, err
 	}
-	from := s.state.Head().Height
 	recent, err := s.checkTrunk()
 	if err != nil {
 		return p, err
@@ -90,9 +88,6 @@ func (s *search) run() (p point, err error) {
 	}
 	if p.snapshot == nil {
 		p.recent = recent
-	}
-	if p.snapshot == nil && p.at.Height < from {
-		p.unwoundFrom = from
 	}
 	if p.snapshot != nil && s.skippedFrom != nil {
 		p.snapshot.Above = *s.skippedFrom
