@@ -127,17 +127,16 @@ func (s *Sequencer) checkReplaced(best api.Tip, path []entry) error {
 }
 
 // judge fails if a node's status shows that a child of head might be a rival of another
-// signer's block. Heaviest is the best block that is known not to be such.
-func (s *Sequencer) judge(status api.Status, head *chain.Header, heaviest api.Tip) error {
+// signer's block. Confirmed is the last block of head's chain that the node has had.
+func (s *Sequencer) judge(status api.Status, head *chain.Header, confirmed api.Tip) error {
 	final := status.Certified
-	own := slices.ContainsFunc(s.unconfirmed, func(b *seal.Sealed) bool { return b.Header.Ref() == status.Best.Ref() })
 	switch {
 	case status.State == api.Halted:
 		return fmt.Errorf("the sequencer's node has halted: %s", status.Reason)
 	case final.Height > head.Height, final.Height == head.Height && final.Height > 0 && final != head.Ref():
 		return fmt.Errorf("%w: block %s is final, and the sequencer would build on block %s", ErrNodeBehind, final, head.Ref())
-	case status.Best.Weight > 0 && status.Best.Beats(heaviest) && !own && !s.cfg.AllowRivals:
-		return fmt.Errorf("%w: it knows of block %s, which beats the sequencer's block %s", ErrNodeBehind, status.Best.Ref(), heaviest.Ref())
+	case status.Best.Weight > 0 && status.Best.Beats(confirmed) && !s.cfg.AllowRivals && !slices.Contains(s.own, status.Best.Ref()):
+		return fmt.Errorf("%w: it knows of block %s, which beats the sequencer's block %s", ErrNodeBehind, status.Best.Ref(), confirmed.Ref())
 	}
 	return nil
 }
@@ -200,7 +199,10 @@ func (s *Sequencer) askNode(ctx context.Context) (api.Status, error) {
 		return status, err
 	}
 	s.nodeFinal = status.Finalized.Height
-	s.refusal = s.judge(status, s.head, s.heaviest)
+	for len(s.own) > 0 && s.own[0].Height < s.nodeFinal {
+		s.own = s.own[1:]
+	}
+	s.refusal = s.judge(status, s.head, s.confirmed)
 	return status, nil
 }
 
@@ -210,13 +212,6 @@ func pause(ctx context.Context, d time.Duration) error {
 		return ctx.Err()
 	case <-time.After(d):
 		return nil
-	}
-}
-
-// noteShown records that the node may know a block of this sequencer's.
-func (s *Sequencer) noteShown(h *chain.Header) {
-	if tip := api.TipOf(h); tip.Beats(s.heaviest) {
-		s.heaviest = tip
 	}
 }
 
@@ -247,7 +242,7 @@ func (s *Sequencer) submitUnconfirmed(ctx context.Context, submit func(context.C
 		if err := submit(ctx, s.unconfirmed[0]); err != nil {
 			return err
 		}
-		s.noteShown(s.unconfirmed[0].Header)
+		s.confirmed = api.TipOf(s.unconfirmed[0].Header)
 		s.unconfirmed[0] = nil
 		s.unconfirmed = s.unconfirmed[1:]
 	}

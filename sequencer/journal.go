@@ -182,3 +182,27 @@ func (j *journal) block(e entry) (_ *chain.Block, err error) {
 	j.lastRead = j.lastRead[i+1:]
 	return block, nil
 }
+
+// find returns a header's block, or nil if the journal lacks it.
+func (j *journal) find(h *chain.Header) (*chain.Block, error) {
+	if j == nil {
+		return nil, nil
+	}
+	isWanted := func(b *chain.Block) bool { return b.Header.Hash() == h.Hash() }
+	for _, b := range j.batches {
+		if slices.ContainsFunc(j.lastRead, isWanted) {
+			break
+		}
+		if b.height < h.Height {
+			continue
+		}
+		var err error
+		if j.lastRead, err = j.read(b); err != nil {
+			return nil, err
+		}
+	}
+	if !slices.ContainsFunc(j.lastRead, isWanted) {
+		return nil, nil
+	}
+	return j.block(entry{Header: h})
+}

@@ -65,7 +65,8 @@ type Config struct {
 	Node Node
 
 	// Dir holds the state tree. Empty keeps it in memory, so that every Open replays
-	// the whole chain, which the node must then have kept.
+	// the whole chain, which the node must then have kept. After a crash, Open replays the
+	// blocks since the state was last saved. The journal keeps those; with NoJournal the node must.
 	Dir string
 	// Journal is a directory in which each block is saved before it is handed over, until
 	// it is final. That adds two fsyncs to every block's lag. It is locked, as is Dir.
@@ -109,9 +110,11 @@ type Sequencer struct {
 	// that block was not sealed.
 	begunOn *chain.Header
 
-	// heaviest is the best block that this sequencer has handed over or carried on from. After
-	// Unwind it may not be the head. A header that beats it is unconfirmed, or another signer's.
-	heaviest api.Tip
+	// own is the blocks above finality that this sequencer has signed or carried on from, on
+	// any branch, in that order. Every other block is another signer's.
+	own []chain.Ref
+	// confirmed is the last block of the head's chain that the node has said is saved.
+	confirmed api.Tip
 	// unconfirmed is the last blocks up to the head that the node has not said are saved.
 	unconfirmed []*seal.Sealed
 	// The journal forgets up to the lower of what the caller and the node have called final.
@@ -195,6 +198,7 @@ func (s *Sequencer) catchUp(ctx context.Context) error {
 		return err
 	}
 	s.state.Finalize(status.Finalized.Height)
+	s.own = []chain.Ref{s.head.Ref()}
 	err = s.state.Apply(ctx, func(yield func(state.Block, error) bool) {
 		for s.head.Height < shared+uint64(len(unadopted)) {
 			var block *chain.Block
@@ -212,6 +216,9 @@ func (s *Sequencer) catchUp(ctx context.Context) error {
 				return
 			}
 			s.head = block.Header
+			if s.head.Height >= status.Finalized.Height {
+				s.own = append(s.own, s.head.Ref())
+			}
 			if s.cfg.Replayed != nil {
 				s.cfg.Replayed(block)
 			}
@@ -220,8 +227,20 @@ func (s *Sequencer) catchUp(ctx context.Context) error {
 			}
 		}
 	})
-	s.heaviest = api.TipOf(s.head)
-	return err
+	if err != nil {
+		return err
+	}
+	s.confirmed = api.TipOf(s.head)
+	return s.saveState() // the journal may lack the blocks that came from the node
+}
+
+// saveState makes the head durable. It is called whenever the journal would otherwise
+// not have every block from the saved state to the head, since the node may prune them.
+func (s *Sequencer) saveState() error {
+	if s.cfg.Dir == "" {
+		return nil
+	}
+	return s.state.Flush()
 }
 
 // rejoin unwinds the state to its last block that is on the node's chain.
@@ -239,10 +258,25 @@ func (s *Sequencer) rejoin(ctx context.Context, nodeHeight uint64) error {
 
 func (s *Sequencer) nextOfNode(ctx context.Context) (*chain.Block, error) {
 	block, err := s.cfg.Node.Block(ctx, api.AtHeight(s.head.Height+1))
-	if err != nil {
+	if errors.Is(err, api.ErrPruned) {
+		return s.nextOfJournal(ctx, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return block, errors.Join(s.cfg.Genesis.VerifyHeader(block.Header), block.Check())
+}
+
+// nextOfJournal looks in the journal for the next block of the node's chain, which the node has pruned.
+func (s *Sequencer) nextOfJournal(ctx context.Context, pruned error) (*chain.Block, error) {
+	header, err := s.cfg.Node.Header(ctx, api.AtHeight(s.head.Height+1))
+	if err != nil {
+		return nil, err
+	}
+	block, err := s.journal.find(header)
+	if block == nil && err == nil {
+		err = fmt.Errorf("the journal lacks block %s, so it takes a node that has kept it: %w", header.Ref(), pruned)
+	}
+	return block, err
 }
 
 // Close abandons any open block, saves the state, and unlocks the directories.
@@ -270,13 +304,21 @@ func (s *Sequencer) Head() *chain.Header { return s.head }
 
 // Finalize gives up unwinding below a height. Until then the state keeps what each block
 // overwrote. The journal keeps a block until the node too reports it as finalized.
+// Each time that finality passes the state in Dir, Finalize waits for that to be saved again.
 func (s *Sequencer) Finalize(height uint64) {
 	if s.failed != nil {
 		return
 	}
 	s.state.Finalize(height)
 	s.callerFinal = max(s.callerFinal, height)
-	s.journal.forget(min(s.callerFinal, s.nodeFinal))
+	final := min(s.callerFinal, s.nodeFinal)
+	if s.journal != nil && final > s.state.Durable().Height {
+		if err := s.saveState(); err != nil {
+			s.failed = fmt.Errorf("%w; the sequencer must be opened again", err)
+			return
+		}
+	}
+	s.journal.forget(final)
 }
 
 var errNotAnAncestor = errors.New("not an ancestor of the sequencer's head")
@@ -297,17 +339,21 @@ func (s *Sequencer) Unwind(to *chain.Header) error {
 	if ancestor != to.Ref() {
 		return fmt.Errorf("block %s is %w", to.Ref(), errNotAnAncestor)
 	}
-	if ancestor != s.state.Head() {
+	moves := ancestor != s.state.Head()
+	if moves {
 		if err := s.state.Unwind(to.Height); err != nil {
 			return err
 		}
 	}
-	if len(s.unconfirmed) > 0 && s.unconfirmed[0].Header.Height > to.Height {
-		s.noteShown(s.unconfirmed[0].Header) // none after it has been offered
-	}
 	s.head = to
 	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(b *seal.Sealed) bool { return b.Header.Height > to.Height })
-	return nil
+	if len(s.unconfirmed) == 0 {
+		s.confirmed = api.TipOf(to)
+	}
+	if !moves {
+		return nil
+	}
+	return s.saveState() // or its height would say nothing of the blocks that it needs
 }
 
 // Extend abandons any open block, and seals and hands over whole ones. It fills in
@@ -345,6 +391,9 @@ func (s *Sequencer) extend(ctx context.Context, drafts []seal.Draft, sign func(s
 		return nil, s.failed
 	}
 	s.unconfirmed = append(s.unconfirmed, sealed...)
+	for _, block := range sealed {
+		s.own = append(s.own, block.Header.Ref())
+	}
 	if nodeErr == nil {
 		nodeErr = s.submitUnconfirmed(ctx, submit)
 	}
