@@ -1148,6 +1148,9 @@
 - name: Peers that supply nothing cannot make a node leave the relay
   always: 'r.now.Sub(r.search.progressAt) < backlogTime'
   test: TestPeersThatClaimThinUplinksAndSupplyNothingDoNotKeepANodeFromTheTip
+- name: A block that is withheld or dripped keeps a node out of the relay ever more seldom
+  never: 'r.now.Sub(c.heardAt) > chokeSilence'
+  test: TestAPeerThatSendsOnlyChunksKeepsANodeOutOfTheRelayEverMoreSeldom
 - name: Being busy excuses only a peer that also supplies
   always: 'now.Sub(s.suppliedAt) < busyExcuse'
   test: TestAPeerThatIsAlwaysBusyIsAskedEverLessHoweverThinItsUplink

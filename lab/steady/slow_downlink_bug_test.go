@@ -1,16 +1,18 @@
 package steady_test
 
 import (
+	"bytes"
+	"os"
 	"testing"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim"
+	"github.com/tessel-network/tessel/lab/steady"
 )
 
 // The link needs 110 s for the large block, and has over 380.
 func TestBugTheRelayKeepsANodeOnASlowDownlinkFromALargeBlock(t *testing.T) {
-	testmark.KnownBug(t, "B266")
 	s, err := scenario.Load("../../scenarios/thin/slow-downlink.yaml")
 	if err != nil {
 		t.Fatal(err)
@@ -21,5 +23,47 @@ func TestBugTheRelayKeepsANodeOnASlowDownlinkFromALargeBlock(t *testing.T) {
 	}
 	if len(run.Violations) > 0 {
 		t.Errorf("violations: %v", run.Violations)
+	}
+}
+
+func TestANodeWithOnePeerOnASlowDownlinkStaysAtTheTip(t *testing.T) {
+	text, err := os.ReadFile("../../scenarios/thin/slow-downlink.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, rate := range []string{"16kbit", "24kbit", "32kbit"} {
+		for _, udp := range []string{"blocked_udp: 0", "blocked_udp: 1"} {
+			t.Run(rate+" "+udp, func(t *testing.T) {
+				changed := bytes.Replace(text, []byte("24kbit"), []byte(rate), 1)
+				changed = bytes.Replace(changed, []byte("blocked_udp: 1"), []byte(udp), 1)
+				changed = bytes.Replace(changed, []byte("blocks: 200"), []byte("blocks: 300"), 1)
+				s, err := scenario.Parse(changed)
+				if err != nil {
+					t.Fatal(err)
+				}
+				endsAtTheTip(t, s.Plan(1))
+			})
+		}
+	}
+}
+
+// The link needs 42 s for the large block.
+func TestBugUpkeepKeepsANodeOnASlowDownlinkAmongManyPeersFromALargeBlock(t *testing.T) {
+	testmark.KnownBug(t, "B380")
+	s, err := scenario.Load("../../scenarios/thin/slow-downlink-many-peers.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	endsAtTheTip(t, s.Plan(1))
+}
+
+func endsAtTheTip(t *testing.T, plan *scenario.Plan) {
+	t.Helper()
+	run, err := sim.Run(t.Context(), plan, sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if verdict := steady.End(run); !verdict.Passed() || len(run.Violations) > 0 {
+		t.Errorf("%v; violations: %v", verdict, run.Violations)
 	}
 }

@@ -114,6 +114,7 @@ type node struct {
 	slowDisk   int                                   // each fsync takes so many times as long
 	memory     int                                   // for unsaved blocks, from the next boot; zero is the default
 	upload     int                                   // the server's cap, from the next boot
+	chunkBytes int64                                 // that have come from each peer
 	relaying   bool
 	pruned     bool       // the fetcher has told the relay not to follow the tip
 	replayed   chain.Hash // a block that the relay is receiving in any case
