@@ -1,7 +1,8 @@
 # B141. A crowd of peers that were asked can have a slow inbound peer dropped
 
-**Partly open.** The peer is no longer dropped. But about 100 hostile peers that have been asked, and send 70 Mbit/s, can have every full block of an honest *inbound* peer thrown away until its turn comes, which may take hours.
-A node with no other supplier falls behind meanwhile, even if that peer is quick. Pin a peer that can be dialled. See [the review](#review).
+**Partly open.** The peer is no longer dropped, and one that sends 2 Mbit/s or more keeps the node at the tip, after a wait of about a second for each hostile peer.
+But about 100 hostile peers that have been asked, and send 70 Mbit/s, can have every full block of a slower *inbound* peer thrown away until its long turn comes, which may take hours.
+A node with no other supplier falls behind meanwhile. Pin a peer that can be dialled. See [short turns](#short-turns).
 
 ## How it showed
 
@@ -51,4 +52,20 @@ Someone who did not write the fix tried to break it.
   In `p2p.TestBugACrowdThatWasAskedDoesNotKeepAQuickInboundPeerWaiting` a peer sends at 1.5 times the chain's rate, and none of its blocks is kept in five minutes.
   That is on the budget alone. Whether a real fetcher can be brought to await so many peers for so long was not tried.
 - A first turn of 4 s in place of 5 minutes was tried. It kept 21 blocks where 150 are needed, since the peer must wait again after each turn.
-  Left to try: short turns beside the long ones, and a place that a peer keeps for as long as the fetcher verifies enough of its bytes. The transport is not told of that yet.
+
+## Short turns
+
+Half of what the long turns leave now holds five *short turns* of 4 s, or four at the least budget.
+
+- They go only to peers that are in the middle of an answer, and to those that have waited longest. A peer that has had one goes to the back, and one that is displaced keeps its place in the queue.
+- The fetcher tells the transport what it has verified (`machine.Peer.Supplied`). Each MiB earns 4 s, up to 16, and a peer that has over 1 s left goes before the queue.
+  So an honest peer keeps its place after its first whole answer, and peers that keep every place supply more than the chain makes.
+
+The review's test now passes, and `p2p.TestSmallBlocksDoNotBuyTheShortTurns` adds a crowd that supplies a little. Both are on the budget alone, and no whole node was attacked.
+`p2p.TestTheBudgetIsToldWhatTheFetcherHasVerified` and `fetch.TestAPeerIsCreditedWithTheBytesThatWereVerified` hold the way between the two.
+
+**Existing tests have changed.** The review's test credits each whole answer, as the fetcher would. Its load and limit are the same.
+`TestAPeerThatHasLostAnAnswerGetsItsTurnThoughItHoldsNothing` and `TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays` begin with 20 older peers where they had 16, since that many now have turns.
+
+**Still open:** a peer that needs over 4 s for an answer, though it may have 1.5 times the rate of a slower chain (`p2p.TestBugACrowdThatWasAskedDoesNotKeepAnInboundPeerOfASlowerChainWaiting`).
+To find one such peer among N takes N times its answer's time, divided by the places. Turns of lengths between 4 s and 5 minutes would come nearer to that. Peers without a turn have half of the room that they had.

@@ -790,6 +790,14 @@
 - name: In a crowd, peers take turns at keeping their reserves
   never: 'now.Before(a.turn.ends)'
   test: TestBugACrowdThatWasAskedDoesNotEndASlowInboundPeer
+- name: A peer that has had a short turn goes to the back
+  old: 't.queuedAt, t.ends = t.ends, time.Time{}'
+  new: 't.ends = time.Time{}'
+  test: TestBugACrowdThatWasAskedDoesNotKeepAQuickInboundPeerWaiting
+- name: A peer whose answers are verified keeps its place in a crowd
+  old: 'byMerit := '
+  new: 'byMerit := 0 * '
+  test: TestBugACrowdThatWasAskedDoesNotKeepAQuickInboundPeerWaiting
 - name: A peer that has lost an answer gets its turn, though it holds nothing
   never: 'a.turn.owed'
   test: TestAPeerThatHasLostAnAnswerGetsItsTurnThoughItHoldsNothing

@@ -34,6 +34,7 @@ type conn struct {
 	gone    bool // the machine has been told that the connection has ended
 
 	standing standing // as its account has it
+	supplied int64    // of peer.Supplied, what the account has been told
 }
 
 var (
@@ -248,5 +249,9 @@ func (c *conn) updateStanding() {
 	if s != c.standing {
 		c.standing = s
 		c.account.setStanding(s)
+	}
+	if added := c.peer.Supplied - c.supplied; added > 0 {
+		c.supplied += added
+		c.account.noteSupplied(added)
 	}
 }

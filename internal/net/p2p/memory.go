@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
@@ -70,7 +71,8 @@ var (
 //
 // Invariant: total is the sum of what the accounts hold, and answers that of their answers.
 type memoryBudget struct {
-	limit int64
+	limit  int64
+	opened atomic.Uint64
 
 	mu       sync.Mutex
 	total    int64 // answers included
@@ -81,6 +83,7 @@ type memoryBudget struct {
 // account is one connection's part of the budget. It is safe for concurrent use.
 type account struct {
 	budget  *memoryBudget
+	number  uint64 // in the order of opening
 	dialled bool
 	frames  *tokenbucket.Limiter
 	// ended is done once the account is closed. Its cause says why.
@@ -94,6 +97,7 @@ type account struct {
 	since      time.Time     // when that arrived, on average
 	unfinished []*unfinished // one for each way by which answers come
 	turn       turn
+	shortTurn  shortTurn
 }
 
 func newMemoryBudget(limit int) *memoryBudget {
@@ -102,8 +106,8 @@ func newMemoryBudget(limit int) *memoryBudget {
 
 // open makes the account of a stranger.
 func (b *memoryBudget) open(dialled bool) *account {
-	a := &account{budget: b, dialled: dialled, frames: tokenbucket.NewLimiter(unpaidFramesPerSecond, unpaidFrameBurst)}
-	a.turn.ends = time.Now()
+	a := &account{budget: b, number: b.opened.Add(1), dialled: dialled, frames: tokenbucket.NewLimiter(unpaidFramesPerSecond, unpaidFrameBurst)}
+	a.turn.ends, a.shortTurn.queuedAt = time.Now(), time.Now()
 	a.ended, a.end = context.WithCancelCause(context.Background())
 	return a
 }
@@ -221,6 +225,7 @@ func (b *memoryBudget) worst() *account {
 		crowded := s != stranger && reserved[s] > shares[s] && held[s]-reserved[s] < shares[s]/4
 		if crowded && s == asked {
 			b.giveTurns(shares[s])
+			b.giveShortTurns(shares[s])
 		}
 		if a := b.longestHolder(s, crowded); a != nil {
 			return a
@@ -238,7 +243,7 @@ func (b *memoryBudget) longestHolder(s standing, crowded bool) (worst *account) 
 	for a := range b.accounts {
 		reserve := a.reserve()
 		// Defence: in a crowd, peers take turns at keeping their reserves.
-		hasTurn := s == asked && now.Before(a.turn.ends)
+		hasTurn := s == asked && (now.Before(a.turn.ends) || a.shortTurn.on)
 		if crowded && !a.dialled && !hasTurn {
 			// Defence: a crowd of peers cannot have quiet ones dropped.
 			reserve = strangerReserveBytes

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -51,6 +52,76 @@ func (b *memoryBudget) giveTurns(share int64) {
 	for _, a := range waiting[:min(free, len(waiting))] {
 		length := min(max(2*a.turn.length, firstTurn), longestTurn)
 		a.turn = turn{ends: now.Add(length), length: length}
+	}
+}
+
+// A turn that is long enough for the slowest peer comes round in hours. A peer that keeps up with the chain
+// needs only seconds, and its first whole answer tells it from the crowd. So there are a few short turns too.
+// They go first to peers whose answers the fetcher has lately verified, and then to those that have waited longest.
+const (
+	// Short turns take one part in shortTurnPart of the share, which is half of what the long ones leave.
+	shortTurnPart = 6
+	// shortTurnTime holds the largest answer at half of the rate of full blocks. Each such answer that is
+	// verified earns as long again, so peers that keep every place supply more than the chain makes.
+	shortTurnTime = 4 * time.Second
+	// The first leastEarned gives no claim, or a few small blocks could take a place from a peer that is nearly done.
+	leastEarned = shortTurnTime / 4
+	// maxEarned outlasts the longest rest that the fetcher gives a peer.
+	maxEarned = 4 * shortTurnTime
+)
+
+// shortTurn is an account's place in the queue for those. The budget's lock guards it.
+type shortTurn struct {
+	on          bool      // as of the last giveShortTurns
+	queuedAt    time.Time // when its last ended, or the account was opened
+	ends        time.Time // zero unless one has begun since
+	earnedUntil time.Time
+}
+
+// noteSupplied takes the bytes of an answer that has been verified.
+func (a *account) noteSupplied(bytes int64) {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	now := time.Now()
+	earned := shortTurnTime * time.Duration(bytes) / wire.MaxAnswerBytes
+	left := max(a.shortTurn.earnedUntil.Sub(now), 0)
+	a.shortTurn.earnedUntil = now.Add(min(left+earned, maxEarned))
+}
+
+func (t *shortTurn) merit(now time.Time) time.Duration {
+	return max(t.earnedUntil.Sub(now), leastEarned) - leastEarned
+}
+
+// giveShortTurns shares the places anew among the peers that are in the middle of an answer. None is kept for
+// a peer that is not, so one with a better claim may take another's. That other then stays where it was in the queue.
+func (b *memoryBudget) giveShortTurns(share int64) {
+	now, places := time.Now(), int(share/shortTurnPart/answerReserveBytes)
+	var holders []*account
+	for a := range b.accounts {
+		t := &a.shortTurn
+		t.on = false
+		if !t.ends.IsZero() && !now.Before(t.ends) {
+			// Defence: a peer that has had a short turn goes to the back.
+			t.queuedAt, t.ends = t.ends, time.Time{}
+		}
+		if a.standing == asked && a.held > strangerReserveBytes && !a.dialled && !now.Before(a.turn.ends) {
+			holders = append(holders, a)
+		}
+	}
+	slices.SortFunc(holders, func(x, y *account) int {
+		// Defence: a peer whose answers are verified keeps its place in a crowd.
+		byMerit := cmp.Compare(y.shortTurn.merit(now), x.shortTurn.merit(now))
+		return cmp.Or(byMerit, x.shortTurn.queuedAt.Compare(y.shortTurn.queuedAt), cmp.Compare(x.number, y.number))
+	})
+	for i, a := range holders {
+		t := &a.shortTurn
+		t.on = i < places
+		switch {
+		case !t.on:
+			t.ends = time.Time{}
+		case t.ends.IsZero() && t.merit(now) == 0:
+			t.ends = now.Add(shortTurnTime)
+		}
 	}
 }
 

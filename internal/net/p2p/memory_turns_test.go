@@ -10,6 +10,9 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
+// allPlaces are the long and the short turns of the least budget.
+const allPlaces = 16 + 4
+
 // askedCrowd is peers that hold most of an answer each, and begin another as soon as they have lost it.
 type askedCrowd []*unfinished
 
@@ -66,7 +69,7 @@ func TestEveryPeerThatWasAskedGetsATurnInWhichItsAnswerIsKept(t *testing.T) {
 func TestAPeerThatHasLostAnAnswerGetsItsTurnThoughItHoldsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := newMemoryBudget(0)
-		first := newAskedCrowd(budget, 16)
+		first := newAskedCrowd(budget, allPlaces)
 		time.Sleep(time.Second)
 		honest := budget.holder(asked, 1).newUnfinished(nil)
 		honest.keep(make([]byte, wire.MaxAnswerBytes))
@@ -112,13 +115,14 @@ func lose(t *testing.T, victim *host, p *machine.Peer, older askedCrowd) {
 
 func TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays(t *testing.T) {
 	overEachRoute(t, func(t *testing.T, a, b *host, toB *machine.Peer) {
-		older := newAskedCrowd(b.memory, 16)
+		older := newAskedCrowd(b.memory, allPlaces)
 		var toA *machine.Peer
 		b.Call(func() {
 			toA = b.peers[a.Self().ID]
 			b.memory.mu.Lock()
 			defer b.memory.mu.Unlock()
 			b.conns[toA].account.turn.ends = time.Now()
+			b.conns[toA].account.shortTurn.queuedAt = time.Now()
 		})
 		answer, next := fullAnswer(300), fullAnswer(301)
 		a.Call(func() { a.SendExcerpt(toB, excerptOf(answer, 0, 900_000)) })
@@ -182,8 +186,23 @@ func TestBugACrowdOfUnfinishedAnswersDoesNotEndASlowInboundPeer(t *testing.T) {
 // The honest peer sends full blocks at 1.5 times the chain's rate. Those of the crowd that have no turn
 // each begin a fifth of an answer every two seconds, which takes 70 Mbit/s in all.
 func TestBugACrowdThatWasAskedDoesNotKeepAQuickInboundPeerWaiting(t *testing.T) {
+	keepsUpBesideACrowd(t, 13, 150, 0)
+}
+
+// Each of the crowd supplies a small block with each answer that it begins.
+func TestSmallBlocksDoNotBuyTheShortTurns(t *testing.T) {
+	keepsUpBesideACrowd(t, 13, 150, 32<<10)
+}
+
+// The chain has a full block every 15 s, and the honest peer needs 10 s for one.
+func TestBugACrowdThatWasAskedDoesNotKeepAnInboundPeerOfASlowerChainWaiting(t *testing.T) {
 	testmark.KnownBug(t, "B141")
-	const places, others, tick, blockTicks, parts, blocks = 16, 84, 100 * time.Millisecond, 20, 13, 150
+	keepsUpBesideACrowd(t, 100, 20, 0)
+}
+
+// keepsUpBesideACrowd runs for five minutes, in which the chain grows by some blocks. Each comes in parts of a tick.
+func keepsUpBesideACrowd(t *testing.T, parts, blocks int, crowdSupplies int64) {
+	const places, others, tick, blockTicks, ticks = 16, 84, 100 * time.Millisecond, 20, 3000
 	synctest.Test(t, func(t *testing.T) {
 		budget := newMemoryBudget(0)
 		budget.holder(unasked, 0).chargeAnswer(leastMemoryBytes / 8 * answerEighths)
@@ -193,20 +212,37 @@ func TestBugACrowdThatWasAskedDoesNotKeepAQuickInboundPeerWaiting(t *testing.T) 
 		crowd := newAskedCrowd(budget, others)
 		time.Sleep(time.Second)
 		honest, whole := budget.holder(asked, 1).newUnfinished(nil), 0
-		for i := range blocks * blockTicks {
+		for i := range ticks {
 			first.press()
 			for next := i % blockTicks; next < others; next += blockTicks {
 				crowd[next].resize(0)
+				crowd[next].account.noteSupplied(crowdSupplies)
 				crowd[next].resize(wire.MaxAnswerBytes / 5)
 			}
 			honest.keep(make([]byte, wire.MaxAnswerBytes/parts))
 			if i%parts == parts-1 && honest.finish() != nil {
 				whole++
+				honest.account.noteSupplied(wire.MaxAnswerBytes)
 			}
 			time.Sleep(tick)
 		}
 		if whole < blocks {
 			t.Errorf("%d of its blocks were kept, while the chain grew by %d", whole, blocks)
 		}
+	})
+}
+
+func TestTheBudgetIsToldWhatTheFetcherHasVerified(t *testing.T) {
+	overEachRoute(t, func(t *testing.T, a, _ *host, toB *machine.Peer) {
+		a.Call(func() {
+			before := time.Now()
+			toB.Supplied += wire.MaxAnswerBytes
+			a.Send(toB, &wire.Cancel{ID: 1})
+			a.memory.mu.Lock()
+			defer a.memory.mu.Unlock()
+			if a.conns[toB].account.shortTurn.merit(before) == 0 {
+				t.Error("a full answer has earned its peer nothing")
+			}
+		})
 	})
 }

@@ -115,3 +115,15 @@ func TestHoldersInAPrivateNetworkAreNeitherTakenFromAStrangerNorNamedToOne(t *te
 		}
 	})
 }
+
+// The transport goes by that when a crowd has filled the memory for answers.
+func TestAPeerIsCreditedWithTheBytesThatWereVerified(t *testing.T) {
+	w := newWorld(t, 2)
+	blocks := w.grow(nil, 3, 100*kb)
+	n := w.holder(blocks[0].Header)
+	n.dial(w.holder(tip(blocks)))
+	w.reach(tip(blocks), time.Minute, n)
+	if got := n.peers[0].Supplied; got < 200*kb || got > 210*kb {
+		t.Errorf("two blocks of 100 KB count as %d bytes", got)
+	}
+}
