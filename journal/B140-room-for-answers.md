@@ -77,6 +77,7 @@ These are the full blocks that a peer got while the chain grew by 30, with a sta
 
 The last row was tried as a cure. It only moves the limit, and puts it on a server without a crowd too. What has been sent is held until it is acknowledged, and a distant peer needs more of that than an equal share.
 Left to try: lend the pool only to peers that are seen to keep up, and take it back by dropping unacknowledged excerpts, which could be read again.
+A loan alone would not do: 8 peers would each take one answer quickly and keep the next. Nor does `Recall` take one back, since it frees no answer that has begun to leave, in a stream or in datagrams.
 
 **The changed tests.** The two that were deleted demanded that a peer be ended to make room, which is the fault that the first case shows. What they protected, that others are served, is now demanded of the real transport.
 They did not cover the rate. The rewritten test of a very slow peer is stricter, as that peer takes nothing. That it fails on the old code was checked only by reading. The herd's new precondition is right for the new room, and its assertions are the same.

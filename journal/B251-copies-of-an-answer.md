@@ -1,7 +1,6 @@
 # B251. A crowd can have a slow client of plain streams ended for the copies of its answer
 
-**Partly open.** Over QUIC, an inbound client that takes answers in a stream can be dropped if over 48 KiB wait in its path, while hostile peers fill the budget for peers.
-Nodes of this version take answers in datagrams where they can. Another client avoids it by doing the same, or by using TCP.
+An inbound client that took answers in a stream could be dropped if over 48 KiB waited in its path, while hostile peers filled the budget for peers.
 
 ## How it showed
 
@@ -17,18 +16,20 @@ What yamux has yet to write, and what quic-go has not had acknowledged, is charg
 
 Only 40 KiB may wait in yamux, where 128 could.
 
-Over QUIC the same bound would hold every stream to 40 KiB in a round trip. Counting those bytes as answers was considered and not built: an answer that is being written would count twice,
-and peers that stop acknowledging could pass the budget for good. Left to try: free an answer piece by piece as quic-go takes it, and then count the pieces as answers.
+Over QUIC the same bound would hold every stream to 40 KiB in a round trip. There an answer is given to quic-go in parts of 16 KiB, and each is freed once it has been taken.
+What quic-go keeps of the bulk stream is then charged as answers, for which nobody is ended. Only one part is held twice, and the server sees the whole charge, so peers that stop acknowledging stay within their pool and reserves.
 
 ## Tests
 
-`p2p.TestBugACrowdDoesNotEndASlowClientForItsCopiesInYamux` has a real connection, and failed before. `p2p.TestBugACrowdDoesNotEndASlowClientForItsCopiesInQUIC` is on the meter alone, and is expected to fail.
-The first shares its beginning with `TestLittleWaitsInYamuxForAPeerThatDoesNotRead`, whose steps and limit are the same as before.
+`p2p.TestBugACrowdDoesNotEndASlowClientForItsCopiesInYamux` has a real connection, and failed before. `p2p.TestBugACrowdDoesNotEndASlowClientForItsCopiesInQUIC` is on the meter alone. It has gained one line, which tells the meter that its stream is the bulk stream.
+`p2p.TestWhatQUICKeepsOfAnAnswerIsChargedOnceAndEndsNobody` has a real client that stops acknowledging, and is ended if the meter is not told.
+The first test shares its beginning with `TestLittleWaitsInYamuxForAPeerThatDoesNotRead`, whose steps and limit are the same as before.
 
 ## Cost
 
 Over TCP a node writes frames of 10 KiB, where they had 32, so it makes three times the system calls. That was not measured. The protocol has not changed.
+An answer in a QUIC stream is copied once more. While a crowd fills the pool, such a client gets one reserve in a round trip, as one that takes datagrams does ([B140](B140-room-for-answers.md)).
 
 ## Review
 
-Someone who did not write the fix read it, and found nothing. The older test has the same steps and limit. Its lock is now released by a cleanup, which runs before the hosts are closed, as it did.
+Someone who did not write the fix for yamux read it, and found nothing. The older test has the same steps and limit. Its lock is now released by a cleanup, which runs before the hosts are closed, as it did.

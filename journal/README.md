@@ -192,7 +192,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B245](B245-no-floor-after-a-snapshot.md) | A node that had just fetched its state kept no record of its head | fixed |
 | [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | partly open |
 | [B250](B250-keys-that-share-a-prefix.md) | A crowded server could not export two large values whose paths share 64 bits | fixed |
-| [B251](B251-copies-of-an-answer.md) | A crowd can have a slow client of plain streams ended for the copies of its answer | **partly open** |
+| [B251](B251-copies-of-an-answer.md) | A crowd can have a slow client of plain streams ended for the copies of its answer | fixed |
 | [B255](B255-stale-checkpoint-over-its-spare.md) | A stale or foreign checkpoint was written over its sound spare | fixed |
 | [B260](B260-certificate-amid-a-deep-reorg.md) | A certificate that came amid a reorg of the trunk could make a losing block final | fixed |
 | [B261](B261-deep-reorg-on-a-damaged-trunk.md) | After a reorg of a damaged trunk the node answered far below its former head | fixed |

@@ -18,7 +18,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B200](B200-thin-bootstraps.md) | When a whole network starts at once, thin bootstraps leave some nodes without a peer | partly open | 5 |
 | [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | partly open | 5 |
 | [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | partly open | 5 |
-| [B251](B251-copies-of-an-answer.md) | A crowd can have a slow client of plain streams ended for the copies of its answer | partly open | 5 |
 | [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | open | 5 |
 | [B310](B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | partly open | 5 |
 | [B370](B370-fresh-head-ruled-out.md) | A damaged node keeps refusing if finality rules out its fresh head while it hears its peers out | open | 5 |

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -98,9 +99,9 @@ func TestBugACrowdDoesNotEndASlowClientForItsCopiesInYamux(t *testing.T) {
 
 // The peer takes its answer in a stream, at 64 kbit/s through a queue of ten seconds.
 func TestBugACrowdDoesNotEndASlowClientForItsCopiesInQUIC(t *testing.T) {
-	testmark.KnownBug(t, "B251")
 	synctest.Test(t, func(t *testing.T) {
 		m := newTestMeter()
+		m.sendsAnswersIn(0)
 		m.account.setStanding(unasked)
 		for number := range qlog.PacketNumber(80) {
 			m.RecordEvent(qlog.PacketSent{Header: qlog.PacketHeader{PacketNumber: number}, Frames: streamFrame(int64(number)*1000, 1000)})
@@ -111,4 +112,47 @@ func TestBugACrowdDoesNotEndASlowClientForItsCopiesInQUIC(t *testing.T) {
 			t.Errorf("it was ended: %v", err)
 		}
 	})
+}
+
+// The same on a real connection, whose client stops acknowledging in the middle of a quick download.
+func TestWhatQUICKeepsOfAnAnswerIsChargedOnceAndEndsNobody(t *testing.T) {
+	client, node := start(t, Config{}), start(t, Config{})
+	_, toClient := upgrade(client, node)
+	var c *conn
+	var answers []wire.Message
+	send := func(count int) {
+		node.Call(func() {
+			c = node.conns[toClient]
+			c.carrier.streamsHistory = true
+			for range count {
+				answers = append(answers, fullAnswer(uint64(1+len(answers))))
+				node.Send(toClient, answers[len(answers)-1])
+			}
+		})
+	}
+	send(2)
+	client.awaitReplies(answers...)
+	node.await("all to be acknowledged", func() bool { return node.BulkHeld(toClient) == 0 })
+
+	client.memory.mu.Lock()
+	resume := sync.OnceFunc(client.memory.mu.Unlock)
+	defer resume()
+	_, sentBefore := c.wireBytes()
+	send(1)
+	node.await("some of it to be under way", func() bool {
+		_, sent := c.wireBytes()
+		return sent-sentBefore > fullFrameBytes
+	})
+	if held := c.account.answerBytes(); held < wire.MaxAnswerBytes-handedBytes || held > wire.MaxAnswerBytes+2*handedBytes {
+		t.Errorf("one answer is charged %d bytes", held)
+	}
+	c.account.setStanding(unasked)
+	time.Sleep(100 * time.Millisecond) // so that its window is full, and its bytes are the oldest
+	squeeze(node.memory)
+	if err := endedFor(c.account); err != nil {
+		t.Fatalf("it was ended: %v", err)
+	}
+	resume()
+	client.awaitReplies(answers...)
+	node.await("all to be released", func() bool { return node.BulkHeld(toClient) == 0 })
 }

@@ -29,7 +29,9 @@ const (
 // that it holds, but its qlog hook shows every frame.
 type quicMeter struct {
 	*unread
-	unacked unackedBytes // touched only by the connection's goroutine
+	// Only the connection's goroutine touches these. The second is of the bulk stream, and counts as answers.
+	unacked, unackedAnswers unackedBytes
+	bulk                    atomic.Pointer[qlog.StreamID] // nil until that stream is open
 	// awaitingSince is the transportTime of the first packet that needs an acknowledgement
 	// and was sent after the last one came, or zero.
 	awaitingSince atomic.Int64
@@ -67,11 +69,23 @@ func (m *quicMeter) RecordEvent(event qlogwriter.Event) {
 			m.received(e.Frames, e.Raw.Length)
 		}
 	case qlog.PacketSent:
-		m.account.charge(m.unacked.sent(e.Header.PacketNumber, e.Frames))
+		m.sent(e.Header.PacketNumber, e.Frames)
 		if m.awaitingSince.Load() == 0 && slices.ContainsFunc(e.Frames, needsAcknowledgement) {
 			m.awaitingSince.Store(int64(transportTime()))
 		}
 	}
+}
+
+// sendsAnswersIn must be called before anything is written to that stream.
+func (m *quicMeter) sendsAnswersIn(id qlog.StreamID) { m.bulk.Store(&id) }
+
+// sent charges for a packet. What it has of an answer has only moved from the stream's queue,
+// so it stays within the share that the machine keeps to, and no peer is ended for it.
+func (m *quicMeter) sent(number qlog.PacketNumber, frames []qlog.Frame) {
+	bulk := m.bulk.Load()
+	isBulk := func(id qlog.StreamID) bool { return bulk != nil && id == *bulk }
+	others := m.unacked.sent(number, frames, func(id qlog.StreamID) bool { return !isBulk(id) })
+	m.account.add(int64(others), int64(m.unackedAnswers.sent(number, frames, isBulk)))
 }
 
 func (m *quicMeter) received(frames []qlog.Frame, packetBytes int) {
@@ -86,7 +100,7 @@ func (m *quicMeter) received(frames []qlog.Frame, packetBytes int) {
 			m.arrived(int64(f.StreamID), f.Offset, f.Length, cost)
 		case *qlog.AckFrame:
 			m.awaitingSince.Store(0)
-			m.account.charge(-m.unacked.acknowledged(f))
+			m.account.add(-int64(m.unacked.acknowledged(f)), -int64(m.unackedAnswers.acknowledged(f)))
 		}
 	}
 	if m.account.ended.Err() != nil {
@@ -107,12 +121,12 @@ type sentPacket struct {
 	bytes  int
 }
 
-// sent returns how many bytes the packet is the first to carry.
-func (u *unackedBytes) sent(number qlog.PacketNumber, frames []qlog.Frame) (added int) {
+// sent returns how many bytes of some streams the packet is the first to carry.
+func (u *unackedBytes) sent(number qlog.PacketNumber, frames []qlog.Frame, counts func(qlog.StreamID) bool) (added int) {
 	carried := 0
 	for _, frame := range frames {
 		f, ok := frame.Frame.(*qlog.StreamFrame)
-		if !ok {
+		if !ok || !counts(f.StreamID) {
 			continue
 		}
 		carried += int(f.Length)

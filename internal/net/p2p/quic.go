@@ -204,7 +204,11 @@ func (q *quicPorts) configure(theirs *quic.Config) *quic.Config {
 }
 
 func (q *quicPorts) newMeter(_ context.Context, dialled bool, _ quic.ConnectionID) qlogwriter.Trace {
-	return &quicMeter{unread: newUnread(q.memory.open(dialled)), unacked: unackedBytes{ends: map[qlog.StreamID]int64{}}}
+	return &quicMeter{
+		unread:         newUnread(q.memory.open(dialled)),
+		unacked:        unackedBytes{ends: map[qlog.StreamID]int64{}},
+		unackedAnswers: unackedBytes{ends: map[qlog.StreamID]int64{}},
+	}
 }
 
 // describe completes a session whose connection is of QUIC.

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -26,6 +27,9 @@ var streamProtocols = [wire.Streams]string{
 // ones then share packets, and a chunk stays recallable until its own turn.
 const batchBytes = 4 << 10
 
+// handedBytes is how much of an answer is given to quic-go at a time.
+const handedBytes = 16 << 10
+
 // sendQueue is what waits for one outgoing stream.
 type sendQueue struct {
 	conn    *conn
@@ -35,6 +39,7 @@ type sendQueue struct {
 	arrived atomic.Int64
 
 	expiring bool // a timer is set; it belongs to the turn
+	handed   int  // bytes of the batch that are no longer charged; it belongs to the writer
 
 	mu       sync.Mutex
 	waiting  []outgoing
@@ -240,6 +245,8 @@ func (l *sendQueue) next(written []outgoing) (batch []outgoing, finished bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, o := range written {
+		released := min(l.handed, o.size)
+		l.handed, l.bytes, o.size = l.handed-released, l.bytes-released, o.size-released
 		l.count(-1, o)
 	}
 	clear(written)
@@ -264,7 +271,8 @@ func (l *sendQueue) writeFrames(s Stream, batch []outgoing) error {
 	}
 	// A slow reader may hold a large buffer for long, and the pool would round its size up.
 	var frames []byte
-	if size > writePiece {
+	inParts := l.id == wire.Bulk && l.conn.quic != nil && size > handedBytes
+	if size > writePiece || inParts {
 		frames = make([]byte, 0, size)
 	} else {
 		frames = pool.Get(size)[:0]
@@ -282,11 +290,36 @@ func (l *sendQueue) writeFrames(s Stream, batch []outgoing) error {
 		frames = wire.Append(binary.AppendUvarint(frames, uint64(o.size)), o.message)
 		l.conn.network.traffic.sent[o.message.Kind()].add(o.size)
 	}
+	if inParts {
+		var parts [][]byte
+		for part := range slices.Chunk(frames, handedBytes) {
+			parts = append(parts, bytes.Clone(part))
+		}
+		return l.handOver(s, parts, size-len(batch)*binary.MaxVarintLen32)
+	}
 	for piece := range slices.Chunk(frames, writePiece) {
 		s.SetWriteDeadline(time.Now().Add(writeTimeout))
 		if _, err := s.Write(piece); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// handOver frees each part of a batch of answers once quic-go has taken it. That keeps a copy
+// until it is acknowledged, which quicMeter charges for, so only one part is ever held twice.
+func (l *sendQueue) handOver(s Stream, parts [][]byte, charged int) error {
+	for i := range parts {
+		if i%(writePiece/handedBytes) == 0 {
+			s.SetWriteDeadline(time.Now().Add(writeTimeout))
+		}
+		if _, err := s.Write(parts[i]); err != nil {
+			return err
+		}
+		parts[i] = nil
+		released := min(handedBytes, charged-l.handed)
+		l.handed += released
+		l.conn.account.chargeAnswer(-released)
 	}
 	return nil
 }

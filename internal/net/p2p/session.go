@@ -108,6 +108,9 @@ func (s *session) OpenStream(ctx context.Context) (network.MuxedStream, error) {
 		return opened, err
 	}
 	opened.(quicStreamControls).SetPriority(int8(priority), false)
+	if ours && priority == wire.Bulk {
+		s.quicMeter().sendsAnswersIn(opened.(quicStreamControls).StreamID())
+	}
 	return quicStream{opened, s.unread}, nil
 }
 
