@@ -23,7 +23,11 @@ None. Two rules were tried, for a node whose thin link is full and brings more t
 - No second copy while other work waits. Of 14 seeds, mostly hard ones, two failed, one by a minute. Without the rule one did.
 - None while more than one block is awaited, either. Nodes reached the tip about a fifth sooner, and 1 of the 44 seeds failed instead of 3. But two of the 14 failed, one by 18 s.
 
-Left to try: judge a peer by the silence before the first byte of its answers, which does tell a dripper from a peer that shares the link.
+A third rule went by the silence before the first byte. A peer that sent nothing for 2 s was given no work for a minute, but for its turns, while another supplied the node.
+Of 114 seeds, 2 then missed the limit where 4 had, and 13 were over 6 s behind after 40 s where 25 had been. With five minutes it was 2 and 16. It was not kept, since it cures too little for a rule that honest peers on thin uplinks would meet too.
+
+In the two runs that still failed, little was wasted. One node was lean, and its oldest block waited behind newer ones. The other had been at the tip for 50 s, and fell behind for a moment, probably by trying the relay.
+Left to try: that rule, with the oldest block first for a lean node on a full link.
 
 ## Tests
 
