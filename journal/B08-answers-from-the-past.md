@@ -1,8 +1,8 @@
 # B08. With `--allow-stale-start` a node answered from below its former head
 
-**Partly open.** A node that has found a loss can still answer below its former head if `blocks.tail` was lost or put back from an older copy as well, and no peer that it hears stands by a later block.
-With an older tail that takes `--allow-stale-start`, or a clock that is behind. With a lost tail it takes such a clock, and a liar as the only peer for 16 s.
-Never restore single files of a data directory, and after damage start with a right clock and without the flag. [What is left to try](#third-review) is below.
+**Partly open.** A node that has lost data, and also the record of its former head, waits for a block that was signed since its start. If it hears no honest peer, it can be given one that is below its former head.
+That takes a clock that is behind in a way that no file shows, or a sequencer that has signed a lighter branch. [What is left](#what-is-left) says why only an operator could close that.
+An older copy of `blocks.tail` no longer does it: [the stamps](#the-stamps) replaced most of the waits that the earlier sections describe.
 
 ## How it showed
 
@@ -148,3 +148,56 @@ Only a whole older copy, in which nothing is found, is an old disk. So the wrong
 | Its clock is behind, and only a liar is heard, who replays the lost blocks | Wait for a pin or a bootstrap, or for the operator's word. Not tried | The first only narrows the case. With the second no damaged node comes back by itself |
 
 Neither trial was kept, as each fails tests that hold a damaged node to come back, and those must first be replaced.
+
+## The stamps
+
+The first two of those cases, and [B246](B246-header-that-nobody-supplies.md), had one cause: the node could not tell its own latest record from an older copy, so it weighed witnesses, and erred both ways.
+The bytes of the two disks are the same, but the change times of their files are not, and no copy can keep those.
+
+**The proof.** Every record of the tip names the contents and change time of one of two small files (`blockstore/stamps.go`). A commit that changes the tip, the doubt or a certificate names the other file,
+and then writes and syncs the first before it returns. So a record holds exactly if no later one has counted, and it may be found in the log, the manifest or the tail.
+
+**The rule.** After a loss, a record that holds is the floor, and no header or peer matters. If none holds, or something on disk has gone further, the former head is unknown, and only a new block or `tessel db unwind` will do.
+That a start found no proof is saved until the node has answered, so a second start does not launder a copy. [storage.md](../docs/storage.md#the-former-head) has the whole rule.
+
+| Doubt | Answer |
+|---|---|
+| Why not the tail's own change time? | A write moves the time before the data is durable, so a power cut would look like a copy. The file that a record names is never being written |
+| A wrong clock, or a slow write | Times are only compared for equality |
+| Two writes in one tick | The file is written until its time has moved. Times in whole hundredths of a second, or that do not move in 50 ms, prove nothing |
+| Lazy timestamps, and `fdatasync` | The stamp file gets a full `fsync` |
+| A disk that loses the last write of the tail | The older record's stamp has been retired |
+| `cp -p`, `mv` of a file, a hard link, `chown` | Each moves the change time. That is no damage, and costs only the proof, until the node has answered |
+| Another node's files, written in the same tick | The stamp files have random contents |
+| A snapshot of the whole file system | It keeps the times, and is an old disk |
+
+**A clock that has gone back.** A start compares the change times of the tail, the stamps, the newest log, the manifest and their directories with that of a file which it has just written.
+If one is later, it saves that time, and no earlier block counts as new. So a clock that a power cut has reset is now seen, also when the liar shows no block before its time.
+
+Taking the witnesses away showed that they had been hiding [B360](B360-tip-ruled-out-on-another-branch.md).
+
+**Tests.** The first two tests in `unwitnessed_loss_bug_test.go` pass, and now put back the stamp files too. `blockstore/stamps_test.go` puts files back in three ways on the real file system, cuts the power at every write, and dates files by poor clocks.
+`proven_floor_test.go` has copies and the clock. A file system in memory has no change time, but nothing except a write can set its time of modification, which stands in. The code for macOS was only compiled.
+
+**Changed tests.** Tests of the hearing lost one file and took the rest to be possibly older. Such a node now has its proof, so they first move it to a copy, and give it a new block before they want it live.
+They are those in `hearing_age_test.go`, one in `slow_clock_test.go`, three in `overlooked_witness_test.go` and five in `witness_test.go`. None allows an answer that it forbade on the same disk, but for the original directory
+in `TestEveryKindOfLoss…`, which must now be live at its former head at once. `TestANodeAnswersBelowItsFormerHeadOnlyWhereAnOldDiskMustAnswer` wanted the wrong answer, and is now `TestTwoDisksWithTheSameBytesAreToldApart`.
+`TestTheBaseIsNeverThatOfAnotherDirectorysBlocks` puts the blocks into the state's own directory, and not both into a third. In the block store, one test leaves the stamp out of its comparison,
+and the count of fsyncs is taken on a second commit. The tests of `Status.stalled` went with it.
+
+**Cost.** `blocks/` has format 6. A commit that moves the tip is three fsyncs, not two, and waits for the next tick of the clock if the last but one was in the same. The simulator still charges two.
+On a stopped chain, a node that has found a loss and has no proof needs `tessel db unwind`, where it used to come back, rightly or not. One whose files were dated by a clock that was far ahead needs it on a running chain too.
+In return a damaged node with its proof no longer listens for 4 to 16 s.
+
+## What is left
+
+A node whose former head is unknown takes a new head for proof that it has made up for the loss. That is wrong in two cases, if no honest peer is heard for 16 s.
+
+- Its clock is behind by more than the time that it was down, and no file shows that: the clock was already behind when it last answered, or every file written since is gone. A liar replays the lost blocks as their times come.
+  `TestBugAClockThatIsBehindTakesAnswersBackIfOnlyALiarIsHeard` is expected to fail.
+- The sequencer has signed, since the start, a branch that is lighter than the former head, and a liar shows only that.
+
+In each, another node has the same files, with the same times, and gets the same messages: one that stopped earlier, has a right clock, and has honest peers. Nothing that is signed names anything of the node's choosing,
+so no message can prove that it is recent, or that nothing better exists. The two must act alike. If both refuse, then no node that has lost its record ever answers again without its operator, even on a running chain with honest peers.
+The outside check and the audit count that as a broken promise (P26, P39 and P41), and it would meet every damaged copy, where the wrong answer needs four faults at once. So both answer.
+Waiting for a bootstrap as well would only narrow the case, and would have one honest peer no longer be enough.

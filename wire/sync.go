@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bytes"
 	"errors"
 
 	"github.com/tessel-network/tessel/chain"
@@ -101,26 +100,7 @@ type Status struct {
 	Poll bool
 	// Lean says that the sender gets new blocks from the peers that it watches, and needs no news from others.
 	Lean bool
-	// Stalled is the sender's head, if that has long stood below its best header for want of blocks. Otherwise it is zero.
-	Stalled Standing
 }
-
-// Standing is all that fork choice compares of a block.
-type Standing struct {
-	Weight uint64
-	Hash   chain.Hash
-}
-
-// Beats is chain.Header.Beats.
-func (s Standing) Beats(h *chain.Header) bool {
-	hash := h.Hash()
-	return s.Weight > h.Weight || (s.Weight == h.Weight && bytes.Compare(s.Hash[:], hash[:]) < 0)
-}
-
-var standingFormat = Nested(func(s *Standing, c *Codec) {
-	Uint(c, 1, &s.Weight)
-	c.Fixed(2, s.Hash[:])
-})
 
 func (*Status) Kind() Kind { return KindStatus }
 
@@ -134,7 +114,6 @@ func (m *Status) Fields(c *Codec) {
 	c.Bool(7, &m.Poll)
 	Optional(c, 8, &m.Slices, slicesFormat)
 	c.Bool(9, &m.Lean)
-	Optional(c, 10, &m.Stalled, standingFormat)
 }
 
 // Slices is evenly spaced spans of one length: the heights from First to Last whose

@@ -41,14 +41,6 @@ func (s *Stages) Finalized() *chain.Header { return s.view.Latest().Finalized }
 // Best is the tip of the chain that the node offers to peers; see blocktree.Head.Offered.
 func (s *Stages) Best() *chain.Header { return s.head.Offered().Header }
 
-// IsSettled reports whether only blocks that the node has never had could move its head.
-func (s *Stages) IsSettled() bool {
-	if !s.head.HasState() || !s.head.Recovered() || s.applier.Spilling() {
-		return false
-	}
-	return !s.liveness.BestKnown(s.tree.BestReady().Header).Beats(s.head.Node().Header)
-}
-
 // Certificate is the highest that has been offered, or nil.
 func (s *Stages) Certificate() *chain.Certificate { return s.finality.Certificate() }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 const tailFile = "blocks.tail"
@@ -83,6 +84,33 @@ func (n *node) putBack(older vfs.FS, path string) {
 	if _, err := vfs.Clone(older, n.fs, path, path, vfs.CloneSync); err != nil {
 		n.t.Fatal(err)
 	}
+}
+
+// putBackTailAndStamps leaves the bytes of an older copy in every file that lies beside the blocks.
+func (n *node) putBackTailAndStamps(older vfs.FS) {
+	n.t.Helper()
+	n.putBack(older, tailFile)
+	for _, path := range blockstore.StampPaths("blocks") {
+		n.putBack(older, path)
+	}
+	n.syncDirectories()
+}
+
+// moveToACopy leaves the node down, on a copy of its directory. For all it knows that is an older one.
+func (n *node) moveToACopy() {
+	n.t.Helper()
+	original := n.fs
+	n.fs = vfs.NewCrashableMem()
+	n.putBack(original, "blocks")
+	n.putBack(original, "state")
+	n.putBackTailAndStamps(original)
+}
+
+// announceNewBlock signs a block now, and hands it over.
+func (n *node) announceNewBlock(parent *block) *block {
+	b := n.world.grow(parent, 1, signedAt(n.now.Sub(epoch)+time.Millisecond))
+	n.announce(b)
+	return b
 }
 
 func TestTheFormerHeadIsKnownExactlyWhateverIsLostInTheBlocksDirectory(t *testing.T) {

@@ -69,11 +69,9 @@ func TestTheBaseIsNeverThatOfAnotherDirectorysBlocks(t *testing.T) {
 	for blocksName, blocks := range all {
 		for stateName, state := range all {
 			t.Run("blocks "+blocksName+", state "+stateName, func(t *testing.T) {
-				n := newNode(t, w, vfs.NewCrashableMem(), stages.Config{})
-				n.damaged = true
+				n := newNode(t, w, state.fs, stages.Config{})
+				n.cutPowerAndLose("blocks")
 				n.putBack(blocks.fs, "blocks")
-				n.putBack(state.fs, "state")
-				n.putBack(state.fs, tailFile)
 				replayed := state.base == 0 && state.head > 0
 				mayMove := !replayed && (blocks.base > 0 || blocks.head == 0)
 				for range 2 {

@@ -137,7 +137,7 @@ func TestAnOlderTailAloneHoldsNoStartBack(t *testing.T) {
 	n.wantMode(stages.Live)
 }
 
-// This is why not every older tail can be told: see journal/B08-answers-from-the-past.md.
+// This is why an older tail is told by the times of files: see journal/B08-answers-from-the-past.md.
 func TestAnOlderTailAndALostLogCanLeaveTheVeryBytesOfAnOldDiskThatLostItsLog(t *testing.T) {
 	n, tip, _ := stopped(t, 3, 8)
 	log, older := n.newestLog(), n.snapshotOfDisk()
@@ -146,7 +146,7 @@ func TestAnOlderTailAndALostLogCanLeaveTheVeryBytesOfAnOldDiskThatLostItsLog(t *
 		t.Fatal(head)
 	}
 	n.cutPowerAndLose(tailFile, log)
-	n.putBack(older, tailFile)
+	n.putBackTailAndStamps(older)
 	if err := older.Remove(log); err != nil {
 		t.Fatal(err)
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/state"
@@ -187,15 +186,18 @@ func TestAfterALossARivalOfTheTrunkRaisesTheFloor(t *testing.T) {
 	n := start(t, w, stages.Config{WindowHeaders: trunkWindow, UnfinalHeaders: trunkUnfinal, AllowStaleStart: true, KnowsPeers: hasBootstraps})
 	n.pour(long.after(0))
 	flush(n)
-	n.cutPowerAndLose("state/checkpoint") // all else may be an older copy, from before a reorg to the rival
+	n.moveToACopy() // which may be from before a reorg to the rival
+	n.cutPowerAndLose("state/checkpoint")
 	n.withheld[rival.ref()] = true
 	n.mustBoot()
 	n.mustNotAnswerBelow(rival)
 	n.announce(rival)
+	n.announceNewBlock(long)
 	n.pass(time.Minute)
 	clear(n.withheld)
 	n.serve()
 	n.wantHead(rival)
+	n.announceNewBlock(rival)
 	n.wantMode(stages.Live)
 }
 
@@ -221,50 +223,33 @@ func TestANodeThatHasFetchedItsStateRecordsItsHeadBeforeItAnswers(t *testing.T) 
 func TestDamageThatOnlyAReplayFindsInTheStateHasAStaleStartListenToItsPeers(t *testing.T) {
 	n, tip, _ := stopped(t, 6, 12)
 	n.config.KnowsPeers = hasBootstraps
-	n.cutPowerAndLose()
+	n.moveToACopy()
+	n.damaged = true
 	for _, value := range tip.at(6).state {
 		n.spoil("state", value)
 	}
 	n.mustBoot()
 	n.announce(tip)
 	n.wantHead(tip)
+	n.pass(time.Second)
+	n.wantMode(stages.Syncing)
+	n.announceNewBlock(tip)
 	n.wantMode(stages.Syncing)
 	n.pass(hearingTime)
 	n.wantMode(stages.Live)
 }
 
 func TestTheHearingEndsEarlyOnlyOnceEveryoneHasBeenHeard(t *testing.T) {
-	n, _, _ := stopped(t, 3, 8)
+	n, tip, _ := stopped(t, 3, 8)
 	everyone := false
 	n.config.KnowsPeers, n.config.HeardEveryone = hasBootstraps, func() bool { return everyone }
-	n.config.SomePeerIsAhead = func(*chain.Header) bool { return false }
+	n.moveToACopy()
 	n.cutPowerAndLose("state/checkpoint")
 	n.mustBoot()
-	n.Heard()
+	n.announceNewBlock(tip)
 	n.pass(10 * time.Second)
 	n.wantMode(stages.Syncing)
 	everyone = true
-	n.pass(4 * time.Second)
-	n.wantMode(stages.Live)
-}
-
-func TestAfterALossAHeaderThatNobodyStandsByHoldsNoNodeBack(t *testing.T) {
-	n, tip, _ := stopped(t, 3, 8)
-	invalid := n.world.grow(tip, 1, wrongRoot, signedAt(-time.Second))
-	n.withheld[invalid.ref()] = true
-	n.announce(invalid)
-	everyone, ahead := false, false
-	n.config.KnowsPeers, n.config.HeardEveryone = hasBootstraps, func() bool { return everyone }
-	n.config.SomePeerIsAhead = func(*chain.Header) bool { return ahead }
-	n.cutPowerAndLose("state/checkpoint")
-	n.mustBoot()
-	n.Heard()
-	n.pass(time.Minute)
-	n.wantMode(stages.Syncing)
-	everyone, ahead = true, true
-	n.pass(time.Minute)
-	n.wantMode(stages.Syncing)
-	ahead = false
 	n.pass(4 * time.Second)
 	n.wantMode(stages.Live)
 }

@@ -60,6 +60,7 @@ func TestAfterALossANodeNeedNotBeatHeadersThatCameAfterTheHearing(t *testing.T) 
 func TestAfterALossANodeThatGetsNewBlocksDoesNotWaitForEverForAPeer(t *testing.T) {
 	n, tip, _ := stopped(t, 3, 8)
 	n.config.KnowsPeers = hasBootstraps
+	n.moveToACopy()
 	n.cutPowerAndLose("state/checkpoint")
 	n.mustBoot()
 	n.push(n.world.grow(tip, 1, signedAt(time.Second)))

@@ -113,6 +113,9 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	if progress.Tip != nil && config.Genesis.VerifyHeader(progress.Tip) != nil {
 		progress.Tip = nil // it is block 0, or its key has since been retired
 	}
+	if store.IsNew() && progress.Tip == nil && !progress.Doubt.Has(blockstore.Damaged) {
+		progress.Doubt &^= blockstore.Unproven // a new node has no former head to prove
+	}
 
 	s := &Stages{genesis: genesis.Header, terms: terms}
 	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
@@ -129,7 +132,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.payloads = payloads.New(s.loop, s.tree, s.head, s.saver, s.window, s.finality, s.repairer, s.headers, config.Rule)
 	s.liveness = liveness.New(s.loop, s.tree, s.head, s.saver, s.finality, s.headers,
 		liveness.Config{MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart,
-			KnowsPeers: config.KnowsPeers, HeardEveryone: config.HeardEveryone, SomePeerIsAhead: config.SomePeerIsAhead})
+			KnowsPeers: config.KnowsPeers, HeardEveryone: config.HeardEveryone})
 	s.view = view.NewWriter(view.Config{Store: store, State: st, Genesis: genesis, Now: env.Now, MaxHeadAge: config.MaxHeadAge, Timeout: config.ReaderTimeout})
 	s.applier = applier.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.headers, s.payloads, s.liveness, s.view, config.Readers)
 	s.applier.KeepForksFor(config.ForkTime)

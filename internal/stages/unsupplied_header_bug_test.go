@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // The node has all its blocks, and was answering beside this header before it stopped.
 func TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnAStoppedChain(t *testing.T) {
-	testmark.KnownBug(t, "B246")
 	n, tip, _ := stopped(t, 3, 8)
 	invalid := n.world.grow(tip, 1, wrongRoot, signedAt(-time.Second))
 	n.withheld[invalid.ref()] = true
@@ -27,7 +25,6 @@ func TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnAStoppedChain(t 
 
 // The node needs no stale start for that, and follows every new block meanwhile.
 func TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnARunningChain(t *testing.T) {
-	testmark.KnownBug(t, "B246")
 	runningBesideAHeavyHeader(t, "state/checkpoint").wantMode(stages.Live)
 }
 
@@ -55,7 +52,7 @@ func runningBesideAHeavyHeader(t *testing.T, lost ...string) *node {
 	return n
 }
 
-// This is why those nodes refuse. One that did get the block, from a peer that is now away, can have the same bytes on disk.
+// One that did get the block, from a peer that is now away, can have the same bytes on disk.
 func TestANodeThatNeverGotABlockCanHaveTheDiskOfOneThatAnsweredAtIt(t *testing.T) {
 	further, tip, _ := stopped(t, 3, 8)
 	next := further.world.grow(tip, 1, signedAt(-time.Second))
@@ -65,7 +62,7 @@ func TestANodeThatNeverGotABlockCanHaveTheDiskOfOneThatAnsweredAtIt(t *testing.T
 	further.push(next)
 	further.wantHead(next)
 	further.cutPowerAndLose(tailFile, "blocks", "state/checkpoint")
-	further.putBack(never.fs, tailFile)
+	further.putBackTailAndStamps(never.fs)
 	further.putBack(never.fs, "blocks")
 	never.cutPowerAndLose("state/checkpoint")
 	if !maps.Equal(filesIn(t, further.fs, ""), filesIn(t, never.fs, "")) {

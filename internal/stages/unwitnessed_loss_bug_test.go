@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
@@ -18,11 +17,10 @@ func (n *node) losesItsLastBlocks(head, former *block) {
 	n.push(former.after(head.Header.Height)...)
 	n.wantHead(former)
 	n.cutPowerAndLose(tailFile, log)
-	n.putBack(older, tailFile)
+	n.putBackTailAndStamps(older)
 }
 
 func TestBugAnOlderTailTakesAnswersBackIfNoPeerShowsALaterBlock(t *testing.T) {
-	testmark.KnownBug(t, "B08")
 	n, tip, _ := stopped(t, 3, 8)
 	former := n.world.grow(tip, 2, signedAt(-time.Second))
 	n.losesItsLastBlocks(tip, former)
@@ -34,13 +32,11 @@ func TestBugAnOlderTailTakesAnswersBackIfNoPeerShowsALaterBlock(t *testing.T) {
 }
 
 func TestBugAnOlderTailTakesAnswersBackIfNoPeerStandsByTheLaterHeader(t *testing.T) {
-	testmark.KnownBug(t, "B08")
 	n, tip, _ := stopped(t, 3, 8)
 	former := n.world.grow(tip, 1, signedAt(-time.Second))
 	n.losesItsLastBlocks(tip, former)
 	n.withheld[former.ref()] = true
 	n.config.KnowsPeers, n.config.HeardEveryone = hasBootstraps, func() bool { return true }
-	n.config.SomePeerIsAhead = func(*chain.Header) bool { return false }
 	n.mustBoot()
 	n.mustNotAnswerBelow(former)
 	n.announce(tip)
@@ -48,6 +44,7 @@ func TestBugAnOlderTailTakesAnswersBackIfNoPeerStandsByTheLaterHeader(t *testing
 	n.pass(time.Minute)
 }
 
+// The clock is behind in both lives, so no file shows that.
 func TestBugAClockThatIsBehindTakesAnswersBackIfOnlyALiarIsHeard(t *testing.T) {
 	testmark.KnownBug(t, "B08")
 	w := newWorld()

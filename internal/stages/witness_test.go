@@ -1,7 +1,7 @@
 package stages_test
 
-// After a loss the record of the former head may be an older copy. These tests hold a
-// stale start to hear every other witness, and a sound disk to wait for none.
+// After a loss the record of the former head may be an older copy. These tests hold a node that cannot
+// prove otherwise to wait for a new block and for its peers, and any other node to wait for neither.
 
 import (
 	"maps"
@@ -53,7 +53,7 @@ func TestAfterALossAHeaderThatAPeerHasShownRaisesTheFloor(t *testing.T) {
 		n.fs = n.snapshotOfDisk()
 	}
 	clear(n.withheld)
-	n.announce(tip)
+	n.announceNewBlock(tip)
 	n.wantMode(stages.Live)
 }
 
@@ -82,10 +82,11 @@ func TestAfterALossALiarWhoComesFirstDoesNotDecideTheFloor(t *testing.T) {
 	n.OfferHeaders(tip.Header)
 	n.pass(time.Hour)
 	n.serve()
+	n.announceNewBlock(tip)
 	n.wantMode(stages.Live)
 }
 
-func TestEveryKindOfLossHasAStaleStartListenToItsPeers(t *testing.T) {
+func TestEveryKindOfLossInACopyHasAStaleStartWaitForANewBlockAndListenToItsPeers(t *testing.T) {
 	for name, lose := range map[string]func(n *node, tip *block, older vfs.FS){
 		"the tail": func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose(tailFile) },
 		"the tail since an older copy": func(n *node, _ *block, older vfs.FS) {
@@ -105,17 +106,32 @@ func TestEveryKindOfLossHasAStaleStartListenToItsPeers(t *testing.T) {
 			n.spoil("blocks", tip.at(6).Diff.Bytes())
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name+", but not in the original", func(t *testing.T) {
 			n, tip, older := stopped(t, 3, 8)
 			n.config.KnowsPeers = hasBootstraps
 			lose(n, tip, older)
 			n.mustBoot()
+			n.mustNotAnswerBelow(tip)
 			n.announce(tip)
+			n.wantMode(stages.Live)
+		})
+		t.Run(name, func(t *testing.T) {
+			n, tip, older := stopped(t, 3, 8)
+			n.config.KnowsPeers = hasBootstraps
+			lose(n, tip, older)
+			n.moveToACopy()
+			n.mustBoot()
+			n.announce(tip)
+			n.pass(time.Minute)
 			n.wantHead(tip)
 			n.wantMode(stages.Syncing)
 			if !n.Status().HeldByLoss {
 				t.Error("the status does not put it down to the loss")
 			}
+			n.fs = n.snapshotOfDisk()
+			n.mustBoot()
+			n.announceNewBlock(tip)
+			n.wantMode(stages.Syncing)
 			n.pass(hearingTime)
 			n.wantMode(stages.Live)
 			n.pass(time.Second)
@@ -126,10 +142,12 @@ func TestEveryKindOfLossHasAStaleStartListenToItsPeers(t *testing.T) {
 }
 
 func TestAfterALossANodeThatKnowsNobodyDoesNotWaitForPeers(t *testing.T) {
-	n, _, _ := stopped(t, 3, 8)
+	n, tip, _ := stopped(t, 3, 8)
 	n.config.KnowsPeers = func() bool { return false }
+	n.moveToACopy()
 	n.cutPowerAndLose("state/checkpoint")
 	n.mustBoot()
+	n.push(n.world.grow(tip, 1, signedAt(time.Second)))
 	n.wantMode(stages.Live)
 }
 
@@ -153,6 +171,8 @@ func TestAfterALossAHeaderThatLeadsNowhereHoldsANodeBackOnlyUntilItIsSettled(t *
 			n.announce(tip)
 			n.pass(time.Minute)
 			n.serve()
+			tip = n.world.grow(tip, 1, signedAt(time.Minute))
+			n.push(tip)
 			n.wantHead(tip)
 			n.wantMode(stages.Syncing)
 			settle(n, tip, bait)
@@ -222,9 +242,9 @@ func TestAnOlderTailIsNoFloorIfADamagedLogGoesOnBeyondIt(t *testing.T) {
 	n.wantOnlyANewBlockToEndTheRefusals(tip)
 }
 
-// What is left. One node went further than the other, but the two have the same bytes on disk and
-// hear the same from their peers. The second is an old disk that has regained its former head.
-func TestANodeAnswersBelowItsFormerHeadOnlyWhereAnOldDiskMustAnswer(t *testing.T) {
+// One node went further than the other, but the two have the same bytes on disk and
+// hear the same from their peers. Only the second has regained its former head.
+func TestTwoDisksWithTheSameBytesAreToldApart(t *testing.T) {
 	further, tip, _ := stopped(t, 3, 8)
 	further.config.KnowsPeers = hasBootstraps
 	old := newNode(t, further.world, further.snapshotOfDisk(), further.config)
@@ -233,21 +253,15 @@ func TestANodeAnswersBelowItsFormerHeadOnlyWhereAnOldDiskMustAnswer(t *testing.T
 	further.push(unheard.after(8)...)
 	further.wantHead(unheard)
 	further.cutPowerAndLose(tailFile, log)
-	further.putBack(old.fs, tailFile)
+	further.putBackTailAndStamps(old.fs)
 	old.cutPowerAndLose(log)
 	if !maps.Equal(filesIn(t, further.fs, ""), filesIn(t, old.fs, "")) {
 		t.Fatal("the disks differ")
 	}
 
-	told := newNode(t, further.world, further.snapshotOfDisk(), further.config)
-	told.damaged = true
-	for _, n := range []*node{old, further, told} {
+	for n, want := range map[*node]stages.Mode{old: stages.Live, further: stages.Syncing} {
 		n.mustBoot()
 		n.announce(tip)
-		n.wantMode(stages.Syncing)
-	}
-	told.OfferHeaders(unheard.at(9).Header) // one message more is enough to tell them apart
-	for n, want := range map[*node]stages.Mode{old: stages.Live, further: stages.Live, told: stages.Syncing} {
 		n.pass(time.Hour)
 		n.wantHead(tip)
 		n.wantMode(want)

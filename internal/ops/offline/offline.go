@@ -197,7 +197,7 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 // lowerFloor saves that the node need not come back above a height before it answers queries.
 // It does so before any block is removed, as the removal may be cut short.
 func (d *Data) lowerFloor(p *blockstore.Progress, height, final uint64) error {
-	p.Doubt, p.LostStates = 0, nil
+	p.Doubt, p.LostStates, p.ClockWasMs = 0, nil, 0
 	if p.Tip != nil && p.Tip.Height > height {
 		p.Tip, _ = d.finalHeader(final) // if that is lost, the node will fetch it
 	}

@@ -8,7 +8,7 @@ import (
 
 // By a clock that is behind, as after a power cut, old blocks seem to be signed since the start.
 // That must not pass for proof that a node has made up for a loss. So the start is also dated by
-// the headers: none can have been signed later than it was seen.
+// the headers, as none can have been signed later than it was seen, and by the times of the files.
 
 // chainStart is the earliest that the node can have started, by the sequencer's clock.
 type chainStart struct {
@@ -43,13 +43,21 @@ func (m *Monitor) DateStart() {
 	m.chainStart.saw(best, -time.Millisecond)
 }
 
-// clockIsBehind reports whether a header has come from further in the future than a head may be old.
+// earliestStart is the time before which the node cannot have started, whatever its clock says.
+func (m *Monitor) earliestStart() time.Time {
+	if was := time.UnixMilli(m.floor.clockWasMs); was.After(m.chainStart.at) {
+		return was
+	}
+	return m.chainStart.at
+}
+
+// clockIsBehind reports whether a header or a file has come from further in the future than a head may be old.
 func (m *Monitor) clockIsBehind() bool {
-	return m.chainStart.at.After(m.startByClock().Add(m.config.MaxHeadAge))
+	return m.earliestStart().After(m.startByClock().Add(m.config.MaxHeadAge))
 }
 
 // mayPredateStart reports whether a header may have been signed before the start, by either clock.
 func (m *Monitor) mayPredateStart(h *chain.Header) bool {
 	signed := signedAt(h)
-	return m.clockIsBehind() || signed.Before(m.chainStart.at) || signed.Before(m.startByClock().Truncate(time.Millisecond))
+	return m.clockIsBehind() || signed.Before(m.earliestStart()) || signed.Before(m.startByClock().Truncate(time.Millisecond))
 }

@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-// hearingTime is how long a node that has lost data goes on listening after the first
+// hearingTime is how long a node that does not know its former head goes on listening after the first
 // word from a peer, who may be a liar. That is longer than a node with no peers waits between
 // visits to its bootstraps, so they have had a turn too.
 const hearingTime = 16 * time.Second
@@ -24,47 +25,87 @@ const hearingStep = 4 * time.Second
 // The head moves after the commit that saves its block, so no commit can name it. Each
 // names the best chain that is then whole instead. On a sound disk a start regains that by itself.
 //
-// Where one file is damaged, that record may be an older copy, so after any loss it is only the
-// least that the node must regain. Unless its head was signed since the start, it also waits for
-// every other witness: the block at which its state was found, and whatever signed header or
-// certificate its peers show. A head may seem so new only because the clock is behind. So even then
-// the node hears its peers out, and must match what they have shown, and every older header.
-// A liar can prolong these waits only with a signed block that nobody supplies, and only until
+// After a loss that record is enough if the store has proved it to be the latest, and nothing on disk
+// has gone further. No header or peer matters then. Otherwise the former head is unknown, and only
+// a head that was signed since the start will do. A head may seem so new only because the clock is behind.
+// So the node also hears its peers out, and must match what they have shown, and every older header.
+// A liar can prolong that wait only with a signed block that nobody supplies, and only until
 // the chain outweighs that or finality rules it out.
 type floor struct {
-	atStart *chain.Header // the Tip then; may be nil
-	tip     *chain.Header // see blockstore.Progress
-	refuted [2]chain.Ref  // of those two; see Refute
-	damaged bool          // the node has found a loss, and has not answered since
-	unknown bool          // the Tip was lost too, so only a head signed since the start is known to be as good
-	states  []chain.Ref   // see blockstore.Progress.LostStates
-	found   []chain.Ref   // given to FoundState while no loss was known
-	shown   *chain.Header // the best header that was known when the hearing ended; may be nil
-	fresh   *chain.Header // the last head that was seen to be fresh after the loss was found; may be nil
+	atStart    *chain.Header // the Tip then; may be nil
+	tip        *chain.Header // see blockstore.Progress
+	refuted    [2]chain.Ref  // of those two; see Refute
+	contested  [2]bool       // likewise; see blockstore.Contested
+	damaged    bool          // the node has found a loss, and has not answered since
+	unproven   bool          // see blockstore.Unproven
+	lost       bool          // see blockstore.TipLost
+	clockWasMs int64         // see blockstore.Progress
+	states     []chain.Ref   // see blockstore.Progress.LostStates
+	found      []chain.Ref   // given to FoundState while no loss was known
+	shown      *chain.Header // the best header that was known when the hearing ended; may be nil
+	fresh      *chain.Header // the last head that was seen to be fresh after the loss was found; may be nil
 
 	heard, heardEnough bool // a peer has spoken, and the hearing has ended
 }
 
 func newFloor(p blockstore.Progress) floor {
-	return floor{atStart: p.Tip, tip: p.Tip,
-		damaged: p.Doubt.Has(blockstore.Damaged | blockstore.TipLost), unknown: p.Doubt.Has(blockstore.TipLost)}
+	contested := p.Doubt.Has(blockstore.Contested)
+	return floor{atStart: p.Tip, tip: p.Tip, contested: [2]bool{contested, contested}, clockWasMs: p.ClockWasMs,
+		damaged: p.Doubt.Has(blockstore.Damaged | blockstore.TipLost), unproven: p.Doubt.Has(blockstore.Unproven), lost: p.Doubt.Has(blockstore.TipLost)}
 }
+
+// tipIsLost reports whether the node has found a loss, and has no Tip that is sure to bound its answers.
+func (m *Monitor) tipIsLost() bool {
+	f := &m.floor
+	if !f.damaged {
+		return false
+	}
+	ruledOut := f.atStart == nil || (f.atStart.Beats(m.head.Node().Header) && m.isRuledOut(f.atStart))
+	return f.lost || f.unproven || (f.contested[0] && ruledOut)
+}
+
+// formerHeadIsUnknown is tipIsLost, or that a header which is yet to come may show the same.
+func (m *Monitor) formerHeadIsUnknown() bool { return m.tipIsLost() || len(m.floor.states) > 0 }
 
 // Record fills in the floor for the next start, given that all parts that are held go into this commit.
 func (m *Monitor) Record(p *blockstore.Progress) {
-	f, best := &m.floor, m.tree.BestReady().Header
-	if m.head.HasState() && !m.outranks(f.tip, best) {
-		f.tip = best
+	f, best := &m.floor, m.tree.BestReady()
+	if m.head.HasState() && !m.outranks(f.tip, best.Header) {
+		f.tip, f.contested[1] = best.Header, m.hasRival(best)
 	} else if m.isRuledOut(f.tip) {
 		f.tip = nil
 	}
-	p.Tip, p.LostStates = f.tip, slices.Clone(f.states)
-	if f.damaged {
-		p.Doubt |= blockstore.Damaged
+	p.Tip, p.LostStates, p.ClockWasMs = f.tip, slices.Clone(f.states), f.clockWasMs
+	for reason, applies := range map[blockstore.Doubt]bool{
+		blockstore.Damaged: f.damaged, blockstore.Unproven: f.unproven, blockstore.TipLost: m.tipIsLost(), blockstore.Contested: f.contested[1],
+	} {
+		if applies {
+			p.Doubt |= reason
+		}
 	}
-	if f.unknown {
-		p.Doubt |= blockstore.TipLost
+}
+
+// hasRival reports whether a block that the best one does not follow is the head, or may have been or become that.
+func (m *Monitor) hasRival(best *blocktree.Node) bool {
+	head, former := m.head.Node(), m.floor.atStart
+	isOff := func(n *blocktree.Node) bool { return m.tree.Ancestor(best, n.Height) != n }
+	if !m.wasLive && former != nil && former.Beats(head.Header) { // the former head may be yet to come
+		if n := m.tree.Get(former.Ref()); m.floor.contested[0] || (!m.isRuledOut(former) && (n == nil || isOff(n))) {
+			return true
+		}
 	}
+	if isOff(head) && !head.Dead() {
+		return true
+	}
+	for _, n := range m.tree.Tips() {
+		for n != nil && n.Attached() && !n.Ready() {
+			n = n.Previous()
+		}
+		if n != nil && n.Ready() && n.Beats(head.Header) && isOff(n) {
+			return true
+		}
+	}
+	return false
 }
 
 // HeadOutrunsTip reports whether the head is better than the Tip on disk. Blocks that were saved before
@@ -100,7 +141,7 @@ func (m *Monitor) NoteDamage() {
 
 // LoseFloor notes that the node has lost blocks, and with them the record of how far it had come.
 func (m *Monitor) LoseFloor() {
-	m.floor.damaged, m.floor.unknown = true, true
+	m.floor.damaged, m.floor.lost = true, true
 	m.saveFloor()
 }
 
@@ -116,7 +157,7 @@ func (m *Monitor) FoundState(at chain.Ref) {
 	switch {
 	case !f.damaged:
 		f.found = append(f.found, at) // the replay may yet find a loss
-	case f.unknown || at.Height == 0:
+	case m.tipIsLost() || at.Height == 0:
 	case f.atStart != nil && f.atStart.Ref() == at:
 	case n != nil && (n.Ready() || n.Dead()):
 	case f.atStart == nil || (n == nil && at.Height > f.atStart.Height):
@@ -152,10 +193,10 @@ func (m *Monitor) Heard() {
 func (m *Monitor) listen(a Activity) {
 	f, best := &m.floor, m.BestKnown(m.heaviest(a))
 	m.chainStart.saw(best, m.loop.Now().Sub(m.start))
-	if f.damaged && m.headIsFresh() {
+	if m.formerHeadIsUnknown() && m.headIsFresh() {
 		f.fresh = m.head.Node().Header
 	}
-	if f.damaged && m.headIsNew() {
+	if m.formerHeadIsUnknown() && m.headIsNew() && m.awaitsPeers() {
 		m.Heard() // a node that is handed its blocks may have no peer
 	}
 	if m.awaitsPeers() || (f.shown != nil && f.shown.Beats(best)) {
@@ -174,7 +215,7 @@ func (m *Monitor) listenFor(left time.Duration) {
 	m.loop.After(min(left, hearingStep), func() {
 		f := &m.floor
 		f.heardEnough = f.heardEnough || left <= hearingStep || m.heardEveryone()
-		if !m.wasLive && (!f.heardEnough || f.damaged) {
+		if !m.wasLive && (!f.heardEnough || m.formerHeadIsUnknown()) {
 			m.listenFor(max(left-hearingStep, hearingStep))
 		}
 	})
@@ -184,16 +225,9 @@ func (m *Monitor) heardEveryone() bool {
 	return m.config.HeardEveryone != nil && m.config.HeardEveryone()
 }
 
-// nobodyIsAhead reports that every node that is known has been heard, and stands by no better block.
-// A better header is then no witness: it may be of an invalid branch, whose mark the node has lost
-// and which nobody will supply.
-func (m *Monitor) nobodyIsAhead() bool {
-	return m.floor.heardEnough && m.heardEveryone() && !m.config.SomePeerIsAhead(m.head.Node().Header)
-}
-
-// mayAskPeers reports whether the node may come to wait for its peers. A stale start may yet find a loss.
+// mayAskPeers reports whether the node waits for its peers, or will if it finds a loss.
 func (m *Monitor) mayAskPeers() bool {
-	return m.config.KnowsPeers != nil && (m.config.AllowStaleStart || m.floor.damaged)
+	return m.config.KnowsPeers != nil && (m.floor.unproven || m.formerHeadIsUnknown())
 }
 
 // awaitsPeers reports whether there may be a peer that has not had its chance to show a better chain.
@@ -203,8 +237,8 @@ func (m *Monitor) awaitsPeers() bool {
 
 // dropFloor is called when the node goes live. From then on the head only moves to a better one.
 func (m *Monitor) dropFloor() {
-	if f := &m.floor; f.damaged {
-		f.damaged, f.unknown, f.states = false, false, nil
+	if f := &m.floor; f.damaged || f.unproven || f.clockWasMs != 0 {
+		f.damaged, f.unproven, f.lost, f.clockWasMs, f.states = false, false, false, 0, nil
 		m.loop.After(0, m.saver.SaveProgress) // in a turn of its own, as this one is past its commit
 	}
 }
@@ -212,27 +246,21 @@ func (m *Monitor) dropFloor() {
 // belowFloor says why the head may be worse than one from before the start. It is empty if it is not.
 func (m *Monitor) belowFloor(a Activity) string {
 	const wayOut = "see `tessel db unwind`"
-	fetching := func(height uint64) string {
-		return fmt.Sprintf("fetching block %d, which it may have reached before it lost data; if no peer has it, %s", height, wayOut)
-	}
-	f, head, best := &m.floor, m.head.Node().Header, m.heaviest(a)
+	f := &m.floor
 	switch {
-	case m.outranks(f.atStart, head):
+	case m.outranks(f.atStart, m.head.Node().Header):
 		return fmt.Sprintf("regaining block %d, which it had reached before it lost data; if no peer has it, %s", f.atStart.Height, wayOut)
-	case !f.damaged:
+	case !m.formerHeadIsUnknown():
 		return ""
-	case m.headIsNew():
-		if old := m.olderBetter(best); old != nil && !m.nobodyIsAhead() {
-			return fetching(old.Height)
-		}
-	case f.unknown && m.clockIsBehind():
-		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; it cannot tell one while this machine's clock is behind, so set that"
-	case f.unknown:
-		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; if the chain has stopped, " + wayOut
-	case len(f.states) > 0:
+	case !m.tipIsLost() && !m.headIsNew():
 		return fmt.Sprintf("waiting for the header of block %s, which its state had reached before it lost data; if no peer has it, %s", f.states[0], wayOut)
-	case (best.Beats(head) && !m.nobodyIsAhead()) || m.finality.Top().Height > head.Height:
-		return fetching(max(best.Height, m.finality.Top().Height))
+	case m.clockIsBehind():
+		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; it cannot tell one while this machine's clock is behind, so set that"
+	case !m.headIsNew():
+		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; if the chain has stopped, " + wayOut
+	}
+	if old := m.olderBetter(m.heaviest(a)); old != nil {
+		return fmt.Sprintf("fetching block %d, which it may have reached before it lost data and the record of its former head; if no peer has it, %s", old.Height, wayOut)
 	}
 	if m.awaitsPeers() {
 		return fmt.Sprintf("listening to its peers for up to %s, as it has lost data and may have been further; if it can reach none, %s", hearingTime, wayOut)

@@ -36,8 +36,6 @@ type Config struct {
 	KnowsPeers func() bool
 	// HeardEveryone reports whether all of those have shown their best chains. It may be nil.
 	HeardEveryone func() bool
-	// SomePeerIsAhead reports whether one of those chains beats a header. It is set if HeardEveryone is.
-	SomePeerIsAhead func(*chain.Header) bool
 }
 
 // Activity is what the state stage is doing.
@@ -141,7 +139,7 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 		return Syncing, "saving how far it has come"
 	case m.wasLive:
 		return Live, ""
-	case !m.config.AllowStaleStart && !m.headIsFresh() && !m.floor.unknown:
+	case !m.config.AllowStaleStart && !m.headIsFresh() && !m.tipIsLost():
 		return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start, and if it has not, check this machine's clock"
 	case !m.headIsFresh() && m.tree.BestReady().Beats(head.Header):
 		// A state that has been fetched again may be below the head from before the start.

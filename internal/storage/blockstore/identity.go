@@ -15,7 +15,7 @@ import (
 )
 
 // Format is the version of everything in a store's directory.
-const Format = 5
+const Format = 6
 
 const (
 	identityName   = "FORMAT"

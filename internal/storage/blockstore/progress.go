@@ -38,6 +38,11 @@ type Progress struct {
 	// PriorTip is the Tip before the last commit that changed it, which the store fills in.
 	// A crash leaves the tail file with one of the two.
 	PriorTip chain.Ref `json:",omitzero"`
+	// Stamp shows whether the Tip, the doubt and the certificates are the latest. The store fills it in.
+	Stamp Stamp `json:",omitempty"`
+	// ClockWasMs is a Unix time that the clock had reached before a start found it set back, or zero.
+	// It stands until the node has answered queries again.
+	ClockWasMs int64 `json:",omitempty"`
 	// LostStates are the blocks that the state's files named after a loss, until each is known to be no better than the Tip.
 	LostStates []chain.Ref `json:",omitempty"`
 	// Regaining says that a start has spilled a window of replay before it had regained
@@ -71,12 +76,17 @@ type Doubt uint8
 const (
 	// TailLost means that the tail file could not confirm them, which a crash can also cause.
 	TailLost Doubt = 1 << iota
-	// TipLost means that there has also been a loss, so the former head is not known.
+	// TipLost means that the node has come further than they say, or may have and has found a loss.
 	// It stands until the node has answered queries again.
 	TipLost
-	// Damaged means that some file was lost, damaged or an older copy, so others may be older
-	// copies too. It stands for as long as TipLost does.
+	// Damaged means that some file was lost, damaged or an older copy. It stands for as long as TipLost does.
 	Damaged
+	// Unproven means that a start found no record of them whose stamp held, as in any copy of
+	// a directory. With Damaged it amounts to TipLost, and it stands for as long.
+	Unproven
+	// Contested means that the head may have been on another branch than the Tip. If the Tip is
+	// then ruled out, it no longer bounds the former head.
+	Contested
 )
 
 // Has reports whether a reason is in the set.
@@ -90,16 +100,26 @@ func refOf(tip *chain.Header) chain.Ref {
 }
 
 // after is a copy of the progress that is fit to be saved after another. It is nil for nil.
-func (p *Progress) after(last Progress) *Progress {
+func (p *Progress) after(last Progress, newStamp func() Stamp) *Progress {
 	if p == nil {
 		return nil
 	}
 	next := *p
-	next.PriorTip = last.PriorTip
+	next.PriorTip, next.Stamp = last.PriorTip, last.Stamp
 	if refOf(p.Tip) != refOf(last.Tip) {
 		next.PriorTip = refOf(last.Tip)
 	}
+	if !sameFloor(next, last) {
+		next.Stamp = newStamp()
+	}
 	return &next
+}
+
+// sameFloor reports whether two agree in all that a stamp vouches for.
+func sameFloor(a, b Progress) bool {
+	same := func(a, b *chain.Certificate) bool { return bytes.Equal(encodeCertificate(a), encodeCertificate(b)) }
+	return refOf(a.Tip) == refOf(b.Tip) && a.Doubt == b.Doubt && a.ClockWasMs == b.ClockWasMs &&
+		same(a.Certificate, b.Certificate) && same(a.Conflict, b.Conflict)
 }
 
 // HasKeysOf reports whether Keys are a genesis's.

@@ -111,6 +111,10 @@ func (s *Store) recover(genesis chain.Hash) error {
 	}
 	s.onDamage = found.noteDamage
 	segments := segmentsIn(names)
+	lastWritten := s.lastWritten(segments)
+	if err := s.stamps.load(); err != nil {
+		return err
+	}
 	identity, err := s.identify(genesis, segments)
 	if err != nil {
 		return err
@@ -181,6 +185,9 @@ func (s *Store) recover(genesis chain.Hash) error {
 	}
 	s.compareTail(tail, m, segments, sound)
 	s.compareIndex(indexed, tail, m, sound)
+	if err := s.restamp(lastWritten); err != nil {
+		return err
+	}
 	return found.handOver(s.last+1, func() error { return s.endRecovery(replayed, doubtful, lost, retired) })
 }
 

@@ -3,7 +3,7 @@
 // does not know which chain is canonical, so a reorg changes nothing in it.
 //
 // Everything is appended, in arrival order and with checksums, to one log. A
-// batch costs one fsync of that and one of a small file, and each byte is written once. An index by height is
+// batch costs one fsync of that and one or two of small files, and each byte is written once. An index by height is
 // written now and then, and whatever came after is found again by replaying the
 // end of the log. Pruning deletes whole files, having first moved out the little
 // that is still needed.
@@ -88,6 +88,7 @@ type Store struct {
 	writing      sync.Mutex // guards the rest
 	active, kept *appender
 	tail         tailFile
+	stamps       stampFiles
 	keptFiles    map[segment]keptExtent
 	tally        tally // of active
 	last         segment
@@ -124,6 +125,7 @@ func Open(o Options) (*Store, error) {
 		stopping:     o.Stopping,
 		logs:         logs{dir: d, files: map[segment]vfs.File{}},
 		tail:         newTailFile(o),
+		stamps:       newStampFiles(o),
 		index:        index{dir: d, pages: map[uint64]*page{}, lost: map[uint64]*lostPage{}, prints: map[uint64][]uint32{}},
 		segmentBytes: uint32(min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)),
 	}
@@ -202,7 +204,8 @@ func (s *Store) Commit(b *Batch) error {
 				return err
 			}
 		}
-		return inOrder(func() error { return s.append(records, b.Progress.after(s.Progress())) }, s.writeTail)
+		progress := b.Progress.after(s.Progress(), s.stamps.next)
+		return inOrder(func() error { return s.append(records, progress) }, s.writeTail)
 	})
 }
 

@@ -102,6 +102,7 @@ func TestEverythingCommittedSurvivesAPowerCutAndALostIndex(t *testing.T) {
 		if lose == manifestName {
 			progress.Doubt = Damaged // it is missed at once, and a page only when it is read
 		}
+		progress.Stamp = s.Progress().Stamp // each start has its own
 		all, _ := s.Entries(0, math.MaxUint64)
 		_, err := s.Find(rival.Header.Hash())
 		if len(all) != 121 || !errors.Is(err, ErrNotFound) || held(t, s, rival) != 0 || held(t, s, invalid) != Header|Invalid || !reflect.DeepEqual(s.Progress(), progress) {
@@ -168,6 +169,7 @@ func TestACommitIsOneFsyncOfTheLogAndOneOfTheTailAndEachByteIsWrittenAboutOnce(t
 		}
 		return nil
 	})))
+	must(t, s.Commit(&Batch{Progress: &Progress{}})) // a change of the doubt or the Tip also costs a stamp
 	synced = nil
 	must(t, s.Commit(&Batch{Puts: []Put{put(1, 0, 1<<20)}, Progress: &Progress{}}))
 	want := []string{s.logs.join(s.active.segment.name()), TailPath(s.logs.path) + tempSuffix} // the names that they were made with

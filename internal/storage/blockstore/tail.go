@@ -26,18 +26,26 @@ import (
 //
 // It is overwritten and synced after each commit's own fsync and before the commit returns.
 // So it never says more than is durable, nor less than was reported as saved.
+// Whether it is itself an older copy is for its stamp to show: see stamps.go.
 
 // TailPath is where the store in a directory has its tail file.
-func TailPath(dir string) string { return filepath.Clean(dir) + ".tail" }
+func TailPath(dir string) string { return beside(dir, ".tail") }
+
+func beside(dir, suffix string) string { return filepath.Clean(dir) + suffix }
 
 // tail is what the file says.
 type tail struct {
 	place                 // where the last commit ended
 	salt                  uint32
 	doubt                 Doubt
+	stamp                 Stamp
+	clockWasMs            int64
 	tip                   *chain.Header
 	certificate, conflict *chain.Certificate
 }
+
+// tailNumberBytes is the length of the first field. Another format has another.
+const tailNumberBytes = 29
 
 // tailFile is two sectors, so that a power cut tears neither. Each is a list of fields that
 // begin with their lengths, and ends in a checksum that covers the chain's identity.
@@ -82,8 +90,9 @@ func (f *tailFile) decodeSector(sector []byte) (fields [2][]byte, ok bool) {
 func (f *tailFile) encode(t tail) []byte {
 	be := binary.BigEndian
 	numbers := be.AppendUint32(be.AppendUint32(be.AppendUint32(nil, t.salt), uint32(t.segment)), t.offset)
+	numbers = be.AppendUint64(be.AppendUint64(append(numbers, byte(t.doubt)), uint64(t.stamp)), uint64(t.clockWasMs))
 	return slices.Concat(
-		f.encodeSector(append(numbers, byte(t.doubt)), encodeTip(t.tip)),
+		f.encodeSector(numbers, encodeTip(t.tip)),
 		f.encodeSector(encodeCertificate(t.certificate), encodeCertificate(t.conflict)))
 }
 
@@ -98,12 +107,13 @@ func (f *tailFile) load() (*tail, error) {
 	}
 	first, firstSound := f.decodeSector(data)
 	second, secondSound := f.decodeSector(data[sectorBytes:])
-	if !firstSound || !secondSound {
+	if !firstSound || !secondSound || len(first[0]) != tailNumberBytes {
 		return nil, nil
 	}
 	be, numbers := binary.BigEndian, first[0]
 	t := &tail{salt: be.Uint32(numbers), doubt: Doubt(numbers[12])}
 	t.segment, t.offset = segment(be.Uint32(numbers[4:])), be.Uint32(numbers[8:])
+	t.stamp, t.clockWasMs = Stamp(be.Uint64(numbers[13:])), int64(be.Uint64(numbers[21:]))
 	var errs [3]error
 	t.tip, errs[0] = decodeTip(first[1])
 	t.certificate, errs[1] = decodeCertificate(second[0])
@@ -144,7 +154,8 @@ func (f *tailFile) close() {
 func (s *Store) writeTail() error {
 	p := s.Progress()
 	end := place{segment: s.active.segment, offset: s.active.size}
-	return s.tail.save(tail{place: end, salt: s.logs.salt, doubt: p.Doubt, tip: p.Tip, certificate: p.Certificate, conflict: p.Conflict})
+	t := tail{place: end, salt: s.logs.salt, doubt: p.Doubt, stamp: p.Stamp, clockWasMs: p.ClockWasMs, tip: p.Tip, certificate: p.Certificate, conflict: p.Conflict}
+	return inOrder(func() error { return s.tail.save(t) }, s.stamps.retire)
 }
 
 // ownEnd is where the tail says that the last commit to this store ended, or zero.
@@ -160,7 +171,6 @@ func (s *Store) ownEnd(t *tail) place {
 func (s *Store) compareTail(t *tail, m manifest, segments []segment, sound place) {
 	p, end := s.Progress(), s.ownEnd(t)
 	wasClosed := m.Next > 0 && !m.Active && sound.segment == 0
-	mayLackEnd := !wasClosed && s.damaged.Load() > 0
 	missing := t == nil && (len(m.Pages) > 0 || sound.segment > 0)
 	older := end.segment > 0 && end.before(sound, m) && refOf(t.tip) != refOf(p.Tip) && refOf(t.tip) != p.PriorTip
 	if missing || older {
@@ -171,9 +181,10 @@ func (s *Store) compareTail(t *tail, m manifest, segments []segment, sound place
 		if t.tip != nil && t.tip.Height > 0 {
 			s.report(fmt.Errorf("%s is not the directory in which block %s was saved, and that one is lost or %w", s.logs.path, t.tip.Ref(), ErrDamaged))
 		}
-		p.mergeTail(t)
-		if mayLackEnd {
-			p.Doubt |= TipLost
+		if s.stamps.holds(t.stamp) {
+			p.takeTail(t)
+		} else {
+			p.mergeTail(t)
 		}
 	case t != nil && !older && end.segment >= max(m.Next, sound.segment):
 		if sound.segment != end.segment {
@@ -187,10 +198,11 @@ func (s *Store) compareTail(t *tail, m manifest, segments []segment, sound place
 		}
 	case len(segments) == 0 && m.Next == 0: // the store is new
 	case wasClosed && t != nil: // the manifest is the last word
-	case mayLackEnd:
-		p.Doubt |= TipLost
 	default:
 		p.Doubt |= TailLost
+	}
+	if logged := s.Progress(); s.stamps.holds(logged.Stamp) && !s.stamps.holds(p.Stamp) {
+		p = logged // the tail only seemed the newer
 	}
 	if missing || older || s.damaged.Load() > 0 {
 		p.Doubt |= Damaged
@@ -250,6 +262,7 @@ func (p *Progress) mergeTail(t *tail) {
 // takeTail takes in a tail that is at least as new as the progress.
 func (p *Progress) takeTail(t *tail) {
 	p.Tip, p.Doubt, p.Conflict = t.tip, t.doubt, cmp.Or(p.Conflict, t.conflict)
+	p.Stamp, p.ClockWasMs = t.stamp, max(p.ClockWasMs, t.clockWasMs)
 	if c := t.certificate; c != nil && (p.Certificate == nil || c.Block.Height > p.Certificate.Block.Height) {
 		p.Certificate = c
 	}
