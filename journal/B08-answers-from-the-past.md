@@ -183,7 +183,8 @@ Taking the witnesses away showed that they had been hiding [B360](B360-tip-ruled
 They are those in `hearing_age_test.go`, one in `slow_clock_test.go`, three in `overlooked_witness_test.go` and five in `witness_test.go`. None allows an answer that it forbade on the same disk, but for the original directory
 in `TestEveryKindOfLoss…`, which must now be live at its former head at once. `TestANodeAnswersBelowItsFormerHeadOnlyWhereAnOldDiskMustAnswer` wanted the wrong answer, and is now `TestTwoDisksWithTheSameBytesAreToldApart`.
 `TestTheBaseIsNeverThatOfAnotherDirectorysBlocks` puts the blocks into the state's own directory, and not both into a third. In the block store, one test leaves the stamp out of its comparison,
-and the count of fsyncs is taken on a second commit. The tests of `Status.stalled` went with it.
+and the count of fsyncs is taken on a second commit. The tests of `Status.stalled` went with it. `TestAStaleStartThatHasLostAFileWaitsForAPeerOnlyIfItKnowsOfOne` takes the proof from its real nodes, and gives each a new block.
+The outside check's `state-files` damaged a fresh copy, and wanted answers with no new block. That is the disk of the wrong answer, so the copy now answers once before it is damaged. `stale-tail` runs its last node on the original files for the same reason.
 
 **Cost.** `blocks/` has format 6. A commit that moves the tip is three fsyncs, not two, and waits for the next tick of the clock if the last but one was in the same. The simulator still charges two.
 On a stopped chain, a node that has found a loss and has no proof needs `tessel db unwind`, where it used to come back, rightly or not. One whose files were dated by a clock that was far ahead needs it on a running chain too.

@@ -46,6 +46,12 @@ func newOutsideChain(t *testing.T, source *Node) *outsideChain {
 
 func (c *outsideChain) growTo(height int) {
 	c.t.Helper()
+	c.submitUpTo(height)
+	c.await(c.source)
+}
+
+func (c *outsideChain) submitUpTo(height int) {
+	c.t.Helper()
 	for len(c.headers) <= height {
 		key, value := fmt.Sprint("key", len(c.headers)), make([]byte, 5000)
 		rand.Read(value)
@@ -61,7 +67,6 @@ func (c *outsideChain) growTo(height int) {
 		}
 		c.headers = append(c.headers, b.Header)
 	}
-	c.await(c.source)
 }
 
 func (c *outsideChain) await(n *Node) {

@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestBugAFreshHeadThatFinalityRulesOutStillEndsTheStartOfADamagedNode(t *testing.T) {
-	testmark.KnownBug(t, "B370")
 	n, tip := damagedWithAShortHeadAge(t)
 	n.pass(time.Second)
 	fresh := n.world.grow(tip, 1, signedAt(n.now.Sub(epoch)), heavier(5))

@@ -65,6 +65,9 @@ def state_files(net, args):
     keys = [k for k, _ in model.entries(tip.tree)]
     for pattern, how in itertools.product(["checkpoint", "checkpoint.spare", "*.tree", "*.undo"], ["delete", "truncate", "flips"]):
         twin, what, head = copy_of(node, f"twin{len(net.nodes)}"), f"{how} {pattern}", tip
+        at(twin.start(), tip)  # a copy has no proof of its former head until it has answered
+        twin.stop(signal.SIGTERM)
+        twin.news()
         spoil(path := largest(twin, "state/" + pattern), how)
         twin.start().until(30, bool)
         for _ in range(120):

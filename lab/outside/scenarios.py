@@ -392,6 +392,9 @@ def stale_tail(net, args):
     for alone in [False] * 6 + [True]:  # copies of that disk: on default settings amid empty blocks, then with no peer to wake it
         twin = Node(net, f"twin{len(net.nodes)}", **{"allow_stale_start": True, "allow_net": "127.99.0.0/16"} if alone else {})
         shutil.copytree(node.dir, twin.dir, ignore=shutil.ignore_patterns("*.sock", "node.key"))
+        if alone:  # it needs the original files, as a damaged copy waits for a new block
+            for a, b in [(node.dir, node.dir + "~"), (twin.dir, node.dir), (node.dir + "~", twin.dir)]:
+                os.rename(a, b)
         twin.start().until(20, lambda s: s["state"] == "live")
         for _ in range(50):
             asked = random.sample(held, 100)

@@ -164,7 +164,7 @@ func (m *Monitor) headIsFresh() bool {
 	head := m.head.Node()
 	signed := time.UnixMilli(int64(head.TimeMs))
 	sinceStart := head.Height > 0 && !signed.Before(m.startByClock().Truncate(time.Millisecond))
-	wasFresh := m.floor.fresh != nil && !m.floor.fresh.Beats(head.Header)
+	wasFresh := m.floor.fresh != nil && !m.outranks(m.floor.fresh, head.Header)
 	return sinceStart && (wasFresh || !IsStale(head.Header, m.loop.Now(), m.config.MaxHeadAge))
 }
 
