@@ -1,8 +1,5 @@
 # B331. A checkpoint that is replaced amid a deep reorg can leave a sound disk looking as if it had lost data
 
-**Open.** A node is given a `--checkpoint` that rules out its chain far below the head, loses power while it links that, and is started with another. It can then say that it has lost data, and refuse queries
-until a new block is signed, in spite of `--allow-stale-start`. No answer is wrong, and on a running chain the next block ends it. Keep a checkpoint until the node has gone live with it.
-
 ## How it showed
 
 Found by a reviewer of the fix of B303.
@@ -16,13 +13,17 @@ So nothing showed why those blocks were gone, and the state was far above the sa
 
 ## Fix
 
-None yet. Having `trunkIsRuledOut` judge every state, and by the runs in memory, did not help: the new checkpoint is not among them until the state has been placed.
-Judging by the new checkpoint itself was not tried, as a wrong one could then hide a real loss. Left to try: flush the unwound state before deleting blocks that it had passed.
+The progress keeps the greatest height that any tip has had (`HighestTip`). If the start has [proved](B08-answers-from-the-past.md#the-stamps) that record to be the latest, a state up to that height shows no loss, whatever has ruled its branch out.
+So nothing need show why the blocks are gone, and deleting them need not wait for the state to be flushed.
+
+A record without that proof is judged as before, since the state may be all that shows it to be an older copy. So a copy that is taken after such a power cut, and started with another checkpoint, still waits for a new block.
+
+Having `trunkIsRuledOut` judge every state, and by the runs in memory, did not help: the new checkpoint is not among them until the state has been placed.
 
 ## Tests
 
-`TestAStateThatANewCheckpointRulesOutShowsNoLoss` is the first case, and is expected to fail. Real processes were not tried.
+`TestAStateThatANewCheckpointRulesOutShowsNoLoss` is the first case, and was expected to fail. Real processes were not tried.
 
 ## Cost
 
-None yet.
+One more number in the progress.

@@ -233,7 +233,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B302](B302-answers-taken-back-on-a-trunk.md) | In a very long stall of finality, a rebuild or a start could end below the former head | fixed |
 | [B303](B303-start-amid-linking-a-trunk.md) | A start amid the linking of a trunk took a sound disk for one that had lost data, and saved blocks were asked for again | fixed |
 | [B330](B330-refuted-head-comes-back.md) | After a skip, a node could refuse for a former head that it had already refuted | fixed |
-| [B331](B331-checkpoint-replaced-amid-a-reorg.md) | A checkpoint that is replaced amid a deep reorg can leave a sound disk looking as if it had lost data | **open** |
+| [B331](B331-checkpoint-replaced-amid-a-reorg.md) | A checkpoint that is replaced amid a deep reorg can leave a sound disk looking as if it had lost data | fixed |
 | [B315](B315-closed-for-a-call.md) | A subscriber that made a small call could be closed as stalled | fixed |
 | [B310](B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | partly open |
 | [B311](B311-reads-that-look-like-a-full-uplink.md) | Peers that kept old blocks being read kept recent ones from the others | fixed |

@@ -25,7 +25,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2 |
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | open | 5 |
 | [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | open | 5 |
-| [B331](B331-checkpoint-replaced-amid-a-reorg.md) | A checkpoint that is replaced amid a deep reorg can leave a sound disk looking as if it had lost data | open | 2 |
 
 ## Not yet settled
 

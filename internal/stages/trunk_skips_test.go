@@ -192,6 +192,5 @@ func TestAFormerHeadStaysRefutedWhenItComesIntoTheTree(t *testing.T) {
 
 // The first checkpoint deletes some of the state's blocks, and the power is cut before that is unwound on disk.
 func TestAStateThatANewCheckpointRulesOutShowsNoLoss(t *testing.T) {
-	testmark.KnownBug(t, "B331")
 	tellSkipStory(t, 110, 0, false, false, 154)
 }

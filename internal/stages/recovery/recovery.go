@@ -129,11 +129,18 @@ func (r *Recovery) outranTip(found chain.Ref) bool {
 	if n := r.tree.Get(found); n != nil && n.Dead() { // the block is not lost, but ruled out
 		return false
 	}
+	// Only the latest record can vouch that the state is merely on a branch which has lost.
+	p, highest := r.store.Progress(), uint64(0)
+	proven := !p.Doubt.Has(blockstore.Unproven)
+	if proven {
+		highest = p.HighestTip
+	}
 	// A crash can leave the state ahead of the saved blocks, but only by the few that were in memory.
-	p := r.store.Progress()
-	farAhead := r.head.HasState() && found.Height > r.tree.BestReady().Height+maxUnsaved
-	unconfirmed := p.Tip == nil || p.Doubt.Has(blockstore.TailLost)
+	farAhead := r.head.HasState() && found.Height > max(r.tree.BestReady().Height, highest)+maxUnsaved
+	unconfirmed := p.Tip == nil || (p.Doubt.Has(blockstore.TailLost) && !proven)
 	switch {
+	case found.Height <= highest:
+		return false
 	case unconfirmed && (r.awaited > 0 || farAhead):
 		return true
 	case p.Tip == nil:
@@ -142,7 +149,7 @@ func (r *Recovery) outranTip(found chain.Ref) bool {
 		return found.Height > p.Tip.Height
 	}
 	// A state that left the final chain may have been on a branch that finality has deleted.
-	return r.head.HasState() && r.head.Height() >= r.finality.Runs()[0].Last && found.Height > max(p.Tip.Height, r.head.Height())+maxUnsaved
+	return r.head.HasState() && r.head.Height() >= r.finality.Runs()[0].Last && found.Height > max(p.Tip.Height, r.head.Height(), highest)+maxUnsaved
 }
 
 // Step looks for it again in a job, if the node has lost its state.

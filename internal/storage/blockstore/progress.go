@@ -38,6 +38,9 @@ type Progress struct {
 	// PriorTip is the Tip before the last commit that changed it, which the store fills in.
 	// A crash leaves the tail file with one of the two.
 	PriorTip chain.Ref `json:",omitzero"`
+	// HighestTip is the greatest height that any Tip has had, which the store fills in. The state
+	// on disk may still be up there, on a branch that has since lost and been deleted.
+	HighestTip uint64 `json:",omitempty"`
 	// Stamp shows whether the Tip, the doubt and the certificates are the latest. The store fills it in.
 	Stamp Stamp `json:",omitempty"`
 	// ClockWasMs is a Unix time that the clock had reached before a start found it set back, or zero.
@@ -106,6 +109,7 @@ func (p *Progress) after(last Progress, newStamp func() Stamp) *Progress {
 	}
 	next := *p
 	next.PriorTip, next.Stamp = last.PriorTip, last.Stamp
+	next.HighestTip = max(last.HighestTip, refOf(p.Tip).Height)
 	if refOf(p.Tip) != refOf(last.Tip) {
 		next.PriorTip = refOf(last.Tip)
 	}
