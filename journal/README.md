@@ -241,7 +241,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B350](B350-halt-forgotten-beside-a-damaged-state.md) | A node with a damaged state that halted at an invalid final block went live beyond it after a restart | fixed |
 | [B351](B351-late-block-during-the-hearing.md) | A late block undid the fresh head of a damaged node that was hearing its peers out | fixed |
 | [B370](B370-fresh-head-ruled-out.md) | A damaged node keeps refusing if finality rules out its fresh head while it hears its peers out | **open** |
-| [B371](B371-damaged-state-below-finality.md) | A damaged state that finality has passed makes a node wait for a fresh block | **open** |
+| [B371](B371-damaged-state-below-finality.md) | A damaged state that finality has passed makes a node wait for a fresh block | fixed |
 | [B405](B405-pruned-below-a-state-on-a-lost-branch.md) | A pruned node deleted blocks that its state on disk still needed | fixed |
 | [B421](B421-sequencer-on-a-pruned-node.md) | After one crash a sequencer could never be opened again on its pruned node | fixed |
 | [B423](B423-rivals-of-a-standby.md) | After a reorg to a lighter final branch, a sequencer signed rivals of a standby's blocks | fixed |

@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // The state is at block 20, below the checkpoint, and so shows nothing that the node could have lost.
 func TestBugADamagedStateBelowTheCheckpointDoesNotMakeANodeWaitForAFreshBlock(t *testing.T) {
-	testmark.KnownBug(t, "B371")
 	w := newWorld()
 	tip := w.grow(w.genesis, 90, signedAt(-time.Hour))
 	from := source(t, w, tip)

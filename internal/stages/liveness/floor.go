@@ -157,7 +157,7 @@ func (m *Monitor) FoundState(at chain.Ref) {
 	switch {
 	case !f.damaged:
 		f.found = append(f.found, at) // the replay may yet find a loss
-	case m.tipIsLost() || at.Height == 0:
+	case m.tipIsLost() || at.Height <= m.finality.Runs()[0].Last:
 	case f.atStart != nil && f.atStart.Ref() == at:
 	case n != nil && (n.Ready() || n.Dead()):
 	case f.atStart == nil || (n == nil && at.Height > f.atStart.Height):
