@@ -1,5 +1,8 @@
 # B246. A header that nobody supplies keeps a damaged node refusing
 
+**Partly open.** A node that has found damage and has no proof of its former head, such as a copy that was made file by file while its node ran, refuses queries while it knows of a heavier signed header whose blocks nobody supplies.
+The header must be from before the start, or be shown in the first 16 s of listening. That lasts until the chain outweighs it, finality rules it out, or the operator runs `tessel db unwind`. No answer is wrong.
+
 ## How it showed
 
 Found by a reviewer of the fix of B08, and the outside check.
@@ -17,14 +20,14 @@ The fix of B08 takes every known header for a witness of the former head, since 
 A node can now prove that its record of the former head is the latest, by [the stamps of B08](B08-answers-from-the-past.md#the-stamps). After a loss it then regains that head, and heeds no other header.
 
 A node without that proof, such as a damaged copy, still waits until its head is as good as every older header, or that is ruled out. It must: one that answered at the header, and had its files put back, cannot be told from it.
-`tessel db unwind` ends that wait.
+So this part cannot be had together with B08, and the refusal was chosen. The storm of seed 36001 met it once, on such a copy, and the outside check counts it as broken.
 
 Two earlier fixes dropped a header once every known node had been heard and none stood by it, the second with a new field, `Status.stalled`. That never applied in a large network, and let B08's wrong answer back in. Both are gone.
 Two smaller changes stay. An address at which another id has answered counts as heard, and a node that a loss holds back asks each bootstrap for a slot.
 
 ## Tests
 
-`TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnAStoppedChain` and `…OnARunningChain` were expected to fail, and pass. `TestANodeThatNeverGotABlockCanHaveTheDiskOfOneThatAnsweredAtIt` holds the node without proof to refuse.
+`TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnAStoppedChain` and `…OnARunningChain` were expected to fail, and pass. `TestANodeThatNeverGotABlockCanHaveTheDiskOfOneThatAnsweredAtIt` holds the node without proof to refuse, and `…KeepsADamagedCopyRefusing` is expected to fail.
 The last two tests in `peerset/everyone_test.go` hold the smaller changes. `TestAfterALossAHeaderThatNobodyStandsByHoldsNoNodeBack` and `fetch/standing_test.go` were deleted with what they tested.
 
 ## Cost

@@ -190,7 +190,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | **open** |
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | **open** |
 | [B245](B245-no-floor-after-a-snapshot.md) | A node that had just fetched its state kept no record of its head | fixed |
-| [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | fixed |
+| [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | partly open |
 | [B250](B250-keys-that-share-a-prefix.md) | A crowded server could not export two large values whose paths share 64 bits | fixed |
 | [B251](B251-copies-of-an-answer.md) | A crowd can have a slow client of plain streams ended for the copies of its answer | fixed |
 | [B255](B255-stale-checkpoint-over-its-spare.md) | A stale or foreign checkpoint was written over its sound spare | fixed |

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // The node has all its blocks, and was answering beside this header before it stopped.
@@ -26,6 +27,12 @@ func TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnAStoppedChain(t 
 // The node needs no stale start for that, and follows every new block meanwhile.
 func TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnARunningChain(t *testing.T) {
 	runningBesideAHeavyHeader(t, "state/checkpoint").wantMode(stages.Live)
+}
+
+// Without its stamps the node is as a copy, and cannot show that it never was at that header.
+func TestBugAHeaderThatNobodySuppliesKeepsADamagedCopyRefusing(t *testing.T) {
+	testmark.KnownBug(t, "B246")
+	runningBesideAHeavyHeader(t, "state/checkpoint", "blocks.stamp0", "blocks.stamp1").wantMode(stages.Live)
 }
 
 func TestAHeaderThatNobodySuppliesHoldsNoSoundNodeBackOnARunningChain(t *testing.T) {
