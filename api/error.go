@@ -4,24 +4,31 @@ import "fmt"
 
 // Error is a JSON-RPC error. Under errors.Is, two are equal if their codes are.
 type Error struct {
-	Code    int    `json:"code"`
-	Message string `json:"message"`
+	Code    int       `json:"code"`
+	Message string    `json:"message"`
+	Data    ErrorData `json:"data,omitzero"`
+}
+
+// ErrorData is what a program may need to know of an error besides its code.
+type ErrorData struct {
+	// Behind comes with ErrPruned from a node that lacks a subscriber's blocks, but may yet get them.
+	Behind bool `json:"behind,omitzero"`
 }
 
 // The errors of JSON-RPC 2.0, and then Tessel's own.
 var (
-	ErrParse          = &Error{-32700, "not JSON"}
-	ErrInvalidRequest = &Error{-32600, "invalid request"}
-	ErrNoMethod       = &Error{-32601, "no such method"}
-	ErrInvalidParams  = &Error{-32602, "invalid parameters"}
-	ErrInternal       = &Error{-32603, "internal error"}
+	ErrParse          = &Error{Code: -32700, Message: "not JSON"}
+	ErrInvalidRequest = &Error{Code: -32600, Message: "invalid request"}
+	ErrNoMethod       = &Error{Code: -32601, Message: "no such method"}
+	ErrInvalidParams  = &Error{Code: -32602, Message: "invalid parameters"}
+	ErrInternal       = &Error{Code: -32603, Message: "internal error"}
 
-	ErrRejected = &Error{-32000, "rejected"}
-	ErrNotLive  = &Error{-32001, "not live"}
-	ErrUnknown  = &Error{-32002, "unknown or not yet here"}
-	ErrTooOld   = &Error{-32003, "older than maxAgeMs"}
-	ErrPruned   = &Error{-32004, "no longer retained"}
-	ErrLimit    = &Error{-32005, "over a limit"}
+	ErrRejected = &Error{Code: -32000, Message: "rejected"}
+	ErrNotLive  = &Error{Code: -32001, Message: "not live"}
+	ErrUnknown  = &Error{Code: -32002, Message: "unknown or not yet here"}
+	ErrTooOld   = &Error{Code: -32003, Message: "older than maxAgeMs"}
+	ErrPruned   = &Error{Code: -32004, Message: "no longer retained"}
+	ErrLimit    = &Error{Code: -32005, Message: "over a limit"}
 )
 
 func (e *Error) Error() string { return e.Message }
@@ -34,5 +41,5 @@ func (e *Error) Is(target error) bool {
 
 // With returns the same error with details added.
 func (e *Error) With(format string, args ...any) *Error {
-	return &Error{e.Code, e.Message + ": " + fmt.Sprintf(format, args...)}
+	return &Error{Code: e.Code, Message: e.Message + ": " + fmt.Sprintf(format, args...), Data: e.Data}
 }

@@ -27,7 +27,11 @@ const (
 	longestPause = time.Second
 	// denseBlocks of the newest are all named when resuming, and then ever fewer.
 	denseBlocks = 16
+	// mostDenseBlocks are, once a node has found none of those. Nodes take a list of 4,096.
+	mostDenseBlocks = 4000
 )
+
+var errSilent = fmt.Errorf("the node has gone silent: %w", context.DeadlineExceeded)
 
 // Follower follows the changes of a chain through failures of nodes, connections and
 // load balancers, without missing or repeating a block. Set its fields, and then call
@@ -41,8 +45,9 @@ type Follower struct {
 	// it up to date, and tells each node which block is final.
 	Applied []chain.Ref
 	// Silence is how long a node may say nothing before another is tried, which costs
-	// only a reconnection. It is also how long every node must have said that the
-	// blocks are no longer retained before Next gives up. Zero is DefaultSilence.
+	// only a reconnection. Next gives up once every node has said that the blocks are no
+	// longer retained, and none has said anything else for that long. A node that is only
+	// behind does not count. Zero is DefaultSilence.
 	Silence time.Duration
 	// Retrying, if set, hears of each failure that Next will try to get past.
 	Retrying func(error)
@@ -59,23 +64,31 @@ func (f *Follower) Next(ctx context.Context) (api.ChangeEvent, error) {
 		return api.ChangeEvent{}, errors.New("a Follower needs a node, and a final block to start from")
 	}
 	silence := cmp.Or(f.Silence, DefaultSilence)
-	var prunedSince time.Time // a node that is merely behind says the same for a moment
+	var prunedSince time.Time // a node on another branch says the same for a moment
+	refusals := 0             // since then
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		event, err := f.next(ctx, silence)
+		dense := denseBlocks
+		if refusals > 0 {
+			dense = mostDenseBlocks
+		}
+		event, err := f.next(ctx, silence, dense)
 		if err == nil {
 			return event, nil
 		}
 		f.Close()
-		pruned := errors.Is(err, api.ErrPruned)
-		if pruned && prunedSince.IsZero() {
+		if refusals == 0 {
 			prunedSince = time.Now()
-		} else if !pruned {
-			prunedSince = time.Time{}
 		}
+		refusals++
+		if !isLostForGood(err) {
+			refusals = 0
+		}
+		// The first refusal was of the short list, so that node is asked again.
+		nobodyRetains := refusals > len(f.Nodes) && time.Since(prunedSince) > silence
 		switch {
 		case ctx.Err() != nil:
 			return api.ChangeEvent{}, ctx.Err()
-		case errors.Is(err, api.ErrInvalidParams), pruned && time.Since(prunedSince) > silence:
+		case errors.Is(err, api.ErrInvalidParams), nobodyRetains:
 			return api.ChangeEvent{}, err
 		case f.Retrying != nil:
 			f.Retrying(err)
@@ -87,9 +100,15 @@ func (f *Follower) Next(ctx context.Context) (api.ChangeEvent, error) {
 	}
 }
 
-func (f *Follower) next(ctx context.Context, silence time.Duration) (api.ChangeEvent, error) {
+// isLostForGood reports whether a node has said that it lacks the blocks, and will not get them.
+func isLostForGood(err error) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && refusal.Is(api.ErrPruned) && !refusal.Data.Behind
+}
+
+func (f *Follower) next(ctx context.Context, silence time.Duration, dense int) (api.ChangeEvent, error) {
 	for {
-		event, err := f.receive(ctx, silence)
+		event, err := f.receive(ctx, silence, dense)
 		if err != nil {
 			return event, err
 		}
@@ -100,23 +119,30 @@ func (f *Follower) next(ctx context.Context, silence time.Duration) (api.ChangeE
 	}
 }
 
-func (f *Follower) receive(ctx context.Context, silence time.Duration) (_ api.ChangeEvent, err error) {
+func (f *Follower) receive(ctx context.Context, silence time.Duration, dense int) (api.ChangeEvent, error) {
 	if f.pending != nil {
 		event := *f.pending
 		f.pending = nil
 		return event, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, silence)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(silence, func() { cancel(errSilent) })
+	defer timer.Stop()
+	var event api.ChangeEvent
+	var err error
 	if f.stream == nil {
 		node := f.Nodes[f.turn%len(f.Nodes)]
 		f.turn++
-		f.stream, err = node.ResumeChanges(ctx, f.Filter, f.Applied[0], f.locator()...)
-		if err != nil {
-			return api.ChangeEvent{}, err
-		}
+		f.stream, err = node.ResumeChanges(ctx, f.Filter, f.Applied[0], f.locator(dense)...)
 	}
-	return f.stream.Next(ctx)
+	if err == nil {
+		event, err = f.stream.next(ctx, func() { timer.Reset(silence) })
+	}
+	if err != nil && context.Cause(ctx) == errSilent {
+		err = errSilent
+	}
+	return event, err
 }
 
 // follow moves Applied along an event, or along the Rewind that must come before it.
@@ -147,11 +173,11 @@ func (f *Follower) find(hash chain.Hash) int {
 	return slices.IndexFunc(f.Applied, func(block chain.Ref) bool { return block.Hash == hash })
 }
 
-// locator names the newest blocks, ever fewer of the older ones, and the final one.
-func (f *Follower) locator() (hashes []chain.Hash) {
+// locator names so many of the newest blocks, ever fewer of the older ones, and the final one.
+func (f *Follower) locator(dense int) (hashes []chain.Hash) {
 	for i, step := len(f.Applied)-1, 1; i > 0; i -= step {
 		hashes = append(hashes, f.Applied[i].Hash)
-		if len(hashes) >= denseBlocks {
+		if len(hashes) >= dense {
 			step *= 2
 		}
 	}

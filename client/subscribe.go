@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
+	"slices"
 
 	"github.com/coder/websocket"
 	"github.com/go-json-experiment/json"
@@ -63,7 +65,7 @@ func (s *Subscription[Event]) start(ctx context.Context, params api.Subscription
 		return err
 	}
 	var r reply
-	err = s.read(ctx, &r)
+	err = s.read(ctx, &r, func() {})
 	switch {
 	case err != nil:
 		return err
@@ -77,7 +79,10 @@ func (s *Subscription[Event]) start(ctx context.Context, params api.Subscription
 
 // Next waits for the next event. After an error the subscription is over. If the node
 // ended it, the error is an *api.Error that says why.
-func (s *Subscription[Event]) Next(ctx context.Context) (Event, error) {
+func (s *Subscription[Event]) Next(ctx context.Context) (Event, error) { return s.next(ctx, func() {}) }
+
+// next is Next, and calls heard whenever a part of the event has come.
+func (s *Subscription[Event]) next(ctx context.Context, heard func()) (Event, error) {
 	var notification struct {
 		Params struct {
 			Result *Event     `json:"result"`
@@ -85,7 +90,7 @@ func (s *Subscription[Event]) Next(ctx context.Context) (Event, error) {
 		} `json:"params"`
 	}
 	var none Event
-	err := s.read(ctx, &notification)
+	err := s.read(ctx, &notification, heard)
 	switch {
 	case err != nil:
 		return none, err
@@ -97,9 +102,20 @@ func (s *Subscription[Event]) Next(ctx context.Context) (Event, error) {
 	return *notification.Params.Result, nil
 }
 
-func (s *Subscription[Event]) read(ctx context.Context, into any) error {
-	_, message, err := s.conn.Read(ctx)
-	if err != nil {
+// partBytes is how much is read at once. A read returns only when it is full, or a frame ends.
+const partBytes = 4 << 10
+
+func (s *Subscription[Event]) read(ctx context.Context, into any, heard func()) error {
+	_, r, err := s.conn.Reader(ctx)
+	var message []byte
+	for err == nil {
+		heard()
+		message = slices.Grow(message, partBytes)
+		var n int
+		n, err = r.Read(message[len(message):][:partBytes])
+		message = message[:len(message)+n]
+	}
+	if err != io.EOF {
 		return err
 	}
 	return json.Unmarshal(message, into)

@@ -39,7 +39,9 @@ func (f *Feed) resumePoint(ctx context.Context, final chain.Ref, after []chain.H
 	case status.Mode != stages.Live: // the blocks may yet come
 		return nil, api.ErrNotLive.With("%s: %s", status.Mode, status.Reason)
 	case !held:
-		return nil, api.ErrPruned.With("the finalized block, %s, is not on this node's chain, which ends at %s", final, status.Head.Ref())
+		err := api.ErrPruned.With("the finalized block, %s, is not on this node's chain, which ends at %s", final, status.Head.Ref())
+		err.Data.Behind = final.Height > status.Head.Height || (status.Stale && final.Height > status.Finalized.Height)
+		return nil, err
 	}
 	return nil, api.ErrPruned.With("no block in after is on this node's chain from block %d to %d", lowest, status.Head.Height)
 }

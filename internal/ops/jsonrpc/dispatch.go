@@ -245,7 +245,7 @@ func encode(out *bytes.Buffer, value any) error {
 // ErrorOf returns a method's error as its caller will see it.
 func ErrorOf(err error) *api.Error {
 	if known, ok := errors.AsType[*api.Error](err); ok {
-		return &api.Error{Code: known.Code, Message: err.Error()}
+		return &api.Error{Code: known.Code, Message: err.Error(), Data: known.Data}
 	}
 	return api.ErrInternal.With("%v", err)
 }

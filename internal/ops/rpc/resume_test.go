@@ -271,3 +271,25 @@ func TestASubscriberIsTakenBackOverOneBlockThatDeletedManyLargeValues(t *testing
 	removed := give(r, append(trunk, tr.signWrites(tip, deletions))...)
 	tr.reorgUnder(1, removed, tr.sign(tip, 1, 100)[0])
 }
+
+// Behind a balancer, the node that has the blocks may be away while others answer.
+func TestAFollowerWaitsForANodeThatIsOnlyBehind(t *testing.T) {
+	r := start(t)
+	tr, genesis := newTree(r)
+	trunk := tr.sign(genesis, 4, 1)
+	give(r, trunk[0])
+	follower := &client.Follower{Nodes: []*client.Client{r.Client}, Applied: []chain.Ref{trunk[2].Header.Ref()}, Silence: 100 * time.Millisecond}
+	defer follower.Close()
+	refusals := 0
+	follower.Retrying = func(err error) {
+		if errors.Is(err, api.ErrPruned) {
+			refusals++
+		}
+		if refusals == 7 { // the pauses so far add up to several times Silence
+			give(r, trunk[1:]...)
+		}
+	}
+	if event, err := follower.Next(t.Context()); err != nil || event.Hash != trunk[3].Header.Hash() {
+		t.Errorf("after %d refusals it got %+v, %v", refusals, event, err)
+	}
+}

@@ -1,0 +1,106 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
+)
+
+const (
+	subscribed = `{"result":1}`
+	pruned     = `{"error":{"code":-32004,"message":"no longer retained"}}`
+)
+
+// scriptedNode reads a subscriber's call, and leaves the rest to a script.
+func scriptedNode(t *testing.T, script func(ctx context.Context, conn *websocket.Conn, call string)) *client.Client {
+	return impostor(t, func(w http.ResponseWriter, r *http.Request) {
+		conn, err := websocket.Accept(w, r, nil)
+		if err != nil {
+			return
+		}
+		defer conn.CloseNow()
+		_, call, _ := conn.Read(r.Context())
+		script(r.Context(), conn, string(call))
+		conn.Read(r.Context())
+	})
+}
+
+func say(ctx context.Context, conn *websocket.Conn, messages ...string) {
+	for _, m := range messages {
+		conn.Write(ctx, websocket.MessageText, []byte(m))
+	}
+}
+
+func blockAt(height uint64) chain.Ref {
+	return chain.Ref{Height: height, Hash: chain.Hash{1, byte(height)}}
+}
+
+func hexOf(h chain.Hash) string { return fmt.Sprintf("0x%x", h[:]) }
+
+func applyAfter(parent chain.Ref) string {
+	return fmt.Sprintf(`{"params":{"result":{"type":"apply","height":%d,"hash":"%s","parent":"%s"}}}`,
+		parent.Height+1, hexOf(chain.Hash{2}), hexOf(parent.Hash))
+}
+
+func wantEvent(t *testing.T, f *client.Follower) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	defer f.Close()
+	if _, err := f.Next(ctx); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFollowerAsksEveryNodeBeforeItGivesUp(t *testing.T) {
+	f := &client.Follower{Applied: []chain.Ref{blockAt(0)}, Silence: 300 * time.Millisecond}
+	for range 7 {
+		f.Nodes = append(f.Nodes, scriptedNode(t, func(ctx context.Context, conn *websocket.Conn, _ string) { say(ctx, conn, pruned) }))
+	}
+	f.Nodes = append(f.Nodes, scriptedNode(t, func(ctx context.Context, conn *websocket.Conn, _ string) {
+		say(ctx, conn, subscribed, applyAfter(blockAt(0)))
+	}))
+	wantEvent(t, f)
+}
+
+func TestAFollowerNamesEveryBlockBeforeItGivesUp(t *testing.T) {
+	fork := blockAt(60) // the node lacks the later blocks, and has pruned the earlier ones
+	f := &client.Follower{Silence: time.Second}
+	for height := range uint64(100) {
+		f.Applied = append(f.Applied, blockAt(height))
+	}
+	f.Nodes = append(f.Nodes, scriptedNode(t, func(ctx context.Context, conn *websocket.Conn, call string) {
+		if strings.Contains(call, hexOf(fork.Hash)) {
+			say(ctx, conn, subscribed, applyAfter(fork))
+		} else {
+			say(ctx, conn, pruned)
+		}
+	}))
+	wantEvent(t, f)
+}
+
+func TestAFollowerWaitsForAnEventThatIsStillArriving(t *testing.T) {
+	const silence = time.Second
+	node := scriptedNode(t, func(ctx context.Context, conn *websocket.Conn, _ string) {
+		say(ctx, conn, subscribed)
+		w, err := conn.Writer(ctx, websocket.MessageText)
+		if err != nil {
+			return
+		}
+		defer w.Close()
+		for range 40 {
+			fmt.Fprint(w, strings.Repeat(" ", 16<<10))
+			time.Sleep(silence / 20)
+		}
+		fmt.Fprint(w, applyAfter(blockAt(0)))
+	})
+	wantEvent(t, &client.Follower{Nodes: []*client.Client{node}, Applied: []chain.Ref{blockAt(0)}, Silence: silence})
+}
