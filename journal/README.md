@@ -247,3 +247,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B423](B423-rivals-of-a-standby.md) | After a reorg to a lighter final branch, a sequencer signed rivals of a standby's blocks | fixed |
 | [B360](B360-tip-ruled-out-on-another-branch.md) | A tip that was ruled out took the floor of another branch with it | fixed |
 | [B370](B370-fresh-head-ruled-out.md) | A damaged node keeps refusing if finality rules out its fresh head while it hears its peers out | fixed |
+| [B422](B422-follower-gives-up.md) | `client.Follower` gave up though a node retained the blocks | fixed |
+| [B424](B424-follower-on-a-slow-link.md) | On a slow link `client.Follower` hung for ever at one large block | fixed |
+| [B425](B425-text-keys-and-frozen-blocks.md) | `tessel get` proved another key's value, and the Ethereum example exited after a reorg | fixed |

@@ -55,6 +55,10 @@ func (c *getCommand) Run(ctx context.Context, from *sources, out io.Writer) erro
 	}
 	keys := make([][]byte, len(c.Keys))
 	for i, text := range c.Keys {
+		// The parser of flags has already replaced any byte that is not UTF-8.
+		if strings.ContainsRune(text, utf8.RuneError) {
+			return fmt.Errorf("key %q is not plain UTF-8 text; give it as 0x hex", text)
+		}
 		keys[i] = []byte(text)
 		if strings.HasPrefix(text, "0x") {
 			if err := (*chain.Bytes)(&keys[i]).UnmarshalText([]byte(text)); err != nil {

@@ -65,3 +65,11 @@ func TestGetRefusesAnOldBlockAsTheLatestOrTheFinalized(t *testing.T) {
 	s.expect(get+" --block 1", "hello is absent")
 	s.expect(get+" --max-age 0", "hello is absent")
 }
+
+func TestGetRefusesATextKeyThatItCannotReadExactly(t *testing.T) {
+	s := newShell(t)
+	text, err := json.Marshal(refchain.NewNetwork(1).Genesis)
+	s.check(err)
+	s.write("genesis.json", string(text))
+	s.expect("get --genesis genesis.json --rpc 127.0.0.1:1 a\xff", "error: ", "0x hex")
+}

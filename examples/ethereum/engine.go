@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/eth/catalyst"
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
 	"github.com/ethereum/go-ethereum/eth/tracers"
+	"github.com/ethereum/go-ethereum/ethdb"
 	gethnode "github.com/ethereum/go-ethereum/node"
 	"github.com/ethereum/go-ethereum/p2p"
 	"github.com/ethereum/go-ethereum/rpc"
@@ -28,6 +29,7 @@ import (
 // by its usual JSON-RPC, and builds a block when it is told to.
 type engine struct {
 	stack  *gethnode.Node
+	db     ethdb.Database
 	chain  *core.BlockChain
 	beacon *catalyst.SimulatedBeacon
 	update atomic.Pointer[tracing.StateUpdate] // of the last block that was executed
@@ -67,7 +69,7 @@ func newEngine(dir string, genesis *core.Genesis, key *ecdsa.PrivateKey, port in
 	if err != nil {
 		return nil, err
 	}
-	e.chain = backend.BlockChain()
+	e.db, e.chain = backend.ChainDb(), backend.BlockChain()
 	e.beacon, err = catalyst.NewSimulatedBeacon(0, common.Address{}, backend)
 	if err != nil {
 		return nil, err
@@ -105,7 +107,8 @@ func (e *engine) build() (*types.Block, error) {
 
 // rewind makes an ancestor the head, and drops all transactions that are not in its chain.
 func (e *engine) rewind(number uint64) error {
-	_, err := e.chain.SetCanonical(e.chain.GetBlockByNumber(number))
+	// The beacon calls every 32nd block final, and those up to it are soon frozen. Only SetHead takes them back.
+	err := e.chain.SetHead(number)
 	e.beacon.Rollback()
 	return err
 }

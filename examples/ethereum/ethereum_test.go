@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -354,4 +355,19 @@ func (r *rig) expectRoot(want chain.Hash) {
 			r.Errorf("node %d has the state root %s, want %s", i, header.StateRoot, want)
 		}
 	}
+}
+
+// Once a minute go-ethereum moves the blocks that its own beacon calls final to its freezer.
+func TestAReorgTakesBackBlocksThatTheEngineHasFrozen(t *testing.T) {
+	r := newRig(t, developmentGenesis())
+	r.advance(24)
+	r.send(&payee, 42, nil)
+	r.advance(15)
+	db := reflect.ValueOf(r.rollup.engine.db).Elem().FieldByName("Database").Interface() // inside the node's wrapper
+	r.check(db.(interface{ Freeze() error }).Freeze())
+	r.check(r.sequencer.Client().Call(nil, "dev_reorg", 20))
+	r.advance(1)
+	r.awaitTip()
+	r.expectNumber(22)
+	r.expect(payee, nil, view{balance: "0"})
 }
