@@ -40,7 +40,7 @@ func invalid(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))
 }
 
-// Write is one entry of a diff. A nil Value deletes the key.
+// Write is one entry of a diff. A nil Value deletes the key, and an empty one is invalid.
 type Write struct{ Key, Value []byte }
 
 // EncodedBytes is how much of a diff the write takes.
@@ -49,7 +49,11 @@ func (w Write) EncodedBytes() int { return WriteOverheadBytes + len(w.Key) + len
 // Append adds the write to the encoding of a diff.
 func (w Write) Append(raw []byte) []byte {
 	raw = binary.BigEndian.AppendUint16(raw, uint16(len(w.Key)))
-	raw = binary.BigEndian.AppendUint32(raw, uint32(len(w.Value)))
+	valueLen := uint32(len(w.Value))
+	if w.Value != nil && valueLen == 0 {
+		valueLen = MaxValueBytes + 1 // malformed, as a length of zero would delete the key
+	}
+	raw = binary.BigEndian.AppendUint32(raw, valueLen)
 	return append(append(raw, w.Key...), w.Value...)
 }
 

@@ -371,3 +371,19 @@ func TestAReorgTakesBackBlocksThatTheEngineHasFrozen(t *testing.T) {
 	r.expectNumber(22)
 	r.expect(payee, nil, view{balance: "0"})
 }
+
+func TestAStorageSlotIsReadAsGoEthereumReadsIt(t *testing.T) {
+	genesis := developmentGenesis()
+	genesis.Alloc[payee] = types.Account{Balance: big.NewInt(1), Nonce: 1, Storage: map[common.Hash]common.Hash{word(8): word(1), word(10): word(2), word(16): word(3)}}
+	r := newRig(t, genesis)
+	r.advance(1)
+	r.awaitTip()
+	for _, slot := range []string{"0x10", "10", "010", "a", "0x", "0b1000", "-1", "0x1_0"} {
+		var got, want string
+		err := r.readers[0].Client().Call(&got, "eth_getStorageAt", payee, slot, "latest")
+		refusal := r.sequencer.Client().Call(&want, "eth_getStorageAt", payee, slot, "latest")
+		if got != want || (err == nil) != (refusal == nil) {
+			t.Errorf("slot %q: %s, %v; go-ethereum says %s, %v", slot, got, err, want, refusal)
+		}
+	}
+}

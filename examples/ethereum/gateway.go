@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"math/big"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -48,11 +50,12 @@ func (g gateway) GetCode(ctx context.Context, address common.Address, at rpc.Blo
 
 // GetStorageAt takes the slot as a string, since clients send both 0x0 and all 32 bytes.
 func (g gateway) GetStorageAt(ctx context.Context, address common.Address, slot string, at rpc.BlockNumber) (common.Hash, error) {
-	position, ok := new(big.Int).SetString(slot, 0)
-	if !ok || position.Sign() < 0 || position.BitLen() > 8*common.HashLength {
-		return common.Hash{}, errors.New("a storage slot is a number of up to 32 bytes, such as 0x0")
+	digits := strings.TrimPrefix(strings.ToLower(slot), "0x")
+	position, err := hex.DecodeString(strings.Repeat("0", len(digits)%2) + digits)
+	if err != nil || len(position) > common.HashLength {
+		return common.Hash{}, errors.New("a storage slot is a hex number of up to 32 bytes, such as 0x0")
 	}
-	_, value, err := g.get(ctx, at, slotKey(address, crypto.Keccak256Hash(common.BigToHash(position).Bytes())))
+	_, value, err := g.get(ctx, at, slotKey(address, crypto.Keccak256Hash(common.BytesToHash(position).Bytes())))
 	return common.BytesToHash(value), err
 }
 
