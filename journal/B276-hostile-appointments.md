@@ -18,7 +18,7 @@ Appointments were kept in the order of their making, until 192 dials were open. 
 
 Appointments have a rate of their own, 8 a second, and do not count against other dials. If more are due, they are drawn by lot. A trial of a configured peer is displaced last. After a broken appointment the next is at least 2 s later.
 
-A bootstrap's appointments are certain. Those with other peers are [B310](B310-appointments-with-a-stranger.md), which is partly open.
+A bootstrap's appointments are certain. Those with other peers are [B310](B310-appointments-with-a-stranger.md).
 
 ## Tests
 

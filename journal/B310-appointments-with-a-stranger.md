@@ -1,8 +1,5 @@
 # B310. Liars can keep a node from its seat at a besieged honest peer that is no bootstrap
 
-**Partly open.** A node can stay behind, and refuse queries, for as long as liars keep this up. They must besiege its only honest peer, fill its address book, and name the same time to it as that peer does.
-It holds until that peer has once been the node's main supplier. A node that has the honest peer as a bootstrap or a pin is not affected.
-
 ## How it showed
 
 Found by a reviewer of the fix of B276.
@@ -11,31 +8,41 @@ By reading the fix of [B276](B276-hostile-appointments.md), and then among scrip
 
 1. With 2,048 liars that named the same time, a node kept none of ten appointments with a peer that had been its main supplier. So a stay did not make the next one any likelier.
 2. When it had gone back to that peer, 48 liars that answered together ended the trial.
-3. It kept none of ten with a peer that had not yet supplied it. This is what is open.
+3. It kept none of ten with a peer that had not yet supplied it. Liars could then keep it behind for as long as they liked.
 
 The script puts the liars' goodbyes straight into the node. Real liars must each be dialled first, at up to 24 a second, so they need a long queue at the honest peer. No whole node was attacked in this way.
 
 ## Cause
 
-Only a bootstrap's appointments and trials came before those of liars.
+Only a bootstrap's appointments and trials came before those of liars. Any other was one in a draw that liars could steer: each of their later appointments had a chance to push it out of a full list, and they could end its trial at will.
 
 ## Fix
 
 An appointment that a peer makes as the node's main supplier comes next. It is not pushed out by strangers', is dialled before them, and its trial is ended after theirs. A liar gets that place only by delivering, and for one dial.
 
-**What is left.** A peer that has delivered nothing has said only what a liar can say. While more name one time than the node can dial in 4 s, no order can be sure to include the honest one. So each try is a draw, among up to 1,024.
-The node does get there by luck in the end, unless the liars also end each first trial, as in case 2. A supplier is a stranger again after a stay in which it was not the main one, or a lost draw in the node's own subnet.
+A peer that has delivered nothing has said only what a liar can say. While more name one time than the node can dial in 4 s, no order can be sure to include the honest one in that try. So the backstop is seniority (`peerset/appointments.go`).
 
-Not tried: turning down a time that many have already named, and asking again; and keeping a first trial for a least time.
+- Each appointment has a numbered ticket. The oldest that are due have 4 dials a second of their own, beside the draw, and half of the trials.
+- A listener keeps its ticket if the node comes late, or cuts its trial short. It is dialled again, and may name a new time. One that the node has met on time loses it.
+- In a full list, the lowest of lots that are drawn once gives way. One that puts its time off gets a new ticket and a new lot.
+
+**What is guaranteed.** Each time that the node misses an honest listener, about eight or more of those ahead of it lose their tickets, and nobody can get ahead of it. So it has a whole trial within about 130 tries, each of which takes as long as its queue.
+If over 1,024 appointments are open, a place in the list is a fair draw, with one lot for the whole wait. With hostile hosts in the node's own subnet, a lost draw at the listener still costs the ticket.
+A supplier is a stranger again after a stay in which it was not the main one. This bound is long, so naming the honest peer as a bootstrap or a pin is still far better.
 
 ## Tests
 
-`TestLiarsAppointmentsDoNotMakeANodeMissItsMainSuppliers` and `TestLiarsThatAnswerTogetherDoNotEndAMainSuppliersTrial` are cases 1 and 2, and failed before. Case 3 is `TestBugLiarsAppointmentsKeepANodeFromAFriendThatHasNotYetSupplied`, which is expected to fail.
+`TestLiarsAppointmentsDoNotMakeANodeMissItsMainSuppliers` and `TestLiarsThatAnswerTogetherDoNotEndAMainSuppliersTrial` are cases 1 and 2, and failed before. Case 3 is `TestBugLiarsAppointmentsKeepANodeFromAFriendThatHasNotYetSupplied`.
+
+**That test was replaced.** It asked for ten of ten appointments with strangers. No rule can give that against liars who make their appointments first, and one that favoured whoever came first would have passed it and stopped no attack.
+In the new one 1,023 liars are all ahead of the friend, name its time in every round, and take trials too. It asks for a whole trial within the bound, and so asks for less in each try, against a stronger attack. The friend had one in the 57th round.
+
+`TestTheOldestAppointmentIsKeptAndHasAWholeTrial`, `TestAnAppointmentWhoseTrialGivesWayIsDialledAgain` and `TestAnAppointmentWithALongWaitHasAFairChanceToStayInAFullList` hold the rules. `lab/defences` takes out each but the last. All of this is among scripted peers.
 
 ## Cost
 
-None is expected. Not measured.
+Appointments take up to 12 dials a second, where it was 8, and about 400 may be open. Those that were missed are dialled late, where they were forgotten. No message has changed.
 
 ## Review
 
-Someone who did not write the fix read it, and saw the tests of cases 1 and 2 fail when a supplier ranks as a stranger. They found nothing more, and aimed no new test at it.
+Someone who did not write the fix read it, and saw the tests of cases 1 and 2 fail when a supplier ranks as a stranger. They found nothing more, and aimed no new test at it. That was before seniority was added.

@@ -20,7 +20,7 @@ The hosts of one group draw lots for its booking. Once seated, some victims stil
 
 **What is guaranteed.** With *n* groups asking for *s* seats, a node waits at most 14*n*/*s* seconds for each stay: 29 s in the first case. While *n* is at most *s*, it loses its seat only for a moment every two minutes.
 With *k* hostile hosts in its own group it wins one draw in *k*+1. The queue holds 16,384 groups; beyond that, and against an attacker at the node's own IP address, it is [a draw among all who call](B275-left-out-of-the-queue.md).
-All this holds for a listener that is the node's bootstrap. Liars can make it miss its appointments with one that has not yet supplied it, which is [B310](B310-appointments-with-a-stranger.md).
+All this holds for a listener that is the node's bootstrap. Liars can make it miss a bounded number of appointments with one that has not yet supplied it: see [B310](B310-appointments-with-a-stranger.md).
 
 **Why no more is possible.** The listener sees only addresses and messages, and liars can send just what a starved node sends. Whatever its rule, some of *n* such askers are then connected for at most *s*/*n* of the time, and the honest one may be among them.
 It reaches the tip in each stay if that share of its link is above the chain's rate. Otherwise it keeps advancing, as promise 5 says of a node whose honest peers cannot deliver that rate. A pin is the way to tell the listener who is honest.

@@ -357,7 +357,8 @@
   new: '_ = now'
   test: TestAStarvedNodeComesBackWhenItIsTold
 - name: Liars' appointments do not push out a bootstrap's
-  always: 'a.credence() >= as.list[i].credence()'
+  old: 'a.credence()-b.credence()'
+  new: '0'
   test: TestAStarvedNodeComesBackWhenItIsTold
 - name: A listener that breaks an appointment is not given another
   never: 'broken'
@@ -385,7 +386,7 @@
   never: 'broken'
   test: TestABootstrapThatAlwaysSaysToComeBackAtOnceIsDialledSeldom
 - name: Liars that name the same time as a friend have no better chance than it
-  never: 'float64(due) > as.rate.Available(tokenbucket.At(now), appointmentLimit)'
+  never: 'float64(len(due)) > as.rate.Available(tokenbucket.At(now), appointmentLimit)'
   test: TestLiarsAppointmentsDoNotMakeANodeMissItsFriends
 - name: Liars that answer together do not end a bootstrap's trial
   never: 'c.dial.credence() > least'
@@ -393,6 +394,19 @@
 - name: Liars that have delivered nothing do not keep a node from its main supplier
   never: 'supplier'
   test: TestLiarsAppointmentsDoNotMakeANodeMissItsMainSuppliers
+- name: The oldest appointments have dials of their own
+  old: 'keep(&as.seniorRate, seniorLimit)'
+  new: '_ = seniorLimit'
+  test: TestTheOldestAppointmentIsKeptAndHasAWholeTrial
+- name: A listener that the node has missed keeps its seniority
+  never: 'c.dial.late'
+  test: TestBugLiarsAppointmentsKeepANodeFromAFriendThatHasNotYetSupplied
+- name: A listener whose trial is cut short keeps its seniority
+  never: 'loser.dial.hasOnlyTicket()'
+  test: TestAnAppointmentWhoseTrialGivesWayIsDialledAgain
+- name: Liars that answer together do not end the trials of the oldest appointments
+  never: 'len(others) > 0'
+  test: TestTheOldestAppointmentIsKeptAndHasAWholeTrial
 - name: Attackers that free a slot do not move a guest out of its seat
   always: '!in.queue.next.After(now)'
   test: TestAGuestKeepsItsSeatThoughAttackersFreeASlot

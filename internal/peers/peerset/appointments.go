@@ -1,6 +1,7 @@
 package peerset
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,20 +16,39 @@ const (
 	maxAppointmentWait = 2 * time.Hour
 	// leastSecondWait follows a broken appointment. It still keeps any that is due at once.
 	leastSecondWait = bookingGrace / 2
+	// A node that dials over punctual after the time may have lost the seat by its own fault.
+	punctual = bookingGrace / 2
 )
 
-// appointmentLimit also bounds the dials in progress. If none is answered, there are about 300.
-var appointmentLimit = tokenbucket.Limit{Rate: dialsPerSecond / 3, Burst: dialBurst / 4}
+// These also bound the dials in progress. If none is answered, there are about 400.
+var (
+	appointmentLimit = tokenbucket.Limit{Rate: dialsPerSecond / 3, Burst: dialBurst / 4}
+	seniorLimit      = appointmentLimit.Scale(0.5)
+)
 
 // appointments are the times at which full listeners have told this node to come back; see guestQueue.
 // There is at most one for each id. A liar gains one more dial for each that it has had.
+//
+// Liars can name an honest listener's time, and more of them than the node can dial. Those that are due are
+// then drawn by lot. The backstop is seniority: the oldest have dials and trials of their own, and a listener keeps
+// its ticket until the node has come on time, and has not cut its trial short. So whenever
+// an honest listener is missed, some of those ahead of it are gone, and no other can get ahead of it.
 type appointments struct {
-	list []appointment
-	rate tokenbucket.Bucket
+	list       []appointment
+	rate       tokenbucket.Bucket
+	seniorRate tokenbucket.Bucket
+	tickets    uint64 // issued so far
+}
+
+// ticket is a listener's standing among the appointments. No peer can see or choose it.
+type ticket struct {
+	number uint64 // the lower is the senior
+	lot    uint64 // the higher stays in a full list
 }
 
 type appointment struct {
 	wire.Address
+	ticket     ticket
 	at         time.Time
 	configured bool // see dial
 	patrols    bool // likewise
@@ -53,8 +73,12 @@ func credence(configured, supplier bool) int {
 func (a *appointment) credence() int { return credence(a.configured, a.supplier) }
 func (d *dial) credence() int        { return credence(d.configured, d.supplier) }
 
-func (a *appointment) dial() *dial {
+// hasOnlyTicket reports that the dial keeps an appointment with a stranger.
+func (d *dial) hasOnlyTicket() bool { return d.appointed && d.credence() == 0 }
+
+func (a *appointment) dial(now time.Time) *dial {
 	d := &dial{to: a.Address, purpose: wire.ForFeeler, appointed: true, configured: a.configured, patrols: a.patrols, supplier: a.supplier}
+	d.ticket, d.late = a.ticket, now.Sub(a.at) > punctual
 	if a.history {
 		d.purpose = wire.ForHistory
 	}
@@ -87,7 +111,9 @@ func (as *appointments) elsewhere(to wire.Address) bool {
 // crowdedOut takes the goodbye of a listener that has no room.
 func (dl *dialer) crowdedOut(now time.Time, c *conn, m *wire.Goodbye) {
 	supplier := c.phase == joined && dl.judge.mainSupplier(c)
-	broken := c.dial.appointed && !c.hasServed()
+	// Defence: a listener that the node has missed keeps its seniority.
+	missed := c.dial.appointed && c.dial.late && c.phase != joined
+	broken := c.dial.appointed && !c.hasServed() && !missed
 	switch {
 	case c.Punched || dl.pins.has(c.ID) || (m.RetryMs == 0 && !supplier):
 		return
@@ -100,50 +126,120 @@ func (dl *dialer) crowdedOut(now time.Time, c *conn, m *wire.Goodbye) {
 	if broken {
 		wait = max(wait, leastSecondWait)
 	}
-	a, as := appointment{Address: c.dial.to, at: now.Add(wait), configured: c.dial.configured, supplier: supplier}, &dl.appointments
+	a := appointment{Address: c.dial.to, at: now.Add(wait), configured: c.dial.configured, supplier: supplier}
+	if missed {
+		a.ticket, a.supplier = c.dial.ticket, c.dial.supplier
+	}
 	// A patrol goes on until the node has come back, and found that the two heads are no longer far apart.
 	a.patrols = c.dial.patrols && (!c.dial.appointed || c.phase != joined || c.holds(wire.ForRandom))
 	a.history = c.holds(wire.ForHistory) && (c.phase != joined || dl.judge.servedLately(now, c))
-	a.needed = supplier || a.patrols || a.history || c.dial.leads
-	if i := as.find(a.ID); i >= 0 {
-		old := as.list[i]
-		a.configured, a.patrols = a.configured || old.configured, a.patrols || old.patrols
-		a.history, a.needed = a.history || old.history, a.needed || old.needed
-		a.supplier = a.supplier || old.supplier
-		as.list[i] = a
-		return
+	a.needed = a.supplier || a.patrols || a.history || c.dial.leads
+	dl.appoint(now, a)
+}
+
+// postpone keeps the ticket of a listener whose trial has had to give way. It is dialled again when that is the oldest.
+func (dl *dialer) postpone(now time.Time, d *dial) {
+	dl.appoint(now, appointment{Address: d.to, ticket: d.ticket, at: now.Add(-2 * bookingGrace)})
+}
+
+// appoint notes an appointment, and gives it a ticket if it has none.
+func (dl *dialer) appoint(now time.Time, a appointment) {
+	as := &dl.appointments
+	i := as.find(a.ID)
+	if i >= 0 {
+		a.renew(now, as.list[i])
 	}
-	if len(as.list) < maxAppointments {
+	if a.ticket.number == 0 {
+		as.tickets++
+		a.ticket = ticket{as.tickets, dl.env.Rand().Uint64()}
+	}
+	switch {
+	case i >= 0:
+		as.list[i] = a
+	case len(as.list) < maxAppointments:
 		as.list = append(as.list, a)
-		return
+	default:
+		as.displace(a)
 	}
-	// Defence: liars' appointments do not push out a bootstrap's.
-	if i := dl.env.Rand().IntN(len(as.list)); a.credence() >= as.list[i].credence() {
-		as.list[i] = a
+}
+
+// renew takes over from an earlier appointment with the same listener.
+func (a *appointment) renew(now time.Time, old appointment) {
+	a.configured, a.patrols = a.configured || old.configured, a.patrols || old.patrols
+	a.history, a.needed = a.history || old.history, a.needed || old.needed
+	a.supplier = a.supplier || old.supplier
+	// One that puts the time off begins anew, or liars could keep the best lots for good.
+	switch {
+	case now.Sub(old.at) > punctual:
+		a.ticket = old.ticket
+	case a.at.Sub(old.at) < tickEvery:
+		a.ticket = old.ticket
+		if old.at.Before(a.at) {
+			a.at = old.at
+		}
 	}
+}
+
+// displace puts a into a full list, unless its claim is the weakest. Each has one lot for as long as
+// it waits. If each newcomer had a draw against it, none with a long wait would last.
+func (as *appointments) displace(a appointment) {
+	compare := func(a, b *appointment) int {
+		// Defence: liars' appointments do not push out a bootstrap's.
+		return cmp.Or(a.credence()-b.credence(), cmp.Compare(a.ticket.lot, b.ticket.lot))
+	}
+	weakest := &a
+	for i := range as.list {
+		if compare(&as.list[i], weakest) < 0 {
+			weakest = &as.list[i]
+		}
+	}
+	*weakest = a
 }
 
 // keepAppointments dials the listeners whose time has come, if the node still needs them.
 func (dl *dialer) keepAppointments(now time.Time) {
-	as, due := &dl.appointments, 0
-	for _, a := range as.list {
-		if !now.Before(a.at) {
-			due++
-		}
-	}
-	// Defence: liars that name the same time as a friend have no better chance than it.
-	if float64(due) > as.rate.Available(tokenbucket.At(now), appointmentLimit) {
-		dl.env.Rand().Shuffle(len(as.list), func(i, j int) { as.list[i], as.list[j] = as.list[j], as.list[i] })
-		slices.SortStableFunc(as.list, func(a, b appointment) int { return b.credence() - a.credence() })
+	as := &dl.appointments
+	wanted := func(a appointment) bool { return a.needed || dl.tip.stale(now) || dl.tip.old(now) }
+	lapsed := func(a appointment) bool { return now.Sub(a.at) > bookingGrace }
+	// Another dial may lead to a trial that is cut short, so it does not use up the ticket.
+	pending := func(a appointment) bool {
+		c := dl.table.byID[a.ID]
+		return dl.dialTo(a.ID) != nil || (c != nil && c.holds(wire.ForFeeler))
 	}
 	as.list = slices.DeleteFunc(as.list, func(a appointment) bool {
-		if now.Before(a.at) {
-			return false
-		}
-		if now.Sub(a.at) > bookingGrace || dl.table.connected(a.ID) {
-			return true
-		}
-		wanted := a.needed || dl.tip.stale(now) || dl.tip.old(now)
-		return wanted && dl.start(now, a.dial())
+		return !now.Before(a.at) && ((dl.table.connected(a.ID) && !pending(a)) || (lapsed(a) && !wanted(a)))
 	})
+	due := slices.DeleteFunc(slices.Clone(as.list), func(a appointment) bool { return now.Before(a.at) || !wanted(a) })
+	// keep dials in the order of due, while a bucket lasts. It gives up on a lapsed one that cannot be dialled.
+	keep := func(rate *tokenbucket.Bucket, limit tokenbucket.Limit) {
+		due = slices.DeleteFunc(due, func(a appointment) bool {
+			if !a.configured && rate.Available(tokenbucket.At(now), limit) < 1 {
+				return false
+			}
+			started := dl.start(now, a.dial(now))
+			if started && !a.configured {
+				rate.Spend(1)
+			}
+			if started || (lapsed(a) && !pending(a)) {
+				as.remove(a.ID)
+			}
+			return started
+		})
+	}
+
+	slices.SortFunc(due, func(a, b appointment) int { return cmp.Compare(a.ticket.number, b.ticket.number) })
+	// Defence: the oldest appointments have dials of their own.
+	keep(&as.seniorRate, seniorLimit)
+
+	due = slices.DeleteFunc(due, lapsed)
+	// Defence: liars that name the same time as a friend have no better chance than it.
+	if float64(len(due)) > as.rate.Available(tokenbucket.At(now), appointmentLimit) {
+		dl.env.Rand().Shuffle(len(due), func(i, j int) { due[i], due[j] = due[j], due[i] })
+		slices.SortStableFunc(due, func(a, b appointment) int { return b.credence() - a.credence() })
+	}
+	keep(&as.rate, appointmentLimit)
+}
+
+func (as *appointments) remove(id wire.PeerID) {
+	as.list = slices.DeleteFunc(as.list, func(a appointment) bool { return a.ID == id })
 }

@@ -1,6 +1,7 @@
 package peerset
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -153,7 +154,9 @@ func (f *feelers) gap(now time.Time) time.Duration {
 }
 
 func (f *feelers) send(now time.Time) bool {
-	if f.dialer.taken(now, wire.ForFeeler) >= f.slots.feelers {
+	// Appointments that hold more than their share of the trials do not stop the search.
+	surplus := max(f.table.count(onSeniority)-f.seniorTrials(), 0)
+	if f.dialer.taken(now, wire.ForFeeler)-surplus >= f.slots.feelers {
 		return false
 	}
 	a, ok := f.next(now)
@@ -175,13 +178,47 @@ func (f *feelers) claim(now time.Time, c *conn, m *wire.Hello) bool {
 	if !ahead && !anotherSupplier {
 		return false
 	}
-	if holders := f.table.holders(wire.ForFeeler); len(holders) >= f.slots.feelers {
-		least := slices.MinFunc(holders, func(a, b *conn) int { return a.dial.credence() - b.dial.credence() }).dial.credence()
-		// Defence: liars that answer together do not end a bootstrap's trial.
-		holders = slices.DeleteFunc(slices.Clone(holders), func(c *conn) bool { return c.dial.credence() > least })
-		f.table.drop(f.judge.worst(holders), wire.ByeDone)
+	if f.table.held(wire.ForFeeler) < f.slots.feelers {
+		return true
 	}
+	loser := f.givesWay(c)
+	// Defence: a listener whose trial is cut short keeps its seniority.
+	if loser.dial.hasOnlyTicket() && !loser.hasServed() {
+		f.dialer.postpone(now, loser.dial)
+	}
+	if loser == c {
+		return false
+	}
+	f.table.drop(loser, wire.ByeDone)
 	return true
+}
+
+// onSeniority reports that a peer is on trial by appointment, and that nothing else speaks for it yet.
+func onSeniority(c *conn) bool {
+	return c.holds(wire.ForFeeler) && c.dial.hasOnlyTicket() && !c.hasServed()
+}
+
+// seniorTrials is how many of the trials go to the oldest appointments, if those want them.
+func (f *feelers) seniorTrials() int { return (f.slots.feelers + 1) / 2 }
+
+// givesWay chooses who goes without, when all trials are taken and a newcomer wants one.
+func (f *feelers) givesWay(newcomer *conn) *conn {
+	appointed := f.table.that(onSeniority)
+	if newcomer.dial.hasOnlyTicket() {
+		appointed = append(appointed, newcomer)
+	}
+	if len(appointed) > f.seniorTrials() {
+		return slices.MaxFunc(appointed, func(a, b *conn) int { return cmp.Compare(a.dial.ticket.number, b.dial.ticket.number) })
+	}
+	holders := f.table.holders(wire.ForFeeler)
+	least := slices.MinFunc(holders, func(a, b *conn) int { return a.dial.credence() - b.dial.credence() }).dial.credence()
+	// Defence: liars that answer together do not end a bootstrap's trial.
+	holders = slices.DeleteFunc(slices.Clone(holders), func(c *conn) bool { return c.dial.credence() > least })
+	// Defence: liars that answer together do not end the trials of the oldest appointments.
+	if others := slices.DeleteFunc(slices.Clone(holders), onSeniority); len(others) > 0 {
+		holders = others
+	}
+	return f.judge.worst(holders)
 }
 
 // adopt gives a trial to a peer that claims to be ahead, and for which there is no

@@ -289,10 +289,134 @@ func TestLiarsAppointmentsDoNotMakeANodeMissItsMainSuppliers(t *testing.T) {
 	}
 }
 
+// appoint has a stranger refuse a dial, and name a time.
+func (r *rig) appoint(x *remote, at time.Time) {
+	x.full, x.retryAt = true, at
+	goodbye := &wire.Goodbye{Reason: wire.ByeFull, RetryMs: uint32(at.Sub(r.now).Milliseconds())}
+	r.dialer.crowdedOut(r.now, &conn{Peer: new(machine.Peer), dial: &dial{to: x.Address}}, goodbye)
+}
+
+// starvedRig has no book, so the node dials only to keep appointments.
+func starvedRig(t *testing.T) *rig {
+	r := newRig(t)
+	r.halted, r.link = true, machine.Link{Up: 1e8, Down: 1e8}
+	r.boot(Config{})
+	r.run(time.Minute)
+	return r
+}
+
+// The friend has a seat every five minutes. The liars were there before it, and know those times. In each
+// round all of them name the next, including those that the node has been done with. All claim to be ahead.
 func TestBugLiarsAppointmentsKeepANodeFromAFriendThatHasNotYetSupplied(t *testing.T) {
-	testmark.KnownBug(t, "B310")
-	if kept := keptAmongLiars(t, 10, false); kept < 10 {
-		t.Errorf("it kept %d of 10", kept)
+	testmark.Long(t)
+	const gap, crowd = 5 * time.Minute, maxAppointments - 1
+	// Each time at least so many of those ahead of the friend lose their tickets.
+	rounds := 2 + crowd/int(seniorLimit.Burst)
+	r := starvedRig(t)
+	liars, friend := r.crowd(crowd, crowd, near), r.crowd(1, 1, far)[0]
+	all := append(liars, friend)
+	next := r.now.Add(gap)
+	for _, x := range all {
+		x.weight, x.knows = 100, nil
+		r.appoint(x, next)
+	}
+	for round := range rounds {
+		r.run(next.Sub(r.now))
+		for _, x := range all {
+			x.full = false
+		}
+		next = next.Add(gap)
+		seated := time.Duration(0)
+		for passed := time.Duration(0); passed < 3*bookingGrace; passed += tickEvery / 5 {
+			if passed == bookingGrace {
+				for _, x := range all {
+					x.full, x.retryAt = true, next
+				}
+			}
+			if r.run(tickEvery / 5); r.has(friend) {
+				seated += tickEvery / 5
+			}
+		}
+		if seated >= minTrial {
+			t.Logf("it had a whole trial in round %d of %d", round, rounds)
+			return
+		}
+		r.run(next.Sub(r.now) - time.Second)
+		for _, x := range liars {
+			r.appoint(x, next)
+		}
+	}
+	t.Errorf("it had no whole trial in %d rounds", rounds)
+}
+
+// Liars that name the same time come after the friend, or hold back their hellos until it has sat down.
+func TestTheOldestAppointmentIsKeptAndHasAWholeTrial(t *testing.T) {
+	r := starvedRig(t)
+	friend, liars, feelers := r.crowd(1, 1, near/2)[0], r.crowd(maxAppointments-1, 100, near), r.crowd(2*feelerSlots, 100, near)
+	at := r.now.Add(time.Minute)
+	for _, x := range append([]*remote{friend}, liars...) {
+		r.appoint(x, at)
+	}
+	for _, x := range r.remotes {
+		x.full, x.weight, x.knows = false, 100, nil
+	}
+	r.run(time.Minute + tickEvery + 2*far)
+	first := friend.peer
+	for _, x := range feelers {
+		r.dialer.start(r.now, &dial{to: x.Address, purpose: wire.ForFeeler})
+	}
+	if r.run(minTrial); !r.has(friend) || friend.peer != first {
+		t.Error("its trial was cut short")
+	}
+	if others := r.table.held(wire.ForFeeler) - r.table.count(onSeniority); others < feelerSlots/2 {
+		t.Errorf("appointments have left the search %d trials", others)
+	}
+}
+
+// The node comes on time, and finds its trials taken by older appointments.
+func TestAnAppointmentWhoseTrialGivesWayIsDialledAgain(t *testing.T) {
+	r := starvedRig(t)
+	liars, friend := r.crowd(feelerSlots, feelerSlots, near), r.crowd(1, 1, far)[0]
+	at := r.now.Add(time.Minute)
+	for _, x := range liars {
+		r.appoint(x, at)
+	}
+	r.appoint(friend, at.Add(time.Second))
+	ticket := r.dialer.appointments.list[len(liars)].ticket
+	for _, x := range r.remotes {
+		x.full, x.weight, x.knows = false, 100, nil
+	}
+	r.run(time.Minute + 3*time.Second)
+	if r.has(friend) || len(sent[*wire.Hello](friend)) == 0 {
+		t.Fatal("it did not give way")
+	}
+	seated := false
+	r.each(3*time.Minute, func() {
+		if r.has(friend) {
+			d := connOf(friend.peer).dial
+			seated = seated || (d.appointed && d.ticket == ticket)
+		}
+	})
+	if !seated {
+		t.Error("it had no trial on its first ticket")
+	}
+}
+
+// While the friends wait, liars make eight times as many appointments as the node can remember.
+func TestAnAppointmentWithALongWaitHasAFairChanceToStayInAFullList(t *testing.T) {
+	r := starvedRig(t)
+	friends, at := r.crowd(200, 200, far), r.now.Add(time.Hour)
+	for _, x := range append(friends, r.crowd(8*maxAppointments, 100, near)...) {
+		r.appoint(x, at)
+	}
+	kept := 0
+	for _, x := range friends {
+		if r.dialer.appointments.find(x.ID) >= 0 {
+			kept++
+		}
+	}
+	if kept < len(friends)/16 {
+		t.Errorf("%d of %d are left", kept, len(friends))
 	}
 }
 
