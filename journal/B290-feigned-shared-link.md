@@ -35,4 +35,4 @@ At a real site, a peer that denies the queue is served as it was before B39, and
 ## Review
 
 Someone who did not write the fix tried to break it, by reading and in small tests. The minute's bound and the count of clear peers were each taken out, and their tests failed. The simulated attack was not run again.
-The bound does not cover invitations: see [B326](B326-uninvited-on-a-bad-path.md). One older test, in `core/export_test.go`, only follows the new field.
+The bound did not cover invitations: see [B326](B326-uninvited-on-a-bad-path.md). One older test, in `core/export_test.go`, only follows the new field.

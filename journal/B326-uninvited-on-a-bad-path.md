@@ -1,7 +1,5 @@
 # B326. A feigned shared link keeps invitations from a peer on a bad path without a bound
 
-**Open.** A node whose dialled far peers all feign a queue may never invite a lean peer on a path that is slow or keeps a queue. With no other feeder, that peer is about 15 s behind until it stops being lean. A second honest peer avoids it.
-
 ## How it showed
 
 Found by a reviewer of the fix of B290.
@@ -13,16 +11,16 @@ The first test sets the node's belief directly. That liars can keep it up is kno
 
 ## Cause
 
-B290's bound of a minute is in `serve/shared.go`, and holds for requests. `fetch/invite.go` has the same wait without it.
+B290's bound of a minute was in `serve/shared.go`, and held for requests. `fetch/invite.go` had the same wait without it.
 
 ## Fix
 
-None was tried. Give each watcher the same allowance, and then run the scenarios of [B39](B39-sites.md), whose sites rely on that wait.
+Each watcher has the same allowance as each asker: it waits for a minute, and for a tenth of the time after that (`machine.Sparing`).
 
 ## Tests
 
-`fetch.TestBugAWatcherOnABadPathWaitsForASharedLinkOnlyAtFirst` shows it.
+`fetch.TestBugAWatcherOnABadPathWaitsForASharedLinkOnlyAtFirst` fails without it. `large-site`, `crowded-site` and `sequencer-site`, whose sites rely on that wait, pass on seed 1, with worst lags of 1.8, 3.7 and 2.4 s (simulated).
 
 ## Cost
 
-None, since nothing has changed.
+A real site whose link stays full for over a minute invites far watchers again, as it answers far askers. No cost showed in those runs.

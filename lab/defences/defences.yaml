@@ -1279,6 +1279,9 @@
   old: 'sparedBurst.Seconds()}) <= 0'
   new: 'sparedBurst.Seconds()}) <= -1e9'
   test: TestBugAPeerOnABadPathWaitsForASharedLinkOnlyAtFirst
+- name: A watcher on a bad path waits for a shared link for a bounded share of the time
+  always: 'w.sparing.Bears(now)'
+  test: TestBugAWatcherOnABadPathWaitsForASharedLinkOnlyAtFirst
 - name: A few liars cannot invent a shared link between blocks, when only they report
   old: 's.far | s.wereClear[0] | s.wereClear[1]'
   new: 's.far'

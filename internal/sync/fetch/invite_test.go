@@ -6,7 +6,6 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -211,7 +210,6 @@ func TestOnlyAWatcherThatSeesTheQueueItselfWaitsForASharedLink(t *testing.T) {
 
 // Its requests would wait for a minute at most.
 func TestBugAWatcherOnABadPathWaitsForASharedLinkOnlyAtFirst(t *testing.T) {
-	testmark.KnownBug(t, "B326")
 	w := newWatched(t, 2)
 	link := w.supplier.estimate
 	link.FullBeyond, link.SharedQueue, link.ExportWait = time.Nanosecond, time.Second, 16*time.Second
