@@ -20,7 +20,10 @@ Nothing bounded how often it was believed.
 - A node without UDP no longer takes the leader's word. It loses its patience as any other does that sees no losses.
 - After 100 s of being late behind a link that seems full, a node believes no such word for an hour (`noteWait` in `fetch/leader.go`).
 
-Left to try: a short trial of one far peer that loses nothing, by a few followers at a time.
+Tried, and dropped: letting a late follower take blocks from any far peer that had lost under 6% for two minutes. `crowded-site` then failed, with 103 nodes up to 39 s behind; it passes without that.
+Nor did it help in the first case, where the honest peer's burst overflows the node's own link, and it seems to lose 24%, which is more than the liars do.
+
+Left to try: a short trial of one far peer by a few followers at a time, judged by what it delivers.
 
 ## Tests
 
@@ -34,4 +37,4 @@ A real site that stays behind for over 100 s loses that patience for an hour. Wi
 ## Review
 
 Someone who did not write the fix tried to break it, with losses that come and go in periods of 4 to 200 s. That gained the liars little: one more spell of 49 s. With steady losses of 20% the second spell came after an hour, as is said above.
-Heavier losses get round the bound: see [B325](B325-heavy-feigned-losses.md). Each rule was taken out, and its test failed.
+Heavier losses got round the bound: see [B325](B325-heavy-feigned-losses.md). Each rule was taken out, and its test failed.

@@ -1,7 +1,5 @@
 # B325. Heavy feigned losses and a false leader keep a lean node behind again and again
 
-**Open.** If the liars of B292 feign losses of 35% or more, the node is up to 110 s behind for most of eight minutes, and about a minute behind every quarter of an hour after that. It takes as many liars as B292, and at least three far ones.
-
 ## How it showed
 
 Found by a reviewer of the fix of B292.
@@ -11,16 +9,17 @@ In the next 67 minutes there were four more spells, of 59 to 73 s. An honest far
 
 ## Cause
 
-At such losses the node backs off (`fetch/backoff.go`). `linkIsFull` takes that for a full link even while the node doubts its leader, so B292's bound does not hold. Only the backoff's own growing pause limits it.
+At such losses the node backs off (`fetch/backoff.go`). `linkIsFull` took that for a full link even while the node doubted its leader, so B292's bound did not hold. Only the backoff's own growing pause limited it.
 
 ## Fix
 
-None yet. Tried: no backing off while the node doubts its leader. The test then passes. But a real site that has been behind for 100 s would have no backoff for an hour, and the scenarios of [B39](B39-sites.md) were not run with it. They must be first.
+A node does not back off while it doubts its leader. Heavy losses now gain liars about what light ones do, which is [B292](B292-false-leader-and-feigned-losses.md), and is still open.
 
 ## Tests
 
-`fetch.TestBugHeavyFeignedLossesKeepAFollowerBehindOnlyOnce` shows it.
+`fetch.TestBugHeavyFeignedLossesKeepAFollowerBehindOnlyOnce` fails without it. Over 75 minutes, with losses of 35%, 50% and 90%, there was one spell at the start and one after an hour, of up to 114 s. Between them the lag was at most 6 s.
+`large-site`, `crowded-site` and `sequencer-site` pass on seed 1. All of this is simulated.
 
 ## Cost
 
-None, since nothing has changed.
+A node of a real site that has been late behind a full link for 100 s does not back off for the next hour, and such a site may be slower to recover. That was not measured, and world 20081, which comes close to it, was not run.

@@ -216,7 +216,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B295](B295-lean-after-an-outage.md) | One short outage took every node without UDP out of the relay | fixed |
 | [B296](B296-seldom-on-time.md) | Feeders that were seldom on time kept a node without UDP out of the relay for good | fixed |
 | [B297](B297-false-launch.md) | One subnet could make a node that had just started drop the peer that supplied it | fixed |
-| [B325](B325-heavy-feigned-losses.md) | Heavy feigned losses and a false leader keep a lean node behind again and again | **open** |
+| [B325](B325-heavy-feigned-losses.md) | Heavy feigned losses and a false leader keep a lean node behind again and again | fixed |
 | [B326](B326-uninvited-on-a-bad-path.md) | A feigned shared link keeps invitations from a peer on a bad path without a bound | fixed |
 | [B305](B305-base-below-the-checkpoint-after-a-salvage.md) | After a restart in a salvage, a peer could put the base below the checkpoint | fixed |
 | [B306](B306-archive-moves-its-base.md) | A power cut in a salvage could move an archive's base, even to below its checkpoint | fixed |

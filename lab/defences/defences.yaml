@@ -1289,6 +1289,9 @@
 - name: Delays that one peer does not see leave the uplink's estimate above what it carries
   never: 'now < u.drained.passing.doubtedUntil'
   test: TestBugLiarsThatFeignAQueueDoNotHaltTheSequencersUplink
+- name: A node that has waited for a full link for too long does not back off either
+  always: 'r.now.After(r.sharing.doubtsUntil)'
+  test: TestBugHeavyFeignedLossesKeepAFollowerBehindOnlyOnce
 - name: A follower waits for a full link only for so long
   always: 'r.now.After(r.sharing.doubtsUntil)'
   test: TestBugAFalseLeaderAndFeignedLossesKeepAFollowerBehindOnlyOnce

@@ -29,7 +29,8 @@ const (
 // and nothing from a near one that is not, therefore leaves the relay. It asks for blocks only those that are on its own side of the loss.
 //
 // Liars among the peers that it dialled can bring that about. They cannot so keep it from a peer
-// that supplies it without loss, and from any other for an ever smaller share of the time.
+// that supplies it without loss, and from any other for an ever smaller share of the time. A lean node
+// that has waited for longestFullWait does not back off at all for barMemory; see noteWait.
 type backoff struct {
 	on     bool
 	radius time.Duration // peers with a shorter round trip are before the loss
@@ -46,7 +47,9 @@ type backoff struct {
 func (r *round) reviewBackoff() {
 	b := &r.backoff
 	lag := r.status.Target.Height - min(r.status.Saved.Diffs, r.status.Target.Height)
-	swamped := r.fallsBehind(lag) && !r.leadsOthers(r.now) && r.now.Sub(b.barredAt) >= b.barredFor && r.isSwamped()
+	// Defence: a node that has waited for a full link for too long does not back off either.
+	allowed := r.now.Sub(b.barredAt) >= b.barredFor && r.now.After(r.sharing.doubtsUntil)
+	swamped := r.fallsBehind(lag) && !r.leadsOthers(r.now) && allowed && r.isSwamped()
 	switch {
 	case b.on && (!swamped || r.now.After(b.until)):
 		if r.now.Sub(b.barredAt) > barMemory {

@@ -148,9 +148,8 @@ func TestBugAFalseLeaderAndFeignedLossesKeepAFollowerBehindOnlyOnce(t *testing.T
 	}
 }
 
-// With such losses the node backs off too, which its doubt of the leader does not prevent.
+// With such losses the node backs off too, until it has waited for too long.
 func TestBugHeavyFeignedLossesKeepAFollowerBehindOnlyOnce(t *testing.T) {
-	testmark.KnownBug(t, "B325")
 	w := misledFollower(t, 0.5)
 	if first, later := w.pass(3*time.Minute), w.pass(10*time.Minute); later > 10*time.Second {
 		t.Errorf("it was %v behind in the first three minutes, and %v later", first, later)
