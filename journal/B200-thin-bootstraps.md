@@ -25,6 +25,9 @@ Not tried: sending less until the uplink has been measured, which would slow eve
 `peerset.TestABootstrapThatMayBeThinKeepsFewInboundPeersWhileANetworkStarts` has the rule. In world 9171 no node was then late for this reason, in three runs.
 World 9186 still fails, by 12 to 36 nodes in three runs, and is expected to in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`. So the gain there is not certain.
 
+In a later run of it, 20 nodes were first live over 40 s after the start, the last after 61 s. Of four that were traced, three had 3 to 10 peers, and all four were refused or evicted by full listeners. Three had peers go silent.
+So what is left there may be the shortage of listeners, of which there are about 47 with 1.3 Mbit/s each, more than the bootstraps. No fix for that was tried.
+
 ## Cost
 
 Visits from sixteen subnets make any node that has just started, and has not measured a wide uplink, shed inbound peers until it is 30 s old. Its outbound peers, its guests and its most useful inbound peer stay.

@@ -1,6 +1,6 @@
 # B237. Among 90% Sybils, nodes slip from the tip after the publisher restarts
 
-**Open.** Where nine nodes in ten are hostile, the honest ones run 2 to 4 s late, and now and then one is over 6 s behind and refuses queries for a moment. Pinning honest peers, at the publisher above all, should avoid it, but that was not tried.
+**Partly open.** Where nine nodes in ten are hostile, the others often run 2 s late, and now and then one loses its only honest peer, is up to 10 s behind, and refuses queries for a moment. Pinning honest peers, at the publisher above all, should avoid it, but that was not tried.
 
 ## How it showed
 
@@ -14,16 +14,30 @@ From 30 s after the power cut, the worst lag on seeds 1 to 6 was 8.6, 4.4, 4.9, 
 
 ## Cause
 
-Not traced. The median lag is often just over 4 s, which suggests that the relay does not complete blocks, and that nodes fetch them after its deadline. That leaves 2 s to find the honest peer among those that withhold. Some nodes were two blocks behind before the restart too.
+Most of the publisher's roots swallow their stripes, so the relay completes few blocks in time. Three things followed.
+
+1. Nodes waited 4 s for each block before they fetched it, which left 2 s for any other mishap.
+2. They went on offering stripes that they would have to rebuild, and could not. Their honest children blamed them for that.
+3. A peer that was blamed a few times lost its slot, though it had supplied the node a second earlier. A liar took its place, and its address was avoided afterwards.
 
 ## Fix
 
-None. A deadline of 2 s lowered the median lag to about 2 s, but three seeds of six then missed the limit, by up to 7.8 s. Tracing why the relay stays slow is left to try.
+1. Once the relay has failed with a block, the node waits 2 s, and a quarter of a second more for each block that it delivers again (`deadline` in `relay/window.go`). That is only for blocks that take its uplink 100 ms or less.
+2. After such a failure it offers no rebuilt stripes until a segment has been whole again.
+3. Of the peers that still deliver, the six that have delivered most keep their slots whatever their score (`amongBestSuppliers` in `peerset/judge.go`).
+
+On seeds 1 to 12, six missed the limit before, by up to 12.3 s, and two do now, with 6.7 and 9.8 s. The median lag was 1.9 to 4.3 s, and is 0.1 to 2.3 s. All of this is simulated.
+
+**What is left.** In each slip that was traced, the node's supplier dropped or evicted it, after which it took 5 to 9 s to find another. To its supplier, a node that only takes, and that fails with a stripe now and then, looks like a liar.
+
+Tried, and dropped: waiting for only 1 s. The relay then never recovered, and one seed of four still missed. Offering no stripes at all after a failure missed on one seed of twelve, which is too little to tell from two.
 
 ## Tests
 
 `TestBugAmongNineTenthsSybilsNodesSlipFromTheTipAfterThePublisherRestarts` runs four seeds, and may fail.
+`TestARelayThatHasFailedIsWaitedForLessUntilItDeliversAgain` and `TestANodeThatHasHadToFetchABlockDoesNotOfferToRebuildTheNext` in `relay`, and `TestOnlyTheBestFewSuppliersAreKeptThoughTheyFail` in `peerset`, each fail without their rule.
 
 ## Cost
 
-None.
+Up to six liars can keep their slots by delivering a little all the time, if they have delivered more than others. After a failure of the relay, some blocks come twice.
+On 150 nodes with one seed, p99 went from 336 to 342 ms in `sybil-30`, from 392 to 397 in `sybil-90`, from 665 to 643 in `sybil-sleeper`, and from 875 to 848 in `attacks/drip`, whose limit of 800 is missed both times. That includes the fixes of B310, B325 and B326.

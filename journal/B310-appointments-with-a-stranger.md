@@ -35,9 +35,9 @@ A supplier is a stranger again after a stay in which it was not the main one. Th
 `TestLiarsAppointmentsDoNotMakeANodeMissItsMainSuppliers` and `TestLiarsThatAnswerTogetherDoNotEndAMainSuppliersTrial` are cases 1 and 2, and failed before. Case 3 is `TestBugLiarsAppointmentsKeepANodeFromAFriendThatHasNotYetSupplied`.
 
 **That test was replaced.** It asked for ten of ten appointments with strangers. No rule can give that against liars who make their appointments first, and one that favoured whoever came first would have passed it and stopped no attack.
-In the new one 1,023 liars are all ahead of the friend, name its time in every round, and take trials too. It asks for a whole trial within the bound, and so asks for less in each try, against a stronger attack. The friend had one in the 57th round.
+In the new one 1,023 liars are all ahead of the friend, name its time in every round, and take trials too. It asks for a whole trial within the bound, and so asks for less in each try, against a stronger attack. The friend had one in the 13th round, and in the 57th with other chances.
 
-`TestTheOldestAppointmentIsKeptAndHasAWholeTrial`, `TestAnAppointmentWhoseTrialGivesWayIsDialledAgain` and `TestAnAppointmentWithALongWaitHasAFairChanceToStayInAFullList` hold the rules. `lab/defences` takes out each but the last. All of this is among scripted peers.
+`TestTheOldestAppointmentIsKeptAndHasAWholeTrial`, `TestAnAppointmentWhoseTrialGivesWayIsDialledAgain` and `TestAnAppointmentWithALongWaitHasAFairChanceToStayInAFullList` hold the rules. `lab/defences` takes out each but the last, which was taken out by hand. All of this is among scripted peers.
 
 ## Cost
 

@@ -235,6 +235,11 @@ const (
 	// One that is not whole deliveryTimeout after its header is fetched as well. That leaves
 	// time to fetch it before the node would be three blocks behind.
 	deliveryTimeout = 4 * time.Second
+	// For a block that would take the uplink no more than cheapFetch, that falls to leastPatience while
+	// the relay fails, and rises by patienceGain with each block that it delivers.
+	cheapFetch    = 100 * time.Millisecond
+	leastPatience = 2 * time.Second
+	patienceGain  = 250 * time.Millisecond
 	// A peer is first asked for firstPull chunks, and then for pullGrowth times what it sent.
 	firstPull  = 4
 	pullGrowth = 8

@@ -133,6 +133,57 @@ func TestDrippingChunksKeepsABlockFromBeingFetchedForSecondsAtMost(t *testing.T)
 	}
 }
 
+// waitFor drips a block's chunks, and returns how long the node leaves it to the relay. It then has it as if by a fetch.
+func (n *node) waitFor(b *block, dripper *puppet) (waited time.Duration) {
+	dripper.announce(b)
+	n.w.run(2 * flight)
+	for stripe := 0; n.Deliver(b.Header); stripe++ {
+		dripper.supply(b.segments[0], stripe, stripe+1)
+		n.w.run(time.Second / 2)
+		waited += time.Second / 2
+	}
+	n.save(b.Header)
+	n.Saved(b.Header)
+	return waited
+}
+
+func TestARelayThatHasFailedIsWaitedForLessUntilItDeliversAgain(t *testing.T) {
+	n := newWorld(t).newNode()
+	p := n.stranger()
+	first, second := n.waitFor(n.w.sign(tiny), p), n.waitFor(n.w.sign(tiny), p)
+	n.settle(n.suppliers(10, 20*ms)...)
+	if third := n.waitFor(n.w.sign(tiny), p); first < 4*time.Second || second > 2500*ms || third < 4*time.Second {
+		t.Errorf("it waited for %v, %v and %v", first, second, third)
+	}
+}
+
+func TestOnAThinLinkARelayThatHasFailedIsWaitedForAsLongAsEver(t *testing.T) {
+	n := newWorld(t).newNode()
+	n.link.Up = 1e6 / 8
+	p := n.stranger()
+	if first, second := n.waitFor(n.w.sign(large), p), n.waitFor(n.w.sign(large), p); second < first {
+		t.Errorf("it waited for %v, and then for %v", first, second)
+	}
+}
+
+// Its children would blame it, and they may be its only honest peers.
+func TestANodeThatHasHadToFetchABlockDoesNotOfferToRebuildTheNext(t *testing.T) {
+	n := newWorld(t).newNode()
+	all, p := n.suppliers(10, 20*ms), n.stranger()
+	offersWhole := func() bool {
+		n.w.run(2 * interval)
+		offers := heardOf[*wire.Offer](p)
+		return offers[len(offers)-1].Whole != wire.Never
+	}
+	n.settle(all...)
+	if n.waitFor(n.w.sign(large), p); offersWhole() {
+		t.Error("it does")
+	}
+	if n.settle(all...); !offersWhole() {
+		t.Error("it offers nothing though the relay works again")
+	}
+}
+
 func TestAnnouncingManyMissedBlocksKeepsThemFromBeingFetchedNoLongerThanOne(t *testing.T) {
 	w := newWorld(t)
 	n := w.newNode()

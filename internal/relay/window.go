@@ -27,6 +27,7 @@ type window struct {
 	dropped  recentSet[uint64, bool]
 	bytes    int
 	sequence uint64
+	patience time.Duration // for a block that is cheap to fetch; see deadline
 }
 
 // attempt is the segments of one block, which may not be sealed yet, or ever.
@@ -84,7 +85,7 @@ func (pt *part) order() uint64 {
 }
 
 func newWindow(h *host, m *mesh, r *repair, u *uplink) *window {
-	w := &window{host: h, mesh: m, repair: r, uplink: u, byID: make(map[uint64]*attempt)}
+	w := &window{host: h, mesh: m, repair: r, uplink: u, byID: make(map[uint64]*attempt), patience: deliveryTimeout}
 	w.dropped.limit = rememberedAttempts
 	r.giveUp = w.abandon
 	return w
@@ -292,8 +293,27 @@ func (w *window) deliver(h *chain.Header) bool {
 	}
 	// Chunks can be dripped at any pace, so only a deadline bounds the wait. On a full downlink a second copy would not help.
 	// Defence: a block that is dripped along is fetched as well.
-	overdue := a.state == collecting && w.env.Now().Sub(a.headerAt) > deliveryTimeout && !w.env.Link().DownBusy
+	overdue := a.state == collecting && w.env.Now().Sub(a.headerAt) > w.deadline(h) && !w.env.Link().DownBusy
 	return a.state != closed && a.header.Hash() == h.Hash() && !overdue
+}
+
+// deadline is how long after its header a block is fetched as well. Where the relay keeps failing, a node that
+// waited for deliveryTimeout each time would have no time left for any other mishap. So a block that it fails
+// to deliver shortens the wait, and each that it delivers gives some back. On thin links copies would only slow it further.
+func (w *window) deadline(h *chain.Header) time.Duration {
+	if float64(h.PayloadBytes()) > w.env.Link().SureUp()*cheapFetch.Seconds() {
+		return deliveryTimeout
+	}
+	return w.patience
+}
+
+// noteFetched takes in that a block which the relay was still collecting has been left to be fetched, or has come that way.
+func (w *window) noteFetched(a *attempt) {
+	// Defence: a relay that keeps failing is waited for less.
+	if a.state == collecting && !a.headerAt.IsZero() && w.env.Now().Sub(a.headerAt) >= leastPatience {
+		w.patience = leastPatience
+		w.mesh.missed = true
+	}
 }
 
 // rebuild decodes a segment, and then supplies the chunks that never came.
@@ -301,6 +321,7 @@ func (w *window) rebuild(pt *part) {
 	pt.completeAt = w.env.Now()
 	w.repair.stop(pt)
 	w.mesh.completed(pt)
+	w.mesh.missed = false
 	chunks := *pt.chunks
 	var whole *segment.Segment
 	var err error
@@ -378,6 +399,7 @@ func (w *window) assemble(a *attempt) {
 			return
 		}
 		w.counters.Blocks++
+		w.patience = min(w.patience+patienceGain, deliveryTimeout)
 		w.close(a)
 	})
 }
@@ -398,6 +420,7 @@ func (w *window) abandon(a *attempt) {
 		return
 	}
 	w.counters.Abandoned++
+	w.noteFetched(a)
 	i := slices.IndexFunc(a.parts, func(pt *part) bool { return !pt.complete() })
 	if i >= 0 {
 		// Defence: parents are judged on a block that had to be fetched.
@@ -416,6 +439,7 @@ func (w *window) Saved(h *chain.Header) {
 	a := w.byID[h.Attempt]
 	if a != nil && h.Segments > 0 && a.parent == parentOf(h) && (a.header == nil || a.header.Hash() == h.Hash()) {
 		a.header = h
+		w.noteFetched(a)
 		w.close(a)
 	}
 }

@@ -940,6 +940,15 @@
 - name: A block that is dripped along is fetched as well
   never: 'a.state == collecting'
   test: TestBugOneDripperKeepsANodeOffTheTip
+- name: A relay that keeps failing is waited for less
+  never: 'a.state == collecting'
+  test: TestARelayThatHasFailedIsWaitedForLessUntilItDeliversAgain
+- name: A node that has had to fetch its last block does not offer to rebuild the next
+  never: 'o.mesh.missed'
+  test: TestANodeThatHasHadToFetchABlockDoesNotOfferToRebuildTheNext
+- name: A node keeps its best few suppliers, though they fail at times
+  never: 'j.amongBestSuppliers(c)'
+  test: TestOnlyTheBestFewSuppliersAreKeptThoughTheyFail
 - name: A peer that nobody else supplies is seldom rationed
   always: '!now.Before(r.exemptUntil)'
   test: TestRequestsForOnePartKeepNoBlocksFromAnotherPeer

@@ -131,8 +131,21 @@ func (j *judge) suppliers(now time.Time) int {
 // failing reports whether a peer should lose its slot. Among peers that come and go, one that has
 // brought more than all the others is kept: it may be the only honest one, and late because they drain it.
 func (j *judge) failing(c *conn) bool {
+	// Defence: a node keeps its best few suppliers, though they fail at times.
+	if j.amongBestSuppliers(c) {
+		return false
+	}
 	// Defence: a churning crowd does not cost a node the peer that has supplied it.
 	return j.board.Failing(j.ticked, &c.record) && !(j.table.churning(j.ticked) && j.hasSuppliedMost(c))
+}
+
+// amongBestSuppliers reports that a peer still delivers, and has delivered more than all but a few that do.
+// Where most peers lie, honest ones cannot get all that they have granted, and so keep failing.
+func (j *judge) amongBestSuppliers(c *conn) bool {
+	asGood := func(other *conn) bool {
+		return j.servedLately(j.ticked, other) && other.record.Total() >= c.record.Total()
+	}
+	return j.servedLately(j.ticked, c) && j.table.count(asGood) <= enoughSuppliers
 }
 
 func (j *judge) hasSuppliedMost(c *conn) bool {

@@ -273,7 +273,7 @@ func (n *nearSlots) displaceableBy(c *conn) []*conn {
 			return true
 		}
 		// Under attack, a peer that delivers is not given up for a stranger that is merely near.
-		return n.insist && n.judge.supplying(h) && !nearer(2*c.RTT, h.RTT)
+		return n.insist && (n.judge.supplying(h) || n.judge.amongBestSuppliers(h)) && !nearer(2*c.RTT, h.RTT)
 	})
 }
 

@@ -72,6 +72,28 @@ func TestFailingPeersAreReplacedButNotTheTenured(t *testing.T) {
 	}
 }
 
+// All of them deliver a little, and fail as often. The newest deliver most.
+func TestOnlyTheBestFewSuppliersAreKeptThoughTheyFail(t *testing.T) {
+	r, _ := settled(t)
+	untenured := r.inSlot(wire.ForRandom)[protectedSlots:]
+	r.each(time.Minute, func() {
+		for i, x := range untenured {
+			if x.peer != nil {
+				r.Served(x.peer, 1000+i)
+				r.Failed(x.peer, "withheld")
+			}
+		}
+	})
+	best := untenured[len(untenured)-enoughSuppliers:]
+	if after := r.inSlot(wire.ForRandom); among(after, best) != len(best) || among(after, untenured) != len(best) {
+		t.Errorf("%d of them are left, and %d of the best", among(after, untenured), among(after, best))
+	}
+	r.run(10 * time.Second)
+	if left := among(r.inSlot(wire.ForRandom), best); left == len(best) {
+		t.Error("all are kept though they no longer deliver")
+	}
+}
+
 func TestMostRandomPeersAreOnesThatWouldKeepUsUnderSiege(t *testing.T) {
 	lucky := func(r *rig) (n int) {
 		for _, x := range r.inSlot(wire.ForRandom) {
