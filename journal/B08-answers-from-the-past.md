@@ -164,7 +164,7 @@ That a start found no proof is saved until the node has answered, so a second st
 |---|---|
 | Why not the tail's own change time? | A write moves the time before the data is durable, so a power cut would look like a copy. The file that a record names is never being written |
 | A wrong clock, or a slow write | Times are only compared for equality |
-| Two writes in one tick | The file is written until its time has moved. Times in whole hundredths of a second, or that do not move in 50 ms, prove nothing |
+| Two writes in one tick | The file is written until its time has moved, and is not in whole hundredths of a second. If that takes over 50 ms, the file system proves nothing |
 | Lazy timestamps, and `fdatasync` | The stamp file gets a full `fsync` |
 | A disk that loses the last write of the tail | The older record's stamp has been retired |
 | `cp -p`, `mv` of a file, a hard link, `chown` | Each moves the change time. That is no damage, and costs only the proof, until the node has answered |

@@ -43,7 +43,7 @@ type stampFiles struct {
 	stamps [2]Stamp
 	named  int  // by the latest record
 	stale  bool // the other may be named by an earlier one
-	frozen bool // this file system does not move change times
+	frozen bool // this file system does not move change times, or only in coarse steps
 }
 
 func newStampFiles(o Options) stampFiles {
@@ -125,7 +125,7 @@ func (f *stampFiles) touch(i int) error {
 	return f.sync()
 }
 
-// rewrite writes until the change time moves. A copy that is put back later then has a later one still.
+// rewrite writes until the change time has moved, and is not round. A copy that is put back later then has a later one still.
 func (f *stampFiles) rewrite(file vfs.File) (Stamp, error) {
 	before, err := durable.ChangeTimeOf(file)
 	if err != nil {
@@ -141,9 +141,9 @@ func (f *stampFiles) rewrite(file vfs.File) (Stamp, error) {
 		changed, err := durable.ChangeTimeOf(file)
 		stamp := stampOf(data[:], changed)
 		switch {
-		case err != nil || stamp == 0 || f.frozen:
+		case err != nil || f.frozen:
 			return 0, err
-		case !changed.Equal(before):
+		case stamp != 0 && !changed.Equal(before):
 			return stamp, nil
 		}
 		f.frozen = try == tickTries

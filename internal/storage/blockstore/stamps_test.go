@@ -170,3 +170,15 @@ func TestAPoorClockProvesNoOlderCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockWhoseTicksAreSometimesRoundStillProvesTheLatest(t *testing.T) {
+	disk := poorClock{vfs.NewMem(), func(at time.Time) time.Time { return at.Truncate(5 * time.Millisecond) }}
+	s := open(t, disk)
+	for height := uint64(1); height <= 20; height++ {
+		commitTip(t, s, height)
+		must(t, s.release())
+		if s = open(t, disk); !isProven(s) {
+			t.Fatalf("block %d is not proven", height)
+		}
+	}
+}
