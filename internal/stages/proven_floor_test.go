@@ -18,8 +18,8 @@ func TestACopyInWhichNothingIsLostIsAnOldDiskAndBecomesTheNodesOwn(t *testing.T)
 	n.config.KnowsPeers = hasBootstraps
 	n.moveToACopy()
 	n.mustBoot()
+	n.pass(0)
 	n.wantMode(stages.Live)
-	n.pass(time.Second)
 	n.cutPowerAndLose(n.newestLog(), "state")
 	n.mustBoot()
 	n.mustNotAnswerBelow(tip)
@@ -43,6 +43,7 @@ func TestLosingAStampAloneHoldsNoStartBack(t *testing.T) {
 		n, _, _ := stopped(t, 3, 8)
 		n.cutPowerAndLose(path)
 		n.mustBoot()
+		n.pass(0)
 		n.wantMode(stages.Live)
 	}
 }
@@ -136,4 +137,19 @@ func TestAClockThatHasGoneBackPassesOffNoLostBlockAsNew(t *testing.T) {
 			t.Errorf("the reason is %q", reason)
 		}
 	}
+}
+
+func TestACopyIsTheNodesOwnFromItsFirstAnswer(t *testing.T) {
+	n, tip, _ := stopped(t, 3, 8)
+	n.moveToACopy()
+	n.mustBoot()
+	for n.Status().Mode != stages.Live {
+		if !n.step() {
+			t.Fatal(n.Status().Reason)
+		}
+	}
+	n.cutPowerAndLose("state/checkpoint")
+	n.mustBoot()
+	n.wantHead(tip)
+	n.wantMode(stages.Live)
 }

@@ -235,9 +235,20 @@ func (m *Monitor) awaitsPeers() bool {
 	return m.mayAskPeers() && !m.floor.heardEnough && (m.floor.heard || m.config.KnowsPeers())
 }
 
+// adoptCopy is called when nothing else holds the start back. A copy in which no loss was found is an old disk,
+// and its Tip becomes the node's own. It reports whether that has yet to be saved.
+func (m *Monitor) adoptCopy() bool {
+	f := &m.floor
+	if f.unproven && !f.damaged {
+		f.unproven = false
+		m.loop.After(0, m.saveFloor) // in a turn of its own, as this one is past its commit
+	}
+	return !f.unproven && m.saver.Durable().Doubt.Has(blockstore.Unproven)
+}
+
 // dropFloor is called when the node goes live. From then on the head only moves to a better one.
 func (m *Monitor) dropFloor() {
-	if f := &m.floor; f.damaged || f.unproven || f.clockWasMs != 0 {
+	if f := &m.floor; f.damaged || f.clockWasMs != 0 {
 		f.damaged, f.unproven, f.lost, f.clockWasMs, f.states = false, false, false, 0, nil
 		m.loop.After(0, m.saver.SaveProgress) // in a turn of its own, as this one is past its commit
 	}

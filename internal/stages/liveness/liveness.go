@@ -93,6 +93,9 @@ func (m *Monitor) Decide(a Activity) (Mode, string) {
 		m.listen(a)
 	}
 	mode, reason := m.decide(a)
+	if mode == Live && !m.wasLive && m.adoptCopy() {
+		mode, reason = Syncing, "saving how far it has come"
+	}
 	if mode == Syncing && m.stuck != "" {
 		reason += "; " + m.stuck
 	}
