@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -217,4 +218,13 @@ func FuzzDecode(f *testing.F) {
 			t.Fatal("block 0 is invalid")
 		}
 	})
+}
+
+func TestNoCertificateMakesTheLastHeightFinal(t *testing.T) {
+	g := testGenesis()
+	for height, passes := range map[uint64]bool{math.MaxUint64 - 1: true, math.MaxUint64: false} {
+		if err := g.VerifyCertificate(SignCertificate(g.Network(), Ref{Height: height}, testKey(3))); (err == nil) != passes {
+			t.Errorf("height %d: %v", height, err)
+		}
+	}
 }

@@ -145,9 +145,15 @@ func (g *Genesis) VerifyHeader(h *Header) error {
 	return nil
 }
 
+// MaxFinalHeight is the greatest height of a certificate or a checkpoint. A final block must leave room for a child.
+const MaxFinalHeight uint64 = 1<<64 - 2
+
 // VerifyCertificate returns ErrMismatch unless the finality key signed it for
-// this network.
+// this network, and its height is at most MaxFinalHeight.
 func (g *Genesis) VerifyCertificate(c *Certificate) error {
+	if c.Block.Height > MaxFinalHeight {
+		return fmt.Errorf("certificate for %s names a height that cannot be final: %w", c.Block, ErrMismatch)
+	}
 	// Defence: a certificate of an earlier launch is refused.
 	if c.Network != g.Network() || !signedBy(&g.FinalityKey, c.digest(), c.signature[:], &c.signer) {
 		return fmt.Errorf("certificate for %s is forged, or is not signed with this genesis's finality key: %w", c.Block, ErrMismatch)

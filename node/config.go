@@ -179,6 +179,8 @@ func (c *Config) setDefaults() error {
 		return errors.New("no data directory was given")
 	case c.MaxHeadAge < 0 || c.MemoryBytes < 0 || c.Cores < 0 || c.UploadBytesPerSecond < 0:
 		return errors.New("the head age, the memory budget, the cores and the upload cap cannot be negative")
+	case c.Checkpoint != nil && c.Checkpoint.Height > chain.MaxFinalHeight:
+		return fmt.Errorf("the checkpoint is at height %d, which cannot be final", c.Checkpoint.Height)
 	case c.Hidden && len(c.Pinned) == 0:
 		return errors.New("a hidden node needs at least one pinned peer")
 	case c.Hidden && c.Advertise != "":
