@@ -123,7 +123,17 @@ func (s *Stages) counters() view.Counters {
 		Reorgs:             s.head.Reorgs(),
 		BlocksUnwound:      s.head.BlocksUnwound(),
 		BlocksInvalid:      s.headers.Rejected(),
-		Damaged:            s.repairer.Reports(),
+		Damaged:            s.damageFound(),
+		InvalidAtStart:     s.headers.InvalidAtStart(),
 		BytesScrubbed:      s.scrubber.Bytes(),
 	}
+}
+
+// damageFound counts the reports of damage. What the store and the state have found by themselves,
+// as when they were opened, counts once if nothing else does, as a report may be of the same.
+func (s *Stages) damageFound() uint64 {
+	if s.stateWasDamaged || s.store.FoundDamage() {
+		return max(s.repairer.Reports(), 1)
+	}
+	return s.repairer.Reports()
 }

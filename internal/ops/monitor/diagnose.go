@@ -239,12 +239,12 @@ func neverFresh(e evidence) *api.Finding {
 }
 
 func invalidBlock(e evidence) *api.Finding {
-	if e.Chain.Counters.BlocksInvalid == 0 || (e.Chain.Mode == stages.Live && !e.Chain.Stale) {
+	if c := e.Chain.Counters; c.BlocksInvalid+c.InvalidAtStart == 0 || (e.Chain.Mode == stages.Live && !e.Chain.Stale) {
 		return nil
 	}
 	return finding(api.Warning, "invalid-block", "The sequencer has signed an invalid block, which the node has refused.",
 		"The log names the block and the rule. The node carries on when a valid branch appears; tell the sequencer's operator. "+
-			"If other nodes accept the block, suspect this machine: `tessel db unwind` has it judged afresh.")
+			"If other nodes accept the block, suspect this machine: `tessel db check --repair` has it judged afresh.")
 }
 
 func slowDisk(e evidence) *api.Finding {

@@ -65,6 +65,7 @@ var ailments = []struct {
 	{"no-new-blocks", func(e *evidence) { e.Chain.Mode = stages.Syncing; e.headIs(20 * time.Second) }},
 	{"never-fresh", func(e *evidence) { e.Chain.Mode, e.MaxHeadAge = stages.Syncing, time.Millisecond }},
 	{"invalid-block", func(e *evidence) { e.Chain.Mode, e.Chain.Counters.BlocksInvalid = stages.Syncing, 1 }},
+	{"invalid-block", func(e *evidence) { e.Chain.Mode, e.Chain.Counters.InvalidAtStart = stages.Syncing, 1 }},
 	{"slow-disk", func(e *evidence) { e.saveTime = time.Second }},
 	{"lagging", func(e *evidence) { e.lag = &api.Lag{Median: 5000, Blocks: 60} }},
 	{"damaged-data", func(e *evidence) { e.Chain.Counters.Damaged = 1 }},

@@ -46,13 +46,14 @@ type Stage struct {
 	finality *finality.Tracker
 	repairer *history.Repairer
 
-	headless blockstore.Headless // as found at the start; they need only their headers again
-	overflow *chain.Header       // the best header for which there was no room
-	seeking  bool                // see SeekNext
-	unread   blockstore.Spans    // see paging.go
-	loading  bool
-	invalid  uint64
-	memo     memo
+	headless       blockstore.Headless // as found at the start; they need only their headers again
+	overflow       *chain.Header       // the best header for which there was no room
+	seeking        bool                // see SeekNext
+	unread         blockstore.Spans    // see paging.go
+	loading        bool
+	invalid        uint64
+	invalidAtStart uint64
+	memo           memo
 }
 
 // New makes the stage. Call Resume before anything is offered.

@@ -50,10 +50,16 @@ func (s *Stage) Resume() error {
 				break
 			}
 			s.finality.Add(e)
+			if e.Parts.Has(blockstore.Invalid) {
+				s.invalidAtStart++
+			}
 		}
 	}
 	return nil
 }
+
+// InvalidAtStart counts the headers that Resume found marked as invalid.
+func (s *Stage) InvalidAtStart() uint64 { return s.invalidAtStart }
 
 // NoteUnread notes heights at which headers have been saved without the tree.
 func (s *Stage) NoteUnread(first, last uint64) { s.unread = s.unread.With(first, last) }

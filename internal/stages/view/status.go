@@ -57,7 +57,9 @@ type Counters struct {
 	BlocksApplied, WritesApplied, StateBytesImported uint64
 	StateBytesSalvaged                               uint64 // copied from a damaged state, and so not fetched
 	Reorgs, BlocksUnwound, BlocksInvalid, Damaged    uint64
-	BytesScrubbed                                    uint64
+	// InvalidAtStart is the blocks above finality that an earlier start had found invalid.
+	InvalidAtStart uint64
+	BytesScrubbed  uint64
 }
 
 // Window describes the applying of many blocks at once, final or not.

@@ -1,0 +1,23 @@
+# B443. `tessel doctor` missed damage that a start had found, and an invalid block after a restart
+
+## How it showed
+
+Found by a tester of the operator's tools, on real processes.
+
+A node that had lost a file of its state logged that at its start and built it again, but `doctor` found nothing. A node that waited below an invalid block no longer said so after a restart.
+
+## Cause
+
+Both findings rested on counts of what the stages had met in this run.
+
+## Fix
+
+Damage that the store or the state has found by itself is counted too. So are the marks of invalid blocks that a start reads with the headers above finality.
+
+## Tests
+
+`TestDamageThatAStartFindsIsCounted`, `TestAStartCountsTheInvalidBlocksAboveFinality`, and a new case of `TestEachAilmentGetsItsOwnFindingAndNoOther`. The tester's script failed before the fix, and passes.
+
+## Cost
+
+All that a start finds counts as one piece, so the number is a lower bound. In a stall of finality so long that a start does not read all the headers, a mark among the rest is not counted.
