@@ -21,7 +21,7 @@ Only the best block was kept outside the log, and the branch that had been ruled
 
 ## Cost
 
-The file has two sectors. Deleting `blocks/` no longer ends a halt: `tessel db unwind` does, or an empty data directory.
+The file has two sectors. Deleting `blocks/` no longer ends a halt: an empty data directory does. So did `tessel db unwind`, until [B441](B441-unwind-forgets-finality.md).
 
 ## Review
 

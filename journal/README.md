@@ -251,3 +251,10 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B424](B424-follower-on-a-slow-link.md) | On a slow link `client.Follower` hung for ever at one large block | fixed |
 | [B425](B425-text-keys-and-frozen-blocks.md) | `tessel get` proved another key's value, and the Ethereum example exited after a reorg | fixed |
 | [B426](B426-empty-values-and-decimal-slots.md) | An empty value deleted its key, and the Ethereum gateway read the wrong slot | fixed |
+| [B441](B441-unwind-forgets-finality.md) | `tessel db unwind` forgot certificates, and ended a halt | fixed |
+| [B443](B443-doctor-misses-what-a-start-finds.md) | `tessel doctor` missed damage that a start had found, and an invalid block after a restart | fixed |
+| [B444](B444-last-height.md) | A checkpoint of height 2^64 - 1 ruined a sound directory | fixed |
+| [B445](B445-unmarked-checkpoint.md) | `tessel db check` called a checkpoint damaged whose header was saved before it was given | fixed |
+| [B447](B447-unwind-amid-a-snapshot.md) | After `tessel db unwind` amid a snapshot, every start panicked | fixed |
+| [B450](B450-unwind-after-a-loss.md) | After a loss, `tessel db unwind` went below finality | fixed |
+| [B451](B451-older-export.md) | `tessel db import` refused an export of the former format | fixed |

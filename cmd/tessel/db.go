@@ -182,7 +182,7 @@ func (c *dbCheckCommand) print(out io.Writer, r offline.Report) {
 
 type dbUnwindCommand struct {
 	dataDir
-	To uint64 `required:"" placeholder:"HEIGHT" help:"The last block to keep. It cannot be below the finalized block."`
+	To uint64 `required:"" placeholder:"HEIGHT" help:"The last block to keep. It cannot be below a block that is known to be final."`
 }
 
 func (c *dbUnwindCommand) Run(ctx context.Context, out io.Writer) error {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -28,6 +29,9 @@ func ReadFinal(store Store, run blockstore.Run, first, last uint64) ([]blockstor
 	}
 	if err != nil {
 		return nil, err
+	}
+	if tip.Height < first && first <= last {
+		return nil, fmt.Errorf("header %d is not known to be final: the run ends at %d", first, run.Last)
 	}
 	return lineTo(tip, first, entries)
 }

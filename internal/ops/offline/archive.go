@@ -2,6 +2,7 @@ package offline
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -25,6 +26,10 @@ type preamble struct {
 }
 
 var archiveMagic = [16]byte([]byte("tessel/archive\x00\x03"))
+
+// oldestFormat is the lowest last byte of the magic that can be read. An archive upgrades by
+// exporting with the old binary. Format 2 differs only in having no certificate above its last block.
+const oldestFormat = 2
 
 // importBytes is how much of a file is saved with one fsync.
 const importBytes = 16 << 20
@@ -149,9 +154,12 @@ func shortfall(status stages.Status, first uint64, tip *chain.Header) error {
 func (a *archive) open(r *runner) (*chain.Header, error) {
 	size := int64(binary.Size(a.preamble))
 	err := binary.Read(io.NewSectionReader(a.file, 0, size), binary.BigEndian, &a.preamble)
-	switch {
-	case err != nil || a.Magic != archiveMagic || a.First == 0 || a.First > a.Last:
+	const formatAt = len(archiveMagic) - 1
+	switch format := a.Magic[formatAt]; {
+	case err != nil || !bytes.HasPrefix(a.Magic[:], archiveMagic[:formatAt]) || a.First == 0 || a.First > a.Last:
 		return nil, errors.New("this is not a file written by `tessel db export`")
+	case format < oldestFormat || format > archiveMagic[formatAt]:
+		return nil, fmt.Errorf("the file has format %d, and this version reads formats %d to %d", format, oldestFormat, archiveMagic[formatAt])
 	case a.Genesis != a.genesis.Block().Header.Hash():
 		return nil, errors.New("the file is of another chain; check --genesis")
 	}

@@ -141,37 +141,34 @@ func (d *Data) Stats() (Stats, error) {
 	return stats, err
 }
 
-// Unwind forgets every block above a height, with the marks on invalid ones and
-// any certificate, so that the node fetches and judges them afresh. It says how
-// many blocks it removed. If it is cut short it can be run again.
+// highestFinal is the greatest height that anything on disk shows to be final. After a loss
+// that may be the certificate alone, or the state alone.
+func (d *Data) highestFinal(p blockstore.Progress) uint64 {
+	imported, _ := d.state.Importing()
+	height := max(p.Final[len(p.Final)-1].Last, p.Base.Height, p.Applied, d.state.Oldest(), imported.Highest)
+	if p.Certificate != nil {
+		height = max(height, p.Certificate.Block.Height)
+	}
+	return height
+}
+
+// Unwind forgets every block above a height, with the marks on invalid ones, so that the node
+// fetches and judges them afresh. It says how many blocks it removed. If it is cut short it can
+// be run again. It takes back nothing that is final, whether or not the node has the block, and so ends no halt.
 func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err error) {
 	p := d.progress()
-	run := p.Final[0]
-	if oldest := max(d.state.Oldest(), run.First, p.Base.Height, min(reached(p), run.Last)); height < oldest {
-		return 0, fmt.Errorf("cannot unwind below block %d, which is final", oldest)
+	if final := d.highestFinal(p); height < final {
+		return 0, fmt.Errorf("cannot unwind below block %d, which is final", final)
 	}
 	if height < d.state.Head().Height {
 		if err := errors.Join(d.state.Unwind(height), d.state.Flush()); err != nil {
 			return 0, err
 		}
 	}
-	if height < run.Last {
-		last, err := d.finalHeader(height)
-		if err != nil {
-			return 0, err
-		}
-		run.Last, run.Hash = height, last.Hash()
-	}
-	if err := d.lowerFloor(&p, height, run.Last); err != nil {
+	p.Checked = chain.Ref{}
+	if err := d.lowerFloor(p, height); err != nil {
 		return 0, err
 	}
-	if p.Certificate != nil && p.Certificate.Block.Height > run.Last {
-		p.Certificate = nil
-	}
-	p.Final, p.Conflict, p.Kept.From = []blockstore.Run{run}, nil, min(p.Kept.From, height+1)
-	p.Applied, p.Checked = min(p.Applied, height), chain.Ref{}
-	// From the top down, and the progress last: headers that are final need not
-	// fit in memory, but any others that a node finds must.
 	for top := d.store.Top(); top > height && ctx.Err() == nil; top = d.store.TopBelow(top - min(stride, top-height)) {
 		entries, err := d.store.Entries(top-min(stride, top-height)+1, top)
 		if err != nil {
@@ -188,24 +185,20 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 			}
 		}
 	}
-	if err := ctx.Err(); err != nil {
-		return removed, err
-	}
-	return removed, d.store.Commit(&blockstore.Batch{Progress: &p})
+	return removed, ctx.Err()
 }
 
 // lowerFloor saves that the node need not come back above a height before it answers queries.
 // It does so before any block is removed, as the removal may be cut short.
-func (d *Data) lowerFloor(p *blockstore.Progress, height, final uint64) error {
+func (d *Data) lowerFloor(p blockstore.Progress, height uint64) error {
 	p.Doubt, p.LostStates, p.ClockWasMs = 0, nil, 0
 	if p.Tip != nil && p.Tip.Height > height {
-		p.Tip, _ = d.finalHeader(final) // if that is lost, the node will fetch it
+		p.Tip, _ = d.finalHeader(p.Final[0].Last) // if that is lost, the node will fetch it
 	}
 	if err := d.state.ForgetFinding(); err != nil {
 		return err
 	}
-	saved := *p
-	return d.store.Commit(&blockstore.Batch{Progress: &saved})
+	return d.store.Commit(&blockstore.Batch{Progress: &p})
 }
 
 func (d *Data) finalHeader(height uint64) (*chain.Header, error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -14,12 +15,16 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
 )
 
-var network = refchain.NewNetwork(1)
+var (
+	network = refchain.NewNetwork(1)
+	discard = slog.New(slog.DiscardHandler)
+)
 
 func must(t testing.TB, err error) {
 	t.Helper()
@@ -288,4 +293,25 @@ func TestAnUnwindLetsANodeStartThatHasLostTheRecordOfItsFormerHead(t *testing.T)
 	if p := open(t, d.FS).progress(); p.Doubt != 0 {
 		t.Fatal("it would still wait for a new block")
 	}
+}
+
+// A file of format 2 differs only in never having a certificate above its last block.
+func TestAnExportOfTheFormerFormatCanBeImported(t *testing.T) {
+	_, head, file := synced(t)
+	file[len(archiveMagic)-1] = 2
+	wantImport(t, open(t, vfs.NewMem()), file, head.Height, "")
+	file[len(archiveMagic)-1] = 4
+	wantImport(t, open(t, vfs.NewMem()), file, 0, "format 4")
+}
+
+func TestACheckpointWhoseHeaderWasSavedBeforeItWasGivenIsNotDamage(t *testing.T) {
+	from, _, _ := synced(t)
+	checkpoint, err := from.finalHeader(20)
+	must(t, err)
+	d := open(t, vfs.NewMem())
+	wantImport(t, d, export(t, from, 11, 30), 0, "import the blocks between")
+	s, err := stages.New(&env{}, d.store, d.state, discard, stages.Config{Genesis: d.Genesis, Checkpoint: checkpoint.Ref()})
+	must(t, err)
+	s.Stop()
+	wantSound(t, d)
 }

@@ -52,13 +52,16 @@ func ReadProgress(store storage.Store, st storage.State, genesis chain.Hash, che
 		checkpoint = f.keptCheckpoint()
 	}
 	if checkpoint == f.Checkpoint && !disowns {
-		return f.Progress, false, nil
+		return f.Progress, false, f.markStart()
 	}
 	if err := f.replaceCheckpoint(checkpoint); err != nil {
 		return p, false, err
 	}
 	// Nothing may be built beside the progress of a checkpoint that has been taken back.
-	return f.Progress, false, f.commit(nil)
+	if err := f.commit(nil); err != nil {
+		return p, false, err
+	}
+	return f.Progress, false, f.markStart()
 }
 
 // fitting is the progress while it is being fitted.
@@ -97,6 +100,28 @@ func (f *fitting) firstRun() blockstore.Run {
 	return blockstore.Run{Hash: f.genesis}
 }
 
+// markStart marks as final the checkpoint at which a snapshot is to begin, if its header was saved
+// before it was given. Every other header of a run is marked when it is linked or fetched.
+func (f *fitting) markStart() error {
+	run := f.Final[0]
+	if run.First == 0 || run.First != f.Checkpoint.Height || f.Base.Height >= run.First {
+		return nil
+	}
+	entries, _ := f.store.Entries(run.First, run.First) // recovery will meet any error again
+	var batch blockstore.Batch
+	for _, e := range entries {
+		if e.Header.Ref() != f.Checkpoint {
+			batch.Discards = append(batch.Discards, e.Header.Ref())
+		} else if !e.Parts.Has(blockstore.Final) {
+			batch.Puts = append(batch.Puts, blockstore.Put{Header: e.Header, Parts: blockstore.Final})
+		}
+	}
+	if len(batch.Puts) == 0 || !f.holds(run, f.Checkpoint) {
+		return nil
+	}
+	return f.store.Commit(&batch)
+}
+
 // undoSkip takes the progress back to before a skip that did not reach its base.
 func (f *fitting) undoSkip() {
 	if len(f.Earlier) == 0 || f.Base.Height >= f.Final[0].First {
@@ -131,7 +156,7 @@ func (f *fitting) keptCheckpoint() chain.Ref {
 		return chain.Ref{}
 	}
 	// The first chunk is never below the checkpoint of its time, so a higher one came later.
-	if imported, importing := f.state.Importing(); importing && run.First <= imported.Lowest && imported.Lowest < f.Checkpoint.Height {
+	if imported, importing := f.state.Importing(); importing && run.First <= imported.Lowest && imported.Lowest <= run.Last && imported.Lowest < f.Checkpoint.Height {
 		if h, err := storage.ReadFinalHeader(f.store, nil, run, imported.Lowest); err == nil {
 			return h.Ref()
 		}
