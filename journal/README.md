@@ -258,3 +258,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B447](B447-unwind-amid-a-snapshot.md) | After `tessel db unwind` amid a snapshot, every start panicked | fixed |
 | [B450](B450-unwind-after-a-loss.md) | After a loss, `tessel db unwind` went below finality | fixed |
 | [B451](B451-older-export.md) | `tessel db import` refused an export of the former format | fixed |
+| [B401](B401-halt-forgotten-at-a-restart.md) | A halted node was live again after a restart | fixed |
+| [B406](B406-reorg-during-recovery.md) | A reorg that arrived during recovery ended it below the former head | fixed |
+| [B407](B407-kill-as-a-skip-begins.md) | A kill as a skip began took the head and finality back to 0 | fixed |
+| [B410](B410-snapshot-past-an-invalid-header.md) | A snapshot could pass a final header that breaks a rule | fixed |
+| [B411](B411-conflict-below-a-gap.md) | A certificate that contradicted the blocks below a gap was ignored | fixed |
+| [B412](B412-invalid-block-in-a-gap.md) | A block that filled a gap was served though it broke a rule | fixed |

@@ -99,7 +99,8 @@ func (n *node) mustBoot() {
 	}
 }
 
-func (n *node) boot() (err error) {
+// open starts the node, and leaves its recovery to the caller.
+func (n *node) open() (err error) {
 	genesis := n.world.genesis.ref()
 	n.env = &env{now: epoch, rng: rand.New(rand.NewPCG(uint64(len(n.saved)), uint64(len(n.world.blocks))))}
 	if n.store, err = blockstore.Open(blockstore.Options{FS: n.fs, Dir: "blocks", Genesis: genesis.Hash, SegmentBytes: 8 << 10}); err != nil {
@@ -119,6 +120,13 @@ func (n *node) boot() (err error) {
 		Changed:   n.checkAnswers,
 		Fatal:     func(err error) { n.fatal = err },
 	})
+	return nil
+}
+
+func (n *node) boot() error {
+	if err := n.open(); err != nil {
+		return err
+	}
 	before := n.promises
 	for !n.recovered() {
 		if !n.step() {

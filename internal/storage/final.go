@@ -155,3 +155,27 @@ func LinkedRuns(p blockstore.Progress) []blockstore.Run {
 	}
 	return append(slices.Clip(p.Earlier), p.Final[0])
 }
+
+// FirstInvalid is the lowest final block from first to last that is marked invalid, or zero.
+func FirstInvalid(store Store, first, last uint64) (chain.Ref, error) {
+	const marks = blockstore.Final | blockstore.Invalid
+	if first > last {
+		return chain.Ref{}, nil
+	}
+	heights, err := store.Marked(first, last, marks)
+	if err != nil {
+		return chain.Ref{}, err
+	}
+	for _, height := range heights {
+		entries, err := store.Entries(height, height)
+		if err != nil {
+			return chain.Ref{}, err
+		}
+		for _, e := range entries {
+			if e.Parts.Has(marks) {
+				return e.Header.Ref(), nil
+			}
+		}
+	}
+	return chain.Ref{}, nil
+}

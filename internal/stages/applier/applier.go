@@ -75,6 +75,7 @@ type Applier struct {
 	forkHeight, forkUntil uint64
 	forks                 forks
 	counters              Counters
+	formerTip             *chain.Header // the saved Tip at the start; may be nil
 }
 
 // Counters count since the start.
@@ -90,7 +91,7 @@ func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tr
 	return &Applier{
 		loop: l, store: store, state: st, tree: tree, head: head, saver: sv, window: w,
 		history: hist, headers: h, payloads: p, liveness: live, view: v, readers: readers,
-		replayer: replayer{regaining: sv.Durable().Regaining},
+		replayer: replayer{regaining: sv.Durable().Regaining}, formerTip: sv.Durable().Tip,
 	}
 }
 
@@ -125,7 +126,7 @@ func (a *Applier) Step() {
 	a.history.NoteHead()
 	a.history.Prune()
 
-	target := a.tree.BestReady()
+	target := a.target()
 	fork := a.tree.Fork(at, target)
 	switch {
 	case !target.Beats(at.Header):
@@ -139,6 +140,23 @@ func (a *Applier) Step() {
 	default:
 		a.extend(target)
 	}
+}
+
+// target is the block to make for: the best that is ready. But an idle state ends the recovery, so until the
+// former head is regained it does not wait for a better chain that has come since the start, and is being saved.
+func (a *Applier) target() *node {
+	at, best := a.head.Applied(), a.tree.BestReady()
+	if a.head.Recovered() || a.formerTip == nil {
+		return best
+	}
+	former := a.tree.Get(a.formerTip.Ref())
+	if former == nil || former == best || !former.Ready() || !former.Beats(at.Header) {
+		return best
+	}
+	if path := forkchoice.Path(a.tree.Fork(former, best), best); len(takeWhile(path, isSaved)) < len(path) {
+		return former
+	}
+	return best
 }
 
 // oneBatchReaches reports whether the remaining final blocks fit one batch with those above

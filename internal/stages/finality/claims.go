@@ -78,6 +78,9 @@ func (t *Tracker) AboveCheckpoint() bool {
 // Check compares the open claims whose heights are in a saved run.
 func (t *Tracker) Check() {
 	t.open = slices.DeleteFunc(t.open, func(o *openClaim) bool {
+		if _, kept := storage.RunAt(t.earlier, o.block.Height); kept && o.certificate == t.openConflict {
+			return false
+		}
 		return o.certificate != nil && o.block.Height < t.runs[0].First // the node has skipped past it
 	})
 	for _, o := range slices.Clone(t.open) {
@@ -101,12 +104,15 @@ func (t *Tracker) Check() {
 // that height is in no saved run, it reports true and calls done, now or later.
 func (t *Tracker) lookUp(c claim, done func(compared bool)) bool {
 	height := c.block.Height
-	if final, ok := t.KnownAt(height); ok {
+	if final, ok := t.knownFor(c); ok {
 		t.compare(c, final)
 		done(true)
 		return true
 	}
 	run, ok := storage.RunAt(t.saver.Durable().Final, height)
+	if !ok && c.certificate != nil { // see knownFor
+		run, ok = storage.RunAt(t.saver.Durable().Earlier, height)
+	}
 	if !ok {
 		return false
 	}
@@ -130,6 +136,17 @@ func (t *Tracker) lookUp(c claim, done func(compared bool)) bool {
 		done(final.Height == height)
 	})
 	return true
+}
+
+// knownFor is KnownAt for a claim. A certificate is compared with the earlier runs too. The
+// checkpoint is not, since it has to be found on the chain that the state builds on.
+func (t *Tracker) knownFor(c claim) (_ chain.Hash, ok bool) {
+	for _, run := range t.earlier {
+		if c.certificate != nil && c.block.Height == run.Last {
+			return run.Hash, true
+		}
+	}
+	return t.KnownAt(c.block.Height)
 }
 
 // KnownAt is the hash of the final block at a height, if that is known without the disk.

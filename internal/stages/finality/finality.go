@@ -38,7 +38,8 @@ const (
 //   - the certificate only moves up, and not at all after a conflict;
 //   - a header in the tree that contradicts the end of a run is dead;
 //   - the checkpoint is never dropped, and is compared with the first run before any answer;
-//   - a halt lasts until the node is started again.
+//   - a halt is saved before it is reported, and outlasts a restart. Only a start under other
+//     terms (see package recovery) judges the saved evidence again.
 type Tracker struct {
 	loop       *loop.Loop
 	store      storage.Store
@@ -71,13 +72,18 @@ func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktre
 	p := sv.Durable()
 	return &Tracker{
 		loop: l, store: store, tree: tree, head: head, saver: sv, window: w, genesis: genesis, checkpoint: p.Checkpoint,
-		runs: slices.Clone(p.Final), earlier: p.Earlier, certificate: p.Certificate, conflict: p.Conflict,
+		runs: slices.Clone(p.Final), earlier: p.Earlier, certificate: p.Certificate, conflict: p.Conflict, halt: p.Halt,
 	}
 }
 
 // Resume links the saved headers, and checks the checkpoint and the saved certificates against them.
 func (t *Tracker) Resume() {
+	if t.Halted() {
+		t.logHalt()
+	}
 	t.Link()
+	t.compareWithEarlier()
+	t.findInvalid()
 	if t.checkpoint != (chain.Ref{}) {
 		t.finalize(claim{block: t.checkpoint})
 		t.open = append(t.open, &openClaim{claim: claim{block: t.checkpoint}})
@@ -91,12 +97,24 @@ func (t *Tracker) Resume() {
 	t.Check()
 }
 
+// findInvalid halts if a run that is yet to be linked has a block that is marked invalid,
+// and that the checkpoint does not vouch for. Recovery looks in the first run.
+func (t *Tracker) findInvalid() {
+	for _, run := range t.runs[1:] {
+		block, err := storage.FirstInvalid(t.store, max(run.First, t.checkpoint.Height+1), run.Last)
+		if t.loop.Succeeded(err) && block.Height > 0 {
+			t.HaltOnInvalid(block)
+		}
+	}
+}
+
 // Record fills in the tracker's part of the progress.
 func (t *Tracker) Record(p *blockstore.Progress) {
 	p.Final = slices.Clone(t.runs)
 	p.Earlier = t.earlier
 	p.Checkpoint = t.checkpoint
 	p.Certificate = t.certificate
+	p.Halt = t.halt
 	p.Conflict = t.conflict
 	if t.conflict == nil && len(t.open) > 0 {
 		p.Conflict = t.openConflict
@@ -135,7 +153,7 @@ func (t *Tracker) offer(c *chain.Certificate, mayRead bool) bool {
 // can be compared only by reading the disk.
 func (t *Tracker) finalize(c claim) (inside bool) {
 	block, runs := c.block, t.runs
-	if final, ok := t.KnownAt(block.Height); ok {
+	if final, ok := t.knownFor(c); ok {
 		t.compare(c, final)
 		return false
 	}
@@ -145,7 +163,8 @@ func (t *Tracker) finalize(c claim) (inside bool) {
 	case i >= 0 && block.Height >= runs[i].First:
 		return true
 	case i == 0:
-		return false // below the starting point
+		_, inside = storage.RunAt(t.earlier, block.Height) // or else it is below the starting point, or in a gap
+		return inside
 	case c.certificate == nil: // the checkpoint is implied by nothing
 	case i > 0 && len(runs) >= maxRuns/2:
 		return false // a higher certificate implies it
@@ -179,15 +198,20 @@ func (t *Tracker) haltOnContradiction(below, above blockstore.Run) {
 func (t *Tracker) haltWith(reason string) {
 	if t.halt == "" {
 		t.halt = reason
+		t.saver.SaveProgress()
 		t.haltSaved = t.saver.Barrier()
-		t.loop.Log.Error("the node has halted, and refuses queries", "reason", reason)
+		t.logHalt()
 	}
+}
+
+func (t *Tracker) logHalt() {
+	t.loop.Log.Error("the node has halted, and refuses queries", "reason", t.halt)
 }
 
 // Halted reports whether finality has been contradicted.
 func (t *Tracker) Halted() bool { return t.halt != "" }
 
-// HaltIsSaved reports whether a restart would find the contradiction again. Until
+// HaltIsSaved reports whether a restart would find the node halted. Until
 // then the node refuses queries, but does not say that it has halted.
 func (t *Tracker) HaltIsSaved() bool { return t.Halted() && t.saver.Passed(t.haltSaved) }
 

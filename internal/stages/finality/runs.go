@@ -122,8 +122,11 @@ func (t *Tracker) descend(run *blockstore.Run) bool {
 		}
 	}
 	n.Notes.MarkFinal()
-	if n.Dead() {
-		t.HaltOnInvalid(n.Ref())
+	t.judge(n)
+	for child := range t.tree.At(n.Height + 1) { // it may have been taken before its parent came
+		if child.Notes.Final() {
+			t.judge(child)
+		}
 	}
 	if !n.Notes.Held().Has(blockstore.Final) {
 		t.saver.Put(n, blockstore.Put{Header: n.Header, Parts: blockstore.Final})
@@ -134,6 +137,22 @@ func (t *Tracker) descend(run *blockstore.Run) bool {
 	run.First, run.Parent = n.Height, n.Parent
 	t.saver.SaveProgress()
 	return true
+}
+
+// judge halts if a final block is dead. If its header breaks a rule it is marked invalid
+// on disk too, as a later start may not have it in memory beside its parent.
+func (t *Tracker) judge(n *blocktree.Node) {
+	if !n.Dead() {
+		return
+	}
+	why := n.CheckLimits()
+	if parent := n.Previous(); parent != nil {
+		why = n.CheckParent(parent.Header)
+	}
+	if why != nil && !n.Notes.Held().Has(blockstore.Invalid) {
+		t.saver.Put(n, blockstore.Put{Header: n.Header, Parts: blockstore.Invalid})
+	}
+	t.HaltOnInvalid(n.Ref())
 }
 
 // DescendOver is Link for headers that are not above the root, and so cannot be in the tree. They
@@ -169,14 +188,18 @@ func (t *Tracker) SkipTo(index int) {
 func (t *Tracker) HasEarlier() bool { return len(t.earlier) > 0 }
 
 // ForgetEarlier gives up linking the first run to the runs that a skip has left below it.
+// A halted node keeps them, as they may be the evidence.
 func (t *Tracker) ForgetEarlier() {
+	if t.Halted() {
+		return
+	}
 	t.earlier = nil
 	t.saver.SaveProgress()
 }
 
 // ExtendDown adds to the first run the saved headers from lowest to a height, which
 // the caller has linked to it by their hashes. They may be its own lowest header alone, to
-// supply its parent. It joins the run to the earlier one if they meet, and reports
+// supply its parent. It joins the run to the earlier one if they meet and agree, and reports
 // whether it took them.
 func (t *Tracker) ExtendDown(lowest *chain.Header, last uint64) bool {
 	run := t.runs[0]
@@ -184,16 +207,24 @@ func (t *Tracker) ExtendDown(lowest *chain.Header, last uint64) bool {
 		return false
 	}
 	run.First, run.Parent = lowest.Height, lowest.Parent
-	if n := len(t.earlier); n > 0 && run.First-1 == t.earlier[n-1].Last {
+	if n := len(t.earlier); n > 0 && run.First-1 == t.earlier[n-1].Last && run.Parent == t.earlier[n-1].Hash {
 		below := t.earlier[n-1]
-		if run.Parent != below.Hash {
-			t.haltOnContradiction(below, run)
-			return false
-		}
 		run.First, run.Parent = below.First, below.Parent
 		t.earlier = t.earlier[:len(t.earlier)-1]
 	}
 	t.runs[0] = run
 	t.saver.SaveProgress()
+	t.compareWithEarlier()
 	return true
+}
+
+// compareWithEarlier halts if the first run has come down to the earlier one, and does not follow it.
+func (t *Tracker) compareWithEarlier() {
+	if len(t.earlier) == 0 {
+		return
+	}
+	below, run := t.earlier[len(t.earlier)-1], t.runs[0]
+	if run.First-1 == below.Last && run.Parent != (chain.Hash{}) && run.Parent != below.Hash {
+		t.haltOnContradiction(below, run)
+	}
 }

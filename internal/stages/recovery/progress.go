@@ -39,7 +39,8 @@ func ReadProgress(store storage.Store, st storage.State, genesis chain.Hash, che
 		return f.Progress, checkpoint != chain.Ref{}, nil
 	}
 	hasState := st.Head().Height > 0 && !f.importing()
-	if hasState {
+	// A state that was never flushed is found at block 0, and the saved blocks bring it back.
+	if hasState || (!f.importing() && f.Base.Height == 0 && hasFirstBlock(store)) {
 		f.undoSkip()
 	}
 	replayed := hasState && st.Base().Height == 0
@@ -54,6 +55,7 @@ func ReadProgress(store storage.Store, st storage.State, genesis chain.Hash, che
 	if checkpoint == f.Checkpoint && !disowns {
 		return f.Progress, false, f.markStart()
 	}
+	f.Halt = "" // it may rest on the old checkpoint, so its evidence is judged again
 	if err := f.replaceCheckpoint(checkpoint); err != nil {
 		return p, false, err
 	}

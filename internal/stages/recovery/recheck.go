@@ -79,8 +79,11 @@ func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger)
 	}
 	// A power cut may keep a later block and lose the progress that came with it. So a record
 	// that would vouch for such a block wrongly is replaced now. Any other can wait.
-	outdated := (len(saved.Keys) > 0 && !saved.HasKeysOf(t.Genesis)) || p.UnruledFrom < saved.UnruledFrom ||
-		(saved.Rule != "" && p.Rule != saved.Rule)
+	changed := (len(saved.Keys) > 0 && !saved.HasKeysOf(t.Genesis)) || (saved.Rule != "" && p.Rule != saved.Rule)
+	outdated := changed || p.UnruledFrom < saved.UnruledFrom
+	if changed {
+		p.Halt = "" // its evidence is judged again
+	}
 	if len(retired)+len(broken)+len(pardons) == 0 && !outdated && !t.unjudged {
 		return nil
 	}

@@ -106,27 +106,7 @@ func (s *search) run() (p point, err error) {
 // firstInvalid is the lowest final block, above the checkpoint and up to a height, that is marked invalid and was never applied, or zero.
 // Blocks below it may be missing.
 func (s *search) firstInvalid(last uint64) (chain.Ref, error) {
-	const marks = blockstore.Final | blockstore.Invalid
-	first := max(s.progress.Applied+1, s.progress.Final[0].First, s.progress.Checkpoint.Height+1)
-	if first > last {
-		return chain.Ref{}, nil
-	}
-	heights, err := s.store.Marked(first, last, marks)
-	if err != nil {
-		return chain.Ref{}, err
-	}
-	for _, height := range heights {
-		entries, err := s.store.Entries(height, height)
-		if err != nil {
-			return chain.Ref{}, err
-		}
-		for _, e := range entries {
-			if e.Parts.Has(marks) {
-				return e.Header.Ref(), nil
-			}
-		}
-	}
-	return chain.Ref{}, nil
+	return storage.FirstInvalid(s.store, max(s.progress.Applied+1, s.progress.Final[0].First, s.progress.Checkpoint.Height+1), last)
 }
 
 func (s *search) undoLastBlock() (point, error) {

@@ -50,6 +50,9 @@ func (s *Syncer) Finish() {
 	top := s.tree.BestAt(d.Highest)
 	end := top.Header
 	if s.movesBase() && s.history.Base() != end.Ref() && !s.history.HasCheckedFromStart(top) {
+		if !s.judgeHeaders(end.Height) {
+			return
+		}
 		s.history.SetBase(end.Ref(), s.view.Frozen() != nil)
 	}
 	base := s.history.Base()
@@ -85,6 +88,51 @@ func (s *Syncer) Finish() {
 		s.head.FinishImport(end)
 		s.loop.Log.Info("the state is complete", "at", end.Ref(), "base", base.Height)
 	})
+}
+
+// judgeHeaders reports whether the final headers up to a new base, from the checkpoint or the last block
+// that was applied, are known to be valid. If not, it reads the next page of them, and halts the node if
+// one is not. They came from the top down, so some have never been in memory beside their parents.
+func (s *Syncer) judgeHeaders(base uint64) bool {
+	d := s.download
+	first := max(d.judged, s.history.Applied(), s.finality.Checkpoint().Height, s.saver.FinalRun().First)
+	if first >= base {
+		return true
+	}
+	last := min(first+pageHeaders, base)
+	var invalid chain.Ref
+	var err error
+	s.loop.DoState(machine.Cost{ReadBytes: int(last-first+1) * chain.HeaderBytes}, func() {
+		var entries []blockstore.Entry
+		entries, err = s.store.Entries(first, last)
+		invalid = firstInvalid(entries, first)
+	}, func() {
+		if !s.loop.Succeeded(err) {
+			return
+		}
+		d.judged = last
+		if invalid.Height > 0 {
+			s.finality.HaltOnInvalid(invalid)
+		}
+	})
+	return false
+}
+
+// firstInvalid is the lowest final block above a height that is marked invalid, or breaks a rule against its parent.
+func firstInvalid(entries []blockstore.Entry, above uint64) chain.Ref {
+	var below *chain.Header
+	for _, e := range entries {
+		if !e.Parts.Has(blockstore.Final) {
+			continue
+		}
+		h := e.Header
+		follows := below != nil && below.Hash() == h.Parent
+		if h.Height > above && (e.Parts.Has(blockstore.Invalid) || (follows && h.CheckParent(below) != nil)) {
+			return h.Ref()
+		}
+		below = h
+	}
+	return chain.Ref{}
 }
 
 // blame deals with an error from rolling forward.

@@ -75,6 +75,7 @@ type download struct {
 	state.Progress
 	floor      uint64         // see Floor
 	above      uint64         // see Start
+	judged     uint64         // see judgeHeaders
 	inherited  bool           // some chunks were checked before this download began
 	anchored   bool           // a peer has supplied a chunk near the certificate
 	replayable bool           // see Start

@@ -64,7 +64,7 @@ func TestASnapshotEndsAboveTheCheckedRootsOnlyIfTheBaseMayMove(t *testing.T) {
 	blocks := stagetest.Grow(stagetest.Genesis, 3)
 	p, whole := joining(t, blocks)
 	finish := func() {
-		for range 2 { // the base is saved first
+		for range 3 { // the headers are judged first, and then the base is saved
 			p.Snapshot.Finish()
 			p.Offer()
 		}

@@ -84,8 +84,15 @@ func (a Applied) Parent(h *chain.Header) (*chain.Header, error) {
 // Diff reads a block's diff. It fails with ErrPruned, or with ErrUnknown for one that
 // is damaged and will be fetched again.
 func (a Applied) Diff(h *chain.Header) (*chain.Diff, error) {
-	b, err := storage.ReadBlock(a.store, h, blockstore.Diff)
+	p, parts := a.latest.Load(), blockstore.Diff
+	if h.Height <= p.Base.Height {
+		parts = blockstore.Payload // for ifValid
+	}
+	b, err := storage.ReadBlock(a.store, h, parts)
 	if err == nil {
+		if b, err = a.ifValid(p, b); err != nil {
+			return nil, err
+		}
 		return b.Diff, nil
 	}
 	if diff, gone := a.store.DiscardedDiff(h.Ref()); gone == nil && diff.Hash() == h.DiffHash {

@@ -50,6 +50,7 @@ type View struct {
 	maxHeadAge time.Duration
 	recovered  chan struct{}
 	timeout    func() <-chan time.Time
+	check      func(*chain.Block) error
 
 	latest atomic.Pointer[Picture]
 	damage atomic.Pointer[error] // found by a reader, for the stages to repair
@@ -173,13 +174,23 @@ func (v *View) Block(at Selector) (*chain.Block, error) {
 		hash, unsettled := h.Hash(), h.Height > p.Finalized.Height
 		switch {
 		case err == nil:
-			return b, nil
+			return v.ifValid(p, b)
 		case unsettled && h.Height <= p.Certified.Height && p.recentAt(Selector{Hash: &hash}) == nil:
 			return nil, ErrPruned // a reorg removed it, and finality has discarded it
 		case !unsettled || !v.awaitNext(p, &deadline):
 			return nil, v.unknown(err)
 		}
 	}
+}
+
+// ifValid refuses a block up to the base that breaks a rule. It may have filled a gap, and so never been applied.
+func (v *View) ifValid(p *Picture, b *chain.Block) (*chain.Block, error) {
+	if b.Header.Height <= p.Base.Height && v.check != nil {
+		if err := v.check(b); err != nil {
+			return nil, fmt.Errorf("%w: block %s is not served: %v", ErrPruned, b.Header.Ref(), err)
+		}
+	}
+	return b, nil
 }
 
 // awaitNext is for a reader that finds the disk ahead of what was published: a

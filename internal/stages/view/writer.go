@@ -32,6 +32,8 @@ type Config struct {
 	// Timeout starts the timer until which a reader may wait for the next picture. If
 	// it is nil, none waits.
 	Timeout func() <-chan time.Time
+	// Check applies the rules that need no state, on any goroutine. It may be nil.
+	Check func(*chain.Block) error
 }
 
 // Writer is the stages' side of a View.
@@ -44,7 +46,7 @@ type Writer struct {
 func NewWriter(c Config) *Writer {
 	return &Writer{view: &View{
 		store: c.Store, state: c.State, genesis: c.Genesis, now: c.Now, maxHeadAge: c.MaxHeadAge, timeout: c.Timeout,
-		recovered: make(chan struct{}),
+		check: c.Check, recovered: make(chan struct{}),
 	}}
 }
 

@@ -20,6 +20,8 @@ type Progress struct {
 	Conflict    *chain.Certificate // one that contradicts the rest; may be nil
 	Checkpoint  chain.Ref          // the one that the node was last run with
 	Base        chain.Ref          // the block at which a state that was fetched was complete
+	// Halt says why the node has halted, if it has. It stands until the checkpoint, the rule or the keys change.
+	Halt string `json:",omitempty"`
 	// FetchedUnder is the checkpoint of that time, or Base if that had yet to be checked. It stands if none is configured.
 	FetchedUnder chain.Ref
 	// Earlier is runs below the first of Final, lowest first. A node that skips
