@@ -40,3 +40,36 @@ func TestANodeThatMissedAKeyRotationSaysSoBansNobodyAndRecovers(t *testing.T) {
 	corrected := run(t, cfg)
 	await(t, "the block under the new key", func() bool { return corrected.head().Hash() == rotated.Header.Hash() })
 }
+
+func TestANodeThatHasFollowedARetiredKeyIsTakenBackWithTheNewGenesis(t *testing.T) {
+	newKey, current := refchain.NewNetwork(2).SequencerKey, refchain.NewNetwork(1).Genesis
+	current.Sequencers = append(current.Sequencers, chain.Sequencer{FromHeight: 2, PublicKey: chain.Bytes(newKey.Public().(ed25519.PublicKey))})
+	sourceConfig, cfg := config(vfs.NewMem()), config(vfs.NewMem())
+	sourceConfig.Genesis = current
+	source := run(t, sourceConfig)
+	cfg.Bootstrap = source.Addresses()[:1]
+	late := run(t, cfg)
+	await(t, "a connection", func() bool { return late.PeerCounts() != api.PeerCounts{} })
+
+	retired := child(extend(t, source, late))
+	if err := late.SubmitBlock(t.Context(), retired); err != nil {
+		t.Fatal(err)
+	}
+	await(t, "the parting", func() bool { return source.PeerCounts() == api.PeerCounts{} })
+	// It is signed well after the parting.
+	rotated, fields := *retired, retired.Header.Fields
+	fields.TimeMs += 20_000
+	rotated.Header = fields.Sign(newKey)
+	if err := source.SubmitBlock(t.Context(), &rotated); err != nil {
+		t.Fatal(err)
+	}
+	await(t, "the new key's block", func() bool { return source.head().Hash() == rotated.Header.Hash() })
+
+	late.Close()
+	cfg.Genesis = current
+	corrected := run(t, cfg)
+	await(t, "the block under the new key", func() bool { return corrected.head().Hash() == rotated.Header.Hash() })
+	if bans := source.monitor.Report(true, false).Bans; len(bans) > 0 {
+		t.Errorf("the late node was banned: %+v", bans)
+	}
+}

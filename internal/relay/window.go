@@ -160,7 +160,7 @@ func (w *window) admit(p *peer, m *segment.Manifest) *part {
 	}
 	// Defence: a bad chunk bans its sender, and spoils nothing (CVE-2024-52921).
 	if m.Verify(w.config.Genesis) != nil {
-		w.judge.Lied(p.Peer, "sent a chunk with a bad proof or signature")
+		w.judge.BadSignature(p.Peer, "sent a chunk with a bad proof or signature")
 		return nil
 	}
 	pt := w.open(m)

@@ -316,6 +316,8 @@ func (n *node) Do(job machine.Job, done func()) {
 func (n *node) Served(p *machine.Peer, bytes int) { n.ends[p].record.Served(n.w.now, bytes) }
 func (n *node) Lied(p *machine.Peer, _ string)    { n.ends[p].lies++ }
 
+func (n *node) BadSignature(p *machine.Peer, reason string) { n.Lied(p, reason) }
+
 func (n *node) Failed(p *machine.Peer, reason string) {
 	if e := n.ends[p]; e != nil {
 		e.record.Failed(n.w.now, reason)

@@ -880,9 +880,9 @@
 - name: A missed key rotation bans nobody
   always: '!p.OtherKeys'
   test: TestANodeThatMissedAKeyRotationSaysSoBansNobodyAndRecovers
-- name: Claiming other keys only delays a ban
-  never: 'signed.Sub(s.lies[count].At) > convictAfter'
-  test: TestALiarWithOtherKeysIsBannedOnlyOnceTheChainGoesOnUnderOurs
+- name: A peer with other keys stays away after a bad signature
+  never: 'h.judge.suspected(now, c.ID)'
+  test: TestAPeerWithOtherKeysIsKeptAwayButNeverBannedForASignature
 - name: Bans for lying end when the keys change
   always: 'state.Keys == s.cfg.Keys'
   test: TestOnlyTheOperatorsBansOutliveAChangeOfKeys

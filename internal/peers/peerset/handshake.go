@@ -40,8 +40,6 @@ func (h *handshake) refuses(now time.Time, c *conn) (wire.Farewell, bool) {
 	// Defence: a banned identity is refused.
 	case h.judge.banned(now, c.ID):
 		return wire.ByeBanned, true
-	case h.judge.suspected(now, c.ID):
-		return wire.ByeOtherKeys, true
 	case h.pins.has(c.ID):
 		return 0, false
 	// Defence: a hidden node admits only its pins.
@@ -111,10 +109,18 @@ func (h *handshake) onHello(now time.Time, c *conn, m *wire.Hello) (answered boo
 		return false
 	}
 	c.OtherKeys = m.Keys != h.cfg.Keys && m.Keys != chain.Hash{}
+	c.EarlierKeys = slices.Contains(h.cfg.EarlierKeys, m.Keys)
+	if !c.OtherKeys {
+		h.judge.suspects.Clear(c.ID)
+	}
 	switch {
 	case m.Network != h.cfg.Network:
 		h.otherNetwork(c)
 		h.table.drop(c, wire.ByeOtherNetwork)
+	// Defence: a peer with other keys stays away after a bad signature.
+	case h.judge.suspected(now, c.ID):
+		h.counters.Refusals++
+		h.table.drop(c, wire.ByeOtherKeys)
 	case !c.dialled():
 		h.answer(now, c, m)
 	case h.keepalive.echoed(now, c, m.Echo):

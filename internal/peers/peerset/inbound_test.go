@@ -313,24 +313,60 @@ func (r *rig) callWithKeys(x *remote, keys chain.Hash) bool {
 	return r.has(x)
 }
 
-func TestALiarWithOtherKeysIsBannedOnlyOnceTheChainGoesOnUnderOurs(t *testing.T) {
+// It may have missed a rotation, or this node may be following a retired key.
+func TestAPeerWithOtherKeysIsKeptAwayButNeverBannedForASignature(t *testing.T) {
 	r, _ := settled(t)
 	x := r.crowd(1, 1, near)[0]
+	for range 4 {
+		if !r.callWithKeys(x, chain.Hash{9}) {
+			t.Fatal("it was refused after its minute")
+		}
+		r.BadSignature(x.peer, "sent a bad signature")
+		r.run(50 * time.Second)
+		if r.callWithKeys(x, chain.Hash{9}) {
+			t.Fatal("it came straight back")
+		}
+		r.run(15 * time.Second)
+		if len(r.Status().Bans) > 0 || r.Status().Suspects > 0 {
+			t.Fatalf("with new blocks: %+v", r.Status())
+		}
+	}
 	r.halted = true
 	r.callWithKeys(x, chain.Hash{9})
-	r.Lied(x.peer, "sent a bad signature")
-	r.run(time.Second)
-	if r.callWithKeys(x, chain.Hash{9}) {
-		t.Error("it came straight back")
-	}
+	r.BadSignature(x.peer, "sent a bad signature")
 	r.run(10 * time.Minute)
 	if len(r.Status().Bans) > 0 || r.Status().Suspects != 1 {
 		t.Errorf("with the head standing still: %+v", r.Status())
 	}
-	r.halted = false
-	r.run(5 * time.Second)
-	if len(r.Status().Bans) != 1 || r.Status().Suspects > 0 {
-		t.Errorf("with new blocks: %+v", r.Status())
+}
+
+func TestAPeerThatHasTakenTheNewGenesisIsAdmittedAtOnceAndJudgedLikeAnyOther(t *testing.T) {
+	r, _ := settled(t)
+	earlier, current := chain.Hash{8}, chain.Hash{9}
+	r.boot(Config{Keys: current, EarlierKeys: []chain.Hash{earlier}})
+	x := r.crowd(1, 1, near)[0]
+	r.callWithKeys(x, earlier)
+	r.BadSignature(x.peer, "sent a bad signature")
+	r.run(time.Second)
+	if r.Status().Suspects > 0 {
+		t.Error("a peer with an earlier genesis casts doubt on this node's")
+	}
+	if !r.callWithKeys(x, current) {
+		t.Fatal("it was refused with the new keys")
+	}
+	r.BadSignature(x.peer, "sent a bad signature")
+	if len(r.Status().Bans) != 1 {
+		t.Error("it was not banned for a bad signature under this node's keys")
+	}
+}
+
+func TestOtherKeysExcuseNoOtherLie(t *testing.T) {
+	r, _ := settled(t)
+	x := r.crowd(1, 1, near)[0]
+	r.callWithKeys(x, chain.Hash{9})
+	r.Lied(x.peer, "sent bytes that miss the hash asked for")
+	if len(r.Status().Bans) != 1 {
+		t.Error("it was not banned")
 	}
 }
 

@@ -57,37 +57,31 @@ func (j *judge) overLimit(c *conn, reason string) {
 	j.log("dropped a peer", "peer", c.ID.String(), "address", c.Remote, "reason", reason)
 }
 
-func (j *judge) lied(p *machine.Peer, reason string) {
-	lie := reputation.Lie{ID: p.ID, Remote: p.Remote, Reason: reason, At: j.env.Now()}
+// badSignature bans a peer only if it has this node's keys. Between two genesis files, neither side can
+// tell a liar from an honest node: one that follows a stolen, retired key sees its chain go on too.
+func (j *judge) badSignature(p *machine.Peer, reason string) {
 	// Defence: a missed key rotation bans nobody.
 	if !p.OtherKeys {
-		j.ban(lie)
+		j.lied(p, reason)
 		return
 	}
-	j.suspects.Add(lie)
+	j.suspects.Add(j.env.Now(), p.ID, p.EarlierKeys)
 	j.counters.OtherKeys++
 	j.table.dropID(p.ID, wire.ByeOtherKeys)
 }
 
-// convict bans the suspects that lied well before a valid block was signed.
-func (j *judge) convict(signed time.Time) {
-	for _, lie := range j.suspects.Convict(signed) {
-		j.env.After(0, func() { j.ban(lie) })
-	}
-}
-
-func (j *judge) ban(lie reputation.Lie) {
+func (j *judge) lied(p *machine.Peer, reason string) {
 	now := j.env.Now()
-	if !j.memory.Banned(now, lie.ID) {
-		j.memory.Lied(now, lie.ID, lie.Remote.Addr(), lie.Reason)
+	if !j.memory.Banned(now, p.ID) {
+		j.memory.Lied(now, p.ID, p.Remote.Addr(), reason)
 		j.counters.Banned++
 		j.onBan()
-		j.log("banned a peer", "peer", lie.ID.String(), "address", lie.Remote, "reason", lie.Reason)
+		j.log("banned a peer", "peer", p.ID.String(), "address", p.Remote, "reason", reason)
 		if j.cfg.OnBan != nil {
-			j.cfg.OnBan(lie.ID, lie.Reason)
+			j.cfg.OnBan(p.ID, reason)
 		}
 	}
-	j.table.dropID(lie.ID, wire.ByeBanned)
+	j.table.dropID(p.ID, wire.ByeBanned)
 }
 
 // order is the operator's ban. A duration of 0 lifts any ban.

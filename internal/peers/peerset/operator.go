@@ -65,7 +65,7 @@ func (s *Set) Status() Status {
 		Searching:    s.feelers.searching,
 		LastFailure:  s.dialer.lastFailure,
 		LastDrop:     s.judge.lastDrop,
-		Suspects:     s.judge.suspects.Len(),
+		Suspects:     s.judge.suspects.MaybeNewer(),
 	}
 	for _, c := range s.table.peers {
 		reasons := c.record.Reasons(now)

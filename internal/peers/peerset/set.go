@@ -354,6 +354,9 @@ func (s *Set) Failed(p *machine.Peer, reason string) {
 // escape by leaving before its bytes were checked.
 func (s *Set) Lied(p *machine.Peer, reason string) { s.judge.lied(p, reason) }
 
+// BadSignature implements machine.Judge. Like Lied, it holds even if p has left.
+func (s *Set) BadSignature(p *machine.Peer, reason string) { s.judge.badSignature(p, reason) }
+
 // Score implements machine.Judge.
 func (s *Set) Score(p *machine.Peer) float64 {
 	if c := connOf(p); c != nil {
@@ -366,7 +369,7 @@ func (s *Set) Score(p *machine.Peer) float64 {
 func (s *Set) HeadChanged(h *chain.Header) {
 	signed := time.UnixMilli(int64(h.TimeMs))
 	s.tip.advance(s.env.Now(), h, s.running && signed.After(s.started))
-	s.judge.convict(signed)
+	s.judge.suspects.Expire(s.env.Now())
 }
 
 // Seek connects to a holder of saved data, which arrives through Part.Joined.

@@ -28,7 +28,8 @@ type Status struct {
 	LastFailure  string        // why the latest dial or hello failed
 	LastDrop     Drop          // the latest peer that was dropped for what it cost
 	// Suspects counts the peers with other sequencer keys that have sent what this
-	// node cannot verify, since it last accepted a new block.
+	// node cannot verify, lately or since it last accepted a new block. Those that list
+	// only the first of this node's keys are left out.
 	Suspects int
 }
 

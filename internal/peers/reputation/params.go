@@ -14,7 +14,7 @@
 //   - A [Record] is one connection's conduct, and gives its score.
 //   - The [Scoreboard] compares the records, and says which peer should lose its slot.
 //   - [Memory] holds bans, and the doubt of hosts that have left.
-//   - [Suspects] are liars whose ban waits until the node is sure of its own keys.
+//   - [Suspects] are kept away, and not banned, as they or this node may have missed a key rotation.
 package reputation
 
 import "time"
@@ -72,14 +72,11 @@ const (
 	maxRemembered = 4096
 )
 
-// Liars whose genesis lists other keys than this node's.
+// Peers whose genesis lists other keys than this node's, and whose signatures do not verify.
 const (
-	// suspectFor is how long a suspect is refused before it may connect again.
+	// suspectFor is how long a suspect is refused before it may connect again with other keys.
 	suspectFor = time.Minute
-	// convictAfter is how long after a lie a block must be signed to be surely the
-	// later of the two, whatever the delays and the errors of clocks.
-	convictAfter = 15 * time.Second
-	// maxSuspects is above the peers that a node has. One that is pushed out has
-	// escaped a ban, as it could have with a new identity.
+	// maxSuspects is above the peers that a node has. One that is pushed out can
+	// come back early, as it could have with a new identity.
 	maxSuspects = 512
 )

@@ -1,54 +1,58 @@
 package reputation
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/wire"
 )
 
-// Lie is something that a peer sent and no honest node would.
-type Lie struct {
-	ID     wire.PeerID
-	Remote netip.AddrPort
-	Reason string
-	At     time.Time
-}
-
-// Suspects are the peers that seemed to lie, and whose genesis lists other
-// sequencer keys than this node's. If this node has missed a key rotation, every
-// honest peer is one. So they are not banned until the node has accepted a block
-// signed well after the lie, which shows that its own keys are in force. Claiming
-// other keys thus delays a ban by some seconds. Suspects are never saved.
+// Suspects are the peers that have sent a signature which this node cannot verify, and whose
+// genesis lists other sequencer keys. If either has missed a key rotation, both may be honest.
+// So a suspect is not banned, but refused for a while, and only as long as it lists other keys.
+// Suspects are never saved.
 type Suspects struct {
-	lies []Lie // the latest of each peer, oldest first
+	list []suspect // one for each peer, oldest first
 }
 
-// Add replaces any earlier lie of the same peer.
-func (s *Suspects) Add(lie Lie) {
-	s.lies = slices.DeleteFunc(s.lies, func(old Lie) bool { return old.ID == lie.ID })
-	if len(s.lies) == maxSuspects {
-		s.lies = s.lies[1:]
+type suspect struct {
+	id   wire.PeerID
+	at   time.Time
+	late bool
+}
+
+// Add notes a suspect. Late says that the peer is known to be the one that has missed a rotation.
+func (s *Suspects) Add(now time.Time, id wire.PeerID, late bool) {
+	s.Clear(id)
+	if len(s.list) == maxSuspects {
+		s.list = s.list[1:]
 	}
-	s.lies = append(s.lies, lie)
+	s.list = append(s.list, suspect{id, now, late})
 }
 
-// Len counts the suspects.
-func (s *Suspects) Len() int { return len(s.lies) }
+// Clear forgets a peer.
+func (s *Suspects) Clear(id wire.PeerID) {
+	s.list = slices.DeleteFunc(s.list, func(old suspect) bool { return old.id == id })
+}
 
-// Refuses reports whether a peer became a suspect too recently to connect again.
+// Expire forgets the peers that are no longer refused.
+func (s *Suspects) Expire(now time.Time) {
+	for len(s.list) > 0 && now.Sub(s.list[0].at) >= suspectFor {
+		s.list = s.list[1:]
+	}
+}
+
+// MaybeNewer counts the suspects whose genesis may be a later one than this node's.
+func (s *Suspects) MaybeNewer() (count int) {
+	for _, one := range s.list {
+		if !one.late {
+			count++
+		}
+	}
+	return count
+}
+
+// Refuses reports whether a peer became a suspect too recently to connect again with other keys.
 func (s *Suspects) Refuses(now time.Time, id wire.PeerID) bool {
-	return slices.ContainsFunc(s.lies, func(lie Lie) bool { return lie.ID == id && now.Sub(lie.At) < suspectFor })
-}
-
-// Convict removes and returns the lies that were told well before a valid block was signed.
-func (s *Suspects) Convict(signed time.Time) (lies []Lie) {
-	count := 0
-	// Defence: claiming other keys only delays a ban.
-	for count < len(s.lies) && signed.Sub(s.lies[count].At) > convictAfter {
-		count++
-	}
-	lies, s.lies = s.lies[:count], s.lies[count:]
-	return lies
+	return slices.ContainsFunc(s.list, func(one suspect) bool { return one.id == id && now.Sub(one.at) < suspectFor })
 }

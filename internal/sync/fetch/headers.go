@@ -159,7 +159,7 @@ func (f *Fetcher) takeHeaders(s *supplier, m *wire.Headers) {
 		f.retire(r)
 		f.wake()
 		if !signed {
-			f.lied(s, "sent a header with a bad signature")
+			f.badSignature(s, "sent a header with a bad signature")
 		} else if kept := f.chain.OfferHeaders(m.Headers...); kept > 0 {
 			f.credit(s, kept*chain.HeaderBytes)
 			f.earn(s, headerWork, worthOfBytes(kept*chain.HeaderBytes))

@@ -273,6 +273,8 @@ func (n *node) Failed(p *machine.Peer, _ string)  { n.failed[p.ID] = true }
 func (n *node) Lied(p *machine.Peer, _ string)    { n.liars[p.ID] = true }
 func (n *node) Score(*machine.Peer) float64       { return 0 }
 
+func (n *node) BadSignature(p *machine.Peer, reason string) { n.Lied(p, reason) }
+
 func (n *node) Seek(a wire.Address) {
 	n.sought = append(n.sought, a)
 	n.Dial(a, func(*machine.Peer, error) {})
