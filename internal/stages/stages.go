@@ -201,6 +201,7 @@ func (s *Stages) work() {
 	s.recovery.WatchNextBlock()
 	s.headers.SeekNext(s.recovery.NextBlockOverdue())
 	s.repairer.Step()
+	s.snapshot.CheckEarly()
 	s.recovery.WatchFloor()
 	s.liveness.KeepTip()
 

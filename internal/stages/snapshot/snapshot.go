@@ -14,6 +14,7 @@ package snapshot
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
@@ -25,6 +26,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -65,8 +67,9 @@ type Syncer struct {
 	applier  *applier.Applier
 	config   Config
 
-	download   *download // nil unless the state is being fetched
-	sample     *sample   // nil unless one is being taken
+	download   *download    // nil unless the state is being fetched
+	sample     *sample      // nil unless one is being taken
+	early      []earlyChunk // in order of arrival
 	unfinished bool
 	counters   Counters
 }
@@ -231,21 +234,56 @@ func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 	return minHeight, state.Without(d.leftToPeers(), d.importing...)
 }
 
+// earlyChunk has come while the finality of its block was still on its way to disk.
+type earlyChunk struct {
+	saved saver.Barrier
+	check func()
+}
+
 // Offer checks a chunk against a final block and imports it. An error that
 // wraps chain.ErrMismatch blames the supplier; any other blames nobody.
+//
+// A peer cuts a chunk at its latest final block, and on a slow disk that is never saved yet. Such a
+// chunk waits for at most two commits. It counts as unsaved bytes meanwhile, which pause downloads.
 func (s *Syncer) Offer(at chain.Ref, chunk *proof.Chunk, done func(error)) {
-	run, sample := s.saver.FinalRun(), s.sample
-	if sample != nil { // the node may be about to skip to another run
-		run, _ = storage.RunAt(s.saver.Durable().Final, at.Height)
+	s.saver.Reserve(len(chunk.Entries))
+	check := func() {
+		s.check(at, chunk, func(err error) {
+			s.saver.Release(len(chunk.Entries))
+			done(err)
+		})
 	}
+	_, final := storage.RunAt(s.finality.Runs(), at.Height)
+	if !final || at.Height <= s.savedRunFor(at).Last {
+		check()
+		return
+	}
+	s.early = append(s.early, earlyChunk{s.saver.Barrier(), check})
+	s.loop.React()
+}
+
+// CheckEarly takes up the chunks whose wait for a commit is over.
+func (s *Syncer) CheckEarly() {
+	for len(s.early) > 0 && s.saver.Passed(s.early[0].saved) {
+		s.early[0].check()
+		s.early = slices.Delete(s.early, 0, 1)
+	}
+}
+
+// savedRunFor is the saved run of final headers that a chunk's block must be in.
+func (s *Syncer) savedRunFor(at chain.Ref) blockstore.Run {
+	if s.sample == nil {
+		return s.saver.FinalRun()
+	}
+	run, _ := storage.RunAt(s.saver.Durable().Final, at.Height) // the node may be about to skip to another run
+	return run
+}
+
+func (s *Syncer) check(at chain.Ref, chunk *proof.Chunk, finish func(error)) {
+	run, sample := s.savedRunFor(at), s.sample
 	var h *chain.Header
 	if n := s.tree.Get(at); n != nil && n.Notes.Final() && at.Height <= run.Last {
 		h = n.Header
-	}
-	s.saver.Reserve(len(chunk.Entries))
-	finish := func(err error) {
-		s.saver.Release(len(chunk.Entries))
-		done(err)
 	}
 	var diskErr, err error
 	s.loop.Do(machine.Compute, machine.Cost{CodedBytes: len(chunk.Entries)}, func() {
