@@ -17,8 +17,11 @@ import (
 // incomingDir is inside the state's directory. It holds a snapshot that is to
 // replace the state, and only one of the two is open at a time. A snapshot that
 // is complete there has been checked, so the replacement is simply done again
-// until the directory has been emptied.
+// until the directory is gone.
 const incomingDir = "incoming"
+
+// discardedDir is the name under which incomingDir is deleted, as a part of it would look damaged.
+const discardedDir = "discarded"
 
 const incomingDamaged = "an unfinished snapshot of the state is damaged, and its sound parts will be copied if it is needed; check the disk"
 
@@ -116,6 +119,9 @@ func (d *OnDisk) FinishImport(ctx context.Context, blocks state.Blocks, end chai
 
 // resumePromotion finishes a replacement that a crash has cut short.
 func (d *OnDisk) resumePromotion() error {
+	if err := d.removeDiscarded(); err != nil {
+		return err
+	}
 	if exists, err := d.hasIncoming(); !exists {
 		return err
 	}
@@ -181,13 +187,30 @@ func (d *OnDisk) hasIncoming() (bool, error) {
 	return err == nil, err
 }
 
-// removeIncoming deletes the directory. Whatever part of it a crash leaves is
-// either still whole, or fails to open and is treated as damaged.
+// removeIncoming deletes the directory. A crash leaves all of it or none.
 func (d *OnDisk) removeIncoming() error {
 	if exists, err := d.hasIncoming(); !exists {
 		return err
 	}
-	if err := d.options.FS.RemoveAll(d.incomingPath()); err != nil {
+	if err := d.removeDiscarded(); err != nil {
+		return err
+	}
+	if err := d.options.FS.Rename(d.incomingPath(), d.discardedPath()); err != nil {
+		return err
+	}
+	if err := durable.SyncDir(d.options.FS, d.options.Dir); err != nil {
+		return err
+	}
+	return d.removeDiscarded()
+}
+
+func (d *OnDisk) discardedPath() string { return d.options.FS.PathJoin(d.options.Dir, discardedDir) }
+
+func (d *OnDisk) removeDiscarded() error {
+	if _, err := d.options.FS.Stat(d.discardedPath()); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := d.options.FS.RemoveAll(d.discardedPath()); err != nil {
 		return err
 	}
 	return durable.SyncDir(d.options.FS, d.options.Dir)

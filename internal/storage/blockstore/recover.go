@@ -185,7 +185,11 @@ func (s *Store) recover(genesis chain.Hash) error {
 	}
 	s.compareTail(tail, m, segments, sound)
 	s.compareIndex(indexed, tail, m, sound)
+	s.isNew = s.isNew || s.neverOpened(tail)
 	if err := s.restamp(lastWritten); err != nil {
+		return err
+	}
+	if err := s.beginTail(tail); err != nil {
 		return err
 	}
 	return found.handOver(s.last+1, func() error { return s.endRecovery(replayed, doubtful, lost, retired) })

@@ -153,9 +153,26 @@ func (f *tailFile) close() {
 // writeTail is called after each commit, and whenever there is a new active segment.
 func (s *Store) writeTail() error {
 	p := s.Progress()
-	end := place{segment: s.active.segment, offset: s.active.size}
+	var end place
+	if s.active != nil {
+		end = place{segment: s.active.segment, offset: s.active.size}
+	}
 	t := tail{place: end, salt: s.logs.salt, doubt: p.Doubt, stamp: p.Stamp, clockWasMs: p.ClockWasMs, tip: p.Tip, certificate: p.Certificate, conflict: p.Conflict}
 	return inOrder(func() error { return s.tail.save(t) }, s.stamps.retire)
+}
+
+// beginTail gives a store its tail file before its first segment, or a crash between the two would look
+// like the loss of the file. That tail has no place, so while it is the latest record, the store is still new.
+func (s *Store) beginTail(t *tail) error {
+	if t == nil && s.isNew {
+		return s.writeTail()
+	}
+	return nil
+}
+
+// neverOpened reports whether a tail shows that a crash has cut the store's first start short.
+func (s *Store) neverOpened(t *tail) bool {
+	return t != nil && t.salt == s.logs.salt && t.segment == 0 && s.stamps.holds(t.stamp)
 }
 
 // ownEnd is where the tail says that the last commit to this store ended, or zero.

@@ -1,0 +1,65 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/proof"
+)
+
+var errKilled = errors.New("killed")
+
+// killedAmidRemoval deletes only one file of the first directory that it is to remove.
+type killedAmidRemoval struct {
+	vfs.FS
+	file   int
+	killed bool
+}
+
+func (k *killedAmidRemoval) RemoveAll(path string) error {
+	names, _ := k.List(path)
+	if !isDir(k.FS, path) || k.file >= len(names) {
+		return k.FS.RemoveAll(path)
+	}
+	slices.Sort(names)
+	k.killed = true
+	return errors.Join(errKilled, k.FS.RemoveAll(k.PathJoin(path, names[k.file])))
+}
+
+func TestAKillAmidTheRemovalOfAPromotedSnapshotIsNotTakenForDamage(t *testing.T) {
+	at := func(height uint64) chain.Ref { return chain.Ref{Height: height, Hash: chain.Hash{byte(height)}} }
+	fetch := func(d *OnDisk, height uint64) error {
+		chunk := &proof.Chunk{Height: height, Entries: proof.AppendEntry(nil, []byte("key"), []byte("value"))}
+		root := proof.Root(map[string][]byte{"key": []byte("value")})
+		return errors.Join(d.Import(chunk), d.FinishImport(t.Context(), state.Each(), at(height), root, at(height)))
+	}
+	for file := 0; ; file++ {
+		disk := &killedAmidRemoval{FS: vfs.NewMem(), file: file}
+		d, err := OpenState(state.Options{FS: disk, Dir: "state", Inline: true})
+		if err := errors.Join(err, fetch(d, 1), d.KeepAside()); err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(fetch(d, 9), d.Close()); !disk.killed {
+			if err != nil || file == 0 {
+				t.Fatalf("after %d kills: %v", file, err)
+			}
+			return
+		}
+		var log bytes.Buffer
+		d, err = OpenState(state.Options{FS: disk.FS, Dir: "state", Inline: true, Log: slog.New(slog.NewTextHandler(&log, nil))})
+		if err != nil || d.Head() != at(9) || log.Len() > 0 {
+			t.Fatalf("without file %d: %v, %s", file, err, &log)
+		}
+		names, err := disk.List("state")
+		if errors.Join(err, d.Close()) != nil || slices.ContainsFunc(names, func(name string) bool { return isDir(disk, "state/"+name) }) {
+			t.Fatalf("left behind: %v, %v", names, err)
+		}
+	}
+}
