@@ -68,6 +68,9 @@ func (n *Network) Send(p *machine.Peer, m wire.Message) {
 	c.updateStanding()
 	n.circuits.sending(c, m)
 	size := wire.Size(m)
+	if m.Kind().Stream() == wire.Bulk {
+		p.BulkSent += int64(size)
+	}
 	if !c.carrier.send(m, size) {
 		c.stream(m, size)
 	}
@@ -82,6 +85,7 @@ func (n *Network) SendExcerpt(p *machine.Peer, e wire.Excerpt) {
 	if e.Offset == 0 {
 		n.traffic.sent[e.Answer.Kind()].add(e.Size)
 	}
+	p.BulkSent += int64(len(e.Bytes))
 	if m := (excerpt{e}); !c.carrier.send(m, len(e.Bytes)) {
 		c.stream(m, len(e.Bytes))
 	}

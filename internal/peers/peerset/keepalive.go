@@ -12,6 +12,10 @@ const (
 	pongTimeout = 3 * time.Second
 	// measureEvery is how often an old connection is pinged even if it is busy.
 	measureEvery = 90 * time.Second
+	// slowestBytesPerMinute is the least that the protocol asks a peer to take.
+	slowestBytesPerMinute = 64 << 10
+	// maxAheadBytes is the window of a stream over TCP, which only a fast reader widens.
+	maxAheadBytes = 256 << 10
 )
 
 // keepalive measures round trips, and drops the peers that have fallen silent.
@@ -28,11 +32,18 @@ type activity struct {
 	pinged    time.Time
 	measureAt time.Time
 	trips     [8]time.Duration // the latest round trips
+
+	// Of Peer.BulkSent: all, and what had left the node, when the nonce was made; and what
+	// an echo has shown the peer to have taken.
+	sent, left, taken int64
 }
 
 // newNonce starts a measurement. The peer cannot answer it before it has heard it.
 func (k *keepalive) newNonce(now time.Time, c *conn) uint64 {
 	c.activity.nonce, c.activity.pinged = k.env.Rand().Uint64()|1, now
+	if c.TCP && c.BulkSent > 0 {
+		c.activity.sent, c.activity.left = c.BulkSent, c.BulkSent-int64(k.env.Queued(c.Peer, wire.Bulk))
+	}
 	return c.activity.nonce
 }
 
@@ -48,7 +59,7 @@ func (k *keepalive) echoed(now time.Time, c *conn, echo uint64) bool {
 	}
 	copy(p.trips[1:], p.trips[:])
 	p.trips[0] = max(now.Sub(p.pinged), time.Microsecond)
-	p.nonce, c.RTT = 0, p.trips[0]
+	p.nonce, c.RTT, p.taken = 0, p.trips[0], p.left
 	for _, trip := range p.trips {
 		if trip > 0 {
 			c.RTT = min(c.RTT, trip)
@@ -83,10 +94,16 @@ func (k *keepalive) check(now time.Time, paused bool) {
 			// is measured more often.
 			p.measureAt = now.Add(k.jitter(min(measureEvery, now.Sub(c.since)/2+2*time.Second)))
 		// Defence: a dead peer is dropped.
-		case p.nonce != 0 && silent > quiet && waited > timeout+4*slices.Max(p.trips[:]):
+		case p.nonce != 0 && silent > quiet && waited > timeout+4*slices.Max(p.trips[:])+p.pingDelay():
 			k.table.drop(c, wire.ByeSilent)
 		}
 	}
+}
+
+// pingDelay is how long a slow peer may need for the answers that are ahead of the ping in a TCP
+// connection. If the peer is dead, the transport ends the connection sooner.
+func (p *activity) pingDelay() time.Duration {
+	return time.Duration(min(p.sent-p.taken, maxAheadBytes)) * time.Minute / slowestBytesPerMinute
 }
 
 // answerAdvanced reports whether more of an answer has come over TCP since the last call. A pong cannot
