@@ -11,6 +11,7 @@ package saver
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -28,6 +29,8 @@ const (
 	// maxUnsavedAge is when a slow disk pauses downloads, however little is unsaved.
 	// The fetcher bounds the answers that are then on their way; see Unsaved.
 	maxUnsavedAge = time.Second
+	// maxTrickleBytes is the headers that the tip may bring during one slow commit.
+	maxTrickleBytes = 128 * chain.HeaderBytes
 	// inFlightBytes is more than can have been asked for when downloads pause.
 	// Only what arrives beyond that is dropped.
 	inFlightBytes = 256 << 20
@@ -71,6 +74,12 @@ type batch struct {
 }
 
 func (b *batch) empty() bool { return len(b.Puts) == 0 && !b.progressed }
+
+// trickle reports that the batch has only a few headers and the progress, which come however long downloads pause.
+func (b *batch) trickle() bool {
+	hasPayload := func(p blockstore.Put) bool { return p.Parts&blockstore.Payload != 0 }
+	return b.bytes <= maxTrickleBytes && !slices.ContainsFunc(b.Puts, hasPayload)
+}
 
 // Counters count since the start.
 type Counters struct{ Headers, PayloadBytes, Commits uint64 }
@@ -172,6 +181,10 @@ func (s *Saver) Commit(progress blockstore.Progress, done func()) {
 	}
 	b := s.takeNext(progress)
 	s.committing = b
+	if b.trickle() {
+		// If its wait for the last commit counted, a slow disk would be Busy for as long as the chain grows.
+		b.hurriedAt = s.loop.Now()
+	}
 	var err error
 	s.loop.Do(machine.Save, machine.Cost{SavedBytes: b.bytes, Fsyncs: 2}, func() { err = s.write(b) }, func() {
 		s.committing = nil

@@ -147,3 +147,24 @@ func TestMarksAloneGiveTheStoreItsUpkeep(t *testing.T) {
 		t.Fatal("the store was not compacted")
 	}
 }
+
+func TestHeadersThatKeepASlowDiskAtWorkDoNotPauseDownloadsForGood(t *testing.T) {
+	p, headers := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 2).Headers()
+	p.Stuck[machine.Save] = true
+	s := saver.New(p.Loop, p.Store, p.Tree, p.Saver.Durable(), 1<<20)
+	s.Put(nil, blockstore.Put{Header: headers[0], Parts: blockstore.Header})
+	s.Commit(p.Saver.Durable(), func() {
+		p.Stuck[machine.Save] = true
+		s.Commit(p.Saver.Durable(), func() {})
+	})
+	s.Put(nil, blockstore.Put{Header: headers[1], Parts: blockstore.Header})
+	p.Pass(2 * time.Second)
+	p.Stuck[machine.Save] = false
+	p.Pass(0)
+	if !s.Committing() || s.Busy() {
+		t.Fatalf("as the second commit begins, committing is %v and busy is %v", s.Committing(), s.Busy())
+	}
+	if p.Pass(1100 * time.Millisecond); !s.Busy() {
+		t.Fatal("it is not busy a second later")
+	}
+}
