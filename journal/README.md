@@ -264,3 +264,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B410](B410-snapshot-past-an-invalid-header.md) | A snapshot could pass a final header that breaks a rule | fixed |
 | [B411](B411-conflict-below-a-gap.md) | A certificate that contradicted the blocks below a gap was ignored | fixed |
 | [B412](B412-invalid-block-in-a-gap.md) | A block that filled a gap was served though it broke a rule | fixed |
+| [B448](B448-late-for-a-rotation.md) | A node that was late for a key rotation was banned by its honest peers | fixed |
+| [B403](B403-chunks-ahead-of-the-disk.md) | A node with a checkpoint never got the state if its commits were slow | fixed |
+| [B461](B461-ping-behind-an-answer.md) | A slow TCP peer was dropped as silent while it was taking an answer | fixed |
+| [B404](B404-false-alarms-after-a-kill.md) | A kill at the end of a skip, or in the first start, was reported as damage | fixed |
