@@ -179,6 +179,11 @@ Taking the witnesses away showed that they had been hiding [B360](B360-tip-ruled
 **Tests.** The first two tests in `unwitnessed_loss_bug_test.go` pass, and now put back the stamp files too. `blockstore/stamps_test.go` puts files back in three ways on the real file system, cuts the power at every write, and dates files by poor clocks.
 `proven_floor_test.go` has copies and the clock. A file system in memory has no change time, but nothing except a write can set its time of modification, which stands in. The code for macOS was only compiled.
 
+**On real processes.** The outside check's `stale-start`, `deleted-log`, `older-tail`, `older-tail-alone`, `unsupplied-header`, `lost-blocks`, `restore`, `damage`, `conflict` and `wrong-clock` passed, and so did `state-files` and `stale-tail` as changed below.
+So did `audit --bad-signer --damage --nodes 3` on seeds 36001 to 36003 and 24504, `audit --damage --power-cuts` on 36011 to 36013, and the storm of seed 36002. Most of these ran before the last two small fixes of the stamps.
+Audits 36012 and 36013 first failed as their own disks stayed shut down after a remount, while another check ran beside them. They were run again in a mount namespace of their own.
+The storm of seed 36001, with power cuts, met what is left of B246. One of its nodes also stopped with an error, when its open log was cut short under it.
+
 **Changed tests.** Tests of the hearing lost one file and took the rest to be possibly older. Such a node now has its proof, so they first move it to a copy, and give it a new block before they want it live.
 They are those in `hearing_age_test.go`, one in `slow_clock_test.go`, three in `overlooked_witness_test.go` and five in `witness_test.go`. None allows an answer that it forbade on the same disk, but for the original directory
 in `TestEveryKindOfLoss…`, which must now be live at its former head at once. `TestANodeAnswersBelowItsFormerHeadOnlyWhereAnOldDiskMustAnswer` wanted the wrong answer, and is now `TestTwoDisksWithTheSameBytesAreToldApart`.
