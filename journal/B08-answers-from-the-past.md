@@ -207,3 +207,20 @@ In each, another node has the same files, with the same times, and gets the same
 so no message can prove that it is recent, or that nothing better exists. The two must act alike. If both refuse, then no node that has lost its record ever answers again without its operator, even on a running chain with honest peers.
 The outside check and the audit count that as a broken promise (P26, P39 and P41), and it would meet every damaged copy, where the wrong answer needs four faults at once. So both answer.
 Waiting for a bootstrap as well would only narrow the case, and would have one honest peer no longer be enough.
+
+## Review of the stamps
+
+A tester who did not write them ran real processes, at `64c38bcc` and `c2f50619`. These cases broke a promise there. The first four held with the code from before the stamps.
+
+- **Finality rules out the proven tip**, by a reorg of one block, while an earlier block is damaged. A node that had answered at 60, with 58 final, answered at 56. See [B360](B360-tip-ruled-out-on-another-branch.md#review).
+- **The proven tip's key is retired**, and the newest log is lost. A node that had answered at 60, with 50 final, answered at 30.
+- **An older directory is renamed back**, and has lost a file. That moves no change time inside it, so its stamps hold, and the node answered at 30 after 60 without hearing its peer.
+  So a stamp proves a record to be the latest in its directory, and not the latest of the node.
+- **A damaged copy has a file that is dated a day ahead.** The node refused on a running chain, and blamed its clock, which was right. The date was injected with `strace`.
+- **A kill within 750 ms of the first answer** after a loss brought the whole wait back, as the end of the doubt had not been saved.
+
+No answer was too low in 437 random losses amid a running chain, mostly with reorgs, in which files were deleted, cut short, spoilt or put back from older copies.
+Nor was one in 170 losses on a stopped chain, after kills of which 60 came at a write of the stamps or the tail. Eleven of those losses ended in a refusal, in one run that kept meeting the last case above.
+382 starts of a sound disk, amid kills and reorgs, reported no loss. Power cuts and other file systems were not tried.
+
+**The changed tests** were read. None allows an answer that it forbade. Those that now give a new block, or have a copy answer first, no longer ask a damaged copy to come back on a stopped chain, which is the cost that is stated above.

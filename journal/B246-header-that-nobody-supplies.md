@@ -43,3 +43,6 @@ The fix has a price that is B08's: a node that did answer at the header, and who
 
 The rest was only read. No fault was found in `stalledAt`. A sound node never joins its bootstraps in this way, so an ordinary network adds no load. But the dials do not slow down:
 4,000 nodes that a loss held back at once would make about 530 a second at each bootstrap, which is half as many again as 16,000 lonely nodes make at each of three. That was reckoned, and not run.
+
+A tester who did not write the stamps read this fix and its changed tests. On real processes, a node that had its proof came back on a stopped chain after each of 84 losses of one file or directory.
+A withheld header was not tried. Heeding no header or peer has a price, which is in [the review of the stamps](B08-answers-from-the-past.md#review-of-the-stamps).

@@ -27,3 +27,8 @@ Having `trunkIsRuledOut` judge every state, and by the runs in memory, did not h
 ## Cost
 
 One more number in the progress.
+
+## Review
+
+A tester who did not write the fix read it, and ran three related cases on real processes, in which kills after a reorg had made a sound disk look damaged. All passed. 382 starts amid random kills and reorgs reported no loss.
+The case with two checkpoints was not run.

@@ -7,7 +7,7 @@ The rival proved invalid, or a certificate excluded it. The node then answered a
 
 ## Cause
 
-The floor is the best block that is saved, which need not be the head. Once that block is ruled out there is no floor. That is right if the head was on its chain, and not otherwise.
+The floor is the best block that is saved, which need not be the head. Once that block is ruled out there is no floor. So nothing protects a head on another branch, nor, as the review found, the blocks below the fork.
 
 ## Fix
 
@@ -20,3 +20,9 @@ Each commit records whether the head is on another branch than the tip, or could
 ## Cost
 
 On a stopped chain such a node needs `tessel db unwind`, even if it has its former head. The mark stays from a reorg until the next commit.
+
+## Review
+
+A tester who did not write the fix ran real processes, at `64c38bcc`, and showed that it was too narrow: the floor is also needed if the head was on the tip's own chain.
+A node answered at block 60, with 58 final, and one byte of block 57 was spoilt. A certificate then replaced only block 60. With an honest peer, the node answered at 56 in 9 runs of 9, and in none of 10 without the reorg.
+The case of two branches was only read.

@@ -19,3 +19,7 @@ A fresh head that is ruled out no longer bounds the heads that it excuses.
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix read it, and found no fault: the head that it excuses must still have been signed since the start. It was not run on real processes.

@@ -19,3 +19,8 @@ While a node has no state, its saved Tip is dropped once finality rules it out. 
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix read it, and found no fault of its own. The case was not run on real processes. A head can be below the last final block, so that block is a floor only if something holds the node until it gets there:
+see [the review of B360](B360-tip-ruled-out-on-another-branch.md#review).

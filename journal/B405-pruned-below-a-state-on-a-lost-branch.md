@@ -23,3 +23,7 @@ One rule replaces those lines: after every search for the recovery point, howeve
 ## Cost
 
 After such a start, pruning waits for the state's next checkpoint.
+
+## Review
+
+A tester who did not write the fix ran the first case again on real processes, and the node came back at block 340, with 250 final. They read each way in which a search lowers the state, and found none that is not noted. No other case was run.
