@@ -1,5 +1,5 @@
 """Scenarios with peers that lie, withhold, crowd or crawl, and with links that are slow or replay packets."""
-import contextlib, json, os, random, re, select, signal, socket, threading, time
+import contextlib, json, os, random, re, select, signal, socket, time
 
 import model
 from peer import *
@@ -9,6 +9,12 @@ from scenarios import answer, at, balance, expect, files, history, mixed, only, 
 
 def address(i):
     return f"127.{10 + i % 80}.{i // 80 % 250}.1"
+
+
+def keep_only(net, node, friend):
+    """Drops all packets between a node and every other but one. The rig's own peers can still reach it."""
+    others = ", ".join(n.ip for n in net.nodes if n not in (node, friend))
+    nft("table ip apart { chain arriving { type filter hook input priority 0; ip saddr %s ip daddr { %s } drop; ip daddr %s ip saddr { %s } drop; }; }" % (node.ip, others, node.ip, others))
 
 
 def flipped(data):
@@ -22,6 +28,7 @@ def bans(node):
 
 
 def heavy_branch(net, parent, length, flaw_at=None):
+    net.dead_forks += [parent.height] * (parent.height < net.final.height)
     for i in range(length):
         parent = net.signer.seal(parent, balance(), weight=100000 if i == length - 1 else 1, flaw="root" if i == flaw_at else None, coded=False)
     return parent
@@ -84,9 +91,10 @@ class Liar:
                     break
                 bodies, diffs = bodies + [b.bytes[310:346]] * first(want, 3), diffs + [b.bytes[346:]] * first(want, 4)
             return PAYLOADS, {1: id, 2: bodies, 3: diffs}
-        with contextlib.suppress(OSError), contextlib.closing(Peer(self.net, self.net.source, address(self.index))) as upstream:
+        with contextlib.suppress(OSError), contextlib.closing(Peer(self.net, self.net.source, address(random.randrange(20000)))) as upstream:
             upstream.admitted(3)
             reply = upstream.reply(upstream.request(kind, fields), 3)
+            counts["chunks from the source" if reply and reply[0] == SNAPSHOT else "chunks that the source did not give"] += 1
             return reply and reply[0] == SNAPSHOT and (SNAPSHOT, reply[1] | {1: id})
 
     def handle(self, peer, kind, fields):
@@ -129,6 +137,7 @@ def among_liars(net, args, ways):
     where, deadline = honest.expect_tip("honest")["addresses"][0], time.time() + args.seconds
 
     def work(node, checkpoint):
+        keep_only(net, node, honest)
         liars = [Liar(net, node, i, way) for i, way in enumerate(ways)]
         while time.time() < deadline:
             node.wipe()
@@ -147,7 +156,7 @@ def among_liars(net, args, ways):
                 expect(node.peak() <= 64 + 256, "P50 memory", node.peak())
                 expect("on disk is damaged" not in node.news(), "P16 P53 a liar made a sound disk look damaged")
                 answer(node, net.keys[:500])
-    for thread in [background(work, Node(net, f"n{i}").watch(), i) for i in range(2)]:
+    for thread in [background(work, node, i) for i, node in enumerate([Node(net, f"n{i}").watch() for i in range(2)])]:
         thread.join()
 
 
@@ -362,7 +371,9 @@ def crowded(net, args):
         background(crowd, capped if i % 12 == 0 else friend, i)
         time.sleep(0.02)
     say("the friend has", friend.brief()["peers"])
-    nodes = [Node(net, f"n{i}", bootstrap=where, allow_net=friend.ip + "/32").start().watch() for i in range(3)]
+    for node in (nodes := [Node(net, f"n{i}", bootstrap=where) for i in range(3)]):
+        keep_only(net, node, friend)
+        node.start().watch()
     for _ in range(100):
         expect(sum((s := capped.status())["peers"].values()) <= 8, "P46 more peers than --max-peers", s["peers"])
         time.sleep(0.1)
@@ -427,28 +438,9 @@ def slow_link_running(net, args):
         thread.join()
 
 
-class Dripper(Liar):
-    """Sends an old block every 1.5 s, and all else at once."""
-
-    def boast(self, peer):
-        super().boast(peer)
-        peer.send(FINALITY, {1: self.net.signer.certificate(self.net.final)})
-
-    def handle(self, peer, kind, fields):
-        def serve():
-            with contextlib.suppress(OSError):
-                if kind == GET_PAYLOADS and first(model.fields_of(fields[2][0]), 1) < self.net.final.height - 200:
-                    with peer.dripping:
-                        time.sleep(1.5)
-                peer.send(*self.truth(kind, fields) or (REFUSAL, {1: first(fields, 1)}))
-        peer.dripping = getattr(peer, "dripping", threading.Lock())
-        if kind in (GET_HEADERS, GET_PAYLOADS, GET_SNAPSHOT):
-            background(serve)
-
-
 @scenario
 def dripped(net, args):
-    """A node with a checkpoint returns to a peer that drips old blocks more slowly than the chain grows, but serves the state. It must skip (P43, P82)."""
+    """A node with a checkpoint returns to an honest peer that has pruned its next block, and a liar that drips such blocks. It must skip (P43, P82)."""
     net.keep, net.lag = True, 5
     history(net, balance, 70)
     net.finalize()
@@ -458,10 +450,13 @@ def dripped(net, args):
     history(net, balance, 800)
     net.run(balance, 0.4)
     node.may_skip = True
-    node.watch().start(bootstrap=None, allow_net="127.99.0.0/16")
-    Dripper(net, node, 0, "drip")
+    peer = Node(net, "peer", history=20).start()
+    where = peer.expect_tip("peer")["addresses"][0]
+    keep_only(net, node, peer)
+    node.watch().start(bootstrap=where)
+    Liar(net, node, 0, "drip")
     node.expect_tip("P82 beside a peer that drips", 200)
-    expect("come too slowly" in node.news(), "P82 did not skip for slowness")
+    expect("come too slowly" in open(node.log).read(), "P82 did not skip for slowness")
 
 
 @scenario

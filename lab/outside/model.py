@@ -1,5 +1,5 @@
 """The chain as docs/protocol describes it: a signer, segments, a state tree and ICS-23. No code of Tessel's."""
-import struct, time
+import os, struct, time
 from bisect import bisect_left
 from hashlib import sha256, sha512
 
@@ -209,12 +209,12 @@ class Signer:
         self.genesis = self.seal(None, {}, coded=False)
         assert self.genesis.hash.hex().startswith("dbbddc0aaf20b9f7"), "block 0 of vectors.json"
 
-    def seal(self, parent, writes, weight=1, flaw=None, coded=True, streamed=None):
+    def seal(self, parent, writes, weight=1, flaw=None, coded=True, streamed=None, padding=0):
         """A flaw makes the block invalid: "root", "count" (the body miscounts the writes) or "twice" (a key is written twice).
-        Its segments carry the streamed writes in place of its own, if there are any."""
+        Its segments carry the streamed writes in place of its own, if there are any. Padding is the size of a transaction, and needs coded=False."""
         b, items = Block(), list(writes.items()) + [(b"twice", b"1"), (b"twice", b"1")] * (flaw == "twice")
         diff = encode_diff(items)
-        body = H(diff) + struct.pack(">I", len(items) + (flaw == "count"))
+        body = H(diff) + struct.pack(">I", len(items) + (flaw == "count")) + (struct.pack(">I", padding) + os.urandom(padding)) * bool(padding)
         assert len(body) + len(diff) <= 1 << 20
         b.parent, b.tree, b.keys, b.diff_hash = parent, updated(parent and parent.tree, dict(items)), list(writes), H(diff)
         b.height, b.weight, b.valid = (parent.height + 1, parent.weight + weight, parent.valid and not flaw) if parent else (0, 0, True)

@@ -104,15 +104,17 @@ def both_checkpoints(net, args):
 
 @scenario
 def unmendable(net, args):
-    """A pruned node without a checkpoint loses a file of its state, and no peer has the old blocks. It must name a checkpoint that mends it (P7, P71)."""
+    """A pruned node without a checkpoint has its state damaged, and no peer has the old blocks. It must name a checkpoint that mends it (P7, P71)."""
     make = lambda: {b"k%d" % random.randrange(1 << 30): random.randbytes(2000) for _ in range(150)}
     node, peer, net.lag = Node(net, "n0", history=10).start(), Node(net, "peer", history=150).start(), 10
-    for _ in range(4):  # enough for both to prune
-        history(net, make, 100)
+    for blocks in [make] + [lambda: {b"filler%d" % i: random.randbytes(65536) for i in range(5)}] * 7:  # enough for both to prune
+        history(net, blocks, 100)
         for n in (node, peer):
             n.caught_up(live=False)
     node.stop(signal.SIGTERM)
-    os.remove(min(glob.glob(node.dir + "/state/*.tree"), key=lambda path: (os.path.getsize(path) < 1e6, path)))
+    for path in glob.glob(node.dir + "/state/*.tree"):
+        spoil(path, "flips")
+    os.truncate(path, os.path.getsize(path) // 2)
     history(net, tick, 50)
     net.run(tick, 0.5)
     named = lambda s: re.search(r"--checkpoint (\d+:0x[0-9a-f]{64})", s.get("reason", ""))
@@ -121,7 +123,7 @@ def unmendable(net, args):
     if expect(s and s["base"]["height"] == 0, "P7 P71 names no checkpoint", node.brief()) and named(s):
         node.stop()
         expect(node.start(checkpoint=named(s)[1], **only(peer)).caught_up(90) and answer(node, net.keys[:1000]), "P71 its checkpoint does not mend it", node.brief())
-        expect(received(node) < 100e6, "P71 nothing of a state of 120 MB was kept", received(node))
+        expect(received(node) < 28e6, "P71 nothing of a state of 30 MB was kept", received(node))
 
 
 def stopped_at_100(net, node):
@@ -378,3 +380,121 @@ def paused(net, args):
         net.source.submit("/block", b.bytes)
     expect(at(node, branch[-1]), "P37 not on the lighter, final branch", node.brief())
     mirror.reaches(branch[-1])
+
+
+def sound(node, what):
+    found = re.search(".*(on disk is damaged|lost data|must be fetched).*", node.news() + str(node.brief()))
+    return expect(not found, "P16 a sound disk is said to have lost data", what, found and found[0])
+
+
+@scenario
+def missed_reorgs(net, args):
+    """While nodes are down, a branch of large blocks replaces theirs and becomes final. They are killed all through catching up, and after pruning (P8, P9, P16)."""
+    net.lag, deadline = 0, time.time() + args.seconds
+    nodes = [Node(net, f"n{i}", allow_stale_start=True, history=random.choice([1, 20]), memory=memory).watch() for i, memory in enumerate(["32MiB", "1GiB", "1GiB"])]
+
+    def each(work):
+        for thread in [background(work, node) for node in nodes]:
+            thread.join()
+
+    def kills(node):
+        for _ in range(random.randint(1, 5)):
+            stage, height = random.choice(["headers", "headers", "diffs"]), random.randint(fork.height, net.final.height)
+            node.start().until(random.choice([0.2 * random.random(), 10, 10]), lambda s: s["saved"][stage] >= height)
+            node.stop()
+            counts["kills"] += 1
+        node.start().expect_tip("after a missed reorg")
+    while time.time() < deadline:
+        history(net, balance, 5)
+        net.finalize(net.tip.height)
+        fork = net.tip
+        history(net, balance, random.choice([10, 150]))
+        each(lambda node: (node.up() or node.start(), node.expect_tip("the first branch"), node.stop(random.choice([signal.SIGTERM, signal.SIGKILL]))))
+        net.tip = fork
+        for _ in range(random.choice([5, 160, 160])):
+            net.add(tick(), coded=False, padding=random.choice([0, 900000]))
+        net.finalize(net.tip.height - random.randint(0, 3))
+        net.source.until(30, lambda s: s["head"]["hash"] == hexed(net.tip.hash))
+        each(kills)
+        for _ in range(random.choice([0, 80])):
+            net.add(tick(), coded=False, padding=900000)
+        each(lambda node: (node.expect_tip("later"), time.sleep(1), node.stop(), node.start(**ALONE).until(20, bool), time.sleep(0.5), sound(node, "alone"), node.stop()))
+
+
+@scenario
+def half_linked(net, args):
+    """A node is killed when it has linked a certificate only part of the way down to its own branch, which has lost. Its disk is sound (P16, P26)."""
+    history(net, balance, 50)
+    net.finalize(10)
+    node = Node(net, "n0", allow_stale_start=True, **only(net.source)).start()
+    node.expect_tip("first")
+    node.stop(signal.SIGTERM)
+    net.reorg(40, balance, 60)
+    net.finalize(30)
+    peer = Node(net, "peer", allow_stale_start=True, checkpoint=net.final).start()
+    peer.expect_tip("peer")
+    net.finalize(60)
+    peer.until(10, lambda s: s["finalized"]["height"] == 60)
+    node.start(**only(peer)).until(20, lambda s: s["head"]["height"] < 50)
+    time.sleep(2)
+    node.stop()
+    node.start().expect_tip("with an archive", 30)
+    sound(node, "half linked")
+
+
+@scenario
+def tools_keep_finality(net, args):
+    """`db unwind` keeps a certificate below its height, `db export` keeps the record of a loss, and a restart keeps a halt beyond a gap (P19, P36, P38, P72)."""
+    node = Node(net, "n0", allow_stale_start=True)
+    logs = stopped_at_100(net, node)
+    twin = copy_of(node, "unwound", **ALONE)
+    twin.start().until(20, bool)
+    twin.certify(net.signer.seal(net.signer.seal(net.tip.ancestor(68), tick()), tick()))
+    twin.stop(signal.SIGTERM)
+    twin.db("unwind", "--to", 80)
+    twin.start().until(3, lambda s: s["state"] == "live")
+    expect(twin.status()["certified"]["height"] == 70 and not answer(twin), "P19 P36 db unwind forgot a certificate", twin.brief())
+
+    twin = copy_of(node, "exported")
+    lose_the_last_blocks(twin, logs)
+    shell(f"cp {node.dir}.tail {twin.dir}/blocks.tail && rm -rf {twin.dir}/state/checkpoint* {twin.dir}/blocks/MANIFEST {twin.dir}/blocks/*.page")
+    twin.db("check", "--repair")
+    twin.db("export", net.dir + "/export")
+    twin.start(**ALONE).until(5, lambda s: s["state"] == "live")
+    expect(not (a := answer(twin)), "P72 answered below its former head after db export", a)
+
+    twin, parent = copy_of(node, "halted", **ALONE), net.signer.seal(net.signer.seal(net.tip, tick()), tick())
+    twin.start().until(20, bool)
+    for b in (parent, weightless := net.signer.seal(parent, tick(), weight=0)):
+        twin.submit("/block", b.bytes)
+    with contextlib.suppress(Refused):
+        twin.certify(weightless)
+    if twin.until(5, lambda s: s["state"] == "halted"):
+        twin.stop(signal.SIGTERM)
+        expect(twin.start().until(5, lambda s: s["state"] == "halted"), "P38 no longer halted", twin.brief())
+
+
+@scenario
+def pruned_after_reorg(net, args):
+    """A pruned node is killed amid a reorg that it had missed, catches up, prunes, and is killed again. It must have all that it reported (P8, P16)."""
+    history(net, tick, 160)
+    net.finalize(10)
+    node = Node(net, "n0", allow_stale_start=True, history=20, **only(net.source)).start()
+    node.expect_tip("first")
+    node.stop(signal.SIGTERM)
+    net.tip = net.final
+    for _ in range(250):
+        net.add(tick(), coded=False, padding=1000000)
+    net.finalize(250)
+    at(net.source, net.tip)
+    node.start().until(20, lambda s: s["saved"]["headers"] >= 250 and s["head"]["height"] < 160)
+    node.stop()
+    node.start().expect_tip("the other branch")
+    for _ in range(80):
+        net.add(tick(), coded=False, padding=1000000)
+        time.sleep(0.1)
+    node.expect_tip("later")
+    time.sleep(2)
+    node.stop()
+    expect(at(node.start(**ALONE), net.tip, 15), "P8 head fell at a restart", node.brief())
+    sound(node, "alone")

@@ -295,7 +295,7 @@ class Node:
         if self.saved and self.net.may_be_final(self.head) and any(s["saved"][k] < v for k, v in self.saved.items()):
             violation("saved-fell", self.name, self.saved, s)
         self.head, self.final, self.base = head, final, s["base"]
-        self.saved = {k: min(v, self.net.final.height - self.net.lag) if self.net.forks else v for k, v in s["saved"].items()}  # no reorg can lower these
+        self.saved = {k: min(v, self.net.final.height - self.net.lag, *self.net.dead_forks) if self.net.forks else v for k, v in s["saved"].items()}  # no reorg can lower these
         return s
 
     def judge_state(self, keys, at="latest", proof=False):
@@ -385,6 +385,7 @@ class Net:
         os.makedirs(folder)
         self.program, self.dir, self.lag, self.signer, self.nodes, self.bootstrap = program, folder, lag, model.Signer(), [], None
         self.tip = self.final = self.signer.genesis
+        self.dead_forks = []  # the heights at which lost branches leave the chain, if a liar or an export still offers them
         self.forks, self.keep, self.disks, self.processes = True, False, [], []
         self.final_at, self.keys, self.genesis, self.lock = {0: self.tip}, [b"absent"], os.path.join(folder, "genesis.json"), threading.RLock()
         with open(self.genesis, "w") as f:

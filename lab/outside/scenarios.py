@@ -336,6 +336,14 @@ def offline(net, args):
             violation("shared-datadir", second)
     donor.stop()
     say(donor.db("export", archive))
+    with open(archive, "rb") as f:
+        f.seek(224 + 310 * (int.from_bytes(f.read(64)[56:], "big") - 1))
+        b = last = net.signer.blocks[hexed(model.H(f.read(246)))]
+    while net.final.height < last.height:
+        time.sleep(0.1)
+    while not net.may_be_final(b):
+        b = b.parent
+    net.dead_forks += [b.height] * (b is not last)
 
     def work(node):
         node.wipe()
