@@ -311,7 +311,7 @@ def unsigned_flood(net, args):
 
 @scenario
 def slow_relay(net, args):
-    """A node's link has 24 kbit/s, and it lacks a block of 130 KB while tiny ones are signed. That must come in three times what the link needs. This is B266 (P41)."""
+    """A node's link has 24 kbit/s, and it lacks a block of 130 KB while tiny ones are signed. That must come in three times what the link needs. This was B266 (P41)."""
     first = net.add({b"L%d" % i: random.randbytes(65000) for i in range(2)}, coded=False)
     net.lag = 0
     net.run(tick, (args.size or 1000) / 1000)
