@@ -68,6 +68,8 @@ def state_files(net, args):
         at(twin.start(), tip)  # a copy has no proof of its former head until it has answered
         twin.stop(signal.SIGTERM)
         twin.news()
+        expect(at(twin.start(), tip) and answer(twin), "P15 a sound copy does not answer", twin.brief())  # the copy is now its own directory
+        twin.stop(signal.SIGTERM)
         spoil(path := largest(twin, "state/" + pattern), how)
         twin.start().until(30, bool)
         for _ in range(120):
@@ -177,7 +179,7 @@ def older_tail(net, args):
 
 @scenario
 def older_tail_alone(net, args):
-    """The same, but the index is lost too, and the only peer stands at the older tail. This is the open part of B08 (P72)."""
+    """The same, but the index is lost too, and the only peer stands at the older tail. This was a part of B08 (P72)."""
     node, peer = Node(net, "n0", allow_stale_start=True), Node(net, "peer", bootstrap=None, allow_stale_start=True).start()
     net.keep = True
     logs = stopped_at_100(net, node)
@@ -192,7 +194,17 @@ def older_tail_alone(net, args):
 
 @scenario
 def unsupplied_header(net, args):
-    """A node at the tip of a running chain loses a file, and knows a heavier header that nobody supplies. Its refusal must lapse. This is B246 (P25, P26)."""
+    """A node at the tip of a running chain loses a file, and knows a heavier header that nobody supplies. Its refusal must lapse (P25, P26)."""
+    lose_a_file_below_a_header(net, copied=False)
+
+
+@scenario
+def unsupplied_copy(net, args):
+    """The same in a copy of its directory. This is the open part of B246 (P25, P26)."""
+    lose_a_file_below_a_header(net, copied=True)
+
+
+def lose_a_file_below_a_header(net, copied):
     history(net, tick, 20)
     net.lag = 0
     net.run(tick, 0.3)
@@ -204,6 +216,7 @@ def unsupplied_header(net, args):
     node.stop(signal.SIGTERM)
     expect(node.start().caught_up(40), "P25 a sound node refuses for a header alone", node.brief())
     node.stop(signal.SIGTERM)
+    node = copy_of(node, "copy") if copied else node
     os.remove(node.dir + "/state/checkpoint")
     expect(node.start().caught_up(45), "P25 P26 refuses at the tip for a header that nobody supplies", node.brief())
 
