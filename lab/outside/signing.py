@@ -263,6 +263,7 @@ def sequencer_crash(net, args):
 def failover(net, args):
     """A sequencer with a new journal takes over on a node that is cut off, behind or empty. It must sign nothing until that has caught up (P68)."""
     tap, standby = Tap(net, net.source), Node(net, "standby").start()
+    Node(net, "witness").start()  # so that the first node has a peer while the standby is down
     expect(tap.seals(net.dir + "/first", 2, 30), "P68 the sequencer does not seal")
     for i, how in enumerate(["cut off", "behind", "empty"]):
         standby.wipe() if how == "empty" else standby.stop()
