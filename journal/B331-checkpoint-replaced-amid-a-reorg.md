@@ -22,7 +22,7 @@ Having `trunkIsRuledOut` judge every state, and by the runs in memory, did not h
 
 ## Tests
 
-`TestAStateThatANewCheckpointRulesOutShowsNoLoss` is the first case, and was expected to fail. Real processes were not tried.
+`TestAStateThatANewCheckpointRulesOutShowsNoLoss` is the first case, and was expected to fail.
 
 ## Cost
 
@@ -32,3 +32,6 @@ One more number in the progress.
 
 A tester who did not write the fix read it, and ran three related cases on real processes, in which kills after a reorg had made a sound disk look damaged. All passed. 382 starts amid random kills and reorgs reported no loss.
 The case with two checkpoints was not run.
+
+A storm with power cuts (seed 371), before this fix, left a sound node saying that it had lost its former head. Its record fits this cause: a state on disk 16 blocks up a branch that finality had passed, and then kills early in a start.
+Real processes that were put through those steps refused in the same words before the fix, with no damage reported, and went live with it. Without the second kill, or with a branch of 6 blocks, both builds went live.

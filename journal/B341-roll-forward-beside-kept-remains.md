@@ -21,3 +21,8 @@ The room is checked before every block of the roll. The reserve is that of a rep
 ## Cost
 
 While remains are kept, each block of a roll asks how much of the disk is free. Not measured.
+
+## Review
+
+A tester who did not write the fix read it, and found nothing. Real nodes repaired a state of about 50 MB on ext4 with 45 to 90 MiB free, through kills and power cuts, also while they borrowed files from the remains.
+None filled its disk or hung, and no remains were left at the end. No run was made to run short in the middle of a roll; only the unit test has that.

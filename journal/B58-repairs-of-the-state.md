@@ -80,7 +80,7 @@ An archive without one received under 0.2 MB in every case, and kept block 0 as 
 `snapshot.TestANodeThatCanOnlyMendGoesOnUntilItLosesAPart` holds the further rounds. In one run of the stages, a pruned node without a checkpoint that had lost 290 MB stood still without them, and with them reached its head with no block applied.
 
 Two tests had demanded the replay, and now demand that at most ten blocks are applied. Their harm and their checks of the state are as before: `TestAnArchiveKeepsWhatIsSoundThoughADiffThatItNeedsIsDamagedToo` and `TestAnArchiveThatCannotMendManyPartsBuildsThemFromItsBlocks`.
-Nobody else has yet reviewed these three fixes or those two tests. Real processes were not made to use them.
+[The last review](#refilling-further-rounds-and-borrowing) covers these three fixes and those two tests.
 The ordeals ran on seeds 3,700,001 to 3,700,150 and, after the last change, 3,710,001 to 3,710,250. Two seeds failed, as they do without these fixes: see [B371](B371-damaged-state-below-finality.md). A storm with power cuts and 63 harms to disks broke no promise (seed 373).
 
 ## Cost
@@ -129,3 +129,17 @@ A third person read those, and tested what had only been read.
 The ordeals of harmed files and states are clean on seeds 3,050,001 to 3,050,100 after those fixes.
 
 A fourth person read those fixes, and found [B320](B320-lost-block-passes-a-new-rule.md) to [B323](B323-kept-remains-fill-the-disk.md). By reading, the test of 256 GiB has the same model, seed and limit as before it also bounded the list, and so is stricter.
+
+### Refilling, further rounds and borrowing
+
+A tester who wrote none of these ran them on real processes, at `64c38bcc`.
+
+- **Broken:** the claims above about a disk without hard links held only for the error that the tests' disks give. Linux gives `EPERM`, after which `vfs.LinkOrCopy` does not copy.
+  On a real exFAT, and with that error injected, nothing was salvaged. A node that skipped ahead exited with 78 as it took over `incoming/`, and again at every start.
+- **Broken:** an archive replayed everything, though its state was all but sound, if a block that was known to be damaged lay above the saved `Applied` (6 of 7 runs).
+  That lags after a certificate or a catch-up, until the next commit. Twice in random runs, a restart amid such a repair moved the base of a node with a checkpoint and all its blocks, probably for the same reason.
+- **Tried, and held:** 53 repairs of a state of about 50 MB on ext4, through about 160 kills, clean stops and power cuts. Most had under 100 MiB free, and links that failed with `EOPNOTSUPP`.
+  42 built lost parts from the blocks, and 23 stops came amid the roll. Every value was right afterwards, and `db check` found nothing. In 11 more, `damaged/` was deleted seven times amid the repair, which cost only time.
+- **Tried, and held:** with `--memory 32MiB`, one run each. An archive that had lost 369 of 472 MB was killed amid the roll, and a pruned node without a checkpoint that had lost 367 of 462 MB was killed twice while it mended.
+  Each was live within 30 s, with base 0 and every value right. A start that resumes a roll finishes it before it logs `started`; at full size that is long, and was not measured.
+- **The two tests are as strict.** The old ones demanded the replay that is this bug. The new ones have the same harm and the same checks of state and base, and a bound that the old behaviour cannot meet.
