@@ -139,7 +139,7 @@ A tester who wrote none of these ran them on real processes, at `64c38bcc`.
 - **Broken:** an archive replayed everything, though its state was all but sound, if a block that was known to be damaged lay above the saved `Applied` (6 of 7 runs).
   That lags after a certificate or a catch-up, until the next commit. Twice in random runs, a restart amid such a repair moved the base of a node with a checkpoint and all its blocks, probably for the same reason.
 - **Tried, and held:** 53 repairs of a state of about 50 MB on ext4, through about 160 kills, clean stops and power cuts. Most had under 100 MiB free, and links that failed with `EOPNOTSUPP`.
-  42 built lost parts from the blocks, and 23 stops came amid the roll. Every value was right afterwards, and `db check` found nothing. In 11 more, `damaged/` was deleted seven times amid the repair, which cost only time.
+  42 built lost parts from the blocks, and 23 stops came amid the roll. Every value was right afterwards, and `db check` found only, once, an old block that the tester had harmed and the node had not needed. In 11 more, `damaged/` was deleted seven times amid the repair, which cost only time.
 - **Tried, and held:** with `--memory 32MiB`, one run each. An archive that had lost 369 of 472 MB was killed amid the roll, and a pruned node without a checkpoint that had lost 367 of 462 MB was killed twice while it mended.
   Each was live within 30 s, with base 0 and every value right. A start that resumes a roll finishes it before it logs `started`; at full size that is long, and was not measured.
 - **The two tests are as strict.** The old ones demanded the replay that is this bug. The new ones have the same harm and the same checks of state and base, and a bound that the old behaviour cannot meet.
