@@ -224,3 +224,6 @@ Nor was one in 170 losses on a stopped chain, after kills of which 60 came at a 
 382 starts of a sound disk, amid kills and reorgs, reported no loss. Power cuts and other file systems were not tried.
 
 **The changed tests** were read. None allows an answer that it forbade. Those that now give a new block, or have a copy answer first, no longer ask a damaged copy to come back on a stopped chain, which is the cost that is stated above.
+
+**Since that review.** The first, second and last cases are fixed: [B361](B361-final-ancestors-of-a-lost-tip.md), [B362](B362-retired-tip-left-no-floor.md) and [B363](B363-wait-that-came-back.md). The fourth is [B364](B364-clock-that-was-ahead.md), which is open.
+The third is open too, and has no test yet. Nothing in a directory can show that its node has since run elsewhere. Listening to the peers after every loss would narrow it again, and was not tried.

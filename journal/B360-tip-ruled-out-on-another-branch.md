@@ -7,7 +7,7 @@ The rival proved invalid, or a certificate excluded it. The node then answered a
 
 ## Cause
 
-The floor is the best block that is saved, which need not be the head. Once that block is ruled out there is no floor. So nothing protects a head on another branch, nor, as the review found, the blocks below the fork.
+The floor is the best block that is saved, which need not be the head. Once that block is ruled out there is no floor. That is wrong if the head was on another branch. For a head on its own chain, see [B361](B361-final-ancestors-of-a-lost-tip.md).
 
 ## Fix
 

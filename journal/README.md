@@ -246,6 +246,13 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B421](B421-sequencer-on-a-pruned-node.md) | After one crash a sequencer could never be opened again on its pruned node | fixed |
 | [B423](B423-rivals-of-a-standby.md) | After a reorg to a lighter final branch, a sequencer signed rivals of a standby's blocks | fixed |
 | [B360](B360-tip-ruled-out-on-another-branch.md) | A tip that was ruled out took the floor of another branch with it | fixed |
+| [B361](B361-final-ancestors-of-a-lost-tip.md) | A reorg that ruled out the tip left a damaged node without a floor | fixed |
+| [B362](B362-retired-tip-left-no-floor.md) | A tip whose key was retired left a damaged node without a floor | fixed |
+| [B363](B363-wait-that-came-back.md) | A kill just after coming back from a loss brought the wait back | fixed |
+| [B364](B364-clock-that-was-ahead.md) | A clock that was once ahead keeps a damaged copy refusing | **open** |
+| [B402](B402-kills-after-a-reorg.md) | After a reorg, kills made a sound disk say that it had lost data | fixed |
+| [B442](B442-export-forgot-a-loss.md) | `tessel db export` erased the record of a loss | fixed |
+| [B446](B446-tip-above-a-retired-block.md) | After a rotation was put off, a sound node waited for a tip that it could never regain | fixed |
 | [B370](B370-fresh-head-ruled-out.md) | A damaged node keeps refusing if finality rules out its fresh head while it hears its peers out | fixed |
 | [B422](B422-follower-gives-up.md) | `client.Follower` gave up though a node retained the blocks | fixed |
 | [B424](B424-follower-on-a-slow-link.md) | On a slow link `client.Follower` hung for ever at one large block | fixed |

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -151,5 +153,83 @@ func TestACopyIsTheNodesOwnFromItsFirstAnswer(t *testing.T) {
 	n.cutPowerAndLose("state/checkpoint")
 	n.mustBoot()
 	n.wantHead(tip)
+	n.wantMode(stages.Live)
+}
+
+func TestATipThatFinalityRulesOutLeavesItsFinalAncestorsAsAFloor(t *testing.T) {
+	n, head, _ := stopped(t, 3, 8)
+	final := n.world.grow(head.parent, 2, signedAt(-2*time.Second))
+	n.cutPowerAndLose()
+	n.spoil("blocks", head.at(6).Diff.Bytes())
+	n.withheld[head.at(6).ref()] = true
+	for range 2 {
+		n.mustBoot()
+		n.mustNotAnswerBelow(head.parent)
+		n.certify(final)
+		n.announce(final)
+		n.pass(time.Minute)
+		n.fs = n.snapshotOfDisk()
+	}
+	clear(n.withheld)
+	n.announce(final)
+	n.wantMode(stages.Live)
+}
+
+// rotateAt has the next start take another key for some heights, and the first again from a later one, if any.
+func (n *node) rotateAt(heights ...uint64) {
+	n.config.Genesis = refchain.NewNetwork(1).Genesis
+	for i, height := range heights {
+		key := refchain.NewNetwork(uint64(2 - i%2)).Genesis.Sequencers[0].PublicKey
+		n.config.Genesis.Sequencers = append(n.config.Genesis.Sequencers, chain.Sequencer{FromHeight: height, PublicKey: key})
+	}
+	n.damaged = true // a rotation may lower the head
+}
+
+func TestATipWhoseKeyIsRetiredLeavesADamagedNodeWaiting(t *testing.T) {
+	n, head, _ := stopped(t, 3, 8)
+	n.cutPowerAndLose(n.newestLog(), "state")
+	n.rotateAt(8)
+	for range 2 {
+		n.mustBoot()
+		n.mustNotAnswerBelow(head.parent)
+		n.announce(head.at(6))
+		n.pass(time.Minute)
+		n.fs = n.snapshotOfDisk()
+	}
+}
+
+func TestATipAboveARetiredBlockHoldsNoSoundNodeBack(t *testing.T) {
+	n, head, _ := stopped(t, 3, 8)
+	n.stop()
+	n.rotateAt(5, 7)
+	n.mustBoot()
+	n.pass(time.Second)
+	n.wantHead(head.at(4))
+	n.wantMode(stages.Live)
+}
+
+func TestANodeThatHasComeBackFromALossSavesThatAtOnce(t *testing.T) {
+	n, tip := withOlderTail(t)
+	n.mustBoot()
+	n.announce(tip)
+	n.push(n.world.grow(tip, 1, signedAt(time.Second)))
+	n.wantMode(stages.Live)
+	n.cutPower()
+	n.wantMode(stages.Live)
+}
+
+func TestAKillWhileAReorgIsLinkedIsNotTakenForALoss(t *testing.T) {
+	n, old, _ := stopped(t, 50, 50)
+	n.certify(old.at(10))
+	flush(n)
+	final := n.world.grow(old.at(10), 50, signedAt(-2*time.Second))
+	n.firstHeader, n.firstBlock = 29, 100
+	n.certify(final)
+	n.pass(time.Second)
+	n.cutPower()
+	n.firstHeader, n.firstBlock = 0, 0
+	n.announce(final)
+	n.pass(time.Minute)
+	n.wantHead(final)
 	n.wantMode(stages.Live)
 }

@@ -115,7 +115,10 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	}
 
 	if progress.Tip != nil && config.Genesis.VerifyHeader(progress.Tip) != nil {
-		progress.Tip = nil // it is block 0, or its key has since been retired
+		if progress.Tip.Height > 0 { // its key has since been retired, and its ancestors may have been heads
+			progress.Doubt |= blockstore.Contested
+		}
+		progress.Tip = nil
 	}
 	if store.IsNew() && progress.Tip == nil && !progress.Doubt.Has(blockstore.Damaged) {
 		progress.Doubt &^= blockstore.Unproven // a new node has no former head to prove

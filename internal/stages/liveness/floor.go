@@ -61,7 +61,20 @@ func (m *Monitor) tipIsLost() bool {
 		return false
 	}
 	ruledOut := f.atStart == nil || (f.atStart.Beats(m.head.Node().Header) && m.isRuledOut(f.atStart))
-	return f.lost || f.unproven || (f.contested[0] && ruledOut)
+	return f.lost || f.unproven || (ruledOut && (f.contested[0] || m.lacksWhatSurvives()))
+}
+
+// lacksWhatSurvives reports whether a Tip that is ruled out has a living ancestor which beats the head,
+// and which no certificate obliges the node to regain. A new rule can leave one.
+func (m *Monitor) lacksWhatSurvives() bool {
+	if m.floor.atStart == nil {
+		return false
+	}
+	n := m.tree.Get(m.floor.atStart.Ref())
+	for n != nil && n.Dead() {
+		n = n.Previous()
+	}
+	return n != nil && !n.Ready() && n.Height > m.finality.Top().Height && n.Beats(m.head.Node().Header)
 }
 
 // formerHeadIsUnknown is tipIsLost, or that a header which is yet to come may show the same.
@@ -250,7 +263,7 @@ func (m *Monitor) adoptCopy() bool {
 func (m *Monitor) dropFloor() {
 	if f := &m.floor; f.damaged || f.clockWasMs != 0 {
 		f.damaged, f.unproven, f.lost, f.clockWasMs, f.states = false, false, false, 0, nil
-		m.loop.After(0, m.saver.SaveProgress) // in a turn of its own, as this one is past its commit
+		m.loop.After(0, m.saveFloor) // in a turn of its own, as this one is past its commit
 	}
 }
 
@@ -261,12 +274,14 @@ func (m *Monitor) belowFloor(a Activity) string {
 	switch {
 	case m.outranks(f.atStart, m.head.Node().Header):
 		return fmt.Sprintf("regaining block %d, which it had reached before it lost data; if no peer has it, %s", f.atStart.Height, wayOut)
+	case f.damaged && m.head.Height() < m.finality.Top().Height: // what finality has left of a Tip is no higher
+		return fmt.Sprintf("fetching the final block %d, as it has lost data and may have answered at it or an ancestor; if no peer has it, %s", m.finality.Top().Height, wayOut)
 	case !m.formerHeadIsUnknown():
 		return ""
 	case !m.tipIsLost() && !m.headIsNew():
 		return fmt.Sprintf("waiting for the header of block %s, which its state had reached before it lost data; if no peer has it, %s", f.states[0], wayOut)
 	case m.clockIsBehind():
-		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; it cannot tell one while this machine's clock is behind, so set that"
+		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; it cannot tell one while this machine's clock is behind, so set that; if that is right, but was ahead when the files were written, " + wayOut
 	case !m.headIsNew():
 		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; if the chain has stopped, " + wayOut
 	}

@@ -76,6 +76,9 @@ func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger)
 	t.Record(&p, chain.Ref{})
 	for _, block := range retired {
 		p.RetiredUpTo = max(p.RetiredUpTo, block.Height)
+		if p.Tip != nil && p.Tip.Height >= block.Height { // it may follow that block, and could then never be regained
+			p.Tip, p.Doubt = nil, p.Doubt|blockstore.Contested
+		}
 	}
 	// A power cut may keep a later block and lose the progress that came with it. So a record
 	// that would vouch for such a block wrongly is replaced now. Any other can wait.

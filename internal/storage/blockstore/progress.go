@@ -89,8 +89,8 @@ const (
 	// Unproven means that a start found no record of them whose stamp held, as in any copy of
 	// a directory. With Damaged it amounts to TipLost, and it stands for as long.
 	Unproven
-	// Contested means that the head may have been on another branch than the Tip. If the Tip is
-	// then ruled out, it no longer bounds the former head.
+	// Contested means that the head may have been on another branch than the Tip, or that a retired key has
+	// taken the Tip. If there is then none, or it is ruled out, nothing bounds the former head.
 	Contested
 )
 

@@ -1,0 +1,21 @@
+# B361. A reorg that ruled out the tip left a damaged node without a floor
+
+## How it showed
+
+Found by a tester of the stamps of [B08](B08-answers-from-the-past.md#the-stamps), on real processes. A node answered at block 60, and one byte of block 57 was spoilt while it was down. A reorg of one block became final. The node then answered at 56.
+
+## Cause
+
+The fix of [B360](B360-tip-ruled-out-on-another-branch.md) took a ruled-out tip on the head's own chain to leave no floor. But its surviving ancestors had been answers too. The waits that the stamps removed had covered that.
+
+## Fix
+
+After any loss a node waits until its head is as high as the highest certificate, since what finality leaves of a tip is no higher. If a ruled-out tip has a living ancestor above that which the node lacks, as a new rule can cause, the former head is unknown.
+
+## Tests
+
+`TestATipThatFinalityRulesOutLeavesItsFinalAncestorsAsAFloor` fails without the fix, and the real case passes. The case of a new rule has no test.
+
+## Cost
+
+A damaged node refuses while a final block above its head is withheld.

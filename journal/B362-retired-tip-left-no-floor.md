@@ -1,0 +1,21 @@
+# B362. A tip whose key was retired left a damaged node without a floor
+
+## How it showed
+
+Found by a tester of the stamps of [B08](B08-answers-from-the-past.md#the-stamps), on real processes. A node answered at block 60, and lost its newest log. The genesis then retired the key of block 60, and the node answered at 30.
+
+## Cause
+
+The tip was dropped for its key, and the record was proven, so nothing held the node.
+
+## Fix
+
+Dropping a tip for a retired key marks it as `Contested`. With a loss, the former head is then unknown.
+
+## Tests
+
+`TestATipWhoseKeyIsRetiredLeavesADamagedNodeWaiting` fails without the fix, and the real case passes.
+
+## Cost
+
+On a stopped chain such a node needs `tessel db unwind`.

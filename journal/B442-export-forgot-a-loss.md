@@ -1,0 +1,21 @@
+# B442. `tessel db export` erased the record of a loss
+
+## How it showed
+
+Found by a tester of the operator's tools, on real processes. A node had its blocks and tail put back from a copy, and its state damaged. After `db check --repair` and `db export` it answered below its former head at once.
+
+## Cause
+
+The tools run the node's stages with no peers to wait for, so those went live, and dropped the doubt.
+
+## Fix
+
+Since the stamps of [B08](B08-answers-from-the-past.md#the-stamps), such a node needs a new block, and by the tools' clock none is new.
+
+## Tests
+
+`TestAnExportKeepsTheRecordOfALoss`. In the real case the node now refuses, as no new block is signed.
+
+## Cost
+
+That of the stamps.
