@@ -25,3 +25,14 @@ With `NoJournal` the node must still have kept the blocks. So must it for a stan
 
 `Finalize` waits for a checkpoint of the state each time that finality passes the last one: once in 900 blocks at that lag, but for every block if finality has no lag.
 `Unwind` and `Open` wait for one too. None of that was measured.
+
+## Review
+
+A tester who did not write the fix tried it on real processes, at `daef7c8c`. The journal, the state and a node with `--history 5` were each on an ext4 image that lost what was not synced.
+In 325 power cuts, failed disks and kills, amid 12,627 blocks with reorgs and finality, every `Open` succeeded, none went back on a signed block, and no rival was signed. Such a cut cannot show a directory that was not synced.
+
+Two other cases left a sequencer that could not be opened at that commit:
+
+- Its node was rebuilt from a checkpoint above the saved state. The journal had every block, but `Open` asks the node for their headers.
+- `Finalize` was given a height above the head, as for an import, and then the journal's disk filled. `Close` saved a state beyond the journal, with no undo.
+  After a kill amid such an import, `Open` also failed now and then until the node had applied the blocks.

@@ -22,3 +22,8 @@ It remembers which blocks above finality are its own. It signs nothing while the
 ## Cost
 
 40 bytes for each block above finality. After an `Unwind`, a heavier block that the sequencer signed before it was last opened, and did not replay then, counts as another's, and it must be opened again.
+
+## Review
+
+A tester who did not write the fix ran the first case again on real processes, and three more, and found no fault. A standby's blocks stopped a signer that was on a lighter branch which was not final,
+and one that had signed further while its node was down. Its own heavier branch did not stop it, after it was opened again and its node was restarted.

@@ -24,3 +24,8 @@ Found by a tester of the clients, on real processes.
 ## Cost
 
 None known.
+
+## Review
+
+A tester who did not write the fix found no fault on real processes. `tessel get` read or refused ten odd keys rightly. The Ethereum example went through 10 reorgs amid transfers, up to 100 deep,
+below frozen blocks and back to block 0. After each a new transfer succeeded, and a gateway agreed with the engine on the balance.

@@ -24,3 +24,7 @@ Found by a tester of the clients, by reading, and then shown by the tests below.
 ## Cost
 
 A caller that used an empty value to delete a key must use nil.
+
+## Review
+
+A tester who did not write the fix only read it, and the callers that encode writes, and found none that relied on an empty value. The fix adds tests and changes none.

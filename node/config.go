@@ -110,7 +110,8 @@ type Config struct {
 	// A new node then fetches the state and skips the replay: an estimated 50 minutes for 300 GB,
 	// against 3 to 4 hours or a little more. It is off because no root below it is checked, so it
 	// must come from someone you trust. Set it if you have one and cannot wait, or no peer has the
-	// old blocks. See journal/returning-nodes.md and journal/catch-up.md.
+	// old blocks. See journal/returning-nodes.md and journal/catch-up.md; the estimates are in
+	// results/state.md.
 	Checkpoint *chain.Ref
 	// History is how many recent blocks to keep, or AllHistory.
 	History uint64
@@ -141,7 +142,8 @@ type Config struct {
 	// accepts blocks and certificates from a signer. Empty serves none.
 	// It lets a signer on another machine publish; there is no gain to measure. It is off because
 	// other nodes have no signer, and strangers' uploads could crowd out a real one. Set it on the
-	// sequencer's node, open to the signer alone. See journal/callers.md.
+	// sequencer's node, open to the signer alone. See docs/launching.md, and journal/callers.md
+	// for how callers crowd a port.
 	Submit string
 	// Metrics is the HOST:PORT of a port for metrics and health alone. Empty
 	// serves none.

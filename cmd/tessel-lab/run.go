@@ -49,7 +49,8 @@ type planFlags struct {
 	Relay  string        `group:"Variations" enum:",tessel,gossipsub" default:"" help:"Spread blocks with tessel or gossipsub."`
 	Degree int           `group:"Variations" help:"On real processes, give GossipSub's mesh this degree."`
 	// Stream took the p99 of 4,000 simulated nodes from 353 ms to 171 (at dd8decb). It is off so
-	// that the scenario decides. Turn it on to compare the two. See journal/streaming.md.
+	// that the scenario decides. Turn it on to compare the two. See journal/streaming.md; the
+	// figures are in README.md.
 	Stream bool `group:"Variations" help:"Have the sequencer stream its blocks."`
 
 	RoundTrips string        `group:"Variations" type:"existingfile" placeholder:"FILE.csv" help:"Place the nodes evenly on this matrix of round trips."`
