@@ -19,3 +19,7 @@ After any loss a node waits until its head is as high as the highest certificate
 ## Cost
 
 A damaged node refuses while a final block above its head is withheld.
+
+## Review
+
+The tester who found it ran the case again on real processes, four times, once with two restarts during the wait. No answer was too low, nor in 35 random losses amid reorgs. The case of a new rule was not tried.

@@ -19,3 +19,8 @@ Dropping a tip for a retired key marks it as `Contested`. With a loss, the forme
 ## Cost
 
 On a stopped chain such a node needs `tessel db unwind`.
+
+## Review
+
+The tester who found it ran the case again on real processes, at `abbe1b2e`. The first start refused. But after a restart during that wait the node answered at 30, in 3 runs of 3.
+By the code, the start had saved block 30 as its tip (`RaiseTip`) without saving that its former head was unknown.

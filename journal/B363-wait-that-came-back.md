@@ -19,3 +19,7 @@ It is committed at once. A kill during that one commit still costs a new block.
 ## Cost
 
 One commit.
+
+## Review
+
+The tester who found it ran the case once more on real processes, with a kill after 0.1 s, and the node was live at its next start.

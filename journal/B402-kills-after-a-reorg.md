@@ -19,3 +19,7 @@ That of B331. A tail that a crash has left behind the manifest also casts no dou
 ## Cost
 
 That of B331.
+
+## Review
+
+A tester who did not write the fix ran all three cases once on real processes, and they passed. 382 starts of a sound disk, amid random kills and reorgs, reported no loss.

@@ -19,3 +19,7 @@ Since the stamps of [B08](B08-answers-from-the-past.md#the-stamps), such a node 
 ## Cost
 
 That of the stamps.
+
+## Review
+
+A tester who did not write the fix ran the case once on real processes. After the export the node gave no answer in a minute, on a stopped chain. `db import` was not tried.

@@ -19,3 +19,7 @@ It is dropped with any retired block at or below its height. A sound disk regain
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix ran the case once on real processes, and it passed. For a damaged node, see [the review of B362](B362-retired-tip-left-no-floor.md#review).
