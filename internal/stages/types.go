@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/applier"
+	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/headers"
 	"github.com/tessel-network/tessel/internal/stages/history"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
@@ -106,3 +107,6 @@ var (
 	ErrUnknown = view.ErrUnknown
 	ErrPruned  = view.ErrPruned
 )
+
+// HaltRestsOnVerdict reports whether a saved halt is for a final block that was judged invalid.
+func HaltRestsOnVerdict(reason string) bool { return finality.RestsOnVerdict(reason) }

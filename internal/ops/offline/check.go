@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/proof"
@@ -46,7 +47,7 @@ func (d *Data) Check(ctx context.Context) (r Report, err error) {
 	runs := slices.Concat(p.Earlier, p.Final)
 	applied := max(reached(p), d.state.Oldest())
 	top := max(d.store.Top(), p.Final[0].Last, applied)
-	if first := p.Final[0]; applied == 0 && first.First > 0 && first.First == first.Last && !d.hasAny(first.First) {
+	if first := p.Final[0]; applied == 0 && first.First > 0 && first.First == first.Last && !d.hasHeader(chain.Ref{Height: first.Last, Hash: first.Hash}) {
 		runs = slices.Delete(runs, len(p.Earlier), len(p.Earlier)+1) // the checkpoint's own header has yet to come
 	}
 	var parent *chain.Header
@@ -114,9 +115,9 @@ func (d *Data) nextOfInterest(height, top uint64, runs []blockstore.Run) uint64 
 	return next
 }
 
-func (d *Data) hasAny(height uint64) bool {
-	entries, _ := d.store.Entries(height, height) // the check will meet any error again
-	return len(entries) > 0
+func (d *Data) hasHeader(block chain.Ref) bool {
+	entries, _ := d.store.Entries(block.Height, block.Height) // the check will meet any error again
+	return slices.ContainsFunc(entries, func(e blockstore.Entry) bool { return e.Header.Ref() == block })
 }
 
 func (r *Report) count(e blockstore.Entry, err error) {
@@ -207,6 +208,9 @@ func (d *Data) Repair(r Report) error {
 	p := d.progress()
 	for _, span := range r.Heights {
 		p.Gaps = p.Gaps.With(span.First, span.Last)
+	}
+	if len(r.verdicts) > 0 && stages.HaltRestsOnVerdict(p.Halt) {
+		p.Halt = "" // the node halts again if it reaches the same verdict
 	}
 	return d.store.Commit(&blockstore.Batch{Pardons: r.verdicts, Progress: &p})
 }

@@ -315,3 +315,48 @@ func TestACheckpointWhoseHeaderWasSavedBeforeItWasGivenIsNotDamage(t *testing.T)
 	s.Stop()
 	wantSound(t, d)
 }
+
+func TestARivalHeaderAtACheckpointWhoseOwnHasYetToComeIsNotDamage(t *testing.T) {
+	from, _, _ := synced(t)
+	d := open(t, vfs.NewMem())
+	wantImport(t, d, export(t, from, 11, 30), 0, "import the blocks between")
+	s, err := stages.New(&env{}, d.store, d.state, discard, stages.Config{Genesis: d.Genesis, Checkpoint: chain.Ref{Height: 20, Hash: chain.Hash{1}}})
+	must(t, err)
+	s.Stop()
+	wantSound(t, d)
+}
+
+func TestRepairEndsOnlyAHaltThatRestsOnAVerdict(t *testing.T) {
+	from, head, file := synced(t)
+	entries, err := from.store.Entries(35, 35)
+	must(t, err)
+	for _, contradicted := range []bool{false, true} {
+		d := open(t, vfs.NewMem())
+		wantImport(t, d, export(t, from, 1, 34), 34, "")
+		must(t, d.store.Commit(&blockstore.Batch{Puts: []blockstore.Put{{Header: entries[0].Header, Parts: blockstore.Header | blockstore.Invalid}}}))
+		if contradicted {
+			certifyRival(t, d, 30)
+			r, err := d.run(t.Context())
+			must(t, err)
+			r.OfferCertificate(chain.SignCertificate(network.Genesis.Network(), chain.Ref{Height: 30, Hash: chain.Hash{2}}, network.FinalityKey))
+			must(t, r.settle(t.Context()))
+		} else {
+			r, err := d.run(t.Context())
+			must(t, err)
+			r.OfferCertificate(chain.SignCertificate(network.Genesis.Network(), entries[0].Header.Ref(), network.FinalityKey))
+			must(t, r.settle(t.Context()))
+		}
+		if s := statusAtStart(t, d); s.Mode != stages.Halted {
+			t.Fatal("before the repair the node is", s.Mode)
+		}
+		report, err := d.Check(t.Context())
+		must(t, err)
+		must(t, d.Repair(report))
+		if s := statusAtStart(t, d); (s.Mode == stages.Halted) != contradicted {
+			t.Fatalf("after the repair the node is %s: %s", s.Mode, s.Reason)
+		}
+		if !contradicted {
+			wantImport(t, d, file, head.Height, "")
+		}
+	}
+}

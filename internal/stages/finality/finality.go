@@ -13,6 +13,7 @@ package finality
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
@@ -181,13 +182,18 @@ func (t *Tracker) finalize(c claim) (inside bool) {
 	return false
 }
 
+const finalButInvalid = "is final, but is invalid"
+
+// RestsOnVerdict reports whether the reason for a halt is one that HaltOnInvalid gives.
+func RestsOnVerdict(reason string) bool { return strings.Contains(reason, finalButInvalid) }
+
 // HaltOnInvalid halts the node because a final block is dead.
 func (t *Tracker) HaltOnInvalid(block chain.Ref) {
 	if t.checkpoint.Height > t.head.Height() {
-		t.haltWith(fmt.Sprintf("block %s is final, but is invalid or not on one chain with the checkpoint %s; check --checkpoint", block, t.checkpoint))
+		t.haltWith(fmt.Sprintf("block %s "+finalButInvalid+" or not on one chain with the checkpoint %s; check --checkpoint", block, t.checkpoint))
 		return
 	}
-	t.haltWith(fmt.Sprintf("block %s is final, but is invalid or follows a block that is ruled out; the chain cannot go on without its operators", block))
+	t.haltWith(fmt.Sprintf("block %s "+finalButInvalid+" or follows a block that is ruled out; the chain cannot go on without its operators", block))
 }
 
 func (t *Tracker) haltOnContradiction(below, above blockstore.Run) {
