@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -76,7 +77,7 @@ func TestACheckpointFileThatIsLostInUseDoesNotPreventASalvage(t *testing.T) {
 
 type withoutLinks struct{ vfs.FS }
 
-func (withoutLinks) Link(string, string) error { return errors.ErrUnsupported }
+func (withoutLinks) Link(string, string) error { return syscall.EPERM }
 
 func TestAStateIsSalvagedWithoutHardLinksThroughAnyPowerCut(t *testing.T) {
 	t.Parallel()
@@ -390,5 +391,21 @@ func TestRemainsDoNotVouchForABlockThatANewRuleCouldNotJudge(t *testing.T) {
 	n.announce(tip)
 	if status := n.Status(); status.Head.Height >= 53 {
 		t.Fatalf("it is %s at %s", status.Mode, status.Head.Ref())
+	}
+}
+
+// A repair spares the replay only of blocks that are whole, or are known to have been applied.
+func TestAStopSavesHowFarTheFinalBlocksHaveBeenApplied(t *testing.T) {
+	t.Parallel()
+	n, tip := archive(t, 10)
+	n.mustBoot()
+	n.certify(tip.at(58))
+	n.Stop()
+	if err := n.Close(); err != nil {
+		t.Fatal(err)
+	}
+	n.stop()
+	if n.mustBoot(); n.store.Progress().Applied != 58 {
+		t.Errorf("block 58 was final and applied at the stop, but the disk says %d", n.store.Progress().Applied)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -75,7 +76,7 @@ func (d sizedDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 func (d sizedDisk) Link(from, to string) error {
 	if d.n.noLinks {
-		return errors.ErrUnsupported
+		return syscall.EPERM
 	}
 	return d.FS.Link(from, to)
 }

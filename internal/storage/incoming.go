@@ -164,7 +164,7 @@ func (d *OnDisk) promote() error {
 		if name == remainsDir {
 			continue
 		}
-		if err := vfs.LinkOrCopy(files, files.PathJoin(d.incomingPath(), name), files.PathJoin(dir, name)); err != nil {
+		if err := durable.LinkOrCopy(files, files.PathJoin(d.incomingPath(), name), files.PathJoin(dir, name)); err != nil {
 			return err
 		}
 	}

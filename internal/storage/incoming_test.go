@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -61,5 +62,30 @@ func TestAKillAmidTheRemovalOfAPromotedSnapshotIsNotTakenForDamage(t *testing.T)
 		if errors.Join(err, d.Close()) != nil || slices.ContainsFunc(names, func(name string) bool { return isDir(disk, "state/"+name) }) {
 			t.Fatalf("left behind: %v, %v", names, err)
 		}
+	}
+}
+
+// withoutLinks fails as Linux does on a file system that has no hard links.
+type withoutLinks struct{ vfs.FS }
+
+func (withoutLinks) Link(string, string) error { return syscall.EPERM }
+
+func TestASnapshotIsPromotedOnADiskWithoutHardLinks(t *testing.T) {
+	d, err := OpenState(state.Options{FS: withoutLinks{vfs.NewMem()}, Dir: "state", Inline: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	at := chain.Ref{Height: 9, Hash: chain.Hash{9}}
+	chunk := &proof.Chunk{Height: at.Height, Entries: proof.AppendEntry(nil, []byte("key"), []byte("value"))}
+	root := proof.Root(map[string][]byte{"key": []byte("value")})
+	first := chain.Ref{Height: 1, Hash: chain.Hash{1}}
+	old := &proof.Chunk{Height: first.Height, Entries: chunk.Entries}
+	err = errors.Join(d.Import(old), d.FinishImport(t.Context(), state.Each(), first, root, first), d.KeepAside(),
+		d.Import(chunk), d.FinishImport(t.Context(), state.Each(), at, root, at))
+	if err != nil || d.Head() != at {
+		t.Fatal(err)
+	}
+	if err := d.Close(); err != nil {
+		t.Error(err)
 	}
 }

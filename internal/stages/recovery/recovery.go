@@ -195,7 +195,8 @@ func (r *Recovery) attempt() (run, done func()) {
 	s := search{
 		store: r.store, state: r.state, genesis: r.genesis, progress: r.saver.Durable(),
 		reset: r.corrupt, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
-		mayMoveBase: r.history.MayMoveBase(), checkedHeight: r.history.CheckedHeight(), futile: r.remains.futile, waited: r.remains.waited,
+		mayMoveBase: r.history.MayMoveBase(), checkedHeight: r.history.CheckedHeight(), applied: r.history.Applied(),
+		futile: r.remains.futile, waited: r.remains.waited,
 		unread: r.headers.HasUnread(), depth: r.window.Unfinal(),
 	}
 	r.remains.stopWaiting()

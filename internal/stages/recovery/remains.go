@@ -166,7 +166,7 @@ func (s *search) spareReplay(p *point) (spared bool, _ error) {
 		}
 		return p.remainsHead > 0, nil
 	}
-	if lacking, err := s.firstWithout(at.Height, isValid); lacking > 0 || err != nil {
+	if lacking, err := s.firstWithout(max(s.applied, s.progress.Applied), at.Height, isValid); lacking > 0 || err != nil {
 		return false, err
 	}
 	if p.snapshot == nil {

@@ -33,6 +33,7 @@ type search struct {
 
 	mayMoveBase   bool // see history.History for both
 	checkedHeight uint64
+	applied       uint64 // as progress.Applied, but with what has not been saved yet
 
 	unread bool   // the tree may lack saved headers; see trunk.go
 	depth  uint64 // how far below the head the root may be
@@ -208,12 +209,12 @@ func (s *search) locate() (p point, err error) {
 // firstUnsaved is the lowest final block up to a height that the store lacks, or zero. Up to the
 // state's base, a header is enough. Above Applied, the state may have got there with another store.
 func (s *search) firstUnsaved(base, height uint64) (uint64, error) {
-	return s.firstWithout(height, func(e blockstore.Entry) bool { return e.Header.Height <= base || e.Parts.Has(blockstore.Whole) })
+	return s.firstWithout(s.progress.Applied, height, func(e blockstore.Entry) bool { return e.Header.Height <= base || e.Parts.Has(blockstore.Whole) })
 }
 
-// firstWithout is the lowest height above Applied, and up to another, that has no final block which will do, or zero.
-func (s *search) firstWithout(height uint64, willDo func(blockstore.Entry) bool) (uint64, error) {
-	for next := max(s.progress.Applied+1, s.progress.Final[0].First); next <= height; {
+// firstWithout is the lowest height above one, and up to another, that has no final block which will do, or zero.
+func (s *search) firstWithout(above, height uint64, willDo func(blockstore.Entry) bool) (uint64, error) {
+	for next := max(above+1, s.progress.Final[0].First); next <= height; {
 		last := min(next+scanHeights, height)
 		entries, err := s.store.Entries(next, last)
 		if err != nil {

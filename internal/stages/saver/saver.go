@@ -236,6 +236,9 @@ func (s *Saver) Drain(progress blockstore.Progress) error {
 			return err
 		}
 	}
+	if progress.Applied > s.durable.Applied { // which rises with no commit of its own
+		s.next.progressed = true
+	}
 	if s.next.empty() {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,7 +17,7 @@ import (
 
 type withoutLinks struct{ vfs.FS }
 
-func (withoutLinks) Link(string, string) error { return errors.ErrUnsupported }
+func (withoutLinks) Link(string, string) error { return syscall.EPERM }
 
 // repairBySharing goes on from wherever a repair had come to, as the stages would. The
 // server's chunks, which are of later blocks, come between those of the remains.

@@ -51,7 +51,7 @@ func (c *checkpoint) moveFiles(fs vfs.FS, dir, aside string) error {
 		if err := errors.Join(fs.RemoveAll(aside), fs.MkdirAll(aside, 0o755)); err != nil {
 			return err
 		}
-		if vfs.LinkOrCopy(fs, fs.PathJoin(dir, checkpointName), fs.PathJoin(aside, checkpointName)) != nil {
+		if durable.LinkOrCopy(fs, fs.PathJoin(dir, checkpointName), fs.PathJoin(aside, checkpointName)) != nil {
 			return fs.RemoveAll(aside) // the disk is full, and needs the room of the segments
 		}
 		if err := errors.Join(durable.SyncDir(fs, aside), durable.SyncDir(fs, dir)); err != nil {

@@ -82,3 +82,13 @@ func MakeDir(fs vfs.FS, dir string) error {
 	}
 	return SyncDir(fs, parent)
 }
+
+// LinkOrCopy gives a file a second name, or else a synced copy. Unlike vfs.LinkOrCopy it
+// also copies after EPERM, which is what Linux says if a file system has no hard links.
+func LinkOrCopy(fs vfs.FS, from, to string) error {
+	err := fs.Link(from, to)
+	if err == nil || errors.Is(err, os.ErrExist) || errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return vfs.Copy(fs, from, to)
+}
