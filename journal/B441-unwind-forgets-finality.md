@@ -22,5 +22,11 @@ The command changes nothing that records finality. It refuses a height below the
 
 ## Cost
 
-A halt on conflicting certificates, or a certificate that was signed by mistake, now needs an empty data directory. A final block that was wrongly judged invalid needs `db check --repair`, which `doctor` now advises.
+A halt on conflicting certificates, or a certificate that was signed by mistake, now needs an empty data directory. A block that was wrongly judged invalid needs `db check --repair`, which `doctor` now advises. If it is final, see the review.
 A node that has lost final blocks cannot be told to answer without them.
+
+## Review
+
+A tester who did not write the fix ran the first case again on real processes, and it passed. Random sequences of starts, kills, checkpoints, damage and `db` commands, 284 in all, met no unwind below a certificate. No existing test was changed.
+
+`db check --repair` did not end a halt, in 3 runs of 3. An embedder's rule failed once on a block that was then certified. After the repair the node found the block valid and went past it, but the halt had been saved, and stood.

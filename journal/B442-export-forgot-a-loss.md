@@ -23,3 +23,5 @@ That of the stamps.
 ## Review
 
 A tester who did not write the fix ran the case once on real processes. After the export the node gave no answer in a minute, on a stopped chain. `db import` was not tried.
+
+A tester who did not write the fix tried eight kinds of loss on real processes, each followed by an export, an import, a repair or a start, in seven combinations. In none of the 56 did the node then answer below its former head.

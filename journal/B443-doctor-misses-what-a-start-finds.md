@@ -21,3 +21,11 @@ Damage that the store or the state has found by itself is counted too. So are th
 ## Cost
 
 All that a start finds counts as one piece, so the number is a lower bound. In a stall of finality so long that a start does not read all the headers, a mark among the rest is not counted.
+
+## Review
+
+A tester who did not write the fix deleted or corrupted each file of the blocks and of the state in turn, on real processes. `doctor` named most, but missed three kinds, each in 2 runs of 2:
+
+- damage that the state's scrub has found and logged, while no block comes;
+- a lost or corrupt `blocks.tail`, which the log names;
+- the loss of all of `state/`, of which the log gives no warning either.

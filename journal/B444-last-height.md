@@ -23,3 +23,7 @@ Headers of that height needed no change. A real node was given two, and the pare
 ## Cost
 
 A rule of the protocol: a peer that sends such a certificate is treated as a forger. A directory that an earlier build has ruined is not mended.
+
+## Review
+
+A tester who did not write the fix gave real nodes checkpoints and certificates at 2^64 - 1, 2^64 - 2 and 2^63, and then checked, unwound, exported and restarted them. The first height was refused. Nothing hung, spun or was called damaged.

@@ -21,3 +21,9 @@ A start that has yet to complete its snapshot marks that header if it is there, 
 ## Cost
 
 One more read at such a start, and one commit if the mark is missing.
+
+## Review
+
+A tester who did not write the fix stopped or killed real nodes early in a snapshot, under changing checkpoints. None of 1,241 checks reported damage.
+
+One case was left, in 3 runs of 3: if the only header saved at that height is a rival of the checkpoint, `db check` calls the height damaged until the checkpoint's own header has come. A random run met it too, with a wrong checkpoint.

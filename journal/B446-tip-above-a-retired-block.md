@@ -23,3 +23,6 @@ None.
 ## Review
 
 A tester who did not write the fix ran the case once on real processes, and it passed. For a damaged node, see [the review of B362](B362-retired-tip-left-no-floor.md#review).
+
+A tester who did not write the fix ran 24 variants on real processes: clean stops and kills, and then the old genesis again, an export, an unwind, or the loss of the state or of the blocks. No sound node refused or reported damage, and no damaged one answered below its head.
+One that had lost `blocks/` after a kill regained its head, and still waited for a new block. That was not traced.

@@ -21,3 +21,7 @@ The command no longer shortens a run ([B441](B441-unwind-forgets-finality.md)). 
 ## Cost
 
 None beyond that of B441.
+
+## Review
+
+A tester who did not write the fix ran the first case again on real processes, and it passed. The random sequences in [B441's review](B441-unwind-forgets-finality.md#review) met no panic.

@@ -21,3 +21,7 @@ Format 2 is read too: it is format 3 with no certificate above the last block. A
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix imported real exports by `f1f1ff0`, whole, in two parts, and in the wrong order. Every key and its proof matched an independent model. Formats 0, 1, 4 and 255 were refused by name.
