@@ -21,3 +21,9 @@ A first attempt had recovery wait for the better chain. With a deep reorg twice 
 ## Cost
 
 A node may replay a branch that it is about to leave.
+
+## Review
+
+A tester who did not write the fix restarted real nodes on a slow disk while the chain grew, was certified, reorganized once or all the time, or had heavier blocks with wrong roots. All 10 runs showed the former head, and recovery took about as long as before the fix (17 s against 13 in the worst pair). The test node's `boot` checks what it did before.
+
+One case remains. The saved Tip need not have been checked. A node at block 151 saved a heavier block with a wrong root during one recovery, and was killed again. The next recovery rejected that block, met a reorg, and ended with head 20, in 6 runs of 6. It gave no answers there. With no reorg it ended at 151.

@@ -19,3 +19,7 @@ It also does so if the node has never had a base, is not importing, and holds bl
 ## Cost
 
 Such a node waits its 30 s again before it skips.
+
+## Review
+
+A tester who did not write the fix killed 27 real nodes whose state had never been flushed, from 0 to 3.3 s after a skip began, with each fsync delayed by 100 ms. Some had finalized a block, and some had not. Each came back with its former head and finality, or with the new base, logged no error, and then reached the tip. Nothing was found. No power was cut.

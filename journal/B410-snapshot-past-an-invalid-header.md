@@ -21,3 +21,11 @@ Before a snapshot moves the base, it reads the final headers from the checkpoint
 ## Cost
 
 A snapshot reads those headers once more, and again after a restart. The time was not measured.
+
+## Review
+
+A tester who did not write the fix showed it on real processes, with a peer written from the protocol's description. A node had saved the headers up to 4,999, was restarted, and was then given block 5,000, which added no weight. Before the fix it went live at 5,010, and with it the node halted. New nodes also halted on such a header just above the checkpoint, at the base, and at four heights between. Eight that were started again with no checkpoint, or another one below that header, halted again.
+
+The changed test is as strict as it was: it fails if the base may move without a checkpoint.
+
+Only headers are judged. A certified block whose body broke a rule became the base and the head of a new node, which answered there, in 3 runs of 3. That is against P1 and P38, and older than the fix.
