@@ -31,5 +31,5 @@ A tester who did not write the fix halted real nodes in six ways: by a rival cer
 
 Two ways to end a halt remain, and both are older than the fix:
 
-- A node that had finalized block 10 halted on a certificate for block 25 of another branch. After `blocks/` was deleted it followed that branch and answered, in 4 runs of 4. The tail file had only the higher certificate. After such a loss, a node that had halted on an invalid block also says `syncing` until it has that block again.
+- A node that had finalized block 10 halted on a certificate for block 25 of another branch. After a clean stop and the deletion of `blocks/` it followed that branch and answered, in 4 runs of 4. After a kill it followed it too, but waited for a fresh block (1 run). The tail file had only the higher certificate. After such a loss, a node that had halted on an invalid block also says `syncing` until it has that block again.
 - A node with no blocks halted on two certificates for height 12, and was live once it was given a checkpoint at 70, in 4 runs of 4. The two are never compared with each other.

@@ -26,5 +26,5 @@ A tester who did not write the fix showed on real processes that an archive serv
 
 The fix is not complete:
 
-- A block in the gap that added no weight was still served by all three, in 4 runs of 4, since nothing compares it with its parent.
+- A block in the gap that added no weight was still served in 4 runs of 4, also by `changes` in the one that tried it, since nothing compares it with its parent.
 - An archive that held an invalid final block above its checkpoint logged nothing, accepted a certificate for that very block, and stayed live, in 4 runs of 4. P38 asks for a halt, and a node that had not skipped did halt.
