@@ -36,3 +36,5 @@ Two other cases left a sequencer that could not be opened at that commit:
 - Its node was rebuilt from a checkpoint above the saved state. The journal had every block, but `Open` asks the node for their headers.
 - `Finalize` was given a height above the head, as for an import, and then the journal's disk filled. `Close` saved a state beyond the journal, with no undo.
   After a kill amid such an import, `Open` also failed now and then until the node had applied the blocks.
+
+Those are fixed as [B512](B512-sequencer-on-a-rebuilt-node.md) and [B514](B514-state-ahead-of-the-journal.md).

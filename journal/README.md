@@ -244,6 +244,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B371](B371-damaged-state-below-finality.md) | A damaged state that finality has passed makes a node wait for a fresh block | fixed |
 | [B405](B405-pruned-below-a-state-on-a-lost-branch.md) | A pruned node deleted blocks that its state on disk still needed | fixed |
 | [B421](B421-sequencer-on-a-pruned-node.md) | After one crash a sequencer could never be opened again on its pruned node | fixed |
+| [B512](B512-sequencer-on-a-rebuilt-node.md) | A sequencer could not be opened on a node that was rebuilt from a checkpoint | fixed |
+| [B514](B514-state-ahead-of-the-journal.md) | After `Finalize` of a height to come, a sequencer could not be opened again | fixed |
 | [B423](B423-rivals-of-a-standby.md) | After a reorg to a lighter final branch, a sequencer signed rivals of a standby's blocks | fixed |
 | [B360](B360-tip-ruled-out-on-another-branch.md) | A tip that was ruled out took the floor of another branch with it | fixed |
 | [B361](B361-final-ancestors-of-a-lost-tip.md) | A reorg that ruled out the tip left a damaged node without a floor | fixed |

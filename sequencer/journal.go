@@ -92,6 +92,17 @@ func (j *journal) forget(height uint64) {
 	}
 }
 
+// highest is the greatest height of any block, or zero.
+func (j *journal) highest() (height uint64) {
+	if j == nil {
+		return 0
+	}
+	for _, b := range j.batches {
+		height = max(height, b.height)
+	}
+	return height
+}
+
 // read returns a file's blocks, including any whose key has since been retired.
 func (j *journal) read(b batch) (blocks []*chain.Block, _ error) {
 	file, err := j.fs.Open(j.path(b))

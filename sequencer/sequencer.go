@@ -190,32 +190,34 @@ func (s *Sequencer) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	shared := status.Head.Height
+	route := &route{node: s.cfg.Node, journal: s.journal, genesis: s.cfg.Genesis, shared: status.Head.Height, unadopted: unadopted}
 	if len(unadopted) > 0 {
-		shared = unadopted[0].Height - 1
+		route.shared = unadopted[0].Height - 1
 	}
-	if err := s.rejoin(ctx, shared); err != nil {
+	at, err := s.rejoin(ctx, route)
+	if err != nil {
 		return err
 	}
 	s.state.Finalize(status.Finalized.Height)
-	s.own = []chain.Ref{s.head.Ref()}
+	for _, e := range unadopted {
+		if e.Height <= at.Height {
+			s.own = append(s.own, e.ParentRef())
+		}
+	}
+	s.own = append(s.own, at)
 	err = s.state.Apply(ctx, func(yield func(state.Block, error) bool) {
-		for s.head.Height < shared+uint64(len(unadopted)) {
-			var block *chain.Block
-			var err error
-			if s.head.Height < shared {
-				block, err = s.nextOfNode(ctx)
-			} else {
-				block, err = s.journal.block(unadopted[s.head.Height-shared])
-			}
-			if err == nil {
+		for at.Height < route.end() {
+			block, err := route.block(ctx, at.Height+1)
+			if err == nil && s.head != nil {
 				err = block.Header.CheckParent(s.head)
+			} else if err == nil && block.Header.ParentRef() != at {
+				err = fmt.Errorf("block %s is not a child of block %s", block.Header.Ref(), at)
 			}
 			if err != nil {
 				yield(state.Block{}, err)
 				return
 			}
-			s.head = block.Header
+			s.head, at = block.Header, block.Header.Ref()
 			if s.head.Height >= status.Finalized.Height {
 				s.own = append(s.own, s.head.Ref())
 			}
@@ -243,40 +245,19 @@ func (s *Sequencer) saveState() error {
 	return s.state.Flush()
 }
 
-// rejoin unwinds the state to its last block that is on the node's chain.
-func (s *Sequencer) rejoin(ctx context.Context, nodeHeight uint64) error {
-	for height := min(s.state.Head().Height, nodeHeight); ; height-- {
-		header, err := s.cfg.Node.Header(ctx, api.AtHeight(height))
+// rejoin unwinds the state to its last block that is on a route. The head is left nil if
+// that block's header is nowhere, which cannot be so of the route's end.
+func (s *Sequencer) rejoin(ctx context.Context, route *route) (chain.Ref, error) {
+	for height := min(s.state.Head().Height, route.end()); ; height-- {
+		to, err := route.at(ctx, height)
 		if err != nil {
-			return err
+			return chain.Ref{}, err
 		}
-		if err := s.Unwind(header); !errors.Is(err, errNotAnAncestor) || height == 0 {
-			return err
+		if _, err := s.unwindState(to.ref); !errors.Is(err, errNotAnAncestor) || height == 0 {
+			s.head = to.header
+			return to.ref, err
 		}
 	}
-}
-
-func (s *Sequencer) nextOfNode(ctx context.Context) (*chain.Block, error) {
-	block, err := s.cfg.Node.Block(ctx, api.AtHeight(s.head.Height+1))
-	if errors.Is(err, api.ErrPruned) {
-		return s.nextOfJournal(ctx, err)
-	} else if err != nil {
-		return nil, err
-	}
-	return block, errors.Join(s.cfg.Genesis.VerifyHeader(block.Header), block.Check())
-}
-
-// nextOfJournal looks in the journal for the next block of the node's chain, which the node has pruned.
-func (s *Sequencer) nextOfJournal(ctx context.Context, pruned error) (*chain.Block, error) {
-	header, err := s.cfg.Node.Header(ctx, api.AtHeight(s.head.Height+1))
-	if err != nil {
-		return nil, err
-	}
-	block, err := s.journal.find(header)
-	if block == nil && err == nil {
-		err = fmt.Errorf("the journal lacks block %s, so it takes a node that has kept it: %w", header.Ref(), pruned)
-	}
-	return block, err
 }
 
 // Close abandons any open block, saves the state, and unlocks the directories.
@@ -305,12 +286,15 @@ func (s *Sequencer) Head() *chain.Header { return s.head }
 // Finalize gives up unwinding below a height. Until then the state keeps what each block
 // overwrote. The journal keeps a block until the node too reports it as finalized.
 // Each time that finality passes the state in Dir, Finalize waits for that to be saved again.
+//
+// The height may be above the head. With NoJournal that speeds up an import, but if the
+// node then loses or never gets a block that the state in Dir has, Dir must be removed.
 func (s *Sequencer) Finalize(height uint64) {
 	if s.failed != nil {
 		return
 	}
-	s.state.Finalize(height)
 	s.callerFinal = max(s.callerFinal, height)
+	s.finalizeState()
 	final := min(s.callerFinal, s.nodeFinal)
 	if s.journal != nil && final > s.state.Durable().Height {
 		if err := s.saveState(); err != nil {
@@ -319,6 +303,16 @@ func (s *Sequencer) Finalize(height uint64) {
 		}
 	}
 	s.journal.forget(final)
+}
+
+// finalizeState keeps the undo of every block that is not yet in the journal. The state may be
+// saved at any moment, and Open must be able to take back what the journal never got.
+func (s *Sequencer) finalizeState() {
+	height := s.callerFinal
+	if s.journal != nil {
+		height = min(height, s.head.Height)
+	}
+	s.state.Finalize(height)
 }
 
 var errNotAnAncestor = errors.New("not an ancestor of the sequencer's head")
@@ -330,30 +324,35 @@ func (s *Sequencer) Unwind(to *chain.Header) error {
 	if s.failed != nil {
 		return s.failed
 	}
-	view, err := s.state.View(to.Height)
+	moved, err := s.unwindState(to.Ref())
 	if err != nil {
-		return fmt.Errorf("unwinding to block %s: %w", to.Ref(), err)
-	}
-	ancestor := view.Block
-	view.Close()
-	if ancestor != to.Ref() {
-		return fmt.Errorf("block %s is %w", to.Ref(), errNotAnAncestor)
-	}
-	moves := ancestor != s.state.Head()
-	if moves {
-		if err := s.state.Unwind(to.Height); err != nil {
-			return err
-		}
+		return err
 	}
 	s.head = to
 	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(b *seal.Sealed) bool { return b.Header.Height > to.Height })
 	if len(s.unconfirmed) == 0 {
 		s.confirmed = api.TipOf(to)
 	}
-	if !moves {
+	if !moved {
 		return nil
 	}
 	return s.saveState() // or its height would say nothing of the blocks that it needs
+}
+
+func (s *Sequencer) unwindState(to chain.Ref) (moved bool, _ error) {
+	view, err := s.state.View(to.Height)
+	if err != nil {
+		return false, fmt.Errorf("unwinding to block %s: %w", to, err)
+	}
+	ancestor := view.Block
+	view.Close()
+	if ancestor != to {
+		return false, fmt.Errorf("block %s is %w", to, errNotAnAncestor)
+	}
+	if to == s.state.Head() {
+		return false, nil
+	}
+	return true, s.state.Unwind(to.Height)
 }
 
 // Extend abandons any open block, and seals and hands over whole ones. It fills in
@@ -390,6 +389,7 @@ func (s *Sequencer) extend(ctx context.Context, drafts []seal.Draft, sign func(s
 		s.head = parent
 		return nil, s.failed
 	}
+	s.finalizeState()
 	s.unconfirmed = append(s.unconfirmed, sealed...)
 	for _, block := range sealed {
 		s.own = append(s.own, block.Header.Ref())

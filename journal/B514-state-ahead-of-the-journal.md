@@ -1,0 +1,29 @@
+# B514. After `Finalize` of a height to come, a sequencer could not be opened again
+
+## How it showed
+
+Found by a tester of the fix of [B421](B421-sequencer-on-a-pruned-node.md), on real processes.
+
+An import called `Finalize(100000)`, and the journal's disk filled after block 103. Every later `Open` failed with "103 is outside 203 to 203".
+After 6 of 20 kills amid such an import, `Open` also failed until the node had applied the blocks.
+
+## Cause
+
+- The state kept no undo for blocks that were not yet in the journal, and was saved with them.
+- `Open` unwound the state to the node's head even if it was further along the journal's blocks, which it was about to apply again.
+
+## Fix
+
+- The state gives up a block's undo only once the journal has that block.
+- `Open` unwinds only to the last block that the state shares with the chain that it will carry on from, the journal's part included.
+
+With `NoJournal`, which is for chains that can be thrown away, `Finalize` of a height to come still keeps no undo, since development networks make their history that way.
+If the node never gets a block that the state has, `Dir` must be removed. The method's comment now says so. So must a `Dir` that was spoilt before this fix.
+
+## Tests
+
+`TestASequencerOpensAfterItsJournalFailedBelowAHeightThatWasCalledFinal` and `TestOpenDoesNotUnwindFinalBlocksThatTheNodeHasYetToApply`. The tester's case of the full disk passes on real processes.
+
+## Cost
+
+An import with a journal writes undo for every block. That was not measured. `Config.Replayed` no longer hears again of journalled blocks that the state already has.

@@ -1,0 +1,132 @@
+package sequencer_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer"
+)
+
+// rebuiltNode began at the block that it reports as finalized, and has no header between that and block 0.
+type rebuiltNode struct{ prunedNode }
+
+func (n rebuiltNode) Header(ctx context.Context, at api.BlockID) (*chain.Header, error) {
+	if 0 < *at.Height && *at.Height < n.final {
+		return nil, api.ErrPruned
+	}
+	return n.prunedNode.Header(ctx, at)
+}
+
+// crash ends the sequencer, and leaves on its disk only what was synced.
+func (r *rig) crash() {
+	r.cfg.FS = r.cfg.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	r.check(r.Close())
+}
+
+func (r *rig) wantToCarryOnFrom(last *chain.Header) {
+	r.Helper()
+	reopened, err := sequencer.Open(r.Context(), r.cfg)
+	r.check(err)
+	r.Sequencer = reopened
+	if next := r.sealBlocks(1); next.ParentRef() != last.Ref() {
+		r.Fatalf("it had signed %s, and now builds on %s", last.Ref(), next.ParentRef())
+	}
+}
+
+func TestASequencerCarriesOnWithANodeThatWasRebuiltFromACheckpoint(t *testing.T) {
+	saveAtBlock3 := func(r *rig, final uint64) {
+		r.sealBlocks(2)
+		r.node.final = final
+		r.sealBlocks(1)
+		r.Finalize(final)
+	}
+	for name, story := range map[string]func(*rig){
+		"the state is at block 0":           func(r *rig) { r.sealBlocks(3) },
+		"the journal has the state's block": func(r *rig) { saveAtBlock3(r, 1) },
+		"the journal has forgotten the state's block": func(r *rig) {
+			saveAtBlock3(r, 1)
+			r.node.final = 3
+			r.sealBlocks(1)
+			r.Finalize(3)
+		},
+		"the journal has a branch that was left": func(r *rig) {
+			saveAtBlock3(r, 1)
+			fork, atFork := r.Head(), r.state
+			r.sealBlocks(2)
+			r.check(r.Unwind(fork))
+			r.state = atFork
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, false, func(r *rig) {
+				r.journalled()
+				story(r)
+				last := r.sealBlocks(4)
+				r.crash()
+				r.cfg.Node, r.node.final = rebuiltNode{prunedNode{r.node}}, last.Height-1
+				r.wantToCarryOnFrom(last)
+			})
+		})
+	}
+}
+
+func TestAJournalOfAnotherBranchDoesNotStandInForANodesHeaders(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		fs := r.journalled()
+		fork, atFork := r.sealBlocks(1), r.state
+		r.sealBlocks(3)
+		old := fs.CrashClone(vfs.CrashCloneCfg{})
+		r.check(r.Unwind(fork))
+		r.state = atFork
+		r.sealBlocks(5)
+		r.cfg.FS, r.cfg.Node, r.node.final = old, rebuiltNode{prunedNode{r.node}}, 4
+		if _, err := sequencer.Open(r.Context(), r.cfg); !errors.Is(err, api.ErrPruned) {
+			r.Fatal(err)
+		}
+	})
+}
+
+func TestASequencerOpensAfterItsJournalFailedBelowAHeightThatWasCalledFinal(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		full := false
+		r.cfg.FS = errorfs.Wrap(r.journalled(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if full && strings.HasPrefix(op.Path, "journal") && op.Kind == errorfs.OpCreate {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		r.check(r.Close())
+		r.open()
+		r.Finalize(100)
+		first, last := r.sealBlocks(1), r.sealBlocks(1)
+		if r.Unwind(first) == nil {
+			r.Fatal("it unwound a block that was called final")
+		}
+		full = true
+		if _, err := r.sealEmpty(); !errors.Is(err, syscall.ENOSPC) {
+			r.Fatal(err)
+		}
+		r.check(r.Close())
+		full = false
+		r.wantToCarryOnFrom(last)
+	})
+}
+
+func TestOpenDoesNotUnwindFinalBlocksThatTheNodeHasYetToApply(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		r.journalled()
+		last := r.sealBlocks(4)
+		r.Finalize(last.Height)
+		r.check(r.Close())
+		r.node.blocks = r.node.blocks[:2]
+		r.wantToCarryOnFrom(last)
+	})
+}
