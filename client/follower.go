@@ -55,6 +55,7 @@ type Follower struct {
 	stream  *Subscription[api.ChangeEvent]
 	pending *api.ChangeEvent // which follows a Rewind
 	turn    int
+	refused bool // by a node that found none of the blocks named, since the last event
 }
 
 // Next waits for the next api.Apply, api.Undo or Rewind. It fails only if ctx ends, the
@@ -68,22 +69,25 @@ func (f *Follower) Next(ctx context.Context) (api.ChangeEvent, error) {
 	refusals := 0             // since then
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		dense := denseBlocks
-		if refusals > 0 {
+		if f.refused {
 			dense = mostDenseBlocks
 		}
 		event, err := f.next(ctx, silence, dense)
 		if err == nil {
+			f.refused = false
 			return event, nil
 		}
 		f.Close()
 		if refusals == 0 {
 			prunedSince = time.Now()
 		}
-		refusals++
-		if !isLostForGood(err) {
+		if isLostForGood(err) {
+			refusals++
+			f.refused = true
+		} else {
 			refusals = 0
 		}
-		// The first refusal was of the short list, so that node is asked again.
+		// The first refusal may have been of the short list, so that node is asked again.
 		nobodyRetains := refusals > len(f.Nodes) && time.Since(prunedSince) > silence
 		switch {
 		case ctx.Err() != nil:

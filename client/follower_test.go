@@ -104,3 +104,40 @@ func TestAFollowerWaitsForAnEventThatIsStillArriving(t *testing.T) {
 	})
 	wantEvent(t, &client.Follower{Nodes: []*client.Client{node}, Applied: []chain.Ref{blockAt(0)}, Silence: silence})
 }
+
+func TestAFollowerNamesEveryBlockThoughAnotherNodeIsDown(t *testing.T) {
+	for _, interrupted := range []bool{false, true} {
+		fork := blockAt(60)
+		f := &client.Follower{}
+		for height := range uint64(100) {
+			f.Applied = append(f.Applied, blockAt(height))
+		}
+		good := scriptedNode(t, func(ctx context.Context, conn *websocket.Conn, call string) {
+			if strings.Contains(call, hexOf(fork.Hash)) {
+				say(ctx, conn, subscribed, applyAfter(fork))
+			} else {
+				say(ctx, conn, pruned)
+			}
+		})
+		down := impostor(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) })
+		f.Nodes = []*client.Client{good, down}
+		for failures := 0; ; {
+			ctx, cancel := context.WithCancel(t.Context())
+			f.Retrying = func(error) {
+				failures++
+				if interrupted || failures > len(f.Nodes) {
+					cancel()
+				}
+			}
+			_, err := f.Next(ctx)
+			cancel()
+			f.Close()
+			if err == nil {
+				break
+			}
+			if failures > len(f.Nodes) {
+				t.Fatalf("the node that has the fork was not told of it in its second turn (interrupted: %t)", interrupted)
+			}
+		}
+	}
+}

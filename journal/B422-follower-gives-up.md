@@ -30,3 +30,5 @@ The RPC gains `data.behind`. A Follower that is given a first block of another c
 
 A tester who did not write the fix broke its third case on real processes, at `daef7c8c`. With one of two nodes down, that node always got the long list and the other the short one,
 since any other failure resets the count of refusals. `Next` neither returned nor failed in 45 s. With the good node alone it passed. The first two cases were only read.
+
+That is fixed as [B511](B511-follower-and-a-dead-node.md).
