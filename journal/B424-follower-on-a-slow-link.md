@@ -26,3 +26,5 @@ A node that sends only 4 KiB in each `Silence` keeps the Follower for as long as
 
 A tester who did not write the fix tried slower links on real processes, at `daef7c8c`. A block of 1 MB passed at 512 kbit/s. At 256, 200 and 128 kbit/s it had not passed after 300 s:
 the node hangs up on a write that takes over a minute, and the Follower is sent the same event from its start.
+
+That is fixed as [B513](B513-node-hangs-up-on-a-slow-link.md).

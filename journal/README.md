@@ -259,6 +259,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B422](B422-follower-gives-up.md) | `client.Follower` gave up though a node retained the blocks | fixed |
 | [B511](B511-follower-and-a-dead-node.md) | With one of its nodes down, `client.Follower` could hang for ever after a reorg | fixed |
 | [B424](B424-follower-on-a-slow-link.md) | On a slow link `client.Follower` hung for ever at one large block | fixed |
+| [B513](B513-node-hangs-up-on-a-slow-link.md) | A node hung up on a caller that needed over a minute for one message | fixed |
 | [B425](B425-text-keys-and-frozen-blocks.md) | `tessel get` proved another key's value, and the Ethereum example exited after a reorg | fixed |
 | [B426](B426-empty-values-and-decimal-slots.md) | An empty value deleted its key, and the Ethereum gateway read the wrong slot | fixed |
 | [B441](B441-unwind-forgets-finality.md) | `tessel db unwind` forgot certificates, and ended a halt | fixed |

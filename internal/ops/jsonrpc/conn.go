@@ -231,15 +231,31 @@ func (c *conn) writeNow(b []byte) (n int, err error) {
 
 func (c *conn) flush() {
 	for batch := c.takeQueue(); batch != nil; batch = c.takeQueue() {
-		_ = c.SetWriteDeadline(time.Now().Add(idleTimeout)) // the write will fail too
-		n, err := batch.WriteTo(c.socketConn)
+		n, err := c.send(batch)
 		if err != nil {
 			c.abort()
 			return
 		}
-		_ = c.charge(-int(n)) // shrinking never fails
-		c.noteTaken(int(n))
+		_ = c.charge(-n) // shrinking never fails
+		c.noteTaken(n)
 	}
+}
+
+// send gives the caller idleTimeout for each progressBytes, so that a large message can cross a slow link.
+func (c *conn) send(batch net.Buffers) (sent int, _ error) {
+	for _, b := range batch {
+		for len(b) > 0 {
+			if sent%progressBytes == 0 {
+				_ = c.SetWriteDeadline(time.Now().Add(idleTimeout)) // the write will fail too
+			}
+			n, err := c.socketConn.Write(b[:min(len(b), progressBytes-sent%progressBytes)])
+			if err != nil {
+				return sent, err
+			}
+			b, sent = b[n:], sent+n
+		}
+	}
+	return sent, nil
 }
 
 func (c *conn) noteTaken(bytes int) {

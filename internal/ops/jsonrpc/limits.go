@@ -89,6 +89,9 @@ const (
 	// unsentBytes is how much the kernel keeps for a caller that does not read.
 	// Without a limit it keeps megabytes, which we could not count.
 	unsentBytes = 128 << 10
+	// progressBytes is what a caller must take in each idleTimeout to count as reading: 17 kbit/s.
+	// The kernel makes room in steps of about half of unsentBytes, so much less could not be seen.
+	progressBytes = unsentBytes
 	// stalledAfter is when an unread reply may be dropped to make room for another.
 	stalledAfter = time.Second
 	// memoryRetry is how often the queue for memory looks for connections that have stalled since.
