@@ -22,7 +22,7 @@ If the node never gets a block that the state has, `Dir` must be removed. The me
 
 ## Tests
 
-`TestASequencerOpensAfterItsJournalFailedBelowAHeightThatWasCalledFinal` and `TestOpenDoesNotUnwindFinalBlocksThatTheNodeHasYetToApply`. The tester's case of the full disk passes on real processes.
+`TestASequencerOpensAfterItsJournalFailedBelowAHeightThatWasCalledFinal` and `TestOpenDoesNotUnwindFinalBlocksThatTheNodeHasYetToApply`. The tester's cases pass on real processes: the full disk, and one kill after the state was saved ahead of the journal.
 
 ## Cost
 
