@@ -283,3 +283,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B472](B472-applied-not-saved.md) | An archive replayed everything if a block that had lately become final was damaged too | fixed |
 | [B492](B492-halt-outlives-its-verdict.md) | A halt outlived the verdict that `db check --repair` had withdrawn | fixed |
 | [B493](B493-rival-at-the-checkpoint.md) | `db check` called a sound disk damaged if it had a rival of the checkpoint's header | fixed |
+| [B494](B494-doctor-missed-three-losses.md) | `tessel doctor` missed what the scrub had found, a lost `blocks.tail` and a lost `state/` | fixed |

@@ -86,8 +86,7 @@ type Stages struct {
 	trunk    *trunk.Keeper
 	recovery *recovery.Recovery
 
-	store           storage.Store
-	stateWasDamaged bool // when it was opened
+	startedDamaged bool // only for reports
 }
 
 // New recovers from the store and the state, blocking while it reads them, and
@@ -98,10 +97,10 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	genesis := config.Genesis.Block()
 	terms := recovery.Terms{Genesis: config.Genesis, Rule: config.Rule, Checkpoint: config.Checkpoint,
 		RuleName: cmp.Or(config.RuleName, fmt.Sprintf("%T", config.Rule))}
-	stateWasDamaged := st.Finding().Damaged
 	if err := recovery.SaveFinding(store, st); err != nil {
 		return nil, err
 	}
+	startedDamaged := reportStart(store.Progress(), st.Finding(), log)
 	if err := terms.Recheck(store, st, log); err != nil {
 		return nil, err
 	}
@@ -124,7 +123,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 		progress.Doubt &^= blockstore.Unproven // a new node has no former head to prove
 	}
 
-	s := &Stages{genesis: genesis.Header, terms: terms, store: store, stateWasDamaged: stateWasDamaged}
+	s := &Stages{genesis: genesis.Header, terms: terms, startedDamaged: startedDamaged}
 	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
 	s.tree = blocktree.New(s.genesis)
 	s.head = blocktree.NewHead(s.loop, s.tree)

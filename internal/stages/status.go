@@ -1,11 +1,14 @@
 package stages
 
 import (
+	"log/slog"
+
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // publish gives the View a new picture of all the stages.
@@ -129,10 +132,20 @@ func (s *Stages) counters() view.Counters {
 	}
 }
 
-// damageFound counts the reports of damage. What the store and the state have found by themselves,
-// as when they were opened, counts once if nothing else does, as a report may be of the same.
+// reportStart says whether a start has found anything lost or damaged, and logs
+// the one loss that neither the store nor the state can see by itself.
+func reportStart(p blockstore.Progress, found storage.Finding, log *slog.Logger) (damaged bool) {
+	if reached := max(p.Applied, p.Checked.Height); found.Absent && reached > 0 {
+		log.Error("the state on disk is missing, and will be built again; unless it was deleted, check the disk", "reached", reached)
+		return true
+	}
+	return p.Doubt.Has(blockstore.Damaged)
+}
+
+// damageFound counts the reports of damage. What the start has found counts once if nothing
+// else does, as a report may be of the same.
 func (s *Stages) damageFound() uint64 {
-	if s.stateWasDamaged || s.store.FoundDamage() {
+	if s.startedDamaged {
 		return max(s.repairer.Reports(), 1)
 	}
 	return s.repairer.Reports()

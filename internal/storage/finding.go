@@ -26,6 +26,8 @@ type Finding struct {
 	Reached []chain.Ref
 	// Noted says that the files may no longer show this. Damaged implies it.
 	Noted bool
+	// Absent says that the directory was missing or empty, which no crash leaves once a state has been opened in it.
+	Absent bool
 }
 
 // note is a Finding on disk.
@@ -50,6 +52,8 @@ func (d *OnDisk) Finding() Finding { return d.finding }
 func (d *OnDisk) findingPath() string { return d.options.FS.PathJoin(d.options.Dir, findingName) }
 
 func (d *OnDisk) readFinding() error {
+	names, err := d.options.FS.List(d.options.Dir)
+	d.finding.Absent = errors.Is(err, fs.ErrNotExist) || (err == nil && len(names) == 0)
 	d.finding.Reached = Union(nil, state.Reached(d.options.FS, d.options.Dir))
 	file, err := d.options.FS.Open(d.findingPath())
 	if errors.Is(err, fs.ErrNotExist) {

@@ -18,6 +18,7 @@ type OnDisk struct {
 	damage  error                       // for which OpenState emptied the state
 	mended  error                       // see MendedAtOpen
 	finding Finding
+	logged  atomic.Bool    // some damage has been
 	remains *state.Remains // nil unless those in a remainsDir are open
 	// remainsBytes is the size of the state that they were, once they have been opened.
 	remainsBytes int64
@@ -57,10 +58,14 @@ func OpenState(o state.Options) (*OnDisk, error) {
 }
 
 func (d *OnDisk) report(damage string, err error) {
+	d.logged.Store(true)
 	if d.options.Log != nil {
 		d.options.Log.Error(damage, "err", err)
 	}
 }
+
+// FoundDamage implements State.
+func (d *OnDisk) FoundDamage() bool { return d.logged.Load() || d.Store().FoundDamage() }
 
 // mendCheckpoint is state.MendCheckpoint, and reports the damage.
 func (d *OnDisk) mendCheckpoint(dir string) (damage, err error) {

@@ -60,8 +60,8 @@ type Store interface {
 // as the last final one. OnDisk is the real one; methods without a comment are
 // those of state.Store.
 //
-// Read, Export, Ancestor, Head, Durable, WindowBytes and Work are called by any goroutine at any
-// time, and the rest by one at a time.
+// Read, Export, Ancestor, Head, Durable, FoundDamage, WindowBytes and Work are called by any
+// goroutine at any time, and the rest by one at a time.
 type State interface {
 	Head() chain.Ref
 	Base() chain.Ref
@@ -82,6 +82,9 @@ type State interface {
 	// start finds the same, until ForgetFinding is called.
 	Finding() Finding
 	ForgetFinding() error
+	// FoundDamage reports, without waiting, whether the state has met damage by itself since it was
+	// opened, as its scrub may at any time. It is only for reports.
+	FoundDamage() bool
 	// Reset empties a state that has failed with state.ErrCorrupt, and sets its
 	// files aside.
 	Reset() error

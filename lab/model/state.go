@@ -51,6 +51,9 @@ func (s *State) Flush() error {
 // Finding is empty, as this state is never damaged.
 func (s *State) Finding() storage.Finding { return storage.Finding{} }
 
+// FoundDamage is false, likewise.
+func (s *State) FoundDamage() bool { return false }
+
 // ForgetFinding has nothing to do.
 func (s *State) ForgetFinding() error { return nil }
 

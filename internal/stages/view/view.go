@@ -60,6 +60,11 @@ type View struct {
 func (v *View) Status() Status {
 	status := v.latest.Load().Status
 	status.Stale = liveness.IsStale(status.Head, v.now(), v.maxHeadAge)
+	// Neither wakes the stages when it finds damage by itself. That counts once if nothing
+	// else does, as a report may be of the same.
+	if status.Counters.Damaged == 0 && (v.store.FoundDamage() || v.state.FoundDamage()) {
+		status.Counters.Damaged = 1
+	}
 	return status
 }
 

@@ -216,6 +216,12 @@ func (s *Store) Close() error {
 // Flush makes the head durable. The store also does so by itself, in the background.
 func (s *Store) Flush() error { return s.checkpointer.flush() }
 
+// FoundDamage reports, without waiting for the disk, whether the store has failed with ErrCorrupt.
+func (s *Store) FoundDamage() bool {
+	_, _, err := s.versions.current()
+	return errors.Is(err, ErrCorrupt)
+}
+
 // Head is the last block applied.
 func (s *Store) Head() chain.Ref { return s.versions.latest().block }
 
