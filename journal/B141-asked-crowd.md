@@ -1,6 +1,6 @@
 # B141. A crowd of peers that were asked can have a slow inbound peer dropped
 
-**Partly open.** The peer is no longer dropped, and one that sends 2 Mbit/s or more keeps the node at the tip, after a wait of about a second for each hostile peer.
+**Partly open.** The peer is no longer dropped, and one that sends 2 Mbit/s or more gets its blocks through after a wait of about a second for each hostile peer. It may have to wait again if full blocks are 5 s or more apart.
 But about 100 hostile peers that have been asked, and send 70 Mbit/s, can have every full block of a slower *inbound* peer thrown away until its long turn comes, which may take hours.
 A node with no other supplier falls behind meanwhile. Pin a peer that can be dialled. See [short turns](#short-turns).
 
@@ -59,7 +59,7 @@ Half of what the long turns leave now holds five *short turns* of 4 s, or four a
 
 - They go only to peers that are in the middle of an answer, and to those that have waited longest. A peer that has had one goes to the back, and one that is displaced keeps its place in the queue.
 - The fetcher tells the transport what it has verified (`machine.Peer.Supplied`). Each MiB earns 4 s, up to 16, and a peer that has over 1 s left goes before the queue.
-  So an honest peer keeps its place after its first whole answer, and peers that keep every place supply more than the chain makes.
+  So an honest peer keeps its place after its first whole answer, for as long as more follow within seconds, and peers that keep every place supply more than the chain makes.
 
 The review's test now passes, and `p2p.TestSmallBlocksDoNotBuyTheShortTurns` adds a crowd that supplies a little. Both are on the budget alone, and no whole node was attacked.
 `p2p.TestTheBudgetIsToldWhatTheFetcherHasVerified` and `fetch.TestAPeerIsCreditedWithTheBytesThatWereVerified` hold the way between the two.
@@ -69,3 +69,15 @@ The review's test now passes, and `p2p.TestSmallBlocksDoNotBuyTheShortTurns` add
 
 **Still open:** a peer that needs over 4 s for an answer, though it may have 1.5 times the rate of a slower chain (`p2p.TestBugACrowdThatWasAskedDoesNotKeepAnInboundPeerOfASlowerChainWaiting`).
 To find one such peer among N takes N times its answer's time, divided by the places. Turns of lengths between 4 s and 5 minutes would come nearer to that. Peers without a turn have half of the room that they had.
+
+## Review of the short turns
+
+Someone who did not write them checked the changed tests, and found each as strict as before.
+
+- With 16 older peers, the test of a peer that holds nothing fails only at its precondition, since the honest peer now keeps its first answer. With 20 it still fails without the rule that it holds.
+- The test of an answer that is given up passes with 16 as with 20, and fails if the peer is ended instead. The test of a quick peer keeps no block without short turns.
+
+**A quick peer keeps its place only while it is busy.** What it has earned runs down by the clock, and in that last test it never pauses. With the same crowd, on the budget alone, a peer of 6.5 Mbit/s sent only the blocks that a chain had made.
+With a full block every 2 s it reached the tip after 257 s, and stayed. With one every 5 s it fell up to 32 s behind again, and with one every 15 s up to 64 s. It could be charged only for the time in which it holds an answer.
+
+A real node was attacked twice, by 130 inbound liars over TCP that left their answers unfinished. Its fetcher asked so few that they held at most 20 of 96 MiB, so no turn was needed. It reached the tip within 25 s of an honest inbound peer's start, and stayed there.

@@ -33,3 +33,7 @@ An answer in a QUIC stream is copied once more. While a crowd fills the pool, su
 ## Review
 
 Someone who did not write the fix for yamux read it, and found nothing. The older test has the same steps and limit. Its lock is now released by a cleanup, which runs before the hosts are closed, as it did.
+
+A second reviewer ran the fix for QUIC on real processes. 140 hostile peers kept the budget full with unfinished messages for 30 s, while 40 clients of plain streams took full blocks over paths that stalled for 4 s now and then.
+Before the fix 14 clients were cut off without a goodbye, in one run. After it none was, in two, though 5 and 11 were evicted with a goodbye as the crowd took the slots. The node took at most 299 MiB, of the 320 that it may.
+The line that the meter's test has gained only names the stream. That test and the new one both fail if the stream is not counted as answers.

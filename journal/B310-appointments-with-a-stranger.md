@@ -26,7 +26,7 @@ A peer that has delivered nothing has said only what a liar can say. While more 
 - A listener keeps its ticket if the node comes late, or cuts its trial short. It is dialled again, and may name a new time. One that the node has met on time loses it.
 - In a full list, the lowest of lots that are drawn once gives way. One that puts its time off gets a new ticket and a new lot.
 
-**What is guaranteed.** Each time that the node misses an honest listener, about eight or more of those ahead of it lose their tickets, and nobody can get ahead of it. So it has a whole trial within about 130 tries, each of which takes as long as its queue.
+**What is guaranteed, among up to 1,023 liars.** Each time that the node misses an honest listener, about eight or more of those ahead of it lose their tickets, and nobody can get ahead of it. So it has a whole trial within about 130 tries, each of which takes as long as its queue.
 If over 1,024 appointments are open, a place in the list is a fair draw, with one lot for the whole wait. With hostile hosts in the node's own subnet, a lost draw at the listener still costs the ticket.
 A supplier is a stranger again after a stay in which it was not the main one. This bound is long, so naming the honest peer as a bootstrap or a pin is still far better.
 
@@ -35,7 +35,7 @@ A supplier is a stranger again after a stay in which it was not the main one. Th
 `TestLiarsAppointmentsDoNotMakeANodeMissItsMainSuppliers` and `TestLiarsThatAnswerTogetherDoNotEndAMainSuppliersTrial` are cases 1 and 2, and failed before. Case 3 is `TestBugLiarsAppointmentsKeepANodeFromAFriendThatHasNotYetSupplied`.
 
 **That test was replaced.** It asked for ten of ten appointments with strangers. No rule can give that against liars who make their appointments first, and one that favoured whoever came first would have passed it and stopped no attack.
-In the new one 1,023 liars are all ahead of the friend, name its time in every round, and take trials too. It asks for a whole trial within the bound, and so asks for less in each try, against a stronger attack. The friend had one in the 13th round, and in the 57th with other chances.
+In the new one 1,023 liars are all ahead of the friend, name its time in every round, and take trials too. It asks for a whole trial within the bound, and so asks for less in each try, against half as many liars, which never overflow the list. The friend had one in the 13th round, and in the 57th with other chances.
 
 `TestTheOldestAppointmentIsKeptAndHasAWholeTrial`, `TestAnAppointmentWhoseTrialGivesWayIsDialledAgain` and `TestAnAppointmentWithALongWaitHasAFairChanceToStayInAFullList` hold the rules. `lab/defences` takes out each but the last, which was taken out by hand. All of this is among scripted peers.
 
@@ -46,3 +46,12 @@ Appointments take up to 12 dials a second, where it was 8, and about 400 may be 
 ## Review
 
 Someone who did not write the fix read it, and saw the tests of cases 1 and 2 fail when a supplier ranks as a stranger. They found nothing more, and aimed no new test at it. That was before seniority was added.
+
+A second reviewer checked seniority and the replaced test, among scripted peers only. **The new test is not as strict, and the bound does not hold beyond 1,023 liars.**
+
+- The old test had 2,048 liars, which came after the friend. On the fixed code it keeps none of ten, as before.
+- The new one fails without the seniors' dials. But with 2,048 liars it fails with them too: the friend is pushed out of the list, and had no trial in 258 rounds.
+- If a forgotten friend names its time again, as it would to a search, its first whole trial among 1,023 liars came within 55 rounds on five seeds, and within 73 before the fix.
+  Among 2,048 there was none in 129 rounds on two seeds of six, where the old code had one on all six. Among 8,192 neither had one, on one seed.
+
+Left to try: let a listener that is pushed out keep its ticket.

@@ -23,3 +23,7 @@ A node does not back off while it doubts its leader. Heavy losses now gain liars
 ## Cost
 
 A node of a real site that has been late behind a full link for 100 s does not back off for the next hour, and such a site may be slower to recover. That was not measured, and world 20081, which comes close to it, was not run.
+
+## Review
+
+Someone who did not write the fix read it, and found nothing. Its test has only lost its mark. Nothing was run.

@@ -24,3 +24,7 @@ Each watcher has the same allowance as each asker: it waits for a minute, and fo
 ## Cost
 
 A real site whose link stays full for over a minute invites far watchers again, as it answers far askers. No cost showed in those runs.
+
+## Review
+
+Someone who did not write the fix read it, and found nothing. Its test has only lost its mark, and the allowance of askers has moved unchanged. Nothing was run.
