@@ -14,7 +14,7 @@ After any loss a node waits until its head is as high as the highest certificate
 
 ## Tests
 
-`TestATipThatFinalityRulesOutLeavesItsFinalAncestorsAsAFloor` fails without the fix, and the real case passes. The case of a new rule has no test.
+`TestATipThatFinalityRulesOutLeavesItsFinalAncestorsAsAFloor` fails without the fix, and the real case passes. The test for a new rule came later, and showed [B365](B365-new-rule-and-a-lost-header.md).
 
 ## Cost
 

@@ -24,3 +24,4 @@ On a stopped chain such a node needs `tessel db unwind`.
 
 The tester who found it ran the case again on real processes, at `abbe1b2e`. The first start refused. But after a restart during that wait the node answered at 30, in 3 runs of 3.
 By the code, the start had saved block 30 as its tip (`RaiseTip`) without saving that its former head was unknown.
+That is [B486](B486-restart-after-a-retired-tip.md), which is fixed.

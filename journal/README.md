@@ -252,6 +252,11 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B362](B362-retired-tip-left-no-floor.md) | A tip whose key was retired left a damaged node without a floor | fixed |
 | [B363](B363-wait-that-came-back.md) | A kill just after coming back from a loss brought the wait back | fixed |
 | [B364](B364-clock-that-was-ahead.md) | A clock that was once ahead keeps a damaged copy refusing | **open** |
+| [B365](B365-new-rule-and-a-lost-header.md) | A new rule and a lost header left a damaged node without a floor | fixed |
+| [B366](B366-log-cut-amid-a-commit.md) | A node stopped if its open log was cut short amid a commit | fixed |
+| [B483](B483-directory-renamed-back.md) | A damaged directory that was renamed back answered without hearing its peers | fixed |
+| [B486](B486-restart-after-a-retired-tip.md) | A restart forgot that a retired key had taken a damaged node's tip | fixed |
+| [B491](B491-unwind-left-no-floor.md) | After a loss, `tessel db unwind` let a node answer below finality | fixed |
 | [B402](B402-kills-after-a-reorg.md) | After a reorg, kills made a sound disk say that it had lost data | fixed |
 | [B442](B442-export-forgot-a-loss.md) | `tessel db export` erased the record of a loss | fixed |
 | [B446](B446-tip-above-a-retired-block.md) | After a rotation was put off, a sound node waited for a tip that it could never regain | fixed |

@@ -26,6 +26,7 @@ func TestACopyInWhichNothingIsLostIsAnOldDiskAndBecomesTheNodesOwn(t *testing.T)
 	n.mustBoot()
 	n.mustNotAnswerBelow(tip)
 	n.announce(tip)
+	n.pass(hearingTime)
 	n.wantMode(stages.Live)
 }
 

@@ -173,6 +173,8 @@ func (s *Stages) resume() error {
 	if err := s.loop.Err(); err != nil || !s.head.HasState() {
 		return err
 	}
+	s.recovery.WatchFloor()
+	s.liveness.KeepDoubt()
 	return s.saver.RaiseTip(s.tree.BestReady().Header)
 }
 

@@ -62,3 +62,15 @@ func TestBugAClockThatIsBehindTakesAnswersBackIfOnlyALiarIsHeard(t *testing.T) {
 		n.announce(b)
 	}
 }
+
+// The directory has its proof, as a rename moves no change time inside it.
+func TestBugADamagedDirectoryThatIsRenamedBackTakesAnswersBackIfOnlyALiarIsHeard(t *testing.T) {
+	testmark.KnownBug(t, "B08")
+	n, tip, older := stopped(t, 2, 8)
+	n.fs, n.config.KnowsPeers = older, hasBootstraps
+	n.cutPowerAndLose("blocks/FORMAT")
+	n.mustBoot()
+	n.mustNotAnswerBelow(tip)
+	n.announce(tip.at(4))
+	n.pass(time.Minute)
+}

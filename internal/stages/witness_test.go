@@ -106,13 +106,15 @@ func TestEveryKindOfLossInACopyHasAStaleStartWaitForANewBlockAndListenToItsPeers
 			n.spoil("blocks", tip.at(6).Diff.Bytes())
 		},
 	} {
-		t.Run(name+", but not in the original", func(t *testing.T) {
+		t.Run(name+", in the original, which needs no new block", func(t *testing.T) {
 			n, tip, older := stopped(t, 3, 8)
 			n.config.KnowsPeers = hasBootstraps
 			lose(n, tip, older)
 			n.mustBoot()
 			n.mustNotAnswerBelow(tip)
 			n.announce(tip)
+			n.wantMode(stages.Syncing)
+			n.pass(hearingTime)
 			n.wantMode(stages.Live)
 		})
 		t.Run(name, func(t *testing.T) {

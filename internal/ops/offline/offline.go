@@ -98,12 +98,7 @@ func (d *Data) progress() blockstore.Progress {
 
 // reached is a height that no head of the node has been above, and up to which it has saved
 // its blocks. The state cannot tell: a crash leaves it far behind, or at a block that was never saved.
-func reached(p blockstore.Progress) uint64 {
-	if p.Tip == nil {
-		return p.Applied
-	}
-	return max(p.Applied, p.Tip.Height)
-}
+func reached(p blockstore.Progress) uint64 { return max(p.Applied, tipHeight(p)) }
 
 // Stats describe a node's data.
 type Stats struct {
@@ -191,14 +186,38 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 // lowerFloor saves that the node need not come back above a height before it answers queries.
 // It does so before any block is removed, as the removal may be cut short.
 func (d *Data) lowerFloor(p blockstore.Progress, height uint64) error {
+	p.Accepted = d.acceptedHeight(p, height)
 	p.Doubt, p.LostStates, p.ClockWasMs = 0, nil, 0
 	if p.Tip != nil && p.Tip.Height > height {
 		p.Tip, _ = d.finalHeader(p.Final[0].Last) // if that is lost, the node will fetch it
+	}
+	if p.Accepted > tipHeight(p) {
+		p.Doubt = blockstore.Lowered
 	}
 	if err := d.state.ForgetFinding(); err != nil {
 		return err
 	}
 	return d.store.Commit(&blockstore.Batch{Progress: &p})
+}
+
+// acceptedHeight is how high the node must come after an unwind to a height, since it may have answered there.
+func (d *Data) acceptedHeight(p blockstore.Progress, height uint64) uint64 {
+	const unsure = blockstore.TipLost | blockstore.Unproven | blockstore.Contested | blockstore.Lowered
+	lost := p.Doubt.Has(blockstore.Damaged|blockstore.TipLost) || d.store.FoundDamage() || d.state.Finding().Damaged
+	switch {
+	case tipHeight(p) > height, lost && (p.Doubt.Has(unsure) || len(p.LostStates) > 0):
+		return height
+	case lost:
+		return min(height, max(p.Accepted, tipHeight(p), d.highestFinal(p)))
+	}
+	return min(height, p.Accepted)
+}
+
+func tipHeight(p blockstore.Progress) uint64 {
+	if p.Tip == nil {
+		return 0
+	}
+	return p.Tip.Height
 }
 
 func (d *Data) finalHeader(height uint64) (*chain.Header, error) {

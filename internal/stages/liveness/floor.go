@@ -26,7 +26,8 @@ const hearingStep = 4 * time.Second
 // names the best chain that is then whole instead. On a sound disk a start regains that by itself.
 //
 // After a loss that record is enough if the store has proved it to be the latest, and nothing on disk
-// has gone further. No header or peer matters then. Otherwise the former head is unknown, and only
+// has gone further. The node still hears its peers out, as a directory that is renamed back brings its
+// proof along, but a header that nobody supplies does not matter then. Otherwise the former head is unknown, and only
 // a head that was signed since the start will do. A head may seem so new only because the clock is behind.
 // So the node also hears its peers out, and must match what they have shown, and every older header.
 // A liar can prolong that wait only with a signed block that nobody supplies, and only until
@@ -40,6 +41,7 @@ type floor struct {
 	unproven   bool          // see blockstore.Unproven
 	lost       bool          // see blockstore.TipLost
 	clockWasMs int64         // see blockstore.Progress
+	accepted   uint64        // likewise
 	states     []chain.Ref   // see blockstore.Progress.LostStates
 	found      []chain.Ref   // given to FoundState while no loss was known
 	shown      *chain.Header // the best header that was known when the hearing ended; may be nil
@@ -50,8 +52,9 @@ type floor struct {
 
 func newFloor(p blockstore.Progress) floor {
 	contested := p.Doubt.Has(blockstore.Contested)
-	return floor{atStart: p.Tip, tip: p.Tip, contested: [2]bool{contested, contested}, clockWasMs: p.ClockWasMs,
-		damaged: p.Doubt.Has(blockstore.Damaged | blockstore.TipLost), unproven: p.Doubt.Has(blockstore.Unproven), lost: p.Doubt.Has(blockstore.TipLost)}
+	lost := p.Doubt.Has(blockstore.TipLost) || (p.Doubt.Has(blockstore.Lowered) && p.Accepted == 0)
+	return floor{atStart: p.Tip, tip: p.Tip, contested: [2]bool{contested, contested}, clockWasMs: p.ClockWasMs, accepted: p.Accepted,
+		damaged: lost || p.Doubt.Has(blockstore.Damaged), unproven: p.Doubt.Has(blockstore.Unproven), lost: lost}
 }
 
 // tipIsLost reports whether the node has found a loss, and has no Tip that is sure to bound its answers.
@@ -65,16 +68,16 @@ func (m *Monitor) tipIsLost() bool {
 }
 
 // lacksWhatSurvives reports whether a Tip that is ruled out has a living ancestor which beats the head,
-// and which no certificate obliges the node to regain. A new rule can leave one.
+// and which no certificate obliges the node to regain. A new rule can leave one. A lost header may be one.
 func (m *Monitor) lacksWhatSurvives() bool {
 	if m.floor.atStart == nil {
 		return false
 	}
-	n := m.tree.Get(m.floor.atStart.Ref())
+	n, height := m.tree.Get(m.floor.atStart.Ref()), m.floor.atStart.Height
 	for n != nil && n.Dead() {
-		n = n.Previous()
+		n, height = n.Previous(), n.Height-1
 	}
-	return n != nil && !n.Ready() && n.Height > m.finality.Top().Height && n.Beats(m.head.Node().Header)
+	return height > m.finality.Top().Height && (n == nil || (!n.Ready() && n.Beats(m.head.Node().Header)))
 }
 
 // formerHeadIsUnknown is tipIsLost, or that a header which is yet to come may show the same.
@@ -88,9 +91,10 @@ func (m *Monitor) Record(p *blockstore.Progress) {
 	} else if m.isRuledOut(f.tip) {
 		f.tip = nil
 	}
-	p.Tip, p.LostStates, p.ClockWasMs = f.tip, slices.Clone(f.states), f.clockWasMs
+	p.Tip, p.LostStates, p.ClockWasMs, p.Accepted = f.tip, slices.Clone(f.states), f.clockWasMs, f.accepted
 	for reason, applies := range map[blockstore.Doubt]bool{
 		blockstore.Damaged: f.damaged, blockstore.Unproven: f.unproven, blockstore.TipLost: m.tipIsLost(), blockstore.Contested: f.contested[1],
+		blockstore.Lowered: f.accepted > 0 && (f.tip == nil || f.tip.Height < f.accepted),
 	} {
 		if applies {
 			p.Doubt |= reason
@@ -138,6 +142,13 @@ func (m *Monitor) KeepTip() {
 	}
 }
 
+// KeepDoubt has the next commit say that the Tip is lost, if it is. A new Tip would otherwise pass for the former head.
+func (m *Monitor) KeepDoubt() {
+	if m.tipIsLost() && !m.saver.Durable().Doubt.Has(blockstore.TipLost) {
+		m.saveFloor()
+	}
+}
+
 // NoteDamage notes that the node has found a loss on disk. That matters only until it first goes live.
 func (m *Monitor) NoteDamage() {
 	if m.wasLive || m.floor.damaged {
@@ -170,7 +181,7 @@ func (m *Monitor) FoundState(at chain.Ref) {
 	switch {
 	case !f.damaged:
 		f.found = append(f.found, at) // the replay may yet find a loss
-	case m.tipIsLost() || at.Height <= m.finality.Runs()[0].Last:
+	case m.tipIsLost() || at.Height <= max(m.finality.Runs()[0].Last, f.accepted):
 	case f.atStart != nil && f.atStart.Ref() == at:
 	case n != nil && (n.Ready() || n.Dead()):
 	case f.atStart == nil || (n == nil && at.Height > f.atStart.Height):
@@ -206,10 +217,10 @@ func (m *Monitor) Heard() {
 func (m *Monitor) listen(a Activity) {
 	f, best := &m.floor, m.BestKnown(m.heaviest(a))
 	m.chainStart.saw(best, m.loop.Now().Sub(m.start))
-	if m.formerHeadIsUnknown() && m.headIsFresh() {
+	if f.damaged && m.headIsFresh() {
 		f.fresh = m.head.Node().Header
 	}
-	if m.formerHeadIsUnknown() && m.headIsNew() && m.awaitsPeers() {
+	if f.damaged && m.headIsNew() && m.awaitsPeers() {
 		m.Heard() // a node that is handed its blocks may have no peer
 	}
 	if m.awaitsPeers() || (f.shown != nil && f.shown.Beats(best)) {
@@ -240,7 +251,7 @@ func (m *Monitor) heardEveryone() bool {
 
 // mayAskPeers reports whether the node waits for its peers, or will if it finds a loss.
 func (m *Monitor) mayAskPeers() bool {
-	return m.config.KnowsPeers != nil && (m.floor.unproven || m.formerHeadIsUnknown())
+	return m.config.KnowsPeers != nil && (m.floor.unproven || m.floor.damaged || m.formerHeadIsUnknown())
 }
 
 // awaitsPeers reports whether there may be a peer that has not had its chance to show a better chain.
@@ -261,21 +272,28 @@ func (m *Monitor) adoptCopy() bool {
 
 // dropFloor is called when the node goes live. From then on the head only moves to a better one.
 func (m *Monitor) dropFloor() {
-	if f := &m.floor; f.damaged || f.clockWasMs != 0 {
-		f.damaged, f.unproven, f.lost, f.clockWasMs, f.states = false, false, false, 0, nil
+	if f := &m.floor; f.damaged || f.clockWasMs != 0 || f.accepted != 0 {
+		f.damaged, f.unproven, f.lost, f.clockWasMs, f.accepted, f.states = false, false, false, 0, 0, nil
 		m.loop.After(0, m.saveFloor) // in a turn of its own, as this one is past its commit
 	}
 }
 
+const wayOut = "see `tessel db unwind`"
+
+var listening = fmt.Sprintf("listening to its peers for up to %s, as it has lost data and may have been further; if it can reach none, %s", hearingTime, wayOut)
+
 // belowFloor says why the head may be worse than one from before the start. It is empty if it is not.
 func (m *Monitor) belowFloor(a Activity) string {
-	const wayOut = "see `tessel db unwind`"
 	f := &m.floor
 	switch {
 	case m.outranks(f.atStart, m.head.Node().Header):
 		return fmt.Sprintf("regaining block %d, which it had reached before it lost data; if no peer has it, %s", f.atStart.Height, wayOut)
 	case f.damaged && m.head.Height() < m.finality.Top().Height: // what finality has left of a Tip is no higher
 		return fmt.Sprintf("fetching the final block %d, as it has lost data and may have answered at it or an ancestor; if no peer has it, %s", m.finality.Top().Height, wayOut)
+	case m.head.Height() < f.accepted:
+		return fmt.Sprintf("regaining height %d, to which it was unwound; if no peer has it, %s", f.accepted, wayOut)
+	case !m.formerHeadIsUnknown() && f.damaged && m.awaitsPeers():
+		return listening
 	case !m.formerHeadIsUnknown():
 		return ""
 	case !m.tipIsLost() && !m.headIsNew():
@@ -289,7 +307,7 @@ func (m *Monitor) belowFloor(a Activity) string {
 		return fmt.Sprintf("fetching block %d, which it may have reached before it lost data and the record of its former head; if no peer has it, %s", old.Height, wayOut)
 	}
 	if m.awaitsPeers() {
-		return fmt.Sprintf("listening to its peers for up to %s, as it has lost data and may have been further; if it can reach none, %s", hearingTime, wayOut)
+		return listening
 	}
 	return ""
 }
@@ -313,7 +331,7 @@ func (m *Monitor) olderBetter(best *chain.Header) *chain.Header {
 
 // HeldByLoss reports whether a loss on disk would keep the node from answering even with a stale start.
 func (m *Monitor) HeldByLoss(a Activity) bool {
-	return !m.wasLive && m.floor.damaged && m.belowFloor(a) != ""
+	return !m.wasLive && (m.floor.damaged || m.floor.accepted > 0) && m.belowFloor(a) != ""
 }
 
 // BestKnown is a header, or the former head if that has been lost and could still beat it.

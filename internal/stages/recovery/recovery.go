@@ -139,7 +139,7 @@ func (r *Recovery) outranTip(found chain.Ref) bool {
 	farAhead := r.head.HasState() && found.Height > max(r.tree.BestReady().Height, highest)+maxUnsaved
 	unconfirmed := p.Tip == nil || (p.Doubt.Has(blockstore.TailLost) && !proven)
 	switch {
-	case found.Height <= highest:
+	case found.Height <= max(highest, p.Accepted):
 		return false
 	case unconfirmed && (r.awaited > 0 || farAhead):
 		return true

@@ -48,6 +48,9 @@ type Progress struct {
 	// ClockWasMs is a Unix time that the clock had reached before a start found it set back, or zero.
 	// It stands until the node has answered queries again.
 	ClockWasMs int64 `json:",omitempty"`
+	// Accepted is the height that an operator has put in place of the former head, or zero.
+	// It stands until the node has answered queries again.
+	Accepted uint64 `json:",omitempty"`
 	// LostStates are the blocks that the state's files named after a loss, until each is known to be no better than the Tip.
 	LostStates []chain.Ref `json:",omitempty"`
 	// Regaining says that a start has spilled a window of replay before it had regained
@@ -92,6 +95,8 @@ const (
 	// Contested means that the head may have been on another branch than the Tip, or that a retired key has
 	// taken the Tip. If there is then none, or it is ruled out, nothing bounds the former head.
 	Contested
+	// Lowered means that the Tip is below Accepted. The tail file lacks that height, and without it this amounts to TipLost.
+	Lowered
 )
 
 // Has reports whether a reason is in the set.

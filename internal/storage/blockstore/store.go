@@ -269,29 +269,56 @@ func (s *Store) append(records []record, progress *Progress) (err error) {
 // writeTo makes records durable in a segment, where a restart will find them. An fsync
 // also succeeds on a file that has been deleted or replaced, so the name is checked after it.
 func (s *Store) writeTo(a *appender, records []record) error {
-	if err := a.write(records); err != nil {
-		return err
+	before := a.size
+	for range writeTries {
+		if err := a.write(records); err != nil {
+			return err
+		}
+		size, err := s.logs.size(a.segment)
+		if err != nil || size == a.size {
+			return err
+		}
+		if err := s.restore(a, before, size); err != nil {
+			return err
+		}
 	}
-	size, err := s.logs.size(a.segment)
-	if err != nil || size == a.size {
-		return err
-	}
+	return fmt.Errorf("%s is deleted or cut short whenever it is written", s.logs.join(a.segment.name()))
+}
+
+// writeTries bounds the work if something harms a segment after every write.
+const writeTries = 8
+
+// restore puts the first bytes of an open segment back under its name, which now has a file of another size.
+// What has been cut off becomes zeros, as if that had happened before the write, and is damage like any other.
+func (s *Store) restore(a *appender, keep, size uint32) error {
 	path := s.logs.join(a.segment.name())
-	s.report(fmt.Errorf("%s was deleted or replaced while in use, and is being written again: %w", path, ErrDamaged))
+	s.report(fmt.Errorf("%s was cut short, deleted or replaced while in use, and is being written again: %w", path, ErrDamaged))
 	if size > 0 {
 		// It may be another segment, which the next start will give its own name.
 		if err := s.logs.fs.Rename(path, path+displacedSuffix); err != nil {
 			return err
 		}
 	}
-	file, err := durable.Restore(s.logs.fs, path, a.file, int64(a.size))
+	file, err := durable.Restore(s.logs.fs, path, zeroPadded{a.file}, int64(keep))
 	if err != nil {
 		return err
 	}
 	a.file.Close() // already synced
-	a.file = file
+	a.file, a.size = file, keep
 	s.logs.closeFiles()
 	return nil
+}
+
+// zeroPadded is a file with no end.
+type zeroPadded struct{ file io.ReaderAt }
+
+func (z zeroPadded) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := z.file.ReadAt(p, offset)
+	if errors.Is(err, io.EOF) {
+		clear(p[n:])
+		return len(p), nil
+	}
+	return n, err
 }
 
 // Body reads a body, or fails with ErrNotFound or ErrDamaged.

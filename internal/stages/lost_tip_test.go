@@ -1,0 +1,78 @@
+package stages_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+func TestARestartDoesNotForgetThatARetiredKeyTookTheTip(t *testing.T) {
+	n, head, _ := stopped(t, 3, 3)
+	n.stop()
+	n.mustBoot() // which begins a new log
+	head = n.world.grow(head, 5, signedAt(-time.Second))
+	n.push(head.after(3)...)
+	n.wantHead(head)
+	n.cutPowerAndLose(n.newestLog())
+	n.rotateAt(8)
+	for range 3 {
+		n.mustBoot()
+		n.mustNotAnswerBelow(head.parent)
+		n.pass(time.Minute)
+		n.fs = n.snapshotOfDisk()
+	}
+}
+
+// Renaming a directory moves no change time inside it, so the older one has its proof.
+func TestADamagedDirectoryThatIsRenamedBackHearsItsPeers(t *testing.T) {
+	n, tip, older := stopped(t, 2, 8)
+	n.fs, n.config.KnowsPeers = older, hasBootstraps
+	n.cutPowerAndLose("blocks/FORMAT")
+	for range 2 {
+		n.mustBoot()
+		n.mustNotAnswerBelow(tip)
+		n.pass(time.Minute)
+		n.fs = n.snapshotOfDisk()
+	}
+	n.mustBoot()
+	n.mustNotAnswerBelow(tip)
+	n.Heard()
+	n.announce(tip.at(4)) // a liar comes first
+	n.pass(10 * time.Second)
+	n.announce(tip)
+	n.pass(10 * time.Second)
+	n.wantMode(stages.Live)
+}
+
+func TestATipThatANewRuleRefusesLeavesItsAncestorsAsAFloor(t *testing.T) {
+	for name, lose := range map[string]func(n *node, head *block){
+		"a payload":      func(n *node, head *block) { n.spoil("blocks", head.at(6).Diff.Bytes()) },
+		"a header":       func(n *node, head *block) { n.spoil("blocks", head.at(6).Header.Encode()) },
+		"its parent":     func(n *node, head *block) { n.spoil("blocks", head.at(7).Header.Encode()) },
+		"the newest log": func(n *node, _ *block) { n.lose(n.newestLog()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, head, _ := stopped(t, 3, 8)
+			n.cutPowerAndLose()
+			lose(n, head)
+			n.config.Rule, n.config.RuleName = notAtHeight(8), "new"
+			n.withheld[head.at(6).ref()], n.withheld[head.at(7).ref()] = true, true
+			for range 3 {
+				n.mustBoot()
+				n.mustNotAnswerBelow(head.parent)
+				n.announce(head.at(5))
+				_, _ = n.OfferBlock(head.Block) // the rule may refuse it at once
+				n.pass(time.Minute)
+				n.fs = n.snapshotOfDisk()
+			}
+			clear(n.withheld)
+			n.announce(head.parent)
+			n.config.Rule, n.config.RuleName = anyBlock{}, "mended"
+			n.mustBoot()
+			n.pass(time.Second)
+			n.announceNewBlock(head)
+			n.wantMode(stages.Live)
+		})
+	}
+}
