@@ -2,6 +2,7 @@
 
 **Partly open.** A node that has lost data, and also the record of its former head, waits for a block that was signed since its start. If it hears no honest peer, it can be given one that is below its former head.
 That takes a clock that is behind in a way that no file shows, or a sequencer that has signed a lighter branch. [What is left](#what-is-left) says why only an operator could close that.
+A damaged older directory that is renamed back can also answer too low, if no honest peer supplies the later blocks.
 An older copy of `blocks.tail` no longer does it: [the stamps](#the-stamps) replaced most of the waits that the earlier sections describe.
 
 ## How it showed
@@ -193,7 +194,7 @@ The outside check's `state-files` damaged a fresh copy, and wanted answers with 
 
 **Cost.** `blocks/` has format 6. A commit that moves the tip is three fsyncs, not two, and waits for the next tick of the clock if the last but one was in the same. The simulator still charges two.
 On a stopped chain, a node that has found a loss and has no proof needs `tessel db unwind`, where it used to come back, rightly or not. One whose files were dated by a clock that was far ahead needs it on a running chain too.
-In return a damaged node with its proof no longer listens for 4 to 16 s.
+In return a damaged node with its proof no longer listened for 4 to 16 s, until [B483](B483-directory-renamed-back.md) brought that back.
 
 ## What is left
 
@@ -207,6 +208,9 @@ In each, another node has the same files, with the same times, and gets the same
 so no message can prove that it is recent, or that nothing better exists. The two must act alike. If both refuse, then no node that has lost its record ever answers again without its operator, even on a running chain with honest peers.
 The outside check and the audit count that as a broken promise (P26, P39 and P41), and it would meet every damaged copy, where the wrong answer needs four faults at once. So both answer.
 Waiting for a bootstrap as well would only narrow the case, and would have one honest peer no longer be enough.
+
+An older directory that is renamed back has its proof, as nothing in it can show that its node has since run elsewhere. If it is damaged, the node hears its peers out, and answers too low if no honest one has supplied the later blocks by then.
+`TestBugADamagedDirectoryThatIsRenamedBack…` is expected to fail. To refuse there, every damaged node would need a new block, and would be held by any header that nobody supplies.
 
 ## Review of the stamps
 
@@ -226,4 +230,4 @@ Nor was one in 170 losses on a stopped chain, after kills of which 60 came at a 
 **The changed tests** were read. None allows an answer that it forbade. Those that now give a new block, or have a copy answer first, no longer ask a damaged copy to come back on a stopped chain, which is the cost that is stated above.
 
 **Since that review.** The first, second and last cases are fixed: [B361](B361-final-ancestors-of-a-lost-tip.md), [B362](B362-retired-tip-left-no-floor.md) and [B363](B363-wait-that-came-back.md). The fourth is [B364](B364-clock-that-was-ahead.md), which is open.
-The third is open too, and has no test yet. Nothing in a directory can show that its node has since run elsewhere. Listening to the peers after every loss would narrow it again, and was not tried.
+For the third, [B483](B483-directory-renamed-back.md), a node again listens to its peers after every loss, which narrows it as told under [what is left](#what-is-left).

@@ -29,3 +29,4 @@ A tester who did not write the fix found it incomplete, on real processes. In th
 The fix's test gives the node no headers, and so misses that.
 
 If the state is kept, the same unwind leaves it above the floor. The node then reaches block 60 and waits for a new block, until it is unwound again.
+Both are [B491](B491-unwind-left-no-floor.md), which is fixed.

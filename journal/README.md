@@ -254,6 +254,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B364](B364-clock-that-was-ahead.md) | A clock that was once ahead keeps a damaged copy refusing | **open** |
 | [B365](B365-new-rule-and-a-lost-header.md) | A new rule and a lost header left a damaged node without a floor | fixed |
 | [B366](B366-log-cut-amid-a-commit.md) | A node stopped if its open log was cut short amid a commit | fixed |
+| [B367](B367-state-on-a-branch-that-lost.md) | A state on a longer branch that had lost made a damaged node wait for a new block | fixed |
 | [B483](B483-directory-renamed-back.md) | A damaged directory that was renamed back answered without hearing its peers | fixed |
 | [B486](B486-restart-after-a-retired-tip.md) | A restart forgot that a retired key had taken a damaged node's tip | fixed |
 | [B491](B491-unwind-left-no-floor.md) | After a loss, `tessel db unwind` let a node answer below finality | fixed |

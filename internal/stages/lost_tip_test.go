@@ -76,3 +76,20 @@ func TestATipThatANewRuleRefusesLeavesItsAncestorsAsAFloor(t *testing.T) {
 		})
 	}
 }
+
+func TestAStateOnALongerBranchThatHasLostDoesNotLoseAProvenTip(t *testing.T) {
+	n, old, _ := stopped(t, 18, 18)
+	first := n.newestLog()
+	n.stop()
+	n.mustBoot()
+	final := n.world.grow(old.at(12), 3, signedAt(-2*time.Second), heavier(100))
+	n.announce(final)
+	n.pass(time.Second)
+	n.wantHead(final)
+	n.cutPowerAndLose(first)
+	n.mustBoot()
+	n.mustNotAnswerBelow(final)
+	n.announce(final)
+	n.pass(time.Minute)
+	n.wantMode(stages.Live)
+}

@@ -42,6 +42,7 @@ type floor struct {
 	lost       bool          // see blockstore.TipLost
 	clockWasMs int64         // see blockstore.Progress
 	accepted   uint64        // likewise
+	highest    uint64        // the HighestTip at the start
 	states     []chain.Ref   // see blockstore.Progress.LostStates
 	found      []chain.Ref   // given to FoundState while no loss was known
 	shown      *chain.Header // the best header that was known when the hearing ended; may be nil
@@ -53,7 +54,7 @@ type floor struct {
 func newFloor(p blockstore.Progress) floor {
 	contested := p.Doubt.Has(blockstore.Contested)
 	lost := p.Doubt.Has(blockstore.TipLost) || (p.Doubt.Has(blockstore.Lowered) && p.Accepted == 0)
-	return floor{atStart: p.Tip, tip: p.Tip, contested: [2]bool{contested, contested}, clockWasMs: p.ClockWasMs, accepted: p.Accepted,
+	return floor{atStart: p.Tip, tip: p.Tip, contested: [2]bool{contested, contested}, clockWasMs: p.ClockWasMs, accepted: p.Accepted, highest: p.HighestTip,
 		damaged: lost || p.Doubt.Has(blockstore.Damaged), unproven: p.Doubt.Has(blockstore.Unproven), lost: lost}
 }
 
@@ -184,6 +185,7 @@ func (m *Monitor) FoundState(at chain.Ref) {
 	case m.tipIsLost() || at.Height <= max(m.finality.Runs()[0].Last, f.accepted):
 	case f.atStart != nil && f.atStart.Ref() == at:
 	case n != nil && (n.Ready() || n.Dead()):
+	case f.atStart != nil && n == nil && f.atStart.Height < at.Height && at.Height <= f.highest: // the proven record has been there, and left
 	case f.atStart == nil || (n == nil && at.Height > f.atStart.Height):
 		m.LoseFloor()
 	case !slices.Contains(f.states, at):
