@@ -15,7 +15,7 @@ A proven record also says how high any tip has been. A state that is no higher i
 
 ## Tests
 
-`TestAStateOnALongerBranchThatHasLostDoesNotLoseAProvenTip` fails without the fix.
+`TestAStateOnALongerBranchThatHasLostDoesNotLoseAProvenTip` fails without the fix. With it the audit passed on that seed, and on 24504 and 36502.
 
 ## Cost
 
