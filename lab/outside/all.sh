@@ -26,6 +26,6 @@ job() {
 export -f job
 
 : >"$out/summary"
-awk -v only="${5:-.}" '/^[a-z]/ { if ($1 ~ only) print n + 0, $0; n++ }' "$here/jobs.txt" | xargs -r -P "$3" -L 1 bash -c 'job "$@"' job
+awk -v only="${5:-.}" -v full="${FULL:-}" '/^[a-z]/ { if (full) gsub(/ --(seconds|history|size) [0-9]+/, ""); if ($1 ~ only) print n + 0, $0; n++ }' "$here/jobs.txt" | xargs -r -P "$3" -L 1 bash -c 'job "$@"' job
 echo "$(grep -c ^pass "$out/summary") of $(wc -l <"$out/summary") passed; the output, and the logs of those that failed, are in $out"
 [ -s "$out/summary" ] && ! grep -q ^FAIL "$out/summary"

@@ -5,6 +5,7 @@ from record import short
 from rig import GONE, RPC_PORT, background, hexed, request, subscription
 
 HOT, KEYS, LARGE = [b"h%d" % i for i in range(12)], [b"k%d" % i for i in range(12000)], [b"L%d" % i for i in range(100)]
+FOLLOWERS = 7
 FILTERS = [{}, {"prefixes": [hexed(b"h"), hexed(b"k1")]}, {"keys": [hexed(k) for k in HOT[:3] + KEYS[:200] + LARGE[:5]]}]
 PATIENCE = 25  # seconds for a reply
 
@@ -116,16 +117,17 @@ def hear_heads(record, name, ip):
 
 
 def follow(record, id, callers, genesis, rand):
-    """Follows the changes from block 0, on one node after another, as docs/rpc.md says to."""
+    """Follows the changes from block 0, on one node after another, as docs/rpc.md says to. The last follower names no final block."""
+    named = id < FOLLOWERS - 1
     applied, final, selected = [genesis], {"height": 0, "hash": genesis}, FILTERS[id % len(FILTERS)]
     while True:
         caller, slow = rand.choice(callers), rand.random() < 0.2
         began, leave, after = time.time(), time.time() + 6 * rand.random(), applied[::-1][:4095] + applied[:len(applied) > 4095]
         with contextlib.suppress(*GONE):
             before = caller.status()
-            with contextlib.closing(subscription(caller.http.host, {"topic": "changes", "after": after, "finalized": final} | selected, 3)) as events:
+            with contextlib.closing(subscription(caller.http.host, {"topic": "changes", "after": after} | ({"finalized": final} if named else {}) | selected, 3)) as events:
                 error = next(events).get("error")
-                record("resume", node=caller.name, t0=began, follower=id, filter=selected, after=after, error=error, before=before, status=error and caller.status())
+                record("resume", node=caller.name, t0=began, follower=id, filter=selected, after=after, named=named, error=error, before=before, status=error and caller.status())
                 for n in () if error else events:
                     if "error" in n:
                         record("change", node=caller.name, t0=began, follower=id, error=n["error"])
@@ -153,7 +155,7 @@ def run(record, share, shares, nodes, genesis, args, stop):
     for name, ip in list(nodes.items())[share::shares]:
         background(ask, Caller(record, name, ip), seeded(name), 1 / args.rate)
         background(hear_heads, record, name, ip)
-    for id in range(share, 6, shares):
+    for id in range(share, FOLLOWERS, shares):
         background(follow, record, id, everywhere(), genesis, seeded("follower", id))
     background(roam, everywhere(), seeded("roamer", share))
     stop.wait()

@@ -34,6 +34,11 @@ def lost_its_record(s):
     return s["state"] == "syncing" and bool(re.search("lost data and the record of its former head; if the chain has stopped.*db unwind", s.get("reason", "")))
 
 
+def came_late(b, lacked_at, flags):
+    """The node still lacked the block when that was older than its --max-head-age of 3 s, so that block could not end its wait (P24, P72)."""
+    return flags["max_head_age"] == "3s" and lacked_at > b.time / 1000 + 3
+
+
 def awaits_a_header(s):
     return s["state"] == "syncing" and "which it may have reached before it lost data" in s.get("reason", "")
 
@@ -53,6 +58,7 @@ def latest(timed, before):
 class Disk:
     def __init__(self):
         self.damage, self.checkpoints, self.floors = [], [], []
+        self.doubts = []  # (time, whether it alone can cost the record of the former head) of each harm or copy since the node was last live
 
     def floor(self, before):
         i = bisect.bisect_left(self.floors, before, key=lambda f: f.t)
@@ -62,7 +68,7 @@ class Disk:
 class Life:
     def __init__(self, event, disk):
         self.began, self.flags, self.disk, self.signals = event["t"], event["flags"], disk, []
-        self.powerless, self.fresh, self.heads, self.answered = False, None, {}, None
+        self.powerless, self.fresh, self.heads, self.answered, self.live_since = False, None, {}, None, None
         self.max_age, self.history = int(self.flags["max_head_age"][:-1]), self.flags["history"]
 
 
@@ -167,6 +173,8 @@ class Judge:
             disk.damage, disk.floors = disk.damage + ["torn copy"], []
         else:
             self.disks[node] = self.copies.pop(node) if how == "old" else Disk()
+        if how in ("damage", "torn", "old"):
+            self.disks[node].doubts = self.disks[node].doubts + [(e["t"], how != "damage" or "stamp" in e["file"])]
 
     def on_signal(self, e):
         self.life(e).signals.append((e["signal"], e["t"]))
@@ -226,10 +234,18 @@ class Judge:
     def on_wind(self, e):
         self.calm = False
 
+    def may_have_lost_its_record(self, disk):
+        """One harm to a node's own directory leaves the record, unless that may name a block which is ruled out. See docs/storage.md."""
+        floor = disk.floors[-1] if disk.floors else None
+        contested = any(b.valid and not compatible(b, self.final) and not (floor and floor.live and floor.live.beats(b)) for b in self.blocks.values())
+        return disk.damage and (len(disk.doubts) > 1 or any(alone for _, alone in disk.doubts) or contested)
+
     def on_reach(self, e):
         s, goal, life = e["status"], self.block(e["goal"]), self.lives[e["node"]][-1]
         head = s and self.block(s["head"])
-        excused = s and self.calm and life.disk.damage and lost_its_record(s)
+        late = e.get("lacked_at") and came_late(goal, e["lacked_at"], life.flags)
+        excused = s and (self.calm or late) and lost_its_record(s) and self.may_have_lost_its_record(life.disk)
+        self.counts["blocks too late to end a wait"] += bool(excused and late)
         there = s and reaches(head, goal, self.final) and (excused or serving(s, head, life.flags, life.began, self.calm))
         self.counts["waits for a block after a loss"] += bool(excused)
         story = "goal", goal.height, s, life.flags, life.disk.damage[-4:]
@@ -278,6 +294,9 @@ class Judge:
         life.answered = life.answered or e["t"]
         self.expect(s["state"] != "halted" or life.powerless, "P38 halted without cause", s)
         disk, floor = life.disk, life.disk.floor(e["t0"])
+        life.live_since = life.live_since or live and e["t"]
+        if live and disk.doubts and e["t0"] > life.live_since + 5:  # by now it has saved that it has answered
+            disk.doubts = [doubt for doubt in disk.doubts if doubt[0] > life.began]
         self.expect(base is self.genesis or any(disk.checkpoints), "P7 base without a checkpoint", s)
         if all(disk.checkpoints) and head.height and not disk.damage:
             self.expect(base.height >= min(c.height for c in disk.checkpoints), "P7 base below the checkpoint", s)
@@ -431,6 +450,8 @@ class Judge:
     def on_resume(self, e):
         f = self.followers.setdefault(e["follower"], {"at": self.genesis, "final": self.genesis})
         f["filter"], f["after"] = e["filter"], [self.block(h) for h in e["after"]]
+        if not e.get("named", True):  # only what this node says binds it
+            f["final"] = self.genesis
         code = e["error"] and e["error"]["code"]
         self.counts["resumptions" + f" refused with {code}" * bool(code)] += 1
         self.expect(code in (None, NOT_LIVE, PRUNED, OVER_LIMIT), "P30 error code", e["error"])

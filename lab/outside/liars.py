@@ -321,7 +321,7 @@ def slow_relay(net, args):
 
 @scenario
 def slow_askers(net, args):
-    """Eighty peers each take a block of 500 KB at 128 kbit/s, and ping every 2 s. None may be dropped, and all must get it (P47, P83)."""
+    """Eighty peers each take a block of 500 KB at 128 kbit/s, and ping every 5 s. None may be dropped, and all must get it (P47, P83)."""
     ask_slowly(net, 80, pings=True)
 
 
@@ -339,10 +339,10 @@ def ask_slowly(net, count, pings):
         if not (peer := joined(net, net.source, i, rate=16000)):
             return counts.update(["not admitted"])
         id, reply = peer.request(GET_PAYLOADS, {2: {1: 1, 2: b.hash, 4: True}, 3: True}), None
-        for _ in range(75):
+        for _ in range(30):
             with contextlib.suppress(OSError):
                 pings and peer.send(PING, {1: 1})
-                if (reply := peer.reply(id, 2)) and reply[0] == REFUSAL:
+                if (reply := peer.reply(id, 5)) and reply[0] == REFUSAL:
                     time.sleep(1)
                     id = peer.request(GET_PAYLOADS, {2: {1: 1, 2: b.hash, 4: True}, 3: True})
                 elif reply or peer.closed.is_set():

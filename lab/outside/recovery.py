@@ -63,15 +63,17 @@ def state_files(net, args):
     at(node, tip)
     node.stop(signal.SIGTERM)
     keys = [k for k, _ in model.entries(tip.tree)]
-    for pattern, how in itertools.product(["checkpoint", "checkpoint.spare", "*.tree", "*.undo"], ["delete", "truncate", "flips"]):
-        twin, what, head = copy_of(node, f"twin{len(net.nodes)}"), f"{how} {pattern}", tip
-        at(twin.start(), tip)  # a copy has no proof of its former head until it has answered
-        twin.stop(signal.SIGTERM)
-        twin.news()
-        expect(at(twin.start(), tip) and answer(twin), "P15 a sound copy does not answer", twin.brief())  # the copy is now its own directory
-        twin.stop(signal.SIGTERM)
+    for pattern, how, own in itertools.product(["checkpoint", "checkpoint.spare", "*.tree", "*.undo"], ["delete", "truncate", "flips"], [True, False]):
+        twin, what, head = copy_of(node, f"twin{len(net.nodes)}"), f"{how} {pattern}" + " of a copy" * (not own), tip
+        if own:  # a copy has no proof of its former head until it has answered
+            expect(at(twin.start(), tip) and answer(twin), "P15 a sound copy does not answer", twin.brief())
+            twin.stop(signal.SIGTERM)
+            twin.news()
         spoil(path := largest(twin, "state/" + pattern), how)
         twin.start().until(30, bool)
+        if not own and "checkpoint" in pattern:  # it may wait for one block (P80)
+            expect(not (a := answer(twin)) or a["height"] >= 80, "P72 answered below its former head", what)
+            head = feed(net, twin, head, tick, 1)
         for _ in range(120):
             answers = [answer(twin, keys[i:i + 1000]) for i in range(0, len(keys), 1000)]
             expect(all(a["height"] >= 80 for a in answers if a), "P72 answered below its former head", what)

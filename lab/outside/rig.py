@@ -295,7 +295,8 @@ class Node:
         if self.saved and self.net.may_be_final(self.head) and any(s["saved"][k] < v for k, v in self.saved.items()):
             violation("saved-fell", self.name, self.saved, s)
         self.head, self.final, self.base = head, final, s["base"]
-        self.saved = {k: min(v, self.net.final.height - self.net.lag, *self.net.dead_forks) if self.net.forks else v for k, v in s["saved"].items()}  # no reorg can lower these
+        open_forks = [fork for fork in self.net.dead_forks if fork >= final.height]  # the node's own finality rules out the rest
+        self.saved = {k: min(v, self.net.final.height - self.net.lag, *open_forks) if self.net.forks else v for k, v in s["saved"].items()}  # no reorg can lower these
         return s
 
     def judge_state(self, keys, at="latest", proof=False):

@@ -112,26 +112,28 @@ class Node:
             time.sleep(0.02)
         return self.up()
 
-    def reach(self, still=False):
+    def reach(self, still=False, may_be_late=False):
         """Waits until the node is at the present tip or a better one. While the chain is still, that is the tip with its finality and no gaps."""
         began, chain, s = time.time(), self.storm.chain, None
         goal = chain.tip
         self.start()
-        self.awaits_block = False
+        self.awaits_block, lacked_at = False, 0
         while not self.stuck and self.opened():
+            asked = time.time()
             if (s := self.status()) and (head := chain.signer.blocks.get(s["head"]["hash"])):
+                lacked_at = asked if may_be_late and head is not goal else lacked_at
                 settled = head is goal and s["finalized"]["hash"] == hexed(chain.final.hash) and not s.get("gaps")
                 if settled if still else judge.reaches(head, goal, chain.final):
-                    self.awaits_block = self.storm.calm.is_set() and judge.lost_its_record(s)
+                    self.awaits_block = (self.storm.calm.is_set() or judge.came_late(goal, lacked_at, self.flags)) and judge.lost_its_record(s)
                     if self.awaits_block or judge.serving(s, head, self.flags, self.began, self.storm.calm.is_set()):
                         break
                     if judge.awaits_a_header(s) and time.time() > began + (20 if self.storm.failed else TIP_LIMIT - 1):
                         self.storm.failed = True  # the judge fails this, but the storm can go on, and need not wait so long again
                         break
             self.stuck = time.time() > began + TIP_LIMIT  # it is then left as it is, for whoever looks into that
-            time.sleep(0.1)
+            time.sleep(0.005 if may_be_late else 0.1)
         if s or not self.stuck:
-            self.record("reach", t0=began, goal=hexed(goal.hash), still=still, status=s)
+            self.record("reach", t0=began, goal=hexed(goal.hash), still=still, status=s, lacked_at=lacked_at)
 
     def submit(self, path, data):
         with contextlib.closing(http.client.HTTPConnection(self.ip, SUBMIT_PORT, timeout=30 if self is self.storm.source else 0.3)) as c:
@@ -548,11 +550,12 @@ class Storm:
         for thread in threads:
             thread.join()
         self.all(lambda node: node.reach(still=True))
-        if waiting := [node for node in self.nodes if node.awaits_block]:  # one block must end that wait (P80)
-            self.calm.clear()
-            self.record("wind")
-            self.chain.extend()
-            self.all(lambda node: node in waiting and node.reach(still=True))
+        for may_be_late in (True, False):  # one block must end that wait (P80); if it came too late to count (P24), the next must
+            if waiting := [node for node in self.nodes if node.awaits_block]:
+                self.calm.clear()
+                self.record("wind")
+                self.chain.extend()
+                self.all(lambda node: node in waiting and node.reach(still=True, may_be_late=may_be_late))
 
     def read_every_key(self, node):
         keys = [hexed(k) for k in clients.HOT + clients.KEYS]
