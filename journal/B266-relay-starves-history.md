@@ -37,3 +37,11 @@ One rule, which uses no estimate and overrules all others (`fetch/choke.go`). A 
 
 A node that has waited 20 s for a block may then fetch for 16 minutes, and relays nothing meanwhile. With tiny blocks that holds for a wide link too, which gets no chance to show its width.
 Peers can bring that about only if no other supplies the block. On a link that really is too thin, each return to the relay puts the node behind again, for about half a minute or more. No format or protocol has changed.
+
+## Review
+
+A tester who did not write the fix stalled whole networks of real processes for 30 s, once for each case, and saw no promise broken. Of six nodes on loopback, none left the relay when the signer paused or all were frozen.
+
+They do leave together if one caller of each announces a signed block that nobody has yet, and does not answer. With tiny blocks all six were still out 150 s later; before the fix none left. With blocks of 200 KB they were back within 20 s of the stall's end.
+Sixteen nodes with 8.1 Mbit/s down, 1.4 up and a chain of 0.5 all left too, and were still out 80 s later, so that cost is not confined to tiny blocks. Without the announcement none left.
+They stayed within 0.2 s of the tip by fetching, but each was next to the source, which had room for all. A large network that leaves as a whole was not tried.

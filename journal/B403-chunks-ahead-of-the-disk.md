@@ -39,3 +39,9 @@ The first three rows were run with the first part alone. With a certificate for 
 ## Cost
 
 Up to 128 headers may be unsaved for one commit longer before downloads pause. No format or protocol has changed.
+
+## Review
+
+A tester who did not write the fix ran three more cases on real processes, once each, with a certificate for every block. With blocks of 0.1 s and fsyncs of 1 s the node was live after 63 s.
+With a state of 45 MB, `--memory 64MiB`, relayed blocks of 2 s and fsyncs of 700 ms it took 95 s. With blocks of 2 s and fsyncs of 2 s it got the state,
+but was still `syncing` after 300 s, five blocks behind the tip. Whether so slow a disk could ever be live was not looked into.

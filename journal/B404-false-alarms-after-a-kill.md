@@ -27,3 +27,8 @@ Both first cases were run again, and raise no alarm. The kill of the first had t
 ## Cost
 
 One more sync of a directory at the end of a skip, and one more write of the tail file in the first start. No format has changed.
+
+## Review
+
+A tester who did not write the fix found no fault on real processes. Two kills amid the deletion of `state/discarded/` raised no alarm, `db stats` and `db check` left what remained of it in place, and the next start removed it.
+Thirty new directories, each killed once or twice at a random moment of its first start with fsyncs slowed, all went live with no report of damage or loss. No power cut was tried.

@@ -32,3 +32,11 @@ The first case was run again, once with the retired key going on and once withou
 
 A liar that claims other keys can have one bad signature checked for each identity and minute, with no strike against its host.
 A refused peer now costs a hello as well as a handshake. [The specification](../docs/protocol/peers.md) has the rule; no message has changed.
+
+## Review
+
+A tester who did not write the fix could not break it on real processes. The first case held with the retired key going on. In two more runs five nodes took the new file one by one, some with a second kill just after,
+while both keys signed and 6 or 3,000 retired blocks were on their disks. Nobody was banned, each node recovered within 1.5 s, and none gave a caller a retired header just after its start.
+
+The replaced test was wrong: its peer did only what an honest late node does. The new ones keep its other two checks, and both defences fail their tests when they are taken out.
+By reading, "at once" holds only if the peer calls. The node that refused it does not dial it for the rest of the minute.
