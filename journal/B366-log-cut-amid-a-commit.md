@@ -14,7 +14,7 @@ The copy takes what came before the batch, with zeros for what is gone, and the 
 
 ## Tests
 
-`TestALogThatIsCutShortAmidACommitKeepsThatCommit` cuts a real file at the fsync, and fails without the fix. A storm meets that moment only by chance, so none was run for it.
+`TestALogThatIsCutShortAmidACommitKeepsThatCommit` cuts a real file at the fsync, and fails without the fix. The storm of that seed then broke no promise, but it meets that moment only by chance.
 
 ## Cost
 
