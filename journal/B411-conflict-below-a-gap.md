@@ -25,3 +25,5 @@ An old certificate can cause a read of one header there, under the same bound as
 A tester who did not write the fix showed on real processes that a node which has skipped now halts on a rival of a block inside the run below its gap, or at the end of that run, from a peer or from its signer. It stayed halted after a kill, and with a higher checkpoint.
 
 It stays live in three cases. A peer's certificate for a rival of a block in the gap is dropped, and so is not compared when an archive has filled the gap (4 runs of 4). A node with `--history 5` has forgotten the earlier run (1 run). And two certificates for one height below the starting point are not compared with each other (2 runs of 2).
+
+[B505](B505-conflict-below-the-first-run.md) takes these up.

@@ -28,3 +28,5 @@ The fix is not complete:
 
 - A block in the gap that added no weight was still served in 4 runs of 4, also by `changes` in the one that tried it, since nothing compares it with its parent.
 - An archive that held an invalid final block above its checkpoint logged nothing, accepted a certificate for that very block, and stayed live, in 4 runs of 4. P38 asks for a halt, and a node that had not skipped did halt.
+
+[B502](B502-header-in-a-gap.md) and [B503](B503-invalid-payload-up-to-the-base.md) take these up. The node now halts on such a block above its checkpoint.

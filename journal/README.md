@@ -290,3 +290,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B492](B492-halt-outlives-its-verdict.md) | A halt outlived the verdict that `db check --repair` had withdrawn | fixed |
 | [B493](B493-rival-at-the-checkpoint.md) | `db check` called a sound disk damaged if it had a rival of the checkpoint's header | fixed |
 | [B494](B494-doctor-missed-three-losses.md) | `tessel doctor` missed what the scrub had found, a lost `blocks.tail` and a lost `state/` | fixed |
+| [B501](B501-halt-lost-with-the-blocks.md) | A halted node that lost `blocks/` went live on the rival of a final block | fixed |
+| [B502](B502-header-in-a-gap.md) | A block in a gap was served though its header broke a rule | fixed |
+| [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | **partly open** |
+| [B504](B504-invalid-tip-in-recovery.md) | A reorg ended recovery below the former head if the saved tip was invalid | fixed |
+| [B505](B505-conflict-below-the-first-run.md) | Conflicting certificates below the first run were forgotten | **partly open** |

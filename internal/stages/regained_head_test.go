@@ -56,3 +56,29 @@ func TestAReorgDuringRecoveryDoesNotEndItBelowTheFormerHead(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveryRegainsTheFormerHeadIfTheSavedTipIsInvalid(t *testing.T) {
+	w, n, head := following(t, 40)
+	invalid := w.grow(head.at(20), 1, heavier(100), wrongRoot)
+	n.stuck[machine.Apply] = true
+	n.push(invalid)
+	n.pass(time.Second)
+	if tip := n.store.Progress().Tip; tip.Ref() != invalid.ref() {
+		t.Fatal("the saved tip is", tip.Ref())
+	}
+	n.fs = n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	n.plan.SpillBytes = 1 << 30
+	if err := n.open(); err != nil {
+		t.Fatal(err)
+	}
+	n.stuck[machine.Save] = true
+	rival := w.grow(head.at(20), 1, heavier(200))
+	n.push(rival)
+	if !n.recovered() {
+		t.Fatal("recovery waits for a block that has come since the start")
+	}
+	n.wantHead(head)
+	n.stuck[machine.Save] = false
+	n.pass(0)
+	n.wantHead(rival)
+}

@@ -136,6 +136,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 		history.Config{Blocks: config.History, ScrubBytesPerSecond: config.ScrubBytesPerSecond})
 	s.headers = headers.New(s.loop, store, s.tree, s.head, s.saver, s.window, s.finality, s.repairer)
 	s.payloads = payloads.New(s.loop, s.tree, s.head, s.saver, s.window, s.finality, s.repairer, s.headers, config.Rule)
+	s.repairer.JudgeWith(s.payloads.Check)
 	s.liveness = liveness.New(s.loop, s.tree, s.head, s.saver, s.finality, s.headers,
 		liveness.Config{MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart,
 			KnowsPeers: config.KnowsPeers, HeardEveryone: config.HeardEveryone})

@@ -150,11 +150,30 @@ func (a *Applier) target() *node {
 		return best
 	}
 	former := a.tree.Get(a.formerTip.Ref())
-	if former == nil || former == best || !former.Ready() || !former.Beats(at.Header) {
+	if former == nil || !former.Ready() { // the Tip need not have been judged, and the former head is then another block
+		former = a.bestSaved()
+	}
+	if former == best || !former.Beats(at.Header) {
 		return best
 	}
 	if path := forkchoice.Path(a.tree.Fork(former, best), best); len(takeWhile(path, isSaved)) < len(path) {
 		return former
+	}
+	return best
+}
+
+// bestSaved is the best block that the state can reach with saved blocks alone.
+func (a *Applier) bestSaved() *node {
+	at := a.head.Applied()
+	best := at
+	for _, tip := range a.tree.Tips() {
+		if !tip.Attached() || !tip.Beats(best.Header) {
+			continue
+		}
+		path := takeWhile(forkchoice.Path(a.tree.Fork(at, tip), tip), func(n *node) bool { return n.Ready() && isSaved(n) })
+		if len(path) > 0 && path[len(path)-1].Beats(best.Header) {
+			best = path[len(path)-1]
+		}
 	}
 	return best
 }

@@ -170,6 +170,13 @@ func (t *Tracker) KnownAt(height uint64) (_ chain.Hash, ok bool) {
 	return chain.Hash{}, false
 }
 
+// compareWithCertificate halts if the highest certificate names another block at the same height. No run need hold that height.
+func (t *Tracker) compareWithCertificate(c *chain.Certificate) {
+	if own := t.certificate; own != nil && own.Block.Height == c.Block.Height {
+		t.compare(claim{c.Block, c}, own.Block.Hash)
+	}
+}
+
 func (t *Tracker) compare(c claim, final chain.Hash) {
 	if c.block.Hash == final {
 		return

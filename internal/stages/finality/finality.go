@@ -56,6 +56,7 @@ type Tracker struct {
 	certificate *chain.Certificate
 	conflict    *chain.Certificate
 	halt        string
+	lostHalt    *chain.Ref    // see blockstore.Progress
 	haltSaved   saver.Barrier // all that led to the halt
 	lookups     int           // under way
 
@@ -71,9 +72,12 @@ type Tracker struct {
 // New starts from the saver's durable progress. Call Resume once the saved headers are in the tree.
 func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window, genesis chain.Hash) *Tracker {
 	p := sv.Durable()
+	if p.LostHalt != nil {
+		p.Halt = "it had halted before its blocks were lost or replaced, and the evidence went with them; check --checkpoint and the parent chain, and then start it on an empty directory"
+	}
 	return &Tracker{
 		loop: l, store: store, tree: tree, head: head, saver: sv, window: w, genesis: genesis, checkpoint: p.Checkpoint,
-		runs: slices.Clone(p.Final), earlier: p.Earlier, certificate: p.Certificate, conflict: p.Conflict, halt: p.Halt,
+		runs: slices.Clone(p.Final), earlier: p.Earlier, certificate: p.Certificate, conflict: p.Conflict, halt: p.Halt, lostHalt: p.LostHalt,
 	}
 }
 
@@ -95,6 +99,9 @@ func (t *Tracker) Resume() {
 			t.open = append(t.open, &openClaim{claim: claim{c.Block, c}})
 		}
 	}
+	if t.openConflict != nil {
+		t.compareWithCertificate(t.openConflict)
+	}
 	t.Check()
 }
 
@@ -115,7 +122,7 @@ func (t *Tracker) Record(p *blockstore.Progress) {
 	p.Earlier = t.earlier
 	p.Checkpoint = t.checkpoint
 	p.Certificate = t.certificate
-	p.Halt = t.halt
+	p.Halt, p.LostHalt = t.halt, t.lostHalt
 	p.Conflict = t.conflict
 	if t.conflict == nil && len(t.open) > 0 {
 		p.Conflict = t.openConflict
@@ -135,6 +142,7 @@ func (t *Tracker) offer(c *chain.Certificate, mayRead bool) bool {
 	if inside := t.finalize(claim{c.Block, c}); inside && mayRead {
 		t.lookUp(claim{c.Block, c}, func(bool) {})
 	}
+	t.compareWithCertificate(c)
 	higher := t.conflict == nil && (t.certificate == nil || c.Block.Height > t.certificate.Block.Height)
 	if higher {
 		t.certificate = c

@@ -24,11 +24,14 @@ type inspection struct {
 	maxBytes    int             // of payloads, after which it stops
 	start       uint64          // with kept, which payloads there should be
 	kept        blockstore.Retention
+	judge       func(*chain.Block) error // if set, it is given each payload that matches its header
 
 	readBytes    int
 	lowest       *chain.Header        // the one at first, unless lostHeaders is set
 	lostHeaders  *storage.LostHeaders // if set, nothing else was checked
 	lostPayloads []storage.LostPayload
+	invalid      chain.Ref        // the lowest block that judge has refused, or zero
+	verdict      error            // on that block
 	rewrites     []blockstore.Put // headers and marks that are lost on disk, but known without asking a peer
 	rivals       []chain.Ref      // saved blocks that the linking has shown not to be final
 }
@@ -135,12 +138,17 @@ func (in *inspection) check(store storage.Store, e blockstore.Entry) error {
 	if in.linking || h.Height <= in.start || !in.kept.Keeps(h.Height) {
 		return nil
 	}
-	_, err := storage.ReadBlock(store, h, blockstore.Payload)
+	b, err := storage.ReadBlock(store, h, blockstore.Payload)
 	var lost *storage.LostPayload
 	if errors.As(err, &lost) {
 		in.lostPayloads = append(in.lostPayloads, *lost)
 		return nil
 	}
 	in.readBytes += h.PayloadBytes()
+	if err == nil && in.judge != nil {
+		if verdict := in.judge(b); verdict != nil {
+			in.invalid, in.verdict = h.Ref(), verdict
+		}
+	}
 	return err
 }

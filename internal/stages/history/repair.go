@@ -30,6 +30,7 @@ const (
 type Repairer struct {
 	deps
 	history *History
+	check   func(*chain.Block) error // see JudgeWith
 
 	gaps     blockstore.Spans
 	next     uint64 // where the next step begins, if that is still in the gaps
@@ -42,6 +43,20 @@ type Repairer struct {
 
 	lookingAhead bool
 	reports      uint64
+}
+
+// JudgeWith sets the rules for blocks that fill a gap below the base, and so are never applied. Jobs call it.
+func (r *Repairer) JudgeWith(check func(*chain.Block) error) { r.check = check }
+
+// judge is the check for the blocks up to the base that the checkpoint does not vouch for.
+func (r *Repairer) judge() func(*chain.Block) error {
+	check, vouched, base := r.check, r.finality.Checkpoint().Height, r.history.base.Height
+	return func(b *chain.Block) error {
+		if height := b.Header.Height; check == nil || height <= vouched || height > base {
+			return nil
+		}
+		return check(b)
+	}
 }
 
 // Gaps lists the heights that have yet to be repaired.
@@ -121,7 +136,7 @@ func (r *Repairer) Step() {
 	if in == nil {
 		return
 	}
-	r.reading = true
+	r.reading, in.judge = true, r.judge()
 	r.inspect(in, func(valid bool) {
 		if !valid {
 			r.loop.After(time.Second, func() { r.reading = false })
@@ -189,6 +204,9 @@ func (r *Repairer) repairFrom(in *inspection) {
 			lost.First = max(lost.First, lost.Last+1-min(lost.Last, repairHeights))
 		}
 		r.headers = &lost
+	case in.verdict != nil: // it stays in the gap, so that a start under other terms judges it again
+		r.loop.Log.Error("a final block that was skipped is invalid", "block", in.invalid, "err", in.verdict)
+		r.finality.HaltOnInvalid(in.invalid)
 	case in.linking:
 		r.linkDown(in)
 	default:

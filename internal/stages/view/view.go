@@ -110,7 +110,39 @@ func (p *Picture) BlockAt(st storage.State, height uint64) (chain.Ref, error) {
 }
 
 // Header finds a header, or fails with ErrUnknown or ErrPruned.
-func (v *View) Header(at Selector) (*chain.Header, error) { return v.header(v.latest.Load(), at) }
+func (v *View) Header(at Selector) (*chain.Header, error) {
+	p := v.latest.Load()
+	h, err := v.header(p, at)
+	if err == nil {
+		err = v.checkHeader(p, h)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return h, nil
+}
+
+// checkHeader refuses a header below the base that breaks a rule, by itself or against its parent if the node has that.
+func (v *View) checkHeader(p *Picture, h *chain.Header) error {
+	if h.Height == 0 || h.Height >= p.Base.Height {
+		return nil
+	}
+	why := h.CheckLimits()
+	if parent, err := (Applied{v}).Parent(h); err == nil {
+		why = h.CheckParent(parent)
+	} else if !errors.Is(err, ErrPruned) && !storage.IsGone(err) {
+		return v.unknown(err)
+	}
+	return notServed(h, why)
+}
+
+// notServed is the error for a block that breaks a rule, or nil if it does not.
+func notServed(h *chain.Header, why error) error {
+	if why == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: block %s is not served: %v", ErrPruned, h.Ref(), why)
+}
 
 func (v *View) header(p *Picture, at Selector) (*chain.Header, error) {
 	if h := p.recentAt(at); h != nil {
@@ -190,10 +222,12 @@ func (v *View) Block(at Selector) (*chain.Block, error) {
 
 // ifValid refuses a block up to the base that breaks a rule. It may have filled a gap, and so never been applied.
 func (v *View) ifValid(p *Picture, b *chain.Block) (*chain.Block, error) {
-	if b.Header.Height <= p.Base.Height && v.check != nil {
-		if err := v.check(b); err != nil {
-			return nil, fmt.Errorf("%w: block %s is not served: %v", ErrPruned, b.Header.Ref(), err)
-		}
+	err := v.checkHeader(p, b.Header)
+	if err == nil && b.Header.Height <= p.Base.Height && v.check != nil {
+		err = notServed(b.Header, v.check(b))
+	}
+	if err != nil {
+		return nil, err
 	}
 	return b, nil
 }

@@ -22,6 +22,9 @@ type Progress struct {
 	Base        chain.Ref          // the block at which a state that was fetched was complete
 	// Halt says why the node has halted, if it has. It stands until the checkpoint, the rule or the keys change.
 	Halt string `json:",omitempty"`
+	// LostHalt is the checkpoint, or zero, under which the node had halted, if only the tail file knew of that. The
+	// evidence cannot be judged again, so the halt stands unless that checkpoint is taken back.
+	LostHalt *chain.Ref `json:",omitempty"`
 	// FetchedUnder is the checkpoint of that time, or Base if that had yet to be checked. It stands if none is configured.
 	FetchedUnder chain.Ref
 	// Earlier is runs below the first of Final, lowest first. A node that skips
@@ -131,6 +134,14 @@ func sameFloor(a, b Progress) bool {
 	same := func(a, b *chain.Certificate) bool { return bytes.Equal(encodeCertificate(a), encodeCertificate(b)) }
 	return refOf(a.Tip) == refOf(b.Tip) && a.Doubt == b.Doubt && a.ClockWasMs == b.ClockWasMs &&
 		same(a.Certificate, b.Certificate) && same(a.Conflict, b.Conflict)
+}
+
+// haltedUnder is nil unless the node has halted, and then its checkpoint at that time, or zero.
+func (p Progress) haltedUnder() *chain.Ref {
+	if p.LostHalt == nil && p.Halt != "" {
+		return &p.Checkpoint
+	}
+	return p.LostHalt
 }
 
 // HasKeysOf reports whether Keys are a genesis's.

@@ -21,7 +21,7 @@ import (
 
 // The manifest has no length for the active segment, so losing the end of that would look
 // like a crash in mid-write. The tail file has it, and those parts of the progress that
-// no loss may take back: the Tip and the certificates. It lies beside the store's directory,
+// no loss may take back: the Tip, the certificates and a halt. It lies beside the store's directory,
 // so that it also outlives the loss of all that, or its return from an older copy.
 //
 // It is overwritten and synced after each commit's own fsync and before the commit returns.
@@ -42,6 +42,7 @@ type tail struct {
 	clockWasMs            int64
 	tip                   *chain.Header
 	certificate, conflict *chain.Certificate
+	haltedUnder           *chain.Ref // see Progress.haltedUnder
 }
 
 // tailNumberBytes is the length of the first field. Another format has another.
@@ -74,8 +75,8 @@ func (f *tailFile) encodeSector(fields ...[]byte) []byte {
 	return binary.BigEndian.AppendUint32(data, f.sum(data))
 }
 
-// decodeSector returns the two fields of a sector, if it is sound.
-func (f *tailFile) decodeSector(sector []byte) (fields [2][]byte, ok bool) {
+// decodeSector returns the fields of a sector, if it is sound. Those that were not written are empty.
+func (f *tailFile) decodeSector(sector []byte) (fields [3][]byte, ok bool) {
 	data := sector[:sectorBytes-crc32.Size]
 	if f.sum(data) != binary.BigEndian.Uint32(sector[len(data):]) {
 		return fields, false
@@ -93,7 +94,21 @@ func (f *tailFile) encode(t tail) []byte {
 	numbers = be.AppendUint64(be.AppendUint64(append(numbers, byte(t.doubt)), uint64(t.stamp)), uint64(t.clockWasMs))
 	return slices.Concat(
 		f.encodeSector(numbers, encodeTip(t.tip)),
-		f.encodeSector(encodeCertificate(t.certificate), encodeCertificate(t.conflict)))
+		f.encodeSector(encodeCertificate(t.certificate), encodeCertificate(t.conflict), encodeRef(t.haltedUnder)))
+}
+
+func encodeRef(block *chain.Ref) []byte {
+	if block == nil {
+		return nil
+	}
+	return append(binary.BigEndian.AppendUint64(nil, block.Height), block.Hash[:]...)
+}
+
+func decodeRef(b []byte) *chain.Ref {
+	if len(b) == 0 {
+		return nil
+	}
+	return &chain.Ref{Height: binary.BigEndian.Uint64(b), Hash: chain.Hash(b[8:])}
 }
 
 // load returns nil if the file is missing or damaged.
@@ -114,6 +129,7 @@ func (f *tailFile) load() (*tail, error) {
 	t := &tail{salt: be.Uint32(numbers), doubt: Doubt(numbers[12])}
 	t.segment, t.offset = segment(be.Uint32(numbers[4:])), be.Uint32(numbers[8:])
 	t.stamp, t.clockWasMs = Stamp(be.Uint64(numbers[13:])), int64(be.Uint64(numbers[21:]))
+	t.haltedUnder = decodeRef(second[2])
 	var errs [3]error
 	t.tip, errs[0] = decodeTip(first[1])
 	t.certificate, errs[1] = decodeCertificate(second[0])
@@ -158,6 +174,7 @@ func (s *Store) writeTail() error {
 		end = place{segment: s.active.segment, offset: s.active.size}
 	}
 	t := tail{place: end, salt: s.logs.salt, doubt: p.Doubt, stamp: p.Stamp, clockWasMs: p.ClockWasMs, tip: p.Tip, certificate: p.Certificate, conflict: p.Conflict}
+	t.haltedUnder = p.haltedUnder()
 	return inOrder(func() error { return s.tail.save(t) }, s.stamps.retire)
 }
 
@@ -282,5 +299,8 @@ func (p *Progress) takeTail(t *tail) {
 	p.Stamp, p.ClockWasMs = t.stamp, max(p.ClockWasMs, t.clockWasMs)
 	if c := t.certificate; c != nil && (p.Certificate == nil || c.Block.Height > p.Certificate.Block.Height) {
 		p.Certificate = c
+	}
+	if t.haltedUnder != nil && (p.haltedUnder() == nil || *p.haltedUnder() != *t.haltedUnder) {
+		p.LostHalt = t.haltedUnder
 	}
 }

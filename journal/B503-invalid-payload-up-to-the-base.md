@@ -1,0 +1,25 @@
+# B503. A final block with an invalid payload, up to the base, did not halt the node
+
+**Partly open.** A node that fetches its state at a final block does not read that block's payload unless it needs it. If the sequencer signed an invalid block and finality named it, the node can take it as its head, and does not halt. A node without a `--checkpoint` checks every block.
+
+## How it showed
+
+Found by a tester of the fixes of B410 and B412, on real processes, against P38 and P1. An archive filled its gap with an invalid block above its checkpoint, and stayed live. And a new node took the state at a certified block whose body miscounted its writes, and answered with that as its head.
+
+## Cause
+
+Payloads that fill a gap were checked only for a client. A snapshot reads only those that it is rolled forward with, which is none if every chunk is of one block.
+
+## Fix
+
+The repairer applies every rule that needs no state to a block above the checkpoint and up to the base, before it takes it out of the gaps. If one fails, the node halts. The bytes have by then been matched with the final header's hashes, so damage cannot cause that. The block stays in the gap: a start under other terms is live until it has read it again, and then halts unless the new checkpoint vouches for it.
+
+The base of a new node is not fixed. It would have to wait for that payload, which a peer that has itself begun there does not have, or take its first chunks only above a block whose successors it can fetch. Neither has been tried.
+
+## Tests
+
+`stages.TestAnInvalidBlockThatFillsAGapAboveTheCheckpointHalts` fails without the fix. `TestABaseThatBreaksARuleDoesNotBecomeTheHead` is expected to fail.
+
+## Cost
+
+Each such block is parsed, and given to the embedder's rule, once more.
