@@ -26,4 +26,4 @@ If the node never gets a block that the state has, `Dir` must be removed. The me
 
 ## Cost
 
-An import with a journal writes undo for every block. That was not measured. `Config.Replayed` no longer hears again of journalled blocks that the state already has.
+An import with a journal writes undo for every block. That was not measured. The fix brought in [B541](B541-unheard-journalled-block.md).

@@ -295,3 +295,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | **partly open** |
 | [B504](B504-invalid-tip-in-recovery.md) | A reorg ended recovery below the former head if the saved tip was invalid | fixed |
 | [B505](B505-conflict-below-the-first-run.md) | Conflicting certificates below the first run were forgotten | **partly open** |
+| [B541](B541-unheard-journalled-block.md) | `Open` published a block whose `Seal` had failed, and did not tell the caller | fixed |

@@ -3,9 +3,12 @@ package sequencer_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
@@ -99,5 +102,33 @@ func TestAStandbysBlockStopsTheSigningThoughABranchThatWasLeftIsHeavier(t *testi
 			r.Errorf("it returned %v and %v", sealed, err)
 		}
 		r.wantNodeAt(standby.Block)
+	})
+}
+
+func TestOpenTellsOfABlockThatReachedTheJournalThoughSealFailed(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		var failing atomic.Bool
+		fs := r.journalled()
+		r.check(r.Close())
+		r.cfg.FS = errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing.Load() && op.Kind == errorfs.OpFileSync && op.Path == r.cfg.Journal {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		r.open()
+		head := r.sealBlocks(1)
+		failing.Store(true)
+		if sealed, err := r.sealEmpty(); sealed != nil || err == nil {
+			r.Fatalf("it returned %v and %v", sealed, err)
+		}
+		failing.Store(false)
+		r.check(r.Close())
+		var heard []chain.Ref
+		r.cfg.Replayed = func(b *chain.Block) { heard = append(heard, b.Header.Ref()) }
+		r.open()
+		if r.Head().ParentRef() != head.Ref() || len(heard) != 1 || heard[0] != r.Head().Ref() {
+			r.Errorf("the head has gone from %s to %s, and the caller has heard of %v", head.Ref(), r.Head().Ref(), heard)
+		}
 	})
 }

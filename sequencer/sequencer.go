@@ -200,8 +200,16 @@ func (s *Sequencer) catchUp(ctx context.Context) error {
 	}
 	s.state.Finalize(status.Finalized.Height)
 	for _, e := range unadopted {
-		if e.Height <= at.Height {
-			s.own = append(s.own, e.ParentRef())
+		if e.Height > at.Height {
+			break
+		}
+		s.own = append(s.own, e.ParentRef())
+		if s.cfg.Replayed != nil { // the state has it, but the caller may have been told that it failed
+			block, err := s.journal.block(e)
+			if err != nil {
+				return err
+			}
+			s.cfg.Replayed(block)
 		}
 	}
 	s.own = append(s.own, at)
