@@ -39,7 +39,7 @@ Tried, and dropped: waiting for only 1 s. The relay then never recovered, and on
 
 ## Cost
 
-Up to six liars can keep their slots by delivering a little all the time, if they have delivered more than others, and one of them can shield more (see the review). After a failure of the relay, some blocks come twice.
+Up to six liars can keep their slots by delivering a little all the time, if they have delivered more than others. After a failure of the relay, some blocks come twice.
 On 150 nodes with one seed, p99 went from 336 to 342 ms in `sybil-30`, from 392 to 397 in `sybil-90`, from 665 to 643 in `sybil-sleeper`, and from 875 to 848 in `attacks/drip`, whose limit of 800 is missed both times. That includes the fixes of B310, B325 and B326.
 
 ## Review
@@ -48,4 +48,4 @@ Someone who did not write the fix read it, and attacked the third rule among scr
 
 **One liar can shield other peers that fail.** Only the peer with the worst score is considered for dropping, and that one may now be exempt. A liar that delivered 1,000 bytes every 2 s, and failed every second,
 kept seven peers in their random slots for five minutes, though they delivered nothing and failed every 30 s. Without it, or before the fix, all seven went. So did peers that failed every 4 s.
-Eviction of inbound peers has the same form. The worst should be chosen from those that are failing.
+Eviction of inbound peers has the same form. That was [B532](B532-one-liar-shields-the-rest.md), which has since been fixed.

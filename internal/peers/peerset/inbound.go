@@ -234,7 +234,7 @@ func (in *inboundSlots) evict(now time.Time) {
 // and the most useful, and also win the lottery.
 func (in *inboundSlots) victim(now time.Time) *conn {
 	candidates := in.holders()
-	if worst := in.judge.worst(candidates); in.judge.failing(worst) {
+	if worst := in.judge.worstFailing(candidates); worst != nil {
 		return worst
 	}
 	// Defence: a crowded subnet evicts only itself.

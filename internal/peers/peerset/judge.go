@@ -133,6 +133,15 @@ func (j *judge) failing(c *conn) bool {
 	return j.board.Failing(j.ticked, &c.record) && !(j.table.churning(j.ticked) && j.hasSuppliedMost(c))
 }
 
+// worstFailing is nil if none is failing. The worst of all may be exempt, and must not shield the rest.
+func (j *judge) worstFailing(peers []*conn) *conn {
+	failing := slices.DeleteFunc(slices.Clone(peers), func(c *conn) bool { return !j.failing(c) })
+	if len(failing) == 0 {
+		return nil
+	}
+	return j.worst(failing)
+}
+
 // amongBestSuppliers reports that a peer still delivers, and has delivered more than all but a few that do.
 // Where most peers lie, honest ones cannot get all that they have granted, and so keep failing.
 func (j *judge) amongBestSuppliers(c *conn) bool {

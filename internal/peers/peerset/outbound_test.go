@@ -94,6 +94,48 @@ func TestOnlyTheBestFewSuppliersAreKeptThoughTheyFail(t *testing.T) {
 	}
 }
 
+// A liar delivers a little, and fails so often that its score is the worst. The others only fail.
+func TestASupplierThatFailsMostDoesNotShieldRandomPeersThatFail(t *testing.T) {
+	r, _ := settled(t)
+	untenured := r.inSlot(wire.ForRandom)[protectedSlots:]
+	liar, others := untenured[0], untenured[1:]
+	for second := range 300 {
+		if second%2 == 0 {
+			r.Served(liar.peer, 1000)
+		}
+		r.Failed(liar.peer, "withheld")
+		for _, x := range others {
+			if x.peer != nil && second%30 == 20 {
+				r.Failed(x.peer, "withheld")
+			}
+		}
+		r.run(time.Second)
+	}
+	if left := among(r.inSlot(wire.ForRandom), others); left > 0 {
+		t.Errorf("%d of them are left", left)
+	}
+}
+
+func TestASupplierThatFailsMostDoesNotShieldAnInboundPeerThatFails(t *testing.T) {
+	r, _ := full(t, Config{}, 1)
+	holders := r.inbound.holders()
+	liar, withholder := holders[0], holders[1]
+	for i := 0; i < 60 && !r.judge.failing(withholder); i++ {
+		r.Served(liar.Peer, 1000)
+		r.Failed(liar.Peer, "withheld")
+		if i >= 20 {
+			r.Failed(withholder.Peer, "withheld")
+		}
+		r.run(time.Second)
+	}
+	if r.judge.worst(holders) != liar || r.judge.failing(liar) || !r.judge.failing(withholder) {
+		t.Fatal("the liar is not both the worst and exempt, or the other is not failing")
+	}
+	if r.inbound.victim(r.now) != withholder {
+		t.Error("another would be evicted")
+	}
+}
+
 func TestMostRandomPeersAreOnesThatWouldKeepUsUnderSiege(t *testing.T) {
 	lucky := func(r *rig) (n int) {
 		for _, x := range r.inSlot(wire.ForRandom) {

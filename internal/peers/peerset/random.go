@@ -113,16 +113,16 @@ func (r *randomSlots) survey(now time.Time) (groups []uint64, affine int) {
 	return groups, affine
 }
 
-// review drops the worst peer if it fails, and otherwise now and then any.
+// review drops the worst of the peers that fail, and otherwise now and then any.
 func (r *randomSlots) review(now time.Time) {
 	holders := r.table.holders(wire.ForRandom)
 	if len(holders) <= r.slots.protected || !r.table.canReplace() {
 		return
 	}
 	// Defence: the oldest random peers keep theirs whatever their score.
-	worst := r.judge.worst(holders[r.slots.protected:])
+	worst := r.judge.worstFailing(holders[r.slots.protected:])
 	// Defence: failing peers lose their slots.
-	if r.judge.failing(worst) {
+	if worst != nil {
 		r.table.drop(worst, wire.ByeReplaced)
 		return
 	}
