@@ -1,6 +1,6 @@
 # B141. A crowd of peers that were asked can have a slow inbound peer dropped
 
-**Partly open.** The peer is no longer dropped, and one that sends 2 Mbit/s or more gets its blocks through after a wait of about a second for each hostile peer. It may have to wait again if full blocks are 5 s or more apart.
+**Partly open.** The peer is no longer dropped, and one that sends 2 Mbit/s or more gets its blocks through after a wait of about a second for each hostile peer. If it pauses between blocks, it needs 2.8 Mbit/s not to wait again.
 But about 100 hostile peers that have been asked, and send 70 Mbit/s, can have every full block of a slower *inbound* peer thrown away until its long turn comes, which may take hours.
 A node with no other supplier falls behind meanwhile. Pin a peer that can be dialled. See [short turns](#short-turns).
 
@@ -81,3 +81,13 @@ Someone who did not write them checked the changed tests, and found each as stri
 With a full block every 2 s it reached the tip after 257 s, and stayed. With one every 5 s it fell up to 32 s behind again, and with one every 15 s up to 64 s. It could be charged only for the time in which it holds an answer.
 
 A real node was attacked twice, by 130 inbound liars over TCP that left their answers unfinished. Its fetcher asked so few that they held at most 20 of 96 MiB, so no turn was needed. It reached the tip within 25 s of an honest inbound peer's start, and stayed there.
+
+## Pauses between blocks
+
+What a peer has earned now runs down only while it holds more than a stranger's reserve, and for one second after. Without that second, a crowd could save up, and take a newcomer's place again and again for an instant each.
+A full block earns 4 s, so a peer that pauses gains if it needs under 3 s for one, which is 2.8 Mbit/s by calculation.
+
+In the reviewer's case the peer now stays within 1 s of the tip once it is there, with a full block every 2, 5 or 15 s. The first wait is as long as it was, 97 to 253 s.
+`p2p.TestAQuickInboundPeerKeepsItsPlaceBetweenBlocks` fails without the change, and `p2p.TestWhatAPeerHasEarnedIsSpentByEvenTheBriefestHold` holds the extra second. All of this is unit tests on the budget alone.
+
+The cost is that a liar too can keep what it has earned, up to 16 s, for as long as it holds nothing.

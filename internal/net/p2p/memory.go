@@ -201,6 +201,7 @@ func (a *account) addLocked(held, answers int64) {
 func (a *account) change(bytes int64, now time.Time) {
 	before := a.held
 	a.held += bytes
+	a.shortTurn.noteHolding(now, a.held > strangerReserveBytes)
 	kept := float64(min(before, a.held)) / float64(max(before, a.held, 1))
 	a.since = now.Add(-time.Duration(kept * float64(now.Sub(a.since))))
 }

@@ -66,30 +66,50 @@ const (
 	shortTurnTime = 4 * time.Second
 	// The first leastEarned gives no claim, or a few small blocks could take a place from a peer that is nearly done.
 	leastEarned = shortTurnTime / 4
-	// maxEarned outlasts the longest rest that the fetcher gives a peer.
+	// maxEarned bounds what a peer can save up.
 	maxEarned = 4 * shortTurnTime
 )
 
 // shortTurn is an account's place in the queue for those. The budget's lock guards it.
 type shortTurn struct {
-	on          bool      // as of the last giveShortTurns
-	queuedAt    time.Time // when its last ended, or the account was opened
-	ends        time.Time // zero unless one has begun since
-	earnedUntil time.Time
+	on       bool      // as of the last giveShortTurns
+	queuedAt time.Time // when its last ended, or the account was opened
+	ends     time.Time // zero unless one has begun since
+
+	// What was earned runs down only while the account holds enough to need a place, since a peer at the tip has
+	// nothing to send between blocks. It goes on for leastEarned after, so that holding for an instant is not free.
+	earned    time.Duration // as of settledAt
+	settledAt time.Time
+	holding   bool
+	heldUntil time.Time
+}
+
+func (t *shortTurn) left(now time.Time) time.Duration {
+	spent := now.Sub(t.settledAt)
+	if !t.holding {
+		spent = min(spent, t.heldUntil.Add(leastEarned).Sub(t.settledAt))
+	}
+	return max(t.earned-max(spent, 0), 0)
+}
+
+func (t *shortTurn) noteHolding(now time.Time, holding bool) {
+	if holding != t.holding {
+		t.earned, t.settledAt = t.left(now), now
+		t.holding, t.heldUntil = holding, now
+	}
 }
 
 // noteSupplied takes the bytes of an answer that has been verified.
 func (a *account) noteSupplied(bytes int64) {
 	a.budget.mu.Lock()
 	defer a.budget.mu.Unlock()
-	now := time.Now()
+	now, t := time.Now(), &a.shortTurn
 	earned := shortTurnTime * time.Duration(bytes) / wire.MaxAnswerBytes
-	left := max(a.shortTurn.earnedUntil.Sub(now), 0)
-	a.shortTurn.earnedUntil = now.Add(min(left+earned, maxEarned))
+	t.earned, t.settledAt = min(t.left(now)+earned, maxEarned), now
 }
 
 func (t *shortTurn) merit(now time.Time) time.Duration {
-	return max(t.earnedUntil.Sub(now), leastEarned) - leastEarned
+	return max(t.left(now), leastEarned) - leastEarned
 }
 
 // giveShortTurns shares the places anew among the peers that are in the middle of an answer. None is kept for

@@ -232,6 +232,63 @@ func keepsUpBesideACrowd(t *testing.T, parts, blocks int, crowdSupplies int64) {
 	})
 }
 
+// The same crowd, but the honest peer, which sends 6.5 Mbit/s, can send only blocks that exist.
+func TestAQuickInboundPeerKeepsItsPlaceBetweenBlocks(t *testing.T) {
+	const places, others, tick, crowdTicks, parts = 16, 84, 100 * time.Millisecond, 20, 13
+	const ticks = 2900 // before the first long turns end
+	for _, blockTicks := range []int{50, 150} {
+		synctest.Test(t, func(t *testing.T) {
+			budget := newMemoryBudget(0)
+			budget.holder(unasked, 0).chargeAnswer(leastMemoryBytes / 8 * answerEighths)
+			budget.holder(unasked, leastMemoryBytes/8*unaskedEighths)
+			first := newAskedCrowd(budget, places)
+			time.Sleep(time.Second)
+			crowd := newAskedCrowd(budget, others)
+			time.Sleep(time.Second)
+			honest := budget.holder(asked, 1).newUnfinished(nil)
+			have, sent, reached, worst := 0, 0, false, time.Duration(0)
+			for i := range ticks {
+				first.press()
+				for next := i % crowdTicks; next < others; next += crowdTicks {
+					crowd[next].resize(0)
+					crowd[next].resize(wire.MaxAnswerBytes / 5)
+				}
+				made := i/blockTicks + 1
+				if have < made {
+					honest.keep(make([]byte, wire.MaxAnswerBytes/parts))
+					if sent++; sent%parts == 0 && honest.finish() != nil {
+						have++
+						honest.account.noteSupplied(wire.MaxAnswerBytes)
+					}
+				}
+				if reached = reached || have == made; reached {
+					worst = max(worst, time.Duration(i-have*blockTicks)*tick)
+				}
+				time.Sleep(tick)
+			}
+			if !reached || worst > 6*time.Second {
+				t.Errorf("a block every %d ticks: reached the tip: %v; then up to %v behind", blockTicks, reached, worst)
+			}
+		})
+	}
+}
+
+// A crowd could otherwise save up, and take a newcomer's place again and again for an instant.
+func TestWhatAPeerHasEarnedIsSpentByEvenTheBriefestHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u := newMemoryBudget(0).holder(asked, 1).newUnfinished(nil)
+		u.account.noteSupplied(wire.MaxAnswerBytes)
+		for range shortTurnTime/leastEarned - 1 {
+			u.resize(wire.MaxAnswerBytes)
+			u.resize(0)
+			time.Sleep(time.Minute)
+		}
+		if left := u.account.shortTurn.merit(time.Now()); left > 0 {
+			t.Errorf("%v is left", left)
+		}
+	})
+}
+
 func TestTheBudgetIsToldWhatTheFetcherHasVerified(t *testing.T) {
 	overEachRoute(t, func(t *testing.T, a, _ *host, toB *machine.Peer) {
 		a.Call(func() {
