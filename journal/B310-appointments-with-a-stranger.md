@@ -1,5 +1,8 @@
 # B310. Liars can keep a node from its seat at a besieged honest peer that is no bootstrap
 
+**Partly open.** Liars can make a node miss its seat at an honest peer that has not yet supplied it, about once for every eight of them, which can take hours. Beyond 4,095 liars there is no bound.
+Naming that peer as a bootstrap or a pin avoids it.
+
 ## How it showed
 
 Found by a reviewer of the fix of B276.
@@ -24,18 +27,19 @@ A peer that has delivered nothing has said only what a liar can say. While more 
 
 - Each appointment has a numbered ticket. The oldest that are due have 4 dials a second of their own, beside the draw, and half of the trials.
 - A listener keeps its ticket if the node comes late, or cuts its trial short. It is dialled again, and may name a new time. One that the node has met on time loses it.
-- In a full list, the lowest of lots that are drawn once gives way. One that puts its time off gets a new ticket and a new lot.
+- The list holds 4,096. When it is full the oldest 1,024 stay, and of the rest the lowest of lots that are drawn once gives way. One that puts its time off gets a new ticket and a new lot.
 
-**What is guaranteed, among up to 1,023 liars.** Each time that the node misses an honest listener, about eight or more of those ahead of it lose their tickets, and nobody can get ahead of it. So it has a whole trial within about 130 tries, each of which takes as long as its queue.
-If over 1,024 appointments are open, a place in the list is a fair draw, with one lot for the whole wait. With hostile hosts in the node's own subnet, a lost draw at the listener still costs the ticket.
+**What is guaranteed, among up to 4,095 liars.** Each time that the node misses an honest listener, about eight or more of those ahead of it lose their tickets, and nobody can get ahead of it. So it has a whole trial within about one try for every eight liars, each of which takes as long as its queue.
+If over 4,096 appointments are open, a place in the list is a draw, with one lot for the whole wait, until it is among the oldest 1,024. With hostile hosts in the node's own subnet, a lost draw at the listener still costs the ticket.
 A supplier is a stranger again after a stay in which it was not the main one. This bound is long, so naming the honest peer as a bootstrap or a pin is still far better.
 
 ## Tests
 
 `TestLiarsAppointmentsDoNotMakeANodeMissItsMainSuppliers` and `TestLiarsThatAnswerTogetherDoNotEndAMainSuppliersTrial` are cases 1 and 2, and failed before. Case 3 is `TestBugLiarsAppointmentsKeepANodeFromAFriendThatHasNotYetSupplied`.
 
-**That test was replaced.** It asked for ten of ten appointments with strangers. No rule can give that against liars who make their appointments first, and one that favoured whoever came first would have passed it and stopped no attack.
-In the new one 1,023 liars are all ahead of the friend, name its time in every round, and take trials too. It asks for a whole trial within the bound, and so asks for less in each try, against half as many liars, which never overflow the list. The friend had one in the 13th round, and in the 57th with other chances.
+**That test still fails, and is marked so.** It asks for ten of ten appointments with strangers, among twice as many liars as the list holds, and one is kept. For a time it was replaced by a weaker one (see the review). It has been restored word for word.
+
+The other is now `TestAFriendBehindThousandsOfLiarsHasAWholeTrialInTheEnd`, with 2,048 liars where it had 1,023. They are all ahead of the friend, name its time in every round, and take trials too. It asks for a whole trial within the bound of 258 rounds. The friend had one in round 94, and none with the list of 1,024.
 
 `TestTheOldestAppointmentIsKeptAndHasAWholeTrial`, `TestAnAppointmentWhoseTrialGivesWayIsDialledAgain` and `TestAnAppointmentWithALongWaitHasAFairChanceToStayInAFullList` hold the rules. `lab/defences` takes out each but the last, which was taken out by hand. All of this is among scripted peers.
 
@@ -54,4 +58,10 @@ A second reviewer checked seniority and the replaced test, among scripted peers 
 - If a forgotten friend names its time again, as it would to a search, its first whole trial among 1,023 liars came within 55 rounds on five seeds, and within 73 before the fix.
   Among 2,048 there was none in 129 rounds on two seeds of six, where the old code had one on all six. Among 8,192 neither had one, on one seed.
 
-Left to try: let a listener that is pushed out keep its ticket.
+## After the second review
+
+A ticket is of no use without its address and time, so to keep those of listeners that are pushed out is to keep a longer list. It now holds 4,096, and the oldest 1,024 cannot be pushed out (`TestLaterAppointmentsDoNotPushOutTheOldest`, which failed before).
+**That moves the limit, and does not remove it.** Nor does it shorten the wait. This was shown by unit tests among scripted peers only. A full list takes four times the memory, and four times as long to search.
+
+Existing tests have changed. Crowds that are multiples of the list are four times as large, for which the rig's ids needed a third byte. The test of the oldest appointment has twice the list, where it had one less than the list.
+In the test of a fair chance, 1,024 liars now come before the friends, who would otherwise need no luck. For the same reason `TestABootstrapsAppointmentStaysInAFullList` now holds the rule for bootstraps.

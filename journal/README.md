@@ -235,7 +235,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B330](B330-refuted-head-comes-back.md) | After a skip, a node could refuse for a former head that it had already refuted | fixed |
 | [B331](B331-checkpoint-replaced-amid-a-reorg.md) | A checkpoint that is replaced amid a deep reorg can leave a sound disk looking as if it had lost data | fixed |
 | [B315](B315-closed-for-a-call.md) | A subscriber that made a small call could be closed as stalled | fixed |
-| [B310](B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | fixed |
+| [B310](B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | **partly open** |
 | [B311](B311-reads-that-look-like-a-full-uplink.md) | Peers that kept old blocks being read kept recent ones from the others | fixed |
 | [B335](B335-loss-mended-unnoted.md) | A start that could not note a loss mended it all the same, and the next forgot it | fixed |
 | [B350](B350-halt-forgotten-beside-a-damaged-state.md) | A node with a damaged state that halted at an invalid final block went live beyond it after a restart | fixed |
@@ -296,3 +296,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B504](B504-invalid-tip-in-recovery.md) | A reorg ended recovery below the former head if the saved tip was invalid | fixed |
 | [B505](B505-conflict-below-the-first-run.md) | Conflicting certificates below the first run were forgotten | **partly open** |
 | [B541](B541-unheard-journalled-block.md) | `Open` published a block whose `Seal` had failed, and did not tell the caller | fixed |
+| [B532](B532-one-liar-shields-the-rest.md) | One liar could shield every other peer that failed | fixed |

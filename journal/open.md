@@ -16,6 +16,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B200](B200-thin-bootstraps.md) | When a whole network starts at once, thin bootstraps leave some nodes without a peer | partly open | 5 |
 | [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | partly open | 5 |
 | [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | partly open | 5 |
+| [B310](B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | partly open | 5 |
 | [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | partly open | 5 |
 | [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2 |
 | [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2 |

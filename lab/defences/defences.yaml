@@ -160,7 +160,7 @@
   always: 'd.affine || !addrbook.Lucky(r.own.ip, a.At.Addr())'
   test: TestAddressesRentedToSuitAVictimLeaveItSomeHonestPeers
 - name: Failing peers lose their slots
-  never: 'r.judge.failing(worst)'
+  never: 'worst != nil'
   test: TestFailingPeersAreReplacedButNotTheTenured
 - name: The oldest random peers keep theirs whatever their score
   old: 'holders[r.slots.protected:]'
@@ -359,7 +359,7 @@
 - name: Liars' appointments do not push out a bootstrap's
   old: 'a.credence()-b.credence()'
   new: '0'
-  test: TestAStarvedNodeComesBackWhenItIsTold
+  test: TestABootstrapsAppointmentStaysInAFullList
 - name: A listener that breaks an appointment is not given another
   never: 'broken'
   test: TestAListenerThatAlwaysSaysToComeBackIsNotDialledWithoutEnd

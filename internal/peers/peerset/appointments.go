@@ -3,6 +3,7 @@ package peerset
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
@@ -10,8 +11,10 @@ import (
 )
 
 const (
-	// maxAppointments is what a node can collect in 40 s of dialling as fast as it may.
-	maxAppointments = 1024
+	// maxAppointments has room for every node of a network of the size that Tessel is made for.
+	maxAppointments = 4096
+	// The oldest seniorAppointments need no luck to stay in a full list.
+	seniorAppointments = maxAppointments / 4
 	// maxAppointmentWait is longer than the longest queue of a node with InboundSlots.
 	maxAppointmentWait = 2 * time.Hour
 	// leastSecondWait follows a broken appointment. It still keeps any that is due at once.
@@ -34,7 +37,7 @@ var (
 // its ticket until the node has come on time, and has not cut its trial short. So whenever
 // an honest listener is missed, some of those ahead of it are gone, and no other can get ahead of it.
 type appointments struct {
-	list       []appointment
+	list       []appointment // the oldest ticket first
 	rate       tokenbucket.Bucket
 	seniorRate tokenbucket.Bucket
 	tickets    uint64 // issued so far
@@ -99,7 +102,12 @@ func (dl *dialer) starved(now time.Time, d *dial) bool {
 }
 
 func (as *appointments) find(id wire.PeerID) int {
-	return slices.IndexFunc(as.list, func(a appointment) bool { return a.ID == id })
+	for i := range as.list { // which copies no appointment, as IndexFunc would
+		if as.list[i].ID == id {
+			return i
+		}
+	}
+	return -1
 }
 
 // elsewhere reports that the node is expected by this id at another address.
@@ -153,13 +161,13 @@ func (dl *dialer) appoint(now time.Time, a appointment) {
 		as.tickets++
 		a.ticket = ticket{as.tickets, dl.env.Rand().Uint64()}
 	}
-	switch {
-	case i >= 0:
-		as.list[i] = a
-	case len(as.list) < maxAppointments:
-		as.list = append(as.list, a)
-	default:
-		as.displace(a)
+	if i >= 0 {
+		as.list = slices.Delete(as.list, i, i+1)
+	}
+	i = sort.Search(len(as.list), func(i int) bool { return as.list[i].ticket.number > a.ticket.number })
+	as.list = slices.Insert(as.list, i, a)
+	if len(as.list) > maxAppointments {
+		as.dropWeakest()
 	}
 }
 
@@ -180,20 +188,18 @@ func (a *appointment) renew(now time.Time, old appointment) {
 	}
 }
 
-// displace puts a into a full list, unless its claim is the weakest. Each has one lot for as long as
+// dropWeakest spares the oldest. Each of the others has one lot for as long as
 // it waits. If each newcomer had a draw against it, none with a long wait would last.
-func (as *appointments) displace(a appointment) {
-	compare := func(a, b *appointment) int {
+func (as *appointments) dropWeakest() {
+	weakest := seniorAppointments
+	for i := weakest + 1; i < len(as.list); i++ {
+		a, b := &as.list[i], &as.list[weakest]
 		// Defence: liars' appointments do not push out a bootstrap's.
-		return cmp.Or(a.credence()-b.credence(), cmp.Compare(a.ticket.lot, b.ticket.lot))
-	}
-	weakest := &a
-	for i := range as.list {
-		if compare(&as.list[i], weakest) < 0 {
-			weakest = &as.list[i]
+		if cmp.Or(a.credence()-b.credence(), cmp.Compare(a.ticket.lot, b.ticket.lot)) < 0 {
+			weakest = i
 		}
 	}
-	*weakest = a
+	as.list = slices.Delete(as.list, weakest, weakest+1)
 }
 
 // keepAppointments dials the listeners whose time has come, if the node still needs them.
@@ -227,7 +233,6 @@ func (dl *dialer) keepAppointments(now time.Time) {
 		})
 	}
 
-	slices.SortFunc(due, func(a, b appointment) int { return cmp.Compare(a.ticket.number, b.ticket.number) })
 	// Defence: the oldest appointments have dials of their own.
 	keep(&as.seniorRate, seniorLimit)
 
@@ -241,5 +246,7 @@ func (dl *dialer) keepAppointments(now time.Time) {
 }
 
 func (as *appointments) remove(id wire.PeerID) {
-	as.list = slices.DeleteFunc(as.list, func(a appointment) bool { return a.ID == id })
+	if i := as.find(id); i >= 0 {
+		as.list = slices.Delete(as.list, i, i+1)
+	}
 }

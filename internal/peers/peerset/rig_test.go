@@ -85,7 +85,7 @@ func (r *rig) crowd(n, groups int, rtt time.Duration) []*remote {
 		group := first + i%groups
 		ip := netip.AddrFrom4([4]byte{byte(20 + group>>8), byte(group), byte(i >> 8), byte(i)})
 		r.remotes = append(r.remotes, &remote{
-			Address: wire.Address{ID: wire.PeerID{byte(i), byte(i >> 8), 1}, At: netip.AddrPortFrom(ip, 7400)},
+			Address: wire.Address{ID: wire.PeerID{byte(i), byte(i >> 8), 1, byte(i >> 16)}, At: netip.AddrPortFrom(ip, 7400)},
 			rtt:     rtt, sees: home,
 		})
 	}

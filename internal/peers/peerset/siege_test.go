@@ -2,6 +2,7 @@ package peerset
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -305,11 +306,18 @@ func starvedRig(t *testing.T) *rig {
 	return r
 }
 
+func TestBugLiarsAppointmentsKeepANodeFromAFriendThatHasNotYetSupplied(t *testing.T) {
+	testmark.KnownBug(t, "B310")
+	if kept := keptAmongLiars(t, 10, false); kept < 10 {
+		t.Errorf("it kept %d of 10", kept)
+	}
+}
+
 // The friend has a seat every five minutes. The liars were there before it, and know those times. In each
 // round all of them name the next, including those that the node has been done with. All claim to be ahead.
-func TestBugLiarsAppointmentsKeepANodeFromAFriendThatHasNotYetSupplied(t *testing.T) {
+func TestAFriendBehindThousandsOfLiarsHasAWholeTrialInTheEnd(t *testing.T) {
 	testmark.Long(t)
-	const gap, crowd = 5 * time.Minute, maxAppointments - 1
+	const gap, crowd = 5 * time.Minute, 2048
 	// Each time at least so many of those ahead of the friend lose their tickets.
 	rounds := 2 + crowd/int(seniorLimit.Burst)
 	r := starvedRig(t)
@@ -352,7 +360,7 @@ func TestBugLiarsAppointmentsKeepANodeFromAFriendThatHasNotYetSupplied(t *testin
 // Liars that name the same time come after the friend, or hold back their hellos until it has sat down.
 func TestTheOldestAppointmentIsKeptAndHasAWholeTrial(t *testing.T) {
 	r := starvedRig(t)
-	friend, liars, feelers := r.crowd(1, 1, near/2)[0], r.crowd(maxAppointments-1, 100, near), r.crowd(2*feelerSlots, 100, near)
+	friend, liars, feelers := r.crowd(1, 1, near/2)[0], r.crowd(2*maxAppointments, 100, near), r.crowd(2*feelerSlots, 100, near)
 	at := r.now.Add(time.Minute)
 	for _, x := range append([]*remote{friend}, liars...) {
 		r.appoint(x, at)
@@ -406,7 +414,7 @@ func TestAnAppointmentWhoseTrialGivesWayIsDialledAgain(t *testing.T) {
 func TestAnAppointmentWithALongWaitHasAFairChanceToStayInAFullList(t *testing.T) {
 	r := starvedRig(t)
 	friends, at := r.crowd(200, 200, far), r.now.Add(time.Hour)
-	for _, x := range append(friends, r.crowd(8*maxAppointments, 100, near)...) {
+	for _, x := range slices.Concat(r.crowd(seniorAppointments, 100, near), friends, r.crowd(8*maxAppointments, 100, near)) {
 		r.appoint(x, at)
 	}
 	kept := 0
@@ -417,6 +425,34 @@ func TestAnAppointmentWithALongWaitHasAFairChanceToStayInAFullList(t *testing.T)
 	}
 	if kept < len(friends)/16 {
 		t.Errorf("%d of %d are left", kept, len(friends))
+	}
+}
+
+func TestLaterAppointmentsDoNotPushOutTheOldest(t *testing.T) {
+	r := starvedRig(t)
+	friends, at := r.crowd(100, 100, far), r.now.Add(time.Hour)
+	for _, x := range append(friends, r.crowd(2*maxAppointments, 100, near)...) {
+		r.appoint(x, at)
+	}
+	for i, x := range friends {
+		if r.dialer.appointments.find(x.ID) < 0 {
+			t.Fatalf("number %d is gone", i)
+		}
+	}
+}
+
+// The bootstraps are not among the oldest, so only their credence keeps them.
+func TestABootstrapsAppointmentStaysInAFullList(t *testing.T) {
+	r := starvedRig(t)
+	bootstraps, at := r.crowd(20, 20, far), r.now.Add(time.Hour)
+	for _, x := range r.crowd(2*maxAppointments, 100, near) {
+		r.appoint(x, at)
+	}
+	for _, x := range bootstraps {
+		r.dialer.appoint(r.now, appointment{Address: x.Address, at: at, configured: true})
+		if r.dialer.appointments.find(x.ID) < 0 {
+			t.Fatal("it has no place")
+		}
 	}
 }
 
