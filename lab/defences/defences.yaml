@@ -400,7 +400,7 @@
   test: TestTheOldestAppointmentIsKeptAndHasAWholeTrial
 - name: A listener that the node has missed keeps its seniority
   never: 'c.dial.late'
-  test: TestBugLiarsAppointmentsKeepANodeFromAFriendThatHasNotYetSupplied
+  test: TestAFriendBehindThousandsOfLiarsHasAWholeTrialInTheEnd
 - name: A listener whose trial is cut short keeps its seniority
   never: 'loser.dial.hasOnlyTicket()'
   test: TestAnAppointmentWhoseTrialGivesWayIsDialledAgain
