@@ -35,3 +35,5 @@ The case with two checkpoints was not run.
 
 A storm with power cuts (seed 371), before this fix, left a sound node saying that it had lost its former head. Its record fits this cause: a state on disk 16 blocks up a branch that finality had passed, and then kills early in a start.
 Real processes that were put through those steps refused in the same words before the fix, with no damage reported, and went live with it. Without the second kill, or with a branch of 6 blocks, both builds went live.
+
+A second tester gave a real node a newer checkpoint at about one start in three, amid reorgs of up to 15 blocks, stops and kills, and it reported no loss. That does not aim at the first case, which has still not been run on real processes.

@@ -23,3 +23,5 @@ None.
 ## Review
 
 A tester who did not write the fix read it, and found no fault: the head that it excuses must still have been signed since the start. It was not run on real processes.
+
+A second tester ran the case once on real processes: a node that had lost its blocks and their tail, a head age of 3 s, and a certificate for the lighter block 6 s into the hearing. It went live when the hearing ended. No build without the fix was tried.

@@ -24,3 +24,5 @@ None.
 
 A tester who did not write the fix read it, and found no fault of its own. The case was not run on real processes. A head can be below the last final block, so that block is a floor only if something holds the node until it gets there:
 see [the review of B360](B360-tip-ruled-out-on-another-branch.md#review).
+
+A second tester ran such a case on real processes, once with a kill and once with a clean stop: the old state lost a file while the node was skipping past it. The node reported that, and went live at the tip of a stopped chain with every value right. No build without the fix was tried.

@@ -23,3 +23,5 @@ That of B331.
 ## Review
 
 A tester who did not write the fix ran all three cases once on real processes, and they passed. 382 starts of a sound disk, amid random kills and reorgs, reported no loss.
+
+A second tester ran the three cases again after the fix of B472, and they passed. 343 more starts amid reorgs, stops, kills and new checkpoints reported no loss.

@@ -21,3 +21,8 @@ Linux says `EPERM` where there are no hard links, and after that error `vfs.Link
 ## Cost
 
 On such a disk a skip needs room for a copy of the new state.
+
+## Review
+
+A tester who did not write the fix ran both cases again on real processes, with `EPERM` from strace, and they passed. One promotion was then cut short nine times in a row: by a kill before each file was copied, by one before its fsync, and by a full disk.
+The next start finished it, logged no damage, and had every value right. exFAT itself was not tried again. The tests that changed differ only in the error that their disks give, and are as strict.

@@ -22,3 +22,8 @@ If the node is killed before it is saved, and the next start finds both the stat
 ## Cost
 
 A clean stop may make one more commit.
+
+## Review
+
+A tester who did not write the fix ran the case again on real processes, and 11 blocks were applied. On a full disk a clean stop exits with 73, as it did before the fix, and loses nothing.
+343 starts of three nodes amid reorgs, after clean stops, kills and kills during a stop, reported no loss and gave no wrong answer. The height in memory was only read.

@@ -21,3 +21,7 @@ It looks for the checkpoint's own header.
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix read it and ran the case again on real processes, and it passed. Apart from this fix, the check also fails on a sound disk after a skip, until a peer has supplied the skipped blocks: it counts them as "damaged or missing".
