@@ -21,3 +21,10 @@ Once any node has refused, every node gets the long list until an event comes, a
 ## Cost
 
 Each attempt in that time names up to 4,000 blocks, in about 280 kB.
+
+## Review
+
+A tester who did not write the fix tried it on real processes, at `bae3bbd0`. The first case passes, and so does the outside check's `follower`.
+
+The fix brought in another hang. After one refusal every node gets only the long list, so if that takes longer than `Silence` to send, no node is ever heard, even an archive for which the short list would do.
+That showed in 3 runs of 3, for 90 s: with 4,000 blocks above finality at 192 kbit/s, and with 900 at 128 kbit/s and a `Silence` of 2 s. The client from before the fix passed both, and this one passed at 1 Mbit/s.

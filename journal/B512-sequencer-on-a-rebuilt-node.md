@@ -23,3 +23,10 @@ If the journal does not reach the node's lowest header, as for a standby that is
 ## Cost
 
 Such an `Open` reads the journal once more, and asks the node for at most one header for each height that the journal covers. That was not measured.
+
+## Review
+
+A tester who did not write the fix could not break it on real processes, at `bae3bbd0`. The state was saved at block 104, and the journal reached 151 and also had a branch that was left.
+The node was rebuilt from a checkpoint at 103, 104, 105, 106, 150 or 151, with `--history` 5 or `all`. All 12 first calls of `Open` carried on from block 151. With `--history 5`, the package from before the fix failed from 105 up.
+
+The outside check's `sequencer-crash` and `failover` pass. A standby whose journal does not reach the checkpoint was only read.

@@ -24,4 +24,13 @@ A subscription whose notification takes over 15 s is still ended, after that not
 ## Cost
 
 While nobody else needs the room, a caller can keep a reply in memory for a minute for each 128 KiB. Queued messages take a system call each. Speed was not measured.
-Below about 17 kbit/s, by calculation, a large message still never arrives, and a Follower keeps trying.
+Below about 17 kbit/s by calculation, and about 32 as measured, a large message still never arrives, and a Follower keeps trying.
+
+## Review
+
+A tester who did not write the fix tried it on real processes, at `bae3bbd0`. The outside check's `hostile-callers` passes. Beside 20 Followers that had been reading one event for 70 s, `getBlock` was answered at once, and the node stopped in a second.
+
+- Through a relay on loopback, an event of 600 kB arrived at 32 kbit/s. At 24 and 19 the node hung up on a caller that read steadily, in one run each. So 17 kbit/s is not always enough, probably because the kernels make room in large steps.
+- On a link shaped by `tc tbf`, a large event arrived at 64 kbit/s. At 32 the Follower itself kept hanging up for silence, and passed with a `Silence` of 60 s.
+- **Many Followers that each need over a second for an event can stop one another for good**, as they did before the fix. When their events do not all fit, each that waits closes one that is being read, which then resumes and closes the next.
+  Of 100 on a shared link of 100 Mbit/s, one passed a block of 1 MB in 90 s. Of 40 at one address, with 1 Mbit/s each, none did in 120 s. Fifteen of those passed in 17 s.

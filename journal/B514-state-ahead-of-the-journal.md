@@ -27,3 +27,10 @@ If the node never gets a block that the state has, `Dir` must be removed. The me
 ## Cost
 
 An import with a journal writes undo for every block. That was not measured. The fix brought in [B541](B541-unheard-journalled-block.md).
+
+## Review
+
+A tester who did not write the fix tried it on real processes, at `bae3bbd0`. The journal, the state and a node with `--history 5` were each on an ext4 image that lost what was not synced.
+There were 91 power cuts, failed disks and kills amid an import of 10,024 blocks with `Finalize` above the head, and 84 amid reorgs. No `Open` failed on sound disks, none went back on a signed block, and no rival was signed.
+
+The tester found [B541](B541-unheard-journalled-block.md), in 3 runs of 3. That case passed twice after its fix.
