@@ -34,3 +34,4 @@ Yamux gives one write to the socket, and the echo of its own ping, at most 16 s 
 
 Clients that read steadily were cut off in 19 of 24 tries at 1,300 to 3,000 bytes a second, and in none of 16 from 4,000 up. A real node behind `tc tbf` at 12 or 16 kbit/s lost its connection every 18 to 37 s,
 and did not have a block of 200 KB after four minutes, in four runs of four. At 24 kbit/s it had it in 91 s. A peer that died in mid-answer was dropped after 15 s, within the stated cost.
+That is [B521](B521-slow-tcp-cut-off.md), which has been fixed since.

@@ -284,6 +284,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B448](B448-late-for-a-rotation.md) | A node that was late for a key rotation was banned by its honest peers | fixed |
 | [B403](B403-chunks-ahead-of-the-disk.md) | A node with a checkpoint never got the state if its commits were slow | fixed |
 | [B461](B461-ping-behind-an-answer.md) | A slow TCP peer was dropped as silent while it was taking an answer | fixed |
+| [B521](B521-slow-tcp-cut-off.md) | Over TCP a slow peer was cut off in mid-answer, and never got a large block | fixed |
 | [B404](B404-false-alarms-after-a-kill.md) | A kill at the end of a skip, or in the first start, was reported as damage | fixed |
 | [B471](B471-no-hard-links.md) | On a file system without hard links a skip stopped the node for good, and no state was salvaged | fixed |
 | [B472](B472-applied-not-saved.md) | An archive replayed everything if a block that had lately become final was damaged too | fixed |

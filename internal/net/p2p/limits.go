@@ -67,6 +67,9 @@ const (
 	// reading.
 	writePiece   = 64 << 10
 	writeTimeout = time.Minute
+	// maxTCPStall is the longest that a write over TCP may wait. Buffers and credit make room
+	// in steps, so at a steady pace one piece leaves at once and the next takes twice its time.
+	maxTCPStall = 2 * writeTimeout
 	// lingerTimeout is how long a goodbye has to arrive.
 	lingerTimeout = time.Second
 )

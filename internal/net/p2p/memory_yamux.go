@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -39,6 +40,7 @@ type yamuxMeter struct {
 	net.Conn
 	*unread
 	in, out atomic.Uint64
+	heard   atomic.Bool         // a frame has begun since endIfSilent looked
 	copies  *semaphore.Weighted // of maxYamuxCopyBytes
 
 	frame     [yamuxHeaderBytes]byte // the header of what is left of the peer's frame, after this part
@@ -86,6 +88,7 @@ func (m *yamuxMeter) beginPart() error {
 		}
 		filled += n
 	}
+	m.heard.Store(true)
 	m.part, m.cut = m.frame, false
 	if m.frame[1] == yamuxTypeData {
 		length := binary.BigEndian.Uint32(m.frame[yamuxLengthAt:])
@@ -116,6 +119,7 @@ func (m *yamuxMeter) beginPart() error {
 
 // Write releases what yamuxStream.Write charged. yamux writes one frame at a time.
 func (m *yamuxMeter) Write(frame []byte) (int, error) {
+	m.SetWriteDeadline(time.Now().Add(maxTCPStall))
 	n, err := m.Conn.Write(frame)
 	m.out.Add(uint64(n))
 	m.releaseCopy(len(frame) - yamuxHeaderBytes)

@@ -38,8 +38,9 @@ type sendQueue struct {
 	reading atomic.Bool // whether the peer has opened its side
 	arrived atomic.Int64
 
-	expiring bool // a timer is set; it belongs to the turn
-	handed   int  // bytes of the batch that are no longer charged; it belongs to the writer
+	expiring bool      // a timer is set; it belongs to the turn
+	handed   int       // bytes of the batch that are no longer charged; it belongs to the writer
+	due      time.Time // of the last piece; it belongs to the writer
 
 	mu       sync.Mutex
 	waiting  []outgoing
@@ -302,12 +303,22 @@ func (l *sendQueue) writeFrames(s Stream, batch []outgoing) error {
 		return l.handOver(s, parts, size-len(batch)*binary.MaxVarintLen32)
 	}
 	for piece := range slices.Chunk(frames, writePiece) {
-		s.SetWriteDeadline(time.Now().Add(writeTimeout))
+		s.SetWriteDeadline(l.nextDeadline())
 		if _, err := s.Write(piece); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// nextDeadline gives a piece writeTimeout and, over TCP, what those before it left unused.
+func (l *sendQueue) nextDeadline() time.Time {
+	now, spare := time.Now(), time.Duration(0)
+	if l.conn.quic == nil && l.due.After(now) {
+		spare = min(l.due.Sub(now), maxTCPStall-writeTimeout)
+	}
+	l.due = now.Add(writeTimeout + spare)
+	return l.due
 }
 
 // handOver frees each part of a batch of answers once quic-go has taken it. That keeps a copy

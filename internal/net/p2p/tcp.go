@@ -58,7 +58,7 @@ func (n *Network) newTCPTransport(key crypto.PrivKey, resources network.Resource
 	if err != nil {
 		return nil, err
 	}
-	gated.Upgrader, err = upgrader.New([]sec.SecureTransport{security}, muxers, nil, resources, nil, upgrader.WithAcceptTimeout(handshakeTimeout))
+	gated.Upgrader, err = upgrader.New([]sec.SecureTransport{socketKeeper{security}}, muxers, nil, resources, nil, upgrader.WithAcceptTimeout(handshakeTimeout))
 	if err != nil {
 		return nil, err
 	}

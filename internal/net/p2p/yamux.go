@@ -34,8 +34,8 @@ func (m yamuxMuxer) NewConn(secured net.Conn, isServer bool, scope network.PeerS
 	c.AcceptBacklog, c.MaxIncomingStreams = maxStreams, maxStreams
 	c.MaxStreamWindowSize = yamuxMaxWindow
 	c.MaxMessageSize = yamuxFrameBytes
-	c.KeepAliveInterval = keepAlive
-	c.ConnectionWriteTimeout = idleTimeout - keepAlive // also how long a probe may go unanswered
+	c.EnableKeepAlive = false                          // see endIfSilent
+	c.ConnectionWriteTimeout = idleTimeout - keepAlive // for pings only: yamuxMeter.Write sets its own
 	c.ReadBufSize = 0                                  // Noise buffers already
 	c.LogOutput = io.Discard
 	start := yamux.Client
@@ -50,7 +50,9 @@ func (m yamuxMuxer) NewConn(secured net.Conn, isServer bool, scope network.PeerS
 	if err != nil {
 		return nil, err
 	}
-	return yamuxConn{muxed, meter}, nil
+	conn := yamuxConn{muxed, meter}
+	go conn.endIfSilent()
+	return conn, nil
 }
 
 type yamuxConn struct {
