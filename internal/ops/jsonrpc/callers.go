@@ -27,6 +27,7 @@ type caller struct {
 // by requests that wait, can stay for long: all of it together is safe only up to a
 // quarter, and the rest goes to whoever needs it. So it is with that of stalled connections,
 // however many addresses it is spread over. Those who can wait for memory get it in turn.
+// Some that are read slowly are spared, so that not all are closed before their end.
 //
 // Invariant: bytes is the sum of the callers' bytes, and of the holders' counted bytes.
 type callerTable struct {
@@ -185,6 +186,7 @@ func dismissAll(evictedForMemory []*conn) {
 // need is a connection whose memory has grown.
 type need struct {
 	*conn
+	canWait   bool
 	first     bool // in the queue, and modest
 	patient   bool // it is for a notification
 	finishing bool // it is modest, has had its turn, and others wait
@@ -202,13 +204,21 @@ func (t *callerTable) fits(n need) bool {
 func (t *callerTable) makeRoom(needy need) (victims []*conn, fits bool) {
 	c := needy.conn
 	t.update(c)
+	if t.fits(needy) {
+		return nil, true
+	}
+	spared := t.spared(c, time.Now())
 	for !t.fits(needy) {
-		victim := t.victimFor(needy)
+		victim := t.victimFor(needy, spared)
 		if victim == nil {
-			victim = t.hoarderFor(c, (*conn).stalledBytes)
+			victim = t.hoarderFor(c, (*conn).stalledBytes, spared)
 		}
 		if victim == nil {
-			victim = t.hoarderFor(c, (*conn).parkedBytes)
+			victim = t.hoarderFor(c, (*conn).parkedBytes, nil)
+		}
+		if victim == nil && !needy.canWait && len(spared) > 0 {
+			spared = nil // or it would be refused
+			continue
 		}
 		if victim == nil {
 			return victims, false
@@ -237,10 +247,10 @@ func (t *callerTable) count(c *conn, bytes int) {
 }
 
 // victimFor finds a connection to close, so that another can have memory.
-func (t *callerTable) victimFor(needy need) (worst *conn) {
+func (t *callerTable) victimFor(needy need, spared map[*conn]bool) (worst *conn) {
 	now := time.Now()
 	for c := range t.holders {
-		if c == needy.conn || !t.mustYield(c, needy, now) {
+		if c == needy.conn || spared[c] || !t.mustYield(c, needy, now) {
 			continue
 		}
 		if worst == nil || ranksWorse(c, worst, c.caller.bytes-worst.caller.bytes) {
@@ -252,7 +262,7 @@ func (t *callerTable) victimFor(needy need) (worst *conn) {
 
 // hoarderFor finds a connection to close if others than needy hold too much memory of some kind
 // between them. Of the caller that holds most of that kind, it picks the one with most.
-func (t *callerTable) hoarderFor(needy *conn, ofKind func(*conn) int) (worst *conn) {
+func (t *callerTable) hoarderFor(needy *conn, ofKind func(*conn) int, spared map[*conn]bool) (worst *conn) {
 	hoard := func(c *conn) int {
 		if c == needy {
 			return 0
@@ -272,7 +282,7 @@ func (t *callerTable) hoarderFor(needy *conn, ofKind func(*conn) int) (worst *co
 	most := 0
 	for c := range t.holders {
 		bytes := hoard(c)
-		if bytes <= 0 {
+		if bytes <= 0 || spared[c] {
 			continue
 		}
 		if worst == nil || ranksWorse(c, worst, cmp.Or(byCaller[c.caller]-byCaller[worst.caller], bytes-most)) {

@@ -43,6 +43,7 @@ type conn struct {
 	taken       atomic.Int64 // bytes that the kernel has taken, in all
 	activeAt    atomic.Int64 // Unix nanoseconds of the last read or write
 	queuedAt    atomic.Int64 // Unix nanoseconds since which the queue has not been empty, or zero
+	progressAt  atomic.Int64 // Unix nanoseconds at which the caller last took progressBytes from the queue
 	uploadDueAt atomic.Int64 // Unix nanoseconds from which a message that has begun counts as stalled, or zero
 	interrupted atomic.Bool  // no more is read
 
@@ -253,6 +254,9 @@ func (c *conn) send(batch net.Buffers) (sent int, _ error) {
 				return sent, err
 			}
 			b, sent = b[n:], sent+n
+			if sent%progressBytes == 0 {
+				c.progressAt.Store(time.Now().UnixNano())
+			}
 		}
 	}
 	return sent, nil

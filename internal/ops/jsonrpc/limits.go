@@ -94,6 +94,10 @@ const (
 	progressBytes = unsentBytes
 	// stalledAfter is when an unread reply may be dropped to make room for another.
 	stalledAfter = time.Second
+	// sparedFor is how long a connection stays spared without taking progressBytes: 70 kbit/s.
+	sparedFor = transferTimeout
+	// Spared connections may hold one in leastSparedShare of the budget, however much is parked.
+	leastSparedShare = 8
 	// memoryRetry is how often the queue for memory looks for connections that have stalled since.
 	memoryRetry = 50 * time.Millisecond
 	// parkedAfter is when the memory of one that waits for more counts as parked. Work in

@@ -60,7 +60,7 @@ func (t *callerTable) tryCharge(w *waiter, n need) (victims []*conn, charged boo
 		return nil, false
 	}
 	c.bytes.Add(int64(w.bytes))
-	n.conn, n.patient = c, w.patient
+	n.conn, n.canWait, n.patient = c, true, w.patient
 	victims, charged = t.makeRoom(n)
 	if !charged {
 		c.bytes.Add(-int64(w.bytes))
