@@ -56,6 +56,8 @@ type Follower struct {
 	pending *api.ChangeEvent // which follows a Rewind
 	turn    int
 	refused bool // by a node that found none of the blocks named, since the last event
+	// shortTurns is how many more attempts name few blocks even so, as a link may be too slow for the long list.
+	shortTurns int
 }
 
 // Next waits for the next api.Apply, api.Undo or Rewind. It fails only if ctx ends, the
@@ -69,19 +71,25 @@ func (f *Follower) Next(ctx context.Context) (api.ChangeEvent, error) {
 	refusals := 0             // since then
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		dense := denseBlocks
-		if f.refused {
+		sparing := f.shortTurns > 0
+		if sparing {
+			f.shortTurns--
+		} else if f.refused {
 			dense = mostDenseBlocks
 		}
 		event, err := f.next(ctx, silence, dense)
 		if err == nil {
-			f.refused = false
+			f.refused, f.shortTurns = false, 0
 			return event, nil
 		}
 		f.Close()
 		if refusals == 0 {
 			prunedSince = time.Now()
 		}
-		if isLostForGood(err) {
+		if err == errSilent && dense == mostDenseBlocks {
+			f.shortTurns = len(f.Nodes) + rand.N(3) // by chance, so as not to keep step with a balancer
+		}
+		if isLostForGood(err) && !sparing {
 			refusals++
 			f.refused = true
 		} else {

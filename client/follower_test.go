@@ -141,3 +141,19 @@ func TestAFollowerNamesEveryBlockThoughAnotherNodeIsDown(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerGoesBackToItsShortListIfTheLongOneGetsNoAnswer(t *testing.T) {
+	f := &client.Follower{Silence: 300 * time.Millisecond}
+	for height := range uint64(100) {
+		f.Applied = append(f.Applied, blockAt(height))
+	}
+	f.Nodes = []*client.Client{
+		scriptedNode(t, func(ctx context.Context, conn *websocket.Conn, _ string) { say(ctx, conn, pruned) }),
+		scriptedNode(t, func(ctx context.Context, conn *websocket.Conn, call string) {
+			if !strings.Contains(call, hexOf(blockAt(60).Hash)) { // the long list is too slow to arrive
+				say(ctx, conn, subscribed, applyAfter(blockAt(99)))
+			}
+		}),
+	}
+	wantEvent(t, f)
+}
