@@ -199,20 +199,63 @@ func (d *Data) checkState(ctx context.Context) (keys int, err error) {
 // its own blocks and, if it has pruned them, its peers. It will also judge again the
 // blocks that it has found invalid, in case damage was the cause.
 func (d *Data) Repair(r Report) error {
+	reached := d.state.Head().Height
 	if r.DamagedState && !r.mended {
 		if err := d.state.Reset(); err != nil {
 			return err
 		}
+	} else {
+		reached = 0
+	}
+	if remains := d.state.Remains(); remains != nil {
+		_, head := remains.Heights()
+		reached = max(reached, head)
+	}
+	pardons, err := d.leaveVerdicts(r.verdicts, reached)
+	if err != nil {
+		return err
 	}
 	d.repaired += r.Faults
 	p := d.progress()
 	for _, span := range r.Heights {
 		p.Gaps = p.Gaps.With(span.First, span.Last)
 	}
-	if len(r.verdicts) > 0 && stages.HaltRestsOnVerdict(p.Halt) {
+	if slices.ContainsFunc(pardons, func(b chain.Ref) bool { return b.Height <= p.Checked.Height }) {
+		p.Checked = chain.Ref{}
+	}
+	if len(pardons) > 0 && stages.HaltRestsOnVerdict(p.Halt) {
 		p.Halt = "" // the node halts again if it reaches the same verdict
 	}
-	return d.store.Commit(&blockstore.Batch{Pardons: r.verdicts, Progress: &p})
+	return d.store.Commit(&blockstore.Batch{Pardons: pardons, Progress: &p})
+}
+
+// leaveVerdicts takes the state on disk off the blocks that were judged invalid, and returns
+// those that can be judged again. A block is judged only as it is applied, so one that a
+// state has passed would be accepted unseen. A damaged state, which has reached some height,
+// cannot go back, and so keeps the verdicts up to there.
+func (d *Data) leaveVerdicts(verdicts []chain.Ref, damagedReached uint64) (pardons []chain.Ref, _ error) {
+	for _, block := range verdicts {
+		head := d.state.Head()
+		if block.Height <= damagedReached {
+			continue
+		}
+		if block.Height <= head.Height {
+			own, err := d.state.Ancestor(head, block.Height)
+			if err == nil && own == block {
+				err = d.state.Unwind(block.Height - 1)
+			}
+			if errors.Is(err, state.ErrNotRetained) {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+		}
+		pardons = append(pardons, block)
+	}
+	if len(pardons) == 0 {
+		return nil, nil
+	}
+	return pardons, d.state.Flush()
 }
 
 // inParallel calls check for every item, on all cores.

@@ -360,3 +360,23 @@ func TestRepairEndsOnlyAHaltThatRestsOnAVerdict(t *testing.T) {
 		}
 	}
 }
+
+// The node found that block 45 breaks a new rule, and was killed before its state on disk had left it.
+func TestRepairLeavesNoStateBeyondABlockThatIsToBeJudgedAgain(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		d, _, _ := synced(t)
+		must(t, d.state.Flush())
+		entries, err := d.store.Entries(45, 45)
+		must(t, err)
+		must(t, d.store.Commit(&blockstore.Batch{Puts: []blockstore.Put{{Header: entries[0].Header, Parts: blockstore.Invalid}}}))
+		report, err := d.Check(t.Context())
+		must(t, err)
+		report.DamagedState = damaged
+		must(t, d.Repair(report))
+		entries, err = d.store.Entries(45, 45)
+		must(t, err)
+		if kept := entries[0].Parts.Has(blockstore.Invalid); kept != damaged || d.state.Durable().Height >= 45 || (!kept && d.progress().Checked.Height >= 45) {
+			t.Errorf("damaged %v: the verdict is kept: %v; the state is at %s, and %s counts as checked", damaged, kept, d.state.Durable(), d.progress().Checked)
+		}
+	}
+}
