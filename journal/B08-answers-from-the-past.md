@@ -3,7 +3,6 @@
 **Partly open.** A node that has lost data, and also the record of its former head, waits for a block that was signed since its start. If it hears no honest peer, it can be given one that is below its former head.
 That takes a clock that is behind in a way that no file shows, or a sequencer that has signed a lighter branch. [What is left](#what-is-left) says why only an operator could close that.
 A damaged older directory that is renamed back can also answer too low, if no honest peer supplies the later blocks.
-So can a node whose state was never saved, if it loses `blocks/` and its `blocks.tail` is damaged.
 An older copy of `blocks.tail` no longer does it: [the stamps](#the-stamps) replaced most of the waits that the earlier sections describe.
 
 ## How it showed
@@ -209,9 +208,6 @@ In each, another node has the same files, with the same times, and gets the same
 so no message can prove that it is recent, or that nothing better exists. The two must act alike. If both refuse, then no node that has lost its record ever answers again without its operator, even on a running chain with honest peers.
 The outside check and the audit count that as a broken promise (P26, P39 and P41), and it would meet every damaged copy, where the wrong answer needs four faults at once. So both answer.
 Waiting for a bootstrap as well would only narrow the case, and would have one honest peer no longer be enough.
-
-A node whose state was never saved, which has lost `blocks/` and whose `blocks.tail` fails its checksum, takes itself for new and reports nothing. With the flag it answers at block 0. The outside check met this in a storm (seed 20006).
-No fix has been tried: a tail file that is there and unreadable should count as a loss. `TestBugAnUnreadableTailBesideNoBlocksIsTakenForANewNode` is expected to fail.
 
 An older directory that is renamed back has its proof, as nothing in it can show that its node has since run elsewhere. If it is damaged, the node hears its peers out, and answers too low if no honest one has supplied the later blocks by then.
 `TestBugADamagedDirectoryThatIsRenamedBack…` is expected to fail. To refuse there, every damaged node would need a new block, and would be held by any header that nobody supplies.

@@ -299,3 +299,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B541](B541-unheard-journalled-block.md) | `Open` published a block whose `Seal` had failed, and did not tell the caller | fixed |
 | [B542](B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | fixed |
 | [B532](B532-one-liar-shields-the-rest.md) | One liar could shield every other peer that failed | fixed |
+| [B462](B462-unreadable-tail-beside-no-blocks.md) | A node that had lost `blocks/` and had a damaged tail took itself for new, and answered at block 0 | fixed |
+| [B543](B543-long-list-on-a-slow-uplink.md) | After one refusal, a Follower on a slow uplink hung on its own long list of blocks | fixed |
+| [B551](B551-repair-passes-a-rule.md) | After a kill, `db check --repair` had a node accept a block that breaks its rule | fixed |

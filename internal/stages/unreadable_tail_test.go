@@ -7,12 +7,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // The state was never saved, so only the tail file, which is there and fails its checksum, shows that the node is not new.
 func TestBugAnUnreadableTailBesideNoBlocksIsTakenForANewNode(t *testing.T) {
-	testmark.KnownBug(t, "B08")
 	w := newWorld()
 	former := w.grow(w.genesis, 8, signedAt(-time.Second))
 	n := start(t, w, stages.Config{AllowStaleStart: true})
@@ -25,7 +23,15 @@ func TestBugAnUnreadableTailBesideNoBlocksIsTakenForANewNode(t *testing.T) {
 	}
 	data[0] ^= 1
 	n.mustBoot()
-	if s := n.Status(); s.Mode == stages.Live {
-		t.Fatalf("it answers at block %d, after %d", s.Head.Height, former.Header.Height)
+	for range 2 {
+		n.pass(time.Minute)
+		if s := n.Status(); s.Mode == stages.Live {
+			t.Fatalf("it answers at block %d, after %d", s.Head.Height, former.Header.Height)
+		}
+		n.cutPower()
 	}
+	n.pass(time.Minute)
+	n.announce(w.grow(former, 1, signedAt(time.Minute)))
+	n.pass(time.Minute)
+	n.wantMode(stages.Live)
 }

@@ -55,6 +55,8 @@ type tailFile struct {
 	name    string // in that
 	genesis chain.Hash
 	file    vfs.File // nil until it is first written
+	// spoilt says that load found a file which fails its checksum. No crash leaves such a one.
+	spoilt bool
 }
 
 func newTailFile(o Options) tailFile {
@@ -118,11 +120,13 @@ func (f *tailFile) load() (*tail, error) {
 		return nil, err
 	}
 	if err != nil || len(data) < 2*sectorBytes {
+		f.spoilt = !errors.Is(err, fs.ErrNotExist)
 		return nil, nil
 	}
 	first, firstSound := f.decodeSector(data)
 	second, secondSound := f.decodeSector(data[sectorBytes:])
-	if !firstSound || !secondSound || len(first[0]) != tailNumberBytes {
+	f.spoilt = !firstSound || !secondSound
+	if f.spoilt || len(first[0]) != tailNumberBytes {
 		return nil, nil
 	}
 	be, numbers := binary.BigEndian, first[0]
@@ -230,6 +234,9 @@ func (s *Store) compareTail(t *tail, m manifest, segments []segment, sound place
 		if sound.offset <= end.offset {
 			p.takeTail(t)
 		}
+	case len(segments) == 0 && m.Next == 0 && s.tail.spoilt: // there was a store, and nothing says how far it had come
+		s.report(fmt.Errorf("%s is missing, and %s is %w, or is another chain's", s.logs.path, s.tail.join(s.tail.name), ErrDamaged))
+		p.Doubt |= TipLost
 	case len(segments) == 0 && m.Next == 0: // the store is new
 	case wasClosed && t != nil: // the manifest is the last word
 	default:
