@@ -19,3 +19,7 @@ If the saved tip is gone or ruled out, recovery makes for the best block that it
 ## Cost
 
 In that case each step of recovery walks the branches in memory.
+
+## Review
+
+A tester who did not write the fix reran the case on real processes. The first status was at least as good as the former head in 7 runs of 7; in 4 of those the second kill came during recovery, as the case needs. The commit before had head 20 in 2 runs of 2. The test fails with the change taken out. Reading the code showed no way around it.

@@ -23,3 +23,7 @@ One for a height in a gap is still dropped. It would have to be saved until the 
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix reran both cases of two certificates for one height on real processes, once each, and the node halted and gave no answer. The first test fails with either comparison taken out, and the second fails as expected.
