@@ -46,3 +46,6 @@ The rest was only read. No fault was found in `stalledAt`. A sound node never jo
 
 A tester who did not write the stamps read this fix and its changed tests. On real processes, a node that had its proof came back on a stopped chain after each of 84 losses of one file or directory.
 A withheld header was not tried. Heeding no header or peer has a price, which is in [the review of the stamps](B08-answers-from-the-past.md#review-of-the-stamps).
+
+A later tester read the deleted tests. The four in `fetch/standing_test.go` held only `Status.stalled` and the question of whether some peer is ahead, which are both gone.
+The fifth wanted the answer that was B08's wrong one. The tests that B08 lists as changed allow no answer that they forbade, but for the one that it names, which [B483](B483-directory-renamed-back.md) has since made to wait again.

@@ -23,3 +23,6 @@ A damaged node refuses while a final block above its head is withheld.
 ## Review
 
 The tester who found it ran the case again on real processes, four times, once with two restarts during the wait. No answer was too low, nor in 35 random losses amid reorgs. The case of a new rule was not tried.
+
+A second tester found the fix incomplete, on real processes at `7948b889` and `487927f3`. It applies only if the start itself finds the damage.
+If `db check --repair` had found the spoilt byte, or the live node had, nothing saved that as a loss, and the node again answered at 56, in 16 runs of 16. Without the repair it held, in 4 of 4.

@@ -25,3 +25,6 @@ On a stopped chain such a node needs `tessel db unwind`.
 The tester who found it ran the case again on real processes, at `abbe1b2e`. The first start refused. But after a restart during that wait the node answered at 30, in 3 runs of 3.
 By the code, the start had saved block 30 as its tip (`RaiseTip`) without saving that its former head was unknown.
 That is [B486](B486-restart-after-a-retired-tip.md), which is fixed.
+
+A second tester found, at `7948b889`, that the fix applies only if the start itself finds the damage. Block 57 was spoilt, and `db check --repair` or the live node found that. The key of block 60 was then retired.
+The node answered at 56, in 13 runs of 13. Without the repair it held, in 5 of 5.

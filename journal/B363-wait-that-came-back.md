@@ -23,3 +23,5 @@ One commit.
 ## Review
 
 The tester who found it ran the case once more on real processes, with a kill after 0.1 s, and the node was live at its next start.
+
+A second tester only read it, and found no fault.

@@ -19,3 +19,7 @@ An ancestor that is unknown counts as living, if it is above the highest certifi
 ## Cost
 
 Such a node waits for that header and its blocks, and after a restart for a new block or `tessel db unwind`.
+
+## Review
+
+A tester who did not write the fix only read it, as the `tessel` program takes no rule. The search itself seems right. By the code it does not apply to damage that was found before the start: see [B361](B361-final-ancestors-of-a-lost-tip.md#review).

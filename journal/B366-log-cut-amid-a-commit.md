@@ -19,3 +19,8 @@ The copy takes what came before the batch, with zeros for what is gone, and the 
 ## Cost
 
 A batch that meets a deleted or replaced log is written once more.
+
+## Review
+
+A tester who did not write the fix cut the open log of a real node 48 times, at `7948b889`, with each fsync delayed by 40 ms, and stopped or killed the node after every sixth cut.
+The node reported 14 times that it was writing a log again. It never exited, never answered lower than before, and reached the tip. The `.displaced` files that these cuts left were still there after the restarts.

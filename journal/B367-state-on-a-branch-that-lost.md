@@ -20,3 +20,9 @@ A proven record also says how high any tip has been. A state that is no higher i
 ## Cost
 
 One witness less for an older directory that is renamed back beside a newer state, if that state is no higher than a tip which the older one had left. Its node still hears its peers out.
+
+## Review
+
+A tester who did not write the fix showed its cost on real processes, at `7948b889` and `487927f3`. A node went from block 60 to block 30 of a heavier branch, and on a copy to 50. The older directory was renamed back, with the newer state and no manifest.
+With an honest peer that had block 50, the first answer was there. With only a peer that was behind, the node answered at 30, in 5 runs of 5, where the commit before refused. That is within [what is left of B08](B08-answers-from-the-past.md#what-is-left).
+If no file is lost there is no hearing, and it answers at 30 at once, with this fix or without. By reading, the witness is needed only where the proof is false.

@@ -17,8 +17,14 @@ If no honest peer supplies the later blocks in that time, it still answers too l
 
 `TestADamagedDirectoryThatIsRenamedBackHearsItsPeers` fails without the fix, and so did the real case, which now passes.
 
-Two tests were changed, and nobody else has yet checked that. `TestACopyInWhichNothingIsLost…` and the original directories in `TestEveryKindOfLoss…` wanted a damaged node live at once. They now let the hearing pass first, and the second wants a refusal until then.
+Two tests were changed, and the review below has checked that. `TestACopyInWhichNothingIsLost…` and the original directories in `TestEveryKindOfLoss…` wanted a damaged node live at once. They now let the hearing pass first, and the second wants a refusal until then.
 
 ## Cost
 
 After any loss a node refuses for 4 to 16 s more. One that knows of peers, and on a stopped chain reaches none, needs `tessel db unwind`.
+
+## Review
+
+A tester who did not write the fix ran the case twice on real processes, at `7948b889`, and the first answer was at 60. A `db unwind --to 60` before the start undoes the fix: see [B491](B491-unwind-left-no-floor.md#review).
+
+**The changed tests** were read. The old ones wanted an answer at once from a disk that cannot be told from one that was renamed back, and so were wrong. The new ones forbid every answer that the old ones did, and still want the node live with no new block.

@@ -19,3 +19,9 @@ The start first takes in the damage that it has found. If the former head is unk
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix ran the case on real processes, at `7948b889`, with a kill and with a clean stop. It held.
+543 random lives of a node mixed losses, restarts, kills, retired keys and the `db` commands, and were judged by height. One showed that the fix misses damage which was found before the start: see [B362](B362-retired-tip-left-no-floor.md#review).
+In four more the node answered too low after a loss that nothing reported. One of those followed an unwind, as in [B491](B491-unwind-left-no-floor.md#review), and the others were not examined.
