@@ -302,3 +302,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B462](B462-unreadable-tail-beside-no-blocks.md) | A node that had lost `blocks/` and had a damaged tail took itself for new, and answered at block 0 | fixed |
 | [B543](B543-long-list-on-a-slow-uplink.md) | After one refusal, a Follower on a slow uplink hung on its own long list of blocks | fixed |
 | [B551](B551-repair-passes-a-rule.md) | After a kill, `db check --repair` had a node accept a block that breaks its rule | fixed |
+| [B372](B372-lost-blocks-one-at-a-time.md) | A repair of the state met a run of lost blocks one at a time | fixed |

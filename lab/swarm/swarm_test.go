@@ -46,3 +46,11 @@ func TestNoPromiseBreaksWhileAFaultySequencerStreams(t *testing.T) {
 		})
 	}
 }
+
+// In this seed a follower loses a part of its state and the log of its first 300 blocks.
+func TestARollForwardFetchesARunOfLostBlocksTogether(t *testing.T) {
+	t.Parallel()
+	if _, err := Run(t.Context(), 173, sim.Options{}); err != nil {
+		t.Errorf("tessel-lab swarm --seed 173: %v", err)
+	}
+}

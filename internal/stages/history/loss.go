@@ -95,7 +95,7 @@ func (r *Repairer) lookAhead(lost *blocktree.Node) {
 	}
 	r.lookingAhead = true
 	r.inspect(in, func(valid bool) {
-		if valid {
+		if valid || !r.head.HasState() { // a snapshot that is being rolled forward needs them too
 			for _, lost := range in.lostPayloads {
 				r.LosePayload(lost)
 			}

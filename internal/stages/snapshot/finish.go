@@ -3,6 +3,7 @@ package snapshot
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
@@ -15,6 +16,9 @@ import (
 
 // pageHeaders is how many headers that have left memory are read back at once.
 const pageHeaders = 4096
+
+// lossRunBlocks is how many go back into the tree at a loss: as many as the repairer checks at once.
+const lossRunBlocks = 256
 
 // Advance moves the tree's root up over the saved blocks that the snapshot will be rolled
 // forward with, once there are so many. Their headers leave memory, and make room for the next.
@@ -144,7 +148,9 @@ func (s *Syncer) blame(r *roll, err error) {
 	}
 	if r.parent != nil { // the block must be in the tree, to be rejected or fetched again
 		s.head.Reroot(r.parent)
-		s.finality.Add(r.failed).Notes.MarkFinal()
+		for _, e := range r.failed {
+			s.finality.Add(e).Notes.MarkFinal()
+		}
 	}
 	s.applier.Blame(err)
 }
@@ -157,8 +163,8 @@ type roll struct {
 	first, last uint64 // that the root has passed
 	inTree      state.Blocks
 
-	// If one that the root has passed is lost or invalid, these are it and its parent.
-	failed blockstore.Entry
+	// If one that the root has passed is lost or invalid, these are it, with a few after it, and its parent.
+	failed []blockstore.Entry
 	parent *chain.Header
 }
 
@@ -179,7 +185,7 @@ func (r *roll) blocks(yield func(state.Block, error) bool) {
 		}
 		for b, err := range s.applier.SavedBlocks(line) {
 			if err != nil {
-				yield(b, r.fail(line[0], err))
+				yield(b, r.fail(line, err))
 				return
 			}
 			if !yield(b, nil) {
@@ -191,12 +197,14 @@ func (r *roll) blocks(yield func(state.Block, error) bool) {
 	r.inTree(yield)
 }
 
-func (r *roll) fail(e blockstore.Entry, why error) error {
-	parent, err := storage.ReadFinalHeader(r.syncer.store, r.syncer.config.Genesis, r.run, e.Header.Height-1)
+// fail notes that the first block of a line is lost or invalid. Losses come in runs, and
+// the search for the rest of one looks only in the tree, so the next blocks go there too.
+func (r *roll) fail(line []blockstore.Entry, why error) error {
+	parent, err := storage.ReadFinalHeader(r.syncer.store, r.syncer.config.Genesis, r.run, line[0].Header.Height-1)
 	if err != nil {
 		return err
 	}
-	e.Parts |= blockstore.Payload // as it was when the root passed it, so that its loss is news
-	r.failed, r.parent = e, parent
+	r.failed, r.parent = slices.Clone(line[:min(len(line), lossRunBlocks)]), parent
+	r.failed[0].Parts |= blockstore.Payload // as it was when the root passed it, so that its loss is news
 	return why
 }
