@@ -32,3 +32,5 @@ The fix is not complete for a node that had a checkpoint, even one that has no p
 - `tessel db import` is run before a start with the same checkpoint. The tools take the checkpoint from `blocks/`.
 - Its state was replayed, and it is started with no checkpoint.
 - The checkpoint is raised, as described above. P38 does not allow for that.
+
+[B581](B581-lost-halt-ended-by-a-checkpoint.md) fixes all four: no checkpoint ends such a halt any more, and the second test above is replaced.

@@ -25,3 +25,5 @@ Such a read also reads the parent's header.
 A tester who did not write the fix showed on real processes that an archive now refuses the block and its header, and no other height, and that it refuses nothing of a valid chain. The test fails with the check taken out.
 
 Such a block was still served in two cases, in 2 runs of 2 each: if it is both the checkpoint and the base, though the node has its parent; and if no peer has its parent.
+
+[B583](B583-header-at-the-edge-of-a-gap.md) takes up both.

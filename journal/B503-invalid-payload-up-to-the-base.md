@@ -30,3 +30,5 @@ A tester who did not write the fix showed on real processes that an archive halt
 
 The halt leaves no mark on the block. Started with both a checkpoint below it and a `--history` that no longer keeps it, the node dropped the gap and stayed live, in 3 runs of 3.
 By reading only: `tessel db import` fills a gap without the embedder's rule, and the node does not then halt on those blocks.
+
+[B582](B582-halt-pruned-with-its-gap.md) saves the verdict, so a start now halts at once, whether or not it keeps the block.

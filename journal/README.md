@@ -293,6 +293,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B494](B494-doctor-missed-three-losses.md) | `tessel doctor` missed what the scrub had found, a lost `blocks.tail` and a lost `state/` | fixed |
 | [B501](B501-halt-lost-with-the-blocks.md) | A halted node that lost `blocks/` went live on the rival of a final block | fixed |
 | [B502](B502-header-in-a-gap.md) | A block in a gap was served though its header broke a rule | fixed |
+| [B581](B581-lost-halt-ended-by-a-checkpoint.md) | A halt that had outlived `blocks/` ended with a second restart, an import or another checkpoint | fixed |
+| [B582](B582-halt-pruned-with-its-gap.md) | A halt on an invalid block in a gap ended once that block was no longer kept | fixed |
+| [B583](B583-header-at-the-edge-of-a-gap.md) | A block that added no weight was served if it was the base, or the lowest in a gap | fixed |
 | [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | **partly open** |
 | [B504](B504-invalid-tip-in-recovery.md) | A reorg ended recovery below the former head if the saved tip was invalid | fixed |
 | [B505](B505-conflict-below-the-first-run.md) | Conflicting certificates below the first run were forgotten | **partly open** |

@@ -43,22 +43,21 @@ func TestAHaltOutlastsTheLossOfTheBlocks(t *testing.T) {
 	}
 }
 
-func TestAHaltWhoseEvidenceIsLostEndsWithTheCheckpointThatItWasUnder(t *testing.T) {
+func TestAHaltWhoseEvidenceIsLostOutlastsAnyCheckpoint(t *testing.T) {
 	w, n, head := following(t, 20)
 	n.certify(head.at(10))
-	wrong := w.grow(head.at(4), 1, heavier(1)).ref()
-	n.restartWith(wrong)
+	under := head.at(3).ref()
+	n.restartWith(under)
 	n.pass(time.Second)
+	rival := w.grow(head.at(7), 25, heavier(1))
+	n.certify(rival.at(25))
 	n.wantMode(stages.Halted)
-	n.restartWithoutBlocks(wrong)
+	n.restartWithoutBlocks(under)
 	n.wantMode(stages.Halted)
-	for _, checkpoint := range []chain.Ref{{}, head.at(5).ref()} {
+	for _, checkpoint := range []chain.Ref{{}, {}, head.at(5).ref(), under} {
 		n.restartWith(checkpoint)
-		n.announce(head)
-		n.wantHead(head)
-		if status := n.Status(); status.Mode == stages.Halted {
-			t.Fatal(status.Reason)
-		}
+		n.announce(rival)
+		n.wantMode(stages.Halted)
 	}
 }
 
@@ -84,11 +83,15 @@ func TestTwoCertificatesForOneHeightBelowTheStartHalt(t *testing.T) {
 
 // skipped is a node that has left block 20 for the state at block 80, and has none of the blocks between.
 func skipped(t *testing.T, w *world, tip *block, config stages.Config) *node {
+	return skippedUnder(t, w, tip, 70, config)
+}
+
+func skippedUnder(t *testing.T, w *world, tip *block, checkpoint uint64, config stages.Config) *node {
 	n := start(t, w, config)
 	n.announce(tip.at(20))
 	n.certify(tip.at(15))
-	n.firstBlock, n.firstHeader = 81, 70
-	n.restartWith(tip.at(70).ref())
+	n.firstBlock, n.firstHeader = 81, checkpoint
+	n.restartWith(tip.at(checkpoint).ref())
 	n.certify(tip.at(80))
 	for range 30 {
 		n.announce(tip)
@@ -121,6 +124,74 @@ func TestAnInvalidBlockThatFillsAGapAboveTheCheckpointHalts(t *testing.T) {
 	n.restartWith(tip.at(75).ref())
 	n.fillGap(tip)
 	n.wantBlocks(tip, 1, 74)
+}
+
+func TestAHaltOnABlockInAGapOutlastsThePruningOfTheGap(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 90, everyTwoSeconds)
+	n := skipped(t, w, tip, stages.Config{Rule: notAtHeight(75)})
+	n.fillGap(tip)
+	n.wantMode(stages.Halted)
+	n.config.History = 5
+	for _, checkpoint := range []uint64{71, 75, 74} {
+		n.restartWith(tip.at(checkpoint).ref())
+		if halted := n.Status().Mode == stages.Halted; halted && checkpoint == 75 {
+			t.Fatal("halted on a block that the checkpoint vouches for")
+		}
+		n.fillGap(tip)
+		if checkpoint < 75 {
+			n.wantMode(stages.Halted)
+		}
+	}
+}
+
+func TestAHaltOnABlockInAGapEndsOnlyWithARuleThatItMeets(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 90, everyTwoSeconds)
+	n := skipped(t, w, tip, stages.Config{Rule: notAtHeight(75), RuleName: "first"})
+	n.fillGap(tip)
+	n.config.RuleName = "second"
+	n.cutPower()
+	n.wantMode(stages.Halted)
+	n.config.Rule, n.config.RuleName = notAtHeight(1000), "third"
+	n.cutPower()
+	n.fillGap(tip)
+	n.wantBlocks(tip, 1, 90)
+}
+
+func (n *node) wantNotServed(height uint64) {
+	n.t.Helper()
+	at := stages.Selector{Height: &height}
+	if _, err := n.View().Block(at); !errors.Is(err, stages.ErrPruned) {
+		n.t.Error("its block:", err)
+	}
+	if _, err := n.View().Header(at); !errors.Is(err, stages.ErrPruned) {
+		n.t.Error("its header:", err)
+	}
+}
+
+func TestABlockInAGapIsNotServedBeforeItsParentIsKnown(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 90, everyTwoSeconds)
+	n := skipped(t, w, tip, stages.Config{})
+	n.firstBlock, n.firstHeader, n.damaged = 40, 40, true
+	for range 200 {
+		n.announce(tip)
+	}
+	n.wantBlocks(tip, 41, 90)
+	n.wantNotServed(40)
+	n.fillGap(tip)
+	n.wantBlocks(tip, 1, 90)
+}
+
+func TestABaseThatIsTheCheckpointIsNotServedIfItAddsNoWeight(t *testing.T) {
+	w := newWorld()
+	base := w.grow(w.grow(w.genesis, 79, everyTwoSeconds), 1, everyTwoSeconds, weightless)
+	tip := w.grow(base, 10, everyTwoSeconds)
+	n := skippedUnder(t, w, tip, 80, stages.Config{})
+	n.fillGap(tip)
+	n.wantBlocks(tip, 1, 79)
+	n.wantNotServed(80)
 }
 
 func TestABlockThatFillsAGapIsNotServedIfItAddsNoWeight(t *testing.T) {

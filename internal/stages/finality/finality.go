@@ -60,6 +60,8 @@ type Tracker struct {
 	haltSaved   saver.Barrier // all that led to the halt
 	lookups     int           // under way
 
+	invalidInGap chain.Ref // see blockstore.Progress
+
 	open         []*openClaim
 	openConflict *chain.Certificate // as it was saved; it stays so while any claim is open
 
@@ -78,6 +80,7 @@ func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktre
 	return &Tracker{
 		loop: l, store: store, tree: tree, head: head, saver: sv, window: w, genesis: genesis, checkpoint: p.Checkpoint,
 		runs: slices.Clone(p.Final), earlier: p.Earlier, certificate: p.Certificate, conflict: p.Conflict, halt: p.Halt, lostHalt: p.LostHalt,
+		invalidInGap: p.InvalidInGap,
 	}
 }
 
@@ -105,9 +108,12 @@ func (t *Tracker) Resume() {
 	t.Check()
 }
 
-// findInvalid halts if a run that is yet to be linked has a block that is marked invalid,
+// findInvalid halts if a gap, or a run that is yet to be linked, has a block that was found invalid,
 // and that the checkpoint does not vouch for. Recovery looks in the first run.
 func (t *Tracker) findInvalid() {
+	if t.invalidInGap.Height > t.checkpoint.Height {
+		t.HaltOnInvalid(t.invalidInGap)
+	}
 	for _, run := range t.runs[1:] {
 		block, err := storage.FirstInvalid(t.store, max(run.First, t.checkpoint.Height+1), run.Last)
 		if t.loop.Succeeded(err) && block.Height > 0 {
@@ -123,6 +129,7 @@ func (t *Tracker) Record(p *blockstore.Progress) {
 	p.Checkpoint = t.checkpoint
 	p.Certificate = t.certificate
 	p.Halt, p.LostHalt = t.halt, t.lostHalt
+	p.InvalidInGap = t.invalidInGap
 	p.Conflict = t.conflict
 	if t.conflict == nil && len(t.open) > 0 {
 		p.Conflict = t.openConflict
@@ -202,6 +209,15 @@ func (t *Tracker) HaltOnInvalid(block chain.Ref) {
 		return
 	}
 	t.haltWith(fmt.Sprintf("block %s "+finalButInvalid+" or follows a block that is ruled out; the chain cannot go on without its operators", block))
+}
+
+// HaltOnInvalidInGap is HaltOnInvalid for a block that was skipped, and may be pruned before it is read again.
+func (t *Tracker) HaltOnInvalidInGap(block chain.Ref) {
+	if block.Height > t.invalidInGap.Height {
+		t.invalidInGap = block
+		t.saver.SaveProgress()
+	}
+	t.HaltOnInvalid(block)
 }
 
 func (t *Tracker) haltOnContradiction(below, above blockstore.Run) {

@@ -30,7 +30,7 @@ type inspection struct {
 	lowest       *chain.Header        // the one at first, unless lostHeaders is set
 	lostHeaders  *storage.LostHeaders // if set, nothing else was checked
 	lostPayloads []storage.LostPayload
-	invalid      chain.Ref        // the lowest block that judge has refused, or zero
+	invalid      chain.Ref        // the highest block that judge has refused, or zero
 	verdict      error            // on that block
 	rewrites     []blockstore.Put // headers and marks that are lost on disk, but known without asking a peer
 	rivals       []chain.Ref      // saved blocks that the linking has shown not to be final
@@ -146,7 +146,7 @@ func (in *inspection) check(store storage.Store, e blockstore.Entry) error {
 	}
 	in.readBytes += h.PayloadBytes()
 	if err == nil && in.judge != nil {
-		if verdict := in.judge(b); verdict != nil {
+		if verdict := in.judge(b); verdict != nil && h.Height > in.invalid.Height {
 			in.invalid, in.verdict = h.Ref(), verdict
 		}
 	}

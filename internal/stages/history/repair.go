@@ -206,7 +206,7 @@ func (r *Repairer) repairFrom(in *inspection) {
 		r.headers = &lost
 	case in.verdict != nil: // it stays in the gap, so that a start under other terms judges it again
 		r.loop.Log.Error("a final block that was skipped is invalid", "block", in.invalid, "err", in.verdict)
-		r.finality.HaltOnInvalid(in.invalid)
+		r.finality.HaltOnInvalidInGap(in.invalid)
 	case in.linking:
 		r.linkDown(in)
 	default:

@@ -33,7 +33,6 @@ func ReadProgress(store storage.Store, st storage.State, genesis chain.Hash, che
 	if f.Kept.From <= 1 {
 		f.Kept.Slice = slice // once anything is pruned, it is too late to choose another
 	}
-	f.fitLostHalt(checkpoint)
 	if len(f.Final) == 0 { // the store is new, or has been lost
 		f.Checkpoint = checkpoint
 		f.Final = []blockstore.Run{f.firstRun()}
@@ -73,14 +72,6 @@ type fitting struct {
 	store   storage.Store
 	state   storage.State
 	genesis chain.Hash
-}
-
-// fitLostHalt ends a halt whose evidence is lost, if it may rest on a checkpoint that has been taken back.
-func (f *fitting) fitLostHalt(checkpoint chain.Ref) {
-	kept := checkpoint == chain.Ref{} && f.state.Base().Height > 0
-	if under := f.LostHalt; under != nil && under.Height > 0 && *under != checkpoint && !kept {
-		f.Halt, f.LostHalt = "", nil
-	}
 }
 
 func (f *fitting) importing() bool {

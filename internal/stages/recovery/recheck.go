@@ -87,6 +87,11 @@ func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger)
 	if changed {
 		p.Halt = "" // its evidence is judged again
 	}
+	if changed && p.InvalidInGap.Height > 0 {
+		if p.InvalidInGap, err = t.stillInvalid(store, saved); err != nil {
+			return err
+		}
+	}
 	if len(retired)+len(broken)+len(pardons) == 0 && !outdated && !t.unjudged {
 		return nil
 	}
@@ -147,6 +152,28 @@ func (t *Terms) formerVerdicts(store storage.Store) (blocks []chain.Ref, _ error
 		}
 	}
 	return blocks, nil
+}
+
+// stillInvalid is the block that was found invalid in a gap, unless that may have been by another rule, and
+// it meets this one or is gone. It is then zero. With no rule the verdict stands, as in formerVerdicts.
+func (t *Terms) stillInvalid(store storage.Store, p blockstore.Progress) (chain.Ref, error) {
+	block := p.InvalidInGap
+	if t.Rule == nil || p.Rule == "" || p.Rule == t.RuleName {
+		return block, nil
+	}
+	entries, err := store.Entries(block.Height, block.Height)
+	i := slices.IndexFunc(entries, func(e blockstore.Entry) bool { return e.Header.Ref() == block })
+	if err != nil || i < 0 {
+		return chain.Ref{}, err
+	}
+	b, err := storage.ReadBlock(store, entries[i].Header, blockstore.Payload)
+	if _, gone := errors.AsType[*storage.LostPayload](err); gone {
+		return chain.Ref{}, nil
+	}
+	if err != nil || (b.Check() == nil && t.Rule.Check(b) == nil) {
+		return chain.Ref{}, err
+	}
+	return block, nil
 }
 
 // applyRule checks the saved blocks that may have been applied without the rule, as by

@@ -122,9 +122,10 @@ func (v *View) Header(at Selector) (*chain.Header, error) {
 	return h, nil
 }
 
-// checkHeader refuses a header below the base that breaks a rule, by itself or against its parent if the node has that.
+// checkHeader refuses a header up to the base that breaks a rule, by itself or against its parent if the node has that.
+// It also refuses the lowest that has been linked in a gap, whose parent has yet to come.
 func (v *View) checkHeader(p *Picture, h *chain.Header) error {
-	if h.Height == 0 || h.Height >= p.Base.Height {
+	if h.Height == 0 || h.Height > p.Base.Height {
 		return nil
 	}
 	why := h.CheckLimits()
@@ -132,6 +133,8 @@ func (v *View) checkHeader(p *Picture, h *chain.Header) error {
 		why = h.CheckParent(parent)
 	} else if !errors.Is(err, ErrPruned) && !storage.IsGone(err) {
 		return v.unknown(err)
+	} else if run, _ := storage.RunAt(p.Final, h.Height); h.Height == run.First && p.Start < h.Height && h.Height < p.Base.Height {
+		why = errors.New("it cannot be checked without its parent")
 	}
 	return notServed(h, why)
 }

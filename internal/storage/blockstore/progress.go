@@ -23,8 +23,11 @@ type Progress struct {
 	// Halt says why the node has halted, if it has. It stands until the checkpoint, the rule or the keys change.
 	Halt string `json:",omitempty"`
 	// LostHalt is the checkpoint, or zero, under which the node had halted, if only the tail file knew of that. The
-	// evidence cannot be judged again, so the halt stands unless that checkpoint is taken back.
+	// evidence cannot be judged again, so the halt stands under any terms.
 	LostHalt *chain.Ref `json:",omitempty"`
+	// InvalidInGap is the highest final block that was found invalid as it filled a gap, or zero. It outlasts
+	// the block, and halts the node under any checkpoint below it, until the rule changes.
+	InvalidInGap chain.Ref `json:",omitzero"`
 	// FetchedUnder is the checkpoint of that time, or Base if that had yet to be checked. It stands if none is configured.
 	FetchedUnder chain.Ref
 	// Earlier is runs below the first of Final, lowest first. A node that skips
