@@ -1,6 +1,6 @@
 # B503. A final block with an invalid payload, up to the base, did not halt the node
 
-**Partly open.** A node that fetches its state at a final block does not read that block's payload unless it needs it. If the sequencer signed an invalid block and finality named it, the node can take it as its head, and does not halt. A node without a `--checkpoint` checks every block.
+**Partly open.** A node that fetches its state at a final block does not read that block's payload unless it needs it. If the sequencer signed an invalid block and finality named it, the node can take it as its head, and does not halt. Nor can it check the header of its checkpoint against a parent that it lacks. A node without a `--checkpoint` checks every block.
 
 ## How it showed
 
