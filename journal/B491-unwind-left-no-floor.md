@@ -30,3 +30,5 @@ A tester who did not write the fix ran real processes, at `7948b889` and `487927
 - **A damaged directory at block 30 was renamed back**, as in [B483](B483-directory-renamed-back.md). After `db unwind --to 60` the node answered at 30 at once, as the command trusts the proof and ends the hearing.
 - **A `blocks/` from just after an earlier unwind**, to 20, was put back after an unwind to 55. Its height passed for the latest, and a node whose only peer was behind answered at 20.
 - **A sound node** at 60 was unwound to 55, and the chain went to a heavier, shorter branch. The node followed the new blocks 49 to 53, and refused. It answered before this fix.
+
+The first two are fixed as [B572](B572-unwind-removed-the-witness.md), the third as [B574](B574-height-of-an-earlier-unwind.md), and the last as [B573](B573-heavier-head-after-an-unwind.md).

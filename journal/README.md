@@ -258,6 +258,11 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B483](B483-directory-renamed-back.md) | A damaged directory that was renamed back answered without hearing its peers | fixed |
 | [B486](B486-restart-after-a-retired-tip.md) | A restart forgot that a retired key had taken a damaged node's tip | fixed |
 | [B491](B491-unwind-left-no-floor.md) | After a loss, `tessel db unwind` let a node answer below finality | fixed |
+| [B571](B571-damage-found-before-the-start.md) | Damage that a repair or a live node had found was no loss to the next start | fixed |
+| [B572](B572-unwind-removed-the-witness.md) | `tessel db unwind` removed the signs of a loss, and left no floor | fixed |
+| [B573](B573-heavier-head-after-an-unwind.md) | After an unwind a sound node refused at a better head that was lower | fixed |
+| [B574](B574-height-of-an-earlier-unwind.md) | The height of an earlier unwind passed for that of the latest | fixed |
+| [B575](B575-state-below-a-tip-that-was-left.md) | A newer state below a tip that was left does not show that a directory is older | open |
 | [B402](B402-kills-after-a-reorg.md) | After a reorg, kills made a sound disk say that it had lost data | fixed |
 | [B442](B442-export-forgot-a-loss.md) | `tessel db export` erased the record of a loss | fixed |
 | [B446](B446-tip-above-a-retired-block.md) | After a rotation was put off, a sound node waited for a tip that it could never regain | fixed |

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
@@ -72,5 +74,28 @@ func TestBugADamagedDirectoryThatIsRenamedBackTakesAnswersBackIfOnlyALiarIsHeard
 	n.mustBoot()
 	n.mustNotAnswerBelow(tip)
 	n.announce(tip.at(4))
+	n.pass(time.Minute)
+}
+
+func TestBugANewerStateBelowATipThatWasLeftIsNoWitness(t *testing.T) {
+	testmark.KnownBug(t, "B575")
+	n, old, _ := stopped(t, 18, 18)
+	former := n.world.grow(old.at(10), 6, signedAt(-2*time.Second), heavier(100))
+	n.announce(former.at(12))
+	n.pass(time.Second)
+	older := n.snapshotOfDisk()
+	n.announce(former)
+	n.pass(time.Second)
+	n.wantHead(former)
+	flush(n)
+	newer := n.snapshotOfDisk()
+	n.fs, n.config.KnowsPeers = older, hasBootstraps
+	n.cutPowerAndLose("blocks/FORMAT", "state")
+	if _, err := vfs.Clone(newer, n.fs, "state", "state", vfs.CloneSync); err != nil {
+		t.Fatal(err)
+	}
+	n.mustBoot()
+	n.mustNotAnswerBelow(former)
+	n.announce(former.at(12))
 	n.pass(time.Minute)
 }

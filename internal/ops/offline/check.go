@@ -41,8 +41,18 @@ func (r *Report) damaged(height uint64) {
 }
 
 // Check reads every header, payload and key, and verifies them as it would a
-// peer's: signatures, links, hashes and the state root.
-func (d *Data) Check(ctx context.Context) (r Report, err error) {
+// peer's: signatures, links, hashes and the state root. Damage is saved as a loss,
+// even if the check is cut short, as the store drops what it finds damaged.
+func (d *Data) Check(ctx context.Context) (Report, error) {
+	r, err := d.check(ctx)
+	if p := d.progress(); !r.Sound() && !d.ReadOnly && !p.Doubt.Has(blockstore.Damaged) {
+		p.Doubt |= blockstore.Damaged
+		err = errors.Join(err, d.store.Commit(&blockstore.Batch{Progress: &p}))
+	}
+	return r, err
+}
+
+func (d *Data) check(ctx context.Context) (r Report, err error) {
 	p := d.progress()
 	runs := slices.Concat(p.Earlier, p.Final)
 	applied := max(reached(p), d.state.Oldest())

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -155,6 +156,13 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 	if final := d.highestFinal(p); height < final {
 		return 0, fmt.Errorf("cannot unwind below block %d, which is final", final)
 	}
+	if d.stateIsAhead(p) { // that may be all that shows a loss, and is about to go
+		p.Doubt |= blockstore.Damaged
+		p.LostStates = storage.Union(p.LostStates, d.stateBlocks())
+		if err := d.store.Commit(&blockstore.Batch{Progress: &p}); err != nil {
+			return 0, err
+		}
+	}
 	if height < d.state.Head().Height {
 		if err := errors.Join(d.state.Unwind(height), d.state.Flush()); err != nil {
 			return 0, err
@@ -186,7 +194,8 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 // lowerFloor saves that the node need not come back above a height before it answers queries.
 // It does so before any block is removed, as the removal may be cut short.
 func (d *Data) lowerFloor(p blockstore.Progress, height uint64) error {
-	p.Accepted = d.acceptedHeight(p, height)
+	p.Accepted, p.AcceptedWeight = d.accepted(p, height)
+	p.Gaps = p.Gaps.Without(min(height, math.MaxUint64-1)+1, math.MaxUint64)
 	p.Doubt, p.LostStates, p.ClockWasMs = 0, nil, 0
 	if p.Tip != nil && p.Tip.Height > height {
 		p.Tip, _ = d.finalHeader(p.Final[0].Last) // if that is lost, the node will fetch it
@@ -194,23 +203,46 @@ func (d *Data) lowerFloor(p blockstore.Progress, height uint64) error {
 	if p.Accepted > tipHeight(p) {
 		p.Doubt = blockstore.Lowered
 	}
-	if err := d.state.ForgetFinding(); err != nil {
+	if err := d.store.Commit(&blockstore.Batch{Progress: &p}); err != nil {
 		return err
 	}
-	return d.store.Commit(&blockstore.Batch{Progress: &p})
+	return d.state.ForgetFinding()
 }
 
-// acceptedHeight is how high the node must come after an unwind to a height, since it may have answered there.
-func (d *Data) acceptedHeight(p blockstore.Progress, height uint64) uint64 {
-	const unsure = blockstore.TipLost | blockstore.Unproven | blockstore.Contested | blockstore.Lowered
-	lost := p.Doubt.Has(blockstore.Damaged|blockstore.TipLost) || d.store.FoundDamage() || d.state.Finding().Damaged
-	switch {
-	case tipHeight(p) > height, lost && (p.Doubt.Has(unsure) || len(p.LostStates) > 0):
-		return height
-	case lost:
-		return min(height, max(p.Accepted, tipHeight(p), d.highestFinal(p)))
+// accepted is how high the node must come after an unwind to a height, since it may have answered there,
+// and a weight that no head has exceeded, or zero. Only a proven record on a sound disk can show either.
+func (d *Data) accepted(p blockstore.Progress, height uint64) (accepted, weight uint64) {
+	const unsure = blockstore.Damaged | blockstore.TipLost | blockstore.Unproven
+	heightIsLost := p.Doubt.Has(blockstore.Lowered) && p.Accepted == 0
+	tipIsRetired := p.Doubt.Has(blockstore.Contested) && p.Tip == nil
+	if p.Doubt.Has(unsure) || heightIsLost || tipIsRetired || len(p.LostStates) > 0 || d.state.Finding().Damaged ||
+		storage.LacksWayToTip(d.store, d.state.Head().Height) || d.store.FoundDamage() {
+		return height, 0
 	}
-	return min(height, p.Accepted)
+	if p.Tip != nil && (p.Accepted == 0 || p.AcceptedWeight > 0) {
+		weight = max(p.AcceptedWeight, p.Tip.Weight)
+	}
+	if tipHeight(p) > height {
+		return height, weight
+	}
+	if accepted = min(height, p.Accepted); accepted == 0 {
+		return 0, 0
+	}
+	return accepted, weight
+}
+
+// stateBlocks lists the blocks that the state's files name.
+func (d *Data) stateBlocks() []chain.Ref {
+	return storage.Union(d.state.Finding().Reached, []chain.Ref{d.state.Head()})
+}
+
+// stateIsAhead reports whether the state has been higher than the progress can explain.
+func (d *Data) stateIsAhead(p blockstore.Progress) bool {
+	known := max(reached(p), p.Accepted, p.Base.Height)
+	if !p.Doubt.Has(blockstore.Unproven) {
+		known = max(known, p.HighestTip)
+	}
+	return slices.ContainsFunc(d.stateBlocks(), func(at chain.Ref) bool { return at.Height > known })
 }
 
 func tipHeight(p blockstore.Progress) uint64 {

@@ -42,6 +42,7 @@ type floor struct {
 	lost       bool          // see blockstore.TipLost
 	clockWasMs int64         // see blockstore.Progress
 	accepted   uint64        // likewise
+	outweigh   uint64        // see blockstore.Progress.AcceptedWeight
 	highest    uint64        // the HighestTip at the start
 	states     []chain.Ref   // see blockstore.Progress.LostStates
 	found      []chain.Ref   // given to FoundState while no loss was known
@@ -54,7 +55,7 @@ type floor struct {
 func newFloor(p blockstore.Progress) floor {
 	contested := p.Doubt.Has(blockstore.Contested)
 	lost := p.Doubt.Has(blockstore.TipLost) || (p.Doubt.Has(blockstore.Lowered) && p.Accepted == 0)
-	return floor{atStart: p.Tip, tip: p.Tip, contested: [2]bool{contested, contested}, clockWasMs: p.ClockWasMs, accepted: p.Accepted, highest: p.HighestTip,
+	return floor{atStart: p.Tip, tip: p.Tip, contested: [2]bool{contested, contested}, clockWasMs: p.ClockWasMs, accepted: p.Accepted, outweigh: p.AcceptedWeight, highest: p.HighestTip,
 		damaged: lost || p.Doubt.Has(blockstore.Damaged), unproven: p.Doubt.Has(blockstore.Unproven), lost: lost}
 }
 
@@ -93,6 +94,7 @@ func (m *Monitor) Record(p *blockstore.Progress) {
 		f.tip = nil
 	}
 	p.Tip, p.LostStates, p.ClockWasMs, p.Accepted = f.tip, slices.Clone(f.states), f.clockWasMs, f.accepted
+	p.AcceptedWeight = f.outweigh
 	for reason, applies := range map[blockstore.Doubt]bool{
 		blockstore.Damaged: f.damaged, blockstore.Unproven: f.unproven, blockstore.TipLost: m.tipIsLost(), blockstore.Contested: f.contested[1],
 		blockstore.Lowered: f.accepted > 0 && (f.tip == nil || f.tip.Height < f.accepted),
@@ -276,6 +278,7 @@ func (m *Monitor) adoptCopy() bool {
 func (m *Monitor) dropFloor() {
 	if f := &m.floor; f.damaged || f.clockWasMs != 0 || f.accepted != 0 {
 		f.damaged, f.unproven, f.lost, f.clockWasMs, f.accepted, f.states = false, false, false, 0, 0, nil
+		f.outweigh = 0
 		m.loop.After(0, m.saveFloor) // in a turn of its own, as this one is past its commit
 	}
 }
@@ -292,7 +295,7 @@ func (m *Monitor) belowFloor(a Activity) string {
 		return fmt.Sprintf("regaining block %d, which it had reached before it lost data; if no peer has it, %s", f.atStart.Height, wayOut)
 	case f.damaged && m.head.Height() < m.finality.Top().Height: // what finality has left of a Tip is no higher
 		return fmt.Sprintf("fetching the final block %d, as it has lost data and may have answered at it or an ancestor; if no peer has it, %s", m.finality.Top().Height, wayOut)
-	case m.head.Height() < f.accepted:
+	case m.head.Height() < f.accepted && (f.outweigh == 0 || m.head.Node().Header.Weight <= f.outweigh):
 		return fmt.Sprintf("regaining height %d, to which it was unwound; if no peer has it, %s", f.accepted, wayOut)
 	case !m.formerHeadIsUnknown() && f.damaged && m.awaitsPeers():
 		return listening

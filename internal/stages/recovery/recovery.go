@@ -80,11 +80,11 @@ func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tr
 }
 
 // SaveFinding moves the note of what the state's files showed into the store, at the start.
-// A state that has no store beside it shows a loss too, however few blocks it has.
+// A state that has no store beside it shows a loss too, however few blocks it has. So does a store that lacks a way to its Tip.
 func SaveFinding(store storage.Store, st storage.State) error {
 	found, p := st.Finding(), store.Progress()
 	storeIsLost := store.IsNew() && len(found.Reached) > 0
-	if found.Damaged || storeIsLost {
+	if found.Damaged || storeIsLost || storage.LacksWayToTip(store, st.Head().Height) {
 		p.Doubt |= blockstore.Damaged
 	} else if !found.Noted {
 		return nil

@@ -57,6 +57,8 @@ type Progress struct {
 	// Accepted is the height that an operator has put in place of the former head, or zero.
 	// It stands until the node has answered queries again.
 	Accepted uint64 `json:",omitempty"`
+	// AcceptedWeight is a weight that no head had exceeded by then, or zero if none is known. A heavier head need not be so high.
+	AcceptedWeight uint64 `json:",omitempty"`
 	// LostStates are the blocks that the state's files named after a loss, until each is known to be no better than the Tip.
 	LostStates []chain.Ref `json:",omitempty"`
 	// Regaining says that a start has spilled a window of replay before it had regained
@@ -135,7 +137,7 @@ func (p *Progress) after(last Progress, newStamp func() Stamp) *Progress {
 // sameFloor reports whether two agree in all that a stamp vouches for.
 func sameFloor(a, b Progress) bool {
 	same := func(a, b *chain.Certificate) bool { return bytes.Equal(encodeCertificate(a), encodeCertificate(b)) }
-	return refOf(a.Tip) == refOf(b.Tip) && a.Doubt == b.Doubt && a.ClockWasMs == b.ClockWasMs &&
+	return refOf(a.Tip) == refOf(b.Tip) && a.Doubt == b.Doubt && a.ClockWasMs == b.ClockWasMs && a.Accepted == b.Accepted &&
 		same(a.Certificate, b.Certificate) && same(a.Conflict, b.Conflict)
 }
 

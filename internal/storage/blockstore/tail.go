@@ -302,6 +302,9 @@ func (p *Progress) mergeTail(t *tail) {
 
 // takeTail takes in a tail that is at least as new as the progress.
 func (p *Progress) takeTail(t *tail) {
+	if p.Stamp != t.stamp { // these may be from an earlier unwind than the tail's mark
+		p.Accepted, p.AcceptedWeight = 0, 0
+	}
 	p.Tip, p.Doubt, p.Conflict = t.tip, t.doubt, cmp.Or(p.Conflict, t.conflict)
 	p.Stamp, p.ClockWasMs = t.stamp, max(p.ClockWasMs, t.clockWasMs)
 	if c := t.certificate; c != nil && (p.Certificate == nil || c.Block.Height > p.Certificate.Block.Height) {
