@@ -91,3 +91,5 @@ In the reviewer's case the peer now stays within 1 s of the tip once it is there
 `p2p.TestAQuickInboundPeerKeepsItsPlaceBetweenBlocks` fails without the change, and `p2p.TestWhatAPeerHasEarnedIsSpentByEvenTheBriefestHold` holds the extra second. All of this is unit tests on the budget alone.
 
 The cost is that a liar too can keep what it has earned, up to 16 s, for as long as it holds nothing.
+
+Someone who did not write this read it, and saw each of the two tests fail when its rule is taken out. No existing test was changed, and nothing more was found. No whole node was attacked.

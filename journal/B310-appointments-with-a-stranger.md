@@ -65,3 +65,6 @@ A ticket is of no use without its address and time, so to keep those of listener
 
 Existing tests have changed. Crowds that are multiples of the list are four times as large, for which the rig's ids needed a third byte. The test of the oldest appointment has twice the list, where it had one less than the list.
 In the test of a fair chance, 1,024 liars now come before the friends, who would otherwise need no luck. For the same reason `TestABootstrapsAppointmentStaysInAFullList` now holds the rule for bootstraps.
+
+A third reviewer read this and checked those tests, and found none weaker. The restored test is as it was, though its crowd has grown with the list.
+The tests of the oldest, of a fair chance and of bootstraps each fail when their rule is taken out. That too was among scripted peers only.

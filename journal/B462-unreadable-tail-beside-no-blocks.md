@@ -22,3 +22,8 @@ No crash leaves such a file, so it is reported as damage. With no store beside i
 ## Cost
 
 A directory that is used for another chain, with `blocks/` and `state/` removed but `blocks.tail` left, reports damage once and needs a new block or `db unwind`.
+
+## Review
+
+A tester who did not write the fix tried it on real processes: a tail that was flipped, emptied or cut short, with and without `state/`, an empty `blocks/`, restarts, and kills aimed at the first six calls each of `fsync`, `fdatasync` and `renameat`.
+The node never answered from below its former head. Wherever it was then given its blocks and a new one, it came back. `db check` and `db export` say that such a directory holds no node's data.

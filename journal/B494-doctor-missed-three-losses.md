@@ -29,3 +29,8 @@ The tester's script failed in all three cases before the fix, and passes.
 
 A node that is restarted before it has answered again still shows the damage of the earlier start. A `state/` that was deleted on purpose is reported too.
 A missing `state/` is not noted on disk, so only the first to open the directory can see it: if that is `db unwind`, `db import` or `db check --repair`, the node reports nothing.
+
+## Review
+
+A tester who did not write the fix tried it on real processes, with and without a checkpoint. `doctor` named a deleted or emptied `state/`, a deleted tail and a deleted `blocks/`.
+It named nothing after a plain kill, nor after six kills early in a new node's life. The scrub's part was only read.

@@ -21,3 +21,7 @@ Both take the worst of those that are failing (`worstFailing` in `peerset/judge.
 ## Cost
 
 A peer that is failing by its run of failures now goes even if another, which is not failing, has a worse score. No format or protocol has changed.
+
+## Review
+
+Someone who did not write the fix read it, and saw both tests fail when only the worst of all is asked. No existing test was changed. Nothing more was found, and no real process was attacked.

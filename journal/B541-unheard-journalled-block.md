@@ -21,3 +21,7 @@ It tells of every block that it hands over from the journal.
 ## Cost
 
 None known.
+
+## Review
+
+A tester who did not write the fix read it, and ran the first case again on real processes. `Replayed` heard of the block. Nothing more was found.

@@ -42,3 +42,8 @@ Each search for room sorts the connections that have something queued. Speed was
 
 Those who are not spared are still closed and resume, up to eight times each on average in the runs above, and what they had been sent is wasted.
 By reading, a crowd that exceeds the memory can still fail to finish if its links are under about 70 kbit/s, if one message takes over a quarter of the budget, or while hostile callers that read slowly hold the spared places.
+
+## Review
+
+A tester who did not write the fix tried it on real processes, once each. Thirty Followers at 64 kbit/s had all passed after 496 s, and 40 at 1 Mbit/s after 46 s, behind 14 that had begun first and read at 100 kbit/s.
+Subscribers can still block each other for good *before* anything is sent, for another cause: see [B562](B562-subscribers-each-hold-half.md).

@@ -21,3 +21,8 @@ If an attempt with the long list gets no answer, every node is next asked with t
 ## Cost
 
 On such a link a Follower does not find out that no node retains its blocks, and goes on retrying.
+
+## Review
+
+A tester who did not write the fix saw it hold on real processes with 4,000 blocks, 128 kbit/s and the default `Silence`.
+**It does not if the node hangs up first, or the caller's context ends first:** see [B561](B561-long-list-that-fails-otherwise.md).

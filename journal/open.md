@@ -27,6 +27,9 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | open | 5 |
 | [B505](B505-conflict-below-the-first-run.md) | Conflicting certificates below the first run were forgotten | partly open | 1 |
 | [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | partly open | 1 |
+| [B560](B560-repair-ends-a-true-halt.md) | A repair ends a true halt if the node then fetches its state beyond the invalid block | open | 1 |
+| [B561](B561-long-list-that-fails-otherwise.md) | A Follower on a slow uplink still hangs on its long list, unless its own `Silence` ends the attempt | open | 5 |
+| [B562](B562-subscribers-each-hold-half.md) | At a block of many small writes, subscribers each hold half of the memory that they need | open | 5 |
 
 ## Not yet settled
 

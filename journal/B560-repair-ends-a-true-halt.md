@@ -1,0 +1,27 @@
+# B560. A repair ends a true halt if the node then fetches its state beyond the invalid block
+
+**Open.** A node with a `--checkpoint` that has halted on an invalid final block, and has lost or damaged its state, can go live on that chain after `db check --repair`.
+Do not repair such a node.
+
+## How it showed
+
+Found by a tester of the fix of B551, on real processes, against P38 and P1.
+
+An embedder had a checkpoint at 5 and a history of 50 blocks. Its rule refused block 11, and a certificate for 13 halted it. The chain went on to 260. Its state was deleted or damaged, and `db check --repair` said that it would judge the block again.
+It fetched the state at 250, was live at 260, and answered, also after a restart. The rule still refused block 11.
+
+With the state deleted that happened in 9 runs of 10. In the other it read block 11 after all, and halted again.
+It stayed halted without the repair, and halted again if it had no checkpoint or its state was sound. With the default history it took the same state, but then read block 11 as part of its gap, and halted.
+
+## Cause
+
+`Repair` keeps only the verdicts that a damaged state has reached, and this one had stopped at 10. It withdraws the others and the halt, since the block will be judged as it is applied.
+But a node with a checkpoint and no state takes a snapshot above it. A block in the gap is [judged](B503-invalid-payload-up-to-the-base.md) only if it is within the history, and by reading never for its state root.
+
+## Fix
+
+None yet. `Repair` could keep every verdict, and the halt, if the node has a checkpoint and its state is damaged, missing or being fetched. Or it could note the block, so that no snapshot is taken at or above it unless the checkpoint vouches for it.
+
+## Tests
+
+`stages.TestBugARepairDoesNotEndATrueHaltOfANodeThatWillFetchItsState` is expected to fail. It passes if the repair is left out.
