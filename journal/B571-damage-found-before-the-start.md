@@ -19,3 +19,12 @@ A check that may write saves the loss when it ends, also if it is interrupted. A
 ## Cost
 
 A node that starts with such a gap reports damage and hears its peers for 4 to 16 s. If its tip's key has been retired too, it waits for a new block. A start reads up to 4,096 more heights of the index. Below those and below finality, it sees a dropped record only if its gap or the loss was saved.
+
+## Review
+
+A tester who did not write the fix ran real processes at `79d6df9c`. The first tester's cases held. About 1,000 starts on sound disks, with kills, reorgs, invalid blocks, snapshots, pruning, changed checkpoints and tools, showed no false loss in a node that had not skipped.
+
+After a skip, a sound disk did look damaged in two ways, which it had not before the fix. No answer was wrong.
+
+- `tessel db check --repair` took the skipped blocks for a loss. The node then reported damage and refused for 16 s, and a copy of it waited for a new block.
+- A node was killed between saving the base of a skip and completing its state, and was started twice without its checkpoint. The second start took the skip's gap for a loss.

@@ -19,3 +19,7 @@ Only a proven record on a disk with no sign of a loss can lower the height that 
 ## Cost
 
 A damaged node or a copy that is given a height which the chain has not reached refuses until it has. Another unwind lowers that.
+
+## Review
+
+A tester who did not write the fix ran two of the first cases again on real processes at `79d6df9c`, and one in which older blocks were put back between two unwinds. All held. About 50 unwinds of sound nodes, many after a kill, left no report of damage. The command itself was not killed.

@@ -19,3 +19,7 @@ If the record is proven and nothing is lost, the unwind also saves the tip's wei
 ## Cost
 
 A new field in the progress, in the same format. A damaged node or a copy knows no such weight, and still waits for the height.
+
+## Review
+
+A tester who did not write the fix read it, and ran the first case again on real processes at `79d6df9c`. It held.

@@ -19,3 +19,7 @@ The height counts only if it has the tail's stamp, and a new height takes a new 
 ## Cost
 
 A node that loses its last commits before it has regained the height waits for a new block, or for another unwind.
+
+## Review
+
+A tester who did not write the fix read it, and ran the first case again on real processes at `79d6df9c`. The node refused.
