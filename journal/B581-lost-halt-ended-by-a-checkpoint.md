@@ -19,3 +19,10 @@ The exception is deleted. A halt whose evidence is lost stands under any terms. 
 ## Cost
 
 A node that halted on a mistaken checkpoint, and also lost the record of that in `blocks/`, must begin again in an empty directory. With `blocks/` intact, correcting the checkpoint is still enough.
+
+## Review
+
+A tester who did not write the fix reran its four cases on real processes, once each, and also with `state/` lost and after `db export` from an older copy. The node stayed halted, and gave no answer.
+With `blocks/` intact, correcting a mistaken checkpoint ended the halt in 54 rounds of 54, in each of which the first start with the right one was killed at a random moment.
+
+The old test was wrong: it required a halt to end whose evidence could not be judged again, which P38 does not allow. The new one is stricter, and fails with the exception put back.

@@ -21,3 +21,12 @@ Damage cannot cause the verdict: it is given only on bytes that match the final 
 ## Cost
 
 One optional field in the progress. A halt that an older version saved lacks it.
+
+## Review
+
+A tester who did not write the fix reran its case on real processes, and the node stayed halted. It also did after `db check --repair`, `db unwind` and `db export`, with no checkpoint, with `state/` deleted, with an older `blocks/`,
+and when a checkpoint above the block was taken back (one run each, and three of the last). Both tests fail if the verdict is not saved. A change of rule was only read.
+
+Three like cases are open. Pruning can still drop the evidence of conflicting certificates ([B600](B600-conflict-pruned-while-it-is-judged-again.md)).
+A checkpoint that is taken back goes on vouching for a header, and for a payload that was never judged ([B602](B602-lowered-checkpoint-still-vouches.md)).
+And while a checkpoint vouches for the block, the loss of `blocks/` does erase the verdict ([B603](B603-verdict-lost-with-the-blocks.md)).

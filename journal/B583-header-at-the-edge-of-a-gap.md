@@ -21,3 +21,9 @@ A node still takes the checkpoint at which it begins on its operator's word, as 
 ## Cost
 
 A node that has skipped ahead refuses one sound block, the lowest above what it lacks, and for good if it prunes the rest of the gap. A read of the base's header also reads the parent's.
+
+## Review
+
+A tester who did not write the fix reran both cases on real processes, once each, and the block was refused. Both tests fail with the checks taken out.
+
+A header still passes if its parent is missing through damage: see [B601](B601-header-whose-parent-is-damaged.md), which is open.

@@ -1,0 +1,26 @@
+# B603. A verdict that a checkpoint has set aside is lost with `blocks/`
+
+**Open.** A node that halted on an invalid block in a gap, and was then given a checkpoint above it, forgets that verdict if `blocks/` is put back from an older copy. Under its first checkpoint it is then live, unless it reads the block again.
+
+## How it showed
+
+Found by a tester of the fix of B582, on real processes, against P38 and what [storage.md](../docs/storage.md#changing-the-checkpoint) says of such a verdict.
+
+1. Block 40 of the final chain miscounts its writes. An archive at block 20 skips to the state at 80 under a checkpoint at 30. A copy of `blocks/` is made.
+2. It fills its gap, and halts on block 40.
+3. It is started with a checkpoint at 45 and `--history 5`. It is live, as it should be.
+4. `blocks/` is put back from the copy, and it is started with the checkpoint at 30 and `--history 5`. It is live, and answers queries.
+
+That happened in 3 runs of 3. It also ended live in one run with `blocks/` deleted. Without the loss it halted in 2 of 2, and it stayed halted if the loss came before step 3.
+
+## Cause
+
+`InvalidInGap` is only in the progress. `blocks.tail` says whether the node is halted, and under the checkpoint at 45 it is not.
+
+## Fix
+
+None yet, and this has not been tried. Keep `InvalidInGap` in the tail too, as a fourth field of its second sector, and have `Progress.takeTail` take the higher of the two.
+
+## Tests
+
+`stages.TestAVerdictOnABlockInAGapOutlastsAnOlderCopyOfTheBlocks` is expected to fail.
