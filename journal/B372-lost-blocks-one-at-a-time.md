@@ -20,4 +20,13 @@ The next 256 headers go back into the tree with the lost block, and the findings
 
 ## Cost
 
-None known. It has not been shown on real processes.
+None known.
+
+## Review
+
+A tester who did not write the fix showed it on real processes, at `bfa79f24`, and could not break it. An archive of 1,000 blocks had a third of each `.tree` file and two thirds of its log overwritten with zeros.
+It answered for every key again after 4.3 to 4.5 s, and after 15.1 to 15.8 s without the fix (three runs each).
+
+22 more repairs had up to 6,000 blocks, lost in runs, by turns, at the top or with their log or index. Some had a checkpoint, twelve kills, reorgs, a stopped chain or a supplier that was 45 s late. All ended with every value right, block 0 as the base and no gap.
+
+Where the index was lost too, `db check` just afterwards named four or five blocks in 4 of 8 runs, and in 2 of 3 without the fix, though it verified their headers and payloads. They have probably lost only their marks of finality, which the scrub writes again. That was not traced.

@@ -45,3 +45,16 @@ Each TCP connection has one more goroutine, and makes a system call every second
 
 A program that reads slowly from a large buffer of its own kernel, and sends nothing for 30 s, cannot be told from a frozen one, and is still ended as silent.
 Only Linux is asked what was acknowledged. Elsewhere the bytes that the kernel has taken stand for it, which was compiled and not run.
+
+## Review
+
+A tester who did not write the fix ran it on real processes, at `bfa79f24`.
+
+- **Broken:** what arrives behind a lost segment is no sign of life, so with a long queue a slow node still drops its supplier ([B591](B591-silent-behind-a-lost-segment.md)). An older bug showed too: [B590](B590-own-firewall-forbids-udp.md).
+- **A frozen peer is kept for longer than 30 s.** Real nodes that were stopped within 2 s of catching up were kept for 43 to 67 s in six tries, and for 30 s in four before the fix. The news that is sent to them counts as acknowledged.
+  By reading, the bound is now the peer set's four minutes. Those that were stopped later went within 10 s, as before.
+- **The least pace has no margin.** Of 12 clients that read 1,120 to 1,200 bytes a second, 7 were ended after about four minutes. Some 230 of those bytes were news of blocks, so their answers did get under 64 KiB a minute. All 8 at 1,300 or 1,500 were kept for 300 s.
+  Two clients that took enough, but gave credit only for 192 or 256 KiB at a time, were ended after 120 s. Three that read from a large buffer and sent nothing for 30 s were ended, as Cost says.
+- **Held:** nodes at 10 and 16 kbit/s got blocks of 200 and 300 KB over one connection. A client that stopped in mid-answer was ended after 30 s, or after 121 s if it went on sending. Four that took 300 or 700 bytes a second were ended within 181 s.
+- **Not traced:** at 32 kbit/s, with both directions in one queue of 15 or 20 s, three runs of three lost connections; in the two that were looked at, nothing had come for 30 s.
+  At 12 kbit/s, with such a queue of 5 s and UDP dropped beyond it, a node never connected in one run. Its dials seemed to fill the link, as in [B380](B380-upkeep-on-a-slow-downlink.md).
