@@ -56,7 +56,7 @@ type Follower struct {
 	pending *api.ChangeEvent // which follows a Rewind
 	turn    int
 	refused bool // by a node that found none of the blocks named, since the last event
-	// shortTurns is how many more attempts name few blocks even so, as a link may be too slow for the long list.
+	// shortTurns is how many more refusals of the short list must come even so, as a link may be too slow for the long list.
 	shortTurns int
 }
 
@@ -72,9 +72,7 @@ func (f *Follower) Next(ctx context.Context) (api.ChangeEvent, error) {
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		dense := denseBlocks
 		sparing := f.shortTurns > 0
-		if sparing {
-			f.shortTurns--
-		} else if f.refused {
+		if f.refused && !sparing {
 			dense = mostDenseBlocks
 		}
 		event, err := f.next(ctx, silence, dense)
@@ -86,8 +84,12 @@ func (f *Follower) Next(ctx context.Context) (api.ChangeEvent, error) {
 		if refusals == 0 {
 			prunedSince = time.Now()
 		}
-		if err == errSilent && dense == mostDenseBlocks {
+		if dense == mostDenseBlocks && wentUnanswered(err) {
 			f.shortTurns = len(f.Nodes) + rand.N(3) // by chance, so as not to keep step with a balancer
+		}
+		// What is left of the long list may fill the link for a while, so only an answer counts as a turn.
+		if _, answered := errors.AsType[*api.Error](err); answered && sparing {
+			f.shortTurns--
 		}
 		if isLostForGood(err) && !sparing {
 			refusals++
@@ -110,6 +112,13 @@ func (f *Follower) Next(ctx context.Context) (api.ChangeEvent, error) {
 		case <-time.After(pause/2 + rand.N(pause/2)): // so that a failed node's subscribers do not all return at once
 		}
 	}
+}
+
+// wentUnanswered reports whether a call was sent, or begun, and the node said nothing to it.
+func wentUnanswered(err error) bool {
+	_, answered := errors.AsType[*api.Error](err)
+	_, unsent := errors.AsType[dialError](err)
+	return !answered && !unsent
 }
 
 // isLostForGood reports whether a node has said that it lacks the blocks, and will not get them.

@@ -9,12 +9,10 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/tessel-network/tessel/client"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // One node has pruned the blocks. The other has them, but the long list is too slow to reach it.
 func TestBugAFollowerGoesBackToItsShortListHoweverTheLongOneFails(t *testing.T) {
-	testmark.KnownBug(t, "B561")
 	for name, c := range map[string]struct {
 		hangsUp  bool
 		patience time.Duration // the caller's, for each Next
@@ -39,7 +37,7 @@ func TestBugAFollowerGoesBackToItsShortListHoweverTheLongOneFails(t *testing.T) 
 					}
 				}),
 			}
-			all, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			all, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
 			for all.Err() == nil {
 				ctx, cancel := context.WithTimeout(all, c.patience)

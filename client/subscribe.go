@@ -36,10 +36,15 @@ func (c *Client) ResumeChanges(ctx context.Context, filter api.Filter, finalized
 	return subscribe[api.ChangeEvent](ctx, c, api.Subscription{Topic: api.TopicChanges, Filter: filter, After: after, Finalized: finalized})
 }
 
+// dialError means that no connection was made, so the call was never sent.
+type dialError struct{ error }
+
+func (e dialError) Unwrap() error { return e.error }
+
 func subscribe[Event any](ctx context.Context, c *Client, params api.Subscription) (*Subscription[Event], error) {
 	conn, _, err := websocket.Dial(ctx, c.url, &websocket.DialOptions{HTTPClient: c.http})
 	if err != nil {
-		return nil, err
+		return nil, dialError{err}
 	}
 	conn.SetReadLimit(maxEventBytes)
 	s := &Subscription[Event]{conn}

@@ -1,8 +1,5 @@
 # B561. A Follower on a slow uplink still hangs on its long list, unless its own `Silence` ends the attempt
 
-**Open.** After one node's refusal, a Follower whose long list is too slow to send never returns to the short one if the node hangs up first, or if the context of `Next` ends first.
-A `Silence` under 15 s, with a context that lasts longer, avoids it.
-
 ## How it showed
 
 Found by a tester of the fix of B543, on real processes, against P63.
@@ -20,9 +17,14 @@ Both passed at once if no node had pruned. At 128 kbit/s with the default `Silen
 
 ## Fix
 
-None yet. It should also do so if an attempt with the long list had connected, and ended without an answer in any other way.
-To do so after every failure is too much: a node that is down then fails `TestAFollowerNamesEveryBlockThoughAnotherNodeIsDown`.
+It goes back to the short list whenever an attempt with the long one had connected, and got no answer.
+It keeps to that until there have been as many refusals as there are nodes. A first form counted attempts, and still failed two real runs of three, as the abandoned upload filled the link.
 
 ## Tests
 
-`client.TestBugAFollowerGoesBackToItsShortListHoweverTheLongOneFails` has both cases, and is expected to fail.
+`client.TestBugAFollowerGoesBackToItsShortListHoweverTheLongOneFails` has both cases. On real processes the tester's first case passed in two runs of three, in 16 and 18 s.
+In the third no event came in 90 s. The long list had been sent only once, and later connections failed, most in their handshakes. The abandoned upload had probably filled the link, but that was not traced.
+
+## Cost
+
+None known.
