@@ -1,8 +1,5 @@
 # B562. At a block of many small writes, subscribers each hold half of the memory that they need
 
-**Open.** With `--memory 256MiB`, four subscribers to every key may never get past one full block of very small writes, however fast their links. With the default memory, 200 took 48 s.
-More `--memory` or fewer such subscribers avoid it.
-
 ## How it showed
 
 Found by a tester of the fix of B542, on real processes, against P63. It is older than that fix.
@@ -27,8 +24,14 @@ Parked memory is closed only down to a quarter of the budget, and one that was c
 
 ## Fix
 
-None yet. Take it all in one step, for the most writes that a diff of that length can have, and give back what is not needed. A rough trial of that passed the test in 0.7 s.
+A subscriber that cannot have the second part at once gives back the first, and waits for both together. It then reads the diff again.
 
 ## Tests
 
-`rpc.TestBugFollowersDoNotBlockEachOtherAtABlockOfManySmallWrites` is expected to fail.
+`rpc.TestBugFollowersDoNotBlockEachOtherAtABlockOfManySmallWrites`. The tester's first case passes on real processes.
+
+The test was written to fail within 3 s. With the fix it takes 0.5 s, but under `-race` only 5 of its 8 followers had finished by then, so it now waits a minute. Without the fix none finishes in that minute.
+
+## Cost
+
+When memory is short, a subscriber may read a diff twice. That was not measured.

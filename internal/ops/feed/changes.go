@@ -152,21 +152,31 @@ func (c *Changes) applyOne(ctx context.Context, status stages.Status) (api.Chang
 			return api.ChangeEvent{}, err
 		}
 	}
-	// Memory is taken before the diff is read, so that none is held while waiting for it.
-	err = jsonrpc.Hold(ctx, eventBytesPerByte*int(h.DiffLen))
-	if err != nil {
-		return api.ChangeEvent{}, err
-	}
-	writes, err := c.matches(h)
-	if err != nil {
-		return api.ChangeEvent{}, err
-	}
-	err = jsonrpc.Hold(ctx, eventBytesPerWrite*len(writes))
+	writes, err := c.holdMatches(ctx, h)
 	if err != nil {
 		return api.ChangeEvent{}, err
 	}
 	c.at, c.heavy = h, len(writes) > heavyWrites
 	return c.event(api.Apply, h, lower(status.Finalized, h), writes), nil
+}
+
+// holdMatches is matches, with the memory for their event. It holds none while it waits for
+// that, or a few subscribers would each have a part, and all wait for the rest.
+func (c *Changes) holdMatches(ctx context.Context, h *chain.Header) ([]api.Write, error) {
+	forDiff := eventBytesPerByte * int(h.DiffLen)
+	if err := jsonrpc.Hold(ctx, forDiff); err != nil {
+		return nil, err
+	}
+	writes, err := c.matches(h)
+	forWrites := eventBytesPerWrite * len(writes)
+	if err != nil || jsonrpc.TryHold(ctx, forWrites) {
+		return writes, err
+	}
+	jsonrpc.Release(ctx, forDiff)
+	if err := jsonrpc.Hold(ctx, forDiff+forWrites); err != nil {
+		return nil, err
+	}
+	return c.matches(h)
 }
 
 func (c *Changes) undoOne(ctx context.Context, status stages.Status) (api.ChangeEvent, error) {

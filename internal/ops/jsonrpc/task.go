@@ -258,6 +258,19 @@ func Hold(ctx context.Context, bytes int) error {
 	return nil
 }
 
+// TryHold is Hold for one that holds memory already, and so must not wait for more.
+func TryHold(ctx context.Context, bytes int) bool {
+	t := taskOf(ctx)
+	return t == nil || (t.baton.tryTake(t.held+bytes+t.kept) && t.resize(&t.held, t.held+bytes) == nil)
+}
+
+// Release gives back some of what Hold has charged.
+func Release(ctx context.Context, bytes int) {
+	if t := taskOf(ctx); t != nil {
+		_ = t.grow(ctx, &t.held, t.held-bytes) // shrinking never fails
+	}
+}
+
 // Keep sets the memory that a subscription keeps between notifications. It may wait.
 func Keep(ctx context.Context, bytes int) error {
 	if t := taskOf(ctx); t != nil {
