@@ -1,8 +1,5 @@
 # B560. A repair ends a true halt if the node then fetches its state beyond the invalid block
 
-**Open.** A node with a `--checkpoint` that has halted on an invalid final block, and has lost or damaged its state, can go live on that chain after `db check --repair`.
-Do not repair such a node.
-
 ## How it showed
 
 Found by a tester of the fix of B551, on real processes, against P38 and P1.
@@ -20,8 +17,12 @@ But a node with a checkpoint and no state takes a snapshot above it. A block in 
 
 ## Fix
 
-None yet. `Repair` could keep every verdict, and the halt, if the node has a checkpoint and its state is damaged, missing or being fetched. Or it could note the block, so that no snapshot is taken at or above it unless the checkpoint vouches for it.
+A repair keeps every verdict, and the halt, if the node has a checkpoint and its state is damaged, missing or being fetched.
 
 ## Tests
 
-`stages.TestBugARepairDoesNotEndATrueHaltOfANodeThatWillFetchItsState` is expected to fail. It passes if the repair is left out.
+`stages.TestBugARepairDoesNotEndATrueHaltOfANodeThatWillFetchItsState`. The tester's case passes on real processes.
+
+## Cost
+
+Such a node that has halted on a wrong verdict needs an empty directory, or a start with another rule.

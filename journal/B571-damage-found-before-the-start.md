@@ -28,3 +28,5 @@ After a skip, a sound disk did look damaged in two ways, which it had not before
 
 - `tessel db check --repair` took the skipped blocks for a loss. The node then reported damage and refused for 16 s, and a copy of it waited for a new block.
 - A node was killed between saving the base of a skip and completing its state, and was started twice without its checkpoint. The second start took the skip's gap for a loss.
+
+Those are [B621](B621-repair-takes-a-skip-for-a-loss.md) and [B622](B622-gap-of-an-unfinished-skip.md), which are fixed.

@@ -1,7 +1,5 @@
 # B600. A halt on conflicting certificates ends if pruning drops the evidence while it is judged again
 
-**Open.** A node that has skipped ahead, and has halted on a certificate for a rival of a block from before the skip, goes live if it is started with a shorter `--history` and its checkpoint is then changed twice. Change neither on such a node.
-
 ## How it showed
 
 Found by a tester of the fix of B582, on real processes, against P38.
@@ -21,8 +19,12 @@ A start with another checkpoint clears the halt, and compares the saved certific
 
 ## Fix
 
-None yet. In `History.Prune`, forget the earlier runs only if also `h.finality.Unchecked() == ""`. With that, in a trial build, the test below and the other tests of `stages` passed, and the real node stayed halted in one run.
+Pruning keeps the earlier runs while a certificate is still being checked.
 
 ## Tests
 
-`stages.TestAHaltOnAConflictBelowASkipOutlastsPruningAndTwoCheckpoints` is expected to fail.
+`stages.TestAHaltOnAConflictBelowASkipOutlastsPruningAndTwoCheckpoints`. The tester's case passes on real processes.
+
+## Cost
+
+None known.

@@ -1,7 +1,5 @@
 # B601. A block that adds no weight is served once its parent's header is damaged
 
-**Open.** If the sequencer signed a block that adds no weight, and a checkpoint vouches for it, an archive that has it from a gap serves it while its parent's header is damaged on disk.
-
 ## How it showed
 
 Found by a tester of the fix of B583, on real processes, against P1.
@@ -18,9 +16,12 @@ That happened in 4 runs of 4. With header 30 damaged instead, it refused block 4
 
 ## Fix
 
-None yet. Refuse such a header also if `h.Height != run.First`. With that, in a trial build, the test below and the other tests of `stages` passed, and the real node refused the block in one run.
-A sound block up to the base would then be refused until its parent is repaired, for which `ErrUnknown` is the better error.
+A header up to the base whose parent is lost inside its run is refused, with `-32004`, until that parent is repaired.
 
 ## Tests
 
-`stages.TestABlockThatAddsNoWeightIsNotServedOnceItsParentIsDamaged` is expected to fail.
+`stages.TestABlockThatAddsNoWeightIsNotServedOnceItsParentIsDamaged`. The tester's case passes on real processes.
+
+## Cost
+
+A damaged header up to the base also keeps its sound child from clients.

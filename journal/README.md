@@ -301,8 +301,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B581](B581-lost-halt-ended-by-a-checkpoint.md) | A halt that had outlived `blocks/` ended with a second restart, an import or another checkpoint | fixed |
 | [B582](B582-halt-pruned-with-its-gap.md) | A halt on an invalid block in a gap ended once that block was no longer kept | fixed |
 | [B583](B583-header-at-the-edge-of-a-gap.md) | A block that added no weight was served if it was the base, or the lowest in a gap | fixed |
-| [B600](B600-conflict-pruned-while-it-is-judged-again.md) | A halt on conflicting certificates ends if pruning drops the evidence while it is judged again | **open** |
-| [B601](B601-header-whose-parent-is-damaged.md) | A block that adds no weight is served once its parent's header is damaged | **open** |
+| [B600](B600-conflict-pruned-while-it-is-judged-again.md) | A halt on conflicting certificates ends if pruning drops the evidence while it is judged again | fixed |
+| [B601](B601-header-whose-parent-is-damaged.md) | A block that adds no weight is served once its parent's header is damaged | fixed |
 | [B602](B602-lowered-checkpoint-still-vouches.md) | A checkpoint that was lowered still vouches for an invalid block | **open** |
 | [B603](B603-verdict-lost-with-the-blocks.md) | A verdict that a checkpoint has set aside is lost with `blocks/` | **open** |
 | [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | **partly open** |
@@ -320,3 +320,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B562](B562-subscribers-each-hold-half.md) | At a block of many small writes, subscribers each hold half of the memory that they need | **open** |
 | [B590](B590-own-firewall-forbids-udp.md) | A node whose own firewall forbids outgoing UDP never dials over TCP | **open** |
 | [B591](B591-silent-behind-a-lost-segment.md) | A slow TCP peer is dropped as silent while its data arrives behind a lost segment | **open** |
+| [B560](B560-repair-ends-a-true-halt.md) | A repair ends a true halt if the node then fetches its state beyond the invalid block | fixed |
+| [B561](B561-long-list-that-fails-otherwise.md) | A Follower on a slow uplink still hangs on its long list, unless its own `Silence` ends the attempt | fixed |
+| [B562](B562-subscribers-each-hold-half.md) | At a block of many small writes, subscribers each hold half of the memory that they need | fixed |
+| [B621](B621-repair-takes-a-skip-for-a-loss.md) | `db check --repair` on a sound node that had skipped saved a loss | fixed |
+| [B622](B622-gap-of-an-unfinished-skip.md) | The gap of a skip that was taken back passed for a loss | fixed |

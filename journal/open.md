@@ -28,14 +28,9 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B590](B590-own-firewall-forbids-udp.md) | A node whose own firewall forbids outgoing UDP never dials over TCP | open | 5 |
 | [B591](B591-silent-behind-a-lost-segment.md) | A slow TCP peer is dropped as silent while its data arrives behind a lost segment | open | 5 |
 | [B505](B505-conflict-below-the-first-run.md) | Conflicting certificates below the first run were forgotten | partly open | 1 |
-| [B600](B600-conflict-pruned-while-it-is-judged-again.md) | A halt on conflicting certificates ends if pruning drops the evidence while it is judged again | open | 1 |
-| [B601](B601-header-whose-parent-is-damaged.md) | A block that adds no weight is served once its parent's header is damaged | open | 1 |
 | [B602](B602-lowered-checkpoint-still-vouches.md) | A checkpoint that was lowered still vouches for an invalid block | open | 1 |
 | [B603](B603-verdict-lost-with-the-blocks.md) | A verdict that a checkpoint has set aside is lost with `blocks/` | open | 1 |
 | [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | partly open | 1 |
-| [B560](B560-repair-ends-a-true-halt.md) | A repair ends a true halt if the node then fetches its state beyond the invalid block | open | 1 |
-| [B561](B561-long-list-that-fails-otherwise.md) | A Follower on a slow uplink still hangs on its long list, unless its own `Silence` ends the attempt | open | 5 |
-| [B562](B562-subscribers-each-hold-half.md) | At a block of many small writes, subscribers each hold half of the memory that they need | open | 5 |
 
 ## Not yet settled
 

@@ -159,7 +159,7 @@ func (c *dbCheckCommand) print(out io.Writer, r offline.Report) {
 	const listed = 10
 	fmt.Fprintf(out, "Verified %s headers, %s blocks and %s keys.\n", units.Count(r.Headers), units.Count(r.Blocks), units.Count(r.Keys))
 	if r.Invalid > 0 {
-		fmt.Fprintf(out, "Signed blocks that the node has found invalid: %d. After --repair it judges them again.\n", r.Invalid)
+		fmt.Fprintf(out, "Signed blocks that the node has found invalid: %d. After --repair it judges them again, unless its state is lost or is past them.\n", r.Invalid)
 	}
 	if r.DamagedBlocks > 0 {
 		fmt.Fprintf(out, "Damaged or missing blocks: %d, starting with %v.\n", r.DamagedBlocks, r.Heights[:min(len(r.Heights), listed)])

@@ -9,7 +9,6 @@ import (
 )
 
 func TestAHaltOnAConflictBelowASkipOutlastsPruningAndTwoCheckpoints(t *testing.T) {
-	testmark.KnownBug(t, "B600")
 	w := newWorld()
 	tip := w.grow(w.genesis, 90, everyTwoSeconds)
 	n := skipped(t, w, tip, stages.Config{})
@@ -26,7 +25,6 @@ func TestAHaltOnAConflictBelowASkipOutlastsPruningAndTwoCheckpoints(t *testing.T
 }
 
 func TestABlockThatAddsNoWeightIsNotServedOnceItsParentIsDamaged(t *testing.T) {
-	testmark.KnownBug(t, "B601")
 	w := newWorld()
 	invalid := w.grow(w.grow(w.genesis, 39, everyTwoSeconds), 1, everyTwoSeconds, weightless)
 	tip := w.grow(invalid, 50, everyTwoSeconds)

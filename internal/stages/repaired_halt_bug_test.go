@@ -7,12 +7,10 @@ import (
 
 	"github.com/tessel-network/tessel/internal/ops/offline"
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // Block 11 is final, and breaks the node's rule. The node loses its state, and the chain goes on without it.
 func TestBugARepairDoesNotEndATrueHaltOfANodeThatWillFetchItsState(t *testing.T) {
-	testmark.KnownBug(t, "B560")
 	w := newWorld()
 	tip := w.grow(w.genesis, 90)
 	n := start(t, w, stages.Config{Checkpoint: tip.at(5).ref(), History: 20, Rule: notAtHeight(11), AllowStaleStart: true})

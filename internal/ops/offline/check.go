@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -45,7 +46,10 @@ func (r *Report) damaged(height uint64) {
 // even if the check is cut short, as the store drops what it finds damaged.
 func (d *Data) Check(ctx context.Context) (Report, error) {
 	r, err := d.check(ctx)
-	if p := d.progress(); !r.Sound() && !d.ReadOnly && !p.Doubt.Has(blockstore.Damaged) {
+	p := d.progress()
+	// Blocks up to the base may have been skipped, and no head needs them.
+	lost := r.Faults > 0 || r.DamagedState || len(r.Heights.Without(0, p.Base.Height)) > 0
+	if lost && !d.ReadOnly && !p.Doubt.Has(blockstore.Damaged) {
 		p.Doubt |= blockstore.Damaged
 		err = errors.Join(err, d.store.Commit(&blockstore.Batch{Progress: &p}))
 	}
@@ -221,6 +225,9 @@ func (d *Data) Repair(r Report) error {
 		_, head := remains.Heights()
 		reached = max(reached, head)
 	}
+	if d.willFetchState() {
+		reached = math.MaxUint64
+	}
 	pardons, err := d.leaveVerdicts(r.verdicts, reached)
 	if err != nil {
 		return err
@@ -237,6 +244,15 @@ func (d *Data) Repair(r Report) error {
 		p.Halt = "" // the node halts again if it reaches the same verdict
 	}
 	return d.store.Commit(&blockstore.Batch{Pardons: pardons, Progress: &p})
+}
+
+// willFetchState reports whether the node has a checkpoint, and no state from which to apply
+// blocks. It may then take one beyond any block, without judging that.
+func (d *Data) willFetchState() bool {
+	p := d.progress()
+	_, importing := d.state.Importing()
+	mayFetch := p.Checkpoint.Height > 0 || p.Base.Height > 0 || p.Final[0].First > 0
+	return mayFetch && (importing || d.state.Head().Height < max(p.Checkpoint.Height, p.Final[0].First, 1))
 }
 
 // leaveVerdicts takes the state on disk off the blocks that were judged invalid, and returns

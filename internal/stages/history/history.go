@@ -166,7 +166,8 @@ func (h *History) Prune() {
 	}
 	h.kept.From = max(h.kept.From, min(head-h.blocks, h.head.Final().Height)+1)
 	first := h.finality.Runs()[0].First
-	if h.finality.HasEarlier() && h.kept.From >= first {
+	// An earlier run may be the evidence against a certificate that is still being checked.
+	if h.finality.HasEarlier() && h.kept.From >= first && h.finality.Unchecked() == "" {
 		// No skipped block would be kept, so the node starts where it skipped to.
 		h.finality.ForgetEarlier()
 		h.start = max(h.start, first-1)

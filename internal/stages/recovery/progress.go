@@ -143,6 +143,9 @@ func (f *fitting) disownBase() error {
 		f.Start, f.Kept.From = 0, 0
 	}
 	f.Applied = min(f.Applied, f.state.Head().Height, max(f.Kept.From, 1)-1)
+	if head := f.state.Head().Height; head < f.Base.Height { // those are fetched as any new block is
+		f.Gaps = f.Gaps.Without(head+1, f.Base.Height)
+	}
 	f.Base, f.FetchedUnder, f.Checked = chain.Ref{}, chain.Ref{}, chain.Ref{}
 	return f.beginWith(blockstore.Run{Hash: f.genesis})
 }

@@ -133,7 +133,9 @@ func (v *View) checkHeader(p *Picture, h *chain.Header) error {
 		why = h.CheckParent(parent)
 	} else if !errors.Is(err, ErrPruned) && !storage.IsGone(err) {
 		return v.unknown(err)
-	} else if run, _ := storage.RunAt(p.Final, h.Height); h.Height == run.First && p.Start < h.Height && h.Height < p.Base.Height {
+	} else if run, inRun := storage.RunAt(p.Final, h.Height); inRun && h.Height > run.First {
+		why = errors.New("it cannot be checked until its parent is repaired")
+	} else if h.Height == run.First && p.Start < h.Height && h.Height < p.Base.Height {
 		why = errors.New("it cannot be checked without its parent")
 	}
 	return notServed(h, why)
