@@ -1,7 +1,5 @@
 # B590. A node whose own firewall forbids outgoing UDP never dials over TCP
 
-**Open.** Such a node has no peer unless another dials it, against promise 45. To avoid it, let UDP out, or block it only on the way in or on another machine.
-
 ## How it showed
 
 Found by a tester of the fix of B521, on real processes at `bfa79f24`. It is older than that fix.
@@ -15,11 +13,11 @@ Linux fails the write with `EPERM`, and quic-go reports that as a local `INTERNA
 
 ## Fix
 
-None yet. `answered` should leave out an internal error that is local. A trial build that did so was at the tip in 1 s, in one run, and passed the test below.
+`answered` leaves out an internal error that is local.
 
 ## Tests
 
-`p2p.TestBugADialFallsBackToTCPWhereTheNodesOwnFirewallForbidsUDP` is expected to fail.
+`p2p.TestBugADialFallsBackToTCPWhereTheNodesOwnFirewallForbidsUDP`. The tester's case passes on real processes.
 
 ## Cost
 

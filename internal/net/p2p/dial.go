@@ -197,6 +197,7 @@ func (n *Network) dialAddress(id peer.ID, at ma.Multiaddr, timeout time.Duration
 // answered reports whether a dial failed on something that the other end said,
 // which TCP would not change.
 func answered(err error) bool {
-	_, ok := errors.AsType[*quic.TransportError](err)
-	return ok
+	failed, ok := errors.AsType[*quic.TransportError](err)
+	// A write that the node's own firewall forbids is reported as a local internal error.
+	return ok && (failed.Remote || failed.ErrorCode != quic.InternalError)
 }

@@ -6,8 +6,6 @@ import (
 	"os"
 	"syscall"
 	"testing"
-
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // forbiddenSocket fails as Linux does when the machine's own firewall drops or rejects what it sends.
@@ -18,7 +16,6 @@ func (s forbiddenSocket) WriteTo(_ []byte, to net.Addr) (int, error) {
 }
 
 func TestBugADialFallsBackToTCPWhereTheNodesOwnFirewallForbidsUDP(t *testing.T) {
-	testmark.KnownBug(t, "B590")
 	b := start(t, Config{})
 	a := start(t, Config{ListenUDP: func(at netip.AddrPort) (net.PacketConn, error) {
 		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(at))
