@@ -25,7 +25,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | partly open | 5 |
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | open | 5 |
 | [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | open | 5 |
-| [B590](B590-own-firewall-forbids-udp.md) | A node whose own firewall forbids outgoing UDP never dials over TCP | open | 5 |
 | [B591](B591-silent-behind-a-lost-segment.md) | A slow TCP peer is dropped as silent while its data arrives behind a lost segment | open | 5 |
 | [B505](B505-conflict-below-the-first-run.md) | Conflicting certificates below the first run were forgotten | partly open | 1 |
 | [B602](B602-lowered-checkpoint-still-vouches.md) | A checkpoint that was lowered still vouches for an invalid block | open | 1 |
@@ -34,8 +33,10 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 
 ## Not yet settled
 
+- **Of 100 fresh random worlds, 27 broke promise 5** in their last minute, and one did not finish ([results](../results/worlds.md#after-the-fixes)). They have not been traced, so not all may belong to the open bugs above.
+- One real run of three of [B561](B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s.
 - After a skip, `tessel db check` lists the gap as "damaged or missing", exits with 1 and advises a repair that changes nothing. The blocks are indeed missing, so that has been left.
-- Not run since the fixes: `herd-history` and `herd-outage` at full size, the herd of 80 real nodes on shaped links, worlds 9018 and 610018, 100 fresh worlds, and the siege on a state that fills its share of memory.
+- Not run since the fixes: `herd-history` and `herd-outage` at full size, the herd of 80 real nodes on shaped links, worlds 9018 and 610018, and the siege on a state that fills its share of memory.
 - [B160](B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.
 - History yields to a queue at its sender while its receiver is getting chunks, and can sink to a few KB a second. That was cured only for senior peers ([B45](B45-drained-friend.md)).
 
