@@ -26,3 +26,7 @@ A repair keeps every verdict, and the halt, if the node has a checkpoint and its
 ## Cost
 
 Such a node that has halted on a wrong verdict needs an empty directory, or a start with another rule.
+
+## Review
+
+A tester who did not write the fix ran the first case on real processes, and twice with the checkpoint given only after the repair. Each held.

@@ -28,3 +28,7 @@ In the third no event came in 90 s. The long list had been sent only once, and l
 ## Cost
 
 None known.
+
+## Review
+
+A tester who did not write the fix only read it. The test's limit had gone from 2 s to 30, and they checked that both cases still fail without the fix.

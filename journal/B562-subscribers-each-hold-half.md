@@ -35,3 +35,7 @@ The test was written to fail within 3 s. With the fix it takes 0.5 s, but under 
 ## Cost
 
 When memory is short, a subscriber may read a diff twice. That was not measured.
+
+## Review
+
+A tester who did not write the fix found that it made things worse on slow links: [B630](B630-event-memory-closes-the-spared.md). They checked that the test still fails without the fix at its longer limit.

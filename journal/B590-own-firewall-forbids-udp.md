@@ -22,3 +22,7 @@ Linux fails the write with `EPERM`, and quic-go reports that as a local `INTERNA
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix ran the first case again on real processes, once, and it held.

@@ -28,3 +28,7 @@ Pruning keeps the earlier runs while a certificate is still being checked.
 ## Cost
 
 None known.
+
+## Review
+
+A tester who did not write the fix ran the first case again on real processes, once, and it held.

@@ -25,3 +25,7 @@ A header up to the base whose parent is lost inside its run is refused, with `-3
 ## Cost
 
 A damaged header up to the base also keeps its sound child from clients.
+
+## Review
+
+A tester who did not write the fix ran the first case again on real processes, once, and it held.

@@ -21,3 +21,7 @@ Blocks that are merely missing up to the base are no loss, as no head needs them
 ## Cost
 
 None known.
+
+## Review
+
+A tester who did not write the fix ran the first case again on real processes, once, and it held.

@@ -23,3 +23,7 @@ By reading, a second kill before the next commit could still leave a part of the
 ## Cost
 
 None known.
+
+## Review
+
+A tester who did not write the fix ran the first case again on real processes, once, and it held.

@@ -261,7 +261,15 @@ func Hold(ctx context.Context, bytes int) error {
 // TryHold is Hold for one that holds memory already, and so must not wait for more.
 func TryHold(ctx context.Context, bytes int) bool {
 	t := taskOf(ctx)
-	return t == nil || (t.baton.tryTake(t.held+bytes+t.kept) && t.resize(&t.held, t.held+bytes) == nil)
+	if t == nil || bytes == 0 {
+		return true
+	}
+	w := &waiter{conn: t.conn, bytes: bytes, patient: t.patient}
+	if !t.baton.tryTake(t.held+bytes+t.kept) || !(t.conn.chargeFreely(bytes) || t.conn.server.callers.askOnce(w)) {
+		return false
+	}
+	t.held += bytes
+	return true
 }
 
 // Release gives back some of what Hold has charged.

@@ -29,6 +29,15 @@ func (t *callerTable) ask(w *waiter) (charged, passed bool) {
 	return charged, passed
 }
 
+// askOnce charges a connection if there is room now. It could ask again and wait, so it closes nobody who is spared.
+func (t *callerTable) askOnce(w *waiter) bool {
+	t.mu.Lock()
+	victims, charged := t.tryCharge(w, need{})
+	t.mu.Unlock()
+	dismissAll(victims)
+	return charged
+}
+
 // giveUp takes a waiter out of the queue and says why it got nothing, unless it has just been charged.
 func (t *callerTable) giveUp(w *waiter) error {
 	t.mu.Lock()
