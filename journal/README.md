@@ -322,3 +322,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B621](B621-repair-takes-a-skip-for-a-loss.md) | `db check --repair` on a sound node that had skipped saved a loss | fixed |
 | [B622](B622-gap-of-an-unfinished-skip.md) | The gap of a skip that was taken back passed for a loss | fixed |
 | [B630](B630-event-memory-closes-the-spared.md) | Memory for an event's writes was taken from the subscribers that were being spared | fixed |
+| [B610](B610-failed-first-starts.md) | After starts that fail on a full disk, a new node takes its sound disk for damaged | **open** |

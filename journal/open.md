@@ -30,6 +30,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B602](B602-lowered-checkpoint-still-vouches.md) | A checkpoint that was lowered still vouches for an invalid block | open | 1 |
 | [B603](B603-verdict-lost-with-the-blocks.md) | A verdict that a checkpoint has set aside is lost with `blocks/` | open | 1 |
 | [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | partly open | 1 |
+| [B610](B610-failed-first-starts.md) | After starts that fail on a full disk, a new node takes its sound disk for damaged | open | 2 |
 
 ## Not yet settled
 

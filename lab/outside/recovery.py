@@ -79,7 +79,7 @@ def state_files(net, args):
             expect(all(a["height"] >= 80 for a in answers if a), "P72 answered below its former head", what)
             if all(answers):
                 break
-            if "checkpoint" not in pattern:
+            if not own and "checkpoint" not in pattern:
                 head = feed(net, twin, head, tick, 1)
             time.sleep(0.5)
         expect(all(answers) and twin.status()["base"]["height"] == 0, "P79 did not mend its state alone", what, twin.brief())
@@ -513,3 +513,22 @@ def pruned_after_reorg(net, args):
     node.stop()
     expect(at(node.start(**ALONE), net.tip, 15), "P8 head fell at a restart", node.brief())
     sound(node, "alone")
+
+
+@scenario
+def full_first_starts(net, args):
+    """A new node fails up to three starts on a disk with a few pages free. Once there is room it must answer, and report no damage. This is B610 (P16, P26)."""
+    history(net, tick, 5)
+    for pages in ([1], [2], [3], [1, 2], [1, 2, 3]):
+        node = Node(net, f"n{len(net.nodes)}", allow_stale_start=True)
+        os.makedirs(node.dir, exist_ok=True)
+        shell(f"mount -t tmpfs tmpfs {node.dir}")
+        for n in pages:
+            shell(f"mount -o remount,size={4096 * n} {node.dir}")
+            node.start().until(10, lambda s: False)
+            node.stop()
+        shell(f"mount -o remount,size=3g {node.dir}")
+        expect(node.start().caught_up(30), "P26 a sound node refuses", pages, node.brief())
+        node.stop(signal.SIGTERM)
+        expect(not re.search("damaged|older copy", log := node.news()), "P16 sound disk called damaged", pages, log[-600:])
+        shell(f"umount {node.dir}")

@@ -376,7 +376,7 @@ def offline(net, args):
 
 @scenario
 def stale_tail(net, args):
-    """Kill, restart, stop, delete the one newest state file. Every answer must be right, or refused."""
+    """Kill, restart, stop, delete the one newest state file. The node must come to answer, and every answer must be right."""
     net.lag, keys = 0, [b"k%d" % i for i in range(60000)]
     node = Node(net, "n0", allow_stale_start=True).start()
 
@@ -398,12 +398,13 @@ def stale_tail(net, args):
     net.run(dict, 2)
     wrong, held = None, [k for k, _ in model.entries(net.tip.tree)]
     for alone in [False] * 6 + [True]:  # copies of that disk: on default settings amid empty blocks, then with no peer to wake it
-        twin = Node(net, f"twin{len(net.nodes)}", **{"allow_stale_start": True, "allow_net": "127.99.0.0/16"} if alone else {})
+        twin = Node(net, f"twin{len(net.nodes)}", **{"allow_stale_start": True, "allow_net": "127.99.0.0/16", "bootstrap": None} if alone else {})
         shutil.copytree(node.dir, twin.dir, ignore=shutil.ignore_patterns("*.sock", "node.key"))
         if alone:  # it needs the original files, as a damaged copy waits for a new block
             for a, b in [(node.dir, node.dir + "~"), (twin.dir, node.dir), (node.dir + "~", twin.dir)]:
                 os.rename(a, b)
-        twin.start().until(20, lambda s: s["state"] == "live")
+            os.remove(twin.dir + "/peers")  # or it would wait to hear one of them
+        expect(twin.start().until(60, lambda s: s["state"] == "live"), "P18 P79 did not mend its state", twin.name, twin.brief())
         for _ in range(50):
             asked = random.sample(held, 100)
             batch = [{"jsonrpc": "2.0", "id": i, "method": "tessel_getState", "params": {"keys": [hexed(k)]}} for i, k in enumerate(asked)]
