@@ -31,17 +31,11 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B603](B603-verdict-lost-with-the-blocks.md) | A verdict that a checkpoint has set aside is lost with `blocks/` | open | 1 |
 | [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | partly open | 1 |
 | [B610](B610-failed-first-starts.md) | After starts that fail on a full disk, a new node takes its sound disk for damaged | open | 2 |
+| [B640](B640-reply-that-can-never-fit.md) | With little memory a block of many small writes is never served, and asking for it closes slow subscribers | open | 3 |
 
 ## Not yet settled
 
 - **Of 100 fresh random worlds, 27 broke promise 5** in their last minute, and one did not finish ([results](../results/worlds.md#after-the-fixes)). They have not been traced, so not all may belong to the open bugs above.
-- **With `--memory 256MiB`, a `tessel_getBlock` that can never be served keeps slow Followers from passing a block** (P63). It has no page or test yet, and no fix has been tried.
-  On real processes, a chain had one block of 104,854 writes, each with a key of three bytes and a value of one. A `client.Follower` on 1 Mbit/s passed it in 29 s. While a caller at another address asked for that block, again 2 s after each refusal,
-  the Follower was closed 15 times in 60 s and did not pass it; nor did it in a run of 30 s. Of 10 Followers on 8 Mbit/s, 4 passed in 120 s, where all take 23 s without that caller.
-  The call is refused with `-32005` and "try again later" even on an idle node, so that block cannot be had by `getBlock` at all. With the default memory it is served, and the Follower takes its 29 s. No answer was wrong.
-  It is older than the fixes of B562 and B630: at `cdf3fc30` the single Follower fared the same.
-  By reading, `getBlock` asks for 4 bytes for each byte and 100 for each write, about 14 MiB, and an address may have 12. `makeRoom` spares nobody for so large a need, closes those that count as stalled, and only then finds that it does not fit; the queue tries again and again for 4 s.
-  A fix would refuse at once, and close nobody, if a need exceeds half of the budget. To serve the block, it must also be sent in pieces, or the least budget be raised.
 - `stale-tail` failed once at `c376e1e8` ([results](../results/promises.md#every-failed-run)). A damaged copy at the tip, with one inbound peer, was still hearing its peers out in three starts, after about 13, 10 and 15 s. The scenario allows less than the documented 16 s, so it is probably wrong, but the wait was not seen to end.
 - One real run of three of [B561](B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s.
 - After a skip, `tessel db check` lists the gap as "damaged or missing", exits with 1 and advises a repair that changes nothing. The blocks are indeed missing, so that has been left.
