@@ -269,7 +269,10 @@ func TestAFloodOfVandalsLeavesLogMemoryAndGoroutinesBounded(t *testing.T) {
 	victim := run(t, cfg)
 	extend(t, source, victim)
 	goroutines, heap := runtime.NumGoroutine(), heapBytes()
-	for wave := range waves {
+	// How much of a vandal's flood is read before the node hangs up is a matter of scheduling.
+	// So further waves come until enough has arrived, while the bounds stay those of the first.
+	arrived := func() bool { return victim.network.Traffic().Received["ping"].Messages >= waves*width }
+	for wave := 0; wave < waves || (wave < 3*waves && !arrived()); wave++ {
 		done := make(chan struct{})
 		for i := range width {
 			go func() {
