@@ -19,3 +19,7 @@ The test sends its 25 waves as before, and then more until 300 pings have been r
 ## Cost
 
 A few seconds in some runs of the test.
+
+## Review
+
+Someone who did not write the change read it. The bounds are as strict. The demand that the flood has arrived is looser, as it allows 75 waves for its 300 pings and not 25. The cause was not traced.
