@@ -39,4 +39,4 @@ A tester who did not write the fix read it, and checked that its test fails with
 They found no harm from the fix. By reading, `askOnce` passes those who wait in the queue, but only for a subscriber that has just been given the first part.
 
 With 256 MiB, beside a caller that kept asking for that block, only 11 of 20 Followers passed it in 120 s, and 4 of 10, both with and without a kill of the node. At `cdf3fc30`, before the fix of B562, none of the 20 did.
-That has [another cause, and is open](open.md#not-yet-settled).
+That had [another cause](B640-reply-that-can-never-fit.md).

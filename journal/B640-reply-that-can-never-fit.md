@@ -1,6 +1,4 @@
-# B640. With little memory a block of many small writes is never served, and asking for it closes slow subscribers
-
-**Open.** With `--memory 256MiB`, `tessel_getBlock` of a full block of very small writes gets `-32005` even from an idle node, and each try closes slow subscribers. The default `--memory` avoids it.
+# B640. With little memory a block of many small writes was never served, and asking for it closed slow subscribers
 
 ## How it showed
 
@@ -10,12 +8,19 @@ The block had 104,854 writes. While another address asked for it every 2 s, a Fo
 
 ## Cause
 
-By reading. The call needs about 14 MiB, and one address may have 12. `makeRoom` closes slow readers before it finds that the call can never fit.
+The call described the block before it encoded that, and so needed about 14 MiB, where one address may have 12. `makeRoom` closed slow readers before it found that the call could never fit.
 
 ## Fix
 
-None has been tried. A need that can never fit should be refused at once, closing nobody. To serve the block, the reply must be made in pieces, or the least budget raised.
+The reply is encoded straight from the block, into a buffer of the right size. Any block then needs at most five times its payload, which is asked for at once.
+A connection that needs over half of the callers' memory is refused without closing anyone.
 
 ## Tests
 
-`rpc.TestBugAnIdleNodeWithLittleMemoryServesABlockOfManySmallWrites` is expected to fail. The closing of subscribers has no test.
+`rpc.TestBugAnIdleNodeWithLittleMemoryServesABlockOfManySmallWrites`, `rpc.TestABlockEncodesItselfAsTheLibraryWouldWithinTheMemoryHeldForIt` and `jsonrpc.TestBugANeedThatCanNeverFitClosesNobody`.
+
+The first case was run again on real processes, once each. Before the fix all 10 calls were refused, and the Follower had not passed after 60 s. After it all 14 were served, and the Follower passed in 29 s.
+
+## Cost
+
+A call for a block of large writes holds five times its payload while it is encoded, where it held four. The reply is the same.

@@ -207,6 +207,9 @@ func (t *callerTable) makeRoom(needy need) (victims []*conn, fits bool) {
 	if t.fits(needy) {
 		return nil, true
 	}
+	if !needy.finishing && c.entry.counted > t.maxBytes/2 {
+		return nil, false // it would not fit if all others were closed
+	}
 	spared := t.spared(c, time.Now())
 	for !t.fits(needy) {
 		victim := t.victimFor(needy, spared)

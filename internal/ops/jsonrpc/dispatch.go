@@ -233,7 +233,17 @@ func writeReply(out *bytes.Buffer, id jsontext.Value, result any, err error) {
 // Appender is a result or a notification that can encode itself.
 type Appender interface{ AppendJSON([]byte) []byte }
 
+// LargeAppender is an Appender that is given all its room at once, so that it is never copied.
+type LargeAppender interface {
+	Appender
+	// JSONBytes is at least what AppendJSON appends.
+	JSONBytes() int
+}
+
 func encode(out *bytes.Buffer, value any) error {
+	if large, ok := value.(LargeAppender); ok {
+		out.Grow(large.JSONBytes() + len("}]"))
+	}
 	own, ok := value.(Appender)
 	if !ok {
 		return json.MarshalWrite(out, value, jsontext.AllowInvalidUTF8(true))

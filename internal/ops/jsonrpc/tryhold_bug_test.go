@@ -24,3 +24,14 @@ func TestBugTheMemoryForAnEventsWritesIsNotTakenFromThoseWhoAreSpared(t *testing
 		t.Errorf("of %d that were spared, and kept reading, %d are left", len(spared), len(left))
 	}
 }
+
+func TestBugANeedThatCanNeverFitClosesNobody(t *testing.T) {
+	h := newHerd(t)
+	senders := h.fill(time.Minute)
+	if h.charge(budgetBytes/2+2*freeBytes, true) != nil {
+		t.Fatal("one connection got over half of the memory")
+	}
+	if left := stillOpen(senders); len(left) < len(senders) {
+		t.Errorf("of %d connections, %d are left", len(senders), len(left))
+	}
+}

@@ -1,9 +1,12 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"strconv"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
@@ -65,6 +68,35 @@ func (e *changeInPieces) AppendPiece(ctx context.Context, b []byte) (_ []byte, m
 		return append(b, ending...), false, nil
 	}
 	return b, true, nil
+}
+
+// wholeBlock is a jsonrpc.LargeAppender that encodes as an api.Block. Making one of
+// those first would take ten times the size of a block of very small writes.
+type wholeBlock chain.Block
+
+func (w *wholeBlock) JSONBytes() int {
+	const headerOverhead, transactionOverhead, writeOverhead = 512, len(`"0x",`), len(`{"key":"0x","value":null},`)
+	size := headerOverhead + 2*(len(w.Header.Raw())+len(w.Header.Signature()))
+	for tx := range w.Body.Transactions() {
+		size += transactionOverhead + 2*len(tx)
+	}
+	for write := range w.Diff.Writes() {
+		size += writeOverhead + 2*(len(write.Key)+len(write.Value))
+	}
+	return size
+}
+
+func (w *wholeBlock) AppendJSON(b []byte) []byte {
+	header, _ := json.Marshal(api.HeaderOf(w.Header)) // numbers and hex always encode
+	b = append(append(append(b, `{"header":`...), header...), `,"transactions":[`...)
+	for tx := range w.Body.Transactions() {
+		b = append(appendHex(b, tx), ',')
+	}
+	b = append(bytes.TrimSuffix(b, []byte(",")), `],"diff":[`...)
+	for write := range w.Diff.Writes() {
+		b = append(appendWrite(b, api.Write{Key: write.Key, Value: api.OrNull(write.Value)}), ',')
+	}
+	return append(bytes.TrimSuffix(b, []byte(",")), "]}"...)
 }
 
 func appendWrite(b []byte, w api.Write) []byte {

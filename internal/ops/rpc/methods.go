@@ -9,12 +9,9 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
-// What a block's description and its JSON take, for each byte of the payload and for
-// each transaction or write.
-const (
-	blockBytesPerByte = 4
-	blockBytesPerItem = 100
-)
+// blockBytesPerByte is what a block and its JSON take for each byte of the payload. The
+// JSON is longest for deletions of the shortest keys, at four times their size.
+const blockBytesPerByte = 5
 
 func (s *Server) publicMethods() jsonrpc.Methods {
 	return jsonrpc.Methods{
@@ -65,30 +62,22 @@ func (s *Server) getHeader(ctx context.Context, p blockParams) (api.Header, erro
 	return api.HeaderOf(header), nil
 }
 
-func (s *Server) getBlock(ctx context.Context, p blockParams) (api.Block, error) {
+func (s *Server) getBlock(ctx context.Context, p blockParams) (*wholeBlock, error) {
 	err := jsonrpc.Heavy(ctx)
 	if err != nil {
-		return api.Block{}, err
+		return nil, err
 	}
 	header, err := s.node.Chain.Header(stages.Selector(p.Block))
 	if err != nil {
-		return api.Block{}, feed.Refusal(err)
+		return nil, feed.Refusal(err)
 	}
 	err = jsonrpc.Hold(ctx, blockBytesPerByte*header.PayloadBytes())
 	if err != nil {
-		return api.Block{}, err
+		return nil, err
 	}
 	block, err := s.node.Chain.Block(stages.Selector(p.Block))
 	if err != nil {
-		return api.Block{}, feed.Refusal(err)
+		return nil, feed.Refusal(err)
 	}
-	items := block.Diff.Len()
-	for range block.Body.Transactions() {
-		items++
-	}
-	err = jsonrpc.Hold(ctx, blockBytesPerItem*items)
-	if err != nil {
-		return api.Block{}, err
-	}
-	return api.BlockOf(block), nil
+	return (*wholeBlock)(block), nil
 }
