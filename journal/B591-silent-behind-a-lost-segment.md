@@ -1,7 +1,5 @@
 # B591. A slow TCP peer is dropped as silent while its data arrives behind a lost segment
 
-**Open.** On a TCP link of about 32 kbit/s or less, with a queue of 5 s or more, a node can drop its supplier in mid-answer and begin the block again. That breaks promise 83, and delays promise 41. A shorter queue avoids it.
-
 ## How it showed
 
 Found by a tester of the fix of B521, on real processes at `bfa79f24`.
@@ -25,15 +23,18 @@ TCP hands over nothing that follows a lost segment until its copy has crossed th
 
 ## Fix
 
-None yet. Any segment with data is a sign of life, and Linux counts those in `tcpi_data_segs_in`. The kernel of a frozen program sends no new data. Both judges should read that; the fetcher, which also uses `Arrived`, should go on getting bytes.
-With a trial build in which the peer set did so, 1 run of 12 lost a connection, against 7 of 12 beside it.
-
-In that run nothing at all came for over 10 s, probably while the sender waited to repeat a segment. To cover that too, the peer set could leave a TCP peer with an unfinished answer to the transport's 30 s.
+- The transport takes any segment with data for a sign of life (`tcpi_data_segs_in`). The kernel of a frozen program sends no new data.
+- `Env.Arrived` counts a byte for each segment that has come out of order (`tcpi_rcv_ooopack`), so the fetcher too sees that the peer is sending.
+- A sender may then pause for over 10 s before it repeats the lost one. So for a minute after such a segment the peer set leaves the peer to the transport's 30 s.
 
 ## Tests
 
-`p2p.TestBugWhatComesBehindALostTCPSegmentIsASignOfLife` and `TestBugWhatComesBehindALostTCPSegmentBreaksASilence` show the two judges on real sockets, and are expected to fail.
+`p2p.TestBugWhatComesBehindALostTCPSegmentIsASignOfLife` and `TestBugWhatComesBehindALostTCPSegmentBreaksASilence` show the two judges on real sockets, and failed before. The first has one more assertion.
+`peerset.TestATCPPeerHasTimeToRepeatALostSegment` holds the third rule.
+
+The tester's case, on real processes at 24 and 32 kbit/s with queues of 5 and 10 s: none of 6 runs lost a connection, and each had the block after 268 to 366 s. Of 6 runs of the old build beside them only 1 did, so that alone shows little.
 
 ## Cost
 
-None.
+A TCP peer on a lossy path that dies is kept for 30 s, where it was about 8. A frozen one may be kept for a minute after its last loss. Each call of `Arrived` for a TCP peer is a system call.
+Only Linux is asked, and before 5.4 it does not count segments that are out of order. No message has changed.

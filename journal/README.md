@@ -318,7 +318,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B561](B561-long-list-that-fails-otherwise.md) | A Follower on a slow uplink still hangs on its long list, unless its own `Silence` ends the attempt | fixed |
 | [B562](B562-subscribers-each-hold-half.md) | At a block of many small writes, subscribers each hold half of the memory that they need | fixed |
 | [B590](B590-own-firewall-forbids-udp.md) | A node whose own firewall forbids outgoing UDP never dials over TCP | fixed |
-| [B591](B591-silent-behind-a-lost-segment.md) | A slow TCP peer is dropped as silent while its data arrives behind a lost segment | **open** |
+| [B591](B591-silent-behind-a-lost-segment.md) | A slow TCP peer is dropped as silent while its data arrives behind a lost segment | fixed |
 | [B621](B621-repair-takes-a-skip-for-a-loss.md) | `db check --repair` on a sound node that had skipped saved a loss | fixed |
 | [B622](B622-gap-of-an-unfinished-skip.md) | The gap of a skip that was taken back passed for a loss | fixed |
 | [B630](B630-event-memory-closes-the-spared.md) | Memory for an event's writes was taken from the subscribers that were being spared | fixed |

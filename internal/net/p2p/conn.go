@@ -35,6 +35,8 @@ type conn struct {
 
 	standing standing // as its account has it
 	supplied int64    // of peer.Supplied, what the account has been told
+
+	unordered uint32 // see countUnordered
 }
 
 var (

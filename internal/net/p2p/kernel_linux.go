@@ -11,14 +11,14 @@ func useBBR(socket int) {
 	unix.SetsockoptString(socket, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 }
 
-// crossedSocket counts the bytes that a TCP socket has received or had acknowledged.
-func crossedSocket(socket syscall.Conn) (bytes uint64, ok bool) {
+// crossedSocket asks the kernel what has crossed a TCP socket.
+func crossedSocket(socket syscall.Conn) (c crossing, ok bool) {
 	if raw, err := socket.SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) {
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				bytes = info.Bytes_received + info.Bytes_acked
+				c = crossing{info.Bytes_received + info.Bytes_acked, info.Data_segs_in, info.Rcv_ooopack}
 			}
 		})
 	}
-	return bytes, bytes > 0
+	return c, c.bytes > 0
 }

@@ -6,4 +6,4 @@ import "syscall"
 
 func useBBR(int) {}
 
-func crossedSocket(syscall.Conn) (uint64, bool) { return 0, false }
+func crossedSocket(syscall.Conn) (crossing, bool) { return crossing{}, false }

@@ -66,10 +66,15 @@ func (c counted) Read(b []byte) (int, error) {
 
 // Arrived implements machine.Env.
 func (n *Network) Arrived(p *machine.Peer, stream wire.Stream) int64 {
-	if c := n.open(p); c != nil {
-		return c.streams[stream].arrived.Load() + c.carrier.link.Arrived(stream)
+	c := n.open(p)
+	if c == nil {
+		return 0
 	}
-	return 0
+	bytes := c.streams[stream].arrived.Load() + c.carrier.link.Arrived(stream)
+	if stream == wire.Bulk {
+		bytes += c.countUnordered()
+	}
+	return bytes
 }
 
 // read delivers a stream's messages. They are decoded, and so hashed, here and

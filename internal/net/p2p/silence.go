@@ -20,8 +20,8 @@ const (
 
 var errSilent = errors.New("the connection fell silent")
 
-// endIfSilent probes a quiet connection, and closes it once no frame has come and next to nothing has
-// crossed it for idleTimeout. yamux's own keepalive insists on the echo, which may wait behind an answer.
+// endIfSilent probes a quiet connection, and closes it once no data has come and next to nothing has
+// left it for idleTimeout. yamux's own keepalive insists on the echo, which may wait behind an answer.
 func (c yamuxConn) endIfSilent() {
 	ticker := time.NewTicker(silenceTick)
 	defer ticker.Stop()
@@ -35,7 +35,8 @@ func (c yamuxConn) endIfSilent() {
 			return
 		case <-ticker.C:
 		}
-		if now := c.meter.crossed(); c.meter.heard.Swap(false) || now >= crossed+signOfLifeBytes {
+		now, heard := c.meter.crossed(), c.meter.heard.Swap(false)
+		if heard || now.segments != crossed.segments || now.bytes >= crossed.bytes+signOfLifeBytes {
 			silent, crossed = 0, now
 		}
 	}
@@ -43,15 +44,33 @@ func (c yamuxConn) endIfSilent() {
 	c.Close()
 }
 
-// crossed counts the bytes that have come from the peer or reached it. Where the
-// kernel does not say, those that it has taken stand for those that were acknowledged.
-func (m *yamuxMeter) crossed() uint64 {
+// crossing counts what has crossed a TCP connection.
+type crossing struct {
+	bytes     uint64 // that have come from the peer in order, or reached it
+	segments  uint32 // with data that have come, in any order, copies included
+	unordered uint32 // of those, the ones that had to wait behind a lost one
+}
+
+// crossed asks the kernel. Where that does not say, the bytes that
+// it has taken stand for those that were acknowledged.
+func (m *yamuxMeter) crossed() crossing {
 	if c, ok := m.Conn.(securedSocket); ok {
-		if bytes, ok := crossedSocket(c.socket); ok {
-			return bytes
+		if counts, ok := crossedSocket(c.socket); ok {
+			return counts
 		}
 	}
-	return m.in.Load() + m.out.Load()
+	return crossing{bytes: m.in.Load() + m.out.Load()}
+}
+
+// countUnordered counts the TCP segments that have come behind a lost one, and notes when the last did.
+func (c *conn) countUnordered() int64 {
+	if c.yamux == nil {
+		return 0
+	}
+	if count := c.yamux.crossed().unordered; count > c.unordered {
+		c.unordered, c.peer.UnorderedAt = count, c.network.Now()
+	}
+	return int64(c.unordered)
 }
 
 // socketKeeper lets the multiplexer reach the socket that Noise hides.

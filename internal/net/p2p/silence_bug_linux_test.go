@@ -11,7 +11,6 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"golang.org/x/sys/unix"
 
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -40,7 +39,6 @@ func makeLossy(t *testing.T, socket syscall.Conn) {
 
 // Arrived is the only sign of life that the peer set has while an answer is under way.
 func TestBugWhatComesBehindALostTCPSegmentIsASignOfLife(t *testing.T) {
-	testmark.KnownBug(t, "B591")
 	a, b := start(t, Config{NoUDP: true}), start(t, Config{NoUDP: true})
 	toB, toA := connect(a, b)
 	send := func(bytes int) (arrived int64) {
@@ -57,11 +55,15 @@ func TestBugWhatComesBehindALostTCPSegmentIsASignOfLife(t *testing.T) {
 	if before, after := send(lostBytes), send(laterBytes); after == before {
 		t.Errorf("%d bytes have reached the kernel, and the peer seems silent", laterBytes)
 	}
+	b.Call(func() {
+		if toA.UnorderedAt.IsZero() {
+			t.Error("the peer set is not told of the loss")
+		}
+	})
 }
 
 // yamux gets nothing until the lost segment comes, so a pipe stands for what it reads, on a false clock.
 func TestBugWhatComesBehindALostTCPSegmentBreaksASilence(t *testing.T) {
-	testmark.KnownBug(t, "B591")
 	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)

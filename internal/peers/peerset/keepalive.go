@@ -16,6 +16,9 @@ const (
 	slowestBytesPerMinute = 64 << 10
 	// maxAheadBytes is the window of a stream over TCP, which only a fast reader widens.
 	maxAheadBytes = 256 << 10
+	// repairTime is how long a TCP sender may pause after a loss. Behind a long queue its timeout is tens
+	// of seconds, and doubles. If the peer is dead, the transport ends the connection sooner.
+	repairTime = time.Minute
 )
 
 // keepalive measures round trips, and drops the peers that have fallen silent.
@@ -93,6 +96,7 @@ func (k *keepalive) check(now time.Time, paused bool) {
 			// The first round trips may all have met a queue, so a young connection
 			// is measured more often.
 			p.measureAt = now.Add(k.jitter(min(measureEvery, now.Sub(c.since)/2+2*time.Second)))
+		case now.Sub(c.UnorderedAt) < repairTime:
 		// Defence: a dead peer is dropped.
 		case p.nonce != 0 && silent > quiet && waited > timeout+4*slices.Max(p.trips[:])+p.pingDelay():
 			k.table.drop(c, wire.ByeSilent)

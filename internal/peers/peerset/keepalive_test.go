@@ -22,6 +22,18 @@ func TestBugAPeerWhoseAnswerIsArrivingOverTCPIsNotTakenForSilent(t *testing.T) {
 	}
 }
 
+func TestATCPPeerHasTimeToRepeatALostSegment(t *testing.T) {
+	r, _ := settled(t)
+	slow := r.inSlot(wire.ForRandom)[0]
+	slow.peer.TCP, slow.peer.UnorderedAt, slow.silent = true, r.now, true
+	if r.run(repairTime - time.Second); !r.has(slow) {
+		t.Fatal("it was dropped while its kernel waited to repeat the segment")
+	}
+	if r.run(2 * time.Second); r.has(slow) {
+		t.Error("it is still connected, though nothing more has come")
+	}
+}
+
 // Over TCP a ping waits behind the answer that the peer is taking.
 func TestATCPPeerHasTimeToTakeAnAnswerThatIsAheadOfItsPing(t *testing.T) {
 	for name, c := range map[string]struct {
