@@ -1,11 +1,13 @@
 # B380. On a very slow downlink a node with many peers does not reach the tip
 
-**Open.** A node with 64 kbit/s and twenty peers, or 24 kbit/s and four, can stay behind a large block for as long as the chain runs, though its link has many times the chain's rate.
-At 128 kbit/s with blocks of 20 KB it gains only slowly. No answer is wrong. With one peer, 24 kbit/s is enough.
+**Partly open.** A node with 24 or 64 kbit/s and many peers now gets a large block and reaches the tip, though that takes minutes. At 32 kbit/s with twelve peers it often falls behind again.
+At 128 kbit/s with blocks of 20 KB, which is 1.6 times the chain's rate, upkeep leaves so little that it gains only slowly. No answer is wrong. Fewer peers avoid it.
 
 ## How it showed
 
 Found by the author of the fix of [B266](B266-relay-starves-history.md), who ran its scenario with more nodes. It showed before that fix too. All runs were simulated.
+
+A node with 64 kbit/s and twenty peers, or 24 kbit/s and four, stayed behind a large block for as long as the chain ran.
 
 ## Cause
 
@@ -15,15 +17,38 @@ Several rules take no link to be thinner than about 500 kbit/s, since a lower es
 - The fetcher puts less than 64 KiB a second down to its peers (`thinnestLink`), so it asks others for the same block, and the copies share the link.
 - Headers come from several peers, and the transport's estimate is never below 16 KB a second. With UDP at 16 kbit/s even one peer's data can sink to a few dozen bytes a second, for minutes. That was traced in two of the four runs that failed, of eight that lasted half an hour.
 
+Traces then showed two collapses. Ten or more copies of the block shared the link, and their peers were dropped before any had ended. And at 32 kbit/s or less the replies to dials waited behind each other until all had timed out, so a node could have no peer at all.
+
 ## Fix
 
-None. Dialling seldom while the node waits for its block (`Frugal`) cured two of the four runs at 24 kbit/s, and none at 64. It would also keep a node among drippers from finding an honest peer.
-Left to try: let the width that `fetch/choke.go` measures lower those floors, for part of the time.
+From within, the first looks just like peers that drip, and the second like a dead book. For those the cure is more peers and more dials. So the node tries the opposite cures in turn.
+
+- **One supplier** (`fetch/sole.go`). If the head has stood still for 20 s, under 32 KiB a second arrives, and copies of the next block are among it, the node keeps to the peer that is furthest with that block.
+  It withdraws all other requests, closes connections that go on sending answers, leaves the relay and does not dial. That lasts for up to 3 minutes, and for longer while it gains on the chain.
+  A spell that fails doubles the next, and the time before it.
+- **One dial at a time** (`peerset/lull.go`), for 20 s after each 40 s in which 16 dials have failed and none was answered within a second. Slow answers prolong that up to 5 minutes, and a quick one ends it.
+
+Tried, and dropped: spells of one minute, after which the copies undid most of the gain. Dialling seldom (`Frugal`) alone had cured two of four runs at 24 kbit/s, and none at 64.
+
+**What is left.** At the tip the node goes back to the relay and to filling its slots. Announcements, statuses and the handshakes of peers that dial it then take most of such a link.
+Left to try: keep fewer peers once a spell has shown how thin the link is.
 
 ## Tests
 
-`steady.TestBugUpkeepKeepsANodeOnASlowDownlinkAmongManyPeersFromALargeBlock` is simulated, and is expected to fail.
+`steady.TestBugUpkeepKeepsANodeOnASlowDownlinkAmongManyPeersFromALargeBlock` passes unchanged. `steady.TestItsOwnDialsDoNotKeepANodeOnASlowDownlinkFromEveryPeer` and
+`fetch.TestCopiesDoNotKeepABlockFromCrossingAVeryThinLink` fail without their rules. `fetch.TestLiarsThatNeverFinishDoNotKeepANodeFromASlowerHonestPeer` attacks the first rule, and `lull_test.go` has the bounds of the second.
+`steady.TestBugUpkeepLeavesANodeOnASlowDownlinkTooLittleToCatchUp` shows what is left, and is expected to fail.
+
+Simulated, with a block of 330 KB, and half of the runs without UDP. Before, none of six runs on any of these links had the block in 400 to 600 s.
+
+| Link | Peers | Runs | Had the block after | At the tip in the last minute |
+|---|---|---|---|---|
+| 64 kbit/s | 20 | 10 of 400 s | 144 to 244 s | 10 |
+| 24 kbit/s | 4 | 10 of 1,800 s | 256 to 402 s | 10 |
+| 32 kbit/s | 12 | 10 of 1,800 s | 222 to 648 s, and once 1,446 | 6 |
 
 ## Cost
 
-None.
+Peers that drip together, and have held a node's head still for 20 s, can keep it to one of them for 3 minutes, and for twice as long each time. In between it looks for others as before, for a ninth as long.
+In the test of liars, a slow honest peer's block came after 318 s, where it was 238. An honest TCP peer that is sending a copy loses its connection.
+A node whose dials all fail makes about a third fewer. No message has changed.

@@ -199,7 +199,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B262](B262-capped-archive.md) | Beside an archive with an upload limit, the next block did not come in time | fixed |
 | [B265](B265-slow-tcp-peer.md) | A peer on a slow TCP link was dropped as silent in the middle of every large block | fixed |
 | [B266](B266-relay-starves-history.md) | On a very slow downlink the relay's chunks keep a node from a large block for good | fixed |
-| [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | **open** |
+| [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | **partly open** |
 | [B267](B267-panic-at-a-stop-amid-a-dial.md) | A node that was stopped amid a dial could panic | fixed |
 | [B275](B275-left-out-of-the-queue.md) | Some nodes that needed a besieged listener never got their turn in its queue | fixed |
 | [B276](B276-hostile-appointments.md) | Liars could make a node miss every appointment with its honest peer | fixed |

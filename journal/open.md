@@ -24,7 +24,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B364](B364-clock-that-was-ahead.md) | A clock that was once ahead keeps a damaged copy refusing | open | 5 |
 | [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | partly open | 5 |
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | open | 5 |
-| [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | open | 5 |
+| [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | partly open | 5 |
 | [B505](B505-conflict-below-the-first-run.md) | Conflicting certificates below the first run were forgotten | partly open | 1 |
 | [B602](B602-lowered-checkpoint-still-vouches.md) | A checkpoint that was lowered still vouches for an invalid block | open | 1 |
 | [B603](B603-verdict-lost-with-the-blocks.md) | A verdict that a checkpoint has set aside is lost with `blocks/` | open | 1 |

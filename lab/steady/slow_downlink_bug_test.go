@@ -3,6 +3,7 @@ package steady_test
 import (
 	"bytes"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -49,12 +50,35 @@ func TestANodeWithOnePeerOnASlowDownlinkStaysAtTheTip(t *testing.T) {
 
 // The link needs 42 s for the large block.
 func TestBugUpkeepKeepsANodeOnASlowDownlinkAmongManyPeersFromALargeBlock(t *testing.T) {
-	testmark.KnownBug(t, "B380")
 	s, err := scenario.Load("../../scenarios/thin/slow-downlink-many-peers.yaml")
 	if err != nil {
 		t.Fatal(err)
 	}
 	endsAtTheTip(t, s.Plan(1))
+}
+
+// amongManyPeers is that scenario with some of its text replaced.
+func amongManyPeers(t *testing.T, oldAndNew ...string) *scenario.Plan {
+	text, err := os.ReadFile("../../scenarios/thin/slow-downlink-many-peers.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := scenario.Parse([]byte(strings.NewReplacer(oldAndNew...).Replace(string(text))))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s.Plan(1)
+}
+
+// It dials faster than the replies can come, so that every dial times out.
+func TestItsOwnDialsDoNotKeepANodeOnASlowDownlinkFromEveryPeer(t *testing.T) {
+	endsAtTheTip(t, amongManyPeers(t, "64kbit", "24kbit", "count: 20", "count: 4", "blocks: 200", "blocks: 900"))
+}
+
+// The link has 1.6 times the chain's rate.
+func TestBugUpkeepLeavesANodeOnASlowDownlinkTooLittleToCatchUp(t *testing.T) {
+	testmark.KnownBug(t, "B380")
+	endsAtTheTip(t, amongManyPeers(t, "64kbit", "128kbit", "blocks: 1000, bytes: 200", "blocks: 1000, bytes: 20000"))
 }
 
 func endsAtTheTip(t *testing.T, plan *scenario.Plan) {
