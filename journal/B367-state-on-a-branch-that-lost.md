@@ -12,6 +12,7 @@ The state on disk still named block 18. After a loss, any state above the tip wh
 ## Fix
 
 A proven record also says how high any tip has been. A state that is no higher is put down to the branch that has lost, as it already was on a sound disk ([B402](B402-kills-after-a-reorg.md)). A node without the proof waits as before.
+Since [B575](B575-state-below-a-tip-that-was-left.md) the record names those blocks, and the height no longer counts after a loss.
 
 ## Tests
 

@@ -1,7 +1,5 @@
 # B610. After starts that fail on a full disk, a new node takes its sound disk for damaged
 
-**Open.** If the first starts of a new node fail several times, as on a full disk, it can report damage that is not there. It then refuses queries until a new block is signed, even with `--allow-stale-start`. It has saved nothing yet, so deleting its data directory costs only its key.
-
 ## How it showed
 
 Found by the outside check (`full-disk`, seed 23018), on real processes, against P16 and P26.
@@ -19,8 +17,13 @@ Two kills at those moments would leave the same files.
 
 ## Fix
 
-None yet. `beginTail` could write the tail file whenever there is neither one nor any log or manifest. That tail must keep the doubt of such a start, since a store that has lost all but `FORMAT` looks the same.
+A store with no tail file, log or manifest is new, whichever start made `FORMAT`, and so gets its tail file first. That tail keeps the start's doubt.
+A store that has lost all but `FORMAT` is told from it by its state, or by its stamp files ([B670](B670-only-the-stamps-are-left.md)).
 
 ## Tests
 
-`blockstore.TestBugTwoFailedFirstStartsAreNotTakenForDamage` is expected to fail. `TestACrashInTheFirstStartIsNotTakenForDamage`, which cuts only one start, passes.
+`blockstore.TestBugTwoFailedFirstStartsAreNotTakenForDamage` failed before, and so did `TestNoTwoCrashesInTheFirstStartsAreTakenForDamage`, which cuts two starts at every pair of fsyncs. The outside check's `full-first-starts` now passes.
+
+## Cost
+
+None.

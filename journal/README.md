@@ -262,7 +262,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B572](B572-unwind-removed-the-witness.md) | `tessel db unwind` removed the signs of a loss, and left no floor | fixed |
 | [B573](B573-heavier-head-after-an-unwind.md) | After an unwind a sound node refused at a better head that was lower | fixed |
 | [B574](B574-height-of-an-earlier-unwind.md) | The height of an earlier unwind passed for that of the latest | fixed |
-| [B575](B575-state-below-a-tip-that-was-left.md) | A newer state below a tip that was left does not show that a directory is older | **open** |
+| [B575](B575-state-below-a-tip-that-was-left.md) | A newer state below a tip that was left does not show that a directory is older | fixed |
 | [B402](B402-kills-after-a-reorg.md) | After a reorg, kills made a sound disk say that it had lost data | fixed |
 | [B442](B442-export-forgot-a-loss.md) | `tessel db export` erased the record of a loss | fixed |
 | [B446](B446-tip-above-a-retired-block.md) | After a rotation was put off, a sound node waited for a tip that it could never regain | fixed |
@@ -322,6 +322,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B621](B621-repair-takes-a-skip-for-a-loss.md) | `db check --repair` on a sound node that had skipped saved a loss | fixed |
 | [B622](B622-gap-of-an-unfinished-skip.md) | The gap of a skip that was taken back passed for a loss | fixed |
 | [B630](B630-event-memory-closes-the-spared.md) | Memory for an event's writes was taken from the subscribers that were being spared | fixed |
-| [B610](B610-failed-first-starts.md) | After starts that fail on a full disk, a new node takes its sound disk for damaged | **open** |
+| [B670](B670-only-the-stamps-are-left.md) | A node that had lost all but its stamp files answered at block 0 | fixed |
+| [B610](B610-failed-first-starts.md) | After starts that fail on a full disk, a new node takes its sound disk for damaged | fixed |
 | [B640](B640-reply-that-can-never-fit.md) | With little memory a block of many small writes is never served, and asking for it closes slow subscribers | **open** |
 | [B650](B650-flood-that-did-not-arrive.md) | The test of a flood of vandals failed now and then, as too little of the flood had been read | fixed |

@@ -7,7 +7,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | | What | State | Promise |
 |---|---|---|---|
 | [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | partly open | 2 |
-| [B575](B575-state-below-a-tip-that-was-left.md) | A newer state below a tip that was left does not show that a directory is older | open | 2 |
 | [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | partly open | 5 |
 | [B39](B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | partly open | 5 |
 | [B292](B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | partly open | 5 |
@@ -29,12 +28,11 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B602](B602-lowered-checkpoint-still-vouches.md) | A checkpoint that was lowered still vouches for an invalid block | open | 1 |
 | [B603](B603-verdict-lost-with-the-blocks.md) | A verdict that a checkpoint has set aside is lost with `blocks/` | open | 1 |
 | [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | partly open | 1 |
-| [B610](B610-failed-first-starts.md) | After starts that fail on a full disk, a new node takes its sound disk for damaged | open | 2 |
 
 ## Not yet settled
 
 - **Of 100 fresh random worlds, 27 broke promise 5** in their last minute, and one did not finish ([results](../results/worlds.md#after-the-fixes)). They have not been traced, so not all may belong to the open bugs above.
-- `stale-tail` failed once at `c376e1e8` ([results](../results/promises.md#every-failed-run)). A damaged copy at the tip, with one inbound peer, was still hearing its peers out in three starts, after about 13, 10 and 15 s. The scenario allows less than the documented 16 s, so it is probably wrong, but the wait was not seen to end.
+- `stale-tail` is wrong in its last steps, and fails now and then ([results](../results/promises.md#every-failed-run)). It gives a damaged copy 13 s to be live, where the node may hear its peers for 16 s. Seed 24102 failed so again at `3a38e88a`, and the node was live 16.4 s after its start. The scenario has yet to be changed.
 - One real run of three of [B561](B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s.
 - After a skip, `tessel db check` lists the gap as "damaged or missing", exits with 1 and advises a repair that changes nothing. The blocks are indeed missing, so that has been left.
 - Not run since the fixes: `herd-history` and `herd-outage` at full size, the herd of 80 real nodes on shaped links, worlds 9018 and 610018, and the siege on a state that fills its share of memory.

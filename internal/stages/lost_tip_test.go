@@ -93,3 +93,33 @@ func TestAStateOnALongerBranchThatHasLostDoesNotLoseAProvenTip(t *testing.T) {
 	n.pass(time.Minute)
 	n.wantMode(stages.Live)
 }
+
+func TestANodeThatHasLostAllButItsStampsWaitsForANewBlock(t *testing.T) {
+	n, tip, _ := stopped(t, 3, 8)
+	n.cutPowerAndLose("blocks", tailFile, "state")
+	n.wantOnlyANewBlockToEndTheRefusals(tip)
+}
+
+// The state stays on the first branch throughout, and a restart comes between the reorgs and the loss.
+func TestAStateOnABranchThatWasLeftTwoReorgsAgoDoesNotLoseAProvenTip(t *testing.T) {
+	n, old, _ := stopped(t, 18, 18)
+	first := n.newestLog()
+	n.stop()
+	state := n.snapshotOfDisk()
+	n.mustBoot()
+	n.announce(n.world.grow(old.at(16), 2, signedAt(-2*time.Second), heavier(10)))
+	final := n.world.grow(old.at(12), 3, signedAt(-3*time.Second), heavier(100))
+	n.announce(final)
+	n.pass(time.Second)
+	n.cutPower()
+	final = n.world.grow(final, 1, signedAt(-time.Second))
+	n.announce(final)
+	n.wantHead(final)
+	n.cutPowerAndLose(first, "state")
+	n.putBack(state, "state")
+	n.mustBoot()
+	n.mustNotAnswerBelow(final)
+	n.announce(final)
+	n.pass(time.Minute)
+	n.wantMode(stages.Live)
+}

@@ -65,6 +65,16 @@ func TestBugAClockThatIsBehindTakesAnswersBackIfOnlyALiarIsHeard(t *testing.T) {
 	}
 }
 
+func TestBugALighterBranchThatIsNewTakesAnswersBackIfOnlyALiarIsHeard(t *testing.T) {
+	testmark.KnownBug(t, "B08")
+	n, tip := withOlderTail(t)
+	n.config.KnowsPeers = hasBootstraps
+	n.mustBoot()
+	n.mustNotAnswerBelow(tip)
+	n.announceNewBlock(tip.at(4))
+	n.pass(time.Minute)
+}
+
 // The directory has its proof, as a rename moves no change time inside it.
 func TestBugADamagedDirectoryThatIsRenamedBackTakesAnswersBackIfOnlyALiarIsHeard(t *testing.T) {
 	testmark.KnownBug(t, "B08")
@@ -78,7 +88,6 @@ func TestBugADamagedDirectoryThatIsRenamedBackTakesAnswersBackIfOnlyALiarIsHeard
 }
 
 func TestBugANewerStateBelowATipThatWasLeftIsNoWitness(t *testing.T) {
-	testmark.KnownBug(t, "B575")
 	n, old, _ := stopped(t, 18, 18)
 	former := n.world.grow(old.at(10), 6, signedAt(-2*time.Second), heavier(100))
 	n.announce(former.at(12))

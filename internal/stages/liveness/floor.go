@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
@@ -18,6 +19,10 @@ const hearingTime = 16 * time.Second
 // hearingStep is how often it looks whether there is anyone left to hear. The first step
 // gives the peers time to name others.
 const hearingStep = 4 * time.Second
+
+// maxLeft bounds the blocks that are remembered as left, as every commit may name them.
+// A state on one that is forgotten can only make a damaged node wait for a new block.
+const maxLeft = 64
 
 // floor is how far the node had come before this start. It goes live only once it has
 // come as far again, so that a loss on disk never takes answers back.
@@ -43,7 +48,7 @@ type floor struct {
 	clockWasMs int64         // see blockstore.Progress
 	accepted   uint64        // likewise
 	outweigh   uint64        // see blockstore.Progress.AcceptedWeight
-	highest    uint64        // the HighestTip at the start
+	left       []chain.Ref   // the blocks that the Tip has left, oldest first; see blockstore.Progress.Left
 	states     []chain.Ref   // see blockstore.Progress.LostStates
 	found      []chain.Ref   // given to FoundState while no loss was known
 	shown      *chain.Header // the best header that was known when the hearing ended; may be nil
@@ -55,7 +60,7 @@ type floor struct {
 func newFloor(p blockstore.Progress) floor {
 	contested := p.Doubt.Has(blockstore.Contested)
 	lost := p.Doubt.Has(blockstore.TipLost) || (p.Doubt.Has(blockstore.Lowered) && p.Accepted == 0)
-	return floor{atStart: p.Tip, tip: p.Tip, contested: [2]bool{contested, contested}, clockWasMs: p.ClockWasMs, accepted: p.Accepted, outweigh: p.AcceptedWeight, highest: p.HighestTip,
+	return floor{atStart: p.Tip, tip: p.Tip, contested: [2]bool{contested, contested}, clockWasMs: p.ClockWasMs, accepted: p.Accepted, outweigh: p.AcceptedWeight, left: slices.Clone(p.Left),
 		damaged: lost || p.Doubt.Has(blockstore.Damaged), unproven: p.Doubt.Has(blockstore.Unproven), lost: lost}
 }
 
@@ -89,12 +94,14 @@ func (m *Monitor) formerHeadIsUnknown() bool { return m.tipIsLost() || len(m.flo
 func (m *Monitor) Record(p *blockstore.Progress) {
 	f, best := &m.floor, m.tree.BestReady()
 	if m.head.HasState() && !m.outranks(f.tip, best.Header) {
+		m.leaveTipFor(best)
 		f.tip, f.contested[1] = best.Header, m.hasRival(best)
 	} else if m.isRuledOut(f.tip) {
 		f.tip = nil
 	}
 	p.Tip, p.LostStates, p.ClockWasMs, p.Accepted = f.tip, slices.Clone(f.states), f.clockWasMs, f.accepted
 	p.AcceptedWeight = f.outweigh
+	p.Left = slices.DeleteFunc(slices.Clone(f.left), func(at chain.Ref) bool { return f.tip == nil || at.Height <= f.tip.Height })
 	for reason, applies := range map[blockstore.Doubt]bool{
 		blockstore.Damaged: f.damaged, blockstore.Unproven: f.unproven, blockstore.TipLost: m.tipIsLost(), blockstore.Contested: f.contested[1],
 		blockstore.Lowered: f.accepted > 0 && (f.tip == nil || f.tip.Height < f.accepted),
@@ -103,6 +110,24 @@ func (m *Monitor) Record(p *blockstore.Progress) {
 			p.Doubt |= reason
 		}
 	}
+}
+
+// leaveTipFor notes the blocks that a new Tip leaves behind. The state on disk may be on one for a while yet.
+func (m *Monitor) leaveTipFor(best *blocktree.Node) {
+	f := &m.floor
+	if f.tip == nil {
+		return
+	}
+	var branch []chain.Ref
+	for n := m.tree.Get(f.tip.Ref()); n != nil && len(branch) < maxLeft && m.tree.Ancestor(best, n.Height) != n; n = n.Previous() {
+		branch = append(branch, n.Ref())
+	}
+	slices.Reverse(branch)
+	f.left = slices.DeleteFunc(storage.Union(f.left, branch), func(at chain.Ref) bool {
+		n := m.tree.Get(at)
+		return n != nil && !n.Dead() && n.Beats(best.Header) // the Tip to which it had lost is ruled out
+	})
+	f.left = f.left[max(0, len(f.left)-maxLeft):]
 }
 
 // hasRival reports whether a block that the best one does not follow is the head, or may have been or become that.
@@ -187,7 +212,7 @@ func (m *Monitor) FoundState(at chain.Ref) {
 	case m.tipIsLost() || at.Height <= max(m.finality.Runs()[0].Last, f.accepted):
 	case f.atStart != nil && f.atStart.Ref() == at:
 	case n != nil && (n.Ready() || n.Dead()):
-	case f.atStart != nil && n == nil && f.atStart.Height < at.Height && at.Height <= f.highest: // the proven record has been there, and left
+	case f.atStart != nil && n == nil && slices.Contains(f.left, at):
 	case f.atStart == nil || (n == nil && at.Height > f.atStart.Height):
 		m.LoseFloor()
 	case !slices.Contains(f.states, at):

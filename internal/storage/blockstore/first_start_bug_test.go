@@ -5,13 +5,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // The first start fails once it has written FORMAT. The second fails at each operation in turn, as on a disk that is still full.
 func TestBugTwoFailedFirstStartsAreNotTakenForDamage(t *testing.T) {
-	testmark.KnownBug(t, "B610")
 	for last := 0; ; last++ {
 		disk, ops := vfs.NewMem(), 0
 		opensUnless := func(fails func() bool) bool {

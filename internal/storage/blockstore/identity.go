@@ -89,8 +89,11 @@ func (s *Store) identify(genesis chain.Hash, segments []segment) (identity, erro
 		chosen = identity{Format, genesis.String(), binary.BigEndian.Uint32(random[:])}
 	}
 	want := bytes.Repeat(chosen.encode(), identityCopies)
-	if err := chosen.check(genesis); err != nil || bytes.Equal(file, want) {
+	if err := chosen.check(genesis); err != nil {
 		return chosen, err
+	}
+	if bytes.Equal(file, want) {
+		return chosen, s.logs.sync() // the start that wrote it may have been killed before this, and no stamp file may outlast it
 	}
 	if len(segments) > 0 {
 		if err := s.reportAndNote(fmt.Errorf("%s is missing or %w, and is being written again", s.logs.join(identityName), ErrDamaged)); err != nil {

@@ -112,6 +112,9 @@ func (s *Store) recover(genesis chain.Hash) error {
 	s.onDamage = found.noteDamage
 	segments := segmentsIn(names)
 	lastWritten := s.lastWritten(segments)
+	if err := s.compareStamps(names); err != nil {
+		return err
+	}
 	if err := s.stamps.load(); err != nil {
 		return err
 	}
@@ -185,7 +188,7 @@ func (s *Store) recover(genesis chain.Hash) error {
 	}
 	s.compareTail(tail, m, segments, sound)
 	s.compareIndex(indexed, tail, m, sound)
-	s.isNew = s.isNew || s.neverOpened(tail)
+	s.isNew = s.isNew || s.neverOpened(tail, m, segments)
 	if err := s.restamp(lastWritten); err != nil {
 		return err
 	}

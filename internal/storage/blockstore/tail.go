@@ -191,9 +191,28 @@ func (s *Store) beginTail(t *tail) error {
 	return nil
 }
 
-// neverOpened reports whether a tail shows that a crash has cut the store's first start short.
-func (s *Store) neverOpened(t *tail) bool {
-	return t != nil && t.salt == s.logs.salt && t.segment == 0 && s.stamps.holds(t.stamp)
+// neverOpened reports whether the store is as a first start leaves it if that is cut short.
+// A loss can leave it so too, and what has shown that stays in the doubt.
+func (s *Store) neverOpened(t *tail, m manifest, segments []segment) bool {
+	if t == nil {
+		return len(segments) == 0 && m.Next == 0
+	}
+	return t.salt == s.logs.salt && t.segment == 0 && s.stamps.holds(t.stamp)
+}
+
+// compareStamps looks for a stamp file that has outlived the tail file, as that may be all that is left of a store.
+// A first start saves FORMAT, the second stamp file, the tail file and the first stamp file, in that order.
+func (s *Store) compareStamps(names []string) error {
+	exists := func(path string) bool {
+		_, err := s.logs.fs.Stat(path)
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	tailPath := s.tail.join(s.tail.name)
+	hadTail := exists(s.stamps.paths[0]) || (exists(s.stamps.paths[1]) && !slices.Contains(names, identityName))
+	if !hadTail || exists(tailPath) {
+		return nil
+	}
+	return s.reportAndNote(fmt.Errorf("%s is missing, though a stamp file shows that it was written, so the store is %w", tailPath, ErrDamaged))
 }
 
 // ownEnd is where the tail says that the last commit to this store ended, or zero.
