@@ -1,7 +1,7 @@
 # B08. With `--allow-stale-start` a node answered from below its former head
 
 **Partly open.** A node that has lost data, and also the record of its former head, waits for a block that was signed since its start. If it hears no honest peer, it can be given one that is below its former head.
-That takes a clock that is behind in a way that no file shows, or a sequencer that has signed a lighter branch. [What is left](#what-is-left) says why only an operator could close that.
+That takes a clock that is behind in a way that no file shows, or a sequencer that has signed a lighter branch. [No fix is possible](#why-no-fix-is-possible) that lets a damaged node come back by itself.
 A damaged older directory that is renamed back can also answer too low, if no honest peer supplies the later blocks.
 An older copy of `blocks.tail` no longer does it: [the stamps](#the-stamps) replaced most of the waits that the earlier sections describe.
 
@@ -202,7 +202,7 @@ A node whose former head is unknown takes a new head for proof that it has made 
 
 - Its clock is behind by more than the time that it was down, and no file shows that: the clock was already behind when it last answered, or every file written since is gone. A liar replays the lost blocks as their times come.
   `TestBugAClockThatIsBehindTakesAnswersBackIfOnlyALiarIsHeard` is expected to fail.
-- The sequencer has signed, since the start, a branch that is lighter than the former head, and a liar shows only that.
+- The sequencer has signed, since the start, a branch that is lighter than the former head, and a liar shows only that. `TestBugALighterBranchThatIsNew…` is expected to fail.
 
 In each, another node has the same files, with the same times, and gets the same messages: one that stopped earlier, has a right clock, and has honest peers. Nothing that is signed names anything of the node's choosing,
 so no message can prove that it is recent, or that nothing better exists. The two must act alike. If both refuse, then no node that has lost its record ever answers again without its operator, even on a running chain with honest peers.
@@ -211,6 +211,29 @@ Waiting for a bootstrap as well would only narrow the case, and would have one h
 
 An older directory that is renamed back has its proof, as nothing in it can show that its node has since run elsewhere. If it is damaged, the node hears its peers out, and answers too low if no honest one has supplied the later blocks by then.
 `TestBugADamagedDirectoryThatIsRenamedBack…` is expected to fail. To refuse there, every damaged node would need a new block, and would be held by any header that nobody supplies.
+
+## Why no fix is possible
+
+A node acts on its files, their times, its clock and its messages. For each case that is left there is a *twin*, for which all of those are the same, and which must answer.
+The contract has a node refuse after a loss "until it has regained its former head or a better one", and repair the damage. P26 allows no refusal beyond that, and by P18 a lost `FORMAT` or `blocks/` "costs only time".
+Each twin has a right clock and honest peers, and has regained its former head. So it must answer some day, and the other node then does.
+
+| Case | The node that answers too low | Its twin |
+|---|---|---|
+| A clock that is behind | It goes from block 3 to 23, and loses all that it wrote meanwhile. A liar sends it 4 to 22, each as its clock reaches the time in the header | It stops at 3, and loses the same files. Honest peers send it 4 to 22 as they are signed |
+| A lighter branch | It goes from 3 to 8, and loses the same. A liar shows it only a new child of 3 | It stops at 3, and loses the same files. That child is the whole chain's tip |
+| A directory that is renamed back | It stops at 2, runs on a copy to 8, and returns to the original, which has lost `FORMAT`. A liar serves it up to 4 | It stops at 2, and loses `FORMAT`. The chain has stopped at 4, and it has `--allow-stale-start` |
+
+No longer wait helps. The liar can do whatever the twin's honest peers do, so it need only hold enough blocks, or have the sequencer sign them, to outlast the wait. `twin_disks_test.go` holds the three twins to answer, and compares the first two disks byte for byte.
+
+Nor does another format or protocol help:
+
+- **One more record of the head**, such as in the stamp files, would pass the first two marked tests, which leave those files alone. But the node and its twin can lose that record too, as they do in `twin_disks_test.go`. It would add one file to the faults that the case needs, and a damaged copy would wait for one more block that nobody may supply.
+- **The directory's own change time** moves in a rename, but also when a file in it is lost. And the original need not be renamed: another `--datadir`, or another machine, leaves no trace in it.
+- **A challenge to the peers** is answered as well by a liar. Only the sequencer's or the finality key could vouch for the time, and a node must come back with one honest peer, which holds neither. Neither could show that no better branch was ever signed.
+
+What would close the first two cases is to have every node whose former head is unknown wait for its operator, and the third, every node that has lost anything. That breaks the promises above for each such loss, with no liar or wrong clock.
+In the third case the node also does what the contract asks of an old disk, which without the loss would have answered at 2 at once.
 
 ## Review of the stamps
 

@@ -20,7 +20,8 @@ The fix of B08 takes every known header for a witness of the former head, since 
 A node can now prove that its record of the former head is the latest, by [the stamps of B08](B08-answers-from-the-past.md#the-stamps). After a loss it then regains that head, and heeds no other header.
 
 A node without that proof, such as a damaged copy, still waits until its head is as good as every older header, or that is ruled out. It must: one that answered at the header, and had its files put back, cannot be told from it.
-So this part cannot be had together with B08, and the refusal was chosen. The storm of seed 36001 met it once, on such a copy, and the outside check counts it as broken.
+Its twin in the marked test had the block from a peer that is now away, answered at it, and then had `blocks/` and `blocks.tail` put back and lost the same files. It gets the same new blocks, on the lighter branch, and P72 has it refuse.
+Nothing that the first node could have written helps, as the twin had written the same before the block came. So this part cannot be had together with B08, and the refusal was chosen. The storm of seed 36001 met it once, on such a copy, and the outside check counts it as broken.
 
 Two earlier fixes dropped a header once every known node had been heard and none stood by it, the second with a new field, `Status.stalled`. That never applied in a large network, and let B08's wrong answer back in. Both are gone.
 Two smaller changes stay. An address at which another id has answered counts as heard, and a node that a loss holds back asks each bootstrap for a slot.

@@ -14,9 +14,16 @@ No block counts as new that is older than a file which was written before the cl
 
 None. The reason now names both causes, and `tessel db unwind`. Dropping the files' time once the peers have been heard would end the refusal, but would let a liar replay lost blocks to a node whose clock was reset. The refusal was chosen over that wrong answer.
 
+No fix is possible that keeps P72. Take two damaged copies whose files are dated a day after what the clock now says, and which get a block every 2 s that is dated by that clock.
+
+- The first has a right clock, which was ahead when it was restored, and honest peers. The contract has it answer: "nothing lingers once it is right".
+- The second was dated rightly, has lost its last day, and has had its clock set back. A liar replays that day. It must refuse until the day is over.
+
+They have the same files, times, clock and messages, so they act alike, and one promise breaks. Only a peer that shows a later block could tell them apart, and the first has none to be shown.
+
 ## Tests
 
-`TestBugAClockThatWasOnceAheadKeepsADamagedCopyRefusing` is expected to fail.
+`TestBugAClockThatWasOnceAheadKeepsADamagedCopyRefusing` is expected to fail. `TestAClockThatHasGoneBackPassesOffNoLostBlockAsNew` holds the second node to refuse.
 
 ## Cost
 
