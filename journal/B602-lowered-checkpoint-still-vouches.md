@@ -1,7 +1,5 @@
 # B602. A checkpoint that was lowered still vouches for an invalid block
 
-**Open.** A node that fetched its state under a checkpoint above an invalid final block may stay live when it is given a checkpoint below that block, even if it had once halted on it. It does not serve the block. To judge those blocks, sync into an empty directory.
-
 ## How it showed
 
 Found by a tester of the fix of B582, on real processes, against P38.
@@ -21,10 +19,19 @@ Payloads are judged only as they leave a gap. Nothing records up to which height
 
 ## Fix
 
-None yet, and this has not been tried. Have `inspection.run` check each header above the checkpoint and up to the base against its parent, also when it links, and pass a failure to `HaltOnInvalidInGap`.
-When a start lowers the checkpoint, `ReadProgress` should add the heights above the new one, up to the old one or the base, to the gaps. The repairer then reads and judges them, and fetches only what is missing.
-A node that has halted on a final block should also save that block as `InvalidInGap` does, so that it halts at once under any checkpoint below it.
+One rule covers this and [B603](B603-verdict-lost-with-the-blocks.md): **a verdict does not depend on the checkpoint, and is never lost. The checkpoint decides only whether it halts the node.**
+
+The repairer judges every block up to the base that it reads or links, also below the checkpoint: its payload, its mark, and its header against its parent. Stretches come in any order, so each takes in the header on either side.
+`Syncer.judgeHeaders` likewise begins at the node's first header. The highest invalid block is saved as `InvalidInGap`, and a start halts at once if its checkpoint is below that.
+A snapshot saves its verdict only with its base, since until then a wrong checkpoint can be taken back with its chain.
+
+A payload that the node never keeps is still never read, under any checkpoint.
 
 ## Tests
 
-Both cases of `stages.TestALoweredCheckpointNoLongerVouchesForAnInvalidBlock` are expected to fail.
+Both cases of `stages.TestALoweredCheckpointNoLongerVouchesForAnInvalidBlock` have lost their marks. They fail without the fix, as do `TestAHeaderThatWasLinkedUnderAHigherCheckpointHaltsUnderALowerOne`
+and `TestAHeaderBelowACheckpointThatWasRaisedHaltsOnceThatIsTakenBack`.
+
+## Cost
+
+Blocks that fill a gap below the checkpoint are parsed, and given to the embedder's rule, too. Each step of a repair reads two more headers. Gaps that an older version has filled are not judged again.

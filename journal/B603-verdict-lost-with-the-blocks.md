@@ -1,7 +1,5 @@
 # B603. A verdict that a checkpoint has set aside is lost with `blocks/`
 
-**Open.** A node that halted on an invalid block in a gap, and was then given a checkpoint above it, forgets that verdict if `blocks/` is put back from an older copy. Under its first checkpoint it is then live, unless it reads the block again.
-
 ## How it showed
 
 Found by a tester of the fix of B582, on real processes, against P38 and what [storage.md](../docs/storage.md#changing-the-checkpoint) says of such a verdict.
@@ -19,8 +17,12 @@ That happened in 3 runs of 3. It also ended live in one run with `blocks/` delet
 
 ## Fix
 
-None yet, and this has not been tried. Keep `InvalidInGap` in the tail too, as a fourth field of its second sector, and have `Progress.takeTail` take the higher of the two.
+`InvalidInGap` is kept in the tail too, as a fourth field of its second sector, and `Progress.takeTail` takes the higher of the two. That is half of [B602](B602-lowered-checkpoint-still-vouches.md)'s rule.
 
 ## Tests
 
-`stages.TestAVerdictOnABlockInAGapOutlastsAnOlderCopyOfTheBlocks` is expected to fail.
+`stages.TestAVerdictOnABlockInAGapOutlastsAnOlderCopyOfTheBlocks` has lost its mark, and fails without the fix.
+
+## Cost
+
+40 bytes of `blocks.tail` that were unused. Older files are read as before.

@@ -302,8 +302,10 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B583](B583-header-at-the-edge-of-a-gap.md) | A block that added no weight was served if it was the base, or the lowest in a gap | fixed |
 | [B600](B600-conflict-pruned-while-it-is-judged-again.md) | A halt on conflicting certificates ends if pruning drops the evidence while it is judged again | fixed |
 | [B601](B601-header-whose-parent-is-damaged.md) | A block that adds no weight is served once its parent's header is damaged | fixed |
-| [B602](B602-lowered-checkpoint-still-vouches.md) | A checkpoint that was lowered still vouches for an invalid block | **open** |
-| [B603](B603-verdict-lost-with-the-blocks.md) | A verdict that a checkpoint has set aside is lost with `blocks/` | **open** |
+| [B602](B602-lowered-checkpoint-still-vouches.md) | A checkpoint that was lowered still vouches for an invalid block | fixed |
+| [B603](B603-verdict-lost-with-the-blocks.md) | A verdict that a checkpoint has set aside is lost with `blocks/` | fixed |
+| [B660](B660-gap-filled-without-the-rule.md) | Blocks that had filled a gap without the embedder's rule were never judged by it | fixed |
+| [B661](B661-verdict-erased-by-another-rule.md) | A change of rule erased the verdict on a block that could not be judged again | fixed |
 | [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | **partly open** |
 | [B504](B504-invalid-tip-in-recovery.md) | A reorg ended recovery below the former head if the saved tip was invalid | fixed |
 | [B505](B505-conflict-below-the-first-run.md) | Conflicting certificates below the first run were forgotten | **partly open** |

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestAHaltOnAConflictBelowASkipOutlastsPruningAndTwoCheckpoints(t *testing.T) {
@@ -37,7 +36,6 @@ func TestABlockThatAddsNoWeightIsNotServedOnceItsParentIsDamaged(t *testing.T) {
 
 func TestALoweredCheckpointNoLongerVouchesForAnInvalidBlock(t *testing.T) {
 	t.Run("a header that has yet to come", func(t *testing.T) {
-		testmark.KnownBug(t, "B602")
 		w := newWorld()
 		invalid := w.grow(w.grow(w.genesis, 39, everyTwoSeconds), 1, everyTwoSeconds, weightless)
 		tip := w.grow(invalid, 50, everyTwoSeconds)
@@ -47,7 +45,6 @@ func TestALoweredCheckpointNoLongerVouchesForAnInvalidBlock(t *testing.T) {
 		n.wantMode(stages.Halted)
 	})
 	t.Run("a payload that has filled its gap", func(t *testing.T) {
-		testmark.KnownBug(t, "B602")
 		w := newWorld()
 		tip := w.grow(w.genesis, 90, everyTwoSeconds)
 		n := skipped(t, w, tip, stages.Config{Rule: notAtHeight(40)})
@@ -59,7 +56,6 @@ func TestALoweredCheckpointNoLongerVouchesForAnInvalidBlock(t *testing.T) {
 }
 
 func TestAVerdictOnABlockInAGapOutlastsAnOlderCopyOfTheBlocks(t *testing.T) {
-	testmark.KnownBug(t, "B603")
 	w := newWorld()
 	tip := w.grow(w.genesis, 90, everyTwoSeconds)
 	n := skipped(t, w, tip, stages.Config{Rule: notAtHeight(75)})

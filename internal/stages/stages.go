@@ -233,7 +233,7 @@ func (s *Stages) work() {
 // progress gathers what is saved besides the blocks.
 func (s *Stages) progress() blockstore.Progress {
 	saved := s.saver.Durable()
-	p := blockstore.Progress{Scrubbed: s.scrubber.Position(), UnruledFrom: saved.UnruledFrom, Rule: saved.Rule, RetiredUpTo: saved.RetiredUpTo}
+	p := blockstore.Progress{Scrubbed: s.scrubber.Position(), UnruledFrom: saved.UnruledFrom, UnruledGaps: saved.UnruledGaps, Rule: saved.Rule, RetiredUpTo: saved.RetiredUpTo}
 	s.finality.Record(&p)
 	s.history.Record(&p)
 	s.liveness.Record(&p)

@@ -179,3 +179,14 @@ func FirstInvalid(store Store, first, last uint64) (chain.Ref, error) {
 	}
 	return chain.Ref{}, nil
 }
+
+// JudgeHeader says why a saved block is invalid, if its mark or its header shows that. The parent may be nil.
+func JudgeHeader(e blockstore.Entry, parent *chain.Header) error {
+	switch {
+	case e.Parts.Has(blockstore.Invalid):
+		return fmt.Errorf("%w: it was refused when it came", chain.ErrInvalid)
+	case parent != nil:
+		return e.Header.CheckParent(parent)
+	}
+	return e.Header.CheckLimits()
+}

@@ -211,13 +211,19 @@ func (t *Tracker) HaltOnInvalid(block chain.Ref) {
 	t.haltWith(fmt.Sprintf("block %s "+finalButInvalid+" or follows a block that is ruled out; the chain cannot go on without its operators", block))
 }
 
-// HaltOnInvalidInGap is HaltOnInvalid for a block that was skipped, and may be pruned before it is read again.
-func (t *Tracker) HaltOnInvalidInGap(block chain.Ref) {
+// NoteInvalid saves the verdict on a block up to the base, which may be gone before it is read again. The checkpoint
+// decides only whether the node halts, which this reports: a later start may have a lower one.
+func (t *Tracker) NoteInvalid(block chain.Ref) (halts bool) {
 	if block.Height > t.invalidInGap.Height {
 		t.invalidInGap = block
 		t.saver.SaveProgress()
+		t.saver.Hurry()
+	}
+	if block.Height <= t.checkpoint.Height {
+		return false
 	}
 	t.HaltOnInvalid(block)
+	return true
 }
 
 func (t *Tracker) haltOnContradiction(below, above blockstore.Run) {

@@ -24,13 +24,14 @@ type inspection struct {
 	maxBytes    int             // of payloads, after which it stops
 	start       uint64          // with kept, which payloads there should be
 	kept        blockstore.Retention
-	judge       func(*chain.Block) error // if set, it is given each payload that matches its header
+	base        uint64                   // the blocks up to it are judged, whatever the checkpoint
+	rule        func(*chain.Block) error // if set, it is given each such payload that matches its header
 
 	readBytes    int
 	lowest       *chain.Header        // the one at first, unless lostHeaders is set
 	lostHeaders  *storage.LostHeaders // if set, nothing else was checked
 	lostPayloads []storage.LostPayload
-	invalid      chain.Ref        // the highest block that judge has refused, or zero
+	invalid      chain.Ref        // the highest block that was found invalid, or zero
 	verdict      error            // on that block
 	rewrites     []blockstore.Put // headers and marks that are lost on disk, but known without asking a peer
 	rivals       []chain.Ref      // saved blocks that the linking has shown not to be final
@@ -94,8 +95,8 @@ func (in *inspection) run(store storage.Store, st storage.State) error {
 			break
 		}
 	}
-	if !in.linking {
-		return nil
+	if err := in.judgeHeaders(store, line[in.first-line[0].Header.Height:]); err != nil || !in.linking {
+		return err
 	}
 	entries, err := store.Entries(in.first, in.last)
 	for _, e := range entries {
@@ -104,6 +105,41 @@ func (in *inspection) run(store storage.Store, st storage.State) error {
 		}
 	}
 	return err
+}
+
+// judgeHeaders checks each header of a line against its parent. Stretches come in any order, so it
+// takes in the saved header on either side: each pair is then seen with the later of the two to come.
+func (in *inspection) judgeHeaders(store storage.Store, line []blockstore.Entry) error {
+	lowest, highest := line[0].Header, line[len(line)-1].Header
+	if lowest.Height > in.base {
+		return nil
+	}
+	below, errBelow := store.Entries(lowest.Height-1, lowest.Height-1)
+	above, errAbove := store.Entries(highest.Height+1, highest.Height+1)
+	above = slices.DeleteFunc(above, func(e blockstore.Entry) bool {
+		return !e.Parts.Has(blockstore.Final) || e.Header.Parent != highest.Hash()
+	})
+	var parent *chain.Header
+	for _, e := range below {
+		if e.Header.Hash() == lowest.Parent {
+			parent = e.Header
+		}
+	}
+	if !in.linking && highest.Height >= in.final.Last { // outside a run, a mark may be from a checkpoint that was taken back
+		above = nil
+	}
+	for _, e := range slices.Concat(line, above) {
+		in.convict(e.Header, storage.JudgeHeader(e, parent))
+		parent = e.Header
+	}
+	return errors.Join(errBelow, errAbove)
+}
+
+// convict notes why a block is invalid, unless that is nil.
+func (in *inspection) convict(h *chain.Header, why error) {
+	if why != nil && in.invalid.Height < h.Height && h.Height <= in.base {
+		in.invalid, in.verdict = h.Ref(), why
+	}
 }
 
 // readHeaders returns the stretch, with what the disk has of each block.
@@ -145,10 +181,8 @@ func (in *inspection) check(store storage.Store, e blockstore.Entry) error {
 		return nil
 	}
 	in.readBytes += h.PayloadBytes()
-	if err == nil && in.judge != nil {
-		if verdict := in.judge(b); verdict != nil && h.Height > in.invalid.Height {
-			in.invalid, in.verdict = h.Ref(), verdict
-		}
+	if err == nil && in.rule != nil && h.Height <= in.base {
+		in.convict(h, in.rule(b))
 	}
 	return err
 }

@@ -48,17 +48,6 @@ type Repairer struct {
 // JudgeWith sets the rules for blocks that fill a gap below the base, and so are never applied. Jobs call it.
 func (r *Repairer) JudgeWith(check func(*chain.Block) error) { r.check = check }
 
-// judge is the check for the blocks up to the base that the checkpoint does not vouch for.
-func (r *Repairer) judge() func(*chain.Block) error {
-	check, vouched, base := r.check, r.finality.Checkpoint().Height, r.history.base.Height
-	return func(b *chain.Block) error {
-		if height := b.Header.Height; check == nil || height <= vouched || height > base {
-			return nil
-		}
-		return check(b)
-	}
-}
-
 // Gaps lists the heights that have yet to be repaired.
 func (r *Repairer) Gaps() blockstore.Spans { return r.gaps }
 
@@ -136,7 +125,7 @@ func (r *Repairer) Step() {
 	if in == nil {
 		return
 	}
-	r.reading, in.judge = true, r.judge()
+	r.reading, in.rule, in.base = true, r.check, r.history.base.Height
 	r.inspect(in, func(valid bool) {
 		if !valid {
 			r.loop.After(time.Second, func() { r.reading = false })
@@ -197,6 +186,9 @@ func (r *Repairer) linkingStep(lowest, count uint64) *inspection {
 
 // repairFrom acts on what a step has found.
 func (r *Repairer) repairFrom(in *inspection) {
+	if in.verdict != nil && r.convict(in.invalid, in.verdict) {
+		return // it stays in the gap, so that a start under other terms judges it again
+	}
 	switch {
 	case in.lostHeaders != nil:
 		lost := *in.lostHeaders
@@ -204,9 +196,6 @@ func (r *Repairer) repairFrom(in *inspection) {
 			lost.First = max(lost.First, lost.Last+1-min(lost.Last, repairHeights))
 		}
 		r.headers = &lost
-	case in.verdict != nil: // it stays in the gap, so that a start under other terms judges it again
-		r.loop.Log.Error("a final block that was skipped is invalid", "block", in.invalid, "err", in.verdict)
-		r.finality.HaltOnInvalidInGap(in.invalid)
 	case in.linking:
 		r.linkDown(in)
 	default:
@@ -225,6 +214,16 @@ func (r *Repairer) repairFrom(in *inspection) {
 	if r.waiting() {
 		r.awaitPeers()
 	}
+}
+
+// convict saves the verdict on a block up to the base, and reports whether that halts the node.
+func (r *Repairer) convict(block chain.Ref, why error) (halts bool) {
+	if block.Height > r.finality.Checkpoint().Height {
+		r.loop.Log.Error("a final block that was skipped is invalid", "block", block, "err", why)
+	} else {
+		r.loop.Log.Warn("a block that the checkpoint vouches for is invalid, and is not served", "block", block, "err", why)
+	}
+	return r.finality.NoteInvalid(block)
 }
 
 // awaitPeers starts the timeout again. If it runs out, the next step is drawn at

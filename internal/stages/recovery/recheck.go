@@ -83,7 +83,7 @@ func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger)
 	// A power cut may keep a later block and lose the progress that came with it. So a record
 	// that would vouch for such a block wrongly is replaced now. Any other can wait.
 	changed := (len(saved.Keys) > 0 && !saved.HasKeysOf(t.Genesis)) || (saved.Rule != "" && p.Rule != saved.Rule)
-	outdated := changed || p.UnruledFrom < saved.UnruledFrom
+	outdated := t.reopenGaps(saved, &p) || changed || p.UnruledFrom < saved.UnruledFrom
 	if changed {
 		p.Halt = "" // its evidence is judged again
 	}
@@ -154,26 +154,49 @@ func (t *Terms) formerVerdicts(store storage.Store) (blocks []chain.Ref, _ error
 	return blocks, nil
 }
 
-// stillInvalid is the block that was found invalid in a gap, unless that may have been by another rule, and
-// it meets this one or is gone. It is then zero. With no rule the verdict stands, as in formerVerdicts.
+// stillInvalid is the block up to the base that was found invalid, unless that may have been by another rule, and it
+// now passes. It is then zero. A verdict stands if it cannot be judged again: with no rule, as in formerVerdicts,
+// if the block is gone, or if it is marked, which may be for its state root.
 func (t *Terms) stillInvalid(store storage.Store, p blockstore.Progress) (chain.Ref, error) {
 	block := p.InvalidInGap
 	if t.Rule == nil || p.Rule == "" || p.Rule == t.RuleName {
 		return block, nil
 	}
-	entries, err := store.Entries(block.Height, block.Height)
+	entries, err := store.Entries(block.Height-1, block.Height)
 	i := slices.IndexFunc(entries, func(e blockstore.Entry) bool { return e.Header.Ref() == block })
 	if err != nil || i < 0 {
-		return chain.Ref{}, err
+		return block, err
+	}
+	var parent *chain.Header
+	for _, e := range entries {
+		if e.Header.Hash() == entries[i].Header.Parent {
+			parent = e.Header
+		}
 	}
 	b, err := storage.ReadBlock(store, entries[i].Header, blockstore.Payload)
 	if _, gone := errors.AsType[*storage.LostPayload](err); gone {
-		return chain.Ref{}, nil
+		return block, nil
 	}
-	if err != nil || (b.Check() == nil && t.Rule.Check(b) == nil) {
-		return chain.Ref{}, err
+	if err != nil || storage.JudgeHeader(entries[i], parent) != nil || b.Check() != nil || t.Rule.Check(b) != nil {
+		return block, err
 	}
-	return block, nil
+	return chain.Ref{}, nil
+}
+
+// reopenGaps has the blocks up to the base judged again, if they may have left a gap without this rule. A start with
+// no rule notes which those could be. It reports whether it has changed the progress.
+func (t *Terms) reopenGaps(saved blockstore.Progress, p *blockstore.Progress) bool {
+	if t.Rule != nil {
+		p.Gaps, p.UnruledGaps = p.Gaps.With(max(t.unruledFrom(saved), p.Start+1), p.Base.Height), nil
+		for _, gap := range saved.UnruledGaps {
+			p.Gaps = p.Gaps.With(gap.First, gap.Last)
+		}
+	} else if saved.Rule != "" {
+		for _, gap := range saved.Gaps {
+			p.UnruledGaps = p.UnruledGaps.With(gap.First, min(gap.Last, p.Base.Height))
+		}
+	}
+	return !slices.Equal(p.Gaps, saved.Gaps) || !slices.Equal(p.UnruledGaps, saved.UnruledGaps)
 }
 
 // applyRule checks the saved blocks that may have been applied without the rule, as by

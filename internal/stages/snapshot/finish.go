@@ -58,6 +58,7 @@ func (s *Syncer) Finish() {
 			return
 		}
 		s.history.SetBase(end.Ref(), s.view.Frozen() != nil)
+		s.finality.NoteInvalid(d.vouchedFor) // only now, as until here the checkpoint could be taken back with its chain
 	}
 	base := s.history.Base()
 	if s.saver.Durable().Base != base {
@@ -94,49 +95,55 @@ func (s *Syncer) Finish() {
 	})
 }
 
-// judgeHeaders reports whether the final headers up to a new base, from the checkpoint or the last block
-// that was applied, are known to be valid. If not, it reads the next page of them, and halts the node if
-// one is not. They came from the top down, so some have never been in memory beside their parents.
+// judgeHeaders reports whether the final headers up to a new base, from the last block that was applied, have
+// been judged. If not, it reads the next page of them, and halts the node if one above the checkpoint is
+// invalid. They came from the top down, so some have never been in memory beside their parents.
 func (s *Syncer) judgeHeaders(base uint64) bool {
 	d := s.download
-	first := max(d.judged, s.history.Applied(), s.finality.Checkpoint().Height, s.saver.FinalRun().First)
+	first := max(d.judged, s.history.Applied(), s.saver.FinalRun().First)
 	if first >= base {
 		return true
 	}
 	last := min(first+pageHeaders, base)
-	var invalid chain.Ref
+	var invalid []chain.Ref
 	var err error
 	s.loop.DoState(machine.Cost{ReadBytes: int(last-first+1) * chain.HeaderBytes}, func() {
 		var entries []blockstore.Entry
 		entries, err = s.store.Entries(first, last)
-		invalid = firstInvalid(entries, first)
+		invalid = invalidAbove(entries, first)
 	}, func() {
 		if !s.loop.Succeeded(err) {
 			return
 		}
 		d.judged = last
-		if invalid.Height > 0 {
-			s.finality.HaltOnInvalid(invalid)
+		for _, block := range invalid {
+			if block.Height > s.finality.Checkpoint().Height {
+				s.finality.HaltOnInvalid(block)
+			} else if block.Height > d.vouchedFor.Height {
+				d.vouchedFor = block
+			}
 		}
 	})
 	return false
 }
 
-// firstInvalid is the lowest final block above a height that is marked invalid, or breaks a rule against its parent.
-func firstInvalid(entries []blockstore.Entry, above uint64) chain.Ref {
+// invalidAbove lists the final blocks above a height that are marked invalid, or break a rule against their parents.
+func invalidAbove(entries []blockstore.Entry, height uint64) (blocks []chain.Ref) {
 	var below *chain.Header
 	for _, e := range entries {
 		if !e.Parts.Has(blockstore.Final) {
 			continue
 		}
 		h := e.Header
-		follows := below != nil && below.Hash() == h.Parent
-		if h.Height > above && (e.Parts.Has(blockstore.Invalid) || (follows && h.CheckParent(below) != nil)) {
-			return h.Ref()
+		if below != nil && below.Hash() != h.Parent {
+			below = nil
+		}
+		if h.Height > height && storage.JudgeHeader(e, below) != nil {
+			blocks = append(blocks, h.Ref())
 		}
 		below = h
 	}
-	return chain.Ref{}
+	return blocks
 }
 
 // blame deals with an error from rolling forward.

@@ -25,8 +25,8 @@ type Progress struct {
 	// LostHalt is the checkpoint, or zero, under which the node had halted, if only the tail file knew of that. The
 	// evidence cannot be judged again, so the halt stands under any terms.
 	LostHalt *chain.Ref `json:",omitempty"`
-	// InvalidInGap is the highest final block that was found invalid as it filled a gap, or zero. It outlasts
-	// the block, and halts the node under any checkpoint below it, until the rule changes.
+	// InvalidInGap is the highest block up to the base that is known to be invalid, whatever the checkpoint was, or zero.
+	// It outlasts the block and, in the tail file, the store. It halts the node under any checkpoint below it.
 	InvalidInGap chain.Ref `json:",omitzero"`
 	// FetchedUnder is the checkpoint of that time, or Base if that had yet to be checked. It stands if none is configured.
 	FetchedUnder chain.Ref
@@ -84,6 +84,8 @@ type Progress struct {
 	// UnruledFrom is the lowest height at which a block may have been applied without an
 	// embedder's rule. It is the highest number if none has been.
 	UnruledFrom uint64 `json:",omitempty"`
+	// UnruledGaps is the gaps that were open at a start without the rule, and may have been filled since.
+	UnruledGaps Spans `json:",omitempty"`
 	// Rule names the rule that the blocks below UnruledFrom have met.
 	Rule string `json:",omitempty"`
 }

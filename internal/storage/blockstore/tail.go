@@ -21,7 +21,7 @@ import (
 
 // The manifest has no length for the active segment, so losing the end of that would look
 // like a crash in mid-write. The tail file has it, and those parts of the progress that
-// no loss may take back: the Tip, the certificates and a halt. It lies beside the store's directory,
+// no loss may take back: the Tip, the certificates, a halt and a verdict. It lies beside the store's directory,
 // so that it also outlives the loss of all that, or its return from an older copy.
 //
 // It is overwritten and synced after each commit's own fsync and before the commit returns.
@@ -43,6 +43,7 @@ type tail struct {
 	tip                   *chain.Header
 	certificate, conflict *chain.Certificate
 	haltedUnder           *chain.Ref // see Progress.haltedUnder
+	invalidInGap          chain.Ref
 }
 
 // tailNumberBytes is the length of the first field. Another format has another.
@@ -78,7 +79,7 @@ func (f *tailFile) encodeSector(fields ...[]byte) []byte {
 }
 
 // decodeSector returns the fields of a sector, if it is sound. Those that were not written are empty.
-func (f *tailFile) decodeSector(sector []byte) (fields [3][]byte, ok bool) {
+func (f *tailFile) decodeSector(sector []byte) (fields [4][]byte, ok bool) {
 	data := sector[:sectorBytes-crc32.Size]
 	if f.sum(data) != binary.BigEndian.Uint32(sector[len(data):]) {
 		return fields, false
@@ -96,7 +97,7 @@ func (f *tailFile) encode(t tail) []byte {
 	numbers = be.AppendUint64(be.AppendUint64(append(numbers, byte(t.doubt)), uint64(t.stamp)), uint64(t.clockWasMs))
 	return slices.Concat(
 		f.encodeSector(numbers, encodeTip(t.tip)),
-		f.encodeSector(encodeCertificate(t.certificate), encodeCertificate(t.conflict), encodeRef(t.haltedUnder)))
+		f.encodeSector(encodeCertificate(t.certificate), encodeCertificate(t.conflict), encodeRef(t.haltedUnder), encodeRef(&t.invalidInGap)))
 }
 
 func encodeRef(block *chain.Ref) []byte {
@@ -134,6 +135,9 @@ func (f *tailFile) load() (*tail, error) {
 	t.segment, t.offset = segment(be.Uint32(numbers[4:])), be.Uint32(numbers[8:])
 	t.stamp, t.clockWasMs = Stamp(be.Uint64(numbers[13:])), int64(be.Uint64(numbers[21:]))
 	t.haltedUnder = decodeRef(second[2])
+	if block := decodeRef(second[3]); block != nil {
+		t.invalidInGap = *block
+	}
 	var errs [3]error
 	t.tip, errs[0] = decodeTip(first[1])
 	t.certificate, errs[1] = decodeCertificate(second[0])
@@ -178,7 +182,7 @@ func (s *Store) writeTail() error {
 		end = place{segment: s.active.segment, offset: s.active.size}
 	}
 	t := tail{place: end, salt: s.logs.salt, doubt: p.Doubt, stamp: p.Stamp, clockWasMs: p.ClockWasMs, tip: p.Tip, certificate: p.Certificate, conflict: p.Conflict}
-	t.haltedUnder = p.haltedUnder()
+	t.haltedUnder, t.invalidInGap = p.haltedUnder(), p.InvalidInGap
 	return inOrder(func() error { return s.tail.save(t) }, s.stamps.retire)
 }
 
@@ -331,5 +335,8 @@ func (p *Progress) takeTail(t *tail) {
 	}
 	if t.haltedUnder != nil && (p.haltedUnder() == nil || *p.haltedUnder() != *t.haltedUnder) {
 		p.LostHalt = t.haltedUnder
+	}
+	if t.invalidInGap.Height > p.InvalidInGap.Height {
+		p.InvalidInGap = t.invalidInGap
 	}
 }

@@ -1,0 +1,23 @@
+# B661. A change of rule erased the verdict on a block that could not be judged again
+
+## How it showed
+
+Found by a tester of the fix of B582, by reading, against P38. A test of the stages confirmed it.
+
+A node had halted on a block in a gap. The block was then pruned or damaged, and the node was started with a rule of another name. It was live, though the block broke that rule too.
+
+## Cause
+
+`Terms.stillInvalid` dropped a verdict whose block was gone. That might have been for a rule of every chain, which no embedder's rule can change.
+
+## Fix
+
+A verdict is dropped only if the block is read and passes: its payload, its header against its parent, and the new rule. It stands if the block is marked invalid, which may be for its state root.
+
+## Tests
+
+`stages.TestAVerdictOnABlockThatIsGoneOutlastsAChangeOfRule` and `TestAVerdictOnAHeaderOutlastsAChangeOfRule` fail without the fix.
+
+## Cost
+
+If the new rule does allow a block that is gone, the operator must say so with a checkpoint at or above it.
