@@ -150,7 +150,7 @@ func (s *Stages) CertificateSaved(c *Submission) (bool, error) {
 	case taken.Conflict != nil:
 		return false, fmt.Errorf("the node has halted: %s", s.finality.HaltReason())
 	case !c.Compared || !reaches(taken.Final, height):
-		return false, fmt.Errorf("the certificate for block %s was not kept: the node has a higher one, and lacks the headers to compare them; "+
+		return false, fmt.Errorf("the certificate for block %s is not confirmed: the node has a higher one, and lacks the headers to compare them; "+
 			"submit it again once the node has caught up, or to a node whose headers go back to that block", c.Block)
 	case !reaches(durable.Final, height):
 	case durable.Certificate != nil && durable.Certificate.Block.Height >= height:

@@ -99,22 +99,29 @@ func TestACertificateBelowTheFirstHeaderIsNotConfirmed(t *testing.T) {
 }
 
 func TestACertificateThatFindsNoRoomAmongTheRunsIsRefusedUntilItCanBeCompared(t *testing.T) {
-	w, n, tip := following(t, 5)
-	far := w.grow(tip, 60)
-	for i := range uint64(9) {
-		n.OfferCertificate(far.at(25 + 5*i).certificate())
+	for _, conflicts := range []bool{false, true} {
+		w, n, tip := following(t, 5)
+		far := w.grow(tip, 60)
+		for i := range uint64(9) {
+			n.OfferCertificate(far.at(25 + 5*i).certificate())
+		}
+		n.pass(0)
+		rival, first := w.grow(tip, 8).certificate(), far.at(13).certificate()
+		if conflicts {
+			first = rival
+		}
+		if n.refusal(first) == nil {
+			t.Fatal("a certificate was confirmed, though it was not compared")
+		}
+		n.announce(far)
+		if !conflicts { // or else it has halted without being given the rival again
+			if err := n.refusal(first); err != nil {
+				t.Fatal(err)
+			}
+			n.submit(rival)
+		}
+		n.wantMode(stages.Halted)
 	}
-	n.pass(0)
-	rival := w.grow(tip, 8).certificate()
-	if n.refusal(rival) == nil {
-		t.Fatal("a conflicting certificate was confirmed, though neither saved nor compared")
-	}
-	n.announce(far)
-	if err := n.refusal(far.at(13).certificate()); err != nil {
-		t.Fatal(err)
-	}
-	n.submit(rival)
-	n.wantMode(stages.Halted)
 }
 
 func TestPeersThatReplayCertificatesDoNotHoldUpASubmittedOne(t *testing.T) {

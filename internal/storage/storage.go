@@ -48,6 +48,11 @@ type Store interface {
 	FoundDamage() bool
 	// IsNew reports whether there was no store before this one was opened.
 	IsNew() bool
+	// UncomparedHeights covers the certificates that wait for their headers. Uncompared reads those of the
+	// blockstore.UncomparedStretch of a height, and SetUncompared, which one goroutine calls at a time, durably replaces them.
+	UncomparedHeights() (blockstore.Spans, error)
+	Uncompared(height uint64) ([]*chain.Certificate, error)
+	SetUncompared(height uint64, list []*chain.Certificate) error
 	// Commit returns once the batch is durable.
 	Commit(*blockstore.Batch) error
 	// Compact does upkeep, and may drop the payloads that keep does not name.

@@ -4,16 +4,18 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"iter"
+	"maps"
 )
 
 // Store is a storage.Store. A commit is durable at once and as a whole, so a
 // power cut changes nothing in it. One goroutine at a time may use it.
 type Store struct {
-	chain     *Chain
-	parts     []blockstore.Parts // by block index
-	top       uint64             // the highest height ever saved
-	compacted uint64             // payloads below it have been dropped
-	progress  blockstore.Progress
+	chain      *Chain
+	parts      []blockstore.Parts // by block index
+	top        uint64             // the highest height ever saved
+	compacted  uint64             // payloads below it have been dropped
+	progress   blockstore.Progress
+	uncompared map[blockstore.Span][]*chain.Certificate
 }
 
 // Start is what a node has on its disk when it first starts.
@@ -68,6 +70,7 @@ func (c *Chain) NewDisk(start Start) (*Store, *State) {
 func (s *Store) Clone() *Store {
 	clone := *s
 	clone.parts = append([]blockstore.Parts(nil), s.parts...)
+	clone.uncompared = maps.Clone(s.uncompared)
 	return &clone
 }
 
@@ -154,6 +157,28 @@ func (s *Store) Headless(_, _ uint64) (blockstore.Headless, error) { return nil,
 
 // TakeLost returns none, as this store is never damaged.
 func (s *Store) TakeLost() blockstore.Spans { return nil }
+
+// UncomparedHeights implements storage.Store.
+func (s *Store) UncomparedHeights() (heights blockstore.Spans, _ error) {
+	for stretch := range s.uncompared {
+		heights = heights.With(stretch.First, stretch.Last)
+	}
+	return heights, nil
+}
+
+// Uncompared implements storage.Store.
+func (s *Store) Uncompared(height uint64) ([]*chain.Certificate, error) {
+	return s.uncompared[blockstore.UncomparedStretch(height)], nil
+}
+
+// SetUncompared implements storage.Store.
+func (s *Store) SetUncompared(height uint64, list []*chain.Certificate) error {
+	if s.uncompared == nil {
+		s.uncompared = map[blockstore.Span][]*chain.Certificate{}
+	}
+	s.uncompared[blockstore.UncomparedStretch(height)] = list
+	return nil
+}
 
 // IsNew is false, as this store is never lost.
 func (s *Store) IsNew() bool { return false }

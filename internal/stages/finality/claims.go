@@ -8,10 +8,11 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // A block that is said to be final may lie inside a run, and must then be the block that
-// the run has there. An old certificate that a peer sends is compared if that is cheap. The
+// the run has there. An old certificate that a peer sends is compared at once if that is cheap, or else kept (uncompared.go). The
 // claims that the node starts with, its checkpoint and its saved certificates, are tried
 // until they have been compared, and no query is answered before.
 
@@ -81,8 +82,13 @@ func (t *Tracker) Check() {
 		if _, kept := storage.RunAt(t.earlier, o.block.Height); kept && o.certificate == t.openConflict {
 			return false
 		}
-		return o.certificate != nil && o.block.Height < t.runs[0].First // the node has skipped past it
+		skipped := o.certificate != nil && o.block.Height < t.runs[0].First
+		if skipped {
+			t.keep(o.certificate)
+		}
+		return skipped
 	})
+	t.compareKept()
 	for _, o := range slices.Clone(t.open) {
 		if o.reading || t.saver.Counters().Commits < o.retryAt || t.Unreadable() {
 			continue
@@ -119,15 +125,7 @@ func (t *Tracker) lookUp(c claim, done func(compared bool)) bool {
 	t.lookups++
 	var final chain.Ref
 	var err error
-	t.loop.Do(machine.Read, machine.Cost{ReadBytes: chain.HeaderBytes}, func() {
-		var lost *storage.LostHeaders
-		var h *chain.Header
-		if h, err = storage.ReadFinalHeader(t.store, nil, run, height); err == nil {
-			final = h.Ref()
-		} else if errors.As(err, &lost) {
-			final = lost.Tip // which the header above it names
-		}
-	}, func() {
+	t.loop.Do(machine.Read, machine.Cost{ReadBytes: chain.HeaderBytes}, func() { final, err = readFinal(t.store, run, height) }, func() {
 		t.lookups--
 		t.loop.Succeeded(err)
 		if final.Height == height {
@@ -136,6 +134,17 @@ func (t *Tracker) lookUp(c claim, done func(compared bool)) bool {
 		done(final.Height == height)
 	})
 	return true
+}
+
+// readFinal names the block at a height in a saved run. With an error, it may still do so, or name a higher one.
+func readFinal(store storage.Store, run blockstore.Run, height uint64) (chain.Ref, error) {
+	h, err := storage.ReadFinalHeader(store, nil, run, height)
+	if lost, ok := errors.AsType[*storage.LostHeaders](err); ok {
+		return lost.Tip, err // which the header above it names
+	} else if err != nil {
+		return chain.Ref{}, err
+	}
+	return h.Ref(), nil
 }
 
 // knownFor is KnownAt for a claim. A certificate is compared with the earlier runs too. The

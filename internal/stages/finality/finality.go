@@ -62,6 +62,8 @@ type Tracker struct {
 
 	invalidInGap chain.Ref // see blockstore.Progress
 
+	uncompared uncompared
+
 	open         []*openClaim
 	openConflict *chain.Certificate // as it was saved; it stays so while any claim is open
 
@@ -105,6 +107,7 @@ func (t *Tracker) Resume() {
 	if t.openConflict != nil {
 		t.compareWithCertificate(t.openConflict)
 	}
+	t.resumeUncompared()
 	t.Check()
 }
 
@@ -146,10 +149,16 @@ func (t *Tracker) offer(c *chain.Certificate, mayRead bool) bool {
 		return false
 	}
 	runs := len(t.runs)
-	if inside := t.finalize(claim{c.Block, c}); inside && mayRead {
-		t.lookUp(claim{c.Block, c}, func(bool) {})
+	if inside := t.finalize(claim{c.Block, c}); inside {
+		keepUnless := func(compared bool) {
+			if !compared {
+				t.keep(c)
+			}
+		}
+		keepUnless(mayRead && t.lookUp(claim{c.Block, c}, keepUnless))
 	}
 	t.compareWithCertificate(c)
+	t.compareKept()
 	higher := t.conflict == nil && (t.certificate == nil || c.Block.Height > t.certificate.Block.Height)
 	if higher {
 		t.certificate = c
@@ -179,13 +188,17 @@ func (t *Tracker) finalize(c claim) (inside bool) {
 	case i >= 0 && block.Height >= runs[i].First:
 		return true
 	case i == 0:
-		_, inside = storage.RunAt(t.earlier, block.Height) // or else it is below the starting point, or in a gap
+		if _, inside = storage.RunAt(t.earlier, block.Height); !inside { // it is below the starting point, or in a gap
+			t.keep(c.certificate)
+		}
 		return inside
 	case c.certificate == nil: // the checkpoint is implied by nothing
 	case i > 0 && len(runs) >= maxRuns/2:
-		return false // a higher certificate implies it
+		t.keep(c.certificate) // a higher certificate implies it, unless the two conflict
+		return false
 	case i < 0 && len(runs) >= maxRuns && top.Empty() && top.Last != t.checkpoint.Height:
-		runs = runs[:len(runs)-1] // the new certificate implies the one that it replaces
+		runs = runs[:len(runs)-1] // likewise the one that it replaces
+		t.keep(t.certificate)
 	}
 	if i < 0 {
 		i = len(runs)
@@ -225,6 +238,9 @@ func (t *Tracker) NoteInvalid(block chain.Ref) (halts bool) {
 	t.HaltOnInvalid(block)
 	return true
 }
+
+// InvalidInGap is the highest block that NoteInvalid has been given, or zero.
+func (t *Tracker) InvalidInGap() chain.Ref { return t.invalidInGap }
 
 func (t *Tracker) haltOnContradiction(below, above blockstore.Run) {
 	t.haltWith(fmt.Sprintf("finality contradicts itself at height %d, where both %s and %s are final; check --checkpoint, and the parent chain",

@@ -72,6 +72,7 @@ type Store struct {
 	lock         io.Closer
 	logs         logs
 	index        index
+	uncompared   dir
 	segmentBytes uint32
 	progress     atomic.Pointer[Progress]
 	sealed       atomic.Pointer[[]summary] // in order
@@ -126,6 +127,7 @@ func Open(o Options) (*Store, error) {
 		logs:         logs{dir: d, files: map[segment]vfs.File{}},
 		tail:         newTailFile(o),
 		stamps:       newStampFiles(o),
+		uncompared:   newUncomparedDir(o),
 		index:        index{dir: d, pages: map[uint64]*page{}, lost: map[uint64]*lostPage{}, prints: map[uint64][]uint32{}},
 		segmentBytes: uint32(min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)),
 	}

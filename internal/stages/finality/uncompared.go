@@ -1,0 +1,156 @@
+package finality
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+)
+
+// A certificate that neither begins a run nor can be compared now is kept on disk until a saved run
+// holds its height: it may be in a gap, or below the first header. Any peer can replay true ones, so
+// no bounded list would do. There is at most one for each height, since a second is a conflict.
+
+// maxQueued bounds the certificates that wait for the disk. The fetcher checks far fewer in the time of an fsync.
+const maxQueued = 4096
+
+type uncompared struct {
+	queue   []*chain.Certificate
+	heights blockstore.Spans // covers those on disk
+	busy    bool
+	retryAt uint64 // the count of commits at which a header that was lost may be back
+	from    uint64 // where the next comparison begins, so that such a header holds up no other
+}
+
+// keep has a certificate compared later. It may be nil.
+func (t *Tracker) keep(c *chain.Certificate) {
+	u := &t.uncompared
+	if c != nil && len(u.queue) < maxQueued && !slices.ContainsFunc(u.queue, func(q *chain.Certificate) bool { return q.Block == c.Block }) {
+		u.queue = append(u.queue, c)
+	}
+}
+
+// resumeUncompared finds those of earlier starts, of which one may be what the saved conflict contradicts.
+func (t *Tracker) resumeUncompared() {
+	var err error
+	if t.uncompared.heights, err = t.store.UncomparedHeights(); !t.loop.Succeeded(err) || t.openConflict == nil {
+		return
+	}
+	c := t.openConflict
+	kept, err := t.store.Uncompared(c.Block.Height)
+	if i := atHeight(kept, c.Block.Height); t.loop.Succeeded(err) && i >= 0 {
+		t.compare(claim{c.Block, c}, kept[i].Block.Hash)
+	}
+}
+
+func atHeight(list []*chain.Certificate, height uint64) int {
+	return slices.IndexFunc(list, func(c *chain.Certificate) bool { return c.Block.Height == height })
+}
+
+// next is a height that has a new certificate, or may have an old one and is in a run.
+func (u *uncompared) next(runs []blockstore.Run, commits uint64) (height uint64, ok bool) {
+	if len(u.queue) > 0 {
+		return u.queue[0].Block.Height, true
+	}
+	if commits < u.retryAt {
+		return 0, false
+	}
+	for _, from := range []uint64{u.from, 0} {
+		for _, run := range runs {
+			for _, span := range u.heights {
+				if first := max(from, run.First, span.First); first <= min(run.Last, span.Last) {
+					return first, true
+				}
+			}
+		}
+	}
+	return 0, false
+}
+
+// compareKept takes up one stretch of heights: it saves the new certificates, and compares all that it can.
+func (t *Tracker) compareKept() {
+	u := &t.uncompared
+	if u.busy || len(u.queue)+len(u.heights) == 0 || t.conflict != nil {
+		return
+	}
+	runs := slices.Concat(t.saver.Durable().Earlier, t.saver.Durable().Final)
+	height, ok := u.next(runs, t.saver.Counters().Commits)
+	if !ok {
+		return
+	}
+	job := comparison{stretch: blockstore.UncomparedStretch(height), runs: runs}
+	u.queue = slices.DeleteFunc(u.queue, func(c *chain.Certificate) bool {
+		if blockstore.UncomparedStretch(c.Block.Height) != job.stretch {
+			return false
+		}
+		job.added = append(job.added, c)
+		u.heights = u.heights.With(c.Block.Height, c.Block.Height)
+		return true
+	})
+	u.busy = true
+	var err error
+	t.loop.Do(machine.Chore, machine.Cost{ReadBytes: chain.HeaderBytes}, func() { err = job.run(t.store) }, func() {
+		u.busy = false
+		if job.conflict != nil && t.conflict == nil {
+			t.compare(claim{job.conflict.Block, job.conflict}, job.final)
+		}
+		if !t.loop.Succeeded(cmp.Or(err, job.unread)) {
+			u.retryAt, u.from = t.saver.Counters().Commits+1, job.stretch.Last+1
+			return
+		}
+		for _, run := range runs {
+			u.heights = u.heights.Without(max(run.First, job.stretch.First), min(run.Last, job.stretch.Last))
+		}
+	})
+}
+
+// comparison is the job of compareKept.
+type comparison struct {
+	stretch blockstore.Span
+	runs    []blockstore.Run
+	added   []*chain.Certificate
+
+	conflict *chain.Certificate // one that names another block than final
+	final    chain.Hash
+	unread   error // why a header in a run could not be read
+}
+
+func (j *comparison) run(store storage.Store) error {
+	before, err := store.Uncompared(j.stretch.First)
+	if err != nil {
+		return err
+	}
+	list := slices.Clone(before)
+	for _, c := range j.added {
+		if i := atHeight(list, c.Block.Height); i < 0 {
+			list = append(list, c)
+		} else if list[i].Block != c.Block {
+			j.conflict, j.final = c, list[i].Block.Hash
+		}
+	}
+	if j.conflict == nil { // or else both stay as evidence
+		list = slices.DeleteFunc(list, func(c *chain.Certificate) bool { return j.agrees(store, c) })
+	}
+	if slices.Equal(list, before) {
+		return nil
+	}
+	return store.SetUncompared(j.stretch.First, list)
+}
+
+// agrees reports that a run has a certificate's block.
+func (j *comparison) agrees(store storage.Store, c *chain.Certificate) bool {
+	run, ok := storage.RunAt(j.runs, c.Block.Height)
+	if !ok {
+		return false
+	}
+	final, err := readFinal(store, run, c.Block.Height)
+	if final.Height != c.Block.Height {
+		j.unread = err
+	} else if final != c.Block {
+		j.conflict, j.final = c, final.Hash
+	}
+	return final == c.Block
+}
