@@ -1,7 +1,5 @@
 # B503. A final block with an invalid payload, up to the base, did not halt the node
 
-**Partly open.** A node that fetches its state at a final block does not read that block's payload unless it needs it. If the sequencer signed an invalid block and finality named it, the node can take it as its head, and does not halt. Nor can it check the header of its checkpoint against a parent that it lacks. A node without a `--checkpoint` checks every block.
-
 ## How it showed
 
 Found by a tester of the fixes of B410 and B412, on real processes, against P38 and P1. An archive filled its gap with an invalid block above its checkpoint, and stayed live. And a new node took the state at a certified block whose body miscounted its writes, and answered with that as its head.
@@ -14,21 +12,33 @@ Payloads that fill a gap were checked only for a client. A snapshot reads only t
 
 The repairer applies every rule that needs no state to a block above the checkpoint and up to the base, before it takes it out of the gaps. If one fails, the node halts. The bytes have by then been matched with the final header's hashes, so damage cannot cause that. The block stays in the gap: a start under other terms is live until it has read it again, and then halts unless the new checkpoint vouches for it. If it no longer keeps that height, it never reads it.
 
-The base of a new node is not fixed. It would have to wait for that payload, which a peer that has itself begun there does not have, or take its first chunks only above a block whose successors it can fetch. Neither has been tried.
+The base was fixed later. It is the one block that can be the head without having been applied. Now it is shown as the head, or announced, only once its payload has passed, unless the checkpoint vouches for it (`history/base.go`).
+
+- A snapshot whose chunks are all of one block asks for that block's payload. It ends once that has passed, or the next block is saved. If the chain has gone on, it waits only 10 s, and the node then seeks its next block as any other does.
+- For as long as the base is the finalized block, the node goes on asking, and halts if the payload is invalid. Each start judges the saved payload by its own terms.
+- While the base is its head, a node offers that payload to peers, which may have nowhere else to get it.
+
+Two things are not bugs that a fix could remove. A payload that nobody sends cannot be judged, so a node may build on such a base, as it does on the blocks between its checkpoint and its base, which it never fetches. None of them is its head, or is served whole.
+And some header is the lowest that a node has. That is the checkpoint's, for which the operator vouches.
 
 ## Tests
 
-`stages.TestAnInvalidBlockThatFillsAGapAboveTheCheckpointHalts` fails without the fix. `TestABaseThatBreaksARuleDoesNotBecomeTheHead` is expected to fail.
+`stages.TestAnInvalidBlockThatFillsAGapAboveTheCheckpointHalts` fails without the first fix. `TestABaseThatBreaksARuleDoesNotBecomeTheHead` has lost its mark, and now also checks the head and the listeners.
+It fails without the second, as do `TestABaseIsTheHeadOnlyOnceItsPayloadHasPassed`, `TestAWithheldBaseDoesNotHoldUpItsSuccessorsAndIsStillJudged`, `TestABaseThatWasTheCheckpointIsJudgedUnderALowerOne` and `TestASkipKeepsItsOldHeadUntilItHasANewOneToShow`.
+`TestASnapshotWhoseBlockAndItsSuccessorsArePrunedIsBegunAgain` and a story of `TestManyStoriesOfASkip` failed with drafts that waited without end.
+
+Two tests were changed. `snapshot.TestASnapshotEndsAboveTheCheckedRootsOnlyIfTheBaseMayMove` now supplies the block after the base. The peer of `TestStoriesOfASkip` could end a story without the payload of its own head, which no node prunes. It now has that block.
 
 ## Cost
 
-Each such block is parsed, and given to the embedder's rule, once more.
+Each such block is parsed, and given to the embedder's rule, once more. A snapshot may fetch one more payload.
+If the chain has stopped at the base and no peer has its payload, the node refuses queries, and says that a `--checkpoint` at that block would vouch for it. A node whose state is at such a base goes on showing its former head or, after a restart, block 0.
 
 ## Review
 
-A tester who did not write the fix showed on real processes that an archive halts on a block in its gap that miscounts its writes or writes a key twice, also if that is the base. It stayed halted after a restart, after `db check --repair`, with `blocks/` deleted, and with a checkpoint that was raised but still below the block. With one above the block it was live. The first test fails with the check taken out, and the second fails as expected.
+A tester who did not write the fix showed on real processes that an archive halts on a block in its gap that miscounts its writes or writes a key twice, also if that is the base. It stayed halted after a restart, after `db check --repair`, with `blocks/` deleted, and with a checkpoint that was raised but still below the block. With one above the block it was live. The first test fails with the check taken out. That was before the base was fixed.
 
 The halt leaves no mark on the block. Started with both a checkpoint below it and a `--history` that no longer keeps it, the node dropped the gap and stayed live, in 3 runs of 3.
-By reading only: `tessel db import` fills a gap without the embedder's rule, and the node does not then halt on those blocks.
+By reading only: `tessel db import` fills a gap without the embedder's rule, and the node does not then halt on those blocks. That is [B660](B660-gap-filled-without-the-rule.md).
 
 [B582](B582-halt-pruned-with-its-gap.md) saves the verdict, so a start now halts at once, whether or not it keeps the block.

@@ -1,7 +1,5 @@
 # B505. Conflicting certificates below the first run were forgotten
 
-**Partly open.** A peer's certificate for a rival of a block in a gap, or below the node's first header, is dropped, so the node does not halt on it even once it has filled the gap. Nodes that hold that block's header halt.
-
 ## How it showed
 
 Found by a tester of the fixes of B401 and B411, on real processes, against P38. A node with no blocks that had halted on two certificates for height 12 went live under a checkpoint at 70, and one that had that checkpoint from the start never halted. An archive also stayed live after it had been sent a certificate for a rival of a block in its gap, and had filled the gap.
@@ -14,16 +12,24 @@ Certificates were compared with the runs of final headers, and never with each o
 
 A certificate is compared with the highest one if they have the same height, as it comes and at a start.
 
-One for a height in a gap is still dropped. It would have to be saved until the gap is linked. Any peer can send old certificates that are true, so a bounded list could be filled with those. That has not been tried.
+One for a height in a gap was fixed later, with its siblings: one that came while two others were being looked up, and one for which there was no room among the runs, or whose run gave way to a higher one.
+**A certificate that cannot be compared now is kept until it can** (`finality/uncompared.go`). Any peer can send old ones that are true, so no bounded list would do.
+They go to `blocks.certificates/`, in a file for each 1,024 heights. A second one for a height is a conflict, so there is at most one. Each is compared, and deleted, once a saved run holds its height.
+
+A node that never gets the header at some height, and is sent only the rival's certificate for it, has nothing that contradicts that.
 
 ## Tests
 
-`stages.TestTwoCertificatesForOneHeightBelowTheStartHalt` fails without the fix. `TestACertificateForARivalOfABlockInAGapHaltsOnceTheGapIsFilled` is expected to fail.
+`stages.TestTwoCertificatesForOneHeightBelowTheStartHalt` fails without the first fix. `TestACertificateForARivalOfABlockInAGapHaltsOnceTheGapIsFilled` has lost its mark.
+It fails without the second, as do `TestNoFloodOfTrueCertificatesOrRestartHidesARivalInAGap`, `TestTwoOldCertificatesForOneHeightBelowTheFirstHeaderHalt` and all three cases of `TestACertificateForARivalHaltsThoughItCameInACrowd`.
+
+One test was changed. `TestACertificateThatFindsNoRoomAmongTheRunsIsRefusedUntilItCanBeCompared` needed the node to forget a rival that it had not confirmed. It now checks the refusal and the later confirmation with a true certificate, and that a rival halts the node without being submitted again.
 
 ## Cost
 
-None.
+160 bytes of disk for each such certificate: at worst 1.4 GB, if each of 9 million blocks below the checkpoint has one and peers replay them all. Each new one rewrites a file of up to 160 KiB, one file at a time.
+A damaged file loses its certificates, which is logged.
 
 ## Review
 
-A tester who did not write the fix reran both cases of two certificates for one height on real processes, once each, and the node halted and gave no answer. The first test fails with either comparison taken out, and the second fails as expected.
+A tester who did not write the fix reran both cases of two certificates for one height on real processes, once each, and the node halted and gave no answer. The first test fails with either comparison taken out. That was before certificates were kept.

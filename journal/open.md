@@ -24,8 +24,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | partly open | 5 |
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | open | 5 |
 | [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | partly open | 5 |
-| [B505](B505-conflict-below-the-first-run.md) | Conflicting certificates below the first run were forgotten | partly open | 1 |
-| [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | partly open | 1 |
 
 ## Not yet settled
 

@@ -137,6 +137,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.headers = headers.New(s.loop, store, s.tree, s.head, s.saver, s.window, s.finality, s.repairer)
 	s.payloads = payloads.New(s.loop, s.tree, s.head, s.saver, s.window, s.finality, s.repairer, s.headers, config.Rule)
 	s.repairer.JudgeWith(s.payloads.Check)
+	s.head.ShowOnly(s.repairer.MayBeHead)
 	s.liveness = liveness.New(s.loop, s.tree, s.head, s.saver, s.finality, s.headers,
 		liveness.Config{MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart,
 			KnowsPeers: config.KnowsPeers, HeardEveryone: config.HeardEveryone})
@@ -206,6 +207,7 @@ func (s *Stages) work() {
 	s.recovery.WatchNextBlock()
 	s.headers.SeekNext(s.recovery.NextBlockOverdue())
 	s.repairer.Step()
+	s.head.AnnounceShown()
 	s.snapshot.CheckEarly()
 	s.recovery.WatchFloor()
 	s.liveness.KeepTip()
@@ -220,7 +222,7 @@ func (s *Stages) work() {
 	s.scrubber.Step()
 	s.saver.Compact(s.replayFloor)
 	s.payloads.WatchStall()
-	reading := s.finality.Reading() || s.headers.Loading() || s.trunk.Reading()
+	reading := s.finality.Reading() || s.headers.Loading() || s.trunk.Reading() || s.repairer.JudgingBase()
 	if !s.loop.StateBusy() && !reading && !s.saver.Awaited() {
 		s.markRecovered()
 	}
@@ -246,6 +248,9 @@ func (s *Stages) progress() blockstore.Progress {
 func (s *Stages) replayFloor() uint64 {
 	if s.snapshot.Active() {
 		return s.snapshot.Floor()
+	}
+	if base := s.history.Base(); base.Height > 0 && base == s.head.Final().Ref() {
+		return min(s.applier.ReplayFloor(), base.Height-1) // the next start will judge it
 	}
 	return s.applier.ReplayFloor()
 }

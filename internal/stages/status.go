@@ -15,7 +15,7 @@ import (
 func (s *Stages) publish() {
 	durable := s.saver.Durable()
 	p := &view.Picture{
-		HasState: s.head.HasState(),
+		HasState: s.head.HasState() && !s.head.Hidden(),
 		Recent:   s.head.Recent(),
 		Final:    storage.LinkedRuns(durable),
 		Start:    s.history.Start(),
@@ -58,6 +58,9 @@ func (s *Stages) publish() {
 		p.Certified = c.Block
 	}
 	s.reportStages(&p.Status)
+	if before := s.view.Latest(); before != nil && s.head.Hidden() {
+		p.Repeat(before)
+	}
 	s.view.Publish(p)
 }
 

@@ -92,6 +92,7 @@ func (s *skipSaga) offerChunk() {
 func (s *skipSaga) end() {
 	clear(s.stuck[:])
 	best := s.best()
+	s.firstBlock = min(s.firstBlock, best.Header.Height) // no peer prunes its head
 	for range 1000 {
 		s.OfferCertificate(s.final.certificate())
 		s.offered = s.final

@@ -148,6 +148,9 @@ func (h *History) SetBase(base chain.Ref, skipped bool) {
 	} else {
 		h.repairer.AddGap(h.applied+1, base.Height)
 	}
+	if h.base.Height < base.Height && base.Height <= h.applied { // it was judged then
+		h.repairer.base.passed = base
+	}
 	h.base, h.under = base, base
 	// A checkpoint that was raised in mid-snapshot may be above the base, and the state does not rest on it.
 	if checkpoint := h.finality.Confirmed(); checkpoint.Height > 0 && checkpoint.Height <= base.Height {
@@ -156,6 +159,11 @@ func (h *History) SetBase(base chain.Ref, skipped bool) {
 	h.NoteApplied(base.Height)
 	h.saver.SaveProgress()
 	h.saver.Hurry()
+}
+
+// MayEndAt reports whether a snapshot would have a head to show, if it ended at a block that it has not been rolled forward with.
+func (h *History) MayEndAt(end *chain.Header) bool {
+	return h.repairer.judgeComingBase(end) || h.saver.WholeHeight() > end.Height
 }
 
 // Prune narrows what is promised to peers to Config.Blocks. The saver deletes it later.
@@ -198,6 +206,9 @@ func (h *History) Promised(top uint64) blockstore.Spans {
 		}
 	}
 	spans = spans.With(max(h.kept.From, h.start+1), top)
+	if base := h.repairer.base.passed; base.Height == h.start && base == h.head.Node().Ref() {
+		spans = spans.With(base.Height, min(base.Height, top)) // a peer that takes this node's state has no other way to a head
+	}
 	for _, gap := range h.repairer.gaps {
 		spans = spans.Without(gap.First, gap.Last)
 	}

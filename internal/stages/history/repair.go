@@ -41,6 +41,8 @@ type Repairer struct {
 	payloads []storage.LostPayload
 	timeout  machine.Timer // runs while anything is wanted
 
+	base baseCheck
+
 	lookingAhead bool
 	reports      uint64
 }
@@ -55,14 +57,19 @@ func (r *Repairer) Gaps() blockstore.Spans { return r.gaps }
 func (r *Repairer) WantedHeaders() *storage.LostHeaders { return r.headers }
 
 // WantedPayloads is the same for payloads.
-func (r *Repairer) WantedPayloads() []storage.LostPayload { return r.payloads }
+func (r *Repairer) WantedPayloads() []storage.LostPayload {
+	if base := r.base.wanted; base != nil && r.find(base.Header.Ref()) < 0 {
+		return append([]storage.LostPayload{*base}, r.payloads...)
+	}
+	return r.payloads
+}
 
 // WantedParts is what is wanted of one block.
 func (r *Repairer) WantedParts(block chain.Ref) blockstore.Parts {
 	if i := r.find(block); i >= 0 {
-		return r.payloads[i].Parts
+		return r.payloads[i].Parts | r.base.wantedParts(block)
 	}
-	return 0
+	return r.base.wantedParts(block)
 }
 
 func (r *Repairer) find(block chain.Ref) int {
@@ -111,6 +118,7 @@ func (r *Repairer) forgetUpTo(height uint64) {
 
 // Step takes the next step, once the last has ended.
 func (r *Repairer) Step() {
+	r.judgeBase()
 	r.takeLosses()
 	r.forgetUnwanted()
 	due := len(r.gaps) > 0 || r.finality.AboveCheckpoint()
@@ -276,9 +284,10 @@ func (r *Repairer) TakeHeaders(headers []*chain.Header) (count int) {
 
 // TakePayload reports whether a put is wanted. If so, the caller must queue it.
 func (r *Repairer) TakePayload(put blockstore.Put) bool {
+	isBase := r.takeBase(put)
 	i := r.find(put.Header.Ref())
 	if i < 0 {
-		return false
+		return isBase
 	}
 	r.payloads[i].Parts &^= put.Parts
 	if r.payloads[i].Parts == 0 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
@@ -19,6 +20,9 @@ const pageHeaders = 4096
 
 // lossRunBlocks is how many go back into the tree at a loss: as many as the repairer checks at once.
 const lossRunBlocks = 256
+
+// headTimeout is how long a snapshot waits for a head to show, if the chain has gone on.
+const headTimeout = 10 * time.Second
 
 // Advance moves the tree's root up over the saved blocks that the snapshot will be rolled
 // forward with, once there are so many. Their headers leave memory, and make room for the next.
@@ -57,6 +61,9 @@ func (s *Syncer) Finish() {
 		if !s.judgeHeaders(end.Height) {
 			return
 		}
+		if s.awaitsHead(end) {
+			return
+		}
 		s.history.SetBase(end.Ref(), s.view.Frozen() != nil)
 		s.finality.NoteInvalid(d.vouchedFor) // only now, as until here the checkpoint could be taken back with its chain
 	}
@@ -93,6 +100,18 @@ func (s *Syncer) Finish() {
 		s.head.FinishImport(end)
 		s.loop.Log.Info("the state is complete", "at", end.Ref(), "base", base.Height)
 	})
+}
+
+// awaitsHead reports that a snapshot of one block waits for its payload, or for the next block. If the chain has gone on, it
+// does not wait for long: only a node with a state can follow every fork, or skip again. It then ends with its head hidden.
+func (s *Syncer) awaitsHead(end *chain.Header) bool {
+	d := s.download
+	wait := d.Lowest == d.Highest && !s.history.MayEndAt(end) && (!d.waited || s.view.Latest().Target.Height <= end.Height)
+	if wait && !d.waiting {
+		s.loop.After(headTimeout, func() { d.waited = true })
+	}
+	d.waiting = wait
+	return wait
 }
 
 // judgeHeaders reports whether the final headers up to a new base, from the last block that was applied, have

@@ -76,17 +76,18 @@ type Syncer struct {
 
 type download struct {
 	state.Progress
-	floor      uint64         // see Floor
-	above      uint64         // see Start
-	judged     uint64         // see judgeHeaders
-	vouchedFor chain.Ref      // the highest invalid block that it has found up to the checkpoint, or zero
-	inherited  bool           // some chunks were checked before this download began
-	anchored   bool           // a peer has supplied a chunk near the certificate
-	replayable bool           // see Start
-	salvage    *salvage       // nil once the remains have had their turn
-	refill     *refill        // nil unless the saved diffs are to supply some parts
-	importing  []proof.Prefix // verified, and on their way into the state
-	unsaved    unsaved
+	floor           uint64         // see Floor
+	above           uint64         // see Start
+	judged          uint64         // see judgeHeaders
+	vouchedFor      chain.Ref      // the highest invalid block that it has found up to the checkpoint, or zero
+	waiting, waited bool           // see awaitsHead
+	inherited       bool           // some chunks were checked before this download began
+	anchored        bool           // a peer has supplied a chunk near the certificate
+	replayable      bool           // see Start
+	salvage         *salvage       // nil once the remains have had their turn
+	refill          *refill        // nil unless the saved diffs are to supply some parts
+	importing       []proof.Prefix // verified, and on their way into the state
+	unsaved         unsaved
 }
 
 // Counters count since the start.
@@ -201,6 +202,8 @@ func (s *Syncer) Describe() string {
 	switch {
 	case d == nil:
 		return ""
+	case len(d.Missing) == 0 && d.waiting:
+		return fmt.Sprintf("it has the state at block %d, and waits for that block's payload or for the next block; a --checkpoint there would vouch for it", d.Highest)
 	case len(d.Missing) == 0:
 		return "rolling the fetched state forward"
 	case d.salvage != nil && d.salvage.mending != nil:
