@@ -1,7 +1,8 @@
 # B141. A crowd of peers that were asked can have a slow inbound peer dropped
 
 **Partly open.** The peer is no longer dropped, and one that sends 2 Mbit/s or more gets its blocks through after a wait of about a second for each hostile peer. If it pauses between blocks, it needs 2.8 Mbit/s not to wait again.
-But about 100 hostile peers that have been asked, and send 70 Mbit/s, can have every full block of a slower *inbound* peer thrown away until its long turn comes, which may take hours.
+One that sends 0.7 Mbit/s waits about 4 s for each ([middle turns](#middle-turns)).
+But about 100 hostile peers that have been asked, and send 70 Mbit/s, can have every full block of a still slower *inbound* peer thrown away until its long turn comes, which may take hours.
 A node with no other supplier falls behind meanwhile. Pin a peer that can be dialled. See [short turns](#short-turns).
 
 ## How it showed
@@ -93,3 +94,16 @@ In the reviewer's case the peer now stays within 1 s of the tip once it is there
 The cost is that a liar too can keep what it has earned, up to 16 s, for as long as it holds nothing.
 
 Someone who did not write this read it, and saw each of the two tests fail when its rule is taken out. No existing test was changed, and nothing more was found. No whole node was attacked.
+
+## Middle turns
+
+A quarter of the long turns' room now holds *middle turns* of 16 s. They have a queue of their own, by the rules of the short ones, and each verified MiB earns 16 s.
+So a peer that needs up to 12 s for a full block, which is 0.7 Mbit/s, keeps its place once it has one. A place is only as large as what its peer holds, so a crowd must fill its answers to make the queue slow.
+
+`TestBugACrowdThatWasAskedDoesNotKeepAnInboundPeerOfASlowerChainWaiting` passes unchanged. `TestAPeerThatNeedsTenSecondsForABlockWaitsOnlyMinutesBehindAnyCrowd` has 100 peers that fill their places and have been there for half a day.
+The honest one has a place within ten minutes, and keeps it. Both are on the budget alone. In `TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays` the honest peer is put at the back of the new queue too.
+
+The cost is that there are 16 long turns where there were 21, or 12 at the least budget, so the wait for one is a third longer. Liars keep the middle places if each supplies 64 KiB a second that the node needs.
+
+**Still open:** a slower peer waits for a long turn (`TestBugACrowdThatWasAskedDoesNotKeepAStillSlowerInboundPeerWaiting`), which always comes.
+No share of this budget can end that: among N peers that look alike, finding the one that needs a time T takes N times T, divided by the places. Keeping unfinished answers on disk would, but lets any peer make the node write.

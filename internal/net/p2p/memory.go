@@ -98,6 +98,7 @@ type account struct {
 	unfinished []*unfinished // one for each way by which answers come
 	turn       turn
 	shortTurn  shortTurn
+	middleTurn shortTurn
 }
 
 func newMemoryBudget(limit int) *memoryBudget {
@@ -107,7 +108,9 @@ func newMemoryBudget(limit int) *memoryBudget {
 // open makes the account of a stranger.
 func (b *memoryBudget) open(dialled bool) *account {
 	a := &account{budget: b, number: b.opened.Add(1), dialled: dialled, frames: tokenbucket.NewLimiter(unpaidFramesPerSecond, unpaidFrameBurst)}
-	a.turn.ends, a.shortTurn.queuedAt = time.Now(), time.Now()
+	now := time.Now()
+	a.turn.ends = now
+	a.shortTurn, a.middleTurn = shortTurn{length: shortTurnTime, queuedAt: now}, shortTurn{length: middleTurnTime, queuedAt: now}
 	a.ended, a.end = context.WithCancelCause(context.Background())
 	return a
 }
@@ -202,6 +205,7 @@ func (a *account) change(bytes int64, now time.Time) {
 	before := a.held
 	a.held += bytes
 	a.shortTurn.noteHolding(now, a.held > strangerReserveBytes)
+	a.middleTurn.noteHolding(now, a.held > strangerReserveBytes)
 	kept := float64(min(before, a.held)) / float64(max(before, a.held, 1))
 	a.since = now.Add(-time.Duration(kept * float64(now.Sub(a.since))))
 }
@@ -244,7 +248,7 @@ func (b *memoryBudget) longestHolder(s standing, crowded bool) (worst *account) 
 	for a := range b.accounts {
 		reserve := a.reserve()
 		// Defence: in a crowd, peers take turns at keeping their reserves.
-		hasTurn := s == asked && (now.Before(a.turn.ends) || a.shortTurn.on)
+		hasTurn := s == asked && (now.Before(a.turn.ends) || a.shortTurn.on || a.middleTurn.on)
 		if crowded && !a.dialled && !hasTurn {
 			// Defence: a crowd of peers cannot have quiet ones dropped.
 			reserve = strangerReserveBytes

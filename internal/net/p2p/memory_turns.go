@@ -16,8 +16,8 @@ import (
 // left, and may lose an answer, but not their connection, and so not their place in the queue.
 // Those that come later join it at the back, so each peer ahead can delay an honest one only once.
 const (
-	// Turns take turnThirds of the share of peers that were asked. The rest is for those that are quick.
-	turnThirds = 2
+	// Turns take one part in turnPart of the share of peers that were asked. The rest is for those that are quicker.
+	turnPart = 2
 	// A connection's turns double from firstTurn to longestTurn. That holds the rest of a lost
 	// answer and a whole one, at the slowest pace that a node's own writeTimeout permits.
 	firstTurn   = 5 * time.Minute
@@ -33,7 +33,7 @@ type turn struct {
 
 // giveTurns fills the places that are free, with those that have waited longest of the peers that need one.
 func (b *memoryBudget) giveTurns(share int64) {
-	now, free := time.Now(), int(share/3*turnThirds/answerReserveBytes)
+	now, free := time.Now(), int(share/turnPart/answerReserveBytes)
 	var waiting []*account
 	for a := range b.accounts {
 		switch {
@@ -59,19 +59,23 @@ func (b *memoryBudget) giveTurns(share int64) {
 // needs only seconds, and its first whole answer tells it from the crowd. So there are a few short turns too.
 // They go first to peers whose answers the fetcher has lately verified, and then to those that have waited longest.
 const (
-	// Short turns take one part in shortTurnPart of the share, which is half of what the long ones leave.
+	// Short turns take one part in shortTurnPart of the share, and so do middle ones.
 	shortTurnPart = 6
 	// shortTurnTime holds the largest answer at half of the rate of full blocks. Each such answer that is
 	// verified earns as long again, so peers that keep every place supply more than the chain makes.
 	shortTurnTime = 4 * time.Second
-	// The first leastEarned gives no claim, or a few small blocks could take a place from a peer that is nearly done.
+	// Middle turns have a queue of their own by the same rules, for the peers of a slower chain.
+	middleTurnTime = 4 * shortTurnTime
+	// The first quarter of a turn that is earned gives no claim, or a few small blocks could take
+	// a place from a peer that is nearly done. No more than maxEarnedTurns can be saved up.
+	maxEarnedTurns = 4
+	// leastEarned is what the briefest hold costs.
 	leastEarned = shortTurnTime / 4
-	// maxEarned bounds what a peer can save up.
-	maxEarned = 4 * shortTurnTime
 )
 
 // shortTurn is an account's place in the queue for those. The budget's lock guards it.
 type shortTurn struct {
+	length   time.Duration
 	on       bool      // as of the last giveShortTurns
 	queuedAt time.Time // when its last ended, or the account was opened
 	ends     time.Time // zero unless one has begun since
@@ -103,44 +107,59 @@ func (t *shortTurn) noteHolding(now time.Time, holding bool) {
 func (a *account) noteSupplied(bytes int64) {
 	a.budget.mu.Lock()
 	defer a.budget.mu.Unlock()
-	now, t := time.Now(), &a.shortTurn
-	earned := shortTurnTime * time.Duration(bytes) / wire.MaxAnswerBytes
-	t.earned, t.settledAt = min(t.left(now)+earned, maxEarned), now
+	now := time.Now()
+	for _, t := range []*shortTurn{&a.shortTurn, &a.middleTurn} {
+		earned := t.length * time.Duration(min(bytes, maxEarnedTurns*wire.MaxAnswerBytes)) / wire.MaxAnswerBytes
+		t.earned, t.settledAt = min(t.left(now)+earned, maxEarnedTurns*t.length), now
+	}
 }
 
 func (t *shortTurn) merit(now time.Time) time.Duration {
-	return max(t.left(now), leastEarned) - leastEarned
+	return max(t.left(now)-t.length/4, 0)
 }
 
 // giveShortTurns shares the places anew among the peers that are in the middle of an answer. None is kept for
 // a peer that is not, so one with a better claim may take another's. That other then stays where it was in the queue.
 func (b *memoryBudget) giveShortTurns(share int64) {
-	now, places := time.Now(), int(share/shortTurnPart/answerReserveBytes)
-	var holders []*account
+	room := share / shortTurnPart
+	b.giveQueuedTurns(room, func(a *account) (*shortTurn, int64) { return &a.shortTurn, answerReserveBytes })
+	// The queue for these moves slowly, so a place is only as large as what its peer holds.
+	b.giveQueuedTurns(room, func(a *account) (*shortTurn, int64) { return &a.middleTurn, min(a.held, answerReserveBytes) })
+}
+
+// giveQueuedTurns shares out some bytes in one queue. Place gives an account's standing in it, and the bytes that it takes.
+func (b *memoryBudget) giveQueuedTurns(room int64, place func(*account) (*shortTurn, int64)) {
+	type holder struct {
+		*shortTurn
+		bytes  int64
+		number uint64
+	}
+	var holders []holder
+	now := time.Now()
 	for a := range b.accounts {
-		t := &a.shortTurn
+		t, bytes := place(a)
 		t.on = false
 		if !t.ends.IsZero() && !now.Before(t.ends) {
 			// Defence: a peer that has had a short turn goes to the back.
 			t.queuedAt, t.ends = t.ends, time.Time{}
 		}
 		if a.standing == asked && a.held > strangerReserveBytes && !a.dialled && !now.Before(a.turn.ends) {
-			holders = append(holders, a)
+			holders = append(holders, holder{t, bytes, a.number})
 		}
 	}
-	slices.SortFunc(holders, func(x, y *account) int {
+	slices.SortFunc(holders, func(x, y holder) int {
 		// Defence: a peer whose answers are verified keeps its place in a crowd.
-		byMerit := cmp.Compare(y.shortTurn.merit(now), x.shortTurn.merit(now))
-		return cmp.Or(byMerit, x.shortTurn.queuedAt.Compare(y.shortTurn.queuedAt), cmp.Compare(x.number, y.number))
+		byMerit := cmp.Compare(y.merit(now), x.merit(now))
+		return cmp.Or(byMerit, x.queuedAt.Compare(y.queuedAt), cmp.Compare(x.number, y.number))
 	})
-	for i, a := range holders {
-		t := &a.shortTurn
-		t.on = i < places
+	for _, t := range holders {
+		room -= t.bytes
+		t.on = room >= 0
 		switch {
 		case !t.on:
 			t.ends = time.Time{}
 		case t.ends.IsZero() && t.merit(now) == 0:
-			t.ends = now.Add(shortTurnTime)
+			t.ends = now.Add(t.length)
 		}
 	}
 }

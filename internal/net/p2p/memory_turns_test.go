@@ -10,8 +10,8 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// allPlaces are the long and the short turns of the least budget.
-const allPlaces = 16 + 4
+// allPlaces are the long, the middle and the short turns of the least budget.
+const allPlaces = 12 + 4 + 4
 
 // askedCrowd is peers that hold most of an answer each, and begin another as soon as they have lost it.
 type askedCrowd []*unfinished
@@ -123,6 +123,7 @@ func TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays(t *testing.T) {
 			defer b.memory.mu.Unlock()
 			b.conns[toA].account.turn.ends = time.Now()
 			b.conns[toA].account.shortTurn.queuedAt = time.Now()
+			b.conns[toA].account.middleTurn.queuedAt = time.Now()
 		})
 		answer, next := fullAnswer(300), fullAnswer(301)
 		a.Call(func() { a.SendExcerpt(toB, excerptOf(answer, 0, 900_000)) })
@@ -196,8 +197,42 @@ func TestSmallBlocksDoNotBuyTheShortTurns(t *testing.T) {
 
 // The chain has a full block every 15 s, and the honest peer needs 10 s for one.
 func TestBugACrowdThatWasAskedDoesNotKeepAnInboundPeerOfASlowerChainWaiting(t *testing.T) {
-	testmark.KnownBug(t, "B141")
 	keepsUpBesideACrowd(t, 100, 20, 0)
+}
+
+// The chain has a full block every 45 s, and the honest peer needs 30 s for one.
+func TestBugACrowdThatWasAskedDoesNotKeepAStillSlowerInboundPeerWaiting(t *testing.T) {
+	testmark.KnownBug(t, "B141")
+	keepsUpBesideACrowd(t, 300, 6, 0)
+}
+
+// Each of the crowd fills its place, and has been there for long enough to have the longest turns.
+func TestAPeerThatNeedsTenSecondsForABlockWaitsOnlyMinutesBehindAnyCrowd(t *testing.T) {
+	const size, parts, patience, stay = 100, 10, 10 * time.Minute, 20
+	synctest.Test(t, func(t *testing.T) {
+		budget := newMemoryBudget(0)
+		budget.holder(unasked, 0).chargeAnswer(leastMemoryBytes / 8 * answerEighths)
+		budget.holder(unasked, leastMemoryBytes/8*unaskedEighths)
+		crowd := newAskedCrowd(budget, size)
+		for range 12 * time.Hour / firstTurn {
+			crowd.press()
+			time.Sleep(firstTurn)
+		}
+		honest, deadline := budget.holder(asked, 1).newUnfinished(nil), time.Now().Add(patience)
+		for kept := 0; kept < stay; {
+			for range parts {
+				honest.keep(make([]byte, wire.MaxAnswerBytes/parts))
+				crowd.press()
+				time.Sleep(time.Second)
+			}
+			if honest.finish() != nil {
+				kept++
+				honest.account.noteSupplied(wire.MaxAnswerBytes)
+			} else if kept > 0 || time.Now().After(deadline) {
+				t.Fatalf("it lost a block after %d were kept", kept)
+			}
+		}
+	})
 }
 
 // keepsUpBesideACrowd runs for five minutes, in which the chain grows by some blocks. Each comes in parts of a tick.
