@@ -1,7 +1,7 @@
 # B140. A crowd that takes its answers slowly keeps a server from its other peers
 
-**Partly open.** About 45 peers that never read can hold every other to its reserve, for as long as they stay. A peer that is over about 300 ms away then gets full blocks more slowly than the chain
-makes them, or over 150 ms among 250 askers. So it does not catch up if it has no other supplier. Nearer peers or more of them avoid it, and so does a server with over 4 GiB of `--memory`. See [the review](#review).
+**Partly open.** About 45 peers that each take an answer or two, and then stop reading, can hold every other to its reserve, for as long as they stay. A peer that is over about 300 ms away then gets full blocks more slowly than the chain
+makes them, or over 150 ms among 250 askers. So it does not catch up if it has no other supplier. Nearer peers or more of them avoid it, and so does a server with over 4 GiB of `--memory`. See [the review](#review) and [what came after it](#room-for-peers-that-read).
 
 ## How it showed
 
@@ -84,3 +84,21 @@ They did not cover the rate. The rewritten test of a very slow peer is stricter,
 The test of yamux waits for the same 64 KiB on another counter. The stand-in `smallEnv` holds an excerpt for its share of an answer's time, so its crowd is as slow as before.
 The two defences that left the list have left the code.
 A second reviewer read the bound on answers that are read again, and found nothing.
+
+## Room for peers that read
+
+The last 4 MiB of the pool are now only for peers that have just taken a megabyte, and left none of it waiting for over 4 s. That is more than a kernel takes for a program that never reads. Such a peer earns this through its reserve,
+and is not held up by what waits in the streams of others.
+
+`serve.TestBugPeersThatNeverReadDoNotHoldADistantOneBelowTheChainsRate` passes unchanged, though its stand-in has a new option. The same measure as above, with the same stand-in:
+
+| Round trip (ms) | 100 | 300 | 600 | 1,000 |
+|---|---|---|---|---|
+| 45 or 120 that never read | 44 | 44 | 42 | 40 |
+| 250 | 44 | 43 | 40 | 37 |
+
+The cost is that newcomers and middling peers have 4 MiB less of the pool.
+
+**Still open:** a crowd that takes an answer quickly and keeps the next holds the peer to 18 blocks, as before (`serve.TestBugPeersThatReadAndThenStopDoNotHoldADistantOneBelowTheChainsRate`). Once the pool is full, three or four such peers take that last part.
+Until it stops, such a peer is just like the honest one, and promise 83 lets it then keep an answer for a quarter of an hour. So no rule of who gets room is a full fix. That needs transports that can forget what they have sent, and read it again if it is lost.
+Every peer still gets its reserve in each round trip, so its head goes on advancing.

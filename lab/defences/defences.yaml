@@ -794,6 +794,9 @@
 - name: A slow herd leaves room for quick peers
   never: 'slow && r.pool < quickBytes'
   test: TestASlowHerdLeavesAQuickPeerRoomForWholeAnswers
+- name: Peers that never read leave room for those that do
+  never: 'r.pool < provenBytes+wholeBytes && !proven'
+  test: TestBugPeersThatNeverReadDoNotHoldADistantOneBelowTheChainsRate
 - name: A crowd of peers cannot have quiet ones dropped
   old: 'reserve = strangerReserveBytes'
   new: 'reserve = 0'

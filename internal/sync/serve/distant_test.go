@@ -20,6 +20,8 @@ type distantEnv struct {
 	held      map[*machine.Peer]int
 	total     int
 	taken     int
+	decoys    int // answers that each of the others takes at once, before it stops reading
+	answers   map[*machine.Peer]int
 }
 
 const fullBlockTime = 2 * time.Second
@@ -44,6 +46,13 @@ func (e *distantEnv) Send(p *machine.Peer, m wire.Message) {
 func (e *distantEnv) SendExcerpt(p *machine.Peer, x wire.Excerpt) { e.carry(p, len(x.Bytes), x.Last()) }
 
 func (e *distantEnv) carry(p *machine.Peer, size int, endsAnswer bool) {
+	if p != e.distant && e.answers[p] < e.decoys {
+		if endsAnswer {
+			e.answers[p]++
+			e.After(0, func() { e.ask(p, 1, true) })
+		}
+		return
+	}
 	e.held[p] += size
 	e.total += size
 	if p != e.distant {
@@ -63,7 +72,12 @@ func (e *distantEnv) carry(p *machine.Peer, size int, endsAnswer bool) {
 
 // blocksAtADistance is how many full blocks the peer gets while the chain grows by some.
 func blocksAtADistance(roundTrip time.Duration, crowd, blocks int) int {
+	return blocksBesideDecoys(roundTrip, crowd, blocks, 0)
+}
+
+func blocksBesideDecoys(roundTrip time.Duration, crowd, blocks, decoys int) int {
 	e := &distantEnv{bench: newBench(Config{}), distant: peerAt(255), roundTrip: roundTrip, held: map[*machine.Peer]int{}}
+	e.decoys, e.answers = decoys, map[*machine.Peer]int{}
 	e.Server = New(e, e, e.bench, Config{})
 	for host := range crowd {
 		e.ask(peerAt(host), 1, true)
@@ -85,9 +99,16 @@ func TestADistantPeerOutrunsTheChainIfThePoolHasRoomOrItsReserveIsEnough(t *test
 }
 
 func TestBugPeersThatNeverReadDoNotHoldADistantOneBelowTheChainsRate(t *testing.T) {
-	testmark.KnownBug(t, "B140")
 	const blocks = 30
 	if got := blocksAtADistance(600*time.Millisecond, 60, blocks); got <= blocks {
+		t.Errorf("it got %d blocks while the chain grew by %d", got, blocks)
+	}
+}
+
+func TestBugPeersThatReadAndThenStopDoNotHoldADistantOneBelowTheChainsRate(t *testing.T) {
+	testmark.KnownBug(t, "B140")
+	const blocks = 30
+	if got := blocksBesideDecoys(600*time.Millisecond, 60, blocks, 2); got <= blocks {
 		t.Errorf("it got %d blocks while the chain grew by %d", got, blocks)
 	}
 }

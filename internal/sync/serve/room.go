@@ -31,6 +31,10 @@ const (
 	// quickTime, or have had none. A slow herd then does not hold a quick peer to its reserve.
 	quickBytes = 8 << 20
 	quickTime  = 2 * time.Second
+	// The very last provenBytes are for peers that have just taken an answer's worth, which is more than a
+	// kernel takes for a program that never reads, and left nothing of it waiting for over stallTime.
+	provenBytes = quickBytes / 2
+	stallTime   = 2 * quickTime
 )
 
 // room is what the Env can hold of further answers.
@@ -63,14 +67,23 @@ func (s *Server) room() room {
 }
 
 // holdsWhole reports whether the pool has room for any answer to c.
-func (r room) holdsWhole(c *client) bool {
+func (r room) holdsWhole(c *client, proven bool) bool {
 	slow := c.slow || (c.begun != nil && c.begun.partial.slow)
 	// Defence: a slow herd leaves room for quick peers.
-	if slow && r.pool < quickBytes {
+	if slow && r.pool < quickBytes && !proven {
+		return false
+	}
+	// Defence: peers that never read leave room for those that do.
+	if r.pool < provenBytes+wholeBytes && !proven {
 		return false
 	}
 	// Defence: an answer is held whole only if there is room for it.
 	return r.pool >= wholeBytes
+}
+
+// proven reports that c may use the last of the pool. Without a limit there is no pool.
+func (s *Server) proven(c *client, r room) bool {
+	return r.reserve > 0 && c.unstalled-s.env.BulkHeld(c.peer) >= wire.MaxAnswerBytes
 }
 
 // excerptBytes lets one excerpt be read while another is under way.

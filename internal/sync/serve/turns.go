@@ -13,7 +13,7 @@ import (
 
 const (
 	// streamBytes may wait in a peer's stream: 1 Gbit/s for longer than pumpTick.
-	// Once all streams together have totalStreamBytes, only empty ones are filled.
+	// Once all streams together have totalStreamBytes, only empty ones are filled, and those of proven peers.
 	streamBytes      = 2 << 20
 	totalStreamBytes = 16 << 20
 	// No more history is held whole while streams hold herdBytes, even if the Env has room for it.
@@ -74,6 +74,9 @@ func (s *Server) next(now time.Time) (best *client, whole bool) {
 			if c.unsent > 0 && now.Sub(c.answeredAt) > quickTime {
 				c.slow = true
 			}
+			if c.unsent > 0 && now.Sub(c.sentAt) > stallTime {
+				c.unstalled = 0
+			}
 		}
 		if now.Sub(c.answeredAt) < herdTimeout {
 			fresh += c.unsent
@@ -100,12 +103,12 @@ func (s *Server) next(now time.Time) (best *client, whole bool) {
 			c.peer.Slowed = "its host asked for much that it did not take"
 			continue
 		}
-		held := c.unsent + len(c.reading)*wire.MaxAnswerBytes
+		held, proven := c.unsent+len(c.reading)*wire.MaxAnswerBytes, s.proven(c, room)
 		// Defence: a peer that never reads is read no more answers.
-		behind := held > 0 && (held >= streamBytes || total >= totalStreamBytes)
+		behind := held > 0 && (held >= streamBytes || (total >= totalStreamBytes && !proven))
 		// Defence: a herd waits for its answers, and is not dropped.
 		herded := fresh >= herdBytes && class != ofTip
-		fitsWhole := !behind && !herded && room.holdsWhole(c)
+		fitsWhole := !behind && !herded && room.holdsWhole(c, proven)
 		// Defence: every peer has a reserve for its answers.
 		if !fitsWhole && !s.reserveIsFree(c, room) {
 			continue
@@ -280,6 +283,9 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 	s.counters.BytesSent += uint64(sent)
 	c.unsent += sent
 	now, work := s.env.Now(), max(size, plainBytes(answer))
+	if sent > 0 {
+		c.sentAt, c.unstalled = now, c.unstalled+sent
+	}
 	switch {
 	case j.senior:
 		s.seniority.charge(sent)
