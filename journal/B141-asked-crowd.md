@@ -102,6 +102,7 @@ So a peer that needs up to 12 s for a full block, which is 0.7 Mbit/s, keeps its
 
 `TestBugACrowdThatWasAskedDoesNotKeepAnInboundPeerOfASlowerChainWaiting` passes unchanged. `TestAPeerThatNeedsTenSecondsForABlockWaitsOnlyMinutesBehindAnyCrowd` has 100 peers that fill their places and have been there for half a day.
 The honest one has a place within ten minutes, and keeps it. Both are on the budget alone. In `TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays` the honest peer is put at the back of the new queue too.
+The defence that a verified peer keeps its place now names the new test, since a quick peer can do without it.
 
 The cost is that there are 16 long turns where there were 21, or 12 at the least budget, so the wait for one is a third longer. Liars keep the middle places if each supplies 64 KiB a second that the node needs.
 

@@ -795,7 +795,7 @@
   never: 'slow && r.pool < quickBytes'
   test: TestASlowHerdLeavesAQuickPeerRoomForWholeAnswers
 - name: Peers that never read leave room for those that do
-  never: 'r.pool < provenBytes+wholeBytes && !proven'
+  never: '!proven'
   test: TestBugPeersThatNeverReadDoNotHoldADistantOneBelowTheChainsRate
 - name: A crowd of peers cannot have quiet ones dropped
   old: 'reserve = strangerReserveBytes'
@@ -814,7 +814,7 @@
 - name: A peer whose answers are verified keeps its place in a crowd
   old: 'byMerit := '
   new: 'byMerit := 0 * '
-  test: TestBugACrowdThatWasAskedDoesNotKeepAQuickInboundPeerWaiting
+  test: TestAPeerThatNeedsTenSecondsForABlockWaitsOnlyMinutesBehindAnyCrowd
 - name: A peer that has lost an answer gets its turn, though it holds nothing
   never: 'a.turn.owed'
   test: TestAPeerThatHasLostAnAnswerGetsItsTurnThoughItHoldsNothing

@@ -74,8 +74,8 @@ func (r room) holdsWhole(c *client, proven bool) bool {
 		return false
 	}
 	// Defence: peers that never read leave room for those that do.
-	if r.pool < provenBytes+wholeBytes && !proven {
-		return false
+	if !proven {
+		r.pool -= provenBytes
 	}
 	// Defence: an answer is held whole only if there is room for it.
 	return r.pool >= wholeBytes
