@@ -28,4 +28,4 @@ If the state is damaged, a verdict at or below its head is withdrawn only by a s
 A tester who did not write the fix tried it on real processes, once each. With a new `RuleName` in place of the import, it held through a kill, a repair, a second new name, a damaged payload and a damaged state.
 **It does not hold if a node with a checkpoint then fetches its state:** see [B560](B560-repair-ends-a-true-halt.md).
 
-After a repair of a halted node, `db export` applied the block without the rule, and exported it. The node then refused to start, where it would have halted.
+After a repair of a halted node, `db export` applied the block without the rule, and exported it. The node then refused to start, where it would have halted. That is [B662](B662-tool-applies-a-pardoned-block.md).

@@ -236,6 +236,7 @@ func (s *Stages) work() {
 func (s *Stages) progress() blockstore.Progress {
 	saved := s.saver.Durable()
 	p := blockstore.Progress{Scrubbed: s.scrubber.Position(), UnruledFrom: saved.UnruledFrom, UnruledGaps: saved.UnruledGaps, Rule: saved.Rule, RetiredUpTo: saved.RetiredUpTo}
+	p.Pardoned = saved.Pardoned && !s.head.Recovered()
 	s.finality.Record(&p)
 	s.history.Record(&p)
 	s.liveness.Record(&p)
@@ -276,6 +277,9 @@ func (s *Stages) handleError(err error) {
 func (s *Stages) markRecovered() {
 	if !s.head.Recovered() {
 		s.head.MarkRecovered()
+		if s.saver.Durable().Pardoned {
+			s.saver.SaveProgress()
+		}
 		s.applier.Recovered()
 		s.publish()
 		s.view.MarkRecovered()

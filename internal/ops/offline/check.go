@@ -240,6 +240,7 @@ func (d *Data) Repair(r Report) error {
 	if slices.ContainsFunc(pardons, func(b chain.Ref) bool { return b.Height <= p.Checked.Height }) {
 		p.Checked = chain.Ref{}
 	}
+	p.Pardoned = p.Pardoned || (len(pardons) > 0 && p.Rule != "")
 	if len(pardons) > 0 && stages.HaltRestsOnVerdict(p.Halt) {
 		p.Halt = "" // the node halts again if it reaches the same verdict
 	}

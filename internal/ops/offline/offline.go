@@ -271,6 +271,9 @@ func (d *Data) finalHeader(height uint64) (*chain.Header, error) {
 // replay whatever is saved.
 func (d *Data) run(ctx context.Context) (*runner, error) {
 	p := d.store.Progress()
+	if p.Pardoned {
+		return nil, errors.New("a repair has left blocks to be judged again by the node's own rule, which this tool lacks; start the node once first")
+	}
 	r := &runner{}
 	var err error
 	r.Stages, err = stages.New(&r.env, d.store, d.state, slog.New(slog.DiscardHandler), stages.Config{

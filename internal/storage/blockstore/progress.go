@@ -86,6 +86,9 @@ type Progress struct {
 	UnruledFrom uint64 `json:",omitempty"`
 	// UnruledGaps is the gaps that were open at a start without the rule, and may have been filled since.
 	UnruledGaps Spans `json:",omitempty"`
+	// Pardoned says that a repair has withdrawn verdicts which may have been the rule's, and that the node has yet
+	// to replay its saved blocks. A tool would apply them without the rule.
+	Pardoned bool `json:",omitempty"`
 	// Rule names the rule that the blocks below UnruledFrom have met.
 	Rule string `json:",omitempty"`
 }
