@@ -164,7 +164,7 @@ func (s *story) certify(r ref) error {
 func (s *story) step(ctx context.Context) (string, error) {
 	rng, head := s.signer.rng, s.head.link
 	if s.damages && rng.IntN(3) == 0 {
-		return "damage", s.damage(1 + rng.IntN(len(s.nodes)-1))
+		return "damage", s.damage(ctx, 1+rng.IntN(len(s.nodes)-1))
 	}
 	if s.stream && rng.IntN(4) > 0 {
 		return s.stepStreamed(ctx)
@@ -275,7 +275,7 @@ func (s *story) restart(node int) error {
 }
 
 // damage restarts a node with harmed files. Its disk is sometimes copied first, to supply stale ones later.
-func (s *story) damage(node int) error {
+func (s *story) damage(ctx context.Context, node int) error {
 	v := s.nodes[node]
 	err := v.strike(damageStopped)
 	if v.life.Quit {
@@ -284,13 +284,35 @@ func (s *story) damage(node int) error {
 	if err == nil && v.rng.IntN(4) == 0 {
 		err = copyDir(v.datadir(), v.backupDir())
 	}
+	proofHarmed := v.watchProof()
 	if err == nil {
 		err = v.damage(&v.life.settings)
 	}
+	mayLackProof := proofHarmed()
 	if err == nil && v.disk != "" {
 		err = v.disk.sync() // or a later power cut would empty a file that the audit has rewritten
 	}
-	return errors.Join(err, v.start(storyLife(node)))
+	if err = errors.Join(err, v.start(storyLife(node))); err != nil || !mayLackProof {
+		return err
+	}
+	return s.extendIfHeadIsUnknown(ctx, node)
+}
+
+// extendIfHeadIsUnknown signs a block for a node that cannot know its former head, and so must wait for a new one.
+func (s *story) extendIfHeadIsUnknown(ctx context.Context, node int) error {
+	unknown := false
+	err := s.await(ctx, node, func(st status) bool {
+		unknown = strings.Contains(st.Reason, "the record of its former head")
+		return unknown || s.isSettled(st)
+	})
+	if err != nil || !unknown {
+		return err
+	}
+	return s.submit(s.grow(s.head.link, 1, ""))
+}
+
+func (s *story) isSettled(st status) bool {
+	return st.State == "live" && st.Head == s.head.ref && st.Finalized == s.final.ref
 }
 
 // settle waits until every node is live on the heaviest valid chain that contains the final block.
@@ -303,10 +325,7 @@ func (s *story) settle(ctx context.Context) error {
 		}
 	}
 	for i := range s.nodes {
-		settled := func(st status) bool {
-			return st.State == "live" && st.Head == s.head.ref && st.Finalized == s.final.ref
-		}
-		if err := s.await(ctx, i, settled); err != nil {
+		if err := s.await(ctx, i, s.isSettled); err != nil {
 			return fmt.Errorf("the head should be %v, with %v final: %w", s.head.ref, s.final.ref, err)
 		}
 	}

@@ -28,8 +28,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 ## Not yet settled
 
 - **Of 100 fresh random worlds, 27 broke promise 5** in their last minute, and one did not finish ([results](../results/worlds.md#after-the-fixes)). They have not been traced, so not all may belong to the open bugs above.
-- `stale-tail` is wrong in its last steps, and fails now and then ([results](../results/promises.md#every-failed-run)). It gives a damaged copy 13 s to be live, where the node may hear its peers for 16 s. Seed 24102 failed so again at `3a38e88a`, and the node was live 16.4 s after its start. The scenario has yet to be changed.
-- `audit --bad-signer --damage --nodes 3 --seed 36502` failed in three runs of three, one of them at `3a38e88a`. In the two that were read it deleted a log and the stamp file that the record named, and then wanted the node live with no new block. That node has no proof of [its former head](../docs/storage.md#the-former-head), and its files are those of one that made a later commit and had its log and tail put back, so it must refuse. The audit has yet to allow for that.
 - One real run of three of [B561](B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s.
 - After a skip, `tessel db check` lists the gap as "damaged or missing", exits with 1 and advises a repair that changes nothing. The blocks are indeed missing, so that has been left.
 - Not run since the fixes: `herd-history` and `herd-outage` at full size, the herd of 80 real nodes on shaped links, worlds 9018 and 610018, and the siege on a state that fills its share of memory.

@@ -5,6 +5,7 @@ import model
 from rig import GONE, Node, Refused, background, counts, hexed, say, spoil, subscription, violation, violations
 
 SCENARIOS = {}
+HEARING = 16  # seconds for which a node listens to its peers after a loss (docs/storage.md)
 
 
 def scenario(f):
@@ -421,7 +422,9 @@ def stale_tail(net, args):
     time.sleep(3)
     net.finalize(net.tip.height)
     net.run(tick, 0.5)
-    node.expect_tip("a valid block that writes to such a key", 10)
+    began = time.time()
+    expect(node.caught_up(10, live=False), "stuck", node.name, "a valid block that writes to such a key", node.brief())
+    node.expect_tip("a damaged copy that has heard its peers out", began + HEARING - time.time())
     node.stop()
     say(node.db("check", "--repair"))
     node.start().expect_tip("and after db check --repair", 10)
