@@ -1,6 +1,6 @@
 # B240. Drippers can keep a thin node behind for two minutes after its start
 
-**Open.** A node whose link has only 1.5 times the chain's rate, and half of whose peers hold each answer back for seconds, can still be 6 to 18 s behind 100 s after its start, and refuses queries while it is.
+**Partly open.** In about one run of a hundred, a node whose link has only 1.5 times the chain's rate, and half of whose peers hold each answer back for seconds, can still be 6 to 18 s behind 100 s after its start, and refuses queries while it is.
 In the runs that were traced it was gaining, and reached the tip within 150 s. It gives no wrong answer. A wider link, which leaves more room for waste, shortens it.
 
 ## How it showed
@@ -18,7 +18,13 @@ A dripper is not avoided, since its rate of 50 KB/s is that of an honest peer wh
 
 ## Fix
 
-None. Two rules were tried, for a node whose thin link is full and brings more than the chain's rate:
+A peer that sends nothing of a block for 2 s gets no blocks to send for two minutes, but in its turns (`fetch/holdback.go`). That holds only while the downlink has under three times the chain's rate,
+and a prompt peer has supplied within 5 s. Where uplinks are thin, the node must also be getting the chain's rate, so one that is short still asks every peer. It holds for a lean node's feeders too.
+
+Of 105 seeds, ten of them known to be hard, one now misses the limit (117). Just before, 3 of 60 did, and each of those passes. All of this is simulated.
+In the run that is left, the node was lean and 20 s behind before it had met each dripper once, and then gained too slowly. Asking no strangers on a full link did not help there, and nor did asking for the oldest block first elsewhere.
+
+Earlier, two rules were tried, for a node whose thin link is full and brings more than the chain's rate:
 
 - No second copy while other work waits. Of 14 seeds, mostly hard ones, two failed, one by a minute. Without the rule one did.
 - None while more than one block is awaited, either. Nodes reached the tip about a fifth sooner, and 1 of the 44 seeds failed instead of 3. But two of the 14 failed, one by 18 s.
@@ -27,12 +33,12 @@ A third rule went by the silence before the first byte. A peer that sent nothing
 Of 114 seeds, 2 then missed the limit where 4 had, and 13 were over 6 s behind after 40 s where 25 had been. With five minutes it was 2 and 16. It was not kept, since it cures too little for a rule that honest peers on thin uplinks would meet too.
 
 In the two runs that still failed, little was wasted. One node was lean, and its oldest block waited behind newer ones. The other had been at the tip for 50 s, and fell behind for a moment, probably by trying the relay.
-Left to try: that rule, with the oldest block first for a lean node on a full link.
 
 ## Tests
 
-`fetch.TestBugDrippersKeepAThinNodeBehindForOverAMinuteAndAHalf` runs ten seeds that have failed or come close. Any change of policy draws them anew, so it is marked as one that may fail.
+`fetch.TestBugDrippersKeepAThinNodeBehindForOverAMinuteAndAHalf` runs eleven seeds that have failed or come close. Any change of policy draws them anew, so it is marked as one that may fail. Its ten old seeds pass, so seed 117 was added.
+`TestAPeerThatHoldsABlockBackIsShunnedOnlyOnATightLinkThatAnotherSupplies` has the rule and its limits.
 
 ## Cost
 
-None.
+An honest peer that pauses for 2 s is asked only in its turns for two minutes, by a node on such a link. A liar that supplies a block every 5 s can keep that in force, until the turns begin after 10 s.

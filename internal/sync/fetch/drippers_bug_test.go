@@ -10,7 +10,7 @@ import (
 )
 
 // A case of TestOneAndAHalfTimesTheChainsRateKeepsANodeAtTheTip, on more seeds. About one in
-// fifteen fails, and any change of policy draws them anew.
+// a hundred fails, and any change of policy draws them anew.
 func TestBugDrippersKeepAThinNodeBehindForOverAMinuteAndAHalf(t *testing.T) {
 	testmark.KnownRace(t, "B240")
 	s, err := scenario.Parse([]byte(`
@@ -25,7 +25,7 @@ limits: [{metric: tip_lag_ms.max, max: 6000, group: thin, from: 80s}]`))
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, seed := range []uint64{215, 238, 244, 23, 6, 40, 47, 53, 55, 96} {
+	for _, seed := range []uint64{117, 215, 238, 244, 23, 6, 40, 47, 53, 55, 96} {
 		recorded, err := sim.Run(t.Context(), s.Plan(seed), sim.Options{})
 		if err == nil {
 			err = report.New(recorded, s).Err()

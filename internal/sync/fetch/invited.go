@@ -82,7 +82,7 @@ func (r *round) takeInvitations(open []wanted) []wanted {
 	}
 	order := slices.DeleteFunc(slices.Clone(r.feeders.list), func(s *supplier) bool {
 		untried := s.suppliedAt.IsZero() && len(s.requests) > 0
-		return untried || len(s.requests) >= feederRequests || s.silent(r.now) || r.now.Before(s.restUntil)
+		return untried || len(s.requests) >= feederRequests || s.silent(r.now) || r.now.Before(s.restUntil) || r.shuns(s)
 	})
 	slices.SortStableFunc(order, func(a, b *supplier) int {
 		return cmp.Compare(a.feeder.wait+a.peer.RTT, b.feeder.wait+b.peer.RTT)

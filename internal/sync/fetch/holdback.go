@@ -1,0 +1,41 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A peer holds a block back if it sends nothing of it for holdBackTime. That is remembered for holdBackMemory.
+	holdBackTime   = 2 * time.Second
+	holdBackMemory = 2 * time.Minute
+	// A downlink of under tightCopies times the chain's rate has no room for the waste that this brings.
+	tightCopies = 3
+)
+
+// noteHoldBack looks at the oldest request to a peer.
+func (q *request) noteHoldBack(now time.Time) {
+	s := q.supplier
+	waited := now.Sub(later(q.sentAt, s.repliedAt)) > holdBackTime+2*s.peer.RTT
+	if waited && len(q.needs) > 0 && !q.answered && !s.heardAt.After(q.sentAt) {
+		s.heldBackAt = now
+	}
+}
+
+// shuns reports that a peer gets no blocks to send, but in its turn.
+//
+// While a peer holds a block back, a thin link idles. The block is then asked of another, and one of the two copies
+// is waste. The pace of such a peer is that of an honest one which shares the full link, so only its silence tells.
+// An honest peer with a busy uplink is silent too, so it is passed over only while a prompt one is supplying.
+func (r *round) shuns(s *supplier) bool {
+	heldBack := func(s *supplier) bool { return r.now.Sub(s.heldBackAt) < holdBackMemory }
+	if r.inTurn || !heldBack(s) {
+		return false
+	}
+	_, chainRate := r.scheduler.forecast.rates()
+	// Among thin uplinks the estimate sinks to what arrives, and a node that is short needs every peer.
+	tight := r.scheduler.downlink < tightCopies*chainRate && (r.suppliedWith(1) || !r.uplinksAreThin())
+	return tight && slices.ContainsFunc(r.suppliers, func(other *supplier) bool {
+		return !heldBack(other) && r.now.Sub(other.suppliedAt) < backlogTime && (!r.lean.on || other.feeder.on)
+	})
+}
