@@ -330,3 +330,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B640](B640-reply-that-can-never-fit.md) | With little memory a block of many small writes is never served, and asking for it closes slow subscribers | **open** |
 | [B650](B650-flood-that-did-not-arrive.md) | The test of a flood of vandals failed now and then, as too little of the flood had been read | fixed |
 | [B690](B690-checks-that-forbade-the-wait.md) | Two checks forbade the wait that a damaged node must make | fixed |
+| [B760](B760-moves-fill-a-full-downlink.md) | Each change of parent brought copies of a backlog, which kept a full downlink full | fixed |
+| [B761](B761-backlog-beside-the-stream.md) | A node was held in a relay that left no room for its backlog | fixed |
+| [B762](B762-given-up-for-queueing.md) | The whole network gave up blocks that were only queued at the publisher | fixed |
+| [B763](B763-probes-for-one-chunk.md) | When a segment was late for all, every neighbour answered a probe with the same chunk | fixed |

@@ -90,10 +90,18 @@ func (*Decline) Kind() Kind        { return KindDecline }
 func (m *Decline) Fields(c *Codec) { segmentFields(c, 1, &m.Segment) }
 
 // Done says that the sender needs no more chunks of a segment.
-type Done struct{ Segment segment.ID }
+type Done struct {
+	Segment segment.ID
+	// Stripes, unless it is empty, limits that to some stripes, and leaves the sender's pulls standing.
+	Stripes segment.Set
+}
 
-func (*Done) Kind() Kind        { return KindDone }
-func (m *Done) Fields(c *Codec) { segmentFields(c, 1, &m.Segment) }
+func (*Done) Kind() Kind { return KindDone }
+
+func (m *Done) Fields(c *Codec) {
+	segmentFields(c, 1, &m.Segment)
+	Uint(c, 3, &m.Stripes)
+}
 
 // segmentFields lists a segment's id as two fields, numbered first and first+1.
 func segmentFields(c *Codec, first Number, id *segment.ID) {

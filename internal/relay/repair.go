@@ -94,19 +94,28 @@ func (r *repair) watch(pt *part) {
 	r.reviewBy(r.env.Now().Add(r.margin.value()))
 }
 
-// stop ends a segment's repair, and withdraws its pulls.
+// stop ends a segment's repair, and withdraws its pulls. Those of a block that is still
+// wanted are left to lapse, since withdrawing them would stop the parents' pushes too.
 func (r *repair) stop(pt *part) {
 	if !pt.repair.watched {
 		return
 	}
 	pt.repair.watched = false
 	for _, q := range pt.repair.requests {
-		if q.open > 0 {
+		if q.open > 0 && !pt.attempt.abandoned {
 			r.env.Send(q.peer.Peer, &wire.Done{Segment: pt.id})
+		}
+		if q.open > 0 {
 			r.settle(q, q.open)
 		}
 	}
-	r.watched = slices.DeleteFunc(r.watched, func(other *part) bool { return other == pt })
+	i := slices.Index(r.watched, pt)
+	r.watched = slices.Delete(r.watched, i, i+1)
+	if pt.complete() {
+		for _, next := range r.watched[i:] { // they may have been queued behind it; see giveUpStalled
+			next.attempt.usefulAt = later(next.attempt.usefulAt, pt.completeAt)
+		}
+	}
 	if len(r.watched) >= repairWindow {
 		r.reviewBy(r.env.Now())
 	}
@@ -376,6 +385,7 @@ func (r *repair) ask(pt *part, lacking int, free segment.Set, now time.Time) {
 	list, probing := r.suppliers(pt)
 	probes := firstProbes<<min(max(s.rounds-1, 0), 4) - probing
 	var sure []supplier
+	var probed []*peer
 	for _, candidate := range list {
 		q := s.requestOf(candidate.peer)
 		switch {
@@ -389,7 +399,7 @@ func (r *repair) ask(pt *part, lacking int, free segment.Set, now time.Time) {
 			sure = append(sure, candidate)
 		case probes > 0:
 			probes--
-			r.request(pt, candidate.peer, segment.All&^pt.held, 1, now)
+			probed = append(probed, candidate.peer)
 		}
 	}
 	// The stripes are shared out so that no chunk comes twice. Those that parents still
@@ -398,6 +408,7 @@ func (r *repair) ask(pt *part, lacking int, free segment.Set, now time.Time) {
 	for s := range r.mesh.owing(pt) {
 		owed |= segment.Only(s.stripe)
 	}
+	r.probe(pt, probed, owed, now)
 	total := 0
 	for _, candidate := range sure {
 		total += candidate.count
@@ -418,6 +429,20 @@ func (r *repair) ask(pt *part, lacking int, free segment.Set, now time.Time) {
 		}
 		stripes, total = stripes[share:], total-candidate.count
 		r.request(pt, candidate.peer, set, candidate.count, now)
+	}
+}
+
+// probe asks each of some peers for a chunk of its own. One that has the segment has any. If they had
+// the choice, then whenever a segment was late for all, each would send the first chunk that went round.
+func (r *repair) probe(pt *part, peers []*peer, owed segment.Set, now time.Time) {
+	if len(peers) == 0 {
+		return
+	}
+	lacking := segment.All &^ pt.held
+	stripes := slices.Collect(cmp.Or(lacking&^owed, lacking).Stripes())
+	start := r.env.Rand().IntN(len(stripes))
+	for i, p := range peers {
+		r.request(pt, p, segment.Only(stripes[(start+i)%len(stripes)]), 1, now)
 	}
 }
 

@@ -471,18 +471,24 @@ func (u *uplink) serve(q *pull, pt *part, stripe int) {
 }
 
 // takeDone stops the pushing of a segment, which may be nil. The peer may still pull it.
-func (u *uplink) takeDone(p *peer, id segment.ID, pt *part) {
-	if pt != nil {
-		pt.done.add(p, segment.All)
+func (u *uplink) takeDone(p *peer, m *wire.Done, pt *part) {
+	stripes := m.Stripes
+	if stripes == 0 {
+		stripes = segment.All
+		u.forgetPulls(m.Segment, func(q *pull) bool { return q.peer == p })
 	}
-	u.forgetPulls(id, func(q *pull) bool { return q.peer == p })
-	u.recall(p, func(c *segment.Chunk) bool { return c.ID == id })
+	if pt != nil {
+		pt.done.add(p, stripes)
+	}
+	u.recall(p, func(c *segment.Chunk) bool { return c.ID == m.Segment && stripes.Has(c.Stripe()) })
 }
 
+// recall spares what a root has been dealt. That may be the only copy, and is not sent for the root's own sake.
 func (u *uplink) recall(p *peer, match func(*segment.Chunk) bool) {
+	dealt := p.child.dealt
 	u.env.Recall(p.Peer, wire.Live, func(m wire.Message) bool {
 		c, ok := m.(*wire.Chunk)
-		return ok && match(c.Chunk)
+		return ok && !dealt.Has(c.Chunk.Stripe()) && match(c.Chunk)
 	})
 }
 

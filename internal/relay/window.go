@@ -44,7 +44,8 @@ type attempt struct {
 	activeAt     time.Time
 	headerAt     time.Time // when its header came
 	state        attemptState
-	hinted       int // parts whose writes the chain has been given
+	abandoned    bool // it was closed for want of chunks, which may yet come
+	hinted       int  // parts whose writes the chain has been given
 }
 
 type attemptState uint8
@@ -365,6 +366,9 @@ func (w *window) publish(s *segment.Segment) {
 
 // advance gives the chain the writes that are now in order, and the block once it is whole.
 func (w *window) advance(a *attempt) {
+	if a.abandoned {
+		w.salvage(a)
+	}
 	if a.state != collecting {
 		return
 	}
@@ -373,6 +377,18 @@ func (w *window) advance(a *attempt) {
 		w.chain.Speculate(a.parent, a.id, a.hinted-1, a.parts[a.hinted-1].whole.Writes)
 	}
 	if a.state == collecting && a.header != nil && a.hinted >= int(a.header.Segments) {
+		w.assemble(a)
+	}
+}
+
+// salvage assembles a block that was left to be fetched, if its segments have all come first. When they
+// are late for the whole network, nobody but the publisher could answer.
+func (w *window) salvage(a *attempt) {
+	if slices.ContainsFunc(a.parts[:a.header.Segments], func(pt *part) bool { return pt.whole == nil }) {
+		return
+	}
+	a.abandoned = false
+	if body, diff := w.chain.Needs(a.header); body || diff {
 		w.assemble(a)
 	}
 }
@@ -426,11 +442,12 @@ func (w *window) abandon(a *attempt) {
 		// Defence: parents are judged on a block that had to be fetched.
 		w.mesh.judgeParents(a.parts[i])
 	}
-	w.close(a)
+	a.state, a.abandoned = closed, true
+	w.repair.suspend(a)
 }
 
 func (w *window) close(a *attempt) {
-	a.state = closed
+	a.state, a.abandoned = closed, false
 	w.repair.suspend(a)
 }
 

@@ -1087,10 +1087,10 @@
   test: TestChunksThatAreNoCodewordAreInconsistent
 - name: Announcing missed blocks does not keep them from being fetched
   old: 'r.giveUpStalled(now)'
-  test: TestAnnouncingManyMissedBlocksKeepsThemFromBeingFetchedNoLongerThanOne
+  test: TestABlockIsNotGivenUpForHavingQueuedBehindAnother
 - name: Dripping chunks keeps a block from being fetched for seconds at most
   never: 'now.Sub(pt.repair.startedAt) > keepFor'
-  test: TestDrippingChunksKeepsABlockFromBeingFetchedForSecondsAtMost
+  test: TestABlockThatIsDrippedOverAFullDownlinkIsGivenUpInTheEnd
 - name: Repair does not add to a full downlink
   old: 'busy := r.env.Link().DownBusy &&'
   new: 'busy := false &&'
@@ -1268,6 +1268,9 @@
 - name: Claims of thin uplinks do not keep a late node in the relay for long
   always: 'r.now.Sub(r.lean.onTimeAt) < largePatience'
   test: TestANodeStaysInARelayOfLargeBlocksAmongThinUplinksButNotForEver
+- name: Claims to be at the tip take no node out of a relay that is delivering
+  always: '!r.config.Relay.Deliver(need.Header)'
+  test: TestPeersAtTheTipTakeNoNodeOutOfARelayThatIsLateButDelivering
 - name: A leader's word that the link is full is not enough
   always: 'r.now.Sub(r.sharing.lossAt) < lossMemory'
   test: TestANearLiarThatSaysTheLinkIsFullDoesNotKeepAFollowerBehind

@@ -7,6 +7,8 @@ const (
 	cheapCopies = 1.25
 	// A node with such blocks stays in the relay until it has been late for largePatience without a break.
 	largePatience = time.Minute
+	// The network is not late as a whole if one peer in atTipPart is at the tip.
+	atTipPart = 4
 )
 
 // chunksAreCheap reports that blocks are so large that the relay adds little to them.
@@ -26,12 +28,40 @@ func (r *round) hasLargeBlocks() bool {
 // relayIsBest reports that a node should subscribe although it is late. Fetching large blocks would
 // save hardly a byte and be later still, and each node that left would take a parent from the others.
 func (r *round) relayIsBest(p projection) bool {
-	if !r.scheduler.following && p.share > fullShare {
-		return false // it has left because its own downlink is too thin
+	if p.share > fullShare {
+		return false // its own downlink is too thin
 	}
 	if len(r.suppliers) < firstPeers {
 		return false // the relay has no paths to add up, and its chunks would only starve the answers
 	}
 	// Defence: claims of thin uplinks do not keep a late node in the relay for long.
-	return r.hasLargeBlocks() && r.now.Sub(r.lean.onTimeAt) < largePatience
+	return r.hasLargeBlocks() && r.now.Sub(r.lean.onTimeAt) < largePatience && !r.heldByOwnLink(p)
+}
+
+// heldByOwnLink reports that peers could supply the blocks that the node has to fetch, and that those would wait for
+// seconds at its downlink. Chunks go first there, so beside the stream a backlog gets only what that leaves.
+func (r *round) heldByOwnLink(p projection) bool {
+	atTip := 0
+	for _, s := range r.suppliers {
+		if s.following {
+			atTip++
+		}
+	}
+	if atTip*atTipPart <= len(r.suppliers) || r.lean.lateness <= lateAge/2 {
+		return false
+	}
+	room, count := p.spare*shortBacklogTime.Seconds(), 0
+	if r.scheduler.following {
+		room = p.spare * backlogTime.Seconds()
+	}
+	for need := range r.chain.MissingPayloads() {
+		if count++; room < 0 || count > longDownload || !r.isRecent(need.Header) {
+			break
+		}
+		// Defence: claims to be at the tip take no node out of a relay that is delivering.
+		if !r.config.Relay.Deliver(need.Header) {
+			room -= float64(needBytes(need))
+		}
+	}
+	return room < 0
 }

@@ -44,7 +44,7 @@ func (r *round) reviewStandstill(behind, long bool, p projection) bool {
 	case !behind, !away, long, r.site.jammed, r.chain.Busy(), t.since.IsZero(), took > gainTime && gaining:
 		t.since, t.kept = r.now, r.counters.BytesKept
 	case r.now.Sub(t.failedAt) < relapseTime:
-	case took > gainTime && r.inflow.rate(r.now) < ampleCopies*chainRate && light && r.hasSeveralSuppliers() && !r.atBottleneck() && !r.findMates():
+	case took > gainTime && r.inflow.rate(r.now) < ampleCopies*chainRate && light && r.lean.supply < s.downlink/2 && r.hasSeveralSuppliers() && !r.atBottleneck() && !r.findMates():
 		*t = standstill{since: r.now, kept: r.counters.BytesKept, until: r.now.Add(relapseTime), lacking: r.countMissing()}
 	}
 	if !r.now.Before(t.until) {
