@@ -327,10 +327,15 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B630](B630-event-memory-closes-the-spared.md) | Memory for an event's writes was taken from the subscribers that were being spared | fixed |
 | [B670](B670-only-the-stamps-are-left.md) | A node that had lost all but its stamp files answered at block 0 | fixed |
 | [B610](B610-failed-first-starts.md) | After starts that fail on a full disk, a new node takes its sound disk for damaged | fixed |
-| [B640](B640-reply-that-can-never-fit.md) | With little memory a block of many small writes is never served, and asking for it closes slow subscribers | **open** |
+| [B640](B640-reply-that-can-never-fit.md) | With little memory a block of many small writes is never served, and asking for it closes slow subscribers | fixed |
 | [B650](B650-flood-that-did-not-arrive.md) | The test of a flood of vandals failed now and then, as too little of the flood had been read | fixed |
 | [B690](B690-checks-that-forbade-the-wait.md) | Two checks forbade the wait that a damaged node must make | fixed |
 | [B760](B760-moves-fill-a-full-downlink.md) | Each change of parent brought copies of a backlog, which kept a full downlink full | fixed |
 | [B761](B761-backlog-beside-the-stream.md) | A node was held in a relay that left no room for its backlog | fixed |
 | [B762](B762-given-up-for-queueing.md) | The whole network gave up blocks that were only queued at the publisher | fixed |
 | [B763](B763-probes-for-one-chunk.md) | When a segment was late for all, every neighbour answered a probe with the same chunk | fixed |
+| [B741](B741-check-misses-whole-losses.md) | `db check` passed a directory without its state, or with a damaged tail | fixed |
+| [B742](B742-restored-copy-after-a-rotation.md) | A sound backup said that it had lost data after a rotation was put off | fixed |
+| [B743](B743-import-blames-its-file.md) | `db import` called a valid file invalid when the node was waiting for a state | fixed |
+| [B744](B744-tools-delete-the-remains.md) | After a repair, an export or import deleted all that was left of a damaged state | fixed |
+| [B745](B745-lost-blocks-and-a-tool.md) | With `blocks/` lost, an import deleted a sound state, and a wrong genesis spoilt the directory | fixed |

@@ -150,6 +150,9 @@ func (n *Node) openDisk(policies *core.Config, locked func() error) error {
 	if err := durable.MakeDir(fs, cfg.DataDir); err != nil {
 		return configError{fmt.Errorf("cannot use %s as the data directory: %w", cfg.DataDir, err)}
 	}
+	if err := storage.CheckChain(fs, fs.PathJoin(cfg.DataDir, BlocksDir), fs.PathJoin(cfg.DataDir, StateDir), genesis.Hash); err != nil {
+		return err
+	}
 	store, err := blockstore.Open(blockstore.Options{
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, BlocksDir), Genesis: genesis.Hash, Log: cfg.Log, Stopping: n.ctx.Done(), Locked: locked,
 	})

@@ -56,7 +56,8 @@ func (d *dataDir) use(may access, f func(*offline.Data) error) error {
 		return settingsError{fmt.Errorf("%s holds no node's data; check --datadir", d.Datadir)}
 	}
 	o := offline.Options{FS: vfs.Default, BlocksDir: blocks, StateDir: filepath.Join(d.Datadir, node.StateDir), Genesis: genesis, ReadOnly: true}
-	if exists && (may == changes || may == creates) {
+	_, err = os.Stat(o.StateDir)
+	if (exists || err == nil) && (may == changes || may == creates) {
 		if err := withData(o, refuseDamagedState); err != nil {
 			return err
 		}
@@ -84,7 +85,7 @@ func withData(o offline.Options, f func(*offline.Data) error) error {
 
 func refuseDamagedState(data *offline.Data) error {
 	if err := data.StateDamage(); err != nil {
-		return fmt.Errorf("%w; nothing was changed: run `tessel db check --repair` first", err)
+		return fmt.Errorf("%w; nothing was changed: run `tessel db check --repair` first, or start the node", err)
 	}
 	return nil
 }

@@ -209,6 +209,18 @@ func TestATipAboveARetiredBlockHoldsNoSoundNodeBack(t *testing.T) {
 	n.wantMode(stages.Live)
 }
 
+func TestAStateAboveARetiredBlockIsNoLossInACopy(t *testing.T) {
+	n, head, _ := stopped(t, 3, 30)
+	flush(n)
+	n.stop()
+	n.moveToACopy()
+	n.rotateAt(5, 7)
+	n.mustBoot()
+	n.pass(time.Second)
+	n.wantHead(head.at(4))
+	n.wantMode(stages.Live)
+}
+
 func TestANodeThatHasComeBackFromALossSavesThatAtOnce(t *testing.T) {
 	n, tip := withOlderTail(t)
 	n.mustBoot()

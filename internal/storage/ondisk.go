@@ -6,7 +6,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -29,6 +32,15 @@ type OnDisk struct {
 	swap     sync.RWMutex
 	closed   bool
 	incoming bool // the store in use is the one in incomingDir
+}
+
+// CheckChain comes before the block store is opened. If that has lost the record of its chain, it would
+// become this one's, and overwrite its tail. So this fails if the state is another's. It changes nothing.
+func CheckChain(fs vfs.FS, blocksDir, stateDir string, genesis chain.Hash) error {
+	if blockstore.NamesItsChain(fs, blocksDir) {
+		return nil
+	}
+	return state.CheckChain(fs, stateDir, genesis)
 }
 
 // OpenState opens the state. One that is corrupt is reported and emptied, and

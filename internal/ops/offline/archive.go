@@ -51,6 +51,9 @@ func (d *Data) Export(ctx context.Context, w io.Writer, first, last uint64) (uin
 	if last == 0 {
 		p.Last = r.Head().Height
 	}
+	if p.First > p.Last && r.Status().Snapshot {
+		return 0, 0, errAwaitsState
+	}
 	if p.First > p.Last || p.Last > r.Head().Height {
 		return 0, 0, fmt.Errorf("there are no blocks from %d to %d: the head is block %d", p.First, p.Last, r.Head().Height)
 	}
@@ -137,6 +140,9 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (chain.Ref, error) 
 	return r.Head().Ref(), err
 }
 
+var errAwaitsState = errors.New("this node has no state, and is to fetch one from peers or mend its own, which a tool cannot do; " +
+	"start the node, or import the whole chain into an empty --datadir")
+
 // shortfall says why an import has not reached the file's last block.
 func shortfall(status stages.Status, first uint64, tip *chain.Header) error {
 	switch {
@@ -144,6 +150,8 @@ func shortfall(status stages.Status, first uint64, tip *chain.Header) error {
 		return errors.New(status.Reason)
 	case !tip.Beats(status.Head):
 		return nil
+	case status.Snapshot:
+		return errAwaitsState
 	case first > status.Head.Height+1:
 		return fmt.Errorf("the file starts at block %d, and the head is only block %d: import the blocks between first", first, status.Head.Height)
 	}

@@ -109,10 +109,15 @@ func (d *Data) check(ctx context.Context) (r Report, err error) {
 	r.DamagedState = errors.Is(err, state.ErrCorrupt) || errors.Is(err, proof.ErrUnproved)
 	if r.DamagedState {
 		err = nil
-	} else if d.state.MendedAtOpen() != nil {
+	} else if d.state.MendedAtOpen() != nil || d.stateIsMissing(p) {
 		r.DamagedState, r.mended = true, true
 	}
 	return r, err
+}
+
+// stateIsMissing reports whether the state's directory was gone, and nothing has been built in it since.
+func (d *Data) stateIsMissing(p blockstore.Progress) bool {
+	return d.state.Finding().Absent && max(p.Applied, p.Checked.Height) > 0 && d.state.Head().Height == 0
 }
 
 // nextOfInterest is the first height, from one up to the top, at which something is saved or a run says that it must be.

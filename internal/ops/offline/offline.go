@@ -53,10 +53,13 @@ func Open(o Options) (*Data, error) {
 	if o.Progress == nil {
 		o.Progress = func(string, uint64, uint64) {}
 	}
+	genesis := o.Genesis.Block().Header.Ref()
+	if err := storage.CheckChain(o.FS, o.BlocksDir, o.StateDir, genesis.Hash); err != nil {
+		return nil, err
+	}
 	if o.ReadOnly {
 		o.FS = newOverlay(o.FS, o.BlocksDir, blockstore.TailPath(o.BlocksDir), o.StateDir)
 	}
-	genesis := o.Genesis.Block().Header.Ref()
 	store, err := blockstore.Open(blockstore.Options{FS: o.FS, Dir: o.BlocksDir, Genesis: genesis.Hash, Log: o.Log})
 	if err != nil {
 		return nil, err
@@ -276,7 +279,7 @@ func (d *Data) run(ctx context.Context) (*runner, error) {
 	}
 	r := &runner{}
 	var err error
-	r.Stages, err = stages.New(&r.env, d.store, d.state, slog.New(slog.DiscardHandler), stages.Config{
+	r.Stages, err = stages.New(&r.env, d.store, sparingState{d.state, p.Applied}, slog.New(slog.DiscardHandler), stages.Config{
 		Genesis: d.Genesis, Checkpoint: p.Checkpoint, Slice: p.Kept.Slice, UnfinalHeaders: uint64(d.windowHeaders), WindowHeaders: d.windowHeaders,
 	})
 	if err != nil {

@@ -33,6 +33,9 @@ func newOverlay(disk vfs.FS, paths ...string) *overlay {
 // Lock takes the lock on the disk. Only then do the files appear, as no node can change them.
 func (o *overlay) Lock(name string) (io.Closer, error) {
 	lock, err := o.disk.Lock(name)
+	if errors.Is(err, fs.ErrNotExist) { // a node would have made the directory
+		lock, err = o.MemFS.Lock(name)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -108,13 +108,21 @@ func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger)
 	return store.Commit(&blockstore.Batch{Puts: broken, Discards: retired, Pardons: pardons, Progress: &p})
 }
 
-// leaveRetired takes the state on disk off blocks that are about to be deleted. Found on
+// leaveRetired takes the state on disk off blocks that are about to be deleted. Found on or above
 // them after a crash, it would seem to have outlived a loss.
 func leaveRetired(st storage.State, retired []chain.Ref) error {
-	if !slices.Contains(retired, st.Head()) {
+	head := st.Head()
+	passed := slices.DeleteFunc(slices.Clone(retired), func(block chain.Ref) bool {
+		if block.Height >= head.Height {
+			return block != head
+		}
+		own, _ := st.Ancestor(head, block.Height) // recovery will meet any error again
+		return own != block
+	})
+	if len(passed) == 0 {
 		return nil
 	}
-	lowest := slices.MinFunc(retired, func(a, b chain.Ref) int { return cmp.Compare(a.Height, b.Height) })
+	lowest := slices.MinFunc(passed, func(a, b chain.Ref) int { return cmp.Compare(a.Height, b.Height) })
 	err := st.Unwind(lowest.Height - 1)
 	if err == nil {
 		err = st.Flush()

@@ -214,6 +214,12 @@ func (s *Store) Commit(b *Batch) error {
 // IsNew reports whether there was no store here before it was opened.
 func (s *Store) IsNew() bool { return s.isNew }
 
+// NamesItsChain reports whether a directory has the file by which Open would tell another chain's store.
+func NamesItsChain(files vfs.FS, dir string) bool {
+	_, err := files.Stat(files.PathJoin(dir, identityName))
+	return err == nil
+}
+
 // FoundDamage reports whether the store has met any damage since it was opened.
 func (s *Store) FoundDamage() bool { return s.damaged.Load() > 0 }
 

@@ -235,7 +235,7 @@ func (s *Store) compareTail(t *tail, m manifest, segments []segment, sound place
 	missing := t == nil && (len(m.Pages) > 0 || sound.segment > 0)
 	older := end.segment > 0 && end.before(sound, m) && refOf(t.tip) != refOf(p.Tip) && refOf(t.tip) != p.PriorTip
 	if missing || older {
-		s.log.Warn("a file is missing, unreadable or an older copy, and is being written again", "file", s.tail.join(s.tail.name))
+		s.report(fmt.Errorf("%s is missing, an older copy or %w, and is being written again", s.tail.join(s.tail.name), ErrDamaged))
 	}
 	switch {
 	case t != nil && end.segment == 0:

@@ -1,0 +1,114 @@
+package offline
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/proof"
+)
+
+func removeAll(t *testing.T, fs vfs.FS, dir, suffix string) {
+	names, _ := fs.List(dir)
+	for _, name := range names {
+		if strings.HasSuffix(name, suffix) {
+			must(t, fs.Remove(dir+"/"+name))
+		}
+	}
+}
+
+// withCheckpoint records that the node began at block 10, and so has no way to replay.
+func withCheckpoint(t *testing.T, d *Data) {
+	h, err := d.finalHeader(10)
+	must(t, err)
+	p := d.progress()
+	p.Checkpoint, p.Base = h.Ref(), h.Ref()
+	must(t, d.store.Commit(&blockstore.Batch{Progress: &p}))
+}
+
+func TestCheckFindsALostStateDirectoryAndADamagedTail(t *testing.T) {
+	for name, harm := range map[string]func(*vfs.MemFS){
+		"no state": func(fs *vfs.MemFS) { must(t, fs.RemoveAll("state")) },
+		"no tail":  func(fs *vfs.MemFS) { must(t, fs.Remove("blocks.tail")) },
+		"a flipped tail": func(fs *vfs.MemFS) {
+			data, _ := fs.UnsafeGetFileDataBuffer("blocks.tail")
+			data[5] ^= 1
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, _, _ := synced(t)
+			must(t, d.Close())
+			harm(d.FS.(*vfs.MemFS))
+			o := d.Options
+			for _, o.ReadOnly = range []bool{true, false} {
+				d, err := Open(o)
+				must(t, err)
+				report, err := d.Check(t.Context())
+				if err != nil || report.Sound() {
+					t.Errorf("%+v, %v", report, err)
+				}
+				must(t, errors.Join(d.Repair(report), d.Close()))
+			}
+			wantSound(t, open(t, d.FS))
+		})
+	}
+}
+
+func TestAnImportDoesNotBlameItsFileIfTheNodeAwaitsAState(t *testing.T) {
+	d, _, file := synced(t)
+	withCheckpoint(t, d)
+	d = reopened(t, d, func() { must(t, d.FS.RemoveAll("state")) })
+	if _, err := d.Import(t.Context(), bytes.NewReader(file)); !errors.Is(err, errAwaitsState) {
+		t.Fatal(err)
+	}
+}
+
+func TestAToolKeepsTheRemainsThatANodeCouldCopy(t *testing.T) {
+	d, _, _ := synced(t)
+	withCheckpoint(t, d)
+	d = reopened(t, d, func() { removeAll(t, d.FS, "state", ".undo") })
+	if _, _, err := d.Export(t.Context(), new(bytes.Buffer), 0, 0); !errors.Is(err, errAwaitsState) {
+		t.Error(err)
+	}
+	if reopened(t, d, func() {}).state.Remains() == nil {
+		t.Error("the remains are gone")
+	}
+}
+
+func TestAnImportKeepsAFetchedStateWhoseBlocksAreLost(t *testing.T) {
+	from, _, file := synced(t)
+	view, err := from.state.View(40)
+	must(t, err)
+	defer view.Close()
+	chunk, err := view.Export(proof.Prefix{}, proof.MaxChunkBytes)
+	must(t, err)
+	d := open(t, vfs.NewMem())
+	must(t, d.state.Import(chunk))
+	must(t, d.state.FinishImport(t.Context(), func(func(state.Block, error) bool) {}, view.Block, view.Root, view.Block))
+	d = reopened(t, d, func() { must(t, d.FS.RemoveAll("blocks")) })
+	if _, err := d.Import(t.Context(), bytes.NewReader(file)); !errors.Is(err, errNeedsNode) {
+		t.Error(err)
+	}
+	if at := reopened(t, d, func() {}).state.Head(); at != view.Block {
+		t.Errorf("the state is at %s", at)
+	}
+}
+
+func TestAnotherGenesisChangesNothingWhereTheBlocksAreLost(t *testing.T) {
+	d, head, _ := synced(t)
+	must(t, errors.Join(d.Close(), d.FS.RemoveAll("blocks")))
+	other := d.Options
+	other.Genesis = refchain.NewNetwork(2).Genesis
+	if _, err := Open(other); !errors.Is(err, state.ErrOtherChain) {
+		t.Fatal(err)
+	}
+	if tip := open(t, d.FS).progress().Tip; tip == nil || tip.Ref() != head {
+		t.Errorf("the record of the former head is %v", tip)
+	}
+}
