@@ -339,3 +339,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B743](B743-import-blames-its-file.md) | `db import` called a valid file invalid when the node was waiting for a state | fixed |
 | [B744](B744-tools-delete-the-remains.md) | After a repair, an export or import deleted all that was left of a damaged state | fixed |
 | [B745](B745-lost-blocks-and-a-tool.md) | With `blocks/` lost, an import deleted a sound state, and a wrong genesis spoilt the directory | fixed |
+| [B780](B780-lean-over-far-streams.md) | A node without UDP turned lean on a wide link, and then fell behind for good | fixed |
+| [B781](B781-answers-behind-chunks.md) | On a heavy chain, the one block that a node without UDP lacked took half a minute | fixed |

@@ -249,7 +249,7 @@ func (l *Link) report(now time.Duration) *Report {
 	}
 	if in.history != nil {
 		r.Fragments, r.HasFragments = in.history.limit(), true
-		r.Yield = now-d.tipAt < heldDelay
+		r.Yield = now-d.tipAt < heldDelay && !l.peer.Urgent
 	}
 	r.round()
 	return r

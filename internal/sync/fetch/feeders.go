@@ -11,7 +11,7 @@ import (
 
 const (
 	// A lean node chooses chosenFeeders, nearFeeders of them for their round trip, or siteFeeders
-	// behind a shared link. With those that chose it, it has up to maxFeeders.
+	// behind a shared link or with only TCP. With those that chose it, it has up to maxFeeders.
 	chosenFeeders = 8
 	nearFeeders   = 2
 	siteFeeders   = 5
@@ -43,6 +43,7 @@ type feeders struct {
 	wanted     wire.Wanted
 	toldAt     time.Time // when they were last told of a change in that
 	wantHeader time.Time // when one was last asked for
+	clearAt    time.Time // see linkIsClear
 }
 
 // feeder is what is known about a peer as one of those. It is kept when the peer stops being one.
@@ -159,7 +160,7 @@ func (r *round) chooseFeeders() {
 		if len(from) == 0 {
 			break
 		}
-		forNearness := near < nearFeeders
+		forNearness := near < nearFeeders || (near < siteFeeders && r.hasOnlyTCP())
 		if forNearness {
 			nearest := slices.MinFunc(from, func(a, b *supplier) int { return cmp.Compare(a.peer.RTT, b.peer.RTT) }).peer.RTT
 			from = slices.DeleteFunc(from, func(s *supplier) bool { return s.peer.RTT > nearRadius(nearest) })

@@ -49,6 +49,7 @@ const (
 type leanRequest struct {
 	expected time.Duration
 	failedAt time.Time // zero unless it has been refused, or is overdue
+	alone    bool      // its feeder owed no other answer
 	judged   bool      // its feeder's wait has been adjusted for it
 }
 
@@ -93,7 +94,7 @@ func (r *round) takeInvitations(open []wanted) []wanted {
 		}
 		f := &s.feeder
 		held := slices.DeleteFunc(slices.Clone(open), func(w wanted) bool {
-			return !s.claims(w.Header.Height) || w.age < f.wait-least || s.asked(w.Need) || r.leftToOthers(s, w, order)
+			return !s.claims(w.Header.Height) || w.age < f.wait-least || s.asked(w.Need) || r.leftToOthers(s, w, order) || r.leftToQuicker(s, w)
 		})
 		switch {
 		case len(held) == 0:
@@ -153,6 +154,9 @@ func (r *round) listWanted() (open []wanted) {
 func (r *round) rarestFirst(blocks []wanted) []wanted {
 	// Liars that claim every block would make all seem common.
 	witnesses := slices.DeleteFunc(slices.Clone(r.feeders.list), func(s *supplier) bool { return s.suppliedAt.IsZero() })
+	if r.takesOldestFirst(witnesses) {
+		return blocks
+	}
 	for i := range blocks {
 		w, holders := &blocks[i], 0
 		for _, s := range witnesses {
@@ -184,7 +188,7 @@ func (r *round) askFeeder(s *supplier, blocks []wanted) *request {
 	if len(r.missedSince) <= manyBlocks {
 		most = min(most, tinyBytes)
 	}
-	q := &request{supplier: s, lean: new(leanRequest)}
+	q := &request{supplier: s, lean: &leanRequest{alone: len(s.requests) == 0}}
 	m := &wire.GetPayloads{Insist: true, Compress: true}
 	for _, w := range blocks {
 		bytes := needBytes(w.Need)
@@ -224,7 +228,7 @@ func (r *round) leanLoad() (requests, bytes int) {
 
 func (r *round) leanLinkFull() bool {
 	requests, bytes := r.leanLoad()
-	return requests >= leastOpen && float64(bytes) >= r.leanDownlink()
+	return requests >= leastOpen && float64(bytes) >= r.leanDownlink() && !r.streamsFallShort(bytes)
 }
 
 // leanDownlink is in bytes a second. The estimate alone would sink to what arrives.
@@ -240,6 +244,7 @@ func (r *round) leanDownlink() float64 {
 // reviewLeanRequest opens an overdue request's blocks to other feeders.
 func (f *Fetcher) reviewLeanRequest(q *request, now time.Time) {
 	took, expected := now.Sub(q.sentAt), q.lean.expected
+	f.noteBegun(q, now)
 	if took > 2*expected {
 		f.judgeFeeder(q, true)
 	}
@@ -253,7 +258,7 @@ func (f *Fetcher) reviewLeanRequest(q *request, now time.Time) {
 	// The last pieces of an answer can take seconds to be repaired.
 	stalled := now.Sub(later(q.sentAt, q.supplier.heardAt)) > expected+leanGrace/2
 	// Defence: what a feeder withholds is asked of another.
-	if q.lean.failedAt.IsZero() && (took > limit || stalled) {
+	if q.lean.failedAt.IsZero() && (took > limit || stalled || f.isOutrun(q, now)) {
 		f.release(q)
 		f.counters.Timeouts++
 		f.noteWithheld(q.supplier)

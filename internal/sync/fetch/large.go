@@ -20,8 +20,11 @@ func (r *round) chunksAreCheap() bool {
 // hasLargeBlocks reports that blocks have lately been large and uplinks thin, so that a whole block takes long at
 // each hop. Any region is then late now and then, so only a link that overflows is taken for a site's.
 func (r *round) hasLargeBlocks() bool {
-	told := r.hasOnlyTCP() && r.toldOfLeader() && r.mostNearPeersAreLean() // it sees no losses
-	atSite := r.sharing.overflowed || told || (r.sharedLinkOverflows() && r.behindWithSite())
+	// A stream cannot drop a chunk that is late, so for a late node the relay costs half as much again.
+	if r.hasOnlyTCP() {
+		return false
+	}
+	atSite := r.sharing.overflowed || (r.sharedLinkOverflows() && r.behindWithSite())
 	return r.now.Sub(r.lean.largeAt) < forecastSpan && !atSite
 }
 

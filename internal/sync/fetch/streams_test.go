@@ -113,3 +113,53 @@ func TestANodeWithoutUDPStaysInTheRelayWhileItWorksOffALongOutage(t *testing.T) 
 		t.Error("it is lean")
 	}
 }
+
+// The last large block has long faded from the estimate that other rules use.
+func TestBugANodeWithoutUDPThatIsOnTimeStaysInTheRelayIfSomeBlocksAreLarge(t *testing.T) {
+	w := withoutUDP(t, 100*time.Millisecond, 4*kb, 0.5)
+	for range 3 {
+		w.bytes = 300 * kb
+		w.pass(time.Second)
+		w.bytes = 4 * kb
+		if w.until(15*time.Second, func() bool { return w.lean }) {
+			t.Fatal("it has turned lean")
+		}
+	}
+}
+
+func TestBugThinUplinksDoNotKeepALateNodeWithoutUDPInTheRelay(t *testing.T) {
+	w := withoutUDP(t, time.Second, 400*kb, 2)
+	w.n.copies, w.n.peerUplink = 1.15, 1e6/8
+	w.pass(10 * time.Second)
+	w.relays = false
+	for _, p := range w.peers {
+		refuseAll(p)
+	}
+	if w.pass(10 * time.Second); !w.n.pruned {
+		t.Error("it is in the relay")
+	}
+}
+
+func TestOnlyTheStreamThatOwesTheNextBlockIsUrgent(t *testing.T) {
+	w := withoutUDP(t, time.Second, 32*kb, 2)
+	urgent := func() (count int) {
+		for _, p := range w.n.peers {
+			if p.Urgent {
+				count++
+			}
+		}
+		return count
+	}
+	w.pass(3 * time.Second)
+	w.relays = false
+	for _, p := range w.peers {
+		withhold(p)
+	}
+	if w.pass(time.Second); urgent() != 1 {
+		t.Errorf("%d peers are urgent while one is asked", urgent())
+	}
+	w.n.host.Call(func() { w.n.stages.OfferBlock(w.blocks[len(w.blocks)-1]) })
+	if w.run(time.Second); urgent() != 0 {
+		t.Errorf("%d peers are urgent at the tip", urgent())
+	}
+}

@@ -1,0 +1,28 @@
+package steady_test
+
+import (
+	"testing"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/lab/scenario"
+)
+
+// Each takes about 10 s of one core.
+func TestBugNodesWithoutUDPStayAtTheTipOfAHeavyChain(t *testing.T) {
+	testmark.Long(t)
+	for _, name := range []string{"far-streams", "far-streams-large", "far-streams-runs", "no-udp-heavy"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			staysAtTheTip(t, thin(t, name))
+		})
+	}
+}
+
+func thin(t *testing.T, name string) *scenario.Plan {
+	t.Helper()
+	s, err := scenario.Load("../../scenarios/thin/" + name + ".yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s.Plan(1)
+}
