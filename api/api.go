@@ -39,6 +39,9 @@ type Status struct {
 	// Isolated says that the node knows of other nodes, but that no peer has told it
 	// its tip. So the chain may have gone beyond Best.
 	Isolated bool `json:"isolated,omitzero"`
+	// Settling says that the node is isolated, or has had nothing from any peer for 10 s, or
+	// that either was so in the last 5 s. So the peers that it has heard may not be all.
+	Settling bool `json:"settling,omitzero"`
 	// Gaps is the heights up to the head whose blocks were skipped or damaged, and
 	// have yet to be fetched.
 	Gaps      []Span     `json:"gaps,omitempty"`

@@ -57,6 +57,8 @@ A second reviewer read those repairs, and fixed two faults. Both tests use the s
 - A signer that took over built at once on the word of its node's first peer, though a second was about to show the tip. Unless the node's head is the journal's last block, or the node has no peers, `Open` now
   gives it 5 s and then judges it again (`TestANewSignerDoesNotTakeTheWordOfTheFirstPeer`). That is the cost: a failover takes 5 s longer, as does a first start, or any with `NoJournal`.
 
+The 10 s and the 5 s were both skipped in cases that needed them. One rule has replaced the first and widened the second: see [B721](B721-first-peers-word.md) and [B722](B722-signing-on-an-isolated-node.md).
+
 Two limits cannot be removed.
 
 - **Blocks that no peer shows.** Take a chain that stopped at block 9, and one whose block 10 is held only by nodes that have not been heard yet. A signer with a new journal sees the same in both, for as long as

@@ -1,50 +1,54 @@
 package node
 
 import (
-	"errors"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
+	"time"
 
-	"github.com/tessel-network/tessel/api"
-	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// The files are copied onto themselves, which leaves the node without proof of its former head.
-func TestAStaleStartThatHasLostAFileWaitsForAPeerOnlyIfItKnowsOfOne(t *testing.T) {
-	gone := run(t, outsideConfig(t))
-	withBootstrap, alone := outsideConfig(t, gone), outsideConfig(t)
-	gone.Close()
-	restartDamaged := func(cfg Config) *Node {
-		n := run(t, cfg)
-		chain := newOutsideChain(t, n)
-		chain.growTo(5)
-		n.Close()
-		blocks := filepath.Join(cfg.DataDir, BlocksDir)
-		err := os.Remove(filepath.Join(blocks, "MANIFEST"))
-		for _, path := range blockstore.StampPaths(blocks) {
-			data, readErr := os.ReadFile(path)
-			err = errors.Join(err, readErr, os.WriteFile(path, data, 0o600))
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		n = run(t, cfg)
-		await(t, "the wait for a new block", func() bool { return strings.Contains(n.Status().Reason, "record of its former head") })
-		chain.source = n
-		chain.submitUpTo(6)
-		return n
+func TestANodeIsSettlingFromItsStartUntilWellAfterItsFirstPeer(t *testing.T) {
+	peer := run(t, config(vfs.NewMem()))
+	if peer.Status().Settling {
+		t.Error("the first node of a network waits for others")
 	}
-	n := restartDamaged(alone)
-	await(t, "the node that knows nobody", func() bool { return n.Status().State == api.Live })
+	cfg := config(vfs.NewMem())
+	cfg.Pinned = peer.Addresses()[:1]
+	began := time.Now()
+	n := run(t, cfg)
+	await(t, "a peer", func() bool { return !n.Status().Isolated })
+	if !n.Status().Settling && time.Since(began) < settleTime {
+		t.Error("it goes by its first peer")
+	}
+}
 
-	n = restartDamaged(withBootstrap)
-	await(t, "a verdict", func() bool {
-		s := n.Status()
-		if s.State == api.Live {
-			t.Fatal("it is live, and has heard no peer")
+func TestEveryBreakInHearingIsFollowedByAWait(t *testing.T) {
+	// Each letter is a second: a node that is alone, isolated, hearing, in silence, or frozen.
+	for name, c := range map[string]struct{ events, settling string }{
+		"a start":                    {"iihhhhhhh", "########."},
+		"a start between two notes":  {"hhhhhhhh", "######.."},
+		"a first node":               {"aaaaaaaaaaaahh", ".............."},
+		"the last peer's return":     {"ahihhhhhh", "..######."},
+		"a quiet chain":              {"ahsssssssssh", "............"},
+		"a cut that ends no peering": {"ahsssssssssssshhhhhhh", "............########."},
+		"a frozen process":           {"ahfffffffffffhhhhhhh", ".............######."},
+	} {
+		var h hearing
+		var wireIn uint64
+		var got string
+		now := time.Unix(1e9, 0)
+		for _, event := range c.events {
+			now = now.Add(time.Second)
+			if event == 'h' {
+				wireIn++
+			}
+			if event != 'f' {
+				h.note(now, event == 'a', event == 'i', wireIn)
+			}
+			got += map[bool]string{true: "#", false: "."}[h.settling(now)]
 		}
-		return strings.Contains(s.Reason, "listening to its peers")
-	})
+		if got != c.settling {
+			t.Errorf("%s: settling in %s, and not %s", name, got, c.settling)
+		}
+	}
 }

@@ -49,6 +49,7 @@ type Node struct {
 	live     atomic.Bool // whether the node was live when its head last moved
 	feed     *feed.Feed  // nil if core is nil
 	server   *rpc.Server // touched only within network.Call; nil until it serves
+	hearing  hearing     // touched only within network.Call
 	ports    ports
 	listened []string // the node's multiaddrs, except one from port mapping
 

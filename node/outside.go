@@ -112,6 +112,7 @@ func (n *Node) startMonitor() (err error) {
 	if err != nil {
 		return err
 	}
+	n.watchHearing()
 	ctx, cancel := context.WithCancel(n.ctx)
 	var running sync.WaitGroup
 	running.Go(func() { n.monitor.Run(ctx) })
@@ -127,7 +128,7 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 		c := n.core
 		s.Chain = c.Stages.Status()
 		s.Peers = c.Peers.Status()
-		s.Isolated = n.isolated()
+		s.Isolated, s.Settling = n.standing()
 		s.Fetch = c.Fetcher.Status()
 		s.Serve = c.Server.Counters()
 		if r, ok := c.Propagation.(interface{ Status() relay.Status }); ok {

@@ -14,21 +14,14 @@ import (
 // Status says what the node is doing.
 func (n *Node) Status() api.Status {
 	// First, so that the rest includes whatever a peer has told.
-	isolated := true
+	isolated, settling := true, true
 	_ = n.call(func() error {
-		isolated = n.isolated()
+		isolated, settling = n.standing()
 		return nil
 	})
 	status := monitor.StatusOf(n.core.Stages.View().Status(), n.PeerCounts(), n.Addresses())
-	status.Isolated = isolated
+	status.Isolated, status.Settling = isolated, settling
 	return status
-}
-
-// isolated is api.Status.Isolated. It is called within a turn.
-func (n *Node) isolated() bool {
-	c := n.core.Peers.Counters()
-	known := len(n.cfg.Bootstrap) + len(n.cfg.Pinned) + c.NewAddresses + c.TriedAddresses + c.Inbound + c.Outbound
-	return known > 0 && !n.core.Fetcher.HasHeardTip()
 }
 
 // Report is Status with the progress of sync, the peers and a diagnosis.

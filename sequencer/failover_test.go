@@ -85,18 +85,21 @@ func TestANodeThatComesBackIsHandedNothingUntilItHasHeardAPeer(t *testing.T) {
 	})
 }
 
-func TestANodeThatStaysWithoutPeersDelaysOneBlockOnly(t *testing.T) {
+func TestANodeThatStaysWithoutPeersDelaysNoBlockIfThatIsAllowed(t *testing.T) {
 	withRig(t, false, func(r *rig) {
+		r.cfg.AllowIsolated = true
 		node, _ := r.withMoodyNode()
 		r.failOver(node)
-		node.report = func(s *api.Status) { s.Isolated = true }
+		node.report = func(s *api.Status) { s.Isolated, s.Settling = true, true }
+		began := time.Now()
 		_, err := r.sealEmpty()
 		r.check(err)
-		began := time.Now()
+		r.check(r.Close())
+		r.open()
 		_, err = r.sealEmpty()
 		r.check(err)
 		if waited := time.Since(began); waited > 0 {
-			r.Error("the next block waited", waited)
+			r.Error("it waited", waited)
 		}
 	})
 }
@@ -180,7 +183,7 @@ func TestTheWaitForAPeerIsBoundedThoughEachCallEndsSooner(t *testing.T) {
 	withRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		r.failOver(node)
-		node.report = func(s *api.Status) { s.Isolated = true }
+		node.comeBack(10*time.Second, api.TipOf(r.node.blocks[1].Header))
 		for range 10 {
 			ctx, cancel := context.WithTimeout(r.Context(), 2*time.Second)
 			_, err := r.Extend(ctx)

@@ -16,23 +16,26 @@ import (
 // ErrNodeBehind means that the node does not have the tip of the chain, or cannot tell, so
 // that a block built now might be a rival. From Open, it is worth trying again later. From
 // Seal or Extend it is too, unless another signer has taken over: then Close, and Open again.
+// A node whose peers are gone for good needs Config.AllowIsolated.
 var ErrNodeBehind = errors.New("the sequencer's node has not caught up")
 
 const (
-	// patience is how long Open waits for a node that has just started to find a peer
-	// and apply the last few blocks. It asks once in pollPeriod.
+	// patience is how long a call waits for a node to find a peer, and Open for it
+	// to apply the last few blocks too. It asks once in pollPeriod.
 	patience   = 10 * time.Second
 	pollPeriod = 20 * time.Millisecond
-	// settleTime is how long a signer that takes over lets its node hear other peers than the
-	// first, which may be behind. No wait can exclude an honest peer that is slower still.
+	// settleTime is how long a node is api.Status.Settling after it has found a peer. A signer that
+	// takes over listens for as long on any node, as the last one's blocks may be on their way.
 	settleTime = 5 * time.Second
 	// maxUnconfirmed bounds the blocks that are signed, and held in memory, while the node is down.
 	maxUnconfirmed = 64
 )
 
 var (
-	errRuledOut = errors.New("finality has ruled out the sequencer's head; open it again, to carry on from the node's")
-	errRefused  = errors.New("the node has refused it")
+	errRuledOut  = errors.New("finality has ruled out the sequencer's head; open it again, to carry on from the node's")
+	errNoContact = fmt.Errorf("%w: it has not been hearing peers for the last %s, so another signer may have gone on; if it has none to hear, open with AllowIsolated",
+		ErrNodeBehind, settleTime)
+	errRefused = errors.New("the node has refused it")
 )
 
 // handOverJournal waits until the node is fit to be built on. It returns the node's status then,
@@ -45,7 +48,7 @@ func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []entry, e
 	status, path, err := s.awaitNode(ctx, last)
 	takesOver := len(path) == 0 && (last == nil || last.Ref() != status.Head)
 	if err == nil && takesOver && status.Peers != (api.PeerCounts{}) && !s.cfg.AllowRivals {
-		if err = pause(ctx, settleTime); err == nil {
+		if err = pause(ctx, settleTime-time.Since(s.heardAt)); err == nil {
 			status, path, err = s.awaitNode(ctx, last)
 		}
 	}
@@ -68,15 +71,21 @@ func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []entry, e
 
 // awaitNode is planStart, tried for a few seconds.
 func (s *Sequencer) awaitNode(ctx context.Context, last *chain.Header) (api.Status, []entry, error) {
-	for deadline := time.Now().Add(patience); ; {
+	for began := time.Now(); ; {
 		var unadopted []entry
 		status, err := s.cfg.Node.Status(ctx)
+		if err != nil || status.Isolated {
+			s.heardAt = time.Time{}
+		}
+		if err == nil && !status.Isolated && s.heardAt.IsZero() {
+			s.heardAt = time.Now()
+		}
 		if err == nil {
 			unadopted, err = s.planStart(ctx, status, last)
 		} else if errors.Is(err, api.ErrNotLive) { // it is still starting
 			err = fmt.Errorf("%w: %w", ErrNodeBehind, err)
 		}
-		if !errors.Is(err, ErrNodeBehind) || time.Now().After(deadline) {
+		if !errors.Is(err, ErrNodeBehind) || waitedEnough(began, status) {
 			return status, unadopted, err
 		}
 		if ended := pause(ctx, pollPeriod); ended != nil {
@@ -85,10 +94,24 @@ func (s *Sequencer) awaitNode(ctx context.Context, last *chain.Header) (api.Stat
 	}
 }
 
+// waitedEnough ends a wait for the node. One that has found a peer in time is let settle.
+func waitedEnough(began time.Time, status api.Status) bool {
+	if status.Settling && !status.Isolated {
+		return time.Since(began) > patience+settleTime
+	}
+	return time.Since(began) > patience
+}
+
+// lacksContact reports whether the node may have missed another signer's blocks. Nothing is signed
+// on it or handed to it then, whatever the journal holds and whatever earlier calls have seen.
+func (s *Sequencer) lacksContact(status api.Status) bool {
+	return (status.Isolated || status.Settling) && !s.cfg.AllowIsolated && !s.cfg.AllowRivals
+}
+
 // planStart chooses between the node's head and the last block that was signed, which may be nil.
 func (s *Sequencer) planStart(ctx context.Context, status api.Status, last *chain.Header) (unadopted []entry, _ error) {
-	if status.Isolated && !s.cfg.AllowRivals {
-		return nil, fmt.Errorf("%w: no peer has told it where the chain is", ErrNodeBehind)
+	if s.lacksContact(status) {
+		return nil, errNoContact
 	}
 	tip, err := s.cfg.Node.Header(ctx, api.AtHeight(status.Head.Height))
 	if errors.Is(err, api.ErrUnknown) || (err == nil && tip.Ref() != status.Head) {
@@ -137,6 +160,8 @@ func (s *Sequencer) judge(status api.Status, head *chain.Header, confirmed api.T
 		return fmt.Errorf("%w: block %s is final, and the sequencer would build on block %s", ErrNodeBehind, final, head.Ref())
 	case status.Best.Weight > 0 && status.Best.Beats(confirmed) && !s.cfg.AllowRivals && !slices.Contains(s.own, status.Best.Ref()):
 		return fmt.Errorf("%w: it knows of block %s, which beats the sequencer's block %s", ErrNodeBehind, status.Best.Ref(), confirmed.Ref())
+	case s.lacksContact(status):
+		return errNoContact
 	}
 	return nil
 }
@@ -174,36 +199,22 @@ func (s *Sequencer) checkNode(ctx context.Context) error {
 	return err
 }
 
+// askNode gets the node's status and sets refusal by it. It waits a while for a node that lacks contact.
 func (s *Sequencer) askNode(ctx context.Context) (api.Status, error) {
-	status, err := s.cfg.Node.Status(ctx)
-	// A node that has been down cannot know whether another signer has taken over, until it
-	// has heard a peer. The wait is bounded, or one whose peers have left would stop the chain.
-	wasDown := !s.cfg.AllowRivals && (s.unanswered || len(s.unconfirmed) > 0)
-	if err != nil {
-		s.isolatedFor = 0 // it may have been restarted by the time that it answers
-	}
-	for err == nil && wasDown && status.Isolated && s.isolatedFor < patience {
-		began := time.Now()
-		if err = pause(ctx, pollPeriod); err == nil {
-			status, err = s.cfg.Node.Status(ctx)
+	for began := time.Now(); ; {
+		status, err := s.cfg.Node.Status(ctx)
+		if err != nil {
+			return status, err
 		}
-		if err == nil { // a node that hangs hears no peer meanwhile, even if it answers in the end
-			s.isolatedFor += min(time.Since(began), patience/10)
+		s.nodeFinal = status.Finalized.Height
+		for len(s.own) > 0 && s.own[0].Height < s.nodeFinal {
+			s.own = s.own[1:]
+		}
+		s.refusal = s.judge(status, s.head, s.confirmed)
+		if s.refusal != errNoContact || waitedEnough(began, status) || pause(ctx, pollPeriod) != nil {
+			return status, nil
 		}
 	}
-	if ctx.Err() == nil { // otherwise the next call goes on with the same wait
-		s.isolatedFor = 0
-	}
-	s.unanswered = err != nil
-	if err != nil {
-		return status, err
-	}
-	s.nodeFinal = status.Finalized.Height
-	for len(s.own) > 0 && s.own[0].Height < s.nodeFinal {
-		s.own = s.own[1:]
-	}
-	s.refusal = s.judge(status, s.head, s.confirmed)
-	return status, nil
 }
 
 func pause(ctx context.Context, d time.Duration) error {

@@ -13,7 +13,9 @@
 //     until the node reports it as finalized.
 //   - Before each block, the node is handed again whatever it lacks.
 //   - Nothing is signed while the node knows of a header or a certificate beyond what
-//     this sequencer has handed over. Open also waits until the node has heard from a peer.
+//     this sequencer has handed over.
+//   - Nothing is signed or handed over while the node knows of other nodes, and has not been
+//     hearing one for the last 5 s. A call waits up to 15 s for that, and then fails.
 //
 // # Streaming
 //
@@ -78,6 +80,12 @@ type Config struct {
 	// risks. Turn it on only for a chain that you can throw away. See
 	// journal/B02-sequencer-signs-rivals.md.
 	NoJournal bool
+	// AllowIsolated signs though the node hears no peer. It is for the first node of a new chain,
+	// which its only peer could otherwise stop by leaving, and for a node whose peers are all gone.
+	// There is no gain to measure. It is off because such a node cannot know of another signer's
+	// blocks, which this one's may then replace. Turn it on only while no other signer can have
+	// run. See journal/B722-signing-on-an-isolated-node.md.
+	AllowIsolated bool
 	// AllowRivals builds on the node's head even if the node is isolated, or knows of a better
 	// header. It is for development, and for a chain whose last blocks are lost for good, or
 	// are in the journal but invalid: Open leaves behind those that the node refuses.
@@ -119,11 +127,10 @@ type Sequencer struct {
 	unconfirmed []*seal.Sealed
 	// The journal forgets up to the lower of what the caller and the node have called final.
 	callerFinal, nodeFinal uint64
-	unanswered             bool  // the node did not give its status when it was last asked
 	refusal                error // why the node was unfit to build on when it last answered
 	failed                 error // of the journal, after which nothing is signed
-	// isolatedFor is how long the node has been waited for to hear a peer, since it came back.
-	isolatedFor time.Duration
+	// heardAt is since when Open has seen that the node is not isolated.
+	heardAt time.Time
 }
 
 // Open carries on from the last block in the journal, and hands the node the blocks that it

@@ -70,7 +70,8 @@ func (n *network) startSequencer(ctx context.Context, genesis *core.Genesis, por
 
 	r := &rollup{node: client.New(n.own.SubmitURL()), watcher: seal.Watcher{Network: n.genesis.Network(), Key: finalKey}}
 	n.rollup = r
-	r.sequencer, err = sequencer.Open(ctx, sequencer.Config{Genesis: n.genesis, Key: blockKey, Node: r.node, Journal: filepath.Join(n.dir, "journal")})
+	// The key was made just now, so there is no other signer that the node could fail to hear of.
+	r.sequencer, err = sequencer.Open(ctx, sequencer.Config{Genesis: n.genesis, Key: blockKey, Node: r.node, Journal: filepath.Join(n.dir, "journal"), AllowIsolated: true})
 	if err != nil {
 		return err
 	}

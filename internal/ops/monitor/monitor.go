@@ -36,6 +36,7 @@ type Sample struct {
 	Chain     stages.Status
 	Peers     peerset.Status
 	Isolated  bool // see api.Status
+	Settling  bool // see api.Status
 	Fetch     fetch.Status
 	Serve     serve.Counters
 	Relay     relay.Status

@@ -66,7 +66,7 @@ func (m *Monitor) report(private bool) api.Report {
 		Banned:         len(s.Peers.Bans),
 		Reorgs:         m.timeline.recentReorgs(),
 	}
-	r.Isolated = s.Isolated
+	r.Isolated, r.Settling = s.Isolated, s.Settling
 	r.Stages, r.EtaMs = m.progress.stages(s)
 
 	ago := func(seconds int) second { return m.seconds[max(0, len(m.seconds)-1-seconds)] }
