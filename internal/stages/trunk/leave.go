@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/applier"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/state"
 )
@@ -52,8 +53,10 @@ func (k *Keeper) validate(p *pursuit) {
 	p.validating, p.cancel = true, cancel
 	at := k.head.Applied().Ref()
 	var invalid *chain.Header
+	var removed []view.Line
 	var err, flushErr error
 	k.loop.DoState(machine.Cost{ReadBytes: int(p.tip.Height-p.fork.Height) * blocktree.UsualBlockBytes}, func() {
+		removed = view.LinesOf(k.state, at, p.fork.Height+1)
 		if err = k.switchTo(ctx, p, at); err == nil {
 			flushErr = k.state.Flush() // the saved blocks alone would not lead a restart here at once
 		} else if block, why := applier.Verdict(err); why != nil {
@@ -73,6 +76,7 @@ func (k *Keeper) validate(p *pursuit) {
 		}
 		k.loop.Log.Info("reorg", "removed", at.Height-p.fork.Height, "from", at, "to", p.tip.Ref())
 		k.headers.NoteUnread(k.head.Final().Height+1, p.tip.Height)
+		k.view.NoteLeft(removed)
 		k.leave()
 		k.loop.Succeeded(flushErr)
 	})

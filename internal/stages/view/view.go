@@ -172,6 +172,11 @@ func (v *View) header(p *Picture, at Selector) (*chain.Header, error) {
 	if height == 0 {
 		return v.genesis.Header, nil
 	}
+	if at.Hash != nil && height > p.Finalized.Height {
+		if h := v.readLeft(p, chain.Ref{Height: height, Hash: *at.Hash}); h != nil {
+			return h, nil
+		}
+	}
 	var line []blockstore.Entry
 	switch run, linked := storage.RunAt(p.Final, height); {
 	case p.inTrunk(height):

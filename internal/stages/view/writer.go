@@ -1,7 +1,6 @@
 package view
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -19,6 +18,7 @@ type Picture struct {
 	Kept     blockstore.Retention
 
 	left       []*chain.Header // blocks that were on the head's chain, oldest departure first
+	leftOnDisk []Line          // those that did not fit in left, or had left memory before they left the chain
 	superseded chan struct{}   // closed once there is a later one; nil if readers never wait
 }
 
@@ -40,6 +40,7 @@ type Config struct {
 type Writer struct {
 	view   *View
 	frozen *Picture
+	noted  []Line // by NoteLeft, since the last picture
 }
 
 // NewWriter makes a View, which must not be used before the first Publish.
@@ -63,7 +64,8 @@ func (w *Writer) Publish(p *Picture) {
 	}
 	before := w.Latest()
 	if before != nil {
-		p.left = p.leftSince(before)
+		p.left, p.leftOnDisk = p.leftSince(before, w.noted)
+		w.noted = nil
 	}
 	if w.view.timeout != nil {
 		p.superseded = make(chan struct{})
@@ -103,21 +105,4 @@ func (w *Writer) TakeDamage() error {
 		return *err
 	}
 	return nil
-}
-
-// maxLeft bounds the removed blocks that clients can still ask for. It is
-// several reorgs as deep as the usual finality lag, in about 2 MB.
-const maxLeft = 4096
-
-// leftSince returns the blocks that reorgs had removed by an earlier picture, and those removed since.
-func (p *Picture) leftSince(before *Picture) []*chain.Header {
-	left := slices.Clip(before.left) // readers share it
-	for _, h := range slices.Backward(before.Recent) {
-		now := p.recentAt(Selector{Height: &h.Height})
-		if h.Height <= p.Finalized.Height || p.inTrunk(h.Height) || (now != nil && now.Hash() == h.Hash()) {
-			break
-		}
-		left = append(left, h)
-	}
-	return left[max(0, len(left)-maxLeft):]
 }
