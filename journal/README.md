@@ -332,6 +332,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B721](B721-first-peers-word.md) | A signer that was opened again on its journal took its node's first peer's word, and replaced a standby's blocks | fixed |
 | [B722](B722-signing-on-an-isolated-node.md) | A running sequencer signed on an isolated node, and replaced a standby's blocks | fixed |
 | [B723](B723-removed-blocks-beyond-a-bound.md) | Only the last 4,096 removed blocks were served by hash | fixed |
+| [B724](B724-held-block-above-a-gap.md) | A final block that the node held above a gap was rejected when it was submitted again | fixed |
 | [B650](B650-flood-that-did-not-arrive.md) | The test of a flood of vandals failed now and then, as too little of the flood had been read | fixed |
 | [B690](B690-checks-that-forbade-the-wait.md) | Two checks forbade the wait that a damaged node must make | fixed |
 | [B760](B760-moves-fill-a-full-downlink.md) | Each change of parent brought copies of a backlog, which kept a full downlink full | fixed |

@@ -58,17 +58,24 @@ func (n *Node) awaitSaved(ctx context.Context, h *chain.Header) error {
 
 // checkFinal fails unless a block is on the final chain, and is saved or has been pruned.
 func (n *Node) checkFinal(block chain.Ref) error {
-	final, err := reading(n, func(view *stages.View) (*chain.Header, error) {
+	final, err := reading(n, func(view *stages.View) (chain.Ref, error) {
+		if ahead, saved := view.SavedAhead(block.Height); saved {
+			return ahead, nil
+		}
 		at := stages.Selector{Height: &block.Height}
 		if _, err := view.Block(at); err != nil && !errors.Is(err, stages.ErrPruned) {
-			return nil, err
+			return chain.Ref{}, err
 		}
-		return view.Header(at)
+		h, err := view.Header(at)
+		if err != nil {
+			return chain.Ref{}, err
+		}
+		return h.Ref(), nil
 	})
 	if err != nil {
 		return fmt.Errorf("block %s was not taken: its height is final, and the node cannot read the block there: %v", block, err)
 	}
-	if final.Ref() != block {
+	if final != block {
 		return fmt.Errorf("block %s is %w", block, stages.ErrRuledOut)
 	}
 	return nil

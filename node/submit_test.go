@@ -116,6 +116,33 @@ func TestABlockThatFinalityRulesOutIsAnErrorAndAHeldOneIsNot(t *testing.T) {
 	}
 }
 
+func TestAHeldFinalBlockAboveAGapCanBeSubmittedAgainAfterARestart(t *testing.T) {
+	cfg := config(vfs.NewMem())
+	n := run(t, cfg)
+	var blocks []*seal.Sealed
+	for tip := n.head(); len(blocks) < 5; tip = blocks[len(blocks)-1].Header {
+		blocks = append(blocks, sealChild(t, tip, 1))
+	}
+	submitAboveTheGap := func() {
+		t.Helper()
+		for _, b := range blocks[1:] {
+			if err := b.SubmitTo(t.Context(), n); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	submitAboveTheGap()
+	if err := n.SubmitCertificate(t.Context(), certificateOf(blocks[4].Header)); err != nil {
+		t.Fatal(err)
+	}
+	n.Close()
+	n = run(t, cfg)
+	submitAboveTheGap()
+	if err := sealChild(t, blocks[2].Header, 9).SubmitTo(t.Context(), n); !errors.Is(err, stages.ErrRuledOut) {
+		t.Error("a rival got", err)
+	}
+}
+
 func TestANodeIsIsolatedUntilAPeerHasToldItTheTip(t *testing.T) {
 	peer := run(t, config(vfs.NewMem()))
 	tip := extend(t, peer)

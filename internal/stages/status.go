@@ -18,6 +18,7 @@ func (s *Stages) publish() {
 		HasState: s.head.HasState() && !s.head.Hidden(),
 		Recent:   s.head.Recent(),
 		Final:    storage.LinkedRuns(durable),
+		Unlinked: durable.Final[1:],
 		Start:    s.history.Start(),
 		Kept:     s.history.Kept(),
 	}

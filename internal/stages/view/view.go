@@ -230,6 +230,22 @@ func (v *View) Block(at Selector) (*chain.Block, error) {
 	}
 }
 
+// SavedAhead names the final block at a height above the finalized one, if all of it is saved.
+// It has not been applied, so it is not served.
+func (v *View) SavedAhead(height uint64) (block chain.Ref, saved bool) {
+	p := v.latest.Load()
+	run, final := storage.RunAt(slices.Concat(p.Final, p.Unlinked), height)
+	if !final || height <= p.Finalized.Height {
+		return chain.Ref{}, false
+	}
+	h, err := storage.ReadFinalHeader(v.store, v.genesis.Header, run, height)
+	if err != nil {
+		return chain.Ref{}, false
+	}
+	_, err = storage.ReadBlock(v.store, h, blockstore.Payload)
+	return h.Ref(), err == nil
+}
+
 // ifValid refuses a block up to the base that breaks a rule. It may have filled a gap, and so never been applied.
 func (v *View) ifValid(p *Picture, b *chain.Block) (*chain.Block, error) {
 	err := v.checkHeader(p, b.Header)

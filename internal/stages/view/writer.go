@@ -14,6 +14,7 @@ type Picture struct {
 	HasState bool            // at Head
 	Recent   []*chain.Header // from the tree's root to Head; see blocktree.Head.HasTrunk
 	Final    []blockstore.Run
+	Unlinked []blockstore.Run // the final runs above a gap
 	Start    uint64
 	Kept     blockstore.Retention
 
