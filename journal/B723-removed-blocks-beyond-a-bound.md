@@ -8,7 +8,7 @@ After a reorg of 4,200 blocks, `tessel_getBlock` refused the newest 104, which a
 
 ## Cause
 
-Removed blocks were known only by their headers in memory, of which 4,096 are kept. A reorg that forked below the headers in memory, after a long stall of finality, noted none.
+Removed blocks were known only by their headers in memory, of which 4,096 are kept. A reorg that forked below the headers in memory, after a long stall of finality, noted no others.
 
 ## Fix
 
