@@ -328,7 +328,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B670](B670-only-the-stamps-are-left.md) | A node that had lost all but its stamp files answered at block 0 | fixed |
 | [B610](B610-failed-first-starts.md) | After starts that fail on a full disk, a new node takes its sound disk for damaged | fixed |
 | [B640](B640-reply-that-can-never-fit.md) | With little memory a block of many small writes is never served, and asking for it closes slow subscribers | fixed |
-| [B640](B640-reply-that-can-never-fit.md) | With little memory a block of many small writes is never served, and asking for it closes slow subscribers | **open** |
 | [B721](B721-first-peers-word.md) | A signer that was opened again on its journal took its node's first peer's word, and replaced a standby's blocks | fixed |
 | [B722](B722-signing-on-an-isolated-node.md) | A running sequencer signed on an isolated node, and replaced a standby's blocks | fixed |
 | [B723](B723-removed-blocks-beyond-a-bound.md) | Only the last 4,096 removed blocks were served by hash | fixed |
