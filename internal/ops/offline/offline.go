@@ -218,8 +218,9 @@ func (d *Data) accepted(p blockstore.Progress, height uint64) (accepted, weight 
 	const unsure = blockstore.Damaged | blockstore.TipLost | blockstore.Unproven
 	heightIsLost := p.Doubt.Has(blockstore.Lowered) && p.Accepted == 0
 	tipIsRetired := p.Doubt.Has(blockstore.Contested) && p.Tip == nil
+	lacksWay, err := storage.LacksWayToTip(d.store, d.state.Head().Height)
 	if p.Doubt.Has(unsure) || heightIsLost || tipIsRetired || len(p.LostStates) > 0 || d.state.Finding().Damaged ||
-		storage.LacksWayToTip(d.store, d.state.Head().Height) || d.store.FoundDamage() {
+		lacksWay || err != nil || d.store.FoundDamage() {
 		return height, 0
 	}
 	if p.Tip != nil && (p.Accepted == 0 || p.AcceptedWeight > 0) {

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -110,5 +112,33 @@ func TestAnotherGenesisChangesNothingWhereTheBlocksAreLost(t *testing.T) {
 	}
 	if tip := open(t, d.FS).progress().Tip; tip == nil || tip.Ref() != head {
 		t.Errorf("the record of the former head is %v", tip)
+	}
+}
+
+func TestAFileThatAStartCannotOpenIsNoLoss(t *testing.T) {
+	for _, suffix := range []string{"checkpoint.spare", ".log", ".page"} {
+		for nth := range 4 {
+			d, _, _ := synced(t)
+			must(t, d.Close())
+			o, opened := d.Options, 0
+			o.FS = errorfs.Wrap(d.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, suffix) {
+					if opened++; opened > nth {
+						return syscall.EMFILE
+					}
+				}
+				return nil
+			}))
+			if failing, err := Open(o); err == nil {
+				if failing.state.FoundDamage() {
+					t.Errorf("damage was reported when %s could be opened only %d times", suffix, nth)
+				}
+				_, _ = failing.run(t.Context())
+				_ = failing.Close()
+			}
+			if d = open(t, d.FS); d.progress().Doubt.Has(blockstore.Damaged) || d.state.Finding().Damaged {
+				t.Errorf("a loss was saved when %s could be opened only %d times", suffix, nth)
+			}
+		}
 	}
 }

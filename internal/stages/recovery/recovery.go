@@ -84,7 +84,11 @@ func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tr
 func SaveFinding(store storage.Store, st storage.State) error {
 	found, p := st.Finding(), store.Progress()
 	storeIsLost := store.IsNew() && len(found.Reached) > 0
-	if found.Damaged || storeIsLost || storage.LacksWayToTip(store, st.Head().Height) {
+	lacksWay, err := storage.LacksWayToTip(store, st.Head().Height)
+	if err != nil {
+		return err
+	}
+	if found.Damaged || storeIsLost || lacksWay {
 		p.Doubt |= blockstore.Damaged
 	} else if !found.Noted {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,6 +35,9 @@ func MendCheckpoint(fs vfs.FS, dir string, found func(damaged bool) error) (dama
 	}
 	if from.err != nil || (to.err == nil && to.pages == from.pages) {
 		return nil, nil
+	}
+	if to.err != nil && !errors.Is(to.err, ErrCorrupt) && !errors.Is(to.err, syscall.EIO) {
+		return nil, to.err // a lack of permission or of memory says nothing about the file
 	}
 	if to.err == nil {
 		from, to = bestFirst(fs, dir, from, to)
