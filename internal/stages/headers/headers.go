@@ -102,10 +102,10 @@ func (s *Stage) IsNew(h *chain.Header) bool {
 // make progress always may, so a flood of others cannot stall the node.
 func (s *Stage) roomFor(headers []*chain.Header) bool {
 	crowd, room := s.window.Crowd(), s.window.Headers()
-	if len(headers) > 1 && !s.Crowded() {
+	if crowd < room && len(s.tree.Bottoms()) < maxFragments {
 		return true
 	}
-	if crowd < room && len(s.tree.Bottoms()) < maxFragments {
+	if !s.Crowded() && (len(headers) > 1 || s.isNextInGap(headers[0])) {
 		return true
 	}
 	// The tip is expected above the highest certificate or, while finality stalls, near the head.
@@ -119,7 +119,19 @@ func (s *Stage) roomFor(headers []*chain.Header) bool {
 	})
 }
 
+// isNextInGap reports whether a header is at the end from which some gap is filled. A
+// gap or an answer may be of one header, and if that were dropped it would be asked for for ever.
+func (s *Stage) isNextInGap(h *chain.Header) bool {
+	return s.IsNew(h) && slices.ContainsFunc(s.Missing(), func(g Gap) bool {
+		if g.Rising {
+			return h.Height == g.First
+		}
+		return h.Height == g.Last && (g.Last < g.Tip.Height || h.Ref() == g.Tip)
+	})
+}
+
 // Crowded reports that headers are kept only if they extend a chain, link a certificate or are near the tip.
+// Package trunk then gathers a winning chain on disk, so whatever fills the tree cannot keep that out.
 func (s *Stage) Crowded() bool { return s.window.Crowd() >= crowdFactor*s.window.Headers() }
 
 // keep adds a new header to the tree and has it saved.

@@ -49,3 +49,29 @@ func TestAFullTreeRefusesFarHeadersButRemembersTheBestAndTakesTheNext(t *testing
 		t.Fatal("there is no room for the head's child")
 	}
 }
+
+// The only header that is asked for is the first above the dead branch, far from finality and the head.
+func TestAHeaderThatIsAskedForAloneIsKeptBesideALongDeadBranch(t *testing.T) {
+	const length = 4200
+	p := stagetest.New(t, stagetest.Config{Window: window.Config{Headers: 4096}})
+	lost, live := stagetest.Grow(stagetest.Genesis, length), stagetest.Grow(stagetest.Genesis, length+50, stagetest.Heavier)
+	p.Headers.Offer(lost.Headers()...)
+	p.Headers.Offer(live[0].Header)
+	p.Finality.Offer(stagetest.Certify(live[0]))
+	p.Headers.Offer(live.Tip())
+	if p.Headers.Offer(live[length+20].Header) != 0 {
+		t.Fatal("a lone header that nobody asked for was kept in a crowd")
+	}
+	for gaps := p.Headers.Missing(); len(gaps) > 0; gaps = p.Headers.Missing() {
+		height := gaps[0].Last
+		if gaps[0].Rising {
+			height = gaps[0].First
+		}
+		if p.Headers.Offer(live[height-1].Header) != 1 {
+			t.Fatalf("header %d was dropped, though the gaps are %+v", height, gaps)
+		}
+	}
+	if best := p.Tree.Best(); best.Height < length {
+		t.Fatalf("nothing is missing, and the best header is %s", best.Ref())
+	}
+}

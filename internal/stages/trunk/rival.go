@@ -152,7 +152,7 @@ func (k *Keeper) pursue() {
 			k.dropPursuit()
 		}
 	}
-	if idle := k.pursuit == nil && !k.headers.HasUnread() && !k.outgrown(); idle || !k.settled() {
+	if idle := k.pursuit == nil && !k.headers.HasUnread() && !k.outgrown() && !k.headers.Crowded(); idle || !k.settled() {
 		return
 	}
 	if k.pursuit == nil || (!k.pursuit.validating && k.mustRegain() != nil) {
