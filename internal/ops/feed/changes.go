@@ -64,14 +64,14 @@ func (f *Feed) Changes(ctx context.Context, selected api.Filter, final chain.Ref
 
 // isCanonical reports whether a block is on the head's chain.
 func (f *Feed) isCanonical(h *chain.Header) (bool, error) {
+	final := f.chain.Status().Finalized // first: a height that becomes final later may be above the head meanwhile
 	there, err := f.chain.Header(stages.Selector{Height: &h.Height})
-	if err == nil {
+	switch {
+	case err == nil:
 		return there.Hash() == h.Hash(), nil
-	}
-	switch status := f.chain.Status(); {
-	case !errors.Is(err, stages.ErrUnknown) || h.Height <= status.Finalized.Height:
+	case !errors.Is(err, stages.ErrUnknown) || h.Height <= final.Height:
 		return false, err
-	case h.Height > status.Head.Height:
+	case h.Height > f.chain.Status().Head.Height:
 		return false, nil
 	}
 	return false, errNoEvent // the head has just moved, or the header there is being fetched again

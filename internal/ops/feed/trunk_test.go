@@ -31,3 +31,29 @@ func TestAHeaderThatCannotBeReadIsNotTakenForAReorg(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// overtaking is a chain at block 40, whose head and finality go to 100 just after it has been asked for a header.
+type overtaking struct {
+	Chain
+	moved bool
+}
+
+func (c *overtaking) Header(stages.Selector) (*chain.Header, error) {
+	c.moved = true
+	return nil, stages.ErrUnknown
+}
+
+func (c *overtaking) Status() stages.Status {
+	at := &chain.Header{Fields: chain.Fields{Height: 40}}
+	if c.moved {
+		at.Height = 100
+	}
+	return stages.Status{Mode: stages.Live, Finalized: at, Head: at}
+}
+
+func TestFinalityThatPassesASubscribersBlockBetweenTwoReadsDoesNotEndItsSubscription(t *testing.T) {
+	c := Changes{feed: New(new(overtaking)), at: &chain.Header{Fields: chain.Fields{Height: 50}}}
+	if _, err := c.step(t.Context()); !errors.Is(err, errNoEvent) {
+		t.Fatal(err)
+	}
+}
