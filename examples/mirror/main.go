@@ -9,6 +9,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -16,11 +17,14 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 )
+
+const retryPause = 200 * time.Millisecond
 
 func main() {
 	path := flag.String("db", "mirror.db", "the database, which is made if it is missing")
@@ -47,7 +51,7 @@ func mirror(ctx context.Context, path string, follower *client.Follower, committ
 		return err
 	}
 	defer func() { err = errors.Join(err, db.Close()) }()
-	follower.Applied, err = appliedOrGenesis(ctx, db, follower.Nodes[0])
+	follower.Applied, err = appliedOrGenesis(ctx, db, follower)
 	if err != nil {
 		return err
 	}
@@ -65,14 +69,34 @@ func mirror(ctx context.Context, path string, follower *client.Follower, committ
 	}
 }
 
-func appliedOrGenesis(ctx context.Context, db database, node *client.Client) ([]chain.Ref, error) {
+func appliedOrGenesis(ctx context.Context, db database, follower *client.Follower) ([]chain.Ref, error) {
 	applied, err := db.applied()
 	if err != nil || len(applied) > 0 {
 		return applied, err
 	}
-	genesis, err := node.Header(ctx, api.AtHeight(0))
+	genesis, err := askForGenesis(ctx, follower)
 	if err != nil {
 		return nil, err
 	}
 	return []chain.Ref{genesis.Ref()}, db.start(genesis.Hash())
+}
+
+// askForGenesis tries the follower's nodes in turn, as the follower will, until one answers or ctx ends.
+func askForGenesis(ctx context.Context, follower *client.Follower) (*chain.Header, error) {
+	for turn := 0; ; turn++ {
+		attempt, cancel := context.WithTimeout(ctx, cmp.Or(follower.Silence, client.DefaultSilence))
+		genesis, err := follower.Nodes[turn%len(follower.Nodes)].Header(attempt, api.AtHeight(0))
+		cancel()
+		if err == nil {
+			return genesis, nil
+		}
+		if follower.Retrying != nil && ctx.Err() == nil {
+			follower.Retrying(err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(retryPause):
+		}
+	}
 }
