@@ -4,6 +4,19 @@ import { EventEmitter } from 'node:events'
 import { check, toHex } from './bytes.js'
 import { beats, verifyLink } from './chain.js'
 
+// Asks for the headers from a height to just below a tip. An answer may be short, and
+// short again at each try, so this goes on from where each one ends.
+async function headersBelow (peer, tip, first) {
+  const headers = []
+  while (first < tip.height) {
+    const some = await peer.headers(tip, first, Number(tip.height - first))
+    if (some[0]?.height !== first || (headers.length > 0 && !some[0].parent.equals(headers.at(-1).hash))) return []
+    headers.push(...some)
+    first += BigInt(some.length)
+  }
+  return headers
+}
+
 // A Follower emits 'head' and 'final' when those move.
 export class Follower extends EventEmitter {
   #linked = new Map()
@@ -44,8 +57,8 @@ export class Follower extends EventEmitter {
     for (let count = 16; !this.header(missing.at(-1).parent); count = Math.min(2 * count, 2048)) {
       const lowest = missing.at(-1)
       const first = lowest.height > count ? lowest.height - BigInt(count) : 1n
-      const below = await peer.headers(lowest, first, Number(lowest.height - first))
-      // A short answer, or one from another branch, is no fault. The next announcement tries again.
+      const below = await headersBelow(peer, lowest, first)
+      // An answer from another branch is no fault. The next announcement tries again.
       if (!below.at(-1)?.hash.equals(lowest.parent)) return
       missing.push(...below.reverse())
     }
@@ -61,8 +74,20 @@ export class Follower extends EventEmitter {
   #finalize (final) {
     if (final.height <= this.final.height) return
     this.final = final
-    if (!this.#containsFinal(this.head)) this.#linked.forEach(header => this.#consider(header))
+    if (!this.#containsFinal(this.head)) this.#chooseAgain()
     this.emit('final', final)
+  }
+
+  // Finds the best header that has the final one on its chain. One pass does, as parents were linked first.
+  #chooseAgain () {
+    const allowed = new Set()
+    let best
+    for (const [key, header] of this.#linked) {
+      if (!header.hash.equals(this.final.hash) && !allowed.has(toHex(header.parent))) continue
+      allowed.add(key)
+      if (!best || beats(header, best)) best = header
+    }
+    if (best) this.#consider(best)
   }
 
   #consider (tip) {

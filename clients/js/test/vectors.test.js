@@ -153,3 +153,43 @@ test('the heavier branch wins, unless a certificate excludes it', async () => {
   assert.deepEqual((await follow(announce(rival), announce(signed), finality)).head, header.hash)
   assert.deepEqual((await follow(announce(signed), finality, announce(rival))).head, header.hash)
 })
+
+// Signed headers above a parent, each heavier by a step.
+const branch = (parent, count, step) => Array.from({ length: count }, () => {
+  const bytes = resigned({ height: parent.height + 1n, weight: parent.weight + step, parent: parent.hash })
+  parent = genesis.verifyHeader(bytes)
+  return bytes
+})
+
+test('a certificate that rules out a long branch costs a few steps for each header, and moves the head once', async () => {
+  const length = 300
+  const lost = branch(genesis.block0, length, 5n)
+  const kept = [signed, ...branch(header, 10, 1n)]
+  const follower = new Follower(genesis)
+  const peer = Object.assign(new EventEmitter(), { fail: assert.ifError })
+  follower.watch(peer)
+  for (const bytes of [...lost, ...kept]) peer.emit(...announce(bytes))
+  await settled()
+  assert.equal(follower.head.height, BigInt(length))
+
+  let steps = 0
+  const heads = []
+  follower.header = hash => { steps++; return Follower.prototype.header.call(follower, hash) }
+  follower.on('head', head => heads.push(head.hash))
+  peer.emit('Finality', { certificate: fromHex(vectors.certificate) })
+  await settled()
+  assert.ok(steps < 4 * length, `it took ${steps} steps`)
+  assert.deepEqual(heads, [genesis.verifyHeader(kept.at(-1)).hash])
+})
+
+test('a chain is linked though the peer gives fewer headers than it was asked for', async () => {
+  const chain = [header, ...branch(header, 60, 1n).map(bytes => genesis.verifyHeader(bytes))]
+  const tip = chain.at(-1)
+  const follower = new Follower(genesis)
+  const headers = async (_, first, count) => chain.slice(Number(first) - 1).slice(0, Math.min(count, 7))
+  const peer = Object.assign(new EventEmitter(), { fail: assert.ifError, headers })
+  follower.watch(peer)
+  peer.emit(...announce(Buffer.concat([tip.raw, tip.signature])))
+  await settled()
+  assert.equal(follower.head.height, tip.height)
+})
