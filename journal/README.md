@@ -346,3 +346,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B780](B780-lean-over-far-streams.md) | A node without UDP turned lean on a wide link, and then fell behind for good | fixed |
 | [B781](B781-answers-behind-chunks.md) | On a heavy chain, the one block that a node without UDP lacked took half a minute | fixed |
 | [B746](B746-unopened-file-taken-for-a-loss.md) | A start that merely could not open a file saved a loss | fixed |
+| [B701](B701-dead-branch-in-the-tree.md) | Beside a long dead branch, a node asked for headers for ever and dropped them | fixed |
+| [B691](B691-finality-between-two-reads.md) | A subscription to `changes` ended if finality passed its block between two reads | fixed |
+| [B692](B692-new-mirror-and-its-first-node.md) | A new mirror exited if its first node was down | fixed |
+| [B693](B693-second-client-in-a-long-stall.md) | The JavaScript client stopped following in a long stall of finality | fixed |
