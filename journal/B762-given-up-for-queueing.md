@@ -11,11 +11,14 @@ The publisher has 4.6 Mbit/s, four times the chain's mean rate, and had sent eve
 - A block is left to be fetched after 2 s without progress, unless an older one is making some. The progress of an older one was forgotten the moment that it was complete, so all that had queued behind it were given up at once.
 - Giving up withdrew the pulls with `Done`, which also stopped the parents' pushes. A block that became whole all the same was not assembled.
 - Every node did that at the same moment, so only the publisher had those blocks, and each had to be fetched through its full uplink.
-- A root that moved a stripe to another parent, or gave up, made the publisher drop the only copy of its queued chunks.
+- A root that moved a stripe to another parent made the publisher drop the only copy of its queued chunks.
 
 ## Fix
 
-A complete segment counts as progress for those behind it. A block that is given up is fetched, but its pulls are left to lapse, and it is assembled if its chunks come first. The publisher recalls nothing that it has dealt to a root.
+A complete segment counts as progress for those behind it. A block that is given up is fetched, but its pulls are left to lapse, and it is assembled if its chunks come first. A root's move recalls nothing that it was dealt.
+
+The first form of the fix spared those chunks from a root's `Done` too. Behind a lossy shared link a slow root then never skipped what it had, and `sequencer-site` fell behind for good in three of seven simulated takes.
+With that undone it was still slower to settle than before, since the pulls of far peers took over half of the link. A publisher now declines those while a queue stands there, as its neighbours always do.
 
 ## Tests
 
@@ -24,4 +27,4 @@ A complete segment counts as progress for those behind it. A block that is given
 ## Cost
 
 A block that is given up may come twice. A parent that drips can have a later block waited for 2 s longer by completing an older one, but on a link with room no more than 4 s from its header, as before.
-A root can no longer save its downlink the queued chunks of a block that the sequencer has abandoned.
+A far peer that reports such a queue, when all that the publisher dialled do, must fetch what the roots fail to bring.

@@ -103,7 +103,7 @@ func TestPeersThatAreProbedForALateSegmentDoNotAllSendTheSameChunk(t *testing.T)
 	}
 }
 
-func TestARootCannotTakeBackTheOnlyCopyOfAChunk(t *testing.T) {
+func TestARootRecallsWhatItWasDealtOnlyIfItIsDone(t *testing.T) {
 	n := newWorld(t).newNode()
 	root := n.suppliers(12, 20*ms)[0]
 	n.w.run(time.Second)
@@ -118,8 +118,23 @@ func TestARootCannotTakeBackTheOnlyCopyOfAChunk(t *testing.T) {
 		t.Error("moving to another parent recalls it")
 	}
 	root.say(&wire.Done{Segment: b.segments[0].ID})
-	if n.w.run(3 * flight); root.recalled(dealt) {
-		t.Error("giving up the segment recalls it")
+	if n.w.run(3 * flight); !root.recalled(dealt) {
+		t.Error("a slow root cannot skip a segment that it has")
+	}
+}
+
+func TestAPublisherDeclinesPullsWhileItsRootsQueueAtASharedLink(t *testing.T) {
+	for queue, chunks := range map[time.Duration]int{0: 3, 300 * ms: 0} {
+		n := newWorld(t).newNode()
+		far, b := n.chosen(), n.w.sign(large)
+		far.peer.Delayed = true
+		n.link.FullBeyond, n.link.SharedQueue = flight, queue
+		n.publish(b)
+		far.pull(b.segments[0].ID, 3)
+		n.w.run(3 * flight)
+		if got := len(heardOf[*wire.Chunk](far)); got != chunks {
+			t.Errorf("with a queue of %v it sent %d chunks", queue, got)
+		}
 	}
 }
 

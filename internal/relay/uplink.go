@@ -325,6 +325,8 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 	asked := m.Stripes &^ p.child.stripes
 	if pruned := p.child.stripes &^ m.Stripes; pruned != 0 {
 		u.setStripes(p, p.child.stripes&^pruned)
+		// What a root has been dealt may be the only copy, and is not sent for the root's own sake.
+		pruned &^= p.child.dealt
 		u.recall(p, func(c *segment.Chunk) bool { return pruned.Has(c.Stripe()) })
 	}
 	if asked == 0 {
@@ -419,8 +421,11 @@ func (h *host) push(p *peer, m *wire.Chunk, priority uint64) {
 // takePull sends what is here of a segment, which may be nil, and keeps the rest of
 // the request for when more comes.
 func (u *uplink) takePull(p *peer, m *wire.Pull, pt *part) {
+	// A publisher is the last resort, so it spares a shared link only while its roots' chunks queue there.
+	link := u.env.Link()
+	spares := link.QueuesAtFullLink(p.Peer) || (!u.publishing() && u.crosses(p, link))
 	// Defence: few pulls wait for one neighbour.
-	if p.child.pulls >= maxWaitingPulls || (!u.publishing() && u.crosses(p, u.env.Link())) {
+	if p.child.pulls >= maxWaitingPulls || spares {
 		u.env.Send(p.Peer, &wire.Decline{Segment: m.Segment})
 		return
 	}
@@ -483,12 +488,10 @@ func (u *uplink) takeDone(p *peer, m *wire.Done, pt *part) {
 	u.recall(p, func(c *segment.Chunk) bool { return c.ID == m.Segment && stripes.Has(c.Stripe()) })
 }
 
-// recall spares what a root has been dealt. That may be the only copy, and is not sent for the root's own sake.
 func (u *uplink) recall(p *peer, match func(*segment.Chunk) bool) {
-	dealt := p.child.dealt
 	u.env.Recall(p.Peer, wire.Live, func(m wire.Message) bool {
 		c, ok := m.(*wire.Chunk)
-		return ok && !dealt.Has(c.Chunk.Stripe()) && match(c.Chunk)
+		return ok && match(c.Chunk)
 	})
 }
 
