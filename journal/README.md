@@ -350,3 +350,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B691](B691-finality-between-two-reads.md) | A subscription to `changes` ended if finality passed its block between two reads | fixed |
 | [B692](B692-new-mirror-and-its-first-node.md) | A new mirror exited if its first node was down | fixed |
 | [B693](B693-second-client-in-a-long-stall.md) | The JavaScript client stopped following in a long stall of finality | fixed |
+| [B694](B694-nudged-clock.md) | Small forward steps of the clock made a new block seem to be from before the start | fixed |

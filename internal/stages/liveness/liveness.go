@@ -180,7 +180,21 @@ func (m *Monitor) startByClock() time.Time {
 	if now.Before(m.start) { // only an Env with no monotonic clock shows a step so
 		m.start = now
 	}
-	return now.Round(0).Add(-now.Sub(m.start))
+	return datedStart(m.start.Round(0), now.Round(0), now.Sub(m.start))
+}
+
+// clockNudge is how far a clock may be set forward without moving the start. Some are stepped a little all
+// the time, and a block that was signed just after the start would soon seem to be from before it.
+// To ignore that is no worse than to have a clock which is so far behind.
+const clockNudge = time.Second
+
+// datedStart takes what the clock read at the start, what it reads now, and the time that has passed.
+func datedStart(then, now time.Time, passed time.Duration) time.Time {
+	start := now.Add(-passed)
+	if step := start.Sub(then); 0 < step && step <= clockNudge {
+		return then
+	}
+	return start
 }
 
 func (m *Monitor) behindReason(a Activity) string {
