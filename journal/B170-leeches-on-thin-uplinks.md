@@ -30,6 +30,9 @@ Tried, and dropped, since they gained nothing: asking a proven feeder beside eac
 
 **What is left** is at the publisher. Nobody supplies it, so it cannot tell a liar from an honest peer. About half of its peers are liars here, their roots get each block first, and their watchers get half of the rest.
 
+Tried there, and dropped: pushing nothing to roots once a third of the publisher's peers have left the relay. On seeds 1 to 4 of `watching-leeches` the worst lags were 25, 42, 15 and 7 s, against 43, 11, 10 and 9 without it (simulated).
+Left to try: the publisher gives a block to one peer alone now and then, and sees whether another can send it back.
+
 ## Tests
 
 `leeches_test.go` in `fetch`, and `relay.TestAThinPublisherLeavesRoomForThePeersThatFetch`. Six of these are listed in `lab/defences`, and fail without their rules.

@@ -26,7 +26,10 @@ Not tried: sending less until the uplink has been measured, which would slow eve
 World 9186 still fails, by 12 to 36 nodes in three runs, and is expected to in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`. So the gain there is not certain.
 
 In a later run of it, 20 nodes were first live over 40 s after the start, the last after 61 s. Of four that were traced, three had 3 to 10 peers, and all four were refused or evicted by full listeners. Three had peers go silent.
-So what is left there may be the shortage of listeners, of which there are about 47 with 1.3 Mbit/s each, more than the bootstraps. No fix for that was tried.
+So what is left there may be the shortage of listeners, of which there are about 47 with 1.3 Mbit/s each, more than the bootstraps.
+
+Tried for that, and dropped: in its first minute, a node with six peers left its empty slots for 5 s after each full listener, even with a stale tip. 22 nodes of world 9186 were then late, against 14 without it, in one simulated run each.
+In both every node was live at some time in the last minute.
 
 ## Cost
 

@@ -32,6 +32,9 @@ On seeds 1 to 12, six missed the limit before, by up to 12.3 s, and two do now, 
 
 Tried, and dropped: waiting for only 1 s. The relay then never recovered, and one seed of four still missed. Offering no stripes at all after a failure missed on one seed of twelve, which is too little to tell from two.
 
+After the fixes of B240 and B380, none of seeds 1 to 12 missed the limit (simulated). Nothing was aimed at the cause, and any change draws the runs anew, so the bug stays open.
+Never dropping a peer that has once supplied, while under a quarter have, passed on seeds 5 to 12 too. With no failure to compare it with, it was not kept.
+
 ## Tests
 
 `TestBugAmongNineTenthsSybilsNodesSlipFromTheTipAfterThePublisherRestarts` runs four seeds, and may fail.

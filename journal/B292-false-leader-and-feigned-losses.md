@@ -23,7 +23,11 @@ Nothing bounded how often it was believed.
 Tried, and dropped: letting a late follower take blocks from any far peer that had lost under 6% for two minutes. `crowded-site` then failed, with 103 nodes up to 39 s behind; it passes without that.
 Nor did it help in the first case, where the honest peer's burst overflows the node's own link, and it seems to lose 24%, which is more than the liars do.
 
-Left to try: a short trial of one far peer by a few followers at a time, judged by what it delivers.
+Also tried, and dropped: a follower that had waited for its patience fetched from afar for 6 s, and went on only while that cut its lateness. The marked test then passed, and with losses of 20% the worst lag
+was 12 to 37 s among 1 to 16 near liars, where it is 49 to 123. With losses of 50% it mostly changed nothing. But `crowded-site` failed on three seeds of three, with 103 nodes up to 46 s behind, and passes without it on the two of those that were run.
+Allowing such a trial only to a node that gets under 0.6 of the chain's rate, and has a far peer that loses little, still failed on one seed of two. Probably a follower at a real site gains too, at its leader's cost, so the trial cannot tell the two apart.
+
+The bound stays: about two minutes in an hour.
 
 ## Tests
 

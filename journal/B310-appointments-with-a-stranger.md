@@ -68,3 +68,15 @@ In the test of a fair chance, 1,024 liars now come before the friends, who would
 
 A third reviewer read this and checked those tests, and found none weaker. The restored test is as it was, though its crowd has grown with the list.
 The tests of the oldest, of a fair chance and of bootstraps each fail when their rule is taken out. That too was among scripted peers only.
+
+## Why the marked test cannot pass
+
+It has 8,192 liars and the friend name one time, and nothing that the node knows tells them apart. The seat is held for 4 s. To be sure of it the node would have to make over 8,000 dials in that time,
+and give each listener a trial. It makes about 60, and any limit on dials has a crowd that exceeds it. So a fix can only bound the number of tries, and the same holds for any limit on the list.
+
+Two ways to a sure bound beyond 4,095 were worked through, and not built.
+
+- Refusing new appointments when the list is full, in place of the lots. An appointment would then never be lost, but getting one would be the same draw.
+- Dialling no stranger while the list is full. That gives a bound, but 4,096 liars that each name a wait of two hours could then hold every search to about one dial in 2 s, which is the easier attack.
+
+Progress is still certain in the end, since the lots are the node's own and each try draws a new one. Whatever the number of liars, they get an appointment only by being dialled, so the chance in one try does not fall to nothing. That is by reasoning, and was not measured.
