@@ -27,7 +27,7 @@ And some header is the lowest that a node has. That is the checkpoint's, for whi
 It fails without the second, as do `TestABaseIsTheHeadOnlyOnceItsPayloadHasPassed`, `TestAWithheldBaseDoesNotHoldUpItsSuccessorsAndIsStillJudged`, `TestABaseThatWasTheCheckpointIsJudgedUnderALowerOne` and `TestASkipKeepsItsOldHeadUntilItHasANewOneToShow`.
 `TestASnapshotWhoseBlockAndItsSuccessorsArePrunedIsBegunAgain` and a story of `TestManyStoriesOfASkip` failed with drafts that waited without end.
 
-Two tests were changed. `snapshot.TestASnapshotEndsAboveTheCheckedRootsOnlyIfTheBaseMayMove` now supplies the block after the base. The peer of `TestStoriesOfASkip` could end a story without the payload of its own head, which no node prunes. It now has that block.
+Two tests were changed. `snapshot.TestASnapshotEndsAboveTheCheckedRootsOnlyIfTheBaseMayMove` now supplies the block after the base. The peer of `TestStoriesOfASkip` could end a story without the payload of its own head. No node prunes that, though one whose head is its checkpoint may never have had it. The peer now has that block.
 
 ## Cost
 
@@ -42,3 +42,14 @@ The halt leaves no mark on the block. Started with both a checkpoint below it an
 By reading only: `tessel db import` fills a gap without the embedder's rule, and the node does not then halt on those blocks. That is [B660](B660-gap-filled-without-the-rule.md).
 
 [B582](B582-halt-pruned-with-its-gap.md) saves the verdict, so a start now halts at once, whether or not it keeps the block.
+
+A second tester tried the fix of the base on real processes. A new node halted on an invalid base and gave no answer. One at a valid base on a stopped chain showed that head throughout four restarts, and supplied a further node.
+These went wrong, in 3 runs of 3 each, with valid blocks and sound disks. The first two passed on the program from before the fix, as did the last:
+
+- **The head and the finalized block fell to block 0 at a restart**, against P8 and P36. A node had taken the state at 180 from an honest node with the same base, and was live at 190. A certificate then ruled out its blocks above 180. Until the restart it still showed 190 as its head, and served block 185.
+- They also fell to 0 if the base had been the checkpoint, and that was lowered.
+- So they did if the operator gave the checkpoint that the status suggests after a skip, and left it out at the next start.
+- **A node does not offer its base's payload once its checkpoint vouches for it**, though it has it on disk. On a stopped chain, a new node with a lower checkpoint and no other peer stayed without a head, against P41.
+
+Neither changed test was as strict as before. The snapshot's test passed with `MayMoveBase` always true, which it had caught; it catches that again if the next block is supplied before the first `finish`.
+`TestStoriesOfASkip` gave up a case that real peers produce, as the Cost says.

@@ -33,3 +33,10 @@ A damaged file loses its certificates, which is logged.
 ## Review
 
 A tester who did not write the fix reran both cases of two certificates for one height on real processes, once each, and the node halted and gave no answer. The first test fails with either comparison taken out. That was before certificates were kept.
+
+A second tester tried the kept certificates on real processes. A rival below the first header halted the node once a lower checkpoint had it link down: also after a kill, a restore from a copy, and the loss of `FORMAT` or `blocks/`, and among about 790 true ones that eight peers replayed through five kills.
+A true one did not halt it. The changed test is as strict as the old one, by reading. These went wrong:
+
+- **Damage to `blocks.certificates/` can end a halt**, against P38 and P72. A node had halted on two certificates for a height below its first header. With one bit of that file flipped, a start with another checkpoint was live, in 3 runs of 3.
+- `tessel db check` did not see that damage, against P19. Neither `--repair` nor the node removed the file.
+- A node that had just linked down to a lower checkpoint answered before it compared a kept rival: up to 10 answers, in 3 runs of 3 with fsyncs of 50 ms, and in 2 of 3 without.

@@ -35,3 +35,8 @@ and `TestAHeaderBelowACheckpointThatWasRaisedHaltsOnceThatIsTakenBack`.
 ## Cost
 
 Blocks that fill a gap below the checkpoint are parsed, and given to the embedder's rule, too. Each step of a repair reads two more headers. Gaps that an older version has filled are not judged again.
+
+## Review
+
+A tester who did not write the fix reran the three cases on real processes, once each, and the node halted and gave no answer.
+An embedder's node that filled its gap under a checkpoint above a block that its rule refuses stayed live. After a kill it halted under a lower one, and it was live under a rule that allows the block. Nothing was found.

@@ -26,3 +26,8 @@ That happened in 3 runs of 3. It also ended live in one run with `blocks/` delet
 ## Cost
 
 40 bytes of `blocks.tail` that were unused. Older files are read as before.
+
+## Review
+
+A tester who did not write the fix reran the four steps on real processes, once. The node was live under the checkpoint at 45, and halted under the one at 30.
+A verdict that another rule had ended did not come back from the tail after a kill. A crash between that commit and the writing of the tail was not tried.

@@ -22,3 +22,8 @@ Both cases of `stages.TestBlocksThatFilledAGapWithoutTheRuleAreJudgedByIt` fail 
 ## Cost
 
 After such a start, a node that has skipped reads those blocks once more. Meanwhile it lists them as gaps and does not offer them to peers. It answers queries, as it does beside any gap.
+
+## Review
+
+A tester who did not write the fix had `tessel node`, which has no rule, fill an embedder's gap, in one run on real processes. The embedder's node then halted on the block, and gave no answer.
+With valid blocks, a new rule name left it live with no gap, and `db check` and `db export` passed. `db import` itself was not tried. Nothing was found.

@@ -21,3 +21,9 @@ A verdict is dropped only if the block is read and passes: its payload, its head
 ## Cost
 
 If the new rule does allow a block that is gone, the operator must say so with a checkpoint at or above it.
+
+## Review
+
+A tester who did not write the fix tried it once on real processes. With the block pruned, the node halted under a rule of another name, and was live under a checkpoint above the block.
+With the block on disk, a rule that allows it ended the halt, also if it was the base, and one that refuses it halted the node again.
+By reading only: just the highest verdict is saved, so one on a lower block that is gone is forgotten if a new rule passes the higher block.

@@ -21,3 +21,8 @@ A repair that withdraws a verdict in a directory that has had a rule notes `Pard
 ## Cost
 
 The operator must start such a node once before an export or an import.
+
+## Review
+
+A tester who did not write the fix reran the case on real processes, once. `db export` refused after the repair, and after a second one. The node then halted again, and an export ended below the block.
+After a further repair, a node whose rule now passed the block was live, and an export included it. `db import` was only read. Nothing was found.
