@@ -1,7 +1,8 @@
 # B41. A node without UDP on a thin uplink fell behind for good
 
 **Partly open.** It now stays at the tip, and mostly also when a thin uplink narrows; in one run of twelve, one node then stayed 8 to 11 s behind although it was lean, which has not been traced. One whose uplink was wide, and then all but vanishes for a second in every three, can be 6 to 8 s behind for a moment.
-With full blocks and 0.3 Mbit/s up, it takes up to two minutes to reach the tip after a start, and is then up to 8 s behind now and then. Allowing UDP, or a steady 1 Mbit/s up, avoids both.
+With full blocks and 0.3 Mbit/s up, it takes up to two minutes to reach the tip after a start, and is then up to 8 s behind now and then. A steady 1 Mbit/s up avoids both.
+With large blocks, a lean node whose peers are far or busy is 6 to 15 s behind in each run of them. One on a downlink of under twice the chain's rate can be 6 to 24 s behind before it has turned lean and caught up. Allowing UDP avoids most of this.
 
 ## How it showed
 
@@ -18,7 +19,7 @@ Acknowledgements, reports and control messages for dozens of connections came to
 A node with only TCP turns [lean](B38-thin-uplinks.md), and asks for no more than 1.5 s of the chain at once. Its blocks then come over one or two connections.
 
 - It does so once it has been late for 1.5 s ([B295](B295-lean-after-an-outage.md)), and also after 20 s if its uplink has not shown that it carries the chain's rate.
-- With blocks of over 512 KB it does so only if both hold, since one lossy stream brings those later than the relay does.
+- With blocks of over 256 KB it does so only if it is late, since one lossy stream brings those later than the relay does. It returns once both its links have shown room. [B780](B780-lean-over-far-streams.md) has the later rules.
 - While its uplink is in doubt, only the time in which it is behind counts towards trying the relay again ([B296](B296-seldom-on-time.md)).
 
 Tried, and dropped: waiting for 5 s of lateness, or even for a lag of 1.5 s, which left it 16 to 28 s behind when its uplink narrowed; trying the relay again after 15 s, which put it 9 s behind; and nearer feeders for large blocks.
@@ -35,6 +36,10 @@ Simulated, with the worst lag in the last minute:
 | `no-udp-large` | 123 and 140 s | 5.2, 51 and 29 s on seeds 1 to 3. Run for 240 s, 4.0 to 8.4 s on 6 seeds, of which 2 failed |
 
 World 9041 may fail in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`, by one node at 6.1 to 7.7 s, where six were up to 16 s behind. That node's uplink falls from 57 Mbit/s to 1.9, and to 0.09 for 1.1 s in every 2.8.
+
+Since B780 and [B781](B781-answers-behind-chunks.md), `no-udp-large` was 1.6 to 2.8 s behind in three draws of six, and in the others one node was still catching up.
+`TestBugNodesWithoutUDPStayAtTheTipWhenTheirDownlinksNarrow` may fail, by 6 to 8 s. It is world 770098 in small: a node in the relay cannot see that its downlink is full, so it leaves only when it is over 4 s late.
+Worlds 770020 and 770031 have the runs of large blocks. There a far feeder takes 3 to 8 s over one block, the near ones are too busy to invite, and a node that turned lean at its start does not return.
 
 ## Cost
 

@@ -25,19 +25,22 @@ The rules are in `fetch/streams.go`, and hold only for TCP.
 - It takes the oldest block first, unless most of its feeders are lean.
 - Five of its eight feeders are near. A slow one leaves a block to a quicker one for up to 2 s, and an answer that another feeder would outrun twice over is asked for again.
 - If a block of the last minute had 256 KB, a node that is on time stays in the relay. So does one that lacks only some old blocks, for 5 s of lateness.
+- A late node turns lean whatever its uplink. Before, a wide uplink kept it in the relay with blocks of 512 KB, though its downlink was full: in 770098 one was 21 s behind, and is now 9.
+  With large blocks it returns after 10 s if both its links have room.
 
 Tried, and dropped: more feeders, one request at a time for each, and a wider limit without the test of promptness, which put a node of `narrowing` 8 s behind.
 
 ## Tests
 
 `TestBugNodesWithoutUDPStayAtTheTipOfAHeavyChain` in `lab/steady` has `far-streams`, `far-streams-large` and `far-streams-runs`. Before the fix all five such nodes failed in each, by 21 to 34 s.
-In other draws the worst lag is now 0.4 to 0.6 s in the second (six draws), and 2.2 to 2.7 s in the third (three). `streams_test.go` in `fetch` has the rule for runs of large blocks.
+In other draws the worst lag is now 0.4 to 0.6 s in the second (six draws), and 2.2 to 2.7 s in the third (three). `streams_test.go` in `fetch` has the rules for large blocks.
+One case of `TestANodeWithoutUDPTurnsLeanAsSoonAsItIsLate` held that a late node with large blocks and a wide uplink stays in the relay, and now holds the opposite.
 The order, the near feeders, the wait and the second request have no test of their own.
 
-Worlds 770049 and 770077 pass. A node that does turn lean with large blocks and only far peers is still 3 to 7 s behind: see [B41](B41-no-udp.md).
+Worlds 770049, 770069 and 770077 pass. A node that does turn lean with large blocks and only far peers is still 3 to 15 s behind: see [B41](B41-no-udp.md).
 
 ## Cost
 
 A node without UDP whose uplink narrows is no longer lean beforehand if blocks have 256 to 512 KB.
-A feeder that was quick and then stops inviting can hold each block up for 2 s where the honest ones need over 4, and only while it still supplies a block in every 15 s.
+A feeder that was quick, and then invites without listing the newest blocks, can hold each up for 2 s where the honest ones need over 4. It must still supply a block in every 15 s.
 Near Sybils can have five of the eight feeders' places, where they had two. They lose them as before if they do not supply, and every peer still has its turn.

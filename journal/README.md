@@ -345,6 +345,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B745](B745-lost-blocks-and-a-tool.md) | With `blocks/` lost, an import deleted a sound state, and a wrong genesis spoilt the directory | fixed |
 | [B780](B780-lean-over-far-streams.md) | A node without UDP turned lean on a wide link, and then fell behind for good | fixed |
 | [B781](B781-answers-behind-chunks.md) | On a heavy chain, the one block that a node without UDP lacked took half a minute | fixed |
+| [B782](B782-squeezed-uplink.md) | A node falls behind while other traffic takes nearly all of a thin uplink | **open** |
 | [B746](B746-unopened-file-taken-for-a-loss.md) | A start that merely could not open a file saved a loss | fixed |
 | [B701](B701-dead-branch-in-the-tree.md) | Beside a long dead branch, a node asked for headers for ever and dropped them | fixed |
 | [B691](B691-finality-between-two-reads.md) | A subscription to `changes` ended if finality passed its block between two reads | fixed |

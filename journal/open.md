@@ -12,6 +12,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B292](B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | partly open | 5 |
 | [B40](B40-runs-of-large-blocks.md) | After a run of large blocks, a thin network never reached the tip again | partly open | 5 |
 | [B41](B41-no-udp.md) | A node without UDP on a thin uplink fell behind for good | partly open | 5 |
+| [B782](B782-squeezed-uplink.md) | A node falls behind while other traffic takes nearly all of a thin uplink | open | 5 |
 | [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | partly open | 5 |
 | [B200](B200-thin-bootstraps.md) | When a whole network starts at once, thin bootstraps leave some nodes without a peer | partly open | 5 |
 | [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | partly open | 5 |

@@ -26,3 +26,17 @@ func thin(t *testing.T, name string) *scenario.Plan {
 	}
 	return s.Plan(1)
 }
+
+// A node is seconds late before it leaves the relay, and what was on its way is then of no use.
+func TestBugNodesWithoutUDPStayAtTheTipWhenTheirDownlinksNarrow(t *testing.T) {
+	testmark.KnownRace(t, "B41")
+	t.Parallel()
+	staysAtTheTip(t, thin(t, "no-udp-downlink"))
+}
+
+// Reports and acknowledgements for the chain would take about half of what is left.
+func TestBugNodesStayAtTheTipWhileTheirUplinksAreSqueezed(t *testing.T) {
+	testmark.KnownBug(t, "B782")
+	t.Parallel()
+	staysAtTheTip(t, thin(t, "squeezed"))
+}

@@ -49,10 +49,11 @@ func (r *round) streamsFallShort(open int) bool {
 }
 
 // quickestBut is the least time that another feeder should need for some bytes, after those that it owes.
+// One that has stopped inviting is busy.
 func (f *Fetcher) quickestBut(s *supplier, bytes int, now time.Time) time.Duration {
 	least := silence
 	for _, other := range f.feeders.list {
-		if other != s && other.proven() && now.Sub(other.suppliedAt) < inUseTime {
+		if other != s && other.proven() && now.Sub(other.suppliedAt) < inUseTime && now.Sub(other.feeder.invitedAt) < inviteNewsGap {
 			least = min(least, other.expected(bytes))
 		}
 	}
@@ -60,7 +61,7 @@ func (f *Fetcher) quickestBut(s *supplier, bytes int, now time.Time) time.Durati
 }
 
 // leftToQuicker reports that a block waits for another feeder, for half of the time that this would save.
-// A feeder that was quick and then invites no more so costs less than a slow one does.
+// A feeder that was quick and then offers nothing so costs less than a slow one does.
 func (r *round) leftToQuicker(s *supplier, w wanted) bool {
 	if !s.peer.TCP || !s.proven() || w.age >= maxLeftToQuicker {
 		return false

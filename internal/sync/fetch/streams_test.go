@@ -44,7 +44,7 @@ func TestANodeWithoutUDPTurnsLeanAsSoonAsItIsLate(t *testing.T) {
 	}{
 		"small blocks":                {32 * kb, 2, true},
 		"large blocks, a thin uplink": {800 * kb, 0.5, true},
-		"large blocks, a wide uplink": {800 * kb, 2, false},
+		"large blocks, a wide uplink": {800 * kb, 2, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := withoutUDP(t, time.Second, c.bytes, c.copies)
@@ -161,5 +161,20 @@ func TestOnlyTheStreamThatOwesTheNextBlockIsUrgent(t *testing.T) {
 	w.n.host.Call(func() { w.n.stages.OfferBlock(w.blocks[len(w.blocks)-1]) })
 	if w.run(time.Second); urgent() != 0 {
 		t.Errorf("%d peers are urgent at the tip", urgent())
+	}
+}
+
+// It could not tell in the relay whether its downlink was the cause.
+func TestBugALateNodeWithoutUDPAndWithLargeBlocksStaysLeanOnlyIfALinkIsThin(t *testing.T) {
+	for downCopies, stays := range map[float64]bool{2: true, 20: false} {
+		w := withoutUDP(t, time.Second, 800*kb, 2)
+		w.n.copies, w.n.estimate.Down = 1.15, downCopies*800*kb
+		w.pass(10 * time.Second)
+		w.relays = false
+		w.turnLean()
+		w.relays = true
+		if w.pass(20 * time.Second); w.lean != stays {
+			t.Errorf("with a downlink of %v copies it is lean: %v", downCopies, w.lean)
+		}
 	}
 }
