@@ -52,6 +52,8 @@ A fix is possible: find the wrong parts by comparing hashes with peers' proofs, 
 
 **A part that a pruned node without a checkpoint cannot mend.** Once finality has passed its former head, no peer has that part at a block whose root it has checked, so it must replay ([why](state-salvage.md#the-base)).
 
+**Blocks that are lost too.** If `blocks/` is older, or is lost and the node has no checkpoint or has since imported its first blocks, the node drops the remains and replays. No fix has been tried.
+
 **Room.** Buckets that are mended need room, and a salvage ends once under 64 MiB is free. Without hard links, a snapshot in `incoming/` cannot borrow from `state/damaged/`, and copies what fits.
 
 ## Tests

@@ -12,7 +12,7 @@ A tool runs the node's own stages, with no peers and a clock of its own. It ran 
 
 ## Fix
 
-The stages of a tool get a state that they can add to, and cannot give up (`offline/sparing.go`). Remains go only once the state has been rebuilt as far as it had come. A state that holds anything is never emptied: the tool stops, and says to start the node.
+The stages of a tool get a state that they can add to, and cannot give up (`offline/sparing.go`). Since [B852](B852-second-import-deletes-the-remains.md) it never drops remains. A state that holds anything is never emptied: the tool stops, and says to start the node.
 
 ## Tests
 

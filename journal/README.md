@@ -352,3 +352,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B692](B692-new-mirror-and-its-first-node.md) | A new mirror exited if its first node was down | fixed |
 | [B693](B693-second-client-in-a-long-stall.md) | The JavaScript client stopped following in a long stall of finality | fixed |
 | [B694](B694-nudged-clock.md) | Small forward steps of the clock made a new block seem to be from before the start | fixed |
+| [B852](B852-second-import-deletes-the-remains.md) | With `blocks/` lost, a second import still deleted what was left of a damaged state | fixed |
+| [B853](B853-tools-and-a-missing-state.md) | A tool hid the loss of the state, and an import still blamed a valid file | fixed |
+| [B854](B854-another-genesis-on-a-damaged-disk.md) | Another genesis still spoilt a damaged directory | fixed |

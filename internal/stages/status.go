@@ -65,6 +65,9 @@ func (s *Stages) publish() {
 	s.view.Publish(p)
 }
 
+// HasState reports whether the head is at a state that can be used.
+func (s *Stages) HasState() bool { return s.view.Latest().HasState }
+
 // reportStages adds how far each stage has come.
 func (s *Stages) reportStages(status *Status) {
 	hasState := s.head.HasState()

@@ -40,7 +40,8 @@ func CheckChain(fs vfs.FS, blocksDir, stateDir string, genesis chain.Hash) error
 	if blockstore.NamesItsChain(fs, blocksDir) {
 		return nil
 	}
-	return state.CheckChain(fs, stateDir, genesis)
+	incoming := fs.PathJoin(stateDir, incomingDir)
+	return state.CheckChain(fs, genesis, stateDir, fs.PathJoin(stateDir, remainsDir), incoming, fs.PathJoin(incoming, remainsDir))
 }
 
 // OpenState opens the state. One that is corrupt is reported and emptied, and

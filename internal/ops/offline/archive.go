@@ -51,8 +51,8 @@ func (d *Data) Export(ctx context.Context, w io.Writer, first, last uint64) (uin
 	if last == 0 {
 		p.Last = r.Head().Height
 	}
-	if p.First > p.Last && r.Status().Snapshot {
-		return 0, 0, errAwaitsState
+	if p.First > p.Last && !r.HasState() {
+		return 0, 0, awaitsState(r.Status())
 	}
 	if p.First > p.Last || p.Last > r.Head().Height {
 		return 0, 0, fmt.Errorf("there are no blocks from %d to %d: the head is block %d", p.First, p.Last, r.Head().Height)
@@ -130,7 +130,7 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (chain.Ref, error) 
 		fed = fed && err == nil
 	}
 	if err = errors.Join(err, r.settle(ctx)); err == nil {
-		err = shortfall(r.Status(), a.First, tip)
+		err = shortfall(r, a.First, tip)
 	}
 	if err == nil && r.Status().Counters.PayloadBytesSaved == 0 {
 		if _, pruned := r.View().Block(stages.Selector{Height: &a.Last}); errors.Is(pruned, stages.ErrPruned) {
@@ -140,18 +140,22 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (chain.Ref, error) 
 	return r.Head().Ref(), err
 }
 
-var errAwaitsState = errors.New("this node has no state, and is to fetch one from peers or mend its own, which a tool cannot do; " +
-	"start the node, or import the whole chain into an empty --datadir")
+var errAwaitsState = errors.New("this node has no state that it can use yet")
+
+func awaitsState(status stages.Status) error {
+	return fmt.Errorf("%w (%s); start the node, or import the whole chain into an empty --datadir", errAwaitsState, status.Reason)
+}
 
 // shortfall says why an import has not reached the file's last block.
-func shortfall(status stages.Status, first uint64, tip *chain.Header) error {
+func shortfall(r *runner, first uint64, tip *chain.Header) error {
+	status := r.Status()
 	switch {
 	case status.Mode == stages.Halted:
 		return errors.New(status.Reason)
 	case !tip.Beats(status.Head):
 		return nil
-	case status.Snapshot:
-		return errAwaitsState
+	case !r.HasState():
+		return awaitsState(status)
 	case first > status.Head.Height+1:
 		return fmt.Errorf("the file starts at block %d, and the head is only block %d: import the blocks between first", first, status.Head.Height)
 	}

@@ -58,7 +58,10 @@ func Open(o Options) (*Data, error) {
 		return nil, err
 	}
 	if o.ReadOnly {
-		o.FS = newOverlay(o.FS, o.BlocksDir, blockstore.TailPath(o.BlocksDir), o.StateDir)
+		stamps := blockstore.StampPaths(o.BlocksDir)
+		overlay := newOverlay(o.FS, o.BlocksDir, blockstore.TailPath(o.BlocksDir), o.StateDir)
+		overlay.blanks = stamps[:] // that they exist shows a loss, and the store writes to them
+		o.FS = overlay
 	}
 	store, err := blockstore.Open(blockstore.Options{FS: o.FS, Dir: o.BlocksDir, Genesis: genesis.Hash, Log: o.Log})
 	if err != nil {
@@ -88,8 +91,13 @@ func checkKeys(store storage.Store, genesis *chain.Genesis) error {
 // Close makes every change durable, and releases the lock.
 func (d *Data) Close() error { return errors.Join(d.state.Close(), d.store.Close()) }
 
-// StateDamage is why the state could not be opened, and so has been emptied, or nil.
-func (d *Data) StateDamage() error { return d.state.DamageAtOpen() }
+// StateDamage is why the state could not be opened, and so has been emptied or made anew, or nil.
+func (d *Data) StateDamage() error {
+	if d.stateIsMissing(d.progress()) {
+		return fmt.Errorf("%s is missing or empty", d.StateDir)
+	}
+	return d.state.DamageAtOpen()
+}
 
 // progress is the store's, with the first run that a new node has not saved yet.
 func (d *Data) progress() blockstore.Progress {
@@ -280,7 +288,7 @@ func (d *Data) run(ctx context.Context) (*runner, error) {
 	}
 	r := &runner{}
 	var err error
-	r.Stages, err = stages.New(&r.env, d.store, sparingState{d.state, p.Applied}, slog.New(slog.DiscardHandler), stages.Config{
+	r.Stages, err = stages.New(&r.env, d.store, sparingState{d.state}, slog.New(slog.DiscardHandler), stages.Config{
 		Genesis: d.Genesis, Checkpoint: p.Checkpoint, Slice: p.Kept.Slice, UnfinalHeaders: uint64(d.windowHeaders), WindowHeaders: d.windowHeaders,
 	})
 	if err != nil {

@@ -11,10 +11,7 @@ var errNeedsNode = errors.New("the state on disk is damaged, or does not fit the
 
 // sparingState is the state as a tool's stages see it. They have no peers and may lack the node's
 // checkpoint, so they would give up much that the node can use. They may add to it, and give up nothing.
-type sparingState struct {
-	*storage.OnDisk
-	applied uint64 // a state that has come so far again needs no remains
-}
+type sparingState struct{ *storage.OnDisk }
 
 // Reset fails unless the state holds nothing, or only a copy of remains.
 func (s sparingState) Reset() error {
@@ -24,11 +21,7 @@ func (s sparingState) Reset() error {
 	return s.OnDisk.Reset()
 }
 
-func (s sparingState) DropRemains() error {
-	if _, importing := s.Importing(); importing || s.Head().Height < max(s.applied, 1) {
-		return nil
-	}
-	return s.OnDisk.DropRemains()
-}
+// DropRemains leaves them for the node's next start.
+func (s sparingState) DropRemains() error { return nil }
 
 func (s sparingState) KeepRemains() (bool, error) { return true, nil }

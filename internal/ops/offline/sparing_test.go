@@ -142,3 +142,74 @@ func TestAFileThatAStartCannotOpenIsNoLoss(t *testing.T) {
 		}
 	}
 }
+
+// repairedWithoutBlocks has only the remains of its state, and its tail.
+func repairedWithoutBlocks(t *testing.T, d *Data) {
+	d = reopened(t, d, func() { removeAll(t, d.FS, "state", ".undo") })
+	must(t, errors.Join(d.Close(), d.FS.RemoveAll("blocks")))
+}
+
+func TestNoImportDeletesRemainsWhoseBlocksAreLost(t *testing.T) {
+	d, _, _ := synced(t)
+	file := export(t, d, 1, 5)
+	repairedWithoutBlocks(t, d)
+	for range 2 {
+		d = open(t, d.FS)
+		wantImport(t, d, file, 5, "")
+		must(t, d.Close())
+	}
+	if open(t, d.FS).state.Remains() == nil {
+		t.Error("the remains are gone")
+	}
+}
+
+func TestAnImportDoesNotBlameAFileThatEndsBelowAStateWhoseBlocksAreLost(t *testing.T) {
+	d, _, _ := synced(t)
+	file := export(t, d, 1, 5)
+	d = reopened(t, d, func() { must(t, d.FS.RemoveAll("blocks")) })
+	if _, err := d.Import(t.Context(), bytes.NewReader(file)); !errors.Is(err, errAwaitsState) {
+		t.Fatal(err)
+	}
+}
+
+func TestAReadOnlyOpenSeesAMissingStateAndStampsThatAreLeftAlone(t *testing.T) {
+	d, _, _ := synced(t)
+	must(t, errors.Join(d.Close(), d.FS.RemoveAll("state")))
+	o := d.Options
+	o.ReadOnly = true
+	d, err := Open(o)
+	must(t, err)
+	if d.StateDamage() == nil {
+		t.Error("a tool would make the state anew, and nothing would then show its loss")
+	}
+	must(t, errors.Join(d.Close(), o.FS.RemoveAll("blocks"), o.FS.Remove("blocks.tail")))
+	d, err = Open(o)
+	must(t, err)
+	defer d.Close()
+	if report, err := d.Check(t.Context()); err != nil || report.Sound() {
+		t.Errorf("%+v, %v", report, err)
+	}
+}
+
+func TestAnotherGenesisChangesNothingInADamagedDirectory(t *testing.T) {
+	for name, harm := range map[string]func(*testing.T, *Data){
+		"only remains": repairedWithoutBlocks,
+		"an empty FORMAT": func(t *testing.T, d *Data) {
+			must(t, d.Close())
+			removeAll(t, d.FS, "blocks", "")
+			f, err := d.FS.Create("blocks/FORMAT", vfs.WriteCategoryUnspecified)
+			must(t, errors.Join(err, f.Close()))
+		},
+		"no tail": func(t *testing.T, d *Data) { must(t, errors.Join(d.Close(), d.FS.Remove("blocks.tail"))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, _, _ := synced(t)
+			harm(t, d)
+			other, before := d.Options, d.FS.(*vfs.MemFS).String()
+			other.Genesis = refchain.NewNetwork(2).Genesis
+			if _, err := Open(other); err == nil || d.FS.(*vfs.MemFS).String() != before {
+				t.Errorf("%v, and it has left\n%s", err, d.FS)
+			}
+		})
+	}
+}

@@ -105,6 +105,10 @@ func (s *Store) recover(genesis chain.Hash) error {
 	if err != nil {
 		return err
 	}
+	file, _ := s.logs.read(identityName) // identify will meet any error again
+	if stated, ok := decodeIdentity(file); ok && stated.check(genesis) != nil {
+		return stated.check(genesis) // before any damage is noted
+	}
 	found := &findingFile{dir: dir{fs: s.logs.fs, path: s.logs.path}}
 	if err := found.load(names); err != nil {
 		return err

@@ -214,10 +214,11 @@ func (s *Store) Commit(b *Batch) error {
 // IsNew reports whether there was no store here before it was opened.
 func (s *Store) IsNew() bool { return s.isNew }
 
-// NamesItsChain reports whether a directory has the file by which Open would tell another chain's store.
-func NamesItsChain(files vfs.FS, dir string) bool {
-	_, err := files.Stat(files.PathJoin(dir, identityName))
-	return err == nil
+// NamesItsChain reports whether a directory has a sound copy of the file by which Open would tell another chain's store.
+func NamesItsChain(files vfs.FS, path string) bool {
+	data, _ := dir{fs: files, path: path}.read(identityName) // Open will meet any error again
+	_, ok := decodeIdentity(data)
+	return ok
 }
 
 // FoundDamage reports whether the store has met any damage since it was opened.

@@ -69,18 +69,20 @@ func Reached(fs vfs.FS, dir string) (blocks []chain.Ref) {
 	return blocks
 }
 
-// CheckChain returns ErrOtherChain if a state's checkpoints name another genesis, and neither names this one.
-func CheckChain(fs vfs.FS, dir string, genesis chain.Hash) (other error) {
-	for _, name := range []string{checkpointName, spareName} {
-		r, c, err := openCheckpointFile(fs, fs.PathJoin(dir, name))
-		if err != nil {
-			continue
-		}
-		_ = r.file.Close() // it was only read
-		if c.genesis == genesis {
-			return nil
-		} else if c.genesis != (chain.Hash{}) {
-			other = fmt.Errorf("%s: %w", dir, ErrOtherChain)
+// CheckChain returns ErrOtherChain if a checkpoint in some directories names another genesis, and none names this one.
+func CheckChain(fs vfs.FS, genesis chain.Hash, dirs ...string) (other error) {
+	for _, dir := range dirs {
+		for _, name := range []string{checkpointName, spareName} {
+			r, c, err := openCheckpointFile(fs, fs.PathJoin(dir, name))
+			if err != nil {
+				continue
+			}
+			_ = r.file.Close() // it was only read
+			if c.genesis == genesis {
+				return nil
+			} else if c.genesis != (chain.Hash{}) {
+				other = fmt.Errorf("%s: %w", dir, ErrOtherChain)
+			}
 		}
 	}
 	return other

@@ -1,0 +1,23 @@
+# B854. Another genesis still spoilt a damaged directory
+
+## How it showed
+
+Found by a tester of the fixes of B741 to B745, on real processes, against P13 and P20.
+
+With `blocks/` lost and only remains of the state, a start with the wrong genesis ran, and deleted them. With an empty `FORMAT` and no logs it was refused, but had made the store its own. With no `blocks.tail` it left a note of damage.
+
+## Cause
+
+[B745](B745-lost-blocks-and-a-tool.md) read only the state in use, and took any `FORMAT` to name its chain. The stamps were compared before the chain was.
+
+## Fix
+
+The genesis is also compared with that of remains and of an unfinished snapshot, unless `FORMAT` can be read. If it can, it is compared before anything is noted.
+
+## Tests
+
+`offline.TestAnotherGenesisChangesNothingInADamagedDirectory`. The tester's cases pass on real processes.
+
+## Cost
+
+None.
