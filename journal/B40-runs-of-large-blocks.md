@@ -1,7 +1,6 @@
 # B40. After a run of large blocks, a thin network never reached the tip again
 
-**Partly open.** While a run exceeds the links, nodes are 6 to 9 s behind, and now and then 16, and refuse queries for 5 to 10% of the time. Where the runs are longer or the links also carry other traffic,
-some nodes lose blocks from the relay and are 30 to 50 s behind for minutes, above all those without UDP. Links that carry the runs, and not only the mean, avoid it.
+**Partly open.** While a run exceeds the links or nearly fills them, nodes are about 6 s behind and refuse queries for 1 to 7% of the time, and a few are 12 to 20 s behind. Links that carry the runs, and not only the mean, avoid it.
 
 ## How it showed
 
@@ -23,6 +22,13 @@ Tried, and dropped, in single simulated runs:
 - Leaving the relay once a block is 12 s late. In 610018 the worst lag fell from 52 s to 35, but 9018 was live for 4% of the time in place of 60%.
 - Two spare stripes in place of three, to save bytes. `bursts` was live for 84% of the time in place of 94%.
 
+[B760](B760-moves-fill-a-full-downlink.md) to [B764](B764-own-links-taken-for-a-site.md) later took away five things that made late nodes later. The figures below are from before those, but for these, which are simulated:
+`bursts` is live for 98.5 to 99.8% of the time in four takes, with a worst lag of 6.4 to 11.5 s, and 5 to 28 nodes still fail, since the median node's worst is 5.5 to 6.1 s.
+Those takes were before B780 took nodes without UDP out of this rule. In one after it the network was live for 92.8%, and five nodes were up to 16 s behind for much of the time.
+In world 770001, 28 of 271 nodes fail, by up to 20.5 s, and in 770018, 33 of 309, by up to 12.5. Worlds 9018 and 610018 were not run again.
+
+What is left, by traces: a few parents fall behind the others, and the oldest block waits for them while later ones fill the downlink; and a node whose estimate dips leaves the relay in mid-run, which wastes the chunks that it has.
+
 ## What the links allow
 
 The last block of a run cannot come before the whole run has crossed the thinnest downlink, less its mean cross traffic, nor before all uplinks together have sent a copy to each node.
@@ -32,8 +38,10 @@ The last block of a run cannot come before the whole run has crossed the thinnes
 | `bursts` | 138 Mbit | 6.6 s | 17 Mbit/s | 1.6 s |
 | 9018 | 138 Mbit | 6.6 s | 14.2 Mbit/s | 3.2 s |
 | 610018 | 470 Mbit | 9.7 s | 42.7 Mbit/s | 1.4 s |
+| 770001 | 169 Mbit | 7.4 s | 16.9 Mbit/s, during cross traffic | 2.6 s |
+| 770018 | 104 Mbit | 7.2 s | 12.2 Mbit/s, likewise | 1.3 s |
 
-So the links do not rule out 6 s, and the test stands as it is. The relay's spare stripes, proofs and packets add about a fifth, which makes 3.1, 5.1 and 3.6 s before any hop or any unevenness among parents.
+So the links do not rule out 6 s, and the test stands as it is. The relay's spare stripes, proofs and packets add about a fifth, which makes 3.1, 5.1, 3.6, 4.6 and 3.0 s before any hop or any unevenness among parents.
 In `bursts` even the first node has a run's last block after 4.6 to 5 s. A cure needs a way of sending runs with almost no surplus, over evenly loaded uplinks; none has been built.
 
 In 610018, one traced node without UDP took 5 to 13 s for each block that it fetched over its lossy streams, while chunks shared them. Whether such paths can carry one and a half times the chain has not been worked out.

@@ -68,3 +68,18 @@ func (r *round) heldByOwnLink(p projection) bool {
 	}
 	return room < 0
 }
+
+// worksOffRun reports that the node is late because large blocks, which the relay is delivering, queue at a
+// downlink that carries their mean rate with room to spare.
+func (r *round) worksOffRun(p projection) bool {
+	queued := r.lean.lateness > lateAge/2 && r.now.Sub(r.scheduler.fullAt) < movingTime
+	return queued && p.fits && r.chunksAreCheap() && r.relayedWell(r.firstMissing())
+}
+
+// lateOnOwnLink reports that runs of blocks explain the node's lateness, and that it has seen no sign of a full link
+// beyond its own. Neighbours on such links are late together, and share none. A node without UDP would see no sign.
+func (f *Fetcher) lateOnOwnLink() bool {
+	now := f.env.Now()
+	shared := now.Sub(f.sharing.lossAt) < lossMemory || f.sharing.overflowed || (f.lean.on && f.lean.sawFull)
+	return now.Sub(f.lean.runAt) < siteMemory && !shared && !f.hasOnlyTCP()
+}

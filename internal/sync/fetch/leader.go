@@ -136,7 +136,7 @@ func (f *Fetcher) siteEvidence() evidence {
 		}
 	}
 	switch {
-	case 2*nearBehind <= near, f.matesWithhold():
+	case 2*nearBehind <= near, f.matesWithhold(), f.lateOnOwnLink():
 	case nearBehind > leastMates && (f.sharedLinkOverflows() || f.backoff.on || (2*farAtTip > far && !f.thinUplinksExplain())):
 		return ownEvidence
 	case f.toldOfLeader() && (farAtTip*toldFarPart > far || f.lean.lateness > shortAge):
