@@ -1,7 +1,7 @@
 # B08. With `--allow-stale-start` a node answered from below its former head
 
 **Partly open.** A node that has lost data, and also the record of its former head, waits for a block that was signed since its start. If it hears no honest peer, it can be given one that is below its former head.
-That takes a clock that is behind in a way that no file shows, or a sequencer that has signed a lighter branch. [No fix is possible](#why-no-fix-is-possible) that lets a damaged node come back by itself.
+That takes a clock that is behind in a way that no file shows, or a sequencer that has signed a lighter branch. With today's protocol, [no fix is possible](#why-no-fix-is-possible) that lets a damaged node come back by itself; see also [the review of that](#review-of-the-argument).
 A damaged older directory that is renamed back can also answer too low, if no honest peer supplies the later blocks.
 An older copy of `blocks.tail` no longer does it: [the stamps](#the-stamps) replaced most of the waits that the earlier sections describe.
 
@@ -254,3 +254,14 @@ Nor was one in 170 losses on a stopped chain, after kills of which 60 came at a 
 
 **Since that review.** The first, second and last cases are fixed: [B361](B361-final-ancestors-of-a-lost-tip.md), [B362](B362-retired-tip-left-no-floor.md) and [B363](B363-wait-that-came-back.md). The fourth is [B364](B364-clock-that-was-ahead.md), which is open.
 For the third, [B483](B483-directory-renamed-back.md), a node again listens to its peers after every loss, which narrows it as told under [what is left](#what-is-left).
+
+## Review of the argument
+
+A tester who did not write [Why no fix is possible](#why-no-fix-is-possible) read it against the contract, and ran nothing for it. The twins are sound: with today's messages no node can tell them apart. **The conclusion follows only for the third case.**
+
+- **The contract does not make the first two twins answer.** "Refuses until it has regained its former head" says when a node must refuse. Promise 2 says that a node with a lost file "may refuse", as the [third review](#third-review) found, and a refusal that prevents a wrong answer is not "without need".
+  P18 lists single losses, which leave the proof, and these twins have also lost `blocks.tail` and the stamps. Against that stands only P26, and the contract prevails over it. Waiting for the operator when the former head is unknown would close both cases.
+  It would cost every damaged copy a `tessel db unwind`, which may well be too much. But that is a choice, and [B364](B364-clock-that-was-ahead.md) and [B246](B246-header-that-nobody-supplies.md) make the opposite one between such twins.
+- **A challenge need not be answered by the peer.** The first twin gets new blocks, so a sequencer is running. An honest peer could pass a random number on to it, to be signed with its best block, which no liar can replay. Protocols may change, and this closes the first case without the operator.
+  It needs a way back to the sequencer, and limits on its use. It does not close the second case, where the sequencer itself signs the lighter branch.
+- **The third case holds.** Its twin has lost only `FORMAT`, so P18 binds it, and the contract calls a restored directory an old disk.

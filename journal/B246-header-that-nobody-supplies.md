@@ -50,3 +50,6 @@ A withheld header was not tried. Heeding no header or peer has a price, which is
 
 A later tester read the deleted tests. The four in `fetch/standing_test.go` held only `Status.stalled` and the question of whether some peer is ahead, which are both gone.
 The fifth wanted the answer that was B08's wrong one. The tests that B08 lists as changed allow no answer that they forbade, but for the one that it names, which [B483](B483-directory-renamed-back.md) has since made to wait again.
+
+Another tester read the argument that the rest cannot be fixed, and ran nothing for it. **No hole was found** for a header from before the start. The twin must refuse, and not even the sequencer knows whether a node once had a block.
+The twin must also have its stamp files and `state/` put back or lost, which the text leaves out, and which a copy allows. A header that is signed during the 16 s counts only because the clock may be behind, so the challenge in [B08's review](B08-answers-from-the-past.md#review-of-the-argument) would remove that part. Promise 2 lets such a node refuse.

@@ -23,3 +23,12 @@ Where no loss is found, the height still decides ([B331](B331-checkpoint-replace
 
 At most 64 blocks are named, the last to be left. That adds up to 6 KB to each commit after a reorg to a shorter branch, until the tip is as high again. The format is the same.
 A damaged node whose state is on a left block that is not named, and whose header is gone too, waits for a new block.
+
+## Review
+
+A tester who did not write the fix ran real processes, at `500838f7` and before the fix. After one reorg to a shorter branch, by weight or by a certificate, a kill and the loss of `FORMAT` or of a log, no node took its former head for unknown. No wrong answer was found by reading.
+
+The cost needs far fewer than 64 blocks. A name is not saved once the tip is as high. So a node whose state was on block 30, and which went to 33 of a second branch, was killed, went to 12 of a third, was killed and lost the first branch's log, refused on a stopped chain in 4 runs of 4.
+Before the fix it answered, and it does without the first kill. Nor are the names in `blocks.tail`, so one such reorg, a kill and the loss of `blocks/` end in that refusal too, as they did before the fix.
+After a reorg to a longer branch, a kill and the loss of the old branch's headers, the node waits for the header of its state's block, which nobody has, also before the fix. `audit --bad-signer --damage --nodes 3 --seed 34507 --for 110s` fails so.
+Flushing the state when it leaves the branch of its checkpoint should cure all three.

@@ -27,3 +27,7 @@ A store that has lost all but `FORMAT` is told from it by its state, or by its s
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix let the first start of a real node fail on a disk of each of one to nine pages, and then gave it room or copied it to a larger disk. All 18 went live and reported nothing. Kills and power cuts were only read.

@@ -24,3 +24,8 @@ The first case was run again on real processes, once each. Before the fix all 10
 ## Cost
 
 A call for a block of large writes holds five times its payload while it is encoded, where it held four. The reply is the same.
+
+## Review
+
+A tester who did not write the fix asked a real node with `--memory 256MiB` for full blocks of 104,850 small writes, of 116,500 and 123,792 deletions, of large values and of one transaction, and for empty ones. Each was served, with the right diff, also 48 times to eight callers at once on one address.
+In a batch the first two to four were served, and the rest were refused after about 4 s. The node's peak was 136 MiB. Slow subscribers were not tried again.

@@ -22,3 +22,10 @@ With no record left, the former head is then unknown.
 ## Cost
 
 To start afresh, the stamp files must be deleted too, or the node waits for a new block. A lost `blocks.tail` is now reported as damage, where it was a warning. Each start syncs `blocks/` once more.
+
+## Review
+
+A tester who did not write the fix deleted the files in `blocks/`, with `blocks.tail` and `state/`. The real node reported the loss and waited for a new block.
+But a plain `tessel db check` of that directory says "Nothing is damaged", as it is not shown the stamp files. And the loss is noted before the chain is compared, so a start with another genesis, which is refused, leaves `blocks/damage-found` where only the tail file was lost.
+
+See [B853](B853-tools-and-a-missing-state.md) and [B854](B854-another-genesis-on-a-damaged-disk.md) for the fix. The tester ran the cases again with it, and they passed.

@@ -26,3 +26,18 @@ Both cases pass on their seeds, in one run each.
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the change read both checks. **Both old ones were wrong.** The node of `stale-tail` is a damaged copy, which may listen for 16 s, and had 13. The audit wanted an answer from a disk on which it could be a wrong one.
+
+**`stale-tail` is as strict as the rule allows.** The tip must be reached in the same 10 s, and the node has 3 s beyond its hearing. It passed on seed 24102, in one run.
+
+**The audit is as strict about answers, and excuses a little more waiting than it need.** It signs a block if either stamp file was harmed, and takes the node's word for the rest. A node that wrongly waited after harm to the stamp that its record does not name, or to a stamp and nothing else, would pass.
+The first needs the audit to read the record, but the second could be told by whether any other file was harmed. It can also still fail a node that is right, which has its stamps but has lost `blocks.tail` with the newest log. Both were only read.
+
+At `500838f7` the audit passed on seeds 36502 and 34506, and failed on two others:
+
+- Seed 34507 failed twice at step 41, as it does at the commit before the fix of B575, for the reason in [that review](B575-state-below-a-tip-that-was-left.md#review).
+  In a third run an undamaged node still refused 20 s after a heavier branch from below finality. That was not traced, and in 16 direct trials the refusal ended within 10 s.
+- Seed 34508 failed in one run of three. The node had no proof, and did not count the audit's block as new, though it was dated 6 ms after the node logged its start. That fits [B694](B694-nudged-clock.md), which had not been fixed yet, but was not traced. 116 direct trials passed.

@@ -21,3 +21,10 @@ Both count. A state is missing if its directory was gone and the blocks show tha
 ## Cost
 
 A node logs a bad tail as an error, where it was a warning.
+
+## Review
+
+A tester who did not write the fix ran 111 random lives of a real node, with tools, kills, copies and damage. No check called a sound directory damaged.
+A lost `state/` is found only by the first program that opens the directory for writing. After a failed export or import, or an unwind, the check says "Nothing is damaged" of a pruned node with no state, and the node does not report the loss. The tools should note it, or refuse.
+
+See [B853](B853-tools-and-a-missing-state.md) for the fix. The tester ran the cases again with it, and they passed.

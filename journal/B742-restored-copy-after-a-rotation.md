@@ -21,3 +21,7 @@ The state also leaves any retired block that it has passed.
 ## Cost
 
 None known.
+
+## Review
+
+A tester who did not write the fix read it, and found no fault. Twenty random rounds of changed rotations on real processes, with 182 starts, broke no promise.

@@ -22,3 +22,10 @@ It still does not replay the chain into such a directory, which no document prom
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix still had a valid file called invalid, on real processes, after one loss. `blocks/` was deleted or older, and the file ended below the state's final block. The node then waits with a state that is ahead of its blocks, which the import does not recognise either.
+An export then says that there are no blocks "from 41 to 0". A file of the whole chain is imported. The file should be blamed only for a verdict or a fork that has been shown.
+
+See [B853](B853-tools-and-a-missing-state.md) for the fix. The tester ran the cases again with it, and they passed.

@@ -22,3 +22,10 @@ The import also ran once straight after the export's case, on the same chain. Th
 ## Cost
 
 A tool that replays beside remains needs room for both.
+
+## Review
+
+A tester who did not write the fix ran three exports, three imports and an unwind after a repair, on real processes, and the remains stayed. In 111 random lives with tools, kills and damage no node was left stuck.
+But how far the state had come is taken from `blocks/`. With that lost or older as well, a second import or export silently deleted 43 MB of remains, in 2 runs of 2 each. Without the imports a node with a checkpoint copied 99.998% of its state from them. The remains' own height should count.
+
+See [B852](B852-second-import-deletes-the-remains.md) for the fix. The tester ran the cases again with it, and they passed.

@@ -14,7 +14,7 @@ The tool does not know the node's checkpoint, so its stages took the fetched sta
 
 ## Fix
 
-The first is cured by [B744](B744-tools-delete-the-remains.md). An import now looks at any state that exists, without writing. If `blocks/` does not name its chain, a node or tool first compares the genesis with the state's.
+The first is cured by [B744](B744-tools-delete-the-remains.md). An import now looks at any state that exists, without writing. If `blocks/FORMAT` is missing, a node or tool first compares the genesis with the state's.
 
 ## Tests
 
@@ -23,3 +23,12 @@ The first is cured by [B744](B744-tools-delete-the-remains.md). An import now lo
 ## Cost
 
 None known. If the state is lost as well, nothing can tell another chain's `blocks.tail` from a damaged one.
+
+## Review
+
+A tester who did not write the fix confirmed on real processes that with only `blocks/` lost another genesis changes nothing. Two directories are still spoilt, so that the right genesis is then refused, in 2 runs of 2 each:
+
+- After a repair the state's checkpoints are in `state/damaged/`, where nothing looks. With `blocks/` lost, the node then runs on the other chain, deletes the remains and overwrites `blocks.tail`.
+- With the logs and the manifest lost, an empty `FORMAT` passes for naming the chain. The start is refused only after it has rewritten that and `blocks.tail`.
+
+See [B854](B854-another-genesis-on-a-damaged-disk.md) for the fix. The tester ran the cases again with it, and they passed.
