@@ -60,6 +60,8 @@ type node struct {
 	// The peer has no payload below firstBlock, and no header below firstHeader.
 	firstBlock, firstHeader uint64
 	announced               *chain.Header // the head, as a listener knows it
+
+	wrapStore func(storage.Store) storage.Store // may be nil
 }
 
 type sizedDisk struct {
@@ -110,7 +112,11 @@ func (n *node) open() (err error) {
 	if n.state, err = storage.OpenState(state.Options{FS: sizedDisk{n.fs, n}, Dir: "state", Genesis: genesis, MemoryBytes: 1 << 20, Workers: 1, Inline: true}); err != nil {
 		return err
 	}
-	if n.Stages, err = stages.New(n.env, n.store, planned{n.state, n}, slog.New(slog.NewTextHandler(&n.log, &slog.HandlerOptions{Level: slog.LevelWarn})), n.config); err != nil {
+	var store storage.Store = n.store
+	if n.wrapStore != nil {
+		store = n.wrapStore(store)
+	}
+	if n.Stages, err = stages.New(n.env, store, planned{n.state, n}, slog.New(slog.NewTextHandler(&n.log, &slog.HandlerOptions{Level: slog.LevelWarn})), n.config); err != nil {
 		return err
 	}
 	n.fatal, n.changes, n.announced = nil, nil, nil

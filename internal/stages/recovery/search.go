@@ -25,7 +25,7 @@ type search struct {
 	progress blockstore.Progress
 
 	reset         bool    // before searching, empty the state
-	stepBack      bool    // before searching, undo the state's last block
+	stepBack      bool    // before searching, undo the state's last block, or all that finality has ruled out
 	skippedFrom   *uint64 // before searching, set the state aside; see Recovery.skippedFrom
 	needsSnapshot bool    // a snapshot has been begun, so replay is no longer an option
 	futile        bool    // a snapshot from the remains has been given up
@@ -69,7 +69,7 @@ func (s *search) run() (p point, err error) {
 	case !s.mayMoveBase && s.state.Base().Height > s.progress.Applied:
 		return p, fmt.Errorf("the state was fetched at block %s, under a checkpoint of which this directory has no record: %w", s.state.Base(), state.ErrCorrupt)
 	case s.stepBack:
-		p, err = s.undoLastBlock()
+		p, err = s.undoUnvouched()
 	}
 	if err == nil && s.skippedFrom != nil {
 		err = s.clearForSnapshot(*s.skippedFrom)
@@ -108,6 +108,21 @@ func (s *search) run() (p point, err error) {
 // Blocks below it may be missing.
 func (s *search) firstInvalid(last uint64) (chain.Ref, error) {
 	return storage.FirstInvalid(s.store, max(s.progress.Applied+1, s.progress.Final[0].First, s.progress.Checkpoint.Height+1), last)
+}
+
+// undoUnvouched takes a state that has left the final chain back to the fork, and any other by one block.
+// A search reads all the final headers that are yet to be applied, so one for each block could take an hour.
+func (s *search) undoUnvouched() (point, error) {
+	at, run := s.state.Head(), s.progress.Final[0]
+	if at.Height > run.First {
+		// The steps of one block will meet any error that is in their way.
+		if fork, err := s.lastFinalAncestor(at); err == nil && fork < min(at.Height, run.Last) {
+			if err := s.state.Unwind(fork); !errors.Is(err, state.ErrNotRetained) {
+				return point{}, err
+			}
+		}
+	}
+	return s.undoLastBlock()
 }
 
 func (s *search) undoLastBlock() (point, error) {
