@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"text/tabwriter"
 	"time"
 
@@ -52,6 +53,9 @@ func (d *dataDir) use(may access, f func(*offline.Data) error) error {
 	blocks := filepath.Join(d.Datadir, node.BlocksDir)
 	_, err = os.Stat(blocks)
 	exists := err == nil
+	if errors.Is(err, syscall.EIO) {
+		return err
+	}
 	if !exists && may != creates {
 		return settingsError{fmt.Errorf("%s holds no node's data; check --datadir", d.Datadir)}
 	}
@@ -161,6 +165,9 @@ func (c *dbCheckCommand) print(out io.Writer, r offline.Report) {
 	fmt.Fprintf(out, "Verified %s headers, %s blocks and %s keys.\n", units.Count(r.Headers), units.Count(r.Blocks), units.Count(r.Keys))
 	if r.Invalid > 0 {
 		fmt.Fprintf(out, "Signed blocks that the node has found invalid: %d. After --repair it judges them again, unless its state is lost or is past them.\n", r.Invalid)
+	}
+	if r.Skipped > 0 {
+		fmt.Fprintf(out, "Old blocks that the node has yet to fetch, as after a skip: %d. The head does not need them.\n", r.Skipped)
 	}
 	if r.DamagedBlocks > 0 {
 		fmt.Fprintf(out, "Damaged or missing blocks: %d, starting with %v.\n", r.DamagedBlocks, r.Heights[:min(len(r.Heights), listed)])

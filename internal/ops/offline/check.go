@@ -23,6 +23,7 @@ type Report struct {
 	Keys          int `json:"keys"`          // that hash to the state root
 	Invalid       int `json:"invalid"`       // blocks that the node has judged invalid
 	DamagedBlocks int `json:"damagedBlocks"` // or missing
+	Skipped       int `json:"skipped"`       // blocks up to the base that the node has yet to fetch
 	// Heights covers the damaged blocks. If they are very scattered, it covers some sound ones too.
 	Heights      blockstore.Spans `json:"damagedHeights"`
 	DamagedState bool             `json:"damagedState"`
@@ -95,7 +96,10 @@ func (d *Data) check(ctx context.Context) (r Report, err error) {
 			} else {
 				parent = nil
 			}
-			if !sound || (!whole && height <= applied && isPromised(p, height)) {
+			switch lacking := !whole && height <= applied && isPromised(p, height); {
+			case sound && lacking && isSkipped(p, height):
+				r.Skipped++
+			case !sound || lacking:
 				r.damaged(height)
 			}
 		}
@@ -157,9 +161,14 @@ func isPromised(p blockstore.Progress, height uint64) bool {
 	return height > p.Start && p.Kept.Keeps(height)
 }
 
+// isSkipped reports whether a block is in the gap that a skip has left. After a loss, any gap may be of that instead.
+func isSkipped(p blockstore.Progress, height uint64) bool {
+	return height <= p.Base.Height && p.Gaps.Has(height) && !p.Doubt.Has(blockstore.Damaged)
+}
+
 func (d *Data) checkEntry(p blockstore.Progress, applied uint64, e blockstore.Entry) error {
 	h := e.Header
-	if e.Parts.Has(blockstore.Final) && h.Height <= applied && isPromised(p, h.Height) {
+	if e.Parts.Has(blockstore.Final) && h.Height <= applied && isPromised(p, h.Height) && !isSkipped(p, h.Height) {
 		e.Parts |= blockstore.Payload // promised, so it must be there
 	}
 	if e.Parts.Has(blockstore.Body) {

@@ -282,5 +282,5 @@ func (r *checkpointReader) next() ([]byte, error) {
 	if err != nil && !isShortRead(err) {
 		return nil, err
 	}
-	return nil, badRecordAt(r.path, r.offset)
+	return nil, badRecordAt(r.path, r.offset, err)
 }

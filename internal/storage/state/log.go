@@ -37,6 +37,7 @@ type log struct {
 	segments atomic.Pointer[[]*segment] // by offset; replaced, never changed
 	end      atomic.Uint64
 	closed   atomic.Bool
+	metEIO   atomic.Bool // in a read
 
 	mu     sync.Mutex // orders appends, and changes to segments
 	open   *segment   // takes the appends; never one from before a restart
@@ -314,30 +315,39 @@ func (l *log) makeRoom() error {
 // read returns the contents of a record, once they have passed their checksum.
 func (l *log) read(a address, space *scratch) ([]byte, error) {
 	offset := a.offset()
-	record, salt, err := l.readBytes(offset, space.take(a.sizeHint()))
+	record, salt, err := l.readAt(offset, space.take(a.sizeHint()))
 	if err == nil && len(record) >= frameBytes && recordSize(record) > len(record) && plausible(recordSize(record)) {
-		record, salt, err = l.readBytes(offset, space.take(recordSize(record)))
+		record, salt, err = l.readAt(offset, space.take(recordSize(record)))
 	}
-	if err != nil {
+	if err != nil && !isShortRead(err) {
 		return nil, err
 	}
 	body, intact := salt.contentsOf(record, offset)
 	if !intact {
-		return nil, l.badRecord(offset)
+		return nil, l.badRecord(offset, err)
 	}
 	return body, nil
 }
 
-func (l *log) badRecord(offset uint64) error {
+func (l *log) badRecord(offset uint64, readErr error) error {
 	s := l.segmentAt(offset)
 	if s == nil {
 		return corrupt("no %s file in %s holds offset %016x", l.suffix, l.dir, offset)
 	}
-	return badRecordAt(l.pathOf(s), offset-s.start)
+	return badRecordAt(l.pathOf(s), offset-s.start, readErr)
 }
 
 // readBytes fills as much of b as one segment can, and returns that segment's salt.
 func (l *log) readBytes(offset uint64, b []byte) ([]byte, salt, error) {
+	b, salt, err := l.readAt(offset, b)
+	if isShortRead(err) {
+		err = nil
+	}
+	return b, salt, err
+}
+
+// readAt is readBytes, but also returns the error that cut a read short.
+func (l *log) readAt(offset uint64, b []byte) ([]byte, salt, error) {
 	s := l.segmentAt(offset)
 	if s == nil && l.closed.Load() {
 		return nil, 0, errClosed
@@ -351,7 +361,10 @@ func (l *log) readBytes(offset uint64, b []byte) ([]byte, salt, error) {
 	if err != nil && !isShortRead(err) {
 		return nil, 0, fmt.Errorf("reading the state: %w", err)
 	}
-	return b[:n], s.salt, nil
+	if errors.Is(err, syscall.EIO) {
+		l.metEIO.Store(true)
+	}
+	return b[:n], s.salt, err
 }
 
 // verify checks the records from an offset on, about so many bytes of them, and

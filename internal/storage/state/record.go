@@ -3,9 +3,11 @@ package state
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/bits"
+	"syscall"
 )
 
 const (
@@ -125,8 +127,18 @@ func corrupt(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, args...))
 }
 
-func badRecordAt(path string, offset uint64) error {
-	return corrupt("the record at byte %d of %s cannot be read, or is not the one that was written there", offset, path)
+// badRecordAt takes the error of reading the record, which may be nil.
+func badRecordAt(path string, offset uint64, readErr error) error {
+	return withDiskError(corrupt("the record at byte %d of %s cannot be read, or is not the one that was written there", offset, path), readErr)
+}
+
+// withDiskError adds the error of a read to the damage that it showed, if the disk reported it. Whoever
+// cannot repair the damage then fails as on any failing disk.
+func withDiskError(damage, readErr error) error {
+	if errors.Is(readErr, syscall.EIO) {
+		return fmt.Errorf("%w: %w", damage, syscall.EIO)
+	}
+	return damage
 }
 
 // scratch hands out buffers that all stay valid until reset.

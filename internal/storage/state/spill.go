@@ -241,7 +241,7 @@ func (s *spill) read(r *run, part stretch, data []byte) error {
 		return fmt.Errorf("reading a spilled window: %w", err)
 	}
 	if n < len(data) || crc32.Update(from.checksum, castagnoli, data) != to.checksum {
-		return ErrSpillDamaged
+		return withDiskError(ErrSpillDamaged, err)
 	}
 	return nil
 }

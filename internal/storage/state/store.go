@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -231,6 +232,14 @@ func (s *Store) Base() chain.Ref { return s.versions.latest().base }
 
 // Oldest is the lowest height that can be read or unwound to.
 func (s *Store) Oldest() uint64 { return s.versions.oldest() }
+
+// Blame adds the disk's error to one that follows from damage, if a read of the state has met one.
+func (s *Store) Blame(err error) error {
+	if s.disk.tree.metEIO.Load() || s.disk.undo.metEIO.Load() {
+		return withDiskError(err, syscall.EIO)
+	}
+	return err
+}
 
 // Durable is the head that Open would return after a power cut now. Keep the
 // diffs above it.

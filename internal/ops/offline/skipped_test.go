@@ -1,0 +1,49 @@
+package offline
+
+import (
+	"testing"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+)
+
+// withoutPayloads is the data of a node with its base at block 30, that has only the headers of blocks 11 to 20.
+func withoutPayloads(t *testing.T, change func(*blockstore.Progress)) *Data {
+	d, _, _ := synced(t)
+	entries, err := d.store.Entries(11, 20)
+	must(t, err)
+	base, err := d.finalHeader(30)
+	must(t, err)
+	p := d.progress()
+	p.Base, p.Gaps = base.Ref(), p.Gaps.With(11, 20)
+	change(&p)
+	var discards []chain.Ref
+	var puts []blockstore.Put
+	for _, e := range entries {
+		discards = append(discards, e.Header.Ref())
+		puts = append(puts, blockstore.Put{Header: e.Header, Parts: blockstore.Header | blockstore.Final})
+	}
+	must(t, d.store.Commit(&blockstore.Batch{Discards: discards}))
+	must(t, d.store.Commit(&blockstore.Batch{Puts: puts, Progress: &p}))
+	return d
+}
+
+func TestSkippedBlocksThatHaveYetToComeAreNotDamage(t *testing.T) {
+	r, err := withoutPayloads(t, func(*blockstore.Progress) {}).Check(t.Context())
+	if err != nil || !r.Sound() || r.Skipped != 10 {
+		t.Fatalf("%+v: %v", r, err)
+	}
+}
+
+func TestBlocksThatWereNotSkippedAreStillMissed(t *testing.T) {
+	for name, change := range map[string]func(*blockstore.Progress){
+		"the node does not know that it lacks them": func(p *blockstore.Progress) { p.Gaps = nil },
+		"they are above the base":                   func(p *blockstore.Progress) { p.Base = chain.Ref{} },
+		"a loss has been found":                     func(p *blockstore.Progress) { p.Doubt |= blockstore.Damaged },
+	} {
+		r, err := withoutPayloads(t, change).Check(t.Context())
+		if err != nil || r.DamagedBlocks != 10 || r.Skipped != 0 {
+			t.Errorf("%s: %+v: %v", name, r, err)
+		}
+	}
+}
