@@ -46,6 +46,19 @@ With 200 ms it left up to 2.2 s, as before, and used as little as 0.68 where 0.9
 On the slower disk no rule can keep both promises, if a block that has partly arrived counts as unsaved. A commit takes 1.4 s and a block 0.74 s of the link, so at most two blocks fit the bound. Commits of one block use at most 0.74 / 1.4 = 0.53 of the link.
 During a commit of two, only 0.53 s more may arrive, so the next two are whole 0.95 s after it ends, and that uses 1.47 / 2.35 = 0.63. A node with 1.5 times the chain's rate needs 0.67. This does not hold for fsyncs of 200 ms, where a rule may exist.
 
+A third attempt was for those. For 10 s after any wait of 150 ms for the disk, it asked for no further block beyond 1.8 s of the pace, but always allowed two. It told slow peers from a thin link by whether their paces add up, or by whether the downlink queues.
+None kept the bound, and none was kept. With fsyncs of 200 ms, simulated:
+
+| Rule | Unsaved on 1 Mbit/s, six seeds | Share of that link used | Share used of eight slow peers, three seeds |
+|---|---|---|---|
+| The one in use | 1.5 to 2.2 s | 0.94 to 0.96 | 0.83 to 0.89 |
+| Always two blocks, and no limit if even two exceed the bound | 2.2 to 3.0 s | 0.92 to 0.94 | 0.62 to 0.75 |
+| The same, only while the downlink queues | 2.2 s | 0.91 to 0.93 | 0.77 to 0.82 |
+| The same, only while paces do not add up | 2.2 to 3.0 s | 0.92 to 0.94 | 0.82 to 0.87 |
+| Always one block, and two if nothing is unsaved, while paces do not add up | 1.5 to 3.0 s; within the bound in four | 0.84 to 0.93 | 0.22 to 0.85 |
+
+The rule limited only ordinary requests. Turns, trials and second copies still passed it, and which of those broke the bound was not traced.
+
 ## Tests
 
 `TestBugAtMostTwoSecondsOfChunksAreUnsaved`, which showed it, now measures 0.8 to 1.2 s (four runs, on a disk in memory). It takes half a minute, so it is marked long. It also passes the genesis to the state, which that now needs; its limit is the same.

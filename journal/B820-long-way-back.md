@@ -18,7 +18,7 @@ A state that has left the final chain goes back to the fork in one step, however
 
 ## Tests
 
-`TestAStateOnABranchThatFinalityHasRuledOutLeavesItInOneStep`. Without the fix it reads 96,921 headers to leave 300 blocks. The tests' node gained a hook to count them.
+`TestAStateOnABranchThatFinalityHasRuledOutLeavesItInOneStep`. Without the fix it reads 96,921 headers to leave 300 blocks. The tests' node gained a hook to count them. The real case of 60,000 blocks now takes 0.2 s.
 
 ## Cost
 

@@ -269,7 +269,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B422](B422-follower-gives-up.md) | `client.Follower` gave up though a node retained the blocks | fixed |
 | [B511](B511-follower-and-a-dead-node.md) | With one of its nodes down, `client.Follower` could hang for ever after a reorg | fixed |
 | [B424](B424-follower-on-a-slow-link.md) | On a slow link `client.Follower` hung for ever at one large block | fixed |
-| [B513](B513-node-hangs-up-on-a-slow-link.md) | A node hung up on a caller that needed over a minute for one message | fixed |
+| [B513](B513-node-hangs-up-on-a-slow-link.md) | A node hung up on a caller that needed over a minute for one message | **partly open** |
 | [B425](B425-text-keys-and-frozen-blocks.md) | `tessel get` proved another key's value, and the Ethereum example exited after a reorg | fixed |
 | [B426](B426-empty-values-and-decimal-slots.md) | An empty value deleted its key, and the Ethereum gateway read the wrong slot | fixed |
 | [B441](B441-unwind-forgets-finality.md) | `tessel db unwind` forgot certificates, and ended a halt | fixed |
@@ -311,7 +311,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B504](B504-invalid-tip-in-recovery.md) | A reorg ended recovery below the former head if the saved tip was invalid | fixed |
 | [B505](B505-conflict-below-the-first-run.md) | Conflicting certificates below the first run were forgotten | fixed |
 | [B541](B541-unheard-journalled-block.md) | `Open` published a block whose `Seal` had failed, and did not tell the caller | fixed |
-| [B542](B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | fixed |
+| [B542](B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | **partly open** |
 | [B532](B532-one-liar-shields-the-rest.md) | One liar could shield every other peer that failed | fixed |
 | [B462](B462-unreadable-tail-beside-no-blocks.md) | A node that had lost `blocks/` and had a damaged tail took itself for new, and answered at block 0 | fixed |
 | [B543](B543-long-list-on-a-slow-uplink.md) | After one refusal, a Follower on a slow uplink hung on its own long list of blocks | fixed |
@@ -357,3 +357,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B852](B852-second-import-deletes-the-remains.md) | With `blocks/` lost, a second import still deleted what was left of a damaged state | fixed |
 | [B853](B853-tools-and-a-missing-state.md) | A tool hid the loss of the state, and an import still blamed a valid file | fixed |
 | [B854](B854-another-genesis-on-a-damaged-disk.md) | Another genesis still spoilt a damaged directory | fixed |
+| [B820](B820-long-way-back.md) | A start on a long branch that finality had ruled out took quadratic time | fixed |
+| [B821](B821-skipped-is-not-damaged.md) | After a skip, `db check` called a sound disk damaged | fixed |
+| [B822](B822-read-error-exit-code.md) | A read error in the state ended a tool or a start with 1, and not 74 | fixed |

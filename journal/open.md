@@ -26,12 +26,13 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | partly open | 5 |
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | partly open | 5 |
 | [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | partly open | 5 |
+| [B513](B513-node-hangs-up-on-a-slow-link.md) | A node hung up on a caller that needed over a minute for one message | partly open | P32, P63 |
+| [B542](B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | partly open | P63, P84 |
 
 ## Not yet settled
 
 - **Of 100 fresh random worlds, 27 broke promise 5** in their last minute, and one did not finish ([results](../results/worlds.md#after-the-fixes)). They have not been traced, so not all may belong to the open bugs above.
 - One real run of three of [B561](B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s.
-- After a skip, `tessel db check` lists the gap as "damaged or missing", exits with 1 and advises a repair that changes nothing. The blocks are indeed missing, so that has been left.
 - Not run since the fixes: the herd of 80 real nodes on shaped links, worlds 9018 and 610018, and the siege on a state that fills its share of memory.
 - [B160](B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.
 - History yields to a queue at its sender while its receiver is getting chunks, and can sink to a few KB a second. That was cured only for senior peers ([B45](B45-drained-friend.md)).
@@ -114,7 +115,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - A node that is damaged and has also been away for longer than peers keep blocks copies its state first, and only then finds that it cannot use it.
 - Undoing 20 ordinary blocks takes about twice as long as it did, and the median block at the tip perhaps 4 ms more ([figures](state-integrity.md#what-it-costs)). Undo takes 1.5 MB a full block, not 0.8.
 - A task of the state is reckoned from its writes, and [nothing but the seeded test](B67-state-memory-budget.md) holds it to that. The test does not count a window's diffs, which are the model's.
-- Reading the past takes time in proportion to the blocks since. If finality stalls for a day, so does a proof or a chunk at the finalized block. Skip links in the undo lists would bound it.
+- Reading the past takes time in proportion to the blocks since. If finality stalls for a day, so does a proof or a chunk at the finalized block. Skip links in the undo lists would bound it. A query for many keys can then be over its 2 s (`-32005`), as one for 24 proofs was in a stall of 75,000 blocks. One key is answered however long it takes.
 - A write reads its bucket, which may be one value of 64 KiB. In a state of such values, a block of 100,000 deletions of absent keys reads gigabytes.
 - Over a megabyte of entries whose paths share 64 bits cannot be cut into snapshot chunks. Finding such keys takes about 2^64 hashes.
 - The scrub's progress is in `Stats`, but not in the metrics.
@@ -210,6 +211,7 @@ See [congestion-collapse.md](congestion-collapse.md).
 ## Operations
 
 - A peer's rest still grows to 8 s for refusing blocks that nobody has, and the block that it does have waits for that. A withheld *chain* of over eight blocks can still take each turn by chance.
+- Each new fragment of a heavier branch that a sole peer cannot link sends it to rest again, so the blocks that it does have wait for its turn. With blocks submitted in random order, a follower was now and then 15 s late, and once 46 (real).
 - The forecast of disk for an archive's catch-up starts low, because the state grows after its blocks have been saved. It has been tried only on 1.8 GB, and for a snapshot only in a unit test.
 - No release has spoken two protocol versions, so [the rules for an overlap](../docs/upgrading.md#versions) are untried. A node that meets a header of a later version bans its sender, and no finding says "upgrade".
 - `SECURITY.md` names no address of its own, and relies on the host's private reporting being switched on.

@@ -1,0 +1,47 @@
+package rpc
+
+import (
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+// deepChain takes long over each read, as a node does far below its head in a stall of finality.
+type deepChain struct {
+	Chain
+	takes time.Duration
+}
+
+func (c deepChain) State(_ stages.Selector, keys [][]byte, _ bool) (stages.Answer, error) {
+	time.Sleep(c.takes)
+	return stages.Answer{Header: new(chain.Header), Values: keys, Proofs: [][]byte{make([]byte, chain.MaxValueBytes)}}, nil
+}
+
+func TestOneKeyIsProvedHoweverLongThatTakes(t *testing.T) {
+	const budget = 400 * time.Millisecond
+	s := &Server{node: Node{Chain: deepChain{takes: 2 * budget}}}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer jsonrpc.Serve(listener, jsonrpc.Config{Methods: jsonrpc.Methods{"tessel_getState": jsonrpc.Typed(s.getState)}, Workers: 1, Timeout: budget}).Close()
+	c := client.New("http://" + listener.Addr().String())
+	defer c.Close()
+	ask := func(keys ...chain.Bytes) error {
+		var answer api.Answer
+		return c.Call(t.Context(), "tessel_getState", api.Query{Keys: keys, Block: api.BlockID{Finalized: true}, Proof: true}, &answer)
+	}
+	if err := ask(chain.Bytes("a"), chain.Bytes("b")); !errors.Is(err, api.ErrLimit) {
+		t.Errorf("two keys were not over the budget: %v", err)
+	}
+	if err := ask(chain.Bytes("a")); err != nil {
+		t.Error(err)
+	}
+}
