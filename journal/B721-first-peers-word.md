@@ -18,7 +18,7 @@ A signer that kept running never waited for a second peer.
 The rule of [B722](B722-signing-on-an-isolated-node.md): nothing is signed or handed over until the node has been hearing peers for 5 s, whatever the journal holds.
 A signer that takes over still listens for 5 s on any node, and the two waits overlap.
 
-An honest peer that is heard more than 5 s after a stale one is still too late. That is the first limit in [B02](B02-sequencer-signs-rivals.md).
+An honest peer that is heard more than 5 s after a stale one is still too late. That is like the first limit in [B02](B02-sequencer-signs-rivals.md), but it needs no new journal.
 
 ## Tests
 
@@ -28,3 +28,8 @@ Both of the tester's cases failed before and pass now, on real processes: `Open`
 ## Cost
 
 See [B722](B722-signing-on-an-isolated-node.md).
+
+## Review
+
+A tester who did not write the fix ran both cases on real processes, and a third with a signer that stayed open. All pass when the second pin is heard 2 s late.
+When it is 8 s late, `Open` still publishes the journal's blocks over the standby's (two runs of two). That breaks the first sentence of P68, and was not fixed at the time of this review.

@@ -19,10 +19,10 @@ The node keeps track, and the sequencer has one rule: **it signs nothing, and ha
   The silence covers a cut that connections outlive, and a process that was frozen.
 - One honest peer is enough, so liars that come, go or keep mute cannot stop the signing. After 7 s of silence the node asks all of its peers, so that the honest one is among them.
 - A node with no honest peer cannot tell a stranger that has left from a network that has gone on. `AllowIsolated` signs on it, and keeps every other check.
-  [The guide](../docs/launching.md) uses it for a new chain's first node. A node that knows of no other needs nothing, and the devnet has `AllowRivals`.
+  [The guide](../docs/launching.md) uses it for a new chain's first node. A node that knows of no other needs nothing until some node dials it, and the devnet has `AllowRivals`.
 
-A node cannot notice a cut at once. A signer that was not stopped can sign for 10 s after one, and a standby that starts within that time is a second signer at once, as in [B02](B02-sequencer-signs-rivals.md).
-So is one that starts while the first is frozen between its check and its submission. Liars that surround a node can still keep it from hearing of a standby.
+A node cannot notice a cut at once. A signer that was not stopped can sign for 10 s after one, or for as long as some peer is cut off with it. Those blocks are rivals of a standby's, however late that starts.
+A standby is also a second signer, as in [B02](B02-sequencer-signs-rivals.md), if it starts while the first is frozen between its check and its submission. Liars that surround a node can still keep it from hearing of a standby.
 
 ## Tests
 
@@ -44,3 +44,24 @@ The tester's case failed before and passes now, on real processes. So do these, 
 
 The chain pauses for 5 s more whenever the signer's node restarts or regains its first peer, and stands still while it has none, until an operator sets `AllowIsolated`.
 `tessel_status` has one more field. A real node that hears nothing for 7 s sends each peer a status, at most once in 6 s; simulated ones do not.
+
+## Review
+
+A tester who did not write the fix tried it on real processes, at `c58e679e`.
+
+The sequencer kept signing through restarts of its only pin (with a pause of about 6 s) and of each of two pins in turn (with none), on QUIC and on TCP.
+So it did behind six thin links of 0.1 to 6 Mbit/s, five of them on TCP, and among 25 mute peers that came and went. A standby's blocks survived nine cuts from the only pin, of about 12 to 24 s.
+
+In these cases confirmed blocks were replaced, though two signers never signed at once. None was fixed at the time of this review.
+
+| Case | Runs |
+|---|---|
+| A node with no pin or bootstrap has only inbound peers, none of them in its address book, and is cut off. Once their connections end it takes itself for the first, and `settling` goes | 3 of 3 |
+| A node's only pin came from `admin_addPeer`, and has never been reached. It is not `isolated` | 3 of 3 |
+| The node is cut off together with one of its two pins. It is never `settling`, so a signer opens at once, and one that runs does not stop after 10 s | 5 of 5 |
+| A signer signs for the 10 s after a cut, and a standby starts 46 s later | 2 of 2 |
+
+With the default settings, one stranger that joins a lone node and leaves stops its sequencer, across restarts too. It did not before the fix, and does not with the guide's command line.
+
+The two altered tests were wrong before, and are sound now. But the commit also overwrote `node/hearing_test.go`, and so deleted a test of [B08](B08-answers-from-the-past.md) that still passes.
+The outside check's `sequencer-crash` now mostly kills a sequencer that is waiting for its node: in three runs, 4 of 72 faults came upon a submission, against 9 of 78 before.

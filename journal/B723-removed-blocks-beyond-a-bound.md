@@ -21,3 +21,8 @@ The others are remembered as lines of up to 256 blocks, each named by its top, a
 ## Cost
 
 48 bytes for each line, with no bound while finality stalls and the sequencer keeps signing reorgs. Asking for such a block reads up to 256 heights of headers for each line at its height.
+
+## Review
+
+A tester who did not write the fix made three reorgs of 4,499 blocks on a real archive, and asked for 1,245 of the removed blocks by hash, before and after two certificates.
+Each was served above the finalized height and refused from there down, and no state was served at any. No fault was found. Reorgs that fork below the headers in memory were only read.

@@ -22,3 +22,8 @@ If the node has only the header there, the submission is still an error: it does
 ## Cost
 
 None known.
+
+## Review
+
+A tester who did not write the fix tried a real archive and a node with the default history, with two gaps, two certificates, and coded and uncoded blocks, after a stop and after a kill.
+Every held block succeeded again, every rival of one above a gap was ruled out, and filling the gaps led to the right head. No fault was found.

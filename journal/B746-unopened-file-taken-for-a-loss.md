@@ -21,3 +21,8 @@ Only a failed check or an error of the disk is. Any other error ends the start, 
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix ran the first cases again on real processes: either checkpoint file under another owner gives exit 78, and no limit from 20 to 35 descriptors leaves a loss behind.
+Real damage does not end a start: with either file deleted, emptied, cut short, zeroed in part or with bits flipped, the node was live again in all 16 cases. No fault was found. Errors of the disk were only read.
