@@ -1,5 +1,7 @@
 # B503. A final block with an invalid payload, up to the base, did not halt the node
 
+**Partly open.** A node that fetches its state at a final block names it as its head without having judged its payload, if a later block is known and no peer supplies that payload in time. It answers no query there until the payload has passed, and halts if it fails.
+
 ## How it showed
 
 Found by a tester of the fixes of B410 and B412, on real processes, against P38 and P1. An archive filled its gap with an invalid block above its checkpoint, and stayed live. And a new node took the state at a certified block whose body miscounted its writes, and answered with that as its head.
@@ -12,13 +14,16 @@ Payloads that fill a gap were checked only for a client. A snapshot reads only t
 
 The repairer applies every rule that needs no state to a block above the checkpoint and up to the base, before it takes it out of the gaps. If one fails, the node halts. The bytes have by then been matched with the final header's hashes, so damage cannot cause that. The block stays in the gap: a start under other terms is live until it has read it again, and then halts unless the new checkpoint vouches for it. If it no longer keeps that height, it never reads it.
 
-The base was fixed later. It is the one block that can be the head without having been applied. Now it is shown as the head, or announced, only once its payload has passed, unless the checkpoint vouches for it (`history/base.go`).
+The base was fixed later. It is the one block that can be the head without having been applied. No query is now answered with it as the head until its payload has passed, unless the checkpoint vouches for it (`history/base.go`).
 
 - A snapshot whose chunks are all of one block asks for that block's payload. It ends once that has passed, or the next block is saved. If the chain has gone on, it waits only 10 s, and the node then seeks its next block as any other does.
 - For as long as the base is the finalized block, the node goes on asking, and halts if the payload is invalid. Each start judges the saved payload by its own terms.
-- While the base is its head, a node offers that payload to peers, which may have nowhere else to get it.
+- While the base is its finalized block, a node offers that payload to peers, which may have nowhere else to get it.
 
-Two things are not bugs that a fix could remove. A payload that nobody sends cannot be judged, so a node may build on such a base, as it does on the blocks between its checkpoint and its base, which it never fetches. None of them is its head, or is served whole.
+At first such a base was also hidden from the status and from subscribers. That took back heads that had been shown, which was worse ([B841](B841-hidden-base.md)), and was undone.
+Drafts in which the snapshot waited without end left nodes stuck. So the status can name an unjudged base, and `TestAnInvalidBaseIsNotReportedThoughItsPayloadIsWithheld` is expected to fail.
+
+Two things are not bugs that a fix could remove. A payload that nobody sends cannot be judged, so a node may build on such a base, as it does on the blocks between its checkpoint and its base, which it never fetches. None of them is served whole.
 And some header is the lowest that a node has. That is the checkpoint's, for which the operator vouches.
 
 ## Tests
@@ -27,12 +32,12 @@ And some header is the lowest that a node has. That is the checkpoint's, for whi
 It fails without the second, as do `TestABaseIsTheHeadOnlyOnceItsPayloadHasPassed`, `TestAWithheldBaseDoesNotHoldUpItsSuccessorsAndIsStillJudged`, `TestABaseThatWasTheCheckpointIsJudgedUnderALowerOne` and `TestASkipKeepsItsOldHeadUntilItHasANewOneToShow`.
 `TestASnapshotWhoseBlockAndItsSuccessorsArePrunedIsBegunAgain` and a story of `TestManyStoriesOfASkip` failed with drafts that waited without end.
 
-Two tests were changed. `snapshot.TestASnapshotEndsAboveTheCheckedRootsOnlyIfTheBaseMayMove` now supplies the block after the base. The peer of `TestStoriesOfASkip` could end a story without the payload of its own head. No node prunes that, though one whose head is its checkpoint may never have had it. The peer now has that block.
+Two tests were changed. `snapshot.TestASnapshotEndsAboveTheCheckedRootsOnlyIfTheBaseMayMove` now supplies the block after the base. The peer of `TestStoriesOfASkip` could end a story without the payload of its own head. No node prunes that, though one whose head is its checkpoint may never have had it. The peer was given that block. Both changes made the tests weaker: see [B842](B842-base-not-offered.md) and [B845](B845-test-that-passed-by-waiting.md).
 
 ## Cost
 
 Each such block is parsed, and given to the embedder's rule, once more. A snapshot may fetch one more payload.
-If the chain has stopped at the base and no peer has its payload, the node refuses queries, and says that a `--checkpoint` at that block would vouch for it. A node whose state is at such a base goes on showing its former head or, after a restart, block 0.
+If the chain has stopped at the base and no peer has its payload, the node refuses queries, and says that a `--checkpoint` at that block would vouch for it.
 
 ## Review
 

@@ -137,7 +137,6 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.headers = headers.New(s.loop, store, s.tree, s.head, s.saver, s.window, s.finality, s.repairer)
 	s.payloads = payloads.New(s.loop, s.tree, s.head, s.saver, s.window, s.finality, s.repairer, s.headers, config.Rule)
 	s.repairer.JudgeWith(s.payloads.Check)
-	s.head.ShowOnly(s.repairer.MayBeHead)
 	s.liveness = liveness.New(s.loop, s.tree, s.head, s.saver, s.finality, s.headers,
 		liveness.Config{MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart,
 			KnowsPeers: config.KnowsPeers, HeardEveryone: config.HeardEveryone})
@@ -207,7 +206,6 @@ func (s *Stages) work() {
 	s.recovery.WatchNextBlock()
 	s.headers.SeekNext(s.recovery.NextBlockOverdue())
 	s.repairer.Step()
-	s.head.AnnounceShown()
 	s.snapshot.CheckEarly()
 	s.recovery.WatchFloor()
 	s.liveness.KeepTip()

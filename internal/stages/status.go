@@ -15,7 +15,7 @@ import (
 func (s *Stages) publish() {
 	durable := s.saver.Durable()
 	p := &view.Picture{
-		HasState: s.head.HasState() && !s.head.Hidden(),
+		HasState: s.head.HasState(),
 		Recent:   s.head.Recent(),
 		Final:    storage.LinkedRuns(durable),
 		Unlinked: durable.Final[1:],
@@ -29,6 +29,7 @@ func (s *Stages) publish() {
 		Remains:            s.recovery.DescribeRemains(),
 		AwaitedCertificate: s.recovery.AwaitedCertificate(),
 		BelowApplied:       s.head.Height() < s.history.Applied(),
+		Unjudged:           s.head.HasState() && s.repairer.Unjudged(s.head.Node().Header),
 		Refetching:         s.head.Height()+1 < s.history.Kept().From,
 		TrunkRuledOut:      s.trunk.RuledOut(),
 		Trunk:              s.trunk.Refusal(),
@@ -59,9 +60,6 @@ func (s *Stages) publish() {
 		p.Certified = c.Block
 	}
 	s.reportStages(&p.Status)
-	if before := s.view.Latest(); before != nil && s.head.Hidden() {
-		p.Repeat(before)
-	}
 	s.view.Publish(p)
 }
 

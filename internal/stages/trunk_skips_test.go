@@ -3,6 +3,7 @@ package stages_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,11 +89,8 @@ func (s *skipSaga) offerChunk() {
 	s.OfferChunk(at, chunk, func(error) {})
 }
 
-// end has the peer offer its best chain and its state, until the node is there.
-func (s *skipSaga) end() {
-	clear(s.stuck[:])
-	best := s.best()
-	s.firstBlock = min(s.firstBlock, best.Header.Height) // no peer prunes its head
+// reach has the peer offer its best chain and its state, until the node is there.
+func (s *skipSaga) reach(best *block) {
 	for range 1000 {
 		s.OfferCertificate(s.final.certificate())
 		s.offered = s.final
@@ -102,6 +100,18 @@ func (s *skipSaga) end() {
 		if status := s.Status(); status.Mode == stages.Live && status.Head.Ref() == best.ref() && status.Finalized.Ref() == s.final.ref() {
 			break
 		}
+	}
+}
+
+// end has the node reach the peer's head. A peer whose head is its checkpoint may never have had that payload.
+// The node must then have the state there and say what it lacks, and the checkpoint that it suggests must do.
+func (s *skipSaga) end() {
+	clear(s.stuck[:])
+	best := s.best()
+	s.reach(best)
+	if s.firstBlock > best.Header.Height && strings.Contains(s.Status().Reason, "a --checkpoint there would vouch for it") {
+		s.restartWith(best.ref())
+		s.reach(best)
 	}
 	if s.fatal != nil {
 		s.t.Fatal(s.fatal)

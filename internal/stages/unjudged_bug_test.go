@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestABaseThatBreaksARuleDoesNotBecomeTheHead(t *testing.T) {
@@ -62,11 +63,6 @@ func TestAWithheldBaseDoesNotHoldUpItsSuccessorsAndIsStillJudged(t *testing.T) {
 	n.announce(tip)
 	n.wantMode(stages.Live)
 	n.wantHead(tip)
-	for _, change := range n.changes {
-		if change.Added[0].Height <= 75 {
-			t.Fatal("listeners have heard of the base")
-		}
-	}
 	clear(n.withheld)
 	n.serve()
 	n.wantMode(stages.Halted)
@@ -80,10 +76,23 @@ func TestABaseThatWasTheCheckpointIsJudgedUnderALowerOne(t *testing.T) {
 	n.OfferChunk(base.ref(), wholeChunk(base), func(error) {})
 	n.serve()
 	n.wantHead(base)
-	n.promises.head = nil // the operator takes back what vouched for it
 	n.restartWith(base.at(10).ref())
+	n.neverLive()
 	n.serve()
 	n.wantMode(stages.Halted)
+	n.wantHead(base)
+}
+
+// B503: only a wait without end could keep this from happening.
+func TestAnInvalidBaseIsNotReportedThoughItsPayloadIsWithheld(t *testing.T) {
+	testmark.KnownBug(t, "B503")
+	w := newWorld()
+	base := w.grow(w.genesis, 75)
+	n := atUnreadBase(t, w, base, stages.Config{Rule: notAtHeight(75)})
+	next := w.grow(base, 1)
+	n.withheld[next.ref()] = true
+	n.announce(next)
+	n.pass(15 * time.Second)
 	n.wantHead(w.genesis)
 }
 

@@ -41,9 +41,6 @@ type Head struct {
 	recovered bool
 	former    *formerChain // nil unless the state is being built or fetched again
 
-	mayShow func(*chain.Header) bool // see ShowOnly
-	unheard *loop.HeadChange         // the move to a head that may not be shown
-
 	reorgs, unwound uint64
 }
 
@@ -134,31 +131,8 @@ func (h *Head) Follow() bool {
 }
 
 func (h *Head) notify(change loop.HeadChange) {
-	if h.former != nil {
-		return
-	}
-	if before := h.unheard; before != nil {
-		change.Removed, change.Unlisted = slices.Concat(change.Removed, before.Removed), change.Unlisted || before.Unlisted
-		h.unheard = nil
-	}
-	if h.mayShow != nil && !h.mayShow(change.Head) {
-		h.unheard = &change
-		return
-	}
-	h.loop.NotifyHead(change)
-}
-
-// ShowOnly has listeners hear of no head that fails a test. Only the root may fail it.
-func (h *Head) ShowOnly(mayShow func(*chain.Header) bool) { h.mayShow = mayShow }
-
-// Hidden reports that the head fails that test.
-func (h *Head) Hidden() bool { return h.HasState() && h.mayShow != nil && !h.mayShow(h.head.Header) }
-
-// AnnounceShown tells listeners of a head that was hidden, once it no longer is.
-func (h *Head) AnnounceShown() {
-	if change := h.unheard; change != nil && h.former == nil && h.HasState() && !h.Hidden() && change.Head.Ref() == h.head.Ref() {
-		h.unheard = nil
-		h.loop.NotifyHead(*change)
+	if h.former == nil {
+		h.loop.NotifyHead(change)
 	}
 }
 

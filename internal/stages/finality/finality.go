@@ -239,9 +239,6 @@ func (t *Tracker) NoteInvalid(block chain.Ref) (halts bool) {
 	return true
 }
 
-// InvalidInGap is the highest block that NoteInvalid has been given, or zero.
-func (t *Tracker) InvalidInGap() chain.Ref { return t.invalidInGap }
-
 func (t *Tracker) haltOnContradiction(below, above blockstore.Run) {
 	t.haltWith(fmt.Sprintf("finality contradicts itself at height %d, where both %s and %s are final; check --checkpoint, and the parent chain",
 		below.Last, below.Hash.Short(), above.Parent.Short()))

@@ -11,29 +11,30 @@ import (
 )
 
 // The base is the one block that can be the head without having been applied, and a snapshot
-// need not read its payload. So for as long as it is the finalized block, the repairer wants that
-// payload and judges it, unless the checkpoint vouches for it. Until it has passed, the base is not
-// shown as the head. Its successors are, so a payload that nobody has holds up only a chain that
-// has stopped there. Nothing is saved but the payload: each start judges it by that start's terms.
-// A snapshot first waits for one of the two to be saved, as until then a restart would find no head to show.
+// need not read its payload. So for as long as it is the finalized block, the repairer judges that
+// payload, and wants it from peers unless the checkpoint vouches for it. Until it has passed, the node
+// answers no query with the base as its head. It does with a successor, so a payload that nobody has holds up
+// only a chain that has stopped there. Nothing is saved but the payload: each start judges it by that start's terms.
+//
+// Only a snapshot's wait keeps a block from becoming the base. Once it is, it is reported whatever
+// is known of it: it may have been before, and no restart or change of terms may take that back.
 
 // baseCheck is the repairer's work on the base.
 type baseCheck struct {
 	coming   *chain.Header // see judgeComingBase
 	passed   chain.Ref
 	failed   chain.Ref
+	held     chain.Ref // it has passed, and is on disk
+	absent   chain.Ref // it is not on disk, and need not be judged
 	reading  bool
 	wanted   *storage.LostPayload
 	resumeAt uint64 // the count of commits at which what has arrived is saved
 }
 
-// MayBeHead reports false for a base that is not known to be valid.
-func (r *Repairer) MayBeHead(h *chain.Header) bool {
+// Unjudged reports that a block is the base, and is neither known to be valid nor vouched for.
+func (r *Repairer) Unjudged(h *chain.Header) bool {
 	base := r.history.base
-	if h.Height != base.Height || base.Height <= r.finality.Checkpoint().Height {
-		return true
-	}
-	return r.base.passed == base && r.finality.InvalidInGap() != base
+	return h.Height == base.Height && base.Height > r.finality.Checkpoint().Height && r.base.passed != base
 }
 
 // judgeComingBase has the block judged at which a snapshot is about to end, and reports whether it may be the head.
@@ -55,8 +56,8 @@ func (r *Repairer) judgeBase() {
 		c.coming = nil
 	}
 	h := cmp.Or(c.coming, r.head.Final())
-	due := c.coming != nil || (r.head.HasState() && h.Ref() == r.history.base && !r.MayBeHead(h))
-	due = due && c.passed != h.Ref() && c.failed != h.Ref()
+	due := c.coming != nil || (r.head.HasState() && h.Height > 0 && h.Ref() == r.history.base)
+	due = due && c.held != h.Ref() && c.absent != h.Ref() && c.failed != h.Ref()
 	if c.wanted != nil && (!due || c.wanted.Header.Ref() != h.Ref()) {
 		c.wanted = nil
 	}
@@ -64,6 +65,7 @@ func (r *Repairer) judgeBase() {
 		return
 	}
 	c.reading = true
+	needed := c.coming != nil || r.Unjudged(h)
 	var verdict, err error
 	r.loop.Do(machine.Read, machine.Cost{ReadBytes: h.PayloadBytes()}, func() {
 		var b *chain.Block
@@ -73,14 +75,16 @@ func (r *Repairer) judgeBase() {
 	}, func() {
 		c.reading = false
 		switch lost, missing := errors.AsType[*storage.LostPayload](err); {
-		case missing:
+		case missing && needed:
 			c.wanted = lost
+		case missing:
+			c.absent = h.Ref()
 		case !r.loop.Succeeded(err):
 		case verdict != nil:
 			c.failed = h.Ref()
 			r.convict(h.Ref(), verdict)
 		default:
-			c.passed = h.Ref()
+			c.passed, c.held = h.Ref(), h.Ref()
 		}
 	})
 }

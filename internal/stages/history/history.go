@@ -161,7 +161,7 @@ func (h *History) SetBase(base chain.Ref, skipped bool) {
 	h.saver.Hurry()
 }
 
-// MayEndAt reports whether a snapshot would have a head to show, if it ended at a block that it has not been rolled forward with.
+// MayEndAt reports whether a snapshot could answer, if it ended at a block that it has not been rolled forward with.
 func (h *History) MayEndAt(end *chain.Header) bool {
 	return h.repairer.judgeComingBase(end) || h.saver.WholeHeight() > end.Height
 }
@@ -206,8 +206,8 @@ func (h *History) Promised(top uint64) blockstore.Spans {
 		}
 	}
 	spans = spans.With(max(h.kept.From, h.start+1), top)
-	if base := h.repairer.base.passed; base.Height == h.start && base == h.head.Node().Ref() {
-		spans = spans.With(base.Height, min(base.Height, top)) // a peer that takes this node's state has no other way to a head
+	if base := h.repairer.base.held; base.Height > 0 && base == h.head.Final().Ref() {
+		spans = spans.With(base.Height, min(base.Height, top)) // a peer that takes this node's state may have no other way to judge it
 	}
 	for _, gap := range h.repairer.gaps {
 		spans = spans.Without(gap.First, gap.Last)

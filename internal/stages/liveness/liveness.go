@@ -57,6 +57,8 @@ type Activity struct {
 	TipUnsaved    bool   // see HeadOutrunsTip
 	Spilling      bool   // a long replay is under way
 	DiskAdvice    string // to add to the reason, if the disk is too small
+	// Unjudged says that the head is a base whose payload has yet to pass.
+	Unjudged bool
 }
 
 // Monitor owns the node's mode.
@@ -127,7 +129,7 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 		return Syncing, "building its state again from old blocks, which it must fetch; with a --checkpoint it would fetch the state instead"
 	case !hasState || !m.head.Recovered() || m.head.Rebuilding() || a.BelowApplied:
 		return Syncing, "replaying saved blocks"
-	case m.head.Hidden():
+	case a.Unjudged:
 		return Syncing, fmt.Sprintf("it has the state at block %s, and waits for that block's payload or for the next block; a --checkpoint there would vouch for it", head.Ref())
 	case head.Dead() || a.TrunkRuledOut || m.tree.Ancestor(m.head.Applied(), head.Height) != head:
 		return Unwinding, "leaving a branch that finality has ruled out"

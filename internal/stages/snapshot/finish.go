@@ -21,7 +21,7 @@ const pageHeaders = 4096
 // lossRunBlocks is how many go back into the tree at a loss: as many as the repairer checks at once.
 const lossRunBlocks = 256
 
-// headTimeout is how long a snapshot waits for a head to show, if the chain has gone on.
+// headTimeout is how long a snapshot waits for its block's payload or the next block, if the chain has gone on.
 const headTimeout = 10 * time.Second
 
 // Advance moves the tree's root up over the saved blocks that the snapshot will be rolled
@@ -103,7 +103,7 @@ func (s *Syncer) Finish() {
 }
 
 // awaitsHead reports that a snapshot of one block waits for its payload, or for the next block. If the chain has gone on, it
-// does not wait for long: only a node with a state can follow every fork, or skip again. It then ends with its head hidden.
+// does not wait for long: only a node with a state can follow every fork, or skip again. The node then refuses queries at that head.
 func (s *Syncer) awaitsHead(end *chain.Header) bool {
 	d := s.download
 	wait := d.Lowest == d.Highest && !s.history.MayEndAt(end) && (!d.waited || s.view.Latest().Target.Height <= end.Height)

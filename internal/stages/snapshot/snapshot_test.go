@@ -72,12 +72,12 @@ func TestASnapshotEndsAboveTheCheckedRootsOnlyIfTheBaseMayMove(t *testing.T) {
 	if err := offer(p, blocks.Tip(), whole); err != nil {
 		t.Fatal(err)
 	}
+	p.Offer(stagetest.Grow(blocks[2], 1)...) // so that it waits for nothing else
 	finish()
 	if p.Head.HasState() {
 		t.Fatal("a node without a checkpoint has passed over roots that it never checked")
 	}
 	p.History.SetBase(blocks[0].Header.Ref(), false) // as an earlier start with a checkpoint does
-	p.Offer(stagetest.Grow(blocks[2], 1)...)         // so that it has a head to show
 	finish()
 	if !p.Head.HasState() || p.State.Head() != blocks.Tip().Ref() || p.Saver.Durable().Base != blocks.Tip().Ref() {
 		t.Fatalf("the state is at %s, and the saved base is %s", p.State.Head(), p.Saver.Durable().Base)

@@ -61,7 +61,8 @@ func (w *Writer) Latest() *Picture { return w.view.latest.Load() }
 // Publish replaces the latest picture, and wakes the readers that wait for a new one.
 func (w *Writer) Publish(p *Picture) {
 	if old := w.frozen; old != nil {
-		p.Repeat(old)
+		p.Recent, p.Finalized, p.Head = old.Recent, old.Finalized, old.Head
+		p.Base, p.Saved = old.Base, old.Saved
 	}
 	before := w.Latest()
 	if before != nil {
@@ -75,12 +76,6 @@ func (w *Writer) Publish(p *Picture) {
 	if before != nil && before.superseded != nil {
 		close(before.superseded)
 	}
-}
-
-// Repeat takes the head and the saved heights from an older picture, before this one is published.
-func (p *Picture) Repeat(old *Picture) {
-	p.Recent, p.Finalized, p.Head = old.Recent, old.Finalized, old.Head
-	p.Base, p.Saved = old.Base, old.Saved
 }
 
 // Freeze has later pictures repeat the latest one's head and saved heights, until Thaw.
