@@ -40,3 +40,5 @@ A true one did not halt it. The changed test is as strict as the old one, by rea
 - **Damage to `blocks.certificates/` can end a halt**, against P38 and P72. A node had halted on two certificates for a height below its first header. With one bit of that file flipped, a start with another checkpoint was live, in 3 runs of 3.
 - `tessel db check` did not see that damage, against P19. Neither `--repair` nor the node removed the file.
 - A node that had just linked down to a lower checkpoint answered before it compared a kept rival: up to 10 answers, in 3 runs of 3 with fsyncs of 50 ms, and in 2 of 3 without.
+
+Those are [B843](B843-halt-lost-with-a-kept-certificate.md) and [B844](B844-answers-before-a-kept-certificate.md).

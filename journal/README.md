@@ -313,6 +313,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B841](B841-hidden-base.md) | A hidden base took the head back to block 0, or left a ruled-out one showing | fixed |
 | [B842](B842-base-not-offered.md) | A node did not offer its base's payload once its checkpoint vouched for it | fixed |
 | [B845](B845-test-that-passed-by-waiting.md) | A snapshot's test no longer showed that the base may not move | fixed |
+| [B843](B843-halt-lost-with-a-kept-certificate.md) | Damage to `blocks.certificates/` ended a halt, and `db check` did not see it | fixed |
+| [B844](B844-answers-before-a-kept-certificate.md) | A node answered for a moment before it compared a kept certificate | fixed |
+| [B846](B846-lower-verdict-lost.md) | A rule that passed the highest invalid block erased the verdicts below it | fixed |
 | [B541](B541-unheard-journalled-block.md) | `Open` published a block whose `Seal` had failed, and did not tell the caller | fixed |
 | [B542](B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | **partly open** |
 | [B532](B532-one-liar-shields-the-rest.md) | One liar could shield every other peer that failed | fixed |

@@ -86,3 +86,23 @@ func TestAVerdictOnAHeaderOutlastsAChangeOfRule(t *testing.T) {
 	n.restartWith(tip.at(30).ref())
 	n.wantMode(stages.Halted)
 }
+
+func TestALowerVerdictOutlastsARuleThatPassesTheHighest(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 90, everyTwoSeconds)
+	n := skipped(t, w, tip, stages.Config{Rule: notAtHeight(40), RuleName: "first"})
+	n.fillGap(tip)
+	n.stop()
+	n.spoil("blocks", tip.at(40).Body.Bytes())
+	n.withheld[tip.at(40).ref()] = true
+	n.config.Rule, n.config.RuleName = notAtHeight(60), "second"
+	n.mustBoot()
+	n.fillGap(tip)
+	if highest := n.store.Progress().InvalidInGap; highest.Height != 60 {
+		t.Fatal("the highest verdict is on", highest)
+	}
+	n.config.Rule, n.config.RuleName = notAtHeight(1000), "third"
+	n.restartWith(tip.at(30).ref())
+	n.serve()
+	n.wantMode(stages.Halted)
+}

@@ -104,6 +104,9 @@ func (d *Data) check(ctx context.Context) (r Report, err error) {
 			}
 		}
 	}
+	if err := d.checkCertificates(); err != nil {
+		return r, err
+	}
 	stats, err := d.store.Stats()
 	if err != nil {
 		return r, err
@@ -117,6 +120,17 @@ func (d *Data) check(ctx context.Context) (r Report, err error) {
 		r.DamagedState, r.mended = true, true
 	}
 	return r, err
+}
+
+// checkCertificates reads those that wait for their headers. The store counts a damaged file as a fault.
+func (d *Data) checkCertificates() error {
+	heights, err := d.store.UncomparedHeights()
+	for _, span := range heights {
+		for height := span.First; err == nil && span.First <= height && height <= span.Last; height = blockstore.UncomparedStretch(height).Last + 1 {
+			_, err = d.store.Uncompared(height)
+		}
+	}
+	return err
 }
 
 // stateIsMissing reports whether the state's directory was gone, and nothing has been built in it since.

@@ -59,13 +59,15 @@ func (t *Tracker) Unchecked() string {
 		return fmt.Sprintf("linking its headers, which begin at block %d, down to the checkpoint %s; that needs a peer that has those between", t.runs[0].First, t.checkpoint)
 	case len(t.open) > 0:
 		return fmt.Sprintf("checking that the final block %s is on its chain", t.open[0].block)
+	case t.owesComparison():
+		return "comparing old certificates with its headers"
 	}
 	return ""
 }
 
 // Confirmed is the checkpoint if it has been found in the first run, and otherwise zero.
 func (t *Tracker) Confirmed() chain.Ref {
-	if t.Halted() || t.Unchecked() != "" || t.checkpoint.Height > t.runs[0].Last {
+	if t.Halted() || t.AboveCheckpoint() || len(t.open) > 0 || t.checkpoint.Height > t.runs[0].Last {
 		return chain.Ref{}
 	}
 	return t.checkpoint
@@ -88,6 +90,9 @@ func (t *Tracker) Check() {
 		}
 		return skipped
 	})
+	if len(t.uncompared.owed) > 0 && t.Unchecked() == "" {
+		t.uncompared.owed = nil // the rest are in gaps, which a node fills while it answers
+	}
 	t.compareKept()
 	for _, o := range slices.Clone(t.open) {
 		if o.reading || t.saver.Counters().Commits < o.retryAt || t.Unreadable() {

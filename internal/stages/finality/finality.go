@@ -60,7 +60,9 @@ type Tracker struct {
 	haltSaved   saver.Barrier // all that led to the halt
 	lookups     int           // under way
 
-	invalidInGap chain.Ref // see blockstore.Progress
+	invalidInGap   chain.Ref   // see blockstore.Progress
+	invalidBelow   []chain.Ref // likewise
+	certifiedTwice uint64      // likewise
 
 	uncompared uncompared
 
@@ -82,7 +84,7 @@ func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktre
 	return &Tracker{
 		loop: l, store: store, tree: tree, head: head, saver: sv, window: w, genesis: genesis, checkpoint: p.Checkpoint,
 		runs: slices.Clone(p.Final), earlier: p.Earlier, certificate: p.Certificate, conflict: p.Conflict, halt: p.Halt, lostHalt: p.LostHalt,
-		invalidInGap: p.InvalidInGap,
+		invalidInGap: p.InvalidInGap, invalidBelow: p.InvalidBelow, certifiedTwice: p.CertifiedTwice,
 	}
 }
 
@@ -132,7 +134,7 @@ func (t *Tracker) Record(p *blockstore.Progress) {
 	p.Checkpoint = t.checkpoint
 	p.Certificate = t.certificate
 	p.Halt, p.LostHalt = t.halt, t.lostHalt
-	p.InvalidInGap = t.invalidInGap
+	p.InvalidInGap, p.InvalidBelow, p.CertifiedTwice = t.invalidInGap, t.invalidBelow, t.certifiedTwice
 	p.Conflict = t.conflict
 	if t.conflict == nil && len(t.open) > 0 {
 		p.Conflict = t.openConflict
@@ -227,8 +229,8 @@ func (t *Tracker) HaltOnInvalid(block chain.Ref) {
 // NoteInvalid saves the verdict on a block up to the base, which may be gone before it is read again. The checkpoint
 // decides only whether the node halts, which this reports: a later start may have a lower one.
 func (t *Tracker) NoteInvalid(block chain.Ref) (halts bool) {
-	if block.Height > t.invalidInGap.Height {
-		t.invalidInGap = block
+	if highest, below := blockstore.AddVerdict(t.invalidInGap, t.invalidBelow, block); highest != t.invalidInGap || !slices.Equal(below, t.invalidBelow) {
+		t.invalidInGap, t.invalidBelow = highest, below
 		t.saver.SaveProgress()
 		t.saver.Hurry()
 	}

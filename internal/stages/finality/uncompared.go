@@ -2,6 +2,8 @@ package finality
 
 import (
 	"cmp"
+	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -20,6 +22,7 @@ const maxQueued = 4096
 type uncompared struct {
 	queue   []*chain.Certificate
 	heights blockstore.Spans // covers those on disk
+	owed    blockstore.Spans // those of them that the start found, until it has checked all that it must
 	busy    bool
 	retryAt uint64 // the count of commits at which a header that was lost may be back
 	from    uint64 // where the next comparison begins, so that such a header holds up no other
@@ -35,15 +38,49 @@ func (t *Tracker) keep(c *chain.Certificate) {
 
 // resumeUncompared finds those of earlier starts, of which one may be what the saved conflict contradicts.
 func (t *Tracker) resumeUncompared() {
+	if t.certifiedTwice > 0 {
+		t.conflict = cmp.Or(t.conflict, t.openConflict)
+		t.haltOnTwo(t.certifiedTwice)
+	}
+	u := &t.uncompared
 	var err error
-	if t.uncompared.heights, err = t.store.UncomparedHeights(); !t.loop.Succeeded(err) || t.openConflict == nil {
+	u.heights, err = t.store.UncomparedHeights()
+	u.owed = u.heights.Without(t.saver.Durable().Final[0].Last+1, math.MaxUint64)
+	if !t.loop.Succeeded(err) || t.openConflict == nil {
 		return
 	}
 	c := t.openConflict
 	kept, err := t.store.Uncompared(c.Block.Height)
-	if i := atHeight(kept, c.Block.Height); t.loop.Succeeded(err) && i >= 0 {
+	if i := atHeight(kept, c.Block.Height); t.loop.Succeeded(err) && i >= 0 && kept[i].Block != c.Block {
 		t.compare(claim{c.Block, c}, kept[i].Block.Hash)
+		t.haltOnTwo(c.Block.Height)
 	}
+}
+
+// haltOnTwo halts the node for good, as no checkpoint can reconcile two certificates.
+func (t *Tracker) haltOnTwo(height uint64) {
+	t.certifiedTwice = height
+	t.saver.SaveProgress()
+	t.haltWith(fmt.Sprintf("two certificates make different blocks final at height %d; check --genesis, and the parent chain", height))
+}
+
+// firstIn is the lowest of some heights that is in a run, and not below another.
+func firstIn(heights blockstore.Spans, runs []blockstore.Run, from uint64) (height uint64, ok bool) {
+	for _, run := range runs {
+		for _, span := range heights {
+			if first := max(from, run.First, span.First); first <= min(run.Last, span.Last) {
+				return first, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// owesComparison reports that the first run holds the height of a certificate that may have been kept before this start.
+// Only those hold up queries, or any peer could, by replaying more.
+func (t *Tracker) owesComparison() bool {
+	_, owes := firstIn(t.uncompared.owed, t.runs[:1], 0)
+	return owes
 }
 
 func atHeight(list []*chain.Certificate, height uint64) int {
@@ -52,22 +89,19 @@ func atHeight(list []*chain.Certificate, height uint64) int {
 
 // next is a height that has a new certificate, or may have an old one and is in a run.
 func (u *uncompared) next(runs []blockstore.Run, commits uint64) (height uint64, ok bool) {
+	if height, ok := firstIn(u.owed, runs, 0); ok {
+		return height, true
+	}
 	if len(u.queue) > 0 {
 		return u.queue[0].Block.Height, true
 	}
 	if commits < u.retryAt {
 		return 0, false
 	}
-	for _, from := range []uint64{u.from, 0} {
-		for _, run := range runs {
-			for _, span := range u.heights {
-				if first := max(from, run.First, span.First); first <= min(run.Last, span.Last) {
-					return first, true
-				}
-			}
-		}
+	if height, ok := firstIn(u.heights, runs, u.from); ok {
+		return height, true
 	}
-	return 0, false
+	return firstIn(u.heights, runs, 0)
 }
 
 // compareKept takes up one stretch of heights: it saves the new certificates, and compares all that it can.
@@ -97,6 +131,12 @@ func (t *Tracker) compareKept() {
 		if job.conflict != nil && t.conflict == nil {
 			t.compare(claim{job.conflict.Block, job.conflict}, job.final)
 		}
+		if job.twice {
+			t.haltOnTwo(job.conflict.Block.Height)
+		}
+		for _, run := range runs { // also if a header was lost, as no peer need have it
+			u.owed = u.owed.Without(max(run.First, job.stretch.First), min(run.Last, job.stretch.Last))
+		}
 		if !t.loop.Succeeded(cmp.Or(err, job.unread)) {
 			u.retryAt, u.from = t.saver.Counters().Commits+1, job.stretch.Last+1
 			return
@@ -115,6 +155,7 @@ type comparison struct {
 
 	conflict *chain.Certificate // one that names another block than final
 	final    chain.Hash
+	twice    bool  // final is what another certificate names
 	unread   error // why a header in a run could not be read
 }
 
@@ -128,7 +169,7 @@ func (j *comparison) run(store storage.Store) error {
 		if i := atHeight(list, c.Block.Height); i < 0 {
 			list = append(list, c)
 		} else if list[i].Block != c.Block {
-			j.conflict, j.final = c, list[i].Block.Hash
+			j.conflict, j.final, j.twice = c, list[i].Block.Hash, true
 		}
 	}
 	if j.conflict == nil { // or else both stay as evidence

@@ -88,7 +88,7 @@ func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger)
 		p.Halt = "" // its evidence is judged again
 	}
 	if changed && p.InvalidInGap.Height > 0 {
-		if p.InvalidInGap, err = t.stillInvalid(store, saved); err != nil {
+		if p.InvalidInGap, p.InvalidBelow, err = t.standingVerdicts(store, saved); err != nil {
 			return err
 		}
 	}
@@ -162,11 +162,24 @@ func (t *Terms) formerVerdicts(store storage.Store) (blocks []chain.Ref, _ error
 	return blocks, nil
 }
 
-// stillInvalid is the block up to the base that was found invalid, unless that may have been by another rule, and it
+// standingVerdicts is InvalidInGap and InvalidBelow without the blocks that now pass. The last of a full
+// list stands for those that found no room, which cannot be judged again.
+func (t *Terms) standingVerdicts(store storage.Store, p blockstore.Progress) (highest chain.Ref, below []chain.Ref, err error) {
+	for i, block := range slices.Concat([]chain.Ref{p.InvalidInGap}, p.InvalidBelow) {
+		if i < blockstore.MaxInvalidBelow {
+			if block, err = t.stillInvalid(store, p, block); err != nil {
+				return p.InvalidInGap, p.InvalidBelow, err
+			}
+		}
+		highest, below = blockstore.AddVerdict(highest, below, block)
+	}
+	return highest, below, nil
+}
+
+// stillInvalid is a block up to the base that was found invalid, unless that may have been by another rule, and it
 // now passes. It is then zero. A verdict stands if it cannot be judged again: with no rule, as in formerVerdicts,
 // if the block is gone, or if it is marked, which may be for its state root.
-func (t *Terms) stillInvalid(store storage.Store, p blockstore.Progress) (chain.Ref, error) {
-	block := p.InvalidInGap
+func (t *Terms) stillInvalid(store storage.Store, p blockstore.Progress, block chain.Ref) (chain.Ref, error) {
 	if t.Rule == nil || p.Rule == "" || p.Rule == t.RuleName {
 		return block, nil
 	}

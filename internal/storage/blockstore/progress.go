@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -25,9 +26,14 @@ type Progress struct {
 	// LostHalt is the checkpoint, or zero, under which the node had halted, if only the tail file knew of that. The
 	// evidence cannot be judged again, so the halt stands under any terms.
 	LostHalt *chain.Ref `json:",omitempty"`
+	// CertifiedTwice is a height for which two certificates name different blocks, or zero. The one
+	// that is not the Conflict may be lost, so this halts the node under any terms.
+	CertifiedTwice uint64 `json:",omitempty"`
 	// InvalidInGap is the highest block up to the base that is known to be invalid, whatever the checkpoint was, or zero.
 	// It outlasts the block and, in the tail file, the store. It halts the node under any checkpoint below it.
 	InvalidInGap chain.Ref `json:",omitzero"`
+	// InvalidBelow is the next highest such blocks, highest first, in case another rule passes that one. At MaxInvalidBelow it may lack more.
+	InvalidBelow []chain.Ref `json:",omitempty"`
 	// FetchedUnder is the checkpoint of that time, or Base if that had yet to be checked. It stands if none is configured.
 	FetchedUnder chain.Ref
 	// Earlier is runs below the first of Final, lowest first. A node that skips
@@ -93,6 +99,23 @@ type Progress struct {
 	Rule string `json:",omitempty"`
 }
 
+// MaxInvalidBelow bounds Progress.InvalidBelow.
+const MaxInvalidBelow = 64
+
+// AddVerdict is InvalidInGap and InvalidBelow with one more invalid block.
+func AddVerdict(highest chain.Ref, below []chain.Ref, block chain.Ref) (chain.Ref, []chain.Ref) {
+	all := slices.Concat([]chain.Ref{highest}, below, []chain.Ref{block})
+	all = slices.DeleteFunc(all, func(b chain.Ref) bool { return b.Height == 0 })
+	slices.SortStableFunc(all, func(a, b chain.Ref) int { return cmp.Compare(b.Height, a.Height) })
+	switch all = slices.Compact(all); len(all) {
+	case 0:
+		return chain.Ref{}, nil
+	case 1:
+		return all[0], nil
+	}
+	return all[0], all[1:min(len(all), 1+MaxInvalidBelow)]
+}
+
 // Doubt is a set of reasons why the Tip and the certificates may be older than the node's last answer.
 type Doubt uint8
 
@@ -150,7 +173,7 @@ func sameFloor(a, b Progress) bool {
 
 // haltedUnder is nil unless the node has halted, and then its checkpoint at that time, or zero.
 func (p Progress) haltedUnder() *chain.Ref {
-	if p.LostHalt == nil && p.Halt != "" {
+	if p.LostHalt == nil && (p.Halt != "" || p.CertifiedTwice > 0) {
 		return &p.Checkpoint
 	}
 	return p.LostHalt

@@ -337,6 +337,6 @@ func (p *Progress) takeTail(t *tail) {
 		p.LostHalt = t.haltedUnder
 	}
 	if t.invalidInGap.Height > p.InvalidInGap.Height {
-		p.InvalidInGap = t.invalidInGap
+		p.InvalidInGap, p.InvalidBelow = AddVerdict(p.InvalidInGap, p.InvalidBelow, t.invalidInGap)
 	}
 }

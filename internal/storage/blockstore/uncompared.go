@@ -46,7 +46,8 @@ func (s *Store) UncomparedHeights() (heights Spans, _ error) {
 	return heights, err
 }
 
-// Uncompared reads the certificates of the stretch that holds a height. A damaged file has none.
+// Uncompared reads the certificates of the stretch that holds a height. A damaged file is reported and removed,
+// so this must not run beside SetUncompared.
 func (s *Store) Uncompared(height uint64) (list []*chain.Certificate, _ error) {
 	d, name := s.uncompared, uncomparedName(height)
 	if _, err := d.fs.Stat(d.join(name)); errors.Is(err, fs.ErrNotExist) {
@@ -54,8 +55,8 @@ func (s *Store) Uncompared(height uint64) (list []*chain.Certificate, _ error) {
 	}
 	data, err := d.readChecked(name)
 	if errors.Is(err, ErrDamaged) {
-		s.log.Error("old certificates that were yet to be compared with their blocks are lost; check the disk", "err", err)
-		return nil, nil
+		s.report(fmt.Errorf("old certificates that were yet to be compared with their blocks are lost: %w", err))
+		return nil, s.SetUncompared(height, nil)
 	}
 	for encoded := range slices.Chunk(data, chain.CertificateBytes) {
 		c, err := chain.DecodeCertificate(encoded)

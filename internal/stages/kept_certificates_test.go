@@ -1,0 +1,48 @@
+package stages_test
+
+import (
+	"testing"
+
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+func TestAHaltOnTwoCertificatesOutlastsTheLossOfTheKeptOne(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 80)
+	n := start(t, w, stages.Config{Checkpoint: tip.at(70).ref()})
+	n.certify(tip)
+	n.certify(tip.at(12))
+	n.certify(w.grow(tip.at(11), 1, heavier(1)))
+	n.wantMode(stages.Halted)
+	if err := n.fs.RemoveAll("blocks.certificates"); err != nil {
+		t.Fatal(err)
+	}
+	for _, checkpoint := range []uint64{72, 74} {
+		n.restartWith(tip.at(checkpoint).ref())
+		n.serve()
+		n.wantMode(stages.Halted)
+	}
+}
+
+func TestAStartComparesAKeptCertificateBeforeItAnswers(t *testing.T) {
+	for _, rival := range []bool{true, false} {
+		w := newWorld()
+		tip := w.grow(w.genesis, 80)
+		n := start(t, w, stages.Config{Checkpoint: tip.at(70).ref(), AllowStaleStart: true})
+		n.certify(tip)
+		n.OfferChunk(tip.ref(), wholeChunk(tip), func(error) {})
+		n.serve()
+		n.wantMode(stages.Live)
+		kept, want := tip.at(12), stages.Live
+		if rival {
+			kept, want = w.grow(tip.at(11), 1, heavier(1)), stages.Halted
+		}
+		n.certify(kept)
+		n.restartWith(tip.at(5).ref())
+		if rival {
+			n.neverLive()
+		}
+		n.serve()
+		n.wantMode(want)
+	}
+}
