@@ -18,7 +18,7 @@ The base was fixed later. It is the one block that can be the head without havin
 
 - A snapshot whose chunks are all of one block asks for that block's payload. It ends once that has passed, or the next block is saved. If the chain has gone on, it waits only 10 s, and the node then seeks its next block as any other does.
 - For as long as the base is the finalized block, the node goes on asking, and halts if the payload is invalid. Each start judges the saved payload by its own terms.
-- While the base is its finalized block, a node offers that payload to peers, which may have nowhere else to get it.
+- While the base is its head, a node offers that payload to peers, which may have nowhere else to get it.
 
 At first such a base was also hidden from the status and from subscribers. That took back heads that had been shown, which was worse ([B841](B841-hidden-base.md)), and was undone.
 Drafts in which the snapshot waited without end left nodes stuck. So the status can name an unjudged base, and `TestAnInvalidBaseIsNotReportedThoughItsPayloadIsWithheld` is expected to fail.

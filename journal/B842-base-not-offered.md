@@ -6,15 +6,17 @@ Found by a tester of the fix of B503, on real processes, against P41. On a stopp
 
 ## Cause
 
-The base was offered only once it had been judged, which a checkpoint made needless, and only while it was the head.
+The base was offered only once it had been judged, which a checkpoint made needless.
 
 ## Fix
 
-While the base is the finalized block, the node always reads it, and offers it if it is there. It still asks peers for it only if it must judge it.
+While the base is the head, the node always reads it, and offers it if it is there. It still asks peers for it only if it must judge it.
+
+A draft also offered it under a higher head. That failed `TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired` and two other tests, as the RPC does not serve that block. A peer then has the successors to go by.
 
 ## Tests
 
-`stages.TestTheBaseIsOfferedWhileItIsFinalizedAndOnDisk` fails without the fix. `TestASnapshotThatWasStoppedForTooLongIsBegunAgain` now expects the base among the blocks that are offered.
+`stages.TestTheBaseIsOfferedWhileItIsTheHeadAndOnDisk` fails without the fix.
 
 The peer of `TestStoriesOfASkip` may again lack the payload of its own head, as a real one does whose head is its checkpoint. Only then may the node wait. It must say that a checkpoint there would do, and with that it must meet all that the test asked before.
 

@@ -55,7 +55,7 @@ func TestASkipToAnUnreadBaseIsNotTakenBack(t *testing.T) {
 	n.wantMode(stages.Syncing)
 }
 
-func TestTheBaseIsOfferedWhileItIsFinalizedAndOnDisk(t *testing.T) {
+func TestTheBaseIsOfferedWhileItIsTheHeadAndOnDisk(t *testing.T) {
 	w := newWorld()
 	base := w.grow(w.genesis, 75)
 	n := atUnreadBase(t, w, base, stages.Config{})
@@ -69,7 +69,5 @@ func TestTheBaseIsOfferedWhileItIsFinalizedAndOnDisk(t *testing.T) {
 	clear(n.withheld)
 	wantOffered()
 	n.restartWith(base.ref())
-	wantOffered()
-	n.announce(w.grow(base, 2))
 	wantOffered()
 }

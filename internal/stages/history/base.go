@@ -56,7 +56,8 @@ func (r *Repairer) judgeBase() {
 		c.coming = nil
 	}
 	h := cmp.Or(c.coming, r.head.Final())
-	due := c.coming != nil || (r.head.HasState() && h.Height > 0 && h.Ref() == r.history.base)
+	isBase := r.head.HasState() && h.Height > 0 && h.Ref() == r.history.base
+	due := c.coming != nil || (isBase && (r.Unjudged(h) || r.head.Height() == h.Height)) // as the head, it is offered to peers
 	due = due && c.held != h.Ref() && c.absent != h.Ref() && c.failed != h.Ref()
 	if c.wanted != nil && (!due || c.wanted.Header.Ref() != h.Ref()) {
 		c.wanted = nil

@@ -206,8 +206,8 @@ func (h *History) Promised(top uint64) blockstore.Spans {
 		}
 	}
 	spans = spans.With(max(h.kept.From, h.start+1), top)
-	if base := h.repairer.base.held; base.Height > 0 && base == h.head.Final().Ref() {
-		spans = spans.With(base.Height, min(base.Height, top)) // a peer that takes this node's state may have no other way to judge it
+	if base := h.repairer.base.held; base.Height == h.start && base == h.head.Node().Ref() {
+		spans = spans.With(base.Height, min(base.Height, top)) // a peer that takes this node's state has no other way to answer
 	}
 	for _, gap := range h.repairer.gaps {
 		spans = spans.Without(gap.First, gap.Last)
