@@ -19,6 +19,14 @@ func TestCheckFindsDamageToKeptCertificatesAndRepairEndsIt(t *testing.T) {
 				must(t, err)
 				data[9] ^= 1
 			}
+			options := d.Options
+			options.ReadOnly = true
+			view, err := Open(options)
+			must(t, err)
+			defer view.Close()
+			if r, err := view.Check(t.Context()); err != nil || r.Sound() != sound {
+				t.Fatalf("check %d, which only reads: %+v, %v", i, r, err)
+			}
 		})
 		r, err := d.Check(t.Context())
 		if err != nil || r.Sound() != sound {

@@ -59,7 +59,7 @@ func Open(o Options) (*Data, error) {
 	}
 	if o.ReadOnly {
 		stamps := blockstore.StampPaths(o.BlocksDir)
-		overlay := newOverlay(o.FS, o.BlocksDir, blockstore.TailPath(o.BlocksDir), o.StateDir)
+		overlay := newOverlay(o.FS, o.BlocksDir, blockstore.TailPath(o.BlocksDir), blockstore.UncomparedPath(o.BlocksDir), o.StateDir)
 		overlay.blanks = stamps[:] // that they exist shows a loss, and the store writes to them
 		o.FS = overlay
 	}

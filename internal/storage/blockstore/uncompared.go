@@ -23,8 +23,11 @@ func UncomparedStretch(height uint64) Span {
 	return Span{first, first + uncomparedHeights - 1}
 }
 
+// UncomparedPath is where the store in a directory has those certificates.
+func UncomparedPath(dir string) string { return beside(dir, ".certificates") }
+
 func newUncomparedDir(o Options) dir {
-	return dir{fs: o.FS, path: beside(o.Dir, ".certificates"), salt: checksum(o.Genesis[:])}
+	return dir{fs: o.FS, path: UncomparedPath(o.Dir), salt: checksum(o.Genesis[:])}
 }
 
 func uncomparedName(height uint64) string {
