@@ -1,6 +1,6 @@
 # B503. A final block with an invalid payload, up to the base, did not halt the node
 
-**Partly open.** A node that fetches its state at a final block names it as its head without having judged its payload, if a later block is known and no peer supplies that payload in time. It answers no query there until the payload has passed, and halts if it fails.
+**Partly open.** A node that fetches its state at a final block names it as its head without having judged its payload, if a later block is known and no peer supplies that payload in time. It refuses `getState` while that block is its head, but answers at it once a later one is. It halts if the payload fails, but stops asking for it once a later block is final.
 
 ## How it showed
 
@@ -58,3 +58,12 @@ These went wrong, in 3 runs of 3 each, with valid blocks and sound disks. The fi
 
 Neither changed test was as strict as before. The snapshot's test passed with `MayMoveBase` always true, which it had caught; it catches that again if the next block is supplied before the first `finish`.
 `TestStoriesOfASkip` gave up a case that real peers produce, as the Cost says.
+
+A third tester reran those four cases after [B841](B841-hidden-base.md) and B842, and they pass. A node that was sent an invalid base halted at block 0, and gave no answer. The open part was shown on real processes too, in 3 runs of 3 each, with a base that miscounts its writes:
+
+- With its payload and the next block withheld, the status and `getHeader` named it after 10 s. `getState` was refused.
+- Once the next block had come, `getState` at `finalized` or at its height was answered, with the invalid block's hash. The node halted when the payload came.
+- If finality had passed the base by then, the node was still live 40 s after a peer had offered the payload, also with `--history all`. It no longer asks.
+
+In the tester's view, fixes are left to try. The node could refuse `getState` at an unjudged base under any head, and go on asking for the payload after finality has passed it.
+For the head itself, a snapshot that has waited in vain could be begun again at a later final block, or be rolled forward to one, and never end unjudged. That decides before anything is shown, so it takes nothing back. It would have to follow finality and forks without a state, and would wait while finality stands at a block whose payload no peer sends. None of these was tried.

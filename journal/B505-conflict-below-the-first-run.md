@@ -42,3 +42,5 @@ A true one did not halt it. The changed test is as strict as the old one, by rea
 - A node that had just linked down to a lower checkpoint answered before it compared a kept rival: up to 10 answers, in 3 runs of 3 with fsyncs of 50 ms, and in 2 of 3 without.
 
 Those are [B843](B843-halt-lost-with-a-kept-certificate.md) and [B844](B844-answers-before-a-kept-certificate.md).
+
+A third tester reran those cases, and they pass. A halt on two certificates is still lost if a node with no blocks is given a higher checkpoint: see the review of B843.

@@ -22,3 +22,8 @@ Steps forward of up to a second in all leave the start where it was. Larger ones
 ## Cost
 
 A node whose clock was up to a second behind at its start can take a block from that second for new, as it could if the clock had not yet been corrected.
+
+## Review
+
+A tester who did not write the fix ran real processes that were built with a wall clock that gains 10%, once for each case. A block signed 0.15 s after the start and sent 3 s later made the node live, and did not without the fix. One signed before the start did not. The test fails without the fix.
+Sent 12 s later, when the clock had gained over a second, the block counted as old. So the whole of the steps counts once they pass a second, which on the machine above takes under four minutes. That matters only if the chain has stopped.

@@ -22,3 +22,10 @@ Two tests that came with the hiding were changed. `TestABaseThatWasTheCheckpoint
 ## Cost
 
 B503 is partly open again: the status can name a base that later turns out to be invalid.
+
+## Review
+
+A tester who did not write the fix reran the three cases on real processes, at least twice each. The head and the finalized block stayed at the base through kills, and with the checkpoint raised, lowered or left out. Each node was live once it got the block that it lacked.
+The program from before the fix failed all three, and so do the three tests. A ruled-out block is no longer served by its height. It still is by its hash while it is above the finalized block, as on a node with no base.
+
+`TestAWithheldBaseDoesNotHoldUpItsSuccessorsAndIsStillJudged` is weaker by the check of the listeners. That is the open part of B503, whose marked test checks only the head.

@@ -19,3 +19,11 @@ The progress has `CertifiedTwice`, which halts the node under any terms. `blocks
 ## Cost
 
 One more field. A certificate that has contradicted nothing yet is still lost with its file, and a file that is deleted whole is not missed.
+
+## Review
+
+A tester who did not write the fix tried it on real processes, once each. The node stayed halted under two other settings of the checkpoint with the file flipped, cut short or emptied, and with the directory deleted: alone, with `MANIFEST`, `blocks.tail` or all of `blocks/`, or with an older `blocks/`.
+`db check` reported each damaged file and left it, and `--repair` or the node removed it. A node whose damaged file had held a true certificate was live. The program from before the fix lost the halt, and both tests fail with it.
+
+**A halt on two certificates can still be lost, with no damage**, against P38. A node with no blocks was sent certificates for blocks 12 and 20 and for a rival of 12, and halted. Under a checkpoint at 70 it was live, in 3 runs of 3, also if its first checkpoint was at 5 or 12.
+It stayed halted if there was no certificate for 20, or if the new checkpoint was at 5. By reading, `CertifiedTwice` is set only if the first certificate was in a file. Here it began a run with no headers, which `beginWith` drops. The program from before the fix does the same.

@@ -19,3 +19,8 @@ Until its first checks are over, a node refuses queries while its first run hold
 ## Cost
 
 Such a start takes a commit and some reads longer. A certificate whose header is damaged, or in a gap that is filled later, is still compared while the node answers.
+
+## Review
+
+A tester who did not write the fix had a real node link down to a lower checkpoint over a kept rival, with fsyncs delayed by 0 to 50 ms. It halted and gave no answer in 66 starts of 66. The program from before the fix answered in only 2 of 66, so that is weak evidence. The test fails without the fix.
+A node that had built nothing gave no answer either, in 6 starts with a lower checkpoint and 6 with none. A true certificate did not keep a node from being live, and nor did a damaged file.

@@ -19,3 +19,7 @@ It fails again with that mutation.
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the change ran the test with `MayMoveBase` always true. It fails, and passes without that mutation. Its second half is as strict as before, by reading.

@@ -21,3 +21,11 @@ The tester also asked about a crash between clearing a verdict and writing `bloc
 ## Cost
 
 After over 64 verdicts, a node needs a checkpoint at or above the 65th highest, or an empty directory, whatever the new rule says. `blocks.tail` has room only for the highest, so the others are lost with `blocks/`.
+
+## Review
+
+A tester who did not write the fix tried it on real processes, with an embedder's rule that refused two blocks of a gap. The lower one, 40, was then damaged, and the node was started with a rule that passes the higher one and a checkpoint at 30.
+With the higher block at 700 it halted, in 3 runs of 3. The program from before the fix was live, and the test fails with it.
+
+**With the higher block at 60 it was live**, in 3 runs of 3, against P38. A step of the repairer reports only the highest invalid block that it has read (`inspection.convict`), so the verdict on block 40 was never saved. With no invalid block above it, the node halted.
+The test has each block found under a rule of its own, and so misses that. A list of over 64 verdicts was only read.
