@@ -23,3 +23,9 @@ A state that has left the final chain goes back to the fork in one step, however
 ## Cost
 
 None is known. A state that is ruled out only by an invalid block, or by a certificate that has yet to be linked, still goes back a block at a time.
+
+## Review
+
+A second tester ran it on real processes. Five times, a node on a branch of 1,500 blocks was killed just after a certificate for a lighter one. Its state on disk was still on the old branch each time.
+Every start reached the right head within 0.5 s, with the right values and proofs, also after a second kill and after `db export`. `db check` passed. Nothing broke. The case of 60,000 blocks was not run again.
+The new test fails without the fix. The only change to existing tests is the hook, which they leave unset.

@@ -22,3 +22,9 @@ While the directory has an unresolved loss, every gap still counts as damage.
 ## Cost
 
 The disk does not say why a height is in a gap. So an old block up to the base whose loss was reported earlier, and which the node is still fetching after it has regained its head, is counted as skipped too.
+
+## Review
+
+A second tester ran it on real processes. A node that had skipped 240 blocks passed the check. Damage to saved blocks below the base, and above it, was still found. An import filled the gap, and the check then counted none as skipped.
+The first new test fails with the new condition switched off. No existing test was changed.
+Between `--repair` and the next start the skipped blocks count as damaged again, as the fix says. Nothing else was found.

@@ -23,3 +23,9 @@ The tools also no longer take `EIO` on looking for `blocks/` for a wrong `--data
 ## Cost
 
 None. `db check` still exits with 1 when it has found damage and reported it.
+
+## Review
+
+A second tester injected `EIO` into real processes. `db unwind` exited with 74 for reads of `.undo` files, `.tree` files and both checkpoints, and so did `db stats` for the search for `blocks/`. `db check` reported damage, with 1.
+The spilled window, and a start, were only read. Both new tests fail without the fix, and no existing test was changed.
+The unit in `deploy/` restarts a node after 74 too, so under it the new code changes nothing.

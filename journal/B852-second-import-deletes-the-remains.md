@@ -22,3 +22,9 @@ After those imports the node went on from block 5 and did not copy the remains, 
 ## Cost
 
 Remains take disk until the node is next started.
+
+## Review
+
+A second tester ran it on real processes. The 51 MB of remains outlived two imports of five blocks, an export, a second repair, an unwind and an import of the whole chain. With `blocks/` in place they outlived an export that rebuilt the state.
+The next start deleted them each time, and all values were right. The new test fails without the fix, and no existing test was changed.
+By reading, a tool still drops remains when the disk is nearly full, as the node does.

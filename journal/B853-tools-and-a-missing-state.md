@@ -23,3 +23,12 @@ Whenever the node has no usable state, an import or export gives the node's own 
 ## Cost
 
 After deleting `state/` on purpose, run `db check --repair` or the node before `unwind`, `export` or `import`.
+
+## Review
+
+A second tester ran it on real processes. With `state/` deleted, `export`, `import` and `unwind` refused and changed no file. The other two cases passed too. Both new tests fail without the fix, and no existing test was changed.
+
+Two gaps were found:
+
+- If `state/` is the top of a volume and holds only `lost+found`, a plain check says that the state is damaged, but `--repair` says "Nothing is damaged". A start builds the state again and reports no loss.
+- With `blocks/` deleted, `db check` exits with 78 and says that the directory holds no node's data, though the state and `blocks.tail` are there.

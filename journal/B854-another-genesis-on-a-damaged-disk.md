@@ -21,3 +21,12 @@ The genesis is also compared with that of remains and of an unfinished snapshot,
 ## Cost
 
 None.
+
+## Review
+
+A second tester ran it on real processes. The three cases, and a directory without `FORMAT` and `state/`, were refused with 78, and no file changed. The new test fails without the fix in all three cases, and no existing test was changed.
+
+With more losses at once, another genesis still changes the directory:
+
+- Without `blocks/`, and without `state/` or both its checkpoints, the node runs and overwrites `blocks.tail`, which does not name its chain. The right genesis is then refused.
+- Without `FORMAT`, `blocks.tail` and `state/` it is refused, but leaves `blocks/damage-found`.
