@@ -229,10 +229,19 @@ def sequencer_crash(net, args):
     first.kill()
     first.wait()
     tap.on_block, tap.loss, deadline = struck.set, 0.15, time.time() + args.seconds
-    while time.time() < deadline:
+    while time.time() < deadline or counts["aimed faults"] < args.seconds / 10:
         struck.clear()
-        process = tap.sequencer(journal, *["-stream"] * (random.random() < 0.4))
-        struck.wait(random.choice([0.03 * random.random(), 0.2 * random.random(), 3, 7]))
+        flags, began = ["-stream"] * (random.random() < 0.4), time.time()
+        process = tap.sequencer(journal, *flags)
+        if counts["faults"] % 4:
+            struck.wait(random.choice([0.03 * random.random(), 0.2 * random.random(), 3, 7]))
+        else:  # A sequencer waits for a node that has restarted. So this fault waits for a submission, in time that is not counted.
+            while not struck.wait(0.1) and expect(time.time() < began + 60, "P68 the sequencer does not seal after a fault", node.brief()):
+                process = process if process.poll() is None else tap.sequencer(journal, *flags)
+            counts["aimed faults"] += 1
+            deadline += time.time() - began
+        counts["faults"] += 1
+        counts["faults upon a submission"] += struck.is_set()
         counts[how := random.choice(["sequencer killed", "both killed", "both lose power", "node loses power", "node emptied"])] += 1
         if how != "node loses power":
             process.send_signal(signal.SIGSTOP)
@@ -248,7 +257,11 @@ def sequencer_crash(net, args):
             if how == "node emptied":
                 node.wipe()
             node.start()
-            time.sleep(2.5 * (how == "node loses power"))
+            if how == "node loses power":  # A sequencer that has outlived its node gets 2.5 s with it, once that has settled.
+                began = time.time()
+                node.until(30, lambda s: not s.get("settling") or process.poll() is not None)
+                deadline += time.time() - began
+                time.sleep(2.5)
         process.kill()
         process.wait()
         if how == "both lose power":
