@@ -36,11 +36,11 @@ type Status struct {
 	// Certified the highest block that it knows to be final. It may not have either block.
 	Best      Tip       `json:"best"`
 	Certified chain.Ref `json:"certified"`
-	// Isolated says that the node knows of other nodes, but that no peer has told it
+	// Isolated says that the node knows or has known of other nodes, but that no peer has told it
 	// its tip. So the chain may have gone beyond Best.
 	Isolated bool `json:"isolated,omitzero"`
-	// Settling says that the node is isolated, or has had nothing from any peer for 10 s, or
-	// that either was so in the last 5 s. So the peers that it has heard may not be all.
+	// Settling says that the node is isolated, or has had nothing from any peer for 10 s, or hears
+	// no majority of its pins, or that one of these was so in the last 5 s. So the peers that it has heard may not be all.
 	Settling bool `json:"settling,omitzero"`
 	// Gaps is the heights up to the head whose blocks were skipped or damaged, and
 	// have yet to be fetched.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/tessel-network/tessel/api"
 )
 
 const (
@@ -16,12 +18,14 @@ const (
 	askAfter   = 7 * time.Second
 	maxSilence = 10 * time.Second
 
-	hearingTick = 500 * time.Millisecond
+	hearingTick  = 500 * time.Millisecond
+	rollCallTick = 2 * time.Millisecond // is in each block's lag
 )
 
 // hearing follows whether the node would have heard of a block that was signed elsewhere. Only
 // the node can tell: a sequencer sees nothing of a restart or a cut between two of its calls.
-// One honest peer is enough, whatever the others do.
+// A node with pins must hear a majority of them, so that no two nodes with the same pins can
+// sign on different sides of a cut. Without pins one honest peer is enough, whatever the others do.
 type hearing struct {
 	wireIn    uint64
 	heardAt   time.Time // when wireIn last grew
@@ -29,14 +33,14 @@ type hearing struct {
 	settlesAt time.Time
 }
 
-// note takes what holds now. A node that is alone knows of no other, and has nobody to hear.
-func (h *hearing) note(now time.Time, alone, isolated bool, wireIn uint64) {
+// note takes what holds now. A node that is alone has never known of another, and has nobody to hear.
+func (h *hearing) note(now time.Time, alone, tooFewPeers bool, wireIn uint64) {
 	if alone {
 		*h = hearing{wireIn: wireIn, heardAt: now}
 		return
 	}
 	// The silence is judged first, since what waited for a frozen process may be old.
-	broken := isolated || now.Sub(h.heardAt) > maxSilence
+	broken := tooFewPeers || now.Sub(h.heardAt) > maxSilence
 	if h.broken && !broken {
 		h.settlesAt = now.Add(settleTime)
 	}
@@ -56,11 +60,74 @@ func (n *Node) standing() (isolated, settling bool) {
 }
 
 func (n *Node) noteHearing(now time.Time, wireIn uint64) (isolated bool) {
-	c := n.core.Peers.Counters()
-	alone := len(n.cfg.Bootstrap)+len(n.cfg.Pinned)+c.NewAddresses+c.TriedAddresses+c.Inbound+c.Outbound == 0
+	alone := n.alone()
 	isolated = !alone && !n.core.Fetcher.HasHeardTip()
-	n.hearing.note(now, alone, isolated, wireIn)
+	n.hearing.note(now, alone, isolated || !n.hearsPins(now), wireIn)
 	return isolated
+}
+
+func (n *Node) alone() bool { return !n.core.Peers.KnowsAnyone() && !n.core.Peers.HasKnownOthers() }
+
+// hearsPins reports whether a majority of the pins have told their tips and are not silent, or there are none.
+func (n *Node) hearsPins(now time.Time) bool {
+	pins, needed := n.core.Peers.Pins()
+	for _, pin := range pins {
+		if n.core.Fetcher.HasHeardTipOf(pin.Peer) && now.Sub(pin.HeardAt) <= maxSilence {
+			needed--
+		}
+	}
+	return needed <= 0
+}
+
+// FreshStatus is Status for a signer, which must not go on for the seconds that it takes to notice
+// a silence. It first waits until a majority of the pins, or any peer if there are none, have
+// answered a ping. It says Settling if they have not within 10 s, or before ctx ends.
+// Peers are pinged about once a second at most, so a faster caller may get an answer of that age.
+func (n *Node) FreshStatus(ctx context.Context) api.Status {
+	answered := n.callRoll(ctx)
+	status := n.Status()
+	status.Settling = status.Settling || !answered
+	return status
+}
+
+func (n *Node) callRoll(ctx context.Context) (answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, maxSilence)
+	defer cancel()
+	var number uint64
+	for ticks := time.Tick(rollCallTick); ; {
+		settling := true
+		_ = n.call(func() error {
+			if _, settling = n.standing(); settling {
+				return nil
+			}
+			if number == 0 {
+				number = n.core.Peers.BeginRollCall()
+			}
+			answered = n.alone() || n.core.Peers.CallRoll(number)
+			return nil
+		})
+		if answered || settling {
+			return answered
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-ticks:
+		}
+	}
+}
+
+// askTheSilent has peers say something before their silence counts. It is called within a turn.
+func (n *Node) askTheSilent(now time.Time) {
+	if now.Sub(n.hearing.heardAt) > askAfter {
+		n.core.Fetcher.PollAll()
+	}
+	pins, _ := n.core.Peers.Pins()
+	for _, pin := range pins {
+		if now.Sub(pin.HeardAt) > askAfter {
+			n.core.Fetcher.Poll(pin.Peer)
+		}
+	}
 }
 
 // watchHearing keeps n.hearing up to date until the node stops.
@@ -73,9 +140,8 @@ func (n *Node) watchHearing() {
 			_ = n.call(func() error {
 				now := time.Now()
 				n.noteHearing(now, wireIn)
-				if now.Sub(n.hearing.heardAt) > askAfter {
-					n.core.Fetcher.PollAll()
-				}
+				n.askTheSilent(now)
+				n.core.Peers.SaveKnownOthers()
 				return nil
 			})
 			select {

@@ -3,6 +3,7 @@ package sequencer_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,6 +90,16 @@ func TestACallThatEndsWhileTheNodeIsIsolatedSignsNothing(t *testing.T) {
 			if sealed != nil || !errors.Is(err, sequencer.ErrNodeBehind) {
 				r.Fatalf("it returned %v and %v", sealed, err)
 			}
+		}
+	})
+}
+
+func TestTheRefusalOfALoneNodeSaysWhatToDo(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		node, _ := r.withMoodyNode()
+		node.report = func(s *api.Status) { s.Isolated = true }
+		if _, err := r.sealEmpty(); err == nil || !strings.Contains(err.Error(), "only node") || !strings.Contains(err.Error(), "AllowIsolated") {
+			r.Error("it failed with", err)
 		}
 	})
 }

@@ -33,10 +33,27 @@ const (
 
 var (
 	errRuledOut  = errors.New("finality has ruled out the sequencer's head; open it again, to carry on from the node's")
-	errNoContact = fmt.Errorf("%w: it has not been hearing peers for the last %s, so another signer may have gone on; if it has none to hear, open with AllowIsolated",
+	errNoContact = fmt.Errorf("%w: it has known other nodes, and for the last %s has not been hearing a majority of its pins, or any peer if it has no pins, "+
+		"so another signer may have gone on; bring them back, or take out a pin that is gone (tessel peers remove); "+
+		"if this is a chain's only node, or you are sure that no other signer has run, open with AllowIsolated",
 		ErrNodeBehind, settleTime)
 	errRefused = errors.New("the node has refused it")
 )
+
+// freshNode is a Node that can ask its peers before it answers, as a *client.Client can.
+type freshNode interface {
+	FreshStatus(context.Context) (api.Status, error)
+}
+
+// status is what each decision to sign or to hand over goes by.
+func (s *Sequencer) status(ctx context.Context) (api.Status, error) {
+	if node, ok := s.cfg.Node.(freshNode); ok && s.needsContact() {
+		return node.FreshStatus(ctx)
+	}
+	return s.cfg.Node.Status(ctx)
+}
+
+func (s *Sequencer) needsContact() bool { return !s.cfg.AllowIsolated && !s.cfg.AllowRivals }
 
 // handOverJournal waits until the node is fit to be built on. It returns the node's status then,
 // and the journal's blocks that lead from its chain to a better tip, which the node has now saved.
@@ -73,7 +90,7 @@ func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []entry, e
 func (s *Sequencer) awaitNode(ctx context.Context, last *chain.Header) (api.Status, []entry, error) {
 	for began := time.Now(); ; {
 		var unadopted []entry
-		status, err := s.cfg.Node.Status(ctx)
+		status, err := s.status(ctx)
 		if err != nil || status.Isolated {
 			s.heardAt = time.Time{}
 		}
@@ -105,7 +122,7 @@ func waitedEnough(began time.Time, status api.Status) bool {
 // lacksContact reports whether the node may have missed another signer's blocks. Nothing is signed
 // on it or handed to it then, whatever the journal holds and whatever earlier calls have seen.
 func (s *Sequencer) lacksContact(status api.Status) bool {
-	return (status.Isolated || status.Settling) && !s.cfg.AllowIsolated && !s.cfg.AllowRivals
+	return (status.Isolated || status.Settling) && s.needsContact()
 }
 
 // planStart chooses between the node's head and the last block that was signed, which may be nil.
@@ -202,7 +219,7 @@ func (s *Sequencer) checkNode(ctx context.Context) error {
 // askNode gets the node's status and sets refusal by it. It waits a while for a node that lacks contact.
 func (s *Sequencer) askNode(ctx context.Context) (api.Status, error) {
 	for began := time.Now(); ; {
-		status, err := s.cfg.Node.Status(ctx)
+		status, err := s.status(ctx)
 		if err != nil {
 			return status, err
 		}

@@ -14,8 +14,9 @@
 //   - Before each block, the node is handed again whatever it lacks.
 //   - Nothing is signed while the node knows of a header or a certificate beyond what
 //     this sequencer has handed over.
-//   - Nothing is signed or handed over while the node knows of other nodes, and has not been
-//     hearing one for the last 5 s. A call waits up to 15 s for that, and then fails.
+//   - Nothing is signed or handed over while the node has known of other nodes, and has not been
+//     hearing them for the last 5 s, or they do not answer now. That takes a majority of its pins,
+//     or any peer if it has none. A call waits about 15 s for that, and then fails.
 //
 // # Streaming
 //
@@ -51,7 +52,8 @@ import (
 const lockName = "LOCK"
 
 // Node is the sequencer's own node: a *client.Client of its --submit port or its
-// admin socket.
+// admin socket. Anything that wraps one must pass on its FreshStatus method too, or the
+// sequencer can sign for 10 s after the node is cut off.
 type Node interface {
 	seal.Node
 	Status(context.Context) (api.Status, error)
@@ -80,8 +82,8 @@ type Config struct {
 	// risks. Turn it on only for a chain that you can throw away. See
 	// journal/B02-sequencer-signs-rivals.md.
 	NoJournal bool
-	// AllowIsolated signs though the node hears no peer. It is for the first node of a new chain,
-	// which its only peer could otherwise stop by leaving, and for a node whose peers are all gone.
+	// AllowIsolated signs though the node hears no peer, or too few of its pins. It is for the first node of
+	// a new chain, which its only peer could otherwise stop by leaving, and for a node whose peers are gone.
 	// There is no gain to measure. It is off because such a node cannot know of another signer's
 	// blocks, which this one's may then replace. Turn it on only while no other signer can have
 	// run. See journal/B722-signing-on-an-isolated-node.md.

@@ -33,7 +33,7 @@ var (
 	// This lets a chain go on that has one node; there is no gain to measure. It is off because
 	// such a node cannot know of another signer's blocks. Turn it on only while no other signer
 	// can have run. See journal/B722-signing-on-an-isolated-node.md.
-	allowIsolated = flag.Bool("allow-isolated", false, "sign even if the node hears no peer")
+	allowIsolated = flag.Bool("allow-isolated", false, "sign even if the node hears no peer, or too few of its pins (AllowIsolated)")
 	// This lets a chain go on whose last blocks are lost; there is no gain to measure. It is off
 	// because it can sign rivals of the sequencer's own blocks. Turn it on only in that case.
 	// See journal/B02-sequencer-signs-rivals.md.

@@ -34,6 +34,8 @@ type Chain interface {
 type Backend interface {
 	// Status is called for every tessel_status, and must be cheap.
 	Status() api.Status
+	// FreshStatus waits for the node's peers.
+	FreshStatus(context.Context) api.Status
 	// The Submit methods check what they are given.
 	SubmitSegment(context.Context, *segment.Segment) error
 	SubmitHeader(context.Context, *chain.Header) error

@@ -21,7 +21,12 @@ func (s *Server) submitMethods() jsonrpc.Methods {
 		"tessel_submitBlock":       jsonrpc.Typed(s.submitBlock),
 		"tessel_submitSegment":     jsonrpc.Typed(s.submitSegment),
 		"tessel_submitCertificate": jsonrpc.Typed(s.submitCertificate),
+		"tessel_freshStatus":       jsonrpc.Typed(s.freshStatus),
 	}
+}
+
+func (s *Server) freshStatus(ctx context.Context, _ jsonrpc.None) (api.Status, error) {
+	return s.cfg.Backend.FreshStatus(ctx), nil
 }
 
 type submitParams struct {

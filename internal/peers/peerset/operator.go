@@ -12,6 +12,7 @@ func (s *Set) Add(a wire.Address) error {
 	if !s.cfg.allowed(a) {
 		return errors.New("that address is this node's own, cannot be dialled, or is outside --allow-net")
 	}
+	s.saver.knewOthers = true // which Ban saves
 	s.Ban(a.ID, 0)
 	s.pins.remove(a.ID)
 	s.pins.add(a)

@@ -31,6 +31,8 @@ type saver struct {
 	at      time.Time
 	urgent  bool           // an anchor or a ban has changed
 	anchors []wire.Address // as last saved
+	// knewOthers is hasKnownOthers as last saved, or as the save that is under way will have it.
+	knewOthers bool
 
 	saving  int           // saves under way
 	waiting []func(error) // for the last of them
@@ -42,7 +44,11 @@ type saved struct {
 	Anchors []wire.Address
 	Bans    []Ban
 	Keys    chain.Hash // under which the bans were given
+	// KnewOthers says that the node is not the first of its network, though the book may be empty.
+	KnewOthers bool
 }
+
+func (s *saver) hasKnownOthers() bool { return s.knewOthers || s.counters.Joins > 0 }
 
 // hurry has the next save come as soon as saveGap allows.
 func (s *saver) hurry() { s.urgent = true }
@@ -62,14 +68,14 @@ func (s *saver) tick(now time.Time) {
 
 func (s *saver) save(done func()) {
 	now := s.env.Now()
-	s.at, s.urgent = now, false
+	s.at, s.urgent, s.knewOthers = now, false, s.hasKnownOthers()
 	if s.cfg.Store == nil {
 		if done != nil {
 			s.env.After(0, done)
 		}
 		return
 	}
-	state := saved{Book: s.book.Encode(), Anchors: s.chooseAnchors(), Bans: s.judge.bans(now), Keys: s.cfg.Keys}
+	state := saved{Book: s.book.Encode(), Anchors: s.chooseAnchors(), Bans: s.judge.bans(now), Keys: s.cfg.Keys, KnewOthers: s.knewOthers}
 	var err error
 	store := s.cfg.Store
 	s.saving++
@@ -160,9 +166,10 @@ func (s *saver) load() (anchors []wire.Address) {
 	}
 	if err != nil {
 		s.cfg.Log.Warn("the saved address book is unusable: starting from the bootstraps", "error", err)
+		s.knewOthers = true // it may have said so
 		return nil
 	}
-	s.anchors = state.Anchors
+	s.anchors, s.knewOthers = state.Anchors, state.KnewOthers
 	for _, b := range state.Bans {
 		// What was a lie under other keys may be the truth under these.
 		// Defence: bans for lying end when the keys change.
