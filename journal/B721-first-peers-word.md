@@ -33,3 +33,4 @@ See [B722](B722-signing-on-an-isolated-node.md).
 
 A tester who did not write the fix ran both cases on real processes, and a third with a signer that stayed open. All pass when the second pin is heard 2 s late.
 When it is 8 s late, `Open` still publishes the journal's blocks over the standby's (two runs of two). That breaks the first sentence of P68, and was not fixed at the time of this review.
+It has since been fixed as [B862](B862-majority-of-the-pins.md).

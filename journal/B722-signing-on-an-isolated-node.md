@@ -65,3 +65,5 @@ With the default settings, one stranger that joins a lone node and leaves stops 
 
 The two altered tests were wrong before, and are sound now. But the commit also overwrote `node/hearing_test.go`, and so deleted a test of [B08](B08-answers-from-the-past.md) that still passes.
 The outside check's `sequencer-crash` now mostly kills a sequencer that is waiting for its node: in three runs, 4 of 72 faults came upon a submission, against 9 of 78 before.
+
+These are now [B861](B861-not-the-first-node.md), [B862](B862-majority-of-the-pins.md), [B863](B863-deleted-test.md), [B864](B864-faults-upon-a-waiting-sequencer.md), [B865](B865-stranger-stops-a-lone-signer.md) and [B866](B866-signing-beyond-a-cut.md), which change the rule above.

@@ -366,3 +366,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B820](B820-long-way-back.md) | A start on a long branch that finality had ruled out took quadratic time | fixed |
 | [B821](B821-skipped-is-not-damaged.md) | After a skip, `db check` called a sound disk damaged | fixed |
 | [B822](B822-read-error-exit-code.md) | A read error in the state ended a tool or a start with 1, and not 74 | fixed |
+| [B861](B861-not-the-first-node.md) | A node that had known others took itself for the first, and its signer replaced a standby's blocks | fixed |
+| [B862](B862-majority-of-the-pins.md) | A signer that heard one of its two pins replaced a standby's blocks | fixed |
+| [B863](B863-deleted-test.md) | A fix overwrote a file of tests, and so deleted a test of B08 | fixed |
+| [B864](B864-faults-upon-a-waiting-sequencer.md) | The outside check's `sequencer-crash` mostly killed a sequencer that was waiting | fixed |
+| [B865](B865-stranger-stops-a-lone-signer.md) | One stranger that joins a lone node and leaves stops its sequencer | as promised; the error now says what to do |
+| [B866](B866-signing-beyond-a-cut.md) | A signer that is cut off can sign blocks of which a standby cannot know | **partly open** |

@@ -1,0 +1,37 @@
+# B866. A signer that is cut off can sign blocks of which a standby cannot know
+
+**Partly open.** The 10 s after a cut are closed. A cut in the instant of signing, or one that leaves the node most of its pins, can still give a standby's block a rival.
+
+## How it showed
+
+Found by the review of [B722](B722-signing-on-an-isolated-node.md), on real processes. A signer went on for 10 s after a cut, and those blocks replaced the confirmed ones of a standby that started 46 s later.
+
+## Cause
+
+The node took 10 s of silence to notice a cut, and until then its status said nothing of it.
+
+## Fix
+
+Before it signs or hands over anything, the sequencer calls `tessel_freshStatus`. The node pings its pins, or all peers if it has none, and answers once a majority of the pins, or any peer, have echoed a ping that was sent after the call.
+If they have not within 10 s it says `settling`. So a call that begins after a cut signs nothing that anyone sees.
+
+A peer takes two pings a second, so the node begins one such roll call a second, after a burst of four. A signer that makes more than a block a second goes by the last one, and can sign for up to a second after a cut.
+
+## What is left
+
+- **A cut between the answers and the block's leaving.** The blocks of that one call are saved and confirmed, but no peer has them. Whatever the last message before a block is, the cut can come after it.
+  Waiting for a peer to acknowledge the block would turn the success into an error, but the rival would be signed and in the node all the same. At equal weights, one such block loses once the standby has signed two.
+- **A cut that leaves the node a majority of its pins**, or any peer if it has no pins, while a standby with other pins is started beyond it. The node sees the same as when the other nodes have stopped, and must sign then.
+  The same holds if it restarts among such peers, and they are behind. A standby whose node has the same pins is `settling` in that case, and signs nothing.
+
+Only stopping the old signer, and comparing its last block with the standby's head, excludes both. [The guide](../docs/launching.md#for-real) says so.
+
+## Tests
+
+`sequencer.TestNothingIsSignedRightAfterACut`, with real nodes, which failed before. On real processes the old signer made three blocks after the cut, which replaced a standby's two; now it makes none (one run each).
+`TestBugASignerBeyondACutSignsWhatAStandbyCannotKnow` shows both cases that are left, and is expected to fail.
+
+## Cost
+
+Each block's lag grows by a round trip to the slowest pin of the fastest majority, and up to 2 ms. That was not measured. A ping that is lost, or waits behind a full link, holds up the block, and after 15 s or more the call fails.
+The submit port and the admin socket have one more method. `AllowIsolated` and `AllowRivals` skip it, as does a `sequencer.Node` that lacks `FreshStatus`.
