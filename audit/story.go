@@ -308,7 +308,9 @@ func (s *story) extendIfHeadIsUnknown(ctx context.Context, node int) error {
 	if err != nil || !unknown {
 		return err
 	}
-	return s.submit(s.grow(s.head.link, 1, ""))
+	branch := s.grow(s.head.link, 1, "")
+	s.final = branch[0]
+	return errors.Join(s.submit(branch), s.certify(s.final.ref))
 }
 
 func (s *story) isSettled(st status) bool {

@@ -1,7 +1,7 @@
 # B08. With `--allow-stale-start` a node answered from below its former head
 
-**Partly open.** A node that has lost data, and also the record of its former head, waits for a block that was signed since its start. If it hears no honest peer, it can be given one that is below its former head.
-That takes a clock that is behind in a way that no file shows, or a sequencer that has signed a lighter branch. With today's protocol, [no fix is possible](#why-no-fix-is-possible) that lets a damaged node come back by itself; see also [the review of that](#review-of-the-argument).
+**Partly open.** A node that has lost data, and also the record of its former head, waits until a block that was signed since its start is final. If it hears no honest peer, and its clock is behind in a way that no file shows, it can be given an old one.
+[The last section](#waiting-for-finality) has the latest fix, which closed the case of a lighter branch, and an attempt at this one that was undone. The sections before it are in the order in which they were written.
 A damaged older directory that is renamed back can also answer too low, if no honest peer supplies the later blocks.
 An older copy of `blocks.tail` no longer does it: [the stamps](#the-stamps) replaced most of the waits that the earlier sections describe.
 
@@ -265,3 +265,23 @@ A tester who did not write [Why no fix is possible](#why-no-fix-is-possible) rea
 - **A challenge need not be answered by the peer.** The first twin gets new blocks, so a sequencer is running. An honest peer could pass a random number on to it, to be signed with its best block, which no liar can replay. Protocols may change, and this closes the first case without the operator.
   It needs a way back to the sequencer, and limits on its use. It does not close the second case, where the sequencer itself signs the lighter branch.
 - **The third case holds.** Its twin has lost only `FORMAT`, so P18 binds it, and the contract calls a restored directory an old disk.
+
+## Waiting for finality
+
+That review was right about the second case, which is now fixed. **A node whose former head is unknown waits until a block that was signed since its start is final** (`finalIsNew` in `liveness/floor.go`).
+The former head was signed earlier, so it is then an ancestor of the head, or is ruled out. The twin still comes back by itself, only later. The same holds for a node that lacks the header of its state's block.
+
+**Tests.** `TestBugALighterBranchThatIsNewTakesAnswersBackIfOnlyALiarIsHeard` was expected to fail, and passes unchanged. `TestALighterBranchThatIsNewDoesNotSettleAStateOnAnUnknownBranch` is its sibling.
+
+**Changed tests.** About 35 tests of the stages, one of `node`, the audit, and the outside check's `stale-tail`, `state-files`, `older-tail` and storm wanted such a node to answer as soon as it had a new block.
+That is the disk and the message of the wrong answer, so they were wrong. Each now certifies that block too, and where a test holds a node to refuse for another reason, the certificate comes first, so that the new wait does not hide the old.
+The marked test of the clock now has the liar replay certificates as well. P80 in [the list of promises](../lab/outside/PROMISES.md) said that the next block ends the wait, which contradicts P72 in this case, and has a note that says so.
+
+**Cost.** Such a node, as every damaged copy is, refuses for as long again as finality lags. While finality is stalled it refuses until its operator runs `tessel db unwind`. It follows the chain and serves its peers meanwhile.
+A node that has lost any one file of its own directory has its proof, and does not wait.
+
+**An attempt at the first case, undone.** By a clock that is behind, old certificates seem new too. So a build was tried in which a node whose former head is unknown never answers until its operator has run `tessel db unwind`.
+The marked test passed with it. But no damaged copy then recovers by itself, even on a healthy chain with honest peers, against promises 2 and 5, and 29 tests of that recovery failed.
+That takes one ordinary fault, where the wrong answer takes a loss, the loss of the record, a wrong clock and no honest peer together. So the new bug was the worse.
+
+**Not tried:** the challenge that the review describes. It would need a new message from every node to the sequencer, and a signature from it for each.

@@ -34,6 +34,7 @@ func TestAStaleStartThatHasLostAFileWaitsForAPeerOnlyIfItKnowsOfOne(t *testing.T
 		await(t, "the wait for a new block", func() bool { return strings.Contains(n.Status().Reason, "record of its former head") })
 		chain.source = n
 		chain.submitUpTo(6)
+		chain.finalize(6)
 		return n
 	}
 	n := restartDamaged(alone)

@@ -16,6 +16,7 @@ func TestBugAClockThatWasOnceAheadKeepsADamagedCopyRefusing(t *testing.T) {
 	for range 60 {
 		n.pass(2 * time.Second)
 		tip = n.announceNewBlock(tip)
+		n.makeFinal(tip)
 	}
 	n.wantHead(tip)
 	n.wantMode(stages.Live)

@@ -127,7 +127,7 @@ func TestAStateThatWasFurtherIsAWitnessAlsoOfALossThatOnlyTheReplayFinds(t *test
 	if !n.store.FoundDamage() {
 		t.Fatal("the replay has found no damage")
 	}
-	n.announce(n.world.grow(tip, 1, signedAt(time.Second)))
+	n.announceFinal(n.world.grow(tip, 1, signedAt(time.Second)))
 	n.wantMode(stages.Live)
 }
 
@@ -149,7 +149,7 @@ func TestAnOlderSpareCheckpointDoesNotHideAStateOnAShorterBranchThatIsHeavier(t 
 			n.mustBoot()
 			n.mustNotAnswerBelow(short)
 			n.announce(long)
-			n.announce(n.world.grow(short, 1, signedAt(time.Second)))
+			n.announceFinal(n.world.grow(short, 1, signedAt(time.Second)))
 			n.wantMode(stages.Live)
 		})
 	}

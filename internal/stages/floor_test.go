@@ -113,6 +113,18 @@ func (n *node) announceNewBlock(parent *block) *block {
 	return b
 }
 
+// makeFinal certifies a block that the node has, and gives it a second to save that.
+func (n *node) makeFinal(b *block) {
+	n.OfferCertificate(b.certificate())
+	n.pass(time.Second)
+}
+
+// announceFinal gives a node that does not know its former head what it waits for, if the block is new.
+func (n *node) announceFinal(b *block) {
+	n.announce(b)
+	n.makeFinal(b)
+}
+
 func TestTheFormerHeadIsKnownExactlyWhateverIsLostInTheBlocksDirectory(t *testing.T) {
 	for name, lose := range map[string]func(n *node, older vfs.FS){
 		"all of it":                   func(n *node, _ vfs.FS) { n.cutPowerAndLose("blocks") },
@@ -149,7 +161,7 @@ func TestALossThatAlsoTakesTheRecordOfTheFormerHeadEndsTheStaleStart(t *testing.
 			n, tip, older := stopped(t, 20, 24)
 			lose(n, older)
 			n.wantRefusalsUpTo(tip)
-			n.announce(n.world.grow(tip, 1, signedAt(time.Second)))
+			n.announceFinal(n.world.grow(tip, 1, signedAt(time.Second)))
 			n.wantMode(stages.Live)
 			n.pass(time.Second)
 			n.cutPower()

@@ -20,7 +20,7 @@ func damagedWithAShortHeadAge(t *testing.T) (*node, *block) {
 func TestAHeadThatAgesWhileADamagedNodeHearsItsPeersStillEndsTheStart(t *testing.T) {
 	n, tip := damagedWithAShortHeadAge(t)
 	n.pass(time.Second)
-	n.announce(n.world.grow(tip, 1, signedAt(n.now.Sub(epoch))))
+	n.announceFinal(n.world.grow(tip, 1, signedAt(n.now.Sub(epoch))))
 	n.wantMode(stages.Syncing)
 	n.pass(hearingTime)
 	n.wantMode(stages.Live)
@@ -31,7 +31,7 @@ func TestAHeadThatWasAlreadyOldWhenADamagedNodeAdoptedItDoesNotEndTheStart(t *te
 	n.pass(time.Second)
 	next := n.world.grow(tip, 1, signedAt(n.now.Sub(epoch)))
 	n.pass(4 * time.Second)
-	n.announce(next)
+	n.announceFinal(next)
 	n.pass(2 * hearingTime)
 	n.wantMode(stages.Syncing)
 }

@@ -71,7 +71,7 @@ func TestATipThatANewRuleRefusesLeavesItsAncestorsAsAFloor(t *testing.T) {
 			n.config.Rule, n.config.RuleName = anyBlock{}, "mended"
 			n.mustBoot()
 			n.pass(time.Second)
-			n.announceNewBlock(head)
+			n.makeFinal(n.announceNewBlock(head))
 			n.wantMode(stages.Live)
 		})
 	}

@@ -17,7 +17,10 @@ import (
 func (n *node) wantOnlyANewBlockToEndTheRefusals(tip *block) {
 	n.t.Helper()
 	n.wantRefusalsUpTo(tip)
-	n.announce(n.world.grow(tip, 1, signedAt(time.Second)))
+	tip = n.world.grow(tip, 1, signedAt(time.Second))
+	n.announce(tip)
+	n.wantMode(stages.Syncing)
+	n.makeFinal(tip)
 	n.wantMode(stages.Live)
 }
 

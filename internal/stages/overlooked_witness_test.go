@@ -118,7 +118,7 @@ func TestAClockThatIsBehindMakesNoOldBlockANewOne(t *testing.T) {
 			n.cutPowerAndLose(tailFile, n.newestLog())
 			n.mustBoot()
 			n.mustNotAnswerBelow(tip)
-			n.announce(tip.parent)
+			n.announceFinal(tip.parent)
 			if said := strings.Contains(n.Status().Reason, "clock"); behind > time.Minute && !said {
 				t.Errorf("the reason is %q", n.Status().Reason)
 			}
@@ -136,7 +136,7 @@ func TestAfterALossAHeaderFromTheFutureShowsThatTheClockIsBehind(t *testing.T) {
 	n.cutPowerAndLose(tailFile, "blocks")
 	n.mustBoot()
 	n.mustNotAnswerBelow(tip)
-	n.announce(tip.at(10))
+	n.announceFinal(tip.at(10))
 	n.pass(time.Hour)
 	n.wantHead(tip.at(10))
 }
@@ -146,9 +146,9 @@ func TestAfterALossAMisdatedHeaderHoldsANodeBackOnlyUntilTheNext(t *testing.T) {
 	n.cutPowerAndLose(tailFile, n.newestLog())
 	n.mustBoot()
 	tip = n.world.grow(tip, 1, signedAt(time.Hour))
-	n.announce(tip)
+	n.announceFinal(tip)
 	n.wantMode(stages.Syncing)
-	n.announce(n.world.grow(tip, 1, signedAt(10*time.Second)))
+	n.announceFinal(n.world.grow(tip, 1, signedAt(10*time.Second)))
 	n.wantMode(stages.Live)
 }
 
@@ -165,6 +165,7 @@ func TestAfterALossANewHeadMustStillBeatTheOlderHeadersThatAreKnown(t *testing.T
 	n.wantHead(lighter)
 	n.withheld = nil
 	n.announce(tip)
+	n.makeFinal(hiding)
 	n.wantMode(stages.Live)
 }
 
@@ -174,6 +175,7 @@ func TestAfterALossANewHeadNeedNotBeatNewerHeaders(t *testing.T) {
 	n.withheld[next.ref()] = true
 	n.mustBoot()
 	n.announce(next)
+	n.makeFinal(next.parent)
 	n.wantHead(next.parent)
 	n.wantMode(stages.Live)
 }
@@ -197,7 +199,7 @@ func TestAfterALossARivalOfTheTrunkRaisesTheFloor(t *testing.T) {
 	clear(n.withheld)
 	n.serve()
 	n.wantHead(rival)
-	n.announceNewBlock(rival)
+	n.makeFinal(n.announceNewBlock(rival))
 	n.wantMode(stages.Live)
 }
 
@@ -233,7 +235,7 @@ func TestDamageThatOnlyAReplayFindsInTheStateHasAStaleStartListenToItsPeers(t *t
 	n.wantHead(tip)
 	n.pass(time.Second)
 	n.wantMode(stages.Syncing)
-	n.announceNewBlock(tip)
+	n.makeFinal(n.announceNewBlock(tip))
 	n.wantMode(stages.Syncing)
 	n.pass(hearingTime)
 	n.wantMode(stages.Live)
@@ -246,7 +248,7 @@ func TestTheHearingEndsEarlyOnlyOnceEveryoneHasBeenHeard(t *testing.T) {
 	n.moveToACopy()
 	n.cutPowerAndLose("state/checkpoint")
 	n.mustBoot()
-	n.announceNewBlock(tip)
+	n.makeFinal(n.announceNewBlock(tip))
 	n.pass(10 * time.Second)
 	n.wantMode(stages.Syncing)
 	everyone = true

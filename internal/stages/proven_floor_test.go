@@ -81,7 +81,7 @@ func TestATipOnAnotherBranchThatIsRuledOutDoesNotTakeTheFloorWithIt(t *testing.T
 				n.fs = n.snapshotOfDisk()
 			}
 			clear(n.withheld)
-			n.announceNewBlock(head)
+			n.makeFinal(n.announceNewBlock(head))
 			n.wantMode(stages.Live)
 		})
 	}
@@ -130,10 +130,10 @@ func TestAClockThatHasGoneBackPassesOffNoLostBlockAsNew(t *testing.T) {
 		n.mustNotAnswerBelow(former)
 		for _, b := range former.after(2) {
 			n.pass(b.sinceEpoch() - n.now.Sub(epoch))
-			n.announce(b)
+			n.announceFinal(b)
 		}
 		n.pass(2 * time.Second)
-		n.announceNewBlock(former)
+		n.makeFinal(n.announceNewBlock(former))
 		if blocks == 20 {
 			n.wantMode(stages.Live)
 		} else if reason := n.Status().Reason; !strings.Contains(reason, "clock") {
@@ -225,7 +225,9 @@ func TestANodeThatHasComeBackFromALossSavesThatAtOnce(t *testing.T) {
 	n, tip := withOlderTail(t)
 	n.mustBoot()
 	n.announce(tip)
-	n.push(n.world.grow(tip, 1, signedAt(time.Second)))
+	tip = n.world.grow(tip, 1, signedAt(time.Second))
+	n.push(tip)
+	n.makeFinal(tip)
 	n.wantMode(stages.Live)
 	n.cutPower()
 	n.wantMode(stages.Live)

@@ -28,12 +28,12 @@ func TestAClockThatIsALittleBehindPassesOffNoLostBlockAsNew(t *testing.T) {
 				n.mustBoot()
 				n.mustNotAnswerBelow(tip)
 				n.pass(tip.at(5).sinceEpoch()) // a liar comes first, and shows no block before its time
-				n.announce(tip.at(5))
+				n.announceFinal(tip.at(5))
 				n.wantHead(tip.at(5))
 				n.pass(tip.sinceEpoch() - n.now.Sub(epoch))
 				n.OfferHeaders(tip.Header) // an honest peer, which is slow
 				n.pass(30 * time.Second)
-				n.announce(tip)
+				n.announceFinal(tip)
 				n.wantMode(stages.Live)
 			})
 		}
@@ -46,9 +46,10 @@ func TestAfterALossANodeNeedNotBeatHeadersThatCameAfterTheHearing(t *testing.T) 
 	n, tip := withOlderTail(t)
 	n.config.KnowsPeers = hasBootstraps
 	n.mustBoot()
-	next := n.world.grow(tip, 2, signedAt(time.Second))
+	next := n.world.grow(tip, 3, signedAt(time.Second))
 	n.withheld[next.parent.ref()], n.withheld[next.ref()] = true, true
 	n.announce(next.parent)
+	n.makeFinal(next.parent.parent)
 	n.pass(hearingTime)
 	n.announce(next)
 	n.wantMode(stages.Syncing)
@@ -63,7 +64,9 @@ func TestAfterALossANodeThatGetsNewBlocksDoesNotWaitForEverForAPeer(t *testing.T
 	n.moveToACopy()
 	n.cutPowerAndLose("state/checkpoint")
 	n.mustBoot()
-	n.push(n.world.grow(tip, 1, signedAt(time.Second)))
+	tip = n.world.grow(tip, 1, signedAt(time.Second))
+	n.push(tip)
+	n.makeFinal(tip)
 	n.pass(hearingTime)
 	n.wantMode(stages.Live)
 }
@@ -73,6 +76,6 @@ func TestAfterALossAMisdatedHeaderThatIsRuledOutHoldsNoNodeBack(t *testing.T) {
 	n.cutPowerAndLose(tailFile, n.newestLog())
 	n.mustBoot()
 	n.announce(n.world.grow(tip, 1, signedAt(time.Hour), heavier(1000), wrongRoot))
-	n.announce(n.world.grow(tip, 1, signedAt(10*time.Second)))
+	n.announceFinal(n.world.grow(tip, 1, signedAt(10*time.Second)))
 	n.wantMode(stages.Live)
 }

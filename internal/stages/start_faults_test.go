@@ -70,7 +70,7 @@ func freshThenLate(n *node, tip *block) {
 	n.pass(time.Second)
 	next := n.world.grow(tip, 1, signedAt(n.now.Sub(epoch)))
 	late := n.world.grow(next, 1, signedAt(n.now.Sub(epoch)+time.Second))
-	n.announce(next)
+	n.announceFinal(next)
 	n.pass(5 * time.Second)
 	n.announce(late)
 	n.pass(4 * hearingTime)

@@ -37,13 +37,14 @@ func TestTheTwinOfANodeWhoseClockIsBehindAnswers(t *testing.T) {
 	twin.mustBoot()
 	for _, b := range former.parent.after(3) { // for the twin each has just been signed
 		twin.pass(b.sinceEpoch() - twin.now.Sub(epoch))
-		twin.announce(b)
+		twin.announceFinal(b)
 	}
 	twin.wantHead(former.parent)
 	twin.wantMode(stages.Live)
 }
 
-func TestTheTwinOfANodeThatIsShownALighterBranchAnswers(t *testing.T) {
+// Finality tells this twin from the node that was further, or else rules out that one's former head.
+func TestTheTwinOfANodeThatIsShownALighterBranchAnswersOnceThatIsFinal(t *testing.T) {
 	n, old, _ := stopped(t, 3, 3)
 	n.config.KnowsPeers = hasBootstraps
 	twin := twinOf(t, n, n.world.grow(old, 5, signedAt(-time.Second)))
@@ -51,6 +52,8 @@ func TestTheTwinOfANodeThatIsShownALighterBranchAnswers(t *testing.T) {
 	best := twin.announceNewBlock(old) // for the twin there is no other branch
 	twin.pass(hearingTime)
 	twin.wantHead(best)
+	twin.wantMode(stages.Syncing)
+	twin.makeFinal(best)
 	twin.wantMode(stages.Live)
 }
 

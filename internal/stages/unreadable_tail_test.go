@@ -31,7 +31,7 @@ func TestBugAnUnreadableTailBesideNoBlocksIsTakenForANewNode(t *testing.T) {
 		n.cutPower()
 	}
 	n.pass(time.Minute)
-	n.announce(w.grow(former, 1, signedAt(time.Minute)))
+	n.announceFinal(w.grow(former, 1, signedAt(time.Minute)))
 	n.pass(time.Minute)
 	n.wantMode(stages.Live)
 }

@@ -61,17 +61,35 @@ func TestBugAClockThatIsBehindTakesAnswersBackIfOnlyALiarIsHeard(t *testing.T) {
 	n.mustNotAnswerBelow(former)
 	for _, b := range former.after(2) {
 		n.pass(b.sinceEpoch() - n.now.Sub(epoch))
-		n.announce(b)
+		n.announceFinal(b)
 	}
 }
 
 func TestBugALighterBranchThatIsNewTakesAnswersBackIfOnlyALiarIsHeard(t *testing.T) {
-	testmark.KnownBug(t, "B08")
 	n, tip := withOlderTail(t)
 	n.config.KnowsPeers = hasBootstraps
 	n.mustBoot()
 	n.mustNotAnswerBelow(tip)
 	n.announceNewBlock(tip.at(4))
+	n.pass(time.Minute)
+}
+
+// Here the node has its proof, but its state was on a branch whose header it has lost.
+func TestALighterBranchThatIsNewDoesNotSettleAStateOnAnUnknownBranch(t *testing.T) {
+	n, long, _ := stopped(t, 2, 8)
+	older := n.snapshotOfDisk()
+	short := n.world.grow(long.at(4), 1, signedAt(-time.Second), heavier(100))
+	n.announce(short)
+	flush(n)
+	newer := n.snapshotOfDisk()
+	n.fs = older
+	n.cutPowerAndLose("blocks/FORMAT", "state")
+	if _, err := vfs.Clone(newer, n.fs, "state", "state", vfs.CloneSync); err != nil {
+		t.Fatal(err)
+	}
+	n.mustBoot()
+	n.mustNotAnswerBelow(short)
+	n.announceNewBlock(long)
 	n.pass(time.Minute)
 }
 

@@ -53,7 +53,7 @@ func TestAfterALossAHeaderThatAPeerHasShownRaisesTheFloor(t *testing.T) {
 		n.fs = n.snapshotOfDisk()
 	}
 	clear(n.withheld)
-	n.announceNewBlock(tip)
+	n.makeFinal(n.announceNewBlock(tip))
 	n.wantMode(stages.Live)
 }
 
@@ -82,7 +82,7 @@ func TestAfterALossALiarWhoComesFirstDoesNotDecideTheFloor(t *testing.T) {
 	n.OfferHeaders(tip.Header)
 	n.pass(time.Hour)
 	n.serve()
-	n.announceNewBlock(tip)
+	n.makeFinal(n.announceNewBlock(tip))
 	n.wantMode(stages.Live)
 }
 
@@ -132,7 +132,7 @@ func TestEveryKindOfLossInACopyHasAStaleStartWaitForANewBlockAndListenToItsPeers
 			}
 			n.fs = n.snapshotOfDisk()
 			n.mustBoot()
-			n.announceNewBlock(tip)
+			n.makeFinal(n.announceNewBlock(tip))
 			n.wantMode(stages.Syncing)
 			n.pass(hearingTime)
 			n.wantMode(stages.Live)
@@ -149,7 +149,9 @@ func TestAfterALossANodeThatKnowsNobodyDoesNotWaitForPeers(t *testing.T) {
 	n.moveToACopy()
 	n.cutPowerAndLose("state/checkpoint")
 	n.mustBoot()
-	n.push(n.world.grow(tip, 1, signedAt(time.Second)))
+	tip = n.world.grow(tip, 1, signedAt(time.Second))
+	n.push(tip)
+	n.makeFinal(tip)
 	n.wantMode(stages.Live)
 }
 
@@ -166,11 +168,12 @@ func TestAfterALossAHeaderThatLeadsNowhereHoldsANodeBackOnlyUntilItIsSettled(t *
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, tip := withOlderTail(t)
-			bait := n.world.grow(tip.parent, 1, heavier(100), wrongRoot, signedAt(-time.Second))
+			tip = n.world.grow(tip, 1, signedAt(time.Second))
+			bait := n.world.grow(tip, 1, heavier(100), wrongRoot, signedAt(-time.Second))
 			n.withheld[bait.ref()] = true
 			n.mustBoot()
 			n.OfferHeaders(bait.Header)
-			n.announce(tip)
+			n.announceFinal(tip)
 			n.pass(time.Minute)
 			n.serve()
 			tip = n.world.grow(tip, 1, signedAt(time.Minute))

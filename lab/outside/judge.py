@@ -30,8 +30,13 @@ def serving(s, head, flags, began, chain_is_still):
 
 
 def lost_its_record(s):
-    """A node that cannot know its former head can keep P72 only by waiting for a new block, and must say so (P80)."""
+    """A node that cannot know its former head can keep P72 only by waiting for a new final block, and must say so (P80)."""
     return s["state"] == "syncing" and bool(re.search("lost data and the record of its former head; if the chain has stopped.*db unwind", s.get("reason", "")))
+
+
+def awaits_finality(s, final, began):
+    """The same, and it has had a new block. But the final one is from before its start, or from its first moments."""
+    return s["state"] == "syncing" and final.time < began * 1000 + 2000 and bool(re.search("lost data and the record of its former head; if finality has stalled.*db unwind", s.get("reason", "")))
 
 
 def came_late(b, lacked_at, flags):
@@ -244,7 +249,7 @@ class Judge:
         s, goal, life = e["status"], self.block(e["goal"]), self.lives[e["node"]][-1]
         head = s and self.block(s["head"])
         late = e.get("lacked_at") and came_late(goal, e["lacked_at"], life.flags)
-        excused = s and (self.calm or late) and lost_its_record(s) and self.may_have_lost_its_record(life.disk)
+        excused = s and ((self.calm or late) and lost_its_record(s) or self.calm and awaits_finality(s, self.final, life.began)) and self.may_have_lost_its_record(life.disk)
         self.counts["blocks too late to end a wait"] += bool(excused and late)
         there = s and reaches(head, goal, self.final) and (excused or serving(s, head, life.flags, life.began, self.calm))
         self.counts["waits for a block after a loss"] += bool(excused)

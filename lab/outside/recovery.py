@@ -14,6 +14,12 @@ def feed(net, node, parent, make, blocks):
     return parent
 
 
+def feed_final(net, node, parent):
+    """Signs and certifies one block for a node that has lost the record of its former head (P80)."""
+    node.certify(block := feed(net, node, parent, tick, 1))
+    return block
+
+
 def largest(node, pattern):
     return max(glob.glob(f"{node.dir}/{pattern}"), key=os.path.getsize)
 
@@ -73,14 +79,14 @@ def state_files(net, args):
         twin.start().until(30, bool)
         if not own and "checkpoint" in pattern:  # it may wait for one block (P80)
             expect(not (a := answer(twin)) or a["height"] >= 80, "P72 answered below its former head", what)
-            head = feed(net, twin, head, tick, 1)
+            head = feed_final(net, twin, head)
         for _ in range(120):
             answers = [answer(twin, keys[i:i + 1000]) for i in range(0, len(keys), 1000)]
             expect(all(a["height"] >= 80 for a in answers if a), "P72 answered below its former head", what)
             if all(answers):
                 break
             if not own and "checkpoint" not in pattern:
-                head = feed(net, twin, head, tick, 1)
+                head = feed_final(net, twin, head)
             time.sleep(0.5)
         expect(all(answers) and twin.status()["base"]["height"] == 0, "P79 did not mend its state alone", what, twin.brief())
         twin.stop(signal.SIGTERM)
@@ -152,7 +158,7 @@ def lose_the_last_blocks(node, logs):
 
 @scenario
 def older_tail(net, args):
-    """A node loses its last 40 blocks, and blocks.tail is kept, lost or older. It must refuse and say why, until a block or db unwind ends that (P72, P80)."""
+    """A node loses its last 40 blocks, and blocks.tail is kept, lost or older. It must refuse and say why, until a new final block or db unwind ends that (P72, P80)."""
     node = Node(net, "n0", allow_stale_start=True)
     logs, twins = stopped_at_100(net, node), []
     for tail, state, way_out in itertools.product(["kept", "lost", "older"], ["kept", "lost"], ["block", "unwind"]):
@@ -175,8 +181,9 @@ def older_tail(net, args):
             twin.start().until(20, bool)
     time.sleep(2)
     net.add(balance())
+    net.finalize(net.tip.height)
     for twin, what, way_out in twins:
-        expect(way_out == "unwind" or at(twin, net.tip, 40), "P80 a block did not end the wait", what, twin.brief())
+        expect(way_out == "unwind" or at(twin, net.tip, 40), "P80 a final block did not end the wait", what, twin.brief())
 
 
 @scenario

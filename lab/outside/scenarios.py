@@ -405,7 +405,10 @@ def stale_tail(net, args):
             for a, b in [(node.dir, node.dir + "~"), (twin.dir, node.dir), (node.dir + "~", twin.dir)]:
                 os.rename(a, b)
             os.remove(twin.dir + "/peers")  # or it would wait to hear one of them
-        expect(twin.start().until(60, lambda s: s["state"] == "live"), "P18 P79 did not mend its state", twin.name, twin.brief())
+        began = time.time()
+        if twin.start().until(60, lambda s: s["state"] == "live" or "to become final" in s.get("reason", "")) and not alone and twin.status()["state"] != "live":
+            net.finalize(net.tip.height)  # a damaged copy waits for that (P80)
+        expect(twin.until(began + 60 - time.time(), lambda s: s["state"] == "live"), "P18 P79 did not mend its state", twin.name, twin.brief())
         for _ in range(50):
             asked = random.sample(held, 100)
             batch = [{"jsonrpc": "2.0", "id": i, "method": "tessel_getState", "params": {"keys": [hexed(k)]}} for i, k in enumerate(asked)]
@@ -424,6 +427,8 @@ def stale_tail(net, args):
     net.run(tick, 0.5)
     began = time.time()
     expect(node.caught_up(10, live=False), "stuck", node.name, "a valid block that writes to such a key", node.brief())
+    time.sleep(0.6)
+    net.finalize(net.tip.height)
     node.expect_tip("a damaged copy that has heard its peers out", began + HEARING - time.time())
     node.stop()
     say(node.db("check", "--repair"))

@@ -125,6 +125,7 @@ class Node:
                 settled = head is goal and s["finalized"]["hash"] == hexed(chain.final.hash) and not s.get("gaps")
                 if settled if still else judge.reaches(head, goal, chain.final):
                     self.awaits_block = (self.storm.calm.is_set() or judge.came_late(goal, lacked_at, self.flags)) and judge.lost_its_record(s)
+                    self.awaits_block = self.awaits_block or self.storm.calm.is_set() and judge.awaits_finality(s, chain.final, self.began)
                     if self.awaits_block or judge.serving(s, head, self.flags, self.began, self.storm.calm.is_set()):
                         break
                     if judge.awaits_a_header(s) and time.time() > began + (20 if self.storm.failed else TIP_LIMIT - 1):
@@ -550,11 +551,13 @@ class Storm:
         for thread in threads:
             thread.join()
         self.all(lambda node: node.reach(still=True))
-        for may_be_late in (True, False):  # one block must end that wait (P80); if it came too late to count (P24), the next must
+        for may_be_late in (True, False):  # one final block must end that wait (P80); if it came too late to count (P24), the next must
             if waiting := [node for node in self.nodes if node.awaits_block]:
                 self.calm.clear()
                 self.record("wind")
                 self.chain.extend()
+                self.chain.silent_until = 0
+                self.chain.finalize(self.chain.tip)
                 self.all(lambda node: node in waiting and node.reach(still=True, may_be_late=may_be_late))
 
     def read_every_key(self, node):

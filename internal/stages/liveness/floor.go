@@ -33,7 +33,8 @@ const maxLeft = 64
 // After a loss that record is enough if the store has proved it to be the latest, and nothing on disk
 // has gone further. The node still hears its peers out, as a directory that is renamed back brings its
 // proof along, but a header that nobody supplies does not matter then. Otherwise the former head is unknown, and only
-// a head that was signed since the start will do. A head may seem so new only because the clock is behind.
+// a final block that was signed since the start will do: every older block is then below it or ruled out. A new head
+// alone may be on a lighter branch than the former one. A block may seem so new only because the clock is behind.
 // So the node also hears its peers out, and must match what they have shown, and every older header.
 // A liar can prolong that wait only with a signed block that nobody supplies, and only until
 // the chain outweighs that or finality rules it out.
@@ -262,6 +263,12 @@ func (m *Monitor) headIsNew() bool {
 	return m.headIsFresh() && !m.mayPredateStart(m.head.Node().Header)
 }
 
+// finalIsNew reports the same of the finalized block, whatever its age.
+func (m *Monitor) finalIsNew() bool {
+	final := m.head.Final()
+	return final.Height > 0 && !m.mayPredateStart(final)
+}
+
 // listenFor ends the hearing after some time, or once every node that is known has been heard.
 // It goes on waking the loop while the node refuses, as what peers show is no event of its own.
 func (m *Monitor) listenFor(left time.Duration) {
@@ -332,6 +339,8 @@ func (m *Monitor) belowFloor(a Activity) string {
 		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; it cannot tell one while this machine's clock is behind, so set that; if that is right, but was ahead when the files were written, " + wayOut
 	case !m.headIsNew():
 		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; if the chain has stopped, " + wayOut
+	case !m.finalIsNew():
+		return "waiting for a new block to become final, as it has lost data and the record of its former head; if finality has stalled, " + wayOut
 	}
 	if old := m.olderBetter(m.heaviest(a)); old != nil {
 		return fmt.Sprintf("fetching block %d, which it may have reached before it lost data and the record of its former head; if no peer has it, %s", old.Height, wayOut)
