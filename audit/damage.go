@@ -65,25 +65,6 @@ func (v *victim) damage(disk *settings) error {
 	return v.note(done...)
 }
 
-// watchProof returns a function that reports whether a stamp file, which proves a node's former head, has been harmed since.
-func (v *victim) watchProof() (harmed func() bool) {
-	stamps := map[string]fs.FileInfo{}
-	for _, name := range []string{"blocks.stamp0", "blocks.stamp1"} {
-		path := filepath.Join(v.datadir(), name)
-		if info, err := os.Stat(path); err == nil {
-			stamps[path] = info
-		}
-	}
-	return func() bool {
-		for path, was := range stamps {
-			if is, err := os.Stat(path); err != nil || !os.SameFile(was, is) || !is.ModTime().Equal(was.ModTime()) {
-				return true
-			}
-		}
-		return false
-	}
-}
-
 func (v *victim) inState(path string) bool {
 	return strings.HasPrefix(path, filepath.Join(v.datadir(), "state"))
 }

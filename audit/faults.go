@@ -30,6 +30,7 @@ type victim struct {
 	abandoned *settings
 	disk      disk  // if it has one of its own
 	logged    int64 // where this life begins in the log
+	lostData  bool  // a story has harmed its blocks or its state, in any life
 }
 
 func between(rng *rand.Rand, low, high float64) time.Duration {
@@ -222,14 +223,14 @@ func copyDir(from, to string) error {
 
 // gone waits for the process to exit, and reports whether it has.
 func (v *victim) gone(ms int64) bool {
-	for deadline := now() + ms; ; time.Sleep(5 * time.Millisecond) {
+	for began := time.Now(); ; time.Sleep(5 * time.Millisecond) {
 		select {
 		case <-v.exited:
 			return true
 		default:
 			if v.exited == nil && v.process.Signal(syscall.Signal(0)) != nil {
 				return true
-			} else if now() >= deadline {
+			} else if time.Since(began).Milliseconds() >= ms {
 				return false
 			}
 		}

@@ -263,7 +263,8 @@ func encode(v any) json.RawMessage {
 	return raw
 }
 
-func now() int64 { return time.Now().UnixMilli() }
+// now is the wall clock, which a test may step.
+var now = func() int64 { return time.Now().UnixMilli() }
 
 func (r *record) save(path string) error {
 	file, err := os.Create(path)

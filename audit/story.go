@@ -50,13 +50,13 @@ func (o options) tell(ctx context.Context) (err error) {
 	}
 	steps, slowest := 0, map[string]int64{}
 	for end := time.Now().Add(o.faults); time.Now().Before(end); steps++ {
-		began := now()
+		began := time.Now()
 		what, err := s.step(ctx)
 		if err = errors.Join(err, s.settle(ctx)); err != nil {
 			return fmt.Errorf("%s, step %d, %s: %w", clock(now()), steps, what, err)
 		}
 		kind, _, _ := strings.Cut(what, ":")
-		slowest[kind] = max(slowest[kind], now()-began)
+		slowest[kind] = max(slowest[kind], time.Since(began).Milliseconds())
 	}
 	if err := s.contradict(ctx); err != nil {
 		return fmt.Errorf("%s, conflicting finality: %w", clock(now()), err)
@@ -284,25 +284,32 @@ func (s *story) damage(ctx context.Context, node int) error {
 	if err == nil && v.rng.IntN(4) == 0 {
 		err = copyDir(v.datadir(), v.backupDir())
 	}
-	proofHarmed := v.watchProof()
+	var was, is savedFiles
+	if err == nil {
+		was, err = readSavedFiles(v.datadir())
+	}
 	if err == nil {
 		err = v.damage(&v.life.settings)
 	}
-	mayLackProof := proofHarmed()
+	if err == nil {
+		is, err = readSavedFiles(v.datadir())
+	}
+	v.lostData = v.lostData || was.lostData(is)
 	if err == nil && v.disk != "" {
 		err = v.disk.sync() // or a later power cut would empty a file that the audit has rewritten
 	}
-	if err = errors.Join(err, v.start(storyLife(node))); err != nil || !mayLackProof {
+	if err = errors.Join(err, v.start(storyLife(node))); err != nil || !was.lostProof(is) || !v.lostData {
 		return err
 	}
-	return s.extendIfHeadIsUnknown(ctx, node)
+	// An earlier harm counts only if this start finds it.
+	return s.extendIfHeadIsUnknown(ctx, node, func() bool { return was.lostData(is) || v.hasNamedDamage() })
 }
 
-// extendIfHeadIsUnknown signs a block for a node that cannot know its former head, and so must wait for a new one.
-func (s *story) extendIfHeadIsUnknown(ctx context.Context, node int) error {
+// extendIfHeadIsUnknown signs a block for a node that has lost the proof of its former head, if it has lost data too and waits for one.
+func (s *story) extendIfHeadIsUnknown(ctx context.Context, node int, lostData func() bool) error {
 	unknown := false
 	err := s.await(ctx, node, func(st status) bool {
-		unknown = strings.Contains(st.Reason, "the record of its former head")
+		unknown = strings.Contains(st.Reason, "the record of its former head") && lostData()
 		return unknown || s.isSettled(st)
 	})
 	if err != nil || !unknown {
@@ -334,12 +341,13 @@ func (s *story) settle(ctx context.Context) error {
 	return nil
 }
 
+// await counts the time that passes, and not by the clock, which may be stepped.
 func (s *story) await(ctx context.Context, node int, done func(status) bool) error {
-	for deadline := now() + catchUpMs; sleep(ctx, 10*time.Millisecond); {
+	for began := time.Now(); sleep(ctx, 10*time.Millisecond); {
 		c, st := statusOf(s.net.Nodes[node].RPC)
 		if done(st) {
 			return nil
-		} else if c.Got > deadline {
+		} else if time.Since(began).Milliseconds() > catchUpMs {
 			return fmt.Errorf("after %d ms node %d says %+v%s", catchUpMs, node, st, c.Failure)
 		}
 	}

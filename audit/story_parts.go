@@ -212,14 +212,14 @@ func (s *story) sweep(ctx context.Context) error {
 // read asks until it is answered, since a node that hears of an invalid branch may refuse for a while.
 func (s *story) read(ctx context.Context, node int, ask call) error {
 	url := s.net.Nodes[node].RPC
-	for deadline := now() + catchUpMs; ; sleep(ctx, 10*time.Millisecond) {
+	for began := time.Now(); ; sleep(ctx, 10*time.Millisecond) {
 		_, before := statusOf(url)
 		got := send(url, ask)
 		_, after := statusOf(url)
 		if err := cmp.Or(s.judge(before, got, after), context.Cause(ctx)); err != nil || got.ok() {
 			s.answers.Add(1)
 			return err
-		} else if got.Got > deadline {
+		} else if time.Since(began).Milliseconds() > catchUpMs {
 			return fmt.Errorf("it still gives %d %s%s", got.Code, got.Message, got.Failure)
 		}
 	}

@@ -17,11 +17,13 @@ so [it must wait for a new block](B08-answers-from-the-past.md#why-no-fix-is-pos
 The node is unchanged.
 
 - `stale-tail` still gives the node 10 s to reach the tip. To be live it has the documented 16 s, counted from the same moment.
-- The audit signs one more block only if it has itself harmed a stamp file, and the node says that it has lost the record of its former head. All other damage is judged as before.
+- The audit signs one more block only if it has itself taken both the proof and some data, and the node says that it has lost the record of its former head. All other damage is judged as before.
+  The proof is taken by harm to the stamp file that the record names, or to every file that has the record. Data is any other file of the blocks or the state. Harm in an earlier step counts only if this start reports damage.
+  At first, harm to either stamp file was enough, and nothing else was: see the review.
 
 ## Tests
 
-Both cases pass on their seeds, in one run each.
+Both cases pass on their seeds, in one run each. `TestTheAuditAgreesWithTheStoreOnWhetherTheProofIsLost` compares the audit with a real store, for every set of deletions among the two stamps, `blocks.tail`, the log and the manifest, after a kill and after a stop.
 
 ## Cost
 
@@ -34,10 +36,10 @@ A tester who did not write the change read both checks. **Both old ones were wro
 **`stale-tail` is as strict as the rule allows.** The tip must be reached in the same 10 s, and the node has 3 s beyond its hearing. It passed on seed 24102, in one run.
 
 **The audit is as strict about answers, and excuses a little more waiting than it need.** It signs a block if either stamp file was harmed, and takes the node's word for the rest. A node that wrongly waited after harm to the stamp that its record does not name, or to a stamp and nothing else, would pass.
-The first needs the audit to read the record, but the second could be told by whether any other file was harmed. It can also still fail a node that is right, which has its stamps but has lost `blocks.tail` with the newest log. Both were only read.
+The first needs the audit to read the record, but the second could be told by whether any other file was harmed. It can also still fail a node that is right, which has its stamps but has lost `blocks.tail` with the newest log. Both were only read, and the rule above has since replaced that one.
 
 At `500838f7` the audit passed on seeds 36502 and 34506, and failed on two others:
 
 - Seed 34507 failed twice at step 41, as it does at the commit before the fix of B575, for the reason in [that review](B575-state-below-a-tip-that-was-left.md#review).
-  In a third run an undamaged node still refused 20 s after a heavier branch from below finality. That was not traced, and in 16 direct trials the refusal ended within 10 s.
+  In a third run an undamaged node still refused 20 s after a heavier branch from below finality. That was not traced, and in 16 direct trials the refusal ended within 10 s. It may have been [B855](B855-audit-timed-by-a-stepped-clock.md).
 - Seed 34508 failed in one run of three. The node had no proof, and did not count the audit's block as new, though it was dated 6 ms after the node logged its start. That fits [B694](B694-nudged-clock.md), which had not been fixed yet, but was not traced. 116 direct trials passed.
