@@ -31,4 +31,4 @@ A tester who did not write the fix ran real processes, at `500838f7` and before 
 The cost needs far fewer than 64 blocks. A name is not saved once the tip is as high. So a node whose state was on block 30, and which went to 33 of a second branch, was killed, went to 12 of a third, was killed and lost the first branch's log, refused on a stopped chain in 4 runs of 4.
 Before the fix it answered, and it does without the first kill. Nor are the names in `blocks.tail`, so one such reorg, a kill and the loss of `blocks/` end in that refusal too, as they did before the fix.
 After a reorg to a longer branch, a kill and the loss of the old branch's headers, the node waits for the header of its state's block, which nobody has, also before the fix. `audit --bad-signer --damage --nodes 3 --seed 34507 --for 110s` fails so.
-Flushing the state when it leaves the branch of its checkpoint should cure all three.
+Flushing the state when it leaves the branch of its checkpoint should cure all three. They are [B851](B851-state-left-on-a-lost-branch.md), which was fixed in another way.

@@ -360,9 +360,12 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B692](B692-new-mirror-and-its-first-node.md) | A new mirror exited if its first node was down | fixed |
 | [B693](B693-second-client-in-a-long-stall.md) | The JavaScript client stopped following in a long stall of finality | fixed |
 | [B694](B694-nudged-clock.md) | Small forward steps of the clock made a new block seem to be from before the start | fixed |
+| [B851](B851-state-left-on-a-lost-branch.md) | After a reorg, a kill and one loss, a node with its proof refused on a stopped chain | fixed |
 | [B852](B852-second-import-deletes-the-remains.md) | With `blocks/` lost, a second import still deleted what was left of a damaged state | fixed |
 | [B853](B853-tools-and-a-missing-state.md) | A tool hid the loss of the state, and an import still blamed a valid file | fixed |
 | [B854](B854-another-genesis-on-a-damaged-disk.md) | Another genesis still spoilt a damaged directory | fixed |
+| [B855](B855-audit-timed-by-a-stepped-clock.md) | The audit timed a story's waits by a clock that can be stepped | fixed |
+| [B856](B856-invalid-tip-took-the-floor.md) | An invalid block that was the tip for a moment took the former head's place | fixed |
 | [B820](B820-long-way-back.md) | A start on a long branch that finality had ruled out took quadratic time | fixed |
 | [B821](B821-skipped-is-not-damaged.md) | After a skip, `db check` called a sound disk damaged | fixed |
 | [B822](B822-read-error-exit-code.md) | A read error in the state ended a tool or a start with 1, and not 74 | fixed |

@@ -209,6 +209,7 @@ func (s *Stages) work() {
 	s.snapshot.CheckEarly()
 	s.recovery.WatchFloor()
 	s.liveness.KeepTip()
+	s.liveness.KeepStateNamed(s.applier.Durable())
 
 	// One commit saves what this event, and all of the above, have changed.
 	if s.saver.Due() {
@@ -237,7 +238,7 @@ func (s *Stages) progress() blockstore.Progress {
 	p.Pardoned = saved.Pardoned && !s.head.Recovered()
 	s.finality.Record(&p)
 	s.history.Record(&p)
-	s.liveness.Record(&p)
+	s.liveness.Record(&p, s.applier.Durable())
 	s.applier.Record(&p)
 	s.terms.Record(&p, s.finality.Confirmed())
 	return p

@@ -410,6 +410,14 @@ func (a *Applier) NoteUnwind(from, to uint64) {
 	a.forkUntil = max(a.forkUntil, from)
 }
 
+// Durable is the block at which a restart would find the state, or zero if there is no state.
+func (a *Applier) Durable() chain.Ref {
+	if !a.head.HasState() {
+		return chain.Ref{}
+	}
+	return a.state.Durable()
+}
+
 // ReplayFloor is the height above which a recovery of the state could need the diffs.
 func (a *Applier) ReplayFloor() uint64 {
 	if !a.head.HasState() {

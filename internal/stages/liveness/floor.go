@@ -21,7 +21,7 @@ const hearingTime = 16 * time.Second
 const hearingStep = 4 * time.Second
 
 // maxLeft bounds the blocks that are remembered as left, as every commit may name them.
-// A state on one that is forgotten can only make a damaged node wait for a new block.
+// The one that the state is on is never forgotten. The others are for a checkpoint that is being written, or an older copy.
 const maxLeft = 64
 
 // floor is how far the node had come before this start. It goes live only once it has
@@ -49,7 +49,8 @@ type floor struct {
 	clockWasMs int64         // see blockstore.Progress
 	accepted   uint64        // likewise
 	outweigh   uint64        // see blockstore.Progress.AcceptedWeight
-	left       []chain.Ref   // the blocks that the Tip has left, oldest first; see blockstore.Progress.Left
+	left       []chain.Ref   // the blocks that the Tip has left, oldest first, but the state's last; see blockstore.Progress.Left
+	lateState  chain.Ref     // the last for which KeepStateNamed has asked for a commit
 	states     []chain.Ref   // see blockstore.Progress.LostStates
 	found      []chain.Ref   // given to FoundState while no loss was known
 	shown      *chain.Header // the best header that was known when the hearing ended; may be nil
@@ -92,17 +93,25 @@ func (m *Monitor) lacksWhatSurvives() bool {
 func (m *Monitor) formerHeadIsUnknown() bool { return m.tipIsLost() || len(m.floor.states) > 0 }
 
 // Record fills in the floor for the next start, given that all parts that are held go into this commit.
-func (m *Monitor) Record(p *blockstore.Progress) {
+// The state on disk is at a block, which is zero if there is no state.
+func (m *Monitor) Record(p *blockstore.Progress, state chain.Ref) {
 	f, best := &m.floor, m.tree.BestReady()
+	// A later Tip stands in for a former head that is yet to be regained only until it is ruled out.
+	if !m.wasLive && m.isRuledOut(f.tip) && m.outranks(f.atStart, best.Header) {
+		f.tip, f.contested[1] = f.atStart, f.contested[0]
+	}
 	if m.head.HasState() && !m.outranks(f.tip, best.Header) {
-		m.leaveTipFor(best)
+		m.leaveTipFor(best, state)
 		f.tip, f.contested[1] = best.Header, m.hasRival(best)
 	} else if m.isRuledOut(f.tip) {
 		f.tip = nil
 	}
 	p.Tip, p.LostStates, p.ClockWasMs, p.Accepted = f.tip, slices.Clone(f.states), f.clockWasMs, f.accepted
 	p.AcceptedWeight = f.outweigh
-	p.Left = slices.DeleteFunc(slices.Clone(f.left), func(at chain.Ref) bool { return f.tip == nil || at.Height <= f.tip.Height })
+	// WeighState needs no name for a height that finality has passed.
+	p.Left = slices.DeleteFunc(slices.Clone(f.left), func(at chain.Ref) bool {
+		return f.tip == nil || at.Height <= min(f.tip.Height, m.head.Final().Height)
+	})
 	for reason, applies := range map[blockstore.Doubt]bool{
 		blockstore.Damaged: f.damaged, blockstore.Unproven: f.unproven, blockstore.TipLost: m.tipIsLost(), blockstore.Contested: f.contested[1],
 		blockstore.Lowered: f.accepted > 0 && (f.tip == nil || f.tip.Height < f.accepted),
@@ -113,8 +122,9 @@ func (m *Monitor) Record(p *blockstore.Progress) {
 	}
 }
 
-// leaveTipFor notes the blocks that a new Tip leaves behind. The state on disk may be on one for a while yet.
-func (m *Monitor) leaveTipFor(best *blocktree.Node) {
+// leaveTipFor notes the blocks that a new Tip leaves behind, as the state on disk may be on one for a while yet.
+// It notes the state's own block even if the Tip follows that: after a loss and a reorg, no peer need have its header.
+func (m *Monitor) leaveTipFor(best *blocktree.Node, state chain.Ref) {
 	f := &m.floor
 	if f.tip == nil {
 		return
@@ -124,9 +134,15 @@ func (m *Monitor) leaveTipFor(best *blocktree.Node) {
 		branch = append(branch, n.Ref())
 	}
 	slices.Reverse(branch)
-	f.left = slices.DeleteFunc(storage.Union(f.left, branch), func(at chain.Ref) bool {
+	f.left = storage.Union(f.left, branch)
+	wasTip := f.tip.Ref() == state && best.Beats(f.tip) // a loss may have left no other copy of its header
+	if n := m.tree.Get(state); wasTip || slices.Contains(f.left, state) || (n != nil && isBehind(n, best)) {
+		f.left = append(slices.DeleteFunc(f.left, func(at chain.Ref) bool { return at == state }), state)
+	}
+	// A block may have won after all. Of the Tip's own chain only the state's block is worth a name.
+	f.left = slices.DeleteFunc(f.left, func(at chain.Ref) bool {
 		n := m.tree.Get(at)
-		return n != nil && !n.Dead() && n.Beats(best.Header) // the Tip to which it had lost is ruled out
+		return n != nil && (!isBehind(n, best) || (at != state && m.tree.Ancestor(best, n.Height) == n))
 	})
 	f.left = f.left[max(0, len(f.left)-maxLeft):]
 }
@@ -170,6 +186,22 @@ func (m *Monitor) KeepTip() {
 		m.saveFloor()
 	}
 }
+
+// KeepStateNamed has the state's block saved as left, if its checkpoint has ended only after the Tip had moved on.
+func (m *Monitor) KeepStateNamed(state chain.Ref) {
+	f, saved := &m.floor, m.saver.Durable().Left
+	isNamed := len(saved) > 0 && saved[len(saved)-1] == state
+	if isNamed || f.lateState == state || state.Height <= m.head.Final().Height || m.saver.Committing() {
+		return
+	}
+	if n := m.tree.Get(state); n != nil && isBehind(n, m.tree.BestReady()) {
+		f.lateState = state
+		m.saver.SaveProgress()
+	}
+}
+
+// isBehind reports whether a block is ruled out, or is worse than the best.
+func isBehind(n, best *blocktree.Node) bool { return n.Dead() || best.Beats(n.Header) }
 
 // KeepDoubt has the next commit say that the Tip is lost, if it is. A new Tip would otherwise pass for the former head.
 func (m *Monitor) KeepDoubt() {

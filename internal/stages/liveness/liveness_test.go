@@ -98,7 +98,7 @@ func TestAFormerHeadStaysRefutedWhenALaterTipIsToo(t *testing.T) {
 	m := liveness.New(p.Loop, p.Tree, p.Head, p.Saver, p.Finality, p.Headers, liveness.Config{})
 	p.Apply(later...)
 	m.Refute(former.Tip().Ref())
-	m.Record(new(blockstore.Progress))
+	m.Record(new(blockstore.Progress), chain.Ref{})
 	m.Refute(later.Tip().Ref())
 	if best := m.BestKnown(later.Tip()); best != later.Tip() {
 		t.Fatalf("it waits for %s", best.Ref())

@@ -145,6 +145,8 @@ func (r *Recovery) outranTip(found chain.Ref) bool {
 	switch {
 	case found.Height <= max(highest, p.Accepted):
 		return false
+	case proven && slices.Contains(p.Left, found): // the tail file has this name, but not the HighestTip
+		return false
 	case unconfirmed && (r.awaited > 0 || farAhead):
 		return true
 	case p.Tip == nil:

@@ -55,7 +55,8 @@ type Progress struct {
 	// HighestTip is the greatest height that any Tip has had, which the store fills in. The state
 	// on disk may still be up there, on a branch that has since lost and been deleted.
 	HighestTip uint64 `json:",omitempty"`
-	// Left names blocks above the Tip that earlier Tips had reached, and that have lost to it or are ruled out. It may lack some.
+	// Left names blocks that are worse than the Tip or are ruled out: some of those above finality that earlier Tips had
+	// reached, and last the block of the state on disk, if that is such a one. The last is also kept in the tail file.
 	Left []chain.Ref `json:",omitempty"`
 	// Stamp shows whether the Tip, the doubt and the certificates are the latest. The store fills it in.
 	Stamp Stamp `json:",omitempty"`

@@ -41,6 +41,7 @@ type tail struct {
 	stamp                 Stamp
 	clockWasMs            int64
 	tip                   *chain.Header
+	left                  *chain.Ref // the last of Progress.Left
 	certificate, conflict *chain.Certificate
 	haltedUnder           *chain.Ref // see Progress.haltedUnder
 	invalidInGap          chain.Ref
@@ -96,7 +97,7 @@ func (f *tailFile) encode(t tail) []byte {
 	numbers := be.AppendUint32(be.AppendUint32(be.AppendUint32(nil, t.salt), uint32(t.segment)), t.offset)
 	numbers = be.AppendUint64(be.AppendUint64(append(numbers, byte(t.doubt)), uint64(t.stamp)), uint64(t.clockWasMs))
 	return slices.Concat(
-		f.encodeSector(numbers, encodeTip(t.tip)),
+		f.encodeSector(numbers, encodeTip(t.tip), encodeRef(t.left)),
 		f.encodeSector(encodeCertificate(t.certificate), encodeCertificate(t.conflict), encodeRef(t.haltedUnder), encodeRef(&t.invalidInGap)))
 }
 
@@ -134,7 +135,7 @@ func (f *tailFile) load() (*tail, error) {
 	t := &tail{salt: be.Uint32(numbers), doubt: Doubt(numbers[12])}
 	t.segment, t.offset = segment(be.Uint32(numbers[4:])), be.Uint32(numbers[8:])
 	t.stamp, t.clockWasMs = Stamp(be.Uint64(numbers[13:])), int64(be.Uint64(numbers[21:]))
-	t.haltedUnder = decodeRef(second[2])
+	t.left, t.haltedUnder = decodeRef(first[2]), decodeRef(second[2])
 	if block := decodeRef(second[3]); block != nil {
 		t.invalidInGap = *block
 	}
@@ -183,6 +184,9 @@ func (s *Store) writeTail() error {
 	}
 	t := tail{place: end, salt: s.logs.salt, doubt: p.Doubt, stamp: p.Stamp, clockWasMs: p.ClockWasMs, tip: p.Tip, certificate: p.Certificate, conflict: p.Conflict}
 	t.haltedUnder, t.invalidInGap = p.haltedUnder(), p.InvalidInGap
+	if len(p.Left) > 0 {
+		t.left = &p.Left[len(p.Left)-1]
+	}
 	return inOrder(func() error { return s.tail.save(t) }, s.stamps.retire)
 }
 
@@ -330,6 +334,9 @@ func (p *Progress) takeTail(t *tail) {
 	}
 	p.Tip, p.Doubt, p.Conflict = t.tip, t.doubt, cmp.Or(p.Conflict, t.conflict)
 	p.Stamp, p.ClockWasMs = t.stamp, max(p.ClockWasMs, t.clockWasMs)
+	if t.left != nil && !slices.Contains(p.Left, *t.left) {
+		p.Left = append(slices.Clip(p.Left), *t.left)
+	}
 	if c := t.certificate; c != nil && (p.Certificate == nil || c.Block.Height > p.Certificate.Block.Height) {
 		p.Certificate = c
 	}
