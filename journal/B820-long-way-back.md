@@ -26,6 +26,6 @@ None is known. A state that is ruled out only by an invalid block, or by a certi
 
 ## Review
 
-A second tester ran it on real processes. Five times, a node on a branch of 1,500 blocks was killed just after a certificate for a lighter one. Its state on disk was still on the old branch each time.
+A second tester ran it on real processes. Five times, a node on a branch of 1,500 blocks was killed just after a certificate for a lighter one. In at least four, its state on disk was still on the old branch.
 Every start reached the right head within 0.5 s, with the right values and proofs, also after a second kill and after `db export`. `db check` passed. Nothing broke. The case of 60,000 blocks was not run again.
 The new test fails without the fix. The only change to existing tests is the hook, which they leave unset.
