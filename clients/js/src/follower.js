@@ -4,6 +4,8 @@ import { EventEmitter } from 'node:events'
 import { check, toHex } from './bytes.js'
 import { beats, verifyLink } from './chain.js'
 
+const ASK_AGAIN_MS = 500
+
 // Asks for the headers from a height to just below a tip. An answer may be short, and
 // short again at each try, so this goes on from where each one ends.
 async function headersBelow (peer, tip, first) {
@@ -37,14 +39,20 @@ export class Follower extends EventEmitter {
     return headers.reverse()
   }
 
-  // A peer whose news does not check out is dropped.
+  // A peer whose news does not check out is dropped. One that refuses may have announced
+  // a header before it had the ancestors, and will not announce it again, so it is asked later.
   watch (peer) {
     let turn = Promise.resolve()
+    let again
     const hear = (signed, certificate) => {
       turn = turn.then(async () => {
         if (certificate?.length) this.#finalize(this.genesis.verifyCertificate(certificate))
         if (signed?.length) await this.#link(peer, this.genesis.verifyHeader(signed))
-      }).catch(error => peer.fail(error))
+      }).catch(error => {
+        if (!error.refusal) return peer.fail(error)
+        clearTimeout(again)
+        again = setTimeout(() => peer.ended?.aborted || hear(signed, null), ASK_AGAIN_MS)
+      })
     }
     peer.on('Announce', m => hear(m.header, null))
     peer.on('Finality', m => hear(null, m.certificate))

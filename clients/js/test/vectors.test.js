@@ -193,3 +193,20 @@ test('a chain is linked though the peer gives fewer headers than it was asked fo
   await settled()
   assert.equal(follower.head.height, tip.height)
 })
+
+test('a peer that refuses the ancestors of its header is kept, and asked again with no further news', async () => {
+  const chain = [header, ...branch(header, 2, 1n).map(bytes => genesis.verifyHeader(bytes))]
+  const tip = chain.at(-1)
+  const follower = new Follower(genesis)
+  let refusals = 2
+  const headers = async (_, first, count) => {
+    if (refusals-- > 0) throw Object.assign(new Error('refused'), { refusal: {} })
+    return chain.slice(Number(first) - 1).slice(0, count)
+  }
+  const outcome = new Promise((resolve, reject) => {
+    const peer = Object.assign(new EventEmitter(), { fail: reject, headers })
+    follower.on('head', resolve).watch(peer)
+    peer.emit(...announce(Buffer.concat([tip.raw, tip.signature])))
+  })
+  assert.equal((await outcome).height, tip.height)
+})
