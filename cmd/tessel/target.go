@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -51,8 +54,13 @@ func (t *target) find(ctx context.Context, from *sources) link {
 	byRPC := t.RPC != "" && t.RPC != "off"
 	viaSocket := link{client.NewAdmin(socket), socket, true}
 	if !byRPC || (named && from.origin["rpc"] != "") {
-		if conn, err := unixsock.Dial(ctx, socket); err == nil {
+		conn, err := unixsock.Dial(ctx, socket)
+		if err == nil {
 			conn.Close()
+			return viaSocket
+		}
+		// If the node's directory is here and nothing listens in it, the node is down, whoever has its port.
+		if _, missing := os.Stat(filepath.Dir(socket)); named && missing == nil && !errors.Is(err, fs.ErrPermission) {
 			return viaSocket
 		}
 	}
