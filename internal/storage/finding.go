@@ -53,6 +53,7 @@ func (d *OnDisk) findingPath() string { return d.options.FS.PathJoin(d.options.D
 
 func (d *OnDisk) readFinding() error {
 	names, err := d.options.FS.List(d.options.Dir)
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }) // of a new volume
 	d.finding.Absent = errors.Is(err, fs.ErrNotExist) || (err == nil && len(names) == 0)
 	d.finding.Reached = Union(nil, state.Reached(d.options.FS, d.options.Dir))
 	file, err := d.options.FS.Open(d.findingPath())

@@ -37,7 +37,10 @@ func withCheckpoint(t *testing.T, d *Data) {
 func TestCheckFindsALostStateDirectoryAndADamagedTail(t *testing.T) {
 	for name, harm := range map[string]func(*vfs.MemFS){
 		"no state": func(fs *vfs.MemFS) { must(t, fs.RemoveAll("state")) },
-		"no tail":  func(fs *vfs.MemFS) { must(t, fs.Remove("blocks.tail")) },
+		"a new volume for the state": func(fs *vfs.MemFS) {
+			must(t, errors.Join(fs.RemoveAll("state"), fs.MkdirAll("state/lost+found", 0o700)))
+		},
+		"no tail": func(fs *vfs.MemFS) { must(t, fs.Remove("blocks.tail")) },
 		"a flipped tail": func(fs *vfs.MemFS) {
 			data, _ := fs.UnsafeGetFileDataBuffer("blocks.tail")
 			data[5] ^= 1
