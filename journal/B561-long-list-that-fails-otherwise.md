@@ -32,3 +32,7 @@ None known.
 ## Review
 
 A tester who did not write the fix only read it. The test's limit had gone from 2 s to 30, and they checked that both cases still fail without the fix.
+
+Another tester tried to repeat the run that had no event, and could not. On real processes and links shaped by `tc tbf`, the first case had its event in all of 36 runs, after 13 to 30 s, and the second in all of 31, after 5 to 13 s.
+So did 24 runs at 64 kbit/s or with a `Silence` of 2 s. The shaper was on the Follower's own device, on a router, or on loopback for both directions, with queues from 50 ms to 1 MB.
+With a deep queue on loopback, the first attempt after the abandoned upload took 8 to 9 s. Their node without the blocks had begun from a checkpoint, and their chain stood still. The failed run's rig was not at hand, so its cause is still unknown.

@@ -20,3 +20,9 @@ The feed reads the finalized height first. A height that was not final by then i
 ## Cost
 
 One more read of the status, from memory, for each comparison.
+
+## Review
+
+A tester who did not write the fix found no fault. The new test fails without it, and no test was altered. They read the feed's other uses of the status for the same race, and found none that ends a subscription.
+On real processes, nine subscribers and three mirrors followed 200 s of a chain with 255 certificates that forced shorter branches, and 606 other reorgs, while nodes were killed and paused 91 times.
+All 66,716 events of the subscribers were right, and no subscription was ended with an error. That run was not made without the fix, so it does not show that the race occurred.

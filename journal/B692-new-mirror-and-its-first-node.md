@@ -19,3 +19,9 @@ It asks the nodes in turn until one answers, and gives each as long as the follo
 ## Cost
 
 With no right address a new mirror logs and tries again for ever, as an old one does.
+
+## Review
+
+A tester who did not write the fix found no fault. The new test fails without it, and no test was altered.
+On real processes, once each, a new mirror reached the tip with a first node that was down, was paused, had begun from a checkpoint, or was given by a peer port or a malformed address. So it did with one node that started later.
+With no node it kept trying, and stopped on SIGTERM. With only a node that lacked the first blocks it exited with "no longer retained", as it should.

@@ -22,3 +22,11 @@ Against a real node with 72,000 blocks above finality, in one run, the client re
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix saw both new tests fail without it. No test was altered.
+Against a real node with 72,000 blocks above finality, in one run, the client reached the tip in 20 s, and printed the new head as soon as a certificate had ruled that branch out.
+
+**It then exited while its node caught up on the other branch**, with "GetHeaders was refused". The cause is older than this fix: a node announces a header before it has the ancestors, and the client drops a peer that refuses them for 2 s.
+A block that reached the node 4 s before its parent did the same, in two runs of two. With half a second between them the client followed.

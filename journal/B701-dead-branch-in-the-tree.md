@@ -28,3 +28,19 @@ With real processes, the tester's case was stuck for 125 s before, and now catch
 
 In a crowd, a lone header is compared with the list of gaps, which is remembered between changes of the tree.
 The dead branch still takes memory until finality or the root passes it. While the tree is full, its own gaps are still asked for and their headers dropped, beside the gathering on disk.
+
+## Review
+
+A tester who did not write the fix saw both new tests fail with the fix taken out. No test was altered. On real processes the node caught up in each of these runs, with no further certificate:
+
+| Dead branch | Living branch | `--memory` | Faults | Most memory, in MiB |
+|---|---|---|---|---|
+| 70,000 | 70,200 | 1 GiB | a restart, and six kills | 121 since the last |
+| 72,000 | 72,200 | 1 GiB | none | 166 |
+| 280,000 | 252,000 | 256 MiB | a restart, and six kills | 463 since the last |
+| 280,000 | 252,000 | 64 MiB | a restart | 324 |
+| 270,000 | 280,000 | 64 MiB | a restart, or none | 312, 340 |
+| 400,000 | 300,000 | 64 MiB | a restart, or none | 334, 373 |
+
+**With 64 MiB, four runs of five went over the 320 MiB that P50 allows.** Nodes that never had the dead branch took 181 and 188. By reading, the four windows of a crowd do not shrink with `--memory`.
+Only one dead branch was tried at a time, and only one honest peer.
