@@ -206,9 +206,19 @@ func TestBugACrowdThatWasAskedDoesNotKeepAStillSlowerInboundPeerWaiting(t *testi
 	keepsUpBesideACrowd(t, 300, 6, 0)
 }
 
-// Each of the crowd fills its place, and has been there for long enough to have the longest turns.
 func TestAPeerThatNeedsTenSecondsForABlockWaitsOnlyMinutesBehindAnyCrowd(t *testing.T) {
-	const size, parts, patience, stay = 100, 10, 10 * time.Minute, 20
+	getsAPlaceBehindAnyCrowd(t, 10, 10*time.Minute)
+}
+
+// The middle turns alone would take 4 s for each of the crowd.
+func TestAQuickPeerWaitsAboutASecondForEachOfACrowdThatFillsItsPlaces(t *testing.T) {
+	getsAPlaceBehindAnyCrowd(t, 2, 3*time.Minute)
+}
+
+// Each of the crowd fills its place, and has been there for long enough to have the longest turns.
+// The honest peer sends a part of its block in each second.
+func getsAPlaceBehindAnyCrowd(t *testing.T, parts int, patience time.Duration) {
+	const size, stay = 100, 20
 	synctest.Test(t, func(t *testing.T) {
 		budget := newMemoryBudget(0)
 		budget.holder(unasked, 0).chargeAnswer(leastMemoryBytes / 8 * answerEighths)
