@@ -102,3 +102,8 @@ The cost is that newcomers and middling peers have 4 MiB less of the pool.
 **Still open:** a crowd that takes an answer quickly and keeps the next holds the peer to 18 blocks, as before (`serve.TestBugPeersThatReadAndThenStopDoNotHoldADistantOneBelowTheChainsRate`). Once the pool is full, three or four such peers take that last part.
 Until it stops, such a peer is just like the honest one, and promise 83 lets it then keep an answer for a quarter of an hour. So no rule of who gets room is a full fix. That needs transports that can forget what they have sent, and read it again if it is lost.
 Every peer still gets its reserve in each round trip, so its head goes on advancing.
+
+## Review of that room
+
+Someone who did not write it read it at `5635544c`, and saw its test fail without the last 4 MiB. That test lost only its mark, and the stand-in's new option is off in it.
+Nothing was found beyond what is listed as open. No whole node was attacked.

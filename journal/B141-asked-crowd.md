@@ -108,3 +108,10 @@ The cost is that there are 16 long turns where there were 21, or 12 at the least
 
 **Still open:** a slower peer waits for a long turn (`TestBugACrowdThatWasAskedDoesNotKeepAStillSlowerInboundPeerWaiting`), which always comes.
 No share of this budget can end that: among N peers that look alike, finding the one that needs a time T takes N times T, divided by the places. Keeping unfinished answers on disk would, but lets any peer make the node write.
+
+## Review of the middle turns
+
+Someone who did not write them read them at `5635544c`, and saw both new tests fail without them. The edits to older tests keep their limits, and there are still 20 places in all. No whole node was attacked.
+
+**Three older tests had become weaker, though their text had not changed.** Each failed without the short turns before, and now passes, since the middle turns serve its peer.
+`TestAQuickPeerWaitsAboutASecondForEachOfACrowdThatFillsItsPlaces` was added, and fails without them. The tests of turns also pass if only the middle turns go by merit, and that is not mended.

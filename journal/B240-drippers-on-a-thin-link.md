@@ -42,3 +42,13 @@ In the two runs that still failed, little was wasted. One node was lean, and its
 ## Cost
 
 An honest peer that pauses for 2 s is asked only in its turns for two minutes, by a node on such a link. A liar that supplies a block every 5 s can keep that in force, until the turns begin after 10 s.
+
+## Review
+
+Someone who did not write the fix attacked it at `5635544c`. **In simulation, a liar can turn the rule against the honest peer.** A node had 2.5 times the chain's rate, one honest peer whose answers came 2.3 s late for 5 or 10 s of each minute, and a liar that supplied a block every 2 to 5 s.
+In six runs of ten minutes it was 10 to 22 s behind at some time in nearly every minute. With the rule taken out the worst was 6 s, and without the liar 4.
+Where the honest peer was always so late, and alone fell 20 s behind in ten minutes, the node fell up to 200 s behind.
+
+On real processes that did not repeat. In three runs on a shaped link the worst lag was 8 to 10 s, against 6 to 8 for `3a38e88a`; the liar was seldom asked.
+
+The new test fails without the rule, but calls it directly, and passes if the choice of peers ignores it. The older test keeps its ten seeds and its limit.

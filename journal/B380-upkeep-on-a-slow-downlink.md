@@ -52,3 +52,16 @@ Simulated, with a block of 330 KB, and half of the runs without UDP. Before, non
 Peers that drip together, and have held a node's head still for 20 s, can keep it to one of them for 3 minutes, and for twice as long each time. In between it looks for others as before, for a ninth as long.
 In the test of liars, a slow honest peer's block came after 318 s, where it was 238. An honest TCP peer that is sending a copy loses its connection.
 A node whose dials all fail makes about a third fewer. No message has changed.
+
+## Review
+
+Someone who did not write the fix attacked it at `5635544c`, on real processes. **The rule of one supplier broke promise 42 in two ways, which `3a38e88a` did not.**
+
+- **An outage of about 20 s begins a spell, with no liar.** It meets every test of a thin link, and the peer that was in mid-answer is kept, which is often a slow one. The link's return does not end the spell, since the pace is compared with that of the outage.
+  Eighteen nodes were cut off for 18 or 22 s while they caught up from one peer with six times the chain's rate and three with half of it. Four began a spell, and took 235 to 304 s to the tip. The others took 27 to 74 s, and twelve of the older build 22 to 104.
+  [The site's case](../results/promises.md#narrow-links) failed in three runs of three, each time at nodes that had begun a spell.
+- **A liar can keep the spells from doubling.** One that outlasts its length by a minute counts as a gain, though a block or two buy that minute. So an honest peer that needs over 40 s for a block is cut off each time.
+  With a block of 1 MB every 90 s and an honest peer of 1.8 times that rate, one liar held the head to block 6 of 16 after 21 minutes, in two runs of two. It then mistimed a cycle, and lost its hold. Without the liar, and with it on the older build, the node kept up.
+
+The tests of both rules fail without them. No test in `sole_test.go` fails without the doubling. The older test lost only its mark.
+The lull was only read: a liar that answers slowly in each one can hold dials to one at a time for 5 minutes in about 6, until any dial is answered quickly.

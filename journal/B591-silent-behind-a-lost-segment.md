@@ -38,3 +38,8 @@ The tester's case, on real processes at 24 and 32 kbit/s with queues of 5 and 10
 
 A TCP peer on a lossy path that dies is kept for 30 s, where it was about 8. A frozen one may be kept for a minute after its last loss. Each call of `Arrived` for a TCP peer is a system call.
 Only Linux is asked, and before 5.4 it does not count segments that are out of order. No message has changed.
+
+## Review
+
+Someone who did not write the fix read it at `5635544c`, and saw each of the three tests fail when its rule is taken out. The two older tests lost only their marks.
+On real processes, a TCP peer behind 5% loss was frozen, and was dropped after 29 s (one run). The case on a slow link was not run again. Nothing broke.

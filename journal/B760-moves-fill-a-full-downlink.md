@@ -26,3 +26,8 @@ With [B761](B761-backlog-beside-the-stream.md), its worst lag in the last minute
 ## Cost
 
 One optional field, and about 25 bytes for each segment of a backlog at each move. A peer can so stop only chunks that are meant for itself.
+
+## Review
+
+Someone who did not write the fix read it at `5635544c`, and saw both tests in `relay` fail when their rules are taken out. No older test was changed. A `Done` reaches only what is meant for its sender.
+On real processes, [24 nodes on thin uplinks](../results/promises.md#narrow-links) reached the tip from a cold start, and stayed. No attack was run.

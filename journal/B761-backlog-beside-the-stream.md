@@ -25,3 +25,8 @@ The ordinary rules then decide. Fetching is not found fruitless while it takes h
 
 Liars that are a quarter of a node's peers can claim to be at the tip, and so take it out of the relay while it has seconds of blocks to fetch. That is where it would have been before B40, and it returns when that backlog is nearly fetched.
 They cannot do so while the relay delivers, however late.
+
+## Review
+
+Someone who did not write the fix read it at `5635544c`, and saw the two tests of leaving fail when their rules are taken out. No older test was changed.
+By reading, false claims to be at the tip act only while the node has a backlog that the relay is not delivering, as the cost says. No attack was run, and the changes to `standstill.go` are still untested.

@@ -28,3 +28,8 @@ With that undone it was still slower to settle than before, since the pulls of f
 
 A block that is given up may come twice. A parent that drips can have a later block waited for 2 s longer by completing an older one, but on a link with room no more than 4 s from its header, as before.
 A far peer that reports such a queue, when all that the publisher dialled do, must fetch what the roots fail to bring.
+
+## Review
+
+Someone who did not write the fix read it at `5635544c`. Each of its five rules has a test that fails without it, and so do the two defences that name other tests now. The older tests keep their text and limits.
+By reading, a dripper gains only what the cost says. No attack was run, and nothing broke.

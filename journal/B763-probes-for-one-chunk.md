@@ -21,3 +21,7 @@ Each probe names one stripe, which no parent owes if that can be (`probe` in `re
 ## Cost
 
 A probe seldom finds a peer that has only part of a segment.
+
+## Review
+
+Someone who did not write the fix read it at `5635544c`, and saw its test fail when a probe may be answered with any chunk. No older test was changed. No attack was run, and nothing broke.

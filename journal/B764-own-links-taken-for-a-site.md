@@ -24,3 +24,8 @@ In the world itself no node turned lean after the first 30 s, and 33 nodes faile
 ## Cost
 
 A true site whose link queues without loss, and still gives each node half as much again as the chain's rate, does not share. Parents that feign a queue can keep a node from its site only while they deliver and it sees no losses.
+
+## Review
+
+Someone who did not write the fix read it at `5635544c`, and saw its test fail without it. No older scenario was changed, and none that had to pass has been marked. No attack was run.
+[A true site](../results/promises.md#narrow-links) failed on real processes, but for [another cause](B380-upkeep-on-a-slow-downlink.md#review): with that rule taken out and this one in, it passed (one run).

@@ -44,3 +44,13 @@ Worlds 770049, 770069 and 770077 pass. A node that does turn lean with large blo
 A node without UDP whose uplink narrows is no longer lean beforehand if blocks have 256 to 512 KB.
 A feeder that was quick, and then invites without listing the newest blocks, can hold each up for 2 s where the honest ones need over 4. It must still supply a block in every 15 s.
 Near Sybils can have five of the eight feeders' places, where they had two. They lose them as before if they do not supply, and every peer still has its turn.
+
+## Review
+
+Someone who did not write the fix read it at `5635544c`, and saw the tests of staying and of returning fail when their rules are taken out.
+
+The changed case of `TestANodeWithoutUDPTurnsLeanAsSoonAsItIsLate` is reversed, not loosened. But all three cases now expect the same, so what the old one protected, that a node on wide links is not kept from the relay, rests on
+`TestBugALateNodeWithoutUDPAndWithLargeBlocksStaysLeanOnlyIfALinkIsThin`. The two together are as strict.
+
+That was attacked in simulation. Such a node was made late once, and its feeders then listed blocks up to 4 s late. It was back in the relay after 9 s in all eight runs, and its worst lag was 7 s, as at `3a38e88a`.
+With feeders of half the chain's rate each, it stayed out for all 5 minutes unless it was told its downlink, and so did the older build. Nothing broke. The choice of near feeders and the wait for a quicker one were only read.

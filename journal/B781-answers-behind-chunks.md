@@ -28,3 +28,7 @@ Tried, and dropped: the same for answers in datagrams, which gained nothing clea
 ## Cost
 
 One answer at a time competes with the chunks. A liar gains nothing by being asked for it, since it could always ignore the request to yield.
+
+## Review
+
+Someone who did not write the fix read it at `5635544c`, and saw the tests of yielding and of large blocks fail when their rules are taken out. No older test was changed for it. No attack was run, and nothing broke.
