@@ -378,3 +378,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B890](B890-second-client-drops-an-honest-node.md) | The JavaScript client dropped a node that announced a header before it had the ancestors | fixed |
 | [B891](B891-doctor-asks-another-node.md) | `tessel doctor` called a dead node healthy if another had its RPC port | fixed |
 | [B892](B892-new-volume-for-the-state.md) | The loss of a state that had its own volume was not reported | fixed |
+| [B893](B893-lost-block-that-counted-as-whole.md) | A block that was lost as the head froze the node when its branch won again | fixed |

@@ -102,7 +102,16 @@ func (h *Head) Offered() *Node {
 }
 
 // SetApplied notes that the state has moved. Readers do not see that until Follow.
-func (h *Head) SetApplied(n *Node) { h.applied = n }
+// A block whose payload was lost counts as whole only for as long as it is applied.
+func (h *Head) SetApplied(n *Node) {
+	fork := h.tree.Fork(h.applied, n)
+	for left := h.applied; fork != nil && left != fork; left = left.Previous() {
+		if !left.Notes.held.Has(blockstore.Payload) {
+			h.tree.SetWhole(left, false)
+		}
+	}
+	h.applied = n
+}
 
 // Follow moves the head to Applied if that chain is saved, and reports whether it did.
 func (h *Head) Follow() bool {
