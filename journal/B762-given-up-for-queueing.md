@@ -33,3 +33,7 @@ A far peer that reports such a queue, when all that the publisher dialled do, mu
 
 Someone who did not write the fix read it at `5635544c`. Each of its five rules has a test that fails without it, and so do the two defences that name other tests now. The older tests keep their text and limits.
 By reading, a dripper gains only what the cost says. No attack was run, and nothing broke.
+
+A tester who did not write the change compared `TestARootRecallsWhatItWasDealtOnlyIfItIsDone` with `TestARootCannotTakeBackTheOnlyCopyOfAChunk`, which it replaced. It keeps the check of a move, which fails without the fix.
+The check of `Done` is inverted, so it is not as strict: it follows the part of the fix that was undone. What that check guarded against, a root that gives up a block and so recalls the only copy, is held at the sender by
+`TestABlockThatWasLeftToBeFetchedIsAssembledIfItsChunksComeFirst`, in which such a node sends no `Done` for the whole segment. The simulated takes were not repeated.

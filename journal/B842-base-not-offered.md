@@ -29,3 +29,6 @@ One more read of a block at a start. If the chain has stopped and no peer has th
 A tester who did not write the fix reran the case on real processes, three times, with `--history 1` on the peer. A new node became live whether the peer's checkpoint was at the base, below it or left out. With the program from before the fix it did not in the first case, and the test fails.
 
 `TestStoriesOfASkip` and `TestManyStoriesOfASkip` pass. By reading, they ask all that they did before B503, except that a node whose peer lacks the payload of its own head may first be given a checkpoint there. That is the wait which the Cost describes.
+
+Another tester compared `TestTheBaseIsOfferedWhileItIsTheHeadAndOnDisk` with `TestTheBaseIsOfferedWhileItIsFinalizedAndOnDisk`, which it replaced. It keeps both checks of this bug, and fails without the fix.
+It drops the third, of the draft's offer under a higher head, so it asks less. `TestASnapshotThatWasStoppedForTooLongIsBegunAgain` holds the opposite again, as it did before the draft.

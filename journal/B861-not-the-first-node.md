@@ -24,3 +24,8 @@ The three in `node/first_node_test.go`, which failed before. On real processes b
 ## Cost
 
 The `peers` file has one more field. Any peer that has once joined a lone node stops its sequencer by leaving: see [B865](B865-stranger-stops-a-lone-signer.md).
+
+## Review
+
+A tester who did not write the fix reran the three cases on real processes, once each, and no block was replaced. The three tests fail if the node ignores the record.
+By reading, a `peers` file from before the fix lacks the field, so such a node with an empty book is the first again until its next peer joins.

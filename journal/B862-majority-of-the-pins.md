@@ -31,3 +31,10 @@ The chain stands still while half of the pins or more are away, until they are b
 A pin that was added at run time counts too, and so does a dead signer's node that a standby's node has pinned.
 
 Each pin in turn was stopped for 1 s, on real processes. With two pins, the gap between blocks rose from 2 s to 7 s each time; it did not before the fix. With three it stayed 2 s. The guide now asks for three.
+
+## Review
+
+A tester who did not write the fix reran both cases on real processes, once each, and no block was replaced. Both tests fail if one pin is taken for a majority.
+
+With three pins no gap between blocks was above 2.1 s while each was killed and restarted in turn (two runs), or one was frozen for 45 s (one run). With two, a restart gave the 7 s that the Cost states.
+A node does not count itself. So if the signer's node is one of three that share a `--pin` list, it has two pins, and the chain stopped when another was stopped.

@@ -20,3 +20,7 @@ In three runs of `--seconds 60`, with seeds 1 to 3, 45 of 93 faults came upon a 
 ## Cost
 
 Those runs took 138 to 179 s.
+
+## Review
+
+A tester who did not write the change read it, and found no check or fault weakened. In one run with another seed, 14 of 38 faults came upon a submission, 10 of them aimed, and none broke a promise.

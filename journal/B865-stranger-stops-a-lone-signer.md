@@ -23,3 +23,8 @@ A node that has a pin is not affected by strangers.
 ## Cost
 
 A chain of one node that strangers can reach needs `AllowIsolated`.
+
+## Review
+
+A tester who did not write the change agrees with the argument: a standby's node need send nothing that a stranger's does not, so only the operator can tell them apart.
+On real processes the error and `-allow-isolated` worked as described. Followed as written, the guide's chain went on after its second node had left, and the devnet ran and came back after a stop.

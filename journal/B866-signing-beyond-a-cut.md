@@ -35,3 +35,26 @@ Only stopping the old signer, and comparing its last block with the standby's he
 
 Each block's lag grows by a round trip to the slowest pin of the fastest majority, and up to 2 ms. That was not measured. A ping that is lost, or waits behind a full link, holds up the block, and after 15 s or more the call fails.
 The submit port and the admin socket have one more method. `AllowIsolated` and `AllowRivals` skip it, as does a `sequencer.Node` that lacks `FreshStatus`.
+
+## Review
+
+A tester who did not write the fix reran the case on real processes: nothing was signed after the cut. The test fails if the sequencer asks for the plain status. Two things broke, at `06185b5e`.
+
+- **A pong can overtake a header.** The signer's node was cut off for 1 to 4 s, in which a standby with the same pins signed a block. The signer was opened just after the cut had healed, and sealed at once.
+  It signed a rival in 7 of 12 runs with one pin and 2 of 18 with three, and one of the two confirmed blocks was replaced. So did, once, a call that began during the cut. A ping takes the stream, and a lost announcement is repeated as a datagram in its own time.
+  It did not happen without the cut (5 runs), 2 s after it (4), over TCP (5), with a round trip of 80 ms (14), or with the example, which waits 2 s (8).
+- **Pongs count against a peer's two messages a second.** With a signer of two blocks a second, and `tessel_freshStatus` polled on its only peer, one dropped the other within 40 s in four of four runs. In three a block then waited 5 s. Without the polling neither did in 170 s.
+
+The median time of `Seal`, on real processes on one machine, with a block every 2 s and one run of 70 to 80 s each:
+
+| Pins | Before | After |
+|---|---|---|
+| three, on loopback | 12 ms | 15 ms |
+| three, with round trips of 20, 80 and 200 ms | 11 ms | 94 ms |
+| three, with a quarter of all packets lost | 22 ms | 49 ms |
+| three, over TCP at 5 Mbit/s, with blocks of 900 kB | 76 ms | 84 ms (at p90, 201 and 391) |
+| one that fetches history from the node at 1 Mbit/s | 9 ms | 74 ms |
+| the same over TCP | 8 ms | 535 ms (2.2 s at 256 kbit/s) |
+
+No call failed in those runs, nor with twelve mute peers beside an honest one, nor with pins that ran the older program. Signers of 5 and of about 40 blocks a second made 3 and 30 after a cut, which is within the second that is stated.
+If the signer's own node is older than the sequencer, `Open` fails with `no such method: "tessel_freshStatus"`, so upgrade the node first.
