@@ -379,3 +379,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B891](B891-doctor-asks-another-node.md) | `tessel doctor` called a dead node healthy if another had its RPC port | fixed |
 | [B892](B892-new-volume-for-the-state.md) | The loss of a state that had its own volume was not reported | fixed |
 | [B893](B893-lost-block-that-counted-as-whole.md) | A block that was lost as the head froze the node when its branch won again | fixed |
+| [B894](B894-small-call-beside-an-event.md) | A subscriber that kept up was cut off for making a small call on its WebSocket | fixed |

@@ -155,7 +155,8 @@ func (t *callerTable) unlist(c *conn) {
 // recount updates the table after a connection's memory has changed. If that has grown,
 // it evicts others where it may, and fails unless the caller is then within its share.
 // It is for what cannot wait, and so takes no turn in the queue.
-func (t *callerTable) recount(c *conn, grown bool) (err error) {
+func (t *callerTable) recount(needy need, grown bool) (err error) {
+	c := needy.conn
 	var victims []*conn
 	t.mu.Lock()
 	switch {
@@ -164,7 +165,7 @@ func (t *callerTable) recount(c *conn, grown bool) (err error) {
 	case !c.entry.listed:
 	case grown:
 		var fits bool
-		victims, fits = t.makeRoom(need{conn: c})
+		victims, fits = t.makeRoom(needy)
 		if !fits {
 			err = t.whyNoRoom(c, 0)
 		}
@@ -189,7 +190,7 @@ type need struct {
 	canWait   bool
 	first     bool // in the queue, and modest
 	patient   bool // it is for a notification
-	finishing bool // it is modest, has had its turn, and others wait
+	finishing bool // it is modest, has had its turn, and others wait; or it is an ordinary call
 }
 
 // fits is the rule of shares. What that leaves free may go to finish work that has begun,

@@ -205,7 +205,7 @@ func (c *conn) Write(b []byte) (int, error) {
 	}
 	// The writer has paid for these bytes, so they are only counted, and never refused.
 	c.bytes.Add(int64(len(rest)))
-	_ = c.server.callers.recount(c, false)
+	_ = c.server.callers.recount(need{conn: c}, false)
 	c.queue = append(c.queue, bytes.Clone(rest))
 	if c.sent == nil {
 		c.sent = make(chan struct{})
@@ -301,12 +301,16 @@ func (c *conn) awaitSent(ctx context.Context) error {
 }
 
 // charge changes the memory that the connection holds, unless there is no room for that now.
-func (c *conn) charge(bytes int) error {
+func (c *conn) charge(bytes int) error { return c.chargeFor(bytes, false) }
+
+// chargeFor is charge. An ordinary call would have been free but for the connection's subscriptions.
+// It may go beyond the address's share, as a WebSocket cannot go on once a message has been refused.
+func (c *conn) chargeFor(bytes int, ordinaryCall bool) error {
 	after := int(c.bytes.Add(int64(bytes)))
 	if bytes == 0 || max(after, after-bytes) <= freeBytes {
 		return nil
 	}
-	err := c.server.callers.recount(c, bytes > 0)
+	err := c.server.callers.recount(need{conn: c, finishing: ordinaryCall}, bytes > 0)
 	if err != nil {
 		_ = c.charge(-bytes) // shrinking never fails
 	}

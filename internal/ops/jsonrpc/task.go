@@ -133,7 +133,9 @@ func (t *task) check(ctx context.Context) error {
 
 // resize sets held or kept, unless there is no memory for it now.
 func (t *task) resize(count *int, bytes int) error {
-	err := t.conn.charge(bytes - *count)
+	more := bytes - *count
+	ordinary := t == &t.conn.task && t.held+t.kept+more <= freeBytes
+	err := t.conn.chargeFor(more, ordinary)
 	if err == nil {
 		*count = bytes
 	}
