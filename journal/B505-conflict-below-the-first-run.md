@@ -43,4 +43,4 @@ A true one did not halt it. The changed test is as strict as the old one, by rea
 
 Those are [B843](B843-halt-lost-with-a-kept-certificate.md) and [B844](B844-answers-before-a-kept-certificate.md).
 
-A third tester reran those cases, and they pass. A halt on two certificates is still lost if a node with no blocks is given a higher checkpoint: see the review of B843.
+A third tester reran those cases, and they pass. A halt on two certificates was still lost if a node with no blocks was given a higher checkpoint: see [B847](B847-halt-lost-with-its-runs.md).

@@ -27,3 +27,4 @@ A tester who did not write the fix tried it on real processes, once each. The no
 
 **A halt on two certificates can still be lost, with no damage**, against P38. A node with no blocks was sent certificates for blocks 12 and 20 and for a rival of 12, and halted. Under a checkpoint at 70 it was live, in 3 runs of 3, also if its first checkpoint was at 5 or 12.
 It stayed halted if there was no certificate for 20, or if the new checkpoint was at 5. By reading, `CertifiedTwice` is set only if the first certificate was in a file. Here it began a run with no headers, which `beginWith` drops. The program from before the fix does the same.
+That is [B847](B847-halt-lost-with-its-runs.md).

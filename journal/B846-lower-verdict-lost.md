@@ -29,3 +29,4 @@ With the higher block at 700 it halted, in 3 runs of 3. The program from before 
 
 **With the higher block at 60 it was live**, in 3 runs of 3, against P38. A step of the repairer reports only the highest invalid block that it has read (`inspection.convict`), so the verdict on block 40 was never saved. With no invalid block above it, the node halted.
 The test has each block found under a rule of its own, and so misses that. A list of over 64 verdicts was only read.
+That is [B848](B848-one-verdict-for-a-step.md).

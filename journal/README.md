@@ -316,6 +316,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B843](B843-halt-lost-with-a-kept-certificate.md) | Damage to `blocks.certificates/` ended a halt, and `db check` did not see it | fixed |
 | [B844](B844-answers-before-a-kept-certificate.md) | A node answered for a moment before it compared a kept certificate | fixed |
 | [B846](B846-lower-verdict-lost.md) | A rule that passed the highest invalid block erased the verdicts below it | fixed |
+| [B847](B847-halt-lost-with-its-runs.md) | A higher checkpoint ended a halt on conflicting certificates | fixed |
+| [B848](B848-one-verdict-for-a-step.md) | Of two invalid blocks in one step of a repair, only the higher kept its verdict | fixed |
+| [B849](B849-certificate-dropped-with-its-run.md) | A higher checkpoint dropped a certificate that had no header yet | fixed |
 | [B541](B541-unheard-journalled-block.md) | `Open` published a block whose `Seal` had failed, and did not tell the caller | fixed |
 | [B542](B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | **partly open** |
 | [B532](B532-one-liar-shields-the-rest.md) | One liar could shield every other peer that failed | fixed |

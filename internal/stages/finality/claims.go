@@ -193,6 +193,9 @@ func (t *Tracker) compareWithCertificate(c *chain.Certificate) {
 
 func (t *Tracker) compare(c claim, final chain.Hash) {
 	if c.block.Hash == final {
+		if c.certificate != nil {
+			t.noteCertified(c.block)
+		}
 		return
 	}
 	claimant := "the checkpoint"
@@ -204,4 +207,7 @@ func (t *Tracker) compare(c claim, final chain.Hash) {
 	}
 	t.haltWith(fmt.Sprintf("%s makes block %s final, but %s is already final at that height; check --checkpoint and --genesis, and the parent chain",
 		claimant, c.block, final.Short()))
+	if c.certificate != nil && !t.onlyCheckpointNames(chain.Ref{Height: c.block.Height, Hash: final}) {
+		t.haltOnTwo(c.block.Height)
+	}
 }

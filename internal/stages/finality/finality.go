@@ -40,7 +40,8 @@ const (
 //   - a header in the tree that contradicts the end of a run is dead;
 //   - the checkpoint is never dropped, and is compared with the first run before any answer;
 //   - a halt is saved before it is reported, and outlasts a restart. Only a start under other
-//     terms (see package recovery) judges the saved evidence again.
+//     terms (see package recovery) judges the saved evidence again, and only if the halt
+//     may rest on those terms; see contradicted.go.
 type Tracker struct {
 	loop       *loop.Loop
 	store      storage.Store
@@ -63,6 +64,7 @@ type Tracker struct {
 	invalidInGap   chain.Ref   // see blockstore.Progress
 	invalidBelow   []chain.Ref // likewise
 	certifiedTwice uint64      // likewise
+	backed         uint64      // likewise
 
 	uncompared uncompared
 
@@ -84,7 +86,7 @@ func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktre
 	return &Tracker{
 		loop: l, store: store, tree: tree, head: head, saver: sv, window: w, genesis: genesis, checkpoint: p.Checkpoint,
 		runs: slices.Clone(p.Final), earlier: p.Earlier, certificate: p.Certificate, conflict: p.Conflict, halt: p.Halt, lostHalt: p.LostHalt,
-		invalidInGap: p.InvalidInGap, invalidBelow: p.InvalidBelow, certifiedTwice: p.CertifiedTwice,
+		invalidInGap: p.InvalidInGap, invalidBelow: p.InvalidBelow, certifiedTwice: p.CertifiedTwice, backed: p.Backed,
 	}
 }
 
@@ -135,6 +137,7 @@ func (t *Tracker) Record(p *blockstore.Progress) {
 	p.Certificate = t.certificate
 	p.Halt, p.LostHalt = t.halt, t.lostHalt
 	p.InvalidInGap, p.InvalidBelow, p.CertifiedTwice = t.invalidInGap, t.invalidBelow, t.certifiedTwice
+	p.Backed = t.backed
 	p.Conflict = t.conflict
 	if t.conflict == nil && len(t.open) > 0 {
 		p.Conflict = t.openConflict
@@ -163,7 +166,10 @@ func (t *Tracker) offer(c *chain.Certificate, mayRead bool) bool {
 	t.compareKept()
 	higher := t.conflict == nil && (t.certificate == nil || c.Block.Height > t.certificate.Block.Height)
 	if higher {
+		t.keepIfBare(t.certificate)
 		t.certificate = c
+	} else if t.conflict == nil {
+		t.keepIfBare(c)
 	}
 	if !higher && runs == len(t.runs) && t.conflict == nil {
 		return false
@@ -244,6 +250,9 @@ func (t *Tracker) NoteInvalid(block chain.Ref) (halts bool) {
 func (t *Tracker) haltOnContradiction(below, above blockstore.Run) {
 	t.haltWith(fmt.Sprintf("finality contradicts itself at height %d, where both %s and %s are final; check --checkpoint, and the parent chain",
 		below.Last, below.Hash.Short(), above.Parent.Short()))
+	if !t.restsOnCheckpoint(below, below.Last) && !t.restsOnCheckpoint(above, below.Last) {
+		t.haltOnTwo(below.Last)
+	}
 }
 
 func (t *Tracker) haltWith(reason string) {

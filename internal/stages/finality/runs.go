@@ -100,6 +100,9 @@ func (t *Tracker) linkRuns() {
 		case i+1 < len(t.runs) && t.runs[i+1].First-1 == run.Last:
 			// The run above contradicts this one. Joined, it would be built on, and a wrong checkpoint could not be taken back.
 		default:
+			if t.endsAtCheckpoint(*run) { // the run below is final without it
+				t.backed = max(t.backed, below.Last)
+			}
 			below.Last, below.Hash = run.Last, run.Hash
 			t.runs = slices.Delete(t.runs, i, i+1)
 			t.saver.SaveProgress()

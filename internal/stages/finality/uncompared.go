@@ -2,7 +2,6 @@ package finality
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 
@@ -36,6 +35,13 @@ func (t *Tracker) keep(c *chain.Certificate) {
 	}
 }
 
+// keepIfBare keeps a certificate whose run has no header yet, as a start with a higher checkpoint drops such a run. It may be nil.
+func (t *Tracker) keepIfBare(c *chain.Certificate) {
+	if c != nil && slices.ContainsFunc(t.runs, func(r blockstore.Run) bool { return r.Empty() && r.Last == c.Block.Height && r.Hash == c.Block.Hash }) {
+		t.keep(c)
+	}
+}
+
 // resumeUncompared finds those of earlier starts, of which one may be what the saved conflict contradicts.
 func (t *Tracker) resumeUncompared() {
 	if t.certifiedTwice > 0 {
@@ -55,13 +61,6 @@ func (t *Tracker) resumeUncompared() {
 		t.compare(claim{c.Block, c}, kept[i].Block.Hash)
 		t.haltOnTwo(c.Block.Height)
 	}
-}
-
-// haltOnTwo halts the node for good, as no checkpoint can reconcile two certificates.
-func (t *Tracker) haltOnTwo(height uint64) {
-	t.certifiedTwice = height
-	t.saver.SaveProgress()
-	t.haltWith(fmt.Sprintf("two certificates make different blocks final at height %d; check --genesis, and the parent chain", height))
 }
 
 // firstIn is the lowest of some heights that is in a run, and not below another.
@@ -128,6 +127,9 @@ func (t *Tracker) compareKept() {
 	var err error
 	t.loop.Do(machine.Chore, machine.Cost{ReadBytes: chain.HeaderBytes}, func() { err = job.run(t.store) }, func() {
 		u.busy = false
+		for _, block := range job.agreed {
+			t.noteCertified(block)
+		}
 		if job.conflict != nil && t.conflict == nil {
 			t.compare(claim{job.conflict.Block, job.conflict}, job.final)
 		}
@@ -153,6 +155,7 @@ type comparison struct {
 	runs    []blockstore.Run
 	added   []*chain.Certificate
 
+	agreed   []chain.Ref
 	conflict *chain.Certificate // one that names another block than final
 	final    chain.Hash
 	twice    bool  // final is what another certificate names
@@ -192,6 +195,8 @@ func (j *comparison) agrees(store storage.Store, c *chain.Certificate) bool {
 		j.unread = err
 	} else if final != c.Block {
 		j.conflict, j.final = c, final.Hash
+	} else {
+		j.agreed = append(j.agreed, final)
 	}
 	return final == c.Block
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -31,10 +32,15 @@ type inspection struct {
 	lowest       *chain.Header        // the one at first, unless lostHeaders is set
 	lostHeaders  *storage.LostHeaders // if set, nothing else was checked
 	lostPayloads []storage.LostPayload
-	invalid      chain.Ref        // the highest block that was found invalid, or zero
-	verdict      error            // on that block
+	verdicts     []verdict        // one for each block that was found invalid, highest first
 	rewrites     []blockstore.Put // headers and marks that are lost on disk, but known without asking a peer
 	rivals       []chain.Ref      // saved blocks that the linking has shown not to be final
+}
+
+// verdict says why a block is invalid.
+type verdict struct {
+	block chain.Ref
+	why   error
 }
 
 // newInspection covers at most count heights from last down. It returns nil if
@@ -137,8 +143,12 @@ func (in *inspection) judgeHeaders(store storage.Store, line []blockstore.Entry)
 
 // convict notes why a block is invalid, unless that is nil.
 func (in *inspection) convict(h *chain.Header, why error) {
-	if why != nil && in.invalid.Height < h.Height && h.Height <= in.base {
-		in.invalid, in.verdict = h.Ref(), why
+	if why == nil || h.Height > in.base {
+		return
+	}
+	i, known := slices.BinarySearchFunc(in.verdicts, h.Height, func(v verdict, height uint64) int { return cmp.Compare(height, v.block.Height) })
+	if !known {
+		in.verdicts = slices.Insert(in.verdicts, i, verdict{h.Ref(), why})
 	}
 }
 

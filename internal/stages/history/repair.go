@@ -194,8 +194,14 @@ func (r *Repairer) linkingStep(lowest, count uint64) *inspection {
 
 // repairFrom acts on what a step has found.
 func (r *Repairer) repairFrom(in *inspection) {
-	if in.verdict != nil && r.convict(in.invalid, in.verdict) {
-		return // it stays in the gap, so that a start under other terms judges it again
+	halts := false
+	for _, v := range in.verdicts {
+		if r.convict(v.block, v.why) {
+			halts = true
+		}
+	}
+	if halts {
+		return // they stay in the gap, so that a start under other terms judges them again
 	}
 	switch {
 	case in.lostHeaders != nil:

@@ -206,7 +206,7 @@ func (f *fitting) replaceCheckpoint(checkpoint chain.Ref) error {
 			return err
 		}
 	}
-	f.Checkpoint = checkpoint
+	f.Checkpoint, f.Backed = checkpoint, 0
 	if movable {
 		return f.beginWith(f.firstRun())
 	}

@@ -65,7 +65,9 @@ func (s *Syncer) Finish() {
 			return
 		}
 		s.history.SetBase(end.Ref(), s.view.Frozen() != nil)
-		s.finality.NoteInvalid(d.vouchedFor) // only now, as until here the checkpoint could be taken back with its chain
+		for _, block := range d.vouchedFor {
+			s.finality.NoteInvalid(block) // only now, as until here the checkpoint could be taken back with its chain
+		}
 	}
 	base := s.history.Base()
 	if s.saver.Durable().Base != base {
@@ -138,10 +140,11 @@ func (s *Syncer) judgeHeaders(base uint64) bool {
 		for _, block := range invalid {
 			if block.Height > s.finality.Checkpoint().Height {
 				s.finality.HaltOnInvalid(block)
-			} else if block.Height > d.vouchedFor.Height {
-				d.vouchedFor = block
+			} else {
+				d.vouchedFor = append(d.vouchedFor, block)
 			}
 		}
+		d.vouchedFor = d.vouchedFor[max(0, len(d.vouchedFor)-1-blockstore.MaxInvalidBelow):] // no more can be saved
 	})
 	return false
 }

@@ -79,7 +79,7 @@ type download struct {
 	floor           uint64         // see Floor
 	above           uint64         // see Start
 	judged          uint64         // see judgeHeaders
-	vouchedFor      chain.Ref      // the highest invalid block that it has found up to the checkpoint, or zero
+	vouchedFor      []chain.Ref    // the highest invalid blocks that it has found up to the checkpoint, lowest first
 	waiting, waited bool           // see awaitsHead
 	inherited       bool           // some chunks were checked before this download began
 	anchored        bool           // a peer has supplied a chunk near the certificate

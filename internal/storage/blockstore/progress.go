@@ -26,9 +26,11 @@ type Progress struct {
 	// LostHalt is the checkpoint, or zero, under which the node had halted, if only the tail file knew of that. The
 	// evidence cannot be judged again, so the halt stands under any terms.
 	LostHalt *chain.Ref `json:",omitempty"`
-	// CertifiedTwice is a height for which two certificates name different blocks, or zero. The one
-	// that is not the Conflict may be lost, so this halts the node under any terms.
+	// CertifiedTwice is a height at which two blocks are final, neither by the Checkpoint alone, or zero.
+	// The evidence may be lost, so this halts the node under any terms.
 	CertifiedTwice uint64 `json:",omitempty"`
+	// Backed is a height up to which the Checkpoint's chain would be final without it, or zero.
+	Backed uint64 `json:",omitempty"`
 	// InvalidInGap is the highest block up to the base that is known to be invalid, whatever the checkpoint was, or zero.
 	// It outlasts the block and, in the tail file, the store. It halts the node under any checkpoint below it.
 	InvalidInGap chain.Ref `json:",omitzero"`
