@@ -1,6 +1,6 @@
 # B503. A final block with an invalid payload, up to the base, did not halt the node
 
-**Partly open.** A node that fetches its state at a final block names it as its head without having judged its payload, if a later block is known and no peer supplies that payload in time. It refuses `getState` while that block is its head, but answers at it once a later one is. It halts if the payload fails, but stops asking for it once a later block is final.
+**Partly open.** A node that fetches its state at a final block names it in its status and serves its header without having judged its payload, if a later block is known and no peer supplies that payload in time. It refuses `getState` at that block meanwhile. It goes on asking for as long as its `--history` reaches that far, and halts if the payload fails.
 
 ## How it showed
 
@@ -14,11 +14,11 @@ Payloads that fill a gap were checked only for a client. A snapshot reads only t
 
 The repairer applies every rule that needs no state to a block above the checkpoint and up to the base, before it takes it out of the gaps. If one fails, the node halts. The bytes have by then been matched with the final header's hashes, so damage cannot cause that. The block stays in the gap: a start under other terms is live until it has read it again, and then halts unless the new checkpoint vouches for it. If it no longer keeps that height, it never reads it.
 
-The base was fixed later. It is the one block that can be the head without having been applied. No query is now answered with it as the head until its payload has passed, unless the checkpoint vouches for it (`history/base.go`).
+The base was fixed later. It is the one block that can be the head without having been applied. No query is now answered at it, under any head, until its payload has passed, unless the checkpoint vouches for it (`history/base.go`).
 
-- A snapshot whose chunks are all of one block asks for that block's payload. It ends once that has passed, or the next block is saved. If the chain has gone on, it waits only 10 s, and the node then seeks its next block as any other does.
-- For as long as the base is the finalized block, the node goes on asking, and halts if the payload is invalid. Each start judges the saved payload by its own terms.
-- While the base is its head, a node offers that payload to peers, which may have nowhere else to get it.
+- A snapshot whose chunks are all of one block asks for that block's payload. It ends once that has passed or, after a second, once the next block is saved. If the chain has gone on, it waits only 10 s, and the node then seeks its next block as any other does.
+- For as long as it keeps the block after the base, which an archive always does, the node goes on asking, and halts if the payload is invalid. Each start judges the saved payload by its own terms.
+- While the base is its finalized block, a node offers that payload to peers, which may have nowhere else to get it.
 
 At first such a base was also hidden from the status and from subscribers. That took back heads that had been shown, which was worse ([B841](B841-hidden-base.md)), and was undone.
 Drafts in which the snapshot waited without end left nodes stuck. So the status can name an unjudged base, and `TestAnInvalidBaseIsNotReportedThoughItsPayloadIsWithheld` is expected to fail.
@@ -26,17 +26,33 @@ Drafts in which the snapshot waited without end left nodes stuck. So the status 
 Two things are not bugs that a fix could remove. A payload that nobody sends cannot be judged, so a node may build on such a base, as it does on the blocks between its checkpoint and its base, which it never fetches. None of them is served whole.
 And some header is the lowest that a node has. That is the checkpoint's, for which the operator vouches.
 
+## What is left, and why
+
+The contract asks of a base that it be final, linked to the checkpoint by verified headers, and checked against its state root. The node does all that. P1 asks more: that no block which breaks a rule be the head or be served.
+
+A snapshot that never ends unjudged was tried. It waited for the payload without end, was rolled forward with the next block once that was final, and was begun again at a later final block if that did not come.
+The marked test then passed. But on real processes, with valid blocks and an honest peer at block 190 that lacked only the payload of its finalized block, a new node was still at block 0 after 90 s. It was live only once finality moved. Without that change it was live in under 3 s.
+`TestStoriesOfASkip` and three other tests failed in the same way. It was left out.
+
+No rule can keep both P1 and P41 there. An honest peer need not have that payload: it may have begun at that block with a checkpoint, or have pruned it. A liar that withholds an invalid one sends just the same messages.
+While finality stands there, no peer has the state at an earlier block, and the contract allows no base at a later one. So the node either reports that block as its base, or never reaches the tip.
+It takes the first, since only the sequencer's key and the finality key together can make that block an invalid one.
+
 ## Tests
 
 `stages.TestAnInvalidBlockThatFillsAGapAboveTheCheckpointHalts` fails without the first fix. `TestABaseThatBreaksARuleDoesNotBecomeTheHead` has lost its mark, and now also checks the head and the listeners.
 It fails without the second, as do `TestABaseIsTheHeadOnlyOnceItsPayloadHasPassed`, `TestAWithheldBaseDoesNotHoldUpItsSuccessorsAndIsStillJudged`, `TestABaseThatWasTheCheckpointIsJudgedUnderALowerOne` and `TestASkipKeepsItsOldHeadUntilItHasANewOneToShow`.
 `TestASnapshotWhoseBlockAndItsSuccessorsArePrunedIsBegunAgain` and a story of `TestManyStoriesOfASkip` failed with drafts that waited without end.
 
-Two tests were changed. `snapshot.TestASnapshotEndsAboveTheCheckedRootsOnlyIfTheBaseMayMove` now supplies the block after the base. The peer of `TestStoriesOfASkip` could end a story without the payload of its own head. No node prunes that, though one whose head is its checkpoint may never have had it. The peer was given that block. Both changes made the tests weaker: see [B842](B842-base-not-offered.md) and [B845](B845-test-that-passed-by-waiting.md).
+`TestNoQueryIsAnsweredAtABaseUntilItsPayloadHasPassed` and `TestABaseIsStillJudgedOnceFinalityHasPassedIt` fail without the refusal under a later head, and the longer asking. `TestABaseIsAskedForOnlyUntilItIsSavedOrWouldBePruned` bounds the latter.
+With those, `TestASnapshotThatWasStoppedForTooLongIsBegunAgain` and `TestACheckpointStartRollsChunksForwardAsTheTipMoves` require the base among the blocks that are offered, and the snapshot's test below lets time pass. It still fails with `MayMoveBase` always true.
+
+Before that, two tests were changed. `snapshot.TestASnapshotEndsAboveTheCheckedRootsOnlyIfTheBaseMayMove` now supplies the block after the base. The peer of `TestStoriesOfASkip` could end a story without the payload of its own head. No node prunes that, though one whose head is its checkpoint may never have had it. The peer was given that block. Both changes made the tests weaker: see [B842](B842-base-not-offered.md) and [B845](B845-test-that-passed-by-waiting.md).
 
 ## Cost
 
-Each such block is parsed, and given to the embedder's rule, once more. A snapshot may fetch one more payload.
+Each such block is parsed, and given to the embedder's rule, once more. A snapshot may fetch one more payload, and wait a second for it.
+A live node refuses `getState` at its finalized block with `-32002` while that is a base whose payload no peer has sent. That is against the letter of P26, and lasts until finality moves. A node may search for that payload for as long as it would for a gap.
 If the chain has stopped at the base and no peer has its payload, the node refuses queries, and says that a `--checkpoint` at that block would vouch for it.
 
 ## Review
@@ -66,4 +82,4 @@ A third tester reran those four cases after [B841](B841-hidden-base.md) and B842
 - If finality had passed the base by then, the node was still live 40 s after a peer had offered the payload, also with `--history all`. It no longer asks.
 
 In the tester's view, fixes are left to try. The node could refuse `getState` at an unjudged base under any head, and go on asking for the payload after finality has passed it.
-For the head itself, a snapshot that has waited in vain could be begun again at a later final block, or be rolled forward to one, and never end unjudged. That decides before anything is shown, so it takes nothing back. It would have to follow finality and forks without a state, and would wait while finality stands at a block whose payload no peer sends. None of these was tried.
+For the head itself, a snapshot that has waited in vain could be begun again at a later final block, or be rolled forward to one, and never end unjudged. That decides before anything is shown, so it takes nothing back. It would have to follow finality and forks without a state, and would wait while finality stands at a block whose payload no peer sends. The first two have since been done, and the three cases pass on real processes, once each, but for the status and `getHeader`. The last was tried: see [above](#what-is-left-and-why).

@@ -29,3 +29,5 @@ A tester who did not write the fix reran the three cases on real processes, at l
 The program from before the fix failed all three, and so do the three tests. A ruled-out block is no longer served by its height. It still is by its hash while it is above the finalized block, as on a node with no base.
 
 `TestAWithheldBaseDoesNotHoldUpItsSuccessorsAndIsStillJudged` is weaker by the check of the listeners. That is the open part of B503, whose marked test checks only the head.
+
+Serving such a block by its hash is not a bug. P29 says for how long a removed block must be served, and no promise asks that it be refused after that. It has passed every check, and a subscriber to `heads` may hear of its removal only once finality has ruled it out.

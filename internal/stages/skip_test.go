@@ -182,7 +182,7 @@ func TestASnapshotThatWasStoppedForTooLongIsBegunAgain(t *testing.T) {
 			n.sync(from, tip, 90*time.Second)
 			n.wantHead(tip)
 			n.wantMode(stages.Live)
-			n.wantHeld(wire.Span{First: 81, Last: 90})
+			n.wantHeld(wire.Span{First: 80, Last: 90}) // the base is its finalized block
 		})
 	}
 }

@@ -61,7 +61,7 @@ func TestACheckpointStartRollsChunksForwardAsTheTipMoves(t *testing.T) {
 	for range 2 {
 		n.wantHead(tip)
 		headers, blocks := n.Held()
-		if base := n.Status().Base; base != tip.at(46).ref() || headers.First != 20 || blocks[0].First != 47 || n.saved[tip.at(40).ref()] {
+		if base := n.Status().Base; base != tip.at(46).ref() || headers.First != 20 || blocks[0].First != 46 || n.saved[tip.at(40).ref()] {
 			t.Fatal(base, headers, blocks)
 		}
 		n.cutPower()

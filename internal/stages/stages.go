@@ -249,7 +249,7 @@ func (s *Stages) replayFloor() uint64 {
 	if s.snapshot.Active() {
 		return s.snapshot.Floor()
 	}
-	if base := s.history.Base(); base.Height > 0 && base == s.head.Final().Ref() {
+	if base := s.history.Base(); s.history.KeepsBase() || (base.Height > 0 && base == s.head.Final().Ref()) {
 		return min(s.applier.ReplayFloor(), base.Height-1) // the next start will judge it
 	}
 	return s.applier.ReplayFloor()

@@ -29,7 +29,7 @@ func (s *Stages) publish() {
 		Remains:            s.recovery.DescribeRemains(),
 		AwaitedCertificate: s.recovery.AwaitedCertificate(),
 		BelowApplied:       s.head.Height() < s.history.Applied(),
-		Unjudged:           s.head.HasState() && s.repairer.Unjudged(s.head.Node().Header),
+		Unjudged:           s.repairer.Unjudged() && s.head.Height() == s.history.Base().Height,
 		Refetching:         s.head.Height()+1 < s.history.Kept().From,
 		TrunkRuledOut:      s.trunk.RuledOut(),
 		Trunk:              s.trunk.Refusal(),
@@ -42,7 +42,7 @@ func (s *Stages) publish() {
 	p.Failed = s.loop.Err() != nil
 	p.Counters = s.counters()
 	p.Gaps = s.repairer.Gaps()
-	p.Base = s.history.Base()
+	p.Base, p.BaseUnjudged = s.history.Base(), s.repairer.Unjudged()
 	p.Finalized = s.head.Final()
 	if !p.HasState {
 		p.Finalized, p.Recent = s.genesis, []*chain.Header{s.genesis}

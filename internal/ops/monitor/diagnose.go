@@ -185,7 +185,7 @@ func fewPeers(e evidence) (f *api.Finding) {
 }
 
 func stuck(e evidence) *api.Finding {
-	onlyGaps := len(e.Chain.Gaps) > 0 && e.Chain.Mode == stages.Live && e.Chain.Head.Height >= e.Chain.Certified.Height
+	onlyGaps := (len(e.Chain.Gaps) > 0 || e.Chain.BaseUnjudged) && e.Chain.Mode == stages.Live && e.Chain.Head.Height >= e.Chain.Certified.Height
 	if e.Fetch.Stuck == "" || onlyGaps || e.peers() == 0 || e.Chain.Mode == stages.Halted {
 		return nil
 	}

@@ -11,9 +11,9 @@ import (
 )
 
 // The base is the one block that can be the head without having been applied, and a snapshot
-// need not read its payload. So for as long as it is the finalized block, the repairer judges that
-// payload, and wants it from peers unless the checkpoint vouches for it. Until it has passed, the node
-// answers no query with the base as its head. It does with a successor, so a payload that nobody has holds up
+// need not read its payload. So for as long as the node keeps the block after it, the repairer judges that
+// payload, and wants it from peers unless the checkpoint vouches for it. Until it has passed, no query is answered at
+// the base, and the node is not live with that as its head. It is with a successor, so a payload that nobody has holds up
 // only a chain that has stopped there. Nothing is saved but the payload: each start judges it by that start's terms.
 //
 // Only a snapshot's wait keeps a block from becoming the base. Once it is, it is reported whatever
@@ -31,10 +31,19 @@ type baseCheck struct {
 	resumeAt uint64 // the count of commits at which what has arrived is saved
 }
 
-// Unjudged reports that a block is the base, and is neither known to be valid nor vouched for.
-func (r *Repairer) Unjudged(h *chain.Header) bool {
+// KeepsBase reports whether the base's payload is still to be judged and kept. It always is while the base is the finalized block.
+func (h *History) KeepsBase() bool { return h.base.Height > 0 && h.kept.From <= h.base.Height+1 }
+
+// Unjudged reports that the node keeps its base, and that this is neither known to be valid nor vouched for.
+func (r *Repairer) Unjudged() bool {
 	base := r.history.base
-	return h.Height == base.Height && base.Height > r.finality.Checkpoint().Height && r.base.passed != base
+	return r.keepsBase() && base.Height > r.finality.Checkpoint().Height && r.base.passed != base
+}
+
+// keepsBase is History.KeepsBase for a node that has the state. One that has built that again may be at its base, whatever it has pruned.
+func (r *Repairer) keepsBase() bool {
+	base, final := r.history.base, r.head.Final()
+	return r.head.HasState() && base.Height > 0 && (final.Ref() == base || (final.Height > base.Height && r.history.KeepsBase()))
 }
 
 // judgeComingBase has the block judged at which a snapshot is about to end, and reports whether it may be the head.
@@ -55,20 +64,31 @@ func (r *Repairer) judgeBase() {
 	if !r.head.Importing() {
 		c.coming = nil
 	}
-	h := cmp.Or(c.coming, r.head.Final())
-	isBase := r.head.HasState() && h.Height > 0 && h.Ref() == r.history.base
-	due := c.coming != nil || (isBase && (r.Unjudged(h) || r.head.Height() == h.Height)) // as the head, it is offered to peers
-	due = due && c.held != h.Ref() && c.absent != h.Ref() && c.failed != h.Ref()
-	if c.wanted != nil && (!due || c.wanted.Header.Ref() != h.Ref()) {
+	block, h := r.history.base, cmp.Or(c.coming, r.head.Final())
+	if c.coming != nil {
+		block = h.Ref()
+	}
+	needed := c.coming != nil || r.Unjudged()
+	due := needed || (r.keepsBase() && h.Ref() == block) // as the finalized block, it is offered to peers
+	due = due && c.held != block && c.absent != block && c.failed != block
+	if c.wanted != nil && (!due || c.wanted.Header.Ref() != block) {
 		c.wanted = nil
 	}
 	if !due || c.reading || c.wanted != nil || r.saver.Counters().Commits < c.resumeAt {
 		return
 	}
+	run := r.saver.FinalRun()
+	if h.Ref() != block && (block.Height < run.First || block.Height > run.Last) {
+		return
+	}
 	c.reading = true
-	needed := c.coming != nil || r.Unjudged(h)
 	var verdict, err error
 	r.loop.Do(machine.Read, machine.Cost{ReadBytes: h.PayloadBytes()}, func() {
+		if h.Ref() != block { // finality has passed it
+			if h, err = storage.ReadFinalHeader(r.store, nil, run, block.Height); err != nil {
+				return
+			}
+		}
 		var b *chain.Block
 		if b, err = storage.ReadBlock(r.store, h, blockstore.Payload); err == nil && r.check != nil {
 			verdict = r.check(b)
@@ -76,16 +96,19 @@ func (r *Repairer) judgeBase() {
 	}, func() {
 		c.reading = false
 		switch lost, missing := errors.AsType[*storage.LostPayload](err); {
+		case h != nil && h.Ref() != block: // the store's record of the base is not of this chain
+			c.absent = block
 		case missing && needed:
 			c.wanted = lost
 		case missing:
-			c.absent = h.Ref()
+			c.absent = block
 		case !r.loop.Succeeded(err):
+			c.resumeAt = r.saver.Counters().Commits + 1 // its header may then be back
 		case verdict != nil:
-			c.failed = h.Ref()
-			r.convict(h.Ref(), verdict)
+			c.failed = block
+			r.convict(block, verdict)
 		default:
-			c.passed, c.held = h.Ref(), h.Ref()
+			c.passed, c.held = block, block
 		}
 	})
 }

@@ -161,10 +161,8 @@ func (h *History) SetBase(base chain.Ref, skipped bool) {
 	h.saver.Hurry()
 }
 
-// MayEndAt reports whether a snapshot could answer, if it ended at a block that it has not been rolled forward with.
-func (h *History) MayEndAt(end *chain.Header) bool {
-	return h.repairer.judgeComingBase(end) || h.saver.WholeHeight() > end.Height
-}
+// MayEndAt reports whether a snapshot could answer at its last block, though it has not been rolled forward with that.
+func (h *History) MayEndAt(end *chain.Header) bool { return h.repairer.judgeComingBase(end) }
 
 // Prune narrows what is promised to peers to Config.Blocks. The saver deletes it later.
 func (h *History) Prune() {
@@ -206,7 +204,7 @@ func (h *History) Promised(top uint64) blockstore.Spans {
 		}
 	}
 	spans = spans.With(max(h.kept.From, h.start+1), top)
-	if base := h.repairer.base.held; base.Height == h.start && base == h.head.Node().Ref() {
+	if base := h.repairer.base.held; base.Height == h.start && base == h.head.Final().Ref() {
 		spans = spans.With(base.Height, min(base.Height, top)) // a peer that takes this node's state has no other way to answer
 	}
 	for _, gap := range h.repairer.gaps {

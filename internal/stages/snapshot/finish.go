@@ -24,6 +24,9 @@ const lossRunBlocks = 256
 // headTimeout is how long a snapshot waits for its block's payload or the next block, if the chain has gone on.
 const headTimeout = 10 * time.Second
 
+// payloadTimeout is how long it waits for the payload even if it has the next block. Both are asked for at once.
+const payloadTimeout = time.Second
+
 // Advance moves the tree's root up over the saved blocks that the snapshot will be rolled
 // forward with, once there are so many. Their headers leave memory, and make room for the next.
 func (s *Syncer) Advance(blocks uint64) {
@@ -105,11 +108,14 @@ func (s *Syncer) Finish() {
 }
 
 // awaitsHead reports that a snapshot of one block waits for its payload, or for the next block. If the chain has gone on, it
-// does not wait for long: only a node with a state can follow every fork, or skip again. The node then refuses queries at that head.
+// does not wait for long: only a node with a state can follow every fork, or skip again. The node then refuses queries at that block.
 func (s *Syncer) awaitsHead(end *chain.Header) bool {
 	d := s.download
-	wait := d.Lowest == d.Highest && !s.history.MayEndAt(end) && (!d.waited || s.view.Latest().Target.Height <= end.Height)
+	hasNext := d.overdue && s.saver.WholeHeight() > end.Height
+	goneOn := d.waited && s.view.Latest().Target.Height > end.Height
+	wait := d.Lowest == d.Highest && !s.history.MayEndAt(end) && !hasNext && !goneOn
 	if wait && !d.waiting {
+		s.loop.After(payloadTimeout, func() { d.overdue = true })
 		s.loop.After(headTimeout, func() { d.waited = true })
 	}
 	d.waiting = wait

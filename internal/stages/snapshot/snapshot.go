@@ -81,6 +81,7 @@ type download struct {
 	judged          uint64         // see judgeHeaders
 	vouchedFor      []chain.Ref    // the highest invalid blocks that it has found up to the checkpoint, lowest first
 	waiting, waited bool           // see awaitsHead
+	overdue         bool           // likewise
 	inherited       bool           // some chunks were checked before this download began
 	anchored        bool           // a peer has supplied a chunk near the certificate
 	replayable      bool           // see Start

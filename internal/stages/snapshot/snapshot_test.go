@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
@@ -64,9 +65,10 @@ func TestASnapshotEndsAboveTheCheckedRootsOnlyIfTheBaseMayMove(t *testing.T) {
 	blocks := stagetest.Grow(stagetest.Genesis, 3)
 	p, whole := joining(t, blocks)
 	finish := func() {
-		for range 3 { // the headers are judged first, and then the base is saved
+		for range 4 { // the headers are judged, the payload is awaited, and then the base is saved
 			p.Snapshot.Finish()
 			p.Offer()
+			p.Pass(time.Second)
 		}
 	}
 	if err := offer(p, blocks.Tip(), whole); err != nil {

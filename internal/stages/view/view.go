@@ -299,6 +299,9 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 		if err != nil {
 			return Answer{}, err
 		}
+		if p.BaseUnjudged && h.Height == p.Base.Height {
+			return Answer{}, fmt.Errorf("%w: the payload of the base, %s, has yet to be checked; ask at a later block", ErrUnknown, p.Base)
+		}
 		values, proofs, err := v.state.Read(h.Ref(), keys, prove)
 		switch {
 		case err == nil:
