@@ -383,3 +383,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B892](B892-new-volume-for-the-state.md) | The loss of a state that had its own volume was not reported | fixed |
 | [B893](B893-lost-block-that-counted-as-whole.md) | A block that was lost as the head froze the node when its branch won again | fixed |
 | [B894](B894-small-call-beside-an-event.md) | A subscriber that kept up was cut off for making a small call on its WebSocket | fixed |
+| [B895](B895-check-passes-a-damaged-snapshot.md) | `tessel db check` passed a damaged snapshot that was unfinished | fixed |
+| [B896](B896-check-without-blocks.md) | With `blocks/` lost, `tessel db check` blamed `--datadir` | fixed |
+| [B897](B897-export-after-a-skip.md) | `tessel db export` failed on a sound node that had skipped ahead | fixed |

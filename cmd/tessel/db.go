@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/ops/offline"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/util/units"
 	"github.com/tessel-network/tessel/node"
 )
@@ -56,7 +57,9 @@ func (d *dataDir) use(may access, f func(*offline.Data) error) error {
 	if errors.Is(err, syscall.EIO) {
 		return err
 	}
-	if !exists && may != creates {
+	_, err = os.Stat(blockstore.TailPath(blocks))
+	checksALoss := err == nil && (may == reads || may == repairs)
+	if !exists && may != creates && !checksALoss {
 		return settingsError{fmt.Errorf("%s holds no node's data; check --datadir", d.Datadir)}
 	}
 	o := offline.Options{FS: vfs.Default, BlocksDir: blocks, StateDir: filepath.Join(d.Datadir, node.StateDir), Genesis: genesis, ReadOnly: true}
@@ -206,7 +209,7 @@ func (c *dbUnwindCommand) Run(ctx context.Context, out io.Writer) error {
 type dbExportCommand struct {
 	dataDir
 	File string `arg:"" type:"path" help:"The file to create."`
-	From uint64 `placeholder:"HEIGHT" help:"The first block (default: the oldest that is kept)."`
+	From uint64 `placeholder:"HEIGHT" help:"The first block (default: the oldest that is kept, above any that were skipped)."`
 	To   uint64 `placeholder:"HEIGHT" help:"The last block (default: the head)."`
 }
 

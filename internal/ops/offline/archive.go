@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // An archive file is a preamble, then every header, then each block's body and
@@ -37,19 +38,31 @@ const importBytes = 16 << 20
 // markBlocks bounds the headers that are read again to find an earlier payload.
 const markBlocks = 64
 
+// aboveSkipped is the first block after all that were skipped below a height, and have yet to come.
+func aboveSkipped(p blockstore.Progress, height uint64) uint64 {
+	first := uint64(1)
+	for _, gap := range p.Gaps {
+		if gap.Last < height && isSkipped(p, gap.Last) {
+			first = max(first, gap.Last+1)
+		}
+	}
+	return first
+}
+
 // Export writes the blocks of the head's chain from first to last, and returns
 // those bounds. Zero stands for the oldest that is kept, and for the head.
 func (d *Data) Export(ctx context.Context, w io.Writer, first, last uint64) (uint64, uint64, error) {
+	saved := d.store.Progress()
 	r, err := d.run(ctx)
 	if err != nil {
 		return 0, 0, err
 	}
 	p := preamble{Magic: archiveMagic, Genesis: d.Genesis.Block().Header.Hash(), First: first, Last: last}
-	if first == 0 {
-		p.First = max(d.store.Progress().Kept.From, 1)
-	}
 	if last == 0 {
 		p.Last = r.Head().Height
+	}
+	if first == 0 {
+		p.First = max(d.store.Progress().Kept.From, aboveSkipped(saved, p.Last))
 	}
 	if p.First > p.Last && !r.HasState() {
 		return 0, 0, awaitsState(r.Status())

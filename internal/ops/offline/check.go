@@ -200,11 +200,11 @@ func (d *Data) checkEntry(p blockstore.Progress, applied uint64, e blockstore.En
 
 // checkState hashes the whole state, and counts its keys.
 func (d *Data) checkState(ctx context.Context) (keys int, err error) {
-	if _, importing := d.state.Importing(); importing {
-		return 0, nil // it has no root yet, and the node checks the whole when it is complete
-	}
 	if err := errors.Join(d.state.DamageAtOpen(), d.state.Store().Scrub(ctx)); err != nil {
 		return 0, err
+	}
+	if _, importing := d.state.Importing(); importing {
+		return 0, nil // it has no root yet, and the node checks the whole when it is complete
 	}
 	view, err := d.state.View(state.Latest)
 	if err != nil {

@@ -78,10 +78,14 @@ func (d *disk) blame(parent *version, paths []chain.Hash, verdict *WrongRootErro
 // blameBase is blame for the base of a snapshot, whose state has no parent to
 // rest on. So all of it is hashed again.
 func (d *disk) blameBase(ctx context.Context, v *version, verdict *WrongRootError) error {
+	return cmp.Or(d.rehashAll(ctx, v), error(verdict))
+}
+
+func (d *disk) rehashAll(ctx context.Context, v *version) error {
 	w := d.walkerOf(v)
 	defer w.close()
 	w.rehash(w.root(), func(position) bool { return ctx.Err() == nil })
-	return cmp.Or(w.err, ctx.Err(), error(verdict))
+	return cmp.Or(w.err, ctx.Err())
 }
 
 func pathsOf(diff *chain.Diff) []chain.Hash {
@@ -157,6 +161,10 @@ func (c *scrubber) stepInTree(v *version, stepBytes int) error {
 // checksum of every undo record. The store also does so by itself, slowly.
 func (s *Store) Scrub(ctx context.Context) error {
 	const stepBytes = 1 << 20
+	if _, importing := s.Importing(); importing {
+		defer s.versions.pinAll()()
+		return s.disk.rehashAll(ctx, s.versions.latest())
+	}
 	c := s.newScrubber()
 	for ctx.Err() == nil {
 		done, err := c.step(stepBytes)

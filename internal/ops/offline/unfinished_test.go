@@ -1,0 +1,49 @@
+package offline
+
+import (
+	"bytes"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/proof"
+)
+
+func TestACheckFindsDamageInAnUnfinishedSnapshot(t *testing.T) {
+	from, _, _ := synced(t)
+	view, err := from.state.View(40)
+	must(t, err)
+	defer view.Close()
+	chunk, err := view.Export(proof.Prefix{Len: 1}, proof.MaxChunkBytes)
+	must(t, err)
+	fs := vfs.NewMem()
+	d := open(t, fs)
+	must(t, d.state.Import(chunk))
+	must(t, d.Close())
+	names, err := fs.List("state")
+	must(t, err)
+	for _, name := range names {
+		if data, _ := fs.UnsafeGetFileDataBuffer("state/" + name); strings.HasSuffix(name, ".tree") {
+			for w := range chunk.Writes() {
+				copy(data, bytes.ReplaceAll(data, w.Value, make([]byte, len(w.Value))))
+			}
+		}
+	}
+	d = open(t, fs)
+	report, err := d.Check(t.Context())
+	if err != nil || !report.DamagedState {
+		t.Fatalf("%+v: %v", report, err)
+	}
+	must(t, d.Repair(report))
+	wantSound(t, d)
+}
+
+func TestAnExportBeginsAboveTheBlocksThatWereSkipped(t *testing.T) {
+	d := withoutPayloads(t, func(*blockstore.Progress) {})
+	if first, last, err := d.Export(t.Context(), io.Discard, 0, 0); err != nil || first != 21 || last < 40 {
+		t.Fatalf("blocks %d to %d: %v", first, last, err)
+	}
+}

@@ -1,0 +1,21 @@
+# B895. `tessel db check` passed a damaged snapshot that was unfinished
+
+## How it showed
+
+Found by a tester of the operator's tools, on real processes. A node was stopped while it fetched its state, and a megabyte of that was zeroed. The check said that nothing was damaged, and the next start found the damage.
+
+## Cause
+
+The check read nothing of a state that has no root yet.
+
+## Fix
+
+It hashes what has been imported again, against the hashes that were noted as it came. The state that a skip is fetching, in `state/incoming/`, is still not read; the node checks that as a whole before it uses it.
+
+## Tests
+
+`TestACheckFindsDamageInAnUnfinishedSnapshot` fails without the fix. In the tester's case the check finds the damage, and the node is live after `--repair`.
+
+## Cost
+
+Such a check takes as long as that of a state of the same size.
