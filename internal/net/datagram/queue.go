@@ -3,6 +3,8 @@ package datagram
 import (
 	"slices"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
 )
 
 // rank orders messages, and the links that hold them. The lower goes first.
@@ -14,6 +16,10 @@ func (r rank) before(other rank) bool {
 	}
 	return r.order < other.order
 }
+
+// A pushed message's priority is the sum of a tier and of its place in that; see machine.Yielding.
+func (r rank) tier() uint64   { return r.priority - r.inTier() }
+func (r rank) inTier() uint64 { return r.priority % machine.Yielding }
 
 // rankAt orders deadlines, which may be negative.
 func rankAt(at time.Duration) rank { return rank{priority: uint64(at) ^ 1<<63} }

@@ -1,9 +1,12 @@
 package datagram
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/congestion"
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
@@ -317,9 +320,33 @@ func (l *Link) nextTip(now time.Duration) (*message, time.Duration) {
 	wait := s.credit.Wait(now, limit, runBytes(m, limit))
 	if wait > 0 {
 		s.held = true
+		s.promoteOldest()
 		return nil, now + wait
 	}
 	return m, never
+}
+
+// promoteOldest has the oldest yielding message trade tiers with the first in the queue. Tiers share the uplink
+// among peers. Where the peer's own credit is the limit, they would only keep what it needs first behind all that
+// it needs later. Each tier keeps its number of messages, so the peer gains nothing at the cost of others.
+func (s *sender) promoteOldest() {
+	queue := s.tip.all()
+	first := queue[0]
+	if first.rank.priority < machine.Yielding {
+		return
+	}
+	oldest := slices.MinFunc(queue, func(a, b *message) int { return cmp.Compare(a.rank.inTier(), b.rank.inTier()) })
+	if oldest == first {
+		return
+	}
+	tiers := oldest.rank.tier() - first.rank.tier()
+	oldest.rank.priority -= tiers
+	first.rank.priority += tiers
+	i := slices.Index(queue, oldest)
+	queue[0], queue[i] = oldest, first
+	for ; i+1 < len(queue) && queue[i+1].rank.before(first.rank); i++ {
+		queue[i], queue[i+1] = queue[i+1], first
+	}
 }
 
 // firstTip is the most urgent pushed message. When numbers have run out it is the
