@@ -18,7 +18,7 @@ Chunks took 15 to 18 Mbit/s, and all answers together 1 to 3. The block that hel
 
 A peer on TCP that owes the next block is not asked to yield (`markUrgent` in `fetch/plan.go`), unless the node is over 256 blocks behind. The rule for large blocks leaves out nodes with only TCP.
 
-Tried, and dropped: the same for answers in datagrams, which gained nothing clear; and making other answers yield to the urgent one, which helped peers that drip.
+Tried, and dropped: the same for answers in datagrams, which gained nothing clear by itself (see [B767](B767-answers-starved-by-chunks.md)); and making other answers yield to the urgent one, which helped peers that drip.
 
 ## Tests
 

@@ -21,12 +21,14 @@ type downlink struct {
 	heldAt    time.Duration     // when a parent last said that credit held it back
 	tipAt     time.Duration     // when a parent's piece last came
 	loss      lossRate
+
+	sparedUntil time.Duration // the parents leave room for an urgent answer
 }
 
 func newDownlink(now time.Duration) downlink {
 	return downlink{
 		Bottleneck: congestion.NewBottleneck(now, downlinkGuess, downlinkTargetDelay),
-		heldAt:     now - heldDelay, tipAt: now - heldDelay,
+		heldAt:     now - heldDelay, tipAt: now - heldDelay, sparedUntil: now,
 	}
 }
 
@@ -95,7 +97,11 @@ func (d *downlink) countVoters() {
 func (in *receiver) votes() bool { return in.share > 0 && !in.tunnelled }
 
 func (d *downlink) grant(now time.Duration, share float64) tokenbucket.Limit {
-	return d.Limit(now).Scale(max(share, minShare))
+	share = max(share, minShare)
+	if now < d.sparedUntil {
+		share *= besideUrgent
+	}
+	return d.Limit(now).Scale(share)
 }
 
 // add measures the link by a run that has arrived.
@@ -116,6 +122,11 @@ func (d *downlink) add(l *Link, r *Run, arrival, queue time.Duration, lost int) 
 	s.Inferred = r.Tunnelled // a stream delivers in bunches
 	// Defence: history that nobody asked for says nothing of the downlink.
 	answer := r.Class == History && !l.peer.Unasked
+	// History backs off at a far shorter queue than the parents keep, so beside them it would get almost nothing.
+	if answer && l.peer.Urgent && !r.Tunnelled && d.busy(arrival) {
+		d.sparedUntil = arrival + urgentPause
+	}
+	s.Held = s.Held && arrival >= d.sparedUntil // or the estimate would rise until they filled the link again
 	if d.voters == 0 && (answer || (r.Class == Tip && l.in.share > 0 && d.mostlyAllotted)) {
 		d.throughput.Add(&d.Bottleneck, arrival, s.Bytes, congestion.EvidenceOf(queue, r.Class == History && !r.Tunnelled))
 		s.Held = s.Held && !d.throughput.Full(arrival)
@@ -132,7 +143,7 @@ func (d *downlink) review(now time.Duration) {
 	d.countVoters()
 	for _, l := range d.parents {
 		in := &l.in
-		grant := d.announced.Scale(max(in.share, minShare))
+		grant := d.grant(now, in.share)
 		fell := grant.Rate < in.granted.Rate
 		if differ(grant, in.granted) && (fell || now-in.heldAt < activeFor) {
 			in.reportBy(max(now, in.reportedAt+reportDelay))
