@@ -41,8 +41,7 @@ func (r *round) relayIsBest(p projection) bool {
 	return r.hasLargeBlocks() && r.now.Sub(r.lean.onTimeAt) < largePatience && !r.heldByOwnLink(p)
 }
 
-// heldByOwnLink reports that peers could supply the blocks that the node has to fetch, and that those would wait for
-// seconds at its downlink. Chunks go first there, so beside the stream a backlog gets only what that leaves.
+// heldByOwnLink reports that peers could supply the blocks that the node has to fetch, and that its downlink has no room for those.
 func (r *round) heldByOwnLink(p projection) bool {
 	atTip := 0
 	for _, s := range r.suppliers {
@@ -50,9 +49,12 @@ func (r *round) heldByOwnLink(p projection) bool {
 			atTip++
 		}
 	}
-	if atTip*atTipPart <= len(r.suppliers) || r.lean.lateness <= lateAge/2 {
-		return false
-	}
+	return atTip*atTipPart > len(r.suppliers) && r.lean.lateness > lateAge/2 && r.fetchingWaits(p)
+}
+
+// fetchingWaits reports that the blocks which the relay is not delivering would wait for seconds at the
+// downlink. Chunks go first there, so beside the stream a backlog gets only what that leaves.
+func (r *round) fetchingWaits(p projection) bool {
 	room, count := p.spare*shortBacklogTime.Seconds(), 0
 	if r.scheduler.following {
 		room = p.spare * backlogTime.Seconds()
@@ -67,6 +69,14 @@ func (r *round) heldByOwnLink(p projection) bool {
 		}
 	}
 	return room < 0
+}
+
+// waitsOutRun reports that a run of large blocks queues at a downlink that carries their mean rate, and that the relay is
+// delivering all but a few. Leaving would throw away seconds of chunks, in order to fetch nearly as many bytes over the same link.
+func (r *round) waitsOutRun(p projection) bool {
+	s, late := &r.scheduler, r.lean.lateness
+	queued := s.following && late > lateAge/2 && late < relayedBacklogTime && r.now.Sub(s.fullAt) < lateAge
+	return queued && !p.smooth && p.spare > 0 && r.chunksAreCheap() && !r.hasOnlyTCP() && !r.fetchingWaits(p)
 }
 
 // worksOffRun reports that the node is late because large blocks, which the relay is delivering, queue at a

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -71,5 +72,36 @@ func TestNeighboursThatAreLateOnTheirOwnFullDownlinksAreNoSite(t *testing.T) {
 		if lean := w.until(12*time.Second, func() bool { return w.lean }); lean == full {
 			t.Errorf("its downlink is full: %v; it took itself for a site: %v", full, lean)
 		}
+	}
+}
+
+// inARun has a node on a full downlink be 3 s into a run of large blocks, which the relay brings late.
+func inARun(t *testing.T) *thinNetwork {
+	w := newThinNetwork(t, 6)
+	w.n.copies, w.n.peerUplink, w.relays = 1.15, 100e6/8, true
+	w.bytes = 100 * kb
+	w.narrowTo(5)
+	w.pass(40 * time.Second)
+	w.bytes = 900 * kb
+	w.pass(3 * time.Second)
+	w.relays = false
+	w.supplyLate()
+	return w
+}
+
+func TestBugANodeDoesNotLeaveTheRelayInARunThatQueuesAtItsDownlink(t *testing.T) {
+	w := inARun(t)
+	w.pass(w.interval) // this block has to be fetched
+	fetched := tip(w.blocks).Hash()
+	w.n.delivers = func(h *chain.Header) bool { return h.Hash() != fetched }
+	if w.until(4*time.Second, func() bool { return w.n.pruned }) {
+		t.Error("it has left")
+	}
+}
+
+func TestARunKeepsNoNodeInARelayThatDoesNotDeliverIt(t *testing.T) {
+	w := inARun(t)
+	if !w.until(4*time.Second, func() bool { return w.n.pruned }) {
+		t.Error("it is still in the relay")
 	}
 }

@@ -119,6 +119,8 @@ type node struct {
 	pruned     bool       // the fetcher has told the relay not to follow the tip
 	replayed   chain.Hash // a block that the relay is receiving in any case
 
+	delivers func(*chain.Header) bool // further blocks that it is receiving, unless nil
+
 	checked       int // signatures
 	liars, failed map[wire.PeerID]bool
 	served        map[wire.PeerID]float64
@@ -175,7 +177,9 @@ func (n *node) TakeHeadersFrom([]*machine.Peer) {}
 
 func (n *node) KeepToSite(time.Duration, bool) {}
 
-func (n *node) Deliver(h *chain.Header) bool { return n.relaying || h.Hash() == n.replayed }
+func (n *node) Deliver(h *chain.Header) bool {
+	return n.relaying || h.Hash() == n.replayed || (n.delivers != nil && n.delivers(h))
+}
 
 func (n *node) dial(others ...*node) {
 	for _, other := range others {
