@@ -24,7 +24,7 @@ The rules are in `fetch/streams.go`, and hold only for TCP.
 - While less than 1.5 times the chain's rate arrives, the node may have four times as much open. That holds only while answers begin promptly, since more streams fill a thin uplink with acknowledgements.
 - It takes the oldest block first, unless most of its feeders are lean.
 - Five of its eight feeders are near. A slow one leaves a block to a quicker one for up to 2 s, and an answer that another feeder would outrun twice over is asked for again.
-- If a block of the last minute had 256 KB, a node that is on time stays in the relay. So does one that lacks only some old blocks, for 5 s of lateness.
+- If a block of the last minute had 256 KB, a node that is on time stays in the relay. So does one that lacks only some old blocks, for 5 s of lateness, and since [B769](B769-lean-for-one-old-block.md) until it is 15 s late.
 - A late node turns lean whatever its uplink. Before, a wide uplink kept it in the relay with blocks of 512 KB, though its downlink was full: in 770098 one was 21 s behind, and is now 9.
   With large blocks it returns after 10 s if both its links have room.
 

@@ -352,6 +352,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B766](B766-tiers-before-age.md) | On a full downlink a parent sent new chunks before the old ones that its child waited for | fixed |
 | [B767](B767-answers-starved-by-chunks.md) | Beside chunks that filled a downlink, the block that held up the head came at 0.1 Mbit/s | fixed |
 | [B768](B768-leaving-in-mid-run.md) | Nodes left the relay in the middle of a run of large blocks, and threw away seconds of chunks | fixed |
+| [B769](B769-lean-for-one-old-block.md) | A node without UDP left a working relay for one slow block of its start, and stayed seconds behind | fixed |
 | [B741](B741-check-misses-whole-losses.md) | `db check` passed a directory without its state, or with a damaged tail | fixed |
 | [B742](B742-restored-copy-after-a-rotation.md) | A sound backup said that it had lost data after a rotation was put off | fixed |
 | [B743](B743-import-blames-its-file.md) | `db import` called a valid file invalid when the node was waiting for a state | fixed |

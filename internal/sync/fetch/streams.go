@@ -25,9 +25,9 @@ const (
 )
 
 // onlyAwaitsOldBlocks reports that a node is late although it has most of the blocks above its head, as after a
-// start. The relay works then, and where blocks are large the node bears with that for its whole lateBudget.
+// start. The relay works then, and where blocks are large the node bears with that for relayedBacklogTime.
 func (r *round) onlyAwaitsOldBlocks() bool {
-	patient := r.lean.late < lateBudget && r.scheduler.forecast.largestInSpan() >= slowOnAStream
+	patient := r.lean.lateness < relayedBacklogTime && r.scheduler.forecast.largestInSpan() >= slowOnAStream
 	return patient && r.status.Head.Height+2*uint64(r.countMissing()) <= r.status.Target.Height
 }
 

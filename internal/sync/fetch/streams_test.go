@@ -178,3 +178,20 @@ func TestBugALateNodeWithoutUDPAndWithLargeBlocksStaysLeanOnlyIfALinkIsThin(t *t
 		}
 	}
 }
+
+func TestBugANodeWithoutUDPStaysInAWorkingRelayWhileOneOldBlockIsSlowToCome(t *testing.T) {
+	w := withoutUDP(t, 500*time.Millisecond, 450*kb, 2)
+	w.pass(10 * time.Second)
+	for _, p := range w.peers {
+		refuseAll(p)
+	}
+	w.relays = false
+	w.pass(w.interval)
+	w.relays = true
+	if w.until(12*time.Second, func() bool { return w.lean }) {
+		t.Error("it has turned lean")
+	}
+	if !w.until(8*time.Second, func() bool { return w.lean }) {
+		t.Error("it waits for good")
+	}
+}

@@ -1,0 +1,23 @@
+# B769. A node without UDP left a working relay for one slow block of its start, and stayed seconds behind
+
+## How it showed
+
+Found by `far-streams-large`, when the fixes of [B766](B766-tiers-before-age.md) to [B768](B768-leaving-in-mid-run.md) drew its run anew. All figures here are simulated.
+
+The relay brought every new block to a node with only TCP, which lacked three from before it had subscribed. It turned lean a second before the last of them came, and was then 2 to 8 s behind for the rest of the run.
+
+## Cause
+
+[B780](B780-lean-over-far-streams.md) let such a node wait for 5 s of lateness. A far stream can need longer than that for one large block, and a node that has turned lean seldom returns.
+
+## Fix
+
+While it has most of the blocks above its head, it waits until it is 15 s late, as other nodes do for a relay that is delivering (`onlyAwaitsOldBlocks` in `fetch/streams.go`).
+
+## Tests
+
+`TestBugANodeWithoutUDPStaysInAWorkingRelayWhileOneOldBlockIsSlowToCome` in `fetch`. In four takes the worst lag of `far-streams-large` was 0.5 to 7.6 s and is 0.5, and that of `no-udp-heavy` was 1.5 to 1.9 s and is 0.4 to 1.1.
+
+## Cost
+
+If the chunks are what keeps that block from coming, the node is 15 s behind before it leaves, and not 8.
