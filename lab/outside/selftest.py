@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Shows that the judge can fail: python3 selftest.py RECORD doctors a storm's record in one way at a time, and each rule must catch its own."""
-import copy, multiprocessing, sys
+import copy, multiprocessing, re, sys
 
 import judge, record
 
@@ -52,6 +52,49 @@ def parent_of(r):
     return ref(lambda b: b is sound.block(r).parent)
 
 
+def before(e, kind, **fields):
+    """Another event to put before one."""
+    return {"e": kind, "t": e["t"], "node": e["node"], **fields}
+
+
+def instead(kind, **fields):
+    """Any event of a sound node can be replaced by one that its record should not have."""
+    return lambda e: e["e"] == "memory" and e["node"] == "n1", lambda e: e.update(e=kind, t0=e["t"], **fields)
+
+
+def last(e):
+    return e["t"] > end["t"] - 5 and e["t"] < end["t"]
+
+
+def restarted(e, **flags):
+    return before(e, "start", flags=sound.lives[e["node"]][-1].flags | flags) | {"t": e["t0"]}
+
+
+def refused(e, code):
+    e.pop("result", None)
+    e["error"] = {"code": code}
+
+
+def first_after_resuming(e):
+    return id(e) in resumed and e.get("result", {}).get("type") == "apply" and e["result"]["hash"] not in resumed[id(e)]
+
+
+def await_a_block(e):
+    """The node is damaged, and at a tip that was signed since its start."""
+    e["status"].update(state="syncing", reason="it has lost data and the record of its former head; if the chain has stopped, see `tessel db unwind`")
+    return [before(e, "calm"), before(e, "disk", how="damage", way="flip", file="blocks.stamp0")]
+
+
+end, resumed, resuming = next(e for e in events if e["e"] == "end"), {}, {}
+for e in events:
+    if e["e"] == "change" and e["follower"] in resuming:
+        resumed[id(e)] = resuming.pop(e["follower"])
+    elif e["e"] == "resume":
+        resuming[e["follower"]] = e["after"]
+tip, low = sound.block(end["tip"]), lambda: ref(lambda b: b.height == 1)
+last_head = [e for e in events if e["e"] == "heads" and e["node"] == "source" and e["t"] < end["t"]][-1]
+last_change = [e for e in events if e["e"] == "change" and "result" in e and e["t"] < end["t"] and e["result"]["hash"] == end["tip"]][-1]
+
 # The rule, which events may be doctored, and how.
 DOCTORINGS = [
     ("P1 unsigned", steady, lambda e: e["after"]["head"].update(hash=flipped(e["after"]["head"]["hash"]))),
@@ -94,6 +137,47 @@ DOCTORINGS = [
     ("P67 confirmed certificate lost", lambda e: e["e"] == "call" and e["node"] == "source" and e["after"] and e["t"] > events[-1]["t"] - 5, lambda e: e["after"]["certified"].update(height=1)),
     ("P73 a lower block named as final", lambda e: notice(e, "apply") and e["result"]["finalized"]["height"] > 200, lambda e: e["result"].update(finalized=ref(lambda b: b.height == 1))),
     ("P74 status refused", lambda e: steady(e) and e["t"] > events[-1]["t"] - 5, lambda e: e.update(before=None)),
+    ("P1 invalid block served", lambda e: answer(e) and last(e), lambda e: e["result"].update(ref(lambda b: not b.valid))),
+    ("P2 live below the checkpoint", lambda e: steady(e) and last(e), lambda e: both(e, head=low()) or restarted(e, checkpoint=repr(tip.ancestor(9)))),
+    ("P7 base is final", lambda e: steady(e) and last(e), lambda e: both(e, base=e["after"]["head"])),
+    ("P7 base below the checkpoint", lambda e: steady(e) and last(e), lambda e: [before(e, "disk", how="empty"), restarted(e, checkpoint=repr(tip.ancestor(9)))]),
+    ("P8 head fell at a restart", lambda e: steady(e) and last(e), lambda e: both(e, head=low()) or restarted(e)),
+    ("P8 finalized fell at a restart", lambda e: steady(e) and last(e), lambda e: both(e, finalized=low()) or restarted(e)),
+    ("P16 db check", lambda e: e["e"] == "db" and e["node"] == "n1" and e["words"][0] == "check", lambda e: e.update(code=1)),
+    ("P17 P29 retained block refused", lambda e: steady(e) and e["node"] == "n1" and e["method"] != "getState", lambda e: e.update(method="getBlock", params={"block": "latest"}) or refused(e, -32004)),
+    ("P19 db tool crashed", *instead("db", words=["import"], code=2, output="")),
+    ("P21 root", answer, lambda e: e["result"].update(stateRoot=flipped(e["result"]["stateRoot"]))),
+    ("P24 live without a fresh head", lambda e: steady(e) and last(e), lambda e: restarted(e, allow_stale_start=False)),
+    ("P25 live while far behind", lambda e: steady(e) and last(e), lambda e: both(e, head=low())),
+    ("P27 livez", lambda e: e["e"] == "ready", lambda e: e.update(live=503)),
+    ("P27 maxAgeMs", lambda e: answer(e) and last(e), lambda e: e["params"].update(maxAgeMs=1)),
+    ("P29 block asked for", lambda e: steady(e) and e["method"] == "getHeader" and "result" in e, lambda e: e["params"].update(block=e["result"]["height"] + 1)),
+    ("P29 header", lambda e: e.get("method") == "getHeader" and "result" in e, lambda e: e["result"].update(raw=flipped(e["result"]["raw"]))),
+    ("P29 removed block refused", lambda e: steady(e) and e["node"] == "n1" and last(e),  # it has shown a head, and is now below that
+     lambda e: e.update(method="getHeader", params={"block": e["after"]["head"]["hash"]}) or both(e, head=parent_of(e["after"]["head"])) or refused(e, -32002)),
+    ("P30 code while not live", answer, lambda e: both(e, state="syncing") or refused(e, -32002)),
+    ("P30 error code", answer, lambda e: refused(e, -32603)),
+    ("P30 garbled reply", *instead("garbled", code=200, body="")),
+    ("P31 P40 subscriber went backwards", lambda e: e is last_head, lambda e: e["result"].update(low())),
+    ("P31 subscriber at the tip in the end", lambda e: e is last_head, drop),
+    ("P32 finalized", lambda e: e is last_change, lambda e: e["result"].update(finalized=ref(lambda b: b is tip))),
+    ("P32 final block undone", lambda e: notice(e, "apply") and e["result"]["finalized"]["height"] > 200 and e["follower"] < 6, lambda e: e["result"].update(low(), type="undo")),
+    ("P33 resumed with nothing missed", first_after_resuming, lambda e: e["result"].update(type="undo")),
+    ("P33 resumption refused", lambda e: e["e"] == "resume" and e["node"] == "source" and e["before"] and last(e), lambda e: e.update(error={"code": -32004}, status=e["before"])),
+    ("P33 follower at the tip in the end", lambda e: e is last_change, drop),
+    ("P35 head contains finalized", lambda e: steady(e) and last(e), lambda e: both(e, head=low())),
+    ("P36 finalized is final", lambda e: steady(e) and last(e), lambda e: both(e, finalized=e["after"]["head"])),
+    ("P36 finality reaches every node", lambda e: e["e"] == "reach" and e["still"], lambda e: e["status"].update(finalized=parent_of(e["status"]["finalized"]))),
+    ("P38 halted without cause", lambda e: steady(e) and last(e), lambda e: both(e, state="halted")),
+    ("P41 live at the tip after a fault", lambda e: e["e"] == "reach" and e["node"] == "source", lambda e: e.update(still=False) or e["status"].update(head=low())),
+    ("P48 crash", *instead("log", line="panic: x")),
+    ("P48 hang", *instead("hang", doing="stopping")),
+    ("P48 no reply", lambda e: steady(e) and last(e), lambda e: e.update(e="timeout", sent="")),
+    ("P55 honest ban", *instead("log", line="banned a peer address=127.101.0.1")),
+    ("P56 submission on the public port", answer, lambda e: e.update(method="submitBlock")),
+    ("P57 certificate refused", lambda e: e["e"] == "certified", lambda e: e.update(reply="rejected")),
+    ("P57 P74 submission put off by a running node", lambda e: e["e"] == "call" and e["node"] == "source" and last(e), lambda e: e.update(e="unready", reply="")),
+    ("P80 a block signed since the start did not end the wait", lambda e: e["e"] == "reach" and e["node"] == "source" and e["goal"] == end["tip"], await_a_block),
 ]
 
 
@@ -101,10 +185,11 @@ def caught(index):
     rule, fits, doctor = DOCTORINGS[index]
     places, doctored = [i for i, e in enumerate(events) if fits(e)], list(events)
     if not places:
+        print("no place for", rule, flush=True)
         return False
     i = places[len(places) // 2]
     extra = doctor(event := copy.deepcopy(events[i]))
-    doctored[i:i + 1] = [extra, event] if isinstance(extra, dict) and "how" in extra else [event]
+    doctored[i:i + 1] = (extra if isinstance(extra, list) else [extra] * (isinstance(extra, dict) and "e" in extra)) + [event]
     return len(judge.Judge(doctored).run().broken.get(rule, [])) > len(sound.broken.get(rule, []))
 
 
@@ -112,4 +197,8 @@ with multiprocessing.get_context("fork").Pool(3) as pool:
     results = pool.map(caught, range(len(DOCTORINGS)))
 for (rule, *_), ok in zip(DOCTORINGS, results):
     print("caught" if ok else "MISSED", rule)
-sys.exit(not all(results))
+with open(judge.__file__) as f:
+    untried = set(re.findall(r'"(P\d+ [^"]+)"', f.read())) - {rule for rule, *_ in DOCTORINGS}
+for rule in sorted(untried):
+    print("MISSED", rule, "as nothing doctors it")
+sys.exit(bool(untried) or not all(results))
