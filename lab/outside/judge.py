@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Judges a storm's record against PROMISES.md: python3 judge.py RECORD. It needs nothing but the record."""
-import bisect, collections, copy, re, sys
+import bisect, collections, copy, math, re, sys
 
 import model, record
 from rig import NOT_LIVE, PRUNED, UNKNOWN, hexed, unhex
@@ -63,6 +63,7 @@ def latest(timed, before):
 class Disk:
     def __init__(self):
         self.damage, self.checkpoints, self.floors = [], [], []
+        self.history = "all"  # the least with which it has been run
         self.doubts = []  # (time, whether it alone can cost the record of the former head) of each harm or copy since the node was last live
 
     def floor(self, before):
@@ -74,7 +75,8 @@ class Life:
     def __init__(self, event, disk):
         self.began, self.flags, self.disk, self.signals = event["t"], event["flags"], disk, []
         self.powerless, self.fresh, self.heads, self.answered, self.live_since = False, None, {}, None, None
-        self.max_age, self.history = int(self.flags["max_head_age"][:-1]), self.flags["history"]
+        self.max_age, self.history = int(self.flags["max_head_age"][:-1]), min(self.flags["history"], disk.history, key=lambda h: math.inf if h == "all" else h)
+        disk.history = self.history
 
 
 class Judge:
@@ -230,7 +232,11 @@ class Judge:
         self.expect(e["peak"] <= (int(size) << {"M": 20, "G": 30}[unit]) + (256 << 20), "P50 memory", e["peak"] >> 20, "MiB with", self.life(e).flags)
 
     def on_db(self, e):
-        self.expect(e["code"] == 0 or self.disks[e["node"]].damage and e["code"] == 1, "P16 db check", e["output"])
+        if e["words"][0] == "check":
+            self.expect(e["code"] == 0 or self.disks[e["node"]].damage and e["code"] == 1, "P16 db check", e["output"])
+        else:
+            self.counts[f"db {e['words'][0]}: exit {e['code']}"] += 1
+            self.expect(e["code"] in (0, 1, -9) and "goroutine " not in e["output"], "P19 db tool crashed", e["words"], e["code"], e["output"])
 
     def on_calm(self, e):
         self.calm = True
@@ -251,6 +257,8 @@ class Judge:
         late = e.get("lacked_at") and came_late(goal, e["lacked_at"], life.flags)
         excused = s and ((self.calm or late) and lost_its_record(s) or self.calm and awaits_finality(s, self.final, life.began)) and self.may_have_lost_its_record(life.disk)
         self.counts["blocks too late to end a wait"] += bool(excused and late)
+        if excused and lost_its_record(s) and life.answered and head.time > life.answered * 1000:  # only P24 excuses this, and the flag lifts that
+            self.expect(s["stale"] and not life.flags["allow_stale_start"], "P80 a block signed since the start did not end the wait", s, life.flags, life.disk.damage[-4:])
         there = s and reaches(head, goal, self.final) and (excused or serving(s, head, life.flags, life.began, self.calm))
         self.counts["waits for a block after a loss"] += bool(excused)
         story = "goal", goal.height, s, life.flags, life.disk.damage[-4:]

@@ -148,14 +148,14 @@ def proves(tree, key, proof):
 
 
 class Block:
-    __slots__ = "hash", "parent", "height", "weight", "time", "root", "tree", "keys", "valid", "diff_hash", "bytes", "segments"
+    __slots__ = "hash", "parent", "height", "weight", "time", "root", "tree", "keys", "valid", "diff_hash", "bytes", "segments", "far"
 
     def beats(self, other):
         return (self.weight, other.hash) > (other.weight, self.hash)
 
     def ancestor(self, height):
         while self.height > height:
-            self = self.parent
+            self = far if (far := getattr(self, "far", None)) and far.height >= height else self.parent
         return self
 
     def __repr__(self):
@@ -210,7 +210,7 @@ class Signer:
         assert self.genesis.hash.hex().startswith("dbbddc0aaf20b9f7"), "block 0 of vectors.json"
 
     def seal(self, parent, writes, weight=1, flaw=None, coded=True, streamed=None, padding=0):
-        """A flaw makes the block invalid: "root", "count" (the body miscounts the writes) or "twice" (a key is written twice).
+        """A flaw makes the block invalid: "root", "count" (the body miscounts the writes), "twice" (a key is written twice), "height" (it skips three) or "weight" (with a weight of 0).
         Its segments carry the streamed writes in place of its own, if there are any. Padding is the size of a transaction, and needs coded=False."""
         b, items = Block(), list(writes.items()) + [(b"twice", b"1"), (b"twice", b"1")] * (flaw == "twice")
         diff = encode_diff(items)
@@ -218,6 +218,8 @@ class Signer:
         assert len(body) + len(diff) <= 1 << 20
         b.parent, b.tree, b.keys, b.diff_hash = parent, updated(parent and parent.tree, dict(items)), list(writes), H(diff)
         b.height, b.weight, b.valid = (parent.height + 1, parent.weight + weight, parent.valid and not flaw) if parent else (0, 0, True)
+        b.far = parent and (parent if parent.height % 256 == 0 else parent.far)  # a short cut for ancestor
+        b.height += 3 * (flaw == "height")
         b.root, b.time = H(b"wrong") if flaw == "root" else root_of(b.tree), int(self.clock() * 1000) if parent else 1700000000000
         b.segments = self.segments(parent, streamed or items) if coded and flaw in (None, "root") else []
         network, link = (self.genesis.hash, parent.hash) if parent else (ZERO, H(self.sequencer.public + self.finality.public))

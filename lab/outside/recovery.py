@@ -187,6 +187,24 @@ def older_tail(net, args):
 
 
 @scenario
+def late_block(net, args):
+    """Two damaged copies with --allow-stale-start wait for a new final block. One gets it at once, and the other after --max-head-age. It must end both waits (P80)."""
+    node = Node(net, "n0", allow_stale_start=True, max_head_age="3s")
+    stopped_at_100(net, node)
+    twins = [copy_of(node, name) for name in ("prompt", "late")]
+    for twin in twins:
+        os.remove(twin.dir + "/state/checkpoint")
+        expect(twin.start(**only(net.source)).until(30, lambda s: "signed since" in s.get("reason", "")), "rig: not waiting", twin.brief())
+    twins[1].process.send_signal(signal.SIGSTOP)
+    twins[0].submit("/block", net.add(balance(), keep=True).bytes)
+    net.finalize(net.tip.height)
+    time.sleep(4)
+    twins[1].process.send_signal(signal.SIGCONT)
+    for twin in twins:
+        expect(at(twin, net.tip, 30), "P80 a block signed since the start did not end the wait", twin.name, twin.brief())
+
+
+@scenario
 def older_tail_alone(net, args):
     """The same, but the index is lost too, and the only peer stands at the older tail. This was a part of B08 (P72)."""
     node, peer = Node(net, "n0", allow_stale_start=True), Node(net, "peer", bootstrap=None, allow_stale_start=True).start()
@@ -539,3 +557,70 @@ def full_first_starts(net, args):
         node.stop(signal.SIGTERM)
         expect(not re.search("damaged|older copy", log := node.news()), "P16 sound disk called damaged", pages, log[-600:])
         shell(f"umount {node.dir}")
+
+
+def served(node, heights):
+    """The heights whose blocks the node serves, each checked against the model."""
+    def serves(height):
+        with contextlib.suppress(Refused, *GONE):
+            node.judge_block(height)
+            return True
+    return [height for height in heights if serves(height)]
+
+
+@scenario
+def read_outage(net, args):
+    """Reads of blocks/ fail for a few seconds under an archive that has no peer, while it runs or starts, and no byte changes. By its next start it must have every block that it had confirmed (P8, P13, P67). Needs strace."""
+    for error, starting in [(None, False), ("ENOMEM", False), ("EIO", False), ("ENOMEM", True), ("EIO", True)]:
+        node = Node(net, f"n{len(net.nodes)}", history="all", allow_stale_start=True, bootstrap=None).start()
+        node.until(30, bool)
+        tip = feed(net, node, net.signer.genesis, balance, 60)
+        node.certify(tip.ancestor(50))
+        expect(at(node, tip), "rig: not at block 60", node.brief())
+        paths = [word for path in glob.glob(node.dir + "/blocks/*") for word in ("-P", path)]
+        strace = ["strace", "-fqq", "-o", "/dev/null", *paths, "-e", "trace=read,pread64", *["-e", f"inject=read,pread64:error={error}"] * bool(error)]
+        if starting:
+            node.stop(signal.SIGTERM)
+            node.launcher = strace + ["-D"]
+            node.start()
+            node.launcher = []
+        else:
+            net.launch("strace", "timeout", "3", *strace, "-p", str(node.process.pid))
+        deadline = time.monotonic() + 4
+        while time.monotonic() < deadline:
+            served(node, [random.choice([20, 55])])
+            time.sleep(0.1)
+        node.stop(signal.SIGTERM)
+        expect(at(node.start(), tip, 15, live=False) and len(served(node, range(1, 61))) == 60, "P13 P67 sound blocks were given up", error, "at a start" * starting, node.brief())
+        node.stop()
+
+
+@scenario
+def lost_and_left(net, args):
+    """A block that nobody else has is damaged, and its branch loses and then wins again. The node must follow the best chain that it has whole (P25, P26, P39)."""
+    def run(when):
+        node = Node(net, "n" + when, allow_stale_start=True, bootstrap=None).start()
+        node.until(30, bool)
+        fork, mark = feed(net, node, net.signer.genesis, tick, 10), random.randbytes(32)
+        lost = feed(net, node, fork, lambda: {b"mark": mark}, 1)
+        expect(at(node, lost), "rig: not at the block", node.brief())
+
+        def damage():
+            with open(newest_log(node), "r+b") as f:
+                f.seek(f.read().index(mark))
+                f.write(bytes([mark[0] ^ 1]))
+            served(node, [lost.height])
+            time.sleep(1)
+        when == "head" and damage()
+        node.submit("/block", (rival := net.signer.seal(fork, tick(), weight=2, coded=False)).bytes)
+        expect(at(node, rival), "rig: no reorg", node.brief())
+        when == "left" and damage()
+        time.sleep(7)
+        node.submit("/block", net.signer.seal(feed(net, node, lost, tick, 5), tick(), weight=1000, coded=False).bytes)
+        time.sleep(1)
+        expect(at(node, rival, 25), "P25 refuses for a branch whose block nobody supplies", when, node.brief())
+        expect(at(node, tip := feed(net, node, rival, tick, 2), 15, live=False), "P39 does not follow the best chain that it has whole", when, tip.height, node.brief())
+        node.submit("/block", lost.bytes)
+        expect(node.until(15, lambda s: s["head"]["height"] == 17 and s["state"] == "live"), "P13 P39 not mended by the block", when, node.brief())
+    for thread in [background(run, when) for when in ("head", "left")]:  # when the damage is done, and found
+        thread.join()

@@ -141,8 +141,9 @@ class Node:
             c.request("POST", path, data, {"Content-Type": "application/json"})
             return c.getresponse().read().decode()
 
-    def db(self, *words):
-        done = subprocess.run([self.storm.args.program, "db", *words, "--genesis", self.storm.genesis, "--datadir", self.dir], capture_output=True, text=True, timeout=120)
+    def db(self, *words, kill_after=None):
+        limit = ["timeout", "--signal=KILL", str(kill_after)] * bool(kill_after)
+        done = subprocess.run([*limit, self.storm.args.program, "db", *words, "--genesis", self.storm.genesis, "--datadir", self.dir], capture_output=True, text=True, timeout=120)
         self.record("db", words=words, code=done.returncode, output=(done.stdout + done.stderr)[-600:])
         return done.returncode
 
@@ -297,12 +298,29 @@ class Node:
         self.harm(["flips", "flips", "zero", "truncate", "delete", "delete"])
         self.rest(4)
 
+    def other_history(self):
+        self.stop()
+        self.history = self.rand.choice([1, 10, 40, "all"])
+
+    def export(self):
+        self.stop()
+        if os.path.exists(self.dir + "/blocks/FORMAT") and self.db("export", file := f"{self.dir}.{self.life}.blocks", kill_after=self.rand.choice([None, None, 0.1])) == 0:
+            os.rename(shutil.move(file, self.storm.dir), self.storm.dir + "/export")
+
+    def take_export(self):
+        """The latest that any node has made. It may begin above the head, or end on a branch that has lost since."""
+        self.stop()
+        if os.path.exists(self.storm.dir + "/export"):
+            self.db("import", self.storm.dir + "/export", kill_after=self.rand.choice([None, None, 0.1, 0.4]))
+
     def suffer(self):
         faults = {self.crash: 5, self.stutter: 4, self.freeze: 3, self.cut: 4, self.hang_up: 0.3, self.power_cut: 8 * self.storm.args.power_cuts}
         if self is not self.storm.source:
             faults |= {self.empty: 1.5, self.old: 2, self.repair: 0.7, self.away: 0.3 * self.fragile + self.from_checkpoint, self.other_checkpoint: 1.5 * self.from_checkpoint}
         if self.fragile:
             faults |= {self.damage: 8, self.damage_running: 6, self.lose_folder: 2, self.torn_copy: 1}
+        if self.storm.args.odd and self is not self.storm.source:
+            faults |= {self.other_history: 4, self.export: 3, self.take_export: 4}
         faults = {fault: weight * (10 if fault.__name__ in self.storm.args.favour else 1) for fault, weight in faults.items()}
         self.start()
         while not self.stuck and not self.storm.calm.wait((45 if self is self.storm.source else self.rand.choice([0.5, 2, 5])) * self.rand.random()):
@@ -353,8 +371,8 @@ class Chain:
             reply = self.hand_over("/", json.dumps(request("submitCertificate", {"certificate": hexed(self.signer.certificate(b))})))
             self.storm.record("certified", hash=hexed(b.hash), reply=reply)
 
-    def sign(self, parent, weight=1, flaw=None, coded=True, streamed=None, meanwhile=None):
-        b = self.signer.seal(parent, self.writes(), weight, flaw, coded and self.rand.random() < 0.95, streamed)
+    def sign(self, parent, weight=1, flaw=None, coded=True, streamed=None, meanwhile=None, writes=None):
+        b = self.signer.seal(parent, self.writes() if writes is None else writes, weight, flaw, coded and self.rand.random() < 0.95, streamed)
         self.storm.record("block", header=b.bytes[:246].hex(), diff=b.bytes[310 + 36:].hex(), flaw=flaw)
         self.signed.append(b)
         for segment in b.segments:
@@ -452,12 +470,41 @@ class Chain:
     def halt(self):
         self.storm.calm.wait(self.rand.choice([1, 4, 7]))
 
+    def twin(self):
+        """A rival of the tip with the same body, diff and root."""
+        if (b := self.tip) is not self.final:
+            self.sign(b.parent, b.weight - b.parent.weight + self.rand.choice([0, 1]), writes=dict(model.decode_diff(b.bytes[346:])))
+
+    def empty_blocks(self):
+        for _ in range(self.rand.choice([1, 10])):
+            self.sign(self.tip, writes={})
+
+    def delete_everything(self):
+        self.sign(self.tip, writes={key: None for key, _ in model.entries(self.tip.tree)})
+
+    def vast_weight(self):
+        self.sign(self.below_tip(self.rand.choice([0, 3])), 1 << 54)
+
+    def finalize_tip(self):
+        self.finalize(self.tip)
+
+    def certificate_first(self):
+        """It may rule out the tip, for a block that no node has yet."""
+        self.sign(self.below_tip(self.rand.choice([0, 1, 5])), meanwhile=lambda: (self.finalize(self.signed[-1]), time.sleep(0.5 * self.rand.random())))
+
+    def certify_elsewhere(self):
+        params = {"certificate": hexed(self.signer.certificate(self.final.ancestor(self.rand.choice([self.final.height, self.rand.randint(1, self.final.height)]))))}
+        with contextlib.suppress(*GONE):
+            self.rand.choice(self.storm.nodes[1:]).submit("/", json.dumps(request("submitCertificate", params)))
+
     def run(self):
         moves = {self.extend: 100, self.reorg: 5, self.reorg_to_finality: 1.2, self.flip_back: 3, self.tie: 1.5, self.invalid: 2,
                  self.fork_below_finality: 1, self.finalize_lighter_branch: 0.6, self.withhold_certificates: 0.6, self.burst: 0.5, self.halt: 0.6,
                  self.abandon_attempt: 2, self.stream_other_writes: 2, self.reorg_under_open_block: 1}
         if self.storm.args.no_forks:
             moves = {move: moves[move] for move in (self.extend, self.withhold_certificates, self.burst, self.halt)}
+        if self.storm.args.odd:
+            moves |= {self.twin: 6, self.empty_blocks: 4, self.delete_everything: 3, self.vast_weight: 0.5, self.finalize_tip: 2, self.certificate_first: 2, self.certify_elsewhere: 5}
         moves = {move: weight * (10 if move.__name__ in self.storm.args.favour else 1) for move, weight in moves.items()}
         while not self.storm.calm.wait(self.storm.args.interval):
             move = self.rand.choices(list(moves), list(moves.values()))[0]
@@ -529,8 +576,8 @@ class Storm:
             self.round(seconds)
         self.calm.clear()  # from here on, nothing excuses a node that is not live
         self.record("wind")
-        for _ in range(10):
-            chain.extend()
+        for move in [chain.extend] * 10 + [chain.invalid, chain.fork_below_finality, chain.reorg, chain.extend] * 2 * args.selftest:  # the self-test needs each
+            move()
             time.sleep(0.2)
         self.all(lambda node: node.reach(still=True))
         self.all(self.read_every_key)
@@ -598,6 +645,7 @@ def main():
     parser.add_argument("--power-cuts", action="store_true", help="give each node an ext4 image that loses power; needs root")
     parser.add_argument("--harms", type=int, default=1, help="the most files of a stopped node to damage at once")
     parser.add_argument("--liars", type=int, default=0, help="how many lying peers dial each node but the signer's")
+    parser.add_argument("--odd", action="store_true", help="also twins, empty states, vast weights and early certificates; and exports, imports and changes of --history")
     parser.add_argument("--selftest", action="store_true", help="then run selftest.py on the record")
     parser.add_argument("--keep", action="store_true", help="keep the data directories")
     args = parser.parse_args()
@@ -608,6 +656,7 @@ def main():
         storm.run()
     finally:
         storm.close()
+        shell(f"rm -f {args.dir}/export")
     broken = judge.main(args.dir + "/record.jsonl")
     sys.stdout.flush()
     return broken or args.selftest and subprocess.run([sys.executable, "-B", os.path.dirname(judge.__file__) + "/selftest.py", args.dir + "/record.jsonl"]).returncode
