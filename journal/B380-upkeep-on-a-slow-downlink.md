@@ -1,6 +1,6 @@
 # B380. On a very slow downlink a node with many peers does not reach the tip
 
-**Partly open.** A node with 24 or 64 kbit/s and many peers now gets a large block and reaches the tip, though that takes minutes. At 32 kbit/s with twelve peers it often falls behind again.
+**Partly open.** A node with 64 kbit/s and twenty peers, or 24 kbit/s and four, can stay behind a large block for as long as the chain runs. A fix for that caused worse bugs, and was undone. Its own dials no longer keep it from every peer.
 At 128 kbit/s with blocks of 20 KB, which is 1.6 times the chain's rate, upkeep leaves so little that it gains only slowly. No answer is wrong. Fewer peers avoid it.
 
 ## How it showed
@@ -21,25 +21,11 @@ Traces then showed two collapses. Ten or more copies of the block shared the lin
 
 ## Fix
 
-From within, the first looks just like peers that drip, and the second like a dead book. For those the cure is more peers and more dials. So the node tries the opposite cures in turn.
+The second is fixed. From within it looks just like a dead book, for which the cure is more dials, so the node tries both in turn.
+It makes **one dial at a time** (`peerset/lull.go`) for 20 s after each 40 s in which 16 dials have failed and none was answered within a second. Slow answers prolong that up to 5 minutes, and a quick one ends it.
 
-- **One supplier** (`fetch/sole.go`). If the head has stood still for 20 s, under 32 KiB a second arrives, and copies of the next block are among it, the node keeps to the peer that is furthest with that block.
-  It withdraws all other requests, closes connections that go on sending answers, leaves the relay and does not dial. That lasts for up to 3 minutes, and for longer while it gains on the chain.
-  A spell that fails doubles the next, and the time before it.
-- **One dial at a time** (`peerset/lull.go`), for 20 s after each 40 s in which 16 dials have failed and none was answered within a second. Slow answers prolong that up to 5 minutes, and a quick one ends it.
-
-Tried, and dropped: spells of one minute, after which the copies undid most of the gain. Dialling seldom (`Frugal`) alone had cured two of four runs at 24 kbit/s, and none at 64.
-
-**What is left.** At the tip the node goes back to the relay and to filling its slots. Announcements, statuses and the handshakes of peers that dial it then take most of such a link.
-Left to try: keep fewer peers once a spell has shown how thin the link is.
-
-## Tests
-
-`steady.TestBugUpkeepKeepsANodeOnASlowDownlinkAmongManyPeersFromALargeBlock` passes unchanged. `steady.TestItsOwnDialsDoNotKeepANodeOnASlowDownlinkFromEveryPeer` and
-`fetch.TestCopiesDoNotKeepABlockFromCrossingAVeryThinLink` fail without their rules. `fetch.TestLiarsThatNeverFinishDoNotKeepANodeFromASlowerHonestPeer` attacks the first rule, and `lull_test.go` has the bounds of the second.
-`steady.TestBugUpkeepLeavesANodeOnASlowDownlinkTooLittleToCatchUp` shows what is left, and is expected to fail.
-
-Simulated, with a block of 330 KB, and half of the runs without UDP. Before, none of six runs on any of these links had the block in 400 to 600 s.
+**Tried, and undone: one supplier** (`5a1ea8f1`). If the head had stood still for 20 s, under 32 KiB a second arrived, and copies of the next block were among it, the node kept to the peer that was furthest with that block.
+It withdrew all other requests, left the relay and did not dial, for 3 minutes or more. Simulated, with a block of 330 KB, that gave the figures below. Without it, none of six runs on any of these links had the block in 400 to 600 s.
 
 | Link | Peers | Runs | Had the block after | At the tip in the last minute |
 |---|---|---|---|---|
@@ -47,10 +33,29 @@ Simulated, with a block of 330 KB, and half of the runs without UDP. Before, non
 | 24 kbit/s | 4 | 10 of 1,800 s | 256 to 402 s | 10 |
 | 32 kbit/s | 12 | 10 of 1,800 s | 222 to 648 s, and once 1,446 | 6 |
 
+But any outage of 20 s could begin such a spell ([B875](B875-outage-ties-a-node-to-a-slow-peer.md)), and one liar could exploit it ([B876](B876-liar-prolongs-one-supplier.md)). The first is far more likely than a link this thin.
+
+Also tried, and dropped: spells of one minute, after which the copies undid most of the gain. Dialling seldom (`Frugal`) alone had cured two of four runs at 24 kbit/s, and none at 64.
+
+**What is left.** The copies, and the upkeep: announcements, statuses and the handshakes of peers that dial the node take most of such a link.
+At 24 kbit/s with two or four peers, a simulated node also stalled after about 17 minutes on tiny blocks alone, with or without the rule of one supplier. That was not traced.
+Left to try: let an operator state the link's width, so that the node need not guess it, and keep fewer peers on a thin one.
+
+## Tests
+
+`steady.TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` fails without the lull, and `lull_test.go` has its bounds.
+
+These show what is left, and are expected to fail. The first three passed with the rule of one supplier.
+
+- `fetch.TestCopiesDoNotKeepABlockFromCrossingAVeryThinLink`
+- `steady.TestBugUpkeepKeepsANodeOnASlowDownlinkAmongManyPeersFromALargeBlock`
+- `steady.TestItsOwnDialsDoNotKeepANodeOnASlowDownlinkFromEveryPeer`
+- `steady.TestBugUpkeepLeavesANodeOnASlowDownlinkTooLittleToCatchUp`
+
+Another fix must also pass the tests of B875 and B876, and `fetch.TestLiarsThatNeverFinishDoNotKeepANodeFromASlowerHonestPeer`.
+
 ## Cost
 
-Peers that drip together, and have held a node's head still for 20 s, can keep it to one of them for 3 minutes, and for twice as long each time. In between it looks for others as before, for a ninth as long.
-In the test of liars, a slow honest peer's block came after 318 s, where it was 238. An honest TCP peer that is sending a copy loses its connection.
 A node whose dials all fail makes about a third fewer. No message has changed.
 
 ## Review
@@ -63,5 +68,5 @@ Someone who did not write the fix attacked it at `5635544c`, on real processes. 
 - **A liar can keep the spells from doubling.** One that outlasts its length by a minute counts as a gain, though a block or two buy that minute. So an honest peer that needs over 40 s for a block is cut off each time.
   With a block of 1 MB every 90 s and an honest peer of 1.8 times that rate, one liar held the head to block 6 of 16 after 21 minutes, in two runs of two. It then mistimed a cycle, and lost its hold. Without the liar, and with it on the older build, the node kept up.
 
-The tests of both rules fail without them. No test in `sole_test.go` fails without the doubling. The older test lost only its mark.
+The rule was then undone. The tests of both rules failed without them. No test failed without the doubling. The older test lost only its mark.
 The lull was only read: a liar that answers slowly in each one can hold dials to one at a time for 5 minutes in about 6, until any dial is answered quickly.

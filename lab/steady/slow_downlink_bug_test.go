@@ -50,6 +50,7 @@ func TestANodeWithOnePeerOnASlowDownlinkStaysAtTheTip(t *testing.T) {
 
 // The link needs 42 s for the large block.
 func TestBugUpkeepKeepsANodeOnASlowDownlinkAmongManyPeersFromALargeBlock(t *testing.T) {
+	testmark.KnownBug(t, "B380")
 	s, err := scenario.Load("../../scenarios/thin/slow-downlink-many-peers.yaml")
 	if err != nil {
 		t.Fatal(err)
@@ -71,7 +72,13 @@ func amongManyPeers(t *testing.T, oldAndNew ...string) *scenario.Plan {
 }
 
 // It dials faster than the replies can come, so that every dial times out.
+func TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials(t *testing.T) {
+	endsAtTheTip(t, amongManyPeers(t, "64kbit", "24kbit", "count: 20", "count: 4", "bytes: 330000", "bytes: 200"))
+}
+
+// The same with the large block, of which it then asks for too many copies.
 func TestItsOwnDialsDoNotKeepANodeOnASlowDownlinkFromEveryPeer(t *testing.T) {
+	testmark.KnownBug(t, "B380")
 	endsAtTheTip(t, amongManyPeers(t, "64kbit", "24kbit", "count: 20", "count: 4", "blocks: 200", "blocks: 900"))
 }
 

@@ -243,7 +243,7 @@ func (f *feelers) endTrials(now time.Time) {
 		age, arrived := now.Sub(c.since), f.env.Arrived(c.Peer, wire.Bulk)
 		// Defence: a feeler is not dropped in the middle of its first block.
 		sending := !c.hasServed() && arrived > 0 && age < starvedTimeout
-		if sending || c.Awaited || age < trial+4*c.RTT {
+		if sending || age < trial+4*c.RTT {
 			continue
 		}
 		if c.hasServed() && f.near.promote(c, f.searching) {

@@ -126,7 +126,7 @@ func (j *judge) suppliers(now time.Time) int {
 // brought more than all the others is kept: it may be the only honest one, and late because they drain it.
 func (j *judge) failing(c *conn) bool {
 	// Defence: a node keeps its best few suppliers, though they fail at times.
-	if j.amongBestSuppliers(c) || c.Awaited {
+	if j.amongBestSuppliers(c) {
 		return false
 	}
 	// Defence: a churning crowd does not cost a node the peer that has supplied it.

@@ -43,7 +43,6 @@ type choke struct {
 
 	sampledAt time.Time
 	pushed    bool    // chunks came in the last sample
-	lately    float64 // the bytes a second in it
 	width     float64 // the most bytes a second in any sample since it left
 }
 
@@ -72,7 +71,7 @@ func (r *round) reviewChoke() {
 	}
 	owed := r.listenForNext()
 	switch {
-	case !c.bars(r.now) && c.pushed && owed > chokeTime/2, r.sole.on() && !c.waiting:
+	case !c.bars(r.now) && c.pushed && owed > chokeTime/2:
 		c.waiting, c.movedAt, c.heardAt, c.width = true, r.now, r.now, 0
 		r.follow(false)
 	// Defence: a block that is withheld or dripped keeps a node out of the relay ever more seldom.
@@ -96,8 +95,7 @@ func (r *round) sampleArrivals() {
 		answered += s.sampled.answered - before.answered
 	}
 	c.sampledAt, c.pushed = r.now, pushed > 0
-	c.lately = float64(pushed+answered) / took.Seconds()
-	c.width = max(c.width, c.lately)
+	c.width = max(c.width, float64(pushed+answered)/took.Seconds())
 }
 
 // arrivals counts a peer's bytes.

@@ -127,7 +127,6 @@ func (f *Fetcher) earn(s *supplier, w work, worth time.Duration) {
 	t := &f.rotas[w]
 	s.places[w].futile = 0
 	t.slack = min(t.slack+worth, maxSlack)
-	f.sole.earn(s, worth, f.env.Now())
 	if s == t.holder {
 		t.holderSlack = min(t.holderSlack+worth, maxSlack)
 	}

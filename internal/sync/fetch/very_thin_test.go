@@ -5,12 +5,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/model"
 	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/wire"
 )
 
 // The link needs 80 s for the block.
 func TestCopiesDoNotKeepABlockFromCrossingAVeryThinLink(t *testing.T) {
+	testmark.KnownBug(t, "B380")
 	for _, tcp := range []bool{false, true} {
 		t.Run(fmt.Sprint("TCP ", tcp), func(t *testing.T) {
 			w := newWorld(t, 13)
@@ -49,4 +53,31 @@ func TestLiarsThatNeverFinishDoNotKeepANodeFromASlowerHonestPeer(t *testing.T) {
 		w.run(40 * time.Second)
 	}
 	t.Log(w.net.Now())
+}
+
+// The honest peer has 1.8 times the chain's rate. The liar sends only true blocks, at 0.6 times that rate
+// or less, but in each cycle it sends part of one at once, and so seems to be the better supplier.
+func TestALiarThatBeginsFastDoesNotKeepANodeFromASlowHonestPeer(t *testing.T) {
+	w := newThinNetwork(t, 2)
+	w.n.peerUplink, w.interval, w.bytes = 100e6/8, 90*time.Second, 1_000_000
+	honest, liar := w.peers[0], w.peers[1]
+	honest.host.SetLink(scenario.Link{Down: 100e6, Up: 160e3})
+	sendAt := func(bits scenario.Rate) func() {
+		return func() { liar.host.SetLink(scenario.Link{Down: 100e6, Up: bits}) }
+	}
+	var nextCycleAt time.Duration
+	liar.heard = func(_ *machine.Peer, m wire.Message) {
+		if m.Kind() != wire.KindGetPayloads || w.net.Now() < nextCycleAt {
+			return
+		}
+		nextCycleAt = w.net.Now() + 4*time.Minute
+		sendAt(1.6e6)()
+		liar.After(2*time.Second, sendAt(14e3))
+		liar.After(55*time.Second, sendAt(56e3))
+	}
+	worst := w.pass(21 * time.Minute)
+	t.Log(worst)
+	if worst > w.interval {
+		t.Errorf("it was %v behind", worst)
+	}
 }

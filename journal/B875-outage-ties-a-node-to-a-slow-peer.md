@@ -1,0 +1,26 @@
+# B875. After a short outage a node kept to one slow peer for minutes
+
+## How it showed
+
+Found by a tester of the fix of [B380](B380-upkeep-on-a-slow-downlink.md#review), on real processes at `5635544c`, with no liar. It broke promise 42.
+
+Of eighteen nodes that were cut off for about 20 s while they caught up, four needed 235 to 304 s for the tip, and the others 27 to 74 s.
+[The site's case](../results/promises.md#narrow-links) failed in three runs of three. In one, five nodes did not reach the tip in 180 s.
+
+## Cause
+
+That fix had a node take everything from one peer for a spell, if its head had stood still for 20 s while little arrived. That was meant for a very thin link, but an outage or a crowded link looks the same.
+The peer that was kept was the one in mid-answer, which is often a slow one. No other was asked, so nothing showed that the link was back, and each block from the slow peer prolonged the spell.
+
+## Fix
+
+The rule is undone. It helped only links of 64 kbit/s or less, and it harmed any node after an outage, and gave liars a new hold ([B876](B876-liar-prolongs-one-supplier.md)).
+A narrower rule was not tried: within a spell a node cannot learn that others would be faster without asking them, which is what the spell is meant to stop.
+
+## Tests
+
+`fetch.TestAnOutageDoesNotTieANodeToASlowPeer` cuts a simulated node off for 24 s. With the rule, 8 of its 20 cases failed. Now each is at the tip after 4 s.
+
+## Cost
+
+On a link of 64 kbit/s or less, a node with several peers can again stay behind a large block for good, as B380 says. No message has changed.
