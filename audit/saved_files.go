@@ -54,21 +54,20 @@ func (was savedFiles) sameBytes(is savedFiles, name string) bool {
 
 // lostProof reports whether a harm has since touched the stamp file that the latest record names, or every file with that record.
 // A kill amid a commit leaves both stamps named, and the loss of either proof then counts.
+// A node that has answered must have had a proof, so one that had none has lost nothing that would excuse it.
 func (was savedFiles) lostProof(is savedFiles) bool {
-	hadProof := false
 	for _, stamp := range stampFiles {
 		records := was.naming(stamp)
 		if len(records) == 0 {
 			continue
 		}
-		hadProof = true
 		before, after := was[stamp].info, is[stamp].info
 		untouched := was.sameBytes(is, stamp) && os.SameFile(before, after) && before.ModTime().Equal(after.ModTime())
 		if !untouched || !slices.ContainsFunc(records, func(name string) bool { return was.sameBytes(is, name) }) {
 			return true
 		}
 	}
-	return !hadProof
+	return false
 }
 
 // naming lists the files with a record that names a stamp file as it is. The

@@ -79,3 +79,19 @@ func TestTheAuditAgreesWithTheStoreOnWhetherTheProofIsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatKeptNoProofIsNotExcusedAsIfItHadLostOne(t *testing.T) {
+	dir := t.TempDir()
+	leaveStore(t, dir, 1, false)
+	for _, stamp := range stampFiles { // so that no record names either
+		must(t, os.WriteFile(filepath.Join(dir, stamp), make([]byte, 8), 0o600))
+	}
+	was, err := readSavedFiles(dir)
+	must(t, err)
+	must(t, os.Remove(filepath.Join(dir, "blocks/MANIFEST")))
+	is, err := readSavedFiles(dir)
+	must(t, err)
+	if was.lostProof(is) {
+		t.Error("the harm has touched no stamp, and is said to have taken the proof")
+	}
+}
