@@ -56,7 +56,7 @@ func TestAHeadThatAgedWhileADamagedNodeHeardItsPeersDoesNotOutweighWhatTheyShowe
 	n.pass(time.Second)
 	next := n.world.grow(tip, 1, signedAt(n.now.Sub(epoch)))
 	better := n.world.grow(next, 1, signedAt(n.now.Sub(epoch)+time.Millisecond))
-	n.announce(next)
+	n.announceFinal(next)
 	n.mustNotAnswerBelow(better)
 	n.pass(time.Second)
 	n.OfferHeaders(better.Header)
