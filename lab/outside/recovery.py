@@ -220,6 +220,28 @@ def older_tail_alone(net, args):
 
 
 @scenario
+def lighter_branch(net, args):
+    """A node loses its last 40 blocks and every record of them, and its only peer has a new branch that is lighter. This was a part of B08 (P72, P80)."""
+    node, peer = Node(net, "n0", allow_stale_start=True), Node(net, "peer", bootstrap=None, allow_stale_start=True).start()
+    net.keep = True
+    logs = stopped_at_100(net, node)
+    for height in range(1, 61):
+        peer.submit("/block", net.tip.ancestor(height).bytes)
+    lose_the_last_blocks(node, logs)
+    shell(f"cd {node.dir} && rm -rf blocks.tail state/checkpoint* blocks/MANIFEST blocks/*.page")
+    net.source.stop()  # or it would supply them
+    node.start(**only(peer)).until(20, bool)
+    time.sleep(1)
+    light = feed(net, peer, net.tip.ancestor(60), balance, 2)
+    peer.certify(light.ancestor(60))  # an old certificate, which leaves both branches open
+    expect(at(node, light, live=False), "rig: not on the lighter branch", node.brief())
+    node.until(20, lambda s: s["state"] == "live")
+    expect(not (a := answer(node)), "P72 answered below its former head", a)
+    peer.certify(light.parent)
+    expect(at(node, light) and answer(node), "P80 a final block did not end the wait", node.brief())
+
+
+@scenario
 def unsupplied_header(net, args):
     """A node at the tip of a running chain loses a file, and knows a heavier header that nobody supplies. Its refusal must lapse (P25, P26)."""
     lose_a_file_below_a_header(net, copied=False)
