@@ -285,3 +285,31 @@ The marked test passed with it. But no damaged copy then recovers by itself, eve
 That takes one ordinary fault, where the wrong answer takes a loss, the loss of the record, a wrong clock and no honest peer together. So the new bug was the worse.
 
 **Not tried:** the challenge that the review describes. It would need a new message from every node to the sequencer, and a signature from it for each.
+
+## Review of the wait for finality
+
+A tester who did not write it ran real processes, at `23b14ca0`. No answer was too low.
+
+- **The lighter branch.** A node answers at block 100, and loses its last 40 blocks and every record of them. Its only peer has a new branch of two blocks from 60. Before the fix it answered at 62.
+  Now it refuses, also after a certificate for 60, and answers once 61 is final. One run each; this is the outside check's `lighter-branch`.
+- **The sequencer's own node** was given a damaged copy, and twice lost `blocks/`, the tail and the stamps, once under a running sequencer. The example sequencer signed on each time, and the node was live after six blocks.
+  A devnet carried on as well, both with its sequencer's node on a damaged copy and with all the others.
+- `older-tail`, `stale-tail`, `state-files` and `lost-blocks` passed, and so did `audit --bad-signer --damage --nodes 3` on seeds 71501 to 71507, with 80 s of faults each.
+
+**It costs more than was said.** A restart begins the wait again: a block from after the first start, but before the second, was made final, and the node went on refusing. So a node that restarts more often than finality lags never answers.
+With the devnet's defaults that lag is 30 minutes. The wait of [B360](B360-tip-ruled-out-on-another-branch.md) has grown by as much. `tessel db unwind` ended the wait.
+
+**The changed tests.** The old ones were wrong where they wanted an answer at a head that was only new. But the new wait hid some older rules. Each of 42 conditions in `floor.go` and `clock.go` was taken out in turn, before and after the fix, under about 90 tests of the floor.
+
+| Taken out | Tests that failed before | After |
+|---|---|---|
+| The best header, if it is not in the tree, must not be older and better | 1 | 0 |
+| A new head must not predate the start by the headers or the files | 2 | 0 |
+| The head must be as good as every older header | 5 | 3 |
+| The head must be new | 32 | 1 |
+
+`TestAHeadThatAgedWhileADamagedNodeHeardItsPeersDoesNotOutweighWhatTheyShowed` had no certificate, and so passed whatever was taken out. It has one now, and `new_final_test.go` holds those rules with a new block already final.
+Each was seen to fail without its rule. The second is held only by the reason that the node gives, as a final block that is new implies a head that is. Eleven conditions failed none of these tests, before or after; the package's other tests were not run without them.
+
+The marked test of [B246](B246-header-that-nobody-supplies.md) certifies nothing, so it now fails for this wait, even with the rule about older headers taken out. By reading, so does the outside check's `unsupplied-copy`.
+The changes to the audit and the outside check were read, and allow no answer that they forbade. P80 is weaker, as its note says, and the case above shows that it could not be kept together with P72.

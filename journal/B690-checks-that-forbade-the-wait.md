@@ -43,3 +43,9 @@ At `500838f7` the audit passed on seeds 36502 and 34506, and failed on two other
 - Seed 34507 failed twice at step 41, as it does at the commit before the fix of B575, for the reason in [that review](B575-state-below-a-tip-that-was-left.md#review).
   In a third run an undamaged node still refused 20 s after a heavier branch from below finality. That was not traced, and in 16 direct trials the refusal ended within 10 s. It may have been [B855](B855-audit-timed-by-a-stepped-clock.md).
 - Seed 34508 failed in one run of three. The node had no proof, and did not count the audit's block as new, though it was dated 6 ms after the node logged its start. That fits [B694](B694-nudged-clock.md), which had not been fixed yet, but was not traced. 116 direct trials passed.
+
+## Second review
+
+The rule that replaced the first was narrower, but for one thing: it took a node that had no proof before the harm for one that had lost it. A node was built whose records never name their stamp, so that every loss makes it wait.
+On seed 71501 the earlier audit failed it at step 4, and the new one passed it. Such a node is no longer excused, and the audit again fails it at step 4.
+`TestANodeThatKeptNoProofIsNotExcusedAsIfItHadLostOne` holds that. The true node then passed on seeds 71506 and 71507.

@@ -39,3 +39,14 @@ The names add up to 6 KB to each commit until finality passes them, and a checkp
 `blocks.tail` has one more field, which older nodes ignore.
 
 By reading, the wait is still possible if the node is killed between the end of a checkpoint and the commit that names it, loses that block's header, and no peer has it.
+
+## Review
+
+A tester who did not write the fix told random stories to real nodes with `--allow-stale-start` and no peer, at `23b14ca0`: reorgs to shorter and longer branches and back, certificates, kills, and 410 losses of `blocks/`, `state/` or one file.
+After each loss the node was handed parts of the chain, old branches and invalid blocks, and then its whole chain. No answer was too low.
+
+It did not come back in 12 stories. In six it lacked final blocks, which it takes only from a peer; in a direct trial it came back as soon as it had one. In six it had been stopped just after it was handed a heavier invalid block, and then waited for a new block.
+That fits the cost of [B360](B360-tip-ruled-out-on-another-branch.md): in direct trials it happened in one of four with no pause before the stop, and in none of eight with 0.1 s or more.
+Once a live node did not move to an old branch that had won again, and lacked one body of it. That was not traced: a bit of a log had been flipped, and the branch was not submitted again after that could be found.
+
+Before this fix and that of B856, 49 losses gave ten such refusals and three answers that were too low. The tests that this page says failed before do fail with the change taken out.

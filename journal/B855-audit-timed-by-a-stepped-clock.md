@@ -23,3 +23,8 @@ The record of a run without `--bad-signer` is still dated by the wall clock, sin
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the change read it: the limits are the same. The test fails when the wait goes by the wall clock again. Seven audits with `--bad-signer --damage` passed. No clock was stepped on purpose.
+The same commit changed an excuse of the audit, and that had become too wide: see [B690](B690-checks-that-forbade-the-wait.md#second-review).

@@ -23,3 +23,8 @@ Until the node has gone live, a tip that is ruled out gives way to the former he
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix showed the bug on real processes, in [the random stories of B851's review](B851-state-left-on-a-lost-branch.md#review): three answers were too low in 49 losses before the fix, and none in 410 after it.
+In 12 direct trials a damaged node was handed one or two invalid blocks, each followed by a kill or a stop within 0 to 2 s. It never answered early. The test fails with the change taken out.

@@ -19,3 +19,7 @@ The last test in `clients/js/test/vectors.test.js` fails without the fix. The te
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix read it, and saw its test fail without it and pass with it. No real node was run. By reading, a peer that refuses for ever is now asked for ever, which holds up only its own news.

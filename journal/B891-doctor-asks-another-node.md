@@ -19,3 +19,7 @@ They fall back only if the socket's directory is not on this machine, or they la
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix read it, and ran the case once on real processes: `doctor` exits with 1, says that the node is down, and names the port. The test fails with the change taken out.

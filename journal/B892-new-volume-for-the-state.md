@@ -19,3 +19,7 @@ A case of `TestCheckFindsALostStateDirectoryAndADamagedTail` fails without the f
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix read it, and ran the case once on real processes: the check, the repair, the start and `doctor` all report the loss. The test fails with the change taken out. The service file was only read.

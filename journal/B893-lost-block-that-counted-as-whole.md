@@ -20,3 +20,9 @@ When the state leaves a block whose payload is not held, that block is no longer
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix tried to have a node leave its lost head for an invalid rival, after which it could not go back. On real processes the head or the block two below it was spoilt, with or without a read to find that,
+and a heavier branch with a wrong root followed. All eight nodes stayed live at their head, as a rival is judged before the state moves, and none answered lower after a kill. In the stages' harness that held for rivals of up to 2,000 blocks.
+The test fails with the change taken out. `lost-and-left` was not run again.
