@@ -294,7 +294,7 @@ A tester who did not write it ran real processes, at `23b14ca0`. No answer was t
   Now it refuses, also after a certificate for 60, and answers once 61 is final. One run each; this is the outside check's `lighter-branch`.
 - **The sequencer's own node** was given a damaged copy, and twice lost `blocks/`, the tail and the stamps, once under a running sequencer. The example sequencer signed on each time, and the node was live after six blocks.
   A devnet carried on as well, both with its sequencer's node on a damaged copy and with all the others.
-- `older-tail`, `stale-tail`, `state-files` and `lost-blocks` passed, and so did `audit --bad-signer --damage --nodes 3` on seeds 71501 to 71507, with 80 s of faults each.
+- `older-tail`, `stale-tail`, `state-files` and `lost-blocks` passed, and so did `audit --bad-signer --damage --nodes 3` on seeds 71501 to 71507, with 80 s of faults each. So did three storms with finality stalled (seeds 71511 to 71513), the last of which met the new wait.
 
 **It costs more than was said.** A restart begins the wait again: a block from after the first start, but before the second, was made final, and the node went on refusing. So a node that restarts more often than finality lags never answers.
 With the devnet's defaults that lag is 30 minutes. The wait of [B360](B360-tip-ruled-out-on-another-branch.md) has grown by as much. `tessel db unwind` ended the wait.
@@ -309,7 +309,7 @@ With the devnet's defaults that lag is 30 minutes. The wait of [B360](B360-tip-r
 | The head must be new | 32 | 1 |
 
 `TestAHeadThatAgedWhileADamagedNodeHeardItsPeersDoesNotOutweighWhatTheyShowed` had no certificate, and so passed whatever was taken out. It has one now, and `new_final_test.go` holds those rules with a new block already final.
-Each was seen to fail without its rule. The second is held only by the reason that the node gives, as a final block that is new implies a head that is. Eleven conditions failed none of these tests, before or after; the package's other tests were not run without them.
+Each was seen to fail without its rule. The second is held only by the reason that the node gives, as a final block that is new implies a head that is. Eleven conditions failed none of these tests, before or after, nor those of `liveness` and eight more files; the rest were not run without them.
 
 The marked test of [B246](B246-header-that-nobody-supplies.md) certifies nothing, so it now fails for this wait, even with the rule about older headers taken out. By reading, so does the outside check's `unsupplied-copy`.
 The changes to the audit and the outside check were read, and allow no answer that they forbade. P80 is weaker, as its note says, and the case above shows that it could not be kept together with P72.
