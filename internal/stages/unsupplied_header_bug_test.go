@@ -30,6 +30,7 @@ func TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnARunningChain(t 
 }
 
 // Without its stamps the node is as a copy, and cannot show that it never was at that header.
+// Finality is stalled here, and that alone now holds such a node back too.
 func TestBugAHeaderThatNobodySuppliesKeepsADamagedCopyRefusing(t *testing.T) {
 	testmark.KnownBug(t, "B246")
 	runningBesideAHeavyHeader(t, "state/checkpoint", "blocks.stamp0", "blocks.stamp1").wantMode(stages.Live)
