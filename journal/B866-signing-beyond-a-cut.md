@@ -17,9 +17,12 @@ If they have not within 10 s it says `settling`. So a call that begins after a c
 
 A peer takes two pings a second, so the node begins one such roll call a second, after a burst of four. A signer that makes more than a block a second goes by the last one, and can sign for up to a second after a cut.
 
+An echo proved too little, and a late one less: see [B867](B867-pong-overtakes-the-header.md) and [B869](B869-answer-held-up-by-a-cut.md).
+
 ## What is left
 
 - **A cut between the answers and the block's leaving.** The blocks of that one call are saved and confirmed, but no peer has them. Whatever the last message before a block is, the cut can come after it.
+  The answers may be a second old, or as old as the second of two slow roll calls.
   Waiting for a peer to acknowledge the block would turn the success into an error, but the rival would be signed and in the node all the same. At equal weights, one such block loses once the standby has signed two.
 - **A cut that leaves the node a majority of its pins**, or any peer if it has no pins, while a standby with other pins is started beyond it. The node sees the same as when the other nodes have stopped, and must sign then.
   The same holds if it restarts among such peers, and they are behind. A standby whose node has the same pins is `settling` in that case, and signs nothing.

@@ -382,6 +382,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B864](B864-faults-upon-a-waiting-sequencer.md) | The outside check's `sequencer-crash` mostly killed a sequencer that was waiting | fixed |
 | [B865](B865-stranger-stops-a-lone-signer.md) | One stranger that joins a lone node and leaves stops its sequencer | as promised; the error now says what to do |
 | [B866](B866-signing-beyond-a-cut.md) | A signer that is cut off can sign blocks of which a standby cannot know | **partly open** |
+| [B867](B867-pong-overtakes-the-header.md) | A pong overtook a header, and a signer signed a rival of a block that all its pins held | fixed |
+| [B868](B868-roll-calls-as-flooding.md) | Two neighbours that both called `tessel_freshStatus` dropped each other for flooding | fixed |
+| [B869](B869-answer-held-up-by-a-cut.md) | A signer went by an answer that a cut had held up | fixed |
 | [B875](B875-outage-ties-a-node-to-a-slow-peer.md) | After a short outage a node kept to one slow peer for minutes | fixed |
 | [B876](B876-liar-prolongs-one-supplier.md) | One liar kept a node from a slow honest peer, by being its one supplier | fixed |
 | [B890](B890-second-client-drops-an-honest-node.md) | The JavaScript client dropped a node that announced a header before it had the ancestors | fixed |

@@ -18,6 +18,10 @@ const (
 	askAfter   = 7 * time.Second
 	maxSilence = 10 * time.Second
 
+	// slowRollCall is how old a peer's answer may be. One that a cut has held up says nothing of what
+	// was signed meanwhile, so the peers are asked again. That is done once, or a slow link would stop the signing.
+	slowRollCall = time.Second
+
 	hearingTick  = 500 * time.Millisecond
 	rollCallTick = 2 * time.Millisecond // is in each block's lag
 )
@@ -81,10 +85,15 @@ func (n *Node) hearsPins(now time.Time) bool {
 
 // FreshStatus is Status for a signer, which must not go on for the seconds that it takes to notice
 // a silence. It first waits until a majority of the pins, or any peer if there are none, have
-// answered a ping. It says Settling if they have not within 10 s, or before ctx ends.
+// answered a ping with their best headers, which the status then includes. It says Settling
+// if they have not within 10 s, or before ctx ends. If they took over a second, they are asked once more.
 // Peers are pinged about once a second at most, so a faster caller may get an answer of that age.
 func (n *Node) FreshStatus(ctx context.Context) api.Status {
+	began := time.Now()
 	answered := n.callRoll(ctx)
+	if answered && time.Since(began) > slowRollCall {
+		answered = n.callRoll(ctx)
+	}
 	status := n.Status()
 	status.Settling = status.Settling || !answered
 	return status

@@ -20,6 +20,7 @@ const (
 	KindUpgrade
 	KindGetIntroduction
 	KindIntroduction
+	KindTip
 )
 
 // MaxAddresses is the most that one message may list.
@@ -36,6 +37,7 @@ func init() {
 	Register(Spec{"upgrade", Control, 64, func() Message { return new(Upgrade) }})
 	Register(Spec{"get-introduction", Control, 64, func() Message { return new(GetIntroduction) }})
 	Register(Spec{"introduction", Control, 128, func() Message { return new(Introduction) }})
+	Register(Spec{"tip", Control, 1536, func() Message { return new(Tip) }})
 }
 
 // Purpose is why a node dialled.
@@ -86,10 +88,18 @@ func (m *Hello) Fields(c *Codec) {
 }
 
 // Ping asks for a Pong.
-type Ping struct{ Nonce uint64 }
+type Ping struct {
+	Nonce uint64
+	// WantTip asks for a Tip instead. An earlier version sends a Pong all the same.
+	WantTip bool
+}
 
-func (*Ping) Kind() Kind        { return KindPing }
-func (m *Ping) Fields(c *Codec) { Uint(c, 1, &m.Nonce) }
+func (*Ping) Kind() Kind { return KindPing }
+
+func (m *Ping) Fields(c *Codec) {
+	Uint(c, 1, &m.Nonce)
+	c.Bool(2, &m.WantTip)
+}
 
 // Pong answers a Ping, or a listener's Hello.
 type Pong struct {
@@ -102,6 +112,27 @@ func (*Pong) Kind() Kind { return KindPong }
 func (m *Pong) Fields(c *Codec) {
 	Uint(c, 1, &m.Echo)
 	Uint(c, 2, &m.ListenPort)
+}
+
+// MaxTipHeaders is the most that a Tip may hold.
+const MaxTipHeaders = 3
+
+// Tip answers a Ping that wants it. It holds the headers themselves, since an echo can
+// overtake any other message, and a mere claim of them could be false.
+type Tip struct {
+	Pong
+	// Headers are the sender's heaviest header, the best of its Status, and its head, without
+	// repeats or block 0. The receiver may know the first two to be invalid.
+	Headers     []*chain.Header
+	Certificate *chain.Certificate // the sender's highest, or nil
+}
+
+func (*Tip) Kind() Kind { return KindTip }
+
+func (m *Tip) Fields(c *Codec) {
+	m.Pong.Fields(c)
+	Repeated(c, 3, &m.Headers, MaxTipHeaders, HeaderFormat)
+	Optional(c, 4, &m.Certificate, CertificateFormat)
 }
 
 // GetAddresses asks for Addresses: a random sample of the nodes that the

@@ -504,6 +504,9 @@
   old: '!c.ownMessages.Allow(s.ticked, ownMessageLimit)'
   new: 'false'
   test: TestFloodsStayBounded
+- name: A tip that was not asked for costs no signature check
+  never: '!c.activity.answersRollCall(m)'
+  test: TestOnlyATrueTipThatWasAskedForAnswersARollCall
 - name: All messages are rate-limited
   old: '!c.messages.Allow(s.ticked, messageLimit)'
   new: 'false'

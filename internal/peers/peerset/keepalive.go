@@ -40,8 +40,9 @@ type activity struct {
 	measureAt time.Time
 	trips     [8]time.Duration // the latest round trips
 
-	// The latest roll call when the nonce was made, and when the last that was echoed had been.
+	// The roll call that the nonce is for, or 0, and the latest that has been answered.
 	askedIn, answeredIn uint64
+	onlyEchoed          bool // that answer had no tip
 
 	// Of Peer.BulkSent: all, and what had left the node, when the nonce was made; and what
 	// an echo has shown the peer to have taken.
@@ -51,7 +52,7 @@ type activity struct {
 // newNonce starts a measurement. The peer cannot answer it before it has heard it.
 func (k *keepalive) newNonce(now time.Time, c *conn) uint64 {
 	c.activity.nonce, c.activity.pinged = k.env.Rand().Uint64()|1, now
-	c.activity.askedIn = k.rollCall
+	c.activity.askedIn = 0
 	if c.TCP && c.BulkSent > 0 {
 		c.activity.sent, c.activity.left = c.BulkSent, c.BulkSent-int64(k.env.Queued(c.Peer, wire.Bulk))
 	}
@@ -71,7 +72,7 @@ func (k *keepalive) echoed(now time.Time, c *conn, echo uint64) bool {
 	copy(p.trips[1:], p.trips[:])
 	p.trips[0] = max(now.Sub(p.pinged), time.Microsecond)
 	p.nonce, c.RTT, p.taken = 0, p.trips[0], p.left
-	p.answeredIn = p.askedIn
+	p.answeredIn = max(p.answeredIn, p.askedIn)
 	for _, trip := range p.trips {
 		if trip > 0 {
 			c.RTT = min(c.RTT, trip)

@@ -11,6 +11,17 @@ import (
 // rollCallLimit is half of the rate of pings that a peer allows, and a small part of its burst.
 var rollCallLimit = tokenbucket.Limit{Rate: ownMessagePerSecond / 2.0, Burst: 4}
 
+// Tips is the chain's part in a roll call.
+type Tips interface {
+	// Own is this node's answer, less the Pong.
+	Own() wire.Tip
+	// Take gives the chain a peer's answer before it returns. It fails if a signature is bad.
+	Take(*machine.Peer, *wire.Tip) error
+	// AskStatus polls a peer. HasStatus is then false until its next status has been given to the chain.
+	AskStatus(*machine.Peer)
+	HasStatus(*machine.Peer) bool
+}
+
 // Pin is a pinned peer that has joined.
 type Pin struct {
 	Peer    *machine.Peer
@@ -46,6 +57,7 @@ func (s *Set) BeginRollCall() uint64 {
 
 // CallRoll reports whether a majority of the pins have answered a roll call, or any peer if none
 // is pinned. It pings those that have yet to be asked, so it is called until it succeeds.
+// The chain has by then been given a tip that each of them had after it was asked.
 func (s *Set) CallRoll(number uint64) bool {
 	_, majority := s.Pins()
 	answers := 0
@@ -53,12 +65,63 @@ func (s *Set) CallRoll(number uint64) bool {
 		switch {
 		case majority > 0 && !s.pins.has(c.ID):
 		case c.activity.answeredIn >= number:
-			answers++
+			if !c.activity.onlyEchoed || s.cfg.Tips.HasStatus(c.Peer) {
+				answers++
+			}
 		case c.activity.nonce == 0:
-			s.env.Send(c.Peer, &wire.Ping{Nonce: s.keepalive.newNonce(s.env.Now(), c)})
+			s.env.Send(c.Peer, &wire.Ping{Nonce: s.keepalive.newNonce(s.env.Now(), c), WantTip: true})
+			c.activity.askedIn = s.keepalive.rollCall
 		}
 	}
 	return answers >= max(majority, 1)
+}
+
+// answersRollCall reports whether m is the answer that a roll call awaits. This node has
+// set the rate of those, so they do not count against the peer's.
+func (p *activity) answersRollCall(m wire.Message) bool {
+	if p.nonce == 0 || p.askedIn == 0 {
+		return false
+	}
+	switch m := m.(type) {
+	case *wire.Pong:
+		return m.Echo == p.nonce
+	case *wire.Tip:
+		return m.Echo == p.nonce
+	}
+	return false
+}
+
+func (s *Set) onPing(c *conn, m *wire.Ping) {
+	if !m.WantTip || s.cfg.Tips == nil {
+		s.handshake.sendPong(c, m.Nonce)
+		return
+	}
+	tip := s.cfg.Tips.Own()
+	tip.Pong = wire.Pong{Echo: m.Nonce, ListenPort: s.reach.port()}
+	s.env.Send(c.Peer, &tip)
+}
+
+func (s *Set) onTip(now time.Time, c *conn, m *wire.Tip) {
+	// Defence: a tip that was not asked for costs no signature check.
+	if !c.activity.answersRollCall(m) {
+		return
+	}
+	if s.cfg.Tips.Take(c.Peer, m) != nil {
+		s.judge.badSignature(c.Peer, "sent a tip with a bad signature")
+		return
+	}
+	c.activity.onlyEchoed = false
+	s.handshake.onPong(now, c, &m.Pong)
+}
+
+// onPong polls a peer of an earlier version, which answers a roll call with no tip. A status shares
+// the pong's stream, so any that follows it was made after the ping. It may be seconds in coming.
+func (s *Set) onPong(now time.Time, c *conn, m *wire.Pong) {
+	if c.activity.answersRollCall(m) {
+		c.activity.onlyEchoed = true
+		s.cfg.Tips.AskStatus(c.Peer)
+	}
+	s.handshake.onPong(now, c, m)
 }
 
 // HasKnownOthers reports whether a peer has ever joined or been added, as far as the store tells.

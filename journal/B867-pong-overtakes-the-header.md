@@ -1,0 +1,50 @@
+# B867. A pong overtook a header, and a signer signed a rival of a block that all its pins held
+
+## How it showed
+
+Found by the review of [B866](B866-signing-beyond-a-cut.md), on real processes.
+
+A signer was stopped, and its node cut off for 1 to 4 s. A standby confirmed block 4, which reached every pin, and was stopped.
+The first signer was opened as the cut healed, and signed another block 4. One of the two confirmed blocks was replaced.
+
+## Cause
+
+A cut of under 10 s never makes a node `settling`, so only the roll call of `tessel_freshStatus` stood in the way. That waited for an echo.
+A pong travels on QUIC's control stream, and an announcement in a datagram with its own timer for losses. So an echo showed that a pin was there, but not that the node knew what the pin knew.
+
+## Fix
+
+**A peer counts in a roll call only once the chain has been given a tip that the peer had after it was asked.**
+
+The ping asks for a `Tip`, a new message that holds the echo, the peer's best headers and its certificate. The node checks what is new in it, and hands that to the stages in the same turn.
+The headers prove themselves, so there is no claim to wait for. A forged one bans its sender. A mute peer does not count, and holds up no other.
+
+A peer of an earlier version answers with a `Pong`. It is then polled, and counts once its next status has come and been checked. A status shares the pong's stream, so it is never older than the ping.
+
+Two other ways were weighed:
+
+- The best block's hash in the pong. The node would have to wait for a header that may never come, or that it has ruled out.
+- A status from every peer, with no new message. A peer sends one in 400 ms at most, and in up to 8 s on a thin link. It also leaves out a heavier branch that its sender has yet to apply.
+
+A liar can still answer with an old tip. Without pins that is enough, which is the second case that is left in B866.
+
+## Tests
+
+`sequencer.TestASignerKnowsOfAPinsBlockWhoseAnnouncementIsLate`, with real nodes, the first three tests in `peerset/rollcall_test.go`, and `fetch.TestAPeerThatWasAskedForItsStatusHasToldItOnlyOnceItsHeaderIsKnown`.
+
+The tester's case, on real processes over loopback, with cuts of 1 to 3 s. These are the runs in which a confirmed block was replaced:
+
+| | One pin | Three pins |
+|---|---|---|
+| Before | 8 of 8 | 1 of 4 |
+| After | 0 of 8 | 0 of 4 |
+| After, with pins of the earlier version | 0 of 8 | 0 of 4 |
+
+## Cost
+
+The protocol has one more message, and `Ping` one more field. Either version works with the other, but the signer's own node must have the fix.
+For each block, each pin (or each peer, without pins) sends one to three headers and a certificate, where it sent a pong. The node checks at most four signatures of each, and usually none.
+
+No more lag could be measured on a busy machine. With three pins, the median `Seal` of 30 took 18 ms on loopback and 96 ms with a round trip of 80 ms, against 20 and 108 ms before.
+A pin of the earlier version takes a second round trip, and its wait between two statuses. With three such pins on loopback and five blocks a second, the median of 301 was 27 ms, against 23 ms.
+One that never answers a poll no longer counts.

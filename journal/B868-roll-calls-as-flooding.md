@@ -1,0 +1,23 @@
+# B868. Two neighbours that both called `tessel_freshStatus` dropped each other for flooding
+
+## How it showed
+
+Found by the review of [B866](B866-signing-beyond-a-cut.md), on real processes.
+
+A signer made two blocks a second, and a monitor polled `tessel_freshStatus` on its only peer. After 20 to 37 s one node dropped the other for sending too many messages, and the chain paused for 5 s. No data was lost.
+
+## Cause
+
+A peer may send two pings, pongs and the like in a second. One roll call a second in each direction used up all of that.
+
+## Fix
+
+The answer that a roll call awaits is not counted. The node that asks sets the rate of those itself.
+
+## Tests
+
+`peerset.TestNeighboursThatBothCallTheRollStayConnected`, which failed before. The tester's case ended in a drop after 36 s before the fix, and in none within 170 s after it (two runs).
+
+## Cost
+
+None. A node of the earlier version still counts those answers.
