@@ -83,3 +83,14 @@ A third tester reran those four cases after [B841](B841-hidden-base.md) and B842
 
 In the tester's view, fixes are left to try. The node could refuse `getState` at an unjudged base under any head, and go on asking for the payload after finality has passed it.
 For the head itself, a snapshot that has waited in vain could be begun again at a later final block, or be rolled forward to one, and never end unjudged. That decides before anything is shown, so it takes nothing back. It would have to follow finality and forks without a state, and would wait while finality stands at a block whose payload no peer sends. The first two have since been done, and the three cases pass on real processes, once each, but for the status and `getHeader`. The last was tried: see [above](#what-is-left-and-why).
+
+A fourth tester tried the refusal and the longer asking on real processes. The third's three cases pass, once each, but for the status and `getHeader`. The two tests of that fail without the fix.
+In four more runs an invalid base's payload came after a restart, under a later head, with and without later finality and slow syncs. None of 1,558 calls each of `getState`, and of `getBlock` by height and by hash, was answered at the base, and the node halted and stayed so.
+In 30 restarts with a valid payload on disk, a live node never refused its finalized block. With a real peer that lacked the payload it did, as the Cost says, until finality moved. It went on warning that its download was stuck at that height.
+
+The three changed tests are as strict. The snapshot's fails with `MayMoveBase` always true, and always false. The other two still compare the first block exactly, and fail if one more is offered.
+
+**In the tester's view, the argument above does not show that no fix is possible.** It holds for peers as they are now, but both ways in which an honest one lacks the payload are this program's own choices.
+A node with `--history 5` and its head at 190 had pruned its finalized block, 180, and it could keep that one. A node that begins at its checkpoint could have to fetch that payload too.
+Every node with a sound disk would then hold the payload of its finalized block, and a snapshot could wait for it. P41 also asks only for progress with a peer "that holds the data".
+That would cost availability beside older or damaged peers, and needs the snapshot that was tried. It has not been tried itself, so the rest is open after a failed attempt, with a fix left to try.

@@ -31,3 +31,12 @@ These are now all the reasons for a halt:
 ## Cost
 
 One more field. A halt that an older version saved is judged again as before.
+
+## Review
+
+A tester who did not write the fix reran the five cases on real processes, once each, and they pass. The first test fails without the fix.
+The halt also outlasted `db check --repair`, `db import`, and the loss of `blocks/`, its manifest, its tail, the kept certificates or the state, each under a checkpoint at 70 and under none.
+In 12 cases of a wrong checkpoint with true certificates, of which 10 halted the node, it was live once the checkpoint was left out.
+
+**One order still loses a conflict**, against P38, in 7 runs of 7. A certificate for block 12 halted a node whose checkpoint was a rival of 12. A certificate for that rival followed. Started with no checkpoint, the node was live.
+In the other order it stayed halted. By reading, `Tracker.offer` takes no certificate once it has a conflict.

@@ -19,3 +19,7 @@ Both report every one, and the progress keeps as many as [B846](B846-lower-verdi
 ## Cost
 
 A line in the log for each invalid block.
+
+## Review
+
+A tester who did not write the fix reran the case on real processes, once. Both verdicts were logged, and the node halted on block 40. The test fails without the fix. The snapshot's part was only read.

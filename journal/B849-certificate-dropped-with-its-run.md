@@ -19,3 +19,10 @@ It is now also kept like any other that cannot be compared ([B505](B505-conflict
 ## Cost
 
 One more write of a file in `blocks.certificates/` for each certificate that is overtaken before its header comes.
+
+## Review
+
+A tester who did not write the fix ran the case on real processes, once each: with the certificates in either order, with that for 12 alone, and with their headers linked. The node halted. The test fails without the fix.
+
+**It did not halt if its first checkpoint was block 12**, in 4 runs of 4, against P38. With that at 5, or with no certificate for 20, it did.
+By reading, a checkpoint's first run is not empty, so `keepIfBare` passes it over. The certificate is then held only as `Backed`, which another checkpoint clears.

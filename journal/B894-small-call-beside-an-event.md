@@ -19,3 +19,11 @@ A call that holds no more than 16 KiB may go beyond its address's share, for its
 ## Cost
 
 An address can hold 16 KiB more than its share for each of its connections. The bound for all callers is the same.
+
+## Review
+
+A tester who did not write the fix reran the case of 60 subscribers on real processes, once. None of 21,969 calls failed, and no connection was closed. The test fails without the fix.
+
+The tester then tried to abuse the exception, at `--memory 256MiB`, where callers have 24 MiB. One address held 2,600 to 3,000 WebSockets, each with two subscriptions and a call that was half sent, waited, or was costly. There were seven runs of 25 s, in two of which the calls all came at once.
+Callers held at most 22.7 MiB, against 16.7 before the fix, so one address can briefly have nearly all of the memory. The process stayed under 410 MiB.
+A subscriber at another address had every 1 MB block within 0.4 s, its `getBlock` took at most 0.2 s, and neither was refused or closed. Several hostile addresses, and the default memory, were not tried.

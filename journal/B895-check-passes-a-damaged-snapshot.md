@@ -19,3 +19,10 @@ It hashes what has been imported again, against the hashes that were noted as it
 ## Cost
 
 Such a check takes as long as that of a state of the same size.
+
+## Review
+
+A tester who did not write the fix tried it on real processes. The check found each of 12 kinds of damage to an unfinished snapshot's three files, and passed after `--repair`. In the three that were followed to the end, the node was live at the next final block, with every key right.
+It reported no damage after any of 30 stops and kills amid a sound snapshot of a moving chain. The test fails without the fix.
+
+**The bug remains for a skip**, against P19, in 2 runs of 2. With a megabyte of `state/incoming/` zeroed, the check and `--repair` said that nothing was damaged. In the run that was followed, the next start found the damage and mended it, and gave no wrong answer.

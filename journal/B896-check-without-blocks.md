@@ -19,3 +19,8 @@ The tools took a directory without `blocks/` for the wrong one.
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix tried it on real processes, with and without `state/`. The check reported the loss and exited with 1, and neither it nor `stats` changed a file. After `--repair` the node was live at the next final block.
+Given another genesis, the tools did not say so, but the node then started and caught up under its own. The test fails without the fix.

@@ -19,3 +19,8 @@ It begins above the blocks that were skipped, and prints the range as before. A 
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix tried it on real processes, on a node that had skipped blocks 71 to 130. With no range it wrote 131 to 191, and with `--to 50` it wrote 1 to 50. The test fails without the fix.
+A range that reaches into the gap fails, as it should, but calls the skipped block "missing or damaged on disk".
