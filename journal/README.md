@@ -387,6 +387,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B869](B869-answer-held-up-by-a-cut.md) | A signer went by an answer that a cut had held up | fixed |
 | [B875](B875-outage-ties-a-node-to-a-slow-peer.md) | After a short outage a node kept to one slow peer for minutes | fixed |
 | [B876](B876-liar-prolongs-one-supplier.md) | One liar kept a node from a slow honest peer, by being its one supplier | fixed |
+| [B880](B880-read-errors-that-pass.md) | Read errors that passed made a node forget sound blocks for good | fixed |
+| [B881](B881-start-that-can-read-nothing.md) | A start that could read nothing took the directory for new, and lost it | fixed |
+| [B882](B882-unreadable-logs-of-the-state.md) | A fetched state whose logs alone could not be read for a while needs a peer to come back | **open** |
 | [B890](B890-second-client-drops-an-honest-node.md) | The JavaScript client dropped a node that announced a header before it had the ancestors | fixed |
 | [B891](B891-doctor-asks-another-node.md) | `tessel doctor` called a dead node healthy if another had its RPC port | fixed |
 | [B892](B892-new-volume-for-the-state.md) | The loss of a state that had its own volume was not reported | fixed |

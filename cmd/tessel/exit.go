@@ -15,6 +15,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/outage"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -43,7 +44,7 @@ var exits = []struct {
 	advice string // unless the errors bring their own
 }{
 	{[]error{syscall.ENOSPC, syscall.EDQUOT}, exitDiskFull, "Free some space, and start it again; --history keeps fewer blocks."},
-	{[]error{syscall.EIO, syscall.EROFS}, exitDiskError, "Check the disk and how it is mounted, and then run `tessel db check`."},
+	{[]error{syscall.EIO, syscall.EROFS, outage.Err}, exitDiskError, "Check the disk and how it is mounted, and then run `tessel db check`."},
 	{[]error{syscall.EADDRINUSE, blockstore.ErrLocked}, exitInUse, ""},
 	{[]error{fs.ErrPermission}, exitSettings, "Check which user runs this, and who owns the files."},
 	{[]error{node.ErrConfig, blockstore.ErrIncompatible, state.ErrFormat, state.ErrOtherChain}, exitSettings, ""},

@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/outage"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -47,6 +48,17 @@ func CheckChain(fs vfs.FS, blocksDir, stateDir string, genesis chain.Hash) error
 // OpenState opens the state. One that is corrupt is reported and emptied, and
 // the stages then build it again.
 func OpenState(o state.Options) (*OnDisk, error) {
+	files := outage.Fence(o.FS, o.Dir)
+	o.FS = files
+	d, err := openState(o)
+	if err == nil && files.Met() != nil { // what was found may be incomplete
+		_ = d.Close() // nothing has been applied
+		return d, files.Met()
+	}
+	return d, err
+}
+
+func openState(o state.Options) (*OnDisk, error) {
 	d := &OnDisk{options: o, closed: true}
 	if err := d.resumePromotion(); err != nil {
 		return d, err

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"io/fs"
+	"syscall"
 
 	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/util/durable"
@@ -47,7 +48,10 @@ func (d *OnDisk) setAside() (err error) {
 	d.closeRemains()
 	files, dir := d.options.FS, d.current().Dir
 	aside := files.PathJoin(dir, remainsDir)
-	_, _ = d.mendCheckpoint(dir) // it may have been lost since the start; if this fails, less is kept
+	// It may have been lost since the start. If the disk is too full to mend it, less is kept.
+	if _, err := d.mendCheckpoint(dir); errors.Is(err, syscall.EIO) {
+		return err
+	}
 	if d.snapshotDamaged {
 		err = state.SetSnapshotAside(files, dir, aside)
 	}

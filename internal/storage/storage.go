@@ -46,6 +46,8 @@ type Store interface {
 	TakeLost() blockstore.Spans
 	// FoundDamage reports, without waiting, whether there has been any since the store was opened.
 	FoundDamage() bool
+	// Unread is an error if read errors may have hidden a block that will be there again later.
+	Unread() error
 	// IsNew reports whether there was no store before this one was opened.
 	IsNew() bool
 	// UncomparedHeights covers the certificates that wait for their headers. Uncompared reads those of the

@@ -183,6 +183,9 @@ func (s *Store) SetUncompared(height uint64, list []*chain.Certificate) error {
 // IsNew is false, as this store is never lost.
 func (s *Store) IsNew() bool { return false }
 
+// Unread implements storage.Store.
+func (s *Store) Unread() error { return nil }
+
 // FoundDamage is false, likewise.
 func (s *Store) FoundDamage() bool { return false }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/outage"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -78,6 +79,9 @@ func (d *Data) check(ctx context.Context) (r Report, err error) {
 			return r, err
 		}
 		errs := inParallel(entries, func(e blockstore.Entry) error { return d.checkEntry(p, applied, e) })
+		if i := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, outage.Err) }); i >= 0 {
+			return r, errs[i]
+		}
 		for i := range last - first + 1 {
 			height := first + i
 			var final *chain.Header

@@ -85,6 +85,9 @@ func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger)
 	changed := (len(saved.Keys) > 0 && !saved.HasKeysOf(t.Genesis)) || (saved.Rule != "" && p.Rule != saved.Rule)
 	outdated := t.reopenGaps(saved, &p) || changed || p.UnruledFrom < saved.UnruledFrom
 	if changed {
+		if err := store.Unread(); err != nil { // such a block would never be judged by these terms
+			return fmt.Errorf("the saved blocks must be judged by the new keys or rule, but %w", err)
+		}
 		p.Halt = "" // its evidence is judged again
 	}
 	if changed && p.InvalidInGap.Height > 0 {

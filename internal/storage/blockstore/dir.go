@@ -83,11 +83,14 @@ func (d dir) replaceChecked(name string, data []byte) error {
 	return d.replace(name, binary.BigEndian.AppendUint32(data, d.fileSum(name, data)))
 }
 
-// readChecked reads what replaceChecked wrote, or fails with ErrDamaged. So does a bad sector.
+// readChecked reads what replaceChecked wrote, or fails with ErrDamaged. So does a bad sector, and the error is then EIO too.
 func (d dir) readChecked(name string) ([]byte, error) {
 	data, err := d.read(name)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return nil, err
+	}
+	if isUnreadable(err) {
+		return nil, fmt.Errorf("%s: %w: %w", d.join(name), ErrDamaged, syscall.EIO)
 	}
 	end := len(data) - crc32.Size
 	if end < 0 || d.fileSum(name, data[:end]) != binary.BigEndian.Uint32(data[end:]) {

@@ -64,6 +64,27 @@ func (i identity) check(genesis chain.Hash) error {
 	return nil
 }
 
+// checkIdentifiable fails if only files that cannot be read could say whose the segments are. It changes nothing.
+func (s *Store) checkIdentifiable(segments []segment) error {
+	file, err := s.logs.read(identityName)
+	if _, ok := decodeIdentity(file); ok || len(segments) == 0 {
+		return nil
+	}
+	var failed error
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		failed = cannotRead(s.logs.join(identityName), err)
+	}
+	for _, seg := range slices.Backward(segments) {
+		start, err := s.logs.readAt(seg, 0, make([]byte, identityBytes))
+		if _, ok := decodeIdentity(start); ok {
+			return nil
+		} else if err != nil && failed == nil {
+			failed = cannotRead(s.logs.join(seg.name()), err)
+		}
+	}
+	return failed
+}
+
 // identify checks that the directory is of this format and chain, or makes it so
 // if it is new. It writes the FORMAT file again if that is lost or wrong.
 func (s *Store) identify(genesis chain.Hash, segments []segment) (identity, error) {
@@ -71,7 +92,8 @@ func (s *Store) identify(genesis chain.Hash, segments []segment) (identity, erro
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return identity{}, err
 	}
-	votes, err := s.witnesses(segments)
+	unreadable := isUnreadable(err)
+	votes, unheard, err := s.witnesses(segments)
 	if err != nil {
 		return identity{}, err
 	}
@@ -80,6 +102,9 @@ func (s *Store) identify(genesis chain.Hash, segments []segment) (identity, erro
 			return identity{}, err
 		}
 		votes = append(votes, stated)
+	}
+	if len(votes) == 0 && len(segments) > 0 && (unreadable || unheard) {
+		return identity{}, cannotRead(s.logs.join(identityName), syscall.EIO)
 	}
 	chosen := commonest(votes)
 	if len(votes) == 0 {
@@ -103,13 +128,14 @@ func (s *Store) identify(genesis chain.Hash, segments []segment) (identity, erro
 	return chosen, inOrder(func() error { return s.logs.replace(identityName, want) }, s.logs.sync)
 }
 
-// witnesses reads the identity from the newest segments that have a sound one.
-func (s *Store) witnesses(segments []segment) (found []identity, err error) {
+// witnesses reads the identity from the newest segments that have a sound one, and reports whether any could not be read.
+func (s *Store) witnesses(segments []segment) (found []identity, unheard bool, _ error) {
 	for _, seg := range slices.Backward(segments) {
 		start, err := s.logs.readAt(seg, 0, make([]byte, identityBytes))
 		if err != nil && !errors.Is(err, syscall.EIO) {
-			return nil, err
+			return nil, false, err
 		}
+		unheard = unheard || err != nil
 		if i, ok := decodeIdentity(start); ok {
 			found = append(found, i)
 		}
@@ -117,7 +143,7 @@ func (s *Store) witnesses(segments []segment) (found []identity, err error) {
 			break
 		}
 	}
-	return found, nil
+	return found, unheard, nil
 }
 
 // commonest is the identity with the most votes, and of those the first.

@@ -26,6 +26,7 @@ type slot struct {
 	places [kindInvalid]place
 	offset uint16 // of its height in the page
 	marks  Parts  // Invalid and Final
+	unread Parts  // that failed with a read error when last tried; this is never saved
 }
 
 func (s *slot) parts() (parts Parts) {
@@ -34,7 +35,7 @@ func (s *slot) parts() (parts Parts) {
 			parts |= 1 << k
 		}
 	}
-	return parts | s.marks
+	return parts&^s.unread | s.marks
 }
 
 // page is the slots of a stretch of heights, in order of height.
@@ -76,6 +77,7 @@ func (p *page) note(r *record) {
 		p.slots[i].marks &^= Invalid
 	default:
 		p.slots[i].places[r.kind] = r.place
+		p.slots[i].unread &^= r.kind.part()
 	}
 }
 

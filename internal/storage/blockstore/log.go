@@ -137,7 +137,7 @@ func (l *logs) parse(b []byte, want record) (data []byte, ok bool) {
 	return data, checksum(data) == binary.BigEndian.Uint32(b[frameBytes-4:])
 }
 
-// data reads one record's data, or fails with ErrDamaged. So does a bad sector.
+// data reads one record's data, or fails with ErrDamaged. So does a bad sector, and the error is then EIO too.
 func (l *logs) data(r record) ([]byte, error) {
 	at := r.place
 	b, err := l.readAt(at.segment, at.offset, make([]byte, at.end()-at.offset))
@@ -227,8 +227,9 @@ func (l *logs) close() {
 }
 
 // scan visits the sound frames of a segment in order, without their data.
-// Skipped tells visit that unreadable bytes lay just before its frame.
-func (l *logs) scan(s segment, visit func(r record, skipped bool) error) error {
+// Skipped tells visit that unreadable bytes lay just before its frame. It reports whether no read error hid any.
+func (l *logs) scan(s segment, visit func(r record, skipped bool) error) (whole bool, _ error) {
+	whole = true
 	buffer := make([]byte, scanBytes)
 	var ahead []byte
 	for at, skipped := (place{segment: s, offset: identityBytes}), false; ; {
@@ -238,21 +239,21 @@ func (l *logs) scan(s segment, visit func(r record, skipped bool) error) error {
 			if errors.Is(err, syscall.EIO) && len(ahead) < frameBytes {
 				// What was before the bad sector has been read, so the search goes on after it.
 				at.offset = (at.offset+uint32(len(ahead)))/sectorBytes*sectorBytes + sectorBytes
-				ahead, skipped = nil, true
+				ahead, skipped, whole = nil, true, false
 				if size, err := l.size(s); err != nil || at.offset >= size {
-					return err
+					return false, err
 				}
 				continue
 			}
 			if (err != nil && !errors.Is(err, syscall.EIO)) || len(ahead) < frameBytes {
-				return err
+				return whole, err
 			}
 		}
 		step := uint32(1)
 		r, ok := l.parseFrame(ahead, at)
 		if ok {
 			if err := visit(r, skipped); err != nil {
-				return err
+				return false, err
 			}
 			step = r.place.end() - at.offset
 		}

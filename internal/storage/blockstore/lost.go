@@ -32,7 +32,7 @@ func (s *Store) forgetLost() (lost Spans, err error) {
 			return nil, err
 		}
 		left := map[place]bool{}
-		err = s.logs.scan(seg, func(r record, _ bool) error {
+		err = s.scanForIndex(seg, func(r record, _ bool) error {
 			left[r.place] = r.place.end() <= size
 			return nil
 		})

@@ -82,19 +82,37 @@ func (s *Store) Compact(keep Retention) error {
 		if err := s.leaveDamagedFiles(); err != nil {
 			return err
 		}
+		if s.active.size >= s.segmentBytes {
+			s.putOff.Clear()
+		}
 		due := s.due(keep)
 		endsEarly := s.active.size >= s.segmentBytes/earlyEndShare && s.index.dirtyPages() >= maxDirtyPages
 		if s.active.size < s.segmentBytes && !endsEarly && len(due) < maxRetired {
 			return nil
 		}
-		for _, seg := range due {
-			if err := s.evacuate(seg, keep); err != nil {
-				return err
-			}
-		}
-		return s.roll(due)
+		return s.retire(due, keep)
 	})
 }
+
+// retire starts a new segment, and deletes those of some old ones that it can empty.
+func (s *Store) retire(segments []segment, keep Retention) error {
+	var emptied []segment
+	for _, seg := range segments {
+		switch err := s.evacuate(seg, keep); {
+		case err == errUnread:
+			s.putOff.Store(seg, true)
+			s.log.Error("a file of blocks cannot be read in full, so it is not pruned yet; check the disk", "file", s.logs.join(seg.name()))
+		case err != nil:
+			return err
+		default:
+			emptied = append(emptied, seg)
+		}
+	}
+	return s.roll(emptied)
+}
+
+// errUnread means that a segment may have records that are needed, and cannot be read now.
+var errUnread = errors.New("the segment cannot be read in full")
 
 // loadPages reads the pages that pruning some segments will need. If one has to be
 // built again, commits then go on meanwhile.
@@ -117,7 +135,10 @@ func (s *Store) Overdue(keep Retention) bool { return len(s.due(keep)) == maxRet
 
 func (s *Store) due(keep Retention) (due []segment) {
 	for _, m := range *s.sealed.Load() {
-		if m.Due > 0 && m.Due < keep.From && len(due) < maxRetired {
+		if m.Due == 0 || m.Due >= keep.From || len(due) == maxRetired {
+			continue
+		}
+		if _, putOff := s.putOff.Load(m.Segment); !putOff && !s.isUnread(m.Segment) {
 			due = append(due, m.Segment)
 		}
 	}
@@ -128,7 +149,7 @@ func (s *Store) due(keep Retention) (due []segment) {
 // deleted. Those that are never pruned go to a file of kept records, and so move only once.
 func (s *Store) evacuate(seg segment, keep Retention) error {
 	var forever, forNow []record
-	err := s.logs.scan(seg, func(r record, _ bool) error {
+	whole, err := s.logs.scan(seg, func(r record, _ bool) error {
 		if r.kind >= kindDiscard {
 			return nil
 		}
@@ -142,6 +163,8 @@ func (s *Store) evacuate(seg segment, keep Retention) error {
 		}
 		r.data, err = s.logs.data(r)
 		switch {
+		case isUnreadable(err):
+			return errUnread
 		case errors.Is(err, ErrDamaged):
 			return nil // whoever reads it next will find it gone
 		case r.kind.isPayload() && !keep.Slice.Has(r.height):
@@ -151,6 +174,9 @@ func (s *Store) evacuate(seg segment, keep Retention) error {
 		}
 		return err
 	})
+	if err == nil && (!whole || s.isUnread(seg)) {
+		return errUnread
+	}
 	if err == nil && len(forNow) > 0 {
 		err = s.append(forNow, nil)
 	}

@@ -84,7 +84,9 @@ func (s *Store) rebuildPage(number uint64) (*page, error) {
 	}
 	p := &page{dirty: true}
 	for _, seg := range segmentsIn(names) {
-		if pages, full := s.keptPages.Load(seg); elsewhere[seg] || (full && pages.(pageSet).lacks(number)) {
+		pages, full := s.keptPages.Load(seg)
+		lacks := elsewhere[seg] || (full && pages.(pageSet).lacks(number))
+		if lacks && !s.isUnread(seg) {
 			continue
 		}
 		select {
@@ -94,7 +96,7 @@ func (s *Store) rebuildPage(number uint64) (*page, error) {
 		}
 		// Records count only once the end of their batch has been seen.
 		var batch []record
-		err := s.logs.scan(seg, func(r record, _ bool) error {
+		err := s.scanForIndex(seg, func(r record, _ bool) error {
 			if r.kind == kindCommit {
 				for i := range batch {
 					p.note(&batch[i])

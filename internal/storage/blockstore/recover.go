@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/tessel-network/tessel/chain"
 )
@@ -109,6 +110,10 @@ func (s *Store) recover(genesis chain.Hash) error {
 	if stated, ok := decodeIdentity(file); ok && stated.check(genesis) != nil {
 		return stated.check(genesis) // before any damage is noted
 	}
+	if err := s.checkIdentifiable(segmentsIn(names)); err != nil {
+		return err
+	}
+	unread := s.loadUnread(names)
 	found := &findingFile{dir: dir{fs: s.logs.fs, path: s.logs.path}}
 	if err := found.load(names); err != nil {
 		return err
@@ -199,7 +204,10 @@ func (s *Store) recover(genesis chain.Hash) error {
 	if err := s.beginTail(tail); err != nil {
 		return err
 	}
-	return found.handOver(s.last+1, func() error { return s.endRecovery(replayed, doubtful, lost, retired) })
+	if err := found.handOver(s.last+1, func() error { return s.endRecovery(replayed, doubtful, lost, retired) }); err != nil {
+		return err
+	}
+	return inOrder(func() error { return s.readAgain(unread) }, s.restoreUncompared)
 }
 
 // endRecovery saves the progress and the doubtful records in a new segment, and makes a checkpoint.
@@ -218,12 +226,7 @@ func (s *Store) endRecovery(replayed bool, doubtful []record, lost Spans, retire
 		return err
 	}
 	// The manifest may be an older copy, and the index may have come to depend on them again.
-	for _, seg := range retired {
-		if err := s.evacuate(seg, Retention{}); err != nil {
-			return err
-		}
-	}
-	return s.roll(retired)
+	return s.retire(retired, Retention{})
 }
 
 // adopt sets the index and the list of segments to what a manifest says.
@@ -275,7 +278,7 @@ func (s *Store) replayKept(seg segment, present []segment) error {
 	if err != nil || size <= extent.Scanned {
 		return err
 	}
-	err = s.logs.scan(seg, func(r record, _ bool) error {
+	err = s.scanForIndex(seg, func(r record, _ bool) error {
 		extent.Pages = extent.Pages.with(r)
 		if r.place.offset < extent.Scanned || r.place.end() > size {
 			return nil
@@ -307,7 +310,7 @@ func (s *Store) replay(seg segment, doubtful []record) (_ []record, end uint32, 
 	var batch []record
 	var count tally
 	torn := false
-	err := s.logs.scan(seg, func(r record, skipped bool) error {
+	err := s.scanForIndex(seg, func(r record, skipped bool) error {
 		if n := len(batch); n > 0 && batch[n-1].kind == kindCommit {
 			count.add(batch)
 			if torn {
@@ -326,6 +329,11 @@ func (s *Store) replay(seg segment, doubtful []record) (_ []record, end uint32, 
 	if err != nil {
 		return nil, 0, err
 	}
+	if len(batch) == 0 && s.isUnread(seg) { // its progress would be lost, which no later start could take back
+		if size, err := s.logs.size(seg); err != nil || size > badBlockBytes {
+			return nil, 0, cannotRead(s.logs.join(seg.name()), cmp.Or(err, error(syscall.EIO)))
+		}
+	}
 	sealed := append(*s.sealed.Load(), count.summary(seg))
 	s.sealed.Store(&sealed)
 	if _, err := s.index.flush(s.last + 1); err != nil { // so that a replay of everything needs little memory
@@ -341,6 +349,11 @@ func (s *Store) salvage(batch []record, torn bool, doubtful []record) (_ []recor
 	for _, r := range batch {
 		var err error
 		switch r.data, err = s.logs.data(r); {
+		case isUnreadable(err):
+			if err := s.noteUnread(r.place.segment); err != nil {
+				return nil, 0, err
+			}
+			torn = true
 		case errors.Is(err, ErrDamaged):
 			torn = true
 		case err != nil:

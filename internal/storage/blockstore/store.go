@@ -12,7 +12,7 @@
 // can be fetched and saved again. Every record stays true whatever else is lost,
 // and the manifest says how long each segment and how new each page of the index
 // must be. So a lost, short, stale or misplaced file costs only what was in it.
-// After a write fails nothing more is written.
+// What merely cannot be read is not forgotten: see unread.go. After a write fails nothing more is written.
 package blockstore
 
 import (
@@ -34,6 +34,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/internal/util/outage"
 )
 
 const (
@@ -83,6 +84,12 @@ type Store struct {
 	damaged      atomic.Uint64
 	suspects     sync.Map // the segments in which a read has found damage since the last write
 
+	unreadMu sync.Mutex // held to add to unread
+	unread   sync.Map   // the segments of which the index may lack sound records
+	putOff   sync.Map   // the segments that pruning could not read since the active one was last full
+
+	unreadHeader atomic.Uint32 // the last segment in which one could not be read, or zero
+
 	lostMu sync.Mutex
 	lost   Spans // see TakeLost
 
@@ -99,11 +106,10 @@ type Store struct {
 
 // Open locks, and creates or recovers, the store in a directory.
 func Open(o Options) (*Store, error) {
-	d := dir{fs: o.FS, path: o.Dir}
 	if err := o.FS.MkdirAll(o.Dir, 0o755); err != nil {
 		return nil, fmt.Errorf("creating the block store: %w", err)
 	}
-	lock, err := durable.Lock(o.FS, d.join(lockName))
+	lock, err := durable.Lock(o.FS, o.FS.PathJoin(o.Dir, lockName))
 	if _, cannotOpen := errors.AsType[*fs.PathError](err); cannotOpen {
 		return nil, fmt.Errorf("opening the block store: %w", err)
 	} else if err != nil {
@@ -115,6 +121,8 @@ func Open(o Options) (*Store, error) {
 			return nil, err
 		}
 	}
+	o.FS = outage.Watch(o.FS, o.Dir)
+	d := dir{fs: o.FS, path: o.Dir}
 	// This may be slow, so one that cannot have the lock has been told by now.
 	if err := d.syncParents(); err != nil {
 		_ = lock.Close() // nothing was written
@@ -359,12 +367,17 @@ func (s *Store) read(height uint64, block id, k kind) ([]byte, error) {
 			return nil, ErrNotFound
 		}
 		data, err := s.logs.data(r)
+		if err == nil && slot.unread.Has(k.part()) {
+			_, _, err = s.index.setUnread(&r, false)
+		}
 		if !errors.Is(err, ErrDamaged) {
 			return data, err
 		}
 		// If the index has moved on, pruning took the file away under the reader.
-		if current, indexErr := s.index.forget(&r); indexErr != nil {
+		if current, isNews, indexErr := s.giveUp(&r, err); indexErr != nil {
 			return nil, indexErr
+		} else if current && !isNews {
+			return nil, err
 		} else if current {
 			s.suspects.Store(r.place.segment, true)
 			if err := s.reportAndNote(err); err != nil {
@@ -376,6 +389,18 @@ func (s *Store) read(height uint64, block id, k kind) ([]byte, error) {
 			return nil, err
 		}
 	}
+}
+
+// giveUp has a damaged record count as missing: for good if its bytes are wrong, and otherwise until it can be read.
+func (s *Store) giveUp(r *record, damage error) (current, isNews bool, _ error) {
+	if isUnreadable(damage) {
+		if r.kind == kindHeader {
+			s.unreadHeader.Store(uint32(r.place.segment))
+		}
+		return s.index.setUnread(r, true)
+	}
+	current, err := s.index.forget(r)
+	return current, current, err
 }
 
 // TakeLost returns the heights at which reads have found records damaged since the last
@@ -420,6 +445,9 @@ func (s *Store) Entries(first, last uint64) ([]Entry, error) {
 	for _, number := range s.index.between(first, last) {
 		slots, err := s.index.slots(number, first, last)
 		if err != nil {
+			return nil, err
+		}
+		if err := s.tryUnread(number*pageHeights, slots); err != nil {
 			return nil, err
 		}
 		slots = slices.DeleteFunc(slots, func(s slot) bool { return !s.parts().Has(Header) })

@@ -1,11 +1,13 @@
 package blockstore
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/durable"
@@ -57,6 +59,10 @@ func (s *Store) Uncompared(height uint64) (list []*chain.Certificate, _ error) {
 		return nil, nil
 	}
 	data, err := d.readChecked(name)
+	if isUnreadable(err) {
+		s.report(fmt.Errorf("old certificates that were yet to be compared with their blocks are set aside until a start can read them: %w", err))
+		return nil, d.fs.Rename(d.join(name), d.join(name+"."+rand.Text()+unreadSuffix))
+	}
 	if errors.Is(err, ErrDamaged) {
 		s.report(fmt.Errorf("old certificates that were yet to be compared with their blocks are lost: %w", err))
 		return nil, s.SetUncompared(height, nil)
@@ -69,6 +75,26 @@ func (s *Store) Uncompared(height uint64) (list []*chain.Certificate, _ error) {
 		list = append(list, c)
 	}
 	return list, err
+}
+
+// restoreUncompared gives its name back to each file that was set aside, once that name is free and the file can be read.
+func (s *Store) restoreUncompared() error {
+	d := s.uncompared
+	names, _ := d.fs.List(d.path) // UncomparedHeights will meet any error again
+	for _, aside := range slices.Sorted(slices.Values(names)) {
+		name, _, _ := strings.Cut(aside, ".")
+		if !strings.HasSuffix(aside, unreadSuffix) || slices.Contains(names, name) {
+			continue
+		}
+		if _, err := d.read(aside); err != nil {
+			continue
+		}
+		if err := d.fs.Rename(d.join(aside), d.join(name)); err != nil {
+			return err
+		}
+		names = append(names, name)
+	}
+	return nil
 }
 
 // SetUncompared durably replaces the certificates of the stretch that holds a height.

@@ -2,7 +2,9 @@ package state
 
 import (
 	"errors"
+	"fmt"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,11 +15,11 @@ import (
 
 // SetAside moves the files of a damaged state, which is not open, to another directory, in place
 // of whatever was there. The state must then be Reset. It does nothing unless the checkpoint's
-// header can be read and is of a whole state.
+// header is sound and is of a whole state.
 func SetAside(fs vfs.FS, dir, aside string) error {
-	c, _ := headerOf(fs, dir)
+	c, _, err := readHeader(fs, dir)
 	if c == nil || c.importing != nil || c.block.Height == 0 {
-		return nil
+		return err
 	}
 	return c.moveFiles(fs, dir, aside)
 }
@@ -25,29 +27,41 @@ func SetAside(fs vfs.FS, dir, aside string) error {
 // SetSnapshotAside is SetAside for a damaged snapshot that was never finished. It does not
 // replace the remains of a whole state, which can be proved.
 func SetSnapshotAside(fs vfs.FS, dir, aside string) error {
-	c, _ := headerOf(fs, dir)
-	there, _ := headerOf(fs, aside)
-	if c == nil || c.importing == nil || (there != nil && there.importing == nil) {
-		return nil
+	c, _, err := readHeader(fs, dir)
+	if c == nil || c.importing == nil {
+		return err
+	}
+	if there, _, err := readHeader(fs, aside); err != nil || (there != nil && there.importing == nil) {
+		return err
 	}
 	return c.moveFiles(fs, dir, aside)
 }
 
-// headerOf is a directory's checkpoint without its pages, and their salt. It is nil if it cannot be read.
-func headerOf(fs vfs.FS, dir string) (*checkpoint, salt) {
+// readHeader is a directory's checkpoint without its pages, and their salt. It is nil if it is missing or wrong.
+// One that cannot be read is an error, since the files that it lists would be deleted, and may all be sound.
+func readHeader(fs vfs.FS, dir string) (*checkpoint, salt, error) {
 	r, c, err := openCheckpoint(fs, dir)
-	if err != nil {
-		return nil, 0
+	if errors.Is(err, syscall.EIO) {
+		path := fs.PathJoin(dir, checkpointName)
+		return nil, 0, fmt.Errorf("%s cannot be read: %w; nothing has been given up for that, and if it is beyond rescue, move it away", path, syscall.EIO)
+	} else if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrFormat) {
+		return nil, 0, nil
+	} else if err != nil {
+		return nil, 0, err
 	}
 	_ = r.file.Close() // it was only read
-	return c, r.salt
+	return c, r.salt, nil
 }
 
 // moveFiles leaves the checkpoint in both directories. So after a crash the state is
 // still found damaged, and the move goes on where it had stopped.
 func (c *checkpoint) moveFiles(fs vfs.FS, dir, aside string) error {
-	_, ours := headerOf(fs, dir)
-	if _, there := headerOf(fs, aside); there != ours {
+	_, ours, err := readHeader(fs, dir)
+	_, there, asideErr := readHeader(fs, aside)
+	if err := errors.Join(err, asideErr); err != nil {
+		return err
+	}
+	if there != ours {
 		if err := errors.Join(fs.RemoveAll(aside), fs.MkdirAll(aside, 0o755)); err != nil {
 			return err
 		}

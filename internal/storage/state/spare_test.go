@@ -137,3 +137,8 @@ func TestTheCheckpointOfANodeFromTheSameBackupLosesAtAnyHeight(t *testing.T) {
 		}
 	}
 }
+
+func headerOf(fs vfs.FS, dir string) (*checkpoint, salt) {
+	c, pages, _ := readHeader(fs, dir)
+	return c, pages
+}

@@ -1,0 +1,137 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/outage"
+)
+
+// failingReads fails those from one count up to another, of the files whose paths contain any of some texts.
+func failingReads(fs vfs.FS, seen *int, from, to int, texts ...string) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpFileRead && op.Kind != errorfs.OpFileReadAt {
+			return nil
+		}
+		for _, text := range texts {
+			if strings.Contains(op.Path, text) {
+				*seen++
+				if from < *seen && *seen <= to {
+					return syscall.EIO
+				}
+				break
+			}
+		}
+		return nil
+	}))
+}
+
+// readAndPrune does what a node does, and stops at the first error. All blocks are in the slice.
+func readAndPrune(fs vfs.FS, puts []Put) error {
+	s, err := Open(Options{FS: fs, Dir: "data/blocks", SegmentBytes: 4 << 10})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	for _, p := range puts {
+		_, entriesErr := s.Entries(p.Header.Height, p.Header.Height)
+		_, bodyErr := s.Body(p.Header.Ref())
+		for _, err := range []error{entriesErr, bodyErr} {
+			if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrNotFound) {
+				return err
+			}
+		}
+	}
+	return s.Compact(Retention{From: math.MaxUint64, Slice: Slice{Blocks: 1, Every: 1}})
+}
+
+func TestReadErrorsThatBeginAndEndAtAnyReadLoseNoBlock(t *testing.T) {
+	t.Parallel()
+	sound := vfs.NewCrashableMem()
+	s, err := Open(Options{FS: sound, Dir: "data/blocks", SegmentBytes: 4 << 10})
+	must(t, err)
+	puts := fill(t, s, 9, pageHeights/4, keepAll)
+	disks := map[string]*vfs.MemFS{"killed": killed(sound), "without a manifest": killed(sound)}
+	must(t, disks["without a manifest"].Remove("data/blocks/"+manifestName), s.Close())
+	disks["closed"] = sound
+	for name, disk := range disks {
+		for _, files := range [][]string{{""}, {".log"}, {".log", ".page"}, {".log", identityName}, {".log", manifestName}} {
+			t.Run(fmt.Sprint(name, files), func(t *testing.T) {
+				t.Parallel()
+				reads := 0
+				must(t, readAndPrune(failingReads(killed(disk), &reads, 0, 0, files...), puts))
+				for from := range reads {
+					for _, count := range []int{[]int{2, 1, 3, 12}[from%4], math.MaxInt32} {
+						fs := killed(disk)
+						err := readAndPrune(failingReads(fs, new(int), from, from+count, files...), puts)
+						if err != nil && !errors.Is(err, outage.Err) && !errors.Is(err, syscall.EIO) {
+							t.Fatal(err)
+						}
+						s := open(t, fs)
+						for _, p := range puts {
+							if held(t, s, p) != Whole {
+								t.Fatalf("%d errors after read %d have cost block %d", count, from, p.Header.Height)
+							}
+						}
+						must(t, s.Close())
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAStartThatCannotReadWhoseTheStoreIsWritesNothing(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := open(t, fs)
+	fill(t, s, 40, 1, keepAll)
+	must(t, s.Close())
+	for _, files := range [][]string{{""}, {"blocks/"}, {".log", identityName}} {
+		watched := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWriteAt || op.Kind == errorfs.OpRename || op.Kind == errorfs.OpRemoveAll {
+				t.Errorf("%q: it changed %s", files, op.Path)
+			}
+			return nil
+		}))
+		_, err := Open(Options{FS: failingReads(watched, new(int), 0, math.MaxInt, files...), Dir: "data/blocks"})
+		if !errors.Is(err, outage.Err) && !errors.Is(err, syscall.EIO) {
+			t.Fatalf("%q: %v", files, err)
+		}
+	}
+}
+
+func TestARecordThatCannotBeReadIsMissingOnlyUntilItCan(t *testing.T) {
+	fs, seen := vfs.NewMem(), -1<<20
+	s := open(t, failingReads(fs, &seen, 0, 1<<20, ".log"))
+	p := fill(t, s, 1, 1, keepAll)[0]
+	seen = 0
+	held(t, s, p) // each record is reported only once
+	if parts := held(t, s, p); parts != 0 || len(s.TakeLost()) != 1 || s.damaged.Load() != 3 {
+		t.Fatalf("it has %v, after %d reports", parts, s.damaged.Load())
+	}
+	seen = 1 << 20
+	if entries, err := s.Entries(1, 1); len(entries) != 1 || entries[0].Parts != Whole {
+		t.Fatal(entries, err)
+	}
+}
+
+func TestCertificatesThatCouldNotBeReadAreThereAtTheNextStart(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, failingReads(fs, new(int), 0, math.MaxInt, ".certificates"))
+	must(t, s.Commit(&Batch{}), s.SetUncompared(5, []*chain.Certificate{chain.SignCertificate(chain.Network{}, chain.Ref{Height: 5}, key)}))
+	if list, err := s.Uncompared(5); len(list) > 0 || err != nil || !s.FoundDamage() {
+		t.Fatal(list, err)
+	}
+	must(t, s.Close())
+	if list, err := open(t, fs).Uncompared(5); len(list) != 1 {
+		t.Fatal(list, err)
+	}
+}
