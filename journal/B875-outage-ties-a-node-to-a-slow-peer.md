@@ -21,6 +21,8 @@ A narrower rule was not tried: within a spell a node cannot learn that others wo
 
 `fetch.TestAnOutageDoesNotTieANodeToASlowPeer` cuts a simulated node off for 24 s. With the rule, 8 of its 20 cases failed. Now each is at the tip after 4 s.
 
+On real processes at `d9a69496`, the site's case kept every promise with seeds 1 and 2, in one run each on four cores. The last node was at the tip after 37 and 28 s.
+
 ## Cost
 
 On a link of 64 kbit/s or less, a node with several peers can again stay behind a large block for good, as B380 says. No message has changed.
