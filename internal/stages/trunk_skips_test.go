@@ -195,6 +195,12 @@ func TestManyStoriesOfASkip(t *testing.T) {
 	tellSkipStories(t, 8, 200)
 }
 
+// A checkpoint rules out the former head while its payloads are wanted.
+func TestBlocksThatFinalityRulesOutAmidAPursuitAreNoLongerAskedFor(t *testing.T) {
+	t.Parallel()
+	tellSkipStory(t, 110, 8, false, false, 80)
+}
+
 // It is refuted before a skip, and its header is read from disk afterwards.
 func TestAFormerHeadStaysRefutedWhenItComesIntoTheTree(t *testing.T) {
 	t.Parallel()

@@ -460,8 +460,8 @@ def trunk_rival(net, args):
         expect(at(node.start(), blocks[-1], 90), "rig: not at the tip", node.brief())
         child = net.signer.seal(parent := net.signer.seal(blocks[300], tick(), coded=False), tick(), weight=100000, coded=False)
         expect(not node.submit("/block", child.bytes), "P57 submission refused")
-        time.sleep(2)  # without this it can also fail with no restart
         if restart:
+            time.sleep(2)
             node.stop(signal.SIGTERM)
             at(node.start(), blocks[-1], 90)
         expect(not node.submit("/block", parent.bytes), "P57 submission refused")

@@ -35,11 +35,15 @@ type rivals struct {
 	offered  []*chain.Header // oldest first
 	refuted  []chain.Ref     // the same
 	patience time.Duration
+	// Any candidate may be whole once the disk is found to have more. Review says so, and
+	// each is then untried until it has had one short turn, however many others are withheld.
+	review  bool
+	untried []*chain.Header
 }
 
 // offer reports whether a header is news.
 func (r *rivals) offer(h *chain.Header) bool {
-	if slices.Contains(r.refuted, h.Ref()) || slices.ContainsFunc(r.offered, func(o *chain.Header) bool { return o.Ref() == h.Ref() }) {
+	if slices.Contains(r.refuted, h.Ref()) || lists(r.offered, h) {
 		return false
 	}
 	r.offered = appendRecent(r.offered, h)
@@ -85,7 +89,7 @@ func (p *pursuit) page(index int) (top chain.Ref, first uint64) {
 // candidates lists the headers that beat the state's block, and whose chains the tree cannot attach.
 func (k *Keeper) candidates() []*chain.Header {
 	k.rivals.offered = slices.DeleteFunc(k.rivals.offered, func(h *chain.Header) bool { return !k.mayWin(h) })
-	list := slices.Clone(k.rivals.offered)
+	list := slices.Concat(k.rivals.offered, k.survey.found)
 	at, above := k.head.Applied(), k.tree.Root().Height+1
 	if slices.ContainsFunc(k.tree.Bottoms(), func(n *blocktree.Node) bool { return n.Height == above }) {
 		for _, n := range k.tree.Tips() {
@@ -148,12 +152,19 @@ func (k *Keeper) pursue() {
 		p.cancel()
 	}
 	if p := k.pursuit; p != nil && !p.validating {
-		if overtaken := p.fork != nil && p.fork.Height < k.head.Final().Height; overtaken || !k.mayWin(p.tip) {
+		if overtaken := p.fork != nil && p.fork.Height < k.decided(); overtaken || !k.mayWin(p.tip) {
 			k.dropPursuit()
 		}
 	}
 	if idle := k.pursuit == nil && !k.headers.HasUnread() && !k.outgrown() && !k.headers.Crowded(); idle || !k.settled() {
 		return
+	}
+	if k.rivals.review {
+		k.rivals.review, k.rivals.untried = false, k.candidates()
+		if k.rivals.patience > firstPatience {
+			k.rivals.patience = firstPatience
+			k.progressed()
+		}
 	}
 	if k.pursuit == nil || (!k.pursuit.validating && k.mustRegain() != nil) {
 		k.choose()
@@ -185,12 +196,21 @@ func (k *Keeper) choose() {
 	if len(list) == 0 {
 		return
 	}
+	k.rivals.untried = slices.DeleteFunc(k.rivals.untried, func(h *chain.Header) bool {
+		return !lists(list, h) || (k.pursuit != nil && k.pursuit.tip.Ref() == h.Ref())
+	})
+	reviewing := len(k.rivals.untried) > 0
+	if reviewing {
+		list = k.rivals.untried
+	}
 	tip := cmp.Or(k.mustRegain(), list[k.loop.Rand().IntN(len(list))])
 	if k.pursuit != nil {
 		if k.pursuit.tip.Ref() == tip.Ref() {
 			return
 		}
-		k.rivals.patience = min(2*cmp.Or(k.rivals.patience, firstPatience), maxPatience)
+		if !reviewing {
+			k.rivals.patience = min(2*cmp.Or(k.rivals.patience, firstPatience), maxPatience)
+		}
 		k.dropPursuit()
 	}
 	k.pursuit = &pursuit{tip: tip, walk: walk{next: tip.Ref(), received: []*chain.Header{tip}, saved: k.saver.Barrier()}}
@@ -291,6 +311,7 @@ func (k *Keeper) put(p blockstore.Put) {
 func (k *Keeper) ascend(p *pursuit) {
 	top, first := p.page(p.whole)
 	var line []blockstore.Entry
+	p.walk.outdated = false
 	k.read(&p.walk.reading, top.Height-first+1, func() (err error) {
 		line, err = storage.ReadLine(k.store, top, first)
 		if _, lost := errors.AsType[*storage.LostHeaders](err); lost {
@@ -321,6 +342,8 @@ func (k *Keeper) ascend(p *pursuit) {
 		p.walk.saved = k.saver.Barrier()
 		if len(p.wanted) == 0 {
 			p.whole, p.wholeUpTo = p.whole+1, parent
+		} else if p.walk.outdated {
+			p.wanted = nil // the page is read again
 		}
 	})
 }

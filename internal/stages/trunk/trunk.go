@@ -5,10 +5,11 @@
 // the state, which can undo them all, names the block at each height. The tree cannot see
 // what happens down there, so this package does, a page of heights at a time:
 //
-//	final.go  links certificates down through those heights, and compares them with the trunk
-//	rival.go  fetches a heavier chain that forks there
-//	leave.go  validates that chain, and moves the state to it or to the final one
-//	walk.go   reads a chain downwards, and asks peers for what the disk lacks
+//	final.go   links certificates down through those heights, and compares them with the trunk
+//	rival.go   fetches a heavier chain that forks there
+//	survey.go  finds such chains among the saved headers
+//	leave.go   validates that chain, and moves the state to it or to the final one
+//	walk.go    reads a chain downwards, and asks peers for what the disk lacks
 //
 // While finality keeps up there is no trunk, and none of this runs.
 package trunk
@@ -63,6 +64,7 @@ type Keeper struct {
 	linking   []*walk // of runs of final headers, lowest first
 	agreement *agreement
 	rivals    rivals
+	survey    survey
 	pursuit   *pursuit // may be nil
 
 	reads  int  // jobs under way
@@ -103,6 +105,7 @@ func (k *Keeper) Step() {
 		k.saver.Barrier()
 	}
 	k.agree()
+	k.surveyPage()
 	k.pursue()
 }
 
@@ -175,6 +178,21 @@ func (k *Keeper) Offer(offered []*chain.Header) (taken int, news bool) {
 // Save saves a block at a height that the Keeper Spans, whether or not it has been before.
 func (k *Keeper) Save(b *chain.Block) {
 	k.saver.Put(nil, blockstore.Put{Header: b.Header, Parts: blockstore.Whole, Body: b.Body, Diff: b.Diff})
+	// It may be what some walk lacks, or complete some rival, and no peer need have it.
+	saved := k.saver.Barrier()
+	for _, w := range k.linking {
+		w.readAgain(saved)
+	}
+	if k.pursuit != nil {
+		k.pursuit.walk.readAgain(saved)
+	}
+	if w := k.findWanted(b.Header.Ref()); w != nil {
+		w.Parts = 0
+	}
+	if b.Header.Beats(k.head.Node().Header) {
+		k.survey.reopen(b.Header.Height)
+	}
+	k.survey.saved, k.rivals.review = saved, true
 }
 
 // WithGaps adds the Keeper's gaps to the tree's. If a peer's best header is given, it adds only those that this peer should have.

@@ -24,6 +24,7 @@ type walk struct {
 	received []*chain.Header
 	asking   bool
 	reading  bool
+	outdated bool          // a block has been submitted since the last read began
 	saved    saver.Barrier // what the last step has led to
 }
 
@@ -59,8 +60,11 @@ func (w *walk) take(offered []*chain.Header) (count int) {
 
 // due reports whether a step could get any further.
 func (w *walk) due(sv *saver.Saver) bool {
-	return !w.reading && sv.Passed(w.saved) && (!w.asking || len(w.received) > 0)
+	return !w.reading && sv.Passed(w.saved) && (!w.asking || w.outdated || len(w.received) > 0)
 }
+
+// readAgain has the walk look on disk once more, when a barrier has been passed.
+func (w *walk) readAgain(saved saver.Barrier) { w.outdated, w.saved = true, saved }
 
 // step is one page of a walk. It is made on the policies' goroutine, and read in a job.
 type step struct {
@@ -73,6 +77,7 @@ type step struct {
 }
 
 func (w *walk) step(page uint64) *step {
+	w.outdated = false
 	first := max(w.lowest, w.next.Height+1-min(w.next.Height, page))
 	return &step{tip: w.next, first: first, received: slices.Clone(w.received)}
 }
