@@ -30,6 +30,8 @@ type Terms struct {
 	vouched bool // it has done so, which counts only once it is known to be on their chain
 	// unjudged says that the rule could not be applied to a block between Applied and the last checked head.
 	unjudged bool
+	// toUndo is the blocks that the rule could not be applied to either, which are not final and may be in the state.
+	toUndo []chain.Ref
 }
 
 // Record notes in the progress that the saved blocks meet the terms. Recheck has come first.
@@ -59,12 +61,11 @@ func (t *Terms) unruledFrom(p blockstore.Progress) uint64 {
 // state back from them. If such a block is final and cannot be left, it fails and changes nothing.
 // Blocks that were found invalid under another rule will be judged again.
 func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger) error {
-	saved := store.Progress()
 	retired, err := storage.Retired(store, t.Genesis)
 	if err != nil {
 		return err
 	}
-	broken, err := t.applyRule(store, max(saved.Applied, st.Head().Height), log)
+	broken, err := t.applyRule(store, max(store.Progress().Applied, st.Head().Height), log)
 	if err != nil {
 		return err
 	}
@@ -72,6 +73,10 @@ func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger)
 	if err != nil {
 		return err
 	}
+	if err := t.undoUnjudged(store, st); err != nil {
+		return err
+	}
+	saved := store.Progress()
 	p := saved
 	t.Record(&p, chain.Ref{})
 	for _, block := range retired {
@@ -109,6 +114,39 @@ func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger)
 		p.Checked = chain.Ref{}
 	}
 	return store.Commit(&blockstore.Batch{Puts: broken, Discards: retired, Pardons: pardons, Progress: &p})
+}
+
+// undoUnjudged takes the state on disk below the blocks that are damaged and not final, so that they meet the
+// rule when they have been fetched again. That must be durable before the progress vouches for the state.
+func (t *Terms) undoUnjudged(store storage.Store, st storage.State) error {
+	p, head := store.Progress(), st.Head()
+	for _, block := range t.toUndo { // lowest first
+		if block.Height > head.Height {
+			break
+		}
+		own, err := st.Ancestor(head, block.Height)
+		if err == nil && own != block {
+			continue
+		}
+		if err == nil { // the state's block may be all that shows how far the node had come
+			p.Doubt, p.LostStates = p.Doubt|blockstore.Damaged, storage.Union(p.LostStates, []chain.Ref{head})
+			err = store.Commit(&blockstore.Batch{Progress: &p})
+		}
+		if err == nil {
+			err = st.Unwind(block.Height - 1)
+		}
+		if err == nil {
+			err = st.Flush()
+		}
+		if errors.Is(err, state.ErrNotRetained) { // it is final, and the store has lost the record of that
+			return cannotJudge(p, block.Height)
+		}
+		if errors.Is(err, state.ErrCorrupt) {
+			return nil // recovery cannot keep a state on such a block, and will meet it again
+		}
+		return err
+	}
+	return nil
 }
 
 // leaveRetired takes the state on disk off blocks that are about to be deleted. Found on or above
@@ -224,8 +262,8 @@ func (t *Terms) reopenGaps(saved blockstore.Progress, p *blockstore.Progress) bo
 }
 
 // applyRule checks the saved blocks that may have been applied without the rule, as by
-// `tessel db import`, and returns marks for those that break it. It fails if one that was
-// applied has been pruned or damaged, unless the checkpoint vouches for it.
+// `tessel db import`, and returns marks for those that break it. It fails if a final one that
+// was applied has been pruned or damaged, unless the checkpoint vouches for it.
 func (t *Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger) (marks []blockstore.Put, _ error) {
 	p := store.Progress()
 	if t.Rule == nil || t.unruledFrom(p) == math.MaxUint64 {
@@ -259,7 +297,10 @@ func (t *Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger)
 			}
 			switch {
 			case gone && h.Height > t.Checkpoint.Height && wasApplied(p, e, applied):
-				return nil, cannotJudge(p, h.Height)
+				if e.Parts.Has(blockstore.Final) {
+					return nil, cannotJudge(p, h.Height)
+				}
+				t.toUndo = append(t.toUndo, h.Ref())
 			case gone:
 				t.vouched = t.vouched || wasApplied(p, e, applied)
 			case err != nil:
