@@ -42,5 +42,5 @@ A tester who did not write the fix saw both new tests fail with the fix taken ou
 | 270,000 | 280,000 | 64 MiB | a restart, or none | 312, 340 |
 | 400,000 | 300,000 | 64 MiB | a restart, or none | 334, 373 |
 
-**With 64 MiB, four runs of five went over the 320 MiB that P50 allows.** Nodes that never had the dead branch took 181 and 188. By reading, the four windows of a crowd do not shrink with `--memory`.
+**With 64 MiB, four runs of five went over the 320 MiB that P50 allows.** Nodes that never had the dead branch took 181 and 188. By reading, the four windows of a crowd did not shrink with `--memory`. That is [B907](B907-headers-in-a-small-budget.md).
 Only one dead branch was tried at a time, and only one honest peer.

@@ -21,12 +21,29 @@ func (c *Config) stateBytes() int   { return c.MemoryBytes / 8 * 5 }
 func (c *Config) payloadBytes() int { return c.MemoryBytes / 8 }
 func (c *Config) peerBytes() int    { return c.MemoryBytes / 8 }
 
+const (
+	// bytesPerWindowHeader allows for four windows of rivals and one of the chain, at about 0.7 KiB a header.
+	bytesPerWindowHeader = 4 << 10
+	// With fullWindowBytes of memory or more, the stages choose the window, which is then 65,536 headers or more.
+	fullWindowBytes = 256 << 20
+	// Four windows of leastWindowHeaders still hold a rival of all the blocks that are in memory and not final.
+	leastWindowHeaders = 1 << 15
+)
+
+// windowHeaders shrinks the window of headers with a small budget. It is zero for any other.
+func (c *Config) windowHeaders() int {
+	if c.MemoryBytes >= fullWindowBytes {
+		return 0
+	}
+	return max(leastWindowHeaders, c.MemoryBytes/bytesPerWindowHeader)
+}
+
 // policies fills in those of the policies' settings that need no open disk or port.
 func (c *Config) policies() (core.Config, error) {
 	p := core.Config{
 		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet, MaxPeers: c.MaxPeers},
 		Stages: stages.Config{Genesis: c.Genesis, MaxHeadAge: c.MaxHeadAge, AllowStaleStart: c.AllowStaleStart,
-			Rule: c.Rule, RuleName: c.RuleName, MemoryBytes: c.payloadBytes(), Readers: 2 * c.Cores, ReaderTimeout: readerTimeout,
+			Rule: c.Rule, RuleName: c.RuleName, MemoryBytes: c.payloadBytes(), WindowHeaders: c.windowHeaders(), Readers: 2 * c.Cores, ReaderTimeout: readerTimeout,
 			ScrubBytesPerSecond: stages.ScrubBytesPerSecond, ForkTime: stages.ForkTime},
 		UploadBytesPerSecond: c.UploadBytesPerSecond,
 		Cores:                c.Cores,
