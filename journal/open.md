@@ -25,6 +25,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B882](B882-unreadable-logs-of-the-state.md) | A fetched state whose logs alone could not be read for a while needs a peer to come back | open | 2 |
 | [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2 |
 | [B364](B364-clock-that-was-ahead.md) | A clock that was once ahead keeps a damaged copy refusing | open | 5 |
+| [B908](B908-late-block-after-a-loss.md) | A new block that comes late does not end the wait after a loss | open | P80 |
 | [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | partly open | 5 |
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | partly open | 5 |
 | [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | partly open | 5 |

@@ -369,6 +369,8 @@ func (m *Monitor) belowFloor(a Activity) string {
 		return fmt.Sprintf("waiting for the header of block %s, which its state had reached before it lost data; if no peer has it, %s", f.states[0], wayOut)
 	case m.clockIsBehind():
 		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; it cannot tell one while this machine's clock is behind, so set that; if that is right, but was ahead when the files were written, " + wayOut
+	case m.headIsSinceStart() && !m.headIsFresh():
+		return cameLate + ", so it may seem new only by a clock that is behind, and the node has lost data and the record of its former head; if the chain has stopped, " + wayOut
 	case !m.headIsNew():
 		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; if the chain has stopped, " + wayOut
 	case !m.finalIsNew():

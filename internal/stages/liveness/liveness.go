@@ -147,6 +147,9 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 	case m.wasLive:
 		return Live, ""
 	case !m.config.AllowStaleStart && !m.headIsFresh() && !m.tipIsLost():
+		if m.headIsSinceStart() {
+			return Syncing, cameLate + "; if the chain has stopped, use --allow-stale-start, and if it has not, check this machine's clock"
+		}
 		return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start, and if it has not, check this machine's clock"
 	case !m.headIsFresh() && m.tree.BestReady().Beats(head.Header):
 		// A state that has been fetched again may be below the head from before the start.
@@ -169,11 +172,18 @@ func (m *Monitor) SetStuck(why string) { m.stuck = why }
 // The waits that follow a loss do not age it, or a chain that stopped during them would never end the start.
 func (m *Monitor) headIsFresh() bool {
 	head := m.head.Node()
-	signed := time.UnixMilli(int64(head.TimeMs))
-	sinceStart := head.Height > 0 && !signed.Before(m.startByClock().Truncate(time.Millisecond))
 	wasFresh := m.floor.fresh != nil && !m.outranks(m.floor.fresh, head.Header)
-	return sinceStart && (wasFresh || !IsStale(head.Header, m.loop.Now(), m.config.MaxHeadAge))
+	return m.headIsSinceStart() && (wasFresh || !IsStale(head.Header, m.loop.Now(), m.config.MaxHeadAge))
 }
+
+// headIsSinceStart reports whether the head was signed after the start, by this machine's clock.
+func (m *Monitor) headIsSinceStart() bool {
+	head := m.head.Node()
+	return head.Height > 0 && !time.UnixMilli(int64(head.TimeMs)).Before(m.startByClock().Truncate(time.Millisecond))
+}
+
+// cameLate is the reason if only its age keeps the head from being fresh.
+const cameLate = "waiting for a newer block: its head is dated after this node started, but is older than --max-head-age"
 
 // startByClock is when the node started, by the clock as it is now set. That may have been
 // stepped since, so this counts back by the time that has passed, which a step does not change.
