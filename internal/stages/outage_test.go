@@ -54,15 +54,16 @@ func afterKill(fs *vfs.MemFS) *vfs.MemFS {
 // No peer supplies anything after the outage, so the node has only what it has not given up.
 func TestReadErrorsThatPassCostNothing(t *testing.T) {
 	t.Parallel()
-	kinds := stories(t)
-	archive := kinds["sync, reorgs, unwind and pruning"]
-	archive.config.History, archive.config.Slice = 0, blockstore.Slice{}
-	kinds["archive"] = archive
-	for name, s := range kinds {
-		s.config.ScrubBytesPerSecond, s.config.AllowStaleStart = 1<<20, true
+	const sync = "sync, reorgs, unwind and pruning"
+	for name, told := range map[string]string{"archive": sync, "pruned": sync, "snapshot": "snapshot"} {
 		for _, ending := range []string{"stopped", "killed"} {
 			t.Run(name+"/"+ending, func(t *testing.T) {
 				t.Parallel()
+				s := stories(t)[told] // its own, as a story has a peer
+				s.config.ScrubBytesPerSecond, s.config.AllowStaleStart = 1<<20, true
+				if name == "archive" {
+					s.config.History, s.config.Slice = 0, blockstore.Slice{}
+				}
 				first := start(t, s.world, s.config)
 				s.tell(first, 0)
 				first.pass(time.Second)
