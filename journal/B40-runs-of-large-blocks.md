@@ -27,7 +27,13 @@ Tried, and dropped, in single simulated runs:
 Those takes were before B780 took nodes without UDP out of this rule. In one after it the network was live for 92.8%, and five nodes were up to 16 s behind for much of the time.
 In world 770001, 28 of 271 nodes fail, by up to 20.5 s, and in 770018, 33 of 309, by up to 12.5. Worlds 9018 and 610018 were not run again.
 
-What is left, by traces: a few parents fall behind the others, and the oldest block waits for them while later ones fill the downlink; and a node whose estimate dips leaves the relay in mid-run, which wastes the chunks that it has.
+[B766](B766-tiers-before-age.md) to [B768](B768-leaving-in-mid-run.md) took away three more. Since then, in one simulated run each, 15 nodes of `bursts` fail, by up to 18 s, and in 770018 and 770001 two and eighteen nodes with UDP, by up to 7.5 and 12.3 s.
+
+What is left, by traces:
+
+- A node keeps a dozen stripes at a near parent that is itself seconds late, probably for the penalty on far parents. `runs-fill-downlinks` fails in two takes of four.
+- A node whose downlink has 1.5 times the rate of large blocks fetches about ten at once, and the oldest can take 7 s. That is world 770071, and `too-thin-for-chunks` fails in two takes of three.
+- Nodes without UDP are out of the relay: see [B41](B41-no-udp.md).
 
 ## What the links allow
 
@@ -48,7 +54,7 @@ In 610018, one traced node without UDP took 5 to 13 s for each block that it fet
 
 ## Tests
 
-`bursts` in `TestBugNodesReachTheTipAndStayThere` is still expected to fail. On four seeds, simulated, 28 to 49 nodes failed; they were live for 91 to 96% of the time, and at worst 7.9 to 9.4 s behind.
+`bursts` in `TestBugNodesReachTheTipAndStayThere` is still expected to fail, and `runs-fill-downlinks` and `too-thin-for-chunks` may. On four seeds, simulated, 28 to 49 nodes failed; they were live for 91 to 96% of the time, and at worst 7.9 to 9.4 s behind.
 World 9018 on 60 nodes was live for 60% of the time and up to 38 s behind, and 610018 on 40 nodes for 69% and up to 52 s, in one run each.
 
 The rule also cures a thin network whose publisher was cut off, which `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo` holds. `lean_test.go` in `fetch` has its two limits.

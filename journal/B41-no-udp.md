@@ -2,7 +2,7 @@
 
 **Partly open.** It now stays at the tip, and mostly also when a thin uplink narrows; in one run of twelve, one node then stayed 8 to 11 s behind although it was lean, which has not been traced. One whose uplink was wide, and then all but vanishes for a second in every three, can be 6 to 8 s behind for a moment.
 With full blocks and 0.3 Mbit/s up, it takes up to two minutes to reach the tip after a start, and is then up to 8 s behind now and then. A steady 1 Mbit/s up avoids both.
-With large blocks, a lean node whose peers are far or busy is 6 to 15 s behind in each run of them. One on a downlink of under twice the chain's rate can be 6 to 10 s behind before it has turned lean and caught up. Allowing UDP avoids most of this.
+With large blocks, a lean node whose peers are far or busy is 6 to 18 s behind in each run of them. If its streams carry less than a heavy chain, it falls behind for a minute, or for good. One on a downlink of under twice the chain's rate can be 6 to 10 s behind before it has turned lean and caught up. Allowing UDP avoids most of this.
 
 ## How it showed
 
@@ -40,6 +40,10 @@ World 9041 may fail in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`, by o
 Since B780 and [B781](B781-answers-behind-chunks.md), `no-udp-large` was 1.6 to 2.8 s behind in three draws of six, and in the others one node was still catching up.
 `TestBugNodesWithoutUDPStayAtTheTipWhenTheirDownlinksNarrow` may fail, by 6 to 8 s. It is world 770098 in small: a node in the relay cannot see that its downlink is full, so it leaves only when it is over 4 s late.
 Worlds 770020 and 770031 have the runs of large blocks. There a far feeder takes 3 to 8 s over one block, the near ones are too busy to invite, and a node that turned lean at its start does not return.
+
+That is most of what still fails in worlds 770018, 770058 and 770097, and a third in 770001. `TestBugNodesWithoutUDPStayAtTheTipInRunsOfLargeBlocks` has it in small, and is expected to fail: all six such nodes did in three takes, by 11 to 16 s.
+A lean node sends too little to show its uplink, which it must do to return. In 770097 eight far feeders brought two nodes 4 Mbit/s of a chain of 5.3, and in 770008 on 30 nodes one got 30 of 62.
+Tried, in single runs, and dropped: one return without that proof, which helped one node of three in 770001 on 60 nodes; and B40's rule for these nodes too, with which 27 nodes of `bursts` failed in place of 16, though by 12 s in place of 18.
 
 ## Cost
 

@@ -35,7 +35,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 
 ## Not yet settled
 
-- **Of 100 fresh random worlds, 27 broke promise 5** in their last minute, and one did not finish ([results](../results/worlds.md#after-the-fixes)). They have not been traced, so not all may belong to the open bugs above.
+- **Of 100 fresh random worlds, 27 broke promise 5** in their last minute, and one did not finish ([results](../results/worlds.md#after-the-fixes)). All have been run again after later fixes, one only in small, and 11 then passed. That page names the open bug for each of the rest, but a few were not traced.
 - One real run of three of [B561](B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.
 - Not run since the fixes: the herd of 80 real nodes on shaped links, worlds 9018 and 610018, and the siege on a state that fills its share of memory.
 - [B160](B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.

@@ -40,3 +40,10 @@ func TestBugNodesStayAtTheTipWhileTheirUplinksAreSqueezed(t *testing.T) {
 	t.Parallel()
 	staysAtTheTip(t, thin(t, "squeezed"))
 }
+
+// They turn lean at their start and never return, and a few far streams cannot carry a run.
+func TestBugNodesWithoutUDPStayAtTheTipInRunsOfLargeBlocks(t *testing.T) {
+	testmark.KnownBug(t, "B41")
+	t.Parallel()
+	staysAtTheTip(t, thin(t, "no-udp-runs"))
+}
