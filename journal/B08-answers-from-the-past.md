@@ -313,3 +313,7 @@ Each was seen to fail without its rule. The second is held only by the reason th
 
 The marked test of [B246](B246-header-that-nobody-supplies.md) certifies nothing, so it now fails for this wait, even with the rule about older headers taken out. By reading, so does the outside check's `unsupplied-copy`.
 The changes to the audit and the outside check were read, and allow no answer that they forbade. P80 is weaker, as its note says, and the case above shows that it could not be kept together with P72.
+
+**The swarm had to change too.** Seven of its 300 seeds in CI failed with this fix: a node had lost its record, finality lagged by 900 blocks, and the run ended first. So it also wanted the answer that may be wrong.
+Its workload, times and seeds are the same. If a node with a harmed disk ends at the tip in this wait, and nothing that was signed since its start is final, the simulator now certifies the tip after the end.
+The node passes only if it is then live within 5 s, and no other node gains by that time (`lab/sim/epilogue.go`).

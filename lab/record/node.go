@@ -22,6 +22,10 @@ type Node struct {
 	CutOff     bool
 	RejoinedAt *time.Duration
 
+	// AwaitedFinality says that it ended at the tip with a harmed disk, before any block
+	// of its last life was final, and answered as soon as one was.
+	AwaitedFinality bool
+
 	// Served is the size of all that it sent in the bulk stream.
 	Served int64
 	// Resident is the most memory that a real process of it had, in bytes.

@@ -25,6 +25,7 @@ type observer struct {
 
 	told            check.Status // what the checker heard last
 	wasLive         bool         // since the last start
+	startedAt       time.Duration
 	startHeight     uint64
 	startTip        uint64
 	asked, answered float64
@@ -65,6 +66,7 @@ func (n *node) began() {
 		n.check.Started(n.now(), n.found)
 		n.record.Observe(n.now(), record.Syncing, n.told.Head)
 		n.found, n.told, n.wasLive = check.DiskKept, check.Status{}, false
+		n.startedAt = n.now()
 	}
 }
 

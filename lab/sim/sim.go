@@ -287,6 +287,7 @@ func (s *simulation) finish() {
 	s.run.Events = s.net.Events()
 	s.survey()
 	s.findCutOff()
+	s.epilogue()
 	byID := make(map[wire.PeerID]int)
 	for _, n := range s.nodes {
 		byID[n.ID()] = n.Index

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"strings"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/lab/record"
+)
+
+// epilogueTime is how long a certificate may take to reach a node and be saved there.
+const epilogueTime = 5 * time.Second
+
+// epilogue settles whether a node that ends in the wait for finality waits for nothing else. Such a node has lost
+// the record of its former head, and may not answer before a new block is final, which a short run need not reach.
+// So the tip is certified after the end. Only a node that then answers is excused, and no other gains time.
+func (s *simulation) epilogue() {
+	var waiting []*node
+	for _, n := range s.nodes {
+		if n.Honest() && n.awaitsFinality() {
+			waiting = append(waiting, n)
+		}
+	}
+	if len(waiting) == 0 {
+		return
+	}
+	steps := map[*record.Node]int{}
+	for _, r := range s.run.Nodes {
+		steps[r] = len(r.Steps)
+	}
+	certificate := chain.SignCertificate(s.signer.Genesis.Network(), s.signer.Tip().Ref(), s.signer.FinalityKey)
+	s.checker.Certified(certificate)
+	s.submit(call{do: func(c *core.Core) { _ = c.SubmitCertificate(certificate) }}) // a refusal excuses nobody
+	s.net.RunUntil(s.net.Now() + epilogueTime)
+	for _, n := range waiting {
+		n.record.AwaitedFinality = n.core != nil && n.core.Stages.Status().Mode == stages.Live
+	}
+	for r, count := range steps {
+		r.Steps = r.Steps[:count]
+	}
+}
+
+// awaitsFinality takes the node's word only if its disk was harmed, it is at the tip, and nothing signed since its start is final.
+func (n *node) awaitsFinality() bool {
+	if !n.flipped || n.core == nil || n.sim.publisher.core == nil {
+		return false
+	}
+	if c := n.sim.signer.Certificate(); c != nil {
+		for _, b := range n.sim.run.Blocks {
+			if b.Ref == c.Block && b.SignedAt > n.startedAt {
+				return false
+			}
+		}
+	}
+	status := n.core.Stages.Status()
+	return status.Head.Ref() == n.sim.signer.Tip().Ref() && strings.Contains(status.Reason, "waiting for a new block to become final")
+}
