@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Judges a storm's record against PROMISES.md: python3 judge.py RECORD. It needs nothing but the record."""
-import bisect, collections, copy, math, re, sys
+import bisect, collections, copy, re, sys
 
 import model, record
 from rig import NOT_LIVE, PRUNED, UNKNOWN, hexed, unhex
@@ -63,7 +63,7 @@ def latest(timed, before):
 class Disk:
     def __init__(self):
         self.damage, self.checkpoints, self.floors = [], [], []
-        self.history = "all"  # the least with which it has been run
+        self.history, self.pruned = "all", 0  # its last --history, and the highest block that an earlier one may have pruned
         self.doubts = []  # (time, whether it alone can cost the record of the former head) of each harm or copy since the node was last live
 
     def floor(self, before):
@@ -75,8 +75,7 @@ class Life:
     def __init__(self, event, disk):
         self.began, self.flags, self.disk, self.signals = event["t"], event["flags"], disk, []
         self.powerless, self.fresh, self.heads, self.answered, self.live_since = False, None, {}, None, None
-        self.max_age, self.history = int(self.flags["max_head_age"][:-1]), min(self.flags["history"], disk.history, key=lambda h: math.inf if h == "all" else h)
-        disk.history = self.history
+        self.max_age, self.history = int(self.flags["max_head_age"][:-1]), self.flags["history"]
 
 
 class Judge:
@@ -165,6 +164,10 @@ class Judge:
         self.lives[e["node"]].append(life := Life(e, disk))
         life.checkpoint = e["flags"]["checkpoint"] and self.block(e["flags"]["checkpoint"].split(":")[1])
         disk.checkpoints = disk.checkpoints + [life.checkpoint]
+        if disk.history not in ("all", life.history):
+            highest = max(b.height for b in self.blocks.values())
+            disk.pruned = max(disk.pruned, min(highest - disk.history, max(self.final.height, self.offered.height)))
+        disk.history = life.history
         self.counts["starts"] += 1
 
     def on_disk(self, e):
@@ -258,7 +261,8 @@ class Judge:
         excused = s and ((self.calm or late) and lost_its_record(s) or self.calm and awaits_finality(s, self.final, life.began)) and self.may_have_lost_its_record(life.disk)
         self.counts["blocks too late to end a wait"] += bool(excused and late)
         if excused and lost_its_record(s) and life.answered and head.time > life.answered * 1000:  # only P24 excuses this, and the flag lifts that
-            self.expect(s["stale"] and not life.flags["allow_stale_start"], "P80 a block signed since the start did not end the wait", s, life.flags, life.disk.damage[-4:])
+            was_fresh = life.heads.get(s["head"]["hash"], e["t"]) < head.time / 1000 + life.max_age  # when a status first showed it
+            self.expect(s["stale"] and not was_fresh and not life.flags["allow_stale_start"], "P80 a block signed since the start did not end the wait", s, life.flags, life.disk.damage[-4:])
         there = s and reaches(head, goal, self.final) and (excused or serving(s, head, life.flags, life.began, self.calm))
         self.counts["waits for a block after a loss"] += bool(excused)
         story = "goal", goal.height, s, life.flags, life.disk.damage[-4:]
@@ -420,7 +424,7 @@ class Judge:
         if life.history != "all":  # a reorg to a shorter chain does not bring pruned blocks back
             highest = max((f.head.height for f in life.disk.floors[-3000:]), default=0) + 100
             lowest = min(max(lowest, highest - life.history), s["finalized"]["height"] + 1)
-        return height >= lowest and not life.disk.damage and not any(g["first"] <= height <= g["last"] for g in s.get("gaps", []))
+        return height >= lowest and height > life.disk.pruned and not life.disk.damage and not any(g["first"] <= height <= g["last"] for g in s.get("gaps", []))
 
     def refusal(self, e, code, s):
         life, p = self.life(e), e["params"]

@@ -160,8 +160,8 @@ class Trial:
             return self.hand(n, b)
         self.tell("submit", n.name, b, refusal)
         counts["refused" if refusal else "confirmed"] += 1
-        too_early = b.height <= self.final.height and (n.checkpoint or b"its height is final" in refusal)  # see B724
-        too_early = too_early or self.stalled and b"has no room" in refusal
+        too_early = b"its height is final" in refusal and b.height <= self.final.height and (n.checkpoint or n.misread or b.height > n.final.height)  # see B724
+        too_early = (too_early or self.stalled and b"has no room" in refusal) and (b not in n.held or n.misread)  # what it has confirmed must succeed again (P67)
         self.expect(not refusal or not b.valid or not compatible(b, self.final) or too_early, "P57 submission refused", n, b, refusal)
         if not refusal:
             n.held.add(b)
@@ -384,7 +384,7 @@ class Trial:
                 except GONE:
                     self.look(n)
                 except Refused as e:
-                    self.expect(e.code == NOT_LIVE or e.code == -32005 and self.stalled or "allocate memory" in str(e) or n.misread or self.look(n)["head"] != s["head"], "P26 live node refused", n, height, e)
+                    self.expect(e.code == NOT_LIVE or e.code == -32005 and self.stalled or "opens" in self.faults and "allocate memory" in str(e) or n.misread or self.look(n)["head"] != s["head"], "P26 live node refused", n, height, e)
             log = n.news()
             self.expect(not re.search(r"banned.*address=127\.1\d\d\.", log), "P55 honest ban", n, log[-600:])
             damage = [text for text in log.splitlines() if re.search("damaged|lost data", text) and "finding=history-gap" not in text]
