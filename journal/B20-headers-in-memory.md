@@ -50,3 +50,5 @@ The limit on a stall of finality broke promise 5, and became [B110](B110-head-st
 Two tests had been altered, and are as strict as before. `e2e/empty_blocks_bug_test.go` writes the export's new version.
 The peer of `internal/stages/node_test.go` passes over a gap at whose heights its chain has no block. That happens in one test, for a heavier header of a false height.
 The node is right to ask below that header. The peer sent nothing new, took that for an answer, and so looped; the node's head was not held up.
+
+The runs on 9 million blocks are from before the fix of B110, which changed what is held in memory, and have not been repeated since.

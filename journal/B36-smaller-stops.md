@@ -48,3 +48,6 @@ The admin socket's profiles have a plain list for an index, and only the CPU pro
 Someone who did not write the fixes read those of SIGPIPE, the exit code and the lock. A reader of the log that stalls, and does not close, still stopped the node: that is [B151](B151-stalled-log.md). `scrub-stop` passes.
 
 The altered test was wrong: it waited for words from a process that had ended. The one change is which process it watches, so it is as strict.
+
+A second reviewer tried the other three parts at `826bd44c`. In an empty network namespace the node ran and stopped, and its key's file was made with mode 0600.
+A program that imports `node` no longer serves `/debug/pprof/` on its default mux. **It still serves `/debug/vars` there**, with its command line, since the Prometheus client imports `expvar`. Such a program should serve a mux of its own.

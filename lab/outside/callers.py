@@ -2,7 +2,8 @@
 import base64, contextlib, glob, http.client, http.server, json, os, random, re, resource, signal, socket, sqlite3, struct, subprocess, threading, time, urllib.request
 
 import model
-from liars import full, stays_at_tip
+from liars import full, joined, stays_at_tip
+from peer import BULK, PAYLOADS, varint
 from rig import GONE, RPC_PORT, Node, Refused, background, build, counts, hexed, request, say, subscription, unhex, violation
 from scenarios import ALONE, answer, at, balance, expect, files, history, mixed, scenario, tick
 
@@ -72,6 +73,30 @@ def hostile_callers(net, args):
         for s in crowd:
             s.close()
     expect(os.path.getsize(node.log) < 200_000, "P54 callers filled the log")
+
+
+@scenario
+def crowds(net, args):
+    """100 peers and 3,000 subscribers each leave a message unfinished. A node with little --memory must stay within its bound (P50, P54)."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    history(net, full, 6)
+    net.run(balance, 2)
+    node, key, crowd = Node(net, "n0", memory="32MiB", submit=None).start(), hexed(b"balance"), []
+    node.expect_tip("first")
+    for i in range(100):
+        with contextlib.suppress(OSError):
+            (peer := joined(net, node, i, hello={12: True})) and peer.stream(BULK, varint(1000000) + bytes([PAYLOADS]) + bytes(950000))
+    for i in range(3000):
+        with contextlib.suppress(OSError):
+            crowd.append(socket.create_connection((node.ip, RPC_PORT), 3, (f"127.7.{i % 200}.1", 0)))
+            crowd[-1].sendall(websocket(request("getState", {"keys": [key], "proof": True}), request("subscribe", {"topic": "changes", "keys": [key]})))
+    time.sleep(3)
+    for s in crowd:
+        with contextlib.suppress(OSError):
+            s.sendall(struct.pack(">BBH", 0x81, 0xfe, 13000) + bytes(4) + b" " * 12990)
+    time.sleep(10)
+    say("peak", node.peak(), "MiB, with", node.brief()["peers"])
+    expect(node.peak() <= 32 + 256, "P50 memory", node.peak())
 
 
 @scenario

@@ -467,3 +467,20 @@ def trunk_rival(net, args):
         expect(not node.submit("/block", parent.bytes), "P57 submission refused")
         expect(at(node, child, 30), "P39 P77 not on the heaviest chain that it has confirmed", "after a restart" * restart, node.brief())
         node.wipe()
+
+
+@scenario
+def trunk_hole(net, args):
+    """In such a stall, a heavier branch is whole up to block 3. Blocks of it above a missing block 4 must not keep the node from that (P39, P77)."""
+    net.source.stop()
+    blocks, rival = long_chain(net), [net.signer.genesis]
+    for height in range(1, 71):
+        rival.append(net.signer.seal(rival[-1], tick(), weight=1 << 30 if height == 3 else 1, coded=False))
+    for heights in [1, 2, 3], [70, 1, 2, 3, *range(5, 25)]:
+        node = copy_of(net.source, f"n{len(net.nodes)}", bootstrap=None)
+        expect(at(node.start(), blocks[-1], 90), "rig: not at the tip", node.brief())
+        for height in heights:
+            expect(not node.submit("/block", rival[height].bytes), "P57 submission refused")
+            time.sleep(height == 70)
+        expect(at(node, rival[3], 60, live=False), "P39 P77 not on the heaviest chain that it has whole", heights, node.brief())
+        node.wipe()
