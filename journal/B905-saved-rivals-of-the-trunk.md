@@ -29,3 +29,9 @@ It now ends as soon as final headers are linked down to the tree's root (`TestBl
 
 Nothing while finality keeps up. With a trunk, a start reads its headers once more, in the background, and each new block costs the read of one height.
 While the head is overtaking a long rival that is withheld, the headers from there up are read again and again. At most 1,024 saved rivals are remembered.
+
+## Review
+
+A tester who did not write the fix replayed the random trial on real processes at `4f5a2b6a`, once, and **it still stayed off the branch for over 90 s**. The outside check's `trunk-hole` is the small case, and also fails.
+Each block above a hole in one branch is a candidate of its own, and has its 10 s, though the disk already shows that it is not whole. With 1, 10 and twice 21 such blocks, the node reached the whole part after 9 s, 49 s, 139 s and not within 150 s.
+Before the fix only the first did within 150 s. By calculation, 1,024 such blocks could take nearly three hours. The code of the fix was not read.
