@@ -10,11 +10,12 @@ The check read nothing of a state that has no root yet.
 
 ## Fix
 
-It hashes what has been imported again, against the hashes that were noted as it came. The state that a skip is fetching, in `state/incoming/`, is still not read; the node checks that as a whole before it uses it.
+It hashes what has been imported again, against the hashes that were noted as it came. Since the review below, it does the same for the state that a skip is fetching, in `state/incoming/`. `--repair` sets that aside to have its sound parts copied, and leaves the state beside it alone.
 
 ## Tests
 
 `TestACheckFindsDamageInAnUnfinishedSnapshot` fails without the fix. In the tester's case the check finds the damage, and the node is live after `--repair`.
+`TestACheckFindsDamageInTheSnapshotOfASkipAndARepairKeepsTheState` does the same for a skip.
 
 ## Cost
 
@@ -26,3 +27,4 @@ A tester who did not write the fix tried it on real processes. The check found e
 It reported no damage after any of 30 stops and kills amid a sound snapshot of a moving chain. The test fails without the fix.
 
 **The bug remains for a skip**, against P19, in 2 runs of 2. With a megabyte of `state/incoming/` zeroed, the check and `--repair` said that nothing was damaged. In the run that was followed, the next start found the damage and mended it, and gave no wrong answer.
+That has since been fixed.

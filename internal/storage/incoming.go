@@ -66,6 +66,36 @@ func (d *OnDisk) DropIncoming() error {
 	return d.removeIncoming()
 }
 
+// CheckIncoming reads all of the snapshot that a skip has left beside the state, if there is one.
+// It returns state.ErrCorrupt if that is damaged.
+func (d *OnDisk) CheckIncoming(ctx context.Context) error {
+	if exists, err := d.hasIncoming(); !exists || d.incoming {
+		return err
+	}
+	o := d.options
+	o.Dir = d.incomingPath()
+	store, err := state.Open(o)
+	if err != nil {
+		return err
+	}
+	return errors.Join(store.Scrub(ctx), store.Close())
+}
+
+// IncomingMendedAtOpen is MendedAtOpen for that snapshot.
+func (d *OnDisk) IncomingMendedAtOpen() error { return d.incomingMended }
+
+// ResetIncoming empties that snapshot once it has been found damaged. Its sound parts will be copied if it is needed.
+func (d *OnDisk) ResetIncoming() error {
+	if exists, err := d.hasIncoming(); !exists || d.incoming {
+		return err
+	}
+	files, dir := d.options.FS, d.incomingPath()
+	if err := state.SetSnapshotAside(files, dir, files.PathJoin(dir, remainsDir)); err != nil {
+		return err
+	}
+	return state.Reset(files, dir)
+}
+
 // Import implements State. The last chunk is durable when it returns, so that a
 // restart after the base has been chosen can finish without any peer.
 func (d *OnDisk) Import(chunks ...*proof.Chunk) error {
@@ -127,7 +157,8 @@ func (d *OnDisk) resumePromotion() error {
 	}
 	o := d.options
 	o.Dir = d.incomingPath()
-	if _, err := d.mendCheckpoint(o.Dir); err != nil {
+	var err error
+	if d.incomingMended, err = d.mendCheckpoint(o.Dir); err != nil {
 		return err
 	}
 	store, err := state.Open(o)

@@ -25,7 +25,8 @@ type OnDisk struct {
 	logged  atomic.Bool    // some damage has been
 	remains *state.Remains // nil unless those in a remainsDir are open
 	// remainsBytes is the size of the state that they were, once they have been opened.
-	remainsBytes int64
+	remainsBytes   int64
+	incomingMended error // see IncomingMendedAtOpen
 	// snapshotDamaged says that the next reset is for damage, and not because a snapshot is unwanted.
 	snapshotDamaged bool
 

@@ -32,7 +32,8 @@ type Report struct {
 	Faults uint64 `json:"faults"`
 
 	verdicts []chain.Ref // the invalid blocks
-	mended   bool        // all the state's damage is mended by opening it
+	mended   bool        // all the state's damage is mended by opening it, or is in the snapshot of a skip
+	incoming bool        // that snapshot is damaged
 }
 
 // Sound reports whether nothing is damaged.
@@ -122,6 +123,17 @@ func (d *Data) check(ctx context.Context) (r Report, err error) {
 		err = nil
 	} else if d.state.MendedAtOpen() != nil || d.stateIsMissing(p) {
 		r.DamagedState, r.mended = true, true
+	}
+	if err != nil {
+		return r, err
+	}
+	err = d.state.CheckIncoming(ctx)
+	r.incoming = errors.Is(err, state.ErrCorrupt)
+	if r.incoming {
+		err = nil
+	}
+	if !r.DamagedState && (r.incoming || d.state.IncomingMendedAtOpen() != nil) {
+		r.DamagedState, r.mended = true, true // the state itself is sound, and stays
 	}
 	return r, err
 }
@@ -245,6 +257,11 @@ func (d *Data) checkState(ctx context.Context) (keys int, err error) {
 // its own blocks and, if it has pruned them, its peers. It will also judge again the
 // blocks that it has found invalid, in case damage was the cause.
 func (d *Data) Repair(r Report) error {
+	if r.incoming {
+		if err := d.state.ResetIncoming(); err != nil {
+			return err
+		}
+	}
 	reached := d.state.Head().Height
 	if r.DamagedState && !r.mended {
 		if err := d.state.Reset(); err != nil {
