@@ -40,3 +40,4 @@ In 12 cases of a wrong checkpoint with true certificates, of which 10 halted the
 
 **One order still loses a conflict**, against P38, in 7 runs of 7. A certificate for block 12 halted a node whose checkpoint was a rival of 12. A certificate for that rival followed. Started with no checkpoint, the node was live.
 In the other order it stayed halted. By reading, `Tracker.offer` takes no certificate once it has a conflict.
+That is fixed in [B870](B870-certificates-lost-between-checkpoints.md).

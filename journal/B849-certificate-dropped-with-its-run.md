@@ -26,3 +26,4 @@ A tester who did not write the fix ran the case on real processes, once each: wi
 
 **It did not halt if its first checkpoint was block 12**, in 4 runs of 4, against P38. With that at 5, or with no certificate for 20, it did.
 By reading, a checkpoint's first run is not empty, so `keepIfBare` passes it over. The certificate is then held only as `Backed`, which another checkpoint clears.
+That is fixed in [B870](B870-certificates-lost-between-checkpoints.md).

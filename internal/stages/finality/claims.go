@@ -186,8 +186,9 @@ func (t *Tracker) KnownAt(height uint64) (_ chain.Hash, ok bool) {
 
 // compareWithCertificate halts if the highest certificate names another block at the same height. No run need hold that height.
 func (t *Tracker) compareWithCertificate(c *chain.Certificate) {
-	if own := t.certificate; own != nil && own.Block.Height == c.Block.Height {
+	if own := t.certificate; own != nil && own.Block.Height == c.Block.Height && own.Block != c.Block {
 		t.compare(claim{c.Block, c}, own.Block.Hash)
+		t.haltOnTwo(c.Block.Height)
 	}
 }
 
@@ -201,13 +202,17 @@ func (t *Tracker) compare(c claim, final chain.Hash) {
 	claimant := "the checkpoint"
 	if c.certificate != nil {
 		claimant = "a certificate"
-		t.conflict = c.certificate
+		if t.conflict == nil || (!t.conflictIsLasting() && (c.block.Height == 0 || c.block.Height > t.conflict.Block.Height)) {
+			t.conflict = c.certificate // the highest, as a start begins a run with it. The others are kept
+		}
 		t.saver.SaveProgress()
 		t.saver.Hurry()
 	}
 	t.haltWith(fmt.Sprintf("%s makes block %s final, but %s is already final at that height; check --checkpoint and --genesis, and the parent chain",
 		claimant, c.block, final.Short()))
-	if c.certificate != nil && !t.onlyCheckpointNames(chain.Ref{Height: c.block.Height, Hash: final}) {
+	if c.certificate == nil || t.onlyCheckpointNames(chain.Ref{Height: c.block.Height, Hash: final}) {
+		t.dispute(c.block.Height)
+	} else {
 		t.haltOnTwo(c.block.Height)
 	}
 }

@@ -11,6 +11,28 @@ import (
 // Whether another checkpoint may end a halt on two final blocks is decided when the contradiction
 // is found. It may only if the checkpoint alone makes one of them final. Any other is saved as
 // CertifiedTwice, and is never judged again: a later start may have moved or dropped the evidence.
+// So is one whose block a certificate makes final too, later on: the node goes on taking them until then.
+
+// conflictIsLasting reports that a certificate has halted the node under any terms, so that no other can matter.
+func (t *Tracker) conflictIsLasting() bool {
+	return t.conflict != nil && (t.certifiedTwice > 0 || t.conflict.Block.Height == 0)
+}
+
+// dispute notes a contradiction at a height where only the checkpoint makes one of the blocks final.
+func (t *Tracker) dispute(height uint64) {
+	if t.disputed == 0 || height < t.disputed {
+		t.disputed = height
+	}
+}
+
+// back notes that the checkpoint's chain is final without it up to a height.
+func (t *Tracker) back(height uint64) {
+	t.backed = max(t.backed, height)
+	t.saver.SaveProgress()
+	if 0 < t.disputed && t.disputed <= t.backed {
+		t.haltOnTwo(t.disputed)
+	}
+}
 
 // haltOnTwo halts the node for good, as no checkpoint can reconcile two certificates.
 func (t *Tracker) haltOnTwo(height uint64) {
@@ -47,7 +69,6 @@ func (t *Tracker) noteCertified(block chain.Ref) {
 		return
 	}
 	if r := t.runs[run]; block.Height >= r.First || block.Hash == r.Parent {
-		t.backed = block.Height
-		t.saver.SaveProgress()
+		t.back(block.Height)
 	}
 }

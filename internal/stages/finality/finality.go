@@ -36,7 +36,7 @@ const (
 //
 // Invariants:
 //   - there is at least one run, and they rise without overlapping;
-//   - the certificate only moves up, and not at all after a conflict;
+//   - the certificate only moves up, and not at all after a conflict that no checkpoint can end;
 //   - a header in the tree that contradicts the end of a run is dead;
 //   - the checkpoint is never dropped, and is compared with the first run before any answer;
 //   - a halt is saved before it is reported, and outlasts a restart. Only a start under other
@@ -65,6 +65,7 @@ type Tracker struct {
 	invalidBelow   []chain.Ref // likewise
 	certifiedTwice uint64      // likewise
 	backed         uint64      // likewise
+	disputed       uint64      // the lowest contradicted block that only the checkpoint makes final, or zero
 
 	uncompared uncompared
 
@@ -110,8 +111,12 @@ func (t *Tracker) Resume() {
 	}
 	if t.openConflict != nil {
 		t.compareWithCertificate(t.openConflict)
+		t.keepUnlessBuiltOn(t.openConflict)
 	}
 	t.resumeUncompared()
+	if t.openConflict != nil && !t.Halted() { // only a former checkpoint may have stood against it
+		t.raise(t.openConflict)
+	}
 	t.Check()
 }
 
@@ -150,7 +155,7 @@ func (t *Tracker) Offer(c *chain.Certificate) bool { return t.offer(c, t.lookups
 
 func (t *Tracker) offer(c *chain.Certificate, mayRead bool) bool {
 	known := t.certificate != nil && t.certificate.Block == c.Block
-	if t.loop.Stopped() || t.conflict != nil || known {
+	if t.loop.Stopped() || t.conflictIsLasting() || known {
 		return false
 	}
 	runs := len(t.runs)
@@ -163,14 +168,11 @@ func (t *Tracker) offer(c *chain.Certificate, mayRead bool) bool {
 		keepUnless(mayRead && t.lookUp(claim{c.Block, c}, keepUnless))
 	}
 	t.compareWithCertificate(c)
-	t.compareKept()
-	higher := t.conflict == nil && (t.certificate == nil || c.Block.Height > t.certificate.Block.Height)
-	if higher {
-		t.keepIfBare(t.certificate)
-		t.certificate = c
-	} else if t.conflict == nil {
-		t.keepIfBare(c)
+	higher := t.raise(c)
+	if !higher || t.uncompared.mayHave(c.Block.Height) {
+		t.keepUnlessBuiltOn(c)
 	}
+	t.compareKept()
 	if !higher && runs == len(t.runs) && t.conflict == nil {
 		return false
 	}
@@ -180,6 +182,18 @@ func (t *Tracker) offer(c *chain.Certificate, mayRead bool) bool {
 	}
 	t.loop.React()
 	return higher
+}
+
+// raise makes a certificate the highest if it is, and reports that.
+func (t *Tracker) raise(c *chain.Certificate) bool {
+	above := func(other *chain.Certificate) bool { return other == nil || c.Block.Height > other.Block.Height }
+	if t.conflictIsLasting() || !above(t.conflict) || !above(t.certificate) {
+		return false
+	}
+	t.keepUnlessBuiltOn(t.certificate)
+	t.certificate = c
+	t.saver.SaveProgress()
+	return true
 }
 
 // finalize takes a block as final. It reports whether that is inside a run, and
@@ -250,7 +264,9 @@ func (t *Tracker) NoteInvalid(block chain.Ref) (halts bool) {
 func (t *Tracker) haltOnContradiction(below, above blockstore.Run) {
 	t.haltWith(fmt.Sprintf("finality contradicts itself at height %d, where both %s and %s are final; check --checkpoint, and the parent chain",
 		below.Last, below.Hash.Short(), above.Parent.Short()))
-	if !t.restsOnCheckpoint(below, below.Last) && !t.restsOnCheckpoint(above, below.Last) {
+	if t.restsOnCheckpoint(below, below.Last) || t.restsOnCheckpoint(above, below.Last) {
+		t.dispute(below.Last)
+	} else {
 		t.haltOnTwo(below.Last)
 	}
 }

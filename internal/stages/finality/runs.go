@@ -100,8 +100,8 @@ func (t *Tracker) linkRuns() {
 		case i+1 < len(t.runs) && t.runs[i+1].First-1 == run.Last:
 			// The run above contradicts this one. Joined, it would be built on, and a wrong checkpoint could not be taken back.
 		default:
-			if t.endsAtCheckpoint(*run) { // the run below is final without it
-				t.backed = max(t.backed, below.Last)
+			if t.endsAtCheckpoint(*run) || t.endsAtCheckpoint(*below) { // the other is final without it, and with that so is the run below
+				t.back(below.Last)
 			}
 			below.Last, below.Hash = run.Last, run.Hash
 			t.runs = slices.Delete(t.runs, i, i+1)

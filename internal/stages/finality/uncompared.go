@@ -14,6 +14,9 @@ import (
 // A certificate that neither begins a run nor can be compared now is kept on disk until a saved run
 // holds its height: it may be in a gap, or below the first header. Any peer can replay true ones, so
 // no bounded list would do. There is at most one for each height, since a second is a conflict.
+//
+// Until the node has built on a run, a start under another checkpoint may drop it. So every certificate but the
+// highest is kept too, whatever it has agreed with, until the node has applied the final block at its height.
 
 // maxQueued bounds the certificates that wait for the disk. The fetcher checks far fewer in the time of an fsync.
 const maxQueued = 4096
@@ -21,6 +24,7 @@ const maxQueued = 4096
 type uncompared struct {
 	queue   []*chain.Certificate
 	heights blockstore.Spans // covers those on disk
+	unbuilt blockstore.Spans // the stretches of those that have been compared, and stay until their heights are applied
 	owed    blockstore.Spans // those of them that the start found, until it has checked all that it must
 	busy    bool
 	retryAt uint64 // the count of commits at which a header that was lost may be back
@@ -35,11 +39,20 @@ func (t *Tracker) keep(c *chain.Certificate) {
 	}
 }
 
-// keepIfBare keeps a certificate whose run has no header yet, as a start with a higher checkpoint drops such a run. It may be nil.
-func (t *Tracker) keepIfBare(c *chain.Certificate) {
-	if c != nil && slices.ContainsFunc(t.runs, func(r blockstore.Run) bool { return r.Empty() && r.Last == c.Block.Height && r.Hash == c.Block.Hash }) {
+// keepUnlessBuiltOn keeps a certificate whose height the node has yet to apply. It may be nil.
+func (t *Tracker) keepUnlessBuiltOn(c *chain.Certificate) {
+	built := t.saver.Durable().Applied
+	if t.head.HasState() {
+		built = max(built, t.head.Final().Height)
+	}
+	if c != nil && c.Block.Height > built {
 		t.keep(c)
 	}
+}
+
+// mayHave reports whether a certificate for a height may be kept, and yet to be compared.
+func (u *uncompared) mayHave(height uint64) bool {
+	return u.heights.Has(height) || atHeight(u.queue, height) >= 0
 }
 
 // resumeUncompared finds those of earlier starts, of which one may be what the saved conflict contradicts.
@@ -106,7 +119,13 @@ func (u *uncompared) next(runs []blockstore.Run, commits uint64) (height uint64,
 // compareKept takes up one stretch of heights: it saves the new certificates, and compares all that it can.
 func (t *Tracker) compareKept() {
 	u := &t.uncompared
-	if u.busy || len(u.queue)+len(u.heights) == 0 || t.conflict != nil {
+	applied := t.saver.Durable().Applied
+	if len(u.unbuilt) > 0 && !u.busy {
+		if stretch := blockstore.UncomparedStretch(u.unbuilt[0].First); stretch.Last <= applied { // the comparison will delete them
+			u.unbuilt, u.heights = u.unbuilt.Without(stretch.First, stretch.Last), u.heights.With(stretch.First, stretch.Last)
+		}
+	}
+	if u.busy || len(u.queue)+len(u.heights) == 0 || t.conflictIsLasting() {
 		return
 	}
 	runs := slices.Concat(t.saver.Durable().Earlier, t.saver.Durable().Final)
@@ -114,7 +133,7 @@ func (t *Tracker) compareKept() {
 	if !ok {
 		return
 	}
-	job := comparison{stretch: blockstore.UncomparedStretch(height), runs: runs}
+	job := comparison{stretch: blockstore.UncomparedStretch(height), runs: runs, applied: applied}
 	u.queue = slices.DeleteFunc(u.queue, func(c *chain.Certificate) bool {
 		if blockstore.UncomparedStretch(c.Block.Height) != job.stretch {
 			return false
@@ -130,11 +149,14 @@ func (t *Tracker) compareKept() {
 		for _, block := range job.agreed {
 			t.noteCertified(block)
 		}
-		if job.conflict != nil && t.conflict == nil {
-			t.compare(claim{job.conflict.Block, job.conflict}, job.final)
+		for _, c := range job.conflicts {
+			t.compare(claim{c.Block, c.Certificate}, c.final)
+			if c.twice {
+				t.haltOnTwo(c.Block.Height)
+			}
 		}
-		if job.twice {
-			t.haltOnTwo(job.conflict.Block.Height)
+		if slices.ContainsFunc(job.agreed, func(block chain.Ref) bool { return block.Height > applied }) {
+			u.unbuilt = u.unbuilt.With(job.stretch.First, job.stretch.Last)
 		}
 		for _, run := range runs { // also if a header was lost, as no peer need have it
 			u.owed = u.owed.Without(max(run.First, job.stretch.First), min(run.Last, job.stretch.Last))
@@ -154,12 +176,18 @@ type comparison struct {
 	stretch blockstore.Span
 	runs    []blockstore.Run
 	added   []*chain.Certificate
+	applied uint64
 
-	agreed   []chain.Ref
-	conflict *chain.Certificate // one that names another block than final
-	final    chain.Hash
-	twice    bool  // final is what another certificate names
-	unread   error // why a header in a run could not be read
+	agreed    []chain.Ref
+	conflicts []conflict
+	unread    error // why a header in a run could not be read
+}
+
+// conflict is a certificate that names another block than final.
+type conflict struct {
+	*chain.Certificate
+	final chain.Hash
+	twice bool // final is what another certificate names
 }
 
 func (j *comparison) run(store storage.Store) error {
@@ -172,11 +200,11 @@ func (j *comparison) run(store storage.Store) error {
 		if i := atHeight(list, c.Block.Height); i < 0 {
 			list = append(list, c)
 		} else if list[i].Block != c.Block {
-			j.conflict, j.final, j.twice = c, list[i].Block.Hash, true
+			j.conflicts = append(j.conflicts, conflict{c, list[i].Block.Hash, true})
 		}
 	}
-	if j.conflict == nil { // or else both stay as evidence
-		list = slices.DeleteFunc(list, func(c *chain.Certificate) bool { return j.agrees(store, c) })
+	if len(j.conflicts) == 0 { // or else both stay as evidence
+		list = slices.DeleteFunc(list, func(c *chain.Certificate) bool { return j.agrees(store, c) && c.Block.Height <= j.applied })
 	}
 	if slices.Equal(list, before) {
 		return nil
@@ -194,7 +222,7 @@ func (j *comparison) agrees(store storage.Store, c *chain.Certificate) bool {
 	if final.Height != c.Block.Height {
 		j.unread = err
 	} else if final != c.Block {
-		j.conflict, j.final = c, final.Hash
+		j.conflicts = append(j.conflicts, conflict{c, final.Hash, false})
 	} else {
 		j.agreed = append(j.agreed, final)
 	}

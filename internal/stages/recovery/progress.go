@@ -111,17 +111,25 @@ func (f *fitting) markStart() error {
 	}
 	entries, _ := f.store.Entries(run.First, run.First) // recovery will meet any error again
 	var batch blockstore.Batch
+	var misnamed []chain.Ref
 	for _, e := range entries {
 		if e.Header.Ref() != f.Checkpoint {
 			batch.Discards = append(batch.Discards, e.Header.Ref())
+			if e.Parts.Has(blockstore.Final) {
+				misnamed = append(misnamed, e.Header.Ref())
+			}
 		} else if !e.Parts.Has(blockstore.Final) {
 			batch.Puts = append(batch.Puts, blockstore.Put{Header: e.Header, Parts: blockstore.Final})
 		}
 	}
-	if len(batch.Puts) == 0 || !f.holds(run, f.Checkpoint) {
-		return nil
+	switch {
+	case len(batch.Puts) > 0 && f.holds(run, f.Checkpoint):
+		return f.store.Commit(&batch)
+	case len(misnamed) > 0 && f.Checkpoint == chain.Ref{Height: run.Last, Hash: run.Hash}:
+		// A former checkpoint has left its mark on a rival, which would be believed once the run had grown.
+		return f.store.Commit(&blockstore.Batch{Discards: misnamed})
 	}
-	return f.store.Commit(&batch)
+	return nil
 }
 
 // undoSkip takes the progress back to before a skip that did not reach its base.
