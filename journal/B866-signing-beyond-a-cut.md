@@ -61,3 +61,7 @@ The median time of `Seal`, on real processes on one machine, with a block every 
 
 No call failed in those runs, nor with twelve mute peers beside an honest one, nor with pins that ran the older program. Signers of 5 and of about 40 blocks a second made 3 and 30 after a cut, which is within the second that is stated.
 If the signer's own node is older than the sequencer, `Open` fails with `no such method: "tessel_freshStatus"`, so upgrade the node first.
+
+A second review, at `4afbb7df`, found a case that needs no cut. **Pins that have all missed a key rotation answer the roll call, but refuse the new key's first block.**
+The signer confirmed that block, was dropped by the pins, and was stopped. A standby with the same pins then confirmed a rival, in three of three runs on real processes, and in one at the commit before.
+In the two of those three in which the pins were then updated, one of the blocks was replaced. With one pin of three on the old file the chain went on (two runs). With two it stopped after one block, and the standby signed nothing (one run).

@@ -48,3 +48,22 @@ For each block, each pin (or each peer, without pins) sends one to three headers
 No more lag could be measured on a busy machine. With three pins, the median `Seal` of 30 took 18 ms on loopback and 96 ms with a round trip of 80 ms, against 20 and 108 ms before.
 A pin of the earlier version takes a second round trip, and its wait between two statuses. With three such pins on loopback and five blocks a second, the median of 301 was 27 ms, against 23 ms.
 One that never answers a poll no longer counts.
+
+## Review
+
+A tester who did not write the fix ran these at `4afbb7df`, on real processes over loopback. Each was run once unless a number is given.
+
+- **The case itself:** no block was replaced in 4 runs with one pin, in 4 with three pins and two blocks of the standby, or in 4 in which one pin of three was cut off with the signer's node.
+- **Unwell pins.** One that had halted on a wrong checkpoint still passed blocks on, and a failover through it made no rival. One whose disk was full exited, and both signers refused.
+  One of three that was wiped or damaged in five ways held up no block. Nor did one that came back from 80 or 1,500 blocks of a retired key, and nobody was banned.
+- **Versions.** With `3a38e88a`, and with the commit before the fix, as the pins or as the signer's node, 200 blocks were made in 100 s with no drop or ban.
+- **Hostile peers, over TCP.** A flood of pings got 30 tips of 481 bytes, and was dropped. So were floods of unasked and of repeated tips. A forged header, a fourth header or an empty one was banned.
+  Thirty peers that asked for 540 tips in 10 s cost 530 ms of CPU, against 520 ms for plain pings. The peak of memory rose from 46 to 50 MiB.
+- **A heavy invalid block** whose payload had been published did not stop the chain, even when its header was shown to a wiped pin and the signer's node had been wiped too (two runs).
+
+One more cost showed. **A signed header that outweighs the chain, and whose payload nobody has, now reaches a hidden signer's node from a single pin, and stops the signing.**
+A stranger showed one to a pin. Every `Seal` then failed for the 50 s that were watched, also after the node's restart (two runs), until a certificate ruled the header out (one run). Before the fix the chain went on.
+That takes the sequencer's own signature, and a header of ordinary weight did nothing. A rival that is older than this fix is in the review of [B866](B866-signing-beyond-a-cut.md).
+
+No existing test was changed. The two new tests in `sequencer` fail if a tip's headers are not passed on, and one in `peerset` if a mere pong counts.
+None of them fails if `core` skips the check of a tip's headers, since `peerset` tests a stand-in; the real program did ban the forger. `.ci/second-client` passed.

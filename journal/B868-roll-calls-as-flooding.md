@@ -21,3 +21,8 @@ The answer that a roll call awaits is not counted. The node that asks sets the r
 ## Cost
 
 None. A node of the earlier version still counts those answers.
+
+## Review
+
+A tester who did not write the fix reran the case at `4afbb7df`, on real processes: 370 blocks, no drop, and no gap over 0.5 s (one run).
+A peer that repeated its answer 500 times was dropped for flooding, so the exemption cannot be reused. The test fails without the fix. Nothing broke.

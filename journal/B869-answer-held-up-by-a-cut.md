@@ -22,3 +22,10 @@ So a cut that holds up the second too, like one in the instant of signing, is le
 ## Cost
 
 A block whose roll call takes over a second waits for two, so `tessel_freshStatus` can take up to 20 s. That was not measured.
+
+## Review
+
+A tester who did not write the fix ran the case at `4afbb7df`, on real processes. What the pins sent to the signer's node was lost while its roll call was out, and a standby signed meanwhile.
+No block was replaced in 12 runs: four each with one pin, three pins, and one pin of `3a38e88a`. At the commit before, which lacks B867's fix too, one was in 2 of 6. The test fails without the second roll call.
+
+With a round trip of 1.2 s to every pin, no call failed, but the median `Seal` of 24 took 2.4 s. So such a link cannot keep up a block every 2 s. A cut that holds up the second roll call was not tried.
