@@ -38,6 +38,33 @@ No rule can keep both P1 and P41 there. An honest peer need not have that payloa
 While finality stands there, no peer has the state at an earlier block, and the contract allows no base at a later one. So the node either reports that block as its base, or never reaches the tip.
 It takes the first, since only the sequencer's key and the finality key together can make that block an invalid one.
 
+### Making every node hold that payload
+
+The last review below saw a fix in that, and it was tried too:
+
+- Pruning spared the finalized block, whatever `--history` was.
+- A snapshot of one block waited for its payload without end. Once the next block was final and saved, it was rolled forward to that. If finality had moved and neither came, it was to be begun again.
+- In one form it waited at the checkpoint too, so that no node would have a state without that payload. In the other it did not, and asked for the payload afterwards.
+
+The marked test passed with the second form. Both were run on real processes, once for each case. A new node had one real peer, which was live at 190 with finality standing at 180. A stall is 35 to 40 s at block 0. Wherever the program without the change was run, it was live in about 2 s or less.
+
+| The peer | The new node's checkpoint | Without the change | Waits at the checkpoint too | Asks afterwards |
+|---|---|---|---|---|
+| has `--history 5`, and the change | 100 | | live | live |
+| has `--history 5`, and is an older version | 100 | | stall | stall |
+| is an archive with one byte of block 180 damaged | 100 | live | stall | stall |
+| the same | 180 | live | stall | live |
+| began at 180, which is invalid and vouched for | 180 | live | stall | live |
+| skipped to its checkpoint at 180, and was never sent that payload | 100 | live | not run | stall |
+
+So it removes the commonest case, but an honest and live peer can still lack the payload: a node cannot be made to hold what nobody sends it. In the last row that peer has the change and a sound disk, and a liar can bring it there by withholding one block.
+To wait at the checkpoint too only moves the stall to that peer, and leaves an operator no way out of it. Beside the older version the stall ended a second after finality moved, but on a stopped chain it has no end.
+
+It also lost a halt. With an invalid block 180 withheld, the node rightly stayed at block 0. Once 181 was final it took that as its base, and it was still live 20 s after 180 had been offered. Without the change it goes on asking, and halts.
+In `internal/stages`, 30 tests failed with the first form and 27 with the second, most of them at a peer that lacks the base's payload. They were not changed.
+
+It was left out, with the change to pruning, which alone closes nothing. No further fix is known.
+
 ## Tests
 
 `stages.TestAnInvalidBlockThatFillsAGapAboveTheCheckpointHalts` fails without the first fix. `TestABaseThatBreaksARuleDoesNotBecomeTheHead` has lost its mark, and now also checks the head and the listeners.
@@ -93,4 +120,4 @@ The three changed tests are as strict. The snapshot's fails with `MayMoveBase` a
 **In the tester's view, the argument above does not show that no fix is possible.** It holds for peers as they are now, but both ways in which an honest one lacks the payload are this program's own choices.
 A node with `--history 5` and its head at 190 had pruned its finalized block, 180, and it could keep that one. A node that begins at its checkpoint could have to fetch that payload too.
 Every node with a sound disk would then hold the payload of its finalized block, and a snapshot could wait for it. P41 also asks only for progress with a peer "that holds the data".
-That would cost availability beside older or damaged peers, and needs the snapshot that was tried. It has not been tried itself, so the rest is open after a failed attempt, with a fix left to try.
+That would cost availability beside older or damaged peers, and needs the snapshot that was tried. It has since been tried, and left new nodes stuck: see [above](#making-every-node-hold-that-payload).

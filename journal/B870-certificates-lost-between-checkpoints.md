@@ -35,4 +35,5 @@ Nor does a node compare a certificate with one whose block it had applied, once 
 
 ## Cost
 
-A node that is behind finality rewrites a file of up to 160 KiB in `blocks.certificates/` for each certificate, until it has caught up. So does one that has halted on its checkpoint. One at the tip writes none.
+A node that is behind finality rewrites a file of up to 160 KiB in `blocks.certificates/` for each certificate, and reads the headers that it names, until it has caught up. So does one that has halted on its checkpoint.
+One at the tip does so only if it started with such a file, and for at most 1,024 heights.
