@@ -37,6 +37,7 @@ func (c tips) Take(p *machine.Peer, tip *wire.Tip) error {
 		if !h.Beats(c.Stages.Head()) || c.Stages.Header(h.Ref()) != nil {
 			continue
 		}
+		// Defence: a header in a tip has its signature checked.
 		if err := c.Genesis.VerifyHeader(h); err != nil {
 			return err
 		}
