@@ -1,6 +1,6 @@
 # B866. A signer that is cut off can sign blocks of which a standby cannot know
 
-**Partly open.** The 10 s after a cut are closed. A cut in the instant of signing, or one that leaves the node most of its pins, can still give a standby's block a rival.
+**Partly open.** The 10 s after a cut are closed. A cut in the instant of signing, or one that leaves the node most of its pins, can still give a standby's block a rival. So can pins with a key rotation that the signer's node does not know of.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ If they have not within 10 s it says `settling`. So a call that begins after a c
 
 A peer takes two pings a second, so the node begins one such roll call a second, after a burst of four. A signer that makes more than a block a second goes by the last one, and can sign for up to a second after a cut.
 
-An echo proved too little, and a late one less: see [B867](B867-pong-overtakes-the-header.md) and [B869](B869-answer-held-up-by-a-cut.md).
+An echo proved too little, and a late one less: see [B867](B867-pong-overtakes-the-header.md) and [B869](B869-answer-held-up-by-a-cut.md). Nor does a pin count that has missed a key rotation ([B900](B900-pins-that-missed-a-rotation.md)).
 
 ## What is left
 
@@ -26,13 +26,15 @@ An echo proved too little, and a late one less: see [B867](B867-pong-overtakes-t
   Waiting for a peer to acknowledge the block would turn the success into an error, but the rival would be signed and in the node all the same. At equal weights, one such block loses once the standby has signed two.
 - **A cut that leaves the node a majority of its pins**, or any peer if it has no pins, while a standby with other pins is started beyond it. The node sees the same as when the other nodes have stopped, and must sign then.
   The same holds if it restarts among such peers, and they are behind. A standby whose node has the same pins is `settling` in that case, and signs nothing.
+- **Pins whose genesis has a rotation that the signer's node lacks**, from its height on. They answer, and refuse the old key's block. The node sees only that their keys differ, as in any roll-out that reaches them first.
+  If the rotation stands, that block is void anyway. If it was put off or taken back without telling the pins, a standby's block is a rival. To close this, a `Tip` would have to carry its sender's keys, which was not tried.
 
-Only stopping the old signer, and comparing its last block with the standby's head, excludes both. [The guide](../docs/launching.md#for-real) says so.
+Only stopping the old signer, and comparing its last block with the standby's head, excludes all three. [The guide](../docs/launching.md#for-real) says so.
 
 ## Tests
 
 `sequencer.TestNothingIsSignedRightAfterACut`, with real nodes, which failed before. On real processes the old signer made three blocks after the cut, which replaced a standby's two; now it makes none (one run each).
-`TestBugASignerBeyondACutSignsWhatAStandbyCannotKnow` shows both cases that are left, and is expected to fail.
+`TestBugASignerBeyondACutSignsWhatAStandbyCannotKnow` shows the first two cases that are left, and `TestBugASignerCountsAPinWhoseRotationItDoesNotKnow` the third. Both are expected to fail.
 
 ## Cost
 
@@ -65,3 +67,4 @@ If the signer's own node is older than the sequencer, `Open` fails with `no such
 A second review, at `4afbb7df`, found a case that needs no cut. **Pins that have all missed a key rotation answer the roll call, but refuse the new key's first block.**
 The signer confirmed that block, was dropped by the pins, and was stopped. A standby with the same pins then confirmed a rival, in three of three runs on real processes, and in one at the commit before.
 In the two of those three in which the pins were then updated, one of the blocks was replaced. With one pin of three on the old file the chain went on (two runs). With two it stopped after one block, and the standby signed nothing (one run).
+That is fixed in [B900](B900-pins-that-missed-a-rotation.md).

@@ -87,6 +87,7 @@ func (n *Node) hearsPins(now time.Time) bool {
 // a silence. It first waits until a majority of the pins, or any peer if there are none, have
 // answered a ping with their best headers, which the status then includes. It says Settling
 // if they have not within 10 s, or before ctx ends. If they took over a second, they are asked once more.
+// A peer whose genesis would refuse the next block does not count; see api.Status.Unrotated.
 // Peers are pinged about once a second at most, so a faster caller may get an answer of that age.
 func (n *Node) FreshStatus(ctx context.Context) api.Status {
 	began := time.Now()
@@ -95,7 +96,13 @@ func (n *Node) FreshStatus(ctx context.Context) api.Status {
 		answered = n.callRoll(ctx)
 	}
 	status := n.Status()
-	status.Settling = status.Settling || !answered
+	if !answered {
+		status.Settling = true
+		_ = n.call(func() error {
+			status.Unrotated = n.core.Peers.Unrotated()
+			return nil
+		})
+	}
 	return status
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -27,9 +28,11 @@ const home, away = 21, 22
 // twoSites is real nodes, with a link between the sites that can be cut. The signer's node is at home.
 type twoSites struct {
 	*restartRig
-	cut   atomic.Bool
-	nodes int
-	key   cuttingKey
+	cut        atomic.Bool
+	nodes      int
+	key        cuttingKey
+	genesis    *chain.Genesis // of what is started from now on
+	peerConfig node.Config    // of the node that was started last, unless that is the signer's
 }
 
 // cuttingKey can cut the link in the instant when it signs.
@@ -60,13 +63,16 @@ func (s siteSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 
 func newTwoSites(t *testing.T) *twoSites {
 	t.Parallel()
-	return &twoSites{restartRig: &restartRig{T: t}, key: cuttingKey{Signer: network.SequencerKey}}
+	return &twoSites{restartRig: &restartRig{T: t}, key: cuttingKey{Signer: network.SequencerKey}, genesis: network.Genesis}
 }
 
 func (r *twoSites) start(site byte, cfg node.Config) *node.Node {
 	r.nodes++
-	cfg.Genesis, cfg.DataDir, cfg.NoTCP = network.Genesis, r.TempDir(), true
+	cfg.Genesis, cfg.DataDir, cfg.NoTCP = r.genesis, r.TempDir(), true
 	cfg.Listen, cfg.AllowNet = fmt.Sprintf("/ip4/127.%d.%d.1/udp/0/quic-v1", site, r.nodes), []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
+	if cfg.Submit == "" {
+		r.peerConfig = cfg
+	}
 	n, err := node.Start(seams.With(cfg, seams.Seams{ListenUDP: func(at netip.AddrPort) (net.PacketConn, error) {
 		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(at))
 		return siteSocket{socket, site, &r.cut}, err
@@ -99,7 +105,7 @@ func (r *twoSites) await(what string, holds func(api.Status) bool) {
 }
 
 func (r *twoSites) open(ctx context.Context) (err error) {
-	r.signer, err = sequencer.Open(ctx, sequencer.Config{Genesis: network.Genesis, Key: &r.key, Node: r.submit, Journal: r.TempDir()})
+	r.signer, err = sequencer.Open(ctx, sequencer.Config{Genesis: r.genesis, Key: &r.key, Node: r.submit, Journal: r.TempDir()})
 	if err == nil {
 		r.Cleanup(func() { r.signer.Close() })
 	}

@@ -125,10 +125,19 @@ func (s *Sequencer) lacksContact(status api.Status) bool {
 	return (status.Isolated || status.Settling) && s.needsContact()
 }
 
+// noContact says why a node lacks contact.
+func noContact(status api.Status) error {
+	if status.Unrotated == 0 {
+		return errNoContact
+	}
+	return fmt.Errorf("not signing block %d: %d of the node's pins, or peers if it has no pins, have other sequencer keys for it and do not count; "+
+		"restart them and this node with the same genesis file; until then %w", status.Best.Height+1, status.Unrotated, errNoContact)
+}
+
 // planStart chooses between the node's head and the last block that was signed, which may be nil.
 func (s *Sequencer) planStart(ctx context.Context, status api.Status, last *chain.Header) (unadopted []entry, _ error) {
 	if s.lacksContact(status) {
-		return nil, errNoContact
+		return nil, noContact(status)
 	}
 	tip, err := s.cfg.Node.Header(ctx, api.AtHeight(status.Head.Height))
 	if errors.Is(err, api.ErrUnknown) || (err == nil && tip.Ref() != status.Head) {
@@ -178,7 +187,7 @@ func (s *Sequencer) judge(status api.Status, head *chain.Header, confirmed api.T
 	case status.Best.Weight > 0 && status.Best.Beats(confirmed) && !s.cfg.AllowRivals && !slices.Contains(s.own, status.Best.Ref()):
 		return fmt.Errorf("%w: it knows of block %s, which beats the sequencer's block %s", ErrNodeBehind, status.Best.Ref(), confirmed.Ref())
 	case s.lacksContact(status):
-		return errNoContact
+		return noContact(status)
 	}
 	return nil
 }
@@ -228,7 +237,7 @@ func (s *Sequencer) askNode(ctx context.Context) (api.Status, error) {
 			s.own = s.own[1:]
 		}
 		s.refusal = s.judge(status, s.head, s.confirmed)
-		if s.refusal != errNoContact || waitedEnough(began, status) || pause(ctx, pollPeriod) != nil {
+		if !errors.Is(s.refusal, errNoContact) || waitedEnough(began, status) || pause(ctx, pollPeriod) != nil {
 			return status, nil
 		}
 	}

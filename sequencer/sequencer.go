@@ -16,7 +16,8 @@
 //     this sequencer has handed over.
 //   - Nothing is signed or handed over while the node has known of other nodes, and has not been
 //     hearing them for the last 5 s, or they do not answer now. That takes a majority of its pins,
-//     or any peer if it has none. A call waits about 15 s for that, and then fails.
+//     or any peer if it has none. One that has missed the rotation to the next block's key does not count.
+//     A call waits about 15 s for that, and then fails.
 //
 // # Streaming
 //

@@ -46,5 +46,19 @@ func (c tips) Take(p *machine.Peer, tip *wire.Tip) error {
 	return nil
 }
 
+// RefusesNext judges a peer's list of sequencer keys by its hash. A list that this node's extends is
+// known, and with it the key of the next block. Any other may only have a later rotation, as during
+// a roll-out, so it is doubted just for the first block of one of this node's rotations.
+func (c tips) RefusesNext(keys chain.Hash) bool {
+	next, own := c.Stages.Heaviest().Height+1, c.Genesis.Sequencers
+	for count := 1; count < len(own); count++ {
+		earlier := chain.Genesis{Sequencers: own[:count]}
+		if earlier.KeysHash() == keys {
+			return !earlier.SequencerKey(next).Equal(c.Genesis.SequencerKey(next))
+		}
+	}
+	return slices.ContainsFunc(own[1:], func(s chain.Sequencer) bool { return s.FromHeight == next })
+}
+
 func (c tips) AskStatus(p *machine.Peer)      { c.Fetcher.AskStatus(p) }
 func (c tips) HasStatus(p *machine.Peer) bool { return c.Fetcher.HasStatus(p) }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
@@ -64,6 +65,45 @@ func TestAForgeryInATipIsNotBelievedAndBansItsSender(t *testing.T) {
 			}
 			if stages := own.core.Stages; stages.Heaviest().Ref() != a.tip().Ref() || stages.Certificate() != nil {
 				t.Error("the node believes the forgery")
+			}
+		})
+	}
+}
+
+func TestAPinThatWouldRefuseTheNextBlockAnswersNoRollCall(t *testing.T) {
+	entry := func(seed, from uint64) chain.Sequencer {
+		return chain.Sequencer{FromHeight: from, PublicKey: refchain.NewNetwork(seed).Genesis.Sequencers[0].PublicKey}
+	}
+	type rotations = []chain.Sequencer
+	for _, c := range []struct {
+		name     string
+		own, pin rotations
+		counts   bool
+	}{
+		{"it has the rotation", rotations{entry(2, 4)}, rotations{entry(2, 4)}, true},
+		{"it has missed the rotation", rotations{entry(2, 4)}, nil, false},
+		{"it has a block's time left", rotations{entry(2, 5)}, nil, true},
+		{"it was updated first", nil, rotations{entry(2, 5)}, true},
+		{"it lacks only a later rotation", rotations{entry(2, 4), entry(3, 9)}, rotations{entry(2, 4)}, true},
+		{"it has another new key", rotations{entry(2, 4)}, rotations{entry(3, 4)}, false},
+		{"it has a rotation that was taken back", rotations{entry(1, 4)}, rotations{entry(2, 4)}, false},
+		{"it never had the one that was taken back", rotations{entry(1, 4)}, nil, true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			a, own, pin := rollCallPair(t)
+			with := func(more rotations) *chain.Genesis {
+				g := refchain.NewNetwork(1).Genesis
+				g.Sequencers = append(g.Sequencers, more...)
+				return g
+			}
+			pin.start(3, func(cfg *core.Config) { cfg.Stages.Genesis = with(c.pin) })
+			own.start(3, func(cfg *core.Config) {
+				cfg.Stages.Genesis = with(c.own)
+				onlyWith(pin)(cfg)
+			})
+			a.run(5 * time.Second)
+			if counts := own.rollIsAnswered(); counts != c.counts || !own.isPeerOf(pin) {
+				t.Errorf("before block 4 the pin counts: %v, and is connected: %v", counts, own.isPeerOf(pin))
 			}
 		})
 	}

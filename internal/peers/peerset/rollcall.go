@@ -3,6 +3,7 @@ package peerset
 import (
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
@@ -20,6 +21,8 @@ type Tips interface {
 	// AskStatus polls a peer. HasStatus is then false until its next status has been given to the chain.
 	AskStatus(*machine.Peer)
 	HasStatus(*machine.Peer) bool
+	// RefusesNext reports whether a peer with other keys than Config.Keys would refuse the next block.
+	RefusesNext(keys chain.Hash) bool
 }
 
 // Pin is a pinned peer that has joined.
@@ -58,12 +61,14 @@ func (s *Set) BeginRollCall() uint64 {
 // CallRoll reports whether a majority of the pins have answered a roll call, or any peer if none
 // is pinned. It pings those that have yet to be asked, so it is called until it succeeds.
 // The chain has by then been given a tip that each of them had after it was asked.
+// A peer that would refuse the next block does not count, for it could not tell a standby of it.
 func (s *Set) CallRoll(number uint64) bool {
 	_, majority := s.Pins()
 	answers := 0
 	for _, c := range s.table.peers {
 		switch {
 		case majority > 0 && !s.pins.has(c.ID):
+		case s.refusesNext(c):
 		case c.activity.answeredIn >= number:
 			if !c.activity.onlyEchoed || s.cfg.Tips.HasStatus(c.Peer) {
 				answers++
@@ -74,6 +79,19 @@ func (s *Set) CallRoll(number uint64) bool {
 		}
 	}
 	return answers >= max(majority, 1)
+}
+
+func (s *Set) refusesNext(c *conn) bool { return c.OtherKeys && s.cfg.Tips.RefusesNext(c.keys) }
+
+// Unrotated counts the pins, or the peers if none is pinned, that a roll call leaves out for their keys.
+func (s *Set) Unrotated() (count int) {
+	_, majority := s.Pins()
+	for _, c := range s.table.peers {
+		if s.refusesNext(c) && (majority == 0 || s.pins.has(c.ID)) {
+			count++
+		}
+	}
+	return count
 }
 
 // answersRollCall reports whether m is the answer that a roll call awaits. This node has

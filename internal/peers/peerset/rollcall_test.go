@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -17,6 +18,7 @@ type scriptedTips struct {
 }
 
 func (*scriptedTips) Own() wire.Tip                         { return wire.Tip{} }
+func (*scriptedTips) RefusesNext(chain.Hash) bool           { return false }
 func (s *scriptedTips) Take(*machine.Peer, *wire.Tip) error { s.taken++; return s.forged }
 func (s *scriptedTips) AskStatus(*machine.Peer)             { s.polls++; s.hasStatus = false }
 func (s *scriptedTips) HasStatus(*machine.Peer) bool        { return s.hasStatus }

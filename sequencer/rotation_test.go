@@ -1,0 +1,63 @@
+package sequencer_test
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/node"
+	"github.com/tessel-network/tessel/sequencer"
+)
+
+var nextKey = refchain.NewNetwork(2).SequencerKey
+
+// rotatedAt is the genesis in which nextKey signs from a height.
+func rotatedAt(height uint64) *chain.Genesis {
+	g := network.Genesis
+	next := chain.Sequencer{FromHeight: height, PublicKey: chain.Bytes(nextKey.Public().(ed25519.PublicKey))}
+	return &chain.Genesis{ChainID: g.ChainID, Block0: g.Block0, FinalityKey: g.FinalityKey, Sequencers: append(slices.Clone(g.Sequencers), next)}
+}
+
+func TestANewKeySignsOnlyOnceThePinsWouldTakeItsBlock(t *testing.T) {
+	testmark.Long(t)
+	r := newTwoSites(t)
+	pins := r.addressesOfNew(home)
+	r.genesis = rotatedAt(2)
+	r.begin(node.Config{Pinned: pins, Hidden: true}) // the old key's last block needs no rotation
+
+	r.key.Signer = nextKey
+	if err := r.wantNothingSigned(time.Minute); !errors.Is(err, sequencer.ErrNodeBehind) || !strings.Contains(err.Error(), "genesis file") {
+		t.Error("it failed with", err)
+	}
+
+	r.must(r.peer.Close())
+	r.peerConfig.Genesis, r.peerConfig.Listen = r.genesis, strings.Split(pins[0], "/p2p/")[0]
+	r.await("the pin's going", func(s api.Status) bool { return s.Settling })
+	pin, err := node.Start(r.peerConfig)
+	r.must(err)
+	defer pin.Close()
+	r.await("the pin", func(s api.Status) bool { return !s.Settling })
+	_, err = r.seal(100)
+	r.must(err)
+	if !r.within(time.Minute, func() bool { return pin.Status().Head.Height == 2 }) {
+		t.Error("the pin has not taken the new key's block")
+	}
+}
+
+// The rotation was put off from block 2 to block 9, and the pin was not told.
+func TestBugASignerCountsAPinWhoseRotationItDoesNotKnow(t *testing.T) {
+	testmark.KnownBug(t, "B866")
+	r := newTwoSites(t)
+	r.genesis = rotatedAt(2)
+	pins := r.addressesOfNew(home)
+	r.genesis = rotatedAt(9)
+	r.begin(node.Config{Pinned: pins, Hidden: true})
+	r.wantNothingSigned(time.Minute)
+}
