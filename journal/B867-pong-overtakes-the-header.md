@@ -32,6 +32,8 @@ A liar can still answer with an old tip. Without pins that is enough, which is t
 
 `sequencer.TestASignerKnowsOfAPinsBlockWhoseAnnouncementIsLate`, with real nodes, the first three tests in `peerset/rollcall_test.go`, and `fetch.TestAPeerThatWasAskedForItsStatusHasToldItOnlyOnceItsHeaderIsKnown`.
 
+`core.TestAForgeryInATipIsNotBelievedAndBansItsSender`, added after the review, fails if `core` skips the check of a tip's headers.
+
 The tester's case, on real processes over loopback, with cuts of 1 to 3 s. These are the runs in which a confirmed block was replaced:
 
 | | One pin | Three pins |
@@ -48,6 +50,10 @@ For each block, each pin (or each peer, without pins) sends one to three headers
 No more lag could be measured on a busy machine. With three pins, the median `Seal` of 30 took 18 ms on loopback and 96 ms with a round trip of 80 ms, against 20 and 108 ms before.
 A pin of the earlier version takes a second round trip, and its wait between two statuses. With three such pins on loopback and five blocks a second, the median of 301 was 27 ms, against 23 ms.
 One that never answers a poll no longer counts.
+
+The pins no longer shield a hidden signer from a signed header that outweighs the chain, and whose payload nobody has. One pin's tip brings it to the signer's node, and every `Seal` fails, also after that node's restart.
+On real processes that lasted for the 50 s that were watched (two runs), and a certificate that ruled the header out ended it (one run). It takes the sequencer's own signature, and no data is lost.
+On a slow link the roll call is made twice: with a round trip of 1.2 s the median `Seal` took 2.4 s ([B869](B869-answer-held-up-by-a-cut.md)).
 
 ## Review
 

@@ -21,7 +21,9 @@ So a cut that holds up the second too, like one in the instant of signing, is le
 
 ## Cost
 
-A block whose roll call takes over a second waits for two, so `tessel_freshStatus` can take up to 20 s. That was not measured.
+A block whose roll call takes over a second waits for two, so `tessel_freshStatus` can take up to 20 s.
+With a round trip of 1.2 s to every pin, the median `Seal` of 24 took 2.4 s on real processes, so such a link cannot keep up a block every 2 s.
+The tips themselves have a cost too: a heavy header with no payload can stop the signer ([B867](B867-pong-overtakes-the-header.md#cost)).
 
 ## Review
 
