@@ -1,7 +1,7 @@
 # B246. A header that nobody supplies keeps a damaged node refusing
 
 **Partly open.** A node that has found damage and has no proof of its former head, such as a copy that was made file by file while its node ran, refuses queries while it knows of a heavier signed header whose blocks nobody supplies.
-The header must be from before the start, or be shown in the first 16 s of listening. That lasts until a new block is final, for which [such a node now waits anyway](B08-answers-from-the-past.md#waiting-for-finality), or the operator runs `tessel db unwind`. So what is left shows while finality is stalled, or for a header that was signed after that block. No answer is wrong.
+The header must be from before the start, or be shown in the first 16 s of listening. That lasts until the chain outweighs it, finality is seen to rule it out, or the operator runs `tessel db unwind`. No answer is wrong.
 
 ## How it showed
 
@@ -26,12 +26,13 @@ Nothing that the first node could have written helps, as the twin had written th
 Two earlier fixes dropped a header once every known node had been heard and none stood by it, the second with a new field, `Status.stalled`. That never applied in a large network, and let B08's wrong answer back in. Both are gone.
 Two smaller changes stay. An address at which another id has answered counts as heard, and a node that a loss holds back asks each bootstrap for a slot.
 
-**Once a new block is final,** a header that was signed before that block and whose ancestors nobody supplies no longer counts, as it cannot follow it (`isOffFinality`). A tester of the core had met a node that refused for 90 s beside one, in the outside check's `shuffled`.
-That trusts the sequencer's clock not to have gone back between the two.
+**A third attempt was undone.** Such a node [now waits for a new final block](B08-answers-from-the-past.md#waiting-for-finality), and a tester of the core met one that then still refused beside a lone header.
+So a header that was dated before the final block, and whose ancestors nobody supplied, was passed over. Another tester showed on real processes that this gave a wrong answer: after the sequencer's clock had been ahead for one block, a node answered at 20 after 30.
+A header's time cannot show that it is ruled out.
 
 ## Tests
 
-`TestALoneOldHeaderHoldsNoDamagedCopyBackOnceANewBlockIsFinal` fails without that last rule. Its real case came once, late in a long random run, and was not replayed; three trials on the same seed passed.
+`TestBugALoneOldHeaderHoldsADamagedCopyBackThoughANewBlockIsFinal` is expected to fail. `TestALoneHeaderAboveAMisdatedFinalBlockStillHoldsADamagedNodeBack` fails with the third attempt.
 `TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnAStoppedChain` and `…OnARunningChain` were expected to fail, and pass. `TestANodeThatNeverGotABlockCanHaveTheDiskOfOneThatAnsweredAtIt` holds the node without proof to refuse, and `…KeepsADamagedCopyRefusing` is expected to fail.
 The last two tests in `peerset/everyone_test.go` hold the smaller changes. `TestAfterALossAHeaderThatNobodyStandsByHoldsNoNodeBack` and `fetch/standing_test.go` were deleted with what they tested.
 

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // Nobody supplies its ancestors, so the node cannot see that finality has ruled it out.
-func TestALoneOldHeaderHoldsNoDamagedCopyBackOnceANewBlockIsFinal(t *testing.T) {
+func TestBugALoneOldHeaderHoldsADamagedCopyBackThoughANewBlockIsFinal(t *testing.T) {
+	testmark.KnownBug(t, "B246")
 	n, tip := withOlderTail(t)
 	n.config.KnowsPeers = hasBootstraps
 	lone := n.world.grow(tip.at(4), 200, signedAt(-time.Second))
@@ -20,4 +22,26 @@ func TestALoneOldHeaderHoldsNoDamagedCopyBackOnceANewBlockIsFinal(t *testing.T) 
 	n.announceFinal(n.world.grow(tip, 1, signedAt(time.Second)))
 	n.pass(time.Minute)
 	n.wantMode(stages.Live)
+}
+
+// Its time shows the block before to be misdated, so that one seems new. It must then not be passed over for being older.
+func TestALoneHeaderAboveAMisdatedFinalBlockStillHoldsADamagedNodeBack(t *testing.T) {
+	w := newWorld()
+	final := w.grow(w.grow(w.genesis, 19, signedAt(-time.Minute)), 1, signedAt(30*time.Second))
+	former := w.grow(final, 10, signedAt(-time.Second))
+	n := start(t, w, stages.Config{AllowStaleStart: true})
+	n.announce(former)
+	n.certify(final)
+	n.wantMode(stages.Live)
+	n.cutPowerAndLose(tailFile, "blocks", "state")
+	for _, b := range former.after(20) {
+		delete(w.blocks, b.ref())
+	}
+	n.mustBoot()
+	n.mustNotAnswerBelow(former)
+	n.announce(final)
+	n.OfferHeaders(former.Header)
+	n.certify(final)
+	n.pass(time.Minute)
+	n.wantHead(final)
 }
