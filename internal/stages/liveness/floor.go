@@ -388,9 +388,7 @@ func (m *Monitor) belowFloor(a Activity) string {
 // olderBetter is a known header that beats the head and may have been signed before the start, or nil.
 func (m *Monitor) olderBetter(best *chain.Header) *chain.Header {
 	head, shown := m.head.Node().Header, m.floor.shown
-	mayBeOld := func(h *chain.Header) bool {
-		return !m.isOffFinality(h) && (m.mayPredateStart(h) || (shown != nil && !h.Beats(shown)))
-	}
+	mayBeOld := func(h *chain.Header) bool { return m.mayPredateStart(h) || (shown != nil && !h.Beats(shown)) }
 	if best.Beats(head) && mayBeOld(best) {
 		return best
 	}
@@ -402,13 +400,6 @@ func (m *Monitor) olderBetter(best *chain.Header) *chain.Header {
 		}
 	}
 	return nil
-}
-
-// isOffFinality reports whether a header whose ancestors are unknown was signed before the finalized
-// block, and so cannot follow that. Nobody need ever supply the headers that would prove it.
-func (m *Monitor) isOffFinality(h *chain.Header) bool {
-	n := m.tree.Get(h.Ref())
-	return n != nil && !n.Attached() && h.TimeMs < m.head.Final().TimeMs
 }
 
 // HeldByLoss reports whether a loss on disk would keep the node from answering even with a stale start.
