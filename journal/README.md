@@ -405,3 +405,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B906](B906-damaged-block-after-a-tool.md) | After `db export`, one damaged block kept an embedder's node from starting | fixed |
 | [B907](B907-headers-in-a-small-budget.md) | Beside a very long dead branch, a node with a small `--memory` went over its bound | fixed |
 | [B908](B908-late-block-after-a-loss.md) | A new block that comes late does not end the wait after a loss | **open** |
+| [B930](B930-crowds-beyond-the-bound.md) | Peers and callers together took a node over its bound on memory | fixed |
+| [B931](B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | **open** |

@@ -24,6 +24,7 @@ import (
 type runCommand struct {
 	Dir        string   `arg:"" help:"What prepare made. It is not changed."`
 	Command    []string `arg:"" passthrough:"" help:"What starts tessel, such as: taskset -c 0-3 ./tessel"`
+	Memory     string   `default:"1GiB" help:"The node's --memory, which also bounds its subscribers."`
 	Neighbours int      `default:"55"`
 	Warmup     int      `default:"20" help:"Blocks in which the nodes connect and learn their routes."`
 	Idle       int      `default:"60" help:"Blocks without queries. Fewer than 50 may miss the state's checkpoint."`
@@ -163,7 +164,7 @@ func (c *runCommand) startNode(dir string) (stop func(), _ error) {
 	}
 	cmd := child(c.Command[0], append(c.Command[1:], "node", "--genesis", genesisFile, "--datadir", dir, "--rpc", rpc,
 		"--listen", listenAt(c.others.links.watched), "--allow-net", loopback.String(),
-		"--bootstrap", strings.Join(c.others.bootstraps(), ","), "--log-level", "warn")...)
+		"--bootstrap", strings.Join(c.others.bootstraps(), ","), "--memory", c.Memory, "--log-level", "warn")...)
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}

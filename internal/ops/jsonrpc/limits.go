@@ -63,7 +63,14 @@ const (
 	// MaxConnections is room for 10,000 subscribers beside other callers. Fewer are kept
 	// with less memory, or with fewer Config.Connections.
 	MaxConnections = 12_288
-	// A node with FullMemoryBytes or more gives callers MaxConnections and all of budgetBytes.
+	// ConnectionBytes is what a connection holds outside budgetBytes: its buffers, the stacks
+	// of its goroutines, and freeBytes.
+	ConnectionBytes = 64 << 10
+	// Connections may take leastConnectionsBytes, and one in connectionsShare of the node's
+	// memory. That is the part which its state, its blocks and its peers leave.
+	leastConnectionsBytes = 16 << 20
+	connectionsShare      = 8
+	// A node with FullMemoryBytes or more gives callers all of budgetBytes.
 	// A smaller one gives less in proportion, or the collector would thrash. They always get
 	// at least their share of LeastMemoryBytes, which is enough for any block.
 	FullMemoryBytes  = 1 << 30
@@ -132,3 +139,10 @@ const (
 	// closeGrace is how long calls in flight may take once the server closes.
 	closeGrace = time.Second
 )
+
+// Allowance is how many connections a server keeps in a node with some memory,
+// and how many bytes they may hold between them beyond ConnectionBytes each.
+func Allowance(memoryBytes int) (connections, bytes int) {
+	connections = min((leastConnectionsBytes+memoryBytes/connectionsShare)/ConnectionBytes, MaxConnections)
+	return connections, budgetBytes * min(max(memoryBytes, LeastMemoryBytes), FullMemoryBytes) / FullMemoryBytes
+}

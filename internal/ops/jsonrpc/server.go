@@ -6,6 +6,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"runtime/debug"
@@ -29,7 +30,7 @@ type Config struct {
 	// Workers is how many goroutines may work for callers at once, and one more may
 	// send notifications. Zero is no limit.
 	Workers int
-	// MemoryBytes is the node's, of which callers get a share. Zero is FullMemoryBytes.
+	// MemoryBytes is the node's, of which callers get a share. Zero gives them the most.
 	MemoryBytes int
 	// Connections bounds those that are open, and so the descriptors that they take.
 	// Zero is MaxConnections.
@@ -80,9 +81,8 @@ func Serve(listener net.Listener, cfg Config) *Server {
 	}
 	workers := cmp.Or(cfg.Workers, MaxConnections)
 	s.scheduler = newScheduler(workers)
-	memory := min(max(cmp.Or(cfg.MemoryBytes, FullMemoryBytes), LeastMemoryBytes), FullMemoryBytes)
-	share := func(of int) int { return of * memory / FullMemoryBytes }
-	s.callers = newCallerTable(s.scheduler, min(share(MaxConnections), cmp.Or(cfg.Connections, MaxConnections)), share(budgetBytes))
+	connections, memory := Allowance(cmp.Or(cfg.MemoryBytes, math.MaxInt))
+	s.callers = newCallerTable(s.scheduler, min(connections, cmp.Or(cfg.Connections, MaxConnections)), memory)
 	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
 	s.acceptor.Go(func() { s.acceptAll(tokenbucket.NewLimiter(float64(workers*acceptsPerWorker), acceptBurst)) })
 	return s

@@ -149,13 +149,16 @@ func (s *Server) ServeAdmin(listener net.Listener) *jsonrpc.Server {
 	return jsonrpc.Serve(listener, cfg)
 }
 
+// MetricsConnections is plenty for scrapers and probes, and takes 4 MiB.
+const MetricsConnections = 64
+
 // ServeMetrics serves metrics and health, and no method.
 func (s *Server) ServeMetrics(listener net.Listener) *jsonrpc.Server {
 	return jsonrpc.Serve(listener, jsonrpc.Config{
 		Routes:      s.monitoringRoutes(),
 		Workers:     1,
 		MemoryBytes: jsonrpc.LeastMemoryBytes,
-		Connections: s.minorConnections(),
+		Connections: min(s.minorConnections(), MetricsConnections),
 		Origins:     s.cfg.Origins,
 		Log:         s.cfg.Log,
 	})

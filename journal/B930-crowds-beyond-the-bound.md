@@ -1,0 +1,26 @@
+# B930. Peers and callers together took a node over its bound on memory
+
+## How it showed
+
+Found by a tester of the threat model, with real processes (`crowds` in the outside check). 100 peers and 3,000 subscribers each left a message unfinished.
+A node with `--memory 32MiB` took 295 to 300 MiB, where P50 allows 288. At the default, 12,000 subscribers that read nothing and 250 peers took one to 1,316 of 1,280, once.
+
+## Cause
+
+Callers' connections were in no budget. Each holds buffers, two or more stacks and up to 16 KiB of calls, which came to about 50 KiB in use with one subscription and an unfinished call.
+A node kept 3,072 of them however small it was, and 12,288 at the default. The limit on Go's heap is soft, so it holds only while all that is in use fits under it.
+
+## Fix
+
+A connection counts as 64 KiB. Those of `--rpc` may take 16 MiB and an eighth of `--memory`, which is the eighth that the state, blocks and peers leave (`jsonrpc.Allowance`). `--metrics` keeps at most 64.
+[The threat model](../docs/threat-model.md#the-whole-process) has the sum, and the peaks before and after. A tree that is full of headers is not in that sum: see [B931](B931-headers-beside-a-crowd.md).
+
+## Tests
+
+`rpc.TestBugACrowdOfSubscribersOutgrowsASmallNode` measures heap and stacks: 16 MiB with the fix, and 66 without, which fails. `node.TestTheBudgetsTogetherFitUnderTheLimitOnTheHeap` holds the sum for every budget up to 64 GiB.
+`crowds` passed in four runs of four, and `hostile-callers` and `crowded` in one each.
+
+## Cost
+
+A node keeps far fewer connections: 320 at 32 MiB, 768 at 256 MiB and 2,304 at the default. 10,000 subscribers need `--memory 5GiB`.
+A crowd needs as many fewer addresses to displace an honest caller's idle connection.

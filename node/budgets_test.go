@@ -1,0 +1,44 @@
+package node
+
+import (
+	"cmp"
+	"testing"
+
+	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
+	"github.com/tessel-network/tessel/internal/ops/rpc"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+// budgetedBytes is what a node holds when its state, blocks, peers and callers each have all that they may.
+func budgetedBytes(cfg *Config) int {
+	const (
+		leastPeerBytes = 96 << 20 // of package p2p
+		idleBytes      = 32 << 20 // an allowance for a node that has none of these in use
+	)
+	connections, calls := jsonrpc.Allowance(cfg.MemoryBytes)
+	_, scrapes := jsonrpc.Allowance(jsonrpc.LeastMemoryBytes)
+	callers := (connections+rpc.MetricsConnections)*jsonrpc.ConnectionBytes + calls + scrapes
+	return idleBytes + cfg.stateBytes() + cfg.payloadBytes() + max(cfg.peerBytes(), leastPeerBytes) + callers
+}
+
+// The limit on the heap is soft, so it holds only while all that is in use fits under it (B930).
+func TestTheBudgetsTogetherFitUnderTheLimitOnTheHeap(t *testing.T) {
+	for mib := 32; mib <= 64<<10; mib += 32 {
+		cfg := Config{MemoryBytes: mib << 20}
+		if heap, sum := int(cfg.fitMemory(0)), budgetedBytes(&cfg); sum > heap {
+			t.Fatalf("with %d MiB the budgets come to %d, and the heap may have %d", mib, sum>>20, heap>>20)
+		}
+	}
+}
+
+// The size of a full tree is that of TestAFullTreeOfHeadersFitsInASmallBudget.
+func TestBugAFullTreeOfHeadersDoesNotFitBesideTheBudgets(t *testing.T) {
+	testmark.KnownBug(t, "B931")
+	for _, mib := range []int{32, 64, 256, 1024} {
+		cfg := Config{MemoryBytes: mib << 20}
+		tree := (5*cmp.Or(cfg.windowHeaders(), 1<<16) + 1<<16) * 700
+		if heap, sum := int(cfg.fitMemory(0)), budgetedBytes(&cfg)+tree; sum > heap {
+			t.Errorf("with %d MiB the budgets and the headers come to %d, and the heap may have %d", mib, sum>>20, heap>>20)
+		}
+	}
+}
