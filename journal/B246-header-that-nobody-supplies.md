@@ -58,3 +58,6 @@ The fifth wanted the answer that was B08's wrong one. The tests that B08 lists a
 
 Another tester read the argument that the rest cannot be fixed, and ran nothing for it. **No hole was found** for a header from before the start. The twin must refuse, and not even the sequencer knows whether a node once had a block.
 The twin must also have its stamp files and `state/` put back or lost, which the text leaves out, and which a copy allows. A header that is signed during the 16 s counts only because the clock may be behind, so the challenge in [B08's review](B08-answers-from-the-past.md#review-of-the-argument) would remove that part. Promise 2 lets such a node refuse.
+
+A tester of the third attempt ran real processes. A damaged copy beside a lone old header went live once a new block was final, and refused without the change. But a node that had answered at 30 answered at 20, twice in two runs, when block 20 was dated 100 s ahead.
+The header of 30 made `chainStart` take 20 for misdated, so that it passed for new, and was then itself passed over. The node refused before the change, with a right clock, and without that header. It refuses again at `63b69e0d`.

@@ -44,3 +44,18 @@ The errors in these are injected. That the control read gets past the page cache
 A read that fails is made twice. A log with a lasting bad sector among its frames or needed records may never be pruned, which costs 64 MiB. If it has been noted, each start scans it and builds its pages again.
 Before a change of keys or rule, such a log may have to be moved away.
 An outage can stop a node with 74. Blocks that a replay could not read come back at the next start, and not while the node runs.
+
+## Review
+
+A tester who did not write the fix ran real processes on ext4, on a loop device whose sectors were made to fail below the kernel's page cache. There one bad sector could make 64 KiB of a file unreadable.
+
+- **A lasting bad sector, with a peer:** 58 cases, over the files of both stores, of a node that was running, stopped or killed. Each ended live with every block, and stayed so after a restart. Three running nodes stopped first, on a failed write, and came back at the next start. No busy loop was seen.
+- **Errors that pass, with no peer:** 86 random trials of outages, flapping, and bad sectors or files. No block was lost, and no answer was wrong or from the past. Three nodes were left refusing, as below. `read-outage` passes.
+- **Pruning:** a log with three bad sectors was kept, also over a kill, and was pruned once it could be read. `db check` then found nothing.
+
+**A certificate is still given up for errors that pass.** An archive with 60 blocks, 50 of them final, is killed. During one start `blocks.tail` and the last sector of the newest log cannot be read. At that start and all later ones nothing is final,
+though no byte has changed. The node refuses until a new block is final, and moves its head to a heavier rival that forks at 40 (P72). After a clean stop it takes `MANIFEST` too. The log alone does no harm.
+`readAgain` builds pages again, and does not take back the progress. If both stamp files and `FORMAT` fail during one start, nothing is lost, but the node refuses in the same way. Both were so before the fix too.
+
+With the fix taken out, four of the tests above fail. `TestReadErrorsThatPassCostNothing` gave no verdict in 200 s, and the one that holds what must not change passes. No existing test was weakened.
+Nodes that began from a checkpoint, files of certificates and changes of keys were only read.

@@ -25,3 +25,9 @@ An outage of the whole directory is no longer damage ([B880](B880-read-errors-th
 ## Cost
 
 If one of those three lasts, the node no longer starts until the operator has moved the unreadable files away. It then repairs their loss as any other.
+
+## Review
+
+This was tried in [the review of B880](B880-read-errors-that-pass.md#review). Each start in a real outage of the device stopped with 74, and the next had every block.
+No single lasting bad sector stopped a start: not in `FORMAT`, in either checkpoint, or at the beginning, middle or end of a killed node's newest log of 20 or 48 KB. Both checkpoints at once did, as the cost says. Moving a file away was not tried.
+The second case guards the progress only if nothing of the log can be read, and that review shows it lost when a part can. The test fails without the fix.

@@ -21,3 +21,10 @@ The block that the state was on is saved first, as after any loss, so the node s
 ## Cost
 
 None on a sound disk. A start still fails if the damaged block has become final in the hands of a tool, as it cannot then be undone.
+
+## Review
+
+A tester who did not write the fix ran real processes. The first case and three variants of it went live at the first start.
+Then a tool imported blocks 41 to 50, of which 45 broke the embedder's rule, and the header or payload of 43 or 45 was altered, or unreadable for one start. In 12 cases no node answered above 44, and ten went live there.
+The two with block 43 altered that were also killed in their first 12 starts reached 44, and waited for a new final block on a stopped chain ([B08](B08-answers-from-the-past.md#waiting-for-finality)). With a rule that accepts 45, such nodes went live at 50.
+Both tests fail without the fix.

@@ -31,3 +31,8 @@ Dropping the test would so trade a refusal for a wrong answer (P72), and was not
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix ran `late-block` once. It fails as expected, and the node gives the new reason, which was true. Both tests of the reason fail without the fix.
+The reason of a sound node, and the argument for keeping the test of age, were only read.
