@@ -111,6 +111,12 @@ func (c *Checker) Certified(cert *chain.Certificate) {
 // Finish judges how the run ended, and writes all findings to its record. It
 // also marks there the blocks that are invalid or that finality has excluded.
 func (c *Checker) Finish(run *record.Run) {
+	c.Ended(run)
+	c.Findings(run)
+}
+
+// Ended is Finish without writing the findings, for a caller that goes on watching after the end.
+func (c *Checker) Ended(run *record.Run) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.checkNobodyIsStuck(run.End)
@@ -119,17 +125,12 @@ func (c *Checker) Finish(run *record.Run) {
 			run.Blocks[i].Invalid = true
 		}
 	}
-	c.addFindings(run)
 }
 
 // Findings adds what has been found so far to a record.
 func (c *Checker) Findings(run *record.Run) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.addFindings(run)
-}
-
-func (c *Checker) addFindings(run *record.Run) {
 	run.Violations = append(run.Violations, c.violations...)
 	run.SavedBytesRequested += c.again
 	if run.Checked == nil {

@@ -42,9 +42,10 @@ func (s *simulation) epilogue() {
 	}
 }
 
-// awaitsFinality takes the node's word only if its disk was harmed, it is at the tip, and nothing signed since its start is final.
+// awaitsFinality takes the node's word only if its disk was harmed and may lack its proof, it has not
+// answered since its start, it is at the tip, and nothing signed since its start is final.
 func (n *node) awaitsFinality() bool {
-	if !n.flipped || n.core == nil || n.sim.publisher.core == nil {
+	if !n.flipped || n.proven || n.wasLive || n.core == nil || n.sim.publisher.core == nil {
 		return false
 	}
 	if c := n.sim.signer.Certificate(); c != nil {

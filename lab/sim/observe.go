@@ -155,6 +155,7 @@ func (n *node) observe() {
 		return
 	}
 	n.told, n.wasLive = seen, n.wasLive || seen.State == record.Live
+	n.proven = n.proven || n.wasLive
 	n.check.Status(at, seen)
 	if n.log != nil && news {
 		n.log.Debug("status", "mode", status.Mode, "head", seen.Head, "final", seen.Finalized.Height, "saved", status.Saved, "why", status.Reason)

@@ -147,7 +147,14 @@ func (d *realDisk) fail(how scenario.Action) {
 	d.failure = how
 }
 
-func (d *realDisk) flip() { d.files.flip(flips, d.node.rand) }
+func (d *realDisk) flip() {
+	stamps := blockstore.StampPaths(blocksDir)
+	for _, path := range d.files.flip(flips, d.node.rand) {
+		if path == blockstore.TailPath(blocksDir) || slices.Contains(stamps[:], path) {
+			d.node.proven = false
+		}
+	}
+}
 
 func (d *realDisk) remember() {
 	d.vandal.Dirs = []string{blocksDir, stateDir}
