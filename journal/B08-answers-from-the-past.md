@@ -317,3 +317,21 @@ The changes to the audit and the outside check were read, and allow no answer th
 **The swarm had to change too.** Seven of its 300 seeds in CI failed with this fix: a node had lost its record, finality lagged by 900 blocks, and the run ended first. So it also wanted the answer that may be wrong.
 Its workload, times and seeds are the same. If a node with a harmed disk ends at the tip in this wait, and nothing that was signed since its start is final, the simulator now certifies the tip after the end.
 The node passes only if it is then live within 5 s, and no other node gains by that time (`lab/sim/epilogue.go`).
+
+## Review of the change to the swarm
+
+A tester who did not write it read it, and ran the swarm on builds with faults. All of this is simulated. **The old demand was wrong, but the replacement was not as strict, and has been tightened.**
+
+The seeds are 25, 48, 94, 107, 143, 227 and 296, with eight nodes. Each had found damage and had no proof of its former head. In four a stamp had been hit. The other four had yet to answer on their disks: three on a copy, and one on a new disk, killed 21 ms after its start.
+By promise 2 such a node "may refuse", and it cannot tell its new head from a lighter branch. So it is no node "that could be live at the end".
+
+| Build | Seeds that failed, of the 27 with harm and no finality | Now |
+|---|---|---|
+| It never ends the wait | 7 | 7 |
+| It waits although it has its proof | **0** | 13 |
+
+- The simulator took the node's word for the lost record, after any harm at any time. Now it excuses no node that has answered on its disk, unless the tail or a stamp was hit since, and none that has answered since its start.
+- Other nodes could gain, by reading: who is stuck, and which blocks are ruled out, were judged after the extra certificate and its 5 s. Now that is judged first. Statuses and answers in those 5 s are still checked.
+
+`lab/sim/epilogue_test.go` fails without either change, and if a node that goes on waiting is excused. The swarm's 300 seeds pass, and so do its 60 that stream.
+A node that has its proof can also be right to wait, if its tip is ruled out ([B360](B360-tip-ruled-out-on-another-branch.md)). None of those seeds ends so. One that does will fail, as it would have before the epilogue.

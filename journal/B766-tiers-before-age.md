@@ -26,3 +26,8 @@ In `scenarios/thin/runs-fill-downlinks.yaml` the worst lag of the median node fe
 
 A parent looks through a child's queue whenever that waits for credit. A child that holds back its own credit can so have a large chunk sent in the tier of a small one, but no more chunks in any tier.
 In the cold start of `cold-backlog`, surplus rose from 0.24 of the useful chunks to 0.30, and one take of three failed, by the cause of [B767](B767-answers-starved-by-chunks.md). With that fixed it was 0.24 and 0.28.
+
+## Review
+
+A tester who did not write it read the change, and found no way for a child to gain at others' cost beyond what is said above. A chunk that was put last for being denied too often is never taken for the oldest.
+The first test fails without the call of `promoteOldest`. No existing test was changed. The runs that cover B766 to B769 together are under [B768](B768-leaving-in-mid-run.md#review).

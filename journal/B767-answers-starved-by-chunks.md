@@ -26,3 +26,11 @@ Tried, and dropped: not asking the peer to yield, and nothing else, which left n
 
 If the answer is slow for another reason, such as a thin or lying supplier, two fifths of a full downlink lie idle until the block has come from somewhere. The head is held up for that long in any case, but later blocks come later.
 A node that is over 256 blocks behind has no urgent peer.
+
+## Review
+
+A tester who did not write it ran only simulations. Its test fails at `760e53eb`, and no existing test was changed.
+
+One slow or lying supplier does trigger the cost. With an urgent answer that came at 64 kbit/s, the chunks had 11.6 of 15 Mbit/s for the 30 s that were measured, and otherwise 14.3.
+That did not hold a whole node back. Six nodes on 1.6 times the chain's rate were cut off for 5 s, among 16 liars with 150 kbit/s that claimed much more. From 30 s on they were at most 8.6 s behind, against 20.5 at `760e53eb`, and in the last 135 s at most 0.6 with both (one run each).
+After the same outage among honest peers with 400 kbit/s, the worst lag was 19 to 20 s, against 21 to 22. With only TCP it was 12 to 13 s with both (two seeds each).

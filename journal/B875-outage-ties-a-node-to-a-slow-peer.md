@@ -26,3 +26,10 @@ On real processes at `d9a69496`, the site's case kept every promise with seeds 1
 ## Cost
 
 On a link of 64 kbit/s or less, a node with several peers can again stay behind a large block for good, as B380 says. No message has changed.
+
+## Review
+
+A tester who did not write the undoing ran the case that first showed the bug, on real processes at `912e4b27`, three times with an outage of 18 s. All 18 nodes were at the tip after 21 to 80 s, as those without a spell had been.
+The new test fails at `760e53eb`, which has the rule. The outages that were simulated are under [B767](B767-answers-starved-by-chunks.md#review).
+
+Three tests of B380 are marked as expected to fail again, with their limits unchanged, so that bug is open again. No test was removed.

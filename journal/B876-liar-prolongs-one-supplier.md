@@ -23,3 +23,7 @@ So it had with all 24 timetables of the liar that were tried, and before with no
 ## Cost
 
 That of B875.
+
+## Review
+
+A tester who did not write the undoing saw the new test fail at `760e53eb`, which has the rule, and pass now. That is simulated. The liar's case was again not run on real processes.
