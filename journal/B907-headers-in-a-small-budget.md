@@ -32,5 +32,5 @@ Such a node fetches headers half as far ahead of its head, and gathers a long ri
 
 A tester who did not write the fix read it, and did not repeat the table or run the test without the fix. A node with `--memory 64MiB` and 66,201 blocks above finality was shown a rival of 140,000 that wins only by its last block. It took at most 278 MiB in four runs, of which one got to the end.
 
-**That rival is fetched very slowly, with a core busy.** On three shared cores the two nodes of that run moved to it within 216 s. The others had not when they were stopped, after 50 to 185 s. Each refused queries meanwhile, and those whose logs were read received about 1.5 kB/s. It was the same with the default budget, and before this fix and B905's.
+**That rival is fetched very slowly, with a core busy.** On three shared cores three of seven nodes moved to it, after about 185 to 215 s. The others were stopped sooner, after 50 to 200 s. Each refused queries meanwhile, and those whose logs were read received about 1.5 kB/s. It was the same with the default budget, and before this fix and B905's.
 For each payload, `liveness.awaited` walks down from the rival's tip, one parent at a time. Both stacks that were taken were there.
