@@ -407,3 +407,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B908](B908-late-block-after-a-loss.md) | A new block that comes late does not end the wait after a loss | **open** |
 | [B930](B930-crowds-beyond-the-bound.md) | Peers and callers together took a node over its bound on memory | fixed |
 | [B931](B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | **open** |
+| [B883](B883-certificate-behind-two-bad-sectors.md) | Two read errors that passed cost a confirmed certificate | fixed |

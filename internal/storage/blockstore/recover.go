@@ -166,7 +166,8 @@ func (s *Store) recover(genesis chain.Hash) error {
 	}
 	var doubtful []record
 	var retired []segment
-	var sound place // where the last sound batch that was replayed ends
+	var sound place    // where the last sound batch that was replayed ends
+	var hiding segment // the last of those that could not be read in full
 	replayed := m.Next == 0
 	for _, seg := range segments {
 		_, sealed := slices.BinarySearchFunc(m.Sealed, seg, func(m summary, seg segment) int { return cmp.Compare(m.Segment, seg) })
@@ -182,10 +183,16 @@ func (s *Store) recover(genesis chain.Hash) error {
 			if doubtful, end, err = s.replay(seg, doubtful); end > 0 {
 				sound = place{segment: seg, offset: end}
 			}
+			if s.isUnread(seg) {
+				hiding = seg
+			}
 		}
 		if err != nil {
 			return err
 		}
+	}
+	if tail == nil && hiding != 0 && hiding >= sound.segment { // the latest progress may be there alone, and is about to be replaced
+		return cannotRead(s.logs.join(hiding.name()), syscall.EIO)
 	}
 	lost, err := s.forgetLost()
 	if err != nil {

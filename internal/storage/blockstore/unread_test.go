@@ -135,3 +135,58 @@ func TestCertificatesThatCouldNotBeReadAreThereAtTheNextStart(t *testing.T) {
 		t.Fatal(list, err)
 	}
 }
+
+// The latest progress is at the end of the newest log and in the tail file, and a start writes a newer one.
+func TestAStartThatCanReadNeitherCopyOfTheProgressGivesUpNoCertificate(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := open(t, fs)
+	fill(t, s, 40, 1, keepAll)
+	p := s.Progress()
+	p.Certificate = chain.SignCertificate(chain.Network{}, chain.Ref{Height: 30}, key)
+	must(t, s.Commit(&Batch{Progress: &p}))
+	log, end := s.active.segment.name(), int64(s.active.size)
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	must(t, s.Close())
+	bad := badSectors{fs, map[string]int64{log: end - 1, "blocks.tail": 0}}
+	if s, err := Open(Options{FS: bad, Dir: "data/blocks"}); err == nil {
+		must(t, s.Close())
+	} else if !errors.Is(err, syscall.EIO) {
+		t.Fatal(err)
+	}
+	if open(t, fs).Progress().Certificate == nil {
+		t.Fatal("the certificate is lost")
+	}
+}
+
+// badSectors fails every read that takes in one byte of each of some files, and gives what lies before its sector.
+type badSectors struct {
+	vfs.FS
+	at map[string]int64
+}
+
+type badSectorFile struct {
+	vfs.File
+	sector, offset int64
+}
+
+func (b badSectors) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := b.FS.Open(name, options...)
+	if at, bad := b.at[b.PathBase(name)]; bad && err == nil {
+		file = &badSectorFile{File: file, sector: at &^ (sectorBytes - 1)}
+	}
+	return file, err
+}
+
+func (f *badSectorFile) ReadAt(into []byte, offset int64) (int, error) {
+	if offset >= f.sector+sectorBytes || offset+int64(len(into)) <= f.sector {
+		return f.File.ReadAt(into, offset)
+	}
+	n, _ := f.File.ReadAt(into[:max(0, f.sector-offset)], offset)
+	return n, syscall.EIO
+}
+
+func (f *badSectorFile) Read(into []byte) (int, error) {
+	n, err := f.ReadAt(into, f.offset)
+	f.offset += int64(n)
+	return n, err
+}
