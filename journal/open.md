@@ -46,6 +46,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The block store and the stages
 
+- A rival of 140,000 blocks that wins only by its last is fetched in quadratic time, as `liveness.awaited` walks its parents for each payload. On real processes that took about 200 s, with queries refused.
 - A pruned node without `--checkpoint` whose state is damaged beyond what its own diffs can mend replays the whole chain, unless it is repaired before finality passes its former head, which a large state cannot be ([state-salvage.md](state-salvage.md#the-base)).
 - Swapped logs get their names back only at a start. Swapped files of the state are treated as lost.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
