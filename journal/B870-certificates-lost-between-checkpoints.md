@@ -1,5 +1,7 @@
 # B870. Conflicting certificates did not halt a node whose checkpoint changed between them
 
+**Partly open.** A node can still forget a certificate, and then does not halt on one for a rival of that block. It does so if it is killed just as a higher certificate comes, before it has applied the lower one's block, and is then given a higher checkpoint. It also does so if it had applied that block, and then skips ahead with a `--history` that keeps none of the skipped blocks and gets none of their headers.
+
 ## How it showed
 
 Found by a tester of [B847](B847-halt-lost-with-its-runs.md) and [B849](B849-certificate-dropped-with-its-run.md), on real processes, against P38. In both cases the node was live in the end:
@@ -32,8 +34,28 @@ The tester's two cases pass on real processes, three times each.
 
 The model's node gets no payloads, and is stopped cleanly. A certificate that has just been overtaken is written a moment after the new one, so a stop between the two, and then another checkpoint, can still lose it.
 Nor does a node compare a certificate with one whose block it had applied, once it has skipped ahead and given up those headers.
+`stages.TestNoPowerCutLosesACertificateThatHasJustBeenOvertaken` and `TestACertificateForARivalOfAnAppliedBlockHaltsAfterASkip` show these two, and are expected to fail. No fix of either has been tried.
 
 ## Cost
 
 A node that is behind finality rewrites a file of up to 160 KiB in `blocks.certificates/` for each certificate, and reads the headers that it names, until it has caught up. So does one that has halted on its checkpoint.
 One at the tip does so only if it started with such a file, and for at most 1,024 heights.
+
+## Review
+
+A tester who did not write the fix tried it on real processes, at `6467c5c2`. The two earlier cases now halt, three times each. The model's test fails without the fix, and no existing test was changed.
+
+**Both limits that are named under Tests show**, against P38. In each the node was live and answered after certificates for two blocks at height 12.
+
+- It had the one for 12, was killed just after one for 20 was sent, and was started with a checkpoint at 70. It did not halt in 5 runs of 5 with fsyncs of 100 ms and the kill within 180 ms, nor in 2 of 2 with no delay and the kill within 2 ms. Killed later, it halted in 6 of 6.
+- It had applied 20 blocks, with certificates for 12 and 15, and skipped to 80 with `--history 5` beside a peer that had no headers below 70. It did not halt in 3 runs of 3. It halted with `--history all` (2 of 2), and beside a peer that had those headers (3 of 3).
+
+No regression was found in plain use:
+
+- On a moving chain with a certificate for each block, nodes were given one to three mistyped checkpoints, with kills and stops, and then a right one or none. All 93 reached the tip, as did 12 whose wrong checkpoints were on a rival chain.
+- Directories of `3a38e88a`, one pruned and one begun at a checkpoint, were taken up, and followed 2,700 blocks through three restarts each. They never had more than one file, of one or two certificates.
+- At the tip, with two blocks a second, three nodes wrote no file in 30 s. With thirty a second they did, without having started with one.
+- A catch-up on 20,000 small blocks, from a source limited to 1 MB/s and beside 16 peers that replayed certificates, took 7.7 and 11.4 s, against 7.5 and 11.6 at `3a38e88a`. Of 20 files, only that of the tip's heights was left 6 s later. On a chain that stood still the files stayed until the node was stopped cleanly and started again.
+
+**Replays now cost a node that is behind more**, since each has the headers of up to 1,024 kept certificates read again. One that had 6,200 headers and no payloads was sent about 190 a second by 24 peers. It kept 1 MB, for 327 MB of writes, and then wrote no more.
+It went on reading 80 MB a second and using 0.8 of a core, against 0.1 at `3a38e88a`. One worker does this, so it cannot take much more. Its start took no longer. A longer chain was not tried so.

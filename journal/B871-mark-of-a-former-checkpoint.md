@@ -20,3 +20,8 @@ A start at a checkpoint whose header has yet to come discards the rivals that ar
 ## Cost
 
 One more commit at such a start.
+
+## Review
+
+A tester who did not write the fix read it, and found that its test fails with only B870's fix. On real processes a node was halted under a wrong checkpoint, and then given the right block of that height, a higher one, and none.
+It reached the tip, and halted on a certificate for the wrong block, with the chains either way round. That was not run without the fix. [B870's review](B870-certificates-lost-between-checkpoints.md#review) has more runs with wrong checkpoints. Nothing broke.

@@ -28,3 +28,6 @@ It reported no damage after any of 30 stops and kills amid a sound snapshot of a
 
 **The bug remains for a skip**, against P19, in 2 runs of 2. With a megabyte of `state/incoming/` zeroed, the check and `--repair` said that nothing was damaged. In the run that was followed, the next start found the damage and mended it, and gave no wrong answer.
 That has since been fixed.
+
+Another tester tried that fix on real processes, at `6467c5c2`. The check found each of 12 kinds of damage to the four files of `state/incoming/`, and passed after `--repair`. Each node then started with its old head.
+One more was followed to the end: it finished its skip with all 36,001 keys right, and left no `incoming/`. A sound snapshot passed, after a stop and in copies taken from the paused node. The new test fails without the fix.

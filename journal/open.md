@@ -33,6 +33,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B542](B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | partly open | P63, P84 |
 | [B931](B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | open | P50 |
 | [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | partly open | 1 |
+| [B870](B870-certificates-lost-between-checkpoints.md) | A certificate can be forgotten at a kill or a skip, so that a conflicting one does not halt the node | partly open | P38 |
 
 ## Not yet settled
 
