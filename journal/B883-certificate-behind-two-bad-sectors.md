@@ -19,3 +19,10 @@ A start stops with 74 if it has no usable tail file, and cannot read all of the 
 ## Cost
 
 If both sectors stay bad, the operator must move that log away, as the error says. A passing error in both stamp files, together with any other, still costs the proof of the former head, and so a wait for finality.
+
+## Review
+
+A tester ran real processes on a disk whose sectors fail. In the twelve cases that showed the bug, finality never fell: three starts stopped with 74, and the next had the certificate. The new test fails without the fix, and no other was changed.
+
+The fix as first written caused a new fault. If `blocks.tail` stayed unusable (a bad sector, a flipped bit, or deleted) and the log's error lasted for one start, every later start stopped too, in four cases of four, though the log could be read. Without the fix all four started.
+By reading, the check took the `.unread` file that the stopped start had left for a new error. Moving the log away let the node start, at block 0.

@@ -24,3 +24,12 @@ A connection counts as 64 KiB. Those of `--rpc` may take 16 MiB and an eighth of
 
 A node keeps far fewer connections: 320 at 32 MiB, 768 at 256 MiB and 2,304 at the default. 10,000 subscribers need `--memory 5GiB`.
 A crowd needs as many fewer addresses to displace an honest caller's idle connection.
+
+## Review
+
+A tester ran real processes with and without the fix. The test of `rpc` fails without it, and no existing test was changed.
+
+- At `--memory 32MiB`, with 100 peers' unfinished messages, full blocks, and crowds that came and went on `--rpc` and `--metrics`, the peak was 277 MiB of 288 (one run). Larger budgets and cgroups were not run at their bounds.
+- **The cap of 64 on `--metrics` cut requests that were under way.** With 100 addresses that scraped on 1,000 new connections a second, 118 of 157 honest scrapes and 11 of 314 probes failed, in three runs. Without the fix none did, though 1,000 addresses had the same effect. With 30 addresses none failed.
+- On `--rpc` at the default, 200 addresses cut nobody off. 3,000 addresses, with 500 new connections a second, closed the subscribers of one address, which had several, again and again (one run). The same crowd did not fill the table before.
+- `--submit` has a table of its own, whose size did not change (read). The signer's node was not attacked.
