@@ -195,7 +195,7 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 		if n.lastLive == nil {
 			return
 		}
-		if s.Unlinked && t.mayBeUnlinked(head) {
+		if (s.Unlinked && t.mayBeUnlinked(head)) || n.isRebuilding(head) {
 			n.dataAt = at
 		} else if n.status.State == record.Live {
 			n.dataAt = at
@@ -206,6 +206,12 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 			n.broke(3, at, "still refuses queries after %.0f s without block data", (at - n.dataAt).Seconds())
 		}
 	}
+}
+
+// isRebuilding reports whether a node with a damaged disk has fallen below a head at which it has answered, and
+// which still stands. It must refuse until it is back, however long its peers take.
+func (n *Node) isRebuilding(head *block) bool {
+	return n.damaged && n.lastLive.beats(head) && !n.c.chain.excluded(n.lastLive)
 }
 
 // checkNotFetching catches a node that answers while blocks stream in for a

@@ -251,6 +251,28 @@ func TestStories(t *testing.T) {
 				s.says(syncing, s.a[1], func(st *Status) { st.Headers = 3 + height })
 			}
 		}},
+		{"refusing with a damaged disk until it is back at its head", "", func(s *story) {
+			s.says(live, s.a[9])
+			s.Harmed()
+			for range 8 {
+				s.says(syncing, s.a[1])
+			}
+		}},
+		{"refusing with a damaged disk when it is back at its head", "3: still refuses", func(s *story) {
+			s.says(live, s.a[9])
+			s.Harmed()
+			s.says(syncing, s.a[1])
+			for range 8 {
+				s.says(syncing, s.a[9])
+			}
+		}},
+		{"refusing below its head with a sound disk", "3: still refuses", func(s *story) {
+			saved := func(st *Status) { st.Headers, st.Bodies, st.Diffs = 9, 9, 9 }
+			s.says(live, s.a[9])
+			for range 8 {
+				s.says(syncing, s.a[1], saved)
+			}
+		}},
 		{"refusing for a certificate that nobody has signed", "3: still refuses", func(s *story) {
 			s.says(live, s.a[1])
 			for range 8 {
