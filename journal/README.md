@@ -408,3 +408,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B930](B930-crowds-beyond-the-bound.md) | Peers and callers together took a node over its bound on memory | fixed |
 | [B931](B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | **open** |
 | [B883](B883-certificate-behind-two-bad-sectors.md) | Two read errors that passed cost a confirmed certificate | fixed |
+| [B920](B920-swarm-timed-a-rebuild.md) | The swarm wanted answers from a node that was building its state again | fixed |
+| [B921](B921-second-refusal-after-a-rebuild.md) | A node that had rebuilt its state answered, and refused again for one commit | fixed |
+| [B922](B922-first-life-without-a-commit.md) | A node whose first life saved nothing had no proof of its former head | fixed |
+| [B923](B923-ruled-out-tip-as-a-bound.md) | A restart made a node forget that its former head was no better than a tip that was ruled out | fixed |

@@ -120,7 +120,10 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 		progress.Tip = nil
 	}
 	if store.IsNew() && progress.Tip == nil && !progress.Doubt.Has(blockstore.Damaged) {
-		progress.Doubt &^= blockstore.Unproven // a new node has no former head to prove
+		progress.Doubt &^= blockstore.Unproven
+		if err := recovery.SaveNew(store); err != nil {
+			return nil, err
+		}
 	}
 
 	s := &Stages{genesis: genesis.Header, terms: terms, startedDamaged: startedDamaged}

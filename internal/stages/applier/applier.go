@@ -113,7 +113,7 @@ func (a *Applier) Step() {
 		return
 	}
 	if at != head && (head.Dead() || at.Beats(head.Header)) {
-		if !a.head.Follow() {
+		if a.liveness.HoldsHeadBack() || !a.head.Follow() {
 			return
 		}
 		a.payloads.TrimCache()

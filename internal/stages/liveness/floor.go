@@ -76,6 +76,13 @@ func (m *Monitor) tipIsLost() bool {
 	return f.lost || f.unproven || (ruledOut && (f.contested[0] || m.lacksWhatSurvives()))
 }
 
+// boundIsLost is tipIsLost, and that not even a head which beats the Tip would be sure to beat the former one.
+// A Tip that is only ruled out is still such a bound.
+func (m *Monitor) boundIsLost() bool {
+	f := &m.floor
+	return m.tipIsLost() && (f.lost || f.unproven || f.atStart == nil)
+}
+
 // lacksWhatSurvives reports whether a Tip that is ruled out has a living ancestor which beats the head,
 // and which no certificate obliges the node to regain. A new rule can leave one. A lost header may be one.
 func (m *Monitor) lacksWhatSurvives() bool {
@@ -100,10 +107,14 @@ func (m *Monitor) Record(p *blockstore.Progress, state chain.Ref) {
 	if !m.wasLive && m.isRuledOut(f.tip) && m.outranks(f.atStart, best.Header) {
 		f.tip, f.contested[1] = f.atStart, f.contested[0]
 	}
-	if m.head.HasState() && !m.outranks(f.tip, best.Header) {
+	isBound := m.tipIsLost() && !m.boundIsLost()
+	switch {
+	case isBound && (!m.head.HasState() || f.atStart.Beats(best.Header)):
+		f.tip, f.contested[1] = f.atStart, true
+	case m.head.HasState() && !m.outranks(f.tip, best.Header):
 		m.leaveTipFor(best, state)
-		f.tip, f.contested[1] = best.Header, m.hasRival(best)
-	} else if m.isRuledOut(f.tip) {
+		f.tip, f.contested[1] = best.Header, isBound || m.hasRival(best)
+	case m.isRuledOut(f.tip):
 		f.tip = nil
 	}
 	p.Tip, p.LostStates, p.ClockWasMs, p.Accepted = f.tip, slices.Clone(f.states), f.clockWasMs, f.accepted
@@ -113,7 +124,7 @@ func (m *Monitor) Record(p *blockstore.Progress, state chain.Ref) {
 		return f.tip == nil || at.Height <= min(f.tip.Height, m.head.Final().Height)
 	})
 	for reason, applies := range map[blockstore.Doubt]bool{
-		blockstore.Damaged: f.damaged, blockstore.Unproven: f.unproven, blockstore.TipLost: m.tipIsLost(), blockstore.Contested: f.contested[1],
+		blockstore.Damaged: f.damaged, blockstore.Unproven: f.unproven, blockstore.TipLost: m.boundIsLost(), blockstore.Contested: f.contested[1],
 		blockstore.Lowered: f.accepted > 0 && (f.tip == nil || f.tip.Height < f.accepted),
 	} {
 		if applies {
@@ -172,8 +183,17 @@ func (m *Monitor) hasRival(best *blocktree.Node) bool {
 
 // HeadOutrunsTip reports whether the head is better than the Tip on disk. Blocks that were saved before
 // there was a state, or before their headers were in memory, become the head with no commit of their own.
-func (m *Monitor) HeadOutrunsTip() bool {
-	head := m.head.Node().Header
+func (m *Monitor) HeadOutrunsTip() bool { return m.outrunsTip(m.head.Node().Header) }
+
+// HoldsHeadBack reports whether a live node should go on answering at its head until the Tip is saved,
+// as it would have to refuse at the block that it has applied.
+func (m *Monitor) HoldsHeadBack() bool {
+	at, head := m.head.Applied(), m.head.Node()
+	mayFollow := at != head && !head.Dead() && at.Notes.Saved().Has(blockstore.Whole)
+	return m.isLive && mayFollow && m.outrunsTip(at.Header)
+}
+
+func (m *Monitor) outrunsTip(head *chain.Header) bool {
 	outruns := func(tip *chain.Header) bool { return tip == nil || head.Beats(tip) }
 	recordable := m.head.HasState() && head.Height > 0 && !head.Beats(m.tree.BestReady().Header)
 	// A commit that is under way may be replacing a Tip that is ruled out with a lower one.
@@ -182,7 +202,7 @@ func (m *Monitor) HeadOutrunsTip() bool {
 
 // KeepTip has the Tip saved if no other commit will.
 func (m *Monitor) KeepTip() {
-	if m.HeadOutrunsTip() && !m.saver.Committing() {
+	if (m.HeadOutrunsTip() || m.HoldsHeadBack()) && !m.saver.Committing() {
 		m.saveFloor()
 	}
 }
@@ -205,7 +225,7 @@ func isBehind(n, best *blocktree.Node) bool { return n.Dead() || best.Beats(n.He
 
 // KeepDoubt has the next commit say that the Tip is lost, if it is. A new Tip would otherwise pass for the former head.
 func (m *Monitor) KeepDoubt() {
-	if m.tipIsLost() && !m.saver.Durable().Doubt.Has(blockstore.TipLost) {
+	if m.boundIsLost() && !m.saver.Durable().Doubt.Has(blockstore.TipLost) {
 		m.saveFloor()
 	}
 }
@@ -242,7 +262,7 @@ func (m *Monitor) FoundState(at chain.Ref) {
 	switch {
 	case !f.damaged:
 		f.found = append(f.found, at) // the replay may yet find a loss
-	case m.tipIsLost() || at.Height <= max(m.finality.Runs()[0].Last, f.accepted):
+	case m.boundIsLost() || at.Height <= max(m.finality.Runs()[0].Last, f.accepted):
 	case f.atStart != nil && f.atStart.Ref() == at:
 	case n != nil && (n.Ready() || n.Dead()):
 	case f.atStart != nil && n == nil && slices.Contains(f.left, at):

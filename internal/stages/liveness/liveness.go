@@ -76,6 +76,7 @@ type Monitor struct {
 
 	start    time.Time
 	wasLive  bool   // at some time since the start
+	isLive   bool   // as last decided
 	stuck    string // see SetStuck
 	ruledOut uint64 // the height of a certificate that ruled out the head
 	floor    floor
@@ -105,6 +106,7 @@ func (m *Monitor) Decide(a Activity) (Mode, string) {
 		m.wasLive = true
 		m.dropFloor()
 	}
+	m.isLive = mode == Live
 	return mode, reason
 }
 
