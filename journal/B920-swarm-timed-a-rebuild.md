@@ -21,3 +21,9 @@ Three stories in `lab/check/check_test.go`: the refusal is allowed, but not once
 ## Cost
 
 None for a node.
+
+## The wait for finality at the end of a run
+
+With B921 to B923, seed 227 drew other faults, and failed. A node whose stamp file was spoilt ended rightly in [the wait for finality](B08-answers-from-the-past.md#waiting-for-finality).
+The simulator gave finality only to a node that was exactly at the tip, and this one got the last block 0.3 s after the end, as a live node may. The node may now lack that one block at the end.
+In return it must be live *at that block* within the same 5 s, where any head used to do (`lab/sim/epilogue.go`).

@@ -35,7 +35,10 @@ func (s *simulation) epilogue() {
 	s.submit(call{do: func(c *core.Core) { _ = c.SubmitCertificate(certificate) }}) // a refusal excuses nobody
 	s.net.RunUntil(s.net.Now() + epilogueTime)
 	for _, n := range waiting {
-		n.record.AwaitedFinality = n.core != nil && n.core.Stages.Status().Mode == stages.Live
+		if n.core != nil {
+			status := n.core.Stages.Status()
+			n.record.AwaitedFinality = status.Mode == stages.Live && status.Head.Ref() == certificate.Block
+		}
 	}
 	for r, count := range steps {
 		r.Steps = r.Steps[:count]
@@ -56,5 +59,7 @@ func (n *node) awaitsFinality() bool {
 		}
 	}
 	status := n.core.Stages.Status()
-	return status.Head.Ref() == n.sim.signer.Tip().Ref() && strings.Contains(status.Reason, "waiting for a new block to become final")
+	tip := n.sim.signer.Tip()
+	atTip := status.Head.Ref() == tip.Ref() || status.Head.Hash() == tip.Parent // the last block may be on its way
+	return atTip && strings.Contains(status.Reason, "waiting for a new block to become final")
 }
