@@ -35,6 +35,7 @@ While the head is overtaking a long rival that is withheld, the headers from the
 A tester who did not write the fix replayed the random trial on real processes at `4f5a2b6a`, once, and **it still stayed off the branch for over 90 s**. The outside check's `trunk-hole` is the small case, and also fails.
 Each block above a hole in one branch is a candidate of its own, and has its 10 s, though the disk already shows that it is not whole. With 1, 10 and twice 21 such blocks, the node reached the whole part after 9 s, 49 s, 139 s and not within 150 s.
 Before the fix only the first did within 150 s. By calculation, 1,024 such blocks could take nearly three hours. The code of the fix was not read.
+That has since been fixed: [B935](B935-blocks-above-a-hole.md).
 
 Another tester read the code, and ran `trunk-rival`, which passed, and four more cases on real processes, once each: a kill after each of three blocks that came out of order; a rival whose first winner the head overtakes before it is whole;
 a rival that finality rules out; and a whole rival beside six withheld ones, which took 24 s. Each ended on the right chain, and a node that waited used about 1% of a core. The three tests fail without the fix.

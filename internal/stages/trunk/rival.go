@@ -35,8 +35,8 @@ type rivals struct {
 	offered  []*chain.Header // oldest first
 	refuted  []chain.Ref     // the same
 	patience time.Duration
-	// Any candidate may be whole once the disk is found to have more. Review says so, and
-	// each is then untried until it has had one short turn, however many others are withheld.
+	// Any candidate may be whole, or lack only what peers have, once the disk is found to have more. Review says so.
+	// Each is then inspected, and is untried until it has had one short turn, however many others are withheld.
 	review  bool
 	untried []*chain.Header
 }
@@ -89,7 +89,10 @@ func (p *pursuit) page(index int) (top chain.Ref, first uint64) {
 // candidates lists the headers that beat the state's block, and whose chains the tree cannot attach.
 func (k *Keeper) candidates() []*chain.Header {
 	k.rivals.offered = slices.DeleteFunc(k.rivals.offered, func(h *chain.Header) bool { return !k.mayWin(h) })
-	list := slices.Concat(k.rivals.offered, k.survey.found)
+	list := slices.Clone(k.rivals.offered)
+	for _, f := range k.survey.found {
+		list = append(list, f.Header)
+	}
 	at, above := k.head.Applied(), k.tree.Root().Height+1
 	if slices.ContainsFunc(k.tree.Bottoms(), func(n *blocktree.Node) bool { return n.Height == above }) {
 		for _, n := range k.tree.Tips() {
@@ -160,7 +163,7 @@ func (k *Keeper) pursue() {
 		return
 	}
 	if k.rivals.review {
-		k.rivals.review, k.rivals.untried = false, k.candidates()
+		k.rivals.review, k.rivals.untried, k.inspection.due = false, k.candidates(), true
 		if k.rivals.patience > firstPatience {
 			k.rivals.patience = firstPatience
 			k.progressed()
@@ -188,6 +191,7 @@ func (k *Keeper) pursue() {
 			k.choose()
 		})
 	}
+	k.inspect()
 }
 
 // choose pursues a candidate, at random so that one which is withheld cannot keep the others out.
@@ -213,6 +217,10 @@ func (k *Keeper) choose() {
 		}
 		k.dropPursuit()
 	}
+	k.begin(tip)
+}
+
+func (k *Keeper) begin(tip *chain.Header) {
 	k.pursuit = &pursuit{tip: tip, walk: walk{next: tip.Ref(), received: []*chain.Header{tip}, saved: k.saver.Barrier()}}
 }
 
@@ -262,17 +270,8 @@ func (k *Keeper) descend(p *pursuit) {
 	}
 	s := w.step(k.window.PageHeaders())
 	shared := 0 // of the step's headers, with the head's chain
-	k.read(&w.reading, s.tip.Height-s.first+1, func() error {
-		err := s.read(k.store)
-		shared = sort.Search(len(s.line), func(i int) bool {
-			h := s.line[i].Header
-			if h.Height > at.Height {
-				return true
-			}
-			own, stateErr := k.state.Ancestor(at, h.Height)
-			err = cmp.Or(err, stateErr)
-			return own != h.Ref()
-		})
+	k.read(&w.reading, s.tip.Height-s.first+1, func() (err error) {
+		shared, err = s.readBeside(k.store, k.state, at)
 		return err
 	}, func() {
 		if p != k.pursuit {
@@ -305,6 +304,9 @@ func (p *pursuit) foundFork(fork *chain.Header) {
 func (k *Keeper) put(p blockstore.Put) {
 	k.saver.Put(nil, p)
 	k.headers.NoteUnread(p.Header.Height, p.Header.Height)
+	if p.Parts.Has(blockstore.Header) && p.Header.Beats(k.head.Node().Header) {
+		k.surveyLater(p.Header.Height)
+	}
 }
 
 // ascend reads the lowest page that is not known to be whole, and wants what that lacks.

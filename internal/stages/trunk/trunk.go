@@ -8,6 +8,7 @@
 //	final.go   links certificates down through those heights, and compares them with the trunk
 //	rival.go   fetches a heavier chain that forks there
 //	survey.go  finds such chains among the saved headers
+//	inspect.go finds one that is saved whole, while another waits for peers
 //	leave.go   validates that chain, and moves the state to it or to the final one
 //	walk.go    reads a chain downwards, and asks peers for what the disk lacks
 //
@@ -61,11 +62,12 @@ type Keeper struct {
 	view     *view.Writer
 	applier  *applier.Applier
 
-	linking   []*walk // of runs of final headers, lowest first
-	agreement *agreement
-	rivals    rivals
-	survey    survey
-	pursuit   *pursuit // may be nil
+	linking    []*walk // of runs of final headers, lowest first
+	agreement  *agreement
+	rivals     rivals
+	survey     survey
+	inspection inspection
+	pursuit    *pursuit // may be nil
 
 	reads  int  // jobs under way
 	left   bool // the state has left a trunk, and the new head has yet to be saved as the tip
@@ -189,7 +191,7 @@ func (k *Keeper) Save(b *chain.Block) {
 	if w := k.findWanted(b.Header.Ref()); w != nil {
 		w.Parts = 0
 	}
-	if b.Header.Beats(k.head.Node().Header) {
+	if b.Header.Beats(k.head.Node().Header) || k.survey.overflowed {
 		k.survey.reopen(b.Header.Height)
 	}
 	k.survey.saved, k.rivals.review = saved, true

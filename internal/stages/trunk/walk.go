@@ -1,7 +1,9 @@
 package trunk
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/headers"
@@ -107,6 +109,21 @@ func (s *step) read(store storage.Store) error {
 		}
 	}
 	return nil
+}
+
+// readBeside is read. It also counts the headers of the line that are on the chain of the state's block.
+func (s *step) readBeside(store storage.Store, st storage.State, at chain.Ref) (shared int, err error) {
+	err = s.read(store)
+	shared = sort.Search(len(s.line), func(i int) bool {
+		h := s.line[i].Header
+		if h.Height > at.Height {
+			return true
+		}
+		own, stateErr := st.Ancestor(at, h.Height)
+		err = cmp.Or(err, stateErr)
+		return own != h.Ref()
+	})
+	return shared, err
 }
 
 // pass moves the walk below a step's headers. If there are none, it begins to ask.

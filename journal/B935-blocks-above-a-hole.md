@@ -1,0 +1,30 @@
+# B935. In a very long stall of finality, blocks above a hole kept a node off a heavier branch that it had whole
+
+## How it showed
+
+Found by a tester, with real processes (`trunk-hole` in the outside check, and the random trial of seed 42013). A node had 66,200 blocks above finality. It had confirmed a heavier branch up to block 3, and 21 of its blocks above a missing block 4.
+It stayed live on the lighter chain for minutes (P39, P77), also after [B905](B905-saved-rivals-of-the-trunk.md).
+
+## Cause
+
+- A rival that needed no peer had to wait for its turn, behind rivals that were waiting for peers. Each of those took at least 10 s.
+- The survey read from a submitted block's height up, and did not see that its parent won too. Nor did it forget a block once that was joined to a lower one. So each block above the hole was a rival of its own, and 1,024 of them left no room for the whole one.
+
+Two more cases had the same effect, and showed in tests. A rival whose last blocks came at the tree's heights waited out another's turn, of up to ten minutes.
+If peers supplied all of a rival's headers but only its first payloads, the node did not move to those, though they won.
+
+## Fix
+
+- While a pursuit waits for peers, the other candidates are read from disk (`trunk/inspect.go`). One that is whole takes its place at once. That is done after each submission or find, and every 10 s.
+  It does not disturb what peers are asked for, and it waits while the node refuses queries because a rival is arriving.
+- The survey keeps one block of each fragment. If it has no room, those whose parent is not saved give way. It also reads the heights of winning headers that peers have supplied.
+
+## Tests
+
+The four tests in `trunk_holes_test.go` fail without the fix. `trunk-hole` failed once without it, and passed once with it, as did `trunk-rival`.
+The random trial itself was not replayed: its seed told another story here, which passed with and without the fix.
+
+## Cost
+
+Nothing while finality keeps up, or no rival is withheld. Otherwise each other candidate is read every 10 s, down to its first missing block and for at least 16 heights.
+The bound of 1,024 saved rivals remains. A whole one can be left out only if the sequencer has signed that many other branches that win, each with a saved parent.
