@@ -26,3 +26,5 @@ A tester ran real processes on a disk whose sectors fail. In the twelve cases th
 
 The fix as first written caused a new fault. If `blocks.tail` stayed unusable (a bad sector, a flipped bit, or deleted) and the log's error lasted for one start, every later start stopped too, in four cases of four, though the log could be read. Without the fix all four started.
 By reading, the check took the `.unread` file that the stopped start had left for a new error. Moving the log away let the node start, at block 0.
+
+**Since that review** only a read error of the present start counts. The test now keeps the tail unreadable, and fails without that. In the tester's four cases the second start is live, with its certificate.

@@ -12,7 +12,7 @@ A node kept 3,072 of them however small it was, and 12,288 at the default. The l
 
 ## Fix
 
-A connection counts as 64 KiB. Those of `--rpc` may take 16 MiB and an eighth of `--memory`, which is the eighth that the state, blocks and peers leave (`jsonrpc.Allowance`). `--metrics` keeps at most 64.
+A connection counts as 64 KiB. Those of `--rpc` may take 16 MiB and an eighth of `--memory`, which is the eighth that the state, blocks and peers leave (`jsonrpc.Allowance`). `--metrics` keeps at most 256; it was 64 until the review.
 [The threat model](../docs/threat-model.md#the-whole-process) has the sum, and the peaks before and after. A tree that is full of headers is not in that sum: see [B931](B931-headers-beside-a-crowd.md).
 
 ## Tests
@@ -33,3 +33,5 @@ A tester ran real processes with and without the fix. The test of `rpc` fails wi
 - **The cap of 64 on `--metrics` cut requests that were under way.** With 100 addresses that scraped on 1,000 new connections a second, 118 of 157 honest scrapes and 11 of 314 probes failed, in three runs. Without the fix none did, though 1,000 addresses had the same effect. With 30 addresses none failed.
 - On `--rpc` at the default, 200 addresses cut nobody off. 3,000 addresses, with 500 new connections a second, closed the subscribers of one address, which had several, again and again (one run). The same crowd did not fill the table before.
 - `--submit` has a table of its own, whose size did not change (read). The signer's node was not attacked.
+
+**Since that review** the cap is 256. In the tester's case none of 205 scrapes and 410 probes then failed. The peaks of memory above were measured with the cap of 64.

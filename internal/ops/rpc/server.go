@@ -149,8 +149,8 @@ func (s *Server) ServeAdmin(listener net.Listener) *jsonrpc.Server {
 	return jsonrpc.Serve(listener, cfg)
 }
 
-// MetricsConnections is plenty for scrapers and probes, and takes 4 MiB.
-const MetricsConnections = 64
+// MetricsConnections take 16 MiB. A crowd needs about as many addresses to displace a scrape that is under way.
+const MetricsConnections = 256
 
 // ServeMetrics serves metrics and health, and no method.
 func (s *Server) ServeMetrics(listener net.Listener) *jsonrpc.Server {

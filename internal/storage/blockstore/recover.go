@@ -179,6 +179,7 @@ func (s *Store) recover(genesis chain.Hash) error {
 			retired = append(retired, seg) // just before a crash
 		default:
 			replayed = true
+			s.unread.Delete(seg) // unless this scan fails too
 			var end uint32
 			if doubtful, end, err = s.replay(seg, doubtful); end > 0 {
 				sound = place{segment: seg, offset: end}

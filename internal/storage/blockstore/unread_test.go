@@ -153,7 +153,8 @@ func TestAStartThatCanReadNeitherCopyOfTheProgressGivesUpNoCertificate(t *testin
 	} else if !errors.Is(err, syscall.EIO) {
 		t.Fatal(err)
 	}
-	if open(t, fs).Progress().Certificate == nil {
+	delete(bad.at, log) // and the tail stays unreadable
+	if open(t, bad).Progress().Certificate == nil {
 		t.Fatal("the certificate is lost")
 	}
 }
