@@ -47,9 +47,9 @@ Rotations that followed [the guide](../docs/launching.md#keys-and-genesis) did n
 
 Three cases stop the chain that did not before the fix:
 
-- **A node without pins does not look for a peer that has the new file.** Its eight slots (`--max-peers 8`) were held by nodes that had missed the rotation, and one other node, also full, had it. Nothing was signed in the 100 s watched, in 4 of 4 runs.
+- **A node without pins does not look for a peer that has the new file** ([B902](B902-no-search-for-an-updated-peer.md)). Its eight slots (`--max-peers 8`) were held by nodes that had missed the rotation, and one other node, also full, had it. Nothing was signed in the 100 s watched, in 4 of 4 runs.
   Before the fix the first block parted it from those peers, and the updated node had six blocks within 14 s (3 of 3). With free slots it went on (one run). `tessel peers add` on both nodes ended the wait (2 runs); on the signer's alone it did not (3).
-- **The old key cannot replace block N − 1** after `Unwind` while the pins have the old file, though they would take that block (2 of 2; it could before, and can a block earlier). The roll call goes by the heaviest header, and the error names block N.
+- **The old key cannot replace block N − 1** ([B903](B903-replacing-the-old-keys-last-block.md)) after `Unwind` while the pins have the old file, though they would take that block (2 of 2; it could before, and can a block earlier). The roll call goes by the heaviest header, and the error names block N.
 - **A second rotation that reaches the pins first** holds up the first one's block, as stated under Cost (one run). One block later it does not.
 
-If the pins have followed the old key beyond block N − 1, the error does not count them or mention the genesis, though the guide says that it does. It is the one for lost contact, which suggests `AllowIsolated` (2 of 2).
+If the pins have followed the old key beyond block N − 1, the error does not count them or mention the genesis, though the guide said that it does. It is the one for lost contact, which suggests `AllowIsolated` (2 of 2). The guide now says so; the error is unchanged.

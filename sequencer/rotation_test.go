@@ -3,6 +3,7 @@ package sequencer_test
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -60,4 +61,24 @@ func TestBugASignerCountsAPinWhoseRotationItDoesNotKnow(t *testing.T) {
 	r.genesis = rotatedAt(9)
 	r.begin(node.Config{Pinned: pins, Hidden: true})
 	r.wantNothingSigned(time.Minute)
+}
+
+// The pin would take another block 2 from the old key, wherever the rotation is.
+func TestBugTheOldKeyCannotReplaceItsLastBlock(t *testing.T) {
+	testmark.KnownBug(t, "B903")
+	for _, rotation := range []uint64{3, 4} { // at 4 it passes
+		t.Run(fmt.Sprint("rotation at ", rotation), func(t *testing.T) {
+			r := newTwoSites(t)
+			pins := r.addressesOfNew(home)
+			r.genesis = rotatedAt(rotation)
+			r.begin(node.Config{Pinned: pins, Hidden: true})
+			parent := r.signer.Head()
+			_, err := r.seal(100)
+			r.must(err)
+			r.must(r.signer.Unwind(parent))
+			if _, err := r.seal(100); err != nil {
+				t.Error("block 2 was not replaced:", err)
+			}
+		})
+	}
 }
