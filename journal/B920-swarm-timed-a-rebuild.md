@@ -27,3 +27,14 @@ None for a node.
 With B921 to B923, seed 227 drew other faults, and failed. A node whose stamp file was spoilt ended rightly in [the wait for finality](B08-answers-from-the-past.md#waiting-for-finality).
 The simulator gave finality only to a node that was exactly at the tip, and this one got the last block 0.3 s after the end, as a live node may. The node may now lack that one block at the end.
 In return it must be live *at that block* within the same 5 s, where any head used to do (`lab/sim/epilogue.go`).
+
+## Review
+
+A tester who did not write them read both changes against the contract.
+
+- **The 10 s.** The old rule was wrong: only the refusal for a heavier chain lapses, and a detected loss must not take answers back. No rule about answers changed.
+  The excuse asks only that the disk was harmed and that the head is below the one that was answered at. It does not ask whether that harm caused the fall.
+- **The epilogue.** It is stricter about the head at which the node must answer, and looser by one block about who is tried. It does not ask how old that block is, so "on its way" is assumed.
+  The contract does not want a node to have a block that has only just been signed.
+
+`TestStories` and seed 510023 were run, in the simulator, and passed. Seed 227 and the tests of the epilogue were not run.

@@ -20,3 +20,9 @@ A live node keeps its head, and goes on answering there, until the record covers
 ## Cost
 
 The head moves later, by the time for which the node used to refuse.
+
+## Review
+
+A tester who did not write the fix read it, and ran real processes without peers, at `c66bbb69`. A node lost its state or its trees 112 times, and was handed four new blocks as it started. It never refused again after its first answer.
+Each time it was killed just after an answer, lost `blocks/`, and was given all but that block. No answer was too low. That trial was not run without the fix, so it may never have held a head back.
+The test fails with the fix taken out, and passes with it. Both seeds passed in the simulator.

@@ -23,3 +23,12 @@ A first start that is itself cut short before then still leaves the mark, until 
 ## Cost
 
 One more commit in a first start.
+
+## Review
+
+A tester who did not write the fix read it, and ran 108 trials on real processes without peers, at `c66bbb69`, with `--allow-stale-start`. A new node answered, was stopped, and lost `blocks/` with some of the files beside it. Up to two starts were then killed within 0.15 s.
+
+**In 12 trials it answered below its former head.** In each it had been killed within seconds of its first start, and had lost `blocks/`, the tail and both stamps. It reported no loss, and started as a new node does.
+The fix is not the cause: with it taken out 81 trials were run, and the same seeds among them did the same. Whether the files left in `state/` could show that loss was not examined. No other trial gave such an answer.
+
+The test fails with the fix taken out, and passes with it. The two seeds were not run.

@@ -24,3 +24,11 @@ A state that has gone beyond such a tip is now weighed like one beyond any other
 ## Cost
 
 None is known. While the best chain is lighter than that tip, the node still waits for a new final block.
+
+## Review
+
+A tester who did not write the fix read it, and ran 75 random trials, in two runs from the same seeds, on real processes without peers, at `c66bbb69`. A node was killed just after it had saved a heavier rival, lost blocks, and then found the rival invalid or excluded.
+Up to seven steps followed: kills, stops, more losses, certificates, and lighter or invalid blocks. No answer was below its former head.
+
+In 67 it came back without a new final block. With the fix taken out, 1 of 16 did. The other eight, of four seeds, had lost a log again, and rejected the submission of final blocks in a gap, as they do without the fix ([B724](B724-held-block-above-a-gap.md)). Given a peer, all four came back.
+The test fails with the fix taken out, and passes with it. The seed was not run, and nor were power cuts.

@@ -28,3 +28,8 @@ The random trial (42013012, with the moves from before `damage` was added) was r
 
 Nothing while finality keeps up, or no rival is withheld. Otherwise each other candidate is read every 10 s, down to its first missing block and for at least 16 heights.
 The bound of 1,024 saved rivals remains. A whole one can be left out only if the sequencer has signed that many other branches that win, each with a saved parent.
+
+## Review
+
+A tester who did not write the fix read it once, and found no fault. `trunk-hole` passed once on real processes, at `c66bbb69`. No new case was tried.
+Three of the four tests fail with the fix taken out, and pass with it. The long one, of more fragments than are remembered, was not seen to run.
