@@ -22,7 +22,7 @@ type Node struct {
 	CutOff     bool
 	RejoinedAt *time.Duration
 
-	// AwaitedFinality says that it ended at the tip with a harmed disk, before any block
+	// AwaitedFinality says that it ended within a block of the tip with a harmed disk, before any block
 	// of its last life was final, and answered as soon as one was.
 	AwaitedFinality bool
 
