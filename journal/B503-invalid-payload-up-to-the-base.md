@@ -121,3 +121,5 @@ The three changed tests are as strict. The snapshot's fails with `MayMoveBase` a
 A node with `--history 5` and its head at 190 had pruned its finalized block, 180, and it could keep that one. A node that begins at its checkpoint could have to fetch that payload too.
 Every node with a sound disk would then hold the payload of its finalized block, and a snapshot could wait for it. P41 also asks only for progress with a peer "that holds the data".
 That would cost availability beside older or damaged peers, and needs the snapshot that was tried. It has since been tried, and left new nodes stuck: see [above](#making-every-node-hold-that-payload).
+
+The outside check's storm with long absences (seed 48005, at `9c06e82f`) met the refusal at an unjudged base, 112 times on a live node, and counts it against P26. That rule of the check was left as it is.
