@@ -43,7 +43,7 @@ type Status struct {
 	// no majority of its pins, or that one of these was so in the last 5 s. So the peers that it has heard may not be all.
 	Settling bool `json:"settling,omitzero"`
 	// Unrotated is set by tessel_freshStatus if too few peers have answered. It counts the pins, or the
-	// peers if there are none, that were left out because their genesis does not list the next block's key.
+	// peers if there are none, that were left out because their genesis has other keys for the blocks to be signed.
 	Unrotated int `json:"unrotated,omitzero"`
 	// Gaps is the heights up to the head whose blocks were skipped or damaged, and
 	// have yet to be fetched.

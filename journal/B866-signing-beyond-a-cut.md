@@ -1,6 +1,6 @@
 # B866. A signer that is cut off can sign blocks of which a standby cannot know
 
-**Partly open.** The 10 s after a cut are closed. A cut in the instant of signing, or one that leaves the node most of its pins, can still give a standby's block a rival. So can pins with a key rotation that the signer's node does not know of.
+**Partly open.** The 10 s after a cut are closed. A cut in the instant of signing, or one that leaves the node most of its pins, can still give a standby's block a rival. No signer can avoid those rivals, as is shown below.
 
 ## How it showed
 
@@ -17,7 +17,8 @@ If they have not within 10 s it says `settling`. So a call that begins after a c
 
 A peer takes two pings a second, so the node begins one such roll call a second, after a burst of four. A signer that makes more than a block a second goes by the last one, and can sign for up to a second after a cut.
 
-An echo proved too little, and a late one less: see [B867](B867-pong-overtakes-the-header.md) and [B869](B869-answer-held-up-by-a-cut.md). Nor does a pin count that has missed a key rotation ([B900](B900-pins-that-missed-a-rotation.md)).
+An echo proved too little, and a late one less: see [B867](B867-pong-overtakes-the-header.md) and [B869](B869-answer-held-up-by-a-cut.md). Nor does a pin count that has missed a key rotation ([B900](B900-pins-that-missed-a-rotation.md)), or that has one which the node lacks ([B975](B975-pins-with-an-unknown-rotation.md)).
+The last takes pins that have that fix too.
 
 ## What is left
 
@@ -26,15 +27,34 @@ An echo proved too little, and a late one less: see [B867](B867-pong-overtakes-t
   Waiting for a peer to acknowledge the block would turn the success into an error, but the rival would be signed and in the node all the same. At equal weights, one such block loses once the standby has signed two.
 - **A cut that leaves the node a majority of its pins**, or any peer if it has no pins, while a standby with other pins is started beyond it. The node sees the same as when the other nodes have stopped, and must sign then.
   The same holds if it restarts among such peers, and they are behind. A standby whose node has the same pins is `settling` in that case, and signs nothing.
-- **Pins whose genesis has a rotation that the signer's node lacks**, from its height on. They answer, and refuse the old key's block. The node sees only that their keys differ, as in any roll-out that reaches them first.
-  If the rotation stands, that block is void anyway. If it was put off or taken back without telling the pins, a standby's block is a rival. To close this, a `Tip` would have to carry its sender's keys, which was not tried.
 
-Only stopping the old signer, and comparing its last block with the standby's head, excludes all three. [The guide](../docs/launching.md#for-real) says so.
+Only stopping the old signer, and comparing its last block with the standby's head, excludes both. [The guide](../docs/launching.md#for-real) says so.
+
+### Why no signer can avoid these rivals
+
+Two things are taken as given. A signed, valid block counts by itself: whoever holds it follows it if it is the heaviest, and its weight is the caller's choice. And a signer or standby goes on when the machines that it does not need have died.
+No node can tell a dead machine from one beyond a cut.
+
+**The instant of signing.** Let A be the signer, B the standby, and P the first of their three pins to be given A's block X. Whatever messages come before X, compare two runs:
+
+1. A and P die just before X is signed.
+2. At that instant A and P are cut off from the rest instead. Neither can know that yet, so X is signed and reaches P.
+
+B receives exactly the same in both. In the first it must take over, so in the second it signs and confirms a rival Y too. When the cut heals, P shows X, and if that is the heavier every node must drop Y.
+Nothing that A does afterwards helps, such as waiting for acknowledgements or reporting an error, for P has X. Nor does announcing X beforehand, for B would hear that in both runs.
+
+**A cut that leaves each side enough peers.** Suppose that some peers are enough for A, and others, with none in common, for B. Cut the network between the two groups.
+A sees what it would if B's side had died, and B what it would if A's had. Each must sign then, so both do. The only cure is that any two such groups overlap, which a majority of the same pins ensures.
+A node cannot enforce that, for it need never have heard of the other signer or its pins.
+
+So a fix must give up one of the two givens. Without the second, the chain stops until someone has looked at the old signer, which is what the guide asks.
+Without the first, the pins would run a consensus protocol: a block would count only with a majority's signatures, or they would durably grant each signer its weights and acknowledge each block, so that a confirmed one always wins.
+That changes what a block, its weight and `Seal` mean. It was not tried.
 
 ## Tests
 
 `sequencer.TestNothingIsSignedRightAfterACut`, with real nodes, which failed before. On real processes the old signer made three blocks after the cut, which replaced a standby's two; now it makes none (one run each).
-`TestBugASignerBeyondACutSignsWhatAStandbyCannotKnow` shows the first two cases that are left, and `TestBugASignerCountsAPinWhoseRotationItDoesNotKnow` the third. Both are expected to fail.
+`TestBugASignerBeyondACutSignsWhatAStandbyCannotKnow` shows the two cases that are left, and is expected to fail.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A roll call counted every pin that answered. But a pin that refuses a block cann
 
 If too few answer, `tessel_freshStatus` says in `unrotated` how many were left out. The sequencer's error gives that number, and says to restart them with the same genesis file.
 
-A peer with a rotation that the node does not know of still counts. That is left in [B866](B866-signing-beyond-a-cut.md).
+A peer with a rotation that the node does not know of still counted. Since [B975](B975-pins-with-an-unknown-rotation.md) a peer tells its keys, and this rule, now `refusesByHash`, is only for one that does not.
 
 ## Tests
 

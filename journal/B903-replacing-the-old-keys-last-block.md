@@ -1,6 +1,6 @@
 # B903. The old key cannot replace its last block while the pins lack the rotation
 
-**Open.** No data is lost and no answer is wrong, but the signer stops. It is a regression from the fix of [B900](B900-pins-that-missed-a-rotation.md), which is kept because confirmed blocks were replaced without it.
+No data was lost and no answer was wrong, but the signer stopped. It was a regression from the fix of [B900](B900-pins-that-missed-a-rotation.md).
 
 ## How it showed
 
@@ -10,14 +10,17 @@ The signer's node listed a new key from block N, and its pins did not. The old k
 
 ## Cause
 
-`RefusesNext` in `core/tip.go` takes the next block to be the one after the node's heaviest header. `Unwind` does not move that, and a roll call is not told which height is to be signed.
+The node took the next block to be the one after its heaviest header. `Unwind` does not move that, and a roll call was not told which height was to be signed.
 
 ## Fix
 
-None has been tried. The signer would have to give the height in `tessel_freshStatus`, which changes the API. The node cannot guess the lower one, or the pins would count for block N too, which is B900.
-
-Pins that have the same genesis file always count, so the way out is to restart them with it. Block N needs that anyway.
+The sequencer gives that height in `tessel_freshStatus`, as part of [B975](B975-pins-with-an-unknown-rotation.md). It never asks about a block that its key may not sign, so the old key can also be opened again at block N − 1.
 
 ## Tests
 
-`sequencer.TestBugTheOldKeyCannotReplaceItsLastBlock` has two real nodes, and replaces block 2. That fails with a rotation at block 3, and passes with one at block 4.
+`sequencer.TestTheOldKeyCanReplaceItsLastBlock` has two real nodes, and replaces block 2. With a rotation at block 3 it failed before.
+On real processes with three pins the block was replaced at once, and at the commit before `Seal` failed after 20 s (one run each).
+
+## Cost
+
+`tessel_freshStatus` has a parameter. The signer's own node must have the fix, but the pins need not.

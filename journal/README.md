@@ -403,7 +403,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B900](B900-pins-that-missed-a-rotation.md) | Pins that had missed a key rotation let two signers confirm rivals | fixed |
 | [B901](B901-restart-beside-the-only-peer.md) | A restarted node can take half a minute to rejoin its only peer | **open** |
 | [B902](B902-no-search-for-an-updated-peer.md) | A signer's node whose slots are full of peers that missed a rotation does not look for one that has it | **open** |
-| [B903](B903-replacing-the-old-keys-last-block.md) | The old key cannot replace its last block while the pins lack the rotation | **open** |
+| [B903](B903-replacing-the-old-keys-last-block.md) | The old key cannot replace its last block while the pins lack the rotation | fixed |
 | [B905](B905-saved-rivals-of-the-trunk.md) | In a very long stall of finality, a node forgot a heavier block that it had confirmed | fixed |
 | [B906](B906-damaged-block-after-a-tool.md) | After `db export`, one damaged block kept an embedder's node from starting | fixed |
 | [B907](B907-headers-in-a-small-budget.md) | Beside a very long dead branch, a node with a small `--memory` went over its bound | fixed |
@@ -418,3 +418,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B935](B935-blocks-above-a-hole.md) | In a very long stall of finality, blocks above a hole kept a node off a heavier branch that it had whole | fixed |
 | [B924](B924-young-node-without-its-blocks.md) | A young node that loses all but its state takes itself for a new one | **open** |
 | [B932](B932-proofs-on-many-cores.md) | On many cores, unread proofs take a node past its bound on memory | **open** |
+| [B975](B975-pins-with-an-unknown-rotation.md) | Pins with a key rotation that the signer's node lacked let two signers confirm rivals | fixed |

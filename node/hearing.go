@@ -89,24 +89,28 @@ func (n *Node) hearsPins(now time.Time) bool {
 // if they have not within 10 s, or before ctx ends. If they took over a second, they are asked once more.
 // A peer whose genesis would refuse the next block does not count; see api.Status.Unrotated.
 // Peers are pinged about once a second at most, so a faster caller may get an answer of that age.
-func (n *Node) FreshStatus(ctx context.Context) api.Status {
+func (n *Node) FreshStatus(ctx context.Context) api.Status { return n.FreshStatusFor(ctx, 0) }
+
+// FreshStatusFor is FreshStatus before blocks are signed or handed over up to a height. A peer counts
+// only if it would take them all. A height of 0 stands for the block after api.Status.Best.
+func (n *Node) FreshStatusFor(ctx context.Context, height uint64) api.Status {
 	began := time.Now()
-	answered := n.callRoll(ctx)
+	answered := n.callRoll(ctx, height)
 	if answered && time.Since(began) > slowRollCall {
-		answered = n.callRoll(ctx)
+		answered = n.callRoll(ctx, height)
 	}
 	status := n.Status()
 	if !answered {
 		status.Settling = true
 		_ = n.call(func() error {
-			status.Unrotated = n.core.Peers.Unrotated()
+			status.Unrotated = n.core.Peers.Unrotated(height)
 			return nil
 		})
 	}
 	return status
 }
 
-func (n *Node) callRoll(ctx context.Context) (answered bool) {
+func (n *Node) callRoll(ctx context.Context, height uint64) (answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, maxSilence)
 	defer cancel()
 	var number uint64
@@ -119,7 +123,7 @@ func (n *Node) callRoll(ctx context.Context) (answered bool) {
 			if number == 0 {
 				number = n.core.Peers.BeginRollCall()
 			}
-			answered = n.alone() || n.core.Peers.CallRoll(number)
+			answered = n.alone() || n.core.Peers.CallRoll(number, height)
 			return nil
 		})
 		if answered || settling {

@@ -45,12 +45,48 @@ type freshNode interface {
 	FreshStatus(context.Context) (api.Status, error)
 }
 
-// status is what each decision to sign or to hand over goes by.
-func (s *Sequencer) status(ctx context.Context) (api.Status, error) {
+// heightNode is a freshNode that can be told which blocks its peers must be willing to take.
+type heightNode interface {
+	FreshStatusFor(ctx context.Context, height uint64) (api.Status, error)
+}
+
+// status is what each decision to sign or to hand over blocks, up to a height, goes by.
+func (s *Sequencer) status(ctx context.Context, height uint64) (api.Status, error) {
+	if node, ok := s.cfg.Node.(heightNode); ok && s.needsContact() {
+		status, err := node.FreshStatusFor(ctx, height)
+		if !errors.Is(err, api.ErrInvalidParams) { // as from an earlier version, which takes no height
+			return status, err
+		}
+	}
 	if node, ok := s.cfg.Node.(freshNode); ok && s.needsContact() {
 		return node.FreshStatus(ctx)
 	}
 	return s.cfg.Node.Status(ctx)
+}
+
+// statusAtOpen is status for the journal's blocks up to last, which may be nil, and for the node's next one.
+func (s *Sequencer) statusAtOpen(ctx context.Context, last *chain.Header) (api.Status, error) {
+	if _, ok := s.cfg.Node.(heightNode); !ok || !s.needsContact() {
+		return s.status(ctx, 0)
+	}
+	status, err := s.cfg.Node.Status(ctx)
+	if err != nil {
+		return status, err
+	}
+	height := s.lastToSign(status.Best.Height, 1)
+	if last != nil {
+		height = max(height, last.Height)
+	}
+	return s.status(ctx, height)
+}
+
+// lastToSign is the height after count more blocks, or after as many as the genesis lets the key sign.
+func (s *Sequencer) lastToSign(height uint64, count int) uint64 {
+	key := s.cfg.Key.Public()
+	for ; count > 0 && s.cfg.Genesis.SequencerKey(height+1).Equal(key); count-- {
+		height++
+	}
+	return height
 }
 
 func (s *Sequencer) needsContact() bool { return !s.cfg.AllowIsolated && !s.cfg.AllowRivals }
@@ -90,7 +126,7 @@ func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []entry, e
 func (s *Sequencer) awaitNode(ctx context.Context, last *chain.Header) (api.Status, []entry, error) {
 	for began := time.Now(); ; {
 		var unadopted []entry
-		status, err := s.status(ctx)
+		status, err := s.statusAtOpen(ctx, last)
 		if err != nil || status.Isolated {
 			s.heardAt = time.Time{}
 		}
@@ -130,8 +166,8 @@ func noContact(status api.Status) error {
 	if status.Unrotated == 0 {
 		return errNoContact
 	}
-	return fmt.Errorf("not signing block %d: %d of the node's pins, or peers if it has no pins, have other sequencer keys for it and do not count; "+
-		"restart them and this node with the same genesis file; until then %w", status.Best.Height+1, status.Unrotated, errNoContact)
+	return fmt.Errorf("not signing: %d of the node's pins, or peers if it has no pins, have other sequencer keys for the next blocks and do not count; "+
+		"restart them and this node with the same genesis file; until then %w", status.Unrotated, errNoContact)
 }
 
 // planStart chooses between the node's head and the last block that was signed, which may be nil.
@@ -192,12 +228,12 @@ func (s *Sequencer) judge(status api.Status, head *chain.Header, confirmed api.T
 	return nil
 }
 
-// checkNode comes before each block. It hands the node whatever it lacks of the head's
-// chain. If it finds that nothing may be signed it sets refusal, which then stands until
+// checkNode comes before blocks are signed up to a height. It hands the node whatever it lacks of
+// the head's chain. If it finds that nothing may be signed it sets refusal, which then stands until
 // the node has answered otherwise. Any other error means that the node did not answer, or
 // did not take a block.
-func (s *Sequencer) checkNode(ctx context.Context) error {
-	status, err := s.askNode(ctx)
+func (s *Sequencer) checkNode(ctx context.Context, height uint64) error {
+	status, err := s.askNode(ctx, height)
 	if err != nil || s.refusal != nil {
 		return err
 	}
@@ -208,7 +244,7 @@ func (s *Sequencer) checkNode(ctx context.Context) error {
 			}
 			return err
 		}
-		status, err = s.askNode(ctx)
+		status, err = s.askNode(ctx, height)
 		if err != nil || s.refusal != nil {
 			return err
 		}
@@ -226,9 +262,9 @@ func (s *Sequencer) checkNode(ctx context.Context) error {
 }
 
 // askNode gets the node's status and sets refusal by it. It waits a while for a node that lacks contact.
-func (s *Sequencer) askNode(ctx context.Context) (api.Status, error) {
+func (s *Sequencer) askNode(ctx context.Context, height uint64) (api.Status, error) {
 	for began := time.Now(); ; {
-		status, err := s.status(ctx)
+		status, err := s.status(ctx, height)
 		if err != nil {
 			return status, err
 		}

@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
+	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
 )
 
@@ -53,20 +55,54 @@ func TestANewKeySignsOnlyOnceThePinsWouldTakeItsBlock(t *testing.T) {
 }
 
 // The rotation was put off from block 2 to block 9, and the pin was not told.
-func TestBugASignerCountsAPinWhoseRotationItDoesNotKnow(t *testing.T) {
-	testmark.KnownBug(t, "B866")
+func TestASignerDoesNotCountAPinWhoseRotationItDoesNotKnow(t *testing.T) {
+	testmark.Long(t)
 	r := newTwoSites(t)
 	r.genesis = rotatedAt(2)
 	pins := r.addressesOfNew(home)
 	r.genesis = rotatedAt(9)
 	r.begin(node.Config{Pinned: pins, Hidden: true})
-	r.wantNothingSigned(time.Minute)
+	if err := r.wantNothingSigned(time.Minute); !errors.Is(err, sequencer.ErrNodeBehind) || !strings.Contains(err.Error(), "genesis file") {
+		t.Error("it failed with", err)
+	}
+}
+
+// The pin would take block 2, but not block 3.
+func TestNoBatchIsSignedThatRunsIntoAPinsRotation(t *testing.T) {
+	r := newTwoSites(t)
+	r.genesis = rotatedAt(3)
+	pins := r.addressesOfNew(home)
+	r.genesis = network.Genesis
+	r.begin(node.Config{Pinned: pins, Hidden: true})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	draft := seal.Draft{Diff: chain.NewDiff(nil)}
+	draft.Body = chain.NewBody(nil, draft.Diff)
+	if sealed, err := r.signer.Extend(ctx, draft, draft); len(sealed) > 0 {
+		t.Fatalf("it signed %d blocks: %v", len(sealed), err)
+	}
+	_, err := r.signer.Extend(t.Context(), draft)
+	r.must(err)
+}
+
+func TestOnePinOfThreeWithAnotherRotationHoldsUpNothing(t *testing.T) {
+	r := newTwoSites(t)
+	r.genesis = rotatedAt(2)
+	pins := r.addressesOfNew(home)
+	r.genesis = rotatedAt(9) // a roll-out that has yet to reach the signer's node
+	pins = append(pins, r.addressesOfNew(home, home)...)
+	r.genesis = network.Genesis
+	r.begin(node.Config{Pinned: pins, Hidden: true})
+	for r.signer.Head().Height < 8 {
+		_, err := r.seal(100)
+		r.must(err)
+	}
 }
 
 // The pin would take another block 2 from the old key, wherever the rotation is.
-func TestBugTheOldKeyCannotReplaceItsLastBlock(t *testing.T) {
-	testmark.KnownBug(t, "B903")
-	for _, rotation := range []uint64{3, 4} { // at 4 it passes
+func TestTheOldKeyCanReplaceItsLastBlock(t *testing.T) {
+	t.Parallel()
+	for _, rotation := range []uint64{3, 4} {
 		t.Run(fmt.Sprint("rotation at ", rotation), func(t *testing.T) {
 			r := newTwoSites(t)
 			pins := r.addressesOfNew(home)
@@ -78,6 +114,10 @@ func TestBugTheOldKeyCannotReplaceItsLastBlock(t *testing.T) {
 			r.must(r.signer.Unwind(parent))
 			if _, err := r.seal(100); err != nil {
 				t.Error("block 2 was not replaced:", err)
+			}
+			r.must(r.signer.Close())
+			if err := r.open(t.Context()); err != nil {
+				t.Error("the old key could not be opened again:", err)
 			}
 		})
 	}

@@ -16,7 +16,7 @@
 //     this sequencer has handed over.
 //   - Nothing is signed or handed over while the node has known of other nodes, and has not been
 //     hearing them for the last 5 s, or they do not answer now. That takes a majority of its pins,
-//     or any peer if it has none. One that has missed the rotation to the next block's key does not count.
+//     or any peer if it has none. One whose genesis has another key for a block that is to be signed does not count.
 //     A call waits about 15 s for that, and then fails.
 //
 // # Streaming
@@ -53,8 +53,8 @@ import (
 const lockName = "LOCK"
 
 // Node is the sequencer's own node: a *client.Client of its --submit port or its
-// admin socket. Anything that wraps one must pass on its FreshStatus method too, or the
-// sequencer can sign for 10 s after the node is cut off.
+// admin socket. Anything that wraps one must pass on its FreshStatus and FreshStatusFor methods too,
+// or the sequencer can sign for 10 s after the node is cut off.
 type Node interface {
 	seal.Node
 	Status(context.Context) (api.Status, error)
@@ -392,7 +392,7 @@ func (s *Sequencer) extend(ctx context.Context, drafts []seal.Draft, sign func(s
 	}
 	// A node that is down for a moment does not stop the signing, for nobody sees the
 	// blocks until it is back and has been checked.
-	nodeErr := s.checkNode(ctx)
+	nodeErr := s.checkNode(ctx, s.lastToSign(s.head.Height, len(drafts)))
 	if s.refusal != nil {
 		return nil, s.refusal
 	}

@@ -114,8 +114,22 @@ func (m *Pong) Fields(c *Codec) {
 	Uint(c, 2, &m.ListenPort)
 }
 
-// MaxTipHeaders is the most that a Tip may hold.
-const MaxTipHeaders = 3
+// The most that a Tip may hold.
+const (
+	MaxTipHeaders = 3
+	MaxTipKeys    = 8
+)
+
+// SequencerKey is the key that a node expects from a height on.
+type SequencerKey struct {
+	FromHeight uint64
+	Key        [32]byte
+}
+
+var sequencerKeyFormat = Nested(func(k *SequencerKey, c *Codec) {
+	Uint(c, 1, &k.FromHeight)
+	c.Fixed(2, k.Key[:])
+})
 
 // Tip answers a Ping that wants it. It holds the headers themselves, since an echo can
 // overtake any other message, and a mere claim of them could be false.
@@ -125,6 +139,9 @@ type Tip struct {
 	// repeats or block 0. The receiver may know the first two to be invalid.
 	Headers     []*chain.Header
 	Certificate *chain.Certificate // the sender's highest, or nil
+	// Keys are the key that the sender expects of the block after its last final one, and each later
+	// rotation in order. A full list may have been cut short. An earlier version sends none.
+	Keys []SequencerKey
 }
 
 func (*Tip) Kind() Kind { return KindTip }
@@ -133,6 +150,7 @@ func (m *Tip) Fields(c *Codec) {
 	m.Pong.Fields(c)
 	Repeated(c, 3, &m.Headers, MaxTipHeaders, HeaderFormat)
 	Optional(c, 4, &m.Certificate, CertificateFormat)
+	Repeated(c, 5, &m.Keys, MaxTipKeys, sequencerKeyFormat)
 }
 
 // GetAddresses asks for Addresses: a random sample of the nodes that the

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -18,6 +19,13 @@ func (c tips) Own() wire.Tip {
 		same := func(other *chain.Header) bool { return other.Hash() == h.Hash() }
 		if h.Height > 0 && !slices.ContainsFunc(tip.Headers, same) {
 			tip.Headers = append(tip.Headers, h)
+		}
+	}
+	first := c.Stages.Finalized().Height + 1
+	tip.Keys = []wire.SequencerKey{{FromHeight: first, Key: [32]byte(c.Genesis.SequencerKey(first))}}
+	for _, s := range c.Genesis.Sequencers {
+		if s.FromHeight > first && len(tip.Keys) < wire.MaxTipKeys {
+			tip.Keys = append(tip.Keys, wire.SequencerKey{FromHeight: s.FromHeight, Key: [32]byte(s.PublicKey)})
 		}
 	}
 	return tip
@@ -46,18 +54,43 @@ func (c tips) Take(p *machine.Peer, tip *wire.Tip) error {
 	return nil
 }
 
-// RefusesNext judges a peer's list of sequencer keys by its hash. A list that this node's extends is
-// known, and with it the key of the next block. Any other may only have a later rotation, as during
-// a roll-out, so it is doubted just for the first block of one of this node's rotations.
-func (c tips) RefusesNext(keys chain.Hash) bool {
-	next, own := c.Stages.Heaviest().Height+1, c.Genesis.Sequencers
+// Refuses compares a peer's keys with this node's for each block that is not final, up to a height.
+// A peer that refuses one of those takes none of its descendants either.
+func (c tips) Refuses(height uint64, hash chain.Hash, told []wire.SequencerKey) bool {
+	next := c.Stages.Heaviest().Height + 1
+	height = cmp.Or(height, next)
+	if len(told) == 0 {
+		return c.refusesByHash(min(next, height), height, hash)
+	}
+	if len(told) == wire.MaxTipKeys && told[len(told)-1].FromHeight < height {
+		return true // it may have left out a rotation
+	}
+	theirs := new(chain.Genesis)
+	for _, k := range told {
+		theirs.Sequencers = append(theirs.Sequencers, chain.Sequencer{FromHeight: k.FromHeight, PublicKey: k.Key[:]})
+	}
+	return keysDiffer(c.Genesis, theirs, told[0].FromHeight, height)
+}
+
+// refusesByHash judges a peer that has not told its keys. A list that this node's extends is known
+// by its hash. Any other may only have a later rotation, as during a roll-out, so it is doubted
+// just if one of this node's rotations is among the blocks that are to be signed.
+func (c tips) refusesByHash(first, last uint64, hash chain.Hash) bool {
+	own := c.Genesis.Sequencers
 	for count := 1; count < len(own); count++ {
-		earlier := chain.Genesis{Sequencers: own[:count]}
-		if earlier.KeysHash() == keys {
-			return !earlier.SequencerKey(next).Equal(c.Genesis.SequencerKey(next))
+		if earlier := (&chain.Genesis{Sequencers: own[:count]}); earlier.KeysHash() == hash {
+			return keysDiffer(c.Genesis, earlier, min(c.Stages.Finalized().Height+1, last), last)
 		}
 	}
-	return slices.ContainsFunc(own[1:], func(s chain.Sequencer) bool { return s.FromHeight == next })
+	return slices.ContainsFunc(own[1:], func(s chain.Sequencer) bool { return first <= s.FromHeight && s.FromHeight <= last })
+}
+
+// keysDiffer reports whether two lists have different keys for any height from first to last.
+func keysDiffer(a, b *chain.Genesis, first, last uint64) bool {
+	return slices.ContainsFunc(slices.Concat(a.Sequencers, b.Sequencers), func(s chain.Sequencer) bool {
+		height := max(s.FromHeight, first)
+		return height <= last && !a.SequencerKey(height).Equal(b.SequencerKey(height))
+	})
 }
 
 func (c tips) AskStatus(p *machine.Peer)      { c.Fetcher.AskStatus(p) }

@@ -47,10 +47,10 @@ nodes:
 		var number uint64
 		own.host.Call(func() {
 			number = own.core.Peers.BeginRollCall()
-			own.core.Peers.CallRoll(number)
+			own.core.Peers.CallRoll(number, 0)
 		})
 		a.run(2 * time.Second)
-		own.host.Call(func() { answered = own.core.Peers.CallRoll(number) })
+		own.host.Call(func() { answered = own.core.Peers.CallRoll(number, 0) })
 		a.run(200 * time.Millisecond)
 	}
 	return answered

@@ -25,8 +25,12 @@ func (s *Server) submitMethods() jsonrpc.Methods {
 	}
 }
 
-func (s *Server) freshStatus(ctx context.Context, _ jsonrpc.None) (api.Status, error) {
-	return s.cfg.Backend.FreshStatus(ctx), nil
+type freshParams struct {
+	Height uint64 `json:"height"`
+}
+
+func (s *Server) freshStatus(ctx context.Context, p freshParams) (api.Status, error) {
+	return s.cfg.Backend.FreshStatusFor(ctx, p.Height), nil
 }
 
 type submitParams struct {

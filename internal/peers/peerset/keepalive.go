@@ -44,6 +44,8 @@ type activity struct {
 	askedIn, answeredIn uint64
 	onlyEchoed          bool // that answer had no tip
 
+	toldKeys []wire.SequencerKey // in its last tip
+
 	// Of Peer.BulkSent: all, and what had left the node, when the nonce was made; and what
 	// an echo has shown the peer to have taken.
 	sent, left, taken int64

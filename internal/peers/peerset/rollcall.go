@@ -21,8 +21,9 @@ type Tips interface {
 	// AskStatus polls a peer. HasStatus is then false until its next status has been given to the chain.
 	AskStatus(*machine.Peer)
 	HasStatus(*machine.Peer) bool
-	// RefusesNext reports whether a peer with other keys than Config.Keys would refuse the next block.
-	RefusesNext(keys chain.Hash) bool
+	// Refuses reports whether a peer with other keys than Config.Keys would refuse the block at a height,
+	// or with 0 the next block. The hash is from its hello, and told is from its last tip, if it has any.
+	Refuses(height uint64, hash chain.Hash, told []wire.SequencerKey) bool
 }
 
 // Pin is a pinned peer that has joined.
@@ -61,16 +62,17 @@ func (s *Set) BeginRollCall() uint64 {
 // CallRoll reports whether a majority of the pins have answered a roll call, or any peer if none
 // is pinned. It pings those that have yet to be asked, so it is called until it succeeds.
 // The chain has by then been given a tip that each of them had after it was asked.
-// A peer that would refuse the next block does not count, for it could not tell a standby of it.
-func (s *Set) CallRoll(number uint64) bool {
+// A peer that would refuse the block at height does not count, for it could not tell a standby of it.
+// A height of 0 stands for the block after the chain's heaviest header.
+func (s *Set) CallRoll(number, height uint64) bool {
 	_, majority := s.Pins()
 	answers := 0
 	for _, c := range s.table.peers {
 		switch {
 		case majority > 0 && !s.pins.has(c.ID):
-		case s.refusesNext(c):
 		case c.activity.answeredIn >= number:
-			if !c.activity.onlyEchoed || s.cfg.Tips.HasStatus(c.Peer) {
+			hasTip := !c.activity.onlyEchoed || s.cfg.Tips.HasStatus(c.Peer)
+			if hasTip && !s.refuses(c, height) {
 				answers++
 			}
 		case c.activity.nonce == 0:
@@ -81,13 +83,17 @@ func (s *Set) CallRoll(number uint64) bool {
 	return answers >= max(majority, 1)
 }
 
-func (s *Set) refusesNext(c *conn) bool { return c.OtherKeys && s.cfg.Tips.RefusesNext(c.keys) }
+// refuses is false of a peer that has this node's keys, or has said nothing of its own.
+func (s *Set) refuses(c *conn, height uint64) bool {
+	mayDiffer := c.OtherKeys || (c.keys != s.cfg.Keys && len(c.activity.toldKeys) > 0)
+	return mayDiffer && s.cfg.Tips.Refuses(height, c.keys, c.activity.toldKeys)
+}
 
 // Unrotated counts the pins, or the peers if none is pinned, that a roll call leaves out for their keys.
-func (s *Set) Unrotated() (count int) {
+func (s *Set) Unrotated(height uint64) (count int) {
 	_, majority := s.Pins()
 	for _, c := range s.table.peers {
-		if s.refusesNext(c) && (majority == 0 || s.pins.has(c.ID)) {
+		if s.refuses(c, height) && (majority == 0 || s.pins.has(c.ID)) {
 			count++
 		}
 	}
@@ -128,7 +134,7 @@ func (s *Set) onTip(now time.Time, c *conn, m *wire.Tip) {
 		s.judge.badSignature(c.Peer, "sent a tip with a bad signature")
 		return
 	}
-	c.activity.onlyEchoed = false
+	c.activity.onlyEchoed, c.activity.toldKeys = false, m.Keys
 	s.handshake.onPong(now, c, &m.Pong)
 }
 

@@ -17,11 +17,11 @@ type scriptedTips struct {
 	forged       error
 }
 
-func (*scriptedTips) Own() wire.Tip                         { return wire.Tip{} }
-func (*scriptedTips) RefusesNext(chain.Hash) bool           { return false }
-func (s *scriptedTips) Take(*machine.Peer, *wire.Tip) error { s.taken++; return s.forged }
-func (s *scriptedTips) AskStatus(*machine.Peer)             { s.polls++; s.hasStatus = false }
-func (s *scriptedTips) HasStatus(*machine.Peer) bool        { return s.hasStatus }
+func (*scriptedTips) Own() wire.Tip                                        { return wire.Tip{} }
+func (*scriptedTips) Refuses(uint64, chain.Hash, []wire.SequencerKey) bool { return false }
+func (s *scriptedTips) Take(*machine.Peer, *wire.Tip) error                { s.taken++; return s.forged }
+func (s *scriptedTips) AskStatus(*machine.Peer)                            { s.polls++; s.hasStatus = false }
+func (s *scriptedTips) HasStatus(*machine.Peer) bool                       { return s.hasStatus }
 
 // withOnePin is a hidden node. Its pin answers every ping with a pong, as an earlier version does.
 func withOnePin(t *testing.T) (*rig, *remote, *scriptedTips) {
@@ -42,13 +42,13 @@ func TestAMereEchoAnswersARollCallOnlyWithTheNextStatus(t *testing.T) {
 	tips.hasStatus = true // from before the call
 	number := r.BeginRollCall()
 	r.each(5*time.Second, func() {
-		if r.CallRoll(number) {
+		if r.CallRoll(number, 0) {
 			t.Fatal("the pin counts, though its tip is unknown")
 		}
 	})
 	tips.hasStatus = true
-	if !r.CallRoll(number) || tips.polls != 1 {
-		t.Errorf("the pin counts: %v, after %d polls", r.CallRoll(number), tips.polls)
+	if !r.CallRoll(number, 0) || tips.polls != 1 {
+		t.Errorf("the pin counts: %v, after %d polls", r.CallRoll(number, 0), tips.polls)
 	}
 }
 
@@ -57,7 +57,7 @@ func TestTheEchoOfAnOrdinaryPingAnswersNoRollCall(t *testing.T) {
 	tips.hasStatus = true
 	number := r.BeginRollCall()
 	r.run(time.Minute)
-	if r.CallRoll(number) {
+	if r.CallRoll(number, 0) {
 		t.Error("the pin counts, though it was never asked for its tip")
 	}
 }
@@ -66,21 +66,21 @@ func TestOnlyATrueTipThatWasAskedForAnswersARollCall(t *testing.T) {
 	r, pin, tips := withOnePin(t)
 	pin.silent = true
 	number := r.BeginRollCall()
-	r.CallRoll(number)
+	r.CallRoll(number, 0)
 	r.Received(pin.peer, &wire.Tip{Pong: wire.Pong{Echo: 2}})
-	if r.CallRoll(number) || tips.taken != 0 {
+	if r.CallRoll(number, 0) || tips.taken != 0 {
 		t.Fatal("a tip with another echo was taken")
 	}
 	r.Received(pin.peer, tipFor(pin))
 	r.Received(pin.peer, tipFor(pin))
-	if !r.CallRoll(number) || tips.taken != 1 {
-		t.Fatalf("the pin counts: %v, and %d tips were taken", r.CallRoll(number), tips.taken)
+	if !r.CallRoll(number, 0) || tips.taken != 1 {
+		t.Fatalf("the pin counts: %v, and %d tips were taken", r.CallRoll(number, 0), tips.taken)
 	}
 
 	number, tips.forged = r.BeginRollCall(), errors.New("bad signature")
-	r.CallRoll(number)
+	r.CallRoll(number, 0)
 	r.Received(pin.peer, tipFor(pin))
-	if r.CallRoll(number) || r.has(pin) {
+	if r.CallRoll(number, 0) || r.has(pin) {
 		t.Error("a pin that forged its tip counts, or is still connected")
 	}
 }
@@ -88,7 +88,7 @@ func TestOnlyATrueTipThatWasAskedForAnswersARollCall(t *testing.T) {
 func TestNeighboursThatBothCallTheRollStayConnected(t *testing.T) {
 	r, pin, _ := withOnePin(t)
 	for second := range 300 {
-		r.CallRoll(r.BeginRollCall())
+		r.CallRoll(r.BeginRollCall(), 0)
 		r.Received(pin.peer, &wire.Ping{Nonce: 1, WantTip: true})
 		if second%4 == 0 && pin.peer != nil {
 			r.Received(pin.peer, &wire.Ping{Nonce: 1})
