@@ -21,16 +21,23 @@ const (
 	// Content is compressed only if that saves one part in leastSaving, since every
 	// node must then decompress it.
 	leastSaving = 32
+
+	// compressionsAtOnce bounds the compressor's memory. It keeps about 9 MiB for each, and
+	// would otherwise allow one for each core, and use them all in turn.
+	compressionsAtOnce = 4
 )
 
 var (
-	compressor = sync.OnceValue(func() *zstd.Encoder {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithSingleSegment(true)))
-	})
+	compressor   = sync.OnceValue(newCompressor)
 	decompressor = sync.OnceValue(func() *zstd.Decoder {
 		return must(zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxContentBytes)))
 	})
 )
+
+func newCompressor() *zstd.Encoder {
+	return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+		zstd.WithSingleSegment(true), zstd.WithEncoderConcurrency(compressionsAtOnce)))
+}
 
 // must is for calls that fail only if their constant arguments are wrong.
 func must[T any](v T, err error) T {
