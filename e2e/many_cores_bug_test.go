@@ -9,9 +9,9 @@ import (
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
-// This is a scenario of lab/outside, and needs what that does, and many cores. No test inside one process has shown the bug.
+// This is a scenario of lab/outside, and needs what that does, and many cores to show B932.
 func TestBugUnreadProofsOnManyCoresPassTheBoundOnMemory(t *testing.T) {
-	testmark.KnownRace(t, "B932")
+	testmark.Long(t)
 	dir := t.TempDir()
 	program := filepath.Join(dir, "tessel")
 	if out, err := exec.Command("go", "build", "-o", program, "../cmd/tessel").CombinedOutput(); err != nil {

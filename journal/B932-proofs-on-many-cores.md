@@ -1,6 +1,4 @@
-# B932. On many cores, unread proofs take a node past its bound on memory
-
-**Open.** It breaks P50 and P54. No answer is wrong.
+# B932. On many cores, unread proofs took a node past its bound on memory
 
 ## How it showed
 
@@ -9,16 +7,35 @@ A node with `--memory 256MiB` peaked at 495 to 573 MiB in five runs, three of th
 
 ## Cause
 
-Not traced. Callers get a worker for each core but one, and what a worker holds or throws away while it reads the past is in no budget.
+The workers hold little. It is their garbage. A read of the past copies the value of each undo record that it passes, and in a heap profile that was 84% of all that the node had allocated.
+Callers had a worker for each core but one, and together those allocated about 4 GB a second. Go's limit on the heap is soft: the program goes on allocating while the collector marks, and that came to up to 130 MiB in one collection.
+
+Other calls did the same with less garbage: plain values at an old block, answers that turn out too large, and whole blocks. So saving those copies would not have been enough.
 
 ## Fix
 
-None has been tried. Fewer workers for a small `--memory` may do.
+`--memory` bounds the workers of `--rpc` (`publicWorkers`): 7 from 1 GiB, and fewer in proportion, down to 3. A larger budget allows no more, since its margin is the same.
+
+These are the most resident MiB of a real node on a busy machine of 32 cores, under those four loads of 6 s. Each is from one run. The node was built to hold ballast in the place of a state that fills its share.
+
+| `--memory`, and the bound | 31 workers | 12 | 7 | 3 |
+|---|---|---|---|---|
+| 32 MiB, 288 | **364**, with no ballast | | | 260 |
+| 256 MiB, 512 | **583** | | 508 | 482 |
+| 1 GiB, 1,280 | **1,336** | 1,269 | 1,253 | 1,229 |
+
+So the bound holds by measurement, and not by a sum. `--submit` and the admin socket still have no limit on workers, and are not for strangers.
+
+All else that is sized by the cores was read. The sequencer's compressor grew with them ([B965](B965-a-compressor-for-each-core.md)). The state's tasks are bounded by its budget, its readers by 8, and answers to peers by 4.
+The policies have a goroutine for each core, for checks and compression of what they have received already. Hostile peers were not measured on 32 cores.
 
 ## Tests
 
-`e2e.TestBugUnreadProofsOnManyCoresPassTheBoundOnMemory` runs that scenario, and fails in some runs. Two tests inside one process did not show it.
+`rpc.TestBugManyCoresGiveCallersMoreWorkersThanTheMemoryAllows` counts the reads that are under way, and fails without the fix on any machine.
+
+On 32 cores, the outside check's new `deep-reads` took 530 and 627 MiB without the fix, and 289 and 337 with it. `hostile-callers` took 331 and 517 without it, and 241 with it.
+`e2e.TestBugUnreadProofsOnManyCoresPassTheBoundOnMemory` runs the latter, and must now pass.
 
 ## Cost
 
-None.
+Callers cannot use more than 8 cores of a machine, or 4 with a `--memory` up to 512 MiB, and reads of the disk count as work. Nothing changes for a node with 4 cores, or with 8 and the default budget. The loss of throughput on more was not measured.

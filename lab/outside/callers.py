@@ -100,6 +100,25 @@ def crowds(net, args):
 
 
 @scenario
+def deep_reads(net, args):
+    """200 callers ask for large values far below the head, which makes much garbage. The node must stay within its bound. This is B932, and needs many cores to show (P50, P54)."""
+    history(net, full, 55)
+    net.run(full, 2)
+    budget, large = args.size or 256, [hexed(b"L%d" % i) for i in range(15)]
+    node = Node(net, "n0", memory=f"{budget}MiB").start()
+    node.expect_tip("first")
+    for name, params in {"proofs": {"keys": large * 4, "proof": True, "block": 1}, "values": {"keys": large * 10, "block": 1}}.items():
+        with contextlib.ExitStack() as crowd:
+            for i in range(200):
+                s = crowd.enter_context(socket.create_connection((node.ip, RPC_PORT), 10, (f"127.7.{i}.1", 0)))
+                s.setblocking(False)
+                s.send(3 * post([request("getState", params, i) for i in range(10)]))
+            time.sleep(8)
+        say(name, "peak", node.peak(), "MiB")
+        expect(node.peak() <= budget + 256, "P50 memory", name, node.peak())
+
+
+@scenario
 def lying_rpc(net, args):
     """`tessel get` asks a node that alters its answers in one way at a time. It must believe only the true one (P62)."""
     history(net, balance, 10)

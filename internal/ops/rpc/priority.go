@@ -1,15 +1,31 @@
 package rpc
 
 import (
+	"cmp"
 	"sync"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 )
 
 // longestPriority ends the priority of a block that is slow, or turns out invalid.
 const longestPriority = 500 * time.Millisecond
 
+// A worker can make a gigabyte of garbage in a second, and the heap passes its limit by what is
+// allocated while the collector marks. So the memory bounds the workers, however many cores there
+// are. More than jsonrpc.FullMemoryBytes allows no more, since the margin beyond the heap's limit
+// is the same for every budget. Both figures were measured; see journal/B932-proofs-on-many-cores.md.
+const (
+	smallNodeWorkers = 3
+	fullNodeWorkers  = 7
+)
+
 // publicWorkers leaves one core free for relaying and serving, whose work comes without warning.
-func publicWorkers(cores int) int { return max(1, cores-1) }
+func publicWorkers(cores, memoryBytes int) int {
+	memoryBytes = min(cmp.Or(memoryBytes, jsonrpc.FullMemoryBytes), jsonrpc.FullMemoryBytes)
+	affordable := max(smallNodeWorkers, memoryBytes/(jsonrpc.FullMemoryBytes/fullNodeWorkers))
+	return max(1, min(cores-1, affordable))
+}
 
 // blockPriority makes the public port yield from when a new block is announced until
 // it is the head. The serving of history to peers yields for the same time.

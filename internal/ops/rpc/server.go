@@ -48,7 +48,7 @@ type Config struct {
 	Backend Backend
 	// Cores is how many the node has, of which the public port leaves one to each new block.
 	Cores int
-	// MemoryBytes is the node's budget. A small one shrinks the public port's too.
+	// MemoryBytes is the node's budget. A small one shrinks the public port's too, and leaves it fewer workers.
 	MemoryBytes int
 	// Descriptors is how many the callers of all listeners may hold between them.
 	Descriptors int
@@ -108,7 +108,7 @@ func (s *Server) publicConnections() int {
 func (s *Server) ServePublic(listener net.Listener) *jsonrpc.Server {
 	server := jsonrpc.Serve(listener, jsonrpc.Config{
 		Methods:     s.public,
-		Workers:     publicWorkers(s.cfg.Cores),
+		Workers:     publicWorkers(s.cfg.Cores, s.cfg.MemoryBytes),
 		MemoryBytes: s.cfg.MemoryBytes,
 		Connections: s.publicConnections(),
 		Routes:      union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(refuseUpload), "POST /segment": http.HandlerFunc(refuseUpload)}),
