@@ -30,7 +30,7 @@ import (
 )
 
 const (
-	// MaxEntries bounds the book at about 280 KB. A sample this large is as good as
+	// MaxEntries bounds the book at about 300 KB. A sample this large is as good as
 	// the whole of any network.
 	MaxEntries = 4096
 	// MaxTried leaves half of the book open to newcomers.
@@ -74,12 +74,14 @@ type entry struct {
 	group    uint32 // keyed, so that nobody can aim for a collision
 	source   uint32 // the group that told us
 	dialled  uint32 // Unix seconds
+	sought   uint32 // the last dial before that one which was more than a look
 	port     uint16
 	lineage  Lineage
 	standing standing
 	failures uint8 // since it last answered
 	answers  uint8 // to dials that each came within revisitMemory of the last
 	named    uint8 // how often it has been shared
+	looked   bool  // the last dial was only a look
 }
 
 func (e *entry) address() wire.Address {
@@ -183,7 +185,17 @@ func (b *Book) Dialling(a wire.Address, now time.Time) {
 		if now.Sub(e.lastDial()) > revisitMemory {
 			e.answers = 0
 		}
-		e.dialled = uint32(now.Unix())
+		if !e.looked {
+			e.sought = e.dialled
+		}
+		e.dialled, e.looked = uint32(now.Unix()), false
+	}
+}
+
+// Looked records that the last dial of a was only a look: it was not for a slot, a answered, and this node hung up.
+func (b *Book) Looked(a wire.Address) {
+	if e := b.find(a); e != nil {
+		e.looked = true
 	}
 }
 

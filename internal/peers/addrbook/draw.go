@@ -33,6 +33,8 @@ type Query struct {
 	MaxRetryWait time.Duration
 	// MaxRevisitWait caps it for one that keeps answering.
 	MaxRevisitWait time.Duration
+	// IgnoreLooks counts those waits from the last dial that was more than a look. See Book.Looked.
+	IgnoreLooks bool
 	// Accept rules out addresses, such as those already connected.
 	Accept func(wire.Address) bool
 	// BestOf, if above 1, draws so many and keeps the one with the highest
@@ -45,6 +47,9 @@ type Query struct {
 func (b *Book) Draw(q Query) (best wire.Address, ok bool) {
 	u := b.fillSampler(func(e *entry) float32 {
 		since := q.Now.Sub(e.lastDial())
+		if q.IgnoreLooks && e.looked {
+			since = q.Now.Sub(time.Unix(int64(e.sought), 0))
+		}
 		wait := max(min(firstRetry<<e.failures, q.MaxRetryWait), min(firstRetry<<e.answers, q.MaxRevisitWait))
 		if since >= 0 && since < wait {
 			return 0

@@ -78,7 +78,7 @@ func (r *randomSlots) dialOne(now time.Time) bool {
 	// Defence: four random slots ignore the lottery.
 	d.affine = affine*RandomSlots < affineSlots*(len(groups)+1) && r.own.ip.IsValid()
 	var ok bool
-	d.to, ok = r.dialer.draw(now, d.affine, func(a wire.Address) bool {
+	d.to, ok = r.dialer.drawForSlot(now, d.affine, func(a wire.Address) bool {
 		// Defence: random peers are in different groups.
 		if slices.Contains(groups, r.cfg.Groups.Of(a.At.Addr())) || r.judge.doubted(now, a) {
 			return false
@@ -89,7 +89,7 @@ func (r *randomSlots) dialOne(now time.Time) bool {
 	})
 	if !ok {
 		// Diversity gives way rather than leave slots empty.
-		d.to, ok = r.dialer.draw(now, d.affine, anyAddress)
+		d.to, ok = r.dialer.drawForSlot(now, d.affine, anyAddress)
 	}
 	return ok && r.dialer.start(now, d)
 }

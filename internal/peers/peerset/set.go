@@ -265,6 +265,7 @@ func (s *Set) answered(now time.Time, c *conn, m *wire.Hello) {
 	if s.claimSlot(now, c, m) || s.feelers.adopt(now, c, m) || s.patrol.adopt(now, c, m) {
 		s.handshake.stay(now, c, m)
 	} else {
+		s.dialer.passOver(c.dial)
 		s.patrol.timeLead(c, m)
 		if !c.exchange.asked {
 			s.table.drop(c, wire.ByeDone)
