@@ -1,6 +1,4 @@
-# B901. A restarted node can take half a minute to rejoin its only peer
-
-**Open.** No data is lost and no answer is wrong, but a signer on that node stops meanwhile.
+# B901. A restarted node could take half a minute to rejoin its only peer
 
 ## How it showed
 
@@ -12,13 +10,28 @@ With a signer on that node, it showed in 3 of 10 runs, and in none of 7 before t
 
 ## Cause
 
-Not established. The debug log shows that each node reaches the other every few seconds as a visitor or a feeler, and that the dialler hangs up with "no longer needed" although it has no peer.
-The node meanwhile reports `no-peers`, and that none of its dials has failed.
+The book keeps an address out of draws for up to 4 s after any dial to it. Visits and feelers come before the random slots in each tick, and hang up unless the listener is ahead, which on a halted chain it is not.
+So the first visit to the bootstrap took the anchor's turn, and from then on a visit or a feeler took the address each time that its wait ended. A random slot got it only once the feelers had slowed down.
+
+It needed no restart. A node that came back to a small halted network was passed over in the same way, also by nodes that had other peers.
 
 ## Fix
 
-None has been tried.
+A visit or a feeler that was answered, and that the node then hung up, is only a *look*. **If the node has no peer, or no more addresses than it needs, a look does not renew the wait for a random slot** (`dialer.drawForSlot`).
+
+Nobody gets a slot for answering. It is still won by a draw, with the weight that the address has in any other. A dial that fails, is refused or ends in a trial counts as before.
+Keeping the first visitor or feeler that answers was not tried, since speed would then win a protected slot.
+
+The first version also forgave looks that were under way or had ended in a trial. `steady.TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` failed with it, since its draws changed; see [B380](B380-upkeep-on-a-slow-downlink.md#tests).
 
 ## Tests
 
-`sequencer.TestBugARestartedNodeRejoinsItsOnlyPeerInTimeToSign` has real nodes, and allows the 10 s for which a sequencer waits. It failed in both of two runs, and depends on timing.
+`peerset.TestBugARestartedNodeRejoinsItsOnlyPeerAtOnce` and `TestBugFeelersDoNotKeepANodeThatIsBackFromAnEmptySlot` fail without the fix, on 79 of their 80 seeds. Two more in `rejoin_test.go` hold that a look wins no slot, and that a full bootstrap is not asked more often.
+
+`sequencer.TestBugARestartedNodeRejoinsItsOnlyPeerInTimeToSign` has the first case on real nodes in one process. It has lost its mark, and passed in 10 of 10 runs.
+
+## Cost
+
+Where addresses are scarce, a look may be followed at once by a dial for a slot. The dials for slots to one address are as far apart as before. An entry of the book takes 72 bytes of memory, not 68. No format has changed.
+
+An anchor that is also the first bootstrap to be visited still loses its turn at a start. In a large book it is then as likely to be drawn as any other address.
