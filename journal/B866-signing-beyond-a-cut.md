@@ -55,6 +55,7 @@ That changes what a block, its weight and `Seal` mean. It was not tried.
 
 `sequencer.TestNothingIsSignedRightAfterACut`, with real nodes, which failed before. On real processes the old signer made three blocks after the cut, which replaced a standby's two; now it makes none (one run each).
 `TestBugASignerBeyondACutSignsWhatAStandbyCannotKnow` shows the two cases that are left, and is expected to fail.
+On real processes, a signer that was cut off with two of its three pins replaced both blocks of a standby whose only pin was the third (one run).
 
 ## Cost
 

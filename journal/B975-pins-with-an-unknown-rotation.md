@@ -32,6 +32,7 @@ The case on real processes over loopback, one run each:
 | three, before the fix | a confirmed block was replaced |
 | three, or two | nothing was signed until they were updated, and the error named the genesis file |
 | one | the chain went on, and the standby carried on from it |
+| none, but one of the three lied about its keys | 20 blocks were made with no pause |
 | three that run the earlier version | a confirmed block was replaced, as before |
 
 Planned rotations went through with the pins updated first, with no pins, and with the earlier version as the pins, the signer's node or the sequencer (one run each).
