@@ -420,3 +420,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B975](B975-pins-with-an-unknown-rotation.md) | Pins with a key rotation that the signer's node lacked let two signers confirm rivals | fixed |
 | [B932](B932-proofs-on-many-cores.md) | On many cores, unread proofs took a node past its bound on memory | fixed |
 | [B965](B965-a-compressor-for-each-core.md) | The sequencer kept a compressor for each core | fixed |
+| [B940](B940-saved-head-dated-ahead.md) | A start takes its own saved head for a new block, if that is dated ahead | **open** |
+| [B941](B941-skip-gives-up-the-slice.md) | A pruned node that skips ahead gives up its slice of history | **open** |
