@@ -32,3 +32,5 @@ None known.
 ## Review
 
 A tester who did not write the fix ran the first case again on real processes, once, and it held.
+
+Since [B870](B870-certificates-lost-between-checkpoints.md#a-kill-and-a-skip), pruning never drops the earlier runs.

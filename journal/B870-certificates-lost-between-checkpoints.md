@@ -1,7 +1,5 @@
 # B870. Conflicting certificates did not halt a node whose checkpoint changed between them
 
-**Partly open.** A node can still forget a certificate, and then does not halt on one for a rival of that block. It does so if it is killed just as a higher certificate comes, before it has applied the lower one's block, and is then given a higher checkpoint. It also does so if it had applied that block, and then skips ahead with a `--history` that keeps none of the skipped blocks and gets none of their headers.
-
 ## How it showed
 
 Found by a tester of [B847](B847-halt-lost-with-its-runs.md) and [B849](B849-certificate-dropped-with-its-run.md), on real processes, against P38. In both cases the node was live in the end:
@@ -32,9 +30,7 @@ In the last case the saved conflict was compared with the highest certificate, w
 After each event the node must have halted if the contract says so, and must not have if nothing conflicts. Without the fix 33 stories go wrong. The same with four events is marked as long, and found [B871](B871-mark-of-a-former-checkpoint.md).
 The tester's two cases pass on real processes, three times each.
 
-The model's node gets no payloads, and is stopped cleanly. A certificate that has just been overtaken is written a moment after the new one, so a stop between the two, and then another checkpoint, can still lose it.
-Nor does a node compare a certificate with one whose block it had applied, once it has skipped ahead and given up those headers.
-`stages.TestNoPowerCutLosesACertificateThatHasJustBeenOvertaken` and `TestACertificateForARivalOfAnAppliedBlockHaltsAfterASkip` show these two, and are expected to fail. No fix of either has been tried.
+The model's node gets no payloads, and is stopped cleanly. That left two ways to forget a certificate, which were [fixed later](#a-kill-and-a-skip).
 
 ## Cost
 
@@ -45,7 +41,7 @@ One at the tip does so only if it started with such a file, and for at most 1,02
 
 A tester who did not write the fix tried it on real processes, at `6467c5c2`. The two earlier cases now halt, three times each. The model's test fails without the fix, and no existing test was changed.
 
-**Both limits that are named under Tests show**, against P38. In each the node was live and answered after certificates for two blocks at height 12.
+**Two ways to forget a certificate still showed**, against P38. In each the node was live and answered after certificates for two blocks at height 12.
 
 - It had the one for 12, was killed just after one for 20 was sent, and was started with a checkpoint at 70. It did not halt in 5 runs of 5 with fsyncs of 100 ms and the kill within 180 ms, nor in 2 of 2 with no delay and the kill within 2 ms. Killed later, it halted in 6 of 6.
 - It had applied 20 blocks, with certificates for 12 and 15, and skipped to 80 with `--history 5` beside a peer that had no headers below 70. It did not halt in 3 runs of 3. It halted with `--history all` (2 of 2), and beside a peer that had those headers (3 of 3).
@@ -59,3 +55,31 @@ No regression was found in plain use:
 
 **Replays now cost a node that is behind more**, since each has the headers of up to 1,024 kept certificates read again. One that had 6,200 headers and no payloads was sent about 190 a second by 24 peers. It kept 1 MB, for 327 MB of writes, and then wrote no more.
 It went on reading 80 MB a second and using 0.8 of a core, against 0.1 at `3a38e88a`. One worker does this, so it cannot take much more. Its start took no longer. A longer chain was not tried so.
+
+## A kill and a skip
+
+The two cases of the review had these causes and fixes.
+
+**A certificate that had just been overtaken was written to its file a moment after the new one had replaced it in the progress.** The two writes are different jobs, and a chore may wait behind a long one.
+So the commit that replaces a saved certificate now lists it, as `Overtaken`, and so does each later one until its file is durable. A start queues those again, and treats them as it does the files.
+They are written before any other, and a queue that replays have filled no longer drops them. If 64 are listed and still waiting, commits wait too, so the list has at most 65.
+
+**A pruning node forgot the runs below a skip.** It never deletes a header, but without its run a header is not known to be final. The node now keeps those runs, as an archive does, and gives up only the blocks and the headers between.
+It compares certificates with them, but still answers no query from them. If such a header is lost and a certificate needs it, the node fetches it, with those between.
+
+A third case was found on the way. A node that has applied nothing does forget the runs below its first base. If its highest certificate was in one, that counted as applied, and was not kept when it was overtaken. It is now kept unless a run holds its height.
+
+Two things stay as they were. A certificate for a height at which the node has neither a header nor another certificate can only be kept. And runs that an older version has forgotten do not come back.
+
+### Tests
+
+The tests are in `internal/stages/forgotten_certificates_test.go`, and all eight fail without the fix. `TestNoPowerCutLosesACertificateThatHasJustBeenOvertaken` and `TestACertificateForARivalOfAnAppliedBlockHaltsAfterASkip` have lost their marks, and are otherwise unchanged.
+The others cover a second power cut, a chore that stalls for 100 certificates, a flood of replays, two skips, a lost header, and the third case.
+
+On real processes, the node that is killed halted in 13 runs of 13, against 4 of 13 without the fix. The one that skips with `--history 5` halted in 3 of 3, against none. Six such nodes then passed `db check`, were started with checkpoints from 5 to 75 or none, reached the tip, and halted on the rival.
+
+### Cost
+
+While a node is behind finality, a commit may carry one more certificate, or up to 65 if its files are slow. A kill or stop at such a moment has the next start compare them before it answers.
+Each skip to a new checkpoint adds the runs below it to the progress of a pruning node for good: usually one, and at most 17, of about 180 bytes each. No header is kept that was not kept before.
+`db check` now reads those headers too. A pruning node that had applied blocks under a wrong checkpoint, and skipped from there to the right chain, now halts on a true certificate for one of those heights, as an archive does.

@@ -12,12 +12,12 @@ A node that skips is to keep its saved blocks (P43), and every pruned node its s
 
 ## Cause
 
-Once `--history` no longer reaches below the checkpoint, `History.Prune` forgets the earlier runs and raises the node's start, since no skipped block would be kept. That overlooks the slice.
-By reading, with the default history this takes a day in which no peer supplies those headers. One of [B870](B870-certificates-lost-between-checkpoints.md)'s cases has the same cause.
+Once `--history` no longer reaches below the checkpoint, `History.Prune` raises the node's start above the earlier runs, since no skipped block would be kept. That overlooks the slice.
+By reading, with the default history this takes a day in which no peer supplies those headers. Since [B870](B870-certificates-lost-between-checkpoints.md#a-kill-and-a-skip) it keeps those runs, but only to compare certificates with.
 
 ## Fix
 
-None has been tried. The node could keep the earlier runs and its start, and give up only the gap.
+None has been tried. The node could keep its start, and give up only the gap.
 
 ## Tests
 

@@ -385,7 +385,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B867](B867-pong-overtakes-the-header.md) | A pong overtook a header, and a signer signed a rival of a block that all its pins held | fixed |
 | [B868](B868-roll-calls-as-flooding.md) | Two neighbours that both called `tessel_freshStatus` dropped each other for flooding | fixed |
 | [B869](B869-answer-held-up-by-a-cut.md) | A signer went by an answer that a cut had held up | fixed |
-| [B870](B870-certificates-lost-between-checkpoints.md) | Conflicting certificates did not halt a node whose checkpoint changed between them | **partly open** |
+| [B870](B870-certificates-lost-between-checkpoints.md) | Conflicting certificates did not halt a node whose checkpoint changed between them | fixed |
 | [B871](B871-mark-of-a-former-checkpoint.md) | The header of a former checkpoint was taken for final under its rival | fixed |
 | [B875](B875-outage-ties-a-node-to-a-slow-peer.md) | After a short outage a node kept to one slow peer for minutes | fixed |
 | [B876](B876-liar-prolongs-one-supplier.md) | One liar kept a node from a slow honest peer, by being its one supplier | fixed |

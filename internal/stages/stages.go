@@ -215,7 +215,7 @@ func (s *Stages) work() {
 	s.liveness.KeepStateNamed(s.applier.Durable())
 
 	// One commit saves what this event, and all of the above, have changed.
-	if s.saver.Due() {
+	if !s.finality.HoldsCommits() && s.saver.Due() {
 		s.payloads.StartChecks()
 		s.saver.Commit(s.progress(), s.finality.Evict)
 	}

@@ -148,12 +148,14 @@ func RunAt(runs []blockstore.Run, height uint64) (blockstore.Run, bool) {
 	return blockstore.Run{}, false
 }
 
-// LinkedRuns lists the runs that the node has built on, lowest first.
+// LinkedRuns lists the runs that the node has built on, lowest first. It leaves out those
+// that end below its start, which stay only for certificates to be compared with.
 func LinkedRuns(p blockstore.Progress) []blockstore.Run {
-	if len(p.Earlier) == 0 {
+	i := slices.IndexFunc(p.Earlier, func(r blockstore.Run) bool { return r.Last >= p.Start })
+	if i < 0 {
 		return p.Final[:1]
 	}
-	return append(slices.Clip(p.Earlier), p.Final[0])
+	return append(slices.Clip(p.Earlier[i:]), p.Final[0])
 }
 
 // FirstInvalid is the lowest final block from first to last that is marked invalid, or zero.

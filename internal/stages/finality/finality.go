@@ -37,6 +37,7 @@ const (
 // Invariants:
 //   - there is at least one run, and they rise without overlapping;
 //   - the certificate only moves up, and not at all after a conflict that no checkpoint can end;
+//   - one that has been saved leaves the progress only once it is in its file, or its height is applied and in a run;
 //   - a header in the tree that contradicts the end of a run is dead;
 //   - the checkpoint is never dropped, and is compared with the first run before any answer;
 //   - a halt is saved before it is reported, and outlasts a restart. Only a start under other
@@ -88,6 +89,7 @@ func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktre
 		loop: l, store: store, tree: tree, head: head, saver: sv, window: w, genesis: genesis, checkpoint: p.Checkpoint,
 		runs: slices.Clone(p.Final), earlier: p.Earlier, certificate: p.Certificate, conflict: p.Conflict, halt: p.Halt, lostHalt: p.LostHalt,
 		invalidInGap: p.InvalidInGap, invalidBelow: p.InvalidBelow, certifiedTwice: p.CertifiedTwice, backed: p.Backed,
+		uncompared: uncompared{queue: slices.Clone(p.Overtaken)},
 	}
 }
 
@@ -147,6 +149,7 @@ func (t *Tracker) Record(p *blockstore.Progress) {
 	if t.conflict == nil && len(t.open) > 0 {
 		p.Conflict = t.openConflict
 	}
+	p.Overtaken = t.unfiled(p.Certificate, p.Conflict)
 }
 
 // Offer takes a certificate whose signature the caller has checked, and reports

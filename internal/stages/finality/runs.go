@@ -190,8 +190,8 @@ func (t *Tracker) SkipTo(index int) {
 // HasEarlier reports whether a skip has left runs below the first.
 func (t *Tracker) HasEarlier() bool { return len(t.earlier) > 0 }
 
-// ForgetEarlier gives up linking the first run to the runs that a skip has left below it.
-// A halted node keeps them, as they may be the evidence.
+// ForgetEarlier gives up the runs below the first, for a node that has applied no block. Their
+// certificates are then still kept. A halted node keeps them, as they may be the evidence.
 func (t *Tracker) ForgetEarlier() {
 	if t.Halted() {
 		return

@@ -17,15 +17,25 @@ import (
 //
 // Until the node has built on a run, a start under another checkpoint may drop it. So every certificate but the
 // highest is kept too, whatever it has agreed with, until the node has applied the final block at its height.
+//
+// The files and the progress are written by different jobs, in either order. So the commit that
+// replaces a certificate lists it as overtaken, as does each later one until its file is durable.
 
-// maxQueued bounds the certificates that wait for the disk. The fetcher checks far fewer in the time of an fsync.
-const maxQueued = 4096
+const (
+	// maxQueued bounds the certificates that wait for the disk, besides those of the progress.
+	// The fetcher checks far fewer in the time of an fsync.
+	maxQueued = 4096
+	// maxOvertaken is how many the progress lists before commits wait for the files. A commit adds
+	// at most two, and they are written first, so it takes a chore that lasts for dozens of commits.
+	maxOvertaken = 64
+)
 
 type uncompared struct {
 	queue   []*chain.Certificate
-	heights blockstore.Spans // covers those on disk
-	unbuilt blockstore.Spans // the stretches of those that have been compared, and stay until their heights are applied
-	owed    blockstore.Spans // those of them that the start found, until it has checked all that it must
+	filing  []*chain.Certificate // taken from the queue by a job, and not yet known to be durable
+	heights blockstore.Spans     // covers those on disk
+	unbuilt blockstore.Spans     // the stretches of those that have been compared, and stay until their heights are applied
+	owed    blockstore.Spans     // those of them that the start found, until it has checked all that it must
 	busy    bool
 	retryAt uint64 // the count of commits at which a header that was lost may be back
 	from    uint64 // where the next comparison begins, so that such a header holds up no other
@@ -34,18 +44,58 @@ type uncompared struct {
 // keep has a certificate compared later. It may be nil.
 func (t *Tracker) keep(c *chain.Certificate) {
 	u := &t.uncompared
-	if c != nil && len(u.queue) < maxQueued && !slices.ContainsFunc(u.queue, func(q *chain.Certificate) bool { return q.Block == c.Block }) {
+	if c == nil || has(u.queue, c) {
+		return
+	}
+	if len(u.queue) < maxQueued || has(t.inProgress(), c) {
 		u.queue = append(u.queue, c)
 	}
 }
 
-// keepUnlessBuiltOn keeps a certificate whose height the node has yet to apply. It may be nil.
+// has reports whether a list, in which any may be nil, has a certificate for the same block as another.
+func has(list []*chain.Certificate, c *chain.Certificate) bool {
+	return slices.ContainsFunc(list, func(other *chain.Certificate) bool { return other != nil && other.Block == c.Block })
+}
+
+// inProgress lists the certificates that the progress has on disk, or is about to. Some may be nil.
+func (t *Tracker) inProgress() []*chain.Certificate {
+	p := t.saver.Latest()
+	return append(slices.Clip(p.Overtaken), p.Certificate, p.Conflict)
+}
+
+// unfiled lists those of inProgress that are on their way to their files, but for some.
+func (t *Tracker) unfiled(except ...*chain.Certificate) (list []*chain.Certificate) {
+	u := &t.uncompared
+	if len(u.queue)+len(u.filing) == 0 {
+		return nil
+	}
+	for _, c := range t.inProgress() {
+		if c == nil || has(except, c) || has(list, c) {
+			continue
+		}
+		if has(u.queue, c) || has(u.filing, c) {
+			list = append(list, c)
+		}
+	}
+	return list
+}
+
+// HoldsCommits reports that the next commit must wait, as it would list too many overtaken certificates.
+func (t *Tracker) HoldsCommits() bool {
+	full := len(t.saver.Latest().Overtaken) >= maxOvertaken
+	return full && !t.conflictIsLasting() && len(t.unfiled()) >= maxOvertaken
+}
+
+// keepUnlessBuiltOn keeps a certificate unless the node has applied its height, and has that in a run. It may be nil.
 func (t *Tracker) keepUnlessBuiltOn(c *chain.Certificate) {
 	built := t.saver.Durable().Applied
 	if t.head.HasState() {
 		built = max(built, t.head.Final().Height)
 	}
-	if c != nil && c.Block.Height > built {
+	if c == nil {
+		return
+	}
+	if _, inRun := storage.RunAt(slices.Concat(t.earlier, t.runs), c.Block.Height); c.Block.Height > built || !inRun {
 		t.keep(c)
 	}
 }
@@ -64,12 +114,17 @@ func (t *Tracker) resumeUncompared() {
 	u := &t.uncompared
 	var err error
 	u.heights, err = t.store.UncomparedHeights()
+	overtaken := t.saver.Durable().Overtaken
+	for _, c := range overtaken {
+		u.heights = u.heights.With(c.Block.Height, c.Block.Height)
+	}
 	u.owed = u.heights.Without(t.saver.Durable().Final[0].Last+1, math.MaxUint64)
 	if !t.loop.Succeeded(err) || t.openConflict == nil {
 		return
 	}
 	c := t.openConflict
 	kept, err := t.store.Uncompared(c.Block.Height)
+	kept = slices.Concat(kept, overtaken)
 	if i := atHeight(kept, c.Block.Height); t.loop.Succeeded(err) && i >= 0 && kept[i].Block != c.Block {
 		t.compare(claim{c.Block, c}, kept[i].Block.Hash)
 		t.haltOnTwo(c.Block.Height)
@@ -100,7 +155,10 @@ func atHeight(list []*chain.Certificate, height uint64) int {
 }
 
 // next is a height that has a new certificate, or may have an old one and is in a run.
-func (u *uncompared) next(runs []blockstore.Run, commits uint64) (height uint64, ok bool) {
+func (u *uncompared) next(runs []blockstore.Run, overtaken []*chain.Certificate, commits uint64) (height uint64, ok bool) {
+	if len(overtaken) > 0 {
+		return overtaken[0].Block.Height, true
+	}
 	if height, ok := firstIn(u.owed, runs, 0); ok {
 		return height, true
 	}
@@ -129,7 +187,7 @@ func (t *Tracker) compareKept() {
 		return
 	}
 	runs := slices.Concat(t.saver.Durable().Earlier, t.saver.Durable().Final)
-	height, ok := u.next(runs, t.saver.Counters().Commits)
+	height, ok := u.next(runs, t.unfiled(t.certificate), t.saver.Counters().Commits)
 	if !ok {
 		return
 	}
@@ -142,10 +200,13 @@ func (t *Tracker) compareKept() {
 		u.heights = u.heights.With(c.Block.Height, c.Block.Height)
 		return true
 	})
-	u.busy = true
+	u.busy, u.filing = true, job.added
 	var err error
 	t.loop.Do(machine.Chore, machine.Cost{ReadBytes: chain.HeaderBytes}, func() { err = job.run(t.store) }, func() {
 		u.busy = false
+		if err == nil { // or else the node stops
+			u.filing = nil
+		}
 		for _, block := range job.agreed {
 			t.noteCertified(block)
 		}

@@ -172,12 +172,12 @@ func (h *History) Prune() {
 	}
 	h.kept.From = max(h.kept.From, min(head-h.blocks, h.head.Final().Height)+1)
 	first := h.finality.Runs()[0].First
-	// An earlier run may be the evidence against a certificate that is still being checked.
-	if h.finality.HasEarlier() && h.kept.From >= first && h.finality.Unchecked() == "" {
-		// No skipped block would be kept, so the node starts where it skipped to.
-		h.finality.ForgetEarlier()
-		h.start = max(h.start, first-1)
+	if h.finality.HasEarlier() && h.kept.From >= first && h.start+1 < first {
+		// No skipped block would be kept, so the node starts where it skipped to, and does not fetch the headers between.
+		// The earlier runs stay, as their headers do: old certificates are compared with them.
+		h.start = first - 1
 		h.repairer.forgetUpTo(first - 1)
+		h.saver.SaveProgress()
 	}
 }
 

@@ -280,6 +280,14 @@ func (s *Saver) saved(n *blocktree.Node, p blockstore.Put) {
 // Durable is the progress as it was last saved. Its slices must not be changed.
 func (s *Saver) Durable() blockstore.Progress { return s.durable }
 
+// Latest is Durable as it will be once the commit that is under way, if any, has returned.
+func (s *Saver) Latest() blockstore.Progress {
+	if s.Committing() && s.committing.Progress != nil {
+		return *s.committing.Progress
+	}
+	return s.durable
+}
+
 // FinalRun is the saved run of final headers that the state builds on.
 func (s *Saver) FinalRun() blockstore.Run { return s.durable.Final[0] }
 

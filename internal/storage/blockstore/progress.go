@@ -21,6 +21,8 @@ type Progress struct {
 	Conflict    *chain.Certificate // one that contradicts the rest; may be nil
 	Checkpoint  chain.Ref          // the one that the node was last run with
 	Base        chain.Ref          // the block at which a state that was fetched was complete
+	// Overtaken is the former values of Certificate and Conflict that may have yet to reach their files; see uncompared.go.
+	Overtaken []*chain.Certificate
 	// Halt says why the node has halted, if it has. It stands until the checkpoint, the rule or the keys change.
 	Halt string `json:",omitempty"`
 	// LostHalt is the checkpoint, or zero, under which the node had halted, if only the tail file knew of that. The
@@ -39,7 +41,7 @@ type Progress struct {
 	// FetchedUnder is the checkpoint of that time, or Base if that had yet to be checked. It stands if none is configured.
 	FetchedUnder chain.Ref
 	// Earlier is runs below the first of Final, lowest first. A node that skips
-	// ahead to a snapshot has them until the headers between have come.
+	// ahead to a snapshot has them until the headers between have come, or for good if it has no use for those.
 	Earlier []Run
 	// Applied is the highest block that has been both final and applied.
 	Applied uint64
@@ -207,11 +209,16 @@ type plainProgress Progress
 type savedProgress struct {
 	plainProgress
 	Certificate, Conflict, Tip chain.Bytes
+	Overtaken                  []chain.Bytes `json:",omitempty"`
 }
 
 // MarshalJSON writes the form that is saved.
 func (p Progress) MarshalJSON() ([]byte, error) {
-	return json.Marshal(savedProgress{plainProgress(p), encodeCertificate(p.Certificate), encodeCertificate(p.Conflict), encodeTip(p.Tip)})
+	saved := savedProgress{plainProgress(p), encodeCertificate(p.Certificate), encodeCertificate(p.Conflict), encodeTip(p.Tip), nil}
+	for _, c := range p.Overtaken {
+		saved.Overtaken = append(saved.Overtaken, c.Encode())
+	}
+	return json.Marshal(saved)
 }
 
 // UnmarshalJSON reads what MarshalJSON wrote.
@@ -221,6 +228,13 @@ func (p *Progress) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	*p = Progress(saved.plainProgress)
+	for _, encoded := range saved.Overtaken {
+		c, err := chain.DecodeCertificate(encoded)
+		if err != nil {
+			return err
+		}
+		p.Overtaken = append(p.Overtaken, c)
+	}
 	var errs [3]error
 	p.Certificate, errs[0] = decodeCertificate(saved.Certificate)
 	p.Conflict, errs[1] = decodeCertificate(saved.Conflict)
