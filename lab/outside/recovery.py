@@ -2,7 +2,7 @@
 import contextlib, glob, http.client, itertools, os, random, re, shutil, signal, time
 
 import model
-from rig import GONE, NOT_LIVE, RPC_PORT, Node, Refused, background, counts, hexed, say, shell, spoil, subscription, unhex, violation
+from rig import GONE, NOT_LIVE, RPC_PORT, Node, Refused, background, counts, hexed, nft, say, shell, spoil, subscription, unhex, violation
 from scenarios import ALONE, answer, at, balance, copy_of, expect, files, history, mixed, newest_log, only, received, scenario, tick
 
 
@@ -646,3 +646,104 @@ def lost_and_left(net, args):
         expect(node.until(15, lambda s: s["head"]["height"] == 17 and s["state"] == "live"), "P13 P39 not mended by the block", when, node.brief())
     for thread in [background(run, when) for when in ("head", "left")]:  # when the damage is done, and found
         thread.join()
+
+
+@scenario
+def skipped_reorg(net, args):
+    """A node is cut off while its last blocks are replaced, and then fetches the state anew. A `heads` subscriber must be told that they have gone (P31).
+    Its peer is an archive (--size 1), is pruned (2) or has begun at a late checkpoint, which the node is given too (3). With 4 the node has no checkpoint, and with 5 a late one and a pruned peer.
+    With --faults damage the node's state is spoilt during the cut."""
+    net.lag = 0
+    history(net, mixed(100, 3000, 0), 20)
+    net.finalize(10)
+    peer = Node(net, "peer", history=20 if args.size in (2, 5) else "all").start()
+    node = Node(net, "n0", checkpoint=args.size != 4 and net.final, history=1, allow_stale_start=True, **only(peer)).start()
+    assert at(node, old := net.tip) and node.until(10, lambda s: s["finalized"]["height"] == 10)
+    node.stop(signal.SIGTERM)
+    cut(peer, node)
+    net.reorg(5, balance)
+    history(net, tick, args.history)
+    net.finalize(net.tip.height - 5)
+    if args.size == 3:
+        peer.stop()
+        key = open(peer.dir + "/node.key", "rb").read()
+        peer.wipe()
+        os.mkdir(peer.dir)
+        with open(peer.dir + "/node.key", "wb") as f:
+            f.write(key)
+        peer.start(checkpoint=net.final)
+    if args.size in (3, 5):
+        node.flags["checkpoint"] = net.final
+    net.run(balance, 1)
+    assert peer.caught_up() and peer.until(20, lambda s: s["finalized"]["height"] == net.final.height) and node.start().until(30, bool)
+    hears_reorg(net, node, old, "damage" in args.faults and "flips")
+
+
+def cut(peer, node):
+    nft(f"table inet cut {{\n chain in {{\n type filter hook input priority 0\n ip saddr {peer.ip} ip daddr {node.ip} drop\n }}\n}}")
+
+
+def hears_reorg(net, node, old, damage):
+    """Subscribes to a node that is cut off at an old head, and ends the cut. Each notification must follow from the last."""
+    heard = []
+
+    def listen():
+        with contextlib.suppress(OSError):
+            for notice in subscription(node.ip, {"topic": "heads"}):
+                heard.append(notice)
+    background(listen)
+    time.sleep(1)
+    assert heard and at(node, old, live=False)
+    if damage:
+        for path in glob.glob(node.dir + "/state/*.tree") + glob.glob(node.dir + "/state/*.undo") * (damage == "empty"):
+            spoil(path, damage)
+        with contextlib.suppress(Refused):
+            node.judge_all(old)
+        assert node.until(10, lambda s: s["state"] != "live")
+    nft("delete table inet cut")
+    node.expect_tip("after the cut", 90)
+    time.sleep(5)
+    notices = [n["result"] for n in heard[1:] if "result" in n]
+    say("base", node.brief()["base"], "heard", [(n["type"], n["height"], [r["height"] for r in n.get("removed", [])][:9]) for n in notices[:4]], [n["error"] for n in heard if "error" in n])
+    last = old
+    expect(notices or "error" in heard[-1], "P31 a subscriber has heard nothing")
+    for notice in notices:
+        b, removed = net.block(notice), [net.block(r) for r in notice.get("removed", [])]
+        kept = removed[0].parent if removed else last
+        expect(b.ancestor(kept.height) is kept and (not removed or removed[-1] is last), "P31 a subscriber was not told of a reorg", "after", last, "came", notice["type"], b, "removed", removed)
+        last = b
+
+
+@scenario
+def replayed_reorg(net, args):
+    """A node without a checkpoint replays --history blocks to mend its state, while a certificate takes the chain to a lighter branch (with --size 1, a heavier one).
+    A `heads` subscriber must be told which blocks have gone (P31)."""
+    net.lag, blocks = 0, [net.tip]
+    net.source.stop()
+    for i in range(args.history):
+        blocks.append(net.signer.seal(blocks[-1], {b"k%d" % (i % 3000): b"%d" % i}, coded=False))
+    with open(export := net.dir + "/export", "wb") as f:
+        f.write(b"tessel/archive\0\3" + net.tip.hash + (1).to_bytes(8, "big") + args.history.to_bytes(8, "big") + bytes(160))
+        f.writelines([b.bytes[:310] for b in blocks[1:]] + [b.bytes[310:] for b in blocks[1:]])
+    assert not net.source.db("import", export)[0]
+    net.tip = fork = blocks[-1]
+    assert net.source.start().caught_up(120)
+    net.finalize()
+    node = Node(net, "n0", memory="32MiB", history=1, allow_stale_start=True, **only(net.source)).start()
+    for _ in range(5):
+        old = net.add(balance(), weight=1 if args.size == 1 else 1000)
+    assert at(node, old, 120) and node.until(10, lambda s: s["finalized"]["height"] == fork.height)
+    node.stop(signal.SIGTERM)
+    cut(net.source, node)
+    net.tip = fork
+    for _ in range(30 if args.size == 1 else 3):
+        net.add(tick())
+    net.finalize(net.tip.height - 1)
+    assert node.start().until(30, bool)
+
+    def go_on():
+        node.until(60, lambda s: s["head"]["hash"] == hexed(net.tip.hash))
+        net.lag = 1
+        net.run(balance, 0.2)
+    background(go_on)
+    hears_reorg(net, node, old, "empty")
