@@ -14,7 +14,7 @@ Both report every one, and the progress keeps as many as [B846](B846-lower-verdi
 
 ## Tests
 
-`stages.TestEveryInvalidBlockOfOneStepOfARepairKeepsItsVerdict` fails without the fix, and the tester's case passed on real processes, once. The snapshot's part was found by reading, and has no test of its own.
+`stages.TestEveryInvalidBlockOfOneStepOfARepairKeepsItsVerdict` fails without the fix, and the tester's case passed on real processes, once. The snapshot's part was found by reading. `TestEveryInvalidHeaderThatASnapshotPassesKeepsItsVerdict` fails if a snapshot reports only the highest.
 
 ## Cost
 

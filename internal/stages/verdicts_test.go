@@ -1,6 +1,7 @@
 package stages_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tessel-network/tessel/internal/stages"
@@ -105,4 +106,23 @@ func TestALowerVerdictOutlastsARuleThatPassesTheHighest(t *testing.T) {
 	n.restartWith(tip.at(30).ref())
 	n.serve()
 	n.wantMode(stages.Halted)
+}
+
+// B848. The node has the headers of both blocks, and a snapshot passes them under a checkpoint that was raised.
+func TestEveryInvalidHeaderThatASnapshotPassesKeepsItsVerdict(t *testing.T) {
+	w := newWorld()
+	lower := w.grow(w.grow(w.genesis, 39, everyTwoSeconds), 1, everyTwoSeconds, weightless)
+	higher := w.grow(w.grow(lower, 19, everyTwoSeconds), 1, everyTwoSeconds, weightless)
+	tip := w.grow(higher, 30, everyTwoSeconds)
+	n := start(t, w, stages.Config{Checkpoint: tip.at(30).ref()})
+	n.certify(tip.at(80))
+	n.restartWith(tip.at(70).ref())
+	n.certify(tip.at(80))
+	n.OfferChunk(tip.at(80).ref(), wholeChunk(tip.at(80)), func(error) {})
+	n.announce(tip)
+	n.wantMode(stages.Live)
+	n.cutPower()
+	if p := n.store.Progress(); p.InvalidInGap != higher.ref() || !slices.Contains(p.InvalidBelow, lower.ref()) {
+		t.Fatalf("the saved verdicts are on %s and %v", p.InvalidInGap, p.InvalidBelow)
+	}
 }
