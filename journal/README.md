@@ -416,7 +416,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B922](B922-first-life-without-a-commit.md) | A node whose first life saved nothing had no proof of its former head | fixed |
 | [B923](B923-ruled-out-tip-as-a-bound.md) | A restart made a node forget that its former head was no better than a tip that was ruled out | fixed |
 | [B935](B935-blocks-above-a-hole.md) | In a very long stall of finality, blocks above a hole kept a node off a heavier branch that it had whole | fixed |
-| [B924](B924-young-node-without-its-blocks.md) | A young node that loses all but its state takes itself for a new one | **open** |
+| [B924](B924-young-node-without-its-blocks.md) | A young node that lost all but its state took itself for a new one | fixed |
 | [B975](B975-pins-with-an-unknown-rotation.md) | Pins with a key rotation that the signer's node lacked let two signers confirm rivals | fixed |
 | [B932](B932-proofs-on-many-cores.md) | On many cores, unread proofs took a node past its bound on memory | fixed |
 | [B965](B965-a-compressor-for-each-core.md) | The sequencer kept a compressor for each core | fixed |

@@ -7,7 +7,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | | What | State | Promise |
 |---|---|---|---|
 | [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | partly open | 2 |
-| [B924](B924-young-node-without-its-blocks.md) | A young node that loses all but its state takes itself for a new one | open | 2 |
 | [B866](B866-signing-beyond-a-cut.md) | A signer that is cut off can sign blocks of which a standby cannot know | partly open | P68 |
 | [B940](B940-saved-head-dated-ahead.md) | A start takes its own saved head for a new block, if that is dated ahead | open | 3 |
 | [B941](B941-skip-gives-up-the-slice.md) | A pruned node that skips ahead gives up its slice of history | open | P17, P43 |

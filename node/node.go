@@ -154,9 +154,9 @@ func (n *Node) openDisk(policies *core.Config, locked func() error) error {
 	if err := storage.CheckChain(fs, fs.PathJoin(cfg.DataDir, BlocksDir), fs.PathJoin(cfg.DataDir, StateDir), genesis.Hash); err != nil {
 		return err
 	}
-	store, err := blockstore.Open(blockstore.Options{
+	store, err := storage.OpenStore(blockstore.Options{
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, BlocksDir), Genesis: genesis.Hash, Log: cfg.Log, Stopping: n.ctx.Done(), Locked: locked,
-	})
+	}, fs.PathJoin(cfg.DataDir, StateDir))
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,9 @@ package storage
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -44,6 +47,22 @@ func CheckChain(fs vfs.FS, blocksDir, stateDir string, genesis chain.Hash) error
 	}
 	incoming := fs.PathJoin(stateDir, incomingDir)
 	return state.CheckChain(fs, genesis, stateDir, fs.PathJoin(stateDir, remainsDir), incoming, fs.PathJoin(incoming, remainsDir))
+}
+
+// OpenStore opens the block store of a state, and must have succeeded before OpenState is called.
+// Any file of a state then shows that there was a store, even if the state is still at block 0.
+func OpenStore(o blockstore.Options, stateDir string) (*blockstore.Store, error) {
+	names, err := o.FS.List(stateDir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("opening the state: %w", err)
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if state.IsOwnFile(name) || slices.Contains([]string{findingName, remainsDir, incomingDir}, name) {
+			o.Witness = o.FS.PathJoin(stateDir, name)
+		}
+	}
+	return blockstore.Open(o)
 }
 
 // OpenState opens the state. One that is corrupt is reported and emptied, and

@@ -74,7 +74,7 @@ func newRealDisk(n *node, held []*chain.Block, certificate *chain.Certificate) (
 
 func (d *realDisk) open(cfg *core.Config) error {
 	fs, genesis := errorfs.Wrap(d.files, errorfs.InjectorFunc(d.intercept)), d.node.sim.history[0].Header.Ref()
-	store, err := blockstore.Open(blockstore.Options{FS: fs, Dir: blocksDir, Genesis: genesis.Hash, Log: d.node.log, SegmentBytes: segmentBytes})
+	store, err := storage.OpenStore(blockstore.Options{FS: fs, Dir: blocksDir, Genesis: genesis.Hash, Log: d.node.log, SegmentBytes: segmentBytes}, stateDir)
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func Open(o Options) (*Data, error) {
 		overlay.blanks = stamps[:] // that they exist shows a loss, and the store writes to them
 		o.FS = overlay
 	}
-	store, err := blockstore.Open(blockstore.Options{FS: o.FS, Dir: o.BlocksDir, Genesis: genesis.Hash, Log: o.Log})
+	store, err := storage.OpenStore(blockstore.Options{FS: o.FS, Dir: o.BlocksDir, Genesis: genesis.Hash, Log: o.Log}, o.StateDir)
 	if err != nil {
 		return nil, err
 	}

@@ -101,7 +101,7 @@ func (s *Store) startSegment() (err error) {
 
 // recover brings the index up to date with the log. It never writes to an old
 // segment, so a power cut during recovery leaves everything as it was.
-func (s *Store) recover(genesis chain.Hash) error {
+func (s *Store) recover(genesis chain.Hash, witness string) error {
 	names, err := s.logs.fs.List(s.logs.path)
 	if err != nil {
 		return err
@@ -122,6 +122,9 @@ func (s *Store) recover(genesis chain.Hash) error {
 	segments := segmentsIn(names)
 	lastWritten := s.lastWritten(segments)
 	if err := s.compareStamps(names); err != nil {
+		return err
+	}
+	if err := s.compareWitness(witness, names); err != nil {
 		return err
 	}
 	if err := s.stamps.load(); err != nil {

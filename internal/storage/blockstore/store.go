@@ -65,6 +65,8 @@ type Options struct {
 	Stopping <-chan struct{}
 	// Locked, if set, is called once Open has the lock and before it reads anything. An error is Open's.
 	Locked func() error
+	// Witness, if set, names a file that is there, and that is made only after a store has been opened in Dir.
+	Witness string
 }
 
 // Store is the block store. It is safe for concurrent use.
@@ -140,7 +142,7 @@ func Open(o Options) (*Store, error) {
 		segmentBytes: uint32(min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)),
 	}
 	s.index.report, s.index.rebuild = s.reportAndNote, s.rebuildPage
-	if err := s.recover(o.Genesis); err != nil {
+	if err := s.recover(o.Genesis, o.Witness); err != nil {
 		_ = s.release()
 		return nil, fmt.Errorf("opening %s: %w", o.Dir, err)
 	}

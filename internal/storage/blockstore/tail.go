@@ -223,6 +223,22 @@ func (s *Store) compareStamps(names []string) error {
 	return s.reportAndNote(fmt.Errorf("%s is missing, though a stamp file shows that it was written, so the store is %w", tailPath, ErrDamaged))
 }
 
+// compareWitness looks for what every Open leaves, if Options.Witness shows that there was one. It comes
+// before anything is written again, since the store could not then be told from one that is merely young.
+func (s *Store) compareWitness(witness string, names []string) error {
+	if witness == "" {
+		return nil
+	}
+	lost := s.logs.path
+	if slices.Contains(names, manifestName) || len(segmentsIn(names)) > 0 {
+		lost = s.tail.join(s.tail.name)
+		if _, err := s.logs.fs.Stat(lost); !errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+	}
+	return s.reportAndNote(fmt.Errorf("%s is missing or empty, though %s shows that it was written, so the store is %w", lost, witness, ErrDamaged))
+}
+
 // ownEnd is where the tail says that the last commit to this store ended, or zero.
 func (s *Store) ownEnd(t *tail) place {
 	if t == nil || t.salt != s.logs.salt {

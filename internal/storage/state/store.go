@@ -177,6 +177,11 @@ func createIfNew(fs vfs.FS, dir string) error {
 	return Reset(fs, dir)
 }
 
+// IsOwnFile reports whether a name in a state's directory is that of a checkpoint or a segment.
+func IsOwnFile(name string) bool {
+	return name == checkpointName || name == spareName || strings.HasSuffix(name, treeSuffix) || strings.HasSuffix(name, undoSuffix)
+}
+
 func (d *disk) openLogs(c *checkpoint) (err error) {
 	d.tree, err = openLog(d.fs, d.dir, treeSuffix, c.tree, c.treeEnd, d.limits.segmentBytes, c.importing != nil)
 	if err != nil {
