@@ -7,7 +7,7 @@
 Found by the test of [B880](B880-read-errors-that-pass.md), with injected errors.
 
 Reads of `.tree` or `.undo` files fail for a while, and the checkpoint beside them can be read. A node that began from a `--checkpoint` then refuses queries until a peer supplies a part of the state, also after a restart.
-No block is lost, and the old files are kept in `state/damaged/`. An archive comes back alone.
+No block is lost, and an archive comes back alone. **The old files are deleted, although they are sound**: at once if nothing in them can be read, and otherwise when what can has been copied.
 
 ## Cause
 
@@ -16,7 +16,17 @@ That looks exactly like bad sectors, so the state is set aside and repaired. Wit
 ## Fix
 
 None yet. To take a whole file that fails for an outage would stop, until an operator came, every node with a file that is unreadable for good, so that was left out.
-A start could instead scrub the old files, and move them back if they are sound. That has not been tried.
+
+### An attempt that was left out
+
+A state that had met a read error got a mark as it was set aside. Marked files were kept until there was a state again, if the disk had room. A start without a state scrubbed them, and if they were sound put them back as it does a finished `incoming/`.
+
+With injected errors, that passed the test below. It also held for `.tree` and `.undo` files, for a node that was killed or stopped, and at each of 131 cuts of the start that put them back. No wrong answer was seen. But it harms the commoner cases:
+
+- **It throws away a repair that peers have supplied.** A node had fetched half of the state at block 390. A restart replaced that with its old state at block 90, and it was still refusing. Without the change it keeps that half. If peers have pruned the blocks between, it must begin again.
+- **A lasting bad sector would hold up every start during a repair**, until the scrub had reached it. By the scrub's own figure of 1.5 ms for 64 KiB that is up to two hours for 300 GB, with no answer to a signal. This was not measured.
+
+To avoid both, the scrub would have to run beside the repair, and recovery would have to choose between the two states. That is a new path through recovery, for a node that any one honest peer brings back.
 
 ## Tests
 
