@@ -711,6 +711,9 @@ def hears_reorg(net, node, old, damage):
         b, removed = net.block(notice), [net.block(r) for r in notice.get("removed", [])]
         kept = removed[0].parent if removed else last
         expect(b.ancestor(kept.height) is kept and (not removed or removed[-1] is last), "P31 a subscriber was not told of a reorg", "after", last, "came", notice["type"], b, "removed", removed)
+        first = net.block(notice["added"][0]) if notice.get("added") else b
+        whole = first.parent is kept or first is kept or not removed and b.height > kept.height + 64
+        expect(whole or first.height == node.brief()["base"], "P31 a subscriber was not told of every block", "after", last, "came", notice["type"], first)
         last = b
 
 

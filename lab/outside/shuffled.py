@@ -480,7 +480,7 @@ def trunk_hole(net, args):
         node = copy_of(net.source, f"n{len(net.nodes)}", bootstrap=None)
         expect(at(node.start(), blocks[-1], 90), "rig: not at the tip", node.brief())
         for height in heights:
-            expect(not node.submit("/block", rival[height].bytes), "P57 submission refused")
+            expect(not (reply := node.submit("/block", rival[height].bytes)), "P57 submission refused", height, reply)
             time.sleep(height == 70)
         expect(at(node, rival[3], 60, live=False), "P39 P77 not on the heaviest chain that it has whole", heights, node.brief())
         node.wipe()
