@@ -9,7 +9,7 @@ Found by a tester of the clients, on real processes.
 A node was stopped at block 20, with 10 final. The chain replaced blocks 16 to 20, and went on to 316. The node came back with a checkpoint at 316, beside a peer that had begun there and so had no earlier headers.
 A client subscribed to `heads` while the head was still block 20. After the skip it was sent a plain `head` for block 316, with no `reorg` and no error, as for any long step (2 of 2 runs).
 
-With a peer that had the headers, pruned or not, the subscriber was told of the reorg (7 of 7 runs, five of them with a damaged state).
+With a peer that had the headers, pruned or not, the subscriber was told of the reorg (8 of 8 runs, five of them with a damaged state).
 
 ## Cause
 
