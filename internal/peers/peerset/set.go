@@ -69,6 +69,7 @@ type Set struct {
 	timer    machine.Timer
 	ticks    int
 	reviewAt time.Time
+	lastCall rollCallOutcome
 }
 
 // New loads the saved book. The set does nothing until Start.
@@ -262,7 +263,7 @@ func (s *Set) answered(now time.Time, c *conn, m *wire.Hello) {
 	s.own.observe(now, c, m)
 	s.bootstraps.answered(c)
 	// Defence: a starved node tries whoever claims to be ahead.
-	if s.claimSlot(now, c, m) || s.feelers.adopt(now, c, m) || s.patrol.adopt(now, c, m) {
+	if s.claimSlot(now, c, m) || s.feelers.adopt(now, c, m) || s.patrol.adopt(now, c, m) || s.adoptForRollCall(c) {
 		s.handshake.stay(now, c, m)
 	} else {
 		s.dialer.passOver(c.dial)
