@@ -59,6 +59,15 @@ The outside check's `site` passes on 24 real nodes, in one run before the last f
 
 With these fixes, a node of `few-listeners` that had left the relay among lean peers was 5.9 s behind and refused. Such a node now turns lean at once (`isStranded` in `fetch/lean.go`), and three seeds pass at 1.5 to 3.1 s.
 
+### A node that reaches no bootstrap
+
+In world 780006, 38 nodes start together behind a link of 11 Mbit/s, and all three bootstraps are beyond it. One stayed at block 0 for all 100 s. This was traced in simulation at `13df39dc`, and is not fixed.
+
+That node never had a peer or an address. Six of its nine visits timed out, and the other three connected but brought no answer. A node that is alone visits only about every 15 s, to spare the bootstraps ([B200](B200-thin-bootstraps.md)), and cannot find its neighbours without one.
+Five more of the site had their first address after 45 to 89 s. Dials to bootstraps failed at 36 of the site's nodes, and at none of the other 299. With a link ten times as wide the world passed.
+
+In a run of 202 s, whose chances fell otherwise, the last node reached the tip 136 s after its start, and all stayed there for the last minute. Pinning the nodes of a site to each other should avoid it, but was not tried.
+
 ## Cost
 
 A node that has found a full shared link grants far peers no stripes for ten minutes, and for longer when it finds it again. In thin networks about one node in twenty believes that wrongly, with no harm seen. None does in `tip-4000` or `tip-home`, on 300 and 150 nodes.

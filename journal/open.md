@@ -42,7 +42,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 ## Not yet settled
 
 - **Of 100 fresh random worlds, 27 broke promise 5** in their last minute, and one did not finish ([results](../results/worlds.md#after-the-fixes)). All have been run again after later fixes, one only in small, and 11 then passed. That page names the open bug for each of the rest, but a few were not traced.
-- **Of another 100, after those fixes, 19 broke it**, and one did not finish ([results](../results/worlds.md#another-100-fresh-worlds)). None has been traced. In 780006 one node never left block 0.
+- **Of another 100, after those fixes, 19 broke it**, and one did not finish ([results](../results/worlds.md#another-100-fresh-worlds)). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](B39-sites.md#a-node-that-reaches-no-bootstrap).
 - Seen only in simulation, with no test yet: liars undo much of what [B766](B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.
 - One real run of three of [B561](B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.
 - Not run since the fixes: the herd of 80 real nodes on shaped links, worlds 9018 and 610018, and the siege on a state that fills its share of memory.
