@@ -422,5 +422,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B965](B965-a-compressor-for-each-core.md) | The sequencer kept a compressor for each core | fixed |
 | [B940](B940-saved-head-dated-ahead.md) | A start takes its own saved head for a new block, if that is dated ahead | **open** |
 | [B941](B941-skip-gives-up-the-slice.md) | A pruned node that skips ahead gives up its slice of history | **open** |
-| [B945](B945-final-height-on-a-branch-that-lost.md) | A signer that has been overtaken, and is told the final height, cannot be opened again | **open** |
+| [B945](B945-final-height-on-a-branch-that-lost.md) | A signer that has been overtaken, and is told the final height, cannot be opened again | fixed |
 | [B946](B946-reorg-untold-after-a-skip.md) | After a skip, a `heads` subscriber is not told that its last blocks have gone | **open** |

@@ -268,10 +268,7 @@ func (s *Sequencer) askNode(ctx context.Context, height uint64) (api.Status, err
 		if err != nil {
 			return status, err
 		}
-		s.nodeFinal = status.Finalized.Height
-		for len(s.own) > 0 && s.own[0].Height < s.nodeFinal {
-			s.own = s.own[1:]
-		}
+		s.noteFinalized(status.Finalized)
 		s.refusal = s.judge(status, s.head, s.confirmed)
 		if !errors.Is(s.refusal, errNoContact) || waitedEnough(began, status) || pause(ctx, pollPeriod) != nil {
 			return status, nil

@@ -132,6 +132,8 @@ type Sequencer struct {
 	callerFinal, nodeFinal uint64
 	refusal                error // why the node was unfit to build on when it last answered
 	failed                 error // of the journal, after which nothing is signed
+	// sharedFinal is the height of the last block of the head's chain that the node has reported as finalized.
+	sharedFinal uint64
 	// heardAt is since when Open has seen that the node is not isolated.
 	heardAt time.Time
 }
@@ -271,7 +273,11 @@ func (s *Sequencer) rejoin(ctx context.Context, route *route) (chain.Ref, error)
 		if err != nil {
 			return chain.Ref{}, err
 		}
-		if _, err := s.unwindState(to.ref); !errors.Is(err, errNotAnAncestor) || height == 0 {
+		_, err = s.unwindState(to.ref)
+		if errors.Is(err, state.ErrNotRetained) {
+			err = fmt.Errorf("%w; the state has final blocks that the node's chain lacks, so let the node catch up, or else remove %s and open on a node that has kept every block", err, s.cfg.Dir)
+		}
+		if !errors.Is(err, errNotAnAncestor) || height == 0 {
 			s.head = to.header
 			return to.ref, err
 		}
@@ -301,12 +307,12 @@ func (s *Sequencer) abandon() {
 // Head is the last block that was signed, on which the next is built.
 func (s *Sequencer) Head() *chain.Header { return s.head }
 
-// Finalize gives up unwinding below a height. Until then the state keeps what each block
-// overwrote. The journal keeps a block until the node too reports it as finalized.
+// Finalize gives up unwinding below a height. The final block there need not be this sequencer's.
+// The journal keeps a block, and Dir what it overwrote, until the node too reports it as finalized.
 // Each time that finality passes the state in Dir, Finalize waits for that to be saved again.
 //
-// The height may be above the head. With NoJournal that speeds up an import, but if the
-// node then loses or never gets a block that the state in Dir has, Dir must be removed.
+// The height may be above the head. With NoJournal, Dir waits only until the node is next found fit to
+// be built on. That speeds up an import, but if a block up to the height is then lost, Dir must be removed.
 func (s *Sequencer) Finalize(height uint64) {
 	if s.failed != nil {
 		return
@@ -323,14 +329,20 @@ func (s *Sequencer) Finalize(height uint64) {
 	s.journal.forget(final)
 }
 
-// finalizeState keeps the undo of every block that is not yet in the journal. The state may be
-// saved at any moment, and Open must be able to take back what the journal never got.
-func (s *Sequencer) finalizeState() {
-	height := s.callerFinal
-	if s.journal != nil {
-		height = min(height, s.head.Height)
+// finalizeState keeps the undo of every block that is not known to be on the final chain. The state may be
+// saved at any moment, and Open must be able to take back a branch that has lost, or that the journal never got.
+func (s *Sequencer) finalizeState() { s.state.Finalize(min(s.callerFinal, s.sharedFinal)) }
+
+// noteFinalized takes the block that the node reports as finalized, which may be of another branch.
+func (s *Sequencer) noteFinalized(final chain.Ref) {
+	s.nodeFinal = final.Height
+	for len(s.own) > 0 && s.own[0].Height < s.nodeFinal {
+		s.own = s.own[1:]
 	}
-	s.state.Finalize(height)
+	if final.Height > s.sharedFinal && s.checkAncestor(final) == nil {
+		s.sharedFinal = final.Height
+		s.finalizeState()
+	}
 }
 
 var errNotAnAncestor = errors.New("not an ancestor of the sequencer's head")
@@ -342,11 +354,14 @@ func (s *Sequencer) Unwind(to *chain.Header) error {
 	if s.failed != nil {
 		return s.failed
 	}
+	if to.Height < min(s.callerFinal, s.head.Height) {
+		return fmt.Errorf("not unwinding to block %s, since height %d was called final", to.Ref(), s.callerFinal)
+	}
 	moved, err := s.unwindState(to.Ref())
 	if err != nil {
 		return err
 	}
-	s.head = to
+	s.head, s.sharedFinal = to, min(s.sharedFinal, to.Height)
 	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(b *seal.Sealed) bool { return b.Header.Height > to.Height })
 	if len(s.unconfirmed) == 0 {
 		s.confirmed = api.TipOf(to)
@@ -358,19 +373,26 @@ func (s *Sequencer) Unwind(to *chain.Header) error {
 }
 
 func (s *Sequencer) unwindState(to chain.Ref) (moved bool, _ error) {
-	view, err := s.state.View(to.Height)
-	if err != nil {
+	if err := s.checkAncestor(to); err != nil {
 		return false, fmt.Errorf("unwinding to block %s: %w", to, err)
-	}
-	ancestor := view.Block
-	view.Close()
-	if ancestor != to {
-		return false, fmt.Errorf("block %s is %w", to, errNotAnAncestor)
 	}
 	if to == s.state.Head() {
 		return false, nil
 	}
 	return true, s.state.Unwind(to.Height)
+}
+
+// checkAncestor fails unless the state is at a block, or can be unwound to it.
+func (s *Sequencer) checkAncestor(block chain.Ref) error {
+	view, err := s.state.View(block.Height)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	if view.Block != block {
+		return errNotAnAncestor
+	}
+	return nil
 }
 
 // Extend abandons any open block, and seals and hands over whole ones. It fills in
@@ -399,6 +421,9 @@ func (s *Sequencer) extend(ctx context.Context, drafts []seal.Draft, sign func(s
 	if nodeErr != nil && len(s.unconfirmed) >= maxUnconfirmed {
 		return nil, fmt.Errorf("not signing, since the node has yet to take the last %d blocks: %w", len(s.unconfirmed), nodeErr)
 	}
+	if nodeErr == nil && (s.journal == nil || s.cfg.Dir == "") {
+		s.state.Finalize(s.callerFinal) // no journal vouches for this state, or no Open will find it
+	}
 	parent := s.head
 	sealed, err := s.produce(ctx, drafts, sign)
 	if saveErr := s.journal.save(sealed); saveErr != nil {
@@ -407,7 +432,6 @@ func (s *Sequencer) extend(ctx context.Context, drafts []seal.Draft, sign func(s
 		s.head = parent
 		return nil, s.failed
 	}
-	s.finalizeState()
 	s.unconfirmed = append(s.unconfirmed, sealed...)
 	for _, block := range sealed {
 		s.own = append(s.own, block.Header.Ref())
