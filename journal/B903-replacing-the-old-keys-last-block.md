@@ -24,3 +24,7 @@ On real processes with three pins the block was replaced at once, and at the com
 ## Cost
 
 `tessel_freshStatus` has a parameter. The signer's own node must have the fix, but the pins need not.
+
+## Review
+
+The height in `tessel_freshStatus` was tried on real processes with [B975](B975-pins-with-an-unknown-rotation.md#review). The case of `Unwind` was only read, and its test run. That test lost its mark and also opens the signer again.

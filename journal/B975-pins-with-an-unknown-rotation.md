@@ -45,3 +45,17 @@ So did a rotation at once, one that was taken back, and a second one that reache
 The old key now stops at a rotation that most of the pins list, until they and its node have the same file. A batch that would run into it is refused whole.
 A `Tip` is about 40 bytes longer for each key. It holds eight at most, so a peer with another file does not count beyond the seventh of its rotations that are not final.
 Against a node of the earlier version, which refuses the height, the sequencer asks a second time without it.
+
+## Review
+
+A tester who did not write the fix tried it on real processes over loopback, with a hidden node and three pins, one run each. Nothing broke.
+
+- **Hostile tips** from one pin, written from the protocol pages: another key, heights of 0 and 2^64 − 1, out of order, a full list, an empty entry and a missing key. No block waited over 0.2 s. Nine keys, or a key of 31 bytes, got a ban.
+- **Twelve rotations, and a thirteenth at block 30 that only the pins had.** With no finality the signer stopped after block 15, as Cost says. Given finality it went on to block 29, and signed neither block 30 nor a batch that ran into it. With one file everywhere it made 41 blocks with no finality.
+- **Pins behind:** two were emptied and given a later rotation. The signer went on after 11 s, and stopped at that rotation.
+- **Pins ahead,** with another file and a standby's final blocks. The first signer refused, and carried on from those once it was opened again.
+- `tessel_freshStatus` took no parameters, a null height and the greatest one, and refused a negative height, a greater one and a string.
+
+One needless wait was seen. Just after the certificate that shortened the pins' lists, a block took 10 s. By reading, a pin that has answered is not asked again until that roll call has timed out. It takes a pin with another file and seven or more rotations that are not final, and was left as it is.
+
+The existing tests changed only by the new parameter, or lost their mark and gained a check. Three of the four new ones named above were seen to fail with the tips' keys ignored; the long one was not run that way. Peers of the earlier version were not tried.
