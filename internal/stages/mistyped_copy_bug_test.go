@@ -1,0 +1,30 @@
+package stages_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+// The checkpoint takes the head back to block 19, while the state on disk stays at 60.
+func TestBugASoundCopyOfANodeThatHaltedOnAMistypedCheckpointHasLostData(t *testing.T) {
+	testmark.KnownBug(t, "B952")
+	n, tip, _ := stopped(t, 60, 60)
+	n.damaged = true // the checkpoint may take the head back
+	n.config.Checkpoint = chain.Ref{Height: 20, Hash: chain.Hash{1}}
+	n.cutPower()
+	n.OfferCertificate(tip.at(30).certificate())
+	for n.Status().Mode != stages.Halted && n.step() {
+	}
+	n.wantMode(stages.Halted)
+	n.config.Checkpoint = chain.Ref{}
+	n.moveToACopy()
+	n.mustBoot()
+	n.announce(tip)
+	n.pass(time.Minute)
+	n.wantHead(tip)
+	n.wantMode(stages.Live)
+}

@@ -1,0 +1,25 @@
+# B950. `tessel db check` calls a new node damaged while its checkpoint's header has yet to come
+
+**Open.** Nothing is lost, and no answer is wrong.
+
+## How it showed
+
+Found by a tester, on real processes: twice in random trials of the operator's tools, and then with a first peer whose headers began just above the checkpoint.
+A new node was stopped when it had every header from its certificate down to the checkpoint's child. `db check` exited with 1, and listed the checkpoint as damaged or missing (P16). With a checkpoint whose header that peer had, it passed.
+After `--repair` the node went live.
+
+## Cause
+
+The checkpoint's own header is fetched last. The check excuses its absence only while the first run is that one height, and linking a certificate makes the run longer.
+
+## Fix
+
+None has been tried. While nothing is applied, the check could begin above a checkpoint whose header is not there.
+
+## Tests
+
+`offline.TestBugCheckCallsACheckpointDamagedWhoseHeaderHasYetToCome` is expected to fail.
+
+## Cost
+
+None.

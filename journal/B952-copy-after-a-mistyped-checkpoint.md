@@ -1,0 +1,26 @@
+# B952. After a halt on a mistyped checkpoint, a sound copy says that it has lost data
+
+**Open.** It refuses queries until a new block is final.
+
+## How it showed
+
+Found by a tester, on real processes. A node at block 100, with block 50 final, was started with a mistyped checkpoint at 60. It went back to 59, and halted when block 70 was certified. It was killed, and its directory copied.
+Without the flag the copy came back to block 100, but said that it had lost data and the record of its former head, and refused queries on a stopped chain (P15). `db check` had passed.
+That showed once in a random trial, and then in six runs of six. It did not without the copy, without the typo, or after a clean stop.
+
+## Cause
+
+The halt leaves the final runs 0 to 50 and 61 to 70, the saved tip at 59, and the state on disk at 100. At the next start the state steps back to 60, the last block that is attached.
+`Recovery.outranTip` takes a state that was so far ahead for a sign of lost blocks. Only a proven record can excuse that, and a copy has none.
+
+## Fix
+
+None has been tried.
+
+## Tests
+
+`stages.TestBugASoundCopyOfANodeThatHaltedOnAMistypedCheckpointHasLostData` is expected to fail.
+
+## Cost
+
+None.
