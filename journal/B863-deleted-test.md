@@ -19,3 +19,8 @@ The restored test passes. The names of all tests at `3a38e88a` were compared wit
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix compared the restored file with the one that was overwritten, and they were the same. The test passes. It has since gained one line, which makes its new block final, as a later fix of B08 requires.
+The comparison of names was repeated, with the same result. From `5635544c` to `13df39dc` and a few commits beyond, one more name is gone: that fix of B08 turned `TestTheTwinOfANodeThatIsShownALighterBranchAnswers` into `TestTheTwinOfANodeThatIsShownALighterBranchAnswersOnceThatIsFinal`. Only names were compared, and not what the tests check.

@@ -28,3 +28,6 @@ The fix as first written caused a new fault. If `blocks.tail` stayed unusable (a
 By reading, the check took the `.unread` file that the stopped start had left for a new error. Moving the log away let the node start, at block 0.
 
 **Since that review** only a read error of the present start counts. The test now keeps the tail unreadable, and fails without that. In the tester's four cases the second start is live, with its certificate.
+
+Another tester reviewed that change, and found no fault. Ten cases ran on real processes and a disk whose sectors fail, after a kill. The tail had a bad sector, had flipped bits or was deleted, and the end of the log was unreadable for one start, three starts or one `tessel db` command.
+Each of those stopped with 74. The next start was live, with its certificate and all 60 blocks, and `db check` then passed. The changed test fails without the change. It no longer covers a tail that can be read again too.

@@ -33,3 +33,9 @@ The bound of 1,024 saved rivals remains. A whole one can be left out only if the
 
 A tester who did not write the fix read it once, and found no fault. `trunk-hole` passed once on real processes, at `c66bbb69`. No new case was tried.
 Three of the four tests fail with the fix taken out, and pass with it. The long one, of more fragments than are remembered, was not seen to run.
+
+A second tester read it too, and found no fault. The long test passes; it was not run without the fix, which changed no existing test. These ran once each on real processes, with 66,200 blocks above finality, and the node reached the right block in all:
+
+- A whole rival of three blocks came after 1,148 single blocks above holes. The node took 486 of those, and refused the rest for lack of room. It moved after 10 s.
+- Three rivals with holes came in random order, with a kill between. It moved after 10 s, and at once when a heavier one's hole was filled.
+- A heavier rival came by `tessel db import`.
