@@ -427,3 +427,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B950](B950-checkpoint-header-yet-to-come.md) | `tessel db check` calls a new node damaged while its checkpoint's header has yet to come | **open** |
 | [B951](B951-import-on-a-node-that-is-behind.md) | `tessel db import` succeeds and fills no gap, if the node has a certificate above its head | **open** |
 | [B952](B952-copy-after-a-mistyped-checkpoint.md) | After a halt on a mistyped checkpoint, a sound copy says that it has lost data | **open** |
+| [B966](B966-evicted-uploads.md) | Evicted uploads stayed in memory until their next turn | fixed |

@@ -100,6 +100,31 @@ def crowds(net, args):
 
 
 @scenario
+def evicted_uploads(net, args):
+    """Beside 100 peers' unfinished messages, crowds begin large uploads all at once, and so evict each other. The node must stay within its bound. This is B966 (P50, P54)."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    history(net, full, 6)
+    net.run(full, 2)
+    node, peers = Node(net, "n0", memory="32MiB", metrics="127.102.0.1:7343").start(), []
+    node.expect_tip("first")
+    for i in range(100):
+        with contextlib.suppress(OSError):
+            peers.append(joined(net, node, i, hello={12: True}))
+            peers[-1] and peers[-1].stream(BULK, varint(1000000) + bytes([PAYLOADS]) + bytes(950000))
+    for _ in range(4):
+        with contextlib.ExitStack() as stack:
+            crowd = [stack.enter_context(socket.create_connection((node.ip, port), 10, (f"127.7.{i}.1", 0))) for port in (RPC_PORT, 7343) for i in range(190)]
+            for data, pause in [(post(b" " * 100000, 1200000), 0.5), (b" " * 1000000, 2)]:
+                for s in crowd:
+                    with contextlib.suppress(OSError):
+                        s.setblocking(False)
+                        s.send(data)
+                time.sleep(pause)
+    say("peak", node.peak(), "MiB")
+    expect(node.peak() <= 32 + 256, "P50 memory", node.peak())
+
+
+@scenario
 def deep_reads(net, args):
     """200 callers ask for large values far below the head, which makes much garbage. The node must stay within its bound. This is B932, and needs many cores to show (P50, P54)."""
     history(net, full, 55)

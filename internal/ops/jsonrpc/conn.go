@@ -91,7 +91,11 @@ func (c *conn) Read(b []byte) (int, error) {
 		return n, err // all that follows is to let go of the connection's memory
 	}
 	c.task.readBytes += n
-	waited := c.task.enter()
+	// An evicted connection's memory has been given to others, so it must not be kept until a worker is free.
+	waited, entered := c.task.enterUnless(c.ctx.Done())
+	if !entered {
+		return 0, net.ErrClosed
+	}
 	c.activeAt.Store(c.task.since.UnixNano())
 	if waited >= hangUpCheckAfter && c.hungUp() {
 		return 0, errHungUp

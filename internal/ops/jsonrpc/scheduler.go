@@ -95,6 +95,12 @@ func (s *scheduler) count(class *account, tasks int) {
 
 // acquire takes a worker, and reports whether it had to wait for one.
 func (s *scheduler) acquire(leaf *account) (waited bool) {
+	waited, _ = s.acquireUnless(nil, leaf)
+	return waited
+}
+
+// acquireUnless is acquire, but may give up and take no worker once a channel is closed.
+func (s *scheduler) acquireUnless(abandon <-chan struct{}, leaf *account) (waited, acquired bool) {
 	s.mu.Lock()
 	if s.admits(leaf.class()) {
 		s.count(leaf.class(), 1)
@@ -103,12 +109,36 @@ func (s *scheduler) acquire(leaf *account) (waited bool) {
 			a.used = a.parent.clock
 		}
 		s.mu.Unlock()
-		return false
+		return false, true
 	}
 	enqueue(leaf)
 	s.mu.Unlock()
-	<-leaf.wake
+	select {
+	case <-leaf.wake:
+	case <-abandon:
+		if s.withdraw(leaf) {
+			return true, false
+		}
+		<-leaf.wake
+	}
+	return true, true
+}
+
+// withdraw takes a task out of the queue, unless it has just been given a worker.
+func (s *scheduler) withdraw(leaf *account) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !leaf.queued {
+		return false
+	}
+	dequeue(leaf)
 	return true
+}
+
+func dequeue(leaf *account) {
+	for a := leaf; a.parent != nil && len(a.queue) == 0; a = a.parent {
+		heap.Remove(&a.parent.queue, a.index)
+	}
 }
 
 func enqueue(leaf *account) {
@@ -226,9 +256,7 @@ func (s *scheduler) dispatch() {
 			leaf.clock = max(leaf.clock, next.used)
 			leaf = next
 		}
-		for a := leaf; a.parent != nil && len(a.queue) == 0; a = a.parent {
-			heap.Remove(&a.parent.queue, a.index)
-		}
+		dequeue(leaf)
 		s.count(class, 1)
 		leaf.wake <- struct{}{}
 	}

@@ -60,12 +60,22 @@ func taskOf(ctx context.Context) *task {
 
 // enter takes a worker, and returns how long that took.
 func (t *task) enter() (waited time.Duration) {
+	waited, _ = t.enterUnless(nil)
+	return waited
+}
+
+// enterUnless is enter, but may give up and take no worker once a channel is closed.
+func (t *task) enterUnless(abandon <-chan struct{}) (waited time.Duration, entered bool) {
 	t.lap()
-	if t.conn.server.scheduler.acquire(t.account) {
+	queued, entered := t.conn.server.scheduler.acquireUnless(abandon, t.account)
+	if queued {
 		waited = t.lap()
 		t.waited += waited
 	}
-	return waited
+	if !entered {
+		t.since = time.Time{}
+	}
+	return waited, entered
 }
 
 // lap sets since to now, and returns for how long the process has run since the last lap.
