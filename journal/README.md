@@ -428,3 +428,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B951](B951-import-on-a-node-that-is-behind.md) | `tessel db import` succeeds and fills no gap, if the node has a certificate above its head | **open** |
 | [B952](B952-copy-after-a-mistyped-checkpoint.md) | After a halt on a mistyped checkpoint, a sound copy says that it has lost data | **open** |
 | [B966](B966-evicted-uploads.md) | Evicted uploads stayed in memory until their next turn | fixed |
+| [B967](B967-small-containers.md) | The budgets did not fit in a small container | **partly open** |

@@ -31,6 +31,27 @@ func TestTheBudgetsTogetherFitUnderTheLimitOnTheHeap(t *testing.T) {
 	}
 }
 
+func wantBudgetsToFitInContainer(t *testing.T, mib int) {
+	t.Helper()
+	var cfg Config
+	cfg.fitMemory(uint64(mib) << 20)
+	if sum := budgetedBytes(&cfg) + marginBytes - heapMarginBytes; sum > mib<<20 {
+		t.Fatalf("in a container of %d MiB the budgets and the code come to %d", mib, sum>>20)
+	}
+}
+
+// Half of a small container left too little for the least budgets of peers and callers (B967).
+func TestBugTheBudgetsDoNotFitInASmallContainer(t *testing.T) {
+	for mib := 288; mib <= 4<<10; mib++ {
+		wantBudgetsToFitInContainer(t, mib)
+	}
+}
+
+func TestBugTheLeastBudgetsDoNotFitInATinyContainer(t *testing.T) {
+	testmark.KnownBug(t, "B967")
+	wantBudgetsToFitInContainer(t, 256)
+}
+
 // The size of a full tree is that of TestAFullTreeOfHeadersFitsInASmallBudget.
 func TestBugAFullTreeOfHeadersDoesNotFitBesideTheBudgets(t *testing.T) {
 	testmark.KnownBug(t, "B931")

@@ -31,6 +31,13 @@ const tipHeapBytes = 320 << 20
 // state had filled its share.
 const spareBytes = 400 << 20
 
+// marginBytes is what the process may take beyond its budget. A container must have room for that
+// too, since peers and callers have their least budgets however small it is.
+const marginBytes = 256 << 20
+
+// leastFittedBytes is the least budget that a node runs on. A container with less than that and the margin can be overrun.
+const leastFittedBytes = 32 << 20
+
 // heapMarginBytes keeps the whole process, with its code, within 256 MiB of the
 // budget, however much garbage peers and callers cause.
 const heapMarginBytes = 208 << 20
@@ -73,6 +80,7 @@ func (c *Config) fitMemory(allowed uint64) (heapBytes int64) {
 		allowed = math.MaxInt
 	}
 	c.MemoryBytes = min(cmp.Or(c.MemoryBytes, DefaultMemoryBytes), int(allowed)/3*2, max(int(allowed)-spareBytes, int(allowed)/2))
+	c.MemoryBytes = min(c.MemoryBytes, max(int(allowed)-marginBytes, leastFittedBytes))
 	return int64(min(c.MemoryBytes+heapMarginBytes, int(allowed)/5*4))
 }
 

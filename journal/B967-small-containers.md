@@ -1,0 +1,37 @@
+# B967. The budgets did not fit in a small container
+
+**Partly open.** They still do not in one of under 288 MiB.
+
+## How it showed
+
+Found by adding up the budgets of [B930](B930-crowds-beyond-the-bound.md) under a cgroup's limit. Below 456 MiB they and the program's code came to more than the limit.
+No cgroup was used: a real node was built to take the limit from a variable, and to hold ballast in the place of a state that fills its share. These are its most resident MiB under crowds of peers, subscribers and uploads, from one run each.
+
+| The limit | Budget before, and peak | Now |
+|---|---|---|
+| 400 | 200; 394 | 144; 371 |
+| 288 | 144; **359** | 32; 273 |
+| 200 | | 32; **268** |
+
+A real cgroup also counts the kernel's buffers for sockets, and can drop pages of code.
+
+## Cause
+
+The budget was half of a small container. But peers and callers have least budgets that do not shrink, and need the whole margin of 256 MiB.
+
+## Fix
+
+The budget also leaves 256 MiB of the container, down to the least budget of 32 MiB. Nothing changes from 512 MiB.
+
+The limit on the heap is still four fifths of the container, which is up to 23 MiB less than the sum of the budgets, below about 580 MiB. If all of them fill, the collector works harder.
+
+**What is open.** The least budgets are what a download at a gigabit and a caller's largest block need. A node in a smaller container works until a crowd comes, so it is not refused a start.
+
+## Tests
+
+`node.TestBugTheBudgetsDoNotFitInASmallContainer` holds the sum, and fails without the fix. `TestBugTheLeastBudgetsDoNotFitInATinyContainer` is expected to fail.
+One case of `TestTheBudgetAndTheHeapFitInAContainer` now expects the smaller budget.
+
+## Cost
+
+A node in a container of under 512 MiB has less for its state and for catching up. The effect on speed was not measured.
