@@ -35,3 +35,7 @@ A tester ran real processes with and without the fix. The test of `rpc` fails wi
 - `--submit` has a table of its own, whose size did not change (read). The signer's node was not attacked.
 
 **Since that review** the cap is 256. In the tester's case none of 205 scrapes and 410 probes then failed. The peaks of memory above were measured with the cap of 64.
+
+A second reader, who did not write it, found no fault in that cap. The sums in the threat model are right, and leave 4 MiB at `--memory 32MiB`. It is reached only if the limit on open files is 12,288 or more; under 6,144 the port keeps 64 or fewer, as it did before this fix.
+No test held the cap, and `rpc.TestTheMetricsPortKeepsNoMoreConnectionsThanItsBudget` now does. The scrapes were not repeated.
+With both ports full, uploads took a node past its bound for another reason ([B966](B966-evicted-uploads.md)). Since that was fixed, the peak there was 264 to 273 MiB of 288.
