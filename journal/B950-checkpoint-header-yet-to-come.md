@@ -1,7 +1,5 @@
 # B950. `tessel db check` calls a new node damaged while its checkpoint's header has yet to come
 
-**Open.** Nothing is lost, and no answer is wrong.
-
 ## How it showed
 
 Found by a tester, on real processes: twice in random trials of the operator's tools, and then with a first peer whose headers began just above the checkpoint.
@@ -14,11 +12,11 @@ The checkpoint's own header is fetched last. The check excuses its absence only 
 
 ## Fix
 
-None has been tried. While nothing is applied, the check could begin above a checkpoint whose header is not there.
+While nothing is applied, the check begins above a checkpoint whose header is not there.
 
 ## Tests
 
-`offline.TestBugCheckCallsACheckpointDamagedWhoseHeaderHasYetToCome` is expected to fail.
+`offline.TestBugCheckCallsACheckpointDamagedWhoseHeaderHasYetToCome` failed before. `TestACheckpointWhoseHeaderComesAfterThoseAboveItIsNotDamage` also holds that the loss of the next header is still found. The real case passes (one run).
 
 ## Cost
 

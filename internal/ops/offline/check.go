@@ -66,6 +66,8 @@ func (d *Data) check(ctx context.Context) (r Report, err error) {
 	top := max(d.store.Top(), p.Final[0].Last, applied)
 	if first := p.Final[0]; applied == 0 && first.First > 0 && first.First == first.Last && !d.hasHeader(chain.Ref{Height: first.Last, Hash: first.Hash}) {
 		runs = slices.Delete(runs, len(p.Earlier), len(p.Earlier)+1) // the checkpoint's own header has yet to come
+	} else if applied == 0 && first.First > 0 && first.First < first.Last && first.First == p.Checkpoint.Height && !d.hasHeader(p.Checkpoint) {
+		runs[len(p.Earlier)].First++ // likewise, though the headers above it have come
 	}
 	var parent *chain.Header
 	for last := max(slices.Concat(p.Earlier, p.Final)[0].First, 1) - 1; last < top; {

@@ -68,6 +68,27 @@ func TestACheckpointWhoseHeaderHasYetToComeIsNotDamage(t *testing.T) {
 	wantSound(t, d)
 }
 
+func TestACheckpointWhoseHeaderComesAfterThoseAboveItIsNotDamage(t *testing.T) {
+	from, _, _ := synced(t)
+	for lowest, wantDamaged := range map[uint64]bool{21: false, 22: true} {
+		checkpoint, err := from.finalHeader(20)
+		must(t, err)
+		run := blockstore.Run{First: 20, Last: 30}
+		var batch blockstore.Batch
+		for height := lowest; height <= run.Last; height++ {
+			h, err := from.finalHeader(height)
+			must(t, err)
+			run.Hash, batch.Puts = h.Hash(), append(batch.Puts, blockstore.Put{Header: h, Parts: blockstore.Header | blockstore.Final})
+		}
+		batch.Progress = &blockstore.Progress{Checkpoint: checkpoint.Ref(), Final: []blockstore.Run{run}}
+		d := open(t, vfs.NewMem())
+		must(t, d.store.Commit(&batch))
+		if report, err := d.Check(t.Context()); err != nil || (report.DamagedBlocks > 0) != wantDamaged {
+			t.Fatalf("with the headers from %d: %+v, %v", lowest, report, err)
+		}
+	}
+}
+
 func TestCheckAndUnwindPassOverHeightsAtWhichNothingIsSaved(t *testing.T) {
 	d, _, _ := synced(t)
 	for _, height := range []uint64{1 << 50, math.MaxUint64} {

@@ -13,7 +13,6 @@ import (
 
 // A new node has the headers from its certificate down to the child of its checkpoint.
 func TestBugCheckCallsACheckpointDamagedWhoseHeaderHasYetToCome(t *testing.T) {
-	testmark.KnownBug(t, "B950")
 	from, _, _ := synced(t)
 	entries, err := from.store.Entries(30, 40)
 	must(t, err)
