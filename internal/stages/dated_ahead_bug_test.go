@@ -4,15 +4,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
+
+// startUnaided starts a node that treats its saved blocks as a real one does.
+func startUnaided(t *testing.T, w *world) *node {
+	n := newNode(t, w, vfs.NewCrashableMem(), stages.Config{})
+	n.config.SavedBlocksMayBeNew = false
+	n.mustBoot()
+	return n
+}
 
 // restartAtBlockDated has a node save one block, and start again with no peer. Its clock then reads the epoch.
 func restartAtBlockDated(t *testing.T, date time.Duration) *node {
 	w := newWorld()
 	head := w.grow(w.genesis, 1, signedAt(date))
-	n := start(t, w, stages.Config{})
+	n := startUnaided(t, w)
 	n.push(head)
 	n.wantHead(head)
 	n.cutPower()
@@ -26,6 +35,58 @@ func TestAStartDoesNotTakeItsSavedHeadForANewBlock(t *testing.T) {
 }
 
 func TestBugAStartTakesASavedHeadThatIsDatedAheadForANewBlock(t *testing.T) {
-	testmark.KnownBug(t, "B940")
 	restartAtBlockDated(t, time.Hour).wantMode(stages.Syncing)
+}
+
+func TestNoBlockThatANodeKnewOfAtItsStartEndsItsWait(t *testing.T) {
+	for name, know := range map[string]func(*node, *block){
+		"its head":      func(n *node, b *block) { n.push(b) },
+		"a header":      func(n *node, b *block) { n.withheld[b.ref()] = true; n.announce(b) },
+		"a certificate": func(n *node, b *block) { n.OfferCertificate(b.certificate()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld()
+			old := w.grow(w.genesis, 2, signedAt(time.Hour))
+			n := startUnaided(t, w)
+			n.push(old.parent)
+			know(n, old)
+			n.stop()
+			n.mustBoot()
+			clear(n.withheld)
+			n.announce(old)
+			n.pass(time.Second)
+			n.wantHead(old)
+			n.wantMode(stages.Syncing)
+
+			n.push(w.grow(old, 1, signedAt(time.Second))) // the sequencer's clock has been put right
+			n.wantMode(stages.Live)
+		})
+	}
+}
+
+func TestANewRivalOfASavedBlockThatIsDatedAheadEndsTheWait(t *testing.T) {
+	n := restartAtBlockDated(t, time.Hour)
+	n.push(n.world.grow(n.world.genesis, 1, signedAt(time.Second), heavier(1)))
+	n.wantMode(stages.Live)
+}
+
+func TestAnAncestorOfASavedHeadThatIsRuledOutIsNoNewBlock(t *testing.T) {
+	w := newWorld()
+	old := w.grow(w.genesis, 2, signedAt(time.Hour))
+	rival := w.grow(old.parent, 1, signedAt(time.Hour))
+	n := startUnaided(t, w)
+	n.push(old.after(0)...)
+	n.cutPower()
+	n.withheld[rival.ref()] = true
+	n.announceFinal(rival)
+	n.pass(20 * time.Second)
+	n.wantHead(old.parent)
+	n.wantMode(stages.Syncing)
+}
+
+func TestAStaleStartAnswersAtASavedHeadThatIsDatedAhead(t *testing.T) {
+	n := restartAtBlockDated(t, time.Hour)
+	n.config.AllowStaleStart = true
+	n.cutPower()
+	n.wantMode(stages.Live)
 }

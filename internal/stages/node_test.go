@@ -84,7 +84,7 @@ func (d sizedDisk) Link(from, to string) error {
 }
 
 func newNode(t testing.TB, w *world, fs vfs.FS, config stages.Config) *node {
-	config.Genesis = network.Genesis
+	config.Genesis, config.SavedBlocksMayBeNew = network.Genesis, true
 	return &node{t: t, world: w, fs: fs, config: config, withheld: map[chain.Ref]bool{}, promises: promises{saved: map[chain.Ref]bool{}}}
 }
 

@@ -142,7 +142,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.repairer.JudgeWith(s.payloads.Check)
 	s.liveness = liveness.New(s.loop, s.tree, s.head, s.saver, s.finality, s.headers,
 		liveness.Config{MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart,
-			KnowsPeers: config.KnowsPeers, HeardEveryone: config.HeardEveryone})
+			KnowsPeers: config.KnowsPeers, HeardEveryone: config.HeardEveryone, SavedBlocksMayBeNew: config.SavedBlocksMayBeNew})
 	s.view = view.NewWriter(view.Config{Store: store, State: st, Genesis: genesis, Now: env.Now, MaxHeadAge: config.MaxHeadAge, Timeout: config.ReaderTimeout,
 		Check: s.payloads.Check})
 	s.applier = applier.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.headers, s.payloads, s.liveness, s.view, config.Readers)

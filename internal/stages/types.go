@@ -35,7 +35,10 @@ type Config struct {
 	KnowsPeers func() bool
 	// HeardEveryone reports whether all of those have shown their best chains, which shortens that wait. It may be nil.
 	HeardEveryone func() bool
-	Rule          chain.Rule
+	// SavedBlocksMayBeNew is off but in this package's tests, which turn their clock back at each start
+	// so that a story's blocks stand for new ones. Nothing sets it in a node, where it would break promise 3.
+	SavedBlocksMayBeNew bool
+	Rule                chain.Rule
 	// RuleName tells the Rule from those of earlier starts. Default the name of its type.
 	RuleName string
 	// MemoryBytes bounds the payloads that wait in memory to be saved. Default

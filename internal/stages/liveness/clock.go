@@ -41,6 +41,44 @@ func (m *Monitor) DateStart() {
 		best = former
 	}
 	m.chainStart.saw(best, -time.Millisecond)
+	if m.config.SavedBlocksMayBeNew {
+		return
+	}
+	m.before = blocksBefore{final: m.finality.Top().Height, others: map[shortHash]struct{}{}}
+	for _, n := range m.tree.Tips() {
+		for n != nil && m.before.add(n.Header) {
+			n = n.Previous()
+		}
+	}
+	if m.floor.atStart != nil {
+		m.before.add(m.floor.atStart)
+	}
+}
+
+// blocksBefore is the blocks that the node knew of when it started. None of them is new, whatever time it bears.
+type blocksBefore struct {
+	final  uint64
+	others map[shortHash]struct{}
+}
+
+// shortHash saves memory in a long stall of finality. Two that are alike cost a wait for one more block.
+type shortHash [8]byte
+
+func shorten(h chain.Hash) shortHash { return shortHash(h[:]) }
+
+// add reports whether the header had yet to be added.
+func (b *blocksBefore) add(h *chain.Header) bool {
+	had := b.has(h)
+	if !had {
+		b.others[shorten(h.Hash())] = struct{}{}
+	}
+	return !had
+}
+
+// has takes a header that finality has not ruled out.
+func (b *blocksBefore) has(h *chain.Header) bool {
+	_, found := b.others[shorten(h.Hash())]
+	return found || h.Height <= b.final
 }
 
 // earliestStart is the time before which the node cannot have started, whatever its clock says.
@@ -59,5 +97,5 @@ func (m *Monitor) clockIsBehind() bool {
 // mayPredateStart reports whether a header may have been signed before the start, by either clock.
 func (m *Monitor) mayPredateStart(h *chain.Header) bool {
 	signed := signedAt(h)
-	return m.clockIsBehind() || signed.Before(m.earliestStart()) || signed.Before(m.startByClock().Truncate(time.Millisecond))
+	return m.before.has(h) || m.clockIsBehind() || signed.Before(m.earliestStart()) || signed.Before(m.startByClock().Truncate(time.Millisecond))
 }

@@ -36,6 +36,8 @@ type Config struct {
 	KnowsPeers func() bool
 	// HeardEveryone reports whether all of those have shown their best chains. It may be nil.
 	HeardEveryone func() bool
+	// Off but in tests: see stages.Config.
+	SavedBlocksMayBeNew bool
 }
 
 // Activity is what the state stage is doing.
@@ -83,6 +85,7 @@ type Monitor struct {
 	budget   budget
 
 	chainStart chainStart
+	before     blocksBefore // empty once it has been live
 }
 
 // New takes the present time as the node's start.
@@ -103,7 +106,7 @@ func (m *Monitor) Decide(a Activity) (Mode, string) {
 		reason += "; " + m.stuck
 	}
 	if mode == Live && !m.wasLive {
-		m.wasLive = true
+		m.wasLive, m.before = true, blocksBefore{}
 		m.dropFloor()
 	}
 	m.isLive = mode == Live
@@ -178,10 +181,10 @@ func (m *Monitor) headIsFresh() bool {
 	return m.headIsSinceStart() && (wasFresh || !IsStale(head.Header, m.loop.Now(), m.config.MaxHeadAge))
 }
 
-// headIsSinceStart reports whether the head was signed after the start, by this machine's clock.
+// headIsSinceStart reports whether the head came after the start, and was signed after it by this machine's clock.
 func (m *Monitor) headIsSinceStart() bool {
 	head := m.head.Node()
-	return head.Height > 0 && !time.UnixMilli(int64(head.TimeMs)).Before(m.startByClock().Truncate(time.Millisecond))
+	return !m.before.has(head.Header) && !time.UnixMilli(int64(head.TimeMs)).Before(m.startByClock().Truncate(time.Millisecond))
 }
 
 // cameLate is the reason if only its age keeps the head from being fresh.
