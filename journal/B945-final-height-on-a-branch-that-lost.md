@@ -40,3 +40,8 @@ On real processes, `overtaken-signer` in [the outside check](../lab/outside/READ
 
 With a journal, `Dir` keeps the undo of the blocks that the node has yet to report as finalized, which the journal keeps too. If no certificate reaches the node, both grow, as the node's own undo does.
 Each new final block costs one look-up in the state. Neither cost was measured.
+
+## Review
+
+The tester who found it ran `overtaken-signer` again on real processes, at `24b64638`, and it passed. So did `signer-state`, alone and with a standby (one run each, 58 opens and 30 unwinds).
+The test that was marked is as strict as before. The fix was read only in part, no new case was tried, and its tests were not run with the fix taken out.
