@@ -23,3 +23,5 @@ A line in the log for each invalid block.
 ## Review
 
 A tester who did not write the fix reran the case on real processes, once. Both verdicts were logged, and the node halted on block 40. The test fails without the fix. The snapshot's part was only read.
+
+A tester who did not write the snapshot's test ran it. It passes, and fails if `judgeHeaders` keeps only the highest block: the lower verdict is then not saved. It has two invalid headers, so it does not reach the limit of `MaxInvalidBelow`. That case was not run on real processes.

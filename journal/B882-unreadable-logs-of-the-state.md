@@ -35,3 +35,8 @@ To avoid both, the scrub would have to run beside the repair, and recovery would
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not make the attempt read this page against the code, and ran the marked test, which still fails. After its injected errors `state/` held only the two checkpoints, and there was no `state/damaged/`, so the old files are indeed deleted.
+The attempt's code is not in the repository, so its 131 cuts and its case at block 390 could not be repeated. The two hours follow from the figure in `state/scrub.go`. That counts only the processor, and not a step's 40 reads, so a slow disk could take longer.

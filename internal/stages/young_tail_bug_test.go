@@ -1,0 +1,35 @@
+package stages_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+// losesItsFirstLog has a node answer, lose power, and start with its only log empty. On disk its state is at block 0, and it has no index.
+func losesItsFirstLog(t *testing.T, harm func(n *node)) {
+	w := newWorld()
+	former := w.grow(w.genesis, 8, signedAt(-time.Second))
+	n := start(t, w, stages.Config{AllowStaleStart: true})
+	n.push(former.after(0)...)
+	n.wantHead(former)
+	n.wantMode(stages.Live)
+	n.cutPowerAndLose()
+	harm(n)
+	n.empty(n.newestLog())
+	n.mustBoot()
+	n.mustNotAnswerBelow(former)
+	n.announce(former.at(4))
+	n.pass(time.Minute)
+}
+
+func TestBugAYoungNodeOverlooksAnEmptyLogBesideADamagedTail(t *testing.T) {
+	testmark.KnownBug(t, "B955")
+	losesItsFirstLog(t, func(n *node) { n.flip(tailFile, func(int) int { return 20 }) })
+}
+
+func TestAYoungNodeNoticesAnEmptyLogBesideASoundTail(t *testing.T) {
+	losesItsFirstLog(t, func(*node) {})
+}
