@@ -29,3 +29,28 @@ So that node sets `SavedBlocksMayBeNew`, which leaves all of them exactly as the
 ## Cost
 
 A start keeps about 16 bytes for each header above finality until it is live. That was not measured.
+
+## Review
+
+By a tester who did not write the fix. It mends the case that showed, and no needless refusal was found. **Three ways round it showed on real processes**, none of them caused by it:
+a checkpoint that is new to a directory with a state, though the Fix above names checkpoints ([B968](B968-new-checkpoint-dated-ahead.md)); the missing ancestors of a saved header ([B969](B969-ancestors-dated-ahead.md)); and the limit that is admitted above ([B980](B980-unseen-block-dated-ahead.md)).
+
+**Run on real processes**, once each:
+
+- `dated-ahead`, `signer-clock`, `stale-start`, `checkpoints` and `sequencer-crash` passed. In the last, with right clocks, the sequencer hands over its journal after 19 restarts of its node.
+- On a stopped chain that was dated 30 s ahead, these refused, and went live within 5 s once it ran again: a plain restart, a copy, copies with no state, no blocks or flipped bits, and an empty directory with a checkpoint at the tip.
+- One block was enough for a node to go live if it was a new chain's first, a rival of the saved head, or the first after a mistyped checkpoint at height 100,000 was withdrawn. `--allow-stale-start` still answered at once.
+- Five nodes were built with an offset in `time.Now`: 20 s or 2 hours behind, or stepped by 2 hours in either direction after the start. Each refused at its saved head, and went live at the next block.
+
+A stall of finality that leaves headers unread was not run.
+
+**The switch** cannot reach a real node (read). Its package is internal, `node/policies.go` fills the configuration field by field, and no flag or file names it.
+
+**The existing tests** are as strict as before: with the switch on, each condition is the old one (read). But those of the stages all run without the new rule, which every node has. With it off, the same seven fail, and every other test of the package passes.
+
+- **Six want an answer that promise 3 forbids**, at a block that the node knew of before its last start: `TestAPowerCutAtAnyDurableWriteLosesNothingSaved` (66 of 561 cuts), `TestAPowerCutAtAnyDurableWriteAmidSpilledWindowsLosesNothingSaved` (298 cuts),
+  `TestAReturningNodeSkipsToItsCheckpointAndFillsTheGapWhenItCan`, `TestAWrongCheckpointHaltsAndCanBeCorrected`, `TestASnapshotThatIsFoundDamagedAtAStartKeepsItsSoundParts` and `TestAMistypedCheckpointCanBeCorrectedAfterTheBlocksWereLost`.
+  The last wants it after a loss, with no new final block. They should be given a new block. The first two, the fourth and the last were tried so, with a certificate where one was needed, and passed under the real rule.
+- The seventh, `TestFlippedBytesAreNeverServedAndAreFetchedAgain`, fails at two offsets because the damage is found later, and the stages take it up only when they next wake. At the one that was traced, the node refused for 60 s of a stopped chain, and then answered.
+
+**The new tests.** The three that are named above fail without the fix. None of the new tests fails if `mayPredateStart` ignores the saved blocks, so the rule's part in the waits after a loss has no test of its own.

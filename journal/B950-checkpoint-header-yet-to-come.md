@@ -21,3 +21,12 @@ While nothing is applied, the check begins above a checkpoint whose header is no
 ## Cost
 
 None.
+
+## Review
+
+By a tester who did not write the fix. Nothing broke. Both tests fail without it, and the only change to an existing test is that its mark is gone.
+
+On real processes, once each, with a sole peer whose headers began just above the checkpoint, `db check` passed: on a new node; after another start with no checkpoint, and with a higher one; and on two nodes that already had a state, one of them pruned.
+With 40 bits flipped in such a new node's log, it exited with 1 and listed the damage.
+
+Only read: while nothing is applied, the check cannot tell a checkpoint's header that is lost from one that has yet to come. It then rests on the store to count the fault.
