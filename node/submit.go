@@ -22,27 +22,39 @@ func (n *Node) SubmitBlock(ctx context.Context, b *chain.Block) error {
 	if err := b.Check(); err != nil {
 		return err
 	}
+	for {
+		fate, err := n.submitOnce(ctx, b)
+		if err != nil {
+			return err
+		}
+		if fate != stages.Passed {
+			return n.confirm(b.Header, fate)
+		}
+	}
+}
+
+// submitOnce hands a block to the policies, and waits while it is being saved.
+func (n *Node) submitOnce(ctx context.Context, b *chain.Block) (fate stages.Fate, _ error) {
+	var belowTree bool
 	err := n.until(ctx, func() (bool, error) {
 		if n.core.Stages.Busy() {
 			return false, nil
 		}
+		belowTree = n.core.Stages.BelowTree(b.Header.Height)
 		return true, n.core.SubmitBlock(b)
 	})
 	if err != nil {
-		return err
+		return fate, err
 	}
-	return n.awaitSaved(ctx, b.Header)
-}
-
-func (n *Node) awaitSaved(ctx context.Context, h *chain.Header) error {
-	var fate stages.Fate
-	err := n.until(ctx, func() (bool, error) {
-		fate = n.core.Stages.FateOf(h)
+	err = n.until(ctx, func() (bool, error) {
+		fate = n.core.Stages.FateOf(b.Header, belowTree)
 		return fate != stages.Saving, nil
 	})
-	if err != nil {
-		return err
-	}
+	return fate, err
+}
+
+// confirm fails unless a block's fate means that it is saved.
+func (n *Node) confirm(h *chain.Header, fate stages.Fate) error {
 	switch fate {
 	case stages.Saved:
 		return nil

@@ -32,19 +32,30 @@ const (
 	RuledOut
 	// Settled means that its height is final and has left memory. The View can read which block has it.
 	Settled
+	// Passed means that its height has since left memory without being final, so that nothing
+	// says whether it was kept. It must be submitted again, and then goes below the tree.
+	Passed
 )
 
-// FateOf says what has become of a block that was offered.
-func (s *Stages) FateOf(h *chain.Header) Fate {
+// BelowTree reports whether a height is not final but has left memory.
+func (s *Stages) BelowTree(height uint64) bool { return s.trunk.Spans(height) }
+
+// FateOf says what has become of a block that was offered. The caller says whether SubmitBelowTree
+// took it. The height cannot tell that, for the tree's root may have moved either way since.
+func (s *Stages) FateOf(h *chain.Header, belowTree bool) Fate {
 	n := s.tree.Get(h.Ref())
+	spanned := s.trunk.Spans(h.Height)
+	unsettled := spanned || !s.finality.Settled(h.Height)
 	switch {
 	case s.RulesOut(h):
 		return RuledOut
-	case s.trunk.Spans(h.Height): // SubmitBelowTree has had it
+	case belowTree && unsettled:
 		if s.saver.SavingOutsideTree() {
 			return Saving
 		}
 		return Saved
+	case spanned:
+		return Passed
 	case n == nil && s.finality.Settled(h.Height):
 		if s.saver.SavingOutsideTree() {
 			return Saving // it may be among the repairs

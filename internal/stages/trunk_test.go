@@ -293,7 +293,7 @@ func TestASignerCanSubmitARivalOfTheTrunk(t *testing.T) {
 			_, err = n.OfferBlock(b.Block)
 		}
 		n.pass(time.Second)
-		if fate := n.FateOf(b.Header); err != nil || (fate != stages.Saved && b != rival) {
+		if fate := n.FateOf(b.Header, taken); err != nil || (fate != stages.Saved && b != rival) {
 			t.Fatalf("block %s: %v, %v", b.ref(), fate, err)
 		}
 	}
