@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/seal"
 )
 
@@ -105,6 +106,9 @@ func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []entry, e
 			status, path, err = s.awaitNode(ctx, last)
 		}
 	}
+	if err == nil {
+		err = s.takeBackLastBatch(path)
+	}
 	if err != nil {
 		return status, nil, err
 	}
@@ -120,6 +124,27 @@ func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []entry, e
 		last = path[taken-1].Header
 	}
 	return s.awaitNode(ctx, last)
+}
+
+// takeBackLastBatch takes the blocks that were signed last out of the saved state, if they are about to be
+// handed over. The caller may have been told that they failed. Once the node has them, only a state that
+// lacks them makes a later Open pass them to Replayed, should this one not get so far.
+func (s *Sequencer) takeBackLastBatch(path []entry) error {
+	i := slices.IndexFunc(path, func(e entry) bool { return e.batch == path[len(path)-1].batch })
+	if i < 0 || path[i].Height > s.state.Head().Height {
+		return nil
+	}
+	err := s.checkAncestor(path[i].Ref())
+	if err == nil {
+		_, err = s.unwindState(path[i].ParentRef())
+	}
+	switch {
+	case errors.Is(err, errNotAnAncestor), errors.Is(err, state.ErrNotRetained):
+		return nil // the state lacks them, or they have been final and so had not failed
+	case err != nil:
+		return err
+	}
+	return s.saveState()
 }
 
 // awaitNode is planStart, tried for a few seconds.

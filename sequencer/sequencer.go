@@ -97,6 +97,7 @@ type Config struct {
 	// journal/B02-sequencer-signs-rivals.md.
 	AllowRivals bool
 	// Replayed, if set, hears of each block that Open takes from the node or the journal.
+	// An Open that fails may have told of some, which the next one need not tell of again.
 	Replayed func(*chain.Block)
 
 	// Stream publishes each block's contents while it is being built.

@@ -1,0 +1,56 @@
+package sequencer_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer"
+)
+
+// answerlessNode takes each block, and its answer is lost.
+type answerlessNode struct{ *fakeNode }
+
+func (n answerlessNode) SubmitBlock(ctx context.Context, b *chain.Block) error {
+	return errors.Join(n.fakeNode.SubmitBlock(ctx, b), syscall.ECONNRESET)
+}
+
+func TestOpenTellsOfABlockThatAFailedOpenHandedOver(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		var failing atomic.Bool
+		fs := r.journalled()
+		r.check(r.Close())
+		r.cfg.FS = errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing.Load() && op.Kind == errorfs.OpFileSync && op.Path == r.cfg.Journal {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		r.open()
+		head := r.sealBlocks(1)
+		failing.Store(true)
+		if sealed, err := r.sealEmpty(); sealed != nil || err == nil {
+			r.Fatalf("it returned %v and %v", sealed, err)
+		}
+		failing.Store(false)
+		r.check(r.Close())
+
+		var heard []chain.Ref
+		r.cfg.Replayed = func(b *chain.Block) { heard = append(heard, b.Header.Ref()) }
+		r.cfg.Node = answerlessNode{r.node}
+		if _, err := sequencer.Open(r.Context(), r.cfg); !errors.Is(err, syscall.ECONNRESET) {
+			r.Fatalf("the first Open returned %v", err)
+		}
+		r.cfg.Node = r.node
+		r.open()
+		if r.Head().ParentRef() != head.Ref() || !slices.Equal(heard, []chain.Ref{r.Head().Ref()}) {
+			r.Errorf("the head has gone from %s to %s, and the caller has heard of %v", head.Ref(), r.Head().Ref(), heard)
+		}
+	})
+}
