@@ -36,10 +36,15 @@ type Feed struct {
 	events  uint64                    // how many there have been
 	mode    stages.Mode
 	changed chan struct{}
+
+	final        uint64 // the finalized height
+	finalChanged chan struct{}
 }
 
 // New makes a feed that has had no event.
-func New(from Chain) *Feed { return &Feed{chain: from, changed: make(chan struct{})} }
+func New(from Chain) *Feed {
+	return &Feed{chain: from, changed: make(chan struct{}), finalChanged: make(chan struct{})}
+}
 
 // Changed returns a channel that is closed when the head or the node's mode next
 // changes. Take it before looking at the status, so that no change is missed.
@@ -47,6 +52,13 @@ func (f *Feed) Changed() <-chan struct{} {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	return f.changed
+}
+
+// FinalChanged is Changed for the finalized block in place of the head.
+func (f *Feed) FinalChanged() <-chan struct{} {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.finalChanged
 }
 
 // HeadChanged takes a move of the head. It never waits for a subscriber.
@@ -57,24 +69,27 @@ func (f *Feed) HeadChanged(change stages.HeadChange) {
 		f.heads[f.events%keptHeads] = event
 		f.events++
 	}
-	f.wake()
+	wake(&f.changed)
 }
 
-// StatusChanged is to be called whenever the node's mode may have changed.
+// StatusChanged is to be called whenever the node's mode or finalized block may have changed.
 func (f *Feed) StatusChanged() {
-	mode := f.chain.Status().Mode
+	status := f.chain.Status()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if mode != f.mode {
-		f.mode = mode
-		f.wake()
+	if status.Mode != f.mode {
+		wake(&f.changed)
 	}
+	if status.Mode != f.mode || status.Finalized.Height != f.final {
+		wake(&f.finalChanged)
+	}
+	f.mode, f.final = status.Mode, status.Finalized.Height
 }
 
-func (f *Feed) wake() {
+func wake(changed *chan struct{}) {
 	// Waking thousands of goroutines takes milliseconds, which the policies cannot spare.
-	go func(changed chan struct{}) { close(changed) }(f.changed)
-	f.changed = make(chan struct{})
+	go func(old chan struct{}) { close(old) }(*changed)
+	*changed = make(chan struct{})
 }
 
 // Refusal turns an error of the stages into an *api.Error with the matching code.

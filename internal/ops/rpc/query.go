@@ -68,6 +68,9 @@ func (s *Server) readFromMinHeight(ctx context.Context, q api.Query, keys [][]by
 	defer cancel()
 	for {
 		changed := s.node.Feed.Changed()
+		if q.Block.Finalized {
+			changed = s.node.Feed.FinalChanged()
+		}
 		status := s.node.Chain.Status()
 		reached := status.Head
 		if q.Block.Finalized {
