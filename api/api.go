@@ -305,6 +305,28 @@ type Filter struct {
 	Prefixes []chain.Bytes `json:"prefixes,omitzero"`
 }
 
+// maxFilter bounds a filter's keys and prefixes together, so that matching a
+// block takes well under a millisecond.
+const maxFilter = 1024
+
+// Check fails with ErrInvalidParams if no node would take the filter.
+func (f Filter) Check() error {
+	if len(f.Keys)+len(f.Prefixes) > maxFilter {
+		return ErrInvalidParams.With("a filter has at most %d keys and prefixes", maxFilter)
+	}
+	for _, prefix := range f.Prefixes {
+		if len(prefix) > chain.MaxKeyBytes {
+			return ErrInvalidParams.With("a prefix has at most %d bytes", chain.MaxKeyBytes)
+		}
+	}
+	for _, key := range f.Keys {
+		if len(key) == 0 || len(key) > chain.MaxKeyBytes {
+			return ErrInvalidParams.With("a key has 1 to %d bytes", chain.MaxKeyBytes)
+		}
+	}
+	return nil
+}
+
 // ChangeType says which way a ChangeEvent goes.
 type ChangeType string
 

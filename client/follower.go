@@ -153,6 +153,10 @@ func (f *Follower) receive(ctx context.Context, silence time.Duration, dense int
 	var event api.ChangeEvent
 	var err error
 	if f.stream == nil {
+		// A node refuses a very large filter unread, with the same error as when it is busy.
+		if err := f.Filter.Check(); err != nil {
+			return event, err
+		}
 		node := f.Nodes[f.turn%len(f.Nodes)]
 		f.turn++
 		f.stream, err = node.ResumeChanges(ctx, f.Filter, f.Applied[0], f.locator(dense)...)

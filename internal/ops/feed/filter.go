@@ -8,13 +8,8 @@ import (
 	"github.com/tessel-network/tessel/chain"
 )
 
-const (
-	// MaxFilter bounds a filter's keys and prefixes together, so that matching a
-	// block takes well under a millisecond.
-	MaxFilter = 1024
-	// sliceBytes is what a key or value takes in memory beside its bytes.
-	sliceBytes = 32
-)
+// sliceBytes is what a key or value takes in memory beside its bytes.
+const sliceBytes = 32
 
 // filter is a checked api.Filter. Invariant: no key is selected twice over, so the
 // matches in a diff are never more than its writes.
@@ -25,22 +20,16 @@ type filter struct {
 }
 
 func newFilter(given api.Filter) (filter, error) {
-	if len(given.Keys)+len(given.Prefixes) > MaxFilter {
-		return filter{}, api.ErrInvalidParams.With("a filter has at most %d keys and prefixes", MaxFilter)
+	if err := given.Check(); err != nil {
+		return filter{}, err
 	}
 	var f filter
 	for _, prefix := range sortedCopy(given.Prefixes) {
-		if len(prefix) > chain.MaxKeyBytes {
-			return filter{}, api.ErrInvalidParams.With("a prefix has at most %d bytes", chain.MaxKeyBytes)
-		}
 		if !f.hasPrefixOf(prefix) {
 			f.prefixes = append(f.prefixes, prefix)
 		}
 	}
 	for _, key := range sortedCopy(given.Keys) {
-		if len(key) == 0 || len(key) > chain.MaxKeyBytes {
-			return filter{}, api.ErrInvalidParams.With("a key has 1 to %d bytes", chain.MaxKeyBytes)
-		}
 		if !f.hasPrefixOf(key) {
 			f.keys = append(f.keys, key)
 			f.keyBits = append(f.keyBits, bitOf(key))
