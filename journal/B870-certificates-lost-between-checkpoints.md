@@ -66,6 +66,7 @@ They are written before any other, and a queue that replays have filled no longe
 
 **A pruning node forgot the runs below a skip.** It never deletes a header, but without its run a header is not known to be final. The node now keeps those runs, as an archive does, and gives up only the blocks and the headers between.
 It compares certificates with them, but still answers no query from them. If such a header is lost and a certificate needs it, the node fetches it, with those between.
+Since [B941](B941-skip-gives-up-the-slice.md) it gives up nothing, and answers from them too.
 
 A third case was found on the way. A node that has applied nothing does forget the runs below its first base. If its highest certificate was in one, that counted as applied, and was not kept when it was overtaken. It is now kept unless a run holds its height.
 
@@ -83,3 +84,14 @@ On real processes, the node that is killed halted in 13 runs of 13, against 4 of
 While a node is behind finality, a commit may carry one more certificate, or up to 65 if its files are slow. A kill or stop at such a moment has the next start compare them before it answers.
 Each skip to a new checkpoint adds the runs below it to the progress of a pruning node for good: usually one, and at most 17, of about 180 bytes each. No header is kept that was not kept before.
 `db check` now reads those headers too. A pruning node that had applied blocks under a wrong checkpoint, and skipped from there to the right chain, now halts on a true certificate for one of those heights, as an archive does.
+
+### Review
+
+A tester who did not write this part tried it on real processes, with the fix as in `2f3e7c01`. Nothing broke.
+
+- **A stalled disk.** `blocks.certificates/` was on a frozen file system while 86 rising certificates were submitted. The progress listed 64, and further submissions waited. The node was then thawed, killed with a failure of that disk, or stopped, which listed 65. Each directory passed `db check`, and under a high checkpoint halted on a rival of each of 7 confirmed certificates.
+- **Floods and failing disks.** 14 directories were each started and killed twice amid rising certificates and six peers that replayed old ones, with slow fsyncs, slow renames, `EIO` or `ENOSPC`. None halted without cause. All 34 rivals of confirmed certificates halted them. No list was longer than 30.
+- **A moving chain.** A pruning node was started four times, on a chain of about 20 blocks a second, and that folder was frozen for 16 s each time. It kept up, listed at most 24, and gave 5,301 answers, all right.
+- **Old directories.** One that had skipped under the version before, and one under this, were started with no checkpoint and with three others. They reached the tip, stayed live when sent true old certificates, and passed `db check` each time.
+
+With 64 listed, each commit writes about 22 KB of progress: the stall above left 1 MB of log. By reading, blocks are not saved either while commits wait, so a node that is behind finality stands still until that folder can be written. The diff changed no existing test but for the two marks.

@@ -1,7 +1,5 @@
 # B941. A pruned node that skips ahead gives up its slice of history
 
-**Open.** It stops serving the old blocks that it holds for the others, and its older headers. No answer is wrong.
-
 ## How it showed
 
 Found by a tester, on real processes, in 2 runs of 2 (the outside check's `slice-after-skip`). A node with `--history 10` had replayed from genesis, and served block 50 from its slice.
@@ -12,17 +10,31 @@ A node that skips is to keep its saved blocks (P43), and every pruned node its s
 
 ## Cause
 
-Once `--history` no longer reaches below the checkpoint, `History.Prune` raises the node's start above the earlier runs, since no skipped block would be kept. That overlooks the slice.
-By reading, with the default history this takes a day in which no peer supplies those headers. Since [B870](B870-certificates-lost-between-checkpoints.md#a-kill-and-a-skip) it keeps those runs, but only to compare certificates with.
+Once `--history` no longer reached below the checkpoint, `History.Prune` raised the node's start above the earlier runs, since no skipped block would be kept. That overlooked the slice, and that every node keeps all headers from its start.
+By reading, with the default history this took a day in which no peer supplied those headers.
 
 ## Fix
 
-None has been tried. The node could keep its start, and give up only the gap.
+The special case is gone. **A pruning node treats a skip as an archive does:** it keeps its start, serves what it has, and lists the rest as a gap until a peer supplies it.
+It then has the headers between, and any part of its slice that it had skipped.
+
+To drop only the gap was considered. Heights of the slice would then be promised though the node never had them, and nothing would ever show that the older blocks are on its chain.
+
+Those blocks may have been applied under a wrong checkpoint. An archive served even those, which is [B960](B960-wrong-chain-served-after-a-skip.md), and is fixed with this.
+
+A directory whose start an older version has raised stays as it is.
 
 ## Tests
 
-`TestBugASkipGivesUpTheSlice` is expected to fail. `TestASkipKeepsTheSliceWhileHistoryReachesBelowTheCheckpoint` is its control.
+`TestASkipKeepsTheSliceOnceHistoryHasPassedTheCheckpoint` is the marked test, renamed and without its mark. `TestAPrunedNodeOffersItsSliceAfterASkipAndCompletesItWhenItCan` covers a power cut, what peers are offered, and the filling of the gap. Both fail without the fix.
+
+`TestAPrunedNodeComparesCertificatesWithItsHeadersFromBeforeEverySkip`, of B870, required this bug: that the older headers be refused, and no gap be left. It now requires the right headers, that the pruned blocks be refused, and both gaps. What it asks about certificates is unchanged.
+
+On real processes `slice-after-skip` passes. Another such node served its slice and listed it in its status to a peer, also after a restart. It passed `db check`, and exported blocks 1 to 30. Beside a peer with everything it then filled its slice within 12 s.
+`skips` (16 skips, 30 kills) and `resume-skipped` pass too, as do 300 simulated random worlds.
 
 ## Cost
 
-None.
+A pruning node that skips now fetches and keeps the skipped headers, 310 bytes each, and the skipped part of its slice. While no peer has them, its status lists the gap, and it goes on asking.
+That gap takes turns of 30 s with any other, so the repair of an old block may wait, as on an archive.
+If it had applied blocks under a wrong checkpoint, it halts once those headers show the contradiction, as an archive does.

@@ -1,6 +1,7 @@
 package stages_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -163,10 +164,15 @@ func TestAPrunedNodeComparesCertificatesWithItsHeadersFromBeforeEverySkip(t *tes
 	for _, height := range []uint64{12, 15, 70, 75, 80} {
 		n.OfferCertificate(tip.at(height).certificate())
 		n.pass(time.Second)
-		n.wantNotServed(height)
+		if h, err := n.View().Header(stages.Selector{Height: &height}); height != 70 && (err != nil || h.Ref() != tip.at(height).ref()) { // 70 lacks its parent
+			t.Errorf("the header at %d is %v: %v", height, h, err)
+		}
+		if _, err := n.View().Block(stages.Selector{Height: &height}); !errors.Is(err, stages.ErrPruned) {
+			t.Errorf("block %d: %v", height, err)
+		}
 	}
 	n.wantMode(stages.Live)
-	if p := n.store.Progress(); len(p.Gaps) > 0 || len(n.MissingHeaders()) > 0 || len(p.Earlier) != 2 {
+	if p := n.store.Progress(); !p.Gaps.Has(16) || !p.Gaps.Has(169) || len(n.MissingHeaders()) != 1 || len(p.Earlier) != 2 {
 		t.Fatalf("the node has the gaps %v, seeks %v, and has the earlier runs %v", p.Gaps, n.MissingHeaders(), p.Earlier)
 	}
 	if left, err := n.store.UncomparedHeights(); len(left) > 0 || err != nil {

@@ -41,7 +41,7 @@ func (s *Stages) publish() {
 	p.HeldByLoss = s.liveness.HeldByLoss(activity)
 	p.Failed = s.loop.Err() != nil
 	p.Counters = s.counters()
-	p.Gaps = s.repairer.Gaps()
+	p.Gaps, p.Unconfirmed = s.repairer.Gaps(), storage.Unconfirmed(durable)
 	p.Base, p.BaseUnjudged = s.history.Base(), s.repairer.Unjudged()
 	p.Finalized = s.head.Final()
 	if !p.HasState {

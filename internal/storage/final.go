@@ -149,13 +149,26 @@ func RunAt(runs []blockstore.Run, height uint64) (blockstore.Run, bool) {
 }
 
 // LinkedRuns lists the runs that the node has built on, lowest first. It leaves out those
-// that end below its start, which stay only for certificates to be compared with.
+// that end below its start, which an older version kept only for certificates to be compared with.
 func LinkedRuns(p blockstore.Progress) []blockstore.Run {
 	i := slices.IndexFunc(p.Earlier, func(r blockstore.Run) bool { return r.Last >= p.Start })
 	if i < 0 {
 		return p.Final[:1]
 	}
 	return append(slices.Clip(p.Earlier[i:]), p.Final[0])
+}
+
+// Unconfirmed lists the heights of the earlier runs whose blocks may be of another chain than the head's, since
+// only a replaced checkpoint has vouched for them. They are not served until the headers above have linked them.
+func Unconfirmed(p blockstore.Progress) (heights blockstore.Spans) {
+	for _, run := range p.Earlier {
+		for _, span := range p.Unbacked {
+			if span.First <= run.Last && run.Last <= span.Last {
+				heights = heights.With(max(span.First, run.First), run.Last)
+			}
+		}
+	}
+	return heights
 }
 
 // FirstInvalid is the lowest final block from first to last that is marked invalid, or zero.

@@ -1,5 +1,5 @@
 """Scenarios about where a node starts from: a skip, and a head that is dated ahead."""
-import itertools, os, time, urllib.error, urllib.request
+import contextlib, itertools, os, time, urllib.error, urllib.request
 
 import model
 from liars import keep_only
@@ -59,3 +59,26 @@ def slice_after_skip(net, args):
         except Refused as e:
             expect(False, "P17 P43 its slice is gone", method, e, node.brief())
     say(node.brief())
+
+
+@scenario
+def wrong_then_skip(net, args):
+    """A node applies a losing branch under a wrong checkpoint, and skips from there to the final chain. It must not serve that branch by height. This was B960."""
+    lag, net.lag = net.lag, 0
+    history(net, balance, 50)
+    node = Node(net, "n0", allow_stale_start=True)
+    node.start().expect_tip("first")
+    node.stop()
+    expect(node.start(checkpoint=net.tip).until(10, lambda s: s["finalized"]["height"] == 50), "rig: the checkpoint is not final", node.brief())
+    node.stop()
+    net.reorg(40, balance)
+    net.lag = lag
+    history(net, balance, 300)
+    checkpoint = net.final
+    history(net, balance, 100)
+    peer = Node(net, "peer", checkpoint=checkpoint, allow_stale_start=True).start()
+    where = peer.expect_tip("peer")["addresses"][0]
+    keep_only(net, node, peer)
+    node.start(checkpoint=checkpoint, bootstrap=where).expect_tip("after the skip", 90)
+    with contextlib.suppress(Refused):
+        expect(net.block(node.call("getBlock", block=30)["header"]) is net.tip.ancestor(30), "P29 a block of another chain", node.brief())

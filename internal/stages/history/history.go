@@ -165,20 +165,13 @@ func (h *History) SetBase(base chain.Ref, skipped bool) {
 func (h *History) MayEndAt(end *chain.Header) bool { return h.repairer.judgeComingBase(end) }
 
 // Prune narrows what is promised to peers to Config.Blocks. The saver deletes it later.
+// The gap of a skip stays, since the node keeps every header from its start, and its slice.
 func (h *History) Prune() {
 	head := h.head.Height()
 	if h.blocks == 0 || head <= h.blocks {
 		return
 	}
 	h.kept.From = max(h.kept.From, min(head-h.blocks, h.head.Final().Height)+1)
-	first := h.finality.Runs()[0].First
-	if h.finality.HasEarlier() && h.kept.From >= first && h.start+1 < first {
-		// No skipped block would be kept, so the node starts where it skipped to, and does not fetch the headers between.
-		// The earlier runs stay, as their headers do: old certificates are compared with them.
-		h.start = first - 1
-		h.repairer.forgetUpTo(first - 1)
-		h.saver.SaveProgress()
-	}
 }
 
 // keeps reports whether the payload at a height up to the head should be on disk.
@@ -207,7 +200,7 @@ func (h *History) Promised(top uint64) blockstore.Spans {
 	if base := h.repairer.base.held; base.Height == h.start && base == h.head.Final().Ref() {
 		spans = spans.With(base.Height, min(base.Height, top)) // a peer that takes this node's state has no other way to answer
 	}
-	for _, gap := range h.repairer.gaps {
+	for _, gap := range slices.Concat(h.repairer.gaps, storage.Unconfirmed(h.saver.Durable())) {
 		spans = spans.Without(gap.First, gap.Last)
 	}
 	old := 0

@@ -110,12 +110,6 @@ func (r *Repairer) removeGap(first, last uint64) {
 	}
 }
 
-// forgetUpTo drops the gaps up to a height that is no longer kept.
-func (r *Repairer) forgetUpTo(height uint64) {
-	r.gaps = r.gaps.Without(0, height)
-	r.StopWaiting()
-}
-
 // Step takes the next step, once the last has ended.
 func (r *Repairer) Step() {
 	r.judgeBase()

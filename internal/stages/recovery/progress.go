@@ -17,7 +17,7 @@ import (
 //   - a state that was, or is being, fetched under a checkpoint keeps that one if none is given;
 //   - a state that was replayed from block 0 keeps none, whatever the store says;
 //   - what only a replaced checkpoint made final is forgotten, with any snapshot of it,
-//     as far down as the head has not been built on it;
+//     as far down as the head has not been built on it. The rest is noted as unbacked;
 //   - a directory on which nothing is built begins at the present checkpoint, or at block 0.
 //
 // Package finality then checks the checkpoint against the chain, wherever that begins.
@@ -189,10 +189,12 @@ func (f *fitting) restsOnCheckpoint(r blockstore.Run) bool {
 
 // replaceCheckpoint forgets what rests on the saved checkpoint, and takes up another.
 func (f *fitting) replaceCheckpoint(checkpoint chain.Ref) error {
+	unbacked := f.unbackedFrom()
 	if err := f.splitOffUnbuilt(checkpoint); err != nil {
 		return err
 	}
 	first := f.Final[0]
+	f.Unbacked = f.Unbacked.With(unbacked, first.Last)
 	i := slices.IndexFunc(f.Final, f.restsOnCheckpoint)
 	switch {
 	case i > 0:
@@ -220,6 +222,22 @@ func (f *fitting) replaceCheckpoint(checkpoint chain.Ref) error {
 		return f.beginWith(f.firstRun())
 	}
 	return nil
+}
+
+// unbackedFrom is the height from which only the saved checkpoint makes the first run final, however far that
+// is yet extended down. It is above the run if something else does, or if the run is to be forgotten.
+func (f *fitting) unbackedFrom() uint64 {
+	run, backed := f.Final[0], f.Backed
+	if !f.restsOnCheckpoint(run) || (run.First > 0 && f.nothingBuilt()) {
+		return run.Last + 1
+	}
+	if c := f.Certificate; c != nil && f.holds(run, c.Block) {
+		backed = max(backed, c.Block.Height)
+	}
+	if n := len(f.Earlier); n > 0 {
+		backed = max(backed, f.Earlier[n-1].Last)
+	}
+	return backed + 1
 }
 
 // dropSnapshotAbove deletes the snapshot of a skip, and any other that has a chunk above a height.

@@ -183,7 +183,7 @@ func (v *View) header(p *Picture, at Selector) (*chain.Header, error) {
 		line, err = storage.ReadApplied(v.store, v.state, p.Recent[0].Ref(), height, height)
 	case height >= p.Finalized.Height:
 		return nil, ErrUnknown
-	case !linked:
+	case !linked || p.Unconfirmed.Has(height):
 		return nil, ErrPruned
 	default:
 		line, err = storage.ReadFinal(v.store, run, height, height)

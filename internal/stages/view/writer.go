@@ -18,6 +18,8 @@ type Picture struct {
 	Start    uint64
 	Kept     blockstore.Retention
 
+	Unconfirmed blockstore.Spans // heights in Final that are not served; see storage.Unconfirmed
+
 	left       []*chain.Header // blocks that were on the head's chain, oldest departure first
 	leftOnDisk []Line          // those that did not fit in left, or had left memory before they left the chain
 	superseded chan struct{}   // closed once there is a later one; nil if readers never wait

@@ -41,8 +41,11 @@ type Progress struct {
 	// FetchedUnder is the checkpoint of that time, or Base if that had yet to be checked. It stands if none is configured.
 	FetchedUnder chain.Ref
 	// Earlier is runs below the first of Final, lowest first. A node that skips
-	// ahead to a snapshot has them until the headers between have come, or for good if it has no use for those.
+	// ahead to a snapshot has them until the headers between have come.
 	Earlier []Run
+	// Unbacked is heights that the node had built on, and that only a checkpoint which has since been replaced made final.
+	// A span counts only while some run ends in it, as whatever extends that run makes all of it final.
+	Unbacked Spans `json:",omitempty"`
 	// Applied is the highest block that has been both final and applied.
 	Applied uint64
 	// Checked is the last head that was above Applied. Its root, and those of its
