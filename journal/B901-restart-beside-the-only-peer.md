@@ -35,3 +35,14 @@ The first version also forgave looks that were under way or had ended in a trial
 Where addresses are scarce, a look may be followed at once by a dial for a slot. The dials for slots to one address are as far apart as before. An entry of the book takes 72 bytes of memory, not 68. No format has changed.
 
 An anchor that is also the first bootstrap to be visited still loses its turn at a start. In a large book it is then as likely to be drawn as any other address.
+
+## Review
+
+A tester who did not write the fix ran it on real processes, at `b7505412`, beside a build with only the fix switched off. Nothing broke.
+
+- In the first case the node had its peer 0.5 to 0.7 s after each of 8 restarts. Without the fix that took 24, 8 and 4 s.
+- Liars that listen were a node's only addresses, besides a stopped bootstrap, on a halted chain. They answered every look, and refused every slot or left it at once.
+  In 40 s five of them got 58 to 60 hellos, against 50 without the fix, and forty got 64 against 65 (one run of each case). The node had a block 10 to 21 s after the bootstrap's return, against 2 to 22.
+
+The two `TestBug` tests in `peerset` fail without the fix. The only change to an existing test is the mark that it lost.
+Only read: a look gives an address no more weight in a draw, and the exception does not apply to a node that has a peer and addresses to spare. No large network was run.

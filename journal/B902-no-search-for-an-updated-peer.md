@@ -41,3 +41,18 @@ The first case was run again with 19 real nodes in one process, both updated one
 ## Cost
 
 While a signer is stopped in this way, a liar that claims its keys can win one random slot that is not protected, and answer its roll call. It could already answer one as an inbound peer ([B866](B866-signing-beyond-a-cut.md)). No message has changed.
+
+## Review
+
+A tester who did not write the fix ran it on real processes, at `b7505412`, beside a build with only the fix switched off. The signer's node had eight slots and no pins, and twelve nodes had missed the rotation.
+When nobody could dial the signer's node, the new key signed 45 s after an updated node's start, and without the fix not in 60 s (one run each).
+
+Then five or ten liars that listen claimed the new keys:
+
+- **If they answer the roll call, one of them starts the signer** (6 of 6 runs; 0 of 3 without the fix), also if nobody can dial its node. The first block parts that node from every honest peer, so it is left with liars alone, and confirms blocks that no honest node has ([B866](B866-signing-beyond-a-cut.md)).
+  **The liar's slot is then protected, contrary to what Cost says.** It was the oldest random peer, and by reading is also saved as an anchor.
+  Once the honest nodes were updated, they had those blocks within 2 to 15 s (3 runs). No standby was run.
+- **If they answer no ping, the fix itself seats the peer that prevents the search.** Each that was dropped as silent was soon followed by another, and nothing was signed in the 60 s after the start of an updated node with room (2 of 2). Nor was it without the fix (one run).
+- If they leave at once, only the newest random slot changes hands, 19 times in 40 s, and the node dials about four times as often as without the fix. It signed 7 and 9 s after an updated node's start.
+
+Both new tests fail without the fix. The changes to existing tests only add to their rigs, and the marked one has the limits that it had.

@@ -13,6 +13,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B969](B969-ancestors-dated-ahead.md) | Ancestors of a saved block pass for new, if they are dated ahead | open | 3 |
 | [B980](B980-unseen-block-dated-ahead.md) | An old block from a peer passes for new, however far ahead it is dated | open | 3 |
 | [B946](B946-reorg-untold-after-a-skip.md) | After a skip, a `heads` subscriber is not told that its last blocks have gone | open | P31 |
+| [B942](B942-fragments-rest-the-only-peer.md) | Fragments that nobody can link delay what a node fetches from its only honest peer | open | 5 |
 | [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | partly open | 5 |
 | [B39](B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | partly open | 5 |
 | [B765](B765-thin-neighbours-of-the-sequencer.md) | Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that | open | 5 |
@@ -50,6 +51,8 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 - **Of another 100, after those fixes, 19 broke it**, and one did not finish ([results](../results/worlds.md#another-100-fresh-worlds)). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](B39-sites.md#a-node-that-reaches-no-bootstrap).
 - Seen only in simulation, with no test yet: liars undo much of what [B766](B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.
 - One real run of three of [B561](B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.
+- Two real nodes on starved cores once fetched no block for about 35 s beside a live archive. They may have deferred to a mate at their site that was fetching a snapshot. It has not been repeated.
+- A liar's true but old first chunk of state seemed to delay a new node by 29 to 46 s (real). The runs were inconclusive.
 - Not run since the fixes: the herd of 80 real nodes on shaped links, worlds 9018 and 610018, and the siege on a state that fills its share of memory.
 - [B160](B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.
 - History yields to a queue at its sender while its receiver is getting chunks, and can sink to a few KB a second. That was cured only for senior peers ([B45](B45-drained-friend.md)).
@@ -229,7 +232,7 @@ See [congestion-collapse.md](congestion-collapse.md).
 ## Operations
 
 - A peer's rest still grows to 8 s for refusing blocks that nobody has, and the block that it does have waits for that. A withheld *chain* of over eight blocks can still take each turn by chance.
-- Each new fragment of a heavier branch that a sole peer cannot link sends it to rest again, so the blocks that it does have wait for its turn. With blocks submitted in random order, a follower was now and then 15 s late, and once 46 (real).
+- Each new fragment of a heavier branch that a sole peer cannot link sends it to rest again, so the blocks that it does have wait for its turn. With blocks submitted in random order, a follower was now and then 15 s late, and once 46 (real). That is [B942](B942-fragments-rest-the-only-peer.md).
 - The forecast of disk for an archive's catch-up starts low, because the state grows after its blocks have been saved. It has been tried only on 1.8 GB, and for a snapshot only in a unit test.
 - No release has spoken two protocol versions, so [the rules for an overlap](../docs/upgrading.md#versions) are untried. A node that meets a header of a later version bans its sender, and no finding says "upgrade".
 - `SECURITY.md` names no address of its own, and relies on the host's private reporting being switched on.
