@@ -212,12 +212,17 @@ func (n *node) ruledOut(ref chain.Ref) bool {
 
 // checkChange holds each move of the head to follow from the last.
 func (n *node) checkChange(c stages.HeadChange) {
-	if c.Unlisted && n.config.UnfinalHeaders > 0 { // no other test has reorgs so deep
-		if from := n.announced; from != nil && n.world.blocks[c.Head.Ref()].at(from.Height).ref() == from.Ref() {
+	// A snapshot may leave the fate of old blocks unknown. No other test has reorgs too deep to list.
+	skipped := n.Status().Base.Height > 0 && (n.announced == nil || n.Status().Base.Height > n.announced.Height+1)
+	if c.Unlisted && (skipped || n.config.UnfinalHeaders > 0) {
+		if from := n.announced; from != nil && !skipped && n.world.blocks[c.Head.Ref()].at(from.Height).ref() == from.Ref() {
 			n.t.Fatalf("the move from %s to %s removes nothing, and is not listed", from.Ref(), c.Head.Ref())
 		}
 		n.changes, n.announced = append(n.changes, c), c.Head
 		return
+	}
+	if c.Unlisted {
+		n.t.Fatalf("the move to %s is not listed", c.Head.Ref())
 	}
 	from := n.world.blocks[n.world.genesis.ref()]
 	if n.announced != nil {
@@ -229,8 +234,7 @@ func (n *node) checkChange(c stages.HeadChange) {
 		}
 		from = n.world.blocks[h.Ref()].parent
 	}
-	unjudged := n.Status().Base.Height > from.Header.Height // a snapshot may leave the fate of old blocks unknown
-	if n.world.blocks[c.Head.Ref()].at(from.Header.Height) != from && !unjudged {
+	if n.world.blocks[c.Head.Ref()].at(from.Header.Height) != from {
 		n.t.Fatalf("the head went from %s to %s without notice", from.ref(), c.Head.Ref())
 	}
 	n.changes, n.announced = append(n.changes, c), c.Head

@@ -19,7 +19,7 @@ const (
 	refBytes = 128
 )
 
-// eventsOf has a nil event for a reorg that is too deep to be told.
+// eventsOf has a nil event for a move whose removed blocks cannot be listed.
 func eventsOf(change stages.HeadChange) (events []*api.HeadEvent) {
 	if change.Unlisted {
 		return []*api.HeadEvent{nil}
@@ -69,7 +69,7 @@ func (h *Heads) Next(ctx context.Context) (api.HeadEvent, error) {
 			return api.HeadEvent{}, api.ErrLimit.With("the subscriber is too slow: it is over %d heads behind", keptHeads)
 		}
 		if behind > 0 && event == nil {
-			return api.HeadEvent{}, api.ErrLimit.With("a reorg has removed more blocks than can be listed; subscribe again")
+			return api.HeadEvent{}, api.ErrLimit.With("blocks may have left the chain that cannot be listed, after a deep reorg or a skip; subscribe again")
 		}
 		if behind > 0 {
 			h.next++

@@ -75,3 +75,33 @@ func TestAPartThatIsDiscardedWhileItIsBeingSavedDoesNotCountAsSaved(t *testing.T
 		t.Fatalf("parts %b are saved", notes.Saved())
 	}
 }
+
+// The former head is block 4, and the root jumps to a block of a chain that forks after block 2, or does not.
+func TestAMoveIsListedOnlyIfTheRootIsKnownToFollowTheBlocksThatAreKept(t *testing.T) {
+	blocks := stagetest.Grow(stagetest.Genesis, 8)
+	rival := slices.Concat(blocks[:2], stagetest.Grow(blocks[1], 6, stagetest.Heavier))
+	for _, c := range []struct {
+		name        string
+		final, root int
+		chain       stagetest.Chain
+		listed      bool
+	}{
+		{"the root is a rival of the head", 0, 4, rival, false},
+		{"the root is the child of a rival", 2, 5, rival, false},
+		{"the root is the head's child", 0, 5, blocks, true},
+		{"the head was final", 4, 8, blocks, true},
+		{"the head was not final", 3, 8, blocks, false},
+	} {
+		p := stagetest.New(t, stagetest.Config{})
+		follow(p, blocks[:4])
+		p.Head.Finalize(uint64(c.final))
+		changes := heard(p)
+		p.Head.LoseState()
+		p.Head.FinishImport(c.chain[c.root-1].Header)
+		p.Head.EndRebuild(uint64(c.root))
+		p.Offer()
+		if len(*changes) != 1 || (*changes)[0].Unlisted == c.listed {
+			t.Errorf("%s: listeners heard %+v", c.name, *changes)
+		}
+	}
+}

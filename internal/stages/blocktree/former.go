@@ -13,6 +13,7 @@ import (
 type formerChain struct {
 	headers  []*chain.Header // from the root to the head
 	alive    int             // how many of them are not known to be ruled out; at least one
+	final    int             // how many of them are known to be final
 	onTrunk  bool            // the first was not final
 	left     bool            // the state has gone to a chain that forks below the root
 	ruledOut bool            // and the head need not be as good again
@@ -26,6 +27,24 @@ func (h *Head) LoseState() {
 	h.phase = noState
 	if h.former == nil {
 		h.former = &formerChain{headers: h.recent, alive: len(h.recent), onTrunk: h.HasTrunk()}
+		if !h.HasTrunk() {
+			h.former.final = 1
+		}
+	}
+	h.noteFormerFinal()
+}
+
+// noteFormerFinal keeps what the tree knows to be final of the former chain. The root
+// may be about to jump, and nothing need link the blocks that it leaves behind to the new one.
+func (h *Head) noteFormerFinal() {
+	f := h.former
+	if f == nil {
+		return
+	}
+	for count := f.alive; count > f.final; count-- {
+		if n := h.tree.Get(f.headers[count-1].Ref()); n != nil && n.Notes.Final() {
+			f.final = count
+		}
 	}
 }
 
@@ -116,6 +135,9 @@ func (f *formerChain) changeTo(recent []*chain.Header) loop.HeadChange {
 	}
 	if f.onTrunk && kept == 1 && !has(f.headers[0]) {
 		return unlisted(recent[len(recent)-1])
+	}
+	if last := f.headers[kept-1]; last.Height < root && kept > f.final && last.Ref() != recent[0].ParentRef() {
+		return unlisted(recent[len(recent)-1]) // nothing shows that the root descends from it
 	}
 	above := max(f.headers[kept-1].Height+1, root) - root
 	return loop.HeadChange{

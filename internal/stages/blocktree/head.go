@@ -191,6 +191,7 @@ func (h *Head) Slide(depth uint64) {
 
 // Reroot makes a final block the root and, for now, the head.
 func (h *Head) Reroot(final *chain.Header) {
+	h.noteFormerFinal()
 	if h.tree.Root().Ref() != final.Ref() {
 		h.tree.Reroot(final)
 	}
@@ -200,6 +201,7 @@ func (h *Head) Reroot(final *chain.Header) {
 
 // RerootAbove is Reroot for an applied block that is above the finalized one.
 func (h *Head) RerootAbove(final, root *chain.Header) {
+	h.noteFormerFinal()
 	h.tree.RerootProvisionally(root)
 	h.startAtRoot()
 	h.final = final
@@ -231,6 +233,7 @@ func (h *Head) BeginImport() { h.phase = importing }
 
 // PassOver moves the root of a snapshot up to a ready, final block.
 func (h *Head) PassOver(final *Node) {
+	h.noteFormerFinal()
 	h.tree.Advance(final)
 	h.Reroot(final.Header)
 }
