@@ -174,7 +174,7 @@ func (s *Stages) Speculate(parent chain.Ref, attempt uint64, index int, writes [
 }
 
 // RepairFrom turns the repair of old blocks to those at and below a height, for a
-// supplier that has none above it.
+// supplier that has none above it. The repair no longer waits for the node to catch up.
 func (s *Stages) RepairFrom(height uint64) {
 	s.repairer.TurnTo(height)
 	s.loop.React()

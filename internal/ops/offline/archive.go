@@ -150,7 +150,21 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (chain.Ref, error) 
 			err = fmt.Errorf("nothing was imported: the file ends at block %d, which is older than the blocks that this node keeps; import it into an empty --datadir", a.Last)
 		}
 	}
+	if err == nil {
+		err = unfilled(r.Status().Gaps, a.First, a.Last)
+	}
 	return r.Head().Ref(), err
+}
+
+// unfilled fails if the node still lacks a block at a height that the file has.
+func unfilled(gaps blockstore.Spans, first, last uint64) error {
+	for _, gap := range slices.Backward(gaps) {
+		if gap.First <= last && gap.Last >= first {
+			return fmt.Errorf("the node still counts blocks %d to %d as missing: it could not link the file's to its own chain; "+
+				"import a file that covers all that is missing, or start the node", max(gap.First, first), min(gap.Last, last))
+		}
+	}
+	return nil
 }
 
 var errAwaitsState = errors.New("this node has no state that it can use yet")

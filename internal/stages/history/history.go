@@ -181,9 +181,12 @@ func (h *History) keeps(height uint64) bool {
 
 // caughtUp reports whether the node is at the tip, and so has time for old blocks.
 func (h *History) caughtUp() bool {
-	head := h.head.Height()
-	reached := head >= h.applied && head+blocktree.TipBlocks >= h.finality.Top().Height
-	return h.head.HasState() && h.head.Recovered() && !h.finality.Halted() && reached
+	return h.restored() && h.head.Height()+blocktree.TipBlocks >= h.finality.Top().Height
+}
+
+// restored reports whether the node is running, and its head is back at the final blocks that it had applied.
+func (h *History) restored() bool {
+	return h.head.HasState() && h.head.Recovered() && !h.finality.Halted() && h.head.Height() >= h.applied
 }
 
 // Promised lists the whole blocks up to a height: all of the node's slice, and its recent blocks, or the

@@ -35,6 +35,7 @@ type Repairer struct {
 	gaps     blockstore.Spans
 	next     uint64 // where the next step begins, if that is still in the gaps
 	reading  bool
+	supplied bool   // see TurnTo
 	resumeAt uint64 // the count of commits at which what has arrived is saved
 
 	headers  *storage.LostHeaders // wanted now
@@ -86,10 +87,11 @@ func (r *Repairer) StopWaiting() {
 	r.headers, r.payloads, r.timeout = nil, nil, nil
 }
 
-// TurnTo has the next step begin at the highest gap that is not above a height.
+// TurnTo has the next step begin at the highest gap that is not above a height, for a supplier
+// of old blocks. From then on repairs do not wait for the node to reach the tip, as it may have no newer ones.
 func (r *Repairer) TurnTo(height uint64) {
 	r.StopWaiting()
-	r.next = height
+	r.next, r.supplied = height, true
 }
 
 // AddGap notes heights at which something is lost.
@@ -116,7 +118,8 @@ func (r *Repairer) Step() {
 	r.takeLosses()
 	r.forgetUnwanted()
 	due := len(r.gaps) > 0 || r.finality.AboveCheckpoint()
-	if !due || r.reading || r.waiting() || r.saver.Counters().Commits < r.resumeAt || !r.history.caughtUp() {
+	hasTime := r.history.caughtUp() || (r.supplied && r.history.restored())
+	if !due || r.reading || r.waiting() || r.saver.Counters().Commits < r.resumeAt || !hasTime {
 		return
 	}
 	r.StopWaiting()
