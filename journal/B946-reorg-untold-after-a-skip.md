@@ -1,6 +1,6 @@
 # B946. After a skip, a `heads` subscriber is not told that its last blocks have gone
 
-**Open.** The subscriber is left believing that blocks of a branch that lost are on the chain. No query is answered wrongly.
+The subscriber was left believing that blocks of a branch that lost were on the chain. No query was answered wrongly.
 
 ## How it showed
 
@@ -13,13 +13,22 @@ With a peer that had the headers, pruned or not, the subscriber was told of the 
 
 ## Cause
 
-`changeTo` in `blocktree/former.go` takes the former blocks below the new root to be kept, unless the tree has seen them ruled out. Without the headers between, the node cannot know.
-The checker of the stages' tests excuses just that, as `unjudged` in `checkChange`.
+`changeTo` in `blocktree/former.go` took the former blocks below the new root to be kept, unless the tree had seen them ruled out. Without the headers between, the node cannot know.
+The checker of the stages' tests excused just that, as `unjudged` in `checkChange`.
 
 ## Fix
 
-None has been tried. The node could end the subscription, as it does for a reorg that is too long to list, when its former head was not final and nothing links it to the new base.
+A former block below the new root counts as kept only if it was seen to be final, or is the root's parent. Otherwise the move is `Unlisted`, which ends every subscription to `heads` with `-32005`.
+That also covers a root that is itself a rival of a former block, where the blocks between the fork and the root were left out of `removed`.
+
+A subscriber to `changes` needed no fix: it is ended with `-32004`, as the node lacks the blocks after its own. By reading, package `client` passes on both errors, and a `Follower` then tries its other nodes.
 
 ## Tests
 
-`stages.TestBugASkipDoesNotTellOfTheBlocksThatHaveGone`, and `skipped-reorg` in [the outside check](../lab/outside/README.md).
+`stages.TestASkipTellsOfTheBlocksThatHaveGone`, with a subscriber to `changes` too, and `blocktree.TestAMoveIsListedOnlyIfTheRootIsKnownToFollowTheBlocksThatAreKept`.
+`checkChange` has lost its excuse, so no test of the stages may leave a head's chain without notice. It allows an `Unlisted` move after a skip.
+On real processes `skipped-reorg` in [the outside check](../lab/outside/README.md) now passes, and so does its control (one run each).
+
+## Cost
+
+After a skip without the headers between, subscribers to `heads` must subscribe again even if no block has gone, unless the former head was final.

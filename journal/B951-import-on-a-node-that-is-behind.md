@@ -1,6 +1,6 @@
 # B951. `tessel db import` succeeds and fills no gap, if the node has a certificate above its head
 
-**Open.** The blocks stay missing until a peer sends them.
+The blocks stayed missing until a peer sent them.
 
 ## How it showed
 
@@ -9,16 +9,17 @@ After `db check --repair`, an import of its own export exited with 0, and the ne
 
 ## Cause
 
-The repairer waits until the head is within three blocks of the highest certificate, in a tool too. The import judges its success by the head alone.
+The repairer waited until the head was within three blocks of the highest certificate, in a tool too. The import judged its success by the head alone.
 
 ## Fix
 
-None has been tried. The tool could lift that wait, or fail if it leaves a gap that its file covers.
+`Stages.RepairFrom`, which only the import calls, lifts that wait. A running node waits as before.
+An import also fails if, at its end, the node still lists a gap at a height that the file has, whatever the reason. Lost headers are linked from the top down, so a file that ends among them is such a case.
 
 ## Tests
 
-`offline.TestBugAnImportSucceedsAndFillsNoGapIfTheNodeIsBehind` is expected to fail.
+`offline.TestAnImportFillsTheGapsOfANodeThatIsBehind` and `TestAnImportFailsIfItLeavesAGapThatItsFileCovers`. The case on real processes was run again, once, and the check after the import found no damage.
 
 ## Cost
 
-None.
+Some imports that exited with 0 now fail. What was good in them is still kept.

@@ -15,11 +15,17 @@ The halt leaves the final runs 0 to 50 and 61 to 70, the saved tip at 59, and th
 
 ## Fix
 
-None has been tried.
+One was tried, and left out: to let `outranTip` trust the `HighestTip` of a record that is not proven. The copy then goes live, but a real loss gets past.
+In the tests' simulation, let the node that halted start without the flag, go from block 60 to 65, and lose power. Then put back its `blocks/` and the files beside it from the time of the halt.
+With the change it is live at block 60, after it was live at 65. Without the change it refuses.
+
+That disk has the same record as the sound copy, with its halt, and a state at the same block. So an excuse for halts alone would let it through as well, and no fact was found that tells the two apart.
+A refusal is the lesser harm.
 
 ## Tests
 
 `stages.TestBugASoundCopyOfANodeThatHaltedOnAMistypedCheckpointHasLostData` is expected to fail.
+`TestBlocksFromTheTimeOfAHaltOnAMistypedCheckpointShowALossWhenPutBack` holds the refusal after the real loss, and fails with the change that was tried.
 
 ## Cost
 
