@@ -72,3 +72,24 @@ func TestATaskThatGivesUpWaitingTakesNoWorkerAndNobodysTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestATaskThatIsGivenAWorkerAsItGivesUpKeepsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(1)
+		s.acquire(s.light.newLeaf())
+		leaf, abandon, acquired := s.light.newLeaf(), make(chan struct{}), make(chan bool)
+		go func() {
+			_, ok := s.acquireUnless(abandon, leaf)
+			acquired <- ok
+		}()
+		synctest.Wait()
+		s.mu.Lock() // so that the task has given up, but cannot withdraw until it has the worker
+		close(abandon)
+		s.count(&s.light, -1)
+		s.dispatch()
+		s.mu.Unlock()
+		if ok := <-acquired; !ok || s.running != 1 || len(leaf.wake) != 0 {
+			t.Errorf("acquired is %t, %d tasks are running, and %d wake-ups are left", ok, s.running, len(leaf.wake))
+		}
+	})
+}
