@@ -39,3 +39,11 @@ On 32 cores, the outside check's new `deep-reads` took 530 and 627 MiB without t
 ## Cost
 
 Callers cannot use more than 8 cores of a machine, or 4 with a `--memory` up to 512 MiB, and reads of the disk count as work. Nothing changes for a node with 4 cores, or with 8 and the default budget. The loss of throughput on more was not measured.
+
+## Review
+
+A tester who did not write the fix had only three cores, and ran real nodes there with `GOMAXPROCS=32`. `deep-reads` took 270 MiB with `--memory 32MiB` and 269 with 256, and `hostile-callers` 271 of its 512 (one run each). The test in `rpc` fails without the fix.
+**Uploads still outran the collector there: [B976](B976-uploads-outrun-a-starved-collector.md).**
+
+The test in `e2e` is unlikely to fail by chance. It fails only on a peak above 512 MiB, about twice what was seen, or if the node does not build; delays and other violations are only logged.
+For the same reason it is weak: it passes if the scenario cannot start or runs out of time, and it passed in one run of two without the fix. The test in `rpc` is what holds the fix.

@@ -1,5 +1,7 @@
 # B945. A signer that has been overtaken, and is told the final height, cannot be opened again
 
+**Partly open.** It is fixed with a `Journal`. With `NoJournal`, a signer that signs on before its node knows of the other branch still cannot carry on until its `Dir` is removed. No data is lost and no answer is wrong.
+
 ## How it showed
 
 Found by a tester of the clients, on real processes.
@@ -45,3 +47,11 @@ Each new final block costs one look-up in the state. Neither cost was measured.
 
 The tester who found it ran `overtaken-signer` again on real processes, at `24b64638`, and it passed. So did `signer-state`, alone and with a standby (one run each, 58 opens and 30 unwinds).
 The test that was marked is as strict as before. The fix was read only in part, no new case was tried, and its tests were not run with the fix taken out.
+
+A second tester, who did not write the fix, read it and tried the case that it leaves. In the new `overtaken-unawares`, on real processes, a signer with `NoJournal` and `AllowIsolated` is cut off, is told the final height of a standby's branch, and signs one block.
+Its next `Seal` fails with `ErrNodeBehind`, and the `Open` that this advises fails on every try (two runs of two). With a journal it opens (one run).
+
+The words of P68 hold, since the rival was allowed. But `ErrNodeBehind` promises that `Open` carries on after a takeover, and the warning at `Finalize` was widened by this very fix: it used to be about blocks that the node loses or never gets. So the bug counts as partly open.
+`sequencer.TestBugASignerWithNoJournalThatSignedOnUnawaresCannotBeOpened` is expected to fail, and its twin with a journal passes. A fix could keep the shortcut for heights above the head only when the caller asks for an import.
+
+The four tests above fail with the fix taken out, and so does that twin. `signer-state` passed (19 opens, 13 unwinds).

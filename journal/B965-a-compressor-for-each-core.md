@@ -20,3 +20,7 @@ There are four, which hold 34 MiB. What they write is the same.
 ## Cost
 
 At most four segments are packed at once. The sequencer packs one at a time.
+
+## Review
+
+A tester who did not write the fix read it, and saw its test fail without it. A real sequencer that streams in about half of its lives passed `signer-state` with `GOMAXPROCS=32` on three cores (216 small blocks). Its memory was not measured.

@@ -23,3 +23,14 @@ The case above is the outside check's `evicted-uploads`. With the fix it took 26
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix read the scheduler and the readers of HTTP and WebSockets, and found no turn that is lost or given back twice. A read that gives up leaves its task as any failed read does.
+
+On real processes, 420 callers of nine kinds evicted each other about 27,000 times in four runs, beside honest callers whose answers were judged. Three runs had one worker, which a single lost turn would stop, and two had the race detector.
+No answer was wrong, no race was reported, and afterwards the node answered, held no bytes for callers and stopped cleanly. Honest callers fared as they did without the fix (one run), and lost one connection in two runs. Under the race detector they lost many, which was not traced.
+
+`evicted-uploads` took 265 MiB. Finished uploads, which are evicted as calls, took 265 to 272 in eight runs. **With 32 threads on three cores they broke the bound: [B976](B976-uploads-outrun-a-starved-collector.md).** Without this fix that case took 495 MiB, against 310 and 326.
+
+The first test fails without the fix. The second passed 20 times with a scheduler that loses the worker which it is given as it gives up, and failed only in a run of 200. `TestATaskThatIsGivenAWorkerAsItGivesUpKeepsIt` now forces that order.

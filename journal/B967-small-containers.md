@@ -35,3 +35,10 @@ One case of `TestTheBudgetAndTheHeapFitInAContainer` now expects the smaller bud
 ## Cost
 
 A node in a container of under 512 MiB has less for its state and for catching up. The effect on speed was not measured.
+
+## Review
+
+A tester who did not write the fix ran the unchanged program with the default `--memory`, and showed it a cgroup's files in a mount namespace of its own. Nothing enforced the limit, and the state was small.
+Under `evicted-uploads` and `crowds` it took 256 and 215 MiB of a limit of 288, and 344 and 252 of 400, and stayed at the tip (one run each).
+
+The new test and the changed case both fail without the fix. That case is as exact as before, and three were added beside it.

@@ -422,7 +422,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B965](B965-a-compressor-for-each-core.md) | The sequencer kept a compressor for each core | fixed |
 | [B940](B940-saved-head-dated-ahead.md) | A start takes its own saved head for a new block, if that is dated ahead | fixed |
 | [B942](B942-fragments-rest-the-only-peer.md) | Fragments that nobody can link delay what a node fetches from its only honest peer | **open** |
-| [B945](B945-final-height-on-a-branch-that-lost.md) | A signer that has been overtaken, and is told the final height, cannot be opened again | fixed |
+| [B945](B945-final-height-on-a-branch-that-lost.md) | A signer that has been overtaken, and is told the final height, cannot be opened again | **partly open** |
 | [B941](B941-skip-gives-up-the-slice.md) | A pruned node that skips ahead gives up its slice of history | fixed |
 | [B960](B960-wrong-chain-served-after-a-skip.md) | After a skip, blocks that only a wrong checkpoint had made final were served by height | fixed |
 | [B946](B946-reorg-untold-after-a-skip.md) | After a skip, a `heads` subscriber is not told that its last blocks have gone | fixed |
@@ -440,3 +440,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B968](B968-new-checkpoint-dated-ahead.md) | A new checkpoint that is dated ahead passes for a new block | **open** |
 | [B969](B969-ancestors-dated-ahead.md) | Ancestors of a saved block pass for new, if they are dated ahead | **open** |
 | [B980](B980-unseen-block-dated-ahead.md) | An old block from a peer passes for new, however far ahead it is dated | **open** |
+| [B976](B976-uploads-outrun-a-starved-collector.md) | Uploads outrun the collector of a node with more threads than cores | **open** |

@@ -125,6 +125,42 @@ def evicted_uploads(net, args):
 
 
 @scenario
+def starved_collector(net, args):
+    """A node has 32 threads (or --size) on three cores. Beside 100 peers' unfinished messages, callers upload large queries again and again. It must stay within its bound. This is B976 (P50)."""
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-3:])
+    history(net, full, 6)
+    net.run(full, 2)
+    node, peers = Node(net, "n0", memory="32MiB", metrics="127.102.0.1:7343"), []
+    node.launcher = ["env", f"GOMAXPROCS={args.size or 32}"]
+    node.start().expect_tip("first")
+    for i in range(100):
+        with contextlib.suppress(OSError):
+            peers.append(joined(net, node, i, hello={12: True}))
+            peers[-1] and peers[-1].stream(BULK, varint(1000000) + bytes([PAYLOADS]) + bytes(950000))
+    query = request("getState", {"keys": [hexed(b"%0256d" % i) for i in range(1000)], "proof": True, "minHeight": 1 << 40, "waitMs": 30000})
+    upload, crowd, deadline = memoryview(post(json.dumps(query).encode().ljust(900000))), {}, time.monotonic() + 15
+    while time.monotonic() < deadline:
+        for i in range(300):
+            try:
+                if i not in crowd:
+                    crowd[i] = [socket.create_connection((node.ip, RPC_PORT if i % 4 else 7343), 2, (f"127.7.{i // 2}.1", 0)), upload]
+                    crowd[i][0].setblocking(False)
+                s, rest = crowd[i]
+                if rest:
+                    crowd[i][1] = rest[s.send(rest):]
+                else:
+                    s.recv(1)
+                    crowd.pop(i)[0].close()
+            except BlockingIOError:
+                pass
+            except OSError:
+                i in crowd and crowd.pop(i)[0].close()
+        time.sleep(0.02)
+    say("peak", node.peak(), "MiB")
+    expect(node.peak() <= 32 + 256, "P50 memory", node.peak())
+
+
+@scenario
 def deep_reads(net, args):
     """200 callers ask for large values far below the head, which makes much garbage. The node must stay within its bound. This is B932, and needs many cores to show (P50, P54)."""
     history(net, full, 55)

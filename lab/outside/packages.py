@@ -2,7 +2,7 @@
 import base64, contextlib, glob, json, os, queue, random, shutil, signal, socket, subprocess, threading, time
 
 import model
-from rig import RPC_PORT, SUBMIT_PORT, Node, background, build, counts, hexed, request, say, spoil, unhex, violations
+from rig import RPC_PORT, SUBMIT_PORT, Node, background, build, counts, hexed, nft, request, say, spoil, unhex, violations
 from scenarios import ALONE, at, expect, mixed, scenario
 
 
@@ -81,14 +81,14 @@ class Signer:
     def __init__(self, net, ledger, program, name, isolated, **flags):
         self.net, self.ledger, self.program, self.isolated = net, ledger, program, isolated
         self.node, self.disk, self.user = Node(net, name + "-node", **flags).start(), net.disk(f"{net.dir}/{name}"), None
-        self.make, self.head = mixed(12, 300, 0.02), None
+        self.make, self.head, self.journal = mixed(12, 300, 0.02), None, self.disk.path + "/journal"
 
     def open(self, seconds=60):
         """Returns the error, if Open still fails by then."""
         deadline = time.time() + seconds
         self.user = User(self.net, self.program, "signer")
         while True:
-            r = self.user.ask("open", nodes=[f"{self.node.ip}:{SUBMIT_PORT}"], journal=self.disk.path + "/journal", dir=self.disk.path + "/state",
+            r = self.user.ask("open", nodes=[f"{self.node.ip}:{SUBMIT_PORT}"], journal=self.journal, dir=self.disk.path + "/state",
                               stream=random.random() < 0.5, isolated=self.isolated)
             if "error" not in r:
                 break
@@ -197,6 +197,27 @@ def overtaken_signer(net, args):
     assert at(first.node.start(), standby.head, live=False)
     if args.size != 1:
         first.user.ask("finalize", height=10)
+    say("the first signer says:", first.sign().get("error"))
+    first.user.ask("close")
+    expect(not (error := first.open(20)), "P68 the sequencer cannot be opened", error)
+
+
+@scenario
+def overtaken_unawares(net, args):
+    """A signer with no journal (with --size 1, it has one) is cut off, is told the final height of a standby's branch, and signs on. It must open again. This is B945 (P68)."""
+    program, ledger = build(net, "./lab/outside/user"), Ledger(net)
+    first, standby = [Signer(net, ledger, program, name, name == "a", history="all") for name in "ab"]
+    if args.size != 1:
+        first.journal = ""
+    assert not first.open() and "error" not in first.sign("extend", 5) and at(net.source, first.head)
+    nft("table ip cut { chain arriving { type filter hook input priority 0; ip saddr %s ip daddr != 127.0.0.1 drop; ip daddr %s ip saddr != 127.0.0.1 drop; }; }" % (first.node.ip, first.node.ip))
+    assert not standby.open() and "error" not in standby.sign("extend", 10) and at(net.source, standby.head)
+    net.finalize(10)
+    standby.user.kill()
+    first.user.ask("finalize", height=10)
+    assert "error" not in first.sign()
+    nft("delete table ip cut")
+    assert at(first.node, standby.head, live=False)
     say("the first signer says:", first.sign().get("error"))
     first.user.ask("close")
     expect(not (error := first.open(20)), "P68 the sequencer cannot be opened", error)
