@@ -402,7 +402,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B897](B897-export-after-a-skip.md) | `tessel db export` failed on a sound node that had skipped ahead | fixed |
 | [B900](B900-pins-that-missed-a-rotation.md) | Pins that had missed a key rotation let two signers confirm rivals | fixed |
 | [B901](B901-restart-beside-the-only-peer.md) | A restarted node could take half a minute to rejoin its only peer | fixed |
-| [B902](B902-no-search-for-an-updated-peer.md) | A signer's node whose slots are full of peers that missed a rotation does not look for one that has it | **partly open** |
+| [B902](B902-no-search-for-an-updated-peer.md) | A signer's node whose slots are full of peers that missed a rotation does not look for one that has it | **open** |
 | [B903](B903-replacing-the-old-keys-last-block.md) | The old key cannot replace its last block while the pins lack the rotation | fixed |
 | [B905](B905-saved-rivals-of-the-trunk.md) | In a very long stall of finality, a node forgot a heavier block that it had confirmed | fixed |
 | [B906](B906-damaged-block-after-a-tool.md) | After `db export`, one damaged block kept an embedder's node from starting | fixed |

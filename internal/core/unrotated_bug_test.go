@@ -15,11 +15,6 @@ import (
 // findsTheUpdatedNode starts a signer's node without pins among sixteen that have missed the rotation
 // at the next block, and then one that has not. It reports whether a roll call is answered in two minutes.
 func findsTheUpdatedNode(t *testing.T, seed uint64, maxPeers int, pinned bool) bool {
-	return findsTheUpdatedNodeWith(t, seed, maxPeers, maxPeers, pinned)
-}
-
-// findsTheUpdatedNodeWith is the same with a limit on peers for each of the two.
-func findsTheUpdatedNodeWith(t *testing.T, seed uint64, ownPeers, updatedPeers int, pinned bool) bool {
 	a := newArena(t, seed, 100, `
 nodes:
   - {name: own, role: sequencer, subnets: own}
@@ -28,7 +23,7 @@ nodes:
 `)
 	own, updated, crowd := a.one("own"), a.one("updated"), a.group("crowd")
 	join := func(cfg *core.Config) { cfg.Peers.Bootstraps = []wire.Address{crowd[0].host.Address()} }
-	rotated := func(other *player, maxPeers int) func(*core.Config) {
+	rotated := func(other *player) func(*core.Config) {
 		return func(cfg *core.Config) {
 			join(cfg)
 			g := refchain.NewNetwork(1).Genesis
@@ -44,9 +39,9 @@ nodes:
 		n.start(3, join)
 	}
 	a.run(10 * time.Second)
-	own.start(3, rotated(updated, ownPeers))
+	own.start(3, rotated(updated))
 	a.run(30 * time.Second)
-	updated.start(3, rotated(own, updatedPeers))
+	updated.start(3, rotated(own))
 	answered := false
 	for began := a.now(); !answered && a.now().Sub(began) < 2*time.Minute; {
 		var number uint64
@@ -68,14 +63,6 @@ func TestBugASignerWithFullSlotsNeverLooksForAnUpdatedPeer(t *testing.T) {
 			t.Fatalf("seed %d: it fails even with free slots, or with the two pinning each other", seed)
 		}
 		if !findsTheUpdatedNode(t, seed, peerset.MinMaxPeers, false) {
-			t.Errorf("seed %d: no roll call was answered in the two minutes after an updated node had joined", seed)
-		}
-	}
-}
-
-func TestBugASignerWithFullSlotsKeepsAnUpdatedNodeThatHasRoom(t *testing.T) {
-	for seed := uint64(1); seed <= 4; seed++ {
-		if !findsTheUpdatedNodeWith(t, seed, peerset.MinMaxPeers, 0, false) {
 			t.Errorf("seed %d: no roll call was answered in the two minutes after an updated node had joined", seed)
 		}
 	}

@@ -60,7 +60,6 @@ type remote struct {
 	dialsBack bool  // otherwise it says that it has failed to
 	arrived   int64 // bytes of its answers
 	weight    uint64
-	keys      chain.Hash
 	knows     []*remote // a sample is its answer to GetAddresses
 	hints     []*remote // the same for near ones
 	friends   []*remote // it introduces one of them whenever it is asked
@@ -296,7 +295,7 @@ func (r *rig) answer(x *remote, m wire.Message) wire.Message {
 			}
 			return goodbye
 		}
-		return &wire.Hello{Network: testNetwork, Keys: x.keys, Nonce: 1, Echo: m.Nonce, ListenPort: x.At.Port(),
+		return &wire.Hello{Network: testNetwork, Nonce: 1, Echo: m.Nonce, ListenPort: x.At.Port(),
 			Observed: x.sees, Weight: x.weight, TimeMs: uint64(r.now.Add(x.rtt / 2).UnixMilli())}
 	case *wire.GetIntroduction:
 		if len(x.friends) > 0 {

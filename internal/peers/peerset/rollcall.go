@@ -26,12 +26,6 @@ type Tips interface {
 	Refuses(height uint64, hash chain.Hash, told []wire.SequencerKey) bool
 }
 
-// rollCallOutcome is what Set.CallRoll was last asked, and what it said.
-type rollCallOutcome struct {
-	height     uint64
-	unanswered bool
-}
-
 // Pin is a pinned peer that has joined.
 type Pin struct {
 	Peer    *machine.Peer
@@ -86,9 +80,7 @@ func (s *Set) CallRoll(number, height uint64) bool {
 			c.activity.askedIn = s.keepalive.rollCall
 		}
 	}
-	answered := answers >= max(majority, 1)
-	s.lastCall = rollCallOutcome{height: height, unanswered: !answered}
-	return answered
+	return answers >= max(majority, 1)
 }
 
 // refuses is false of a peer that has this node's keys, or has said nothing of its own.
@@ -106,27 +98,6 @@ func (s *Set) Unrotated(height uint64) (count int) {
 		}
 	}
 	return count
-}
-
-// adoptForRollCall gives a random slot to a visit or a feeler with this node's keys, if the last roll call
-// is unanswered because every peer has missed a rotation. Nobody is then ahead, so nothing else would
-// move a slot. A liar gains one that is not protected.
-//
-// If a peer has keys that this node lacks, it is this node that may have missed one, and it does not look for company.
-func (s *Set) adoptForRollCall(c *conn) bool {
-	_, majority := s.Pins()
-	if !s.lastCall.unanswered || majority > 0 || !c.dial.looks() || c.keys != s.cfg.Keys {
-		return false
-	}
-	missed := s.table.count(func(p *conn) bool { return p.EarlierKeys && s.refuses(p, s.lastCall.height) })
-	if missed == 0 || missed < len(s.table.peers) {
-		return false
-	}
-	if holders := s.table.holders(wire.ForRandom); len(holders) >= s.slots.random {
-		s.table.drop(holders[len(holders)-1], wire.ByeReplaced)
-	}
-	s.table.reassign(c, wire.ForRandom)
-	return true
 }
 
 // answersRollCall reports whether m is the answer that a roll call awaits. This node has

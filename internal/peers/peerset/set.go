@@ -69,7 +69,6 @@ type Set struct {
 	timer    machine.Timer
 	ticks    int
 	reviewAt time.Time
-	lastCall rollCallOutcome
 }
 
 // New loads the saved book. The set does nothing until Start.
@@ -263,7 +262,7 @@ func (s *Set) answered(now time.Time, c *conn, m *wire.Hello) {
 	s.own.observe(now, c, m)
 	s.bootstraps.answered(c)
 	// Defence: a starved node tries whoever claims to be ahead.
-	if s.claimSlot(now, c, m) || s.feelers.adopt(now, c, m) || s.patrol.adopt(now, c, m) || s.adoptForRollCall(c) {
+	if s.claimSlot(now, c, m) || s.feelers.adopt(now, c, m) || s.patrol.adopt(now, c, m) {
 		s.handshake.stay(now, c, m)
 	} else {
 		s.dialer.passOver(c.dial)
