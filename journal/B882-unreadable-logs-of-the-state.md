@@ -24,7 +24,7 @@ A state that had met a read error got a mark as it was set aside. Marked files w
 With injected errors, that passed the test below. It also held for `.tree` and `.undo` files, for a node that was killed or stopped, and at each of 131 cuts of the start that put them back. No wrong answer was seen. But it harms the commoner cases:
 
 - **It throws away a repair that peers have supplied.** A node had fetched half of the state at block 390. A restart replaced that with its old state at block 90, and it was still refusing. Without the change it keeps that half. If peers have pruned the blocks between, it must begin again.
-- **A lasting bad sector would hold up every start during a repair**, until the scrub had reached it. By the scrub's own figure of 1.5 ms for 64 KiB that is up to two hours for 300 GB, with no answer to a signal. This was not measured.
+- **A lasting bad sector would hold up every start during a repair**, until the scrub had reached it. By the scrub's own figure of 1.5 ms for 64 KiB a whole pass over 300 GB takes two hours of one core, with no answer to a signal. That is no upper bound, as it leaves out the 40 reads of each step. None of this was measured.
 
 To avoid both, the scrub would have to run beside the repair, and recovery would have to choose between the two states. That is a new path through recovery, for a node that any one honest peer brings back.
 
@@ -39,4 +39,4 @@ None.
 ## Review
 
 A tester who did not make the attempt read this page against the code, and ran the marked test, which still fails. After its injected errors `state/` held only the two checkpoints, and there was no `state/damaged/`, so the old files are indeed deleted.
-The attempt's code is not in the repository, so its 131 cuts and its case at block 390 could not be repeated. The two hours follow from the figure in `state/scrub.go`. That counts only the processor, and not a step's 40 reads, so a slow disk could take longer.
+The attempt's code is not in the repository, so its 131 cuts and its case at block 390 could not be repeated. The two hours follow from the figure in `state/scrub.go`. That counts only the processor, and not a step's 40 reads, so a slow disk could take longer. The text above had said "up to two hours", and has been corrected.
