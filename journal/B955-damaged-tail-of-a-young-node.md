@@ -1,7 +1,5 @@
 # B955. A young node overlooks the loss of its log if `blocks.tail` is damaged too
 
-**Open.** It reports nothing, and with `--allow-stale-start` answers below its former head.
-
 ## How it showed
 
 Found by a tester of the fix of [B924](B924-young-node-without-its-blocks.md), on real processes. It also shows without that fix, in 3 runs of 3 either way.
@@ -10,22 +8,33 @@ A node was killed in its first life. One bit of `blocks.tail` was flipped, and i
 That happened at each of six ages from 5 to 200 s, the last with its head at 100 and block 92 final. It also happened with an empty tail, with a log of zeros or cut to 200 bytes, and with the tail, the stamps and `state/` deleted.
 The loss was reported if only one of the two files was harmed, after a clean stop, and in a second life.
 
-This breaks P12, P13 and P19.
+With `--allow-stale-start` it answered below its former head. That broke P12, P13 and P19.
 
 ## Cause
 
-`compareTail` takes an unusable tail for damage only if the manifest lists a page, or the log has a sound batch. A node has no page until it ends its first log, and its state on disk was still at block 0.
-`compareStamps` and `compareWitness` ask only whether the tail exists.
+`compareTail` took an unusable tail for damage only if the manifest listed a page, or the log had a sound batch. A node has no page until it ends a log with blocks in it, and its state on disk was still at block 0.
+So a second life showed it too, if the first had saved no block. `compareStamps` and `compareWitness` ask only whether the tail exists.
 
 ## Fix
 
-None yet. A first start saves the tail before the manifest, so any manifest beside an unusable tail could count as a loss.
-A build with `m.Next > 0` for `len(m.Pages) > 0` in `compareTail` passed the test below. On real processes it gave no such answer for any of the 27 kinds of damage that had shown this.
+A first start saves the tail, by a rename, before any log or manifest. So an unusable tail beside either is damage, whatever they hold.
+To ask only for a manifest was not enough: a node that had lost that too, and its other log, still answered too low.
 
 ## Tests
 
-`TestBugAYoungNodeOverlooksAnEmptyLogBesideADamagedTail` is expected to fail. `TestAYoungNodeNoticesAnEmptyLogBesideASoundTail` is its control.
+- `TestAYoungNodeNoticesAnEmptyLogBesideADamagedTail` was expected to fail, and passes with the same steps. `TestAYoungNodeNoticesAnEmptyLogBesideASoundTail` is its control.
+- `TestAStartThatIsCutShortForgetsNoDamagedTailOfAYoungNode` cuts the start that finds the loss before each durable write, with and without a manifest.
+- `TestNoTwoOrThreeHarmsTakeBackAnAnswerOfAYoungNode` empties every two files of the store, after eight kinds of first and second life. After one it deletes or empties every two or three.
+
+All but the control fail without the fix. The tests of first starts that are cut short once or twice, at every write, still find no false alarm.
+
+With `-all-harms` the last test also takes the state's files, and cuts, flips and zeroes. On a simulated disk, none of its 22,344 pairs and 91,200 triples of harms took an answer back.
+Nor did any of 20,656 ways to delete or empty four or more files of the store, in a first life and in a second. None of these puts back an older copy, for which see [B08](B08-answers-from-the-past.md).
+
+On real processes the case above answered too low in 3 runs of 3 without the fix, and in none of 3 with it. Of the 128 kinds of damage in [the review of B924](B924-young-node-without-its-blocks.md#review), 29 did so before, and now two.
+Those leave no file of the store or the state, so the node cannot be told from a new one.
+After 202 first starts with a kill, `ENOSPC` or a tiny disk, of which not all were cut short, each next start reached the tip and reported no damage.
 
 ## Cost
 
-None.
+A young node whose tail is damaged now says so, and after a loss waits as an older node does.

@@ -7,7 +7,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | | What | State | Promise |
 |---|---|---|---|
 | [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | partly open | 2 |
-| [B955](B955-damaged-tail-of-a-young-node.md) | A young node overlooks the loss of its log if `blocks.tail` is damaged too | open | 2 |
 | [B866](B866-signing-beyond-a-cut.md) | A signer that is cut off can sign blocks of which a standby cannot know | partly open | P68 |
 | [B968](B968-new-checkpoint-dated-ahead.md) | A new checkpoint that is dated ahead passes for a new block | open | 3 |
 | [B969](B969-ancestors-dated-ahead.md) | Ancestors of a saved block pass for new, if they are dated ahead | open | 3 |
@@ -28,7 +27,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | partly open | 5 |
 | [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2 |
 | [B882](B882-unreadable-logs-of-the-state.md) | A fetched state whose logs alone could not be read for a while needs a peer to come back | open | 2 |
-| [B956](B956-plain-check-of-a-young-node.md) | A plain `db check` overlooks the lost store of a young node | open | P19 |
 | [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2 |
 | [B364](B364-clock-that-was-ahead.md) | A clock that was once ahead keeps a damaged copy refusing | open | 5 |
 | [B908](B908-late-block-after-a-loss.md) | A new block that comes late does not end the wait after a loss | open | P80 |

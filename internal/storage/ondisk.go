@@ -52,17 +52,23 @@ func CheckChain(fs vfs.FS, blocksDir, stateDir string, genesis chain.Hash) error
 // OpenStore opens the block store of a state, and must have succeeded before OpenState is called.
 // Any file of a state then shows that there was a store, even if the state is still at block 0.
 func OpenStore(o blockstore.Options, stateDir string) (*blockstore.Store, error) {
-	names, err := o.FS.List(stateDir)
+	o.Witness = func() (string, error) { return fileOfState(o.FS, stateDir) }
+	return blockstore.Open(o)
+}
+
+// fileOfState is the path of something that only a state puts in its directory, or is empty.
+func fileOfState(files vfs.FS, dir string) (path string, _ error) {
+	names, err := files.List(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("opening the state: %w", err)
+		return "", fmt.Errorf("opening the state: %w", err)
 	}
 	slices.Sort(names)
 	for _, name := range names {
 		if state.IsOwnFile(name) || slices.Contains([]string{findingName, remainsDir, incomingDir}, name) {
-			o.Witness = o.FS.PathJoin(stateDir, name)
+			path = files.PathJoin(dir, name)
 		}
 	}
-	return blockstore.Open(o)
+	return path, nil
 }
 
 // OpenState opens the state. One that is corrupt is reported and emptied, and

@@ -65,8 +65,9 @@ type Options struct {
 	Stopping <-chan struct{}
 	// Locked, if set, is called once Open has the lock and before it reads anything. An error is Open's.
 	Locked func() error
-	// Witness, if set, names a file that is there, and that is made only after a store has been opened in Dir.
-	Witness string
+	// Witness, if set, is called after Locked. It names a file that is there, and that is made
+	// only after a store has been opened in Dir, or returns "". An error is Open's.
+	Witness func() (string, error)
 }
 
 // Store is the block store. It is safe for concurrent use.
@@ -117,11 +118,16 @@ func Open(o Options) (*Store, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("%s %w (%v): stop the node that is using this data directory, or choose another with --datadir", o.Dir, ErrLocked, err)
 	}
+	var witness string
 	if o.Locked != nil {
-		if err := o.Locked(); err != nil {
-			_ = lock.Close() // nothing was written
-			return nil, err
-		}
+		err = o.Locked()
+	}
+	if err == nil && o.Witness != nil {
+		witness, err = o.Witness()
+	}
+	if err != nil {
+		_ = lock.Close() // nothing was written
+		return nil, err
 	}
 	o.FS = outage.Watch(o.FS, o.Dir)
 	d := dir{fs: o.FS, path: o.Dir}
@@ -142,7 +148,7 @@ func Open(o Options) (*Store, error) {
 		segmentBytes: uint32(min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)),
 	}
 	s.index.report, s.index.rebuild = s.reportAndNote, s.rebuildPage
-	if err := s.recover(o.Genesis, o.Witness); err != nil {
+	if err := s.recover(o.Genesis, witness); err != nil {
 		_ = s.release()
 		return nil, fmt.Errorf("opening %s: %w", o.Dir, err)
 	}

@@ -252,7 +252,7 @@ func (s *Store) ownEnd(t *tail) place {
 func (s *Store) compareTail(t *tail, m manifest, segments []segment, sound place) {
 	p, end := s.Progress(), s.ownEnd(t)
 	wasClosed := m.Next > 0 && !m.Active && sound.segment == 0
-	missing := t == nil && (len(m.Pages) > 0 || sound.segment > 0)
+	missing := t == nil && (m.Next > 0 || len(segments) > 0) // see beginTail
 	older := end.segment > 0 && end.before(sound, m) && refOf(t.tip) != refOf(p.Tip) && refOf(t.tip) != p.PriorTip
 	if missing || older {
 		s.report(fmt.Errorf("%s is missing, an older copy or %w, and is being written again", s.tail.join(s.tail.name), ErrDamaged))

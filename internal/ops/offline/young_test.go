@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // wantLostStoreFound checks a state at block 0 that has only an empty directory of blocks beside it.
@@ -29,9 +28,7 @@ func wantLostStoreFound(t *testing.T, readOnly bool) {
 	}
 }
 
-func TestBugAPlainCheckOverlooksTheLostStoreOfAYoungNode(t *testing.T) {
-	testmark.KnownBug(t, "B956")
-	wantLostStoreFound(t, true)
-}
+// B956.
+func TestAPlainCheckFindsTheLostStoreOfAYoungNode(t *testing.T) { wantLostStoreFound(t, true) }
 
 func TestARepairFindsTheLostStoreOfAYoungNode(t *testing.T) { wantLostStoreFound(t, false) }
