@@ -32,3 +32,17 @@ No test drives the loop in `Node.SubmitBlock` that submits again.
 ## Cost
 
 A block that the root passes while it waits may be written twice.
+
+## Review
+
+Nothing broke. Both tests fail with the old `FateOf`. The one existing test that changed only passes the new argument.
+
+On real processes, a node had 66,200 blocks above finality, and `strace` delayed each write and sync by 25 ms. Six rivals at a time were submitted within a few blocks of the root, while the head advanced. Each one that was confirmed was at once looked for in the block log.
+
+- All 1,950 were confirmed and were there, and none took 10 s. After 13 kills in all, the node reorganized to the one rival that was given a heavier child, in each of two runs.
+- A build that also printed `Passed` went round the loop in `Node.SubmitBlock` 127 times in 600 submissions, with no failure.
+- Without the fix, 2 of 600 were confirmed before they were in the log. So the first case does show on real processes.
+- With certificates at the same heights too, 852 rivals were confirmed and were there, and 198 were refused as ruled out. None was confirmed at or below a height that had been confirmed as final. All 700 blocks of the head's chain that were submitted again were confirmed.
+- `trunk-hole` passed once more.
+
+Only read: a block that was taken below the tree is never `Passed`, so the loop goes round a third time only if a reorg lowers the root between two turns. No test in CI drives that loop.

@@ -22,3 +22,16 @@ Blocks that the state can no longer undo are left: they have been final, so thei
 ## Cost
 
 An `Open` that hands over blocks saves the state once more, and applies again those of one `Seal` or `Extend`. That was not measured.
+
+## Review
+
+Nothing broke. The test fails without the fix, and no existing test changed.
+
+On real processes, `strace` failed the sync of the journal's directory in 251 calls of `Seal` or `Extend`, some while the node was down. After each, one to three signers were killed at a random moment of `Open`, and another opened. One of the four runs had a pruned node.
+
+- Of 491 kills, 154 came with a power cut of the state and journal. 380 came before the node had the blocks, 73 after that and before `Replayed` had heard, 32 later in `Open`, and 6 after it.
+- Every last `Open` succeeded at its first try, and every root that was signed was right.
+- In 237 cases the failed blocks became the head, and `Replayed` had heard of each. In the other 14 they followed an `Unwind` and were on a lighter branch, so `Open` carried on from the heaviest confirmed block.
+- Without the fix, `Replayed` missed a block at the fifth failure.
+
+Not tried: a full disk while the blocks are taken back, and `AllowRivals`.

@@ -21,3 +21,12 @@ A `Follower` checks its filter before it subscribes, with the new `api.Filter.Ch
 ## Cost
 
 None known. A proxy with a lower limit than the node's still makes a `Follower` try again, and `Retrying` hears why.
+
+## Review
+
+Nothing broke. The test fails without the fix, and no existing test changed.
+
+A `Follower` in its own process tried 13 filters on a real node, with and without the fix. The seven valid ones gave events with as many changes in both, among them an empty prefix, 1,024 repeats of a key, and 1,024 keys or prefixes of 256 bytes.
+Four that are just over a limit failed with the same words in both. The two from this page now fail at once.
+
+Only computed: the largest filter with a list of 4,096 blocks takes about 0.8 MB and 5,100 values, within a request's limits.
