@@ -53,4 +53,5 @@ A stall of finality that leaves headers unread was not run.
   The last wants it after a loss, with no new final block. They should be given a new block. The first two, the fourth and the last were tried so, with a certificate where one was needed, and passed under the real rule.
 - The seventh, `TestFlippedBytesAreNeverServedAndAreFetchedAgain`, fails at two offsets because the damage is found later, and the stages take it up only when they next wake. At the one that was traced, the node refused for 60 s of a stopped chain, and then answered.
 
-**The new tests.** The three that are named above fail without the fix. None of the new tests fails if `mayPredateStart` ignores the saved blocks, so the rule's part in the waits after a loss has no test of its own.
+**The new tests.** The three that are named above fail without the fix. None of the new tests fails if `mayPredateStart` ignores the saved blocks, so the rule's part in the waits after a loss had no test of its own.
+`TestASavedFinalBlockThatIsDatedAheadDoesNotEndTheWaitAfterALoss` is now that test, and was seen to fail so.

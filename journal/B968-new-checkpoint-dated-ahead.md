@@ -1,7 +1,5 @@
 # B968. A new checkpoint that is dated ahead passes for a new block
 
-**Open.** It takes a wrong clock, the node's or the sequencer's.
-
 ## How it showed
 
 Found by a tester who reviewed [B940](B940-saved-head-dated-ahead.md), on real processes, in 2 runs of 2. Twenty blocks were dated two minutes ahead, and the chain stopped. A node that had ten of them was started with the twentieth as its `--checkpoint`.
@@ -14,11 +12,12 @@ With right dates it stayed `syncing`, and so did a node on an empty directory.
 
 ## Fix
 
-None has landed. To take the higher of that block and the checkpoint made the test pass, but was not run on real processes.
+It takes the higher of that block and the checkpoint.
 
 ## Tests
 
-`TestBugANewCheckpointThatIsDatedAheadPassesForANewBlock` is expected to fail. `TestRightlyDatedBlocksFromBeforeAStartAreNotNew` is its control.
+`TestBugANewCheckpointThatIsDatedAheadPassesForANewBlock` fails without the fix. `TestRightlyDatedBlocksFromBeforeAStartAreNotNew` is its control.
+On real processes, once each: the node of the case above stayed `syncing`, and one block was still enough after a mistyped checkpoint had been withdrawn.
 
 ## Cost
 

@@ -90,3 +90,25 @@ func TestAStaleStartAnswersAtASavedHeadThatIsDatedAhead(t *testing.T) {
 	n.cutPower()
 	n.wantMode(stages.Live)
 }
+
+func TestASavedFinalBlockThatIsDatedAheadDoesNotEndTheWaitAfterALoss(t *testing.T) {
+	w := newWorld()
+	final := w.grow(w.genesis, 3, signedAt(30*time.Second))
+	tip := w.grow(final, 2, signedAt(-time.Second)) // the sequencer's clock has been put right
+	n := startUnaided(t, w)
+	n.announce(tip)
+	n.certify(final)
+	flush(n)
+	n.moveToACopy()
+	n.cutPowerAndLose("state/checkpoint")
+	n.mustBoot()
+	n.pass(time.Second)
+	next := w.grow(tip, 1, signedAt(n.now.Sub(epoch)))
+	n.announce(next)
+	n.pass(hearingTime)
+	n.wantHead(next)
+	n.wantMode(stages.Syncing)
+
+	n.certify(next)
+	n.wantMode(stages.Live)
+}

@@ -38,12 +38,10 @@ func TestRightlyDatedBlocksFromBeforeAStartAreNotNew(t *testing.T) {
 }
 
 func TestBugANewCheckpointThatIsDatedAheadPassesForANewBlock(t *testing.T) {
-	testmark.KnownBug(t, "B968")
 	wantOldBlocksRefused(t, 30*time.Second, tipAsCheckpoint)
 }
 
 func TestBugAncestorsOfASavedBlockThatAreDatedAheadPassForNew(t *testing.T) {
-	testmark.KnownBug(t, "B969")
 	wantOldBlocksRefused(t, 30*time.Second, tipAlone)
 }
 

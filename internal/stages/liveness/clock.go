@@ -1,9 +1,11 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
 )
 
 // By a clock that is behind, as after a power cut, old blocks seem to be signed since the start.
@@ -44,27 +46,70 @@ func (m *Monitor) DateStart() {
 	if m.config.SavedBlocksMayBeNew {
 		return
 	}
-	m.before = blocksBefore{final: m.finality.Top().Height, others: map[shortHash]struct{}{}}
+	// A checkpoint that is new to this directory is not among the final blocks yet.
+	m.before = blocksBefore{final: max(m.finality.Top().Height, m.finality.Checkpoint().Height), others: map[shortHash]struct{}{}}
 	for _, n := range m.tree.Tips() {
-		for n != nil && m.before.add(n.Header) {
-			n = n.Previous()
-		}
+		m.before.addChain(m.tree, n.Header)
 	}
 	if m.floor.atStart != nil {
-		m.before.add(m.floor.atStart)
+		m.before.addChain(m.tree, m.floor.atStart)
 	}
 }
 
-// blocksBefore is the blocks that the node knew of when it started. None of them is new, whatever time it bears.
+// findAncestors adds the blocks that have come since the start, but that one from before it follows or may follow.
+func (m *Monitor) findAncestors() {
+	orphans := m.before.orphans
+	m.before.orphans = nil
+	for _, h := range orphans {
+		m.before.addAncestors(m.tree, h)
+	}
+	for _, h := range []*chain.Header{m.head.Node().Header, m.head.Final()} {
+		if m.mayFillGap(h) {
+			m.before.addChain(m.tree, h)
+		}
+	}
+}
+
+// mayFillGap reports whether a header is dated ahead of the clock, and may be an ancestor of one from before the start.
+// With right clocks none is, so a saved header that nobody links holds nothing back.
+func (m *Monitor) mayFillGap(h *chain.Header) bool {
+	mayFollow := func(orphan *chain.Header) bool { return orphan.Height > h.Height && orphan.Weight > h.Weight }
+	return slices.ContainsFunc(m.before.orphans, mayFollow) && signedAt(h).After(m.loop.Now().Add(clockNudge))
+}
+
+// blocksBefore is the blocks that the node knew of when it started, and their ancestors.
+// None of them is new, whatever time it bears.
 type blocksBefore struct {
-	final  uint64
-	others map[shortHash]struct{}
+	final   uint64
+	others  map[shortHash]struct{}
+	orphans []*chain.Header // those of the others whose parents are yet to come
 }
 
 // shortHash saves memory in a long stall of finality. Two that are alike cost a wait for one more block.
 type shortHash [8]byte
 
 func shorten(h chain.Hash) shortHash { return shortHash(h[:]) }
+
+func (b *blocksBefore) addChain(tree *blocktree.Tree, tip *chain.Header) {
+	if b.add(tip) {
+		b.addAncestors(tree, tip)
+	}
+}
+
+// addAncestors goes down from a header as far as the tree has its chain.
+func (b *blocksBefore) addAncestors(tree *blocktree.Tree, h *chain.Header) {
+	for h.Height-1 > b.final {
+		parent := tree.Get(chain.Ref{Height: h.Height - 1, Hash: h.Parent})
+		if parent == nil {
+			b.orphans = append(b.orphans, h)
+			return
+		}
+		if !b.add(parent.Header) {
+			return
+		}
+		h = parent.Header
+	}
+}
 
 // add reports whether the header had yet to be added.
 func (b *blocksBefore) add(h *chain.Header) bool {

@@ -298,6 +298,7 @@ func (m *Monitor) Heard() {
 // listen takes what is known of the chain, until the node first goes live.
 func (m *Monitor) listen(a Activity) {
 	f, best := &m.floor, m.BestKnown(m.heaviest(a))
+	m.findAncestors()
 	m.chainStart.saw(best, m.loop.Now().Sub(m.start))
 	if f.damaged && m.headIsFresh() {
 		f.fresh = m.head.Node().Header
