@@ -226,7 +226,7 @@ func TestANodeThatLosesItsBlocksKeepsItsStateUnderANewerCheckpoint(t *testing.T)
 
 func TestAMistypedCheckpointCanBeCorrectedAfterTheBlocksWereLost(t *testing.T) {
 	n, from, tip := checkpointedAt20(t)
-	n.stop()
+	n.unaided().stop()
 	if err := n.fs.RemoveAll("blocks"); err != nil {
 		t.Fatal(err)
 	}
@@ -236,7 +236,7 @@ func TestAMistypedCheckpointCanBeCorrectedAfterTheBlocksWereLost(t *testing.T) {
 	n.wantMode(stages.Halted)
 	n.restartWith(tip.at(20).ref())
 	n.sync(from, tip, 20*time.Second)
-	n.wantHead(tip)
+	n.certify(n.pushNew(tip)) // after a loss, the new block must be final
 	n.wantMode(stages.Live)
 }
 

@@ -11,11 +11,29 @@ import (
 
 // startUnaided starts a node that treats its saved blocks as a real one does.
 func startUnaided(t *testing.T, w *world) *node {
-	n := newNode(t, w, vfs.NewCrashableMem(), stages.Config{})
-	n.config.SavedBlocksMayBeNew = false
+	n := newNode(t, w, vfs.NewCrashableMem(), stages.Config{}).unaided()
 	n.mustBoot()
 	return n
 }
+
+// unaided has a node do so from its next start on.
+func (n *node) unaided() *node {
+	n.config.SavedBlocksMayBeNew = false
+	return n
+}
+
+// pushNew signs a block on the head, which must be the given one, and has the node adopt it.
+func (n *node) pushNew(head *block) *block {
+	n.t.Helper()
+	n.wantHead(head)
+	next := n.world.grow(head, 1, signedAt(n.now.Sub(epoch)+time.Millisecond))
+	n.push(next)
+	n.wantHead(next)
+	return next
+}
+
+// forget takes a block out of the world again, as later nodes are seeded by the number of its blocks.
+func (w *world) forget(b *block) { delete(w.blocks, b.ref()) }
 
 // restartAtBlockDated has a node save one block, and start again with no peer. Its clock then reads the epoch.
 func restartAtBlockDated(t *testing.T, date time.Duration) *node {

@@ -108,7 +108,7 @@ func TestAPowerCutAtAnyDurableWriteLosesNothingSaved(t *testing.T) {
 	t.Parallel()
 	for name, s := range stories(t) {
 		var cuts []cut
-		step, first := 0, newNode(t, s.world, nil, s.config)
+		step, first := 0, newNode(t, s.world, nil, s.config).unaided()
 		cutEverywhere(first, vfs.NewCrashableMem(), &step, &cuts)
 		first.mustBoot()
 		for ; step < len(s.steps); step++ {
@@ -119,20 +119,20 @@ func TestAPowerCutAtAnyDurableWriteLosesNothingSaved(t *testing.T) {
 		for i, c := range cuts {
 			t.Run(fmt.Sprint(name, "/", i), func(t *testing.T) {
 				var again []cut
-				n := newNode(t, s.world, nil, s.config)
+				n := newNode(t, s.world, nil, s.config).unaided()
 				n.promises = c.promises
 				cutEverywhere(n, c.fs, &c.step, &again)
 				n.mustBoot()
 				inRecovery := slices.Clone(again)
 				for _, c := range inRecovery {
-					second := newNode(t, s.world, c.fs, s.config)
+					second := newNode(t, s.world, c.fs, s.config).unaided()
 					second.promises = c.promises
 					second.mustBoot()
 				}
 				n.fs = c.fs
 				n.cutPower()
 				s.tell(n, c.step)
-				n.wantHead(s.end)
+				defer s.world.forget(n.pushNew(s.end))
 				n.wantMode(stages.Live)
 			})
 		}

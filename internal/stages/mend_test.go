@@ -111,7 +111,7 @@ func TestASnapshotThatIsFoundDamagedAtAStartKeepsItsSoundParts(t *testing.T) {
 	w.ballast = 20
 	tip := w.grow(w.genesis, 90, everyTwoSeconds)
 	from := source(t, w, tip)
-	first := start(t, w, stages.Config{})
+	first := startUnaided(t, w)
 	first.announce(tip.at(20))
 	first.certify(tip.at(15))
 	first.stop()
@@ -134,14 +134,18 @@ func TestASnapshotThatIsFoundDamagedAtAStartKeepsItsSoundParts(t *testing.T) {
 		if fetched := n.supply(from, tip, 50*time.Second); fetched > stateBytes(tip)/2 {
 			t.Fatalf("it lacked a quarter, and fetched %d bytes of %d", fetched, stateBytes(tip))
 		}
-		n.wantState(tip)
+		repairCuts := len(cuts)
+		next := n.pushNew(tip)
+		n.wantState(next)
+		w.forget(next)
+		cuts = cuts[:repairCuts] // the later ones have the new block
 	}
 	finish(first)
 	if _, err := first.fs.Stat("state/incoming"); err == nil {
 		t.Error("the damaged snapshot still takes up the disk")
 	}
 	for i := 0; i < len(cuts); i += 2 {
-		finish(newNode(t, w, cuts[i].fs, first.config))
+		finish(newNode(t, w, cuts[i].fs, first.config).unaided())
 	}
 }
 

@@ -107,7 +107,7 @@ func TestAPowerCutAtAnyDurableWriteAmidSpilledWindowsLosesNothingSaved(t *testin
 	t.Parallel()
 	w := newWorld()
 	var cuts []cut
-	tip, first := w.grow(w.genesis, 70), spilling(t, w, nil)
+	tip, first := w.grow(w.genesis, 70), spilling(t, w, nil).unaided()
 	cutEverywhere(first, vfs.NewCrashableMem(), new(int), &cuts)
 	first.mustBoot()
 	serveUntil(first, tip, func(s stages.Status) bool { return s.Window.Last == 65 })
@@ -115,12 +115,12 @@ func TestAPowerCutAtAnyDurableWriteAmidSpilledWindowsLosesNothingSaved(t *testin
 	catchUp(first, tip)
 	for i, c := range cuts {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
-			n := spilling(t, w, c.fs)
+			n := spilling(t, w, c.fs).unaided()
 			n.promises = c.promises
 			n.mustBoot()
 			n.cutPower()
 			catchUp(n, tip)
-			n.wantHead(tip)
+			defer w.forget(n.pushNew(tip))
 			n.wantMode(stages.Live)
 		})
 	}

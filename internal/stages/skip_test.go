@@ -18,9 +18,16 @@ import (
 // returning is a node that stopped at block 20, with 15 final, and comes back with
 // a checkpoint at 70 to a peer that has pruned all below that.
 func returning(t *testing.T, config stages.Config, peerHasHeaders bool) (n, from *node, tip *block) {
-	w := newWorld()
+	n = newNode(t, newWorld(), vfs.NewCrashableMem(), config)
+	from, tip = n.leaveAndReturn(peerHasHeaders)
+	return n, from, tip
+}
+
+// leaveAndReturn is returning for a node that has yet to start.
+func (n *node) leaveAndReturn(peerHasHeaders bool) (from *node, tip *block) {
+	w := n.world
 	tip = w.grow(w.genesis, 90, everyTwoSeconds)
-	n = start(t, w, config)
+	n.mustBoot()
 	n.announce(tip.at(20))
 	n.certify(tip.at(15))
 	n.stop()
@@ -29,7 +36,7 @@ func returning(t *testing.T, config stages.Config, peerHasHeaders bool) (n, from
 		n.firstHeader = 70
 	}
 	n.mustBoot()
-	return n, source(t, w, tip), tip
+	return source(n.t, w, tip), tip
 }
 
 // sync serves a node all that it asks for, for about so long.
@@ -60,14 +67,18 @@ func (n *node) wantBlocks(tip *block, first, last uint64) {
 func TestAReturningNodeSkipsToItsCheckpointAndFillsTheGapWhenItCan(t *testing.T) {
 	for _, peerHasHeaders := range []bool{true, false} {
 		t.Run(fmt.Sprint("peer has headers ", peerHasHeaders), func(t *testing.T) {
-			n, from, tip := returning(t, stages.Config{WindowHeaders: 12}, peerHasHeaders)
+			n := newNode(t, newWorld(), vfs.NewCrashableMem(), stages.Config{WindowHeaders: 12}).unaided()
+			from, tip := n.leaveAndReturn(peerHasHeaders)
 			n.certify(tip.at(80))
 			n.sync(from, tip, 20*time.Second)
 			if _, missing := n.MissingState(); len(missing) > 0 || n.Head().Height != 20 {
 				t.Fatal("it gave its peers less than 30 s")
 			}
 			n.sync(from, tip, time.Minute)
-			for range 2 {
+			for _, restarted := range []bool{false, true} {
+				if restarted {
+					tip = n.pushNew(tip)
+				}
 				n.wantHead(tip)
 				n.wantMode(stages.Live)
 				n.wantBlocks(tip, 1, 15)
@@ -78,8 +89,8 @@ func TestAReturningNodeSkipsToItsCheckpointAndFillsTheGapWhenItCan(t *testing.T)
 			}
 			n.firstBlock, n.firstHeader = 0, 0
 			n.sync(from, tip, 2*time.Minute)
-			n.wantHeld(wire.Span{First: 1, Last: 90})
-			n.wantBlocks(tip, 1, 90)
+			n.wantHeld(wire.Span{First: 1, Last: 91})
+			n.wantBlocks(tip, 1, 91)
 			if headers, _ := n.Held(); headers.First != 1 || n.Status().Counters.Damaged > 0 {
 				t.Fatal(headers, n.Status().Counters)
 			}

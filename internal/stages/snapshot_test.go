@@ -95,7 +95,7 @@ func TestAWrongCheckpointHaltsAndCanBeCorrected(t *testing.T) {
 	tip := w.grow(w.genesis, 30)
 	wrong := chain.Ref{Height: 10, Hash: chain.Hash{1}}
 	for _, synced := range []bool{false, true} {
-		n := start(t, w, stages.Config{})
+		n := startUnaided(t, w)
 		if synced {
 			n.announce(tip.at(8))
 			n.certify(tip.at(5))
@@ -117,8 +117,9 @@ func TestAWrongCheckpointHaltsAndCanBeCorrected(t *testing.T) {
 		for range 4 {
 			n.serveChunk(source(t, w, tip))
 		}
-		n.wantHead(tip)
+		next := n.pushNew(tip)
 		n.wantMode(stages.Live)
+		w.forget(next)
 	}
 }
 
