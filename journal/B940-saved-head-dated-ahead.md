@@ -51,6 +51,7 @@ A stall of finality that leaves headers unread was not run.
 - **Six want an answer that promise 3 forbids**, at a block that the node knew of before its last start: `TestAPowerCutAtAnyDurableWriteLosesNothingSaved` (66 of 561 cuts), `TestAPowerCutAtAnyDurableWriteAmidSpilledWindowsLosesNothingSaved` (298 cuts),
   `TestAReturningNodeSkipsToItsCheckpointAndFillsTheGapWhenItCan`, `TestAWrongCheckpointHaltsAndCanBeCorrected`, `TestASnapshotThatIsFoundDamagedAtAStartKeepsItsSoundParts` and `TestAMistypedCheckpointCanBeCorrectedAfterTheBlocksWereLost`.
   The last wants it after a loss, with no new final block. They should be given a new block. The first two, the fourth and the last were tried so, with a certificate where one was needed, and passed under the real rule.
+  All six have since been changed so: they run with the switch off, and get one new block before they want an answer.
 - The seventh, `TestFlippedBytesAreNeverServedAndAreFetchedAgain`, fails at two offsets because the damage is found later, and the stages take it up only when they next wake. At the one that was traced, the node refused for 60 s of a stopped chain, and then answered.
 
 **The new tests.** The three that are named above fail without the fix. None of the new tests fails if `mayPredateStart` ignores the saved blocks, so the rule's part in the waits after a loss had no test of its own.

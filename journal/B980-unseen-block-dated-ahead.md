@@ -17,8 +17,22 @@ A block that the node has never heard of is judged by its date alone, and no dat
 
 ## Fix
 
-None has been tried. A starting node could refuse while its head is dated more than `--max-head-age` ahead of its clock. That would bound the error, but a sequencer whose clock is ahead would then keep every starting node from answering.
-It would not close the case: an old block that comes just at its date looks exactly like a new one.
+One was tried, and left out. It took no head for fresh that was dated more than `--max-head-age` ahead of the clock, and gave a reason that named both clocks.
+On real processes, once each, the node of the case above then refused, and `wrong-clock`, `signer-clock` and `.ci/clocks` passed.
+
+- **It only puts the wrong answer off.** Nothing may linger once the clock agrees with the date. In a test of the stages, the node that was cut off at a block dated two hours ahead went live at that block after 119 minutes, with `stale: false`.
+- **Fault tests would have had to want less.** `TestAClockThatIsBehindMakesNoOldBlockANewOne` wants a sound node live whose clock is an hour behind. The outside check's `dated-ahead` wants one live at a new block that is dated 120 s ahead. Both failed.
+  So did at least five more tests of the stages; the three that were read let their chains run ahead of their clocks.
+- While a sequencer's clock was more than a minute ahead, no node that started could answer.
+
+**What no rule can close.** Take two nodes that start at the same time on like disks, and get the same block from their only peer, at the time that the block bears.
+
+- The first has a block that has just been signed, and all clocks are right. It should answer.
+- The second has one that was signed before the start by a clock that was ahead, and the chain has gone on. It must refuse.
+
+They have the same files, clock and messages, so they act alike. Its peer can hold such a block back until its date, however far ahead that is. Only a signature over something that the node chose after its start could tell the two apart, and the protocol has none.
+
+What could be closed, at the costs above, is the time before the date, less `--max-head-age`. Blocks that the node knew of are closed: [B940](B940-saved-head-dated-ahead.md), [B968](B968-new-checkpoint-dated-ahead.md) and [B969](B969-ancestors-dated-ahead.md).
 
 ## Tests
 
