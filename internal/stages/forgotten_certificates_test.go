@@ -164,7 +164,9 @@ func TestAPrunedNodeComparesCertificatesWithItsHeadersFromBeforeEverySkip(t *tes
 	for _, height := range []uint64{12, 15, 70, 75, 80} {
 		n.OfferCertificate(tip.at(height).certificate())
 		n.pass(time.Second)
-		if h, err := n.View().Header(stages.Selector{Height: &height}); height != 70 && (err != nil || h.Ref() != tip.at(height).ref()) { // 70 lacks its parent
+		if height == 70 { // it lacks its parent
+			n.wantNotServed(height)
+		} else if h, err := n.View().Header(stages.Selector{Height: &height}); err != nil || h.Ref() != tip.at(height).ref() {
 			t.Errorf("the header at %d is %v: %v", height, h, err)
 		}
 		if _, err := n.View().Block(stages.Selector{Height: &height}); !errors.Is(err, stages.ErrPruned) {
