@@ -51,4 +51,18 @@ Two tests had been altered, and are as strict as before. `e2e/empty_blocks_bug_t
 The peer of `internal/stages/node_test.go` passes over a gap at whose heights its chain has no block. That happens in one test, for a heavier header of a false height.
 The node is right to ask below that header. The peer sent nothing new, took that for an answer, and so looped; the node's head was not held up.
 
-The runs on 9 million blocks are from before the fix of B110, which changed what is held in memory, and have not been repeated since.
+## After B110
+
+That fix changed what is held in memory, so the real cases were run again at `13df39dc`, once each, with the default `--memory` and so 1,280 MiB allowed. The machine was overloaded, so the times say little.
+
+| Case | Most resident | |
+|---|---|---|
+| Of 9 million blocks: the first chunks at block 4,999,100, the rest 4 million blocks later, and two restarts on the way | 188 MiB | live after about ten minutes, with no damage reported |
+| The whole state at block 4,999,100, and then 4 million blocks applied, with a restart | 363 MiB | live |
+| `--checkpoint` at 7 million, added after 4.9 million headers had been fetched | 132 MiB | live after 13 s |
+| The archive of those 9 million blocks | 336 MiB | |
+| A start on a million blocks, of which ten are final | 357 MiB | live at the last |
+| The export of that million, and its import | 402 and 436 MiB | in 471 and 235 s |
+| The export of the first 2 million of 5 million blocks, and its import | 108 and 477 MiB | in 78 and 202 s |
+
+The second case is a try at the first that missed its moment. Another try missed it too, as the node found the full archive at once.
