@@ -38,3 +38,17 @@ On real processes `slice-after-skip` passes. Another such node served its slice 
 A pruning node that skips now fetches and keeps the skipped headers, 310 bytes each, and the skipped part of its slice. While no peer has them, its status lists the gap, and it goes on asking.
 That gap takes turns of 30 s with any other, so the repair of an old block may wait, as on an archive.
 If it had applied blocks under a wrong checkpoint, it halts once those headers show the contradiction, as an archive does.
+
+## Review
+
+A tester who did not write the fix tried it on real processes, and asked for every height.
+
+- A node with `--history 10` served its slice after a skip. With a gap that its only peer could not fill, it followed 140 blocks within 0.2 s each. In those 80 s it logged three warnings that the download was stuck, and its status kept the `history-gap` warning. The version before did the same for its smaller gap.
+- It passed `db check` and `--repair`, exported its old blocks, and started as a copy. An import of the whole chain filled its gap.
+- A directory whose start the older version had raised skipped again, filled its gaps from that start, and passed `db check`.
+- 51 random trials with pruning nodes, mostly beside a peer without the skipped headers, broke nothing. They had 600 starts, amid kills, tools and strangers.
+
+**One bug now reaches further:** [B962](B962-unfinished-skip-without-a-state.md), a needless halt that archives had before, now halts a node with a short history too.
+
+The renamed test has the same body. The test of B870 asks the same about certificates, but no longer asked anything of header 70, and now again requires that it be refused. Both fail without the fix, as does the new one.
+A gap of over a few hundred blocks was not tried, nor was the repair of damage beside a gap.

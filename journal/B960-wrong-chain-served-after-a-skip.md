@@ -28,3 +28,11 @@ They passed `db check`, and halted once a peer with every header came.
 ## Cost
 
 If the former checkpoint was right, and no certificate had followed it, the blocks above the last certificate are refused after a skip until the headers between have come. The progress gains at most one span for each replaced checkpoint.
+
+## Review
+
+A tester who did not write the fix ran four nodes as real processes, two archives and two with `--history 10`. Each had applied a losing branch under one to three wrong checkpoints, in rising or falling order, and two had starts without the flag between.
+Each skipped twice, with `db check --repair` before and after the first skip. One then lost its state, and one its `blocks.tail`. Every height was asked for after each skip and once a peer with every header had come.
+None served a block or header of that branch, an export of it was refused, and all halted in the end. What they offer to peers was only read. The two tests that are said to fail without the fix do.
+
+**The fix refuses too much in one case:** [B961](B961-certificate-after-a-replaced-checkpoint.md), if the certificate for those blocks comes after the checkpoint was replaced.
