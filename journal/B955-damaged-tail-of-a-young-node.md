@@ -38,3 +38,21 @@ After 202 first starts with a kill, `ENOSPC` or a tiny disk, of which not all we
 ## Cost
 
 A young node whose tail is damaged now says so, and after a loss waits as an older node does.
+
+## Review
+
+By a tester who did not write the fix. The three tests fail without it, and the one that was marked has the same steps. On real processes the original case was reported, and the node refused queries, in 3 runs of 3.
+
+No false alarm was found in 693 sound young directories, on real processes. Each had one to three faults: 356 tools sent a signal, 336 run with a kill or `ENOSPC` set for one system call, and 332 on a nearly full disk. In 360 more, three tools and a node were started at once.
+Not every fault struck. No program reported damage, and each node then reached the tip. Power cuts were not tried on real processes.
+
+In earlier trials of first starts, some new nodes were not at the tip after 8 s. That comes from peers that had just been killed, and not from the disk or from shared addresses.
+Four nodes at a time were started afresh beside one sound peer, and ended as soon as they had its eight blocks:
+
+| Addresses | Ended by | Starts | Over 8 s | Longest |
+|---|---|---|---|---|
+| the same four | `SIGKILL` | 249 | 15 | 11.5 s |
+| each its own | `SIGKILL` | 166 | 8 | 13.8 s |
+| the same four | `SIGTERM` | 398 | 0 | 2.2 s |
+
+A killed peer stays connected for about 8 s, and claims the blocks. The slow nodes that were looked at had asked such peers, and waited for each request to time out. All reached the tip, so no promise is broken.

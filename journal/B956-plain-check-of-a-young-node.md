@@ -24,3 +24,8 @@ On real processes a plain check exited with 0 in 3 runs of 3 without the fix, an
 ## Cost
 
 A start that cannot list `state/` has now made `blocks/` and its lock file before it stops.
+
+## Review
+
+By a tester who did not write the fix. The test fails without it, and has the same steps as when it was marked. On real processes a plain check exited with 1 in 3 runs of 3.
+A plain check was also run on each of the 693 sound directories in [the review of B955](B955-damaged-tail-of-a-young-node.md#review), some after four programs had raced for the lock. It passed 513, and refused the other 180 with exit code 78, as it does a directory without a node's data. It called none damaged.

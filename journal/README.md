@@ -430,6 +430,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B946](B946-reorg-untold-after-a-skip.md) | After a skip, a `heads` subscriber is not told that its last blocks have gone | fixed |
 | [B955](B955-damaged-tail-of-a-young-node.md) | A young node overlooks the loss of its log if `blocks.tail` is damaged too | fixed |
 | [B956](B956-plain-check-of-a-young-node.md) | A plain `db check` overlooks the lost store of a young node | fixed |
+| [B957](B957-damage-behind-a-lost-header.md) | On a pruned node, one repair leaves damage that lay behind a damaged header | **open** |
 | [B947](B947-confirmed-by-its-height.md) | In a very long stall of finality, a submitted block could be confirmed before it was saved, or refused though it was | fixed |
 | [B948](B948-handed-over-by-a-failed-open.md) | A block that a failed `Open` had handed over was never passed to `Replayed` | fixed |
 | [B949](B949-late-answer-for-a-finalized-height.md) | A query that waited for a finalized height was not woken by the certificate | fixed |

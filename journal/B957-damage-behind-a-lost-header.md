@@ -1,0 +1,27 @@
+# B957. On a pruned node, one repair leaves damage that lay behind a damaged header
+
+**Open.** A second `tessel db check --repair` ends it. No wrong answer was seen, and nothing that the node must keep is lost.
+
+## How it showed
+
+Found by a tester of the fix of [B951](B951-import-on-a-node-that-is-behind.md), on real processes. A node with `--history 64` was at block 200. Its older blocks were still in a log, of which 16 KiB were zeroed.
+`db check --repair` listed six blocks, and said that the node would repair them. After the node had run, the next check listed five of them again, and exited with 1 (P19).
+
+That happened in 3 runs of 3. In 3 of 3 more, five or six were left after an import of the whole chain, which exited with 0. With `--history all` nothing was left, in 3 of 3.
+
+## Cause
+
+The store drops a record when a read finds it damaged. The check reads payloads by their headers, so it never reads one whose header is damaged too, and that stays in the index.
+The repairer fetches the header, and reads back only the payloads that the node must keep. So the gap closes, and the next check meets the damaged payload for the first time.
+
+## Fix
+
+None has been tried. The check could read the payloads that `Store.Headless` lists, or the repairer every payload that is saved.
+
+## Tests
+
+`offline.TestBugARepairLeavesAnOldPayloadWhoseHeaderWasDamagedToo` is expected to fail. `TestARepairMendsAKeptPayloadWhoseHeaderWasDamagedToo` is its control.
+
+## Cost
+
+None.
