@@ -46,3 +46,6 @@ Then five or ten liars that listen claimed the new keys:
 - If they leave at once, only the newest random slot changes hands, 19 times in 40 s, and the node dials about four times as often as without the fix. It signed 7 and 9 s after an updated node's start.
 
 Both new tests fail without the fix. The changes to existing tests only add to their rigs, and the marked one has the limits that it had.
+
+Another tester checked the undoing. `ae5108ae` changes exactly the lines of Go that `fd830423` did, in reverse, and leaves those files as they were before it. Otherwise it touches only this bug's own records.
+The tests of `peerset` pass, and the marked test fails on three seeds. No real node was run for that.

@@ -32,3 +32,17 @@ On real processes `skipped-reorg` in [the outside check](../lab/outside/README.m
 ## Cost
 
 After a skip without the headers between, subscribers to `heads` must subscribe again even if no block has gone, unless the former head was final.
+
+## Review
+
+A tester who did not write the fix ran it on real processes, at `7e6c0dfc`. **It does not cover a former head that only a replaced checkpoint had made final: [B953](B953-reorg-untold-after-a-wrong-checkpoint.md).**
+
+- `skipped-reorg` passed in four variants. Package `client` returned `api.ErrLimit`, and a new subscription worked (one run).
+- No subscription was ended without need. A node that was 300, 3,000 or 40,000 blocks behind on the same chain skipped or mended its state, with its old checkpoint, a new one or none, beside a peer that had the headers (12 runs). Nor was it ended without the headers if the former head was final (one run).
+- Six nodes on a running chain, three of them amid reorgs, fetched or mended a damaged state about 100 times. Their subscribers were never ended, and each of about 3,000 notifications followed from the last.
+- A repair of the state ends the subscription just as a skip does, if it goes to a new checkpoint without the headers between (one run).
+
+Both new tests fail without the fix. `checkChange` is stricter about moves that go untold. It accepts an `Unlisted` move whenever the base is over a block above the last head that it heard of, or it has heard of none since the start, even if the node has the headers.
+So it would not catch a needless end after a skip; the two new tests do. It also lifts that check from the tests with `UnfinalHeaders`, but none of them makes use of that.
+
+Only read: an embedder's `Node.Heads` uses the same feed, and no other listener looks at `Unlisted`. A subscription does not outlast a restart.

@@ -30,3 +30,11 @@ A refusal is the lesser harm.
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not make the attempt repeated it, at `7e6c0dfc`. The bug still shows on real processes (one run). With the change, the marked test passes and the other fails, as this page says. No other test of package `stages` fails with it.
+
+**But that loss does not show that the change is unsafe.** The power cut leaves the state at block 60, so with `blocks/` and the files beside it put back, the directory is in effect a whole older copy, which P15 calls just an old disk.
+With the typo left out of that test, the unchanged code is also live at block 60 after it was live at 65 (simulated). So the refusal that the test holds is this bug's own false alarm.
+Whether the change would hide some other loss was not examined.

@@ -1,0 +1,29 @@
+# B953. After a skip from a head that was a wrong checkpoint, a `heads` subscriber is not told that its last blocks have gone
+
+**Open.** It is what is left of [B946](B946-reorg-untold-after-a-skip.md), and breaks P31.
+
+## How it showed
+
+Found by the review of B946, on real processes.
+
+A node had a certificate for block 10, and was run with its head, block 20, as its `--checkpoint`. The chain replaced blocks 16 to 20, and went on. The node came back with a right checkpoint at 316, beside a peer that had no earlier headers.
+A client subscribed to `heads` while the head was still block 20. After the skip it was sent a plain `head` for block 316, with no `reorg` and no error (3 of 3 runs).
+
+With the wrong checkpoint at 18, below the head, the subscription was ended as it should be. Beside a peer with every header the node halted, as documented (one run each).
+
+## Cause
+
+`changeTo` in `blocktree/former.go` takes a former head that was final to be on the new chain, and `LoseState` counts the root as final whatever made it so.
+A block that only a replaced checkpoint made final need not be on the final chain. The node has a record of such heights, `Unbacked` ([B960](B960-wrong-chain-served-after-a-skip.md)), but the tree does not consult it.
+
+## Fix
+
+None has been tried. A former block whose height is `Unbacked` should not count as final there.
+
+## Tests
+
+`stages.TestBugASkipFromAWrongCheckpointDoesNotTellOfTheBlocksThatHaveGone` is expected to fail.
+
+## Cost
+
+None.
