@@ -1,6 +1,6 @@
 # B976. Uploads outrun the collector of a node with more threads than cores
 
-**Open.** It breaks P50. No data is lost and no answer is wrong.
+**Partly open.** Uploads now wait for the collector, and no run has passed the bound of P50 since. But the wait ends after a second, so nothing makes sure of that. No data is lost and no answer is wrong.
 
 ## How it showed
 
@@ -14,15 +14,38 @@ A node that sees 32 cores, of which other programs leave it few, may do the same
 
 ## Cause
 
-It seems to be garbage, as in [B932](B932-proofs-on-many-cores.md). In the worst collections marking took 150 ms, and the heap grew by up to 90 MiB meanwhile, to 283 against a limit of 240. Uploads' buffers were the part that grew.
-The budget for callers bounds what they hold, but not how fast those buffers are made and dropped: `readMessage` makes a new one at each growth, and evicts another upload to pay for it.
+It is garbage, as in [B932](B932-proofs-on-many-cores.md). The budget for callers bounds what they hold, but not how fast their buffers are made and dropped: `readMessage` makes a new one at each growth, and evicts another upload to pay for it.
+In a profile of one run those buffers were 8.8 of the 9.6 GB that the node allocated, at 0.5 to 0.9 GB a second.
 
-Ten profiles of the goroutines showed no crowd of evicted calls that waited for a worker.
+Go's limit on the heap is soft, and the runtime stops slowing those who allocate once the collector has used half of the processor. Its metrics showed that this limiter kept coming on during the load.
+In the worst collections marking took 150 ms, and the heap grew by up to 90 MiB meanwhile, to 283 against a limit of 240.
 
 ## Fix
 
-None has been tried. Large buffers could be used again, or could count against the budget until the next collection has ended.
+Before an upload to `--rpc` or `--metrics` grows beyond 16 KiB, it waits without a worker while the process is over Go's limit (`awaitCollector`). It waits for at most a second at each growth, and is never refused for this. No buffer is used again.
+
+These are the most resident MiB of a real node on three cores of a busy machine, with one figure for each run. The bound is 288. The second load is a query of one key of 450 KB.
+
+| | Padded queries | One long key |
+|---|---|---|
+| Without the fix | **309, 315, 320, 331** | **341** |
+| A first try, which also stopped waiting after two collections | 262 to 284, in ten runs with 32 to 128 threads on one or three cores | **295, 309** |
+| With the fix | 273, 274, and 268 with 128 threads | 273, 274, 276, 276, 276, and 268 with 128 threads |
+
+The runs of 320 and the second of 309 had a profiler.
+
+## What is left
+
+A collector that is starved for over a second lets the uploads go on, and other garbage than theirs does not wait at all. So the bound holds by measurement, with 12 MiB to spare, and not by a sum.
+`--submit` and the admin socket do not wait. No run was made on 32 cores.
 
 ## Tests
 
-`e2e.TestBugUploadsOutrunAStarvedCollector` runs `starved-collector` of [the outside check](../lab/outside/README.md), and is expected to fail in some runs. No test inside one process shows it.
+`jsonrpc.TestBugUploadsGrowWhileTheHeapIsOverItsLimit` fails without the fix.
+
+`e2e.TestBugUploadsOutrunAStarvedCollector` runs `starved-collector` of [the outside check](../lab/outside/README.md), with both loads. Its verdict on the peak is still allowed to fail. A scenario that does not measure both loads fails CI.
+
+## Cost
+
+While the process is over Go's limit, a request of over 8 KiB waits, and may be evicted meanwhile as any upload may. If the excess is not garbage, as with too low a `GOMEMLIMIT` or in [B931](B931-headers-beside-a-crowd.md), each such request is 1 to 4 s late.
+Honest callers beside the crowd were counted only with the first try. Of their queries of 40 KB, 55 to 60% were answered in four runs, against 11 and 28% without it. Of those of 360 KB it was 55 to 63%, against 31 and 69%.

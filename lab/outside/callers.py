@@ -138,26 +138,30 @@ def starved_collector(net, args):
             peers.append(joined(net, node, i, hello={12: True}))
             peers[-1] and peers[-1].stream(BULK, varint(1000000) + bytes([PAYLOADS]) + bytes(950000))
     query = request("getState", {"keys": [hexed(b"%0256d" % i) for i in range(1000)], "proof": True, "minHeight": 1 << 40, "waitMs": 30000})
-    upload, crowd, deadline = memoryview(post(json.dumps(query).encode().ljust(900000))), {}, time.monotonic() + 15
-    while time.monotonic() < deadline:
-        for i in range(300):
-            try:
-                if i not in crowd:
-                    crowd[i] = [socket.create_connection((node.ip, RPC_PORT if i % 4 else 7343), 2, (f"127.7.{i // 2}.1", 0)), upload]
-                    crowd[i][0].setblocking(False)
-                s, rest = crowd[i]
-                if rest:
-                    crowd[i][1] = rest[s.send(rest):]
-                else:
-                    s.recv(1)
-                    crowd.pop(i)[0].close()
-            except BlockingIOError:
-                pass
-            except OSError:
-                i in crowd and crowd.pop(i)[0].close()
-        time.sleep(0.02)
-    say("peak", node.peak(), "MiB")
-    expect(node.peak() <= 32 + 256, "P50 memory", node.peak())
+    loads = {"padded": json.dumps(query).encode().ljust(900000), "one long key": request("getState", {"keys": ["0x" + "ab" * 450000]})}
+    for name, body in loads.items():
+        upload, crowd, deadline = memoryview(post(body)), {}, time.monotonic() + 15
+        while time.monotonic() < deadline:
+            for i in range(300):
+                try:
+                    if i not in crowd:
+                        crowd[i] = [socket.create_connection((node.ip, RPC_PORT if i % 4 else 7343), 2, (f"127.7.{i // 2}.1", 0)), upload]
+                        crowd[i][0].setblocking(False)
+                    s, rest = crowd[i]
+                    if rest:
+                        crowd[i][1] = rest[s.send(rest):]
+                    else:
+                        s.recv(1)
+                        crowd.pop(i)[0].close()
+                except BlockingIOError:
+                    pass
+                except OSError:
+                    i in crowd and crowd.pop(i)[0].close()
+            time.sleep(0.02)
+        say(name, "peak", node.peak(), "MiB")
+        expect(node.peak() <= 32 + 256, "P50 memory", name, node.peak())
+        for s, _ in crowd.values():
+            s.close()
 
 
 @scenario

@@ -112,6 +112,11 @@ const (
 	parkedAfter = 500 * time.Millisecond
 	// memoryTimeout is how long a request waits for memory, in all. Each of its few turns may take stalledAfter.
 	memoryTimeout = 4 * stalledAfter
+	// collectorTimeout is how long an upload waits for the collector at each of its four large growths. It is several
+	// times the longest collection that was seen on starved cores, and leaves most of transferTimeout.
+	collectorTimeout = time.Second
+	// collectorRetry is how often it looks again meanwhile.
+	collectorRetry = 20 * time.Millisecond
 	// A message of up to one in smallShare of the budget may pass the queue, if there is room. All that
 	// pass one waiter may take one in passingShare, so they cannot keep it waiting. So may replies that
 	// reserved nothing.

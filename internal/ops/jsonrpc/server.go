@@ -58,6 +58,8 @@ type Server struct {
 	callers   *callerTable
 	pauses    pauseMeter
 
+	heapOverLimit func() bool
+
 	accepting     context.Context
 	stopAccepting context.CancelFunc
 	acceptor      sync.WaitGroup
@@ -67,14 +69,15 @@ type Server struct {
 // Serve takes over a TCP or Unix listener, and answers on it until Close.
 func Serve(listener net.Listener, cfg Config) *Server {
 	s := &Server{
-		listener:     listener,
-		methods:      cfg.Methods,
-		routes:       http.NewServeMux(),
-		origins:      originPolicy{cfg.Origins},
-		requestBytes: cmp.Or(cfg.RequestBytes, MaxRequestBytes),
-		timeout:      cmp.Or(cfg.Timeout, defaultTimeout),
-		limited:      cfg.Workers > 0,
-		log:          cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		listener:      listener,
+		methods:       cfg.Methods,
+		routes:        http.NewServeMux(),
+		origins:       originPolicy{cfg.Origins},
+		requestBytes:  cmp.Or(cfg.RequestBytes, MaxRequestBytes),
+		timeout:       cmp.Or(cfg.Timeout, defaultTimeout),
+		limited:       cfg.Workers > 0,
+		heapOverLimit: heapOverLimit,
+		log:           cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 	}
 	for pattern, handler := range cfg.Routes {
 		s.routes.Handle(pattern, handler)
@@ -164,6 +167,11 @@ func (s *Server) readMessage(c *conn, from io.Reader, size int, grace time.Durat
 	for room := min(firstBytes, size+1); ; room = min(growth*room, size+1) {
 		if room > firstBytes { // or uploads, which take no turns, could keep all memory from those who do
 			c.uploadDueAt.Store(longAgo)
+		}
+		if room > freeBytes && s.limited {
+			if err := t.awaitCollector(); err != nil {
+				return err
+			}
 		}
 		err := t.resize(&t.held, before+room)
 		if err != nil {
