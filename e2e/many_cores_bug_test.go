@@ -1,25 +1,15 @@
 package e2e
 
 import (
-	"os/exec"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
-// This is a scenario of lab/outside, and needs what that does, and many cores to show B932.
+// This needs many cores to show B932.
 func TestBugUnreadProofsOnManyCoresPassTheBoundOnMemory(t *testing.T) {
 	testmark.Long(t)
-	dir := t.TempDir()
-	program := filepath.Join(dir, "tessel")
-	if out, err := exec.Command("go", "build", "-o", program, "../cmd/tessel").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	out, err := exec.Command("timeout", "-k", "10", "200", "python3", "-B", "../lab/outside/check.py", program, "hostile-callers", filepath.Join(dir, "run")).CombinedOutput()
-	t.Logf("%v: %s", err, out)
-	if strings.Contains(string(out), "VIOLATION P50 memory") {
+	if exceedsMemoryBound(t, "hostile-callers", 10) {
 		t.Error("the node went over its bound")
 	}
 }

@@ -1,25 +1,19 @@
 package e2e
 
 import (
-	"os/exec"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
-// This is a scenario of lab/outside, and needs what that does.
+// Only the subtest may fail, so that a scenario which does not run is not taken for the bug.
 func TestBugUploadsOutrunAStarvedCollector(t *testing.T) {
-	testmark.KnownRace(t, "B976")
-	dir := t.TempDir()
-	program := filepath.Join(dir, "tessel")
-	if out, err := exec.Command("go", "build", "-o", program, "../cmd/tessel").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	out, err := exec.Command("timeout", "-k", "10", "120", "python3", "-B", "../lab/outside/check.py", program, "starved-collector", filepath.Join(dir, "run")).CombinedOutput()
-	t.Logf("%v: %s", err, out)
-	if strings.Contains(string(out), "VIOLATION P50 memory") {
-		t.Error("the node went over its bound")
-	}
+	testmark.Long(t)
+	exceeded := exceedsMemoryBound(t, "starved-collector", 2)
+	t.Run("the peak is within the bound", func(t *testing.T) {
+		testmark.KnownRace(t, "B976")
+		if exceeded {
+			t.Error("the node went over its bound")
+		}
+	})
 }

@@ -45,5 +45,6 @@ Callers cannot use more than 8 cores of a machine, or 4 with a `--memory` up to 
 A tester who did not write the fix had only three cores, and ran real nodes there with `GOMAXPROCS=32`. `deep-reads` took 270 MiB with `--memory 32MiB` and 269 with 256, and `hostile-callers` 271 of its 512 (one run each). The test in `rpc` fails without the fix.
 **Uploads still outran the collector there: [B976](B976-uploads-outrun-a-starved-collector.md).**
 
-The test in `e2e` is unlikely to fail by chance. It fails only on a peak above 512 MiB, about twice what was seen, or if the node does not build; delays and other violations are only logged.
-For the same reason it is weak: it passes if the scenario cannot start or runs out of time, and it passed in one run of two without the fix. The test in `rpc` is what holds the fix.
+The test in `e2e` is unlikely to fail by chance. Its bound of 512 MiB is about twice what was seen, and delays are only logged.
+It used to pass if the scenario could not start or ran out of time. It now fails unless all ten loads were measured, and skips only on a machine that lacks what the check needs.
+It is still weak: it passed in one run of two without the fix. The test in `rpc` is what holds the fix.

@@ -392,7 +392,7 @@ class Net:
         with open(self.genesis, "w") as f:
             json.dump(self.signer.genesis_file, f)
         self.source = Node(self, "source", history="all", allow_stale_start=True).start()
-        self.bootstrap = self.source.until(10, lambda s: s["addresses"])["addresses"][0]
+        self.bootstrap = self.source.until(60, lambda s: s["addresses"])["addresses"][0]
 
     def block(self, ref):
         return self.signer.blocks[ref["hash"]]
