@@ -1,7 +1,5 @@
 # B961. A certificate that comes after its checkpoint was replaced does not back the blocks
 
-**Open.** The blocks stay on disk, and are served once the skipped headers have come.
-
 ## How it showed
 
 Found by a tester who reviewed [B960](B960-wrong-chain-served-after-a-skip.md), on real processes, in 5 runs of 5. A node had a certificate for block 10, and applied blocks under a right checkpoint at 50. It was started without the flag, and then got the certificate for block 50, or for 40.
@@ -15,12 +13,19 @@ It served up to the certificate if that came before the flag was left out, or wa
 
 ## Fix
 
-None has been tried. A certificate that agrees with a run could take the heights of that run, up to its own, out of `Unbacked`.
+A certificate that has agreed with a run takes the heights of that run, up to its own, out of `Unbacked`. Hashes link those to it. This holds before a skip and after one.
+The heights above it stay unbacked, as do those of every other run. A certificate for a height in a gap changes nothing. The blocks are served once the change is saved.
+
+A kill just after an old certificate has been compared may lose that change. The blocks are then refused until it comes again, or the skipped headers do.
+[B986](B986-checkpoint-at-a-certified-block.md) is another way to the same refusal, and is open.
 
 ## Tests
 
-`TestBugACertificateForTheBlocksOfAFormerCheckpointDoesNotBackThem` is expected to fail. `TestTheBlocksOfACheckpointThatWasCertifiedAreServedAfterASkip` is its control.
+`TestACertificateForTheBlocksOfAFormerCheckpointBacksThem` is the marked test, renamed and without its mark. `TestALateCertificateBacksNoBlockAboveItself` has a wrong checkpoint, and a certificate below the fork that comes before the skip or after it. Both fail without the fix.
+`TestACertificateForARivalBacksNoBlockOfAFormerCheckpoint` guards against backing too much.
+
+On real processes, in one run each, the tester's node served blocks 1 to 50 with the certificate for 50, and 1 to 40 with that for 40. Without the fix it served 1 to 10. `wrong-then-skip` still passes.
 
 ## Cost
 
-None.
+One commit for each certificate that backs more.

@@ -1,7 +1,5 @@
 # B962. A node without its state keeps the wrong checkpoint of an unfinished skip, and later halts on it
 
-**Open.** It takes a lost state and a checkpoint on a branch that has lost.
-
 ## How it showed
 
 Found by a tester who reviewed [B941](B941-skip-gives-up-the-slice.md), on real processes, in 3 runs of 3. A node had begun from a checkpoint at 140, and was final at 240. Its `state/` was deleted, and it was started with a checkpoint at 400 that had lost.
@@ -17,12 +15,18 @@ So the run stays final, and the next skip leaves it among the earlier ones. By r
 
 ## Fix
 
-None has been tried. A first run that lies above `Base` and `Applied`, with earlier runs below it, has not been built on, and could be forgotten with any snapshot of it.
+A start that replaces the checkpoint first undoes an unfinished skip to it, whether or not there is a state. That is only if the first run ends at the checkpoint, and lies above `Base` and `Applied`.
+The run is then forgotten with its snapshot, as that of any checkpoint which was never built on. Certificates for its heights stay on disk, since none of those has been applied, and are compared again.
+
+A directory in which a later skip has already left such a run among the earlier ones stays as it is. By reading, a pruned node whose base is block 0, and that has lost its state, keeps the checkpoint of such a skip if the flag is only left out. Another checkpoint replaces it.
 
 ## Tests
 
-`TestBugAWrongCheckpointOfAnUnfinishedSkipStaysFinalIfTheStateWasLost` is expected to fail. `TestAWrongCheckpointOfAnUnfinishedSkipIsForgotten` is its control.
+`TestAWrongCheckpointOfAnUnfinishedSkipIsForgottenIfTheStateWasLost` is the marked test, renamed and without its mark. It fails without the fix, as does `TestAWrongCheckpointOfAnUnfinishedSkipIsForgottenIfTheFlagIsLeftOut`.
+`TestAWrongCheckpointOfAnUnfinishedSkipIsForgottenWithItsSnapshot` has half a state and a power cut. In `TestTheCertificateOfAnUnfinishedSkipOutlastsItsCheckpoint` the block has a certificate too, and the node must still halt.
+
+On real processes, in one run each, the tester's pruning node and archive stayed live once a peer had the headers between. Without the fix the pruning node halted.
 
 ## Cost
 
-None.
+If the replaced checkpoint was right, and no higher certificate had been linked to it, the chunks that were fetched there are fetched again. The node also waits 30 s before it skips anew. One that has its state does both too.

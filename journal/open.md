@@ -42,8 +42,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B952](B952-copy-after-a-mistyped-checkpoint.md) | After a halt on a mistyped checkpoint, a sound copy says that it has lost data | open | P15 |
 | [B957](B957-damage-behind-a-lost-header.md) | On a pruned node, one repair leaves damage that lay behind a damaged header | open | P19 |
 | [B953](B953-reorg-untold-after-a-wrong-checkpoint.md) | After a skip from a wrong checkpoint, a `heads` subscriber is not told that its last blocks have gone | open | P31 |
-| [B961](B961-certificate-after-a-replaced-checkpoint.md) | A certificate that comes after its checkpoint was replaced does not back the blocks | open | P17 |
-| [B962](B962-unfinished-skip-without-a-state.md) | A node without its state keeps the wrong checkpoint of an unfinished skip, and later halts on it | open | P69 |
+| [B986](B986-checkpoint-at-a-certified-block.md) | A checkpoint at a block that was certified long before leaves the blocks below it unbacked | open | P17 |
 
 ## Not yet settled
 

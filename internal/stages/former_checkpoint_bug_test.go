@@ -1,11 +1,14 @@
 package stages_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // skipTo80 restarts the node with a checkpoint at 70, beside peers that have nothing older, until it is at the tip.
@@ -43,18 +46,60 @@ func TestTheBlocksOfACheckpointThatWasCertifiedAreServedAfterASkip(t *testing.T)
 	wantCertifiedBlocksAfterSkip(t, false)
 }
 
-func TestBugACertificateForTheBlocksOfAFormerCheckpointDoesNotBackThem(t *testing.T) {
-	testmark.KnownBug(t, "B961")
+func TestACertificateForTheBlocksOfAFormerCheckpointBacksThem(t *testing.T) {
 	wantCertifiedBlocksAfterSkip(t, true)
 }
 
-// wantUnusedCheckpointForgotten has a node with a fetched state begin to skip to a block that has lost.
-// It gets only that header, and is then given a right checkpoint.
-func wantUnusedCheckpointForgotten(t *testing.T, stateLost bool) {
+// B961: the former checkpoint is on a branch that forks above block 12.
+func TestALateCertificateBacksNoBlockAboveItself(t *testing.T) {
 	w := newWorld()
 	tip := w.grow(w.genesis, 90, everyTwoSeconds)
-	rival := w.grow(tip.at(49), 1, heavier(1))
-	n := start(t, w, stages.Config{Checkpoint: tip.at(10).ref(), History: 5})
+	rival := w.grow(tip.at(12), 8, heavier(1))
+	for _, afterSkip := range []bool{false, true} {
+		n := start(t, w, stages.Config{})
+		n.certify(tip.at(5))
+		n.restartWith(rival.ref())
+		n.announce(rival)
+		n.restartWith(chain.Ref{})
+		if afterSkip {
+			n.skipTo80(tip)
+			n.certify(tip.at(40)) // in the gap, so it shows nothing about the blocks below
+			n.wantNotServed(6)
+			n.certify(tip.at(10))
+		} else {
+			n.certify(tip.at(10))
+			n.skipTo80(tip)
+		}
+		n.wantBlocks(tip, 1, 10)
+		n.restartWith(tip.at(70).ref())
+		n.wantBlocks(tip, 1, 10)
+		for height := uint64(11); height <= 20; height++ {
+			n.wantNotServed(height)
+		}
+	}
+}
+
+func TestACertificateForARivalBacksNoBlockOfAFormerCheckpoint(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 90, everyTwoSeconds)
+	rival := w.grow(tip.at(5), 15, heavier(1))
+	for _, height := range []uint64{10, 20} {
+		n := skippedFromCheckpoints(t, w, tip, 0, rival)
+		before := n.store.Progress().Unbacked
+		n.certify(tip.at(height))
+		n.wantMode(stages.Halted)
+		if after := n.store.Progress().Unbacked; len(before) == 0 || !slices.Equal(before, after) {
+			t.Fatalf("the unbacked heights were %v, and are %v", before, after)
+		}
+	}
+}
+
+// skippingToARival is a node with a fetched state that has begun to skip to a block that has lost. It has only that header.
+func skippingToARival(t *testing.T, stateLost bool) (n *node, tip, rival *block) {
+	w := newWorld()
+	tip = w.grow(w.genesis, 90, everyTwoSeconds)
+	rival = w.grow(tip.at(49), 1, heavier(1))
+	n = start(t, w, stages.Config{Checkpoint: tip.at(10).ref(), History: 5})
 	n.certify(tip.at(10))
 	n.OfferChunk(tip.at(10).ref(), wholeChunk(tip.at(10)), func(error) {})
 	n.announce(tip.at(20))
@@ -72,6 +117,11 @@ func wantUnusedCheckpointForgotten(t *testing.T, stateLost bool) {
 	for range 30 {
 		n.announce(tip)
 	}
+	return n, tip, rival
+}
+
+func wantUnusedCheckpointForgotten(t *testing.T, stateLost bool) {
+	n, tip, _ := skippingToARival(t, stateLost)
 	n.skipTo80(tip)
 	n.fillGap(tip)
 	n.wantMode(stages.Live)
@@ -81,7 +131,59 @@ func TestAWrongCheckpointOfAnUnfinishedSkipIsForgotten(t *testing.T) {
 	wantUnusedCheckpointForgotten(t, false)
 }
 
-func TestBugAWrongCheckpointOfAnUnfinishedSkipStaysFinalIfTheStateWasLost(t *testing.T) {
-	testmark.KnownBug(t, "B962")
+func TestAWrongCheckpointOfAnUnfinishedSkipIsForgottenIfTheStateWasLost(t *testing.T) {
 	wantUnusedCheckpointForgotten(t, true)
+}
+
+// B962.
+func TestAWrongCheckpointOfAnUnfinishedSkipIsForgottenIfTheFlagIsLeftOut(t *testing.T) {
+	n, tip, _ := skippingToARival(t, true)
+	n.restartWith(chain.Ref{})
+	n.cutPower()
+	n.skipTo80(tip)
+	n.fillGap(tip)
+	n.wantMode(stages.Live)
+}
+
+func TestTheCertificateOfAnUnfinishedSkipOutlastsItsCheckpoint(t *testing.T) {
+	n, tip, rival := skippingToARival(t, true)
+	n.certify(rival)
+	n.skipTo80(tip)
+	n.fillGap(tip)
+	n.wantMode(stages.Halted)
+}
+
+func TestAWrongCheckpointOfAnUnfinishedSkipIsForgottenWithItsSnapshot(t *testing.T) {
+	n, tip, rival := skippingToARival(t, true)
+	_, half := source(t, n.world, rival).chunk(rival.Header.Height, proof.Prefix{Len: 1})
+	n.OfferChunk(rival.ref(), half, func(error) {})
+	n.pass(time.Second)
+	if _, importing := n.state.Importing(); !importing {
+		t.Fatal("the node has not taken the chunk")
+	}
+	n.restartWith(tip.at(70).ref())
+	n.cutPower()
+	if _, importing := n.state.Importing(); importing {
+		t.Fatal("the node has kept the chunk")
+	}
+	n.skipTo80(tip)
+	n.fillGap(tip)
+	n.wantHead(tip)
+	n.wantMode(stages.Live)
+}
+
+// The certificate for block 20 has been applied and overtaken before that block is made the checkpoint.
+func TestBugACheckpointAtACertifiedBlockLeavesItsRunUnbacked(t *testing.T) {
+	testmark.KnownBug(t, "B986")
+	w := newWorld()
+	tip := w.grow(w.genesis, 90, everyTwoSeconds)
+	n := start(t, w, stages.Config{})
+	n.announce(tip.at(20))
+	n.makeFinal(tip.at(20))
+	n.firstBlock, n.firstHeader = 81, 70
+	n.certify(tip.at(80))
+	n.restartWith(chain.Ref{})
+	n.restartWith(tip.at(20).ref())
+	n.skipTo80(tip)
+	n.wantBlocks(tip, 1, 20)
 }

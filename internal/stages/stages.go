@@ -238,7 +238,6 @@ func (s *Stages) work() {
 func (s *Stages) progress() blockstore.Progress {
 	saved := s.saver.Durable()
 	p := blockstore.Progress{Scrubbed: s.scrubber.Position(), UnruledFrom: saved.UnruledFrom, UnruledGaps: saved.UnruledGaps, Rule: saved.Rule, RetiredUpTo: saved.RetiredUpTo}
-	p.Unbacked = saved.Unbacked
 	p.Pardoned = saved.Pardoned && !s.head.Recovered()
 	s.finality.Record(&p)
 	s.history.Record(&p)

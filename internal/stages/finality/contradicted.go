@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
@@ -64,11 +65,22 @@ func (t *Tracker) onlyCheckpointNames(block chain.Ref) bool {
 
 // noteCertified is told of a certificate's block that has agreed with a run.
 func (t *Tracker) noteCertified(block chain.Ref) {
+	t.backFormerCheckpoints(block.Height)
 	run := slices.IndexFunc(t.runs, t.endsAtCheckpoint)
 	if run < 0 || !t.restsOnCheckpoint(t.runs[run], block.Height) {
 		return
 	}
 	if r := t.runs[run]; block.Height >= r.First || block.Hash == r.Parent {
 		t.back(block.Height)
+	}
+}
+
+// backFormerCheckpoints notes that a run is final, whatever the checkpoints were, up to the height of a
+// certificate that has agreed with it. That shows nothing about the runs below, which may be of another chain.
+func (t *Tracker) backFormerCheckpoints(height uint64) {
+	run, ok := storage.RunAt(slices.Concat(t.earlier, t.runs), height)
+	if rest := t.unbacked.Without(run.First, height); ok && !slices.Equal(rest, t.unbacked) {
+		t.unbacked = rest
+		t.saver.SaveProgress()
 	}
 }

@@ -62,11 +62,12 @@ type Tracker struct {
 	haltSaved   saver.Barrier // all that led to the halt
 	lookups     int           // under way
 
-	invalidInGap   chain.Ref   // see blockstore.Progress
-	invalidBelow   []chain.Ref // likewise
-	certifiedTwice uint64      // likewise
-	backed         uint64      // likewise
-	disputed       uint64      // the lowest contradicted block that only the checkpoint makes final, or zero
+	invalidInGap   chain.Ref        // see blockstore.Progress
+	invalidBelow   []chain.Ref      // likewise
+	certifiedTwice uint64           // likewise
+	backed         uint64           // likewise
+	unbacked       blockstore.Spans // likewise
+	disputed       uint64           // the lowest contradicted block that only the checkpoint makes final, or zero
 
 	uncompared uncompared
 
@@ -88,7 +89,7 @@ func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktre
 	return &Tracker{
 		loop: l, store: store, tree: tree, head: head, saver: sv, window: w, genesis: genesis, checkpoint: p.Checkpoint,
 		runs: slices.Clone(p.Final), earlier: p.Earlier, certificate: p.Certificate, conflict: p.Conflict, halt: p.Halt, lostHalt: p.LostHalt,
-		invalidInGap: p.InvalidInGap, invalidBelow: p.InvalidBelow, certifiedTwice: p.CertifiedTwice, backed: p.Backed,
+		invalidInGap: p.InvalidInGap, invalidBelow: p.InvalidBelow, certifiedTwice: p.CertifiedTwice, backed: p.Backed, unbacked: p.Unbacked,
 		uncompared: uncompared{queue: slices.Clone(p.Overtaken)},
 	}
 }
@@ -144,7 +145,7 @@ func (t *Tracker) Record(p *blockstore.Progress) {
 	p.Certificate = t.certificate
 	p.Halt, p.LostHalt = t.halt, t.lostHalt
 	p.InvalidInGap, p.InvalidBelow, p.CertifiedTwice = t.invalidInGap, t.invalidBelow, t.certifiedTwice
-	p.Backed = t.backed
+	p.Backed, p.Unbacked = t.backed, t.unbacked
 	p.Conflict = t.conflict
 	if t.conflict == nil && len(t.open) > 0 {
 		p.Conflict = t.openConflict

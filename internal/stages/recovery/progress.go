@@ -189,6 +189,9 @@ func (f *fitting) restsOnCheckpoint(r blockstore.Run) bool {
 
 // replaceCheckpoint forgets what rests on the saved checkpoint, and takes up another.
 func (f *fitting) replaceCheckpoint(checkpoint chain.Ref) error {
+	if f.restsOnCheckpoint(f.Final[0]) && !f.nothingBuilt() {
+		f.undoSkip() // even with no state to go back to, or the checkpoint's run would count as built on
+	}
 	unbacked := f.unbackedFrom()
 	if err := f.splitOffUnbuilt(checkpoint); err != nil {
 		return err

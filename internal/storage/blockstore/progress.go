@@ -45,6 +45,7 @@ type Progress struct {
 	Earlier []Run
 	// Unbacked is heights that the node had built on, and that only a checkpoint which has since been replaced made final.
 	// A span counts only while some run ends in it, as whatever extends that run makes all of it final.
+	// A certificate for a block of the run takes out the heights up to its own.
 	Unbacked Spans `json:",omitempty"`
 	// Applied is the highest block that has been both final and applied.
 	Applied uint64
