@@ -56,3 +56,6 @@ A stall of finality that leaves headers unread was not run.
 
 **The new tests.** The three that are named above fail without the fix. None of the new tests fails if `mayPredateStart` ignores the saved blocks, so the rule's part in the waits after a loss had no test of its own.
 `TestASavedFinalBlockThatIsDatedAheadDoesNotEndTheWaitAfterALoss` is now that test, and was seen to fail so.
+
+**The six changed tests** were checked by a tester who did not change them. They have as many subtests as before (917, counting the six), and every check on heads, states and saved blocks remains.
+They had become weaker in one way: nothing looked at the mode before the new block, which might have ended some other refusal as well. At all 986 such points the node was live, or said that it waited for a new block, and `pushNew` now requires that.

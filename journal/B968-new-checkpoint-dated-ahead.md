@@ -22,3 +22,8 @@ On real processes, once each: the node of the case above stayed `syncing`, and o
 ## Cost
 
 None.
+
+## Review
+
+By a tester who did not write the fix. Nothing broke. The case above stayed `syncing` on real processes (one run), and the test fails without the fix.
+The fix adds no refusal of its own, as a node never answers below its checkpoint, and no block at or below one can be newer than the start (read).

@@ -27,3 +27,20 @@ A block that comes unlinked, and no sooner than its date, cannot be told from a 
 ## Cost
 
 A node whose clock is more than a second behind, and which has saved a header that nobody links, stays `syncing` until its head is as high or as heavy as that header, or until the first block after the clock is right. Its reason names the clock.
+
+## Review
+
+By a tester who did not write the fix. It mends the case that showed, and no way round it was found beyond B980. **It causes a needless refusal, [B981](B981-unlinked-header-and-skew.md).**
+The Cost above is too small: a right clock is no protection if the sequencer's is ahead, the reason names only the node's own, and the refusal outlasts the wrong clock on a stopped chain.
+
+**Run on real processes**, once each:
+
+- The case above stayed `syncing`.
+- So did a node with two gaps, which were filled from below, each block with its certificate, across a second restart. One new block then made it live. Without the fix it went live at the first old one.
+- With both clocks right, a header that nobody links cost a restarted node 10 s, whether a peer had announced it or its block was submitted. So it did with the sequencer's clock 0.5 s ahead or 3 s behind.
+
+The node's own clock was not moved.
+
+**Work.** Until the node is live, each decision looks up one parent for each orphan. With right clocks their number never grows, and each saved fragment gives at most one (read). With a skew it can grow by one for each block: see B981.
+
+**Tests.** The three that are named above fail without the fix. Apart from the marks of B968 and B969, it changed no existing test.

@@ -41,3 +41,12 @@ What could be closed, at the costs above, is the time before the date, less `--m
 ## Cost
 
 None.
+
+## Review
+
+Of the record of the attempt, by a tester who did not make it. It is true as far as it was checked.
+
+- With the attempt applied again, the node of the case above refused on real processes, and without it answered (one run each). In a test of the stages it went live after 119 minutes.
+- `TestAClockThatIsBehindMakesNoOldBlockANewOne` and five more tests of the stages failed, in a run that was cut short after 490 tests. `dated-ahead` does want a node live at a block that is dated 120 s ahead (read). The other scenarios were not run again.
+- "No node that started could answer" does not hold for one with `--allow-stale-start` (read).
+- The argument that no rule can close all of it is sound. But that the answer is only put off is true of this attempt, and not of every rule: one could remember that a block came early, as B969 does. A peer would then have to hold the block back until its date.

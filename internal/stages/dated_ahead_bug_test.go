@@ -1,6 +1,7 @@
 package stages_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -23,9 +24,14 @@ func (n *node) unaided() *node {
 }
 
 // pushNew signs a block on the head, which must be the given one, and has the node adopt it.
+// The node must lack nothing else, as the new block might also end a refusal that should have ended by itself.
 func (n *node) pushNew(head *block) *block {
 	n.t.Helper()
 	n.wantHead(head)
+	s := n.Status()
+	if !strings.HasPrefix(s.Reason, "waiting for a block signed since") && !strings.HasPrefix(s.Reason, "waiting for a new block to become final") {
+		n.wantMode(stages.Live)
+	}
 	next := n.world.grow(head, 1, signedAt(n.now.Sub(epoch)+time.Millisecond))
 	n.push(next)
 	n.wantHead(next)
