@@ -1,6 +1,6 @@
 # B942. Fragments that nobody can link delay what a node fetches from its only honest peer
 
-**Open.** The node is 10 to 35 s behind that peer, and may refuse queries meanwhile. It has always caught up, and no answer was wrong.
+The node was 10 to 35 s behind that peer, and could refuse queries meanwhile. It always caught up, and no answer was wrong.
 
 ## How it showed
 
@@ -19,17 +19,33 @@ A node with an honest peer and an ample link is to reach the tip and stay there 
 
 ## Cause
 
-From reading the code, and from the requests of a simulated node: the first miss at each gap is a strike (`supplier.miss`), and rests the peer from all work for up to 8 s. Each fragment has a gap of its own.
-When the peer wakes, it is given further gaps before payloads, and the highest gaps before the one that a certificate awaits. So it is sent to rest again.
+From reading the code, and from the requests of a simulated node: the first miss at each gap was a strike (`supplier.miss`), and rested the peer from all work for up to 8 s. Each fragment has a gap of its own.
+When the peer woke, it was given further gaps before payloads, and the highest gaps before the one that a certificate awaits. So it was sent to rest again.
 
 ## Fix
 
-None. Sorting the gaps that are not `Loose` first was tried only against the test, and changed nothing, since there it is the payload that waits. A miss at a loose gap probably must not rest a peer from other work.
+A first miss at a loose gap, to which only a header that anyone can replay leads, rests the peer from loose gaps alone (`supplier.strikeLoose`), and does not lengthen its other rests.
+That rest is as long as before, so fragments are not asked for in a tight loop. The miss still counts as a strike wherever peers are ranked or holders are sought.
+A liar that refuses a loose gap stays free for other work, as it would by not claiming those headers, and its first failure there rests it as usual. Without loose gaps nothing changes.
+
+Sorting the gaps that are not `Loose` first had been tried, and changed nothing in the test, since there it is the payload that waits.
+
+The cases above again, on real processes:
+
+| The fragments | What the node needs | Before | After |
+|---|---|---|---|
+| 30 blocks, submitted to it | a header and a block below a certificate | 20 to 35 s (3 runs) | 1 to 2 s (3 runs) |
+| a liar replays one header every 3 s | the same | 29 s (1 run) | 3 s (1 run) |
+| a liar replays one every 0.5 or 3 s | a new block that has no segments | 4 to 15 s (6 blocks) | at most 0.1 s (6 blocks) |
 
 ## Tests
 
-`fetch.TestBugFragmentsThatNobodyCanLinkDelayACertifiedBlock` is expected to fail: its simulated node is 15 s late. In its control, `TestWithoutFragmentsACertifiedBlockIsFetchedAtOnce`, that is 0.15 s.
+`fetch.TestFragmentsThatNobodyCanLinkDoNotDelayACertifiedBlock` and `TestReplayedFragmentsDoNotDelayNewBlocks` fail without the fix. The first one's simulated node was 15 s late, and is now 0.6 s.
+`TestReplayedFragmentsAreNotAskedForInATightLoop` counts 63 requests in a minute, as before the fix. It fails, with 465, if the peer does not rest from loose gaps.
 
 ## Cost
 
-None.
+Useful data clears a peer's strikes, and now comes sooner. So during replays a peer that supplies blocks is asked for headers more often: up to about 6 times a second instead of 3 (simulated).
+
+A true gap that is loose still waits for the peer's rest from those, which is at most 8 s. In simulation, with replays and with none or six lying peers, three new blocks at once took up to 9 s
+(before: 37), and a single one up to 1.7 s (before: 30).

@@ -10,7 +10,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B866](B866-signing-beyond-a-cut.md) | A signer that is cut off can sign blocks of which a standby cannot know | partly open | P68 |
 | [B980](B980-unseen-block-dated-ahead.md) | An old block from a peer passes for new, however far ahead it is dated | open | 3 |
 | [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | open | 3 |
-| [B942](B942-fragments-rest-the-only-peer.md) | Fragments that nobody can link delay what a node fetches from its only honest peer | open | 5 |
 | [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | partly open | 5 |
 | [B39](B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | partly open | 5 |
 | [B765](B765-thin-neighbours-of-the-sequencer.md) | Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that | open | 5 |
@@ -232,7 +231,7 @@ See [congestion-collapse.md](congestion-collapse.md).
 ## Operations
 
 - A peer's rest still grows to 8 s for refusing blocks that nobody has, and the block that it does have waits for that. A withheld *chain* of over eight blocks can still take each turn by chance.
-- Each new fragment of a heavier branch that a sole peer cannot link sends it to rest again, so the blocks that it does have wait for its turn. With blocks submitted in random order, a follower was now and then 15 s late, and once 46 (real). That is [B942](B942-fragments-rest-the-only-peer.md).
+- Replayed fragments of a heavier branch rest a peer from loose gaps for up to 8 s. Headers that it does have wait for that, if no certificate leads to them: up to 9 s (simulated). See [B942](B942-fragments-rest-the-only-peer.md).
 - The forecast of disk for an archive's catch-up starts low, because the state grows after its blocks have been saved. It has been tried only on 1.8 GB, and for a snapshot only in a unit test.
 - No release has spoken two protocol versions, so [the rules for an overlap](../docs/upgrading.md#versions) are untried. A node that meets a header of a later version bans its sender, and no finding says "upgrade".
 - `SECURITY.md` names no address of its own, and relies on the host's private reporting being switched on.

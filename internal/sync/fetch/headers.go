@@ -80,6 +80,8 @@ func (r *round) askHeaders(gap stages.Gap, span wire.Span) bool {
 		switch {
 		case s.missed(gap.Tip, r.now):
 			return unfit
+		case gap.Loose && r.now.Before(s.looseUntil) && (!r.inTurn || r.backsUp):
+			return unfit
 		case !s.claimsHeader(urgent) || slices.ContainsFunc(s.requests, func(q *request) bool { return !q.overdue && q.headers.Has(urgent) }):
 			return unfit
 		case s.best == nil || s.best.Height < urgent:
@@ -101,7 +103,7 @@ func (r *round) askHeaders(gap stages.Gap, span wire.Span) bool {
 		span.First = max(span.Last-count+1, min(s.headers.First, span.Last))
 	}
 	count = span.Last - span.First + 1
-	q := &request{supplier: s, tip: gap.Tip, headers: span, bytes: int(count) * chain.HeaderBytes}
+	q := &request{supplier: s, tip: gap.Tip, loose: gap.Loose, headers: span, bytes: int(count) * chain.HeaderBytes}
 	r.assign(q)
 	r.env.Send(s.peer, &wire.GetHeaders{ID: q.id, Tip: gap.Tip, First: span.First, Count: uint32(count), Probe: gap.Forked})
 	return true
@@ -166,7 +168,7 @@ func (f *Fetcher) takeHeaders(s *supplier, m *wire.Headers) {
 		}
 		// Another branch, or a few headers at a time, must not earn more work.
 		if f.missesHeaders(r.headers) {
-			s.miss(r.tip, f.env.Now())
+			s.miss(r, f.env.Now())
 			s.restsForLack = signed
 		}
 	})
