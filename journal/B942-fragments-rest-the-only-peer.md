@@ -43,6 +43,8 @@ The cases above again, on real processes:
 `fetch.TestFragmentsThatNobodyCanLinkDoNotDelayACertifiedBlock` and `TestReplayedFragmentsDoNotDelayNewBlocks` fail without the fix. The first one's simulated node was 15 s late, and is now 0.6 s.
 `TestReplayedFragmentsAreNotAskedForInATightLoop` counts 63 requests in a minute, as before the fix. It fails, with 465, if the peer does not rest from loose gaps.
 
+`TestAPeerThatIsKeptRestingByALostBranchStillGetsItsTurn` now passes even without the defence that it was written for. Its new sibling, `…IfThatIsCertified`, does not, and `lab/defences` runs both.
+
 ## Cost
 
 Useful data clears a peer's strikes, and now comes sooner. So during replays a peer that supplies blocks is asked for headers more often: up to about 6 times a second instead of 3 (simulated).

@@ -297,3 +297,51 @@ func TestAPeerAtTheTipIsAskedForABlockThatItOnceLacked(t *testing.T) {
 		t.Errorf("it is stuck at %d", w.n.stages.Head().Height)
 	}
 }
+
+// Only gaps that a certificate leads to rest a peer from all work (B942).
+func TestAPeerThatIsKeptRestingByALostBranchStillGetsItsTurnIfThatIsCertified(t *testing.T) {
+	const liars = 20
+	w := newWorld(t, 2+liars)
+	blocks := w.history(200, kb)
+	lost := w.grow(tip(blocks), 200, kb)
+	n := w.holder(blocks[191].Header)
+	for _, b := range blocks[192:] {
+		n.isReplayed(b.Header)
+	}
+	var replay func()
+	replay = func() {
+		if len(lost) > 1 {
+			n.stages.OfferCertificate(w.certify(lost[1]))
+			lost = lost[2:]
+			n.After(4*time.Second, replay)
+		}
+	}
+	n.host.Call(replay)
+	for range liars {
+		liar := w.holder(tip(blocks))
+		refuseAndRedial(liar, n, wire.KindPayloads)
+		withBlocks := liar.tamper
+		liar.tamper = func(m wire.Message, send sender) {
+			if status, ok := m.(*wire.Status); ok {
+				status.Following = false
+			}
+			withBlocks(m, send)
+		}
+	}
+	w.run(2 * time.Second)
+	honest := w.add(model.Start{Head: tip(blocks)})
+	busy := true // until its rests are long
+	honest.tamper = func(m wire.Message, send sender) {
+		if status, ok := m.(*wire.Status); ok {
+			status.Following = true // as if it had not heard of those certificates
+		}
+		if answer, ok := m.(*wire.Payloads); ok && busy {
+			m = &wire.Refusal{ID: answer.ID, Why: wire.Busy}
+		}
+		send(m)
+	}
+	honest.dial(n)
+	w.run(time.Minute)
+	busy = false
+	t.Log(w.reach(tip(blocks), 2*time.Minute, n))
+}
