@@ -43,7 +43,8 @@ The cases above again, on real processes:
 `fetch.TestFragmentsThatNobodyCanLinkDoNotDelayACertifiedBlock` and `TestReplayedFragmentsDoNotDelayNewBlocks` fail without the fix. The first one's simulated node was 15 s late, and is now 0.6 s.
 `TestReplayedFragmentsAreNotAskedForInATightLoop` counts 63 requests in a minute, as before the fix. It fails, with 465, if the peer does not rest from loose gaps.
 
-`TestAPeerThatIsKeptRestingByALostBranchStillGetsItsTurn` now passes even without the defence that it was written for. Its new sibling, `…IfThatIsCertified`, does not, and `lab/defences` runs both.
+`TestAPeerThatIsKeptRestingByALostBranchStillGetsItsTurn` and `TestAHeavyHeaderThatNobodyCanLinkDoesNotWasteTheHonestPeersTurns` each relied on the old rest to show that a defence is needed.
+Each has a new sibling with certified gaps, which fails without that defence. `lab/defences` runs both.
 
 ## Cost
 
@@ -51,3 +52,5 @@ Useful data clears a peer's strikes, and now comes sooner. So during replays a p
 
 A true gap that is loose still waits for the peer's rest from those, which is at most 8 s. In simulation, with replays and with none or six lying peers, three new blocks at once took up to 9 s
 (before: 37), and a single one up to 1.7 s (before: 30).
+
+A gap that a certificate leads to still rests a peer from all work. With a new certificate every 2 s for a block that nobody has, and a peer that claims to be at the tip, a block waited 15 s (simulated). Only the finality key can sign those.

@@ -231,7 +231,7 @@ See [congestion-collapse.md](congestion-collapse.md).
 ## Operations
 
 - A peer's rest still grows to 8 s for refusing blocks that nobody has, and the block that it does have waits for that. A withheld *chain* of over eight blocks can still take each turn by chance.
-- Replayed fragments of a heavier branch rest a peer from loose gaps for up to 8 s. Headers that it does have wait for that, if no certificate leads to them: up to 9 s (simulated). See [B942](B942-fragments-rest-the-only-peer.md).
+- Replayed fragments of a heavier branch rest a peer from loose gaps for up to 8 s. Headers that it does have wait for that, if no certificate leads to them: up to 9 s (simulated). A stream of certificates for blocks that nobody has still rests it from all work, and held up a block for 15 s (simulated). See [B942](B942-fragments-rest-the-only-peer.md).
 - The forecast of disk for an archive's catch-up starts low, because the state grows after its blocks have been saved. It has been tried only on 1.8 GB, and for a snapshot only in a unit test.
 - No release has spoken two protocol versions, so [the rules for an overlap](../docs/upgrading.md#versions) are untried. A node that meets a header of a later version bans its sender, and no finding says "upgrade".
 - `SECURITY.md` names no address of its own, and relies on the host's private reporting being switched on.

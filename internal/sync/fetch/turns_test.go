@@ -345,3 +345,26 @@ func TestAPeerThatIsKeptRestingByALostBranchStillGetsItsTurnIfThatIsCertified(t 
 	busy = false
 	t.Log(w.reach(tip(blocks), 2*time.Minute, n))
 }
+
+// Whenever the peer wakes, a new gap sends it back to rest, so the block is asked for only in its turn.
+func TestAHeavyHeaderThatNobodyCanLinkDoesNotWasteTheHonestPeersTurnsIfItIsCertified(t *testing.T) {
+	w := newWorld(t, 2)
+	blocks := w.grow(nil, 5, kb)
+	lost := w.grow(tip(blocks), 200, kb)
+	n, honest := w.holder(blocks[3].Header), w.holder(blocks[3].Header)
+	honest.tamper = func(m wire.Message, send sender) {
+		if status, ok := m.(*wire.Status); ok {
+			status.Following = true // as if it had not heard of those certificates
+		}
+		send(m)
+	}
+	n.host.Call(func() {
+		for i := range len(lost) / 2 {
+			n.After(time.Duration(i)*2*time.Second, func() { n.stages.OfferCertificate(w.certify(lost[2*i+1])) })
+		}
+	})
+	n.dial(honest)
+	w.run(30 * time.Second)
+	honest.publish(blocks[4:], n)
+	t.Log(w.reach(tip(blocks), time.Minute, n))
+}
