@@ -1,7 +1,5 @@
 # B953. After a skip from a head that was a wrong checkpoint, a `heads` subscriber is not told that its last blocks have gone
 
-**Open.** It is what is left of [B946](B946-reorg-untold-after-a-skip.md), and breaks P31.
-
 ## How it showed
 
 Found by the review of B946, on real processes.
@@ -18,12 +16,12 @@ A block that only a replaced checkpoint made final need not be on the final chai
 
 ## Fix
 
-None has been tried. A former block whose height is `Unbacked` should not count as final there.
+A skip does not count the former blocks as final if the last that was is at an `Unbacked` height (`Head.DoubtFormer`). Unless the new root is its child, the subscription is then ended.
 
 ## Tests
 
-`stages.TestBugASkipFromAWrongCheckpointDoesNotTellOfTheBlocksThatHaveGone` is expected to fail.
+`stages.TestBugASkipFromAWrongCheckpointDoesNotTellOfTheBlocksThatHaveGone` failed before. On real processes the subscriber now gets `-32005` (one run).
 
 ## Cost
 
-None.
+A subscriber must also subscribe again if the replaced checkpoint was right, and no certificate had shown that before the skip.

@@ -1,6 +1,6 @@
 # B981. An unlinked header and a small skew keep a restarted node syncing
 
-**Open.** It takes a sequencer's clock that is more than a second ahead of the node's, and a signed header that nobody links. No answer is wrong. The fix of [B969](B969-ancestors-dated-ahead.md) caused it.
+**Partly open.** It takes a sequencer's clock that is more than a second ahead of the node's, and a signed header that nobody links and that is itself dated far ahead. No answer is wrong. The fix of [B969](B969-ancestors-dated-ahead.md) caused it.
 
 ## How it showed
 
@@ -28,12 +28,14 @@ In a test of the stages, 1,000 blocks left 1,000 orphans if each certificate cam
 
 ## Fix
 
-None has been tried. A wider margin than a second would cover ordinary skew, and open B969 again by as much. The reason should name the header and both clocks. B969 gave wrong answers, so undoing its fix would be worse.
+A block that is dated later than the saved header is no longer taken for its ancestor, unless it is more than `--max-head-age` ahead of the clock. With a steady skew the wait so ends once the chain's dates pass the header's.
+
+**What is left.** A header that was signed while the sequencer's clock was far ahead still holds back a node with a small skew, and the reason does not name it. A wider margin than a second would open B969 again by as much, and that gave wrong answers.
 
 ## Tests
 
-`TestBugAnUnlinkedHeaderAndASmallSkewKeepANodeSyncing` is expected to fail, and passes without the fix of B969. `TestNeitherAnUnlinkedHeaderNorASkewAloneKeepsANodeSyncing` is its control.
+`TestBugAnUnlinkedHeaderAndASmallSkewKeepANodeSyncing` failed before. On real processes the node was live after 10 s (one run). `TestBugAnUnlinkedHeaderThatIsDatedFarAheadAndASmallSkewKeepANodeSyncing` is expected to fail.
 
 ## Cost
 
-None.
+An old block that is dated later than its saved descendant, and at most `--max-head-age` ahead of the clock, can pass for new until it is linked. That takes a sequencer's clock that went back, and is part of [B980](B980-unseen-block-dated-ahead.md).

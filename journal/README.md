@@ -439,11 +439,11 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B950](B950-checkpoint-header-yet-to-come.md) | `tessel db check` calls a new node damaged while its checkpoint's header has yet to come | fixed |
 | [B951](B951-import-on-a-node-that-is-behind.md) | `tessel db import` succeeds and fills no gap, if the node has a certificate above its head | fixed |
 | [B952](B952-copy-after-a-mistyped-checkpoint.md) | After a halt on a mistyped checkpoint, a sound copy says that it has lost data | **open** |
-| [B953](B953-reorg-untold-after-a-wrong-checkpoint.md) | After a skip from a wrong checkpoint, a `heads` subscriber is not told that its last blocks have gone | **open** |
+| [B953](B953-reorg-untold-after-a-wrong-checkpoint.md) | After a skip from a wrong checkpoint, a `heads` subscriber is not told that its last blocks have gone | fixed |
 | [B966](B966-evicted-uploads.md) | Evicted uploads stayed in memory until their next turn | fixed |
 | [B967](B967-small-containers.md) | The budgets did not fit in a small container | **partly open** |
 | [B968](B968-new-checkpoint-dated-ahead.md) | A new checkpoint that is dated ahead passes for a new block | fixed |
 | [B969](B969-ancestors-dated-ahead.md) | Ancestors of a saved block pass for new, if they are dated ahead | fixed |
 | [B980](B980-unseen-block-dated-ahead.md) | An old block from a peer passes for new, however far ahead it is dated | **open** |
 | [B976](B976-uploads-outrun-a-starved-collector.md) | Uploads outrun the collector of a node with more threads than cores | **partly open** |
-| [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | **open** |
+| [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | **partly open** |

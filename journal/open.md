@@ -9,7 +9,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | partly open | 2 |
 | [B866](B866-signing-beyond-a-cut.md) | A signer that is cut off can sign blocks of which a standby cannot know | partly open | P68 |
 | [B980](B980-unseen-block-dated-ahead.md) | An old block from a peer passes for new, however far ahead it is dated | open | 3 |
-| [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | open | 3 |
+| [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | partly open | 3 |
 | [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | partly open | 5 |
 | [B39](B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | partly open | 5 |
 | [B765](B765-thin-neighbours-of-the-sequencer.md) | Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that | open | 5 |
@@ -41,7 +41,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B902](B902-no-search-for-an-updated-peer.md) | A signer's node whose slots are full of peers that missed a rotation does not look for one that has it | open | 5 |
 | [B952](B952-copy-after-a-mistyped-checkpoint.md) | After a halt on a mistyped checkpoint, a sound copy says that it has lost data | open | P15 |
 | [B957](B957-damage-behind-a-lost-header.md) | On a pruned node, one repair leaves damage that lay behind a damaged header | open | P19 |
-| [B953](B953-reorg-untold-after-a-wrong-checkpoint.md) | After a skip from a wrong checkpoint, a `heads` subscriber is not told that its last blocks have gone | open | P31 |
 | [B986](B986-checkpoint-at-a-certified-block.md) | A checkpoint at a block that was certified long before leaves the blocks below it unbacked | open | P17 |
 
 ## Not yet settled
@@ -52,7 +51,8 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 - One real run of three of [B561](B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.
 - Two real nodes on starved cores once fetched no block for about 35 s beside a live archive. They may have deferred to a mate at their site that was fetching a snapshot. It has not been repeated.
 - A liar's true but old first chunk of state seemed to delay a new node by 29 to 46 s (real). The runs were inconclusive.
-- Not run since the fixes: the herd of 80 real nodes on shaped links, worlds 9018 and 610018, and the siege on a state that fills its share of memory.
+- The herd of 80 real nodes on shaped links was run once, short of processors, and [18 reached the tip only after the chain had stopped](../results/promises.md#narrow-links). That has no test.
+- Not run since the fixes: worlds 9018 and 610018, and the siege on a state that fills its share of memory.
 - [B160](B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.
 - History yields to a queue at its sender while its receiver is getting chunks, and can sink to a few KB a second. That was cured only for senior peers ([B45](B45-drained-friend.md)).
 

@@ -6,12 +6,10 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // The node's head, block 20 of a branch that loses, is its checkpoint. It then skips to a right one.
 func TestBugASkipFromAWrongCheckpointDoesNotTellOfTheBlocksThatHaveGone(t *testing.T) {
-	testmark.KnownBug(t, "B953")
 	w := newWorld()
 	tip := w.grow(w.genesis, 90, everyTwoSeconds)
 	rival := w.grow(tip.at(5), 15, heavier(1))

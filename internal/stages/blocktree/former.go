@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // formerChain is the head's chain as listeners last heard of it, kept while the
@@ -14,6 +15,7 @@ type formerChain struct {
 	headers  []*chain.Header // from the root to the head
 	alive    int             // how many of them are not known to be ruled out; at least one
 	final    int             // how many of them are known to be final
+	unbacked bool            // only a checkpoint that has been replaced made those final
 	onTrunk  bool            // the first was not final
 	left     bool            // the state has gone to a chain that forks below the root
 	ruledOut bool            // and the head need not be as good again
@@ -32,6 +34,13 @@ func (h *Head) LoseState() {
 		}
 	}
 	h.noteFormerFinal()
+}
+
+// DoubtFormer takes the heights that only a replaced checkpoint has made final. A skip may leave their blocks for another chain.
+func (h *Head) DoubtFormer(unbacked blockstore.Spans) {
+	if f := h.former; f != nil && f.final > 0 && unbacked.Has(f.headers[f.final-1].Height) {
+		f.unbacked = true
+	}
 }
 
 // noteFormerFinal keeps what the tree knows to be final of the former chain. The root
@@ -136,7 +145,7 @@ func (f *formerChain) changeTo(recent []*chain.Header) loop.HeadChange {
 	if f.onTrunk && kept == 1 && !has(f.headers[0]) {
 		return unlisted(recent[len(recent)-1])
 	}
-	if last := f.headers[kept-1]; last.Height < root && kept > f.final && last.Ref() != recent[0].ParentRef() {
+	if last := f.headers[kept-1]; last.Height < root && (kept > f.final || f.unbacked) && last.Ref() != recent[0].ParentRef() {
 		return unlisted(recent[len(recent)-1]) // nothing shows that the root descends from it
 	}
 	above := max(f.headers[kept-1].Height+1, root) - root

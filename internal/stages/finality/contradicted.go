@@ -84,3 +84,6 @@ func (t *Tracker) backFormerCheckpoints(height uint64) {
 		t.saver.SaveProgress()
 	}
 }
+
+// Unbacked is the heights that only a checkpoint which has since been replaced made final. It must not be changed.
+func (t *Tracker) Unbacked() blockstore.Spans { return t.unbacked }
