@@ -49,3 +49,16 @@ A collector that is starved for over a second lets the uploads go on, and other 
 
 While the process is over Go's limit, a request of over 8 KiB waits, and may be evicted meanwhile as any upload may. If the excess is not garbage, as with too low a `GOMEMLIMIT` or in [B931](B931-headers-beside-a-crowd.md), each such request is 1 to 4 s late.
 Honest callers beside the crowd were counted only with the first try. Of their queries of 40 KB, 55 to 60% were answered in four runs, against 11 and 28% without it. Of those of 360 KB it was 55 to 63%, against 31 and 69%.
+
+## Review
+
+A tester who did not write the fix ran real processes on four cores, with and without it, once each. **The fix should stay, but it caused [B977](B977-waiting-uploads-evict-each-other.md):** while the live heap is over Go's limit, honest uploads are not only late, but close each other.
+
+- A heap that garbage keeps at its limit delayed nobody. With `--memory 32MiB`, `GOGC=off` and full blocks, the node peaked at 254 MiB. It answered all of 1,890 queries of 518 KB and 2,081 of 70 KB, the slowest in 0.32 s (0.47 s without the fix). Of 200 large ones sent 100 at a time it answered 105, against 47.
+- Nor did an embedder with no limit, or one that held 400 MiB of its own under a limit of 512.
+- With `GOMEMLIMIT=8MiB`, queries of 12, 17, 40 and 900 KB took 0, 1, 2 and 4 s, and a subscription of 10 KB took 1 s. So a request that states its length waits only from 16 KiB. On `--submit` a call of 900 KB and a full block took 9 and 31 ms. The node stayed at the tip.
+- SIGTERM, with 50 uploads waiting, ended that node with exit 0 in 0.8 s (0.1 s without the fix). By reading, `closeGrace` bounds that at a second for each port. Nothing hung.
+
+The test in `jsonrpc` fails without the fix. The two tests in `e2e` passed in one run: `starved-collector` took 42 s and peaked at 276 MiB, and `hostile-callers` took 62 s and peaked at 283 of its 512.
+They are stricter than before. The bounds and loads are the same, and a crash, a wrong answer or a load that was not measured now fails them. The time limits that were raised asserted nothing, since running out of time used to pass.
+Reading found no likely cause of a failure by chance. They were not run on 32 cores. Where they skip, `lab/marked` still passes.

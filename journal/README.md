@@ -446,4 +446,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B969](B969-ancestors-dated-ahead.md) | Ancestors of a saved block pass for new, if they are dated ahead | fixed |
 | [B980](B980-unseen-block-dated-ahead.md) | An old block from a peer passes for new, however far ahead it is dated | **open** |
 | [B976](B976-uploads-outrun-a-starved-collector.md) | Uploads outrun the collector of a node with more threads than cores | **partly open** |
+| [B977](B977-waiting-uploads-evict-each-other.md) | Honest uploads that wait for the collector evict each other | **open** |
 | [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | **partly open** |

@@ -36,6 +36,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B967](B967-small-containers.md) | The budgets did not fit in a small container | partly open | P50 |
 | [B931](B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | open | P50 |
 | [B976](B976-uploads-outrun-a-starved-collector.md) | Uploads outrun the collector of a node with more threads than cores | partly open | P50 |
+| [B977](B977-waiting-uploads-evict-each-other.md) | Honest uploads that wait for the collector evict each other | open | P59, P84 |
 | [B945](B945-final-height-on-a-branch-that-lost.md) | A signer that has been overtaken, and is told the final height, cannot be opened again | partly open | P68 |
 | [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | partly open | 1 |
 | [B902](B902-no-search-for-an-updated-peer.md) | A signer's node whose slots are full of peers that missed a rotation does not look for one that has it | open | 5 |
