@@ -25,3 +25,15 @@ A skip does not count the former blocks as final if the last that was is at an `
 ## Cost
 
 A subscriber must also subscribe again if the replaced checkpoint was right, and no certificate had shown that before the skip.
+
+## Review
+
+By a tester who did not write the fix, at `178d54a4`. Nothing broke, and it should stay. Run on real processes, once each:
+
+- The subscriber of the case above got `-32005`, and without the fix a plain `head`. It also got the error with the state damaged or emptied during the cut, and with the wrong checkpoint below the head.
+- It got it too if the replaced checkpoint was right, as the Cost says.
+- A subscription was not ended if a certificate had made the former head final, or if the peer had the headers and the chain was the same.
+- The cases of B946 hold: `skipped-reorg` passed with sizes 1, 3 and 5, and with 3 and a damaged state.
+
+Two runs, with the wrong checkpoint kept or merely left out, had not reached the tip after a minute. They were cut short, and show nothing.
+The test fails without the fix, and only its mark was removed.

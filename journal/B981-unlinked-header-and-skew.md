@@ -39,3 +39,16 @@ A block that is dated later than the saved header is no longer taken for its anc
 ## Cost
 
 An old block that is dated later than its saved descendant, and at most `--max-head-age` ahead of the clock, can pass for new until it is linked. That takes a sequencer's clock that went back, and is part of [B980](B980-unseen-block-dated-ahead.md).
+
+## Review
+
+By a tester who did not write the fix, at `178d54a4`. **It should be undone: it trades a refusal for a wrong answer, [B982](B982-gap-after-a-clock-was-put-back.md).**
+The Cost above foresees that, but counts it as B980. The node refused in that case before this fix, and the peer need not hold anything back.
+
+Run on real processes, once each:
+
+- With a skew of 3 s the node was live after 10 s. Without the fix it still refused after 25 s.
+- More is left than the page says. With a steady skew of 90 s, which is over `--max-head-age`, a rightly dated header still kept the node refusing for the 25 s that were watched. Without the header it was live after 1 s.
+- The cases of B969 stayed `syncing`: the first with blocks dated 30 and 120 s ahead, and the two gaps with 45 and 120 s.
+
+The node's own clock was not moved. The two tests that should pass fail without the fix. No existing test was weakened.
