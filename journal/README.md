@@ -449,3 +449,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B977](B977-waiting-uploads-evict-each-other.md) | Honest uploads that wait for the collector evict each other | **open** |
 | [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | **partly open** |
 | [B982](B982-gap-after-a-clock-was-put-back.md) | A block in a gap passes for new, if the sequencer's clock was put back after it | **open** |
+| [B995](B995-epilogue-and-slow-disks.md) | The swarm failed a waiting node for a lag that it allows a live one | fixed |

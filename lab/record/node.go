@@ -22,8 +22,8 @@ type Node struct {
 	CutOff     bool
 	RejoinedAt *time.Duration
 
-	// AwaitedFinality says that it ended within a block of the tip with a harmed disk, before any block
-	// of its last life was final, and answered as soon as one was.
+	// AwaitedFinality says that it ended with a harmed disk, before any block of its last life was final,
+	// came within a block of the tip unaided, and answered as soon as that was final.
 	AwaitedFinality bool
 
 	// Served is the size of all that it sent in the bulk stream.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -30,10 +31,17 @@ func (s *simulation) epilogue() {
 	for _, r := range s.run.Nodes {
 		steps[r] = len(r.Steps)
 	}
+	// The last blocks may be on their way, as to any node. It must get them without the certificate, out of the same time.
+	deadline := s.net.Now() + epilogueTime
+	isBehind := func(n *node) bool { return !n.isAtTip() }
+	for slices.ContainsFunc(waiting, isBehind) && s.net.Now() < deadline {
+		s.net.RunUntil(min(deadline, s.net.Now()+100*time.Millisecond))
+	}
+	waiting = slices.DeleteFunc(waiting, isBehind)
 	certificate := chain.SignCertificate(s.signer.Genesis.Network(), s.signer.Tip().Ref(), s.signer.FinalityKey)
 	s.checker.Certified(certificate)
 	s.submit(call{do: func(c *core.Core) { _ = c.SubmitCertificate(certificate) }}) // a refusal excuses nobody
-	s.net.RunUntil(s.net.Now() + epilogueTime)
+	s.net.RunUntil(deadline)
 	for _, n := range waiting {
 		if n.core != nil {
 			status := n.core.Stages.Status()
@@ -46,7 +54,7 @@ func (s *simulation) epilogue() {
 }
 
 // awaitsFinality takes the node's word only if its disk was harmed and may lack its proof, it has not
-// answered since its start, it is at the tip, and nothing signed since its start is final.
+// answered since its start, and nothing signed since its start is final.
 func (n *node) awaitsFinality() bool {
 	if !n.flipped || n.proven || n.wasLive || n.core == nil || n.sim.publisher.core == nil {
 		return false
@@ -58,8 +66,14 @@ func (n *node) awaitsFinality() bool {
 			}
 		}
 	}
-	status := n.core.Stages.Status()
-	tip := n.sim.signer.Tip()
-	atTip := status.Head.Ref() == tip.Ref() || status.Head.Hash() == tip.Parent // the last block may be on its way
-	return atTip && strings.Contains(status.Reason, "waiting for a new block to become final")
+	return strings.Contains(n.core.Stages.Status().Reason, "waiting for a new block to become final")
+}
+
+// isAtTip lets a node lack the last block.
+func (n *node) isAtTip() bool {
+	if n.core == nil {
+		return false
+	}
+	head, tip := n.core.Stages.Status().Head, n.sim.signer.Tip()
+	return head.Ref() == tip.Ref() || head.Hash() == tip.Parent
 }

@@ -67,6 +67,8 @@ func TestNoOtherWaitForFinalityIsExcused(t *testing.T) {
 		"nothing was harmed": {"  - {do: start, at: 9s, group: copy}", theCopy, 1},
 		"the copy had answered": {"  - {do: start, at: 1s, group: copy}\n" +
 			"  - {do: harm-files, age: 3s, at: 15s, group: copy}", theCopy, 2},
+		"it stays behind": {"  - {do: harm-files, age: 3s, at: 9s, group: copy}\n" +
+			"  - {do: path, at: 43s, rtt: 40s, group: copy}", theCopy, 1},
 		"it goes on waiting": {"  - {do: harm-files, age: 3s, at: 9s, group: copy}\n" +
 			"  - {do: path, at: 49500ms, rtt: 20s, group: copy}", theCopy, 1},
 	} {
