@@ -54,3 +54,26 @@ A true gap that is loose still waits for the peer's rest from those, which is at
 (before: 37), and a single one up to 1.7 s (before: 30).
 
 A gap that a certificate leads to still rests a peer from all work. With a new certificate every 2 s for a block that nobody has, and a peer that claims to be at the tip, a block waited 15 s (simulated). Only the finality key can sign those.
+
+## Review
+
+The fix should stay. It made one attack worse, but liars could do as much before it, by claiming less.
+
+On real processes, with and without the fix, a node with one honest archive had to reach one heavier branch of 30 tiny blocks after another. A liar replayed a fragment every 0.5 s.
+Each branch was signed at once, unless the row says otherwise. The machine was overloaded. The times are for each branch.
+
+| Further liars | Runs of each | Without the fix | With it |
+|---|---|---|---|
+| None, or 12 that refuse at once, or 12 that are silent | 1 of each kind | 10 to 15 s | at most 0.4 s |
+| 12 that refuse after 0.8 s, and dial again | 1 | 10 to 15 s | the same |
+| 12 that refuse after 0.8 s | 4 | 10 to 15 s | the same for three branches, **then 13 to over 41 s** |
+| The same, with blocks signed 2 s apart | 2 | 10 s, then about 5 | 10 s, then 5 to 7.4 |
+| 24 such, of which half claim blocks but no headers | 3 | from 10 to over 44 s | from 10 to 40 s |
+| 12 such, and six replayed headers whose blocks nobody has | 5 | at most 40 s | at most 40 s |
+
+In the third row the liars used to rest from all work for refusing fragments, and were never asked for a block. Now they are, and hold those requests.
+That is [B970](B970-slow-refusals-of-a-clump.md), which is older, and worse with no fragments at all. Beside liars that refuse slowly, the fix gains nothing for a branch whose own gap is loose.
+
+The two tests that are said to fail without the fix do so. The marked test became the first of them, with the same limit, and no other test was changed.
+`lab/defences` was run for seven of the download's defences. Six were seen to fail, among them those of the two new siblings. For the seventh see [what is not yet settled](open.md#not-yet-settled).
+Certified gaps, lean nodes, snapshots and thin links were not run on real processes.

@@ -31,6 +31,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B908](B908-late-block-after-a-loss.md) | A new block that comes late does not end the wait after a loss | open | P80 |
 | [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | partly open | 5 |
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | partly open | 5 |
+| [B970](B970-slow-refusals-of-a-clump.md) | Peers that refuse slowly keep a node from a clump of blocks for over a minute | open | 5 |
 | [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | partly open | 5 |
 | [B513](B513-node-hangs-up-on-a-slow-link.md) | A node hung up on a caller that needed over a minute for one message | partly open | P32, P63 |
 | [B542](B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | partly open | P63, P84 |
@@ -56,6 +57,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 - The herd of 80 real nodes on shaped links was run once, short of processors, and [18 reached the tip only after the chain had stopped](../results/promises.md#narrow-links). That has no test.
 - Not run since the fixes: worlds 9018 and 610018, and the siege on a state that fills its share of memory.
 - [B160](B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.
+- `go run ./lab/defences` reports "A rival at the tip does not hide that the download is late" as not seen to fail, with and without the fix of [B942](B942-fragments-rest-the-only-peer.md). Its test passes without that defence, so it no longer shows that the defence is needed. Why has not been traced.
 - History yields to a queue at its sender while its receiver is getting chunks, and can sink to a few KB a second. That was cured only for senior peers ([B45](B45-drained-friend.md)).
 
 The rest of this page lists limits and missed goals. Its figures are from before the fixes of B01 and the rest, unless it names a bug.
