@@ -52,3 +52,5 @@ A tester who did not write the fix tried it on real processes, and asked for eve
 
 The renamed test has the same body. The test of B870 asks the same about certificates, but no longer asked anything of header 70, and now again requires that it be refused. Both fail without the fix, as does the new one.
 A gap of over a few hundred blocks was not tried, nor was the repair of damage beside a gap.
+
+Another tester read that addition about header 70, and ran the test. It removes no check, and requires that both the header and the block be refused as not retained.

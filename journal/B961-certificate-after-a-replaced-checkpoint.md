@@ -29,3 +29,13 @@ On real processes, in one run each, the tester's node served blocks 1 to 50 with
 ## Cost
 
 One commit for each certificate that backs more.
+
+## Review
+
+A tester who did not write the fix ran it on real processes, once for each case, and found no fault in it. The first case served blocks 1 to 40 with the certificate for 40.
+
+Four nodes, two of them archives, had applied a branch that forks above block 30, under a wrong checkpoint at 50, and then skipped. They were given certificates below the fork, before the skip or after it, in the gap and above it.
+Every height was asked for after each. None served a block or header of that branch. A certificate for a rival halted each, and the halt outlasted a start without the flag and one with another checkpoint.
+
+In all four, a kill just after the certificate for 30 lost its effect, as is said above. That submission had not been confirmed: one for a height below a skip is answered with "lacks the headers to compare them", even if it was compared.
+The two tests that are said to fail without the fix do. What the nodes offer to peers was not checked, and no power was cut.

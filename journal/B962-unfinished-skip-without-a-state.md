@@ -30,3 +30,16 @@ On real processes, in one run each, the tester's pruning node and archive stayed
 ## Cost
 
 If the replaced checkpoint was right, and no higher certificate had been linked to it, the chunks that were fetched there are fetched again. The node also waits 30 s before it skips anew. One that has its state does both too.
+
+## Review
+
+A tester who did not write the fix ran it on real processes, once for each case. Each node had lost its state, and had begun to skip to a wrong checkpoint. The fix broke nothing.
+
+- The first case stayed live, and halted without the fix.
+- Three nodes were then given their old checkpoint or none, beside a peer 40 blocks below their former head. They kept their saved blocks, answered only at that head, and passed `db check`. Without the fix such a node went on asking for the state at the wrong checkpoint.
+- A certificate for that checkpoint, or for its parent, halted the node once the headers had come. A halt on two certificates, at that height or at an old one, outlasted the new checkpoint. A halt on the checkpoint alone ended.
+- Three nodes had also applied a losing branch under an earlier checkpoint. They served none of it, and halted once the headers had come.
+
+**The case that is foreseen above is real:** [B963](B963-checkpoint-left-out-after-an-unfinished-skip.md), if the flag is only left out. It is older than the fix, which lets a right checkpoint end that halt.
+
+The three tests that are said to fail without the fix do, and the renamed one asks the same as before. A skip that had fetched chunks, and a power cut, were tried only by those tests.

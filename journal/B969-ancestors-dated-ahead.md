@@ -44,3 +44,5 @@ The node's own clock was not moved.
 **Work.** Until the node is live, each decision looks up one parent for each orphan. With right clocks their number never grows, and each saved fragment gives at most one (read). With a skew it can grow by one for each block: see B981.
 
 **Tests.** The three that are named above fail without the fix. Apart from the marks of B968 and B969, it changed no existing test.
+
+Another tester read the check of the mode that this review added to `pushNew`, and ran the six tests that use it. It only adds a condition, and each test still requires an answer after the new block.

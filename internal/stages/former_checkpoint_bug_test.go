@@ -187,3 +187,46 @@ func TestBugACheckpointAtACertifiedBlockLeavesItsRunUnbacked(t *testing.T) {
 	n.skipTo80(tip)
 	n.wantBlocks(tip, 1, 20)
 }
+
+// wantLiveWithoutTheFlag has a node that began at block 0, and has pruned, lose its state. It runs for a
+// while under a checkpoint that has lost, and then without the flag, beside peers that have everything.
+func wantLiveWithoutTheFlag(t *testing.T, skips bool) {
+	w := newWorld()
+	w.ballast = 4 // so that whole logs are pruned
+	tip := w.grow(w.genesis, 90, everyTwoSeconds)
+	rival := w.grow(tip.at(59), 1, heavier(1))
+	n := start(t, w, stages.Config{History: 5, MemoryBytes: 8 << 10})
+	for height := uint64(1); height <= 40; height++ {
+		n.announce(tip.at(height))
+		n.makeFinal(tip.at(height))
+		if err := n.state.Flush(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := n.store.Body(tip.at(1).ref()); err == nil {
+		t.Fatal("block 1 is still on disk")
+	}
+	n.stop()
+	n.loseState()
+	n.firstBlock, n.firstHeader = 81, 70
+	n.config.Checkpoint = rival.ref()
+	n.mustBoot()
+	n.OfferHeaders(rival.Header)
+	n.certify(tip.at(80))
+	for i := 0; skips && i < 30; i++ {
+		n.announce(tip)
+	}
+	n.restartWith(chain.Ref{})
+	n.fillGap(tip)
+	n.wantMode(stages.Live)
+	n.wantHead(tip)
+}
+
+func TestAPrunedNodeWithoutItsStateForgetsACheckpointThatIsLeftOutBeforeASkip(t *testing.T) {
+	wantLiveWithoutTheFlag(t, false)
+}
+
+func TestBugAPrunedNodeWithoutItsStateKeepsTheCheckpointOfAnUnfinishedSkip(t *testing.T) {
+	testmark.KnownBug(t, "B963")
+	wantLiveWithoutTheFlag(t, true)
+}
