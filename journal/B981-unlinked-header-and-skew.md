@@ -1,6 +1,6 @@
 # B981. An unlinked header and a small skew keep a restarted node syncing
 
-**Partly open.** It takes a sequencer's clock that is more than a second ahead of the node's, and a signed header that nobody links and that is itself dated far ahead. No answer is wrong. The fix of [B969](B969-ancestors-dated-ahead.md) caused it.
+**Open.** It takes a sequencer's clock that is more than a second ahead of the node's, and a signed header that nobody links. No answer is wrong. The fix of [B969](B969-ancestors-dated-ahead.md) caused it.
 
 ## How it showed
 
@@ -28,27 +28,26 @@ In a test of the stages, 1,000 blocks left 1,000 orphans if each certificate cam
 
 ## Fix
 
-A block that is dated later than the saved header is no longer taken for its ancestor, unless it is more than `--max-head-age` ahead of the clock. With a steady skew the wait so ends once the chain's dates pass the header's.
-
-**What is left.** A header that was signed while the sequencer's clock was far ahead still holds back a node with a small skew, and the reason does not name it. A wider margin than a second would open B969 again by as much, and that gave wrong answers.
+One was tried, and undone. It took no block that is dated later than the saved header for its ancestor, unless it was more than `--max-head-age` ahead of the clock. The node of the case above was then live after 10 s.
+But dates can fall along a chain, so that gave a wrong answer, [B982](B982-gap-after-a-clock-was-put-back.md). A wider margin than a second would likewise open B969 again by as much. The reason should name the header and both clocks, and does not.
 
 ## Tests
 
-`TestBugAnUnlinkedHeaderAndASmallSkewKeepANodeSyncing` failed before. On real processes the node was live after 10 s (one run). `TestBugAnUnlinkedHeaderThatIsDatedFarAheadAndASmallSkewKeepANodeSyncing` is expected to fail.
+`TestBugAnUnlinkedHeaderAndASmallSkewKeepANodeSyncing` is expected to fail, and passes without the fix of B969. `TestNeitherAnUnlinkedHeaderNorASkewAloneKeepsANodeSyncing` is its control.
 
 ## Cost
 
-An old block that is dated later than its saved descendant, and at most `--max-head-age` ahead of the clock, can pass for new until it is linked. That takes a sequencer's clock that went back, and is part of [B980](B980-unseen-block-dated-ahead.md).
+None.
 
 ## Review
 
-By a tester who did not write the fix, at `178d54a4`. **It should be undone: it trades a refusal for a wrong answer, [B982](B982-gap-after-a-clock-was-put-back.md).**
-The Cost above foresees that, but counts it as B980. The node refused in that case before this fix, and the peer need not hold anything back.
+This is of the attempt, by a tester who did not write it, at `178d54a4`. **It should be undone: it trades a refusal for a wrong answer, [B982](B982-gap-after-a-clock-was-put-back.md).**
+Its author had foreseen that, but counted it as B980. The node refused in that case before this fix, and the peer need not hold anything back.
 
 Run on real processes, once each:
 
 - With a skew of 3 s the node was live after 10 s. Without the fix it still refused after 25 s.
-- More is left than the page says. With a steady skew of 90 s, which is over `--max-head-age`, a rightly dated header still kept the node refusing for the 25 s that were watched. Without the header it was live after 1 s.
+- It left more than its author said. With a steady skew of 90 s, which is over `--max-head-age`, a rightly dated header still kept the node refusing for the 25 s that were watched. Without the header it was live after 1 s.
 - The cases of B969 stayed `syncing`: the first with blocks dated 30 and 120 s ahead, and the two gaps with 45 and 120 s.
 
 The node's own clock was not moved. The two tests that should pass fail without the fix. No existing test was weakened.

@@ -1,7 +1,5 @@
 # B982. A block in a gap passes for new, if the sequencer's clock was put back after it
 
-**Open.** The partial fix of [B981](B981-unlinked-header-and-skew.md) caused it, and so opened a part of [B969](B969-ancestors-dated-ahead.md) again.
-
 ## How it showed
 
 Found by a tester who reviewed B981, on real processes, in 4 runs of 4. Five blocks were dated 30 s ahead (10 s in one run). The sequencer's clock was then put right, and it signed a sixth.
@@ -23,11 +21,11 @@ But dates need not rise along a chain. They can fall when a clock that was ahead
 
 ## Fix
 
-None has been tried. Undoing the change to `mayFillGap` ends it, and brings back all of B981, which gives no wrong answer.
+The attempt at [B981](B981-unlinked-header-and-skew.md), which caused this, was undone. All of B981 is back, which gives no wrong answer.
 
 ## Tests
 
-`TestBugABlockInAGapPassesForNewIfTheSequencersClockWasPutBack` is expected to fail, and passes without the fix of B981. `TestABlockInAGapIsOldIfTheSavedHeaderIsDatedLater` is its control.
+`TestBugABlockInAGapPassesForNewIfTheSequencersClockWasPutBack` failed with that attempt. `TestABlockInAGapIsOldIfTheSavedHeaderIsDatedLater` is its control.
 
 ## Cost
 

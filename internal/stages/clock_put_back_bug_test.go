@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // wantSyncingInAGap restarts a node that has saved blocks 1 and 4, and gives it block 2.
@@ -25,6 +24,5 @@ func TestABlockInAGapIsOldIfTheSavedHeaderIsDatedLater(t *testing.T) {
 }
 
 func TestBugABlockInAGapPassesForNewIfTheSequencersClockWasPutBack(t *testing.T) {
-	testmark.KnownBug(t, "B982")
 	wantSyncingInAGap(t, -time.Second)
 }

@@ -11,16 +11,12 @@ import (
 // wantLiveOnANewChain restarts a node, perhaps with a saved header that nobody links. Ten new blocks follow, each dated
 // so far ahead of the clock. Then the chain stops until their dates have passed.
 func wantLiveOnANewChain(t *testing.T, ahead time.Duration, unlinked bool) {
-	wantLiveBesideAHeaderDated(t, -time.Second, ahead, unlinked)
-}
-
-func wantLiveBesideAHeaderDated(t *testing.T, date, ahead time.Duration, unlinked bool) {
 	w := newWorld()
 	head := w.grow(w.genesis, 1, signedAt(-time.Minute))
 	n := startUnaided(t, w)
 	n.push(head)
 	if unlinked {
-		n.push(w.grow(head, 500, signedAt(date)))
+		n.push(w.grow(head, 500, signedAt(-time.Second)))
 	}
 	n.stop()
 	n.mustBoot()
@@ -41,14 +37,6 @@ func TestNeitherAnUnlinkedHeaderNorASkewAloneKeepsANodeSyncing(t *testing.T) {
 }
 
 func TestBugAnUnlinkedHeaderAndASmallSkewKeepANodeSyncing(t *testing.T) {
-	wantLiveOnANewChain(t, 3*time.Second, true)
-}
-
-func TestAnUnlinkedHeaderThatIsDatedByTheSameSkewHoldsANodeBackOnlyThatLong(t *testing.T) {
-	wantLiveBesideAHeaderDated(t, 3*time.Second, 3*time.Second, true)
-}
-
-func TestBugAnUnlinkedHeaderThatIsDatedFarAheadAndASmallSkewKeepANodeSyncing(t *testing.T) {
 	testmark.KnownBug(t, "B981")
-	wantLiveBesideAHeaderDated(t, time.Hour, 3*time.Second, true)
+	wantLiveOnANewChain(t, 3*time.Second, true)
 }

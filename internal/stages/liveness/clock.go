@@ -71,13 +71,10 @@ func (m *Monitor) findAncestors() {
 }
 
 // mayFillGap reports whether a header is dated ahead of the clock, and may be an ancestor of one from before the start.
-// With right clocks none is, so a saved header that nobody links holds nothing back. Nor does it with a small skew,
-// once the blocks are dated later than it is.
+// With right clocks none is, so a saved header that nobody links holds nothing back.
 func (m *Monitor) mayFillGap(h *chain.Header) bool {
-	ahead := signedAt(h).Sub(m.loop.Now())
-	return ahead > clockNudge && slices.ContainsFunc(m.before.orphans, func(orphan *chain.Header) bool {
-		return orphan.Height > h.Height && orphan.Weight > h.Weight && (orphan.TimeMs >= h.TimeMs || ahead > m.config.MaxHeadAge)
-	})
+	mayFollow := func(orphan *chain.Header) bool { return orphan.Height > h.Height && orphan.Weight > h.Weight }
+	return slices.ContainsFunc(m.before.orphans, mayFollow) && signedAt(h).After(m.loop.Now().Add(clockNudge))
 }
 
 // blocksBefore is the blocks that the node knew of when it started, and their ancestors.
