@@ -13,7 +13,7 @@ Three nodes had fsyncs of 400 ms, and a sequencer whose segments were often unus
 
 The certificate is held back until the node is within one block of the tip, which it must reach unaided. It must still answer at the very tip within 5 s of the end, and that wait comes out of those 5 s. The workload, the times and the seeds are the same.
 
-**This allows more than before**: a node that is further behind at the very end, and makes that up in time. Nothing in the node was changed.
+**This allows more than before**: a node that is further behind at the very end, and makes that up in time. The review bounded that lag (`keptPace`). Nothing in the node was changed.
 
 ## Tests
 
@@ -22,3 +22,28 @@ Seed 37 of the streaming swarm, which CI runs. `TestNoOtherWaitForFinalityIsExcu
 ## Cost
 
 None.
+
+## Review
+
+By a tester who did not write the change. All of it is simulated. **The old check was wrong, but the first replacement was not as strict, and has been tightened.**
+
+**Seed 37.** No broken promise was found. Node 3 had lost its record before it had ever answered, so it had to refuse. It followed the chain throughout, with all five others as peers.
+At the end it had been without block 137 for 4 s, where `steady.MaxLag` allows 6. It had the tip 0.6 s later, unaided, and answered 2.2 s after the end.
+
+**B901.** With that fix taken out, node 3 goes live 2 s before its files are first harmed, and so never waits. With it, the node is still three blocks behind then; why was not traced.
+The run as a whole is no worse: the p99 of tip lag is 4.7 s with the fix and 6.8 s without, though the first leaves out the waiting node. That is one seed.
+
+**Planted faults**, in the scenario of `TestADamagedCopyThatEndsInTheWaitForFinalityIsExcused`, which passes all three checks without one:
+
+| The waiting node | Old check | First replacement | Now |
+|---|---|---|---|
+| never ends its wait | caught | caught | caught |
+| applies nothing, or hears nothing, until a certificate comes | caught | caught | caught |
+| applies nothing until the end, and is 10 blocks behind | caught | caught | caught |
+| hears nothing until the end, and is 4, 6 or 10 blocks behind | caught | **passed** | caught |
+| hears nothing until the end, and is 2 or 3 blocks behind | caught | **passed** | **passed** |
+
+The chain stops at the end, so catching up after it does not show that a node had followed it. A node that lacks more than the last block must now also lack none that was signed over `steady.MaxLag` before the end.
+The last row is still weaker than the old check. It has to be for two blocks, which is what the sound node of seed 37 lacks; the third comes with the 6 s. Like the old one, the check looks only at the end, and would miss a lag that was made up before it.
+
+The new case `it catches up only after the end` of `TestNoOtherWaitForFinalityIsExcused` fails with the first replacement. With the bound, `swarm --seeds 300` and `swarm --stream --seeds 60` pass, each run once.

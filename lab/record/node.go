@@ -23,7 +23,7 @@ type Node struct {
 	RejoinedAt *time.Duration
 
 	// AwaitedFinality says that it ended with a harmed disk, before any block of its last life was final,
-	// came within a block of the tip unaided, and answered as soon as that was final.
+	// had kept pace, came within a block of the tip unaided, and answered as soon as that was final.
 	AwaitedFinality bool
 
 	// Served is the size of all that it sent in the bulk stream.

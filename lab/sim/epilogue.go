@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/lab/record"
+	"github.com/tessel-network/tessel/lab/steady"
 )
 
 // epilogueTime is how long a certificate may take to reach a node and be saved there.
@@ -20,7 +21,7 @@ const epilogueTime = 5 * time.Second
 func (s *simulation) epilogue() {
 	var waiting []*node
 	for _, n := range s.nodes {
-		if n.Honest() && n.awaitsFinality() {
+		if n.Honest() && n.awaitsFinality() && n.keptPace() {
 			waiting = append(waiting, n)
 		}
 	}
@@ -76,4 +77,12 @@ func (n *node) isAtTip() bool {
 	}
 	head, tip := n.core.Stages.Status().Head, n.sim.signer.Tip()
 	return head.Ref() == tip.Ref() || head.Hash() == tip.Parent
+}
+
+// keptPace bounds the lag at the end itself. The chain stops there, so even a node that had not followed it could catch up.
+func (n *node) keptPace() bool {
+	run, head := n.sim.run, n.head()
+	return n.isAtTip() || !slices.ContainsFunc(run.Blocks, func(b record.Block) bool {
+		return !b.Invalid && b.Height > head.Height && b.SignedAt < run.End-steady.MaxLag
+	})
 }

@@ -69,6 +69,8 @@ func TestNoOtherWaitForFinalityIsExcused(t *testing.T) {
 			"  - {do: harm-files, age: 3s, at: 15s, group: copy}", theCopy, 2},
 		"it stays behind": {"  - {do: harm-files, age: 3s, at: 9s, group: copy}\n" +
 			"  - {do: path, at: 43s, rtt: 40s, group: copy}", theCopy, 1},
+		"it catches up only after the end": {"  - {do: harm-files, age: 3s, at: 9s, group: copy}\n" +
+			"  - {do: path, at: 39s, for: 10900ms, rtt: 21s, group: copy}", theCopy, 1},
 		"it goes on waiting": {"  - {do: harm-files, age: 3s, at: 9s, group: copy}\n" +
 			"  - {do: path, at: 49500ms, rtt: 20s, group: copy}", theCopy, 1},
 	} {
