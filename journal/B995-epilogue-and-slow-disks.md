@@ -27,10 +27,10 @@ None.
 
 By a tester who did not write the change. All of it is simulated. **The old check was wrong, but the first replacement was not as strict, and has been tightened.**
 
-**Seed 37.** No broken promise was found. Node 3 had lost its record before it had ever answered, so it had to refuse. It followed the chain throughout, with all five others as peers.
+**Seed 37.** No broken promise was found. Node 3 had lost its record before it had ever answered, so it had to refuse. It followed the chain, and had all five others as peers when it last logged their number.
 At the end it had been without block 137 for 4 s, where `steady.MaxLag` allows 6. It had the tip 0.6 s later, unaided, and answered 2.2 s after the end.
 
-**B901.** With that fix taken out, node 3 goes live 2 s before its files are first harmed, and so never waits. With it, the node is still three blocks behind then; why was not traced.
+**B901.** With that fix taken out, node 3 goes live 2 s before its files are first harmed, and so never waits. With it, the node is still at block 61 of 65 half a second before the harm; why was not traced.
 The run as a whole is no worse: the p99 of tip lag is 4.7 s with the fix and 6.8 s without, though the first leaves out the waiting node. That is one seed.
 
 **Planted faults**, in the scenario of `TestADamagedCopyThatEndsInTheWaitForFinalityIsExcused`, which passes all three checks without one:
