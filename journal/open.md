@@ -3,44 +3,45 @@
 ## Open bugs
 
 Each has a page, a test that is expected to fail, and a line in [the README](../README.md#known-issues).
+A bare number is one of [the five promises](../docs/promises.md). One with a P is from [the longer list](../lab/outside/PROMISES.md), and its [verdict](../results/promises.md#verdicts) names the bug.
 
 | | What | State | Promise |
 |---|---|---|---|
-| [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | partly open | 2 |
+| [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | partly open | 2: P12, P72 |
 | [B866](B866-signing-beyond-a-cut.md) | A signer that is cut off can sign blocks of which a standby cannot know | partly open | P68 |
-| [B980](B980-unseen-block-dated-ahead.md) | An old block from a peer passes for new, however far ahead it is dated | open | 3 |
-| [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | open | 3 |
-| [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | partly open | 5 |
-| [B39](B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | partly open | 5 |
-| [B765](B765-thin-neighbours-of-the-sequencer.md) | Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that | open | 5 |
-| [B292](B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | partly open | 5 |
-| [B40](B40-runs-of-large-blocks.md) | After a run of large blocks, a thin network never reached the tip again | partly open | 5 |
-| [B41](B41-no-udp.md) | A node without UDP on a thin uplink fell behind for good | partly open | 5 |
-| [B782](B782-squeezed-uplink.md) | A node falls behind while other traffic takes nearly all of a thin uplink | open | 5 |
-| [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | partly open | 5 |
-| [B200](B200-thin-bootstraps.md) | When a whole network starts at once, thin bootstraps leave some nodes without a peer | partly open | 5 |
-| [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | partly open | 5 |
-| [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | partly open | 5 |
-| [B310](B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | partly open | 5 |
-| [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | partly open | 5 |
-| [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2 |
-| [B882](B882-unreadable-logs-of-the-state.md) | A fetched state whose logs alone could not be read for a while needs a peer to come back | open | 2 |
-| [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2 |
-| [B364](B364-clock-that-was-ahead.md) | A clock that was once ahead keeps a damaged copy refusing | open | 5 |
-| [B908](B908-late-block-after-a-loss.md) | A new block that comes late does not end the wait after a loss | open | P80 |
-| [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | partly open | 5 |
-| [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | partly open | 5 |
-| [B970](B970-slow-refusals-of-a-clump.md) | Peers that refuse slowly keep a node from a clump of blocks for over a minute | open | 5 |
-| [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | partly open | 5 |
+| [B980](B980-unseen-block-dated-ahead.md) | An old block from a peer passes for new, however far ahead it is dated | open | 3: P24 |
+| [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | open | 3: P25, P26, P70 |
+| [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | partly open | 5: P42 |
+| [B39](B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | partly open | 5: P42 |
+| [B765](B765-thin-neighbours-of-the-sequencer.md) | Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that | open | 5: P42 |
+| [B292](B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | partly open | 5: P42 |
+| [B40](B40-runs-of-large-blocks.md) | After a run of large blocks, a thin network never reached the tip again | partly open | 5: P42 |
+| [B41](B41-no-udp.md) | A node without UDP on a thin uplink fell behind for good | partly open | 5: P42 |
+| [B782](B782-squeezed-uplink.md) | A node falls behind while other traffic takes nearly all of a thin uplink | open | 5: P42 |
+| [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | partly open | 5: P42 |
+| [B200](B200-thin-bootstraps.md) | When a whole network starts at once, thin bootstraps leave some nodes without a peer | partly open | 5: P41 |
+| [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | partly open | 5: P42, P83 |
+| [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | partly open | 5: P41, P55, P83 |
+| [B310](B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | partly open | 5: P41, P55, P85 |
+| [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | partly open | 5: P41 |
+| [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2: P13 |
+| [B882](B882-unreadable-logs-of-the-state.md) | A fetched state whose logs alone could not be read for a while needs a peer to come back | open | 2: P13 |
+| [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2: P10 |
+| [B364](B364-clock-that-was-ahead.md) | A clock that was once ahead keeps a damaged copy refusing | open | 5: P26, P70, P80 |
+| [B908](B908-late-block-after-a-loss.md) | A new block that comes late does not end the wait after a loss | open | P26, P80 |
+| [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | partly open | 5: P25, P26, P80 |
+| [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | partly open | 5: P42 |
+| [B970](B970-slow-refusals-of-a-clump.md) | Peers that refuse slowly keep a node from a clump of blocks for over a minute | open | 5: P42 |
+| [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | partly open | 5: P41, P42 |
 | [B513](B513-node-hangs-up-on-a-slow-link.md) | A node hung up on a caller that needed over a minute for one message | partly open | P32, P63 |
 | [B542](B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | partly open | P63, P84 |
-| [B967](B967-small-containers.md) | The budgets did not fit in a small container | partly open | P50 |
-| [B931](B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | open | P50 |
-| [B976](B976-uploads-outrun-a-starved-collector.md) | Uploads outrun the collector of a node with more threads than cores | partly open | P50 |
+| [B967](B967-small-containers.md) | The budgets did not fit in a small container | partly open | P50, P54 |
+| [B931](B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | open | P50, P54 |
+| [B976](B976-uploads-outrun-a-starved-collector.md) | Uploads outrun the collector of a node with more threads than cores | partly open | P50, P54 |
 | [B977](B977-waiting-uploads-evict-each-other.md) | Honest uploads that wait for the collector evict each other | open | P59, P84 |
 | [B945](B945-final-height-on-a-branch-that-lost.md) | A signer that has been overtaken, and is told the final height, cannot be opened again | partly open | P68 |
-| [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | partly open | 1 |
-| [B902](B902-no-search-for-an-updated-peer.md) | A signer's node whose slots are full of peers that missed a rotation does not look for one that has it | open | 5 |
+| [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | partly open | 1: P1, P26, P38 |
+| [B902](B902-no-search-for-an-updated-peer.md) | A signer's node whose slots are full of peers that missed a rotation does not look for one that has it | open | 5: P41 |
 | [B952](B952-copy-after-a-mistyped-checkpoint.md) | After a halt on a mistyped checkpoint, a sound copy says that it has lost data | open | P15 |
 | [B957](B957-damage-behind-a-lost-header.md) | On a pruned node, one repair leaves damage that lay behind a damaged header | open | P19 |
 | [B986](B986-checkpoint-at-a-certified-block.md) | A checkpoint at a block that was certified long before leaves the blocks below it unbacked | open | P17 |
