@@ -21,7 +21,7 @@ But dates need not rise along a chain. They can fall when a clock that was ahead
 
 ## Fix
 
-The attempt at [B981](B981-unlinked-header-and-skew.md), which caused this, was undone. All of B981 is back, which gives no wrong answer.
+The attempt at [B981](B981-unlinked-header-and-skew.md), which caused this, was undone. The case above then stayed `syncing` on real processes (one run). All of B981 is back, which gives no wrong answer.
 
 ## Tests
 
