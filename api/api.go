@@ -36,6 +36,8 @@ type Status struct {
 	// Certified the highest block that it knows to be final. It may not have either block.
 	Best      Tip       `json:"best"`
 	Certified chain.Ref `json:"certified"`
+	// Challenge is what this node's signer, if it has one, is to put in its next header.
+	Challenge chain.Challenge `json:"challenge,omitzero"`
 	// Isolated says that the node knows or has known of other nodes, but that no peer has told it
 	// its tip. So the chain may have gone beyond Best.
 	Isolated bool `json:"isolated,omitzero"`

@@ -38,9 +38,8 @@ type Fields struct {
 	// with no segments can only be fetched by hash.
 	Attempt  uint64
 	Segments uint16
-	// Reserved is zero for now, and is ignored. It lets propagation change again
-	// without a new version of the header.
-	Reserved [22]byte
+	// Challenge proves to starting nodes that the block is new. It never decides validity.
+	Challenge Challenge
 }
 
 // Raw returns the fixed encoding whose SHA-256 is the block's hash.
@@ -57,7 +56,7 @@ func (f *Fields) Raw() []byte {
 	b = append(b, f.StateRoot[:]...)
 	b = be.AppendUint64(b, f.Attempt)
 	b = be.AppendUint16(b, f.Segments)
-	return append(b, f.Reserved[:]...)
+	return append(b, f.Challenge[:]...)
 }
 
 // Sign makes a header of the fields.
@@ -110,7 +109,7 @@ func DecodeHeader(b []byte) (*Header, error) {
 	h.DiffHash, h.DiffLen = Hash(next(32)), be.Uint32(next(4))
 	h.StateRoot = Hash(next(32))
 	h.Attempt, h.Segments = be.Uint64(next(8)), be.Uint16(next(2))
-	copy(h.Reserved[:], next(len(h.Reserved)))
+	copy(h.Challenge[:], next(len(h.Challenge)))
 	copy(h.signature[:], rest)
 	return h, nil
 }

@@ -21,6 +21,10 @@ type Draft struct {
 	StateRoot chain.Hash // after Diff is applied
 	// AddWeight is what the block adds to its parent's weight. Zero means 1.
 	AddWeight uint64
+	// Challenge is api.Status.Challenge of the signer's node, read shortly before signing. Starting nodes
+	// answer no query until a block carries it. Leave it zero in a block that does not beat
+	// every block that has been released, other than invalid or ruled-out ones.
+	Challenge chain.Challenge
 	// Time is for a block of an imported history. Zero means the moment of signing.
 	Time time.Time
 	// Uncoded makes no segments, for a block that will only ever be fetched,
@@ -112,6 +116,6 @@ func (d Draft) Fields() chain.Fields {
 	fields.Weight = d.Parent.Weight + max(d.AddWeight, 1)
 	fields.BodyHash, fields.BodyLen = d.Body.Hash(), uint32(len(d.Body.Bytes()))
 	fields.DiffHash, fields.DiffLen = d.Diff.Hash(), uint32(len(d.Diff.Bytes()))
-	fields.StateRoot = d.StateRoot
+	fields.StateRoot, fields.Challenge = d.StateRoot, d.Challenge
 	return fields
 }
