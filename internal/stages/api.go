@@ -192,3 +192,14 @@ func (s *Stages) Stuck(why string) {
 	s.liveness.SetStuck(why)
 	s.publish()
 }
+
+// Proved takes a proof of freshness. Its header need not have been offered, nor be valid.
+func (s *Stages) Proved(p Proof) {
+	s.liveness.Proved(p)
+	s.OfferHeaders(p.Header)
+	s.loop.React()
+}
+
+// NeedsProof is true until the node has gone live on a proof that came within MaxHeadAge of its nonce.
+// Until then the caller should go on drawing nonces, as a proved block may be invalid, ruled out or never supplied.
+func (s *Stages) NeedsProof() bool { return s.liveness.NeedsProof() }

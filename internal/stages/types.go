@@ -88,6 +88,7 @@ type (
 	Gap        = headers.Gap
 	Need       = payloads.Need
 	Mode       = liveness.Mode
+	Proof      = liveness.Proof
 	View       = view.View
 	Applied    = view.Applied
 	Selector   = view.Selector

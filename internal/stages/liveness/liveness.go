@@ -79,6 +79,7 @@ type Monitor struct {
 	start    time.Time
 	wasLive  bool   // at some time since the start
 	isLive   bool   // as last decided
+	prompt   bool   // a proof has come within MaxHeadAge of its nonce
 	stuck    string // see SetStuck
 	ruledOut uint64 // the height of a certificate that ruled out the head
 	floor    floor
