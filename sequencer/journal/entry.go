@@ -1,0 +1,134 @@
+package journal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// Position is the end of a journal. The zero value is that of an empty one.
+type Position struct {
+	Count uint64     // of all its entries, forgotten or not
+	Tip   chain.Hash // of the last entry's Tip
+}
+
+// Entry is one change to a journal. It has either Blocks or MoveTo.
+type Entry struct {
+	// After is where the journal must end for the entry to be taken. So a leader that has
+	// missed an entry, as by being deposed and elected again, cannot add one.
+	After Position
+	// Blocks were signed together. Each is a child of the one before it.
+	Blocks []*chain.Block
+	// MoveTo makes the next block a child of one that was signed earlier, as for an Unwind.
+	MoveTo *chain.Header
+	// Invalid, which may go with MoveTo, gives up a block that no node can take, and its
+	// descendants. They no longer count for the high-water mark.
+	Invalid *chain.Header
+}
+
+// Tip is the block to build on after the entry.
+func (e Entry) Tip() *chain.Header {
+	if e.MoveTo != nil {
+		return e.MoveTo
+	}
+	return e.Blocks[len(e.Blocks)-1].Header
+}
+
+// End is the journal's position after the entry.
+func (e Entry) End() Position { return Position{e.After.Count + 1, e.Tip().Hash()} }
+
+// check fails unless the entry can follow a position. It goes by nothing else, so all members agree.
+func (e Entry) check(end Position) error {
+	if (len(e.Blocks) == 0) == (e.MoveTo == nil) || (e.Invalid != nil && e.MoveTo == nil) {
+		return fmt.Errorf("%w: it must have either blocks or a header to move to", ErrRejected)
+	}
+	if e.After != end {
+		return fmt.Errorf("%w: it follows entry %d at block %s, but the last is entry %d at block %s",
+			ErrRejected, e.After.Count, e.After.Tip.Short(), end.Count, end.Tip.Short())
+	}
+	return nil
+}
+
+// headers are in the order of the entry's file, which ends with the tip.
+func (e Entry) headers() (headers []*chain.Header) {
+	for _, b := range e.Blocks {
+		headers = append(headers, b.Header)
+	}
+	if e.Invalid != nil {
+		headers = append(headers, e.Invalid)
+	}
+	if e.MoveTo != nil {
+		headers = append(headers, e.MoveTo)
+	}
+	return headers
+}
+
+// An encoded entry is its kind, its After, and the contents of its file.
+const (
+	kindBlocks  = 1
+	kindMove    = 2
+	prefixBytes = 1 + 8 + len(chain.Hash{})
+)
+
+var errMalformed = errors.New("not an entry of a journal")
+
+// contents are the parts of the entry's file: each block's header, body and diff, or else the headers of a move.
+func (e Entry) contents() (parts [][]byte) {
+	for i, h := range e.headers() {
+		parts = append(parts, h.Encode())
+		if e.MoveTo == nil {
+			parts = append(parts, e.Blocks[i].Body.Bytes(), e.Blocks[i].Diff.Bytes())
+		}
+	}
+	return parts
+}
+
+// Encode returns what DecodeEntry reads.
+func (e Entry) Encode() []byte {
+	data := []byte{kindBlocks}
+	if e.MoveTo != nil {
+		data[0] = kindMove
+	}
+	data = append(binary.BigEndian.AppendUint64(data, e.After.Count), e.After.Tip[:]...)
+	for _, part := range e.contents() {
+		data = append(data, part...)
+	}
+	return data
+}
+
+// DecodeEntry checks payloads against their headers, but no signature. The entry shares data.
+func DecodeEntry(data []byte) (Entry, error) {
+	if len(data) <= prefixBytes || (data[0] != kindBlocks && data[0] != kindMove) {
+		return Entry{}, errMalformed
+	}
+	e := Entry{After: Position{binary.BigEndian.Uint64(data[1:]), chain.Hash(data[9:prefixBytes])}}
+	for rest := data[prefixBytes:]; len(rest) > 0; {
+		h, err := chain.DecodeHeader(rest[:min(len(rest), chain.HeaderBytes)])
+		if err != nil || e.Invalid != nil {
+			return Entry{}, errMalformed
+		}
+		rest = rest[chain.HeaderBytes:]
+		if data[0] == kindMove {
+			e.Invalid, e.MoveTo = e.MoveTo, h
+			continue
+		}
+		block, err := blockOf(h, rest)
+		if err != nil {
+			return Entry{}, err
+		}
+		e.Blocks, rest = append(e.Blocks, block), rest[h.PayloadBytes():]
+	}
+	return e, nil
+}
+
+// blockOf joins a header to the payload with which data begins.
+func blockOf(h *chain.Header, data []byte) (*chain.Block, error) {
+	if len(data) < h.PayloadBytes() {
+		return nil, errMalformed
+	}
+	body, diff := chain.PayloadOf(data[:h.BodyLen], data[h.BodyLen:h.PayloadBytes()])
+	block := &chain.Block{Header: h, Body: body, Diff: diff}
+	return block, block.Check()
+}

@@ -1,0 +1,128 @@
+package journal
+
+import (
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// index is the tree of a journal's headers. It leaves out those that were signed with a key after its
+// retirement, by a signer that missed the rotation: no node with this genesis takes them.
+type index struct {
+	genesis *chain.Genesis
+	// places has each block, and each header that was moved to while its block was not held.
+	places map[chain.Ref]place
+	// leaves are the headers of which no child has been added, and the parents of invalid ones.
+	leaves  map[chain.Ref]*chain.Header
+	invalid map[chain.Ref]*file // and the move that says so
+}
+
+// place is a file's ith header.
+type place struct {
+	file *file
+	i    int
+}
+
+func (p place) header() *chain.Header { return p.file.headers[p.i] }
+
+func newIndex(genesis *chain.Genesis) index {
+	return index{genesis, map[chain.Ref]place{}, map[chain.Ref]*chain.Header{}, map[chain.Ref]*file{}}
+}
+
+func (x index) add(f *file) {
+	for i, h := range f.headers {
+		old, known := x.places[h.Ref()]
+		switch {
+		case !f.hasBlocks() && h != f.tip():
+			x.invalid[h.Ref()] = f
+			if parent, ok := x.places[h.ParentRef()]; ok {
+				x.leaves[h.ParentRef()] = parent.header()
+			}
+		case x.genesis.VerifyHeader(h) != nil:
+		case !known:
+			x.places[h.Ref()], x.leaves[h.Ref()] = place{f, i}, h
+			delete(x.leaves, h.ParentRef())
+		case f.hasBlocks() || !old.file.hasBlocks():
+			x.places[h.Ref()] = place{f, i}
+		}
+	}
+}
+
+func (x index) remove(f *file) {
+	for _, h := range f.headers {
+		if x.places[h.Ref()].file == f {
+			delete(x.places, h.Ref())
+			delete(x.leaves, h.Ref())
+		}
+		if x.invalid[h.Ref()] == f {
+			delete(x.invalid, h.Ref())
+		}
+	}
+}
+
+// excluded reports whether a block is known to be invalid, or not to descend from a final one.
+func (x index) excluded(block, final chain.Ref) bool {
+	for block.Height > final.Height {
+		at, known := x.places[block]
+		if invalid := x.invalid[block] != nil; invalid || !known {
+			return invalid
+		}
+		block = at.header().ParentRef()
+	}
+	return block != final
+}
+
+// HighWater is the best header in the journal, on any branch, or nil. It leaves out those that were
+// given up as invalid, and those that a final block rules out or descends from.
+func (j *Journal) HighWater(final chain.Ref) (best *chain.Header) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for ref, h := range j.index.leaves {
+		if (best == nil || h.Beats(best)) && !j.index.excluded(ref, final) {
+			best = h
+		}
+	}
+	return best
+}
+
+// Signed is the header of a block that a journal holds.
+type Signed struct {
+	*chain.Header
+	Batch uint64 // is the same for blocks that were signed together
+}
+
+// Find reports whether the journal holds a block.
+func (j *Journal) Find(ref chain.Ref) (Signed, bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	at, ok := j.index.places[ref]
+	if !ok || !at.file.hasBlocks() {
+		return Signed{}, false
+	}
+	return Signed{at.header(), at.file.number}, true
+}
+
+// LastSigned is the newest block that the journal holds and has not given up, or nil.
+func (j *Journal) LastSigned() *chain.Header {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	block0 := chain.Ref{Hash: j.genesis.Network().GenesisHash}
+	for _, f := range slices.Backward(j.files) {
+		for _, h := range slices.Backward(f.headers) {
+			if _, ok := j.index.places[h.Ref()]; ok && f.hasBlocks() && !j.index.excluded(h.Ref(), block0) {
+				return h
+			}
+		}
+	}
+	return nil
+}
+
+// Highest is the greatest height of any entry's tip, or zero.
+func (j *Journal) Highest() (height uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, f := range j.files {
+		height = max(height, f.height)
+	}
+	return height
+}

@@ -1,0 +1,168 @@
+// Package journal keeps a signer's blocks on disk, from before anyone sees them until they are final.
+// It joins packages sequencer and group; an embedder does not need it.
+//
+// A journal is an ordered log of entries, each in a file. A lone signer adds to its own with
+// Append. In a group, a Log decides the order, and gives each member's copy the same entries with Commit.
+package journal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/durable"
+)
+
+// Journal may be used by several goroutines at once. Readers never wait for a write.
+type Journal struct {
+	fs      vfs.FS
+	dir     string
+	genesis *chain.Genesis
+
+	writing sync.Mutex // is held while an entry is added, and guards failed
+	failed  error      // of a write, after which nothing is known about what is on disk
+
+	mu      sync.Mutex // for what follows
+	files   []*file    // in order; Import may have left gaps
+	index   index
+	newest  []*chain.Block // of the last entry, which Commit may still be writing
+	exports int            // that are open, during which nothing is forgotten
+	changed chan struct{}
+}
+
+// Open reads a directory that the caller has made and locked.
+func Open(fs vfs.FS, dir string, genesis *chain.Genesis) (*Journal, error) {
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	j := &Journal{fs: fs, dir: dir, genesis: genesis, index: newIndex(genesis), changed: make(chan struct{})}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		f := &file{offsets: []int64{0}}
+		if _, err := fmt.Sscanf(name, fileName, &f.number, &f.height, &f.suffix); err != nil || (f.suffix != blocksSuffix && f.suffix != moveSuffix) {
+			continue
+		}
+		if err := j.readHeaders(f); err != nil {
+			return nil, err
+		}
+		j.files = append(j.files, f)
+		j.index.add(f)
+	}
+	if len(j.files) > 0 {
+		last, err := j.readEntry(j.files[len(j.files)-1])
+		if err != nil {
+			return nil, err
+		}
+		j.newest = last.Blocks
+	}
+	// A crash may have left a name unsaved, and its blocks are about to be handed over.
+	return j, errors.Join(durable.SyncDir(fs, dir), durable.SyncDir(fs, fs.PathDir(dir)))
+}
+
+// State is a journal at one moment.
+type State struct {
+	End     Position
+	Tip     *chain.Header   // of the last entry; nil if there has been none
+	Changed <-chan struct{} // is closed when there is another entry
+}
+
+// State says where the journal ends. Forget does not change that.
+func (j *Journal) State() State {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if len(j.files) == 0 {
+		return State{Changed: j.changed}
+	}
+	last := j.files[len(j.files)-1]
+	return State{Position{last.number + 1, last.tip().Hash()}, last.tip(), j.changed}
+}
+
+// Append adds a lone signer's entry, which readers see only once it is durable. With ErrRejected
+// nothing has changed. After any other error the journal takes no more, and must be opened again.
+func (j *Journal) Append(e Entry) error {
+	j.writing.Lock()
+	defer j.writing.Unlock()
+	return j.appendAt(j.State().End, e)
+}
+
+func (j *Journal) appendAt(end Position, e Entry) error {
+	if err := j.admit(end, e); err != nil {
+		return err
+	}
+	f := fileOf(e)
+	if j.failed = j.write(f, e); j.failed == nil {
+		j.show(f, e)
+	}
+	return j.failed
+}
+
+// Commit is Append for an entry that a majority has saved already. Readers see it at once, so
+// the two fsyncs are not in the block's lag. It too returns only when the entry is durable.
+//
+// An entry that the journal has had before is rejected, so a log may be replayed from any earlier point.
+func (j *Journal) Commit(e Entry) error {
+	j.writing.Lock()
+	defer j.writing.Unlock()
+	if err := j.admit(j.State().End, e); err != nil {
+		return err
+	}
+	f := fileOf(e)
+	j.show(f, e)
+	j.failed = j.write(f, e)
+	return j.failed
+}
+
+func (j *Journal) admit(end Position, e Entry) error {
+	if j.failed != nil {
+		return j.failed
+	}
+	return e.check(end)
+}
+
+func (j *Journal) show(f *file, e Entry) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.files, j.newest = append(j.files, f), e.Blocks
+	j.index.add(f)
+	close(j.changed)
+	j.changed = make(chan struct{})
+}
+
+// Forget deletes the oldest entries that end at or below a height, at which the tip's chain must be final.
+// So each of their blocks is either ruled out or an ancestor of the tip, and the high-water mark
+// does not fall. The newest entry stays, to show a later start how far the chain has come.
+func (j *Journal) Forget(height uint64) {
+	j.mu.Lock()
+	var gone []*file
+	for j.exports == 0 && len(j.files) > 1 && j.files[0].height <= height {
+		j.index.remove(j.files[0])
+		gone, j.files = append(gone, j.files[0]), j.files[1:]
+	}
+	j.mu.Unlock()
+	for _, f := range gone {
+		_ = j.fs.Remove(j.path(f)) // a later start will try again
+	}
+}
+
+// Block returns a block, or nil if the journal does not hold it.
+func (j *Journal) Block(ref chain.Ref) (*chain.Block, error) {
+	j.mu.Lock()
+	at, ok := j.index.places[ref]
+	newest, isNewest := j.newest, ok && at.file == j.files[len(j.files)-1]
+	j.mu.Unlock()
+	switch {
+	case !ok || !at.file.hasBlocks():
+		return nil, nil
+	case isNewest:
+		return newest[at.i], nil
+	}
+	block, err := j.readBlock(at.file, at.i)
+	if _, held := j.Find(ref); !held { // it was forgotten meanwhile
+		return nil, nil
+	}
+	return block, err
+}

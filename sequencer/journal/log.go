@@ -1,0 +1,41 @@
+package journal
+
+import (
+	"context"
+	"errors"
+)
+
+var (
+	// ErrRejected means that an entry is not in the journal, and never will be.
+	ErrRejected = errors.New("the journal has rejected the entry")
+	// ErrUnknown means that an entry may yet be committed. If it is, it appears in every member's Journal.
+	ErrUnknown = errors.New("it is not known whether the group will commit the entry")
+)
+
+// Log is one member's end of a replicated journal. Package group implements it, and package
+// sequencer uses it. Its methods may be called by several goroutines at once.
+type Log interface {
+	// Journal is this member's copy. The Log calls Commit on it with each entry that a majority
+	// has saved, in order, and with no other. The sequencer reads it, and calls Forget.
+	Journal() *Journal
+	// Append proposes an entry and returns at once. Entries are proposed in the order of the
+	// calls, each at most once, so one may follow another that is not committed yet.
+	// The channel is buffered, and gets one value within a bounded time: nil once Journal has the
+	// entry, or else an error that wraps ErrRejected or ErrUnknown.
+	Append(Entry) <-chan error
+	// Lead says who leads. The channel is closed when that may have changed.
+	Lead() (Lead, <-chan struct{})
+	// PassLead asks another member to lead, and returns once this one does not. Repeated calls
+	// must come to every member in turn, since the next one may be unable to build too.
+	PassLead(context.Context) error
+}
+
+// Lead is a member's view of who may append. It may be out of date: safety rests on Entry.After alone.
+type Lead struct {
+	// Mine says that this member leads, and that its Journal has all that earlier leaders committed.
+	Mine bool
+	// Term grows with each election.
+	Term uint64
+	// Leader names the member that leads, for messages. It is empty if none is known.
+	Leader string
+}
