@@ -4,7 +4,7 @@ import base64, contextlib, glob, http.client, http.server, json, os, random, re,
 import model
 from liars import full, joined, stays_at_tip
 from peer import BULK, PAYLOADS, varint
-from rig import GONE, RPC_PORT, Node, Refused, background, build, counts, hexed, request, say, subscription, unhex, violation
+from rig import GONE, RPC_PORT, Node, Refused, background, built, counts, hexed, request, say, subscription, unhex, violation
 from scenarios import ALONE, answer, at, balance, expect, files, history, mixed, scenario, tick
 
 
@@ -299,7 +299,7 @@ def devnet(net, args):
 @scenario
 def follower(net, args):
     """examples/mirror follows three nodes with client.Follower, while they and it are killed amid reorgs. Its database must always be a signed state (P63)."""
-    program, make = build(net, ".", module="examples/mirror"), mixed(10, 2000, 0.005)
+    program, make = built(net, "mirror"), mixed(10, 2000, 0.005)
     nodes, deadline, net.lag = [Node(net, f"n{i}", history="all").start() for i in range(3)], time.time() + args.seconds, 15
     net.run(make, 0.1, 0.15, 12)
     nodes[0].expect_tip("first")
@@ -337,7 +337,7 @@ def follower(net, args):
 @scenario
 def embedded(net, args):
     """examples/embed has a rule that refuses a key. It must follow no branch that writes that, in catch-up or at the tip (P65)."""
-    program = build(net, "./examples/embed")
+    program = built(net, "embed")
     history(net, balance, 100)
     good = net.tip
 

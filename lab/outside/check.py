@@ -1,10 +1,22 @@
 #!/usr/bin/env python3
 """Runs one scenario, which aims one kind of fault at real nodes. See README.md."""
-import argparse, os, random, signal, sys
+import argparse, os, random
 
 import callers, liars, packages, recovery, shuffled, signing, starts  # each adds its scenarios
-from rig import Net, counts, isolate, say, violations
+from rig import Net, counts, isolate, run_and_exit, say, violations
 from scenarios import SCENARIOS
+
+
+def run(args):
+    random.seed(args.seed)
+    net = Net(os.path.abspath(args.program), os.path.abspath(args.dir))
+    try:
+        SCENARIOS[args.scenario](net, args)
+    finally:
+        net.close()
+        say(f"ran {dict(sorted(counts.copy().items()))}\nviolations {dict(violations)}\n")
+    return violations
+
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter,
@@ -20,12 +32,4 @@ if __name__ == "__main__":
     parser.add_argument("--faults", nargs="*", default=[], choices=["calls", "power", "reads", "opens", "strangers", "stall", "damage"], help="for shuffled: system calls that fail or kill (needs strace), power cuts, damaged files, reads that meet EIO once, opens and the like that lack memory once, peers that supply only some of what they show, and a stall of finality that is longer than memory holds")
     args = parser.parse_args()
     isolate()
-    random.seed(args.seed)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
-    net = Net(os.path.abspath(args.program), os.path.abspath(args.dir))
-    try:
-        SCENARIOS[args.scenario](net, args)
-    finally:
-        net.close()
-        say("ran", dict(sorted(counts.items())), "\nviolations", dict(violations))
-    sys.exit(bool(violations))
+    run_and_exit(lambda: run(args))

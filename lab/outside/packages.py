@@ -2,7 +2,7 @@
 import base64, contextlib, glob, json, os, queue, random, shutil, signal, socket, subprocess, threading, time
 
 import model
-from rig import RPC_PORT, SUBMIT_PORT, Node, background, build, counts, hexed, nft, request, say, spoil, unhex, violations
+from rig import RPC_PORT, SUBMIT_PORT, Node, background, built, counts, hexed, nft, request, say, spoil, unhex, violations
 from scenarios import ALONE, at, expect, mixed, scenario
 
 
@@ -135,7 +135,7 @@ class Signer:
 @scenario
 def signer_state(net, args):
     """Package sequencer keeps its state on disk, streams, abandons and unwinds, amid kills and power cuts. Its node is pruned, or with --size 2 a standby takes turns with it (P64, P67, P68)."""
-    program, ledger, alone = build(net, "./lab/outside/user"), Ledger(net), args.size != 2
+    program, ledger, alone = built(net, "user"), Ledger(net), args.size != 2
     signers = [Signer(net, ledger, program, "a", True, history=1)] if alone else [Signer(net, ledger, program, name, False, history="all") for name in "ab"]
     deadline = time.time() + args.seconds
     while time.time() < deadline and not violations:
@@ -187,7 +187,7 @@ def signer_state(net, args):
 @scenario
 def overtaken_signer(net, args):
     """A signer whose node is down signs blocks that nobody sees, and a standby takes over. It is told which height is final (not with --size 1), and must open again (P68)."""
-    program, ledger = build(net, "./lab/outside/user"), Ledger(net)
+    program, ledger = built(net, "user"), Ledger(net)
     first, standby = [Signer(net, ledger, program, name, False, history="all") for name in "ab"]
     assert not first.open() and "error" not in first.sign("extend", 5) and at(net.source, first.head)
     first.node.stop()
@@ -205,7 +205,7 @@ def overtaken_signer(net, args):
 @scenario
 def overtaken_unawares(net, args):
     """A signer with no journal (with --size 1, it has one) is cut off, is told the final height of a standby's branch, and signs on. It must open again. This is B945 (P68)."""
-    program, ledger = build(net, "./lab/outside/user"), Ledger(net)
+    program, ledger = built(net, "user"), Ledger(net)
     first, standby = [Signer(net, ledger, program, name, name == "a", history="all") for name in "ab"]
     if args.size != 1:
         first.journal = ""
@@ -285,7 +285,7 @@ def balance_between(nodes, faulty):
 @scenario
 def balanced(net, args):
     """Followers with filters, and Verifiers, call through a balancer that cuts connections. Its nodes are pruned, damaged, emptied and left on branches that have lost (P62, P63, P73)."""
-    program, make, net.lag = build(net, "./lab/outside/user"), mixed(10, 300, 0.005), 40
+    program, make, net.lag = built(net, "user"), mixed(10, 300, 0.005), 40
     nodes = [Node(net, f"n{i}", history=history, allow_stale_start=True).start() for i, history in enumerate(["all", "all", 1, 50])]
     deadline, readers = time.time() + args.seconds, []
     background(balance_between, nodes + [net.source], lambda: time.time() < deadline)
@@ -320,7 +320,7 @@ def balanced(net, args):
 @scenario
 def changed_rule(net, args):
     """An embedded node, built with the race detector, is closed or killed amid calls and started with other rules. Starts that fail leave nothing open (P65, P87)."""
-    program, folder, rules = build(net, "./lab/outside/user", "-race"), net.dir + "/embedded", ["x", "y", "z"]
+    program, folder, rules = built(net, "user-race"), net.dir + "/embedded", ["x", "y", "z"]
     net.lag, reader = 0, Reader(net)
     signed, user = [net.add({b"balance": b"0", b"early": b"1"})], User(net, program, "embedder", reader.heard)
     net.finalize(1)

@@ -1,5 +1,5 @@
 """Real nodes, a signer that feeds one of them, and clients that judge every reply of the others against model.py."""
-import base64, collections, contextlib, fcntl, http.client, json, os, random, re, shutil, signal, socket, struct, subprocess, sys, threading, time
+import base64, collections, contextlib, fcntl, http.client, json, os, random, re, shutil, signal, socket, struct, subprocess, sys, threading, time, traceback
 
 import model
 
@@ -33,6 +33,18 @@ def isolate():
         user = ["--map-root-user"] * (os.getuid() != 0)
         os.execvpe("unshare", ["unshare", "--net", "--mount", *user, sys.executable, "-B", *sys.argv], os.environ | {"CHECK_ISOLATED": "1"})
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def run_and_exit(main):
+    """Exits without Python's own shutdown, which can crash while background threads are inside native code, such as a cipher."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
+    try:
+        failed = main()
+    except BaseException:
+        traceback.print_exc()
+        failed = True
+    sys.stdout.flush()
+    os._exit(bool(failed))
 
 
 def background(work, *args):
@@ -83,11 +95,10 @@ class Disk:
         shell(f"umount -l {self.path}; rm {self.path}.img")
 
 
-def build(net, package, *flags, module="."):
-    """Builds another program of the checkout, which is the one that OUTSIDE_CHECKOUT names or else this one."""
-    source = os.environ.get("OUTSIDE_CHECKOUT", os.path.join(os.path.dirname(os.path.abspath(__file__)), "../.."))
-    program = os.path.join(net.dir, os.path.basename(os.path.normpath(f"{module}/{package}")) + ".bin")
-    subprocess.run(["go", "build", *flags, "-o", program, package], cwd=os.path.join(source, module), check=True)
+def built(net, name):
+    """Another program, which build.py has put beside the node's."""
+    if not os.path.exists(program := os.path.join(folder := os.path.dirname(net.program), name)):
+        sys.exit(f"{program} is missing: run build.py {folder} {name}")
     return program
 
 

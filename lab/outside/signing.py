@@ -2,7 +2,7 @@
 import base64, contextlib, http.client, http.server, json, os, random, re, shutil, signal, subprocess, threading, time
 
 import model
-from rig import GONE, RPC_PORT, SUBMIT_PORT, Node, Refused, background, build, counts, hexed, request, say, shell, violation
+from rig import GONE, RPC_PORT, SUBMIT_PORT, Node, Refused, background, built, counts, hexed, request, say, shell, violation
 from scenarios import ALONE, answer, at, balance, copy_of, expect, history, mixed, only, scenario, tick
 
 
@@ -168,7 +168,7 @@ class Tap:
 
     def __init__(self, net, node):
         self.net, self.node, self.signed, self.loss, self.on_block = net, node, {}, 0, None
-        self.program, tap = build(net, "./examples/sequencer"), self
+        self.program, tap = built(net, "sequencer"), self
         for name, seed in ("sequencer", b"\1"), ("finality", b"\2"):
             with open(f"{net.dir}/{name}.key", "w") as f:
                 f.write(f"-----BEGIN PRIVATE KEY-----\n{base64.b64encode(bytes.fromhex('302e020100300506032b657004220420') + seed * 32).decode()}\n-----END PRIVATE KEY-----\n")
@@ -408,15 +408,7 @@ def signer_clock(net, args):
 @scenario
 def wrong_clock(net, args):
     """Clocks are 2 hours and 400 days wrong, from the start or by a step, and are then set right. These nodes are built with an offset in time.Now (P70)."""
-    original = subprocess.check_output(["go", "env", "GOROOT"], text=True).strip() + "/src/time/time.go"
-    text = open(original).read().replace("import (\n", 'import (\n\t"syscall"\n', 1)
-    patched = text.replace("\tsec, nsec, mono := runtimeNow()\n", "\tsec, nsec, mono := runtimeNow()\n\tif sec >= wrongFrom && sec < wrongUntil {\n\t\tsec += wrongBy\n\t}\n")
-    assert patched != text, "time.Now has changed in this version of Go"
-    with open(net.dir + "/time.go", "w") as f, open(net.dir + "/overlay.json", "w") as overlay:
-        f.write(patched + 'func setting(name string) int64 { s, _ := syscall.Getenv(name); n, _ := atoi(s); return int64(n) }\n'
-                          'var wrongFrom, wrongUntil, wrongBy = setting("WRONG_FROM"), setting("WRONG_UNTIL"), setting("WRONG_BY")\n')
-        json.dump({"Replace": {original: f.name}}, overlay)
-    program = build(net, "./cmd/tessel", "-overlay", overlay.name)
+    program = built(net, "tessel-clock")
     net.run(balance, 0.3)
     now, nodes = int(time.time()), []
     for by in (7200, -7200, 400 * 86400, -400 * 86400):
