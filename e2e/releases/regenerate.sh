@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# regenerate.sh has earlier commits write the fixtures in testdata/ again. It needs the repository's
+# history, and zstd. The bytes differ each time, as they hold times and random salts.
+set -euo pipefail
+cd "$(dirname "$0")"
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+
+for fixture in d759740e-stopped d759740e-killed f1f1ff0-stopped; do
+  commit=${fixture%-*}
+  ./build.sh "$commit" "$work/$commit"
+  "$work/$commit/write" "$work/$commit/tessel" "${fixture#*-}" "$work/$fixture" || [ $? = 137 ] # SIGKILL
+  tar -C "$work/$fixture" --sort=name --owner=0 --group=0 --numeric-owner --exclude='*.sock' -c . | zstd -19 >"testdata/$fixture.tar.zst"
+done

@@ -1,0 +1,267 @@
+package releases
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/ops/offline"
+	"github.com/tessel-network/tessel/node"
+	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/sequencer"
+)
+
+func TestReleasedDirectoriesOpenWholeWithNoPeer(t *testing.T) {
+	for dir, kept := range map[string]retained{
+		"archive": {firstHeader: 1, firstBlock: 1}, "pruned": {firstHeader: 1, firstBlock: 45}, "checkpoint": {firstHeader: 35, firstBlock: 36},
+	} {
+		eachEnding(t, dir, func(t *testing.T, u unpacked) {
+			was := u.Statuses[dir]
+			blocks := u.Blocks[:was.Head.Height+1]
+			u.checkSound(t, dir)
+			for range 2 { // the second start reads what the first has written
+				n := u.start(t, dir)
+				checkPosition(t, n.Status(), was)
+				checkState(t, n, blocks, was.Finalized.Height)
+				checkHistory(t, n, blocks, kept)
+				check(t, n.Close())
+				u.checkSound(t, dir)
+			}
+
+			// A reorg down to the final block needs every undo record.
+			n := u.start(t, dir)
+			blocks = u.withHeavyBlock(t, blocks[:was.Finalized.Height+1])
+			check(t, n.SubmitBlock(t.Context(), blocks[len(blocks)-1]))
+			checkState(t, n, blocks, was.Finalized.Height)
+		})
+	}
+}
+
+func TestAReleasedNodeThatHaltedStaysHalted(t *testing.T) {
+	eachEnding(t, "halted", func(t *testing.T, u unpacked) {
+		for range 2 {
+			n := u.start(t, "halted")
+			s := n.Status()
+			if s.State != api.Halted || s.Reason == "" {
+				t.Fatalf("the node is %s (%s)", s.State, s.Reason)
+			}
+			checkPosition(t, s, u.Statuses["halted"])
+			if _, _, err := n.Get(api.Latest, []byte("key1")); !errors.Is(err, api.ErrNotLive) {
+				t.Fatalf("a query gave %v", err)
+			}
+			check(t, n.Close())
+		}
+	})
+}
+
+func TestAReleasedSequencerCarriesOnFromItsDirAndJournal(t *testing.T) {
+	eachEnding(t, "pruned", func(t *testing.T, u unpacked) {
+		n := u.start(t, "pruned")
+		own := client.New(n.SubmitURL())
+		defer own.Close()
+		s, err := sequencer.Open(t.Context(), u.sequencerConfig(own))
+		check(t, err)
+		defer func() { check(t, s.Close()) }()
+		if last := u.Blocks[len(u.Blocks)-1].Header; s.Head().Ref() != last.Ref() || last.Height <= u.Statuses["pruned"].Head.Height {
+			t.Fatalf("the sequencer is at %s, and its journal ended at %s", s.Head().Ref(), last.Ref())
+		}
+
+		final := u.Statuses["pruned"].Finalized.Height
+		for i, parents := range [][]*chain.Block{u.Blocks, u.Blocks[:final+1]} {
+			check(t, s.Unwind(parents[len(parents)-1].Header))
+			b := s.Begin(t.Context(), time.Time{})
+			b.AddWeight = 100 << i
+			check(t, b.Append(nil, chain.Write{Key: []byte("key1"), Value: []byte("upgraded")}))
+			sealed, err := b.Seal(t.Context())
+			check(t, err)
+			checkState(t, n, append(slices.Clip(parents), sealed.Block), final)
+		}
+	})
+}
+
+func TestEarlierExportsImport(t *testing.T) {
+	for _, name := range []string{Prerelease, Stopped} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := unpack(t, name)
+			was := u.Statuses["archive"]
+			file, err := os.Open(u.path("export"))
+			check(t, err)
+			defer file.Close()
+			data, err := offline.Open(u.toolOptions("imported"))
+			check(t, err)
+			_, err = data.Import(t.Context(), file)
+			check(t, errors.Join(err, data.Close()))
+
+			n := u.start(t, "imported")
+			blocks := u.Blocks[:was.Head.Height+1]
+			checkPosition(t, n.Status(), was)
+			checkState(t, n, blocks, was.Finalized.Height)
+			checkHistory(t, n, blocks, retained{firstHeader: 1, firstBlock: 1})
+		})
+	}
+}
+
+// unpacked is a fixture on the real disk.
+type unpacked struct {
+	*Fixture
+	root string
+}
+
+func unpack(t *testing.T, name string) unpacked {
+	root := t.TempDir()
+	f, err := Unpack(name, vfs.Default, root)
+	check(t, err)
+	return unpacked{f, root}
+}
+
+func eachEnding(t *testing.T, label string, test func(*testing.T, unpacked)) {
+	for _, name := range []string{Stopped, Killed} {
+		t.Run(label+"/"+name, func(t *testing.T) {
+			t.Parallel()
+			test(t, unpack(t, name))
+		})
+	}
+}
+
+func (u unpacked) path(name string) string { return filepath.Join(u.root, name) }
+
+// nodeConfig has the settings with which the directory was written, and lets the node dial nobody.
+func (u unpacked) nodeConfig(dir string) node.Config {
+	cfg := node.Config{
+		Genesis: u.Genesis, DataDir: u.path(dir), History: node.AllHistory, AllowStaleStart: true,
+		Listen: "/ip4/127.0.0.1/udp/0/quic-v1", Submit: "127.0.0.1:0", AllowNet: []netip.Prefix{netip.MustParsePrefix("127.255.255.254/32")},
+	}
+	switch dir {
+	case "pruned":
+		cfg.History = 16
+	case "checkpoint":
+		cfg.History, cfg.Checkpoint = node.DefaultHistory, new(u.Blocks[35].Header.Ref())
+	}
+	return cfg
+}
+
+func (u unpacked) start(t *testing.T, dir string) *node.Node {
+	t.Helper()
+	n, err := node.Start(u.nodeConfig(dir))
+	check(t, err)
+	t.Cleanup(func() { check(t, n.Close()) })
+	return n
+}
+
+func (u unpacked) sequencerConfig(own sequencer.Node) sequencer.Config {
+	return sequencer.Config{
+		Genesis: u.Genesis, Key: u.SequencerKey, Node: own, AllowIsolated: true,
+		Dir: u.path("sequencer/state"), Journal: u.path("sequencer/journal"),
+	}
+}
+
+func (u unpacked) toolOptions(dir string) offline.Options {
+	return offline.Options{FS: vfs.Default, Genesis: u.Genesis, BlocksDir: u.path(dir + "/" + node.BlocksDir), StateDir: u.path(dir + "/" + node.StateDir)}
+}
+
+// checkSound is `tessel db check`.
+func (u unpacked) checkSound(t *testing.T, dir string) {
+	t.Helper()
+	o := u.toolOptions(dir)
+	o.ReadOnly = true
+	data, err := offline.Open(o)
+	check(t, err)
+	report, err := data.Check(t.Context())
+	check(t, errors.Join(err, data.Close()))
+	if !report.Sound() || report.Blocks == 0 {
+		t.Fatalf("the check of the database found %+v", report)
+	}
+}
+
+// withHeavyBlock extends a chain by one block that outweighs the fixture's.
+func (u unpacked) withHeavyBlock(t *testing.T, blocks []*chain.Block) []*chain.Block {
+	diff := chain.NewDiff([]chain.Write{{Key: []byte("key1"), Value: []byte("upgraded")}})
+	state := StateAfter(append(slices.Clip(blocks), &chain.Block{Diff: diff}))
+	maps.DeleteFunc(state, func(_ string, value []byte) bool { return value == nil })
+	sealed, err := seal.Sequencer{Key: u.SequencerKey}.Seal(seal.Draft{
+		Parent: blocks[len(blocks)-1].Header, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.Root(state), AddWeight: 100,
+	})
+	check(t, err)
+	return append(slices.Clip(blocks), sealed.Block)
+}
+
+func checkPosition(t *testing.T, is, was api.Status) {
+	t.Helper()
+	if is.Head != was.Head || is.Finalized != was.Finalized || is.Base != was.Base || is.Saved != was.Saved || !slices.Equal(is.Gaps, was.Gaps) {
+		t.Fatalf("the status is\n%+v, and was\n%+v", is, was)
+	}
+}
+
+// checkState waits for a node to answer at the end of a chain, and then reads every key at every height from the final one.
+func checkState(t *testing.T, n *node.Node, blocks []*chain.Block, final uint64) {
+	t.Helper()
+	head := blocks[len(blocks)-1].Header.Ref()
+	awaitStatus(t, n.Status, func(s api.Status) bool { return s.State == api.Live && s.Head == head })
+	keys := StateAfter(blocks)
+	for height := final; height <= head.Height; height++ {
+		want := StateAfter(blocks[:height+1])
+		for key := range keys {
+			at, values, err := n.Get(api.AtHeight(height), []byte(key))
+			check(t, err)
+			if at.Ref() != blocks[height].Header.Ref() || !bytes.Equal(values[0], want[key]) {
+				t.Fatalf("%q is %q at %s, and should be %q at %s", key, values[0], at.Ref(), want[key], blocks[height].Header.Ref())
+			}
+		}
+	}
+}
+
+// retained is the heights from which a node has its headers, and its whole blocks.
+type retained struct{ firstHeader, firstBlock uint64 }
+
+func checkHistory(t *testing.T, n *node.Node, blocks []*chain.Block, kept retained) {
+	t.Helper()
+	c := client.New(n.SubmitURL())
+	defer c.Close()
+	for _, want := range blocks[kept.firstHeader:] {
+		at := api.AtHeight(want.Header.Height)
+		if h, err := c.Header(t.Context(), at); err != nil || !bytes.Equal(h.Encode(), want.Header.Encode()) {
+			t.Fatalf("header %s differs, or fails with %v", at, err)
+		}
+		b, err := c.Block(t.Context(), at)
+		if want.Header.Height < kept.firstBlock && errors.Is(err, api.ErrPruned) {
+			continue
+		}
+		if err != nil || !bytes.Equal(api.PackBlock(b), api.PackBlock(want)) {
+			t.Fatalf("block %s differs, or fails with %v", at, err)
+		}
+	}
+}
+
+// timeout is only there to end a test that has hung.
+const timeout = 2 * time.Minute
+
+func awaitStatus(t *testing.T, status func() api.Status, condition func(api.Status) bool) api.Status {
+	t.Helper()
+	for deadline := time.Now().Add(timeout); ; time.Sleep(10 * time.Millisecond) {
+		if s := status(); condition(s) {
+			return s
+		} else if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting at %+v", s)
+		}
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
