@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/devnet"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -65,6 +66,7 @@ func (n *network) tip(t testing.TB) uint64 {
 
 // The steps share one network, since making its history is most of the work.
 func TestADevnet(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	n := startDevnet(t, "--nodes", "5", "--history", fmt.Sprint(*history), "--interval", "200ms", "--block-bytes", "20000", "--finality-lag", "100")
 	_ = t.Run("makes a written key readable on every node, with a proof", n.provesAPut) &&
@@ -76,6 +78,7 @@ func TestADevnet(t *testing.T) {
 }
 
 func TestADevnetThatStreams(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	n := startDevnet(t, "--nodes", "3", "--stream", "--history", "100", "--interval", "400ms", "--block-bytes", "200000", "--finality-lag", "100")
 	_ = t.Run("makes a written key readable on every node, with a proof", n.provesAPut) &&
@@ -190,6 +193,7 @@ func (n *network) outlivesItsBootstraps(t *testing.T) {
 
 // A wiped node has a new identity, so the addresses of the bootstrap nodes may all be void.
 func TestADevnetNodeCanBeWipedWhenItsBootstrapNodesAreGone(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	n := startDevnet(t, "--nodes", "4", "--interval", "200ms", "--block-bytes", "1000")
 	for _, node := range n.Nodes {

@@ -65,6 +65,7 @@ func excusedWithin(t *testing.T, c *client.Client, d time.Duration, condition fu
 // An operator who finds that a node was begun from a false checkpoint starts it again with the
 // true one, which is lower. The node must not go on answering from a chain that excludes it.
 func TestBugALowerCheckpointThatContradictsTheChainStopsAnswers(t *testing.T) {
+	testmark.Slow(t)
 	keys := refchain.NewNetwork(1)
 	genesis := writeGenesis(t, keys.Genesis)
 	source, home := newPlace(t, genesis), newPlace(t, genesis)
@@ -91,6 +92,7 @@ func TestBugALowerCheckpointThatContradictsTheChainStopsAnswers(t *testing.T) {
 
 // The node sees at its start that its newest log is short, so it knows that it has been further.
 func TestBugAStaleStartThatHasLostBlocksDoesNotAnswerFromThePast(t *testing.T) {
+	testmark.Slow(t)
 	keys := refchain.NewNetwork(1)
 	home := newPlace(t, writeGenesis(t, keys.Genesis))
 	node := launch(t, home.args("--allow-stale-start")...)
@@ -115,6 +117,7 @@ func TestBugAStaleStartThatHasLostBlocksDoesNotAnswerFromThePast(t *testing.T) {
 
 // This is the failure of the audit's seed 9741.
 func TestBugSIGTERMAfterTheScrubHasFoundDamageExitsWithZero(t *testing.T) {
+	testmark.Slow(t)
 	keys := refchain.NewNetwork(1)
 	home := newPlace(t, writeGenesis(t, keys.Genesis))
 	node := launch(t, home.args()...)

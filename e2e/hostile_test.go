@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/net/p2p"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/intruder"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -88,6 +89,7 @@ func (v *victim) mustJoin(t *testing.T, dial dialer, subnet int) *intruder.Conn 
 }
 
 func TestANodeAmongHostilePeers(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	n := startDevnet(t, "--nodes", "1", "--history", "200", "--interval", "200ms", "--block-bytes", "2000", "--finality-lag", "10")
 	awaitStatus(t, n.nodes[0], "the devnet", liveAt(200))

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -33,6 +34,7 @@ func refused(t *testing.T, code int, phrase string, args []string) {
 }
 
 func TestBadInputGetsOneClearErrorAndLosesNothing(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	keys := refchain.NewNetwork(1)
 	home := newPlace(t, writeGenesis(t, keys.Genesis))

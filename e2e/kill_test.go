@@ -21,6 +21,7 @@ import (
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -173,6 +174,7 @@ func startSource(t *testing.T, keys refchain.Network, r *rateLimit) (*node.Node,
 }
 
 func TestANodeKilledInEachStageResumesAndRequestsNothingThatItSaved(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	keys := refchain.NewNetwork(1)
 	r := &rateLimit{left: map[string]int{}, wants: map[uint64][]wire.Want{}, sent: map[part]bool{}, saved: map[part]bool{}}

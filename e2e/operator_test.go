@@ -21,6 +21,7 @@ import (
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -38,6 +39,7 @@ func anyStatus(api.Status) bool { return true }
 func (p *process) said(phrase string) bool { return strings.Contains(string(tail(p.log)), phrase) }
 
 func TestAFailureToStartIsLoggedInTheChosenFormat(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	home := newPlace(t, writeGenesis(t, refchain.NewNetwork(1).Genesis))
 	file := filepath.Join(t.TempDir(), "tessel.toml")
@@ -67,6 +69,7 @@ func TestAFailureToStartIsLoggedInTheChosenFormat(t *testing.T) {
 }
 
 func TestAStateOfAnotherLaunchIsAWrongSetting(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	home := newPlace(t, writeGenesis(t, refchain.NewNetwork(1).Genesis))
 	other, err := state.Open(state.Options{FS: vfs.Default, Dir: filepath.Join(home.datadir, "state"), Genesis: chain.Ref{Hash: chain.Hash{1}}})
@@ -77,6 +80,7 @@ func TestAStateOfAnotherLaunchIsAWrongSetting(t *testing.T) {
 }
 
 func TestANodeOutlivesAHangupAndSaysWhatToDoInstead(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	home := newPlace(t, writeGenesis(t, refchain.NewNetwork(1).Genesis))
 	node := launch(t, home.args()...)
@@ -90,6 +94,7 @@ func TestANodeOutlivesAHangupAndSaysWhatToDoInstead(t *testing.T) {
 }
 
 func TestTheMetricsPortServesNothingElse(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	home := newPlace(t, writeGenesis(t, refchain.NewNetwork(1).Genesis))
 	launch(t, home.args("--rpc", "off", "--metrics", home.rpc)...)
@@ -111,6 +116,7 @@ func TestTheMetricsPortServesNothingElse(t *testing.T) {
 }
 
 func TestAPeerCanBeBannedByTheIdInTheLogAndTheDoctorSaysSo(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	genesis := writeGenesis(t, refchain.NewNetwork(1).Genesis)
 	home, away := newPlace(t, genesis), newPlace(t, genesis)
@@ -143,6 +149,7 @@ func TestAPeerCanBeBannedByTheIdInTheLogAndTheDoctorSaysSo(t *testing.T) {
 
 // The disk is a tmpfs that only the node's own mount namespace sees.
 func TestAFullDiskAndABadOneHaveExitCodesOfTheirOwn(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	disk := t.TempDir()
 	onDisk := func(options string, command ...string) []string {
@@ -171,6 +178,7 @@ func TestAFullDiskAndABadOneHaveExitCodesOfTheirOwn(t *testing.T) {
 }
 
 func TestADevnetStopsItsNodesWhenItsTerminalCloses(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	if signal.Ignored(syscall.SIGHUP) {
 		t.Skip("under nohup a devnet carries on")
@@ -185,6 +193,7 @@ func TestADevnetStopsItsNodesWhenItsTerminalCloses(t *testing.T) {
 }
 
 func TestANodeOnIPv6FollowsTheChain(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	probe, err := net.Listen("tcp", "[::1]:0")
 	if err != nil {

@@ -26,7 +26,7 @@ const timeout = 3 * time.Minute
 
 var (
 	program string
-	given   = flag.String("program", "", "test this build of tessel, such as an older commit's")
+	given   = flag.String("program", os.Getenv("TESSEL_PROGRAM"), "test this build of tessel, such as an older commit's")
 )
 
 func TestMain(m *testing.M) {

@@ -8,9 +8,11 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestADevnetCarriesOnWhereItStopped(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	flags := []string{"--nodes", "1", "--interval", "100ms", "--block-bytes", "2000", "--finality-lag", "3"}
 	first := startDevnet(t, flags...)

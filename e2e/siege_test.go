@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/net/datagram"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/callers"
 	"github.com/tessel-network/tessel/lab/intruder"
 	"github.com/tessel-network/tessel/segment"
@@ -238,6 +239,7 @@ func (s lagSummary) String() string {
 //
 //	go test ./e2e -run TestASiege -v -timeout 30m -siege 2m -history 3000 -siege-cores 0-3 -siege-attacker-cores 8-15
 func TestASiege(t *testing.T) {
+	testmark.Slow(t)
 	if *siegeFor == 0 {
 		t.Skip("it needs -siege")
 	}
@@ -299,6 +301,7 @@ func TestASiege(t *testing.T) {
 // TestASiegeOfANodeThatIsCatchingUp makes every attack of peers on a new node, from its
 // start. The length of the siege is also how long it may take to reach the tip.
 func TestASiegeOfANodeThatIsCatchingUp(t *testing.T) {
+	testmark.Slow(t)
 	if *siegeFor == 0 {
 		t.Skip("it needs -siege")
 	}

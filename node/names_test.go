@@ -20,6 +20,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -64,6 +65,7 @@ func (z *zone) LookupIPAddr(ctx context.Context, name string) (ips []net.IPAddr,
 }
 
 func TestANodeFindsItsPeersOnceTheirNamesResolve(t *testing.T) {
+	testmark.Slow(t)
 	for _, kind := range []string{"dns", "dnsaddr", "pin"} {
 		t.Run(kind, func(t *testing.T) {
 			source, cfg, dns := run(t, config(vfs.NewMem())), config(vfs.NewMem()), new(zone)

@@ -23,6 +23,7 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -154,6 +155,7 @@ func TestOnlyWhatWasSignedCanBeSubmitted(t *testing.T) {
 }
 
 func TestANodeWithoutUDPFollowsOneThatHasIt(t *testing.T) {
+	testmark.Slow(t)
 	source, cfg := run(t, config(vfs.NewMem())), config(vfs.NewMem())
 	cfg.NoUDP, cfg.Bootstrap = true, source.Addresses()[:1]
 	follower := run(t, cfg)
@@ -259,6 +261,7 @@ func heapBytes() int64 {
 }
 
 func TestAFloodOfVandalsLeavesLogMemoryAndGoroutinesBounded(t *testing.T) {
+	testmark.Slow(t)
 	const waves, width = 25, 12
 	source, cfg, log := run(t, config(vfs.NewMem())), config(vfs.NewMem()), new(countingWriter)
 	cfg.Bootstrap, cfg.Log = source.Addresses()[:1], slog.New(slog.NewTextHandler(log, nil))

@@ -135,6 +135,7 @@ func (l *outsideLog) saysDamaged() bool {
 
 // A node may stop, or write its blocks again, but must not call blocks saved that are in no file.
 func TestBugBlocksAreReportedSavedIntoADeletedLog(t *testing.T) {
+	testmark.Slow(t)
 	cfg := outsideConfig(t)
 	n := run(t, cfg)
 	c := newOutsideChain(t, n)
@@ -164,6 +165,7 @@ func TestBugBlocksAreReportedSavedIntoADeletedLog(t *testing.T) {
 }
 
 func TestBugANodeThatKnowsItLostBlocksAnswersBelowItsFormerHead(t *testing.T) {
+	testmark.Slow(t)
 	cfg := outsideConfig(t)
 	n := run(t, cfg)
 	c := newOutsideChain(t, n)
@@ -180,6 +182,7 @@ func TestBugANodeThatKnowsItLostBlocksAnswersBelowItsFormerHead(t *testing.T) {
 }
 
 func TestBugAConflictingCheckpointBelowTheFirstIsIgnored(t *testing.T) {
+	testmark.Slow(t)
 	source := run(t, outsideConfig(t))
 	c := newOutsideChain(t, source)
 	c.growTo(40)
@@ -201,6 +204,7 @@ func TestBugAConflictingCheckpointBelowTheFirstIsIgnored(t *testing.T) {
 }
 
 func TestBugAHaltIsReportedBeforeItIsSavedAndACleanStopForgetsIt(t *testing.T) {
+	testmark.Slow(t)
 	var slow atomic.Bool
 	cfg := config(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if slow.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
@@ -312,6 +316,7 @@ func TestBugAfterASkipAFollowerCannotResumeAtBlocksThatAreRetained(t *testing.T)
 // A peer's status names its best header once. The node drops it if its own head is still the heavier 100 ms after
 // the certificate came, as when unwinding or one round trip takes that long. Here its disk is slow.
 func TestBugAfterFinalityRulesOutItsHeadANodeNeverLearnsItsPeersLighterTip(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	var slow atomic.Bool
 	own := config(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {

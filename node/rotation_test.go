@@ -10,9 +10,11 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestANodeThatMissedAKeyRotationSaysSoBansNobodyAndRecovers(t *testing.T) {
+	testmark.Slow(t)
 	newKey, current := refchain.NewNetwork(2).SequencerKey, refchain.NewNetwork(1).Genesis
 	current.Sequencers = append(current.Sequencers, chain.Sequencer{FromHeight: 2, PublicKey: chain.Bytes(newKey.Public().(ed25519.PublicKey))})
 	sourceConfig, cfg := config(vfs.NewMem()), config(vfs.NewMem())

@@ -95,6 +95,7 @@ func TestBugANodeThatFetchesSmallBlocksDropsItsOnlyHonestPeer(t *testing.T) {
 // 256th in stretches of 2,048. A status lists at most 24 spans of them, so a chain of 150 blocks
 // stands for one of 10 million, and a chain of 250 for one of 16 million.
 func TestBugANewNodeNeverAsksForSlicesThatDoNotFitAStatus(t *testing.T) {
+	testmark.Slow(t)
 	for _, length := range []int{150, 250} {
 		t.Run(fmt.Sprint(length), func(t *testing.T) {
 			var tip *chain.Header

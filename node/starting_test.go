@@ -24,9 +24,11 @@ import (
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestANodeThatIsOpeningItsDiskIsAliveAndNotReadyAndReportsNoHead(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	opening, opened := make(chan struct{}), make(chan struct{})
 	reached := sync.OnceFunc(func() { close(opening) })

@@ -27,6 +27,7 @@ func (n *moodyNode) comeBack(after time.Duration, tip api.Tip) {
 }
 
 func TestNoSignerTakesTheWordOfItsNodesFirstPeer(t *testing.T) {
+	testmark.Slow(t)
 	for _, signedMeanwhile := range []bool{false, true} {
 		for _, reopen := range []bool{false, true} {
 			for _, after := range []time.Duration{0, 9 * time.Second, 11 * time.Second} {

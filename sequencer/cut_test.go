@@ -138,6 +138,7 @@ func (r *twoSites) wantNothingSigned(within time.Duration) error {
 }
 
 func TestNothingIsSignedRightAfterACut(t *testing.T) {
+	testmark.Slow(t)
 	for _, pinned := range []bool{false, true} {
 		t.Run(fmt.Sprint("pinned=", pinned), func(t *testing.T) {
 			r := newTwoSites(t)
@@ -168,6 +169,7 @@ func TestASignerThatIsCutOffWithOneOfTwoPinsWaitsForTheOther(t *testing.T) {
 }
 
 func TestASignerDoesNotOpenOnTheWordOfOneOfTwoPins(t *testing.T) {
+	testmark.Slow(t)
 	r := newTwoSites(t)
 	r.cut.Store(true)
 	r.startOwn(node.Config{Pinned: r.addressesOfNew(home, away), Hidden: true})
@@ -181,6 +183,7 @@ func TestASignerDoesNotOpenOnTheWordOfOneOfTwoPins(t *testing.T) {
 
 // The blocks come faster than a peer may be pinged.
 func TestASignerWithTwoOfThreePinsGoesOn(t *testing.T) {
+	testmark.Slow(t)
 	r := newTwoSites(t)
 	pins := r.addressesOfNew(home, home, away)
 	r.begin(node.Config{Pinned: append(pins, pins[2]), Hidden: true}) // a peer that is pinned twice counts once

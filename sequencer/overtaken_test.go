@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/sequencer"
 )
@@ -83,6 +84,7 @@ func (r *latePin) wantRefusal() {
 }
 
 func TestASignerKnowsOfAPinsBlockWhoseAnnouncementIsLate(t *testing.T) {
+	testmark.Slow(t)
 	r := newLatePin(t)
 	r.must(r.standbySeals())
 	r.wantRefusal()
@@ -90,6 +92,7 @@ func TestASignerKnowsOfAPinsBlockWhoseAnnouncementIsLate(t *testing.T) {
 
 // The pin answers before the standby signs, and that answer arrives long afterwards.
 func TestASignerDoesNotGoByAnAnswerThatACutHasHeldUp(t *testing.T) {
+	testmark.Slow(t)
 	r := newLatePin(t)
 	r.losesAll.Store(true)
 	var standby sync.WaitGroup

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
 )
@@ -34,6 +35,7 @@ func (r *rig) sealBlocks(count int) *chain.Header {
 }
 
 func TestASequencerCarriesOnAfterACrashThoughItsNodeHasPruned(t *testing.T) {
+	testmark.Slow(t)
 	for name, story := range map[string]func(*rig){
 		"the journal has forgotten final blocks": func(r *rig) {
 			r.sealBlocks(4)

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 )
 
 // A sequencer waits 10 s for its node to find a peer.
 func TestBugARestartedNodeRejoinsItsOnlyPeerInTimeToSign(t *testing.T) {
+	testmark.Slow(t)
 	r := newTwoSites(t)
 	n := r.start(away, node.Config{Bootstrap: r.addressesOfNew(home)})
 	cfg := r.peerConfig

@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
@@ -167,6 +168,7 @@ func (r *restartRig) carryOn(journal string, lost *seal.Sealed) {
 // The node accepts a block before it is saved. If it then stops, the running sequencer never
 // hands that block over again, and the node accepts its descendants without a word.
 func TestBugABlockThatAFullDiskLostIsNeverHandedOverAgain(t *testing.T) {
+	testmark.Slow(t)
 	r, journal := newRestartRig(t), t.TempDir()
 	r.must(r.openSigner(journal))
 	r.run(8, 1000)
@@ -186,6 +188,7 @@ func TestBugABlockThatAFullDiskLostIsNeverHandedOverAgain(t *testing.T) {
 // Open builds on whatever its node has, though that node says that it is still syncing.
 // Here the node's disk has been replaced, and the signer is started before it has caught up.
 func TestBugASequencerOpenedOnANodeThatIsBehindSignsRivalsOfFinalBlocks(t *testing.T) {
+	testmark.Slow(t)
 	r := newRestartRig(t)
 	r.must(r.openSigner(""))
 	r.run(40, 1_000_000)
@@ -218,6 +221,7 @@ func TestBugASequencerOpenedOnANodeThatIsBehindSignsRivalsOfFinalBlocks(t *testi
 // There is no doing without a journal by default. Even without one, a block that Seal confirmed
 // is not lost with the node's last write, so the next start signs no other at its height.
 func TestBugByDefaultASequencerSignsTwoBlocksAtOneHeight(t *testing.T) {
+	testmark.Slow(t)
 	r := newRestartRig(t)
 	config := sequencer.Config{Genesis: network.Genesis, Key: network.SequencerKey, Node: r.submit, Dir: t.TempDir()}
 	if signer, err := sequencer.Open(t.Context(), config); err == nil {
@@ -256,6 +260,7 @@ func TestBugByDefaultASequencerSignsTwoBlocksAtOneHeight(t *testing.T) {
 // Neither Dir nor Journal is locked, so a second copy of the signer runs beside the first,
 // as when a supervisor starts one before the last has ended.
 func TestBugTwoSequencersShareOneJournal(t *testing.T) {
+	testmark.Slow(t)
 	r, dir := newRestartRig(t), t.TempDir()
 	config := sequencer.Config{Genesis: network.Genesis, Key: network.SequencerKey, Node: r.submit,
 		Dir: filepath.Join(dir, "state"), Journal: filepath.Join(dir, "journal")}

@@ -69,6 +69,7 @@ func TestASignerDoesNotCountAPinWhoseRotationItDoesNotKnow(t *testing.T) {
 
 // The pin would take block 2, but not block 3.
 func TestNoBatchIsSignedThatRunsIntoAPinsRotation(t *testing.T) {
+	testmark.Slow(t)
 	r := newTwoSites(t)
 	r.genesis = rotatedAt(3)
 	pins := r.addressesOfNew(home)
@@ -86,6 +87,7 @@ func TestNoBatchIsSignedThatRunsIntoAPinsRotation(t *testing.T) {
 }
 
 func TestOnePinOfThreeWithAnotherRotationHoldsUpNothing(t *testing.T) {
+	testmark.Slow(t)
 	r := newTwoSites(t)
 	r.genesis = rotatedAt(2)
 	pins := r.addressesOfNew(home)
@@ -101,6 +103,7 @@ func TestOnePinOfThreeWithAnotherRotationHoldsUpNothing(t *testing.T) {
 
 // The pin would take another block 2 from the old key, wherever the rotation is.
 func TestTheOldKeyCanReplaceItsLastBlock(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for _, rotation := range []uint64{3, 4} {
 		t.Run(fmt.Sprint("rotation at ", rotation), func(t *testing.T) {

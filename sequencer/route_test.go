@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/sequencer"
 )
 
@@ -42,6 +43,7 @@ func (r *rig) wantToCarryOnFrom(last *chain.Header) {
 }
 
 func TestASequencerCarriesOnWithANodeThatWasRebuiltFromACheckpoint(t *testing.T) {
+	testmark.Slow(t)
 	saveAtBlock3 := func(r *rig, final uint64) {
 		r.sealBlocks(2)
 		r.node.final = final

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/net/p2p"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -192,6 +193,7 @@ func (s shell) sealBlock(datadir string) {
 }
 
 func TestANetworkCanBeLaunchedFromNewKeysAndLookedAfter(t *testing.T) {
+	testmark.Slow(t)
 	s := newShell(t)
 	s.launchNetwork()
 	first := s.node("a", "--genesis genesis.json")

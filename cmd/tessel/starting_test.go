@@ -8,9 +8,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tessel-network/tessel/internal/ops/rpc"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestStatusSaysThatANodeIsStartingAndNotThatNoneAnswers(t *testing.T) {
+	testmark.Slow(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

@@ -71,6 +71,7 @@ limits:
 }
 
 func TestAFriendThatFewSybilsDrainKeepsANodeAtTheTip(t *testing.T) {
+	testmark.Slow(t)
 	if err := verdict(t, drainedFriend(2)); err != nil {
 		t.Error(err)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -13,6 +14,7 @@ import (
 // the node's next blocks in requests for no parts. Those cost nothing, but each counts as a block that
 // has just been sent, so the node is told "busy" for 30 s, block after block.
 func TestBugEmptyRequestsKeepRecentBlocksFromAnotherPeer(t *testing.T) {
+	testmark.Slow(t)
 	for seed := uint64(1); seed <= 3; seed++ {
 		calm, attacked := rationed(t, seed, nil), rationed(t, seed, &wire.Want{})
 		t.Logf("seed %d: %v without the empty requests, and %v with them", seed, calm, attacked)
@@ -24,6 +26,7 @@ func TestBugEmptyRequestsKeepRecentBlocksFromAnotherPeer(t *testing.T) {
 
 // The same with requests for the diff alone, which is a few bytes.
 func TestRequestsForOnePartKeepNoBlocksFromAnotherPeer(t *testing.T) {
+	testmark.Slow(t)
 	if calm, attacked := rationed(t, 1, nil), rationed(t, 1, &wire.Want{Diff: true}); attacked > calm+time.Minute {
 		t.Errorf("the node took %v to reach the tip, against %v", attacked, calm)
 	}

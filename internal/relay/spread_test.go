@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/segment"
 )
 
@@ -129,6 +130,7 @@ func TestABacklogOfManyBlocksAtOnceReachesEveryNode(t *testing.T) {
 }
 
 func TestBlocksGetPastAThirdOfTheNodesThatTurnToWithholding(t *testing.T) {
+	testmark.Slow(t)
 	for name, withholds := range map[string]func(*segment.Chunk) bool{
 		"everything":       func(*segment.Chunk) bool { return true },
 		"the same stripes": func(c *segment.Chunk) bool { return c.Stripe() < 40 },

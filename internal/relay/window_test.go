@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -128,6 +129,7 @@ func heapBytes() int {
 }
 
 func TestSegmentsThatAreNeverSealedTakeBoundedMemoryAndAreForgotten(t *testing.T) {
+	testmark.Slow(t)
 	const bound = 128 << 20
 	for name, c := range map[string]struct {
 		attempts, segments int

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // prunedFromGenesis is a node without a checkpoint that cannot replay from its own
@@ -51,6 +52,7 @@ func (n *node) wantBaseZero() {
 }
 
 func TestAStateThatIsFetchedAgainAtACheckedBlockKeepsItsBaseThroughAnyPowerCut(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	first, from, tip := prunedFromGenesis(t, goesOn)
 	keys := first.spoilValues(tip, 1)
@@ -72,6 +74,7 @@ func TestAStateThatIsFetchedAgainAtACheckedBlockKeepsItsBaseThroughAnyPowerCut(t
 }
 
 func TestANodeWithoutACheckpointReplaysRatherThanPassOverRootsThatItHasNotChecked(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		after func(*world, *block) *block

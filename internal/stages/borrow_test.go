@@ -11,11 +11,13 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func withNeitherRoomNorLinks(n *node) { n.free, n.noLinks = littleRoom, true }
 
 func TestAPowerCutAnywhereInASalvageThatBorrowsFilesLosesNothing(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	first, from, tip := pruned(t, 30)
 	first.stop()
@@ -50,6 +52,7 @@ func TestAPowerCutAnywhereInASalvageThatBorrowsFilesLosesNothing(t *testing.T) {
 
 // Its remains are kept, and so still lend their files, while it rolls forward.
 func TestAStateThatHasBorrowedFilesOwnsThemOnceItIsWhole(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	first, tip := unmendable(t)
 	var cuts []cut
@@ -72,6 +75,7 @@ func TestAStateThatHasBorrowedFilesOwnsThemOnceItIsWhole(t *testing.T) {
 }
 
 func TestHarmedStatesBorrowTheirFilesWithoutHardLinks(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	harmStatesOn(t, withNeitherRoomNorLinks, func(r *rand.Rand, final chain.Ref) stages.Config {
 		return stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(2) * r.Uint64N(12), Checkpoint: []chain.Ref{{}, final}[r.IntN(2)], LostParts: r.IntN(3)}

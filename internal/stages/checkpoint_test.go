@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // restartWith stops a node, and starts it with another checkpoint.
@@ -351,12 +352,14 @@ func TestANodeFarBelowItsCheckpointAsksForItsNextBlockBeforeItSkips(t *testing.T
 
 // The node is started again and again, with a true checkpoint, a mistyped one or none, at any point of its sync.
 func TestCheckpointsThatKeepChangingLeaveANodeThatReachesTheTip(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	keepChangingCheckpoints(t, func(_ *node, at *block) chain.Ref { return chain.Ref{Height: at.Header.Height, Hash: chain.Hash{1}} })
 }
 
 // The same with checkpoints on branches that have lost, of which peers have the headers but not the blocks.
 func TestCheckpointsOnLostBranchesLeaveANodeThatReachesTheTip(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	keepChangingCheckpoints(t, func(n *node, at *block) chain.Ref {
 		rival := n.world.grow(at.parent, 1).ref()

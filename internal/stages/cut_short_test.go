@@ -15,6 +15,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // startsCutShort starts the node, and returns what a power cut or a kill would have left at each fsync.
@@ -49,6 +50,7 @@ func withOnlyTheIndexAhead(t *testing.T) (*node, *block) {
 }
 
 func TestAStartThatIsCutShortForgetsNoLoss(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	olderBlocksAnd := func(harm func(n *node, older vfs.FS)) func(*testing.T) (*node, *block) {
 		return func(t *testing.T) (*node, *block) {

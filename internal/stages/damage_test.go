@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
@@ -25,7 +26,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "of the tests whose names begin with TestHarmed")
-	seeds     = flag.Uint64("seeds", 24, "how many each runs")
+	seeds     = flag.Uint64("seeds", testmark.Seeds(24), "how many each runs")
 )
 
 func seeded(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }

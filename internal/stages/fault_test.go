@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -105,6 +106,7 @@ func isDurableWrite(op errorfs.Op) bool {
 }
 
 func TestAPowerCutAtAnyDurableWriteLosesNothingSaved(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for name, s := range stories(t) {
 		var cuts []cut
@@ -140,6 +142,7 @@ func TestAPowerCutAtAnyDurableWriteLosesNothingSaved(t *testing.T) {
 }
 
 func TestAFullDiskOrFailedFsyncStopsTheNodeAndLosesNothing(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	faults := map[string]func(errorfs.Op) error{
 		"full": func(op errorfs.Op) error {
@@ -201,6 +204,7 @@ func failOnce(t *testing.T, s story, fault func(errorfs.Op) error, at int) bool 
 }
 
 func TestFlippedBytesAreNeverServedAndAreFetchedAgain(t *testing.T) {
+	testmark.Slow(t)
 	w := newWorld()
 	tip := w.grow(w.genesis, 40)
 	next := w.grow(tip, 1)

@@ -153,7 +153,10 @@ func playEveryOrder(t *testing.T, length int) {
 	}
 }
 
-func TestEveryOrderOfThreeCertificatesAndCheckpointsHaltsAsItMust(t *testing.T) { playEveryOrder(t, 3) }
+func TestEveryOrderOfThreeCertificatesAndCheckpointsHaltsAsItMust(t *testing.T) {
+	testmark.Slow(t)
+	playEveryOrder(t, 3)
+}
 
 func TestEveryOrderOfFourCertificatesAndCheckpointsHaltsAsItMust(t *testing.T) {
 	testmark.Long(t)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // play is a node and a chain that a script of bytes acts on.
@@ -109,8 +110,8 @@ func FuzzEventsAmidSpilledWindows(f *testing.F) {
 // Most forks and certificates are then below the headers that are in memory.
 func FuzzEventsOnATrunk(f *testing.F) { fuzzEvents(f, 36, state.Plan{}, 3) }
 
-func fuzzEvents(f *testing.F, seeds byte, plan state.Plan, unfinal uint64) {
-	for seed := range seeds {
+func fuzzEvents(f *testing.F, seeds uint64, plan state.Plan, unfinal uint64) {
+	for seed := range byte(testmark.Seeds(seeds)) {
 		script := make([]byte, 500)
 		_, _ = rand.NewChaCha8([32]byte{seed}).Read(script)
 		f.Add(script)

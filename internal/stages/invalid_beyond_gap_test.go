@@ -9,10 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // Block 52 is lost, and block 53 breaks a rule that comes in the middle of a salvage at block 60.
 func TestBugASalvageThatIsResumedDoesNotPassAnInvalidBlockBeyondAGap(t *testing.T) {
+	testmark.Slow(t)
 	first, tip := archive(t, 150)
 	first.remove(slices.Max(repairBugFiles(first, "state", ".undo")))
 	var cuts []cut

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // onABranchThatWillLose is a live node with its checkpoint at its head, block 18. Only the first log has those blocks.
@@ -60,6 +61,7 @@ func (n *node) wantBackWithoutANewBlock(former, tip *block) {
 }
 
 func TestAPowerCutAnywhereInAReorgAndOneLossNeedNoNewBlock(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for _, length := range []int{2, 11, 14, 17} { // from block 4, so far shorter than the old branch, shorter, as long, and longer
 		n, old, firstLog := onABranchThatWillLose(t)

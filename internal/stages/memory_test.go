@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // inMemory counts the blocks whose headers the node has in memory.
@@ -50,6 +51,7 @@ func headersOf(blocks []*block) (headers []*chain.Header) {
 }
 
 func TestWithheldCertificatesDoNotFillMemoryWithTheHeadsChain(t *testing.T) {
+	testmark.Slow(t)
 	const window, unfinal = 16, 100
 	w := newWorld()
 	tip := w.grow(w.genesis, 600)
@@ -63,6 +65,7 @@ func TestWithheldCertificatesDoNotFillMemoryWithTheHeadsChain(t *testing.T) {
 }
 
 func TestReplayedCertificatesDoNotFillMemoryWithTheHeadersAboveThem(t *testing.T) {
+	testmark.Slow(t)
 	const step, batch, count = 10_000, 1000, 30
 	w := newWorld()
 	n := newNode(t, w, vfs.NewCrashableMem(), stages.Config{WindowHeaders: 16})
@@ -98,6 +101,7 @@ func TestANodeWithAllItsRunsTakenStillLinksTheHighestCertificate(t *testing.T) {
 }
 
 func TestTheHeadersOfARemovedCheckpointAreNotAllReadIntoMemory(t *testing.T) {
+	testmark.Slow(t)
 	w := newWorld()
 	w.transactionBytes = 32
 	tip := w.grow(w.genesis, 10_000)

@@ -80,6 +80,7 @@ type withoutLinks struct{ vfs.FS }
 func (withoutLinks) Link(string, string) error { return syscall.EPERM }
 
 func TestAStateIsSalvagedWithoutHardLinksThroughAnyPowerCut(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	first, from, tip := pruned(t, 20)
 	first.stop()
@@ -106,6 +107,7 @@ func TestAStateIsSalvagedWithoutHardLinksThroughAnyPowerCut(t *testing.T) {
 }
 
 func TestASnapshotThatIsFoundDamagedAtAStartKeepsItsSoundParts(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	w := newWorld()
 	w.ballast = 20
@@ -203,6 +205,7 @@ func (n *node) mendAlone(tip *block, final uint64) {
 }
 
 func TestANodeWithAllItsBlocksMendsItsStateWithoutReplayingThem(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for name, harm := range map[string]func(n *node, tip *block){
 		"a value":             func(n *node, tip *block) { n.spoilValues(tip, 1) },
@@ -229,6 +232,7 @@ func TestANodeWithAllItsBlocksMendsItsStateWithoutReplayingThem(t *testing.T) {
 }
 
 func TestAPowerCutAnywhereInTheMendingOfAnArchiveCausesNoReplay(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	first, tip := archive(t, 10)
 	first.config.Checkpoint = tip.at(10).ref()
@@ -339,16 +343,19 @@ func salvageOnAFullDisk(t *testing.T, wrap func(vfs.FS) vfs.FS) {
 }
 
 func TestAStateIsSalvagedWithoutRoomForACopy(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	salvageOnAFullDisk(t, func(fs vfs.FS) vfs.FS { return fs })
 }
 
 func TestBugAStateIsSalvagedWithNeitherRoomForACopyNorHardLinks(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	salvageOnAFullDisk(t, func(fs vfs.FS) vfs.FS { return withoutLinks{fs} })
 }
 
 func TestAPowerCutAnywhereInASalvageThatSharesFilesLosesNothing(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	first, from, tip := pruned(t, 30)
 	first.stop()
@@ -385,6 +392,7 @@ func TestBugAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets(t *testing
 
 // The block was applied without the rule, and cannot be read when the rule comes.
 func TestRemainsDoNotVouchForABlockThatANewRuleCouldNotJudge(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	n, tip := archive(t, 150)
 	n.remove(slices.Max(repairBugFiles(n, "state", ".undo")))

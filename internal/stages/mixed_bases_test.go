@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // directory is a stopped node's disk.
@@ -61,6 +62,7 @@ func directoriesOf(t *testing.T, from *node, tip *block) map[string]directory {
 }
 
 func TestTheBaseIsNeverThatOfAnotherDirectorysBlocks(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	w := newWorld()
 	tip := w.grow(w.genesis, 90, everyTwoSeconds)

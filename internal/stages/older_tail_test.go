@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // wantOnlyANewBlockToEndTheRefusals is for a node that cannot know its former head, which was a tip.
@@ -49,6 +50,7 @@ func TestAnOlderTailThatTheStateIsFarAheadOfIsNoFloor(t *testing.T) {
 }
 
 func TestAnOlderTailIsNoFloorIfTheStateMustWaitForFinality(t *testing.T) {
+	testmark.Slow(t)
 	for name, at := range map[string]struct{ copied, state uint64 }{
 		"it is just above the tail's tip": {388, 392},
 		"it is far above the tail's tip":  {392, 415},

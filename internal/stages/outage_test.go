@@ -53,6 +53,7 @@ func afterKill(fs *vfs.MemFS) *vfs.MemFS {
 
 // No peer supplies anything after the outage, so the node has only what it has not given up.
 func TestReadErrorsThatPassCostNothing(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	const sync = "sync, reorgs, unwind and pruning"
 	for name, told := range map[string]string{"archive": sync, "pruned": sync, "snapshot": "snapshot"} {

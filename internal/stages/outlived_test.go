@@ -10,9 +10,11 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestBlocksThatAStateHasPassedAndAnOlderStoreLacksAreAGap(t *testing.T) {
+	testmark.Slow(t)
 	w := newWorld()
 	tip := w.grow(w.genesis, 400)
 	from := source(t, w, tip)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -70,6 +71,7 @@ func (k *trickle) offerPart(minHeight uint64, prefix proof.Prefix) (bytes int) {
 }
 
 func TestANodeThatIsNotGainingGoesForTheStateIfThatComesSooner(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		checkpoint uint64
@@ -103,6 +105,7 @@ func TestANodeThatIsNotGainingGoesForTheStateIfThatComesSooner(t *testing.T) {
 }
 
 func TestANodeKeepsItsStateIfNothingComesFasterThanItsBlocks(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		interval   time.Duration
@@ -131,6 +134,7 @@ func TestANodeKeepsItsStateIfNothingComesFasterThanItsBlocks(t *testing.T) {
 }
 
 func TestAnOutageBeginsTheMeasuringAgainAtOnce(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	k := newTrickle(t, 100)
 	k.run(10*time.Second, 2000, time.Minute)
@@ -144,6 +148,7 @@ func TestAnOutageBeginsTheMeasuringAgainAtOnce(t *testing.T) {
 }
 
 func TestANodeWithoutACheckpointNeverAsksForASample(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	k := newTrickle(t, 100)
 	k.restartWith(chain.Ref{})
@@ -154,6 +159,7 @@ func TestANodeWithoutACheckpointNeverAsksForASample(t *testing.T) {
 
 // A liar is first with one chunk, of an old state. It then sends 16 blocks in each wait, which its size makes long.
 func TestAPeerThatDripsOldBlocksCannotProlongALargeSnapshot(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	k := newTrickle(t, 100)
 	k.node = start(t, k.world, stages.Config{Checkpoint: k.tip.at(200).ref()})
@@ -173,6 +179,7 @@ func TestAPeerThatDripsOldBlocksCannotProlongALargeSnapshot(t *testing.T) {
 
 // A period can end amid an outage, or when a machine wakes, and then says nothing of the peers.
 func TestAPeriodThatEndsInAnOutageLeadsToNoSkip(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	k := newTrickle(t, 100)
 	k.run(time.Second, 0, 30*time.Second)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestAStalledDiskDoesNotCostANodeItsState(t *testing.T) {
@@ -42,6 +43,7 @@ func TestALargeStateIsNotGivenUpForBlocksThatAreSlowToCome(t *testing.T) {
 }
 
 func TestEachStateThatIsGivenUpBuysTheNextMoreTime(t *testing.T) {
+	testmark.Slow(t)
 	n, from, tip := away(t, 100)
 	for _, least := range []time.Duration{25 * time.Second, 55 * time.Second, 115 * time.Second} {
 		began := n.env.Now()
@@ -61,6 +63,7 @@ func TestEachStateThatIsGivenUpBuysTheNextMoreTime(t *testing.T) {
 // A liar is first, and serves the state at an old certificate. It alone has the blocks that follow, and
 // sends one every 25 s, while the chain signs twelve. An empty disk would sync from the honest peer.
 func TestBugAPeerThatDripsOldBlocksKeepsANodeAtAnOldState(t *testing.T) {
+	testmark.Slow(t)
 	n, from, tip := away(t, 1000)
 	for _, b := range tip.at(456).after(56) { // for nearly three hours
 		n.sync(from, tip, 20*time.Second)

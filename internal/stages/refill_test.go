@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // unmendable is an archive that has lost a value from both its state and its blocks.
@@ -15,6 +17,7 @@ func unmendable(t *testing.T) (*node, *block) {
 }
 
 func TestAPowerCutAnywhereWhileAnArchiveBuildsLostPartsFromItsBlocksCausesNoReplay(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for _, checkpoint := range []bool{false, true} {
 		t.Run(fmt.Sprint("checkpoint ", checkpoint), func(t *testing.T) {
@@ -39,6 +42,7 @@ func TestAPowerCutAnywhereWhileAnArchiveBuildsLostPartsFromItsBlocksCausesNoRepl
 }
 
 func TestAnArchiveThatLosesItsRemainsWhileItBuildsLostPartsKeepsItsBase(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	first, tip := unmendable(t)
 	var cuts []cut

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -51,6 +52,7 @@ func replayingBesideItsRemains(t *testing.T, firstBlock uint64) (n, from *node, 
 }
 
 func TestACheckpointFinishesARepairFromWhatAReplayHasKept(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for _, firstBlock := range []uint64{0, 60} { // so that replay gets some way, or nowhere
 		n, from, tip := replayingBesideItsRemains(t, firstBlock)
@@ -86,6 +88,7 @@ func TestADamagedStateIsDeletedOnceReplayHasPassedIt(t *testing.T) {
 }
 
 func TestAPowerCutAnywhereInTheRepairOfAnUnfinishedSnapshotEndsInTheRightState(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	w := newWorld()
 	w.ballast = 15

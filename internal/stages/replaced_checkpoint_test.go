@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -33,6 +34,7 @@ func linkedToALostBranch(t *testing.T) (n, from *node, tip *block) {
 }
 
 func TestAWrongCheckpointThatWasLinkedButNeverReachedCanBeTakenBack(t *testing.T) {
+	testmark.Slow(t)
 	for _, height := range []uint64{0, 10, 40, 52, 70} {
 		t.Run(fmt.Sprint(height), func(t *testing.T) {
 			first, from, tip := linkedToALostBranch(t)
@@ -219,6 +221,7 @@ func TestAFinalBlockWithAWrongRootStillHaltsANodeThatRestartedInItsSnapshot(t *t
 }
 
 func TestCheckpointsFarUpLostBranchesLeaveANodeThatReachesTheTip(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	keepChangingCheckpoints(t, func(n *node, at *block) chain.Ref {
 		b := at.parent

@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // planned is the real state with a test's plan. If that spills, a window in
@@ -104,6 +105,7 @@ func TestAWrongRootInASpilledWindowHaltsJustBelowIt(t *testing.T) {
 }
 
 func TestAPowerCutAtAnyDurableWriteAmidSpilledWindowsLosesNothingSaved(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	w := newWorld()
 	var cuts []cut

@@ -33,6 +33,7 @@ func (n *node) loseBlock(b *block, keepsHeader bool) {
 
 // Block 75 was applied without the rule, and is not final. The checkpoint vouches only up to block 70.
 func TestABaseOfZeroDoesNotCoverALostBlockThatANewRuleCouldNotJudge(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for _, keepsHeader := range []bool{true, false} {
 		t.Run(fmt.Sprint("header ", keepsHeader), func(t *testing.T) {

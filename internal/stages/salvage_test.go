@@ -15,6 +15,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // pruned is a node that follows a chain with a state of many buckets, and cannot
@@ -96,6 +97,7 @@ func stateBytes(b *block) (total int) {
 }
 
 func TestOnlyTheDamagedPartsOfAStateAreFetchedAgain(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	const bytesPerDamage = 16 << 10 // a bucket at its largest
 	for _, count := range []int{1, 8} {
@@ -138,6 +140,7 @@ func TestAStateThatHasLostAFileKeepsWhatWasInTheOthers(t *testing.T) {
 }
 
 func TestADamagedCheckpointFileCostsOnlyThePagesThatItHasLost(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for _, harm := range []string{"a flipped bit", "a zeroed stretch", "a zeroed end"} {
 		n, from, tip := pruned(t, 300)
@@ -166,6 +169,7 @@ func TestADamagedCheckpointFileCostsOnlyThePagesThatItHasLost(t *testing.T) {
 }
 
 func TestAPowerCutAnywhereInASalvageLosesNothing(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	first, from, tip := pruned(t, 30)
 	first.stop()
@@ -234,6 +238,7 @@ func TestADiskWithNoRoomForTwoStatesGivesUpTheDamagedOne(t *testing.T) {
 // TestHarmedStatesAreSalvaged is the ordeal for a node that cannot replay, with a
 // state of many buckets, and with flipped bits among the harms.
 func TestHarmedStatesAreSalvaged(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	harmStates(t, nil, func(r *rand.Rand, final chain.Ref) stages.Config {
 		return stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(2) * r.Uint64N(12), Checkpoint: final}
@@ -242,6 +247,7 @@ func TestHarmedStatesAreSalvaged(t *testing.T) {
 
 // TestHarmedStatesAreMended is the same for a node that has replayed from block 0, and may have all its blocks.
 func TestHarmedStatesAreMended(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	harmStates(t, nil, func(r *rand.Rand, _ chain.Ref) stages.Config {
 		return stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(3) / 2 * r.Uint64N(12)}
@@ -250,6 +256,7 @@ func TestHarmedStatesAreMended(t *testing.T) {
 
 // TestHarmedStatesShareTheirFilesOnASmallDisk is either of those, with no room for a copy.
 func TestHarmedStatesShareTheirFilesOnASmallDisk(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	harmStates(t, littleRoom, func(r *rand.Rand, final chain.Ref) stages.Config {
 		return stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(2) * r.Uint64N(12), Checkpoint: []chain.Ref{{}, final}[r.IntN(2)]}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // The chain has no fork, so nothing excuses a fall. It is many windows of headers long, and
@@ -15,7 +16,7 @@ func TestNoSavedHeightFallsInARestartOnAChainWithoutForks(t *testing.T) {
 	t.Parallel()
 	w := newWorld()
 	tip := w.grow(w.genesis, 200)
-	for seed := range uint64(140) {
+	for seed := range testmark.Seeds(140) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := seeded(seed)
 			config := stages.Config{WindowHeaders: 12 + rng.IntN(40)}

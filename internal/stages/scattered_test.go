@@ -154,6 +154,7 @@ func TestPeersAreNotAskedDuringASalvageThatLosesFewerParts(t *testing.T) {
 
 // TestHarmedStatesAreFetchedAsTheyAreSalvaged is the ordeal for any node on any disk, if a few lost parts count as many.
 func TestHarmedStatesAreFetchedAsTheyAreSalvaged(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for name, free := range map[string]func() int64{"room": nil, "no room": littleRoom} {
 		t.Run(name, func(t *testing.T) {

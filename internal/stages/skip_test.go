@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -148,6 +149,7 @@ func TestTheOldStateIsKeptUntilTheNewRootIsChecked(t *testing.T) {
 }
 
 func TestAPowerCutAnywhereInASkipLosesNothing(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for _, peerHasHeaders := range []bool{true, false} {
 		first, from, tip := returning(t, stages.Config{}, peerHasHeaders)
@@ -213,6 +215,7 @@ func halfFetched(t *testing.T) (n, from *node, tip *block) {
 }
 
 func TestAnOutageDoesNotCostASnapshot(t *testing.T) {
+	testmark.Slow(t)
 	for outage := 20 * time.Second; outage < 100*time.Second; outage += 7 * time.Second {
 		n, _, _ := halfFetched(t)
 		n.pass(outage)
@@ -275,6 +278,7 @@ func TestASnapshotFromAWrongCheckpointIsNotBuiltOn(t *testing.T) {
 }
 
 func TestSavedHeadersNeverFallWhileACheckpointIsLinked(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	w := newWorld()
 	tip := w.grow(w.genesis, 900)

@@ -13,9 +13,11 @@ import (
 
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestOneFailedWriteAmidTheStoresRecoveryForgetsNoLoss(t *testing.T) {
+	testmark.Slow(t)
 	for name, harm := range map[string]func(n *node){
 		"the store's identity": func(n *node) { n.lose("blocks/FORMAT") },
 		"the manifest":         func(n *node) { n.lose("blocks/MANIFEST", "blocks/FORMAT") },
@@ -93,6 +95,7 @@ func TestBugALateBlockAfterAFreshHeadDoesNotUndoTheStartOfADamagedNode(t *testin
 
 // The state was damaged at block 60. Block 53 breaks a new rule, and then becomes final.
 func TestBugARestartDoesNotPassAnInvalidFinalBlockBesideADamagedState(t *testing.T) {
+	testmark.Slow(t)
 	first, tip := archive(t, 150)
 	first.remove(slices.Max(repairBugFiles(first, "state", ".undo")))
 	var cuts []cut

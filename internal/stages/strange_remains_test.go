@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -51,6 +52,7 @@ func TestARestartAfterASalvageDoesNotLetAPeerPutTheBaseBelowTheCheckpoint(t *tes
 
 // On a small disk the remains are deleted before the copy has been finished.
 func TestAnArchiveThatLosesItsRemainsAndThePowerKeepsItsBase(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for _, checkpoint := range []uint64{10, 70} {
 		first, tip := archive(t, 10)
@@ -90,7 +92,7 @@ func TestAStaleOrForeignStateVouchesForNoWrongRoot(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(others)) {
 		others[name].stop()
 		for _, dir := range []string{"state", "state/damaged"} {
-			for seed := range uint64(6) {
+			for seed := range testmark.Seeds(6) {
 				t.Run(fmt.Sprint(name, "/", dir, "/", seed), func(t *testing.T) {
 					n := start(t, w, stages.Config{AllowStaleStart: true})
 					n.push(good.after(0)...)
@@ -148,6 +150,7 @@ func wholeChunk(b *block) *proof.Chunk {
 
 // Block 53 was applied without the rule. It cannot be read when the rule comes, in the middle of a salvage at block 60.
 func TestASalvageThatIsResumedDoesNotVouchForABlockThatANewRuleCouldNotJudge(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	first, tip := archive(t, 150)
 	first.remove(slices.Max(repairBugFiles(first, "state", ".undo")))

@@ -24,6 +24,7 @@ func (n *node) submitSlowly(blocks ...*block) {
 }
 
 func TestBlocksAboveAHoleDoNotDelayTheWholePartOfARival(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for name, order := range map[string]func([]*block) []*block{
 		"upwards":   func(above []*block) []*block { return above },
@@ -72,6 +73,7 @@ func TestAWholeRivalIsFoundAmongMoreFragmentsThanAreRemembered(t *testing.T) {
 }
 
 func TestARivalThatEndsInTheTreeDoesNotWaitOutTheTurnOfAWithheldOne(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	n, tip := onTrunk(t)
 	for i := range uint64(3) {

@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // onShortTrunk is a node at block 80, with 10 final and its root at 60.
@@ -67,6 +68,7 @@ func (n *node) watchFinalized(final *block) {
 
 // The jobs of a deep reorg take minutes, and finality may come back in any of them.
 func TestACertificateAtAnyStepOfADeepReorgIsObeyed(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for name, rivalOf := range rivalsOfAShortTrunk {
 		for _, height := range []uint64{30, 42, 50, 75} {
@@ -123,6 +125,7 @@ func TestACertificateAmidTheValidationOfARivalEndsIt(t *testing.T) {
 }
 
 func TestAPowerCutAtAnyStepOfADeepReorgLosesNothing(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for name, rivalOf := range rivalsOfAShortTrunk {
 		for steps := range 12 {
@@ -197,6 +200,7 @@ func TestASignersBlockOnATrunkThatIsRuledOutIsRuledOut(t *testing.T) {
 
 // The certificate is below the rival's tip, and is linked past the rival's root while the search runs.
 func TestACertificateInsideARivalThatIsBeingRecoveredIsObeyed(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for steps := range 5 {
 		for links := range 12 {
@@ -239,6 +243,7 @@ func TestAChainThatWinsBeyondALostBranchIsFollowedThoughAHeavierIsWithheld(t *te
 
 // The rebuild cannot get past a lost block, and so follows the lighter chain until the root has passed the former head.
 func TestARebuildWaitsForAFormerHeadThatHasLeftTheTree(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for _, certified := range []uint64{0, 391, 395} {
 		n, tip := onTrunkKeeping(t, 0)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func (n *node) submitBelowTree(blocks ...*block) {
@@ -37,6 +39,7 @@ func TestARestartForgetsNoSavedRivalOfTheTrunk(t *testing.T) {
 }
 
 func TestASavedRivalOfTheTrunkWinsOnceTheHeadThatBeatItIsRuledOut(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	n, tip := onTrunk(t)
 	heavy := n.world.grow(tip.at(60), 1, heavier(5000))
@@ -69,6 +72,7 @@ func TestASavedRivalIsNotForgottenWhenTheTrunkGrowsPastIt(t *testing.T) {
 }
 
 func TestAWholeRivalOfTheTrunkSoonHasItsTurnBesideWithheldOnes(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	n, tip := onTrunk(t)
 	for i := range uint64(3) {
@@ -83,6 +87,7 @@ func TestAWholeRivalOfTheTrunkSoonHasItsTurnBesideWithheldOnes(t *testing.T) {
 }
 
 func TestAParentThatIsSubmittedAtAnyStepOfAPursuitIsFound(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for steps := range 16 {
 		for _, headerIsKnown := range []bool{false, true} {

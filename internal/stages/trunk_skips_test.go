@@ -186,6 +186,7 @@ func tellSkipStories(t *testing.T, from, to uint64) {
 }
 
 func TestStoriesOfASkip(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	tellSkipStories(t, 0, 8)
 }

@@ -250,6 +250,7 @@ func tellStories(t *testing.T, from, to uint64) {
 }
 
 func TestStoriesOfADeepReorg(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	tellStories(t, 0, 10)
 }
@@ -260,6 +261,7 @@ func TestManyStoriesOfADeepReorg(t *testing.T) {
 }
 
 func TestStoriesOfADeepReorgThatOnceWentWrong(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		length int

@@ -120,6 +120,7 @@ func TestFinalityMovesUpThroughATrunkWithoutAnyPeer(t *testing.T) {
 }
 
 func TestAReorgThatForksInTheTrunkIsFollowedAndCanFlipBack(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for _, fork := range []uint64{10, 11, 200, 379} {
 		n, tip := onTrunk(t)
@@ -138,6 +139,7 @@ func TestAReorgThatForksInTheTrunkIsFollowedAndCanFlipBack(t *testing.T) {
 }
 
 func TestAShortHeavyRivalOfTheTrunkWins(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	n, tip := onTrunk(t)
 	rival := n.world.grow(tip.at(50), 2, heavier(200))
@@ -155,6 +157,7 @@ func TestAShortHeavyRivalOfTheTrunkWins(t *testing.T) {
 }
 
 func TestARivalThatWinsOnlyFarAboveTheHeadIsFollowed(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	n, tip := onTrunk(t)
 	tip = n.world.grow(tip, 1, heavier(300))
@@ -166,6 +169,7 @@ func TestARivalThatWinsOnlyFarAboveTheHeadIsFollowed(t *testing.T) {
 }
 
 func TestARivalOfTheTrunkThatCannotStandNeverTakesTheHead(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for name, rivalOf := range map[string]func(*node, *block) *block{
 		"a wrong root":   func(n *node, tip *block) *block { return n.world.grow(n.world.grow(tip.at(99), 1, wrongRoot), 310) },
@@ -214,6 +218,7 @@ func TestQueriesAreRefusedWhileARivalOfTheTrunkKeepsComing(t *testing.T) {
 }
 
 func TestACertificateThatRulesOutTheTrunkEndsItsAnswersAtOnce(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for _, height := range []uint64{51, 200, 380, 381, 450} {
 		for _, restart := range []bool{false, true} {
@@ -257,6 +262,7 @@ func TestALostStateIsBuiltAgainAlongTheHeavierOfTwoTrunks(t *testing.T) {
 }
 
 func TestDamageInATrunkIsRepairedAndMakesNothingFinal(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	n, tip := onTrunk(t)
 	n.spoil("blocks", tip.at(60).Header.Encode())
@@ -284,6 +290,7 @@ func TestDamageInATrunkIsRepairedAndMakesNothingFinal(t *testing.T) {
 }
 
 func TestASignerCanSubmitARivalOfTheTrunk(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	n, tip := onTrunk(t)
 	rival := n.world.grow(tip.at(100), 301)

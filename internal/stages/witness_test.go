@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 const hearingTime = 16 * time.Second
@@ -286,6 +287,7 @@ func (n *node) cutsAtEverySync() *[]*vfs.MemFS {
 }
 
 func TestNoPowerCutHasASoundDiskWaitForItsPeers(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	n, tip, _ := stopped(t, 3, 4)
 	n.config.KnowsPeers = hasBootstraps

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // spoiler changes a copy of a file's contents. Nil deletes the file.
@@ -126,6 +127,7 @@ var allHarms = flag.Bool("all-harms", false, "harm every file of a young node in
 
 // B955.
 func TestNoTwoOrThreeHarmsTakeBackAnAnswerOfAYoungNode(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for life := range youngLives {
 		dirs, kindsByCount := []string{"", "blocks"}, map[int][]spoiler{2: spoilers[1:2]}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // young is a node that has answered and lost power, with its state on disk still at block 0. It has also lost its tail and stamps.
@@ -77,6 +78,7 @@ func TestAYoungNodeThatLostAllButItsStateAnswersOnceANewBlockIsFinal(t *testing.
 }
 
 func TestAFirstStartThatIsCutShortAnywhereLeavesANewNode(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	w := newWorld()
 	tip := w.grow(w.genesis, 2, signedAt(-time.Second))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -23,6 +24,7 @@ func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestRemainsAreReadWithLessFreeThanTheirSize(t *testing.T) {
+	testmark.Slow(t)
 	d, err := OpenState(state.Options{FS: smallDisk{vfs.NewMem(), 65 << 20}, Dir: "state", Inline: true})
 	if err != nil {
 		t.Fatal(err)

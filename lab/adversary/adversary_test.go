@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim"
@@ -107,6 +108,7 @@ events: [{do: reorg, at: 5s, depth: 2}]`, behaviours))
 }
 
 func TestEachBehaviourShowsOnTheWireAndBreaksNoPromise(t *testing.T) {
+	testmark.Slow(t)
 	calm := attack(t, "relay")
 	for behaviours, shows := range map[string]func(e *evidence) bool{
 		"withhold":                func(e *evidence) bool { return e.kinds[wire.KindAnnounce]+e.kinds[wire.KindChunk] == 0 },

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/scenario"
@@ -54,12 +55,14 @@ func simulate(t *testing.T, text string, spoil func(*core.Config)) (*record.Run,
 }
 
 func TestASoundNodeIsNotAccused(t *testing.T) {
+	testmark.Slow(t)
 	if run, _ := simulate(t, trials, whole); len(run.Violations) > 0 {
 		t.Fatal(run.Violations)
 	}
 }
 
 func TestABrokenNodeIsCaughtForEachPromise(t *testing.T) {
+	testmark.Slow(t)
 	for _, c := range []struct {
 		name    string
 		promise int
@@ -83,6 +86,7 @@ func TestABrokenNodeIsCaughtForEachPromise(t *testing.T) {
 }
 
 func TestABrokenNodeIsCaughtByOneFaultAloneAndAWholeOneIsNot(t *testing.T) {
+	testmark.Slow(t)
 	cache := func(careful bool) func(*core.Config) {
 		return func(c *core.Config) { c.State = caching{c.State, careful, make(map[string][]byte)} }
 	}

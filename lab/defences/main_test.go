@@ -71,6 +71,7 @@ func TestOpenBug(t *testing.T) { mark(t, %q); t.Fail() }
 `, testmark.Variable, testmark.MustPass, testmark.MustFail)
 
 func TestALongTestHoldsADefenceAndATestOfAnOpenBugDoesNot(t *testing.T) {
+	testmark.Slow(t)
 	const gate = "package gate\n\nconst shut = "
 	t.Chdir(t.TempDir())
 	for name, source := range map[string]string{"go.mod": "module gate\n", "gate.go": gate + "true", "gate_test.go": markedTests} {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/labnode"
 	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/report"
@@ -41,6 +42,7 @@ func plan(t *testing.T, text string) *scenario.Plan {
 // many times the time needed, and never for an upper bound on lag.
 
 func TestRealNodesKeepThePromisesThroughFaults(t *testing.T) {
+	testmark.Slow(t)
 	p := plan(t, `
 warmup: 3s
 blocks: 12
@@ -66,6 +68,7 @@ events:
 }
 
 func TestTwoHostsAgreeOnTheChainAndFeelTheDistance(t *testing.T) {
+	testmark.Slow(t)
 	p := plan(t, `
 warmup: 10s
 blocks: 15
@@ -99,6 +102,7 @@ chain: {interval: 1s, eras: [{bytes: 2KB}]}`)
 
 // The leaf can reach nobody but a node behind NAT, which has to dial it.
 func TestANodeBehindNATFollowsServesAndRelays(t *testing.T) {
+	testmark.Slow(t)
 	p := plan(t, `
 warmup: 4s
 blocks: 10

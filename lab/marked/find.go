@@ -52,7 +52,7 @@ func isAnotherModule(dir string) bool {
 func isMarked(function *ast.FuncDecl) (marked bool) {
 	ast.Inspect(function, func(n ast.Node) bool {
 		if selector, ok := n.(*ast.SelectorExpr); ok {
-			if pkg, ok := selector.X.(*ast.Ident); ok && pkg.Name == "testmark" {
+			if pkg, ok := selector.X.(*ast.Ident); ok && pkg.Name == "testmark" && selector.Sel.Name != "Seeds" && selector.Sel.Name != "Slow" {
 				marked = true
 			}
 		}

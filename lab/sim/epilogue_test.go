@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/record"
 )
 
@@ -59,6 +60,7 @@ func TestADamagedCopyThatEndsInTheWaitForFinalityIsExcused(t *testing.T) {
 }
 
 func TestNoOtherWaitForFinalityIsExcused(t *testing.T) {
+	testmark.Slow(t)
 	for name, c := range map[string]struct {
 		events      string
 		node, start int

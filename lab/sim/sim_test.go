@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/scenario"
@@ -44,6 +45,7 @@ events:
 `
 
 func TestASeedGivesOneRecordOnAnyNumberOfCores(t *testing.T) {
+	testmark.Slow(t)
 	for _, variant := range []string{"storage: model", "storage: real", "machines: {count: 5, cores: 2}"} {
 		text := eventful + variant
 		one, r := simulate(t, text, Options{Network: simnet.Options{Workers: 1}})
@@ -58,6 +60,7 @@ func TestASeedGivesOneRecordOnAnyNumberOfCores(t *testing.T) {
 }
 
 func TestReturningNodesAmongPrunedPeersReachTheTip(t *testing.T) {
+	testmark.Slow(t)
 	text, err := os.ReadFile("../../scenarios/returning.yaml")
 	if err != nil {
 		t.Fatal(err)
@@ -90,6 +93,7 @@ events: [{do: partition, at: -1s, group: alone}]`, Options{})
 // Its link needs 10 s. Forgetting blocks whose chunks were still queued at its
 // parents, and then asking every peer for them, once made that 80.
 func TestALinkThinnerThanABacklogsPaceIsNotSwampedForLong(t *testing.T) {
+	testmark.Slow(t)
 	_, r := simulate(t, `
 warmup: 24s
 blocks: 4

@@ -28,6 +28,7 @@ func TestBugTheRelayKeepsANodeOnASlowDownlinkFromALargeBlock(t *testing.T) {
 }
 
 func TestANodeWithOnePeerOnASlowDownlinkStaysAtTheTip(t *testing.T) {
+	testmark.Slow(t)
 	text, err := os.ReadFile("../../scenarios/thin/slow-downlink.yaml")
 	if err != nil {
 		t.Fatal(err)
@@ -73,6 +74,7 @@ func amongManyPeers(t *testing.T, oldAndNew ...string) *scenario.Plan {
 
 // It dials faster than the replies can come, so that every dial times out.
 func TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials(t *testing.T) {
+	testmark.Slow(t)
 	endsAtTheTip(t, amongManyPeers(t, "64kbit", "24kbit", "count: 20", "count: 4", "bytes: 330000", "bytes: 200"))
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func next(t *testing.T, w *Workload, s Shape) *chain.Block {
@@ -45,6 +46,7 @@ func TestSizedBlocksAreExactAndValid(t *testing.T) {
 }
 
 func TestHistoryHasTheReferenceMix(t *testing.T) {
+	testmark.Slow(t)
 	const blocks = 2000
 	w := New(2, Reference)
 	seen := map[string]bool{}

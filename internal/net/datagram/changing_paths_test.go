@@ -4,10 +4,13 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // Each way in turn is clear, lossy, dead, held up, or too narrow for full datagrams. It then stays clear or dead.
 func TestHistoryArrivesHoweverThePathHasChanged(t *testing.T) {
+	testmark.Slow(t)
 	const runs, answers, patience, stall = 100, 12, 5 * time.Minute, 20 * time.Second
 	const firstSeed = 2220 // two of these wedged before B55 was fixed
 	for seed := uint64(firstSeed); seed < firstSeed+runs; seed++ {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // sendHistory has a hub send an answer of 40 KB to some peers in turn, twice a second.
@@ -49,6 +50,7 @@ func (h *hub) serve(to []*end, bytes int, d time.Duration) {
 }
 
 func TestAskersWithThinDownlinksDoNotPassForAThinUplink(t *testing.T) {
+	testmark.Slow(t)
 	for _, askers := range []int{6, 12, 24, 36} {
 		h := newHub(t, 200e6/8, askers, 0)
 		for i, e := range h.honest {
@@ -79,6 +81,7 @@ func TestAFewLiarsDoNotHideAThinUplink(t *testing.T) {
 
 // At that rate the pause after each chunk is so long that it passed for the end of a burst.
 func TestBugAnEstimateThatHasFallenVeryLowRisesAgain(t *testing.T) {
+	testmark.Slow(t)
 	const rate = 100e6 / 8
 	h := newHub(t, rate, 12, 0)
 	h.node.up.Lower(congestion.MinRate)

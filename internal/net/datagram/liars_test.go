@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -67,6 +68,7 @@ func (h *hub) block(chunks int) time.Duration {
 
 // Between blocks the node sends only to whoever asks for history, so liars are its only witnesses.
 func TestPeersThatDialledANodeCannotLowerItsUplink(t *testing.T) {
+	testmark.Slow(t)
 	const rate, chunks = 100e6 / 8, 152
 	for name, lie := range map[string]func(r *Report, since time.Duration){
 		"a queue that grows slowly":  func(r *Report, since time.Duration) { r.Queue = since / 4 },

@@ -14,6 +14,7 @@ import (
 	ma "github.com/multiformats/go-multiaddr"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -61,6 +62,7 @@ func TestADialBackTellsAnOpenPortFromAClosedOne(t *testing.T) {
 
 // The request for another IP address also has to be paid for with data.
 func TestAnAdvertisedPortThatIsOpenOnlyToTCPIsReachable(t *testing.T) {
+	testmark.Slow(t)
 	server, policy := startServer(t, Config{})
 	client := introduce(start(t, Config{}), server, true)
 	forwarded := forwardTCP(t, client.Self().At)
@@ -93,6 +95,7 @@ func forwardTCP(t *testing.T, to netip.AddrPort) netip.AddrPort {
 }
 
 func TestADialBackNeedsAdmissionAGrantAndAnAllowedAddress(t *testing.T) {
+	testmark.Slow(t)
 	for name, want := range map[string]struct {
 		dials bool
 		asks  int
@@ -126,6 +129,7 @@ func TestADialBackNeedsAdmissionAGrantAndAnAllowedAddress(t *testing.T) {
 
 // The server brings the nonce back over the connection that the client has opened.
 func TestAServerCannotFakeADialBack(t *testing.T) {
+	testmark.Slow(t)
 	server := start(t, Config{NoTCP: true})
 	server.host.SetStreamHandler(autonatv2.DialProtocol, func(s network.Stream) {
 		defer s.Close()
@@ -147,6 +151,7 @@ func TestAServerCannotFakeADialBack(t *testing.T) {
 
 // The client is a plain host, which takes the dial-back and then says nothing.
 func TestADialBackThatIsHeldOpenEnds(t *testing.T) {
+	testmark.Slow(t)
 	server, _ := startServer(t, Config{NoTCP: true})
 	hostile, id := visit(t, server)
 	if err := hostile.Network().Listen(ma.StringCast("/ip4/127.0.0.1/udp/0/quic-v1")); err != nil {

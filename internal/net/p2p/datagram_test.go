@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -146,6 +147,7 @@ func (s *sieve) WriteTo(b []byte, to net.Addr) (int, error) {
 }
 
 func TestEverythingArrivesWhateverThePathDoesToDatagrams(t *testing.T) {
+	testmark.Slow(t)
 	for name, oneIn := range map[string]int64{"loses some": 29, "loses all": 1} {
 		t.Run(name, func(t *testing.T) {
 			s := new(sieve)

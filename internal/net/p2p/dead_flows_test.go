@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // firewall is a socket whose packets can be made to vanish.
@@ -23,6 +25,7 @@ func (f *firewall) WriteTo(b []byte, to net.Addr) (int, error) {
 }
 
 func TestAPeerWhoseFlowsAreDroppedAfterTheHandshakeIsDialledOverTCP(t *testing.T) {
+	testmark.Slow(t)
 	wall := new(firewall)
 	b := start(t, Config{})
 	a := start(t, Config{ListenUDP: func(at netip.AddrPort) (_ net.PacketConn, err error) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -118,6 +119,7 @@ func TestAnAnswerInExcerptsIsRecalledWhollyOrNotAtAll(t *testing.T) {
 
 // Excerpts of any size are recalled at any moment, while the receiver gives answers up at others.
 func TestExcerptsThatAreRecalledOrGivenUpAtRandomNeverMix(t *testing.T) {
+	testmark.Slow(t)
 	const answers = 60
 	overEachRoute(t, func(t *testing.T, a, b *host, toB *machine.Peer) {
 		random := mathrand.New(mathrand.NewPCG(1, 1))

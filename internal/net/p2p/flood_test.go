@@ -15,6 +15,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -141,6 +142,7 @@ func TestTunnelsThatWaitAreCharged(t *testing.T) {
 }
 
 func TestPushesDoNotWaitForEverForAPeerThatHardlyReads(t *testing.T) {
+	testmark.Slow(t)
 	victim := start(t, Config{})
 	intrude(t, Config{}, victim)
 	victim.await("the peer", func() bool { return len(victim.conns) == 1 })
@@ -280,6 +282,7 @@ func TestNothingKeepsAConnectionThatHasEnded(t *testing.T) {
 }
 
 func TestChurnLeavesNothingBehind(t *testing.T) {
+	testmark.Slow(t)
 	overBoth(t, func(t *testing.T, cfg Config) {
 		victim := start(t, cfg)
 		goroutines, files := runtime.NumGoroutine(), descriptors(t)

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/quic-go/quic-go"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // stall begins a handshake from an address, and returns once the victim has
@@ -51,6 +53,7 @@ func stall(t *testing.T, victim *host, from net.IP) {
 }
 
 func TestHundredsOfAddressesThatStallHandshakesDoNotShutOutANewcomer(t *testing.T) {
+	testmark.Slow(t)
 	overBoth(t, func(t *testing.T, cfg Config) {
 		victim := start(t, cfg)
 		var attack sync.WaitGroup
@@ -101,6 +104,7 @@ func besiege(t *testing.T, addresses int, address func(int) netip.Addr, hold tim
 func nthIPv4(i int) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}) }
 
 func TestASiegeOfTheGateLeavesNewcomersNearlyAllTheTime(t *testing.T) {
+	testmark.Slow(t)
 	// Finishing just before it would count as stalling must gain nothing.
 	for _, hold := range []time.Duration{handshakeTimeout, 1900 * time.Millisecond} {
 		if share := besiege(t, 1200, nthIPv4, hold, netip.MustParseAddr("10.9.0.0")); share < 0.95 {

@@ -30,6 +30,7 @@ import (
 	ma "github.com/multiformats/go-multiaddr"
 	"github.com/quic-go/quic-go"
 
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/internal/util/version"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -129,6 +130,7 @@ func TestAFloodOfPingsIsCutShort(t *testing.T) {
 }
 
 func TestEndlessProposalsBeforeAHandshakeAreNotAnswered(t *testing.T) {
+	testmark.Slow(t)
 	const proposals = 10_000
 	c := must(net.Dial("tcp", start(t, Config{NoUDP: true}).Self().At.String()))
 	defer c.Close()

@@ -139,6 +139,7 @@ func begunAnswer(bytes int) []byte {
 }
 
 func TestMessagesThatAreBegunAndNeverFinishedStayWithinTheBudget(t *testing.T) {
+	testmark.Slow(t)
 	const crowd, excess = leastMemoryBytes/maxNoteBytes + 16, 16
 	overBoth(t, func(t *testing.T, cfg Config) {
 		victim := start(t, cfg)

@@ -34,6 +34,7 @@ func (crowd askedCrowd) press() {
 // The honest peer is the last to come, and takes as long over an answer as a sender may. The crowd
 // keeps its answers younger, on the same connections or on new ones.
 func TestEveryPeerThatWasAskedGetsATurnInWhichItsAnswerIsKept(t *testing.T) {
+	testmark.Slow(t)
 	const size, places, minutes = 80, 16, 18
 	for _, churn := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -149,6 +150,7 @@ func TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays(t *testing.T) {
 
 // Real connections, which all really send most of an answer, and later than the honest one.
 func TestBugACrowdOfUnfinishedAnswersDoesNotEndASlowInboundPeer(t *testing.T) {
+	testmark.Slow(t)
 	overBoth(t, func(t *testing.T, honestCfg Config) {
 		const crowd = leastMemoryBytes/wire.MaxAnswerBytes + 16
 		victim, answer := start(t, Config{}), fullAnswer(1)
@@ -187,16 +189,19 @@ func TestBugACrowdOfUnfinishedAnswersDoesNotEndASlowInboundPeer(t *testing.T) {
 // The honest peer sends full blocks at 1.5 times the chain's rate. Those of the crowd that have no turn
 // each begin a fifth of an answer every two seconds, which takes 70 Mbit/s in all.
 func TestBugACrowdThatWasAskedDoesNotKeepAQuickInboundPeerWaiting(t *testing.T) {
+	testmark.Slow(t)
 	keepsUpBesideACrowd(t, 13, 150, 0)
 }
 
 // Each of the crowd supplies a small block with each answer that it begins.
 func TestSmallBlocksDoNotBuyTheShortTurns(t *testing.T) {
+	testmark.Slow(t)
 	keepsUpBesideACrowd(t, 13, 150, 32<<10)
 }
 
 // The chain has a full block every 15 s, and the honest peer needs 10 s for one.
 func TestBugACrowdThatWasAskedDoesNotKeepAnInboundPeerOfASlowerChainWaiting(t *testing.T) {
+	testmark.Slow(t)
 	keepsUpBesideACrowd(t, 100, 20, 0)
 }
 
@@ -207,11 +212,13 @@ func TestBugACrowdThatWasAskedDoesNotKeepAStillSlowerInboundPeerWaiting(t *testi
 }
 
 func TestAPeerThatNeedsTenSecondsForABlockWaitsOnlyMinutesBehindAnyCrowd(t *testing.T) {
+	testmark.Slow(t)
 	getsAPlaceBehindAnyCrowd(t, 10, 10*time.Minute)
 }
 
 // The middle turns alone would take 4 s for each of the crowd.
 func TestAQuickPeerWaitsAboutASecondForEachOfACrowdThatFillsItsPlaces(t *testing.T) {
+	testmark.Slow(t)
 	getsAPlaceBehindAnyCrowd(t, 2, 3*time.Minute)
 }
 
@@ -279,6 +286,7 @@ func keepsUpBesideACrowd(t *testing.T, parts, blocks int, crowdSupplies int64) {
 
 // The same crowd, but the honest peer, which sends 6.5 Mbit/s, can send only blocks that exist.
 func TestAQuickInboundPeerKeepsItsPlaceBetweenBlocks(t *testing.T) {
+	testmark.Slow(t)
 	const places, others, tick, crowdTicks, parts = 16, 84, 100 * time.Millisecond, 20, 13
 	const ticks = 2900 // before the first long turns end
 	for _, blockTicks := range []int{50, 150} {

@@ -13,6 +13,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -124,6 +125,7 @@ func TestAPeerThatLostItsConnectionCanReplaceIt(t *testing.T) {
 }
 
 func TestADialFallsBackToTCPWhereUDPIsBlocked(t *testing.T) {
+	testmark.Slow(t)
 	a, b, c := start(t, Config{}), start(t, Config{NoUDP: true}), start(t, Config{})
 	if p, _ := connect(a, b); !p.TCP {
 		t.Error("connected over QUIC to a node without it")

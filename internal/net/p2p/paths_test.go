@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -90,6 +91,7 @@ func longPath(t *testing.T, to netip.AddrPort) netip.AddrPort {
 }
 
 func TestATCPStreamKeepsFlowingWhenItsWindowHasGrown(t *testing.T) {
+	testmark.Slow(t)
 	receiver := start(t, Config{NoUDP: true})
 	via := longPath(t, receiver.Self().At)
 	sender := start(t, Config{NoUDP: true})

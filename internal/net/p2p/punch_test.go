@@ -27,6 +27,7 @@ import (
 	"github.com/multiformats/go-multistream"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -96,6 +97,7 @@ func (a introduced) punch(to wire.Address) (p *machine.Peer, err error) {
 }
 
 func TestAPunchJoinsThePortsThatTheIntroducerSeesAndCarriesDatagrams(t *testing.T) {
+	testmark.Slow(t)
 	for _, dials := range [][2]bool{{true, true}, {true, false}, {false, true}} {
 		introducer := start(t, Config{})
 		a, b := introduce(start(t, Config{}), introducer, dials[0]), introduce(start(t, Config{}), introducer, dials[1])
@@ -162,6 +164,7 @@ func heard(c *net.UDPConn) (packets [][]byte, from netip.AddrPort) {
 
 // An introducer and its ally name a bystander's endpoint as the ally's.
 func TestPunchesSendLittleAndNothingOutsideTheAllowedNetworks(t *testing.T) {
+	testmark.Slow(t)
 	for ip, want := range map[string]int{"127.0.0.2": openingPackets, "127.0.0.3": 0} {
 		introducer := start(t, Config{})
 		ally := introduce(start(t, Config{}), introducer, true)
@@ -188,6 +191,7 @@ func TestPunchesSendLittleAndNothingOutsideTheAllowedNetworks(t *testing.T) {
 }
 
 func TestAnIntroductionDrawsOneHandshakeHoweverOftenTheLibraryDials(t *testing.T) {
+	testmark.Slow(t)
 	a, b := twoIntroduced(t)
 	socket, at := bystander(t, "127.0.0.2")
 	d := &dial{to: wire.Address{ID: b.seen.ID, At: at}}

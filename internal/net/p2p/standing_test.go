@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -105,6 +106,7 @@ func TestAnAccountHasTheStandingThatTheMachineGivesItsPeer(t *testing.T) {
 
 // The crowd really sends most of each answer, and is younger than the honest peer's.
 func TestACrowdThatSendsUnaskedAnswersDoesNotEndAPeerThatWasAsked(t *testing.T) {
+	testmark.Slow(t)
 	cfg := Config{NoUDP: true}
 	victim := start(t, cfg)
 	answer := frameOf(&note{stream: wire.Bulk, Data: make([]byte, maxNoteBytes)})

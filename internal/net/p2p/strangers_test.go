@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"testing"
 
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -21,6 +22,7 @@ func TestAStrangerCannotBeginAnAnswer(t *testing.T) {
 }
 
 func TestStrangersShareOneBudgetOfBytesAndTheQuietOnesStay(t *testing.T) {
+	testmark.Slow(t)
 	const loud, each = 8, strangersBytes / 4
 	overBoth(t, func(t *testing.T, cfg Config) {
 		victim, quiet := startWary(t, cfg), start(t, cfg)
@@ -38,6 +40,7 @@ func TestStrangersShareOneBudgetOfBytesAndTheQuietOnesStay(t *testing.T) {
 }
 
 func TestACrowdOfStrangersDoesNotShutOutANewcomer(t *testing.T) {
+	testmark.Slow(t)
 	cfg := Config{NoUDP: true}
 	victim := startWary(t, cfg)
 	for range maxConnections + 8 {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // cramped has room for a few blocks, which its method "block" pays for as the real one does.
@@ -80,6 +82,7 @@ func (f fixture) expectBlockAhead(c net.Conn, crowd int) {
 }
 
 func TestACrowdThatNeverReadsDoesNotDelayOneWhoComesLater(t *testing.T) {
+	testmark.Slow(t)
 	for name, spread := range map[string]byte{"at other addresses": 1, "at its own": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -161,6 +164,7 @@ func (f fixture) fill() {
 }
 
 func TestOneWhoWaitsForMemoryInVainIsToldWhoseDoingThatIs(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	f := cramped(t)
 	f.server.timeout = time.Second

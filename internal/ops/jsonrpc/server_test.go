@@ -18,6 +18,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -264,6 +265,7 @@ func TestASubscriptionThatFailsSaysWhyAndCloses(t *testing.T) {
 }
 
 func TestASubscriberThatStopsReadingIsCutOffAndCanStillReadWhy(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	f := serve(t)
 	ws := f.dial()

@@ -12,11 +12,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 )
 
 // Each connection has buffers and stacks, which no budget counted (B930).
 func TestBugACrowdOfSubscribersOutgrowsASmallNode(t *testing.T) {
+	testmark.Slow(t)
 	// The connections have 20 MiB, and their calls 24 more. These calls need none of that.
 	const callers, bound = 1500, 44 << 20
 	r := start(t, func(c *node.Config) { c.MemoryBytes = 32 << 20 })

@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -34,6 +35,7 @@ func (r *rig) send(url, path string, length int, body string) net.Conn {
 }
 
 func TestStalledUploadsDoNotBlockARealSubmission(t *testing.T) {
+	testmark.Slow(t)
 	source, r := start(t), start(t)
 	source.openSequencer(chain.MaxPayloadBytes)
 	source.step(2)

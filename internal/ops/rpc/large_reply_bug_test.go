@@ -5,12 +5,14 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
 )
 
 func TestBugAnIdleNodeWithLittleMemoryServesABlockOfManySmallWrites(t *testing.T) {
+	testmark.Slow(t)
 	r := start(t, func(c *node.Config) { c.MemoryBytes = 256 << 20 })
 	state := map[string][]byte{}
 	var writes []chain.Write

@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
@@ -144,6 +145,7 @@ func TestResumingDoesNotSearchAllOfHistoryForEachUnknownHash(t *testing.T) {
 // Each block writes most of the same large values anew, so that a plan for the undo covers
 // only a part of the branch, and takes some values from the rest and some from the fork.
 func TestSubscribersShortOfMemoryAreTakenBackExactlyAlongALargeBranch(t *testing.T) {
+	testmark.Slow(t)
 	r := start(t, func(c *node.Config) { c.MemoryBytes = 256 << 20 })
 	tr, tip := newTree(r)
 	var trunk []*signed
@@ -232,6 +234,7 @@ func (r *recording) Next(context.Context) (event api.ChangeEvent, _ error) {
 
 // Small diffs hide large values, so a plan finds out only at the fork that it does not fit, and must try again.
 func TestSubscribersShortOfMemoryAreTakenBackAlongABranchThatDeletedLargeValues(t *testing.T) {
+	testmark.Slow(t)
 	r := start(t, func(c *node.Config) { c.MemoryBytes = 256 << 20 })
 	tr, tip := newTree(r)
 	const blocks, keysPerBlock = 14, 15
@@ -254,6 +257,7 @@ func TestSubscribersShortOfMemoryAreTakenBackAlongABranchThatDeletedLargeValues(
 
 // A block of a few kilobytes can delete any number of large values, and its undo is one event.
 func TestASubscriberIsTakenBackOverOneBlockThatDeletedManyLargeValues(t *testing.T) {
+	testmark.Slow(t)
 	r := start(t)
 	tr, tip := newTree(r)
 	var trunk []*signed

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
@@ -16,6 +17,7 @@ import (
 
 // Each took memory for the bytes of the diff, and then waited for more for its writes.
 func TestBugFollowersDoNotBlockEachOtherAtABlockOfManySmallWrites(t *testing.T) {
+	testmark.Slow(t)
 	const followers, count = 8, 104_000
 	r := start(t, func(c *node.Config) { c.MemoryBytes = 256 << 20 })
 	genesis, state := network.Genesis.Block().Header, map[string][]byte{}

@@ -89,6 +89,7 @@ func (tr *tree) largeValues(parent *signed, blocks int) (branch []*signed, delet
 
 // Some of the values are from the removed branch, and some from the fork.
 func TestAnUndoLargerThanAnAddressesMemoryIsExactWhenACertificateForcesIt(t *testing.T) {
+	testmark.Slow(t)
 	tr, genesis := newTree(start(t, leastMemory))
 	trunk, deletions := tr.largeValues(genesis, 8)
 	again, _ := tr.largeValues(trunk[7], 2)
@@ -249,6 +250,7 @@ func TestConnectionsWithSeveralSubscriptionsAreNotClosedInTheMiddleOfAnUndo(t *t
 
 // Memory that is held in a wait for news gives way to whoever asks next, and its subscriber is closed.
 func TestASubscriberHoldsNoMemoryWhileItsUndoPauses(t *testing.T) {
+	testmark.Slow(t)
 	for name, lose := range map[string]func(*tree, *signed, []chain.Write) []*signed{
 		"between pieces": func(tr *tree, fork *signed, deletions []chain.Write) []*signed {
 			return []*signed{tr.signWrites(fork, deletions)}

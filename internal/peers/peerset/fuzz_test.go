@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -19,7 +20,7 @@ func randomScript(seed uint64, bytes int) []byte {
 }
 
 func TestLongRandomSequencesKeepEveryLimit(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range testmark.Seeds(20) {
 		playScript(t, randomScript(seed, 2000*stepBytes), 1)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -74,6 +75,7 @@ func (r *rig) siege(d time.Duration, honest *remote, attackers []*remote, leave 
 }
 
 func TestTheLoserOfTheLotteryGetsAWholeStayUnderSiege(t *testing.T) {
+	testmark.Slow(t)
 	const groups, seats = 100, InboundSlots / slotsPerGuest
 	const longestWait = groups*(guestStay+bookingGrace)/seats + 3*time.Second
 	for _, leave := range []bool{false, true} {
@@ -202,6 +204,7 @@ func (r *rig) visitsBetween(x *remote, from, to time.Time) int {
 
 // Its bootstrap names a time, and then thousands of liars do.
 func TestAStarvedNodeComesBackWhenItIsTold(t *testing.T) {
+	testmark.Slow(t)
 	r := newRig(t)
 	crowd, friend := r.crowd(300, 300, near), r.crowd(1, 1, far)[0]
 	r.halted, friend.full, friend.retryAt = true, true, r.now.Add(14*time.Minute)

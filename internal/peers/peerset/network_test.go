@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/peers/peerset"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -35,6 +36,7 @@ func TestInASmallNetworkEveryNodeLearnsWhetherItIsReachable(t *testing.T) {
 }
 
 func TestANetworkFormsQuicklyAndThenRests(t *testing.T) {
+	testmark.Slow(t)
 	w := newWorld(t, "nodes: [{count: 600, nat: 0.25, blocked_udp: 0.05}]", nil)
 	w.run(30 * time.Second)
 	w.requireAtTip(t)
@@ -63,6 +65,7 @@ func TestANetworkFormsQuicklyAndThenRests(t *testing.T) {
 }
 
 func TestANetworkRestartsWholeWithoutItsBootstraps(t *testing.T) {
+	testmark.Slow(t)
 	w := newWorld(t, "nodes: [{name: seeds, count: 3, bootstraps: 3}, {count: 100, nat: 0.5}]", nil)
 	w.run(20 * time.Second)
 	for _, h := range w.Hosts {
@@ -79,6 +82,7 @@ func TestANetworkRestartsWholeWithoutItsBootstraps(t *testing.T) {
 }
 
 func TestNobodyHearsOfAHiddenSequencer(t *testing.T) {
+	testmark.Slow(t)
 	w := newWorld(t, "nodes: [{count: 60}]", func(w *world, i int, cfg *peerset.Config) {
 		if i == w.plan.Sequencer {
 			cfg.Hidden, cfg.Pins = true, []wire.Address{w.Hosts[10].Address(), w.Hosts[11].Address()}
@@ -94,12 +98,14 @@ func TestNobodyHearsOfAHiddenSequencer(t *testing.T) {
 }
 
 func TestANewNodeFindsTheHonestTenth(t *testing.T) {
+	testmark.Slow(t)
 	w := newWorld(t, "nodes: [{count: 30}, {role: hostile, count: 270}]", nil)
 	w.run(30 * time.Second)
 	w.requireAtTip(t)
 }
 
 func TestANetworkOfNodesWithFewPeersHoldsTogether(t *testing.T) {
+	testmark.Slow(t)
 	const limit = 16
 	w := newWorld(t, "nodes: [{count: 100, nat: 0.3}]", func(_ *world, _ int, cfg *peerset.Config) { cfg.MaxPeers = limit })
 	w.run(time.Minute)

@@ -80,6 +80,7 @@ func TestEachNodeAtOneAddressGetsStays(t *testing.T) {
 // Liars see from the queue when the node is due at its friend, which is no bootstrap. They have it come
 // to them just before, and leave its hellos unanswered.
 func TestLiarsAppointmentsDoNotMakeANodeMissItsFriends(t *testing.T) {
+	testmark.Slow(t)
 	r := newRig(t)
 	r.halted = true
 	r.boot(Config{})
@@ -285,6 +286,7 @@ func keptAmongLiars(t *testing.T, rounds int, supplied bool) (kept int) {
 }
 
 func TestLiarsAppointmentsDoNotMakeANodeMissItsMainSuppliers(t *testing.T) {
+	testmark.Slow(t)
 	if kept := keptAmongLiars(t, 10, true); kept < 10 {
 		t.Errorf("it kept %d of 10", kept)
 	}
@@ -412,6 +414,7 @@ func TestAnAppointmentWhoseTrialGivesWayIsDialledAgain(t *testing.T) {
 
 // While the friends wait, liars make eight times as many appointments as the node can remember.
 func TestAnAppointmentWithALongWaitHasAFairChanceToStayInAFullList(t *testing.T) {
+	testmark.Slow(t)
 	r := starvedRig(t)
 	friends, at := r.crowd(200, 200, far), r.now.Add(time.Hour)
 	for _, x := range slices.Concat(r.crowd(seniorAppointments, 100, near), friends, r.crowd(8*maxAppointments, 100, near)) {

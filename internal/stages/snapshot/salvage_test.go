@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -84,6 +85,7 @@ func TestScatteredLossesInAStateOf16GiBCostOnlyThemselves(t *testing.T) {
 }
 
 func TestBugScatteredLossesInAStateOf256GiBCostOnlyThemselves(t *testing.T) {
+	testmark.Slow(t)
 	if c := salvageModel(26, 64); c.share > 1.0/8 || c.mostOpen > maxLostParts+salvageChunks {
 		t.Errorf("%.3f of the state is given up, and %d parts were open at once", c.share, c.mostOpen)
 	}

@@ -14,12 +14,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/faultfs"
 )
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "of TestHarmToFilesCostsOnlyWhatWasInThem")
-	seeds     = flag.Uint64("seeds", 40, "how many seeds it runs")
+	seeds     = flag.Uint64("seeds", testmark.Seeds(40), "how many seeds it runs")
 )
 
 func TestALostOrGarbledFormatFileLosesNothingAndIsWrittenAgain(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/outage"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // failingReads fails those from one count up to another, of the files whose paths contain any of some texts.
@@ -54,6 +55,7 @@ func readAndPrune(fs vfs.FS, puts []Put) error {
 }
 
 func TestReadErrorsThatBeginAndEndAtAnyReadLoseNoBlock(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	sound := vfs.NewCrashableMem()
 	s, err := Open(Options{FS: sound, Dir: "data/blocks", SegmentBytes: 4 << 10})

@@ -51,6 +51,7 @@ func (c *churn) settle(limitBytes int64) {
 }
 
 func TestCleaningThatGoesWithASupersededAttemptIsDoneAgain(t *testing.T) {
+	testmark.Slow(t)
 	c := newChurn(t)
 	for range 60 {
 		c.store.Speculate(1, puts(2*churnKeys, 1, func(int) []byte { return []byte("superseded") }).Bytes())
@@ -137,6 +138,7 @@ func checkpointsOn(t *testing.T, diskBytes int64) (count int) {
 }
 
 func TestCleanedSegmentsDoNotWaitForACheckpointWhileTheDiskFills(t *testing.T) {
+	testmark.Slow(t)
 	cramped, ample := checkpointsOn(t, 3*churnKeys*churnValueBytes), checkpointsOn(t, 1<<40)
 	if ample > cramped/2 {
 		t.Errorf("%d checkpoints on an ample disk, and %d on a cramped one", ample, cramped)

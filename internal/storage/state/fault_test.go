@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // story is a life with every kind of change: replay, a backlog, a reorg, a block
@@ -83,6 +84,7 @@ func (s *story) checkRecovery(t *testing.T, fs vfs.FS, durable chain.Ref, random
 }
 
 func TestPowerCutAtEveryWriteLeavesAWholeState(t *testing.T) {
+	testmark.Slow(t)
 	random := rand.New(rand.NewPCG(1, 1))
 	story, disk, cuts := newStory(random), vfs.NewCrashableMem(), 0
 	var store *Store
@@ -101,6 +103,7 @@ func TestPowerCutAtEveryWriteLeavesAWholeState(t *testing.T) {
 }
 
 func TestAFailedWriteOrSyncIsReportedAndLosesNothingDurable(t *testing.T) {
+	testmark.Slow(t)
 	random := rand.New(rand.NewPCG(2, 2))
 	story := newStory(random)
 	for failAt := 1; ; failAt += 1 + failAt/40 {
@@ -243,6 +246,7 @@ func TestAnUnreadableSectorIsDamage(t *testing.T) {
 }
 
 func TestDamageIsReportedAsCorruptionAndNeverAsAnAnswerOrABadBlock(t *testing.T) {
+	testmark.Slow(t)
 	random := rand.New(rand.NewPCG(3, 3))
 	story, disk, noticed := newStory(random), vfs.NewCrashableMem(), 0
 	store := openTiny(t, disk)

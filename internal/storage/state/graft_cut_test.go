@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -63,6 +64,7 @@ func repairBySharing(t *testing.T, fs vfs.FS, server *Store, at, tip *modelBlock
 }
 
 func TestAPowerCutAtAnyWriteOfARepairThatSharesOrRenamesFilesEndsInASoundState(t *testing.T) {
+	testmark.Slow(t)
 	for seed := range uint64(6) {
 		random := rand.New(rand.NewPCG(seed, 6))
 		wrap := func(fs vfs.FS) vfs.FS { return []vfs.FS{fs, withoutLinks{fs}}[seed%2] }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -50,6 +51,7 @@ func graftAll(t *testing.T, fs *vfs.MemFS, at *modelBlock, random *rand.Rand) (s
 }
 
 func TestAStateThatSharesTheFilesOfADamagedOneIsLikeAnyOther(t *testing.T) {
+	testmark.Slow(t)
 	total := 0
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 3))

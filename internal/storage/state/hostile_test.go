@@ -14,12 +14,13 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestHostileChainsAndDamagedFiles")
-	seeds     = flag.Uint64("seeds", 8, "how many seeds it runs")
+	seeds     = flag.Uint64("seeds", testmark.Seeds(8), "how many seeds it runs")
 )
 
 const (
@@ -485,18 +486,22 @@ func (l *life) live() {
 }
 
 func TestASpilledWindowOfLargeValuesLeavesRoomInTheBudgetForItsTasks(t *testing.T) {
+	testmark.Slow(t)
 	liveOnce(t, 2009394)
 }
 
 func TestAWindowThatOverwritesItsOwnLargeValuesKeepsItsUndoRecordsWithinTheBudget(t *testing.T) {
+	testmark.Slow(t)
 	liveOnce(t, 60008103)
 }
 
 func TestASmallBudgetRunsFewTasksAtOnce(t *testing.T) {
+	testmark.Slow(t)
 	liveOnce(t, 62008356)
 }
 
 func TestSeveralWorkersShareOneMemoryBudget(t *testing.T) {
+	testmark.Slow(t)
 	for _, seed := range []uint64{30, 93, 99} {
 		l := newLife(t, seed)
 		l.stop(true)
@@ -509,6 +514,7 @@ func TestSeveralWorkersShareOneMemoryBudget(t *testing.T) {
 // A kill leaves records at the end of a segment whose offsets the next segment
 // takes again. They are intact, and must not stand in for that one's.
 func TestALostSegmentIsNotAnsweredFromTheStaleTailOfAnother(t *testing.T) {
+	testmark.Slow(t)
 	// It takes a few tries for records in the two files to begin at the same offset.
 	for seed := range uint64(3) {
 		loseNewestSegmentAfterAKill(newLife(t, seed))
@@ -541,6 +547,7 @@ func loseNewestSegmentAfterAKill(l *life) {
 }
 
 func TestASmallFinalStateIsServedWholeAfterTheHeadHasOutgrownIt(t *testing.T) {
+	testmark.Slow(t)
 	l := newLife(t, 1)
 	final := genesis.child(l.writes(plainKeys(0, 5, 32), 100))
 	l.apply(final)
@@ -554,6 +561,7 @@ func TestASmallFinalStateIsServedWholeAfterTheHeadHasOutgrownIt(t *testing.T) {
 }
 
 func TestLargeValuesThatComeAndGoWithinAWindowCanBeReadAtEveryHeight(t *testing.T) {
+	testmark.Slow(t)
 	l := newLife(t, 1)
 	keys := groundKeys()[:135]
 	l.apply(genesis.extend(l.writes(keys, chain.MaxValueBytes)).extend(l.writes(keys, 0)))
@@ -573,6 +581,7 @@ func TestUndoingAnEarlyBlockOfTinyWritesTakesWorkInProportion(t *testing.T) {
 }
 
 func TestAMassDeleteOfLargeValuesIsDoneAndUndoneWithinTheMemoryBudget(t *testing.T) {
+	testmark.Slow(t)
 	l := newLife(t, 1)
 	keys := plainKeys(0, 1200, 32)
 	l.finalize(uint64(len(keys) / 15))

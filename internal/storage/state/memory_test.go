@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 const coldKeys = 100_000
@@ -38,6 +39,7 @@ func heldBytes(r *ref) (bytes int) {
 }
 
 func TestPagesFillTheBudgetAtTheTipAndMakeRoomForALongWindow(t *testing.T) {
+	testmark.Slow(t)
 	const budget = 256 << 10 // a little less than all the pages need
 	s, random := openFilled(t, Options{MemoryBytes: budget, Inline: true}), rand.New(rand.NewPCG(1, 1))
 	s.limits.spareBytes = 1 << 40 // a step of cleaning is too large for so small a budget
@@ -56,6 +58,7 @@ func TestPagesFillTheBudgetAtTheTipAndMakeRoomForALongWindow(t *testing.T) {
 }
 
 func TestAColdStateKeepsFewerPatchesThanACachedOne(t *testing.T) {
+	testmark.Slow(t)
 	patchedShare := func(memoryBytes int) float64 {
 		s, random := openFilled(t, Options{MemoryBytes: memoryBytes, Inline: true}), rand.New(rand.NewPCG(1, 1))
 		for range 20 {
@@ -80,6 +83,7 @@ func TestAColdStateKeepsFewerPatchesThanACachedOne(t *testing.T) {
 }
 
 func TestBlocksThatLeaveTheCleanerNoTimeCleanAColdStateThemselves(t *testing.T) {
+	testmark.Slow(t)
 	s, random := openFilled(t, Options{MemoryBytes: 512 << 10}), rand.New(rand.NewPCG(1, 1))
 	s.upkeep.stop()
 	for range 150 {
@@ -91,6 +95,7 @@ func TestBlocksThatLeaveTheCleanerNoTimeCleanAColdStateThemselves(t *testing.T) 
 }
 
 func TestPagesThatDoNotFitASmallerBudgetGoToTheLogAsTheStateOpens(t *testing.T) {
+	testmark.Slow(t)
 	const budget = 64 << 10
 	s := openFilled(t, Options{MemoryBytes: 64 << 20, Inline: true})
 	must(t, s.Close())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -27,6 +28,7 @@ func mendFrom(remains *Remains, at *modelBlock, above uint64) {
 
 // The keys are written and deleted again and again, and the blocks above the one that is read write to them too.
 func TestWhatWasWrittenAfterAHeightIsMendedFromOlderRecordsAndTheDiffsSince(t *testing.T) {
+	testmark.Slow(t)
 	whole, lostBefore := 0, 0
 	const seeds, deletes = 40, 0.3
 	for seed := range uint64(seeds) {

@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -339,7 +340,10 @@ func (m *modelled) checkShape(t *rapid.T) {
 	}
 }
 
-func TestStoreAgreesWithANaiveModel(t *testing.T) { rapid.Check(t, agreesWithModel) }
+func TestStoreAgreesWithANaiveModel(t *testing.T) {
+	testmark.Slow(t)
+	rapid.Check(t, agreesWithModel)
+}
 
 func FuzzStoreAgreesWithANaiveModel(f *testing.F) { f.Fuzz(rapid.MakeFuzz(agreesWithModel)) }
 

@@ -95,7 +95,7 @@ func copySnapshot(t *testing.T, client *Store, remains *Remains) {
 // opened with another budget, or damaged and copied. Only the last root would show a wrong value.
 func TestASnapshotThatIsCutOffOrDamagedAtAnyStepStillLeadsToTheRoot(t *testing.T) {
 	const cutsPerSeed = 40
-	for seed := range uint64(6) {
+	for seed := range testmark.Seeds(6) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		tip := modelGenesis.grow(random, 30, 60, random.Float64())
 		server, disk := openTiny(t, vfs.NewMem()), vfs.NewCrashableMem()

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -27,6 +28,7 @@ func export(t tb, s *Store, height uint64, prefix proof.Prefix, maxBytes int) *p
 }
 
 func TestChunksOfManyHeightsRollForwardToOneStateAcrossPowerCuts(t *testing.T) {
+	testmark.Slow(t)
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		tip := modelGenesis.grow(random, 12, rapid.SampledFrom([]int{1, 10, 100}).Draw(t, "writes"), 0.3)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -60,6 +61,7 @@ func checkResumes(t *testing.T, fs vfs.FS, tip *modelBlock, durable, returned ch
 }
 
 func TestAPowerCutAtAnyWriteOfASpilledWindowLosesOnlyThatWindow(t *testing.T) {
+	testmark.Slow(t)
 	random := rand.New(rand.NewPCG(4, 4))
 	tip, disk, cuts, resumed := modelGenesis.grow(random, 17, 60, 0.2), vfs.NewCrashableMem(), 0, 0
 	var s *Store
@@ -84,6 +86,7 @@ func TestAPowerCutAtAnyWriteOfASpilledWindowLosesOnlyThatWindow(t *testing.T) {
 }
 
 func TestAFullDiskInASpilledWindowIsReportedAndLosesNothingDurable(t *testing.T) {
+	testmark.Slow(t)
 	random := rand.New(rand.NewPCG(5, 5))
 	tip := modelGenesis.grow(random, 17, 60, 0.2)
 	for failAt := 1; ; failAt += 1 + failAt/40 {

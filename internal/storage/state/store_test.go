@@ -14,6 +14,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -162,6 +163,7 @@ func TestLargestEntriesWithNearlyEqualPaths(t *testing.T) {
 }
 
 func TestDiskAndMemoryStayBoundedUnderOverwrites(t *testing.T) {
+	testmark.Slow(t)
 	const keys, memoryBytes = 10_000, 16 << 10
 	l := defaultLimits
 	l.segmentBytes, l.spareBytes, l.checkpointBytes = 1<<20-128<<10, 0, 1<<20
@@ -179,6 +181,7 @@ func TestDiskAndMemoryStayBoundedUnderOverwrites(t *testing.T) {
 }
 
 func TestReadersSeeWholeBlocksWhileTheHeadMovesAndSpaceIsReclaimed(t *testing.T) {
+	testmark.Slow(t)
 	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
 	s, err := open(Options{FS: vfs.Default, Dir: t.TempDir(), Genesis: modelGenesis.Ref, Workers: 4, MemoryBytes: 8 << 10}, tiny)
 	must(t, err)

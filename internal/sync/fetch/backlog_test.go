@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/model"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
@@ -13,6 +14,7 @@ import (
 
 // A node on 1 Mbit/s returns to a quiet chain, and lacks twelve full blocks. Each takes its link nine seconds.
 func TestBugAThinNodeFetchesABacklogOfFullBlocksOnce(t *testing.T) {
+	testmark.Slow(t)
 	const holders, full, smallBytes, linkBytesPerSec = 16, 12, 12_000, 125_000
 	for name, c := range map[string]struct {
 		claimed, copies float64

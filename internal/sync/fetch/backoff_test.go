@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -74,6 +75,7 @@ func TestANodeThatIsBehindTakesItsLoadOffASwampedLink(t *testing.T) {
 }
 
 func TestPeersThatFeignLossMakeANodeBackOffEverLess(t *testing.T) {
+	testmark.Slow(t)
 	w, far := swampedNode(t)
 	w.interval = 2 * time.Second
 	w.passLosing(6*time.Minute, far)
@@ -113,6 +115,7 @@ func TestANodeThatBacksOffKeepsAFarPeerThatSuppliesItWithoutLoss(t *testing.T) {
 
 // If the nodes of a site gave up sharing, they would fill its link again, and the liar could begin anew.
 func TestANearLiarThatSaysTheLinkIsFullDoesNotKeepAFollowerBehind(t *testing.T) {
+	testmark.Slow(t)
 	w := newThinNetwork(t, 6)
 	for _, n := range w.nodes {
 		n.host.SetLink(scenario.Link{Down: 100e6, Up: 100e6, Queue: 100 * time.Millisecond}) // or bursts would be lost

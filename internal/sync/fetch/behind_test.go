@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -45,6 +46,7 @@ func (w *world) laggards(count int, blocks []*chain.Block) (source *node, crowd 
 }
 
 func TestNodesThatAreAllBehindFetchDifferentBlocksAndSwapThem(t *testing.T) {
+	testmark.Slow(t)
 	const nodes, count, size = 16, 40, 500 * kb
 	w := newWorld(t, 1+nodes)
 	blocks := w.grow(nil, count, size)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/model"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -22,7 +23,7 @@ func cappedArchive(w *world) (*node, []*chain.Block) {
 
 // A node with a checkpoint gives up its state if its next block takes 30 s.
 func TestTheNextBlockKeepsComingFromACappedArchive(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range testmark.Seeds(4) {
 		w := newSeededWorld(t, 3, seed)
 		archive, blocks := cappedArchive(w)
 		pruned := w.add(model.Start{Head: tip(blocks), Certificate: w.certify(blocks[1489]), History: 20})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -25,6 +26,7 @@ func linkTime(bytes int, rate scenario.Rate) time.Duration {
 }
 
 func TestALinkFarThinnerThanItsEstimateIsNotFilledWithCopies(t *testing.T) {
+	testmark.Slow(t)
 	const rate, total = 1.5e6, 24 << 20
 	for name, size := range map[string]int{"small blocks": 96 * kb, "full blocks": 1000 * kb} {
 		t.Run(name, func(t *testing.T) {
@@ -52,6 +54,7 @@ func TestManySlowPeersAddUp(t *testing.T) {
 }
 
 func TestDrippersThatPassForAThinLinkDoNotHideAnHonestPeer(t *testing.T) {
+	testmark.Slow(t)
 	for name, rate := range map[string]scenario.Rate{"slowly": 20e3, "at a thin link's rate": 200e3} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 62)
@@ -67,6 +70,7 @@ func TestDrippersThatPassForAThinLinkDoNotHideAnHonestPeer(t *testing.T) {
 }
 
 func TestAnHonestPeerIsFoundAmongDrippersThatHaveLongHeldTheBudget(t *testing.T) {
+	testmark.Slow(t)
 	const drip, honest = 200e3, 20e6
 	// The honest peer comes at different points in the round of trials.
 	for _, after := range []time.Duration{40 * time.Second, 42800 * time.Millisecond, 51200 * time.Millisecond} {

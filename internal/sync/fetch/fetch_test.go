@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/model"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/simnet"
@@ -168,6 +169,7 @@ func TestANodeThatWaitsForHeadersAboveEveryPeersSaysSo(t *testing.T) {
 }
 
 func TestAHerdFeedsItselfFromOneCopy(t *testing.T) {
+	testmark.Slow(t)
 	w := newWorld(t, 9)
 	blocks := w.grow(nil, 1500, 40*kb)
 	archive := w.add(model.Start{Head: tip(blocks), Certificate: w.certify(blocks[1498])})
@@ -265,6 +267,7 @@ func TestAnswersThatAreMinutesLateAreStillUsed(t *testing.T) {
 }
 
 func TestStatusesTakeLittleOfAThinUplink(t *testing.T) {
+	testmark.Slow(t)
 	const peers, seconds, uplink = 20, 30, 1e6 / 8
 	w := newWorld(t, 2+peers)
 	blocks := w.grow(nil, 400, 50*kb)

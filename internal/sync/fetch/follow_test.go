@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -129,6 +130,7 @@ func loseGround(t *testing.T, relieved scenario.Rate) (worst uint64, followed ti
 }
 
 func TestANodeThatLosesGroundWhileItFollowsLeavesTheRelay(t *testing.T) {
+	testmark.Slow(t)
 	if worst, _ := loseGround(t, 12e6); worst > 16 {
 		t.Errorf("it fell %d blocks behind", worst)
 	}

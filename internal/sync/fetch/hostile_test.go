@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -66,6 +67,7 @@ var attacks = []struct {
 }
 
 func TestOneSlowHonestPeerIsEnough(t *testing.T) {
+	testmark.Slow(t)
 	for _, attack := range attacks {
 		t.Run(attack.name, func(t *testing.T) {
 			w := newWorld(t, 22)

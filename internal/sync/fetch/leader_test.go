@@ -142,6 +142,7 @@ func TestBugAFalseLeaderAndFeignedLossesDoNotKeepAFollowerBehindAtAll(t *testing
 }
 
 func TestBugAFalseLeaderAndFeignedLossesKeepAFollowerBehindOnlyOnce(t *testing.T) {
+	testmark.Slow(t)
 	w := misledFollower(t, 0.2)
 	if first, later := w.pass(3*time.Minute), w.pass(10*time.Minute); later > 10*time.Second {
 		t.Errorf("it was %v behind in the first three minutes, and %v later", first, later)
@@ -150,6 +151,7 @@ func TestBugAFalseLeaderAndFeignedLossesKeepAFollowerBehindOnlyOnce(t *testing.T
 
 // With such losses the node backs off too, until it has waited for too long.
 func TestBugHeavyFeignedLossesKeepAFollowerBehindOnlyOnce(t *testing.T) {
+	testmark.Slow(t)
 	w := misledFollower(t, 0.5)
 	if first, later := w.pass(3*time.Minute), w.pass(10*time.Minute); later > 10*time.Second {
 		t.Errorf("it was %v behind in the first three minutes, and %v later", first, later)

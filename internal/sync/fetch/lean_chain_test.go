@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -42,6 +43,7 @@ func (w *thinNetwork) show(blocks []*chain.Block) {
 }
 
 func TestALeanNodeGetsTheLastBlocksOfAChainThatStops(t *testing.T) {
+	testmark.Slow(t)
 	for name, lie := range map[string]func(*node){"never invite": neverInvite, "withhold": withhold} {
 		t.Run("from feeders that "+name, func(t *testing.T) {
 			t.Parallel()

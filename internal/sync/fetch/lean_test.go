@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -163,6 +164,7 @@ func (w *thinNetwork) supplyLate() {
 }
 
 func TestFeedersThatKeepALeanNodeBehindFirstMakeItSearchAndThenEndItsLeanness(t *testing.T) {
+	testmark.Slow(t)
 	w := newThinNetwork(t, 8)
 	w.turnLean()
 	w.pass(20 * time.Second)
@@ -209,6 +211,7 @@ func TestWhatAFeederWithholdsIsSoonAskedOfAnother(t *testing.T) {
 
 // Whether enough drippers are asked at once is a matter of chance, so this takes the mean over many paces.
 func TestFeedersThatDripDoNotFillALeanNodesLink(t *testing.T) {
+	testmark.Slow(t)
 	const paces = 24
 	var mean time.Duration
 	for i := range paces {
@@ -265,6 +268,7 @@ func (w *thinNetwork) moveAway(peers []*node) {
 }
 
 func TestAFalseLeaderKeepsANodeFromFarPeersOnlyBriefly(t *testing.T) {
+	testmark.Slow(t)
 	w := newThinNetwork(t, 6)
 	w.moveAway(w.peers[1:])
 	w.turnLean()
@@ -315,6 +319,7 @@ func TestARegionIsNotTakenForASiteWhereAllUplinksAreThin(t *testing.T) {
 }
 
 func TestOneHonestPeerKeepsALeanNodeAtTheTipAmongLiars(t *testing.T) {
+	testmark.Slow(t)
 	for name, lie := range map[string]func(p *node){
 		"that invite and withhold": withhold,
 		"that invite and refuse":   func(p *node) { refuseAsBusy(p, 1<<30) },

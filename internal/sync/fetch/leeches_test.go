@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -184,6 +185,7 @@ func TestWatchersThatOnlyTakeGetALittleOfALeanNodesThinUplink(t *testing.T) {
 
 // The liars supply while the honest peer fails, so its bar grows, and then they stop.
 func TestALeanNodeGetsBackToAnOnlyHonestPeerThatItHasBarred(t *testing.T) {
+	testmark.Slow(t)
 	w := newThinNetwork(t, 8)
 	honest, liars := w.peers[0], w.peers[1:]
 	w.turnLean()

@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/simnet"
 )
 
 // Each slow peer has half the chain's rate, and the others a hundred times that. The outage begins amid their answers.
 func TestAnOutageDoesNotTieANodeToASlowPeer(t *testing.T) {
+	testmark.Slow(t)
 	for _, slow := range []int{3, 5} {
 		for blocksBefore := range 10 {
 			t.Run(fmt.Sprintf("%d slow, after %d blocks", slow, blocksBefore), func(t *testing.T) {

@@ -41,6 +41,7 @@ func TestAPauseWithdrawsTheBlocksThatASlowedPeerHasYetToSend(t *testing.T) {
 
 // Answers that were sized for a peer's old rate are each a second or more at its new one.
 func TestBugAtMostTwoSecondsOfBlocksAreUnsavedThoughAPeerHasJustSlowedDown(t *testing.T) {
+	testmark.Slow(t)
 	const bytesPerSecond = 2.5e6
 	if mostUnsaved(t, bytesPerSecond, 350) > 2*bytesPerSecond {
 		t.Fail()
@@ -74,6 +75,7 @@ func catchUp(t *testing.T, seed uint64, bytesPerSecond float64, blockBytes, slow
 }
 
 func TestAtMostTwoSecondsOfAWideLinkAreUnsavedHoweverSlowTheDisk(t *testing.T) {
+	testmark.Slow(t)
 	for _, slowDisk := range []int{100, 350, 2000} {
 		for seed := range uint64(3) {
 			if _, unsaved := catchUp(t, seed+11, 2.5e6, 100*kb, slowDisk, 0); unsaved > 2 {
@@ -93,7 +95,7 @@ func TestBugAtMostTwoSecondsOfAThinLinkAreUnsavedThoughSeveralPeersShareIt(t *te
 
 func TestFsyncsOf200MsCostAThinLinkLittleEvenWithMemoryForLessThanABlock(t *testing.T) {
 	for _, memory := range []int{0, 64 * kb} {
-		for seed := range uint64(4) {
+		for seed := range testmark.Seeds(4) {
 			if used, _ := catchUp(t, seed+11, 125e3, 90*kb, 100, memory); used < 0.87 {
 				t.Fail()
 			}
@@ -103,6 +105,7 @@ func TestFsyncsOf200MsCostAThinLinkLittleEvenWithMemoryForLessThanABlock(t *test
 
 // Withdrawn requests would otherwise send their peers to rest, and slow peers would no longer add up.
 func TestPeersAreNotBlamedForWhatASlowDiskWithdraws(t *testing.T) {
+	testmark.Slow(t)
 	w := newWorld(t, 9)
 	head := tip(w.grow(nil, 400, 150*kb))
 	n := w.holder(nil)
@@ -212,6 +215,7 @@ func (n *node) withholdUntilWithdrawn(turned func() bool, junk *chain.Header) {
 
 // Each request is withdrawn before it is overdue, and its peer is on record as the fastest.
 func TestASlowDiskDoesNotExcuseAPeerThatWithholdsForEver(t *testing.T) {
+	testmark.Slow(t)
 	for _, liars := range []int{1, 4} {
 		for seed := range uint64(3) {
 			w := newSeededWorld(t, 2+liars, seed+11)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -55,6 +56,7 @@ func (c *valueCutter) cut(p proof.Prefix) *proof.Chunk {
 }
 
 func TestLargeValuesAreFetchedAboutOnce(t *testing.T) {
+	testmark.Slow(t)
 	for name, c := range map[string]struct{ large, small, liars int }{
 		"only large values":                  {100, 0, 0},
 		"large values among small ones":      {50, 15_000, 0},

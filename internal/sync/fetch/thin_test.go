@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim"
@@ -12,6 +13,7 @@ import (
 // Promise 5, with whole nodes. Each chain takes two thirds of the thin link. A node that is
 // over 6 s behind refuses queries. The measured time holds a minute and more.
 func TestOneAndAHalfTimesTheChainsRateKeepsANodeAtTheTip(t *testing.T) {
+	testmark.Slow(t)
 	const tiny = "stream: true, segment_min_bytes: 1KB, segment_deadline: false, "
 	const drippers = "{role: hostile, count: 6, attack: {behaviours: [drip]}}"
 	for name, c := range map[string]struct{ chain, link, more string }{
@@ -43,6 +45,7 @@ limits: [{metric: tip_lag_ms.max, max: 6000, group: thin, from: 80s}]`, c.chain,
 
 // Whole blocks take half a minute to cross this network, so fetching alone never ends its backlog.
 func TestAThinNetworkReachesTheTipAgainAfterItsThinPublisherWasCutOff(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	s, err := scenario.Parse([]byte(`
 warmup: 20s

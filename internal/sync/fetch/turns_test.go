@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/model"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
@@ -225,6 +226,7 @@ func TestARivalAtTheTipDoesNotHideThatTheDownloadIsLate(t *testing.T) {
 }
 
 func TestALeanNodeWhosePeersRefuseSlowlyFindsTheHonestOneAndStaysAtTheTip(t *testing.T) {
+	testmark.Slow(t)
 	for _, honest := range []int{0, 11} {
 		w := newThinNetwork(t, 12)
 		w.turnLean()

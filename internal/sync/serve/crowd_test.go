@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // keepRoomFull has more peers than there is room for each ask for one answer, take it slowly, and dial again.
@@ -41,6 +42,7 @@ func (e *smallEnv) follow(p *machine.Peer, blocks int, every time.Duration) int 
 
 // A group that has just come has had nothing yet, and so would always be next.
 func TestACrowdThatKeepsDiallingAgainDoesNotTakeEveryTurn(t *testing.T) {
+	testmark.Slow(t)
 	const periods = 6
 	for _, pace := range []string{"quick", "slow"} {
 		e, honest := newSmallEnv(), peerAt(255)
@@ -67,6 +69,7 @@ func TestAQuickPeerThatAsksSeldomIsNotTakenForSlow(t *testing.T) {
 
 // Each of the crowd counts as quick until it has been given its answer, which it then keeps for long.
 func TestBugACrowdThatTakesAnswersSlowlyDoesNotKeepAQuickPeerFromTheTip(t *testing.T) {
+	testmark.Slow(t)
 	const blocks = 60
 	e := newSmallEnv()
 	e.keepRoomFull()

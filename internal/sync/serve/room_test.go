@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -97,6 +98,7 @@ func (e *smallEnv) herd(requests int) (herd []*machine.Peer) {
 }
 
 func TestAnswersStayWithinTheRoomThatTheEnvHas(t *testing.T) {
+	testmark.Slow(t)
 	e := newSmallEnv()
 	herd := e.herd(1)
 	e.run(5 * takeTime)
@@ -106,6 +108,7 @@ func TestAnswersStayWithinTheRoomThatTheEnvHas(t *testing.T) {
 }
 
 func TestASlowHerdLeavesRoomForAQuickPeer(t *testing.T) {
+	testmark.Slow(t)
 	const requests = 20
 	e := newSmallEnv()
 	e.herd(10)
@@ -136,6 +139,7 @@ func TestPeersThatNeverReadDoNotKeepAllRoomFromASlowOne(t *testing.T) {
 
 // Through its reserve it would need several round trips for each.
 func TestASlowHerdLeavesAQuickPeerRoomForWholeAnswers(t *testing.T) {
+	testmark.Slow(t)
 	e := newSmallEnv()
 	e.taken = func(p *machine.Peer) {
 		if p != e.brisk {

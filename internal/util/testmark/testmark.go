@@ -1,5 +1,5 @@
 // Package testmark marks the tests that a plain `go test` leaves out: those that show a bug which is
-// still open, and those that are long or need many cores. Command lab/marked runs them all, in CI.
+// still open, and those that take long. CI runs them all.
 package testmark
 
 import "os"
@@ -7,7 +7,10 @@ import "os"
 // Variable names the environment variable that makes marked tests run, when it is not empty.
 const Variable = "TESSEL_MARKED"
 
-// A marked test logs one of these, from which lab/marked learns what to expect of it.
+// OnlySlow is the value of Variable that runs the Slow tests and no other marked ones.
+const OnlySlow = "slow"
+
+// A marked test logs one of these, from which CI learns what to expect of it.
 const (
 	MustFail = "testmark: expected to fail:"
 	MayFail  = "testmark: expected to fail in some runs:"
@@ -34,16 +37,33 @@ func KnownRace(t Test, bug string) {
 	mark(t, "it can show the open bug "+bug, MayFail+" "+bug)
 }
 
-// Long marks a test that must pass, but takes too long or too many cores for every run of the tests.
+// Slow marks a test that takes about a second of CPU or more, or waits for several seconds.
+// CI runs it both with and without the race detector.
+func Slow(t Test) {
+	t.Helper()
+	if os.Getenv(Variable) != OnlySlow {
+		mark(t, "it is slow", MustPass)
+	}
+}
+
+// Long marks a test that takes too long or too many cores for the race detector. CI runs it without.
 func Long(t Test) {
 	t.Helper()
 	mark(t, "it is long", MustPass)
 }
 
+// Seeds says how many seeds a sweep tries: one in a plain `go test`, and all wherever Slow tests run.
+func Seeds(all uint64) uint64 {
+	if os.Getenv(Variable) == "" {
+		return 1
+	}
+	return all
+}
+
 func mark(t Test, reason, expectation string) {
 	t.Helper()
-	if os.Getenv(Variable) == "" {
-		t.Skip(reason + "; run it with " + Variable + "=1, or with `go run ./lab/marked`")
+	if value := os.Getenv(Variable); value == "" || value == OnlySlow {
+		t.Skip(reason + "; run it with " + Variable + "=1")
 	}
 	t.Log(expectation)
 }
