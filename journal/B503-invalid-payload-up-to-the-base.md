@@ -1,6 +1,6 @@
 # B503. A final block with an invalid payload, up to the base, did not halt the node
 
-**Partly open.** A node that fetches its state at a final block names it in its status and serves its header without having judged its payload, if a later block is known and no peer supplies that payload in time. It refuses `getState` at that block meanwhile. It goes on asking for as long as its `--history` reaches that far, and halts if the payload fails.
+**Fixed.** A fetched state is not the base until its block's payload has passed, or the checkpoint names it. [The last section](#safety-wins) has that fix. Those before it are the earlier attempts, as they were written.
 
 ## How it showed
 
@@ -123,3 +123,29 @@ Every node with a sound disk would then hold the payload of its finalized block,
 That would cost availability beside older or damaged peers, and needs the snapshot that was tried. It has since been tried, and left new nodes stuck: see [above](#making-every-node-hold-that-payload).
 
 The outside check's storm with long absences (seed 48005, at `9c06e82f`) met the refusal at an unjudged base, 112 times on a live node, and counts it against P26. That rule of the check was left as it is.
+
+## Safety wins
+
+No rule could keep both promises, so promise 5 was narrowed: to hold a state includes its block's payload. The stalls in the table above are now what is required, and the waiting node prints the whole `--checkpoint` that ends them.
+
+| Change | What it gains by itself | Test, which fails without it |
+|---|---|---|
+| A snapshot waits for the payload without end (`snapshot/base.go`) | no unjudged base | `TestAnInvalidBaseIsNotReportedThoughItsPayloadIsWithheld`, `TestLaterBlocksDoNotMakeAnUnjudgedStateTheBase…` |
+| It ends at the next block once that is final | a running chain ends the wait, and no chunk is fetched twice | `TestAWithheldBlockIsPassedOverOnceTheNextIsFinalAndIsStillJudged`, with a power cut at each of 40 steps |
+| The block that it passed over becomes a gap | the halt that the earlier attempt lost | the same |
+| The payload is asked for with the first chunk | peers may prune it before the last | `TestThePayloadOfTheBaseIsAskedForWithTheFirstChunk` |
+| Pruning spares the finalized block, and a node that began at its checkpoint asks for that payload | honest peers do hold it | `TestOldBlocksArePrunedButNoneFromFinalityUp`, `TestANodeSeeksThePayloadOfItsCheckpoint…` |
+
+To keep the halt, a saved list of passed-over blocks was considered. A gap already is that: it is saved, asked for while `--history` reaches it, and judged. So nothing new is saved, and the format is unchanged. The price is that `gaps` in the status shows that one height.
+
+Reading the old rule showed one more way to an unjudged base. It trusted any block up to the highest applied one, and saving a base raises that height. After a power cut that lost the highest chunk, an older chunk could have ended the snapshot lower, unjudged. Only blocks above the base are now trusted so. That has no test.
+
+`Unjudged` stays, for a checkpoint that is lowered after it has vouched for a base, and for a base that `d759740e` took. Such a base has been reported, and to hide it is [B841](B841-hidden-base.md).
+
+### The tests that changed
+
+- In five files, the peer of a skip had the state at block 80 and payloads from 81. It now has them from 80, and two tests expect the node to offer that block too. None of them is about the base.
+- `TestStoriesOfASkip` keeps its peer, which lacks the finalized block's payload. It required that a node which waits at the peer's head suggest a checkpoint that works. It now requires that at the finalized block, with the whole hash.
+- `TestAWithheldBaseDoesNotHoldUpItsSuccessorsAndIsStillJudged` required the bug. Two tests in the table replace it.
+- The five tests of an unjudged base now reach one by lowering the checkpoint, and check what they did.
+- Two tests of pruning expect the finalized block to be kept.

@@ -307,7 +307,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B660](B660-gap-filled-without-the-rule.md) | Blocks that had filled a gap without the embedder's rule were never judged by it | fixed |
 | [B661](B661-verdict-erased-by-another-rule.md) | A change of rule erased the verdict on a block that could not be judged again | fixed |
 | [B662](B662-tool-applies-a-pardoned-block.md) | After a repair, `db export` applied a block that the embedder's rule had refused | fixed |
-| [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | **partly open** |
+| [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | fixed |
 | [B504](B504-invalid-tip-in-recovery.md) | A reorg ended recovery below the former head if the saved tip was invalid | fixed |
 | [B505](B505-conflict-below-the-first-run.md) | Conflicting certificates below the first run were forgotten | fixed |
 | [B841](B841-hidden-base.md) | A hidden base took the head back to block 0, or left a ruled-out one showing | fixed |

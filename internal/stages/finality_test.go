@@ -164,7 +164,7 @@ func TestHeadersFarFromFinalityThatAttachToNothingAreFewAndStallNothing(t *testi
 	n.wantHead(tip)
 }
 
-func TestHistoryIsPrunedButForItsSliceAndNeverAboveFinality(t *testing.T) {
+func TestHistoryIsPrunedButForItsSliceAndTheBlocksFromFinalityUp(t *testing.T) {
 	w := newWorld()
 	n := start(t, w, stages.Config{History: 10, MemoryBytes: 8 << 10, Slice: blockstore.Slice{Blocks: 4, Every: 25, Index: 2}})
 	tip := w.grow(w.genesis, 200)
@@ -179,10 +179,10 @@ func TestHistoryIsPrunedButForItsSliceAndNeverAboveFinality(t *testing.T) {
 	}
 	n.cutPower()
 	headers, blocks := n.Held()
-	if want := []wire.Span{{First: 8, Last: 11}, {First: 108, Last: 111}, {First: 161, Last: 200}}; headers.First != 1 || len(blocks) != 3 || [3]wire.Span(blocks) != [3]wire.Span(want) {
+	if want := []wire.Span{{First: 8, Last: 11}, {First: 108, Last: 111}, {First: 160, Last: 200}}; headers.First != 1 || len(blocks) != 3 || [3]wire.Span(blocks) != [3]wire.Span(want) {
 		t.Fatal(headers, blocks)
 	}
-	for height, want := range map[uint64]bool{7: false, 8: true, 50: false, 111: true, 161: true} {
+	for height, want := range map[uint64]bool{7: false, 8: true, 50: false, 111: true, 160: true} {
 		_, viewErr := n.View().Block(stages.Selector{Height: &height})
 		_, diskErr := n.store.Body(tip.at(height).ref())
 		if _, err := n.View().Header(stages.Selector{Height: &height}); err != nil || (viewErr == nil) != want || (diskErr == nil) != want {

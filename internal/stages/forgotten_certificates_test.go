@@ -153,7 +153,7 @@ func TestAPrunedNodeComparesCertificatesWithItsHeadersFromBeforeEverySkip(t *tes
 	w := newWorld()
 	tip := w.grow(w.genesis, 190, everyTwoSeconds)
 	n := skipped(t, w, tip.at(90), stages.Config{History: 5})
-	n.firstBlock, n.firstHeader = 181, 170
+	n.firstBlock, n.firstHeader = 180, 170
 	n.restartWith(tip.at(170).ref())
 	n.certify(tip.at(180))
 	for range 30 {

@@ -14,7 +14,7 @@ import (
 // skipTo80 restarts the node with a checkpoint at 70, beside peers that have nothing older, until it is at the tip.
 func (n *node) skipTo80(tip *block) {
 	n.t.Helper()
-	n.firstBlock, n.firstHeader = 81, 70
+	n.firstBlock, n.firstHeader = 80, 70
 	n.restartWith(tip.at(70).ref())
 	n.certify(tip.at(80))
 	for range 30 {
@@ -109,7 +109,7 @@ func skippingToARival(t *testing.T, stateLost bool) (n *node, tip, rival *block)
 	if stateLost {
 		n.loseState()
 	}
-	n.firstBlock, n.firstHeader = 81, 70
+	n.firstBlock, n.firstHeader = 80, 70
 	n.config.Checkpoint = rival.ref()
 	n.mustBoot()
 	n.OfferHeaders(rival.Header)
@@ -180,7 +180,7 @@ func TestBugACheckpointAtACertifiedBlockLeavesItsRunUnbacked(t *testing.T) {
 	n := start(t, w, stages.Config{})
 	n.announce(tip.at(20))
 	n.makeFinal(tip.at(20))
-	n.firstBlock, n.firstHeader = 81, 70
+	n.firstBlock, n.firstHeader = 80, 70
 	n.certify(tip.at(80))
 	n.restartWith(chain.Ref{})
 	n.restartWith(tip.at(20).ref())
@@ -208,7 +208,7 @@ func wantLiveWithoutTheFlag(t *testing.T, skips bool) {
 	}
 	n.stop()
 	n.loseState()
-	n.firstBlock, n.firstHeader = 81, 70
+	n.firstBlock, n.firstHeader = 80, 70
 	n.config.Checkpoint = rival.ref()
 	n.mustBoot()
 	n.OfferHeaders(rival.Header)

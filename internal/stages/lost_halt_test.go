@@ -90,7 +90,7 @@ func skippedUnder(t *testing.T, w *world, tip *block, checkpoint uint64, config 
 	n := start(t, w, config)
 	n.announce(tip.at(20))
 	n.certify(tip.at(15))
-	n.firstBlock, n.firstHeader = 81, checkpoint
+	n.firstBlock, n.firstHeader = 80, checkpoint
 	n.restartWith(tip.at(checkpoint).ref())
 	n.certify(tip.at(80))
 	for range 30 {

@@ -43,10 +43,10 @@ func TestAPrunedNodeOffersItsSliceAfterASkipAndCompletesItWhenItCan(t *testing.T
 	n := skipped(t, w, tip, stages.Config{History: 5, Slice: blockstore.Slice{Blocks: 4, Every: 10, Index: 2}})
 	n.cutPower()
 	n.wantBlocks(tip, 8, 11)
-	n.wantOffered(wire.Span{First: 8, Last: 11}, wire.Span{First: 81, Last: 90})
+	n.wantOffered(wire.Span{First: 8, Last: 11}, wire.Span{First: 80, Last: 90})
 	n.fillGap(tip)
 	n.wantBlocks(tip, 48, 51)
-	n.wantOffered(wire.Span{First: 8, Last: 11}, wire.Span{First: 48, Last: 51}, wire.Span{First: 81, Last: 90})
+	n.wantOffered(wire.Span{First: 8, Last: 11}, wire.Span{First: 48, Last: 51}, wire.Span{First: 80, Last: 90})
 	if p := n.store.Progress(); len(p.Gaps)+len(p.Earlier) > 0 {
 		t.Fatalf("the node has the gaps %v, and the earlier runs %v", p.Gaps, p.Earlier)
 	}
@@ -64,7 +64,7 @@ func skippedFromCheckpoints(t *testing.T, w *world, tip *block, history uint64, 
 			t.Fatalf("under the checkpoint %s the finalized block is %d", b.ref(), final)
 		}
 	}
-	n.firstBlock, n.firstHeader = 81, 70
+	n.firstBlock, n.firstHeader = 80, 70
 	n.restartWith(tip.at(70).ref())
 	n.certify(tip.at(80))
 	for range 30 {
@@ -91,7 +91,7 @@ func TestNoBlockOfAWrongCheckpointIsServedAfterASkip(t *testing.T) {
 				}
 				n.wantNotServed(b.Header.Height)
 			}
-			if _, blocks := n.Held(); blocks[0].Last != 5 || blocks[1].First != 81 {
+			if _, blocks := n.Held(); blocks[0].Last != 5 || blocks[1].First != 80 {
 				t.Fatal("the node offers the blocks", blocks)
 			}
 		}
@@ -117,7 +117,7 @@ func TestTheBlocksOfAFormerCheckpointAreServedAfterASkipIfACertificateFollowedTh
 		n.announce(tip.at(20))
 	}
 	n.certify(tip.at(15))
-	n.firstBlock, n.firstHeader = 81, 70
+	n.firstBlock, n.firstHeader = 80, 70
 	n.restartWith(tip.at(70).ref())
 	n.certify(tip.at(80))
 	for range 30 {

@@ -250,7 +250,7 @@ func (s *Stages) progress() blockstore.Progress {
 // replayFloor is the height above which a recovery could need the diffs.
 func (s *Stages) replayFloor() uint64 {
 	if s.snapshot.Active() {
-		return s.snapshot.Floor()
+		return max(s.snapshot.Floor(), 1) - 1 // that block may be the base
 	}
 	if base := s.history.Base(); s.history.KeepsBase() || (base.Height > 0 && base == s.head.Final().Ref()) {
 		return min(s.applier.ReplayFloor(), base.Height-1) // the next start will judge it

@@ -3,7 +3,6 @@ package stages_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
@@ -103,14 +102,14 @@ func (s *skipSaga) reach(best *block) {
 	}
 }
 
-// end has the node reach the peer's head. A peer whose head is its checkpoint may never have had that payload.
+// end has the node reach the peer's head. A peer whose finalized block is its checkpoint may never have had that payload.
 // The node must then have the state there and say what it lacks, and the checkpoint that it suggests must do.
 func (s *skipSaga) end() {
 	clear(s.stuck[:])
 	best := s.best()
 	s.reach(best)
-	if s.firstBlock > best.Header.Height && strings.Contains(s.Status().Reason, "a --checkpoint there would vouch for it") {
-		s.restartWith(best.ref())
+	if s.firstBlock > s.final.Header.Height && s.suggestsCheckpoint(s.final) {
+		s.restartWith(s.final.ref())
 		s.reach(best)
 	}
 	if s.fatal != nil {

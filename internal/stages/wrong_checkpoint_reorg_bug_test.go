@@ -17,7 +17,7 @@ func TestBugASkipFromAWrongCheckpointDoesNotTellOfTheBlocksThatHaveGone(t *testi
 	n.certify(tip.at(5))
 	n.restartWith(rival.ref())
 	n.announce(rival)
-	n.firstBlock, n.firstHeader = 81, 70
+	n.firstBlock, n.firstHeader = 80, 70
 	n.restartWith(tip.at(70).ref())
 	n.wantHead(rival)
 	n.changes, n.announced = nil, rival.Header

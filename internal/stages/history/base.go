@@ -10,14 +10,13 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-// The base is the one block that can be the head without having been applied, and a snapshot
-// need not read its payload. So for as long as the node keeps the block after it, the repairer judges that
-// payload, and wants it from peers unless the checkpoint vouches for it. Until it has passed, no query is answered at
-// the base, and the node is not live with that as its head. It is with a successor, so a payload that nobody has holds up
-// only a chain that has stopped there. Nothing is saved but the payload: each start judges it by that start's terms.
+// The base is the one block that can be the head without having been applied, so the repairer judges
+// its payload, and a snapshot waits for that unless the checkpoint vouches for the block. While the base is
+// the finalized block, the node wants that payload in any case, for peers that fetch the state from it.
 //
-// Only a snapshot's wait keeps a block from becoming the base. Once it is, it is reported whatever
-// is known of it: it may have been before, and no restart or change of terms may take that back.
+// Nothing is saved but the payload: each start judges it by that start's terms, for as long as the node keeps
+// the block after it. A lower checkpoint can so leave a base unjudged. It stays the base, since it has been
+// reported, but no query is answered at it until it has passed.
 
 // baseCheck is the repairer's work on the base.
 type baseCheck struct {
@@ -25,7 +24,7 @@ type baseCheck struct {
 	passed   chain.Ref
 	failed   chain.Ref
 	held     chain.Ref // it has passed, and is on disk
-	absent   chain.Ref // it is not on disk, and need not be judged
+	absent   chain.Ref // it is not of this chain
 	reading  bool
 	wanted   *storage.LostPayload
 	resumeAt uint64 // the count of commits at which what has arrived is saved
@@ -48,7 +47,8 @@ func (r *Repairer) keepsBase() bool {
 
 // judgeComingBase has the block judged at which a snapshot is about to end, and reports whether it may be the head.
 func (r *Repairer) judgeComingBase(h *chain.Header) bool {
-	if h.Height <= max(r.finality.Checkpoint().Height, r.history.applied) {
+	wasApplied := r.history.base.Height < h.Height && h.Height <= r.history.applied
+	if wasApplied || h.Height <= r.finality.Checkpoint().Height {
 		return true
 	}
 	r.base.coming = h
@@ -68,8 +68,7 @@ func (r *Repairer) judgeBase() {
 	if c.coming != nil {
 		block = h.Ref()
 	}
-	needed := c.coming != nil || r.Unjudged()
-	due := needed || (r.keepsBase() && h.Ref() == block) // as the finalized block, it is offered to peers
+	due := c.coming != nil || r.Unjudged() || (r.keepsBase() && h.Ref() == block) // as the finalized block, it is offered to peers
 	due = due && c.held != block && c.absent != block && c.failed != block
 	if c.wanted != nil && (!due || c.wanted.Header.Ref() != block) {
 		c.wanted = nil
@@ -98,10 +97,8 @@ func (r *Repairer) judgeBase() {
 		switch lost, missing := errors.AsType[*storage.LostPayload](err); {
 		case h != nil && h.Ref() != block: // the store's record of the base is not of this chain
 			c.absent = block
-		case missing && needed:
-			c.wanted = lost
 		case missing:
-			c.absent = block
+			c.wanted = lost
 		case !r.loop.Succeeded(err):
 			c.resumeAt = r.saver.Counters().Commits + 1 // its header may then be back
 		case verdict != nil:

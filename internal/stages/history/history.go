@@ -53,8 +53,8 @@ type deps struct {
 
 // History owns the bounds of the saved blocks; blockstore.Progress explains each.
 //
-// Invariants: start, applied and kept.From never fall, and nothing above the
-// finalized block is pruned.
+// Invariants: the saved start, applied and kept.From never fall, and nothing from the
+// finalized block up is pruned. A peer that fetches the state there needs that payload.
 type History struct {
 	deps
 	blocks   uint64
@@ -161,7 +161,17 @@ func (h *History) SetBase(base chain.Ref, skipped bool) {
 	h.saver.Hurry()
 }
 
-// MayEndAt reports whether a snapshot could answer at its last block, though it has not been rolled forward with that.
+// SeekBelowBase makes a gap of the base's parent, whose payload a snapshot has waited for in vain.
+// So the node goes on asking for it, and halts if it is invalid.
+func (h *History) SeekBelowBase() {
+	parent := h.base.Height - 1
+	if h.start == h.base.Height { // nothing has been pruned yet
+		h.start, h.kept.From = parent-1, parent
+	}
+	h.repairer.AddGap(parent, parent)
+}
+
+// MayEndAt has a block's payload fetched and judged, and reports whether a snapshot may make it the base.
 func (h *History) MayEndAt(end *chain.Header) bool { return h.repairer.judgeComingBase(end) }
 
 // Prune narrows what is promised to peers to Config.Blocks. The saver deletes it later.
@@ -171,7 +181,7 @@ func (h *History) Prune() {
 	if h.blocks == 0 || head <= h.blocks {
 		return
 	}
-	h.kept.From = max(h.kept.From, min(head-h.blocks, h.head.Final().Height)+1)
+	h.kept.From = max(h.kept.From, min(head-h.blocks+1, h.head.Final().Height))
 }
 
 // keeps reports whether the payload at a height up to the head should be on disk.

@@ -19,11 +19,11 @@ func wantPromised(t *testing.T, p *stagetest.Parts, want blockstore.Spans) {
 	}
 }
 
-func TestOldBlocksArePrunedButNoneAboveFinality(t *testing.T) {
+func TestOldBlocksArePrunedButNoneFromFinalityUp(t *testing.T) {
 	p, blocks := stagetest.New(t, stagetest.Config{History: history.Config{Blocks: 3}}), stagetest.Grow(stagetest.Genesis, 10)
 	p.Apply(blocks...)
 	p.Finalize(blocks[1])
-	wantPromised(t, p, blockstore.Spans{{First: 3, Last: 10}})
+	wantPromised(t, p, blockstore.Spans{{First: 2, Last: 10}})
 	p.Finalize(blocks[9])
 	wantPromised(t, p, blockstore.Spans{{First: 8, Last: 10}})
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
@@ -20,12 +19,6 @@ const pageHeaders = 4096
 
 // lossRunBlocks is how many go back into the tree at a loss: as many as the repairer checks at once.
 const lossRunBlocks = 256
-
-// headTimeout is how long a snapshot waits for its block's payload or the next block, if the chain has gone on.
-const headTimeout = 10 * time.Second
-
-// payloadTimeout is how long it waits for the payload even if it has the next block. Both are asked for at once.
-const payloadTimeout = time.Second
 
 // Advance moves the tree's root up over the saved blocks that the snapshot will be rolled
 // forward with, once there are so many. Their headers leave memory, and make room for the next.
@@ -52,26 +45,18 @@ func (s *Syncer) complete() bool {
 	return s.awaitsOnlyBlocks() && s.saver.FinalRun().Last >= d.Highest && s.saver.WholeHeight() >= d.Highest
 }
 
-// Finish rolls a complete snapshot forward to the block of its highest chunk.
+// Finish rolls a complete snapshot forward to its last block; see base.go.
 func (s *Syncer) Finish() {
+	s.seekPayload()
 	if !s.complete() || s.Futile() || s.loop.StateBusy() || s.finality.Halted() || s.finality.Unreadable() {
 		return
 	}
-	d := s.download
-	top := s.tree.BestAt(d.Highest)
-	end := top.Header
-	if s.movesBase() && s.history.Base() != end.Ref() && !s.history.HasCheckedFromStart(top) {
-		if !s.judgeHeaders(end.Height) {
-			return
-		}
-		if s.awaitsHead(end) {
-			return
-		}
-		s.history.SetBase(end.Ref(), s.view.Frozen() != nil)
-		for _, block := range d.vouchedFor {
-			s.finality.NoteInvalid(block) // only now, as until here the checkpoint could be taken back with its chain
-		}
+	if !s.settleBase() {
+		return
 	}
+	d := s.download
+	top := s.tree.BestAt(d.end())
+	end := top.Header
 	base := s.history.Base()
 	if s.saver.Durable().Base != base {
 		return // a restart must find the gap or the start that goes with the new base
@@ -92,6 +77,9 @@ func (s *Syncer) Finish() {
 		}
 	}, func() {
 		if importing {
+			if progress.Highest > d.Highest {
+				d.wait = baseWait{}
+			}
 			d.Progress = progress // the next try need not read the same blocks
 		}
 		if err != nil {
@@ -105,21 +93,6 @@ func (s *Syncer) Finish() {
 		s.head.FinishImport(end)
 		s.loop.Log.Info("the state is complete", "at", end.Ref(), "base", base.Height)
 	})
-}
-
-// awaitsHead reports that a snapshot of one block waits for its payload, or for the next block. If the chain has gone on, it
-// does not wait for long: only a node with a state can follow every fork, or skip again. The node then refuses queries at that block.
-func (s *Syncer) awaitsHead(end *chain.Header) bool {
-	d := s.download
-	hasNext := d.overdue && s.saver.WholeHeight() > end.Height
-	goneOn := d.waited && s.view.Latest().Target.Height > end.Height
-	wait := d.Lowest == d.Highest && !s.history.MayEndAt(end) && !hasNext && !goneOn
-	if wait && !d.waiting {
-		s.loop.After(payloadTimeout, func() { d.overdue = true })
-		s.loop.After(headTimeout, func() { d.waited = true })
-	}
-	d.waiting = wait
-	return wait
 }
 
 // judgeHeaders reports whether the final headers up to a new base, from the last block that was applied, have

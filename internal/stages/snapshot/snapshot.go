@@ -76,19 +76,18 @@ type Syncer struct {
 
 type download struct {
 	state.Progress
-	floor           uint64         // see Floor
-	above           uint64         // see Start
-	judged          uint64         // see judgeHeaders
-	vouchedFor      []chain.Ref    // the highest invalid blocks that it has found up to the checkpoint, lowest first
-	waiting, waited bool           // see awaitsHead
-	overdue         bool           // likewise
-	inherited       bool           // some chunks were checked before this download began
-	anchored        bool           // a peer has supplied a chunk near the certificate
-	replayable      bool           // see Start
-	salvage         *salvage       // nil once the remains have had their turn
-	refill          *refill        // nil unless the saved diffs are to supply some parts
-	importing       []proof.Prefix // verified, and on their way into the state
-	unsaved         unsaved
+	floor      uint64      // see Floor
+	above      uint64      // see Start
+	judged     uint64      // see judgeHeaders
+	vouchedFor []chain.Ref // the highest invalid blocks that it has found up to the checkpoint, lowest first
+	wait       baseWait
+	inherited  bool           // some chunks were checked before this download began
+	anchored   bool           // a peer has supplied a chunk near the certificate
+	replayable bool           // see Start
+	salvage    *salvage       // nil once the remains have had their turn
+	refill     *refill        // nil unless the saved diffs are to supply some parts
+	importing  []proof.Prefix // verified, and on their way into the state
+	unsaved    unsaved
 }
 
 // Counters count since the start.
@@ -180,14 +179,6 @@ func (s *Syncer) Counters() Counters { return s.counters }
 // Fetched reports whether every chunk of an active snapshot has come.
 func (s *Syncer) Fetched() bool { return s.download != nil && len(s.download.Missing) == 0 }
 
-// Height is the highest block that an imported chunk is of, or zero.
-func (s *Syncer) Height() uint64 {
-	if s.download == nil {
-		return 0
-	}
-	return s.download.Highest
-}
-
 // Floor is the lowest block that a chunk of an active snapshot may be of.
 func (s *Syncer) Floor() uint64 { return s.download.floor }
 
@@ -203,8 +194,8 @@ func (s *Syncer) Describe() string {
 	switch {
 	case d == nil:
 		return ""
-	case len(d.Missing) == 0 && d.waiting:
-		return fmt.Sprintf("it has the state at block %d, and waits for that block's payload or for the next block; a --checkpoint there would vouch for it", d.Highest)
+	case d.wait.began && !d.wait.passedOver && s.complete():
+		return s.describeWait()
 	case len(d.Missing) == 0:
 		return "rolling the fetched state forward"
 	case d.salvage != nil && d.salvage.mending != nil:

@@ -65,16 +65,16 @@ func TestASnapshotEndsAboveTheCheckedRootsOnlyIfTheBaseMayMove(t *testing.T) {
 	blocks := stagetest.Grow(stagetest.Genesis, 3)
 	p, whole := joining(t, blocks)
 	finish := func() {
-		for range 4 { // the headers are judged, the payload is awaited, and then the base is saved
+		for range 8 { // the headers are judged, the payload is awaited, and then the base is saved
 			p.Snapshot.Finish()
-			p.Offer()
+			p.Repairer.Step()
+			p.Offer(blocks[2])
 			p.Pass(time.Second)
 		}
 	}
 	if err := offer(p, blocks.Tip(), whole); err != nil {
 		t.Fatal(err)
 	}
-	p.Offer(stagetest.Grow(blocks[2], 1)...) // so that it waits for nothing else
 	finish()
 	if p.Head.HasState() {
 		t.Fatal("a node without a checkpoint has passed over roots that it never checked")
