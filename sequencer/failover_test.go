@@ -125,19 +125,6 @@ func TestItsOwnUnconfirmedBlockIsNotTakenForAStandbys(t *testing.T) {
 	}
 }
 
-// strictNode has found a block invalid, as by an embedder's rule.
-type strictNode struct {
-	*fakeNode
-	invalid chain.Ref
-}
-
-func (n strictNode) SubmitBlock(ctx context.Context, b *chain.Block) error {
-	if b.Header.Ref() == n.invalid {
-		return errors.New("the block is invalid")
-	}
-	return n.fakeNode.SubmitBlock(ctx, b)
-}
-
 func TestAnInvalidBlockInTheJournalCanBeLeftBehind(t *testing.T) {
 	withRig(t, false, func(r *rig) {
 		r.journalled()
@@ -145,7 +132,7 @@ func TestAnInvalidBlockInTheJournalCanBeLeftBehind(t *testing.T) {
 		invalid, _ := r.sealEmpty()
 		r.check(r.Close())
 		r.node.blocks = slices.Clone(r.node.blocks[:1])
-		r.cfg.Node = strictNode{r.node, invalid.Header.Ref()}
+		r.node.invalid = invalid.Header.Ref()
 		if s, err := sequencer.Open(r.Context(), r.cfg); err == nil {
 			s.Close()
 			r.Error("it opened to sign a rival, though other nodes may have taken the block")

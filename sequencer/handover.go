@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 // ErrNodeBehind means that the node does not have the tip of the chain, or cannot tell, so
@@ -41,64 +41,12 @@ var (
 	errRefused = errors.New("the node has refused it")
 )
 
-// freshNode is a Node that can ask its peers before it answers, as a *client.Client can.
-type freshNode interface {
-	FreshStatus(context.Context) (api.Status, error)
-}
-
-// heightNode is a freshNode that can be told which blocks its peers must be willing to take.
-type heightNode interface {
-	FreshStatusFor(ctx context.Context, height uint64) (api.Status, error)
-}
-
-// status is what each decision to sign or to hand over blocks, up to a height, goes by.
-func (s *Sequencer) status(ctx context.Context, height uint64) (api.Status, error) {
-	if node, ok := s.cfg.Node.(heightNode); ok && s.needsContact() {
-		status, err := node.FreshStatusFor(ctx, height)
-		if !errors.Is(err, api.ErrInvalidParams) { // as from an earlier version, which takes no height
-			return status, err
-		}
-	}
-	if node, ok := s.cfg.Node.(freshNode); ok && s.needsContact() {
-		return node.FreshStatus(ctx)
-	}
-	return s.cfg.Node.Status(ctx)
-}
-
-// statusAtOpen is status for the journal's blocks up to last, which may be nil, and for the node's next one.
-func (s *Sequencer) statusAtOpen(ctx context.Context, last *chain.Header) (api.Status, error) {
-	if _, ok := s.cfg.Node.(heightNode); !ok || !s.needsContact() {
-		return s.status(ctx, 0)
-	}
-	status, err := s.cfg.Node.Status(ctx)
-	if err != nil {
-		return status, err
-	}
-	height := s.lastToSign(status.Best.Height, 1)
-	if last != nil {
-		height = max(height, last.Height)
-	}
-	return s.status(ctx, height)
-}
-
-// lastToSign is the height after count more blocks, or after as many as the genesis lets the key sign.
-func (s *Sequencer) lastToSign(height uint64, count int) uint64 {
-	key := s.cfg.Key.Public()
-	for ; count > 0 && s.cfg.Genesis.SequencerKey(height+1).Equal(key); count-- {
-		height++
-	}
-	return height
-}
-
 func (s *Sequencer) needsContact() bool { return !s.cfg.AllowIsolated && !s.cfg.AllowRivals }
 
 // handOverJournal waits until the node is fit to be built on. It returns the node's status then,
 // and the journal's blocks that lead from its chain to a better tip, which the node has now saved.
-func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []entry, error) {
-	last, err := s.journal.last()
-	if err != nil {
-		return api.Status{}, nil, err
-	}
+func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []journal.Signed, error) {
+	last := s.journal.LastSigned()
 	status, path, err := s.awaitNode(ctx, last)
 	takesOver := len(path) == 0 && (last == nil || last.Ref() != status.Head)
 	if err == nil && takesOver && status.Peers != (api.PeerCounts{}) && !s.cfg.AllowRivals {
@@ -119,6 +67,9 @@ func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []entry, e
 	if !s.cfg.AllowRivals {
 		return status, nil, fmt.Errorf("%w; if no node can take it, open once with AllowRivals to sign another in its place", err)
 	}
+	if err := s.giveUp(ctx, path[taken].Header); err != nil {
+		return status, nil, err
+	}
 	last = nil
 	if taken > 0 {
 		last = path[taken-1].Header
@@ -129,8 +80,8 @@ func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []entry, e
 // takeBackLastBatch takes the blocks that were signed last out of the saved state, if they are about to be
 // handed over. The caller may have been told that they failed. Once the node has them, only a state that
 // lacks them makes a later Open pass them to Replayed, should this one not get so far.
-func (s *Sequencer) takeBackLastBatch(path []entry) error {
-	i := slices.IndexFunc(path, func(e entry) bool { return e.batch == path[len(path)-1].batch })
+func (s *Sequencer) takeBackLastBatch(path []journal.Signed) error {
+	i := slices.IndexFunc(path, func(e journal.Signed) bool { return e.Batch == path[len(path)-1].Batch })
 	if i < 0 || path[i].Height > s.state.Head().Height {
 		return nil
 	}
@@ -148,10 +99,10 @@ func (s *Sequencer) takeBackLastBatch(path []entry) error {
 }
 
 // awaitNode is planStart, tried for a few seconds.
-func (s *Sequencer) awaitNode(ctx context.Context, last *chain.Header) (api.Status, []entry, error) {
+func (s *Sequencer) awaitNode(ctx context.Context, last *chain.Header) (api.Status, []journal.Signed, error) {
 	for began := time.Now(); ; {
-		var unadopted []entry
-		status, err := s.statusAtOpen(ctx, last)
+		var unadopted []journal.Signed
+		status, err := s.cfg.Node.Status(ctx)
 		if err != nil || status.Isolated {
 			s.heardAt = time.Time{}
 		}
@@ -196,7 +147,7 @@ func noContact(status api.Status) error {
 }
 
 // planStart chooses between the node's head and the last block that was signed, which may be nil.
-func (s *Sequencer) planStart(ctx context.Context, status api.Status, last *chain.Header) (unadopted []entry, _ error) {
+func (s *Sequencer) planStart(ctx context.Context, status api.Status, last *chain.Header) (unadopted []journal.Signed, _ error) {
 	if s.lacksContact(status) {
 		return nil, noContact(status)
 	}
@@ -223,14 +174,12 @@ func (s *Sequencer) planStart(ctx context.Context, status api.Status, last *chai
 
 // checkReplaced fails if handing over a path from the journal would replace another signer's
 // block. That may be public, while the path was perhaps signed when the node was down.
-func (s *Sequencer) checkReplaced(best api.Tip, path []entry) error {
+func (s *Sequencer) checkReplaced(best api.Tip, path []journal.Signed) error {
 	if s.cfg.AllowRivals || best.Weight == 0 || len(path) == 0 || best.Ref() == path[0].ParentRef() {
 		return nil
 	}
-	for e, err := range s.journal.newestFirst() {
-		if err != nil || e.Ref() == best.Ref() {
-			return err
-		}
+	if _, own := s.journal.Find(best.Ref()); own {
+		return nil
 	}
 	return fmt.Errorf("%w: it knows of another signer's block %s, which the journal's blocks up to %s would replace; remove the journal to give those up, or open once with AllowRivals",
 		ErrNodeBehind, best.Ref(), path[len(path)-1].Ref())
@@ -253,29 +202,29 @@ func (s *Sequencer) judge(status api.Status, head *chain.Header, confirmed api.T
 	return nil
 }
 
-// checkNode comes before blocks are signed up to a height. It hands the node whatever it lacks of
+// checkNode comes before blocks are signed. It hands the node whatever it lacks of
 // the head's chain. If it finds that nothing may be signed it sets refusal, which then stands until
 // the node has answered otherwise. Any other error means that the node did not answer, or
 // did not take a block.
-func (s *Sequencer) checkNode(ctx context.Context, height uint64) error {
-	status, err := s.askNode(ctx, height)
+func (s *Sequencer) checkNode(ctx context.Context) (api.Status, error) {
+	status, err := s.askNode(ctx)
 	if err != nil || s.refusal != nil {
-		return err
+		return status, err
 	}
 	if len(s.unconfirmed) > 0 {
 		if err := s.submitUnconfirmed(ctx, s.submit); err != nil {
 			if s.nodeAnswers(ctx) {
 				s.refusal = err
 			}
-			return err
+			return status, err
 		}
-		status, err = s.askNode(ctx, height)
+		status, err = s.askNode(ctx)
 		if err != nil || s.refusal != nil {
-			return err
+			return status, err
 		}
 	}
 	if s.nodeKeepsUp(status) {
-		return nil
+		return status, nil
 	}
 	// The node has lost blocks that it confirmed, as with its disk, or has rejected one.
 	path, err := s.pathFromNode(ctx, status, s.head)
@@ -283,13 +232,13 @@ func (s *Sequencer) checkNode(ctx context.Context, height uint64) error {
 		_, err = s.submitAgain(ctx, path)
 	}
 	s.refusal = err
-	return err
+	return status, err
 }
 
 // askNode gets the node's status and sets refusal by it. It waits a while for a node that lacks contact.
-func (s *Sequencer) askNode(ctx context.Context, height uint64) (api.Status, error) {
+func (s *Sequencer) askNode(ctx context.Context) (api.Status, error) {
 	for began := time.Now(); ; {
-		status, err := s.status(ctx, height)
+		status, err := s.cfg.Node.Status(ctx)
 		if err != nil {
 			return status, err
 		}
@@ -345,9 +294,9 @@ func (s *Sequencer) submitUnconfirmed(ctx context.Context, submit func(context.C
 }
 
 // submitAgain hands over blocks from the journal, and says how many the node has taken.
-func (s *Sequencer) submitAgain(ctx context.Context, path []entry) (taken int, _ error) {
+func (s *Sequencer) submitAgain(ctx context.Context, path []journal.Signed) (taken int, _ error) {
 	for i, e := range path {
-		block, err := s.journal.block(e)
+		block, err := heldBlock(s.journal, e.Ref())
 		if err != nil {
 			return i, err
 		}
@@ -363,10 +312,8 @@ func (s *Sequencer) submitAgain(ctx context.Context, path []entry) (taken int, _
 
 // pathFromNode lists the journal's blocks that lead from the chain of the node's head to
 // a tip, lowest first. It fails with errRuledOut if they fork from it below finality.
-func (s *Sequencer) pathFromNode(ctx context.Context, status api.Status, tip *chain.Header) ([]entry, error) {
-	var path []entry
-	next, stop := iter.Pull2(s.journal.newestFirst())
-	defer stop()
+func (s *Sequencer) pathFromNode(ctx context.Context, status api.Status, tip *chain.Header) ([]journal.Signed, error) {
+	var path []journal.Signed
 	for want := tip.Ref(); ; {
 		if want.Height <= status.Head.Height {
 			own, err := s.cfg.Node.Header(ctx, api.AtHeight(max(want.Height, status.Finalized.Height)))
@@ -380,13 +327,7 @@ func (s *Sequencer) pathFromNode(ctx context.Context, status api.Status, tip *ch
 				return nil, errRuledOut
 			}
 		}
-		e, err, ok := next()
-		for ok && err == nil && e.Ref() != want { // it is of a branch that was left
-			e, err, ok = next()
-		}
-		if err != nil {
-			return nil, err
-		}
+		e, ok := s.journal.Find(want)
 		if !ok {
 			return nil, fmt.Errorf("%w: block %s was signed, but the node is at block %s and lacks block %s or has rejected it",
 				ErrNodeBehind, tip.Ref(), status.Head, want)

@@ -7,16 +7,17 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 // route is the chain that Open brings the state to: the node's up to a height, and then the
 // journal's. The journal also stands in for the headers and blocks that the node has not kept.
 type route struct {
 	node      Node
-	journal   *journal
+	journal   *journal.Journal
 	genesis   *chain.Genesis
-	shared    uint64  // the last height that is the node's
-	unadopted []entry // the blocks above it
+	shared    uint64           // the last height that is the node's
+	unadopted []journal.Signed // the blocks above it
 	// ancestors are of a header that the node has, by height.
 	ancestors map[uint64]step
 }
@@ -61,22 +62,17 @@ func (r *route) traceDownTo(ctx context.Context, height uint64) error {
 	}
 	want := header.ParentRef()
 	r.ancestors = map[uint64]step{want.Height: {ref: want}}
-	for e, err := range r.journal.newestFirst() {
-		if err != nil {
-			return err
-		}
-		if e.Ref() == want {
-			r.ancestors[want.Height] = step{want, e.Header}
-			want = e.ParentRef()
-			r.ancestors[want.Height] = step{ref: want}
-		}
+	for e, ok := r.journal.Find(want); ok; e, ok = r.journal.Find(want) {
+		r.ancestors[want.Height] = step{want, e.Header}
+		want = e.ParentRef()
+		r.ancestors[want.Height] = step{ref: want}
 	}
 	return nil
 }
 
 // nextHeaderAbove is nil if the node has none that the journal could link to a height.
 func (r *route) nextHeaderAbove(ctx context.Context, height uint64) (*chain.Header, error) {
-	for last := min(r.shared, max(height, r.journal.highest())+1); height < last; height++ {
+	for last := min(r.shared, max(height, r.journal.Highest())+1); height < last; height++ {
 		header, err := r.node.Header(ctx, api.AtHeight(height+1))
 		if !errors.Is(err, api.ErrPruned) {
 			return header, err
@@ -87,7 +83,7 @@ func (r *route) nextHeaderAbove(ctx context.Context, height uint64) (*chain.Head
 
 func (r *route) block(ctx context.Context, height uint64) (*chain.Block, error) {
 	if height > r.shared {
-		return r.journal.block(r.unadopted[height-r.shared-1])
+		return heldBlock(r.journal, r.unadopted[height-r.shared-1].Ref())
 	}
 	block, err := r.node.Block(ctx, api.AtHeight(height))
 	if errors.Is(err, api.ErrPruned) {
@@ -101,8 +97,8 @@ func (r *route) block(ctx context.Context, height uint64) (*chain.Block, error) 
 // blockOfJournal looks in the journal for a block of the node's chain that the node has pruned.
 func (r *route) blockOfJournal(ctx context.Context, height uint64, pruned error) (block *chain.Block, _ error) {
 	wanted, err := r.at(ctx, height)
-	if err == nil && wanted.header != nil {
-		block, err = r.journal.find(wanted.header)
+	if err == nil {
+		block, err = r.journal.Block(wanted.ref)
 	}
 	if block == nil && err == nil {
 		err = fmt.Errorf("the journal lacks block %s, so it takes a node that has kept it: %w", wanted.ref, pruned)

@@ -15,9 +15,14 @@
 //   - Nothing is signed while the node knows of a header or a certificate beyond what
 //     this sequencer has handed over.
 //   - Nothing is signed or handed over while the node has known of other nodes, and has not been
-//     hearing them for the last 5 s, or they do not answer now. That takes a majority of its pins,
-//     or any peer if it has none. One whose genesis has another key for a block that is to be signed does not count.
-//     A call waits about 15 s for that, and then fails.
+//     hearing them for the last 5 s. That takes a majority of its pins,
+//     or any peer if it has none. A call waits about 15 s for that, and then fails.
+//
+// # Proving that a block is new
+//
+// A starting node answers no query until a header covers a nonce of its own. The sequencer
+// does that by itself, in each block that is heavier than all that it has signed or carried on from, other
+// than invalid and ruled-out ones. So after an Unwind, nodes that start wait until the new branch is the heavier.
 //
 // # Streaming
 //
@@ -48,13 +53,13 @@ import (
 	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 const lockName = "LOCK"
 
 // Node is the sequencer's own node: a *client.Client of its --submit port or its
-// admin socket. Anything that wraps one must pass on its FreshStatus and FreshStatusFor methods too,
-// or the sequencer can sign for 10 s after the node is cut off.
+// admin socket.
 type Node interface {
 	seal.Node
 	Status(context.Context) (api.Status, error)
@@ -79,6 +84,7 @@ type Config struct {
 	FS      vfs.FS // of both directories; nil means the operating system's
 	// NoJournal does without one. After a crash, a block that the node had published but
 	// not saved may then get a rival, and one that the node loses cannot be handed over again.
+	// After a restart only the node knows how far the chain had come, so if it is behind, starting nodes may answer from older blocks.
 	// It saves two fsyncs in each block's lag, which were not measured. It is off because of those
 	// risks. Turn it on only for a chain that you can throw away. See
 	// journal/B02-sequencer-signs-rivals.md.
@@ -92,6 +98,7 @@ type Config struct {
 	// AllowRivals builds on the node's head even if the node is isolated, or knows of a better
 	// header. It is for development, and for a chain whose last blocks are lost for good, or
 	// are in the journal but invalid: Open leaves behind those that the node refuses.
+	// Starting nodes still wait until the chain outweighs the lost blocks, which some node may have answered from.
 	// There is no gain to measure. It is off because the sequencer may then sign rivals of its own
 	// blocks, so turn it off again once the chain moves. See
 	// journal/B02-sequencer-signs-rivals.md.
@@ -114,7 +121,7 @@ type Config struct {
 type Sequencer struct {
 	cfg     Config
 	state   *state.Store
-	journal *journal
+	journal *journal.Journal // with NoJournal it is in memory, and gets no blocks
 	locks   []io.Closer
 	head    *chain.Header // the block that the state is at
 	open    *Block        // nil unless a block is being built
@@ -129,10 +136,10 @@ type Sequencer struct {
 	confirmed api.Tip
 	// unconfirmed is the last blocks up to the head that the node has not said are saved.
 	unconfirmed []*seal.Sealed
-	// The journal forgets up to the lower of what the caller and the node have called final.
-	callerFinal, nodeFinal uint64
-	refusal                error // why the node was unfit to build on when it last answered
-	failed                 error // of the journal, after which nothing is signed
+	// The journal forgets up to the lower of callerFinal and sharedFinal.
+	callerFinal uint64
+	refusal     error // why the node was unfit to build on when it last answered
+	failed      error // of the journal, after which nothing is signed
 	// sharedFinal is the height of the last block of the head's chain that the node has reported as finalized.
 	sharedFinal uint64
 	// heardAt is since when Open has seen that the node is not isolated.
@@ -168,7 +175,11 @@ func (s *Sequencer) openDirs() (err error) {
 			return err
 		}
 	}
-	s.journal, err = openJournal(fs, s.cfg.Journal, s.cfg.Genesis)
+	if s.cfg.NoJournal {
+		s.journal, err = journal.Open(vfs.NewMem(), "/", s.cfg.Genesis)
+	} else {
+		s.journal, err = journal.Open(fs, s.cfg.Journal, s.cfg.Genesis)
+	}
 	if err != nil {
 		return fmt.Errorf("opening the sequencer's journal: %w", err)
 	}
@@ -218,7 +229,7 @@ func (s *Sequencer) catchUp(ctx context.Context) error {
 		}
 		s.own = append(s.own, e.ParentRef())
 		if s.cfg.Replayed != nil { // the state has it, but the caller may have been told that it failed
-			block, err := s.journal.block(e)
+			block, err := heldBlock(s.journal, e.Ref())
 			if err != nil {
 				return err
 			}
@@ -320,14 +331,14 @@ func (s *Sequencer) Finalize(height uint64) {
 	}
 	s.callerFinal = max(s.callerFinal, height)
 	s.finalizeState()
-	final := min(s.callerFinal, s.nodeFinal)
-	if s.journal != nil && final > s.state.Durable().Height {
+	final := min(s.callerFinal, s.sharedFinal)
+	if !s.cfg.NoJournal && final > s.state.Durable().Height {
 		if err := s.saveState(); err != nil {
 			s.failed = fmt.Errorf("%w; the sequencer must be opened again", err)
 			return
 		}
 	}
-	s.journal.forget(final)
+	s.journal.Forget(final)
 }
 
 // finalizeState keeps the undo of every block that is not known to be on the final chain. The state may be
@@ -336,8 +347,7 @@ func (s *Sequencer) finalizeState() { s.state.Finalize(min(s.callerFinal, s.shar
 
 // noteFinalized takes the block that the node reports as finalized, which may be of another branch.
 func (s *Sequencer) noteFinalized(final chain.Ref) {
-	s.nodeFinal = final.Height
-	for len(s.own) > 0 && s.own[0].Height < s.nodeFinal {
+	for len(s.own) > 0 && s.own[0].Height < final.Height {
 		s.own = s.own[1:]
 	}
 	if final.Height > s.sharedFinal && s.checkAncestor(final) == nil {
@@ -357,6 +367,9 @@ func (s *Sequencer) Unwind(to *chain.Header) error {
 	}
 	if to.Height < min(s.callerFinal, s.head.Height) {
 		return fmt.Errorf("not unwinding to block %s, since height %d was called final", to.Ref(), s.callerFinal)
+	}
+	if err := s.markHead(); err != nil {
+		return err
 	}
 	moved, err := s.unwindState(to.Ref())
 	if err != nil {
@@ -397,7 +410,7 @@ func (s *Sequencer) checkAncestor(block chain.Ref) error {
 }
 
 // Extend abandons any open block, and seals and hands over whole ones. It fills in
-// each draft's Parent and StateRoot. Many final blocks, as of an imported history,
+// each draft's Parent, StateRoot and Challenge. Many final blocks, as of an imported history,
 // go much faster together than one by one.
 //
 // It returns the blocks that were signed, even with an error, which means what it does
@@ -415,19 +428,19 @@ func (s *Sequencer) extend(ctx context.Context, drafts []seal.Draft, sign func(s
 	}
 	// A node that is down for a moment does not stop the signing, for nobody sees the
 	// blocks until it is back and has been checked.
-	nodeErr := s.checkNode(ctx, s.lastToSign(s.head.Height, len(drafts)))
+	status, nodeErr := s.checkNode(ctx)
 	if s.refusal != nil {
 		return nil, s.refusal
 	}
 	if nodeErr != nil && len(s.unconfirmed) >= maxUnconfirmed {
 		return nil, fmt.Errorf("not signing, since the node has yet to take the last %d blocks: %w", len(s.unconfirmed), nodeErr)
 	}
-	if nodeErr == nil && (s.journal == nil || s.cfg.Dir == "") {
+	if nodeErr == nil && (s.cfg.NoJournal || s.cfg.Dir == "") {
 		s.state.Finalize(s.callerFinal) // no journal vouches for this state, or no Open will find it
 	}
 	parent := s.head
-	sealed, err := s.produce(ctx, drafts, sign)
-	if saveErr := s.journal.save(sealed); saveErr != nil {
+	sealed, err := s.produce(ctx, status, drafts, sign)
+	if saveErr := s.save(sealed); saveErr != nil {
 		// Nothing is known about what is on disk, so only Open can tell which blocks count.
 		s.failed = fmt.Errorf("saving block %s in the journal: %w; nobody has seen it, and the sequencer must be opened again", s.head.Ref(), saveErr)
 		s.head = parent
@@ -443,8 +456,8 @@ func (s *Sequencer) extend(ctx context.Context, drafts []seal.Draft, sign func(s
 	return sealed, errors.Join(err, nodeErr)
 }
 
-// produce moves the head over drafts, signing each once its root is known.
-func (s *Sequencer) produce(ctx context.Context, drafts []seal.Draft, sign func(seal.Draft) (*seal.Sealed, error)) ([]*seal.Sealed, error) {
+// produce moves the head over drafts, signing each once its root is known. The status is zero if the node is down.
+func (s *Sequencer) produce(ctx context.Context, status api.Status, drafts []seal.Draft, sign func(seal.Draft) (*seal.Sealed, error)) ([]*seal.Sealed, error) {
 	diffs := make([]*chain.Diff, len(drafts))
 	for i, d := range drafts {
 		if err := d.Diff.Check(); err != nil {
@@ -453,10 +466,13 @@ func (s *Sequencer) produce(ctx context.Context, drafts []seal.Draft, sign func(
 		diffs[i] = d.Diff
 	}
 	var sealed []*seal.Sealed
-	parent := s.head
+	parent, highWater := s.head, s.highWater(status)
 	err := s.state.Produce(ctx, diffs, func(i int, root chain.Hash) (chain.Ref, error) {
 		d := drafts[i]
-		d.Parent, d.StateRoot = parent, root
+		d.Parent, d.StateRoot, d.Challenge = parent, root, chain.Challenge{}
+		if parent.Weight+max(d.AddWeight, 1) > highWater {
+			d.Challenge = status.Challenge
+		}
 		if !s.cfg.Genesis.SequencerKey(parent.Height + 1).Equal(s.cfg.Key.Public()) {
 			return chain.Ref{}, fmt.Errorf("not sealing block %d: the genesis lists another key for that height", parent.Height+1)
 		}

@@ -45,6 +45,7 @@ type fakeNode struct {
 	segments []*segment.Segment // of the latest attempt
 	final    uint64             // the height that it reports as finalized
 	whole    int                // blocks that came with their payload
+	invalid  chain.Ref          // it refuses, as by an embedder's rule
 	stall    chan struct{}      // if set, segments wait until it is closed
 }
 
@@ -86,6 +87,9 @@ func (n *fakeNode) SubmitBlock(_ context.Context, b *chain.Block) error {
 }
 
 func (n *fakeNode) adopt(b *chain.Block) error {
+	if b.Header.Ref() == n.invalid {
+		return chain.ErrInvalid
+	}
 	n.blocks = append(n.blocks[:b.Header.Height], b)
 	return errors.Join(network.Genesis.VerifyHeader(b.Header), b.Check(), b.Header.CheckParent(n.blocks[b.Header.Height-1].Header))
 }

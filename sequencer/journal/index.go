@@ -69,16 +69,17 @@ func (x index) excluded(block, final chain.Ref) bool {
 		}
 		block = at.header().ParentRef()
 	}
-	return block != final
+	return final.Height > 0 && block != final
 }
 
-// HighWater is the best header in the journal, on any branch, or nil. It leaves out those that were
-// given up as invalid, and those that a final block rules out or descends from.
-func (j *Journal) HighWater(final chain.Ref) (best *chain.Header) {
+// HighWater is the best of a head and the headers in the journal, on any branch. It leaves out those
+// that were given up as invalid, and those that a final block rules out.
+func (j *Journal) HighWater(head *chain.Header, final chain.Ref) *chain.Header {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	best := head
 	for ref, h := range j.index.leaves {
-		if (best == nil || h.Beats(best)) && !j.index.excluded(ref, final) {
+		if h.Beats(best) && !j.index.excluded(ref, final) {
 			best = h
 		}
 	}
@@ -106,10 +107,9 @@ func (j *Journal) Find(ref chain.Ref) (Signed, bool) {
 func (j *Journal) LastSigned() *chain.Header {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	block0 := chain.Ref{Hash: j.genesis.Network().GenesisHash}
 	for _, f := range slices.Backward(j.files) {
 		for _, h := range slices.Backward(f.headers) {
-			if _, ok := j.index.places[h.Ref()]; ok && f.hasBlocks() && !j.index.excluded(h.Ref(), block0) {
+			if _, ok := j.index.places[h.Ref()]; ok && f.hasBlocks() && !j.index.excluded(h.Ref(), chain.Ref{}) {
 				return h
 			}
 		}

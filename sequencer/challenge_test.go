@@ -1,0 +1,164 @@
+package sequencer_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/seal"
+)
+
+var challenge = chain.Challenge{1, 2, 3}
+
+// challenged gives the sequencer a journal, and a node with a challenge that remembers no branch but the last.
+func (r *rig) challenged() *moodyNode {
+	node, _ := r.withMoodyNode()
+	node.report = func(s *api.Status) { s.Challenge = challenge }
+	return node
+}
+
+func emptyDraft() seal.Draft {
+	diff := chain.NewDiff(nil)
+	return seal.Draft{Body: chain.NewBody(nil, diff), Diff: diff}
+}
+
+// wantCovered signs a block for each mark. Those with a # must carry the challenge, and the others none.
+func (r *rig) wantCovered(marks string) *chain.Header {
+	r.Helper()
+	draft := emptyDraft()
+	draft.Challenge = challenge // the caller has no say
+	sealed, err := r.Extend(r.Context(), slices.Repeat([]seal.Draft{draft}, len(marks))...)
+	r.check(err)
+	got := ""
+	for _, b := range sealed {
+		got += map[chain.Challenge]string{challenge: "#", {}: "."}[b.Header.Challenge]
+	}
+	if got != marks {
+		r.Fatalf("the challenge is in blocks %s, and not %s", got, marks)
+	}
+	return r.Head()
+}
+
+func TestOnlyABlockThatBeatsAllEarlierOnesCarriesTheChallenge(t *testing.T) {
+	for _, noJournal := range []bool{false, true} {
+		withRig(t, true, func(r *rig) {
+			r.challenged()
+			if noJournal {
+				r.cfg.Journal, r.cfg.NoJournal = "", true
+				r.wantToOpenAt(r.Head())
+			}
+			fork := r.sealBlocks(1)
+			if fork.Challenge != challenge {
+				r.Error("a streamed block lacks the challenge")
+			}
+			r.wantCovered("###")
+			r.check(r.Unwind(fork))
+			r.wantCovered("...##")
+		})
+	}
+}
+
+func TestTheHighWaterMarkSurvivesACrashAndForgetting(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		r.challenged()
+		r.wantCovered("#")
+		fork := r.wantCovered("#")
+		r.wantCovered("####")
+		r.check(r.Unwind(fork))
+		r.node.final = fork.Height
+		last := r.wantCovered(".")
+		r.Finalize(fork.Height)
+		if names := signedFiles(r.cfg.FS); len(names) != 2 {
+			r.Fatal("the journal has", names)
+		}
+		r.cfg.FS = r.cfg.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+		r.wantToOpenAt(last)
+		r.wantCovered("...#")
+	})
+}
+
+// The branch that was left becomes final, and then the node is put back to before it knew so.
+func TestTheHighWaterMarkSurvivesFinalityOnTheBranchThatWasLeft(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		r.challenged()
+		fork := r.wantCovered("#")
+		r.wantCovered("###")
+		left := slices.Clone(r.node.blocks)
+		r.check(r.Unwind(fork))
+		last := r.wantCovered(".")
+		r.node.blocks, r.node.final = left, 4
+		r.Extend(r.Context())
+		r.Finalize(4)
+		r.node.blocks, r.node.final = left[:2], 0
+		r.wantToOpenAt(last)
+		r.wantCovered("..#")
+	})
+}
+
+func TestABranchThatFinalityHasRuledOutHoldsUpNoChallenge(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		r.challenged()
+		fork := r.wantCovered("#")
+		r.wantCovered("#####")
+		r.check(r.Unwind(fork))
+		r.node.final = r.wantCovered(".").Height
+		r.wantCovered("#")
+	})
+}
+
+func TestBlocksThatWereCarriedOnFromCountForTheHighWaterMark(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		r.challenged()
+		fork := r.wantCovered("#")
+		r.wantToOpenAt(r.overtake(fork, 4))
+		r.check(r.Unwind(fork))
+		r.wantToOpenAt(r.wantCovered("."))
+		r.wantCovered("..#")
+	})
+}
+
+func TestAllowingRivalsCoversNoNonceBelowABetterHeader(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		r.cfg.AllowRivals = true
+		r.challenged().report = func(s *api.Status) { s.Challenge, s.Best = challenge, api.Tip{Height: 2, Weight: 2} }
+		r.wantCovered("..#")
+	})
+}
+
+func TestInvalidBlocksThatWereGivenUpHoldUpNoChallenge(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		node := r.challenged()
+		valid, invalid := r.wantCovered("#"), r.wantCovered("#")
+		r.wantCovered("###")
+		r.node.blocks, r.node.invalid = r.node.blocks[:2], invalid.Ref()
+		r.cfg.Node, r.cfg.AllowRivals = node, true
+		r.wantToOpenAt(valid)
+		r.cfg.AllowRivals = false
+		r.wantToOpenAt(valid)
+		r.wantCovered("#")
+	})
+}
+
+// The files are written as d759740e wrote them: three blocks, and then a rival of the first.
+func TestTheHighWaterMarkIsDerivedFromAReleasedJournal(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		r.challenged()
+		block0 := r.Head()
+		for number, height := range []uint64{3, 1} {
+			r.overtake(block0, height)
+			file, err := r.cfg.FS.Create(fmt.Sprintf("journal/%020d-%d.signed", number, height), vfs.WriteCategoryUnspecified)
+			r.check(err)
+			for _, b := range r.node.blocks[1:] {
+				_, err := file.Write(slices.Concat(b.Header.Encode(), b.Body.Bytes(), b.Diff.Bytes()))
+				r.check(err)
+			}
+			r.check(file.Close())
+		}
+		r.wantToOpenAt(r.node.blocks[1].Header)
+		r.wantCovered("..#")
+	})
+}

@@ -1,0 +1,76 @@
+package sequencer
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+// highWater is the weight that a block must exceed to carry a challenge. A node that goes live on a
+// lighter one could take back answers that it gave before it lost its disk.
+func (s *Sequencer) highWater(status api.Status) uint64 {
+	return max(s.journal.HighWater(s.head, highestFinal(status)).Weight, status.Best.Weight)
+}
+
+func highestFinal(status api.Status) chain.Ref {
+	if status.Certified.Height > status.Finalized.Height {
+		return status.Certified
+	}
+	return status.Finalized
+}
+
+func blocksOf(sealed []*seal.Sealed) (blocks []*chain.Block) {
+	for _, b := range sealed {
+		blocks = append(blocks, b.Block)
+	}
+	return blocks
+}
+
+// save returns once a lone signer's blocks are durable.
+func (s *Sequencer) save(sealed []*seal.Sealed) error {
+	if s.cfg.NoJournal || len(sealed) == 0 {
+		return nil
+	}
+	return s.record(journal.Entry{Blocks: blocksOf(sealed)})
+}
+
+// record adds an entry to the journal, and waits for that.
+func (s *Sequencer) record(e journal.Entry) error {
+	e.After = s.journal.State().End
+	return s.journal.Append(e)
+}
+
+// markHead makes a head that is about to be left count for the high-water mark, though the journal lacks its block.
+func (s *Sequencer) markHead() error {
+	if _, held := s.journal.Find(s.head.Ref()); held {
+		return nil
+	}
+	return s.record(journal.Entry{MoveTo: s.head})
+}
+
+// giveUp records that no node can take a block, whose parent is in the journal or on the node's chain.
+func (s *Sequencer) giveUp(ctx context.Context, invalid *chain.Header) (err error) {
+	parent, held := s.journal.Find(invalid.ParentRef())
+	if !held {
+		if parent.Header, err = s.cfg.Node.Header(ctx, api.AtHeight(invalid.Height-1)); err != nil {
+			return err
+		}
+	}
+	if parent.Ref() != invalid.ParentRef() {
+		return fmt.Errorf("%w: its head is being replaced", ErrNodeBehind)
+	}
+	return s.record(journal.Entry{MoveTo: parent.Header, Invalid: invalid})
+}
+
+// heldBlock reads a block that the journal was found to hold.
+func heldBlock(j *journal.Journal, ref chain.Ref) (*chain.Block, error) {
+	block, err := j.Block(ref)
+	if block == nil && err == nil {
+		err = fmt.Errorf("the journal no longer has block %s", ref)
+	}
+	return block, err
+}
