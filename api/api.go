@@ -44,9 +44,6 @@ type Status struct {
 	// Settling says that the node is isolated, or has had nothing from any peer for 10 s, or hears
 	// no majority of its pins, or that one of these was so in the last 5 s. So the peers that it has heard may not be all.
 	Settling bool `json:"settling,omitzero"`
-	// Unrotated is set by tessel_freshStatus if too few peers have answered. It counts the pins, or the
-	// peers if there are none, that were left out because their genesis has other keys for the blocks to be signed.
-	Unrotated int `json:"unrotated,omitzero"`
 	// Gaps is the heights up to the head whose blocks were skipped or damaged, and
 	// have yet to be fetched.
 	Gaps      []Span     `json:"gaps,omitempty"`

@@ -133,18 +133,6 @@ func (c *Client) Status(ctx context.Context) (api.Status, error) {
 	return call[api.Status](ctx, c, "tessel_status", nil)
 }
 
-// FreshStatus is Status for a signer, on the --submit port or the admin socket. The node first pings
-// its peers, and says Settling if too few have answered within 10 s.
-func (c *Client) FreshStatus(ctx context.Context) (api.Status, error) {
-	return call[api.Status](ctx, c, "tessel_freshStatus", nil)
-}
-
-// FreshStatusFor is FreshStatus before blocks are signed or handed over up to a height, which need not be
-// that of the node's next block. A peer whose genesis has other keys for them does not count.
-func (c *Client) FreshStatusFor(ctx context.Context, height uint64) (api.Status, error) {
-	return call[api.Status](ctx, c, "tessel_freshStatus", map[string]uint64{"height": height})
-}
-
 // Report is Status with the progress of sync, the peers and a diagnosis.
 func (c *Client) Report(ctx context.Context) (api.Report, error) {
 	return call[api.Report](ctx, c, "tessel_report", nil)

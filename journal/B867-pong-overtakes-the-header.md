@@ -1,5 +1,7 @@
 # B867. A pong overtook a header, and a signer signed a rival of a block that all its pins held
 
+The roll call has since been deleted, with this fix and its tests. Only [a group](group-member.md) now fails over, and it does not go by what peers know.
+
 ## How it showed
 
 Found by the review of [B866](B866-signing-beyond-a-cut.md), on real processes.

@@ -1,5 +1,7 @@
 # B868. Two neighbours that both called `tessel_freshStatus` dropped each other for flooding
 
+The roll call has since been deleted, with this fix and its tests. Only [a group](group-member.md) now fails over, and it does not go by what peers know.
+
 ## How it showed
 
 Found by the review of [B866](B866-signing-beyond-a-cut.md), on real processes.

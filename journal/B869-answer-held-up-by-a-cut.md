@@ -1,5 +1,7 @@
 # B869. A signer went by an answer that a cut had held up
 
+The roll call has since been deleted, with this fix and its tests. Only [a group](group-member.md) now fails over, and it does not go by what peers know.
+
 ## How it showed
 
 Found by an attack on the fix of [B867](B867-pong-overtakes-the-header.md), with real nodes in one process.

@@ -1,5 +1,7 @@
 # B900. Pins that had missed a key rotation let two signers confirm rivals
 
+The roll call has since been deleted, with this fix and its tests. Only [a group](group-member.md) now fails over, and it does not go by what peers know.
+
 ## How it showed
 
 Found by the second review of [B866](B866-signing-beyond-a-cut.md), on real processes.

@@ -1,6 +1,6 @@
 # B902. A signer's node whose slots are full of peers that missed a rotation does not look for one that has it
 
-**Open.** A fix was tried, and undone. No data is lost and no answer is wrong, but the chain stops. It is a regression from the fix of [B900](B900-pins-that-missed-a-rotation.md), which is kept because confirmed blocks were replaced without it.
+**Fixed** by deleting the roll call, and with it the wait for a peer that has the new genesis ([a group's member](group-member.md)). The rest of this page describes `d759740e`.
 
 ## How it showed
 

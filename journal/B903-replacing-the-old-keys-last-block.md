@@ -2,6 +2,8 @@
 
 No data was lost and no answer was wrong, but the signer stopped. It was a regression from the fix of [B900](B900-pins-that-missed-a-rotation.md).
 
+The roll call has since been deleted, with this fix and its tests. Only [a group](group-member.md) now fails over, and it does not go by what peers know.
+
 ## How it showed
 
 Found by the review of B900, on real processes.

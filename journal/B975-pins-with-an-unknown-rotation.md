@@ -1,5 +1,7 @@
 # B975. Pins with a key rotation that the signer's node lacked let two signers confirm rivals
 
+The roll call has since been deleted, with this fix and its tests. Only [a group](group-member.md) now fails over, and it does not go by what peers know.
+
 ## How it showed
 
 Found by an attack on the fix of [B900](B900-pins-that-missed-a-rotation.md), and first listed as a case of [B866](B866-signing-beyond-a-cut.md).

@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [relay-worlds.md](relay-worlds.md) | Why the relay failed on random worlds: shared bottlenecks, thin publishers and thin uplinks, and how little its constants matter |
 | [critical-paths.md](critical-paths.md) | Where the slowest deliveries of large blocks lose their time: probes that overflow, downlinks that are underestimated, far roots and false spares |
 | [tails.md](tails.md) | Why light chains had long tails: too few spare stripes under loss, and nodes whose uplinks fail |
+| [group-member.md](group-member.md) | A signer in a group: the high-water mark, hot standbys, passing the lead, and why the roll call went |
 | [streaming.md](streaming.md) | Sending a block while it is built: segment sizes, signatures, and applying writes speculatively |
 | [datagram.md](datagram.md) | One datagram transport: who shares out a downlink, how links are measured, and how history stays fair |
 | [reordering.md](reordering.md) | Why real machines were slower than the simulator: reordered datagrams were taken for lost |
@@ -402,7 +403,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B897](B897-export-after-a-skip.md) | `tessel db export` failed on a sound node that had skipped ahead | fixed |
 | [B900](B900-pins-that-missed-a-rotation.md) | Pins that had missed a key rotation let two signers confirm rivals | fixed |
 | [B901](B901-restart-beside-the-only-peer.md) | A restarted node could take half a minute to rejoin its only peer | fixed |
-| [B902](B902-no-search-for-an-updated-peer.md) | A signer's node whose slots are full of peers that missed a rotation does not look for one that has it | **open** |
+| [B902](B902-no-search-for-an-updated-peer.md) | A signer's node whose slots are full of peers that missed a rotation does not look for one that has it | fixed |
 | [B903](B903-replacing-the-old-keys-last-block.md) | The old key cannot replace its last block while the pins lack the rotation | fixed |
 | [B905](B905-saved-rivals-of-the-trunk.md) | In a very long stall of finality, a node forgot a heavier block that it had confirmed | fixed |
 | [B906](B906-damaged-block-after-a-tool.md) | After `db export`, one damaged block kept an embedder's node from starting | fixed |

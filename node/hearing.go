@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"github.com/tessel-network/tessel/api"
 )
 
 const (
@@ -18,12 +16,7 @@ const (
 	askAfter   = 7 * time.Second
 	maxSilence = 10 * time.Second
 
-	// slowRollCall is how old a peer's answer may be. One that a cut has held up says nothing of what
-	// was signed meanwhile, so the peers are asked again. That is done once, or a slow link would stop the signing.
-	slowRollCall = time.Second
-
-	hearingTick  = 500 * time.Millisecond
-	rollCallTick = 2 * time.Millisecond // is in each block's lag
+	hearingTick = 500 * time.Millisecond
 )
 
 // hearing follows whether the node would have heard of a block that was signed elsewhere. Only
@@ -81,60 +74,6 @@ func (n *Node) hearsPins(now time.Time) bool {
 		}
 	}
 	return needed <= 0
-}
-
-// FreshStatus is Status for a signer, which must not go on for the seconds that it takes to notice
-// a silence. It first waits until a majority of the pins, or any peer if there are none, have
-// answered a ping with their best headers, which the status then includes. It says Settling
-// if they have not within 10 s, or before ctx ends. If they took over a second, they are asked once more.
-// A peer whose genesis would refuse the next block does not count; see api.Status.Unrotated.
-// Peers are pinged about once a second at most, so a faster caller may get an answer of that age.
-func (n *Node) FreshStatus(ctx context.Context) api.Status { return n.FreshStatusFor(ctx, 0) }
-
-// FreshStatusFor is FreshStatus before blocks are signed or handed over up to a height. A peer counts
-// only if it would take them all. A height of 0 stands for the block after api.Status.Best.
-func (n *Node) FreshStatusFor(ctx context.Context, height uint64) api.Status {
-	began := time.Now()
-	answered := n.callRoll(ctx, height)
-	if answered && time.Since(began) > slowRollCall {
-		answered = n.callRoll(ctx, height)
-	}
-	status := n.Status()
-	if !answered {
-		status.Settling = true
-		_ = n.call(func() error {
-			status.Unrotated = n.core.Peers.Unrotated(height)
-			return nil
-		})
-	}
-	return status
-}
-
-func (n *Node) callRoll(ctx context.Context, height uint64) (answered bool) {
-	ctx, cancel := context.WithTimeout(ctx, maxSilence)
-	defer cancel()
-	var number uint64
-	for ticks := time.Tick(rollCallTick); ; {
-		settling := true
-		_ = n.call(func() error {
-			if _, settling = n.standing(); settling {
-				return nil
-			}
-			if number == 0 {
-				number = n.core.Peers.BeginRollCall()
-			}
-			answered = n.alone() || n.core.Peers.CallRoll(number, height)
-			return nil
-		})
-		if answered || settling {
-			return answered
-		}
-		select {
-		case <-ctx.Done():
-			return false
-		case <-ticks:
-		}
-	}
 }
 
 // askTheSilent has peers say something before their silence counts. It is called within a turn.

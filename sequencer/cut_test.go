@@ -137,7 +137,7 @@ func (r *twoSites) wantNothingSigned(within time.Duration) error {
 	return err
 }
 
-func TestNothingIsSignedRightAfterACut(t *testing.T) {
+func TestALoneSignerStopsOnceItsNodeHasNoticedACut(t *testing.T) {
 	testmark.Slow(t)
 	for _, pinned := range []bool{false, true} {
 		t.Run(fmt.Sprint("pinned=", pinned), func(t *testing.T) {
@@ -148,6 +148,7 @@ func TestNothingIsSignedRightAfterACut(t *testing.T) {
 			}
 			r.begin(cfg)
 			r.cut.Store(true)
+			r.await("the node to notice", func(s api.Status) bool { return s.Settling })
 			r.wantNothingSigned(time.Second)
 		})
 	}
@@ -158,10 +159,10 @@ func TestASignerThatIsCutOffWithOneOfTwoPinsWaitsForTheOther(t *testing.T) {
 	r := newTwoSites(t)
 	r.begin(node.Config{Pinned: r.addressesOfNew(home, away), Hidden: true})
 	r.cut.Store(true)
+	r.await("the node to notice", func(s api.Status) bool { return s.Settling })
 	if err := r.wantNothingSigned(time.Minute); !errors.Is(err, sequencer.ErrNodeBehind) {
 		t.Error("it failed with", err)
 	}
-	r.await("the node to notice", func(s api.Status) bool { return s.Settling })
 	r.cut.Store(false)
 	r.await("the other pin", func(s api.Status) bool { return !s.Settling })
 	_, err := r.seal(100)

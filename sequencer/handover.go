@@ -137,19 +137,10 @@ func (s *Sequencer) lacksContact(status api.Status) bool {
 	return (status.Isolated || status.Settling) && s.needsContact()
 }
 
-// noContact says why a node lacks contact.
-func noContact(status api.Status) error {
-	if status.Unrotated == 0 {
-		return errNoContact
-	}
-	return fmt.Errorf("not signing: %d of the node's pins, or peers if it has no pins, have other sequencer keys for the next blocks and do not count; "+
-		"restart them and this node with the same genesis file; until then %w", status.Unrotated, errNoContact)
-}
-
 // planStart chooses between the node's head and the last block that was signed, which may be nil.
 func (s *Sequencer) planStart(ctx context.Context, status api.Status, last *chain.Header) (unadopted []journal.Signed, _ error) {
 	if s.lacksContact(status) {
-		return nil, noContact(status)
+		return nil, errNoContact
 	}
 	tip, err := s.cfg.Node.Header(ctx, api.AtHeight(status.Head.Height))
 	if errors.Is(err, api.ErrUnknown) || (err == nil && tip.Ref() != status.Head) {
@@ -197,7 +188,7 @@ func (s *Sequencer) judge(status api.Status, head *chain.Header, confirmed api.T
 	case status.Best.Weight > 0 && status.Best.Beats(confirmed) && !s.cfg.AllowRivals && !slices.Contains(s.own, status.Best.Ref()):
 		return fmt.Errorf("%w: it knows of block %s, which beats the sequencer's block %s", ErrNodeBehind, status.Best.Ref(), confirmed.Ref())
 	case s.lacksContact(status):
-		return noContact(status)
+		return errNoContact
 	}
 	return nil
 }

@@ -1,22 +1,15 @@
 package sequencer_test
 
 import (
-	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
-	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
-	"github.com/tessel-network/tessel/seal"
-	"github.com/tessel-network/tessel/sequencer"
 )
 
 var nextKey = refchain.NewNetwork(2).SequencerKey
@@ -28,61 +21,14 @@ func rotatedAt(height uint64) *chain.Genesis {
 	return &chain.Genesis{ChainID: g.ChainID, Block0: g.Block0, FinalityKey: g.FinalityKey, Sequencers: append(slices.Clone(g.Sequencers), next)}
 }
 
-func TestANewKeySignsOnlyOnceThePinsWouldTakeItsBlock(t *testing.T) {
-	testmark.Long(t)
-	r := newTwoSites(t)
-	pins := r.addressesOfNew(home)
-	r.genesis = rotatedAt(2)
-	r.begin(node.Config{Pinned: pins, Hidden: true}) // the old key's last block needs no rotation
-
-	r.key.Signer = nextKey
-	if err := r.wantNothingSigned(time.Minute); !errors.Is(err, sequencer.ErrNodeBehind) || !strings.Contains(err.Error(), "genesis file") {
-		t.Error("it failed with", err)
-	}
-
-	r.must(r.peer.Close())
-	r.peerConfig.Genesis, r.peerConfig.Listen = r.genesis, strings.Split(pins[0], "/p2p/")[0]
-	r.await("the pin's going", func(s api.Status) bool { return s.Settling })
-	pin, err := node.Start(r.peerConfig)
-	r.must(err)
-	defer pin.Close()
-	r.await("the pin", func(s api.Status) bool { return !s.Settling })
-	_, err = r.seal(100)
-	r.must(err)
-	if !r.within(time.Minute, func() bool { return pin.Status().Head.Height == 2 }) {
-		t.Error("the pin has not taken the new key's block")
-	}
-}
-
-// The rotation was put off from block 2 to block 9, and the pin was not told.
-func TestASignerDoesNotCountAPinWhoseRotationItDoesNotKnow(t *testing.T) {
-	testmark.Long(t)
-	r := newTwoSites(t)
-	r.genesis = rotatedAt(2)
-	pins := r.addressesOfNew(home)
-	r.genesis = rotatedAt(9)
-	r.begin(node.Config{Pinned: pins, Hidden: true})
-	if err := r.wantNothingSigned(time.Minute); !errors.Is(err, sequencer.ErrNodeBehind) || !strings.Contains(err.Error(), "genesis file") {
-		t.Error("it failed with", err)
-	}
-}
-
-// The pin would take block 2, but not block 3.
-func TestNoBatchIsSignedThatRunsIntoAPinsRotation(t *testing.T) {
+func TestANewKeySignsThoughEveryPeerHasMissedTheRotation(t *testing.T) {
 	testmark.Slow(t)
 	r := newTwoSites(t)
-	r.genesis = rotatedAt(3)
-	pins := r.addressesOfNew(home)
-	r.genesis = network.Genesis
-	r.begin(node.Config{Pinned: pins, Hidden: true})
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	draft := seal.Draft{Diff: chain.NewDiff(nil)}
-	draft.Body = chain.NewBody(nil, draft.Diff)
-	if sealed, err := r.signer.Extend(ctx, draft, draft); len(sealed) > 0 {
-		t.Fatalf("it signed %d blocks: %v", len(sealed), err)
-	}
-	_, err := r.signer.Extend(t.Context(), draft)
+	peers := r.addressesOfNew(home)
+	r.genesis = rotatedAt(2)
+	r.begin(node.Config{Bootstrap: peers})
+	r.key.Signer = nextKey
+	_, err := r.seal(100)
 	r.must(err)
 }
 

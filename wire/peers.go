@@ -20,7 +20,7 @@ const (
 	KindUpgrade
 	KindGetIntroduction
 	KindIntroduction
-	KindTip
+	// 11 was sent by d759740e, and must not be used again.
 )
 
 // MaxAddresses is the most that one message may list.
@@ -37,7 +37,6 @@ func init() {
 	Register(Spec{"upgrade", Control, 64, func() Message { return new(Upgrade) }})
 	Register(Spec{"get-introduction", Control, 64, func() Message { return new(GetIntroduction) }})
 	Register(Spec{"introduction", Control, 128, func() Message { return new(Introduction) }})
-	Register(Spec{"tip", Control, 1536, func() Message { return new(Tip) }})
 }
 
 // Purpose is why a node dialled.
@@ -90,15 +89,12 @@ func (m *Hello) Fields(c *Codec) {
 // Ping asks for a Pong.
 type Ping struct {
 	Nonce uint64
-	// WantTip asks for a Tip instead. An earlier version sends a Pong all the same.
-	WantTip bool
 }
 
 func (*Ping) Kind() Kind { return KindPing }
 
 func (m *Ping) Fields(c *Codec) {
 	Uint(c, 1, &m.Nonce)
-	c.Bool(2, &m.WantTip)
 }
 
 // Pong answers a Ping, or a listener's Hello.
@@ -112,45 +108,6 @@ func (*Pong) Kind() Kind { return KindPong }
 func (m *Pong) Fields(c *Codec) {
 	Uint(c, 1, &m.Echo)
 	Uint(c, 2, &m.ListenPort)
-}
-
-// The most that a Tip may hold.
-const (
-	MaxTipHeaders = 3
-	MaxTipKeys    = 8
-)
-
-// SequencerKey is the key that a node expects from a height on.
-type SequencerKey struct {
-	FromHeight uint64
-	Key        [32]byte
-}
-
-var sequencerKeyFormat = Nested(func(k *SequencerKey, c *Codec) {
-	Uint(c, 1, &k.FromHeight)
-	c.Fixed(2, k.Key[:])
-})
-
-// Tip answers a Ping that wants it. It holds the headers themselves, since an echo can
-// overtake any other message, and a mere claim of them could be false.
-type Tip struct {
-	Pong
-	// Headers are the sender's heaviest header, the best of its Status, and its head, without
-	// repeats or block 0. The receiver may know the first two to be invalid.
-	Headers     []*chain.Header
-	Certificate *chain.Certificate // the sender's highest, or nil
-	// Keys are the key that the sender expects of the block after its last final one, and each later
-	// rotation in order. A full list may have been cut short. An earlier version sends none.
-	Keys []SequencerKey
-}
-
-func (*Tip) Kind() Kind { return KindTip }
-
-func (m *Tip) Fields(c *Codec) {
-	m.Pong.Fields(c)
-	Repeated(c, 3, &m.Headers, MaxTipHeaders, HeaderFormat)
-	Optional(c, 4, &m.Certificate, CertificateFormat)
-	Repeated(c, 5, &m.Keys, MaxTipKeys, sequencerKeyFormat)
 }
 
 // GetAddresses asks for Addresses: a random sample of the nodes that the

@@ -41,9 +41,6 @@ func (s *Stages) Finalized() *chain.Header { return s.view.Latest().Finalized }
 // Best is the tip of the chain that the node offers to peers; see blocktree.Head.Offered.
 func (s *Stages) Best() *chain.Header { return s.head.Offered().Header }
 
-// Heaviest is the best signed header that is held and not known to be ruled out. It may attach to nothing.
-func (s *Stages) Heaviest() *chain.Header { return s.trunk.Heaviest(s.headers.Heaviest()) }
-
 // Certificate is the highest that has been offered, or nil.
 func (s *Stages) Certificate() *chain.Certificate { return s.finality.Certificate() }
 

@@ -504,13 +504,6 @@
   old: '!c.ownMessages.Allow(s.ticked, ownMessageLimit)'
   new: 'false'
   test: TestFloodsStayBounded
-- name: A tip that was not asked for costs no signature check
-  never: '!c.activity.answersRollCall(m)'
-  test: TestOnlyATrueTipThatWasAskedForAnswersARollCall
-- name: A header in a tip has its signature checked
-  old: 'c.Genesis.VerifyHeader(h)'
-  new: 'error(nil)'
-  test: TestAForgeryInATipIsNotBelievedAndBansItsSender
 - name: All messages are rate-limited
   old: '!c.messages.Allow(s.ticked, messageLimit)'
   new: 'false'

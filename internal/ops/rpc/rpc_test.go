@@ -62,7 +62,6 @@ func TestEveryMethodAnswersAsItsDescriptionSays(t *testing.T) {
 		"tessel_submitBlock":       {"block": api.BlockOf(block)},
 		"tessel_submitSegment":     {"segment": chain.Bytes(inTwoSegments(r, network.SequencerKey).Segments[0].Encode())},
 		"tessel_submitCertificate": {"certificate": chain.Bytes(final.Encode())},
-		"tessel_freshStatus":       {"height": 9},
 		"admin_addPeer":            {"address": other.node.Addresses()[0]},
 		"admin_removePeer":         {"id": id},
 		"admin_banPeer":            {"id": id, "seconds": 60},

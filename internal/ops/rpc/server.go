@@ -34,8 +34,6 @@ type Chain interface {
 type Backend interface {
 	// Status is called for every tessel_status, and must be cheap.
 	Status() api.Status
-	// FreshStatusFor waits for those of the node's peers that would take the block at a height.
-	FreshStatusFor(ctx context.Context, height uint64) api.Status
 	// The Submit methods check what they are given.
 	SubmitSegment(context.Context, *segment.Segment) error
 	SubmitHeader(context.Context, *chain.Header) error

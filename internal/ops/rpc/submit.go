@@ -21,16 +21,7 @@ func (s *Server) submitMethods() jsonrpc.Methods {
 		"tessel_submitBlock":       jsonrpc.Typed(s.submitBlock),
 		"tessel_submitSegment":     jsonrpc.Typed(s.submitSegment),
 		"tessel_submitCertificate": jsonrpc.Typed(s.submitCertificate),
-		"tessel_freshStatus":       jsonrpc.Typed(s.freshStatus),
 	}
-}
-
-type freshParams struct {
-	Height uint64 `json:"height"`
-}
-
-func (s *Server) freshStatus(ctx context.Context, p freshParams) (api.Status, error) {
-	return s.cfg.Backend.FreshStatusFor(ctx, p.Height), nil
 }
 
 type submitParams struct {

@@ -108,7 +108,6 @@ func (h *handshake) onHello(now time.Time, c *conn, m *wire.Hello) (answered boo
 	if c.phase != awaitHello {
 		return false
 	}
-	c.keys = m.Keys
 	c.OtherKeys = m.Keys != h.cfg.Keys && m.Keys != chain.Hash{}
 	c.EarlierKeys = slices.Contains(h.cfg.EarlierKeys, m.Keys)
 	if !c.OtherKeys {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -26,9 +25,6 @@ const (
 type keepalive struct {
 	*base
 	table *table
-
-	rollCall  uint64 // the number of the latest; see Set.BeginRollCall
-	rollCalls tokenbucket.Bucket
 }
 
 // activity is the signs of life of one connection.
@@ -40,12 +36,6 @@ type activity struct {
 	measureAt time.Time
 	trips     [8]time.Duration // the latest round trips
 
-	// The roll call that the nonce is for, or 0, and the latest that has been answered.
-	askedIn, answeredIn uint64
-	onlyEchoed          bool // that answer had no tip
-
-	toldKeys []wire.SequencerKey // in its last tip
-
 	// Of Peer.BulkSent: all, and what had left the node, when the nonce was made; and what
 	// an echo has shown the peer to have taken.
 	sent, left, taken int64
@@ -54,7 +44,6 @@ type activity struct {
 // newNonce starts a measurement. The peer cannot answer it before it has heard it.
 func (k *keepalive) newNonce(now time.Time, c *conn) uint64 {
 	c.activity.nonce, c.activity.pinged = k.env.Rand().Uint64()|1, now
-	c.activity.askedIn = 0
 	if c.TCP && c.BulkSent > 0 {
 		c.activity.sent, c.activity.left = c.BulkSent, c.BulkSent-int64(k.env.Queued(c.Peer, wire.Bulk))
 	}
@@ -74,7 +63,6 @@ func (k *keepalive) echoed(now time.Time, c *conn, echo uint64) bool {
 	copy(p.trips[1:], p.trips[:])
 	p.trips[0] = max(now.Sub(p.pinged), time.Microsecond)
 	p.nonce, c.RTT, p.taken = 0, p.trips[0], p.left
-	p.answeredIn = max(p.answeredIn, p.askedIn)
 	for _, trip := range p.trips {
 		if trip > 0 {
 			c.RTT = min(c.RTT, trip)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -66,4 +67,27 @@ func (ps *pins) connect(now time.Time, t *table, dl *dialer) {
 			p.dialAt = now.Add(dl.jitter(p.wait))
 		}
 	}
+}
+
+// Pin is a pinned peer that has joined.
+type Pin struct {
+	Peer    *machine.Peer
+	HeardAt time.Time
+}
+
+// Pins lists the pinned peers that have joined, and says how many make a majority of all
+// that are pinned. That is 0 if none is.
+func (s *Set) Pins() (present []Pin, majority int) {
+	seen := map[wire.PeerID]bool{} // a peer may be pinned at several addresses
+	for _, p := range s.pins.list {
+		if seen[p.id] || p.id == s.cfg.Self {
+			continue
+		}
+		seen[p.id] = true
+		majority = len(seen)/2 + 1
+		if c := s.table.byID[p.id]; c != nil && c.phase == joined {
+			present = append(present, Pin{c.Peer, c.activity.heard})
+		}
+	}
+	return present, majority
 }

@@ -179,3 +179,14 @@ func (s *saver) load() (anchors []wire.Address) {
 	}
 	return state.Anchors
 }
+
+// HasKnownOthers reports whether a peer has ever joined or been added, as far as the store tells.
+// An inbound peer need not leave an address, and a pin from Add ends with the process.
+func (s *Set) HasKnownOthers() bool { return s.saver.hasKnownOthers() }
+
+// SaveKnownOthers saves the book at once if the store has yet to learn of HasKnownOthers.
+func (s *Set) SaveKnownOthers() {
+	if s.saver.hasKnownOthers() && !s.saver.knewOthers {
+		s.saver.save(nil)
+	}
+}

@@ -211,7 +211,7 @@ func (s *Set) Received(p *machine.Peer, m wire.Message) {
 	own := m.Kind() < wire.KindAnnounce
 	switch {
 	// Defence: pings and the like are rate-limited (CVE-2023-40591).
-	case own && !c.activity.answersRollCall(m) && !c.ownMessages.Allow(s.ticked, ownMessageLimit),
+	case own && !c.ownMessages.Allow(s.ticked, ownMessageLimit),
 		// Defence: all messages are rate-limited.
 		!c.messages.Allow(s.ticked, messageLimit) && !s.pins.has(c.ID):
 		s.judge.overLimit(c, "sent too many messages")
@@ -232,12 +232,10 @@ func (s *Set) handle(c *conn, m wire.Message) {
 		}
 	case *wire.Ping:
 		if c.phase == joined {
-			s.onPing(c, m)
+			s.handshake.sendPong(c, m.Nonce)
 		}
 	case *wire.Pong:
-		s.onPong(now, c, m)
-	case *wire.Tip:
-		s.onTip(now, c, m)
+		s.handshake.onPong(now, c, m)
 	case *wire.GetAddresses:
 		s.discovery.onGetAddresses(now, c, m, s.near.hintsFor)
 	case *wire.Addresses:

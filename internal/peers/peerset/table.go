@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/peers/reputation"
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
@@ -42,7 +41,6 @@ type conn struct {
 	mayDisplace bool         // it was admitted while the inbound slots were full
 	starved     bool         // it says that it lacks suppliers
 	apart       bool         // it claimed a lighter or a heavier head than this node's
-	keys        chain.Hash   // its Config.Keys
 	port        uint16       // where it says that it listens
 	elsewhere   bool         // it listens at another IP address than it dialled from
 
