@@ -61,6 +61,9 @@ func TestAReleasedNodeThatHaltedStaysHalted(t *testing.T) {
 			if _, _, err := n.Get(api.Latest, []byte("key1")); !errors.Is(err, api.ErrNotLive) {
 				t.Fatalf("a query gave %v", err)
 			}
+			if _, _, err := client.New(n.SubmitURL()).StateChunk(t.Context(), proof.Prefix{}); !errors.Is(err, api.ErrNotLive) {
+				t.Fatalf("a signer that asked for the state got %v", err)
+			}
 			check(t, n.Close())
 		}
 	})

@@ -58,6 +58,7 @@ func TestEveryMethodAnswersAsItsDescriptionSays(t *testing.T) {
 		"tessel_getHeader":         {"block": "finalized"},
 		"tessel_getBlock":          {"block": 2},
 		"tessel_getState":          {"keys": keys("a"), "block": block.Header.Hash(), "proof": true, "maxAgeMs": 3_600_000, "minHeight": 8, "waitMs": 10},
+		"tessel_getStateChunk":     {"prefix": "01"},
 		"tessel_unsubscribe":       {"subscription": 1},
 		"tessel_submitBlock":       {"block": api.BlockOf(block)},
 		"tessel_submitSegment":     {"segment": chain.Bytes(inTwoSegments(r, network.SequencerKey).Segments[0].Encode())},

@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/segment"
 )
 
@@ -28,6 +29,7 @@ type Chain interface {
 	Header(stages.Selector) (*chain.Header, error)
 	Block(stages.Selector) (*chain.Block, error)
 	State(at stages.Selector, keys [][]byte, prove bool) (stages.Answer, error)
+	Chunk(proof.Prefix) (*chain.Header, *proof.Chunk, error)
 }
 
 // Backend is the rest of the node. Any goroutine may call it.

@@ -18,6 +18,7 @@ const maxSubmissionBytes = 5 << 20
 
 func (s *Server) submitMethods() jsonrpc.Methods {
 	return jsonrpc.Methods{
+		"tessel_getStateChunk":     jsonrpc.Typed(s.getStateChunk),
 		"tessel_submitBlock":       jsonrpc.Typed(s.submitBlock),
 		"tessel_submitSegment":     jsonrpc.Typed(s.submitSegment),
 		"tessel_submitCertificate": jsonrpc.Typed(s.submitCertificate),

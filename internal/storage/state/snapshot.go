@@ -96,9 +96,18 @@ func (s *Store) Import(chunks ...*proof.Chunk) error {
 	if len(chunks) == 0 {
 		return nil
 	}
+	return s.importInto(func(head *version) *version { return head }, chunks)
+}
+
+// BeginImport is Import for a first chunk, which replaces an unfinished import too.
+func (s *Store) BeginImport(first *proof.Chunk) error {
+	return s.importInto(func(*version) *version { return emptyVersion(s.genesis) }, []*proof.Chunk{first})
+}
+
+func (s *Store) importInto(target func(head *version) *version, chunks []*proof.Chunk) error {
 	return s.writer.advance(func(v *version, _ int64) (*version, error) {
 		defer s.putOffCleaning()
-		v = s.importingVersion(v, chunks[0].Height)
+		v = s.importingVersion(target(v), chunks[0].Height)
 		next, err := s.withEntries(v, chunks)
 		if err == nil {
 			next.importing = v.importing.with(chunks)
@@ -173,9 +182,7 @@ func (s *Store) FinishImport(ctx context.Context, blocks Blocks, end chain.Ref, 
 	if !ok || len(p.Missing) > 0 || end.Height < p.Highest {
 		return errors.New("the snapshot is not complete up to its last block")
 	}
-	err := s.writer.inWindows(ctx, Above(p.Lowest, blocks), end.Height, func(window []Block, diffBytes int) error {
-		return s.rollForward(window, diffBytes, end.Height)
-	})
+	err := s.RollImport(ctx, blocks, end.Height)
 	if err == nil {
 		err = s.TakeBorrowed()
 	}
@@ -201,7 +208,19 @@ func (s *Store) FinishImport(ctx context.Context, blocks Blocks, end chain.Ref, 
 	return s.Flush()
 }
 
-// rollForward applies the blocks after Lowest to a complete snapshot. Writes do not depend
+// RollImport durably rolls the chunks so far forward, with the blocks from Lowest+1 up to a final height.
+// Those blocks are then no longer needed, unless a later chunk is older.
+func (s *Store) RollImport(ctx context.Context, blocks Blocks, height uint64) error {
+	p, ok := s.Importing()
+	if !ok {
+		return errors.New("no snapshot is being imported")
+	}
+	return s.writer.inWindows(ctx, Above(p.Lowest, blocks), height, func(window []Block, diffBytes int) error {
+		return s.rollForward(window, diffBytes, height)
+	})
+}
+
+// rollForward applies the blocks after Lowest to a snapshot. Writes do not depend
 // on what they overwrite, so a chunk comes to no harm from the blocks that it already
 // reflects. The result is as if no chunk had been older than the window's last block.
 func (s *Store) rollForward(window []Block, diffBytes int, endHeight uint64) error {
@@ -218,7 +237,7 @@ func (s *Store) rollForward(window []Block, diffBytes int, endHeight uint64) err
 		if err != nil {
 			return nil, err
 		}
-		next.importing = &Progress{Lowest: last.Height, Highest: max(last.Height, v.importing.Highest)}
+		next.importing = &Progress{Missing: v.importing.Missing, Lowest: last.Height, Highest: max(last.Height, v.importing.Highest)}
 		return next, nil
 	}, diffBytes)
 	if err != nil {

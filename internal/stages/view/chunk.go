@@ -1,0 +1,34 @@
+package view
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/liveness"
+	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// Chunk reads the finalized block's state under a prefix, or the largest leftmost part of it that fits a chunk.
+// No reorg can change that state, so the node need not be live. One that has halted, or has no state, fails with ErrNotLive.
+func (v *View) Chunk(prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
+	var deadline <-chan time.Time
+	for {
+		p := v.latest.Load()
+		if p.Mode == liveness.Halted || !p.HasState {
+			return nil, nil, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
+		}
+		chunk, err := v.state.Export(p.Finalized.Ref(), prefix, proof.MaxChunkBytes)
+		switch {
+		case errors.Is(err, state.ErrCorrupt):
+			v.damage.Store(&err)
+		case !errors.Is(err, state.ErrNotRetained):
+			return p.Finalized, chunk, err
+		case v.awaitNext(p, &deadline):
+			continue // finality has moved under the reader
+		}
+		return nil, nil, fmt.Errorf("%w: %v", ErrNotLive, err)
+	}
+}
