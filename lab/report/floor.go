@@ -19,8 +19,9 @@ import (
 // rate, and any bottleneck between the two.
 //
 // Par is what a perfect relay could do: the same, with every block parSize times
-// its size, and the quickest flight through one other dialable node.
-type bound struct{ floor, par float64 }
+// its size, and the quickest flight through one other dialable node. RecentPar is
+// the node's worst for this block and those just before it; see parMemory.
+type bound struct{ floor, par, recentPar float64 }
 
 // parSize allows a perfect relay its packet headers and its redundancy.
 const parSize = 1.25
@@ -212,7 +213,7 @@ func (t *timeline) findBounds() bool {
 		floor, par := r.waits(l.Node, blocks, direct, 1), r.waits(l.Node, blocks, relayed, parSize)
 		for i := range l.pairs {
 			b := number[l.pairs[i].block]
-			l.pairs[i].bound = bound{(direct + floor[b]).Seconds(), (relayed + par[b]).Seconds()}
+			l.pairs[i].bound = bound{(direct + floor[b]).Seconds(), (relayed + par[b]).Seconds(), (relayed + worstRecent(par, blocks, b)).Seconds()}
 		}
 	}
 	return true

@@ -37,6 +37,7 @@ type Report struct {
 	SavedBytesRequestedAgain int64              `json:"saved_bytes_requested_again"`
 	HonestBans               int                `json:"honest_bans"`
 	Violations               []record.Violation `json:"violations"`
+	Stalls                   Stalls             `json:"stalls,omitzero"`
 
 	Limits      []Verdict            `json:"limits,omitempty"`
 	Groups      map[string]Figures   `json:"groups,omitempty"`
@@ -55,7 +56,7 @@ func New(run *record.Run, s *scenario.Scenario) *Report {
 	t := newTimeline(run, s)
 	r := &Report{
 		Scenario: run.Scenario, Backend: run.Backend, Commit: run.Commit, Seed: run.Seed, Nodes: len(run.Nodes),
-		Figures: t.whole().figures(), SavedBytesRequestedAgain: run.SavedBytesRequested,
+		Figures: t.whole().figures(), Stalls: t.stalls(), SavedBytesRequestedAgain: run.SavedBytesRequested,
 		Violations: append([]record.Violation{}, run.Violations...), BytesByKind: run.BytesByKind,
 		Checked: run.Checked, Warnings: slices.Clone(run.Warnings), timeline: t,
 	}
@@ -194,6 +195,9 @@ func (r *Report) rows() (rows [][2]string) {
 	}
 	if r.NotLiveAtEnd > 0 {
 		add("not live at the end", "%d nodes, of which %d never were", r.NotLiveAtEnd, r.NeverLive)
+	}
+	if r.Stalls.Count() > 0 {
+		add("stalls", "%v", r.Stalls)
 	}
 	earlier := func(a, b string) int {
 		return cmp.Or(cmp.Compare(r.StepsMs[a].P50, r.StepsMs[b].P50), cmp.Compare(b, a))

@@ -23,11 +23,11 @@ type Series struct {
 // neverMs is where an infinite lag is drawn, with any that is longer.
 const neverMs = 100_000
 
-// AgainstFloor plots up to three series as SVG, in green, orange and red. It
+// AgainstFloor plots up to four series as SVG, in green, blue, orange and red. It
 // leaves out runs that have no floor, and returns nil if that is all of them.
 func AgainstFloor(title string, series []Series) ([]byte, error) {
 	c := newChart(title, "the floor's p99, ms", "tip lag p99, ms")
-	colours := []color.Color{green, orange, red}
+	colours := []color.Color{green, blue, orange, red}
 	for i, s := range series {
 		var points plotter.XYs
 		for _, p := range s.Points {

@@ -37,7 +37,7 @@ func TestBugNodesReachTheTipAndStayThere(t *testing.T) {
 }
 
 // These random worlds run for 100 s, so their last minute begins 40 s after a cold start.
-// Each takes about two minutes of one core.
+// Each takes about two minutes of one core. They are files, since the generator rejects uplinks as thin as two of them have.
 func TestBugNodesOfRandomWorldsReachTheTipAndStayThere(t *testing.T) {
 	testmark.Long(t)
 	for _, c := range []struct {
@@ -53,11 +53,11 @@ func TestBugNodesOfRandomWorldsReachTheTipAndStayThere(t *testing.T) {
 				testmark.KnownBug(t, c.bug)
 			}
 			t.Parallel()
-			w, err := worlds.Generate(c.seed)
+			s, err := scenario.Load(fmt.Sprintf("testdata/world-%d.yaml", c.seed))
 			if err != nil {
 				t.Fatal(err)
 			}
-			staysAtTheTip(t, w.Plan)
+			staysAtTheTip(t, s.Plan(c.seed))
 		})
 	}
 }

@@ -20,6 +20,18 @@ const (
 	dialableCopies   = 1.5 // on those of dialable nodes, for each of the others
 )
 
+// margins are what a world must have besides.
+type margins struct {
+	sequencerCounts scenario.Rate // the most of the sequencer's uplink that counts
+	leastUplink     scenario.Rate // less its cross traffic
+}
+
+// generatedMargins are for drawn worlds. The sequencer's node has no more peers than any other, so
+// it cannot feed a whole network. And every node must be able to acknowledge what it receives.
+func generatedMargins(chain scenario.Rate) margins {
+	return margins{sequencerCounts: 8 * chain, leastUplink: 100*scenario.Kbit + 3*chain/100}
+}
+
 // The chain may take mostCores of a machine's cores, at cpuPerMiB.
 const (
 	mostCores = 0.5
@@ -43,7 +55,9 @@ func meanRate(c *scenario.Chain, blocks int) scenario.Rate {
 }
 
 // Feasible says why no relay could be expected to carry a plan's chain, or is nil.
-func Feasible(p *scenario.Plan) error {
+func Feasible(p *scenario.Plan) error { return feasible(p, margins{sequencerCounts: math.MaxInt64}) }
+
+func feasible(p *scenario.Plan, margins margins) error {
 	rate := meanRate(&p.Chain, p.Blocks)
 	for _, g := range p.Scenario.Nodes {
 		busyCores := float64(rate) / 8 / (1 << 20) * cpuPerMiB.Seconds()
@@ -59,7 +73,7 @@ func Feasible(p *scenario.Plan) error {
 	changes := make([]scenario.LinkChanges, len(p.Nodes))
 	for _, m := range moments(p) {
 		m.apply(changes)
-		if err := linksSuffice(p, changes, rate); err != nil {
+		if err := linksSuffice(p, changes, rate, margins); err != nil {
 			return fmt.Errorf("at %v: %w", m.at, err)
 		}
 	}
@@ -136,7 +150,7 @@ func (s supply) suffices(rate scenario.Rate) bool {
 
 // linksSuffice holds each side of a bottleneck to the same rules as the whole
 // network, since no more than its rate can cross from the other side.
-func linksSuffice(p *scenario.Plan, changes []scenario.LinkChanges, rate scenario.Rate) error {
+func linksSuffice(p *scenario.Plan, changes []scenario.LinkChanges, rate scenario.Rate, margins margins) error {
 	var all supply
 	ups := make([]scenario.Rate, len(p.Nodes))
 	for i := range p.Nodes {
@@ -145,8 +159,14 @@ func linksSuffice(p *scenario.Plan, changes []scenario.LinkChanges, rate scenari
 		if float64(spare.Down) < downlinkCopies*float64(rate) {
 			return fmt.Errorf("the downlink of node %d is too slow", i)
 		}
+		if spare.Up < margins.leastUplink {
+			return fmt.Errorf("the uplink of node %d is too slow", i)
+		}
 		ups[i] = spare.Up
-		all.add(n, spare.Up)
+		if i == p.Sequencer {
+			ups[i] = min(spare.Up, margins.sequencerCounts)
+		}
+		all.add(n, ups[i])
 	}
 	if ups[p.Sequencer] < sequencerCopies*rate {
 		return errors.New("the sequencer's uplink is too slow")

@@ -43,7 +43,7 @@ func Generate(seed uint64) (*World, error) {
 			return nil, fmt.Errorf("world %d: %w", seed, err)
 		}
 		plan := s.Plan(seed)
-		if Feasible(plan) == nil {
+		if feasible(plan, generatedMargins(c.meanRate())) == nil {
 			return &World{plan, text}, nil
 		}
 	}

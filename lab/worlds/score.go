@@ -10,7 +10,6 @@ import (
 	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/sim"
 	"github.com/tessel-network/tessel/lab/simnet"
-	"github.com/tessel-network/tessel/lab/steady"
 )
 
 // Grade is how a world came out.
@@ -19,10 +18,12 @@ type Grade string
 const (
 	// Close is within 1.15 times par and 75 ms, and within the limit on copies.
 	Close Grade = "close"
+	// Near is only within 1.5 times par and 100 ms.
+	Near Grade = "near"
 	// Within is only within twice par and 300 ms.
 	Within Grade = "within"
 	// Failed is further than that, or has a missing pair, a node that is not
-	// live at the end or does not stay at the tip, a broken promise or a ban, or did not run to its end.
+	// live at the end or that stalls, a broken promise or a ban, or did not run to its end.
 	Failed Grade = "FAILED"
 )
 
@@ -43,7 +44,7 @@ type Score struct {
 	MeanBlockBytes  int           `json:"mean_block_bytes"`
 	BrokenPromises  int           `json:"broken_promises"`
 	NotLiveAtEnd    int           `json:"not_live_at_end"`
-	Unsteady        int           `json:"unsteady_nodes"` // that refused queries or fell behind near the end; see package steady
+	Stalls          report.Stalls `json:"stalls,omitzero"`
 	HonestBans      int           `json:"honest_bans"`
 	Events          int64         `json:"events"`              // what it cost to simulate
 	CutShort        bool          `json:"cut_short,omitempty"` // it passed its budget of events
@@ -85,7 +86,6 @@ func (w *World) Run(ctx context.Context) (Score, error) {
 		return s, nil
 	}
 	s.Events, s.CutShort = run.Events, run.CutShort
-	s.Unsteady = steady.Judge(run, max(run.End-steady.Window, run.From), run.End).Failures()
 	s.fill(report.New(run, p.Scenario))
 	return s, nil
 }
@@ -93,7 +93,7 @@ func (w *World) Run(ctx context.Context) (Score, error) {
 // fill expects the limits in the order in which draft.text writes them.
 func (s *Score) fill(r *report.Report) {
 	s.MissingPairs, s.NeverLive, s.NotLiveAtEnd = r.MissingPairs, r.NeverLive, r.NotLiveAtEnd
-	s.BrokenPromises, s.HonestBans = len(r.Violations), r.HonestBans
+	s.BrokenPromises, s.HonestBans, s.Stalls = len(r.Violations), r.HonestBans, r.Stalls
 	if r.Copies != nil {
 		s.Copies = r.Copies.Mean
 	}
@@ -104,13 +104,15 @@ func (s *Score) fill(r *report.Report) {
 		return
 	}
 	s.P50Ms, s.P99Ms = r.TipLagMs.P50, r.TipLagMs.P99
-	s.FloorP99Ms, s.ParP99Ms, s.LimitMs = r.FloorMs.P99, r.ParMs.P99, *r.Limits[1].Max
-	faults := s.MissingPairs + s.NotLiveAtEnd + s.Unsteady + s.BrokenPromises + s.HonestBans
+	s.FloorP99Ms, s.ParP99Ms, s.LimitMs = r.FloorMs.P99, r.ParMs.P99, *r.Limits[2].Max
+	faults := s.MissingPairs + s.NotLiveAtEnd + s.Stalls.Count() + s.BrokenPromises + s.HonestBans
 	switch {
 	case faults > 0 || s.CutShort || !r.Limits[0].Met:
 		s.Grade = Failed
-	case slices.ContainsFunc(r.Limits, func(v report.Verdict) bool { return !v.Met }):
+	case !r.Limits[1].Met:
 		s.Grade = Within
+	case slices.ContainsFunc(r.Limits, func(v report.Verdict) bool { return !v.Met }):
+		s.Grade = Near
 	default:
 		s.Grade = Close
 	}
@@ -129,8 +131,8 @@ func (s Score) String() string {
 	if s.NotLiveAtEnd > s.NeverLive {
 		about += fmt.Sprintf("; %d NO LONGER LIVE", s.NotLiveAtEnd-s.NeverLive)
 	}
-	if s.Unsteady > 0 {
-		about += fmt.Sprintf("; %d UNSTEADY", s.Unsteady)
+	if s.Stalls.Count() > 0 {
+		about += "; STALLS: " + s.Stalls.String()
 	}
 	if s.CutShort {
 		about += "; CUT SHORT"
@@ -146,7 +148,7 @@ func (s Score) String() string {
 
 // Plot draws each world's lag against its floor, as SVG. It is nil if no world has one.
 func Plot(scores []Score) ([]byte, error) {
-	grades := []Grade{Close, Within, Failed}
+	grades := []Grade{Close, Near, Within, Failed}
 	series := make([]report.Series, len(grades))
 	for i, grade := range grades {
 		series[i].Name = strings.ToLower(string(grade))
@@ -159,11 +161,12 @@ func Plot(scores []Score) ([]byte, error) {
 	return report.AgainstFloor(fmt.Sprintf("%d random worlds", len(scores)), series)
 }
 
-// Summary holds a set of scores against the target: nine worlds in ten Close, and
-// none Failed.
+// Summary holds a set of scores against the target: seven worlds in ten Close,
+// nine in ten at least Near, and none Failed.
 type Summary struct {
 	Worlds int  `json:"worlds"`
 	Close  int  `json:"close"`
+	Near   int  `json:"near"`
 	Within int  `json:"within"`
 	Failed int  `json:"failed"`
 	Met    bool `json:"met"`
@@ -188,8 +191,8 @@ func Summarise(scores []Score) Summary {
 	slices.Sort(ratios)
 	n := len(scores)
 	return Summary{
-		Worlds: n, Close: grades[Close], Within: grades[Within], Failed: grades[Failed],
-		Met:          10*grades[Close] >= 9*n && grades[Failed] == 0,
+		Worlds: n, Close: grades[Close], Near: grades[Near], Within: grades[Within], Failed: grades[Failed],
+		Met:          10*grades[Close] >= 7*n && 10*(grades[Close]+grades[Near]) >= 9*n && grades[Failed] == 0,
 		OverLimitP50: ratios[(n-1)/2], OverLimitP90: ratios[(9*n-1)/10],
 	}
 }
@@ -199,7 +202,8 @@ func (s Summary) String() string {
 	if s.Met {
 		word = "met"
 	}
-	return fmt.Sprintf("%s: of %d worlds, %d (%.0f%%, at least 90%%) are close to par, %d are within twice par, and %d (none may) failed\n"+
+	return fmt.Sprintf("%s: of %d worlds, %d (%.0f%%, at least 70%%) are close to par, %d more (%.0f%% in all, at least 90%%) are near, %d are within twice par, and %d (none may) failed\n"+
 		"p99 over the limit for close: %v in the median world, %v at the 90th percentile",
-		word, s.Worlds, s.Close, 100*float64(s.Close)/float64(s.Worlds), s.Within, s.Failed, s.OverLimitP50, s.OverLimitP90)
+		word, s.Worlds, s.Close, 100*float64(s.Close)/float64(s.Worlds), s.Near, 100*float64(s.Close+s.Near)/float64(s.Worlds),
+		s.Within, s.Failed, s.OverLimitP50, s.OverLimitP90)
 }

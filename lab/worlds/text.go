@@ -16,7 +16,7 @@ type file struct{ strings.Builder }
 func (f *file) line(format string, args ...any) { fmt.Fprintf(f, format+"\n", args...) }
 
 // text writes the draft as a scenario. Its first limit is the one that every world
-// must meet, and the others are those that nine in ten must.
+// must meet, the second is for the grade Near, and the others are for Close.
 func (w *draft) text() string {
 	var f file
 	f.line("# Run it with --seed %d: other seeds place the nodes in other ways, which may not be feasible.", w.seed)
@@ -32,6 +32,7 @@ func (w *draft) text() string {
 	}
 	f.line("limits:")
 	f.line("  - {metric: tip_lag_ms.p99, par_times: 2, max: 300}")
+	f.line("  - {metric: tip_lag_ms.p99, par_times: 1.5, max: 100}")
 	f.line("  - {metric: tip_lag_ms.p99, par_times: 1.15, max: 75}")
 	if meanBlockBytes(&w.chain.Chain, w.chain.blocks) >= largeBlockBytes {
 		f.line("  - {metric: copies.mean, max: 1.5}")

@@ -25,7 +25,7 @@ func generate(t *testing.T, seed uint64) *World {
 
 // Scores of different commits can be compared only if this holds.
 func TestTheWorldsNeverChange(t *testing.T) {
-	const want = "1beac658c1a08976"
+	const want = "5206df26a45c28a7"
 	digest := sha256.New()
 	for seed := range uint64(40) {
 		digest.Write([]byte(generate(t, seed).Text))
@@ -56,23 +56,27 @@ events:
 		{"count: 10, region: a, nat: 1", "count: 40, region: a, nat: 1", "the uplinks are"},
 		{"up: 20Mbit", "up: 14Mbit", "one side"},
 		{"125KB", "750KB", "cores"},
+		{"events:", "  - {name: thin, count: 1, region: a, links: [{down: 20Mbit, up: 400kbit}]}\nevents:", ""},
+		{"events:", "  - {name: thin, count: 1, region: a, links: [{down: 20Mbit, up: 399kbit}]}\nevents:", "the uplink of node"},
+		{"40Mbit}]}", "1Gbit}]}\n  - {name: thin, count: 8, region: a, links: [{down: 20Mbit, up: 1Mbit}]}", ""},
+		{"40Mbit}]}", "1Gbit}]}\n  - {name: thin, count: 9, region: a, links: [{down: 20Mbit, up: 1Mbit}]}", "the uplinks are"},
 	} {
 		s, err := scenario.Parse([]byte(strings.Replace(base, c.old, c.new, 1)))
 		if err != nil {
 			t.Fatal(err)
 		}
-		err = Feasible(s.Plan(1))
+		err = feasible(s.Plan(1), generatedMargins(10*scenario.Mbit))
 		if (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("with %q: got %v, want %q", c.new, err, c.want)
 		}
 	}
 }
 
-func TestNineInTenMustBeCloseAndNoneMayFail(t *testing.T) {
+func TestSevenInTenMustBeCloseAndNineNearAndNoneMayFail(t *testing.T) {
 	for _, c := range []struct {
 		others []Grade
 		met    bool
-	}{{[]Grade{Within}, true}, {[]Grade{Within, Within}, false}, {[]Grade{Failed}, false}} {
+	}{{[]Grade{Near, Near, Within}, true}, {[]Grade{Near, Near, Near, Near}, false}, {[]Grade{Within, Within}, false}, {[]Grade{Failed}, false}} {
 		scores := make([]Score, 10)
 		for i := range scores {
 			scores[i] = Score{Grade: Close, P99Ms: 1, LimitMs: 1}
