@@ -27,7 +27,7 @@ var (
 
 // policies run in the simulator too, which replays only if they take time,
 // chance and concurrency from machine.Env alone.
-var policies = []string{"core", "peers", "relay", "sync", "stages"}
+var policies = []string{"core", "peers", "relay", "sync", "stages", "freshness"}
 
 var outsideWorld = map[string][]string{
 	"time": {"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "NewTimer", "NewTicker", "Tick"},

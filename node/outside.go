@@ -130,6 +130,7 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 		s.Peers = c.Peers.Status()
 		s.Isolated, s.Settling = n.standing()
 		s.Fetch = c.Fetcher.Status()
+		s.Freshness = c.Prover.Status()
 		s.Serve = c.Server.Counters()
 		if r, ok := c.Propagation.(interface{ Status() relay.Status }); ok {
 			s.Relay = r.Status()

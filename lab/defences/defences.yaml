@@ -1310,3 +1310,57 @@
 - name: A follower waits for a full link only for so long
   always: 'r.now.After(r.sharing.doubtsUntil)'
   test: TestBugAFalseLeaderAndFeignedLossesKeepAFollowerBehindOnlyOnce
+
+# Freshness.
+- name: A digest travels no further than an honest one
+  old: 'min(m.Hops, maxHops)'
+  new: 'm.Hops'
+  test: TestAnEchoDiesOutAlthoughNoBlockComes
+- name: A digest with too few hops to reach the signer starts no search
+  always: 't.hops > maxHops/2'
+  test: TestADigestThatCannotReachTheSignerStarvesNobody
+- name: Digests that keep changing do not push out a tree whose answer is slow
+  old: '(len(p.trees) / treesPerDoubling)'
+  new: '0'
+  test: TestDigestsThatKeepChangingLoseNoSlowAnswerAndTakeBoundedRoom
+- name: Unanswered trees are bounded
+  old: 'appendBounded(p.trees, t, maxTrees)'
+  new: 'append(p.trees, t)'
+  test: TestDigestsThatKeepChangingLoseNoSlowAnswerAndTakeBoundedRoom
+- name: A peer that has answered is asked again, although liars announce sooner
+  never: 'u.answerer != nil'
+  test: TestARelayRemembersWhoAnswered
+- name: Every peer is asked in turn for what the fastest do not answer
+  old: 'p.askOthers(now)'
+  new: 'if len(p.upstream.fastest) == 0 { p.askOthers(now) }'
+  test: TestLiarsThatDeliverHeadersFirstDoNotKeepAProofAway
+- name: Reading the status often pushes out no challenge
+  always: 'len(p.shown) == 0'
+  test: TestALoneNodeIsProvedByTheFirstBlockThatCarriesItsChallenge
+- name: A path that is no news costs no signature check
+  never: 'len(m.Path) >= t.shortest'
+  test: TestAPathThatIsNoNewsIsNotChecked
+- name: A retired key proves nothing
+  never: 'p.retired(m.Header)'
+  test: TestAKeyThatFinalityHasRetiredProvesNothing
+- name: A path must lead to its header's challenge
+  never: 'ChallengeOf(RootOf(m.Digest, m.Path), m.Final) != m.Header.Challenge'
+  test: TestAFalsePathProvesNothingAndIsBlamed
+- name: The header of a path has its signature checked
+  never: 'p.cfg.Genesis.VerifyHeader(m.Header) != nil'
+  test: TestAFalsePathProvesNothingAndIsBlamed
+- name: A long path settles nothing, so a shorter one is still sought and passed on
+  always: 't.shortest <= shortPath'
+  test: TestLiarsThatDeliverHeadersFirstDoNotKeepAProofAway
+- name: A peer that keeps asking is sent paths at a bounded rate
+  never: 'l.answers.Available(tokenbucket.At(p.env.Now()), limit) < 2*size'
+  test: TestAPeerThatKeepsAskingIsSentLittleAndDelaysNobody
+- name: A path is not extended beyond what its receiver accepts
+  never: 'len(m.Path) > wire.MaxNoncePath'
+  test: TestLiarsThatDeliverHeadersFirstDoNotKeepAProofAway
+- name: A node that gets blocks and no proof starts a search
+  never: 'f.cfg.Unproved != nil'
+  test: TestANodeThatGetsBlocksAndNoProofTriesOtherPeers
+- name: A node that has no proof queues too
+  never: 'd.purpose == wire.ForFeeler && dl.unproved()'
+  test: TestANodeThatGetsBlocksAndNoProofTriesOtherPeers

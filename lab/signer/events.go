@@ -135,8 +135,8 @@ func (s *Signer) extend(parent *link, w refchain.Workload, at time.Duration, wei
 	f.Attempt = s.newAttempt()
 	f.Segments = uint16(len(contents))
 	segments := s.signSegments(key, parent, segment.ID{Attempt: f.Attempt}, at, contents)
-	l.Header = f.Sign(key)
 	harmless := defect == "" || defect == scenario.WrongChunks || defect == scenario.Equivocation
+	s.release(l, f, key, !harmless)
 	return l, Signed{Block: l.Block, Segments: segments, Defective: !harmless}
 }
 

@@ -1,7 +1,7 @@
 // Package signer plays the sequencer and the settlement watcher of a scenario.
 //
 // What it signs depends only on the plan and on the calls that it gets, never
-// on a clock, so several hosts can each run a copy and agree on every hash.
+// on a clock, so several hosts that share the challenges can each run a copy and agree on every hash.
 package signer
 
 import (
@@ -68,6 +68,8 @@ type Signer struct {
 	abandoned   *link
 	open        *attempt // the block that is being streamed, if any
 	certificate *chain.Certificate
+	challenge   chain.Challenge
+	rivals      []*link // valid blocks that may beat the tip
 	forks       uint64
 	attempts    uint64
 
@@ -77,8 +79,9 @@ type Signer struct {
 // link is a block in its branch. Parents are cut off a little below finality.
 type link struct {
 	*chain.Block
-	parent *link
-	after  refchain.Workload
+	parent  *link
+	after   refchain.Workload
+	invalid bool // itself or through an ancestor
 }
 
 // keptBelowFinality lets a branch fork below the finalized block, and a node

@@ -120,7 +120,7 @@ func (s *Signer) complete(a *attempt, at time.Duration) (*link, Signed) {
 	f := s.fields(l, at)
 	f.Attempt = a.id
 	f.Segments = uint16(len(a.early) + len(last))
-	l.Header = f.Sign(s.SequencerKey)
+	s.release(l, f, s.SequencerKey, false)
 	return l, Signed{Block: l.Block, Segments: last, Streamed: true}
 }
 

@@ -81,6 +81,7 @@ func (s *simulation) progressed(group string, share float64) bool {
 func (s *simulation) act(step *scenario.Step, nodes []*node) (undo func()) {
 	switch e := step.Event; e.Do {
 	case scenario.HaltSequencer, scenario.HaltFinality, scenario.Reorg, scenario.FlipBack, scenario.BadBlock, scenario.BadBranch:
+		s.readChallenge()
 		s.publish(s.signer.Do(e, s.net.Now()), e.Defect)
 		return func() { s.signer.Undo(e) }
 	case scenario.Partition, scenario.Reach, scenario.Path:

@@ -21,6 +21,15 @@ type call struct {
 	do   func(*core.Core)
 }
 
+// readChallenge has the signer ask for the publisher's status. If that is away, its blocks cover no nonce.
+func (s *simulation) readChallenge() {
+	var challenge chain.Challenge
+	if s.publisher.listening() {
+		challenge = s.publisher.core.Prover.Challenge()
+	}
+	s.signer.Cover(challenge)
+}
+
 // submit queues calls to the publisher, which must be running.
 func (s *simulation) submit(calls ...call) {
 	if s.handOver == nil || s.handOver.core != s.publisher.core {

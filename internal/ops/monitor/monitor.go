@@ -15,6 +15,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/freshness"
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/peers/peerset"
 	"github.com/tessel-network/tessel/internal/relay"
@@ -38,6 +39,7 @@ type Sample struct {
 	Isolated  bool // see api.Status
 	Settling  bool // see api.Status
 	Fetch     fetch.Status
+	Freshness freshness.Status
 	Serve     serve.Counters
 	Relay     relay.Status
 	Traffic   p2p.Traffic

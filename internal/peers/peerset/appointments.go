@@ -97,6 +97,9 @@ func (dl *dialer) starved(now time.Time, d *dial) bool {
 	// Defence: a node whose head has grown old gently queues too.
 	case d.purpose == wire.ForFeeler && dl.tip.old(now):
 		return true
+	// Defence: a node that has no proof queues too.
+	case d.purpose == wire.ForFeeler && dl.unproved():
+		return true
 	}
 	return dl.tip.stale(now) || d.appointed || d.patrols || d.leads
 }

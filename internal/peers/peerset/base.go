@@ -21,6 +21,8 @@ type base struct {
 	pins     pins
 	tip      tipWatch
 	counters Counters
+	// proofs is what Config.Unproved said at the last tick.
+	proofs struct{ starvedFor, answerTime time.Duration }
 
 	// Only the Set changes these three.
 	running         bool
@@ -39,6 +41,9 @@ func newBase(env machine.Env, cfg Config) *base {
 	}
 	return b
 }
+
+// unproved reports that blocks come, and that no peer has brought a proof that they are new.
+func (b *base) unproved() bool { return b.proofs.starvedFor > 0 }
 
 // known counts the addresses in the book.
 func (b *base) known() int {

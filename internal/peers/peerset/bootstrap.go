@@ -57,9 +57,9 @@ func newBootstraps(b *base, t *table, d *dialer) *bootstraps {
 
 func (bs *bootstraps) start() { bs.next = bs.env.Rand().IntN(max(len(bs.list), 1)) }
 
-// join asks each bootstrap for a slot, while the node must hear everyone. A visit shows no chain.
+// join asks each bootstrap for a slot, while no peer brings a proof. A visit carries no nonce.
 func (bs *bootstraps) join(now time.Time) {
-	if bs.cfg.SeeksWitnesses == nil || !bs.cfg.SeeksWitnesses() {
+	if !bs.unproved() && (bs.cfg.SeeksWitnesses == nil || !bs.cfg.SeeksWitnesses()) {
 		return
 	}
 	for _, b := range bs.list {

@@ -22,7 +22,8 @@ const (
 
 // feelers gets a node out of an eclipse. A node cannot tell one from a halted
 // sequencer, so it does what is cheap in both: it says hello to random nodes, quickly
-// at first, and gives a trial only to one that claims a heavier head.
+// at first, and gives a trial only to one that claims a heavier head. A node
+// that gets blocks and no proof of their freshness gives one to anybody.
 type feelers struct {
 	*base
 	table     *table
@@ -33,7 +34,7 @@ type feelers struct {
 	discovery *discovery
 	patrol    *patrol
 
-	searching bool // the tip is stale, or comes from too few
+	searching bool // the tip is stale, comes from too few, or cannot be proved new
 	sendAt    time.Time
 	leads     []wire.Address // from a peer that supplies, to be tried first
 	leadsAt   time.Time
@@ -50,9 +51,13 @@ func (f *feelers) tick(now time.Time) {
 	if linkFull || replaying {
 		f.tip.excuse(now)
 	}
+	// Defence: a node that gets blocks and no proof starts a search.
+	if f.cfg.Unproved != nil {
+		f.proofs.starvedFor, f.proofs.answerTime = f.cfg.Unproved()
+	}
 	f.endTrials(now)
 	// Defence: a stale tip starts a search.
-	f.setSearching(now, f.tip.stale(now) || f.fewSuppliersLeft(now))
+	f.setSearching(now, f.tip.stale(now) || f.fewSuppliersLeft(now) || f.unproved())
 	// Defence: a node with one supplier follows that supplier's leads.
 	f.askForLeads(now)
 	f.tryFormerSuppliers(now)
@@ -150,7 +155,7 @@ func (f *feelers) gap(now time.Time) time.Duration {
 		return tickEvery / 4
 	}
 	// Defence: a halted chain causes no storm.
-	return min(max(f.tip.staleFor(now)/searchPace, tickEvery/4), feelEvery)
+	return min(max(f.tip.staleFor(now)/searchPace, f.proofs.starvedFor/searchPace, tickEvery/4), feelEvery)
 }
 
 func (f *feelers) send(now time.Time) bool {
@@ -176,7 +181,7 @@ func (f *feelers) claim(now time.Time, c *conn, m *wire.Hello) bool {
 	ahead := behind && m.Weight > f.tip.weight
 	anotherSupplier := (f.fewSuppliersLeft(now) || c.dial.appointed) && m.Weight >= f.tip.weight
 	if !ahead && !anotherSupplier {
-		return false
+		return f.unproved() && f.table.held(wire.ForFeeler) < f.slots.feelers
 	}
 	if f.table.held(wire.ForFeeler) < f.slots.feelers {
 		return true
@@ -237,6 +242,9 @@ func (f *feelers) endTrials(now time.Time) {
 	trial := min(max(f.tip.staleFor(now)/4, minTrial), starvedTimeout)
 	if f.judge.suppliers(now) > 0 {
 		trial = minTrial // another slow peer is not what is missing
+	}
+	if f.unproved() {
+		trial = max(trial, f.proofs.answerTime)
 	}
 	for _, c := range f.table.holders(wire.ForFeeler) {
 		// A first block over a new, long connection takes longer than a trial.

@@ -210,12 +210,12 @@ func (in *inboundSlots) endStay(now time.Time, c *conn) {
 }
 
 // dismiss closes a connection for lack of room, and tells a starved node when to come back. When the chain
-// halts every node is starved, so one that is refused is told only if one of the two has something for the other.
+// halts every node is starved, so one that is then refused is told only if one of the two has something for the other.
 func (in *inboundSlots) dismiss(now time.Time, c *conn) {
 	goodbye := &wire.Goodbye{Reason: wire.ByeFull}
 	c.guest = false
 	// Defence: a starved node is told when to come back.
-	if b := in.bookingOf(now, c); b != nil && (c.phase == joined || c.apart || c.purpose == wire.ForHistory) {
+	if b := in.bookingOf(now, c); b != nil && (c.phase == joined || c.apart || c.purpose == wire.ForHistory || in.tip.advancing(now)) {
 		wait := b.at.Sub(now)
 		if b.holder != c.ID {
 			wait += bookingGrace // for the next draw

@@ -54,6 +54,9 @@ func (t *tipWatch) staleFor(now time.Time) time.Duration {
 
 func (t *tipWatch) stale(now time.Time) bool { return t.staleFor(now) > 0 }
 
+// advancing reports that the chain has not halted.
+func (t *tipWatch) advancing(now time.Time) bool { return t.everFresh && !t.stale(now) }
+
 // old can hold of a head that is never stale, if its lag has grown gently. It trusts the node's clock.
 func (t *tipWatch) old(now time.Time) bool { return now.Sub(t.signed) > oldHead }
 

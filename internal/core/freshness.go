@@ -1,0 +1,24 @@
+package core
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/freshness"
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+// newProver gets the stages their proof of freshness.
+func (c *Core) newProver(maxHeadAge time.Duration) *freshness.Prover {
+	return freshness.New(c.Env, c.Peers, freshness.Config{
+		Genesis:    c.Genesis,
+		MaxAge:     cmp.Or(maxHeadAge, time.Minute),
+		Certified:  func() chain.Ref { return c.Stages.Status().Certified },
+		Final:      func() chain.Ref { return c.Stages.Status().TopFinal },
+		NeedsProof: c.Stages.NeedsProof,
+		Proved: func(h *chain.Header, final chain.Ref, drawn time.Time) {
+			c.Stages.Proved(stages.Proof{Header: h, Final: final, Drawn: drawn})
+		},
+	})
+}
