@@ -5,23 +5,25 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sort"
 	"sync"
 )
 
 const lengthBytes = 8 // come before each exported entry
 
-// Export returns the entries that are not forgotten, for Import, and their size in bytes.
+// Export returns the entries that a journal of skip entries lacks and that are not forgotten, for Import, and their size in bytes.
 // They are read from disk as they are needed. Nothing is forgotten until the reader is closed.
-func (j *Journal) Export() (_ io.ReadCloser, size int64) {
+func (j *Journal) Export(skip uint64) (_ io.ReadCloser, size int64) {
 	j.writing.Lock() // so that the last file is on disk
 	defer j.writing.Unlock()
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.exports++
-	for _, f := range j.files {
+	files := j.files[sort.Search(len(j.files), func(i int) bool { return j.files[i].number >= skip }):]
+	for _, f := range files {
 		size += int64(lengthBytes+prefixBytes) + f.size()
 	}
-	return &export{journal: j, files: j.files}, size
+	return &export{journal: j, files: files}, size
 }
 
 type export struct {

@@ -1,0 +1,98 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+const (
+	// maxProposals and maxEntryBytes bound the memory of entries that wait for a majority.
+	maxProposals  = 32
+	maxEntryBytes = 4 << 20
+	// commitTimeout is how long a caller waits to learn an outcome.
+	commitTimeout = 10 * time.Second
+)
+
+// proposal is an entry on its way to Raft.
+type proposal struct {
+	data   []byte
+	future chan raft.ApplyFuture
+}
+
+// Error implements raft.Future.
+func (p proposal) Error() error {
+	future := <-p.future
+	switch err := future.Error(); err {
+	case nil:
+		err, _ = future.Response().(error)
+		return err
+	case raft.ErrNotLeader, raft.ErrLeadershipTransferInProgress, raft.ErrEnqueueTimeout:
+		return fmt.Errorf("%w: %v", journal.ErrRejected, err)
+	default:
+		return err
+	}
+}
+
+// Append implements journal.Log.
+func (g *Group) Append(e journal.Entry) <-chan error {
+	began, outcome := time.Now(), make(chan error, 1)
+	finish := func(err error) {
+		if err != nil && !errors.Is(err, journal.ErrRejected) && !errors.Is(err, journal.ErrUnknown) {
+			err = fmt.Errorf("%w: %w", journal.ErrUnknown, err)
+		}
+		g.metrics.appended(err, time.Since(began))
+		outcome <- err
+	}
+	p := proposal{e.Encode(), make(chan raft.ApplyFuture, 1)}
+	if err := g.enqueue(p); err != nil {
+		finish(fmt.Errorf("%w: %w", journal.ErrRejected, err))
+		return outcome
+	}
+	go func() { finish(g.await(p)) }()
+	return outcome
+}
+
+// enqueue gives a proposal to Raft once the one before it has been given.
+func (g *Group) enqueue(p proposal) error {
+	switch {
+	case g.Err() != nil:
+		return g.Err()
+	case len(p.data) > maxEntryBytes:
+		return fmt.Errorf("it has %d bytes, and at most %d are allowed", len(p.data), maxEntryBytes)
+	case g.raft.State() != raft.Leader:
+		return raft.ErrNotLeader
+	case g.raft.LastIndex()+uint64(g.queued.Load()) >= g.raft.CommitIndex()+maxProposals:
+		return fmt.Errorf("%d entries are waiting for a majority already", maxProposals)
+	}
+	given := make(chan struct{})
+	previous := g.lastGiven.Swap(&given)
+	g.queued.Add(1)
+	go func() {
+		if previous != nil {
+			<-*previous
+		}
+		p.future <- g.raft.Apply(p.data, commitTimeout)
+		g.queued.Add(-1)
+		close(given)
+	}()
+	return nil
+}
+
+// await is a future's error, within a bounded time. Raft leaves some futures open when it shuts down.
+func (g *Group) await(future raft.Future) error {
+	done := make(chan error, 1)
+	go func() { done <- future.Error() }()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(commitTimeout):
+		return fmt.Errorf("no majority has saved it within %s", commitTimeout)
+	case <-g.ctx.Done():
+		return g.Err()
+	}
+}

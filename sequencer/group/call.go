@@ -1,0 +1,115 @@
+package group
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+)
+
+// A call is one request and one response, in JSON, on a connection of their own. Members
+// call each other over TLS, and an operator calls a member over its Unix socket.
+const (
+	opReport  = "report"
+	opConfirm = "confirm" // a report, once the leader has committed an entry
+	opTrust   = "trust"   // one member's part of opRelease
+
+	opStatus   = "status"
+	opInit     = "init"
+	opRelease  = "release"
+	opHandover = "handover"
+	opAdd      = "add"
+	opRemove   = "remove"
+
+	maxCallBytes = 64 << 10
+	callTimeout  = 30 * time.Second
+)
+
+type request struct {
+	Op        string
+	Member    string
+	Forwarded bool // to the leader, by another member
+}
+
+type response struct {
+	Error  string
+	Report report `json:",omitzero"`
+	Status Status `json:",omitzero"`
+}
+
+func (g *Group) call(ctx context.Context, to Member, r request) (response, error) {
+	if r.Op == opReport || r.Op == opConfirm {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+	}
+	conn, err := g.links.calls.dial(ctx, to)
+	if err != nil {
+		return response{}, err
+	}
+	return exchange(ctx, conn, r)
+}
+
+// exchange closes the connection.
+func exchange(ctx context.Context, conn net.Conn, r request) (got response, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	if err = json.NewEncoder(conn).Encode(r); err == nil {
+		err = json.NewDecoder(io.LimitReader(conn, maxCallBytes)).Decode(&got)
+	}
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return response{}, fmt.Errorf("no answer: %w", ctx.Err())
+	case err != nil:
+		return response{}, err
+	case got.Error != "":
+		return response{}, errors.New(got.Error)
+	}
+	return got, nil
+}
+
+func (g *Group) answer(conn net.Conn) {
+	ctx, cancel := context.WithTimeout(g.ctx, callTimeout)
+	defer cancel()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	var r request
+	var reply response
+	err := json.NewDecoder(io.LimitReader(conn, maxCallBytes)).Decode(&r)
+	if err == nil {
+		reply, err = g.handle(ctx, r)
+	}
+	if err != nil {
+		reply = response{Error: err.Error()}
+	}
+	_ = json.NewEncoder(conn).Encode(reply) // the caller may have gone
+}
+
+func (g *Group) handle(ctx context.Context, r request) (reply response, err error) {
+	if err := g.Err(); err != nil {
+		return reply, err
+	}
+	switch r.Op {
+	case opConfirm:
+		err = g.await(g.raft.Barrier(commitTimeout))
+		reply.Report = g.report()
+	case opReport:
+		reply.Report = g.report()
+	case opStatus:
+		reply.Status = g.status(g.survey(ctx))
+	case opInit:
+		err = g.found(ctx)
+	case opRelease:
+		err = g.release(ctx)
+	case opTrust:
+		err = g.trust(g.survey(ctx))
+	case opHandover, opAdd, opRemove:
+		err = g.atLeader(ctx, r)
+	default:
+		err = fmt.Errorf("this member does not know the command %q", r.Op)
+	}
+	return reply, err
+}

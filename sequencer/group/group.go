@@ -1,0 +1,268 @@
+// Package group makes three or five signers act as one sequencer. It replicates their
+// journal with Raft, so a block is published only once a majority has saved all of it, and
+// the chain goes on by itself while a majority runs.
+//
+// Open a Group on each machine, and give it to sequencer.Open. A new group must be
+// started once with Init. docs/signers.md is the operator's runbook.
+//
+// Members may crash, pause, be cut off or come back with an old or empty disk, but do not lie.
+package group
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/internal/util/unixsock"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+const (
+	// DefaultTimeout suits members that are up to about 120 ms apart.
+	DefaultTimeout = 300 * time.Millisecond
+	// batchEntries go in one message, and cachedEntries stay in memory.
+	batchEntries  = 4
+	cachedEntries = 32
+	// The log has from one to about two times keptEntries. A member that is further behind gets the journal's.
+	keptEntries = 64
+
+	rebuildAdvice = "empty this member's directory and start it again, and it will catch up from the others"
+)
+
+// ErrClosed is why a member has stopped, after Close.
+var ErrClosed = errors.New("the member is closed")
+
+// Config is one member's settings. Genesis, Dir, Key and Members are required.
+type Config struct {
+	Genesis *chain.Genesis
+	// Dir holds the journal, Raft's log, and the socket for `tessel group`. It is locked.
+	Dir string
+	// Key is this member's own, and not the one that signs blocks. Keep it outside Dir, so that it outlasts that disk.
+	Key ed25519.PrivateKey
+	// Members are three or five, including this one. They found the group. Later they are
+	// only where a starting member looks for it, and the group's log says who belongs.
+	Members []Member
+	// Listen is a HOST:PORT. Empty means this member's address in Members.
+	Listen string
+	// Timeout is the silence after which a leader is replaced. It must be the same on all members, and
+	// over twice their longest round trip. Zero means DefaultTimeout.
+	Timeout time.Duration
+	Log     *slog.Logger // nil means slog.Default
+	FS      vfs.FS       // nil means the operating system's; with any other there is no socket
+
+	wrap func(to Member, conn net.Conn) net.Conn // lets tests cut links
+}
+
+// Group is one member's end of a group. Its methods may be called by several goroutines at once.
+type Group struct {
+	Control
+
+	cfg     Config
+	self    Member
+	ctx     context.Context // ends when the member stops, for the cause that Err returns
+	cancel  context.CancelCauseFunc
+	running sync.WaitGroup
+	lock    io.Closer
+	closed  sync.Once
+
+	store     *store
+	replica   *replica
+	links     *links
+	transport *transport
+	raft      *raft.Raft
+	metrics   *metrics
+
+	recovery   recovery
+	leadership leadership
+	heard      atomic.Pointer[answers] // in the last survey
+	changing   sync.Mutex              // is held while the members are changed
+
+	queued    atomic.Int64                  // proposals that Raft has yet to take
+	lastGiven atomic.Pointer[chan struct{}] // is closed when it has taken them all
+}
+
+var _ journal.Log = (*Group)(nil)
+
+// Open starts a member, and does not wait for the others.
+func Open(cfg Config) (*Group, error) {
+	self, err := cfg.check()
+	if err != nil {
+		return nil, err
+	}
+	cfg.Listen, cfg.Timeout = cmp.Or(cfg.Listen, self.Address), cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.Log, cfg.FS = cmp.Or(cfg.Log, slog.Default()), cmp.Or(cfg.FS, vfs.Default)
+	g := &Group{cfg: cfg, self: self}
+	g.ctx, g.cancel = context.WithCancelCause(context.Background())
+	g.Control, g.metrics = Control{g.handle}, newMetrics(g)
+	g.recovery.began, g.recovery.obstacle = time.Now(), "it is asking the other members how far they are"
+	g.leadership.changed = make(chan struct{})
+	g.heard.Store(&answers{})
+	if err = g.openDir(); err == nil {
+		err = g.start()
+	}
+	if err != nil {
+		_ = g.Close()
+		return nil, err
+	}
+	return g, nil
+}
+
+func (cfg Config) check() (self Member, _ error) {
+	switch {
+	case cfg.Genesis == nil || cfg.Dir == "" || len(cfg.Key) != ed25519.PrivateKeySize:
+		return self, errors.New("a member of a group needs a Genesis, a Dir and a Key")
+	case len(cfg.Members) != 3 && len(cfg.Members) != 5:
+		return self, fmt.Errorf("a group has three or five members, not %d", len(cfg.Members))
+	}
+	var seen roster
+	for _, m := range cfg.Members {
+		if err := new(Member).UnmarshalText([]byte(m.String())); err != nil {
+			return self, err
+		}
+		if seen.index(m.ID()) >= 0 || seen.index(m.Address) >= 0 {
+			return self, fmt.Errorf("the member %s has the key or the address of another", m)
+		}
+		seen = append(seen, seat{Member: m})
+	}
+	self.Key = cfg.Key.Public().(ed25519.PublicKey)
+	if i := seen.index(self.ID()); i >= 0 {
+		return cfg.Members[i], nil
+	}
+	return self, fmt.Errorf("this member's key, %s, is not among the members", self.ID())
+}
+
+func (g *Group) openDir() error {
+	fs, dir := g.cfg.FS, g.cfg.Dir
+	logDir, journalDir := fs.PathJoin(dir, "log"), fs.PathJoin(dir, "journal")
+	if err := errors.Join(durable.MakeDir(fs, logDir), durable.MakeDir(fs, journalDir)); err != nil {
+		return fmt.Errorf("cannot use the directory %s: %w", dir, err)
+	}
+	lock, err := durable.Lock(fs, fs.PathJoin(dir, "LOCK"))
+	if err != nil {
+		return fmt.Errorf("cannot lock %s, which another signer may be using: %w", dir, err)
+	}
+	g.lock = lock
+	owner := fmt.Sprintf("member %s on chain %s", g.self.ID(), g.cfg.Genesis.Network().GenesisHash)
+	g.replica = &replica{stop: g.stop}
+	if g.store, err = openStore(fs, logDir, owner, g.cfg.Log, g.stop); err == nil {
+		g.replica.journal, err = journal.Open(fs, journalDir, g.cfg.Genesis)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; if the settings are right and the disk is sound, %s", err, rebuildAdvice)
+	}
+	return nil
+}
+
+func (g *Group) start() (err error) {
+	if g.links, err = listen(g.ctx, g.cfg); err != nil {
+		return err
+	}
+	g.closeAtStop(g.links.listener)
+	log := hclog.FromStandardLogger(slog.NewLogLogger(g.cfg.Log.Handler(), slog.LevelDebug), &hclog.LoggerOptions{Name: "raft"})
+	g.transport = newTransport(g, log)
+	g.closeAtStop(g.transport)
+
+	config := raft.DefaultConfig()
+	config.LocalID, config.Logger = raft.ServerID(g.self.ID()), log
+	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = g.cfg.Timeout, g.cfg.Timeout, g.cfg.Timeout
+	config.MaxAppendEntries = batchEntries
+	config.TrailingLogs, config.SnapshotThreshold, config.SnapshotInterval = keptEntries, keptEntries/4, time.Second/2
+	config.ShutdownOnRemove, config.NoLegacyTelemetry = false, true
+	var starting sync.WaitGroup // since a failing store ends its caller's goroutine
+	starting.Go(func() { g.raft, err = raft.NewRaft(config, g.replica, g.store, g.store, g.store, g.transport) })
+	starting.Wait()
+	if g.raft == nil {
+		return cmp.Or(g.Err(), err)
+	}
+	g.running.Go(func() {
+		<-g.ctx.Done()
+		g.announce(journal.Lead{})
+		// After a failure one of Raft's goroutines may wait for ever for another, which the store has ended.
+		if stopped := g.raft.Shutdown(); g.Err() == ErrClosed {
+			_ = stopped.Error()
+		}
+	})
+
+	if g.cfg.FS == vfs.Default {
+		socket, err := unixsock.Listen(socketPath(g.cfg.Dir))
+		if err != nil {
+			return err
+		}
+		g.closeAtStop(socket)
+		g.running.Go(func() { serve(socket, g.answer) })
+	}
+	g.running.Go(func() { g.links.accept(g.isMember) })
+	g.running.Go(func() { serve(g.links.calls, g.answer) })
+	g.running.Go(g.transport.receive)
+	g.running.Go(g.watch)
+	g.running.Go(g.followLead)
+	return nil
+}
+
+func (g *Group) closeAtStop(c io.Closer) {
+	g.running.Go(func() {
+		<-g.ctx.Done()
+		c.Close()
+	})
+}
+
+// stop ends the member's part in the group, for good. The others carry on as if it had died.
+func (g *Group) stop(cause error) {
+	if g.ctx.Err() == nil {
+		g.cfg.Log.Error("this member of the group has stopped", "error", cause)
+	}
+	g.cancel(cause)
+}
+
+// pause reports whether the member still runs.
+func (g *Group) pause(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-g.ctx.Done():
+		return false
+	}
+}
+
+// Journal implements journal.Log.
+func (g *Group) Journal() *journal.Journal { return g.replica.journal }
+
+// Done is closed when the member has stopped, as after a failed write.
+func (g *Group) Done() <-chan struct{} { return g.ctx.Done() }
+
+// Err is why the member has stopped, or nil while it runs.
+func (g *Group) Err() error { return context.Cause(g.ctx) }
+
+// Close stops the member and unlocks its directory. It returns the failure that had stopped it already, if any.
+// A leader should call PassLead first, which spares the others the wait for its silence.
+func (g *Group) Close() error {
+	g.closed.Do(func() {
+		g.cancel(ErrClosed)
+		g.running.Wait()
+		if g.store != nil {
+			g.store.close()
+			g.replica.close()
+		}
+		if g.lock != nil {
+			g.lock.Close()
+		}
+	})
+	if err := g.Err(); err != ErrClosed {
+		return err
+	}
+	return nil
+}

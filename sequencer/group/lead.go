@@ -1,0 +1,143 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+// leadership is who leads, as the sequencer is told.
+type leadership struct {
+	// deciding is held while the lead is being confirmed or passed on.
+	deciding sync.Mutex
+
+	mu      sync.Mutex
+	lead    journal.Lead
+	changed chan struct{}
+}
+
+// Lead implements journal.Log.
+func (g *Group) Lead() (journal.Lead, <-chan struct{}) {
+	l := &g.leadership
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lead, l.changed
+}
+
+func (g *Group) announce(lead journal.Lead) {
+	l := &g.leadership
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if g.ctx.Err() != nil {
+		lead = journal.Lead{Term: l.lead.Term}
+	}
+	if lead != l.lead {
+		g.cfg.Log.Info("the group's lead", "leader", lead.Leader, "term", lead.Term, "mine", lead.Mine)
+		close(l.changed)
+		l.lead, l.changed = lead, make(chan struct{})
+	}
+}
+
+// followLead announces each change, until the member stops.
+func (g *Group) followLead() {
+	events := make(chan raft.Observation, 1)
+	g.raft.RegisterObserver(raft.NewObserver(events, false, nil))
+	for usable := time.Now(); ; {
+		if err := g.confirmLead(); !errors.Is(err, raft.ErrLeadershipTransferInProgress) {
+			usable = time.Now()
+		} else if time.Since(usable) > commitTimeout {
+			// Raft can wait for ever for a member that failed in two handovers running.
+			g.stop(errors.New("a handover of the lead is stuck; start this member again"))
+		}
+		select {
+		case <-events:
+		case <-time.After(retryPause):
+		case <-g.ctx.Done():
+			return
+		}
+	}
+}
+
+// confirmLead claims the lead only once the journal has all that was proposed before.
+func (g *Group) confirmLead() error {
+	g.leadership.deciding.Lock()
+	defer g.leadership.deciding.Unlock()
+	leader, _ := g.raft.LeaderWithID()
+	_, address, _ := strings.Cut(string(leader), "@")
+	lead := journal.Lead{Term: g.raft.CurrentTerm(), Leader: address}
+	leads := g.raft.State() == raft.Leader
+	if told, _ := g.Lead(); leads && told.Mine && told.Term == lead.Term {
+		return nil
+	}
+	g.announce(lead)
+	if !leads {
+		return nil
+	}
+	if err := g.await(g.raft.Barrier(commitTimeout)); err != nil {
+		return err
+	}
+	level := g.replica.level()
+	if g.raft.CurrentTerm() != lead.Term {
+		return nil
+	}
+	if !level && g.await(g.raft.VerifyLeader()) == nil {
+		g.stop(errDiverged)
+	}
+	lead.Mine = level
+	g.announce(lead)
+	return nil
+}
+
+// PassLead implements journal.Log. It chooses the next member, in the order of their keys, that has caught up.
+func (g *Group) PassLead(ctx context.Context) error {
+	if g.raft.State() != raft.Leader {
+		return nil
+	}
+	return g.passLead(ctx, "")
+}
+
+// passLead is to a named member, or to the next.
+func (g *Group) passLead(ctx context.Context, name string) error {
+	voters := g.ownRoster().voters()
+	own := voters.index(g.self.ID())
+	heirs := slices.Concat(voters[own+1:], voters[:max(own, 0)])
+	if name != "" {
+		i := voters.index(name)
+		if i < 0 {
+			return fmt.Errorf("%s is not a voting member", name)
+		} else if i == own {
+			return nil
+		}
+		heirs = voters[i : i+1]
+	}
+	failures := errors.New("no member has taken the lead")
+	for _, heir := range heirs {
+		err := g.passLeadTo(ctx, heir.Member)
+		if err == nil || g.raft.State() != raft.Leader {
+			return nil
+		}
+		failures = fmt.Errorf("%w; %s: %w", failures, heir.Member.Address, err)
+	}
+	return failures
+}
+
+func (g *Group) passLeadTo(ctx context.Context, heir Member) error {
+	theirs, err := g.call(ctx, heir, request{Op: opReport})
+	if err != nil {
+		return err
+	} else if !g.isLevel(theirs.Report) {
+		return errors.New("it has not caught up")
+	}
+	g.leadership.deciding.Lock()
+	defer g.leadership.deciding.Unlock()
+	g.announce(journal.Lead{Term: g.raft.CurrentTerm()})
+	return g.await(g.raft.LeadershipTransferToServer(heir.server()))
+}

@@ -1,0 +1,185 @@
+package group
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hashicorp/raft"
+	"golang.org/x/net/netutil"
+)
+
+const (
+	// dialTimeout includes the handshake.
+	dialTimeout = 2 * time.Second
+	// maxInbound bounds the descriptors that strangers can hold, each for dialTimeout.
+	maxInbound = 512
+)
+
+// links makes and takes a member's connections: TLS 1.3 over TCP, on which each side proves a pinned key.
+// The protocol's name includes the genesis hash, so that groups of two chains cannot mix.
+type links struct {
+	ctx         context.Context // ends all connections
+	cfg         Config
+	listener    net.Listener
+	certificate tls.Certificate
+	raft, calls *lane
+	warned      sync.Once
+}
+
+// lane is the connections of one protocol. It is a raft.StreamLayer.
+type lane struct {
+	*links
+	protocol string
+	accepted chan net.Conn
+}
+
+func listen(ctx context.Context, cfg Config) (*links, error) {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(nil, template, template, cfg.Key.Public(), cfg.Key)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("listening for the group's other members: %w", err)
+	}
+	l := &links{ctx: ctx, cfg: cfg, listener: netutil.LimitListener(listener, maxInbound)}
+	l.certificate = tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: cfg.Key}
+	named := func(name string) *lane {
+		return &lane{l, fmt.Sprintf("tessel-group/1/%s/%s", name, cfg.Genesis.Network().GenesisHash), make(chan net.Conn)}
+	}
+	l.raft, l.calls = named("raft"), named("calls")
+	return l, nil
+}
+
+func (l *links) secure(admits func(id string) bool, protocols ...string) *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{l.certificate},
+		NextProtos:             protocols,
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		InsecureSkipVerify:     true, // no authority vouches for a member: its key is pinned instead
+		VerifyConnection: func(state tls.ConnectionState) error {
+			key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+			if id := (Member{Key: key}).ID(); !admits(id) {
+				return fmt.Errorf("it has the key %s, which is not the member's", id)
+			}
+			return nil
+		},
+	}
+}
+
+// accept returns once the listener is closed.
+func (l *links) accept(isMember func(id string) bool) {
+	secure := l.secure(isMember, l.raft.protocol, l.calls.protocol)
+	serve(l.listener, func(raw net.Conn) {
+		conn := tls.Server(l.own(raw), secure)
+		ctx, cancel := context.WithTimeout(l.ctx, dialTimeout)
+		defer cancel()
+		if err := conn.HandshakeContext(ctx); err != nil {
+			l.cfg.Log.Debug("refused a connection to the group's port", "from", raw.RemoteAddr(), "error", err)
+			conn.Close()
+			return
+		}
+		to := l.calls
+		if conn.ConnectionState().NegotiatedProtocol == l.raft.protocol {
+			to = l.raft
+		}
+		select {
+		case to.accepted <- conn:
+		case <-ctx.Done():
+			conn.Close()
+		}
+	})
+}
+
+// serve handles each connection in a goroutine, until the listener is closed.
+func serve(listener net.Listener, handle func(net.Conn)) {
+	var handling sync.WaitGroup
+	defer handling.Wait()
+	for {
+		switch conn, err := listener.Accept(); {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			time.Sleep(retryPause) // as for want of descriptors
+		default:
+			handling.Go(func() { handle(conn) })
+		}
+	}
+}
+
+// ownedConn is closed when the member stops, if not before.
+type ownedConn struct {
+	net.Conn
+	disown func() bool
+}
+
+func (l *links) own(conn net.Conn) net.Conn {
+	return ownedConn{conn, context.AfterFunc(l.ctx, func() { conn.Close() })}
+}
+
+func (c ownedConn) Close() error {
+	c.disown()
+	return c.Conn.Close()
+}
+
+func (l *lane) dial(ctx context.Context, to Member) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(socket uintptr) {
+			if err := tune(socket); err != nil {
+				l.warned.Do(func() {
+					l.cfg.Log.Warn("cannot use BBR, so a lossy link to another member may not carry full blocks; see docs/signers.md", "error", err)
+				})
+			}
+		})
+	}}
+	if from := l.Addr().(*net.TCPAddr).IP; !from.IsUnspecified() {
+		dialer.LocalAddr = &net.TCPAddr{IP: from} // which is what the others' firewalls admit
+	}
+	raw, err := dialer.DialContext(ctx, "tcp", to.Address)
+	if err != nil {
+		return nil, err
+	}
+	if l.cfg.wrap != nil {
+		raw = l.cfg.wrap(to, raw)
+	}
+	conn := tls.Client(l.own(raw), l.secure(func(id string) bool { return id == to.ID() }, l.protocol))
+	if err := conn.HandshakeContext(ctx); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (l *lane) Dial(address raft.ServerAddress, _ time.Duration) (net.Conn, error) {
+	var to Member
+	if err := to.UnmarshalText([]byte(address)); err != nil {
+		return nil, err
+	}
+	return l.dial(l.ctx, to)
+}
+
+func (l *lane) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.accepted:
+		return conn, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *lane) Addr() net.Addr { return l.listener.Addr() }
+func (l *lane) Close() error   { return nil }

@@ -1,0 +1,71 @@
+package group
+
+import (
+	"errors"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+const metricPrefix = "tessel_group_"
+
+type metrics struct {
+	group   *Group
+	appends *prometheus.CounterVec
+	commits prometheus.Histogram
+}
+
+// Metrics is for the embedder to register. docs/signers.md lists them.
+func (g *Group) Metrics() prometheus.Collector { return g.metrics }
+
+func newMetrics(g *Group) *metrics {
+	return &metrics{
+		g,
+		prometheus.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "appends_total", Help: "Entries that this member has proposed, by outcome."}, []string{"outcome"}),
+		prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + "commit_seconds", Help: "From proposing an entry until it is committed and in the journal.",
+			Buckets: prometheus.ExponentialBuckets(0.005, 2, 11),
+		}),
+	}
+}
+
+func (m *metrics) appended(err error, took time.Duration) {
+	outcome := "unknown"
+	if err == nil {
+		outcome = "committed"
+		m.commits.Observe(took.Seconds())
+	} else if errors.Is(err, journal.ErrRejected) {
+		outcome = "rejected"
+	}
+	m.appends.WithLabelValues(outcome).Inc()
+}
+
+// Describe leaves the collector unchecked, since its labels come and go.
+func (m *metrics) Describe(chan<- *prometheus.Desc) {}
+
+func (m *metrics) Collect(out chan<- prometheus.Metric) {
+	m.appends.Collect(out)
+	m.commits.Collect(out)
+	gauge := func(name, help string, labels prometheus.Labels, value uint64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), prometheus.GaugeValue, float64(value))
+	}
+	one := map[bool]uint64{true: 1}
+	g := m.group
+	own, status := g.report(), g.status(*g.heard.Load())
+	lead, _ := g.Lead()
+	gauge("leading", "Whether this member leads.", nil, one[lead.Mine])
+	gauge("has_leader", "Whether this member knows of a leader.", nil, one[lead.Leader != ""])
+	gauge("healthy", "Whether the group's status names no problem.", nil, one[status.Problem == "" && g.Err() == nil])
+	gauge("term", "Raft's term, which grows with each election.", nil, own.Term)
+	gauge("log_index", "The last entry in this member's log.", nil, own.Last.Index)
+	gauge("height", "The height of the journal's tip.", nil, own.Height)
+	counts := map[State]uint64{Leading: 0, Following: 0, Joining: 0, Recovering: 0, Silent: 0}
+	for _, member := range status.Members {
+		counts[member.State]++
+	}
+	for state, count := range counts {
+		gauge("members", "Members by state, as this one last heard them.", prometheus.Labels{"state": string(state)}, count)
+	}
+}

@@ -1,0 +1,152 @@
+package group
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+// recovery keeps a member from breaking promises that it has forgotten.
+//
+// Raft assumes that a member remembers its votes and the entries that it has acknowledged, and
+// a disk cannot show that it is old. So after every start, as in Viewstamped Replication, a member
+// takes no part until it has learnt a term and a log position, its bound, that are at least any that it
+// has promised. From then on it follows no leader of an earlier term, votes only in later
+// terms, and votes for no log that ends before the bound, including its own.
+//
+// There are two ways to learn them:
+//
+//   - Every other voter answers. Whoever got a promise is among them, and has that term or entry.
+//   - A leader commits an entry without this member. A majority then had no later term, so no later
+//     leader exists, and this one has all that can be committed. A candidate might still hold a forgotten
+//     vote, so the member first waits until that is too old to count.
+type recovery struct {
+	began time.Time
+
+	mu       sync.Mutex
+	known    bool
+	position logPosition
+	obstacle string // why it is not known
+	// The last election in which this member stood.
+	electionTerm uint64
+	electionTime time.Time
+}
+
+// firstEntry is the list of members that Init writes.
+var firstEntry = logPosition{1, 1}
+
+const releaseAdvice = "see `tessel group release` in docs/signers.md"
+
+func (r *recovery) bound() (_ logPosition, known bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.position, r.known
+}
+
+// allows reports whether a candidate with such a log may have this member's vote.
+func (r *recovery) allows(candidate logPosition) bool {
+	bound, known := r.bound()
+	return known && !candidate.before(bound)
+}
+
+// electionBegan is long ago for any term but the latest.
+func (r *recovery) electionBegan(term uint64) time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if term < r.electionTerm {
+		return time.Time{}
+	} else if term > r.electionTerm {
+		r.electionTerm, r.electionTime = term, time.Now()
+	}
+	return r.electionTime
+}
+
+// voteLife is for how long after it asked a candidate counts votes.
+func (g *Group) voteLife() time.Duration { return 4 * g.cfg.Timeout }
+
+func (r *recovery) explain(own report) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case !own.Bounded:
+		return r.obstacle
+	case !own.caughtUp():
+		return fmt.Sprintf("it has entry %d of the log, and is catching up to entry %d of term %d; if every member that had that is gone for good, %s",
+			own.Last.Index, own.Bound.Index, own.Bound.Term, releaseAdvice)
+	case own.Last == logPosition{}:
+		return "every member's disk is empty; if this group is new, run `tessel group init` once"
+	}
+	return ""
+}
+
+// recover reports whether the bound is known, by these answers or before.
+func (g *Group) recover(heard answers) bool {
+	if _, known := g.recovery.bound(); known {
+		return true
+	}
+	members := g.roster()
+	var term uint64
+	var bound logPosition
+	var silent, empty []string
+	for _, s := range members.voters() {
+		theirs, ok := heard.from(s.Member)
+		promised := later(theirs.Last, theirs.Bound)
+		term, bound = max(term, theirs.Term), later(bound, promised)
+		if !ok {
+			silent = append(silent, s.Member.Address)
+		} else if promised == (logPosition{}) {
+			empty = append(empty, s.Member.Address)
+		}
+	}
+	var obstacle string
+	switch {
+	case len(silent) > 0:
+		obstacle = fmt.Sprintf("it cannot tell whether its disk is old until it hears %s; if that is gone for good, %s", strings.Join(silent, " and "), releaseAdvice)
+	case len(empty) >= members.majority() && firstEntry.before(bound):
+		obstacle = fmt.Sprintf("a majority has lost its disks (%s), and may have lost confirmed blocks; %s", strings.Join(empty, " and "), releaseAdvice)
+	default:
+		return g.setBound(term, bound)
+	}
+	for _, s := range members {
+		if theirs, _ := heard.from(s.Member); theirs.Leads && time.Since(g.recovery.began) > 2*g.voteLife() {
+			if confirmed, err := g.call(g.ctx, s.Member, request{Op: opConfirm}); err == nil {
+				return g.setBound(confirmed.Report.Term, confirmed.Report.Last)
+			}
+		}
+	}
+	g.recovery.mu.Lock()
+	defer g.recovery.mu.Unlock()
+	if obstacle != g.recovery.obstacle && g.ctx.Err() == nil {
+		g.cfg.Log.Warn("this member does not vote yet", "reason", obstacle)
+	}
+	g.recovery.obstacle = obstacle
+	return false
+}
+
+// setBound lets the member take part, unless it has stopped. First it moves Raft to the
+// term and uses up its vote there, by asking for that on behalf of nobody.
+func (g *Group) setBound(term uint64, bound logPosition) bool {
+	if _, known := g.recovery.bound(); !known && term > 0 {
+		voted := make(chan raft.RPCResponse, 1)
+		_ = g.transport.deliver(raft.RPC{RespChan: voted, Command: &raft.RequestVoteRequest{
+			RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, Addr: []byte("nobody")},
+			Term:      term, LastLogTerm: math.MaxUint64,
+		}})
+		select {
+		case <-voted:
+		case <-g.ctx.Done():
+		}
+	}
+	if g.ctx.Err() != nil {
+		return false
+	}
+	g.cfg.Log.Info("this member takes part in the group", "term", term, "votes_from_entry", bound.Index)
+	g.recovery.mu.Lock()
+	defer g.recovery.mu.Unlock()
+	g.recovery.known, g.recovery.position = true, bound
+	return true
+}

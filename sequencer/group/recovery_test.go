@@ -1,0 +1,148 @@
+package group
+
+import (
+	"math"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/hashicorp/raft"
+)
+
+func TestAMemberThatForgotABlockDoesNotElectOneThatLacksIt(t *testing.T) {
+	t.Parallel()
+	for name, disk := range map[string]func(*machine) vfs.FS{
+		"empty": func(*machine) vfs.FS { return vfs.NewCrashableMem() },
+		"old":   (*machine).backup,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := runningCluster(t, 3)
+			holder, forgetful, absent := c.machines[0], c.machines[1], c.machines[2]
+			earlier := disk(forgetful)
+			c.isolate(absent)
+			c.commit(3)
+			c.kill(holder)
+			c.restartOn(forgetful, earlier)
+			c.cuts.Clear()
+			c.says(absent, "until it hears "+holder.Address)
+			c.staysLeaderless(forgetful, absent)
+			c.start(holder)
+			c.commit(1)
+			c.settle()
+		})
+	}
+}
+
+// votesFor asks a member for its vote, as a candidate would in a handover.
+func votesFor(candidate, voter *machine, term uint64, log logPosition) (bool, error) {
+	id, address := voter.server()
+	var reply raft.RequestVoteResponse
+	err := candidate.group().transport.urgent.RequestVote(id, address, &raft.RequestVoteRequest{
+		RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(candidate.ID()), Addr: []byte(candidate.String())},
+		Term:      term, LastLogTerm: log.Term, LastLogIndex: log.Index, LeadershipTransfer: true,
+	}, &reply)
+	return reply.Granted, err
+}
+
+func TestAMemberVotesOnlyAfterTheTermAndTheLogThatItMayHaveForgotten(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	voter, candidate := c.machines[0], c.machines[1]
+	c.start(voter, candidate)
+	voter.group().setBound(7, logPosition{6, 20})
+	for _, try := range []struct {
+		term uint64
+		log  logPosition
+		want bool
+	}{{7, logPosition{6, 20}, false}, {8, logPosition{6, 19}, false}, {8, logPosition{5, 99}, false}, {8, logPosition{6, 20}, true}} {
+		c.eventually("the voter answers", func() bool {
+			granted, err := votesFor(candidate, voter, try.term, try.log)
+			answered := err == nil || err.Error() == errNotVoting.Error()
+			if answered && granted != try.want {
+				t.Errorf("%+v: granted is %v", try, granted)
+			}
+			return answered
+		})
+	}
+}
+
+func TestAWipedMemberDoesNotVoteTwiceInATerm(t *testing.T) {
+	c := runningCluster(t, 3)
+	leader, others := c.roles()
+	term := leader.group().raft.CurrentTerm()
+	c.restartOn(others[0], vfs.NewCrashableMem())
+	c.settle()
+	c.eventually("the member answers", func() bool {
+		granted, err := votesFor(others[1], others[0], term, logPosition{Term: math.MaxUint64})
+		if granted {
+			t.Error("it voted again")
+		}
+		return err == nil
+	})
+}
+
+func TestAWholeGroupComesBackFromAPowerCut(t *testing.T) {
+	c := runningCluster(t, 3)
+	c.commit(2 * keptEntries)
+	c.awaitCompaction()
+	c.commit(3)
+	c.kill(c.machines...)
+	c.start(c.machines...)
+	c.commit(1)
+	c.settle()
+}
+
+// The leader remembers how far a follower had come, and on an idle chain has nothing new to send.
+func TestALeaderRefillsAFollowerWhoseLogHasShrunk(t *testing.T) {
+	c := runningCluster(t, 3)
+	_, others := c.roles()
+	old := others[0].backup()
+	c.commit(10)
+	for _, disk := range []vfs.FS{old, vfs.NewCrashableMem()} {
+		c.settle()
+		c.restartOn(others[0], disk)
+	}
+	c.settle()
+	c.kill(others[1])
+	c.commit(1)
+	c.settle()
+}
+
+func TestOneOfFiveRecoversThroughTheLeaderWhileAnotherIsGone(t *testing.T) {
+	c := runningCluster(t, 5)
+	c.kill(c.machines[0])
+	c.restartOn(c.machines[1], vfs.NewCrashableMem())
+	c.settle()
+	c.kill(c.machines[2])
+	c.commit(1)
+	c.settle()
+}
+
+func TestTheOperatorReleasesAGroupThatWaitsForALostMember(t *testing.T) {
+	c := runningCluster(t, 3)
+	c.refused(c.machines[1].group().Release(t.Context()), "no member that answers is waiting")
+	c.kill(c.machines...)
+	c.start(c.machines[1])
+	c.refused(c.machines[1].group().Release(t.Context()), "needs a majority")
+	c.start(c.machines[2])
+	c.says(c.machines[1], "tessel group release")
+	c.staysLeaderless(c.machines...)
+	c.eventually("it is released", func() bool { return c.machines[1].group().Release(t.Context()) == nil })
+	c.commit(1)
+	c.settle()
+}
+
+func TestAWipedMajorityFoundsNoSecondGroup(t *testing.T) {
+	c := runningCluster(t, 3)
+	wiped := c.machines[1:]
+	c.kill(c.machines...)
+	for _, m := range wiped {
+		c.restartOn(m, vfs.NewCrashableMem())
+	}
+	c.refused(wiped[0].group().Init(t.Context()), "every member must run")
+	c.start(c.machines[0])
+	c.says(wiped[0], "a majority has lost its disks")
+	c.refused(wiped[0].group().Init(t.Context()), "exists already")
+	c.staysLeaderless(c.machines...)
+	c.eventually("it is released", func() bool { return wiped[0].group().Release(t.Context()) == nil })
+	c.settle()
+}

@@ -1,0 +1,103 @@
+package group
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+// replica is Raft's state machine: it puts committed entries in the journal.
+//
+// The journal is durable by itself, so a snapshot is only its position. After a restart or
+// an import the journal is ahead of the log, and an entry that was once rejected might fit
+// its end. So entries are judged by where the journal ended at their place in the log.
+type replica struct {
+	journal *journal.Journal
+	stop    func(error)
+
+	mu     sync.Mutex
+	end    journal.Position
+	closed bool
+}
+
+var errDiverged = errors.New("this member's journal does not agree with the group's log; " + rebuildAdvice)
+
+// Apply returns nil or an error.
+func (r *replica) Apply(log *raft.Log) any {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e, err := journal.DecodeEntry(log.Data)
+	switch {
+	case r.closed:
+		return journal.ErrUnknown
+	case err != nil:
+		return fmt.Errorf("%w: %v", journal.ErrRejected, err)
+	case e.After != r.end:
+		return fmt.Errorf("%w: it follows entry %d, and not the last, which is entry %d at block %s", journal.ErrRejected, e.After.Count, r.end.Count, r.end.Tip.Short())
+	}
+	r.end = e.End()
+	err = r.journal.Commit(e)
+	if errors.Is(err, journal.ErrRejected) {
+		err = r.checkHeld(r.end)
+	}
+	if err != nil {
+		r.closed = true
+		r.stop(fmt.Errorf("saving block %s in the journal: %w", e.Tip().Ref(), err))
+		return fmt.Errorf("%w: %v", journal.ErrUnknown, err)
+	}
+	return nil
+}
+
+// checkHeld fails unless the journal has come as far as a position.
+func (r *replica) checkHeld(p journal.Position) error {
+	if end := r.journal.State().End; end != p && end.Count <= p.Count {
+		return errDiverged
+	}
+	return nil
+}
+
+// level reports whether the journal has nothing but what the log has given it.
+func (r *replica) level() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.journal.State().End == r.end
+}
+
+func (r *replica) close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.closed = true
+}
+
+func (r *replica) Snapshot() (raft.FSMSnapshot, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.closed {
+		return nil, ErrClosed
+	}
+	return snapshot(r.end), nil
+}
+
+func (r *replica) Restore(from io.ReadCloser) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	err := binary.Read(from, binary.BigEndian, &r.end)
+	if err == nil {
+		err = r.checkHeld(r.end)
+	}
+	if err != nil {
+		r.stop(err)
+	}
+	return err
+}
+
+type snapshot journal.Position
+
+func (s snapshot) Persist(to raft.SnapshotSink) error { return binary.Write(to, binary.BigEndian, s) }
+func (snapshot) Release()                             {}

@@ -1,0 +1,81 @@
+package group
+
+import "fmt"
+
+// State is what a member is doing.
+type State string
+
+// Only Leading and Following members count towards a majority that can elect a leader.
+const (
+	Leading    State = "leading"
+	Following  State = "following"
+	Joining    State = "joining"    // it was added, and has no vote yet
+	Recovering State = "recovering" // it has started, and has not caught up
+	Silent     State = "silent"     // it does not answer
+)
+
+// Status is a group as one member sees it.
+type Status struct {
+	Self    string         `json:"self"`   // that member's ID
+	Leader  string         `json:"leader"` // an ID, or empty
+	Members []MemberStatus `json:"members"`
+	// Problem is empty if the group has a leader, three or five members, and all of them vote.
+	Problem string `json:"problem"`
+}
+
+// MemberStatus is what a member says of itself.
+type MemberStatus struct {
+	ID      string `json:"id"`
+	Address string `json:"address"`
+	State   State  `json:"state"`
+	Reason  string `json:"reason"` // why it is Recovering or Silent
+	Term    uint64 `json:"term"`
+	Index   uint64 `json:"index"`  // of the last entry in its log
+	Height  uint64 `json:"height"` // of its journal's tip
+}
+
+func (g *Group) status(heard answers) Status {
+	status, members := Status{Self: g.self.ID()}, g.roster()
+	var voting int
+	var leaderTerm uint64
+	for _, s := range members {
+		theirs, ok := heard.from(s.Member)
+		if s.Member.ID() == g.self.ID() {
+			theirs, ok = g.report(), true
+		}
+		m := MemberStatus{s.Member.ID(), s.Member.Address, Following, theirs.Waiting, theirs.Term, theirs.Last.Index, theirs.Height}
+		switch {
+		case !ok:
+			m.State = Silent
+			if err := heard[m.ID].err; err != nil {
+				m.Reason = err.Error()
+			}
+		case !s.Voter:
+			m.State = Joining
+		case theirs.Waiting != "":
+			m.State = Recovering
+		case theirs.Leads:
+			m.State = Leading
+			if theirs.Term > leaderTerm {
+				status.Leader, leaderTerm = m.ID, theirs.Term
+			}
+			fallthrough
+		default:
+			voting++
+		}
+		status.Members = append(status.Members, m)
+	}
+	switch {
+	case members.index(status.Self) < 0:
+		status.Problem = "this member is not in the group"
+	case voting < members.majority():
+		status.Problem = fmt.Sprintf("this member hears of %d that vote, and a block needs %d", voting, members.majority())
+	case status.Leader == "":
+		status.Problem = "no member leads"
+	case voting < len(members):
+		status.Problem = fmt.Sprintf("only %d of %d members vote", voting, len(members))
+	case len(members)%2 == 0:
+		status.Problem = fmt.Sprintf("%d members survive no more failures than %d; finish adding or removing", len(members), len(members)-1)
+	}
+	return status
+}

@@ -1,0 +1,401 @@
+package group
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/hashicorp/raft"
+
+	"github.com/tessel-network/tessel/internal/util/durable"
+)
+
+const (
+	storeFormat = 1
+	stateName   = "state"
+	entryName   = "%020d.entry"
+	// An entry's file is its index, term, type and data. Every file ends with its CRC-32.
+	entryPrefixBytes = 8 + 8 + 1
+)
+
+var errChecksum = errors.New("it fails its checksum")
+
+// store is Raft's log, vote and snapshot. The log is short, with a file for each entry.
+//
+// Raft carries on after some errors of its store, and panics at others. So no method that it calls
+// returns an error of the disk: it stops the member and ends the calling goroutine.
+type store struct {
+	fs   vfs.FS
+	dir  string
+	stop func(error)
+
+	writing      sync.Mutex // is held for each change, and guards closed
+	closed       bool
+	writingSince atomic.Pointer[time.Time]
+
+	mu     sync.Mutex // for what follows, which changes only while writing is held too
+	state  savedState
+	first  uint64   // the index of the first entry
+	terms  []uint64 // of the entries
+	recent [cachedEntries]raft.Log
+}
+
+// savedState is all but the log.
+type savedState struct {
+	Format   int
+	Owner    string // the chain and the member
+	Numbers  map[string]uint64
+	Values   map[string][]byte
+	Snapshot raft.SnapshotMeta
+	Contents []byte // of the snapshot
+}
+
+// logPosition is the end of a log. Raft prefers the greater.
+type logPosition struct{ Term, Index uint64 }
+
+func (p logPosition) before(q logPosition) bool {
+	return p.Term < q.Term || (p.Term == q.Term && p.Index < q.Index)
+}
+
+func later(p, q logPosition) logPosition {
+	if p.before(q) {
+		return q
+	}
+	return p
+}
+
+func openStore(files vfs.FS, dir, owner string, log *slog.Logger, stop func(error)) (*store, error) {
+	s := &store{fs: files, dir: dir, stop: stop}
+	s.state = savedState{Format: storeFormat, Owner: owner, Numbers: map[string]uint64{}, Values: map[string][]byte{}}
+	data, err := s.read(stateName)
+	if err == nil {
+		err = json.Unmarshal(data, &s.state)
+	}
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	case s.state.Format != storeFormat:
+		return nil, fmt.Errorf("%s has format %d, and this version reads format %d", dir, s.state.Format, storeFormat)
+	case s.state.Owner != owner:
+		return nil, fmt.Errorf("%s belongs to %s, and this is %s", dir, s.state.Owner, owner)
+	}
+	return s, s.loadLog(log)
+}
+
+// loadLog keeps the unbroken run of sound entries around the snapshot. To drop the rest is
+// safe, since every start assumes that the member may have forgotten entries.
+func (s *store) loadLog(log *slog.Logger) error {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return err
+	}
+	terms := map[uint64]uint64{}
+	for _, name := range names {
+		var entry raft.Log
+		var index uint64
+		if _, err := fmt.Sscanf(name, entryName, &index); err != nil {
+			continue
+		}
+		if err := s.readEntry(index, &entry); errors.Is(err, errChecksum) {
+			log.Warn("dropping a torn or damaged entry of the group's log", "error", err)
+		} else if err != nil {
+			return err
+		}
+		terms[index] = entry.Term
+	}
+	snapshot := s.state.Snapshot
+	s.first = snapshot.Index + 1
+	for terms[snapshot.Index] == snapshot.Term && terms[s.first-1] != 0 {
+		s.first--
+	}
+	for index := s.first; terms[index] != 0; index++ {
+		s.terms = append(s.terms, terms[index])
+		delete(terms, index)
+	}
+	for index := range terms {
+		err = errors.Join(err, s.fs.Remove(s.entryPath(index)))
+	}
+	return errors.Join(err, durable.SyncDir(s.fs, s.dir))
+}
+
+func (s *store) entryPath(index uint64) string {
+	return s.fs.PathJoin(s.dir, fmt.Sprintf(entryName, index))
+}
+
+func (s *store) read(name string) ([]byte, error) {
+	path := s.fs.PathJoin(s.dir, name)
+	file, err := s.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return nil, err
+	}
+	end := len(data) - crc32.Size
+	if end < entryPrefixBytes || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
+		return nil, fmt.Errorf("%s is damaged: %w", path, errChecksum)
+	}
+	return data[:end], nil
+}
+
+func (s *store) readEntry(index uint64, entry *raft.Log) error {
+	data, err := s.read(fmt.Sprintf(entryName, index))
+	if err != nil {
+		return err
+	}
+	if binary.BigEndian.Uint64(data) != index {
+		return fmt.Errorf("%s holds another entry: %w", s.entryPath(index), errChecksum)
+	}
+	*entry = raft.Log{Index: index, Term: binary.BigEndian.Uint64(data[8:]), Type: raft.LogType(data[16]), Data: data[entryPrefixBytes:]}
+	return nil
+}
+
+// write gives a file its name only once it is synced, so that what a killed process leaves counts as saved.
+func (s *store) write(path string, parts ...[]byte) error {
+	return durable.Replace(s.fs, s.fs.PathJoin(s.dir, "draft"), path, func(file vfs.File) error {
+		sum := crc32.NewIEEE()
+		for _, part := range parts {
+			sum.Write(part)
+		}
+		if _, err := file.Write(slices.Concat(append(parts, sum.Sum(nil))...)); err != nil {
+			return err
+		}
+		return file.SyncData()
+	})
+}
+
+// change makes a change durable, or does not return.
+func (s *store) change(do func() error) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.closed {
+		runtime.Goexit()
+	}
+	s.writingSince.Store(new(time.Now()))
+	defer s.writingSince.Store(nil)
+	err := do()
+	if err == nil {
+		err = durable.SyncDir(s.fs, s.dir)
+	}
+	if err != nil {
+		s.closed = true // nothing is known about what is on disk
+		s.stop(fmt.Errorf("writing the group's log in %s: %w", s.dir, err))
+		runtime.Goexit()
+	}
+	return nil
+}
+
+// stalled reports whether a write has been under way for so long.
+func (s *store) stalled(limit time.Duration) bool {
+	since := s.writingSince.Load()
+	return since != nil && time.Since(*since) > limit
+}
+
+func (s *store) close() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.closed = true
+}
+
+func (s *store) saveState(edit func(*savedState)) error {
+	s.mu.Lock()
+	edit(&s.state)
+	data, err := json.Marshal(s.state)
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.write(s.fs.PathJoin(s.dir, stateName), data)
+}
+
+// last is the end of the log, or else of the snapshot.
+func (s *store) last() logPosition {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	end := logPosition{s.state.Snapshot.Term, s.state.Snapshot.Index}
+	if n := len(s.terms); n > 0 {
+		end = later(end, logPosition{s.terms[n-1], s.first + uint64(n) - 1})
+	}
+	return end
+}
+
+// FirstIndex implements raft.LogStore.
+func (s *store) FirstIndex() (uint64, error) {
+	first, _ := s.span()
+	return first, nil
+}
+
+// LastIndex implements raft.LogStore.
+func (s *store) LastIndex() (uint64, error) {
+	_, last := s.span()
+	return last, nil
+}
+
+// span is zero for an empty log.
+func (s *store) span() (first, last uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.terms) == 0 {
+		return 0, 0
+	}
+	return s.first, s.first + uint64(len(s.terms)) - 1
+}
+
+func (s *store) holds(index uint64) bool {
+	first, last := s.span()
+	return index > 0 && first <= index && index <= last
+}
+
+// GetLog implements raft.LogStore.
+func (s *store) GetLog(index uint64, entry *raft.Log) error {
+	if s.holds(index) {
+		s.mu.Lock()
+		*entry = s.recent[index%cachedEntries]
+		s.mu.Unlock()
+		if entry.Index == index || s.readEntry(index, entry) == nil {
+			return nil
+		}
+	}
+	s.writing.Lock() // it may have been deleted or replaced meanwhile
+	defer s.writing.Unlock()
+	if !s.holds(index) {
+		return raft.ErrLogNotFound
+	}
+	if err := s.readEntry(index, entry); err != nil {
+		s.stop(fmt.Errorf("reading the group's log: %w", err))
+		runtime.Goexit()
+	}
+	return nil
+}
+
+// StoreLog implements raft.LogStore.
+func (s *store) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
+
+// StoreLogs implements raft.LogStore.
+func (s *store) StoreLogs(entries []*raft.Log) error {
+	return s.change(func() error {
+		for _, e := range entries {
+			if _, last := s.span(); last != 0 && e.Index != last+1 {
+				return fmt.Errorf("entry %d does not follow entry %d", e.Index, last)
+			}
+			prefix := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, e.Index), e.Term)
+			if err := s.write(s.entryPath(e.Index), append(prefix, byte(e.Type)), e.Data); err != nil {
+				return err
+			}
+			s.mu.Lock()
+			s.first, s.terms = e.Index-uint64(len(s.terms)), append(s.terms, e.Term)
+			s.recent[e.Index%cachedEntries] = *e
+			s.mu.Unlock()
+		}
+		return nil
+	})
+}
+
+// DeleteRange implements raft.LogStore, for a range at either end of the log.
+func (s *store) DeleteRange(from, to uint64) error {
+	return s.change(func() error { return s.delete(from, to) })
+}
+
+func (s *store) delete(from, to uint64) (err error) {
+	first, last := s.span()
+	from, to = max(from, first, 1), min(to, last)
+	if from > to {
+		return nil
+	}
+	s.mu.Lock()
+	s.terms = slices.Delete(s.terms, int(from-first), int(to-first+1))
+	if from == first {
+		s.first = to + 1
+	}
+	s.mu.Unlock()
+	for index := from; index <= to; index++ {
+		err = errors.Join(err, s.fs.Remove(s.entryPath(index)))
+	}
+	return err
+}
+
+// Set implements raft.StableStore.
+func (s *store) Set(key, value []byte) error {
+	return s.change(func() error { return s.saveState(func(v *savedState) { v.Values[string(key)] = value }) })
+}
+
+// Get implements raft.StableStore.
+func (s *store) Get(key []byte) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state.Values[string(key)], nil
+}
+
+// SetUint64 implements raft.StableStore.
+func (s *store) SetUint64(key []byte, value uint64) error {
+	return s.change(func() error { return s.saveState(func(v *savedState) { v.Numbers[string(key)] = value }) })
+}
+
+// GetUint64 implements raft.StableStore.
+func (s *store) GetUint64(key []byte) (uint64, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state.Numbers[string(key)], nil
+}
+
+// Create implements raft.SnapshotStore.
+func (s *store) Create(version raft.SnapshotVersion, index, term uint64, members raft.Configuration, since uint64, _ raft.Transport) (raft.SnapshotSink, error) {
+	return &sink{store: s, meta: raft.SnapshotMeta{Version: version, ID: stateName, Index: index, Term: term, Configuration: members, ConfigurationIndex: since}}, nil
+}
+
+// List implements raft.SnapshotStore.
+func (s *store) List() ([]*raft.SnapshotMeta, error) {
+	if meta, _, _ := s.Open(stateName); meta.Index > 0 {
+		return []*raft.SnapshotMeta{meta}, nil
+	}
+	return nil, nil
+}
+
+// Open implements raft.SnapshotStore.
+func (s *store) Open(string) (*raft.SnapshotMeta, io.ReadCloser, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return new(s.state.Snapshot), io.NopCloser(bytes.NewReader(s.state.Contents)), nil
+}
+
+type sink struct {
+	bytes.Buffer
+	store *store
+	meta  raft.SnapshotMeta
+}
+
+func (k *sink) ID() string    { return k.meta.ID }
+func (k *sink) Cancel() error { return nil }
+
+func (k *sink) Close() error {
+	s := k.store
+	k.meta.Size = int64(k.Len())
+	return s.change(func() error {
+		if k.meta.Index <= s.state.Snapshot.Index {
+			return nil
+		}
+		err := s.saveState(func(v *savedState) { v.Snapshot, v.Contents = k.meta, k.Bytes() })
+		if err != nil || (s.holds(k.meta.Index) && s.terms[k.meta.Index-s.first] == k.meta.Term) {
+			return err
+		}
+		// The log does not lead up to the snapshot. Raft would keep its end, and later pass that on as committed.
+		if err := durable.SyncDir(s.fs, s.dir); err != nil {
+			return err
+		}
+		return s.delete(0, k.meta.Index)
+	})
+}

@@ -1,0 +1,151 @@
+package group
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+const (
+	surveyPeriod = time.Second
+	// closeBehind is how many entries a member may lack and count as level: 3 s of the fastest chain.
+	closeBehind = 32
+)
+
+// report is what a member says of itself.
+type report struct {
+	Term    uint64
+	Last    logPosition
+	Bounded bool
+	Bound   logPosition // see recovery
+	Roster  roster      // as of Last
+	Leads   bool
+	Entries uint64 // of the journal, forgotten or not
+	Height  uint64
+	Waiting string // why it does not vote
+}
+
+func (r report) caughtUp() bool { return r.Bounded && !r.Last.before(r.Bound) }
+
+// answer is a report, or why there is none.
+type answer struct {
+	report
+	err error
+}
+
+// answers are by ID, and include this member's own.
+type answers map[string]answer
+
+func (a answers) from(m Member) (report, bool) {
+	got, asked := a[m.ID()]
+	return got.report, asked && got.err == nil
+}
+
+// newest is the report with the latest log.
+func (a answers) newest() (newest report) {
+	for _, got := range a {
+		if newest.Last.before(got.Last) {
+			newest = got.report
+		}
+	}
+	return newest
+}
+
+func (g *Group) report() report {
+	state := g.Journal().State()
+	r := report{Last: g.store.last(), Roster: g.ownRoster(), Leads: g.raft.State() == raft.Leader, Entries: state.End.Count}
+	r.Bound, r.Bounded = g.recovery.bound()
+	r.Term = g.raft.CurrentTerm()
+	if state.Tip != nil {
+		r.Height = state.Tip.Height
+	}
+	r.Waiting = g.recovery.explain(r)
+	return r
+}
+
+// ownRoster is by this member's log, or by its settings while that is empty.
+func (g *Group) ownRoster() roster {
+	if r := rosterOf(g.raft.GetConfiguration().Configuration()); r != nil {
+		return r
+	}
+	return rosterOf(configurationOf(g.cfg.Members))
+}
+
+// roster is by the latest log that this member has heard of, as the leader may have joined while it was away.
+func (g *Group) roster() roster {
+	if newest := g.heard.Load().newest(); g.store.last().before(newest.Last) {
+		return newest.Roster
+	}
+	return g.ownRoster()
+}
+
+func (g *Group) isMember(id string) bool { return g.roster().index(id) >= 0 }
+
+// survey asks every member for its report.
+func (g *Group) survey(ctx context.Context) answers {
+	asked := slices.Clone(g.roster())
+	if _, known := g.recovery.bound(); !known { // the log may name only members that have since left or moved
+		for _, m := range g.cfg.Members {
+			if asked.index(m.String()) < 0 {
+				asked = append(asked, seat{Member: m})
+			}
+		}
+	}
+	all := answers{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, s := range asked {
+		if s.Member.ID() == g.self.ID() {
+			continue
+		}
+		asking.Go(func() {
+			got, err := g.call(ctx, s.Member, request{Op: opReport})
+			mu.Lock()
+			defer mu.Unlock()
+			if _, ok := all.from(s.Member); !ok {
+				all[s.Member.ID()] = answer{got.Report, err}
+			}
+		})
+	}
+	asking.Wait()
+	all[g.self.ID()] = answer{report: g.report()}
+	g.heard.Store(&all)
+	return all
+}
+
+// watch surveys the group until the member stops, and acts on what it hears.
+func (g *Group) watch() {
+	for !g.recover(g.survey(g.ctx)) {
+		if !g.pause(retryPause) {
+			return
+		}
+	}
+	primed := map[string]bool{}
+	for g.pause(surveyPeriod) {
+		heard := g.survey(g.ctx)
+		for _, s := range g.ownRoster() {
+			id := s.Member.ID()
+			switch theirs, ok := heard.from(s.Member); {
+			case !ok || id == g.self.ID():
+			case g.raft.State() == raft.Leader:
+				primed[id] = false // Raft closes the connection when it steps down
+				if !s.Voter && g.isLevel(theirs) {
+					g.promote(s.Member)
+				}
+			case time.Since(g.raft.LastContact()) < g.cfg.Timeout: // or an election may need the connections
+				padding := primingBytes
+				if primed[id] {
+					padding = 0
+				}
+				primed[id] = g.transport.ping(s.Member, padding) == nil
+			}
+		}
+	}
+}
+
+func (g *Group) isLevel(theirs report) bool {
+	return theirs.caughtUp() && theirs.Last.Index+closeBehind >= g.store.last().Index
+}

@@ -1,0 +1,258 @@
+package group
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+const (
+	// bulkTimeout is for one message of up to batchEntries blocks.
+	bulkTimeout = 20 * time.Second
+	// pipelineDepth covers a second of blocks and of the empty messages that tell of commits.
+	pipelineDepth = 64
+	// stallLimit is how long a leader's write may take before it lets the others elect another.
+	stallLimit = 3 * time.Second
+	retryPause = 100 * time.Millisecond
+	// primingBytes take a new connection out of slow start, which costs a full block seven round trips.
+	primingBytes = 2 << 20
+)
+
+var errNotVoting = errors.New("the member has not caught up since it started")
+
+// transport is Raft's own, with three additions: heartbeats and votes have connections apart from
+// blocks; every message passes the rules of recovery; and a snapshot brings the journal with it.
+type transport struct {
+	*raft.NetworkTransport // for blocks
+	urgent                 *raft.NetworkTransport
+	group                  *Group
+	admitted               chan raft.RPC
+}
+
+func newTransport(g *Group, log hclog.Logger) *transport {
+	with := func(timeout time.Duration) *raft.NetworkTransport {
+		return raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
+			Stream: g.links.raft, Logger: log, Timeout: timeout, MaxPool: 1, MaxRPCsInFlight: pipelineDepth,
+		})
+	}
+	return &transport{with(bulkTimeout), with(g.voteLife()), g, make(chan raft.RPC, 1)}
+}
+
+func (t *transport) Consumer() <-chan raft.RPC     { return t.admitted }
+func (t *transport) LocalAddr() raft.ServerAddress { return raft.ServerAddress(t.group.self.String()) }
+func (t *transport) Close() error                  { return errors.Join(t.NetworkTransport.Close(), t.urgent.Close()) }
+
+// SetHeartbeatHandler declines Raft's handler, which changes the term in a race with its main loop.
+func (t *transport) SetHeartbeatHandler(func(raft.RPC)) {}
+
+// receive returns once the member stops. Either of the two may have accepted a connection, and
+// each connection has one message under way, so its order is kept.
+func (t *transport) receive() {
+	for g := t.group; ; {
+		var rpc raft.RPC
+		select {
+		case rpc = <-t.NetworkTransport.Consumer():
+		case rpc = <-t.urgent.Consumer():
+		case <-g.ctx.Done():
+			return
+		}
+		g.running.Go(func() {
+			if err := t.admit(rpc); err != nil {
+				rpc.Respond(nil, err)
+			}
+		})
+	}
+}
+
+// admit answers a message, passes it on to Raft, or returns why it is refused.
+func (t *transport) admit(rpc raft.RPC) (err error) {
+	g := t.group
+	bound, known := g.recovery.bound()
+	if !known {
+		return errNotVoting
+	}
+	if !g.isMember(string(rpc.Command.(raft.WithRPCHeader).GetRPCHeader().ID)) {
+		return errors.New("the sender is no longer a member")
+	}
+	candidate := bound
+	switch m := rpc.Command.(type) {
+	case *raft.RequestPreVoteRequest:
+		candidate = logPosition{m.LastLogTerm, m.LastLogIndex}
+	case *raft.RequestVoteRequest:
+		candidate = logPosition{m.LastLogTerm, m.LastLogIndex}
+	case *raft.TimeoutNowRequest:
+		candidate = g.store.last()
+	case *raft.InstallSnapshotRequest:
+		if rpc.Reader, err = t.importJournal(m, rpc.Reader); err != nil {
+			return err
+		}
+		if m.LastLogIndex <= g.raft.AppliedIndex() { // it was overtaken, and Raft would go back to it
+			rpc.Respond(&raft.InstallSnapshotResponse{Term: g.raft.CurrentTerm(), Success: true}, nil)
+			return nil
+		}
+	case *raft.AppendEntriesRequest:
+		// Raft would commit up to the end of this member's log, whose tail may be an old disk's.
+		m.LeaderCommitIndex = min(m.LeaderCommitIndex, m.PrevLogEntry+uint64(len(m.Entries)))
+		if t.answerAtOnce(rpc, m) {
+			return nil
+		}
+		// After a snapshot, Raft would still compare the previous entry with the log that the snapshot replaced.
+		if held, _, _ := g.store.Open(stateName); m.PrevLogEntry == held.Index && m.PrevLogTerm == held.Term {
+			m.PrevLogEntry = 0
+		}
+	}
+	if candidate.before(bound) {
+		return errNotVoting
+	}
+	return t.deliver(rpc)
+}
+
+func (t *transport) deliver(rpc raft.RPC) error {
+	select {
+	case t.admitted <- rpc:
+		return nil
+	case <-t.group.ctx.Done():
+		return ErrClosed
+	}
+}
+
+// answerAtOnce is for what must not wait behind the fsync of a block: a ping, or a heartbeat that changes nothing.
+func (t *transport) answerAtOnce(rpc raft.RPC, m *raft.AppendEntriesRequest) bool {
+	if m.Term == 0 {
+		rpc.Respond(&raft.AppendEntriesResponse{}, nil)
+		return true
+	}
+	if m.PrevLogEntry != 0 || len(m.Entries) > 0 || m.Term != t.group.raft.CurrentTerm() {
+		return false
+	}
+	select {
+	case t.admitted <- raft.RPC{Command: m, RespChan: make(chan raft.RPCResponse, 1)}:
+	default: // Raft has a message waiting already
+	}
+	rpc.Respond(&raft.AppendEntriesResponse{Term: m.Term, Success: true}, nil)
+	return true
+}
+
+// AppendEntries keeps trying to deliver entries while this member leads. Raft would back off
+// for up to 10 s, during which a member that has come back could not make up a majority.
+func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, m *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
+	g := t.group
+	if m.PrevLogEntry == 0 && len(m.Entries) == 0 {
+		if g.store.stalled(stallLimit) {
+			return errors.New("the leader's disk has stalled")
+		}
+		return t.urgent.AppendEntries(id, to, m, reply)
+	}
+	return t.insist(to, m.Term, func() error { return t.NetworkTransport.AppendEntries(id, to, m, reply) })
+}
+
+func (t *transport) insist(to raft.ServerAddress, term uint64, try func() error) error {
+	for g := t.group; ; {
+		err := try()
+		if err == nil || !g.pause(retryPause) || g.raft.State() != raft.Leader || g.raft.CurrentTerm() != term || g.roster().index(string(to)) < 0 {
+			return err
+		}
+	}
+}
+
+func (t *transport) RequestPreVote(id raft.ServerID, to raft.ServerAddress, m *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
+	if !t.group.recovery.allows(logPosition{m.LastLogTerm, m.LastLogIndex}) {
+		return errNotVoting
+	}
+	return t.urgent.RequestPreVote(id, to, m, reply)
+}
+
+func (t *transport) RequestVote(id raft.ServerID, to raft.ServerAddress, m *raft.RequestVoteRequest, reply *raft.RequestVoteResponse) error {
+	g := t.group
+	if !g.recovery.allows(logPosition{m.LastLogTerm, m.LastLogIndex}) {
+		return errNotVoting
+	}
+	began := g.recovery.electionBegan(m.Term)
+	err := t.urgent.RequestVote(id, to, m, reply)
+	if err == nil && time.Since(began) > g.voteLife() {
+		return errors.New("the vote came too late to count")
+	}
+	return err
+}
+
+func (t *transport) TimeoutNow(id raft.ServerID, to raft.ServerAddress, m *raft.TimeoutNowRequest, reply *raft.TimeoutNowResponse) error {
+	return t.urgent.TimeoutNow(id, to, m, reply)
+}
+
+// InstallSnapshot sends, after the snapshot, the entries of the journal that the member lacks.
+// So an interrupted transfer resumes, and a short absence costs only its own blocks.
+func (t *transport) InstallSnapshot(id raft.ServerID, to raft.ServerAddress, m *raft.InstallSnapshotRequest, reply *raft.InstallSnapshotResponse, snapshot io.Reader) error {
+	g := t.group
+	var member Member
+	if err := member.UnmarshalText([]byte(to)); err != nil {
+		return err
+	}
+	var theirs response
+	if err := t.insist(to, m.Term, func() (err error) {
+		if theirs, err = g.call(g.ctx, member, request{Op: opReport}); err == nil && !theirs.Report.Bounded {
+			return errNotVoting
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	entries, size := g.Journal().Export(theirs.Report.Entries)
+	defer entries.Close()
+	m.Size += size
+	from := &watchedReader{Reader: entries}
+	err := t.NetworkTransport.InstallSnapshot(id, to, m, reply, io.MultiReader(snapshot, from))
+	if from.err != nil && from.err != io.EOF {
+		g.stop(fmt.Errorf("reading the journal for another member: %w; %s", from.err, rebuildAdvice))
+	}
+	return err
+}
+
+// importJournal saves the entries that follow a snapshot, and returns the snapshot alone.
+func (t *transport) importJournal(m *raft.InstallSnapshotRequest, stream io.Reader) (io.Reader, error) {
+	g := t.group
+	var snapshot bytes.Buffer
+	var end journal.Position
+	if err := binary.Read(io.TeeReader(stream, &snapshot), binary.BigEndian, &end); err != nil {
+		return nil, err
+	}
+	from := &watchedReader{Reader: stream}
+	if err := g.Journal().Import(from); err != nil {
+		if from.err == nil {
+			g.stop(fmt.Errorf("saving the leader's blocks in the journal: %w", err))
+		}
+		return nil, err
+	}
+	m.Size = int64(snapshot.Len())
+	return &snapshot, g.replica.checkHeld(end)
+}
+
+// watchedReader tells a copy that failed in reading from one that failed in writing.
+type watchedReader struct {
+	io.Reader
+	err error
+}
+
+func (r *watchedReader) Read(p []byte) (n int, _ error) {
+	n, r.err = r.Reader.Read(p)
+	return n, r.err
+}
+
+// ping opens both connections to a member, or checks them, so that an election and the
+// first block after it need no handshake.
+func (t *transport) ping(to Member, padding int) error {
+	id, address := to.server()
+	m := raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ID: []byte(t.group.self.ID())}}
+	if err := t.urgent.AppendEntries(id, address, &m, new(raft.AppendEntriesResponse)); err != nil {
+		return err
+	}
+	m.Entries = []*raft.Log{{Data: make([]byte, padding)}}
+	return t.NetworkTransport.AppendEntries(id, address, &m, new(raft.AppendEntriesResponse))
+}
