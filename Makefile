@@ -14,14 +14,14 @@ help: ## list these commands
 build: ## build tessel and tessel-lab into bin/
 	go build -o bin/ ./cmd/...
 
-test: ## run the tests of PKG
+test: ## run the quick tests of PKG
 	go test $(PKG)
 
-race: ## the same, with the race detector
-	go test -race -timeout 60m $(PKG)
+race: ## the same and the slow ones, with the race detector
+	TESSEL_MARKED=slow go test -race -timeout 60m $(PKG)
 
 lint: ## check the formatting, and run vet and staticcheck on PKG
-	@! git ls-files -z '*.go' | xargs -0 gofmt -l | grep .
+	.ci/formatted
 	go vet $(PKG)
 	go tool staticcheck $(PKG)
 
@@ -40,5 +40,5 @@ swarm: ## look for broken promises in SEEDS small random scenarios, from SEED
 defences: ## check that a test fails without each defence that matches ONLY
 	go run ./lab/defences -only '$(ONLY)'
 
-ci: ## everything that a change must pass
-	.ci/run
+ci: ## everything that a change must pass, or the jobs that match ONLY
+	.ci/run '$(ONLY)'

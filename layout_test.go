@@ -73,7 +73,7 @@ func (a arrow) covers(from, to string) bool {
 // sources visits every file that is not a test, nor in a module of its own.
 func sources(t *testing.T, visit func(name string, file *ast.File)) {
 	err := filepath.WalkDir(".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() && slices.Contains([]string{".git", "bench", "testdata", "stagetest", "node_modules"}, entry.Name()) {
+		if err == nil && entry.IsDir() && slices.Contains([]string{".git", "bench", "testdata", "stagetest", "node_modules", "dist"}, entry.Name()) {
 			return fs.SkipDir
 		}
 		if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {

@@ -1,7 +1,6 @@
 //go:build tools
 
-// These tests need Prometheus, Chromium and QEMU on the PATH. .ci/operations installs
-// them and runs these.
+// These tests need Prometheus, Chromium and QEMU on the PATH. CI installs them.
 
 package e2e
 

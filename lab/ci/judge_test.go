@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -31,8 +33,8 @@ func TestEachMarkAllowsOnlyItsOwnEndings(t *testing.T) {
 			fmt.Fprintf(&events, `{"Action":%q,"Test":%q}`+"\n", r.ended, r.name)
 		}
 		outcomes, _ := parse([]byte(events.String()))
-		if lines, ok := judge(outcomes); ok != c.ok {
-			t.Errorf("%v: accepted is %v, with %q", c.runs, ok, lines)
+		if status, notes := judge(outcomes, "T", nil); (status == passed) != c.ok {
+			t.Errorf("%v: accepted is %v, with %q", c.runs, !c.ok, notes)
 		}
 	}
 }

@@ -1,9 +1,10 @@
+//go:build linux
+
 package main
 
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -48,38 +49,52 @@ func parse(events []byte) (outcomes map[string]*outcome, log string) {
 	return outcomes, text.String()
 }
 
-// judge says in a line how each test ended, and whether all ended as they should.
-func judge(outcomes map[string]*outcome) (lines []string, ok bool) {
-	ok = len(outcomes) > 0
+// judge says whether a test and its subtests ended as their marks demand, and notes all that did not simply pass.
+func judge(outcomes map[string]*outcome, test string, exit error) (s status, notes []string) {
+	top := outcomes[test]
+	if top == nil {
+		return failed, []string{"it did not start"}
+	}
+	if top.ended == "skip" {
+		s = skipped
+	}
 	for _, name := range slices.Sorted(maps.Keys(outcomes)) {
 		if hasAncestorWithBug(outcomes, name) {
 			continue
 		}
 		verdict, right := outcomes[name].verdict(hasFailedSubtest(outcomes, name))
-		lines = append(lines, fmt.Sprintf("%-26s %s", verdict, name))
-		ok = ok && right
+		if verdict != "" {
+			notes = append(notes, strings.TrimSpace(strings.TrimPrefix(name, test)+" "+verdict))
+		}
+		if !right {
+			s = failed
+		}
 	}
-	return lines, ok
+	// TestMain can still fail after a test has passed, as for a leaked goroutine.
+	if exit != nil && top.ended != "fail" {
+		return failed, append(notes, exit.Error())
+	}
+	return s, notes
 }
 
 func (o *outcome) verdict(subtestFailed bool) (verdict string, right bool) {
 	switch {
 	case o.ended == "":
-		return "DID NOT END", false
+		return "did not end", false
 	case o.ended == "skip":
 		return "skipped", true
 	case o.ended == "fail" && o.bug != "":
-		return o.bug + " failed as expected", true
+		return "shows " + o.bug + ", as expected", true
 	case o.ended == "fail" && subtestFailed:
-		return "see its subtests", true
+		return "", true // its subtests are judged instead
 	case o.ended == "fail":
-		return "FAILED", false
+		return "failed", false
 	case o.expected == testmark.MustFail:
-		return o.bug + " PASSED UNEXPECTEDLY", false
+		return "no longer shows " + o.bug + "; if that is fixed, take its mark off", false
 	case o.expected == testmark.MayFail:
-		return o.bug + " did not show", true
+		return "did not show " + o.bug + " this time", true
 	}
-	return "passed", true
+	return "", true
 }
 
 func hasAncestorWithBug(outcomes map[string]*outcome, name string) bool {

@@ -1,0 +1,195 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+var (
+	// simulated matches the packages whose tests keep their own time, so that a busy machine cannot
+	// fail them. Any other package is taken to run on the real clock, which is the safe mistake.
+	simulated = regexp.MustCompile(`^(internal/(core|peers|relay|stages|storage|sync)|lab/(adversary|check|sim|simnet|swarm|worlds)|chain|proof|wire)(/|$)`)
+	// manyProcesses matches the packages whose tests start whole networks.
+	manyProcesses = regexp.MustCompile(`^(e2e|lab/local|examples/mirror)(/|$)`)
+	// longHistory matches the tests that catch up on ten times their default number of blocks.
+	longHistory = regexp.MustCompile(`^full/e2e/(TestADevnet|\w*Killed)`)
+)
+
+// released is the commit whose programs e2e/releases runs beside today's.
+const released = "d759740e"
+
+// lanes collects the jobs that check something. Builds are reached only through their needs.
+type lanes struct {
+	jobs      []*job
+	bin       string // the folder that builds write to
+	test2json string
+	install   *job
+	released  *job
+}
+
+func allJobs(bin string) ([]*job, error) {
+	modules, errModules := findModules()
+	test2json, errTool := output("go", "tool", "-n", "test2json")
+	staticcheck, errLinter := output("go", "tool", "-n", "staticcheck")
+	if err := errors.Join(errModules, errTool, errLinter); err != nil {
+		return nil, err
+	}
+	l := &lanes{bin: bin, test2json: test2json}
+	l.install = build("install", nil, ".ci/install")
+	l.released = build("released", nil, "e2e/releases/build.sh", released, bin+"/released")
+	full, race := l.newVariant("full", "1", "tools"), l.newVariant("race", testmark.OnlySlow, "race", "-race")
+
+	err := errors.Join(l.addTests(race, "."), l.addOutside(full.program, race.program))
+	l.add(&job{name: "lint/gofmt", command: []string{".ci/formatted"}})
+	for _, module := range modules {
+		err = errors.Join(err, l.addTests(full, module))
+		compiled := []*job{full.compile(module)}
+		l.add(&job{name: path.Join("lint/vet", module), dir: module, needs: compiled, command: []string{"go", "vet", "-tags", full.tags, "./..."}})
+		l.add(&job{name: path.Join("lint/staticcheck", module), dir: module, needs: compiled, command: []string{staticcheck, "-tags", full.tags, "./..."}})
+	}
+	l.add(&job{name: "plain/go-test", realClock: true, cores: 4, needs: []*job{full.program}, command: []string{"go", "test", "-count=1", "./..."}})
+	l.addSwarms(full.compile("."))
+	l.addScripts(full.program)
+	return l.jobs, err
+}
+
+func (l *lanes) add(j *job) { l.jobs = append(l.jobs, j) }
+
+func build(name string, needs []*job, command ...string) *job {
+	return &job{name: path.Join("build", name), needs: needs, command: command}
+}
+
+// A variant is one way to build and run the tests.
+type variant struct {
+	lane     string
+	marked   string // the value of testmark.Variable
+	tags     string
+	flags    []string
+	program  *job            // builds tessel
+	compiled map[string]*job // by module
+}
+
+func (l *lanes) newVariant(lane, marked, tags string, flags ...string) *variant {
+	v := &variant{lane: lane, marked: marked, tags: tags, flags: append(flags, "-tags="+tags), compiled: map[string]*job{}}
+	v.program = v.link("tessel", ".", "build", "-o", path.Join(l.bin, lane, "tessel"), "./cmd/tessel")
+	return v
+}
+
+func (v *variant) goCommand(module, verb string, args ...string) []string {
+	return slices.Concat([]string{"go", verb, "-C", module}, v.flags, args)
+}
+
+// compile fills Go's cache, or else each of the builds that follow would compile what they share.
+// It leaves errors to those builds, so that one broken package does not stop the tests of the others.
+func (v *variant) compile(module string) *job {
+	if v.compiled[module] == nil {
+		v.compiled[module] = build(path.Join(v.lane, "compile", module), nil, v.goCommand(module, "list", "-e", "-export", "-test", "-f={{/**/}}", "./...")...)
+	}
+	return v.compiled[module]
+}
+
+// link leaves out the debugger's tables, as `go test` does, which saves half of its time.
+func (v *variant) link(name, module, verb string, args ...string) *job {
+	return build(path.Join(v.lane, name), []*job{v.compile(module)}, v.goCommand(module, verb, append([]string{"-ldflags=-w"}, args...)...)...)
+}
+
+// addTests gives each test a process of its own.
+func (l *lanes) addTests(v *variant, module string) error {
+	packages, err := findTests(module, v.tags)
+	for _, p := range packages {
+		dir := path.Join(module, p.dir)
+		binary := path.Join(l.bin, v.lane, "tests", dir, path.Base(dir)+".test")
+		needs := []*job{v.link(path.Join("tests", dir), module, "test", "-c", "-vet=off", "-o", binary, p.dir)}
+		env := []string{testmark.Variable + "=" + v.marked}
+		if manyProcesses.MatchString(dir) {
+			needs = append(needs, l.install, v.program)
+			env = append(env, "TESSEL_PROGRAM="+path.Join(l.bin, v.lane, "tessel"))
+		}
+		if dir == "e2e/releases" {
+			needs = append(needs, l.released)
+			env = append(env, "TESSEL_RELEASED="+l.bin+"/released")
+		}
+		for _, test := range p.tests {
+			j := &job{name: path.Join(v.lane, dir, test.name), test: test.name, dir: dir, env: env, needs: needs}
+			j.realClock, j.network = test.timed || !simulated.MatchString(dir), manyProcesses.MatchString(dir)
+			j.command = []string{l.test2json, binary, "-test.v=test2json", "-test.paniconexit0", "-test.timeout=" + timeout.String(), "-test.run=^" + test.name + "$"}
+			if longHistory.MatchString(j.name) {
+				j.command = append(j.command, "-history=3000")
+			}
+			l.add(j)
+		}
+	}
+	return err
+}
+
+func (l *lanes) addSwarms(compiled *job) {
+	const seedsPerJob = 20
+	program := l.bin + "/tessel-lab"
+	needs := []*job{build("tessel-lab", []*job{compiled}, "go", "build", "-o", program, "./cmd/tessel-lab")}
+	add := func(kind string, seeds int, flags ...string) {
+		for first := 1; first <= seeds; first += seedsPerJob {
+			command := append([]string{program, "swarm", "--seed", fmt.Sprint(first), "--seeds", fmt.Sprint(seedsPerJob)}, flags...)
+			l.add(&job{name: fmt.Sprintf("swarm/%s/%d-%d", kind, first, first+seedsPerJob-1), needs: needs, command: command})
+		}
+	}
+	add("whole", 300)
+	add("stream", 60, "--stream")
+}
+
+// addOutside builds after the given jobs, which compile most of what it needs.
+func (l *lanes) addOutside(compiled ...*job) error {
+	const file = "lab/outside/jobs.txt"
+	programs := l.bin + "/outside"
+	needs := []*job{build("outside", append(compiled, l.install), "lab/outside/build.py", programs)}
+	text, err := os.ReadFile(file)
+	for line := range strings.Lines(string(text)) {
+		if line[0] < 'a' || line[0] > 'z' {
+			continue
+		}
+		var name string
+		j := &job{realClock: true, needs: needs}
+		if _, err := fmt.Sscan(line, &name, &j.cores, &j.seconds); err != nil {
+			return fmt.Errorf("%s: %q does not begin with a name, cores and seconds: %w", file, line, err)
+		}
+		j.name, j.command = "outside/"+name, []string{"lab/outside/job.py", programs, name}
+		l.add(j)
+	}
+	return err
+}
+
+func (l *lanes) addScripts(compiled *job) {
+	for _, name := range []string{"clocks", "nat", "operations", "second-client"} {
+		l.add(&job{name: "script/" + name, realClock: name != "operations", network: true, needs: []*job{l.install, compiled}, command: []string{".ci/" + name}})
+	}
+}
+
+// choose returns the jobs that match, with all that they need.
+func choose(all []*job, only, except *regexp.Regexp) (chosen []*job) {
+	seen := map[*job]bool{}
+	var add func(*job)
+	add = func(j *job) {
+		if seen[j] {
+			return
+		}
+		seen[j] = true
+		for _, need := range j.needs {
+			add(need)
+		}
+		chosen = append(chosen, j)
+	}
+	for _, j := range all {
+		if only.MatchString(j.name) && !except.MatchString(j.name) {
+			add(j)
+		}
+	}
+	return chosen
+}

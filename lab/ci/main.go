@@ -1,0 +1,100 @@
+//go:build linux
+
+// Command ci runs everything that a change must pass, as many small jobs side by side. Run it from the
+// root of a checkout. journal/quick-ci.md has the measurements behind it.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"regexp"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const usage = `usage: .ci/run [flags] [REGEXP...]
+
+Runs the jobs whose names match any REGEXP, or all, after the builds that they need.
+
+  lint/...             gofmt, vet and staticcheck, in every module
+  plain/go-test        go test ./...
+  full/PACKAGE/TEST    every test, marked or not, with all its seeds
+  race/PACKAGE/TEST    the unmarked and the Slow tests, under the race detector
+  swarm/...            random scenarios in the simulator
+  outside/JOB          the jobs of lab/outside/jobs.txt, which need root
+  script/NAME          the scripts in .ci
+
+For example: .ci/run ^lint full/internal/stages/ 'race/node/.*Restart'
+
+`
+
+var (
+	skip    = flag.String("skip", "^$", "leave out the jobs whose names match this `regexp`")
+	list    = flag.Bool("list", false, "print the jobs and their expected costs, and run nothing")
+	verbose = flag.Bool("v", false, "print the output of every job, and not only of those that fail")
+	record  = flag.Bool("record", false, "write what the jobs cost into "+costsFile)
+	timeout = flag.Duration("timeout", 30*time.Minute, "end a job that takes longer")
+	apart   = flag.Int("apart", runtime.NumCPU()/4, "how many `cores` CPU-bound jobs leave to those on the real clock")
+	clock   = flag.Float64("clock", float64(runtime.NumCPU()), "how many `cores` the jobs on the real clock may reserve in all; lower it for a calmer run")
+)
+
+func main() {
+	log.SetFlags(0)
+	flag.Usage = func() {
+		fmt.Fprint(os.Stderr, usage)
+		flag.PrintDefaults()
+	}
+	flag.Parse()
+	if err := run(); err != nil {
+		if !errors.Is(err, errFailed) {
+			log.Print(err)
+		}
+		os.Exit(1)
+	}
+}
+
+func run() error {
+	only, errOnly := regexp.Compile(strings.Join(flag.Args(), "|"))
+	except, errExcept := regexp.Compile(*skip)
+	host, errHost := thisMachine(*apart, *clock)
+	known, errCosts := readCosts(costsFile)
+	if err := errors.Join(errOnly, errExcept, errHost, errCosts); err != nil {
+		return err
+	}
+	scratch, err := os.MkdirTemp("", "ci")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	all, err := allJobs(scratch)
+	if err != nil {
+		return err
+	}
+	jobs := choose(all, only, except)
+	if len(jobs) == 0 {
+		return errors.New("no job matches; -list prints their names")
+	}
+	known.plan(jobs)
+	if *list {
+		printPlan(jobs)
+		return nil
+	}
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	results := newReport(os.Stdout, len(jobs), *verbose)
+	host.schedule(ctx, jobs, func(j *job, cpus []int) result { return j.run(ctx, cpus, scratch, *timeout) }, results.add)
+	if *record {
+		if err := known.write(costsFile, all, results.ended); err != nil {
+			return err
+		}
+	}
+	return results.close()
+}
