@@ -69,6 +69,11 @@ func (d *dataDir) use(may access, f func(*offline.Data) error) error {
 			return err
 		}
 	}
+	if may == repairs { // a genesis with the wrong keys is found out only by opening the blocks
+		if err := withData(o, func(*offline.Data) error { return nil }); errors.Is(err, blockstore.ErrIncompatible) {
+			return err
+		}
+	}
 	const reportEvery = 5 * time.Second
 	reported := time.Now()
 	o.ReadOnly = may == reads
@@ -239,6 +244,14 @@ func (c *dbImportCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer f.Close()
+	genesis, err := readGenesis(c.Genesis)
+	if err != nil {
+		return settingsError{err}
+	}
+	// First, or a mistaken --genesis would leave a new directory that belongs to the wrong chain.
+	if err := offline.CheckExport(f, genesis); err != nil {
+		return fmt.Errorf("importing %s: %w", c.File, err)
+	}
 	return c.use(creates, func(data *offline.Data) error {
 		head, err := data.Import(ctx, f)
 		if err != nil {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,13 +40,15 @@ type OnDisk struct {
 	incoming bool // the store in use is the one in incomingDir
 }
 
-// CheckChain comes before the block store is opened. If that has lost the record of its chain, it would
-// become this one's, and overwrite its tail. So this fails if the state is another's. It changes nothing.
+// CheckChain fails if any part of a data directory is of another chain or format. It only reads.
+// Opening either store writes to the directory, so this must come before both.
 func CheckChain(fs vfs.FS, blocksDir, stateDir string, genesis chain.Hash) error {
-	if blockstore.NamesItsChain(fs, blocksDir) {
-		return nil
-	}
 	incoming := fs.PathJoin(stateDir, incomingDir)
+	err := cmp.Or(blockstore.CheckCompatible(fs, genesis, blocksDir), state.CheckCompatible(fs, genesis, stateDir), state.CheckCompatible(fs, genesis, incoming))
+	if err != nil || blockstore.NamesItsChain(fs, blocksDir) {
+		return err
+	}
+	// The block store would become this chain's, so even a state that was set aside has a say.
 	return state.CheckChain(fs, genesis, stateDir, fs.PathJoin(stateDir, remainsDir), incoming, fs.PathJoin(incoming, remainsDir))
 }
 

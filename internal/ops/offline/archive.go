@@ -189,18 +189,30 @@ func shortfall(r *runner, first uint64, tip *chain.Header) error {
 	return fmt.Errorf("the head is block %s, and the file's chain does not go on from there: it is invalid, or forks from this node's", status.Head.Ref())
 }
 
-// open offers the certificate and the last header, which it returns.
-func (a *archive) open(r *runner) (*chain.Header, error) {
+// CheckExport fails unless a file begins as an export of a chain does, in a format that this version reads.
+func CheckExport(file io.ReaderAt, genesis *chain.Genesis) error {
+	return (&archive{file: file, genesis: genesis}).readPreamble()
+}
+
+func (a *archive) readPreamble() error {
 	size := int64(binary.Size(a.preamble))
 	err := binary.Read(io.NewSectionReader(a.file, 0, size), binary.BigEndian, &a.preamble)
 	const formatAt = len(archiveMagic) - 1
 	switch format := a.Magic[formatAt]; {
 	case err != nil || !bytes.HasPrefix(a.Magic[:], archiveMagic[:formatAt]) || a.First == 0 || a.First > a.Last:
-		return nil, errors.New("this is not a file written by `tessel db export`")
+		return errors.New("this is not a file written by `tessel db export`")
 	case format < oldestFormat || format > archiveMagic[formatAt]:
-		return nil, fmt.Errorf("the file has format %d, and this version reads formats %d to %d", format, oldestFormat, archiveMagic[formatAt])
+		return fmt.Errorf("the file has format %d, and this version reads formats %d to %d", format, oldestFormat, archiveMagic[formatAt])
 	case a.Genesis != a.genesis.Block().Header.Hash():
-		return nil, errors.New("the file is of another chain; check --genesis")
+		return errors.New("the file is of another chain; check --genesis")
+	}
+	return nil
+}
+
+// open offers the certificate and the last header, which it returns.
+func (a *archive) open(r *runner) (*chain.Header, error) {
+	if err := a.readPreamble(); err != nil {
+		return nil, err
 	}
 	a.lastHeader = a.Last
 	tip, err := a.verifiedHeaders(a.Last, a.Last)

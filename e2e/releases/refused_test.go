@@ -1,0 +1,92 @@
+package releases
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/ops/offline"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/node"
+)
+
+// eachRefusal runs a test on files of another version, and on files of another chain.
+func eachRefusal(t *testing.T, label string, test func(*testing.T, unpacked)) {
+	t.Run("another version, "+label, func(t *testing.T) { test(t, unpack(t, Prerelease)) })
+	t.Run("another chain, "+label, func(t *testing.T) {
+		u := unpack(t, Stopped)
+		u.Network = refchain.NewNetwork(2)
+		test(t, u)
+	})
+}
+
+func TestARefusedDataDirectoryIsNotWrittenTo(t *testing.T) {
+	refused := func(t *testing.T, u unpacked, dir string) {
+		t.Helper()
+		defer expectUnchanged(t, u.path(dir))()
+		_, nodeErr := node.Start(u.nodeConfig(dir))
+		_, toolErr := offline.Open(u.toolOptions(dir))
+		for _, err := range []error{nodeErr, toolErr} {
+			if !errors.Is(err, blockstore.ErrIncompatible) && !errors.Is(err, state.ErrFormat) && !errors.Is(err, state.ErrOtherChain) {
+				t.Errorf("opening %s gave %v", dir, err)
+			}
+		}
+	}
+	eachRefusal(t, "with files missing", func(t *testing.T, u unpacked) {
+		refused(t, u, "archive")
+		for _, lost := range []string{"node.key", "blocks/LOCK", "blocks/FORMAT", "blocks", "blocks.*", "state/checkpoint.spare"} {
+			u.remove(t, "archive/"+lost)
+			refused(t, u, "archive")
+		}
+		for _, lost := range []string{"state", "blocks/FORMAT", "blocks.tail"} {
+			u.remove(t, "pruned/"+lost)
+			refused(t, u, "pruned")
+		}
+	})
+	eachRefusal(t, "beside blocks that would open", func(t *testing.T, u unpacked) {
+		check(t, u.start(t, "new").Close())
+		check(t, os.Rename(u.path("archive/state"), u.path("new/state/incoming")))
+		refused(t, u, "new")
+		u.remove(t, "new/state")
+		check(t, os.Rename(u.path("pruned/state"), u.path("new/state")))
+		refused(t, u, "new")
+	})
+}
+
+func (u unpacked) remove(t *testing.T, pattern string) {
+	paths, err := filepath.Glob(u.path(pattern))
+	check(t, err)
+	for _, path := range paths {
+		check(t, os.RemoveAll(path))
+	}
+}
+
+// expectUnchanged returns a function that fails if any name, content or time of modification under a directory has changed since.
+func expectUnchanged(t *testing.T, dir string) func() {
+	count := map[string]int{}
+	add := func(n int) {
+		check(t, filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
+			if err == nil {
+				content, _ := os.ReadFile(path) // a directory has none
+				count[fmt.Sprintf("%s at %s with hash %.4x", path, info.ModTime(), sha256.Sum256(content))] += n
+			}
+			return err
+		}))
+	}
+	add(-1)
+	return func() {
+		t.Helper()
+		add(1)
+		for file, n := range count {
+			if n != 0 {
+				t.Errorf("%+d %s", n, file)
+			}
+		}
+	}
+}
