@@ -176,6 +176,21 @@ func (h Header) Decode() (*chain.Header, error) {
 	return chain.DecodeHeader(slices.Concat(h.Raw, h.Signature))
 }
 
+// Certificate is the result of tessel_getCertificate. Certificate is the signed bytes; the other fields repeat parts of it.
+type Certificate struct {
+	Height      uint64      `json:"height"`
+	Hash        chain.Hash  `json:"hash"`
+	Certificate chain.Bytes `json:"certificate"`
+}
+
+// CertificateOf describes a certificate, and gives nil for nil.
+func CertificateOf(c *chain.Certificate) *Certificate {
+	if c == nil {
+		return nil
+	}
+	return &Certificate{c.Block.Height, c.Block.Hash, c.Encode()}
+}
+
 // Block is the result of tessel_getBlock.
 type Block struct {
 	Header       Header        `json:"header"`
@@ -293,7 +308,8 @@ type Subscription struct {
 	// the first that is on the node's chain and retained. With none, after its head.
 	After []chain.Hash `json:"after,omitzero"`
 	// Finalized is the newest block that the caller has been told is final. A node that
-	// has yet to hear so then never undoes it, nor resumes below it.
+	// has yet to hear so then never undoes it, nor resumes below it. If After comes without it, a reorg
+	// that removes the block after which events started ends the subscription with ErrPruned.
 	Finalized chain.Ref `json:"finalized,omitzero"`
 }
 

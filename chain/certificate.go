@@ -1,10 +1,12 @@
 package chain
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"sync/atomic"
 )
 
@@ -29,6 +31,25 @@ func SignCertificate(network Network, block Ref, key ed25519.PrivateKey) *Certif
 	digest := c.digest()
 	copy(c.signature[:], ed25519.Sign(key, digest[:]))
 	return c
+}
+
+// SignCertificateWith is SignCertificate for an Ed25519 key that may be held elsewhere, as in an HSM.
+func SignCertificateWith(network Network, block Ref, key crypto.Signer) (*Certificate, error) {
+	c := &Certificate{Network: network, Block: block}
+	digest := c.digest()
+	signature, err := key.Sign(nil, digest[:], crypto.Hash(0))
+	if err != nil {
+		return nil, fmt.Errorf("signing the certificate for block %s: %w", block, err)
+	}
+	copy(c.signature[:], signature)
+	return c, nil
+}
+
+// SignedBy is for a signer that has no genesis. Anyone else wants Genesis.VerifyCertificate.
+func (c *Certificate) SignedBy(key crypto.PublicKey) bool {
+	public, _ := key.(ed25519.PublicKey)
+	digest := c.digest()
+	return len(public) == ed25519.PublicKeySize && ed25519.Verify(public, digest[:], c.signature[:])
 }
 
 // DecodeCertificate reads what Encode wrote. It does not check the signature.

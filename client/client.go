@@ -78,13 +78,15 @@ type reply struct {
 }
 
 // isAnswer tells a node's reply from other JSON, such as a proxy's refusal. Every method
-// has a result, and every error a code.
-func (r reply) isAnswer() bool {
+// has a result, which only one may leave null, and every error has a code.
+func (r reply) isAnswer(method string) bool {
 	if r.Error != nil {
 		return r.Error.Code != 0
 	}
-	return len(r.Result) > 0 && r.Result.Kind() != 'n'
+	return len(r.Result) > 0 && (r.Result.Kind() != 'n' || method == getCertificate)
 }
+
+const getCertificate = "tessel_getCertificate"
 
 // Call calls any method. Params and result may be nil.
 func (c *Client) Call(ctx context.Context, method string, params, result any) error {
@@ -98,7 +100,7 @@ func (c *Client) Call(ctx context.Context, method string, params, result any) er
 	}
 	var r reply
 	switch {
-	case json.Unmarshal(body, &r) != nil, !r.isAnswer(), r.Error == nil && status != http.StatusOK:
+	case json.Unmarshal(body, &r) != nil, !r.isAnswer(method), r.Error == nil && status != http.StatusOK:
 		return fmt.Errorf("%s did not answer as a node does: HTTP %d: %.200s", c.url, status, bytes.TrimSpace(body))
 	case r.Error != nil:
 		return r.Error
@@ -154,6 +156,16 @@ func (c *Client) Block(ctx context.Context, at api.BlockID) (*chain.Block, error
 		return nil, err
 	}
 	return block.Decode()
+}
+
+// Certificate fetches the highest that the node has saved, or nil. It does not check the signature,
+// and the node may not have the block.
+func (c *Client) Certificate(ctx context.Context) (*chain.Certificate, error) {
+	found, err := call[*api.Certificate](ctx, c, getCertificate, nil)
+	if err != nil || found == nil {
+		return nil, err
+	}
+	return chain.DecodeCertificate(found.Certificate)
 }
 
 // State queries the state.
@@ -222,10 +234,33 @@ func (c *Client) upload(ctx context.Context, path string, encoded []byte) error 
 	return refused
 }
 
-// SubmitCertificate hands the node a finality certificate to publish, and returns once the
-// node has durably saved it.
+// CheckCertifiable fails with api.ErrRejected if the node would refuse a certificate for a block, or if the block does not
+// descend from previous, which is the last that the caller has certified, or zero. seal.Watcher asks before it signs.
+func (c *Client) CheckCertifiable(ctx context.Context, block, previous chain.Ref) error {
+	passed, err := call[bool](ctx, c, "tessel_checkCertifiable", map[string]chain.Ref{"block": block, "previous": previous})
+	if err == nil && !passed {
+		return fmt.Errorf("%s did not answer as a node does: its result is false", c.url)
+	}
+	return err
+}
+
+// SubmitCertificate hands the node a finality certificate to publish, and returns once the node has durably
+// saved it. The node refuses a new one unless its block is on the head's chain, and agrees with what is final.
 func (c *Client) SubmitCertificate(ctx context.Context, certificate *chain.Certificate) error {
-	final, err := call[chain.Ref](ctx, c, "tessel_submitCertificate", map[string]any{"certificate": chain.Bytes(certificate.Encode())})
+	return c.submitCertificate(ctx, certificate, false)
+}
+
+// ForceCertificate is SubmitCertificate without that check, for a branch that has settled though it is not the node's. It cannot
+// be undone: a certificate for a hash that is no block stops the chain, and one that contradicts what is final halts every node.
+func (c *Client) ForceCertificate(ctx context.Context, certificate *chain.Certificate) error {
+	return c.submitCertificate(ctx, certificate, true)
+}
+
+func (c *Client) submitCertificate(ctx context.Context, certificate *chain.Certificate, force bool) error {
+	final, err := call[chain.Ref](ctx, c, "tessel_submitCertificate", struct {
+		Certificate chain.Bytes `json:"certificate"`
+		Force       bool        `json:"force,omitzero"`
+	}{certificate.Encode(), force})
 	if err == nil && final != certificate.Block {
 		return fmt.Errorf("%s did not answer as a node does: it was given a certificate for block %s, and names block %s", c.url, certificate.Block, final)
 	}

@@ -61,10 +61,14 @@ type Follower struct {
 }
 
 // Next waits for the next api.Apply, api.Undo or Rewind. It fails only if ctx ends, the
-// filter is invalid, or no node retains the blocks after Applied (api.ErrPruned).
+// filter is invalid, or every node lacks the blocks after Applied (api.ErrPruned) or is too old
+// for the call (api.ErrInvalidParams).
 func (f *Follower) Next(ctx context.Context) (api.ChangeEvent, error) {
 	if len(f.Nodes) == 0 || len(f.Applied) == 0 {
 		return api.ChangeEvent{}, errors.New("a Follower needs a node, and a final block to start from")
+	}
+	if err := f.Filter.Check(); err != nil {
+		return api.ChangeEvent{}, err
 	}
 	silence := cmp.Or(f.Silence, DefaultSilence)
 	var prunedSince time.Time // a node on another branch says the same for a moment
@@ -91,18 +95,18 @@ func (f *Follower) Next(ctx context.Context) (api.ChangeEvent, error) {
 		if _, answered := errors.AsType[*api.Error](err); answered && sparing {
 			f.shortTurns--
 		}
-		if isLostForGood(err) && !sparing {
+		if willNeverServe(err) && !sparing {
 			refusals++
 			f.refused = true
 		} else {
 			refusals = 0
 		}
 		// The first refusal may have been of the short list, so that node is asked again.
-		nobodyRetains := refusals > len(f.Nodes) && time.Since(prunedSince) > silence
+		nobodyServes := refusals > len(f.Nodes) && time.Since(prunedSince) > silence
 		switch {
 		case ctx.Err() != nil:
 			return api.ChangeEvent{}, ctx.Err()
-		case errors.Is(err, api.ErrInvalidParams), nobodyRetains:
+		case nobodyServes:
 			return api.ChangeEvent{}, err
 		case f.Retrying != nil:
 			f.Retrying(err)
@@ -121,10 +125,10 @@ func wentUnanswered(err error) bool {
 	return !answered && !unsent
 }
 
-// isLostForGood reports whether a node has said that it lacks the blocks, and will not get them.
-func isLostForGood(err error) bool {
+// willNeverServe reports whether a node does not understand the call, or lacks the blocks and will not get them.
+func willNeverServe(err error) bool {
 	refusal, ok := errors.AsType[*api.Error](err)
-	return ok && refusal.Is(api.ErrPruned) && !refusal.Data.Behind
+	return ok && (refusal.Is(api.ErrInvalidParams) || (refusal.Is(api.ErrPruned) && !refusal.Data.Behind))
 }
 
 func (f *Follower) next(ctx context.Context, silence time.Duration, dense int) (api.ChangeEvent, error) {
@@ -153,10 +157,6 @@ func (f *Follower) receive(ctx context.Context, silence time.Duration, dense int
 	var event api.ChangeEvent
 	var err error
 	if f.stream == nil {
-		// A node refuses a very large filter unread, with the same error as when it is busy.
-		if err := f.Filter.Check(); err != nil {
-			return event, err
-		}
 		node := f.Nodes[f.turn%len(f.Nodes)]
 		f.turn++
 		f.stream, err = node.ResumeChanges(ctx, f.Filter, f.Applied[0], f.locator(dense)...)

@@ -26,6 +26,7 @@ func (c *Client) Heads(ctx context.Context) (*Subscription[api.HeadEvent], error
 
 // Changes subscribes to what each block writes, as api.Subscription describes. It ends
 // with its connection; a Follower carries on, and ResumeChanges is for doing so by hand.
+// A reorg that removes the block from after at which it started ends it too, with api.ErrPruned.
 func (c *Client) Changes(ctx context.Context, filter api.Filter, after ...chain.Hash) (*Subscription[api.ChangeEvent], error) {
 	return c.ResumeChanges(ctx, filter, chain.Ref{}, after...)
 }
@@ -61,7 +62,8 @@ func subscribe[Event any](ctx context.Context, c *Client, params api.Subscriptio
 const maxEventBytes = 64 << 20
 
 func (s *Subscription[Event]) start(ctx context.Context, params api.Subscription) error {
-	call, err := json.Marshal(request{"2.0", 1, "tessel_subscribe", params})
+	const method = "tessel_subscribe"
+	call, err := json.Marshal(request{"2.0", 1, method, params})
 	if err != nil {
 		return err
 	}
@@ -74,7 +76,7 @@ func (s *Subscription[Event]) start(ctx context.Context, params api.Subscription
 	switch {
 	case err != nil:
 		return err
-	case !r.isAnswer():
+	case !r.isAnswer(method):
 		return errNoAnswer
 	case r.Error != nil:
 		return r.Error

@@ -12,14 +12,14 @@ import (
 )
 
 // ErrUnverified means that a node's answer does not follow from what the
-// sequencer signed.
+// chain's keys have signed.
 var ErrUnverified = errors.New("the node's answer does not verify")
 
-// Verifier checks a node's answers against the sequencer's signature.
+// Verifier checks a node's answers against the signatures of the chain's keys.
 //
-// That shows a value to be the one in a block that the sequencer signed. It
-// cannot show that no heavier branch has replaced the block, nor that the block
-// is the newest or is final: ask by hash, or set MaxAge.
+// That shows a value to be the one in a block that the sequencer signed. For api.Finalized it also
+// shows that the block is final, by a certificate or Checkpoint. It cannot show that a block is the
+// newest, final or not, nor that no heavier branch has replaced one that is not final: ask by hash, or set MaxAge.
 //
 // Whoever holds a retired key can still sign any root and time at the heights that were
 // its own. So only the last key that the genesis lists is believed, unless a block is asked
@@ -31,6 +31,8 @@ type Verifier struct {
 	Genesis *chain.Genesis
 	// MaxAge, if set, refuses values from a block that is older by our clock.
 	MaxAge time.Duration
+	// Checkpoint, if set, is a block that the caller knows to be final. A node that started from it may have no certificate yet.
+	Checkpoint chain.Ref
 }
 
 // Proved is values, nil for an absent key, with the header that commits to them.
@@ -41,6 +43,10 @@ type Proved struct {
 
 // Header fetches a header, and checks its signature and that it is the one asked for.
 func (v Verifier) Header(ctx context.Context, at api.BlockID) (*chain.Header, error) {
+	return withFinality(ctx, v, at, v.signedHeader, func(h *chain.Header) *chain.Header { return h })
+}
+
+func (v Verifier) signedHeader(ctx context.Context, at api.BlockID) (*chain.Header, error) {
 	header, err := v.Client.Header(ctx, at)
 	if err != nil {
 		return nil, err
@@ -50,6 +56,10 @@ func (v Verifier) Header(ctx context.Context, at api.BlockID) (*chain.Header, er
 
 // Block fetches a block, and checks it against its signed header.
 func (v Verifier) Block(ctx context.Context, at api.BlockID) (*chain.Block, error) {
+	return withFinality(ctx, v, at, v.signedBlock, func(b *chain.Block) *chain.Header { return b.Header })
+}
+
+func (v Verifier) signedBlock(ctx context.Context, at api.BlockID) (*chain.Block, error) {
 	block, err := v.Client.Block(ctx, at)
 	if err != nil {
 		return nil, err
@@ -88,6 +98,11 @@ func (v Verifier) checkKeyInUse(h *chain.Header) error {
 
 // Get reads keys at a block, and checks the proof of each value and absence.
 func (v Verifier) Get(ctx context.Context, at api.BlockID, keys ...[]byte) (Proved, error) {
+	read := func(ctx context.Context, at api.BlockID) (Proved, error) { return v.signedValues(ctx, at, keys) }
+	return withFinality(ctx, v, at, read, func(p Proved) *chain.Header { return p.Header })
+}
+
+func (v Verifier) signedValues(ctx context.Context, at api.BlockID, keys [][]byte) (Proved, error) {
 	query := queryFor(at, keys)
 	query.Proof = true
 	answer, err := v.Client.State(ctx, query)
@@ -97,7 +112,7 @@ func (v Verifier) Get(ctx context.Context, at api.BlockID, keys ...[]byte) (Prov
 	if len(answer.Values) != len(keys) || len(answer.Proofs) != len(keys) {
 		return Proved{}, fmt.Errorf("%w: it lacks a value or a proof", ErrUnverified)
 	}
-	header, err := v.Header(ctx, api.AtHash(answer.Hash))
+	header, err := v.signedHeader(ctx, api.AtHash(answer.Hash))
 	if err == nil {
 		err = v.checkHeader(header, at)
 	}

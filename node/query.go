@@ -34,6 +34,9 @@ func (n *Node) Block(at api.BlockID) (*chain.Block, error) {
 	return reading(n, func(view *stages.View) (*chain.Block, error) { return view.Block(stages.Selector(at)) })
 }
 
+// Certificate is the highest that the node has saved, or nil. The node may not have its block.
+func (n *Node) Certificate() *chain.Certificate { return n.core.Stages.View().Status().Certificate }
+
 // Get reads keys at a block whose state root this node has checked, and names
 // that block. The value of an absent key is nil.
 func (n *Node) Get(at api.BlockID, keys ...[]byte) (*chain.Header, [][]byte, error) {

@@ -117,34 +117,15 @@ func (n *Node) SubmitHeader(ctx context.Context, h *chain.Header) error {
 	return n.SubmitBlock(ctx, b)
 }
 
-// SubmitCertificate publishes a finality certificate, and returns once it is durably saved,
-// or a higher one that it has been found to agree with. One that contradicts what is final is
-// saved too, and halts the node. It fails if the node has a higher one, and cannot compare them.
-func (n *Node) SubmitCertificate(ctx context.Context, c *chain.Certificate) error {
-	if err := n.cfg.Genesis.VerifyCertificate(c); err != nil {
-		return err
-	}
-	var submitted *stages.Submission
-	return n.until(ctx, func() (bool, error) {
-		if submitted == nil {
-			submitted = n.core.Stages.SubmitCertificate(c)
-		}
-		return n.core.Stages.CertificateSaved(submitted)
-	})
-}
-
 // until runs f as a turn of the policies, and again after each change in the stages, until
 // it is done or fails, or the node stops.
 func (n *Node) until(ctx context.Context, f func() (done bool, _ error)) error {
 	for {
-		var changed chan struct{}
+		var changed <-chan struct{}
 		err := n.call(func() error {
 			done, err := f()
 			if !done {
-				if n.nextChange == nil {
-					n.nextChange = make(chan struct{})
-				}
-				changed = n.nextChange
+				changed = n.changed()
 			}
 			return err
 		})
@@ -161,7 +142,15 @@ func (n *Node) until(ctx context.Context, f func() (done bool, _ error)) error {
 	}
 }
 
-// wakeWaiters has every call of until look again.
+// changed returns a channel that is closed at the next change in the stages. It is for a turn of the policies.
+func (n *Node) changed() <-chan struct{} {
+	if n.nextChange == nil {
+		n.nextChange = make(chan struct{})
+	}
+	return n.nextChange
+}
+
+// wakeWaiters closes that channel.
 func (n *Node) wakeWaiters() {
 	if n.nextChange != nil {
 		close(n.nextChange)

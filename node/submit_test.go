@@ -60,7 +60,7 @@ func TestAPowerCutJustAfterASubmissionKeepsIt(t *testing.T) {
 	if final := afterPowerCut().Status().Certified; final != block.Header.Ref() {
 		t.Errorf("it confirmed a certificate for %s, and came back with one for %s", block.Header.Ref(), final)
 	}
-	if err := n.SubmitCertificate(t.Context(), certificateOf(sealChild(t, keys.Genesis.Block().Header, 2).Header)); err != nil {
+	if err := n.ForceCertificate(t.Context(), certificateOf(sealChild(t, keys.Genesis.Block().Header, 2).Header)); err != nil {
 		t.Fatal(err)
 	}
 	if status := afterPowerCut().Status(); status.State != "halted" {
@@ -132,7 +132,7 @@ func TestAHeldFinalBlockAboveAGapCanBeSubmittedAgainAfterARestart(t *testing.T) 
 		}
 	}
 	submitAboveTheGap()
-	if err := n.SubmitCertificate(t.Context(), certificateOf(blocks[4].Header)); err != nil {
+	if err := n.ForceCertificate(t.Context(), certificateOf(blocks[4].Header)); err != nil {
 		t.Fatal(err)
 	}
 	n.Close()

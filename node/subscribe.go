@@ -23,7 +23,8 @@ func (n *Node) Heads() *Subscription[api.HeadEvent] {
 
 // Changes subscribes to what each block writes, as the RPC's topic "changes" does. It
 // starts after the first of some blocks that is on the node's chain and retained, or
-// fails with api.ErrPruned. With none it starts after the head.
+// fails with api.ErrPruned. It ends with that error if a reorg removes that block, since only
+// ResumeChanges can tell whether it may be undone. With none it starts after the head.
 func (n *Node) Changes(filter api.Filter, after ...chain.Hash) (*Subscription[api.ChangeEvent], error) {
 	return n.ResumeChanges(filter, chain.Ref{}, after...)
 }

@@ -17,15 +17,17 @@ import (
 
 type getCommand struct {
 	target
-	Genesis string         `type:"path" placeholder:"FILE" help:"The chain's genesis file, whose key the answer is checked against. Required."`
-	Block   string         `default:"latest" help:"A height, a hash, latest or finalized."`
-	MaxAge  *time.Duration `placeholder:"DURATION" help:"Refuse an answer from a block that was signed longer ago; 0 accepts any (default 1m for latest, 24h for finalized, and 0 for a height or a hash)."`
-	Keys    []string       `arg:"" name:"key" sep:"none" help:"As 0x hex, or as text."`
+	Genesis    string         `type:"path" placeholder:"FILE" help:"The chain's genesis file, whose key the answer is checked against. Required."`
+	Block      string         `default:"latest" help:"A height, a hash, latest or finalized."`
+	MaxAge     *time.Duration `placeholder:"DURATION" help:"Refuse an answer from a block that was signed longer ago; 0 accepts any (default 1m for latest, 24h for finalized, and 0 for a height or a hash)."`
+	Checkpoint checkpoint     `placeholder:"HEIGHT:HASH" help:"A block that you know to be final, for --block finalized on a node that has no certificate yet."`
+	Keys       []string       `arg:"" name:"key" sep:"none" help:"As 0x hex, or as text."`
 }
 
 func (*getCommand) Help() string {
-	return "The node need not be trusted: each value, or its absence, is proved against a header that the sequencer signed. " +
-		"No proof can show that the block is the latest, is final or has not been replaced, so --max-age bounds how old a block the node can pass off."
+	return "The node need not be trusted: each value, or its absence, is proved against a header that the sequencer signed, " +
+		"and a finalized block against a certificate of the finality key. " +
+		"No proof can show that a block is the newest, or that one which is not final has not been replaced, so --max-age bounds how old a block the node can pass off."
 }
 
 // maxAge is the flag's value, or else as much as an honest node's block can be expected to lag.
@@ -53,6 +55,10 @@ func (c *getCommand) Run(ctx context.Context, from *sources, out io.Writer) erro
 	if err != nil {
 		return fmt.Errorf("--block: %w", err)
 	}
+	verifier := client.Verifier{Genesis: genesis, MaxAge: c.maxAge(at)}
+	if c.Checkpoint.block != nil {
+		verifier.Checkpoint = *c.Checkpoint.block
+	}
 	keys := make([][]byte, len(c.Keys))
 	for i, text := range c.Keys {
 		// The parser of flags has already replaced any byte that is not UTF-8.
@@ -69,7 +75,8 @@ func (c *getCommand) Run(ctx context.Context, from *sources, out io.Writer) erro
 	node := c.find(ctx, from)
 	var proved client.Proved
 	if err := node.do(ctx, func(ctx context.Context) error {
-		proved, err = client.Verifier{Client: node.Client, Genesis: genesis, MaxAge: c.maxAge(at)}.Get(ctx, at, keys...)
+		verifier.Client = node.Client
+		proved, err = verifier.Get(ctx, at, keys...)
 		if errors.Is(err, api.ErrTooOld) {
 			return fmt.Errorf("%w; the node is behind or is lying, or the chain has stopped. --max-age 0 accepts any block", err)
 		}
@@ -77,10 +84,10 @@ func (c *getCommand) Run(ctx context.Context, from *sources, out io.Writer) erro
 	}); err != nil {
 		return err
 	}
-	return c.print(out, proved)
+	return c.print(out, proved, at.Finalized)
 }
 
-func (c *getCommand) print(out io.Writer, proved client.Proved) error {
+func (c *getCommand) print(out io.Writer, proved client.Proved, final bool) error {
 	if c.JSON {
 		values := make([]*chain.Bytes, len(proved.Values))
 		for i, value := range proved.Values {
@@ -101,6 +108,10 @@ func (c *getCommand) print(out io.Writer, proved client.Proved) error {
 			fmt.Fprintf(out, "%s = %#x\n", c.Keys[i], value)
 		}
 	}
-	_, err := fmt.Fprintf(out, "Proved against block %s, which the sequencer signed.\n", proved.Header.Ref())
+	shown := "the sequencer signed"
+	if final {
+		shown += " and which is final"
+	}
+	_, err := fmt.Fprintf(out, "Proved against block %s, which %s.\n", proved.Header.Ref(), shown)
 	return err
 }

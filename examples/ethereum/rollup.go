@@ -109,12 +109,11 @@ func (r *rollup) settle(ctx context.Context) error {
 	if final == r.watcher.Last {
 		return nil
 	}
-	certificate, err := r.watcher.Finalize(final)
-	if err != nil {
+	if err := r.watcher.Certify(ctx, r.node, final); err != nil {
 		return err
 	}
 	r.sequencer.Finalize(final.Height)
-	return r.node.SubmitCertificate(ctx, certificate)
+	return nil
 }
 
 // devAPI is served beside the engine's own methods, with the prefix dev_.

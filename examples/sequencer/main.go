@@ -10,6 +10,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -29,7 +30,7 @@ var (
 	// off because it costs copies and CPU. Turn it on for large blocks. See
 	// sequencer.Config.Stream and journal/streaming.md.
 	stream  = flag.Bool("stream", false, "publish transactions while their block is being built")
-	journal = flag.String("journal", "sequencer-journal", "a directory that keeps signed blocks, so that none is lost or gets a rival")
+	journal = flag.String("journal", "sequencer-journal", "a directory that keeps signed blocks, so that none is lost or gets a rival; the last certificate is kept beside it, in DIR-finality")
 	// This lets a chain go on that has one node; there is no gain to measure. It is off because
 	// such a node cannot know of another signer's blocks. Turn it on only while no other signer
 	// can have run. See journal/B722-signing-on-an-isolated-node.md.
@@ -69,7 +70,7 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer s.Close()
-	watcher := seal.Watcher{Network: genesis.Network(), Key: finalKey}
+	watcher := seal.Watcher{Network: genesis.Network(), Key: finalKey, Dir: filepath.Clean(*journal) + "-finality"}
 
 	var unsettled []chain.Ref
 	for sealBy := time.Now(); ; sealBy = time.Now().Add(2 * time.Second) {
@@ -86,11 +87,7 @@ func run(ctx context.Context) error {
 
 		unsettled = append(unsettled, head.Ref())
 		if len(unsettled) > settlement {
-			certificate, err := watcher.Finalize(unsettled[0])
-			if err != nil {
-				return err
-			}
-			if err := node.SubmitCertificate(ctx, certificate); err != nil {
+			if err := watcher.Certify(ctx, node, unsettled[0]); err != nil {
 				return err
 			}
 			s.Finalize(unsettled[0].Height)

@@ -2,6 +2,7 @@ package stages
 
 import (
 	"log/slog"
+	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/finality"
@@ -57,7 +58,12 @@ func (s *Stages) publish() {
 		p.Target = p.TopFinal
 	}
 	if c := durable.Certificate; c != nil {
-		p.Certified = c.Block
+		p.Certificate, p.Certified = c, c.Block
+	}
+	for _, run := range slices.Backward(p.Unlinked) {
+		if block := (chain.Ref{Height: run.Last, Hash: run.Hash}); run.Empty() && block != durable.Checkpoint {
+			p.UnseenCertified = block
+		}
 	}
 	s.reportStages(&p.Status)
 	s.view.Publish(p)

@@ -106,7 +106,7 @@ func (t *template) finalize(ctx context.Context) error {
 	certificate := chain.SignCertificate(t.r.chain.Genesis.Network(), t.recent[last], t.r.chain.FinalityKey)
 	t.recent = t.recent[last+1:]
 	t.r.checker.Certified(certificate)
-	return t.client.SubmitCertificate(ctx, certificate)
+	return t.client.ForceCertificate(ctx, certificate) // history is signed faster than it is applied
 }
 
 func (t *template) start(ctx context.Context) (err error) {

@@ -3,6 +3,7 @@ package local
 import (
 	"context"
 	"errors"
+	"log"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -235,27 +236,30 @@ func (s *sequencer) handOver(ctx context.Context, releases <-chan release) {
 	}
 }
 
-// submit does not count a refusal as a failure: scenarios sign bad blocks.
+// submit does not count the refusal of a block as a failure: scenarios sign bad ones. It forces
+// certificates, since a scenario's finality binds whichever branch the node is on, and however far behind.
 func (s *sequencer) submit(ctx context.Context, c *client.Client, out signer.Output) error {
-	unlessRefused := func(call func(context.Context) error) error {
+	inTime := func(call func(context.Context) error) (refused bool, err error) {
 		ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 		defer cancel()
-		err := call(ctx)
-		if _, refused := errors.AsType[*api.Error](err); refused {
-			return nil
-		}
-		return err
+		err = call(ctx)
+		_, refused = errors.AsType[*api.Error](err)
+		return refused, err
 	}
 	for _, b := range out.Blocks {
 		sealed := seal.Sealed{Block: b.Block, Segments: b.Segments}
-		if err := unlessRefused(func(ctx context.Context) error { return sealed.SubmitTo(ctx, c) }); err != nil {
+		if refused, err := inTime(func(ctx context.Context) error { return sealed.SubmitTo(ctx, c) }); err != nil && !refused {
 			return err
 		}
 	}
 	if out.Certificate == nil {
 		return nil
 	}
-	return unlessRefused(func(ctx context.Context) error { return c.SubmitCertificate(ctx, out.Certificate) })
+	refused, err := inTime(func(ctx context.Context) error { return c.ForceCertificate(ctx, out.Certificate) })
+	if refused {
+		log.Printf("the publisher refused the certificate for block %s, and will be given it again: %v", out.Certificate.Block, err)
+	}
+	return err
 }
 
 // backfill hands a node what was signed before a time while it was not there.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/steady"
@@ -41,7 +40,7 @@ func (s *simulation) epilogue() {
 	waiting = slices.DeleteFunc(waiting, isBehind)
 	certificate := chain.SignCertificate(s.signer.Genesis.Network(), s.signer.Tip().Ref(), s.signer.FinalityKey)
 	s.checker.Certified(certificate)
-	s.submit(call{do: func(c *core.Core) { _ = c.SubmitCertificate(certificate) }}) // a refusal excuses nobody
+	s.submit(certificateCall(certificate))
 	s.net.RunUntil(deadline)
 	for _, n := range waiting {
 		if n.core != nil {

@@ -278,9 +278,18 @@ func (s *simulation) hand(fresh []signer.Signed) {
 		calls = append(calls, blockCalls(b)...)
 	}
 	if certificate != nil {
-		calls = append(calls, call{do: func(c *core.Core) { _ = c.SubmitCertificate(certificate) }})
+		calls = append(calls, certificateCall(certificate))
 	}
 	s.submit(calls...)
+}
+
+// certificateCall forces a certificate, since a scenario's finality binds whichever branch the publisher is on.
+func certificateCall(certificate *chain.Certificate) call {
+	return call{do: func(c *core.Core) {
+		if err := c.SubmitCertificate(certificate); err != nil {
+			panic(err) // only a bad signature is refused
+		}
+	}}
 }
 
 func (s *simulation) finish() {

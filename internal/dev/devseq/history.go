@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -58,7 +59,16 @@ func (s *Sequencer) generate(ctx context.Context, timeOf func(height uint64) tim
 	if err := s.extend(ctx, drafts...); err != nil {
 		return err
 	}
-	return s.finalize(ctx)
+	return s.finalize(ctx, s.certifyAhead)
+}
+
+// certifyAhead forces a certificate for a block that the node has yet to apply, as it applies final blocks much faster.
+func (s *Sequencer) certifyAhead(ctx context.Context, block chain.Ref) error {
+	certificate, err := s.watcher.Finalize(block)
+	if err != nil {
+		return err
+	}
+	return s.node.ForceCertificate(ctx, certificate)
 }
 
 func (s *Sequencer) awaitNode(ctx context.Context, height uint64) error {

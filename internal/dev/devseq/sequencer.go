@@ -22,7 +22,8 @@ import (
 // Node is the sequencer's own node, an archive: a *client.Client.
 type Node interface {
 	sequencer.Node
-	SubmitCertificate(context.Context, *chain.Certificate) error
+	seal.WatcherNode
+	ForceCertificate(context.Context, *chain.Certificate) error
 }
 
 // Config says what chain to make.
@@ -147,7 +148,7 @@ func (s *Sequencer) Step(ctx context.Context) error {
 		s.failed = s.extend(ctx, s.draft(s.puts.next()))
 	}
 	if s.failed == nil {
-		s.failed = s.finalize(ctx)
+		s.failed = s.finalize(ctx, s.certify)
 	}
 	return s.failed
 }
@@ -175,18 +176,22 @@ func (s *Sequencer) extend(ctx context.Context, drafts ...seal.Draft) error {
 }
 
 // finalize certifies the block that is FinalityLag below the head.
-func (s *Sequencer) finalize(ctx context.Context) error {
+func (s *Sequencer) finalize(ctx context.Context, certify func(context.Context, chain.Ref) error) error {
 	above := uint64(len(s.trail) - 1)
 	if above <= s.cfg.FinalityLag {
 		return nil
 	}
 	s.trail = s.trail[above-s.cfg.FinalityLag:]
 	s.chain.Finalize(s.trail[0].Height)
-	certificate, err := s.watcher.Finalize(s.trail[0].Ref())
-	if err != nil {
+	return certify(ctx, s.trail[0].Ref())
+}
+
+// certify waits for the node however slow it is, so that a refusal means a mistake.
+func (s *Sequencer) certify(ctx context.Context, block chain.Ref) error {
+	if err := s.awaitNode(ctx, block.Height); err != nil {
 		return err
 	}
-	return s.node.SubmitCertificate(ctx, certificate)
+	return s.watcher.Certify(ctx, s.node, block)
 }
 
 // Reorg replaces the last depth blocks with as many that are heavier, and

@@ -33,7 +33,10 @@ type Changes struct {
 	at     *chain.Header
 	// final is the newest block that this node or another has told the subscriber is final.
 	final chain.Ref
-	undo  undoPlan
+	// mayBeFinal is the height at which a subscriber resumed without naming its final block, or zero.
+	// Another node may have called any block up to there final, so none of them is undone.
+	mayBeFinal uint64
+	undo       undoPlan
 	// heavy says that the last block matched many writes, so the next probably will.
 	heavy    bool
 	inPieces bool    // its reader uses NextInPieces
@@ -48,7 +51,8 @@ func (f *Feed) Changes(ctx context.Context, selected api.Filter, final chain.Ref
 	if err != nil {
 		return nil, err
 	}
-	if final == (chain.Ref{}) {
+	unnamed := final == chain.Ref{}
+	if unnamed {
 		genesis, err := f.chain.Header(stages.Selector{Height: &final.Height})
 		if err != nil {
 			return nil, Refusal(err)
@@ -59,7 +63,11 @@ func (f *Feed) Changes(ctx context.Context, selected api.Filter, final chain.Ref
 	if err != nil {
 		return nil, Refusal(err)
 	}
-	return &Changes{feed: f, filter: checked, at: at, final: final}, nil
+	c := &Changes{feed: f, filter: checked, at: at, final: final}
+	if unnamed && len(after) > 0 {
+		c.mayBeFinal = at.Height
+	}
+	return c, nil
 }
 
 // isCanonical reports whether a block is on the head's chain.
@@ -249,6 +257,10 @@ func (c *Changes) undoInPieces(ctx context.Context, status stages.Status) (_ api
 // checkFinal fails unless the head's chain has the subscriber's final block. A node that
 // lacks the certificate may leave that block for a while, and the subscriber stays behind.
 func (c *Changes) checkFinal() error {
+	if c.at.Height <= c.mayBeFinal {
+		return fmt.Errorf("%w: a reorg removed block %s, which this node does not undo, as the subscriber did not say which block is final; resume with after and finalized",
+			stages.ErrPruned, c.at.Ref())
+	}
 	finalized := c.feed.chain.Status().Finalized
 	held, err := c.feed.holds(c.final)
 	switch {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/peers/peerset"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/util/units"
@@ -46,13 +47,15 @@ type evidence struct {
 	losing   *slowness // nil unless the chain grows faster than the node catches up
 	// diskLackingBytes is above zero if the catch-up is forecast not to fit.
 	diskLackingBytes float64
+	// unseenSince is when Chain.UnseenCertified last changed, or the node last had no peer to ask for it.
+	unseenSince time.Time
 }
 
 // diagnose lists what is wrong, causes before their effects.
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, diskSpace, clock, oldGenesis, fewPeers, stuck, fallingBehind, noNewBlocks, neverFresh,
+		halted, diskSpace, clock, oldGenesis, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks, neverFresh,
 		invalidBlock, slowDisk, lagging, damage, gaps, smallBuffer, unreachable, costlyPeers,
 	} {
 		if f := check(e); f != nil {
@@ -184,9 +187,26 @@ func fewPeers(e evidence) (f *api.Finding) {
 	return f
 }
 
+// certifiedIsUnknown reports that a certificate names a block of which no peer has had even the header.
+func (e evidence) certifiedIsUnknown() bool {
+	return e.Chain.UnseenCertified != chain.Ref{} && e.At.Sub(e.unseenSince) >= settleTime && e.Chain.Mode != stages.Halted && !e.missedRotation()
+}
+
+func unknownCertified(e evidence) *api.Finding {
+	if !e.certifiedIsUnknown() {
+		return nil
+	}
+	block := e.Chain.UnseenCertified
+	return finding(api.Problem, "unknown-certified-block",
+		fmt.Sprintf("A certificate makes block %d:%s final, but in %s none of %d peers has supplied even its header. The node can follow no chain that lacks it.",
+			block.Height, block.Hash, units.Duration(e.At.Sub(e.unseenSince)), e.peers()),
+		"Ask the chain's operator whether that is the hash of a Tessel block. If it is, `tessel peers add` a node that has it. "+
+			"If not, the finality key has signed a mistake: stop the watcher, since its next right certificate would halt every node.")
+}
+
 func stuck(e evidence) *api.Finding {
 	onlyGaps := (len(e.Chain.Gaps) > 0 || e.Chain.BaseUnjudged) && e.Chain.Mode == stages.Live && e.Chain.Head.Height >= e.Chain.Certified.Height
-	if e.Fetch.Stuck == "" || onlyGaps || e.peers() == 0 || e.Chain.Mode == stages.Halted {
+	if e.Fetch.Stuck == "" || onlyGaps || e.certifiedIsUnknown() || e.peers() == 0 || e.Chain.Mode == stages.Halted {
 		return nil
 	}
 	return finding(api.Problem, "no-holder", "Sync is stuck: "+e.Fetch.Stuck+".",

@@ -58,6 +58,10 @@ var ailments = []struct {
 	{"peers-banned", func(e *evidence) { e.alone(peerset.Counters{Dials: 9}); e.Peers.Bans = make([]peerset.Ban, 3) }},
 	{"costly-peers", func(e *evidence) { e.Peers.LastDrop.At = e.At.Add(-time.Minute) }},
 	{"no-holder", func(e *evidence) { e.Fetch.Stuck = "no peer supplies the blocks at height 7" }},
+	{"", func(e *evidence) { e.Chain.UnseenCertified.Height, e.unseenSince = 10_001, e.At.Add(-time.Second) }},
+	{"unknown-certified-block", func(e *evidence) {
+		e.Chain.UnseenCertified.Height, e.Fetch.Stuck = 10_001, "no peer supplies the blocks at height 10001"
+	}},
 	{"history-gap", func(e *evidence) {
 		e.Chain.Gaps, e.Fetch.Stuck = e.Chain.Gaps.With(7, 9), "no peer supplies the blocks at height 7"
 	}},

@@ -79,6 +79,8 @@ type Monitor struct {
 	progress  progress
 	disk      diskForecast
 	statusLog statusLog
+
+	unseenSince time.Time // see evidence
 }
 
 // second is what is kept of a sample.
@@ -122,8 +124,15 @@ func (m *Monitor) tick() {
 	}
 }
 
-func (m *Monitor) record(s Sample) {
+func (m *Monitor) take(s Sample) {
+	if s.Chain.UnseenCertified != m.latest.Chain.UnseenCertified || s.Peers.Inbound+s.Peers.Outbound == 0 {
+		m.unseenSince = s.At
+	}
 	m.latest = s
+}
+
+func (m *Monitor) record(s Sample) {
+	m.take(s)
 	m.progress.follow(s)
 	m.disk.observe(s)
 	m.seconds = keepLast(m.seconds, keptSeconds+1,
@@ -135,7 +144,7 @@ func (m *Monitor) refresh() {
 		return
 	}
 	if s, err := m.sample(); err == nil {
-		m.latest = s
+		m.take(s)
 	}
 }
 

@@ -80,7 +80,7 @@ func (m *Monitor) report(private bool) api.Report {
 	}
 
 	r.Findings = diagnose(evidence{Facts: m.facts, Sample: s, first: m.first, lag: r.Lag, saveTime: m.timeline.usualSaveTime(), losing: m.progress.losing(),
-		diskLackingBytes: m.disk.lackingBytes()})
+		diskLackingBytes: m.disk.lackingBytes(), unseenSince: m.unseenSince})
 	if private {
 		for _, ban := range s.Peers.Bans {
 			r.Bans = append(r.Bans, api.Ban{ID: p2p.LibP2PID(ban.ID).String(), Reason: ban.Reason, UntilMs: unixMs(ban.Until)})

@@ -41,6 +41,8 @@ type Backend interface {
 	SubmitHeader(context.Context, *chain.Header) error
 	SubmitBlock(context.Context, *chain.Block) error
 	SubmitCertificate(context.Context, *chain.Certificate) error
+	ForceCertificate(context.Context, *chain.Certificate) error
+	CheckCertifiable(ctx context.Context, block, previous chain.Ref) error
 }
 
 // Config says what to serve.

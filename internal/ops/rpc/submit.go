@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 
@@ -22,6 +23,7 @@ func (s *Server) submitMethods() jsonrpc.Methods {
 		"tessel_submitBlock":       jsonrpc.Typed(s.submitBlock),
 		"tessel_submitSegment":     jsonrpc.Typed(s.submitSegment),
 		"tessel_submitCertificate": jsonrpc.Typed(s.submitCertificate),
+		"tessel_checkCertifiable":  jsonrpc.Typed(s.checkCertifiable),
 	}
 }
 
@@ -58,6 +60,7 @@ func decodeBlock(raw jsontext.Value) (*chain.Block, error) {
 
 type certificateParams struct {
 	Certificate chain.Bytes `json:"certificate"`
+	Force       bool        `json:"force"`
 }
 
 func (s *Server) submitCertificate(ctx context.Context, p certificateParams) (chain.Ref, error) {
@@ -65,14 +68,29 @@ func (s *Server) submitCertificate(ctx context.Context, p certificateParams) (ch
 	if err != nil {
 		return chain.Ref{}, api.ErrInvalidParams.With("certificate: %v", err)
 	}
+	if p.Force {
+		return certificate.Block, rejection(s.cfg.Backend.ForceCertificate(ctx, certificate))
+	}
 	return certificate.Block, rejection(s.cfg.Backend.SubmitCertificate(ctx, certificate))
 }
 
+type certifiableParams struct {
+	Block    chain.Ref `json:"block"`
+	Previous chain.Ref `json:"previous"`
+}
+
+func (s *Server) checkCertifiable(ctx context.Context, p certifiableParams) (bool, error) {
+	if p.Block.Hash == (chain.Hash{}) {
+		return false, api.ErrInvalidParams.With("block needs a height and a hash")
+	}
+	return true, rejection(s.cfg.Backend.CheckCertifiable(ctx, p.Block, p.Previous))
+}
+
 func rejection(err error) error {
-	if err != nil {
+	if err != nil && !errors.Is(err, api.ErrRejected) {
 		return api.ErrRejected.With("%v", err)
 	}
-	return nil
+	return err
 }
 
 // serveUpload is tessel_submitBlock without JSON or hex. Every millisecond

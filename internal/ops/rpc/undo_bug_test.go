@@ -82,7 +82,7 @@ func TestBugAWaitingSubscriberGetsNoUndoWhenACertificateForcesTheReorg(t *testin
 	}()
 
 	rival := tr.sign(fork, 12, 1)
-	r.check(r.node.SubmitCertificate(t.Context(), chain.SignCertificate(network.Genesis.Network(), rival[9].Header.Ref(), network.FinalityKey)))
+	r.check(r.node.ForceCertificate(t.Context(), chain.SignCertificate(network.Genesis.Network(), rival[9].Header.Ref(), network.FinalityKey)))
 	for _, b := range rival {
 		r.check(r.node.SubmitBlock(t.Context(), b.Block))
 		time.Sleep(50 * time.Millisecond)

@@ -36,7 +36,7 @@ func leastMemory(c *node.Config) { c.MemoryBytes = jsonrpc.LeastMemoryBytes }
 // finalizeRival has a certificate force the node onto a branch, and goes on until the state would have forgotten the fork.
 func (tr *tree) finalizeRival(rival []*signed) (tip *signed) {
 	last := rival[len(rival)-1]
-	tr.check(tr.node.SubmitCertificate(tr.Context(), chain.SignCertificate(last.Header.Network, last.Header.Ref(), network.FinalityKey)))
+	tr.check(tr.node.ForceCertificate(tr.Context(), chain.SignCertificate(last.Header.Network, last.Header.Ref(), network.FinalityKey)))
 	tip = give(tr.rig, rival...)
 	for range 2 {
 		tip = give(tr.rig, tr.sign(tip, 1, 1)...)
@@ -271,7 +271,7 @@ func TestASubscriberHoldsNoMemoryWhileItsUndoPauses(t *testing.T) {
 			ahead := tr.sign(give(tr.rig, tr.sign(trunk[7], 1, 100)...), 20, 1)
 			_, message, err := ws.Reader(t.Context())
 			tr.check(err)
-			tr.check(tr.node.SubmitCertificate(t.Context(), chain.SignCertificate(network.Genesis.Network(), ahead[19].Header.Ref(), network.FinalityKey)))
+			tr.check(tr.node.ForceCertificate(t.Context(), chain.SignCertificate(network.Genesis.Network(), ahead[19].Header.Ref(), network.FinalityKey)))
 			tr.await("a pause", func(s api.Status) bool { return s.State != api.Live })
 
 			read := make(chan error, 1)

@@ -22,6 +22,10 @@ type Status struct {
 	TopFinal  chain.Ref     // the highest block that is known to be final, whether or not that is saved
 	Target    chain.Ref     // the best signed header known, attached or not
 	Certified chain.Ref     // the highest certificate's block
+	// Certificate is the highest that is saved, or nil.
+	Certificate *chain.Certificate
+	// UnseenCertified is the lowest certified block of which the node lacks even the header, or zero.
+	UnseenCertified chain.Ref
 	// BaseUnjudged says that the payload of Base has yet to pass, so that no query is answered at that block.
 	BaseUnjudged bool
 	// HeldByLoss says that a loss on disk keeps the node from answering, which a stale start does not lift.

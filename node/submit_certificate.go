@@ -1,0 +1,123 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+// certifyWait is how long a certificate waits for its block to be applied, since SubmitBlock returns before that.
+const certifyWait = 10 * time.Second
+
+// SubmitCertificate publishes a finality certificate, and returns once it is durably saved, or a higher
+// one that it has been found to agree with. Unless the node has it already, it must pass CheckCertifiable.
+// One that does not is neither saved nor published.
+func (n *Node) SubmitCertificate(ctx context.Context, c *chain.Certificate) error {
+	return n.submitCertificate(ctx, c, func(take func()) error { return n.ifCertifiable(ctx, c.Block, chain.Ref{}, take) })
+}
+
+// ForceCertificate is SubmitCertificate without that check, for a branch that has settled though it is not the
+// node's. It cannot be undone: a certificate for a hash that is no block stops the chain, and one that contradicts
+// what is final halts every node. It fails if the node has a higher one, and cannot compare them.
+func (n *Node) ForceCertificate(ctx context.Context, c *chain.Certificate) error {
+	return n.submitCertificate(ctx, c, func(take func()) error {
+		return n.call(func() error { take(); return nil })
+	})
+}
+
+// submitCertificate leaves it to admit to call take, in a turn of the policies, or else to fail.
+func (n *Node) submitCertificate(ctx context.Context, c *chain.Certificate, admit func(take func()) error) error {
+	if err := n.cfg.Genesis.VerifyCertificate(c); err != nil {
+		return err
+	}
+	var submitted *stages.Submission
+	if err := admit(func() { submitted = n.core.Stages.SubmitCertificate(c) }); err != nil {
+		return err
+	}
+	return n.until(ctx, func() (bool, error) { return n.core.Stages.CertificateSaved(submitted) })
+}
+
+// CheckCertifiable fails unless a block is on the head's chain and agrees with all that the node knows to be final, or
+// the node has its certificate already. It waits up to 10 s for blocks to be applied. Previous is the last block
+// that the caller has certified, or zero. The node may never have heard of that, so it must be on the same chain.
+func (n *Node) CheckCertifiable(ctx context.Context, block, previous chain.Ref) error {
+	return n.ifCertifiable(ctx, block, previous, func() {})
+}
+
+// ifCertifiable is CheckCertifiable, and calls then in a turn of the policies in which its verdict still stands.
+func (n *Node) ifCertifiable(ctx context.Context, block, previous chain.Ref, then func()) error {
+	timeout := time.After(certifyWait)
+	for {
+		var changed <-chan struct{}
+		var before stages.Status
+		var held bool
+		var obstacle error
+		if err := n.call(func() error {
+			changed, before = n.changed(), n.core.Stages.Status()
+			obstacle = n.core.Stages.CanJudgeCertificate(block.Height, before)
+			if held = n.core.Stages.HasCertificate(block); held {
+				then()
+			}
+			return nil
+		}); err != nil || held {
+			return err
+		}
+		lasting := before.Mode == stages.Halted
+		if obstacle == nil {
+			obstacle = n.checkOnChain(block, previous) // it may read the disk, which no turn may do
+			lasting = block.Height <= before.Finalized.Height || !before.Heaviest.Beats(before.Head)
+		}
+		if obstacle == nil {
+			lasting, obstacle = false, n.call(func() error {
+				err := n.core.Stages.CanJudgeCertificate(block.Height, before)
+				if err == nil {
+					then()
+				}
+				return err
+			})
+		}
+		if obstacle == nil {
+			return nil
+		}
+		if !lasting {
+			select {
+			case <-changed:
+				continue
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-n.ctx.Done():
+				return ErrStopped
+			case <-timeout:
+			}
+		}
+		return api.ErrRejected.With("block %s may not be certified without force: %v", block, obstacle)
+	}
+}
+
+// checkOnChain fails unless the head's chain has both blocks. Previous may be zero, or older than the node's headers.
+func (n *Node) checkOnChain(block, previous chain.Ref) error {
+	onChain := func(block chain.Ref) error {
+		h, err := reading(n, func(view *stages.View) (*chain.Header, error) {
+			return view.Header(stages.Selector{Height: &block.Height})
+		})
+		if err != nil {
+			return fmt.Errorf("the node cannot read its block at height %d: %w", block.Height, err)
+		}
+		if h.Ref() != block {
+			return fmt.Errorf("the node's chain has block %s at that height", h.Ref())
+		}
+		return nil
+	}
+	if err := onChain(block); err != nil || previous == (chain.Ref{}) {
+		return err
+	}
+	if err := onChain(previous); err != nil && !errors.Is(err, api.ErrPruned) {
+		return fmt.Errorf("block %s was certified before it, but %w", previous, err)
+	}
+	return nil
+}
