@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 )
@@ -69,6 +71,23 @@ func TestAFollowerAsksEveryNodeBeforeItGivesUp(t *testing.T) {
 		say(ctx, conn, subscribed, applyAfter(blockAt(0)))
 	}))
 	wantEvent(t, f)
+}
+
+func TestAFollowerGivesUpOnNodesThatAreTooOldOnlyIfAllAre(t *testing.T) {
+	old := scriptedNode(t, func(ctx context.Context, conn *websocket.Conn, _ string) {
+		say(ctx, conn, `{"error":{"code":-32602,"message":"invalid parameters: unknown name"}}`)
+	})
+	healthy := scriptedNode(t, func(ctx context.Context, conn *websocket.Conn, _ string) {
+		say(ctx, conn, subscribed, applyAfter(blockAt(0)))
+	})
+	wantEvent(t, &client.Follower{Nodes: []*client.Client{old, healthy}, Applied: []chain.Ref{blockAt(0)}})
+
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	f := &client.Follower{Nodes: []*client.Client{old}, Applied: []chain.Ref{blockAt(0)}, Silence: 300 * time.Millisecond}
+	if _, err := f.Next(ctx); !errors.Is(err, api.ErrInvalidParams) {
+		t.Errorf("with only the old node it got %v", err)
+	}
 }
 
 func TestAFollowerNamesEveryBlockBeforeItGivesUp(t *testing.T) {

@@ -38,14 +38,17 @@ func tell(t *testing.T, signer refchain.Network, value string, signed time.Time)
 }
 
 func (s story) verifier(t *testing.T) client.Verifier {
+	say := func(result any) jsonrpc.Method {
+		return jsonrpc.Typed(func(context.Context, map[string]any) (any, error) { return result, nil })
+	}
+	return verifierOf(t, jsonrpc.Methods{"tessel_getState": say(s.answer), "tessel_getHeader": say(s.block.Header), "tessel_getBlock": say(s.block)})
+}
+
+func verifierOf(t *testing.T, methods jsonrpc.Methods) client.Verifier {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	say := func(result any) jsonrpc.Method {
-		return jsonrpc.Typed(func(context.Context, map[string]any) (any, error) { return result, nil })
-	}
-	methods := jsonrpc.Methods{"tessel_getState": say(s.answer), "tessel_getHeader": say(s.block.Header), "tessel_getBlock": say(s.block)}
 	t.Cleanup(jsonrpc.Serve(listener, jsonrpc.Config{Methods: methods}).Close)
 	return client.Verifier{Client: client.New(listener.Addr().String()), Genesis: network.Genesis, MaxAge: time.Hour}
 }

@@ -61,7 +61,9 @@ func TestBugSupersededAttemptsDoNotFillTheDisk(t *testing.T) {
 		if err := n.SubmitBlock(t.Context(), b.Block); err != nil {
 			t.Fatal(err)
 		}
-		_ = n.SubmitCertificate(t.Context(), chain.SignCertificate(keys.Genesis.Network(), head.Ref(), keys.FinalityKey))
+		if err := n.SubmitCertificate(t.Context(), certificateOf(head)); err != nil {
+			t.Fatal(err)
+		}
 		head = b.Header
 		await(t, "the block", func() bool { return n.head().Hash() == head.Hash() })
 	}

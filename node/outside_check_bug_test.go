@@ -81,7 +81,7 @@ func (c *outsideChain) certify(n *Node, block chain.Ref) {
 	c.t.Helper()
 	certificate, err := (&seal.Watcher{Network: keys.Genesis.Network(), Key: keys.FinalityKey}).Finalize(block)
 	if err == nil {
-		err = n.SubmitCertificate(c.t.Context(), certificate)
+		err = n.ForceCertificate(c.t.Context(), certificate)
 	}
 	if err != nil {
 		c.t.Fatal(err)

@@ -40,7 +40,7 @@ func TestBugGetBelievesALiarThatEveryKeyIsAbsent(t *testing.T) {
 }
 
 // A signed block does as well for a liar as block 0, if it is old enough.
-func TestGetRefusesAnOldBlockAsTheLatestOrTheFinalized(t *testing.T) {
+func TestGetRefusesAnOldBlockAsTheNewestAndAnUncertifiedOneAsFinal(t *testing.T) {
 	s, keys := newShell(t), refchain.NewNetwork(1)
 	text, err := json.Marshal(keys.Genesis)
 	s.check(err)
@@ -55,6 +55,8 @@ func TestGetRefusesAnOldBlockAsTheLatestOrTheFinalized(t *testing.T) {
 		result, _ := json.Marshal(header)
 		if strings.Contains(string(call), "tessel_getState") {
 			result = fmt.Appendf(nil, `{"height":1,"hash":"%s","values":[null],"proofs":["0x"]}`, header.Hash)
+		} else if strings.Contains(string(call), "tessel_getCertificate") {
+			result = []byte("null")
 		}
 		fmt.Fprintf(w, `{"jsonrpc":"2.0","id":1,"result":%s}`, result)
 	}))
@@ -64,6 +66,8 @@ func TestGetRefusesAnOldBlockAsTheLatestOrTheFinalized(t *testing.T) {
 	s.expect(get+" --block finalized", "error: ", "--max-age")
 	s.expect(get+" --block 1", "hello is absent")
 	s.expect(get+" --max-age 0", "hello is absent")
+	s.expect(get+" --max-age 0 --block finalized", "error: ", "has no certificate")
+	s.expect(get+" --max-age 0 --block finalized --checkpoint 1:"+header.Hash.String(), "hello is absent", "which is final")
 }
 
 func TestGetRefusesATextKeyThatItCannotReadExactly(t *testing.T) {

@@ -79,6 +79,7 @@ func run(ctx context.Context, genesisFile, bootstrap, key string) error {
 
 // follow prints a key's value once the node is live, and then each change of it.
 func follow(ctx context.Context, n *node.Node, key []byte) error {
+	final := n.Status().Finalized // first, so that it is not above the block that is read
 	head, values, err := n.Get(api.Latest, key)
 	for errors.Is(err, api.ErrNotLive) && ctx.Err() == nil {
 		fmt.Println(err)
@@ -89,7 +90,7 @@ func follow(ctx context.Context, n *node.Node, key []byte) error {
 		return err
 	}
 	fmt.Printf("at block %s, %s = %q\n", head.Ref(), key, values[0])
-	changes, err := n.Changes(api.Filter{Keys: []chain.Bytes{key}}, head.Hash())
+	changes, err := n.ResumeChanges(api.Filter{Keys: []chain.Bytes{key}}, final, head.Hash())
 	for err == nil {
 		var event api.ChangeEvent
 		event, err = changes.Next(ctx)

@@ -84,9 +84,10 @@ func give(r *rig, branch ...*signed) *signed {
 	return tip
 }
 
+// finalize makes a block final, on whichever branch.
 func finalize(r *rig, b *signed) {
 	r.Helper()
-	r.check(r.node.SubmitCertificate(r.Context(), chain.SignCertificate(b.Header.Network, b.Header.Ref(), network.FinalityKey)))
+	r.check(r.node.ForceCertificate(r.Context(), chain.SignCertificate(b.Header.Network, b.Header.Ref(), network.FinalityKey)))
 	r.await("finality", func(s api.Status) bool { return s.Finalized == b.Header.Ref() })
 }
 

@@ -53,6 +53,25 @@ func TestABlockThatASubscriberCallsFinalIsNotUndoneByANodeWithoutTheCertificate(
 	}
 }
 
+// Another node may have told it that any of its blocks is final.
+func TestASubscriberThatNamesNoFinalBlockIsSentUndoOnlyForBlocksSinceItResumed(t *testing.T) {
+	r := start(t)
+	tr, genesis := newTree(r)
+	trunk := tr.sign(genesis, 4, 1)
+	tip := give(r, trunk...)
+	events := r.changes(api.Filter{}, trunk[2].hash(), trunk[1].hash(), trunk[0].hash())
+	m := tr.mirror(events, api.Filter{}, trunk[2])
+	m.followTo(tip)
+	m.followTo(give(r, tr.sign(trunk[2], 1, 10)...))
+
+	rival := give(r, tr.sign(trunk[1], 1, 100)...)
+	m.followTo(trunk[2])
+	if event, err := events.Next(t.Context()); !errors.Is(err, api.ErrPruned) || !strings.Contains(err.Error(), "finalized") {
+		t.Fatalf("it got %+v, %v", event, err)
+	}
+	tr.mirror(r.changes(api.Filter{}, trunk[2].hash(), trunk[1].hash()), api.Filter{}, trunk[1]).followTo(rival)
+}
+
 func TestAReorgAboveTheSubscribersFinalBlockIsUndoneAsUsual(t *testing.T) {
 	r := start(t)
 	tr, genesis := newTree(r)

@@ -29,8 +29,8 @@ func subscribeFrom(r *rig, from string, after chain.Hash) *websocket.Conn {
 	ws, _, err := websocket.Dial(r.Context(), r.node.RPCURL(), &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}})
 	r.check(err)
 	r.Cleanup(func() { ws.CloseNow() })
-	const subscribe = `{"jsonrpc":"2.0","id":1,"method":"tessel_subscribe","params":{"topic":"changes","after":["0x%x"]}}`
-	r.check(ws.Write(r.Context(), websocket.MessageText, fmt.Appendf(nil, subscribe, after[:])))
+	const subscribe = `{"jsonrpc":"2.0","id":1,"method":"tessel_subscribe","params":{"topic":"changes","after":["0x%x"],"finalized":{"height":0,"hash":"%s"}}}`
+	r.check(ws.Write(r.Context(), websocket.MessageText, fmt.Appendf(nil, subscribe, after[:], network.Genesis.Block().Header.Hash())))
 	return ws
 }
 
