@@ -52,8 +52,8 @@ func (s *Sequencer) Begin(ctx context.Context, sealBy time.Time) *Block {
 		b.cutter.Hurry()
 	}
 	s.begunOn = s.head
-	if s.cfg.Stream && s.refusal == nil && s.failed == nil { // or the segments could be a rival's
-		b.stream = startStream(ctx, &s.cfg, s.head.Ref(), attempt)
+	if s.cfg.Stream && s.refusal == nil && s.failed == nil && (s.member == nil || s.member.leads()) { // or the segments could be a rival's
+		b.stream = startStream(ctx, &s.cfg, s.head.Ref(), attempt, s.member.lastProposal())
 	}
 	b.applying.Go(func() {
 		for writes := range b.writes {
@@ -146,6 +146,7 @@ func (b *Block) end(sealing bool) bool {
 // public, but no node acts on it.
 func (b *Block) Abandon() {
 	if b.end(false) {
+		b.sequencer.engine.disown()
 		b.stream.stop()
 		b.applying.Wait()
 	}
@@ -159,22 +160,34 @@ func (b *Block) Abandon() {
 // Seal, Extend or Open hands it over again. If none is returned it is abandoned, and nobody
 // has seen its header: the error may be ErrNodeBehind, or a failure of the key or the journal.
 // After the last, the block may be in the journal all the same, and Open then passes it to Replayed.
+//
+// In a group, a block that is returned is committed. If none is, the error may also be ErrNotLeader
+// or ErrUndecided. After any error, call Lead and carry on.
 func (b *Block) Seal(ctx context.Context) (*seal.Sealed, error) {
+	p, err := b.Propose(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return only(b.sequencer.await(ctx, p))
+}
+
+// Propose is the first half of Seal. In a group it returns once the block is signed and is the
+// head, so the next can be built while this one commits. It waits if eight are under way.
+// With an error the block is abandoned. A lone signer does all of Seal in this call.
+func (b *Block) Propose(ctx context.Context) (*Proposal, error) {
 	// The header's time is when the last bytes were known, so that the lag which
 	// nodes report includes what is left of the sequencer's work.
 	signedAt := time.Now()
 	if !b.end(true) {
 		return nil, ErrClosed
 	}
-	defer b.stream.stop()
 	d := seal.Draft{AddWeight: b.AddWeight}
 	d.Body, d.Diff = segment.Join(b.contents)
 	b.applying.Wait()
 
 	s := b.sequencer
-	sign, submit := seal.Sequencer{Key: s.cfg.Key}.Seal, s.submit
+	sign := seal.Sequencer{Key: s.cfg.Key}.Seal
 	if b.stream != nil {
-		submit = b.stream.finish
 		sign = func(d seal.Draft) (*seal.Sealed, error) {
 			fields := d.Fields()
 			fields.TimeMs = uint64(signedAt.UnixMilli())
@@ -184,9 +197,9 @@ func (b *Block) Seal(ctx context.Context) (*seal.Sealed, error) {
 			return &seal.Sealed{Block: block}, err
 		}
 	}
-	sealed, err := s.extend(ctx, []seal.Draft{d}, sign, submit)
-	if len(sealed) == 0 {
+	proposals, err := s.propose(ctx, batch{[]seal.Draft{d}, sign, b.stream})
+	if len(proposals) == 0 {
 		return nil, err
 	}
-	return sealed[0], err
+	return proposals[0], nil
 }

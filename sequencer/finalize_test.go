@@ -149,3 +149,25 @@ func TestOpenSaysWhatToDoWithAStateWhoseFinalBlocksAreLost(t *testing.T) {
 		r.open()
 	})
 }
+
+// signOnUnawares tells the signer that height 2 is final, which is a standby's block, before its node knows of the standby.
+func (r *rig) signOnUnawares() {
+	fork := r.sealBlocks(1)
+	r.sealBlocks(1)
+	r.Finalize(2)
+	r.sealBlocks(1)
+	tip := r.overtake(fork, 6)
+	r.node.final = 2
+	r.wantToOpenAt(tip)
+}
+
+func TestASignerWithAJournalThatSignedOnUnawaresCanBeOpened(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		r.journalled()
+		r.signOnUnawares()
+	})
+}
+
+func TestASignerWithNoJournalThatSignedOnUnawaresCanBeOpened(t *testing.T) {
+	withRig(t, false, (*rig).signOnUnawares)
+}

@@ -10,7 +10,6 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
-	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -42,6 +41,23 @@ var (
 )
 
 func (s *Sequencer) needsContact() bool { return !s.cfg.AllowIsolated && !s.cfg.AllowRivals }
+
+// catchUp is a lone signer's start.
+func (s *Sequencer) catchUp(ctx context.Context) error {
+	status, unadopted, err := s.handOverJournal(ctx)
+	if err != nil {
+		return err
+	}
+	r := &route{Sequencer: s, shared: status.Head.Height, unadopted: unadopted}
+	if len(unadopted) > 0 {
+		r.shared = unadopted[0].Height - 1
+	}
+	if err := s.follow(ctx, r, status.Finalized.Height); err != nil {
+		return err
+	}
+	s.confirmed = api.TipOf(s.head)
+	return s.saveState() // the journal may lack the blocks that came from the node
+}
 
 // handOverJournal waits until the node is fit to be built on. It returns the node's status then,
 // and the journal's blocks that lead from its chain to a better tip, which the node has now saved.
@@ -142,10 +158,8 @@ func (s *Sequencer) planStart(ctx context.Context, status api.Status, last *chai
 	if s.lacksContact(status) {
 		return nil, errNoContact
 	}
-	tip, err := s.cfg.Node.Header(ctx, api.AtHeight(status.Head.Height))
-	if errors.Is(err, api.ErrUnknown) || (err == nil && tip.Ref() != status.Head) {
-		return nil, fmt.Errorf("%w: its head is being replaced", ErrNodeBehind)
-	} else if err != nil {
+	tip, err := s.nodeHeader(ctx, status.Head)
+	if err != nil {
 		return nil, err
 	}
 	if last != nil && last.Beats(tip) {
@@ -163,6 +177,15 @@ func (s *Sequencer) planStart(ctx context.Context, status api.Status, last *chai
 	return unadopted, s.judge(status, tip, api.TipOf(tip))
 }
 
+// nodeHeader returns a header that was on the chain of the node's head a moment ago.
+func (s *Sequencer) nodeHeader(ctx context.Context, block chain.Ref) (*chain.Header, error) {
+	h, err := s.cfg.Node.Header(ctx, api.AtHeight(block.Height))
+	if errors.Is(err, api.ErrUnknown) || (err == nil && h.Ref() != block) {
+		return nil, fmt.Errorf("%w: block %s is not on its chain, or is being replaced", ErrNodeBehind, block)
+	}
+	return h, err
+}
+
 // checkReplaced fails if handing over a path from the journal would replace another signer's
 // block. That may be public, while the path was perhaps signed when the node was down.
 func (s *Sequencer) checkReplaced(best api.Tip, path []journal.Signed) error {
@@ -176,19 +199,33 @@ func (s *Sequencer) checkReplaced(best api.Tip, path []journal.Signed) error {
 		ErrNodeBehind, best.Ref(), path[len(path)-1].Ref())
 }
 
-// judge fails if a node's status shows that a child of head might be a rival of another
-// signer's block. Confirmed is the last block of head's chain that the node has had.
+// judge is checkRivals, on a node that would have heard of any.
 func (s *Sequencer) judge(status api.Status, head *chain.Header, confirmed api.Tip) error {
+	err := s.checkRivals(status, head, confirmed)
+	if err == nil && s.lacksContact(status) {
+		return errNoContact
+	}
+	return err
+}
+
+func (s *Sequencer) isOwn(block chain.Ref) bool {
+	if s.member != nil {
+		return s.journal.Header(block) != nil
+	}
+	return slices.Contains(s.own, block)
+}
+
+// checkRivals fails if a node's status shows that a child of head might be a rival of another
+// signer's block. Confirmed is the last block of head's chain that the node has had.
+func (s *Sequencer) checkRivals(status api.Status, head *chain.Header, confirmed api.Tip) error {
 	final := status.Certified
 	switch {
 	case status.State == api.Halted:
 		return fmt.Errorf("the sequencer's node has halted: %s", status.Reason)
 	case final.Height > head.Height, final.Height == head.Height && final.Height > 0 && final != head.Ref():
 		return fmt.Errorf("%w: block %s is final, and the sequencer would build on block %s", ErrNodeBehind, final, head.Ref())
-	case status.Best.Weight > 0 && status.Best.Beats(confirmed) && !s.cfg.AllowRivals && !slices.Contains(s.own, status.Best.Ref()):
+	case status.Best.Weight > 0 && status.Best.Beats(confirmed) && !s.cfg.AllowRivals && !s.isOwn(status.Best.Ref()):
 		return fmt.Errorf("%w: it knows of block %s, which beats the sequencer's block %s", ErrNodeBehind, status.Best.Ref(), confirmed.Ref())
-	case s.lacksContact(status):
-		return errNoContact
 	}
 	return nil
 }
@@ -203,7 +240,7 @@ func (s *Sequencer) checkNode(ctx context.Context) (api.Status, error) {
 		return status, err
 	}
 	if len(s.unconfirmed) > 0 {
-		if err := s.submitUnconfirmed(ctx, s.submit); err != nil {
+		if err := s.submitUnconfirmed(ctx, nil); err != nil {
 			if s.nodeAnswers(ctx) {
 				s.refusal = err
 			}
@@ -214,7 +251,7 @@ func (s *Sequencer) checkNode(ctx context.Context) (api.Status, error) {
 			return status, err
 		}
 	}
-	if s.nodeKeepsUp(status) {
+	if keepsUp(status, s.head) {
 		return status, nil
 	}
 	// The node has lost blocks that it confirmed, as with its disk, or has rejected one.
@@ -256,25 +293,21 @@ func (s *Sequencer) nodeAnswers(ctx context.Context) bool {
 	return err == nil
 }
 
-// nodeKeepsUp reports whether the node has saved the head's chain, as far as a status can show.
-func (s *Sequencer) nodeKeepsUp(status api.Status) bool {
+// keepsUp reports whether the node has saved the head's chain, as far as a status can show.
+func keepsUp(status api.Status, head *chain.Header) bool {
 	switch {
-	case status.Best.Ref() == s.head.Ref():
-		return min(status.Saved.Bodies, status.Saved.Diffs) >= s.head.Height
-	case status.Head == s.head.Ref():
+	case status.Best.Ref() == head.Ref():
+		return min(status.Saved.Bodies, status.Saved.Diffs) >= head.Height
+	case status.Head == head.Ref():
 		return true
 	}
 	// After Unwind, the node does not show the new branch until that is the heavier.
-	return status.Best.Weight > 0 && status.Best.Beats(api.TipOf(s.head))
+	return status.Best.Weight > 0 && status.Best.Beats(api.TipOf(head))
 }
 
-func (s *Sequencer) submit(ctx context.Context, block *seal.Sealed) error {
-	return block.SubmitTo(ctx, s.cfg.Node)
-}
-
-func (s *Sequencer) submitUnconfirmed(ctx context.Context, submit func(context.Context, *seal.Sealed) error) error {
+func (s *Sequencer) submitUnconfirmed(ctx context.Context, streamed *stream) error {
 	for len(s.unconfirmed) > 0 {
-		if err := submit(ctx, s.unconfirmed[0]); err != nil {
+		if err := streamed.submit(ctx, s.cfg.Node, *s.unconfirmed[0]); err != nil {
 			return err
 		}
 		s.confirmed = api.TipOf(s.unconfirmed[0].Header)

@@ -40,12 +40,22 @@ func (s *Sequencer) save(sealed []*seal.Sealed) error {
 
 // record adds an entry to the journal, and waits for that.
 func (s *Sequencer) record(e journal.Entry) error {
+	if s.member != nil {
+		return s.member.commit(e)
+	}
 	e.After = s.journal.State().End
 	return s.journal.Append(e)
 }
 
-// markHead makes a head that is about to be left count for the high-water mark, though the journal lacks its block.
-func (s *Sequencer) markHead() error {
+// recordUnwind commits a group to an Unwind. A lone signer's takes effect with its next block, and needs
+// an entry only if the journal lacks the head, which must still count for the high-water mark.
+func (s *Sequencer) recordUnwind(to *chain.Header) error {
+	if err := s.checkAncestor(to.Ref()); err != nil {
+		return fmt.Errorf("unwinding to block %s: %w", to.Ref(), err)
+	}
+	if s.member != nil {
+		return s.record(journal.Entry{MoveTo: to})
+	}
 	if _, held := s.journal.Find(s.head.Ref()); held {
 		return nil
 	}
@@ -56,12 +66,9 @@ func (s *Sequencer) markHead() error {
 func (s *Sequencer) giveUp(ctx context.Context, invalid *chain.Header) (err error) {
 	parent, held := s.journal.Find(invalid.ParentRef())
 	if !held {
-		if parent.Header, err = s.cfg.Node.Header(ctx, api.AtHeight(invalid.Height-1)); err != nil {
+		if parent.Header, err = s.nodeHeader(ctx, invalid.ParentRef()); err != nil {
 			return err
 		}
-	}
-	if parent.Ref() != invalid.ParentRef() {
-		return fmt.Errorf("%w: its head is being replaced", ErrNodeBehind)
 	}
 	return s.record(journal.Entry{MoveTo: parent.Header, Invalid: invalid})
 }

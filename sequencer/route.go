@@ -10,14 +10,16 @@ import (
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
-// route is the chain that Open brings the state to: the node's up to a height, and then the
+// route is the chain that the state or the engine is brought to: the node's up to a height, and then the
 // journal's. The journal also stands in for the headers and blocks that the node has not kept.
 type route struct {
-	node      Node
-	journal   *journal.Journal
-	genesis   *chain.Genesis
+	*Sequencer
 	shared    uint64           // the last height that is the node's
 	unadopted []journal.Signed // the blocks above it
+	// junction is the block at that height, if the route was traced down from its end. The node
+	// may then be on another branch, until checkJunction has passed.
+	junction *step
+	checked  bool
 	// ancestors are of a header that the node has, by height.
 	ancestors map[uint64]step
 }
@@ -28,6 +30,25 @@ type step struct {
 	header *chain.Header
 }
 
+// routeTo leads to a tip, through the journal as far down as that goes, or to a block at which the caller is.
+func (s *Sequencer) routeTo(tip *chain.Header, at chain.Ref) *route {
+	base, path := s.journal.Path(at, tip.Ref())
+	r := &route{Sequencer: s, shared: base.Height, unadopted: path, junction: &step{ref: base}}
+	if len(path) == 0 {
+		r.junction.header = tip
+	}
+	return r
+}
+
+// checkJunction comes before the node is asked for anything by height.
+func (r *route) checkJunction(ctx context.Context) (err error) {
+	if r.junction != nil && !r.checked {
+		_, err = r.nodeHeader(ctx, r.junction.ref)
+		r.checked = err == nil
+	}
+	return err
+}
+
 func (r *route) end() uint64 { return r.shared + uint64(len(r.unadopted)) }
 
 func (r *route) at(ctx context.Context, height uint64) (step, error) {
@@ -35,10 +56,16 @@ func (r *route) at(ctx context.Context, height uint64) (step, error) {
 		e := r.unadopted[height-r.shared-1]
 		return step{e.Ref(), e.Header}, nil
 	}
+	if r.junction != nil && height == r.shared {
+		return *r.junction, nil
+	}
+	if err := r.checkJunction(ctx); err != nil {
+		return step{}, err
+	}
 	if known, ok := r.ancestors[height]; ok {
 		return known, nil
 	}
-	header, err := r.node.Header(ctx, api.AtHeight(height))
+	header, err := r.cfg.Node.Header(ctx, api.AtHeight(height))
 	if err == nil {
 		return step{header.Ref(), header}, nil
 	}
@@ -73,7 +100,7 @@ func (r *route) traceDownTo(ctx context.Context, height uint64) error {
 // nextHeaderAbove is nil if the node has none that the journal could link to a height.
 func (r *route) nextHeaderAbove(ctx context.Context, height uint64) (*chain.Header, error) {
 	for last := min(r.shared, max(height, r.journal.Highest())+1); height < last; height++ {
-		header, err := r.node.Header(ctx, api.AtHeight(height+1))
+		header, err := r.cfg.Node.Header(ctx, api.AtHeight(height+1))
 		if !errors.Is(err, api.ErrPruned) {
 			return header, err
 		}
@@ -81,17 +108,51 @@ func (r *route) nextHeaderAbove(ctx context.Context, height uint64) (*chain.Head
 	return nil, nil
 }
 
+// forkOf is the highest block of a route that is a given one, or its ancestor. It fails with
+// api.ErrPruned if the given block's branch is no longer known.
+func (r *route) forkOf(ctx context.Context, block chain.Ref) (chain.Ref, error) {
+	for {
+		if block.Height <= r.end() {
+			if own, err := r.at(ctx, block.Height); err != nil || own.ref == block {
+				return block, err
+			}
+		}
+		h := r.journal.Header(block)
+		if h == nil {
+			var err error
+			if h, err = r.cfg.Node.Header(ctx, api.AtHash(block.Hash)); errors.Is(err, api.ErrUnknown) {
+				return block, api.ErrPruned.With("block %s is of a branch that is gone", block)
+			} else if err != nil {
+				return block, err
+			}
+		}
+		block = h.ParentRef()
+	}
+}
+
+// child returns the block that follows one of the route's.
+func (r *route) child(ctx context.Context, parent chain.Ref) (*chain.Block, error) {
+	block, err := r.block(ctx, parent.Height+1)
+	if err == nil && block.Header.ParentRef() != parent {
+		err = fmt.Errorf("block %s is not a child of block %s", block.Header.Ref(), parent)
+	}
+	return block, err
+}
+
 func (r *route) block(ctx context.Context, height uint64) (*chain.Block, error) {
 	if height > r.shared {
 		return heldBlock(r.journal, r.unadopted[height-r.shared-1].Ref())
 	}
-	block, err := r.node.Block(ctx, api.AtHeight(height))
+	if err := r.checkJunction(ctx); err != nil {
+		return nil, err
+	}
+	block, err := r.cfg.Node.Block(ctx, api.AtHeight(height))
 	if errors.Is(err, api.ErrPruned) {
 		return r.blockOfJournal(ctx, height, err)
 	} else if err != nil {
 		return nil, err
 	}
-	return block, errors.Join(r.genesis.VerifyHeader(block.Header), block.Check())
+	return block, errors.Join(r.cfg.Genesis.VerifyHeader(block.Header), block.Check())
 }
 
 // blockOfJournal looks in the journal for a block of the node's chain that the node has pruned.

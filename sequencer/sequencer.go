@@ -5,9 +5,26 @@
 // Ordering and executing transactions is the caller's job: Begin a block, Append
 // each transaction with the writes that it made, and then Seal or Abandon.
 //
-// # Rivals and lost blocks
+// # A group of signers
 //
-// A sequencer never signs a rival of a block by accident, and never lets a block be lost:
+// With Config.Group, three or five sequencers share a replicated journal, and each runs this loop:
+//
+//	for s.Lead(ctx) == nil { // a standby waits here
+//		block := s.Begin(ctx, sealBy)
+//		execute(block)
+//		if _, err := block.Seal(ctx); err != nil {
+//			log.Println(err) // Lead puts things right
+//		}
+//	}
+//
+// No header leaves the group until a majority has saved the whole block, and then every member hands
+// it to its own node. A confirmed block is replaced only by Unwind or by finality, unless it is invalid.
+// If the leader dies, or cannot build, another carries on by itself. Config.Engine keeps the caller's
+// own state in step. To build the next block while the last commits, call Propose in place of Seal.
+//
+// # A lone signer
+//
+// While no other signer has run and its journal is current, it signs no rival by accident and loses no block:
 //
 //   - Each block is saved in a locked journal before anyone sees it, and stays there
 //     until the node reports it as finalized.
@@ -42,6 +59,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -59,7 +77,8 @@ import (
 const lockName = "LOCK"
 
 // Node is the sequencer's own node: a *client.Client of its --submit port or its
-// admin socket.
+// admin socket. Anything that wraps one should pass on its StateChunk method too, without
+// which a state cannot be fetched from a pruned node.
 type Node interface {
 	seal.Node
 	Status(context.Context) (api.Status, error)
@@ -67,16 +86,23 @@ type Node interface {
 	Block(context.Context, api.BlockID) (*chain.Block, error)
 }
 
-// Config is a sequencer's settings. Genesis, Key, Node and Journal are required.
+// Config is a sequencer's settings. Genesis, Key and Node are required, and so is one of Group, Journal and NoJournal.
 type Config struct {
 	Genesis *chain.Genesis
 	// Key is an Ed25519 key. It is used by two goroutines at once when streaming.
 	Key  crypto.Signer
 	Node Node
 
-	// Dir holds the state tree. Empty keeps it in memory, so that every Open replays
-	// the whole chain, which the node must then have kept. After a crash, Open replays the
-	// blocks since the state was last saved. The journal keeps those; with NoJournal the node must.
+	// Group makes this sequencer a member of a group of signers. It is a *group.Group, which
+	// the caller closes after the sequencer. Node is then used by several goroutines at once.
+	Group journal.Log
+	// Engine, if set, is kept in step with the chain by Lead.
+	Engine Engine
+	// Log, if set, hears when a member takes the lead, and why it cannot build or follow.
+	Log *slog.Logger
+
+	// Dir holds the state tree. Empty keeps it in memory. A state that is behind, as after a crash, is
+	// brought up to date from the journal and the node's blocks. If the node has pruned those, its state is fetched.
 	Dir string
 	// Journal is a directory in which each block is saved before it is handed over, until
 	// it is final. That adds two fsyncs to every block's lag. It is locked, as is Dir.
@@ -98,6 +124,7 @@ type Config struct {
 	// AllowRivals builds on the node's head even if the node is isolated, or knows of a better
 	// header. It is for development, and for a chain whose last blocks are lost for good, or
 	// are in the journal but invalid: Open leaves behind those that the node refuses.
+	// A member with it gives up committed blocks that its node has found invalid, once the lead comes to it.
 	// Starting nodes still wait until the chain outweighs the lost blocks, which some node may have answered from.
 	// There is no gain to measure. It is off because the sequencer may then sign rivals of its own
 	// blocks, so turn it off again once the chain moves. See
@@ -105,6 +132,8 @@ type Config struct {
 	AllowRivals bool
 	// Replayed, if set, hears of each block that Open takes from the node or the journal.
 	// An Open that fails may have told of some, which the next one need not tell of again.
+	// In a group it is Lead that takes them, and it leaves out those that a fetched state makes up for.
+	// A lone signer with Replayed fetches no state, unless it has an Engine to give that to.
 	Replayed func(*chain.Block)
 
 	// Stream publishes each block's contents while it is being built.
@@ -122,6 +151,8 @@ type Sequencer struct {
 	cfg     Config
 	state   *state.Store
 	journal *journal.Journal // with NoJournal it is in memory, and gets no blocks
+	member  *member          // nil for a lone signer
+	engine  engineDriver
 	locks   []io.Closer
 	head    *chain.Header // the block that the state is at
 	open    *Block        // nil unless a block is being built
@@ -150,17 +181,27 @@ type Sequencer struct {
 // lacks, or from the node's head if that is better. If the node is behind the chain, or cannot
 // tell, Open waits a few seconds for it and then fails with ErrNodeBehind. If the node has
 // peers, and its head is not the journal's last block, Open first gives it 5 s to hear more of them.
+//
+// A member of a group does all that in Lead instead, so it opens even if its node is down.
 func Open(ctx context.Context, cfg Config) (*Sequencer, error) {
-	if cfg.NoJournal == (cfg.Journal != "") {
-		return nil, errors.New("a sequencer needs either a Journal directory, or NoJournal, with which a crash may give a block a rival")
+	if cfg.Group != nil && (cfg.NoJournal || cfg.Journal != "") {
+		return nil, errors.New("a Group has its own journal, so leave out Journal and NoJournal")
 	}
+	if cfg.Group == nil && cfg.NoJournal == (cfg.Journal != "") {
+		return nil, errors.New("a sequencer needs a Group, or else either a Journal directory, or NoJournal, with which a crash may give a block a rival")
+	}
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	cfg.Pace = cmp.Or(cfg.Pace, segment.DefaultPace)
 	if cfg.FS == nil {
 		cfg.FS = vfs.Default
 	}
-	s := &Sequencer{cfg: cfg}
+	s := &Sequencer{cfg: cfg, engine: engineDriver{Engine: cfg.Engine}}
 	if err := s.openDirs(); err != nil {
 		return nil, errors.Join(err, s.Close())
+	}
+	if cfg.Group != nil {
+		s.member = startMember(s)
+		return s, nil
 	}
 	if err := s.catchUp(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("bringing the sequencer's state to its node's head: %w", err), s.Close())
@@ -169,24 +210,31 @@ func Open(ctx context.Context, cfg Config) (*Sequencer, error) {
 }
 
 func (s *Sequencer) openDirs() (err error) {
-	fs, stateDir := s.cfg.FS, s.cfg.Dir
-	for _, dir := range slices.Compact([]string{s.cfg.Journal, stateDir}) {
+	for _, dir := range slices.Compact([]string{s.cfg.Journal, s.cfg.Dir}) {
 		if err := s.lock(dir); err != nil {
 			return err
 		}
 	}
-	if s.cfg.NoJournal {
+	switch {
+	case s.cfg.Group != nil:
+		s.journal = s.cfg.Group.Journal()
+	case s.cfg.NoJournal:
 		s.journal, err = journal.Open(vfs.NewMem(), "/", s.cfg.Genesis)
-	} else {
-		s.journal, err = journal.Open(fs, s.cfg.Journal, s.cfg.Genesis)
+	default:
+		s.journal, err = journal.Open(s.cfg.FS, s.cfg.Journal, s.cfg.Genesis)
 	}
 	if err != nil {
 		return fmt.Errorf("opening the sequencer's journal: %w", err)
 	}
-	if stateDir == "" {
-		fs, stateDir = vfs.NewMem(), "state"
+	return s.openState()
+}
+
+func (s *Sequencer) openState() error {
+	fs, dir := s.cfg.FS, s.cfg.Dir
+	if dir == "" {
+		fs, dir = vfs.NewMem(), "state"
 	}
-	store, err := state.Open(state.Options{FS: fs, Dir: stateDir, Genesis: s.cfg.Genesis.Block().Header.Ref()})
+	store, err := state.Open(state.Options{FS: fs, Dir: dir, Genesis: s.cfg.Genesis.Block().Header.Ref()})
 	if err == nil {
 		s.state = store
 	}
@@ -209,65 +257,6 @@ func (s *Sequencer) lock(dir string) error {
 	return nil
 }
 
-func (s *Sequencer) catchUp(ctx context.Context) error {
-	status, unadopted, err := s.handOverJournal(ctx)
-	if err != nil {
-		return err
-	}
-	route := &route{node: s.cfg.Node, journal: s.journal, genesis: s.cfg.Genesis, shared: status.Head.Height, unadopted: unadopted}
-	if len(unadopted) > 0 {
-		route.shared = unadopted[0].Height - 1
-	}
-	at, err := s.rejoin(ctx, route)
-	if err != nil {
-		return err
-	}
-	s.state.Finalize(status.Finalized.Height)
-	for _, e := range unadopted {
-		if e.Height > at.Height {
-			break
-		}
-		s.own = append(s.own, e.ParentRef())
-		if s.cfg.Replayed != nil { // the state has it, but the caller may have been told that it failed
-			block, err := heldBlock(s.journal, e.Ref())
-			if err != nil {
-				return err
-			}
-			s.cfg.Replayed(block)
-		}
-	}
-	s.own = append(s.own, at)
-	err = s.state.Apply(ctx, func(yield func(state.Block, error) bool) {
-		for at.Height < route.end() {
-			block, err := route.block(ctx, at.Height+1)
-			if err == nil && s.head != nil {
-				err = block.Header.CheckParent(s.head)
-			} else if err == nil && block.Header.ParentRef() != at {
-				err = fmt.Errorf("block %s is not a child of block %s", block.Header.Ref(), at)
-			}
-			if err != nil {
-				yield(state.Block{}, err)
-				return
-			}
-			s.head, at = block.Header, block.Header.Ref()
-			if s.head.Height >= status.Finalized.Height {
-				s.own = append(s.own, s.head.Ref())
-			}
-			if s.cfg.Replayed != nil {
-				s.cfg.Replayed(block)
-			}
-			if !yield(state.BlockOf(block.Header, block.Diff), nil) {
-				return
-			}
-		}
-	})
-	if err != nil {
-		return err
-	}
-	s.confirmed = api.TipOf(s.head)
-	return s.saveState() // the journal may lack the blocks that came from the node
-}
-
 // saveState makes the head durable. It is called whenever the journal would otherwise
 // not have every block from the saved state to the head, since the node may prune them.
 func (s *Sequencer) saveState() error {
@@ -277,28 +266,12 @@ func (s *Sequencer) saveState() error {
 	return s.state.Flush()
 }
 
-// rejoin unwinds the state to its last block that is on a route. The head is left nil if
-// that block's header is nowhere, which cannot be so of the route's end.
-func (s *Sequencer) rejoin(ctx context.Context, route *route) (chain.Ref, error) {
-	for height := min(s.state.Head().Height, route.end()); ; height-- {
-		to, err := route.at(ctx, height)
-		if err != nil {
-			return chain.Ref{}, err
-		}
-		_, err = s.unwindState(to.ref)
-		if errors.Is(err, state.ErrNotRetained) {
-			err = fmt.Errorf("%w; the state has final blocks that the node's chain lacks, so let the node catch up, or else remove %s and open on a node that has kept every block", err, s.cfg.Dir)
-		}
-		if !errors.Is(err, errNotAnAncestor) || height == 0 {
-			s.head = to.header
-			return to.ref, err
-		}
-	}
-}
-
 // Close abandons any open block, saves the state, and unlocks the directories.
 func (s *Sequencer) Close() (err error) {
 	s.abandon()
+	if s.member != nil {
+		s.member.stop()
+	}
 	if s.state != nil {
 		err = s.state.Close()
 	}
@@ -316,19 +289,52 @@ func (s *Sequencer) abandon() {
 	}
 }
 
-// Head is the last block that was signed, on which the next is built.
+// Head is the last block that was signed, on which the next is built. In a group it is valid
+// once Lead has returned. It may be a block that is not committed, whose header must be shown to nobody.
 func (s *Sequencer) Head() *chain.Header { return s.head }
+
+// Lead abandons any open block, and returns once this sequencer may build the next one, with
+// Config.Engine in step. Call it before each Begin or Extend. It costs a leader next to nothing.
+//
+// A standby stays in it, and follows the chain. A leader that cannot build, since its node, its key or its
+// engine has failed, passes the lead on and becomes a standby. In a group, Lead fails only if ctx ends or the sequencer
+// must be opened again. A lone signer never waits, and also gets its engine's errors.
+func (s *Sequencer) Lead(ctx context.Context) error {
+	s.abandon()
+	if err := cmp.Or(s.failed, ctx.Err()); err != nil {
+		return err
+	}
+	if s.member != nil {
+		return s.member.lead(ctx)
+	}
+	return s.driveEngine(ctx, s.head)
+}
+
+// PassLead abandons any open block, waits for those that were proposed, and has another member lead.
+// Call it if the engine cannot build, or before a planned stop.
+func (s *Sequencer) PassLead(ctx context.Context) error {
+	s.abandon()
+	if s.member == nil {
+		return errors.New("a lone signer has nobody to pass the lead to")
+	}
+	return s.member.handOver(ctx)
+}
 
 // Finalize gives up unwinding below a height. The final block there need not be this sequencer's.
 // The journal keeps a block, and Dir what it overwrote, until the node too reports it as finalized.
 // Each time that finality passes the state in Dir, Finalize waits for that to be saved again.
 //
 // The height may be above the head. With NoJournal, Dir waits only until the node is next found fit to
-// be built on. That speeds up an import, but if a block up to the height is then lost, Dir must be removed.
+// be built on. That speeds up an import, but if a block up to the height is then replaced, Open must build the state again.
+//
+// A member of a group goes by its node's finality alone, and ignores this call.
 func (s *Sequencer) Finalize(height uint64) {
-	if s.failed != nil {
-		return
+	if s.failed == nil && s.member == nil {
+		s.finalize(height)
 	}
+}
+
+func (s *Sequencer) finalize(height uint64) {
 	s.callerFinal = max(s.callerFinal, height)
 	s.finalizeState()
 	final := min(s.callerFinal, s.sharedFinal)
@@ -360,17 +366,24 @@ var errNotAnAncestor = errors.New("not an ancestor of the sequencer's head")
 
 // Unwind abandons any open block and goes back to an ancestor of the head, in order
 // to sign another branch. Nodes follow that once it is the heavier.
+//
+// In a group only the leader can, and it waits for a majority; the errors are as for Block.Seal.
+// The next Lead rewinds the engine.
 func (s *Sequencer) Unwind(to *chain.Header) error {
 	s.abandon()
 	if s.failed != nil {
 		return s.failed
 	}
+	if s.member != nil && !s.member.leads() {
+		return ErrNotLeader
+	}
 	if to.Height < min(s.callerFinal, s.head.Height) {
 		return fmt.Errorf("not unwinding to block %s, since height %d was called final", to.Ref(), s.callerFinal)
 	}
-	if err := s.markHead(); err != nil {
+	if err := s.recordUnwind(to); err != nil {
 		return err
 	}
+	s.engine.disown()
 	moved, err := s.unwindState(to.Ref())
 	if err != nil {
 		return err
@@ -407,87 +420,4 @@ func (s *Sequencer) checkAncestor(block chain.Ref) error {
 		return errNotAnAncestor
 	}
 	return nil
-}
-
-// Extend abandons any open block, and seals and hands over whole ones. It fills in
-// each draft's Parent, StateRoot and Challenge. Many final blocks, as of an imported history,
-// go much faster together than one by one.
-//
-// It returns the blocks that were signed, even with an error, which means what it does
-// for Block.Seal. The last is the head. With no drafts, it only hands over what the node lacks.
-func (s *Sequencer) Extend(ctx context.Context, drafts ...seal.Draft) ([]*seal.Sealed, error) {
-	s.abandon()
-	return s.extend(ctx, drafts, seal.Sequencer{Key: s.cfg.Key}.Seal, s.submit)
-}
-
-// extend is the one way by which a block is made: check the node, sign, save in the journal, hand over.
-func (s *Sequencer) extend(ctx context.Context, drafts []seal.Draft, sign func(seal.Draft) (*seal.Sealed, error),
-	submit func(context.Context, *seal.Sealed) error) ([]*seal.Sealed, error) {
-	if s.failed != nil {
-		return nil, s.failed
-	}
-	// A node that is down for a moment does not stop the signing, for nobody sees the
-	// blocks until it is back and has been checked.
-	status, nodeErr := s.checkNode(ctx)
-	if s.refusal != nil {
-		return nil, s.refusal
-	}
-	if nodeErr != nil && len(s.unconfirmed) >= maxUnconfirmed {
-		return nil, fmt.Errorf("not signing, since the node has yet to take the last %d blocks: %w", len(s.unconfirmed), nodeErr)
-	}
-	if nodeErr == nil && (s.cfg.NoJournal || s.cfg.Dir == "") {
-		s.state.Finalize(s.callerFinal) // no journal vouches for this state, or no Open will find it
-	}
-	parent := s.head
-	sealed, err := s.produce(ctx, status, drafts, sign)
-	if saveErr := s.save(sealed); saveErr != nil {
-		// Nothing is known about what is on disk, so only Open can tell which blocks count.
-		s.failed = fmt.Errorf("saving block %s in the journal: %w; nobody has seen it, and the sequencer must be opened again", s.head.Ref(), saveErr)
-		s.head = parent
-		return nil, s.failed
-	}
-	s.unconfirmed = append(s.unconfirmed, sealed...)
-	for _, block := range sealed {
-		s.own = append(s.own, block.Header.Ref())
-	}
-	if nodeErr == nil {
-		nodeErr = s.submitUnconfirmed(ctx, submit)
-	}
-	return sealed, errors.Join(err, nodeErr)
-}
-
-// produce moves the head over drafts, signing each once its root is known. The status is zero if the node is down.
-func (s *Sequencer) produce(ctx context.Context, status api.Status, drafts []seal.Draft, sign func(seal.Draft) (*seal.Sealed, error)) ([]*seal.Sealed, error) {
-	diffs := make([]*chain.Diff, len(drafts))
-	for i, d := range drafts {
-		if err := d.Diff.Check(); err != nil {
-			return nil, err // the state takes only well-formed diffs
-		}
-		diffs[i] = d.Diff
-	}
-	var sealed []*seal.Sealed
-	parent, highWater := s.head, s.highWater(status)
-	err := s.state.Produce(ctx, diffs, func(i int, root chain.Hash) (chain.Ref, error) {
-		d := drafts[i]
-		d.Parent, d.StateRoot, d.Challenge = parent, root, chain.Challenge{}
-		if parent.Weight+max(d.AddWeight, 1) > highWater {
-			d.Challenge = status.Challenge
-		}
-		if !s.cfg.Genesis.SequencerKey(parent.Height + 1).Equal(s.cfg.Key.Public()) {
-			return chain.Ref{}, fmt.Errorf("not sealing block %d: the genesis lists another key for that height", parent.Height+1)
-		}
-		block, err := sign(d)
-		if err != nil {
-			return chain.Ref{}, err
-		}
-		sealed, parent = append(sealed, block), block.Header
-		return parent.Ref(), nil
-	})
-	// After an error the state may stop short of the last blocks that were signed. Nobody
-	// has seen those, so they can be forgotten.
-	sealed = sealed[:s.state.Head().Height-s.head.Height]
-	if len(sealed) > 0 {
-		s.head = sealed[len(sealed)-1].Header
-	}
-	return sealed, err
 }

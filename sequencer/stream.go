@@ -23,15 +23,22 @@ type stream struct {
 	submitted bool               // the node has taken them all
 }
 
-func startStream(ctx context.Context, cfg *Config, parent chain.Ref, attempt uint64) *stream {
+// startStream holds the segments back until the parent's proposal, if any, has been handed over.
+// Until then no node knows the parent, and the node could no longer assemble that from its own segments.
+func startStream(ctx context.Context, cfg *Config, parent chain.Ref, attempt uint64, after *Proposal) *stream {
 	s := &stream{cfg: cfg, attempt: attempt, contents: make(chan segment.Content, segment.MaxPerAttempt), done: make(chan struct{})}
 	ctx, s.cancel = context.WithCancel(ctx)
-	go s.run(ctx, parent)
+	go s.run(ctx, parent, after)
 	return s
 }
 
-func (s *stream) run(ctx context.Context, parent chain.Ref) {
+func (s *stream) run(ctx context.Context, parent chain.Ref, after *Proposal) {
 	defer close(s.done)
+	if after != nil {
+		if _, err := after.wait(ctx); err != nil {
+			return
+		}
+	}
 	fields := segment.Fields{ID: segment.ID{Attempt: s.attempt}, Parent: parent}
 	var segments []*segment.Segment
 	var refused error // after one gap the node could not use the others
@@ -51,19 +58,22 @@ func (s *stream) run(ctx context.Context, parent chain.Ref) {
 	s.submitted = refused == nil
 }
 
-// finish waits for the last segment, fills in block.Segments, and submits the header.
-// A node that lacks a segment, perhaps because it has restarted, gets them all again.
-func (s *stream) finish(ctx context.Context, block *seal.Sealed) error {
+// submit hands a block to a node. If it was streamed, that waits for the last segment and submits the header.
+// A node that lacks a segment, perhaps because it has restarted, gets them all again. s may be nil.
+func (s *stream) submit(ctx context.Context, node Node, block seal.Sealed) error {
+	if s == nil {
+		return block.SubmitTo(ctx, node)
+	}
 	select {
 	case <-s.done:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 	block.Segments = s.segments
-	if s.submitted && s.cfg.Node.SubmitHeader(ctx, block.Header) == nil {
+	if s.submitted && node.SubmitHeader(ctx, block.Header) == nil {
 		return nil
 	}
-	return block.SubmitTo(ctx, s.cfg.Node)
+	return block.SubmitTo(ctx, node)
 }
 
 // stop ends the goroutine of a stream whose contents are closed. s may be nil.

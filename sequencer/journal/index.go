@@ -103,6 +103,33 @@ func (j *Journal) Find(ref chain.Ref) (Signed, bool) {
 	return Signed{at.header(), at.file.number}, true
 }
 
+// Header returns the header of a block that the journal holds or has moved to, or nil.
+func (j *Journal) Header(ref chain.Ref) *chain.Header {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if at, ok := j.index.places[ref]; ok {
+		return at.header()
+	}
+	return nil
+}
+
+// Excludes reports whether the journal shows that a block is invalid, or that it neither is a final one nor descends from that.
+func (j *Journal) Excludes(block, final chain.Ref) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.index.excluded(block, final)
+}
+
+// Path lists the blocks that lead up to one, lowest first. It begins after base, which is stop
+// if that is an ancestor that they reach, or else the highest ancestor that the journal does not hold.
+func (j *Journal) Path(stop, to chain.Ref) (base chain.Ref, path []Signed) {
+	for e, ok := j.Find(to); ok && to != stop; e, ok = j.Find(to) {
+		path, to = append(path, e), e.ParentRef()
+	}
+	slices.Reverse(path)
+	return to, path
+}
+
 // LastSigned is the newest block that the journal holds and has not given up, or nil.
 func (j *Journal) LastSigned() *chain.Header {
 	j.mu.Lock()

@@ -1,0 +1,140 @@
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/seal"
+)
+
+// Engine is the caller's execution engine. Its methods are called only within Lead.
+//
+// An engine has a head, which is always a block of the journal or the node's chain. A leader's engine also
+// executes blocks on top of that as it builds them. Those are provisional until Apply, and Rewind drops them.
+//
+// In a group, an engine that fails is tried again, from whatever Head then says, and its member does not lead meanwhile.
+type Engine interface {
+	// Head is the block that Apply, Rewind or Restore last left the engine at, or an earlier one if it has
+	// lost data. It is the zero Ref at first. It is asked in every Lead, so it shows that the engine is up.
+	Head(context.Context) (chain.Ref, error)
+	// Apply makes a child of the head the head. It is called for every block, including the engine's own.
+	// Executed says that the engine has built this one and has not been rewound since, so it need not execute it again.
+	Apply(ctx context.Context, block *chain.Block, executed bool) error
+	// Rewind goes back to the head or to an ancestor of it, and drops all that is provisional.
+	Rewind(ctx context.Context, to chain.Ref) error
+	// Restore replaces all that the engine has with the state after a block: every key, once, in no order.
+	// It is called if the blocks that lead there are pruned. An engine that cannot do that returns an error.
+	Restore(ctx context.Context, head *chain.Header, state iter.Seq2[chain.Write, error]) error
+}
+
+// restoreBytes is how much of the state is read at a time for Engine.Restore.
+const restoreBytes = 1 << 20
+
+// engineDriver remembers what an Engine, which may be nil, has executed provisionally.
+type engineDriver struct {
+	Engine
+	executed []chain.Ref // in order
+	// known is false if it may have executed anything else, as before Open or in an abandoned block.
+	known bool
+}
+
+func (e *engineDriver) built(blocks []*seal.Sealed) {
+	for _, b := range blocks {
+		if e.known {
+			e.executed = append(e.executed, b.Header.Ref())
+		}
+	}
+}
+
+// disown has the next driveEngine drop all that is provisional.
+func (e *engineDriver) disown() { e.executed, e.known = nil, false }
+
+func (e *engineDriver) needsRewind() bool { return e.Engine != nil && !e.known }
+
+// driveEngine brings the engine's head to a block that the state is at, or has passed.
+func (s *Sequencer) driveEngine(ctx context.Context, tip *chain.Header) error {
+	if s.engine.Engine == nil {
+		return nil
+	}
+	err := s.replayToEngine(ctx, tip)
+	if errors.Is(err, api.ErrPruned) {
+		err = s.restoreEngine(ctx, tip)
+	}
+	if err != nil {
+		s.engine.disown()
+		return fmt.Errorf("bringing the engine to block %s: %w", tip.Ref(), err)
+	}
+	return nil
+}
+
+func (s *Sequencer) replayToEngine(ctx context.Context, tip *chain.Header) error {
+	e := &s.engine
+	head, err := promptly(ctx, e.Head)
+	if err != nil {
+		return err
+	}
+	if head == (chain.Ref{}) {
+		head.Hash = s.cfg.Genesis.Network().GenesisHash
+	}
+	if head.Height > tip.Height && s.journal.Header(head) == nil && !s.isOwn(head) && !s.cfg.AllowRivals {
+		return fmt.Errorf("%w: the engine is at block %s already", ErrNodeBehind, head) // which may be final
+	}
+	r := s.routeTo(tip, head)
+	at, err := r.forkOf(ctx, head)
+	if err != nil {
+		return err
+	}
+	lostData := len(e.executed) > 0 && e.executed[0].Height != at.Height+1
+	if at != head || !e.known || lostData {
+		if err := e.Rewind(ctx, at); err != nil {
+			return err
+		}
+		e.executed, e.known = nil, true
+	}
+	for at.Height < r.end() {
+		block, err := r.child(ctx, at)
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			err = e.Apply(ctx, block, len(e.executed) > 0)
+		}
+		if err != nil {
+			return err
+		}
+		at, e.executed = block.Header.Ref(), e.executed[min(1, len(e.executed)):]
+	}
+	return nil
+}
+
+func (s *Sequencer) restoreEngine(ctx context.Context, tip *chain.Header) error {
+	view, err := s.state.View(tip.Height)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	s.engine.executed, s.engine.known = nil, true
+	return s.engine.Restore(ctx, tip, pairsOf(view))
+}
+
+func pairsOf(view *state.View) iter.Seq2[chain.Write, error] {
+	return func(yield func(chain.Write, error) bool) {
+		for left := []proof.Prefix{{}}; len(left) > 0; {
+			chunk, err := view.Export(left[0], restoreBytes)
+			if err != nil {
+				yield(chain.Write{}, err)
+				return
+			}
+			for w := range chunk.Writes() {
+				if path := proof.PathOf(w.Key); chunk.Prefix.Holds(&path) && !yield(w, nil) {
+					return
+				}
+			}
+			left = state.Without(left, chunk.Prefix)
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/seal"
+)
+
+// Extend abandons any open block, and seals and hands over whole ones. It fills in
+// each draft's Parent, StateRoot and Challenge. Many final blocks, as of an imported history,
+// go much faster together than one by one.
+//
+// It returns the blocks that were signed, even with an error, which means what it does
+// for Block.Seal. The last is the head. With no drafts, it only hands over what the node lacks.
+func (s *Sequencer) Extend(ctx context.Context, drafts ...seal.Draft) ([]*seal.Sealed, error) {
+	s.abandon()
+	proposals, err := s.propose(ctx, batch{drafts: drafts, sign: seal.Sequencer{Key: s.cfg.Key}.Seal})
+	sealed, outcome := s.await(ctx, proposals...)
+	return sealed, errors.Join(err, outcome)
+}
+
+// batch is blocks that are to be signed together.
+type batch struct {
+	drafts []seal.Draft
+	sign   func(seal.Draft) (*seal.Sealed, error)
+	stream *stream // of the only draft, or nil
+}
+
+// propose is the one way by which a block is made: check the node, sign, save in the journal, hand over.
+// It fails if any draft is in none of the proposals.
+func (s *Sequencer) propose(ctx context.Context, b batch) (proposals []*Proposal, err error) {
+	switch {
+	case s.failed != nil:
+		err = s.failed
+	case s.member != nil:
+		proposals, err = s.member.extend(ctx, b)
+	default:
+		proposals, err = s.extendAlone(ctx, b)
+	}
+	if err != nil {
+		s.engine.disown()
+	}
+	if s.member == nil || len(proposals) == 0 {
+		b.stream.stop()
+	}
+	return proposals, err
+}
+
+// await returns the blocks of some proposals that are known to be in the journal, and the first error.
+func (s *Sequencer) await(ctx context.Context, proposals ...*Proposal) (sealed []*seal.Sealed, first error) {
+	for _, p := range proposals {
+		blocks, err := p.wait(ctx)
+		if len(blocks) == 0 {
+			s.member.doubt(p) // a lone signer's proposals are in its journal from the start
+			return sealed, errors.Join(first, err)
+		}
+		sealed, first = append(sealed, blocks...), cmp.Or(first, err)
+	}
+	return sealed, first
+}
+
+// extendAlone returns at most one proposal, which has ended.
+func (s *Sequencer) extendAlone(ctx context.Context, b batch) ([]*Proposal, error) {
+	// A node that is down for a moment does not stop the signing, for nobody sees the
+	// blocks until it is back and has been checked.
+	status, nodeErr := s.checkNode(ctx)
+	if s.refusal != nil {
+		return nil, s.refusal
+	}
+	if nodeErr != nil && len(s.unconfirmed) >= maxUnconfirmed {
+		return nil, fmt.Errorf("not signing, since the node has yet to take the last %d blocks: %w", len(s.unconfirmed), nodeErr)
+	}
+	if nodeErr == nil && (s.cfg.NoJournal || s.cfg.Dir == "") {
+		s.state.Finalize(s.callerFinal) // no journal vouches for this state, or no Open will find it
+	}
+	parent := s.head
+	sealed, err := s.produce(ctx, status, b)
+	if saveErr := s.save(sealed); saveErr != nil {
+		// Nothing is known about what is on disk, so only Open can tell which blocks count.
+		s.failed = fmt.Errorf("saving block %s in the journal: %w; nobody has seen it, and the sequencer must be opened again", s.head.Ref(), saveErr)
+		s.head = parent
+		return nil, s.failed
+	}
+	s.unconfirmed = append(s.unconfirmed, sealed...)
+	for _, block := range sealed {
+		s.own = append(s.own, block.Header.Ref())
+	}
+	if nodeErr == nil {
+		nodeErr = s.submitUnconfirmed(ctx, b.stream)
+	}
+	if len(sealed) == 0 {
+		return nil, errors.Join(err, nodeErr)
+	}
+	p := newProposal(sealed, b.stream)
+	p.end(true, nodeErr)
+	return []*Proposal{p}, err
+}
+
+// produce moves the head over drafts, signing each once its root is known. The status is zero if the node is down.
+func (s *Sequencer) produce(ctx context.Context, status api.Status, b batch) ([]*seal.Sealed, error) {
+	diffs := make([]*chain.Diff, len(b.drafts))
+	for i, d := range b.drafts {
+		if err := d.Diff.Check(); err != nil {
+			return nil, err // the state takes only well-formed diffs
+		}
+		diffs[i] = d.Diff
+	}
+	var sealed []*seal.Sealed
+	parent, highWater := s.head, s.highWater(status)
+	err := s.state.Produce(ctx, diffs, func(i int, root chain.Hash) (chain.Ref, error) {
+		d := b.drafts[i]
+		d.Parent, d.StateRoot, d.Challenge = parent, root, chain.Challenge{}
+		if parent.Weight+max(d.AddWeight, 1) > highWater {
+			d.Challenge = status.Challenge
+		}
+		if err := s.checkKey(parent.Height + 1); err != nil {
+			return chain.Ref{}, err
+		}
+		block, err := b.sign(d)
+		if err != nil {
+			return chain.Ref{}, err
+		}
+		sealed, parent = append(sealed, block), block.Header
+		return parent.Ref(), nil
+	})
+	// After an error the state may stop short of the last blocks that were signed. Nobody
+	// has seen those, so they can be forgotten.
+	sealed = sealed[:s.state.Head().Height-s.head.Height]
+	if len(sealed) > 0 {
+		s.head = sealed[len(sealed)-1].Header
+	}
+	s.engine.built(sealed)
+	return sealed, err
+}
+
+func (s *Sequencer) checkKey(height uint64) error {
+	if !s.cfg.Genesis.SequencerKey(height).Equal(s.cfg.Key.Public()) {
+		return fmt.Errorf("not sealing block %d: the genesis lists another key for that height", height)
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/state"
+)
+
+var errLostBranch = errors.New("the state cannot be unwound from a branch that has lost")
+
+// follow brings the state to the end of a route, of which the node has finalized a height.
+// The state is derived data, so one that cannot be brought there is replaced.
+func (s *Sequencer) follow(ctx context.Context, r *route, final uint64) error {
+	err := s.replay(ctx, r, final)
+	if errors.Is(err, errLostBranch) {
+		if err = s.resetState(); err == nil {
+			err = s.replay(ctx, r, final)
+		}
+	}
+	return err
+}
+
+// resetState goes back to block 0.
+func (s *Sequencer) resetState() error {
+	err := s.state.Close()
+	if err == nil && s.cfg.Dir != "" {
+		err = state.Reset(s.cfg.FS, s.cfg.Dir)
+	}
+	s.state, s.sharedFinal = nil, 0
+	if err == nil {
+		err = s.openState()
+	}
+	if err != nil {
+		s.failed = fmt.Errorf("emptying the state: %w; the sequencer must be opened again", err)
+	}
+	return s.failed
+}
+
+// replay unwinds the state until it is on a route, and applies the rest of that.
+func (s *Sequencer) replay(ctx context.Context, r *route, final uint64) error {
+	at, err := s.rejoin(ctx, r)
+	if err != nil {
+		return err
+	}
+	s.state.Finalize(min(final, r.shared))
+	for _, e := range r.unadopted {
+		if e.Height > at.Height || s.member != nil {
+			break
+		}
+		s.own = append(s.own, e.ParentRef())
+		if s.cfg.Replayed != nil { // the state has it, but the caller may have been told that it failed
+			block, err := heldBlock(s.journal, e.Ref())
+			if err != nil {
+				return err
+			}
+			s.cfg.Replayed(block)
+		}
+	}
+	s.carryOnFrom(at)
+	return s.state.Apply(ctx, func(yield func(state.Block, error) bool) {
+		for at.Height < r.end() {
+			block, err := r.child(ctx, at)
+			if err == nil && s.head != nil {
+				err = block.Header.CheckParent(s.head)
+			}
+			if err != nil {
+				yield(state.Block{}, err)
+				return
+			}
+			s.head, at = block.Header, block.Header.Ref()
+			if at.Height >= final {
+				s.carryOnFrom(at)
+			}
+			if s.cfg.Replayed != nil {
+				s.cfg.Replayed(block)
+			}
+			if !yield(state.BlockOf(block.Header, block.Diff), nil) {
+				return
+			}
+		}
+	})
+}
+
+func (s *Sequencer) carryOnFrom(block chain.Ref) {
+	if s.member == nil {
+		s.own = append(s.own, block)
+	}
+}
+
+// rejoin unwinds the state to its last block that is on a route. The head is left nil if
+// that block's header is nowhere, which cannot be so of the route's end.
+func (s *Sequencer) rejoin(ctx context.Context, r *route) (chain.Ref, error) {
+	top := min(s.state.Head().Height, r.end())
+	for height := top; ; height-- {
+		to, err := r.at(ctx, height)
+		if err != nil {
+			return chain.Ref{}, err
+		}
+		_, err = s.unwindState(to.ref)
+		if errors.Is(err, state.ErrNotRetained) && height < top {
+			err = errLostBranch
+		} else if errors.Is(err, state.ErrNotRetained) {
+			err = fmt.Errorf("%w; the state has final blocks that the node's chain lacks, so let the node catch up, or else remove %s", err, s.cfg.Dir)
+		}
+		if !errors.Is(err, errNotAnAncestor) || height == 0 {
+			s.head = to.header
+			return to.ref, err
+		}
+	}
+}

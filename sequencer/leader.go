@@ -1,0 +1,220 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+const (
+	// maxPending bounds the entries that are under way, and maxEntryBytes the payloads in each.
+	maxPending    = 8
+	maxEntryBytes = 2 * chain.MaxPayloadBytes
+)
+
+// leads reports whether the member may still build on its head.
+func (m *member) leads() bool {
+	for len(m.pending) > 0 && m.pending[0].ended() {
+		if m.pending[0].err != nil {
+			return false
+		}
+		m.pending = slices.Delete(m.pending, 0, 1)
+	}
+	lead, _ := m.log.Lead()
+	r := m.reign.Load()
+	return r != nil && lead.Mine && lead.Term == r.term && m.unfit == nil && m.doubted == nil
+}
+
+// lastProposal is the head's, unless that has succeeded. m may be nil.
+func (m *member) lastProposal() *Proposal {
+	if m == nil || len(m.pending) == 0 {
+		return nil
+	}
+	return m.pending[len(m.pending)-1]
+}
+
+// goOn is Lead for a leader with which all is well, and reports whether that is so.
+func (m *member) goOn(ctx context.Context) bool {
+	if m.reign.Load() != nil && m.unfit == nil {
+		d, _ := m.publisher.latest()
+		m.unfit = d.err
+	}
+	committed := m.journal.State().Tip
+	if !m.leads() || m.engine.needsRewind() || m.checkAncestor(committed.Ref()) != nil {
+		return false
+	}
+	if err := m.settle(ctx, committed); err != nil {
+		m.blame(ctx, err)
+		return false
+	}
+	// An engine that had lost data has been rewound, and lacks the blocks that are under way.
+	return m.engine.Engine == nil || committed.Height+uint64(len(m.engine.executed)) == m.head.Height
+}
+
+// blame has the lead passed on for an error, unless that only says that the caller has given up.
+func (m *member) blame(ctx context.Context, err error) {
+	if ctx.Err() == nil {
+		m.unfit = err
+	}
+}
+
+// doubt notes that the caller has not been given a proposal's blocks.
+func (m *member) doubt(p *Proposal) {
+	if m.doubted == nil || p.Block().Height < m.doubted.Block().Height {
+		m.doubted = p
+	}
+}
+
+// drain waits until no more than so many proposals are under way.
+func (m *member) drain(ctx context.Context, left int) error {
+	for _, p := range m.pending[:max(len(m.pending)-left, 0)] {
+		select {
+		case <-p.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// stepDown makes the member a standby. It takes back the blocks that the caller has not seen
+// committed, so that those which are committed after all come to it as any other member's would.
+func (m *member) stepDown(ctx context.Context) error {
+	if err := m.drain(ctx, 0); err != nil {
+		return err
+	}
+	m.reign.Store(nil)
+	for _, p := range m.pending {
+		if !p.committed {
+			m.doubt(p)
+		}
+	}
+	m.engine.disown()
+	if m.doubted != nil {
+		// This fails if the block has become final. Any other failure comes again in follow.
+		_, _ = m.unwindState(m.doubted.blocks[0].Header.ParentRef())
+	}
+	m.pending, m.doubted = nil, nil
+	return nil
+}
+
+// handOver is Sequencer.PassLead.
+func (m *member) handOver(ctx context.Context) error {
+	if m.failed == nil {
+		if err := m.stepDown(ctx); err != nil {
+			return err
+		}
+	}
+	return m.log.PassLead(ctx)
+}
+
+// extend signs a batch and proposes it.
+func (m *member) extend(ctx context.Context, b batch) (proposals []*Proposal, _ error) {
+	if err := m.drain(ctx, maxPending-1); err != nil {
+		return nil, err
+	}
+	if !m.leads() {
+		return nil, ErrNotLeader
+	}
+	status, err := m.checkFitness(ctx)
+	if err != nil {
+		m.blame(ctx, err)
+		return nil, err
+	}
+	sealed, err := m.produce(ctx, status, b)
+	if err != nil && !errors.Is(err, chain.ErrInvalid) && !errors.Is(err, chain.ErrMismatch) {
+		m.blame(ctx, err) // it is not the draft's fault, but the key's or the disk's
+	}
+	for len(sealed) > 0 {
+		count := entryLength(sealed)
+		_ = m.drain(m.ctx, maxPending-1) // the blocks are the head already, so each must get a proposal
+		proposals, sealed = append(proposals, m.send(sealed[:count], b.stream)), sealed[count:]
+	}
+	return proposals, err
+}
+
+// entryLength is how many of some blocks go into the next entry.
+func entryLength(blocks []*seal.Sealed) int {
+	size := 0
+	for i, b := range blocks {
+		if size += chain.HeaderBytes + b.Header.PayloadBytes(); size > maxEntryBytes {
+			return i
+		}
+	}
+	return len(blocks)
+}
+
+// checkFitness comes before each block. A node that hears no peer does not stop the signing, since the other
+// members publish too. But no starting node's nonce can reach it, so after a while another member is let try.
+func (m *member) checkFitness(ctx context.Context) (api.Status, error) {
+	status, err := m.cfg.Node.Status(ctx)
+	if err != nil {
+		return status, err
+	}
+	if r := m.reign.Load(); !m.lacksContact(status) {
+		r.heardAt = time.Now()
+	} else if time.Since(r.heardAt) > patience {
+		m.unfit = errors.New("its node hears too few of its peers")
+	}
+	m.noteFinalized(status.Finalized)
+	if status.Finalized.Height > m.sharedFinal {
+		return status, fmt.Errorf("%w: block %s is final, and the group's block %s does not follow it", ErrNodeBehind, status.Finalized, m.head.Ref())
+	}
+	return status, m.checkRivals(status, m.head, api.TipOf(m.head))
+}
+
+// send proposes one entry of blocks.
+func (m *member) send(blocks []*seal.Sealed, streamed *stream) *Proposal {
+	p := newProposal(blocks, streamed)
+	withdraw := m.publisher.expect(p)
+	outcome := m.append(journal.Entry{Blocks: blocksOf(blocks)})
+	end := m.end
+	m.pending = append(m.pending, p)
+	m.running.Go(func() {
+		err := outcome()
+		committed := err == nil
+		if committed {
+			err = m.publisher.await(m.ctx, end).err
+		} else {
+			err = fmt.Errorf("block %s: %w", p.Block(), err)
+		}
+		withdraw()
+		p.end(committed, err)
+	})
+	return p
+}
+
+// commit proposes an entry without blocks, and waits for it.
+func (m *member) commit(e journal.Entry) error {
+	_ = m.drain(m.ctx, 0) // or blocks that it leaves might never reach the node
+	err := m.append(e)()
+	if err != nil {
+		m.reign.Store(nil)
+	}
+	return err
+}
+
+// append proposes an entry after the last one. The function that it returns waits for the outcome.
+func (m *member) append(e journal.Entry) func() error {
+	e.After = m.end
+	m.end = e.End()
+	outcome := m.log.Append(e)
+	return func() error {
+		select {
+		case err := <-outcome:
+			if errors.Is(err, journal.ErrRejected) {
+				return fmt.Errorf("%w: %w", ErrNotLeader, err)
+			}
+			return err
+		case <-m.ctx.Done():
+			return fmt.Errorf("%w: the sequencer is closed", ErrUndecided)
+		}
+	}
+}

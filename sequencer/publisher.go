@@ -1,0 +1,147 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+// checkPeriod is how often a member makes sure that its node still has what it was handed.
+const checkPeriod = 500 * time.Millisecond
+
+// publisher is the goroutine that hands a member's node each committed block, whoever leads and whatever the
+// caller is doing. It reads only the journal, so no other block can leave the group.
+type publisher struct {
+	s      *Sequencer // of which it uses only the journal and the settings
+	handed chain.Ref  // the last block that the node has taken; zero after an error
+
+	mu      sync.Mutex
+	own     map[chain.Ref]*Proposal // whose blocks have segments, which spread faster
+	last    delivery
+	changed chan struct{}
+}
+
+// delivery is the outcome of handing over the journal up to some entry.
+type delivery struct {
+	count   uint64 // as in journal.Position
+	err     error
+	invalid *chain.Header // the lowest block that the node has found invalid, if that is the error
+}
+
+func (p *publisher) run(ctx context.Context) {
+	for ticks, check := time.Tick(checkPeriod), false; ; {
+		now := p.s.journal.State()
+		if now.Tip != nil {
+			d := p.deliver(ctx, now.Tip, false)
+			if isInvalid(d.err) || (d.err == nil && check) {
+				d = p.deliver(ctx, now.Tip, true)
+			}
+			d.count = now.End.Count
+			p.report(d)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-now.Changed:
+			check = false
+		case <-ticks:
+			check = true
+		}
+	}
+}
+
+// deliver hands over the blocks since the last. If there is no such path, or if check is set, it asks the node what it lacks.
+func (p *publisher) deliver(ctx context.Context, tip *chain.Header, check bool) (d delivery) {
+	base, path := p.s.journal.Path(p.handed, tip.Ref())
+	follows := base == p.handed
+	p.handed = chain.Ref{}
+	if check || !follows {
+		status, err := p.s.cfg.Node.Status(ctx)
+		if err == nil && (!follows || !keepsUp(status, tip)) {
+			path, err = p.s.pathFromNode(ctx, status, tip)
+		}
+		if err != nil {
+			return delivery{err: err}
+		}
+	}
+	for _, e := range path {
+		if d.err = p.submit(ctx, e.Ref()); d.err != nil {
+			if check && isInvalid(d.err) {
+				d.invalid = e.Header
+			}
+			return d
+		}
+	}
+	p.handed = tip.Ref()
+	return d
+}
+
+func isInvalid(err error) bool { return errors.Is(err, chain.ErrInvalid) }
+
+func (p *publisher) submit(ctx context.Context, ref chain.Ref) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	p.mu.Lock()
+	own := p.own[ref]
+	var sealed seal.Sealed
+	var streamed *stream
+	if own != nil {
+		sealed, streamed = *own.blocks[ref.Height-own.Block().Height], own.stream
+	}
+	p.mu.Unlock()
+	if own == nil {
+		var err error
+		if sealed.Block, err = heldBlock(p.s.journal, ref); err != nil {
+			return err
+		}
+	}
+	return streamed.submit(ctx, p.s.cfg.Node, sealed)
+}
+
+// expect has a proposal's blocks handed over in segments if they are committed, until withdraw is called.
+func (p *publisher) expect(proposal *Proposal) (withdraw func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, b := range proposal.blocks {
+		p.own[b.Header.Ref()] = proposal
+	}
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		maps.DeleteFunc(p.own, func(_ chain.Ref, other *Proposal) bool { return other == proposal })
+	}
+}
+
+func (p *publisher) report(d delivery) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	close(p.changed)
+	p.last, p.changed = d, make(chan struct{})
+}
+
+func (p *publisher) latest() (delivery, <-chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.last, p.changed
+}
+
+// await returns the latest delivery, once that covers a position.
+func (p *publisher) await(ctx context.Context, end journal.Position) delivery {
+	for {
+		d, changed := p.latest()
+		if d.count >= end.Count {
+			return d
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return delivery{err: ctx.Err()}
+		}
+	}
+}
