@@ -1,6 +1,10 @@
 package api
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/tessel-network/tessel/chain"
+)
 
 // Error is a JSON-RPC error. Under errors.Is, two are equal if their codes are.
 type Error struct {
@@ -13,6 +17,8 @@ type Error struct {
 type ErrorData struct {
 	// Behind comes with ErrPruned from a node that lacks a subscriber's blocks, but may yet get them.
 	Behind bool `json:"behind,omitzero"`
+	// Invalid comes with ErrRejected for a block that breaks a rule, or follows one that does.
+	Invalid bool `json:"invalid,omitzero"`
 }
 
 // The errors of JSON-RPC 2.0, and then Tessel's own.
@@ -33,10 +39,10 @@ var (
 
 func (e *Error) Error() string { return e.Message }
 
-// Is compares codes.
+// Is compares codes. An error with Data.Invalid is also chain.ErrInvalid.
 func (e *Error) Is(target error) bool {
 	other, ok := target.(*Error)
-	return ok && other.Code == e.Code
+	return (ok && other.Code == e.Code) || (e.Data.Invalid && target == chain.ErrInvalid)
 }
 
 // With returns the same error with details added.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
 )
@@ -14,19 +15,35 @@ var errLostBranch = errors.New("the state cannot be unwound from a branch that h
 // follow brings the state to the end of a route, of which the node has finalized a height.
 // The state is derived data, so one that cannot be brought there is replaced.
 func (s *Sequencer) follow(ctx context.Context, r *route, final uint64) error {
-	err := s.replay(ctx, r, final)
-	if errors.Is(err, errLostBranch) {
-		if err = s.resetState(); err == nil {
-			err = s.replay(ctx, r, final)
+	if _, interrupted := s.state.Importing(); !interrupted {
+		err := s.replay(ctx, r, final)
+		if errors.Is(err, errLostBranch) || s.state.FoundDamage() {
+			_ = s.state.Close() // what it fails to save is not wanted
+			if err = s.resetState(); err == nil {
+				err = s.replay(ctx, r, final)
+			}
+		}
+		if !errors.Is(err, api.ErrPruned) || s.source == nil {
+			return err
 		}
 	}
-	return err
+	if s.source == nil {
+		return fmt.Errorf("%s holds part of a fetched state, and these settings fetch none; remove it", s.cfg.Dir)
+	}
+	s.cfg.Log.Info("fetching the state, since the node has pruned the blocks that lead to it")
+	if _, err := fetchState(ctx, s.source, s.cfg.Genesis, s.state); err != nil {
+		return err
+	}
+	if fetched := s.state.Head(); fetched.Height > r.end() {
+		return fmt.Errorf("%w: block %s became final while the state was fetched", ErrNodeBehind, fetched)
+	}
+	return s.replay(ctx, r, final)
 }
 
-// resetState goes back to block 0.
-func (s *Sequencer) resetState() error {
-	err := s.state.Close()
-	if err == nil && s.cfg.Dir != "" {
+// resetState replaces a state that is not open by that of block 0.
+func (s *Sequencer) resetState() (err error) {
+	s.cfg.Log.Warn("building the state again, since it is damaged or of a branch that has lost")
+	if s.cfg.Dir != "" {
 		err = state.Reset(s.cfg.FS, s.cfg.Dir)
 	}
 	s.state, s.sharedFinal = nil, 0

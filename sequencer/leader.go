@@ -164,7 +164,7 @@ func (m *member) checkFitness(ctx context.Context) (api.Status, error) {
 		m.unfit = errors.New("its node hears too few of its peers")
 	}
 	m.noteFinalized(status.Finalized)
-	if status.Finalized.Height > m.sharedFinal {
+	if m.isObsolete(m.journal.State().Tip, status) {
 		return status, fmt.Errorf("%w: block %s is final, and the group's block %s does not follow it", ErrNodeBehind, status.Finalized, m.head.Ref())
 	}
 	return status, m.checkRivals(status, m.head, api.TipOf(m.head))

@@ -39,7 +39,7 @@ func (p *publisher) run(ctx context.Context) {
 		now := p.s.journal.State()
 		if now.Tip != nil {
 			d := p.deliver(ctx, now.Tip, false)
-			if isInvalid(d.err) || (d.err == nil && check) {
+			if errors.Is(d.err, chain.ErrInvalid) || (d.err == nil && check) {
 				d = p.deliver(ctx, now.Tip, true)
 			}
 			d.count = now.End.Count
@@ -72,7 +72,7 @@ func (p *publisher) deliver(ctx context.Context, tip *chain.Header, check bool) 
 	}
 	for _, e := range path {
 		if d.err = p.submit(ctx, e.Ref()); d.err != nil {
-			if check && isInvalid(d.err) {
+			if check && errors.Is(d.err, chain.ErrInvalid) {
 				d.invalid = e.Header
 			}
 			return d
@@ -81,8 +81,6 @@ func (p *publisher) deliver(ctx context.Context, tip *chain.Header, check bool) 
 	p.handed = tip.Ref()
 	return d
 }
-
-func isInvalid(err error) bool { return errors.Is(err, chain.ErrInvalid) }
 
 func (p *publisher) submit(ctx context.Context, ref chain.Ref) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

@@ -151,6 +151,7 @@ type Sequencer struct {
 	cfg     Config
 	state   *state.Store
 	journal *journal.Journal // with NoJournal it is in memory, and gets no blocks
+	source  stateSource      // nil if no state may be fetched
 	member  *member          // nil for a lone signer
 	engine  engineDriver
 	locks   []io.Closer
@@ -196,6 +197,9 @@ func Open(ctx context.Context, cfg Config) (*Sequencer, error) {
 		cfg.FS = vfs.Default
 	}
 	s := &Sequencer{cfg: cfg, engine: engineDriver{Engine: cfg.Engine}}
+	if cfg.Replayed == nil || cfg.Engine != nil || cfg.Group != nil {
+		s.source, _ = cfg.Node.(stateSource)
+	}
 	if err := s.openDirs(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -226,7 +230,10 @@ func (s *Sequencer) openDirs() (err error) {
 	if err != nil {
 		return fmt.Errorf("opening the sequencer's journal: %w", err)
 	}
-	return s.openState()
+	if err := s.openState(); !errors.Is(err, state.ErrCorrupt) {
+		return err
+	}
+	return s.resetState()
 }
 
 func (s *Sequencer) openState() error {

@@ -88,7 +88,9 @@ func (s *Server) checkCertifiable(ctx context.Context, p certifiableParams) (boo
 
 func rejection(err error) error {
 	if err != nil && !errors.Is(err, api.ErrRejected) {
-		return api.ErrRejected.With("%v", err)
+		rejected := api.ErrRejected.With("%v", err)
+		rejected.Data.Invalid = errors.Is(err, chain.ErrInvalid)
+		return rejected
 	}
 	return err
 }
