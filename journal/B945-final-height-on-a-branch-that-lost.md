@@ -1,6 +1,7 @@
 # B945. A signer that has been overtaken, and is told the final height, cannot be opened again
 
-**Partly open.** It is fixed with a `Journal`. With `NoJournal`, a signer that signs on before its node knows of the other branch still cannot carry on until its `Dir` is removed. No data is lost and no answer is wrong.
+**Fixed,** in two steps. The first, which the rest of this page describes, kept more undo, and left a signer with `NoJournal` stuck if it had signed on before its node knew of the other branch.
+The second goes to the cause: `Dir` is derived data. If the state cannot be unwound to the node's chain, `Open` empties it, and replays the blocks or fetches the node's state (`TestASignerWithNoJournalThatSignedOnUnawaresCanBeOpened`).
 
 ## How it showed
 

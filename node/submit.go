@@ -63,7 +63,7 @@ func (n *Node) confirm(h *chain.Header, fate stages.Fate) error {
 	case stages.RuledOut:
 		return fmt.Errorf("block %s is %w", h.Ref(), stages.ErrRuledOut)
 	case stages.Dead:
-		return fmt.Errorf("block %s is invalid, or follows a block that is", h.Ref())
+		return fmt.Errorf("%w: %s is invalid, or follows a block that is", chain.ErrInvalid, h.Ref())
 	}
 	return fmt.Errorf("the node has no room for block %s, which is far from its head; submit it again once the node has caught up", h.Ref())
 }

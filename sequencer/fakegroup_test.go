@@ -90,6 +90,8 @@ type fakeLog struct{ *fakeMember }
 
 func (l fakeLog) Journal() *journal.Journal { return l.journal }
 
+func (l fakeLog) Err() error { return nil }
+
 func (l fakeLog) Lead() (journal.Lead, <-chan struct{}) {
 	g := l.group
 	g.mu.Lock()
@@ -180,6 +182,7 @@ type treeNode struct {
 	mu       sync.Mutex
 	blocks   map[chain.Ref]*chain.Block
 	segments []*segment.Segment // of the latest attempt
+	best     []*chain.Block     // what chain returns; nil after a change
 	final    chain.Ref
 	invalid  chain.Ref
 	counts   struct{ segments, whole int }
@@ -207,10 +210,14 @@ func (n *treeNode) set(f func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	f()
+	n.best = nil
 }
 
 // chain is the head's, by height.
 func (n *treeNode) chain() []*chain.Block {
+	if n.best != nil {
+		return n.best
+	}
 	for _, tip := range slices.SortedFunc(maps.Values(n.blocks), func(a, b *chain.Block) int {
 		return map[bool]int{true: -1, false: 1}[a.Header.Beats(b.Header)]
 	}) {
@@ -219,6 +226,7 @@ func (n *treeNode) chain() []*chain.Block {
 			path[b.Header.Height] = b
 		}
 		if path[0] != nil && slices.Contains(path, n.blocks[n.final]) {
+			n.best = path
 			return path
 		}
 	}
@@ -290,7 +298,7 @@ func (n *treeNode) take(b *chain.Block) error {
 	if b.Header.Ref() == n.invalid {
 		return chain.ErrInvalid
 	}
-	n.blocks[b.Header.Ref()] = b
+	n.blocks[b.Header.Ref()], n.best = b, nil
 	return nil
 }
 

@@ -108,8 +108,8 @@ func (m *member) lead(ctx context.Context) error {
 		if err != nil && ctx.Err() == nil {
 			m.decline(ctx, lead, err)
 		}
-		if m.failed != nil {
-			return m.failed
+		if stopped := cmp.Or(m.failed, m.log.Err()); stopped != nil {
+			return stopped
 		}
 		select {
 		case <-ctx.Done():

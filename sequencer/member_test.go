@@ -269,6 +269,7 @@ func (m *fakeMember) run(committed func(*seal.Sealed)) (stop func()) {
 }
 
 func TestAmidRandomFaultsNoNodeGetsARivalAndNoBlockIsLost(t *testing.T) {
+	testmark.Slow(t)
 	for seed := range uint64(testmark.Seeds(20)) {
 		withGroup(t, seed%2 == 0, func(g *fakeGroup, _, _, _ *fakeMember) {
 			var confirmed sync.Map

@@ -102,8 +102,6 @@ func (j *Journal) appendAt(end Position, e Entry) error {
 
 // Commit is Append for an entry that a majority has saved already. Readers see it at once, so
 // the two fsyncs are not in the block's lag. It too returns only when the entry is durable.
-//
-// An entry that the journal has had before is rejected, so a log may be replayed from any earlier point.
 func (j *Journal) Commit(e Entry) error {
 	j.writing.Lock()
 	defer j.writing.Unlock()

@@ -28,6 +28,8 @@ type Log interface {
 	// PassLead asks another member to lead, and returns once this one does not. Repeated calls
 	// must come to every member in turn, since the next one may be unable to build too.
 	PassLead(context.Context) error
+	// Err is nil until the member stops for good, as when its disk fails. That closes Lead's channel too.
+	Err() error
 }
 
 // Lead is a member's view of who may append. It may be out of date: safety rests on Entry.After alone.
