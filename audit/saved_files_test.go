@@ -33,7 +33,7 @@ func leaveStore(t *testing.T, dir string, commits int, killed bool) {
 	store, err := blockstore.Open(blockstore.Options{FS: errorfs.Wrap(vfs.Default, &dead), Dir: filepath.Join(dir, "blocks")})
 	must(t, err)
 	for i := range commits {
-		must(t, store.Commit(&blockstore.Batch{Progress: &blockstore.Progress{Accepted: uint64(1 + i)}}))
+		must(t, store.Commit(&blockstore.Batch{Progress: &blockstore.Progress{Scrubbed: uint64(1 + i)}}))
 	}
 	if killed {
 		dead.On()
@@ -68,7 +68,7 @@ func TestTheAuditAgreesWithTheStoreOnWhetherTheProofIsLost(t *testing.T) {
 					store, err := blockstore.Open(blockstore.Options{FS: vfs.Default, Dir: filepath.Join(dir, "blocks")})
 					must(t, err)
 					defer store.Close()
-					if unproven := store.Progress().Doubt.Has(blockstore.Unproven); was.lostProof(is) != unproven {
+					if unproven := store.Progress().HighWater.Unknown; was.lostProof(is) != unproven {
 						t.Errorf("that the proof is lost is %t for the store, and not for the audit", unproven)
 					}
 					if want := slices.ContainsFunc(lost, func(name string) bool { return !slices.Contains(stampFiles, name) }); was.lostData(is) != want {

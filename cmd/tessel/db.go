@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"text/tabwriter"
 	"time"
@@ -57,8 +58,10 @@ func (d *dataDir) use(may access, f func(*offline.Data) error) error {
 	if errors.Is(err, syscall.EIO) {
 		return err
 	}
-	_, err = os.Stat(blockstore.TailPath(blocks))
-	checksALoss := err == nil && (may == reads || may == repairs)
+	checksALoss := (may == reads || may == repairs) && slices.ContainsFunc(blockstore.PathsBeside(blocks), func(path string) bool {
+		_, err := os.Stat(path)
+		return err == nil
+	})
 	if !exists && may != creates && !checksALoss {
 		return settingsError{fmt.Errorf("%s holds no node's data; check --datadir", d.Datadir)}
 	}

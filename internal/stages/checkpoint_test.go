@@ -227,7 +227,7 @@ func TestANodeThatLosesItsBlocksKeepsItsStateUnderANewerCheckpoint(t *testing.T)
 
 func TestAMistypedCheckpointCanBeCorrectedAfterTheBlocksWereLost(t *testing.T) {
 	n, from, tip := checkpointedAt20(t)
-	n.unaided().stop()
+	n.stop()
 	if err := n.fs.RemoveAll("blocks"); err != nil {
 		t.Fatal(err)
 	}

@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestBugAClockThatWasOnceAheadKeepsADamagedCopyRefusing(t *testing.T) {
-	testmark.KnownBug(t, "B364")
 	n, tip := withOlderTail(t)
 	n.fs = datedDisk{n.fs, time.Now(), epoch.Add(24 * time.Hour)}
 	n.mustBoot()

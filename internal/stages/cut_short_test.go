@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -40,9 +39,9 @@ func withOnlyTheIndexAhead(t *testing.T) (*node, *block) {
 	n.stop()
 	newer := n.snapshotOfDisk()
 	pages := n.filesEndingIn("blocks", ".page")
-	n.cutPowerAndLose(tailFile, "blocks", "state")
+	n.cutPowerAndLose(headRecord, "blocks", "state")
 	n.putBack(older, "blocks")
-	n.putBack(older, tailFile)
+	n.putBack(older, headRecord)
 	for _, page := range pages {
 		n.putBack(newer, page)
 	}
@@ -62,7 +61,7 @@ func TestAStartThatIsCutShortForgetsNoLoss(t *testing.T) {
 	for name, harmed := range map[string]func(*testing.T) (*node, *block){
 		"the store's identity": olderBlocksAnd(func(n *node, _ vfs.FS) { n.lose("blocks/FORMAT") }),
 		"the manifest":         olderBlocksAnd(func(n *node, _ vfs.FS) { n.lose("blocks/MANIFEST", "blocks/FORMAT") }),
-		"the tail":             olderBlocksAnd(func(n *node, _ vfs.FS) { n.lose(tailFile) }),
+		"the tail":             olderBlocksAnd(func(n *node, _ vfs.FS) { n.lose(headRecord) }),
 		"a log's name":         olderBlocksAnd(func(n *node, _ vfs.FS) { _ = n.fs.Rename(n.newestLog(), "blocks/#12") }),
 		"the checkpoint since an older copy": olderBlocksAnd(func(n *node, older vfs.FS) {
 			n.lose("state/checkpoint", "blocks/FORMAT")
@@ -75,9 +74,9 @@ func TestAStartThatIsCutShortForgetsNoLoss(t *testing.T) {
 		"all but the index": withOnlyTheIndexAhead,
 		"all but a state that is far ahead": func(t *testing.T) (*node, *block) {
 			n, tip, older := stopped(t, 20, 24)
-			n.cutPowerAndLose(tailFile, "blocks")
+			n.cutPowerAndLose(headRecord, "blocks")
 			n.putBack(older, "blocks")
-			n.putBack(older, tailFile)
+			n.putBack(older, headRecord)
 			return n, tip
 		},
 	} {
@@ -106,7 +105,7 @@ func TestAStartThatIsCutShortDoesNotLoseTheRecordOfTheFormerHead(t *testing.T) {
 			n.fs = disk
 			n.mustBoot()
 			n.wantHead(tip)
-			if n.store.Progress().Doubt.Has(blockstore.TipLost) {
+			if n.store.Progress().HighWater.Unknown {
 				t.Errorf("without %s, and after cut %d, it says: %s", lost, i, n.Status().Reason)
 			}
 		}
@@ -119,8 +118,8 @@ func TestAStateThatWasFurtherIsAWitnessAlsoOfALossThatOnlyTheReplayFinds(t *test
 	tip := n.world.grow(old.at(4), 4, signedAt(-time.Second))
 	n.announce(tip)
 	flush(n)
-	n.cutPowerAndLose(tailFile, "blocks")
-	n.putBack(older, tailFile)
+	n.cutPowerAndLose(headRecord, "blocks")
+	n.putBack(older, headRecord)
 	n.putBack(older, "blocks")
 	n.spoil("blocks", old.at(5).Diff.Bytes())
 	n.mustBoot()
@@ -144,8 +143,8 @@ func TestAnOlderSpareCheckpointDoesNotHideAStateOnAShorterBranchThatIsHeavier(t 
 			short := n.world.grow(long.at(4), 1, signedAt(-time.Second), heavier(100))
 			n.announce(short)
 			flush(n)
-			n.cutPowerAndLose(tailFile, "blocks", "state/checkpoint.spare")
-			n.putBack(older, tailFile)
+			n.cutPowerAndLose(headRecord, "blocks", "state/checkpoint.spare")
+			n.putBack(older, headRecord)
 			n.putBack(older, "state/checkpoint.spare")
 			harm(n)
 			n.mustBoot()

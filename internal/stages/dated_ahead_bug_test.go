@@ -5,23 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tessel-network/tessel/internal/stages"
 )
-
-// startUnaided starts a node that treats its saved blocks as a real one does.
-func startUnaided(t *testing.T, w *world) *node {
-	n := newNode(t, w, vfs.NewCrashableMem(), stages.Config{}).unaided()
-	n.mustBoot()
-	return n
-}
-
-// unaided has a node do so from its next start on.
-func (n *node) unaided() *node {
-	n.config.SavedBlocksMayBeNew = false
-	return n
-}
 
 // pushNew signs a block on the head, which must be the given one, and has the node adopt it.
 // The node must lack nothing else, as the new block might also end a refusal that should have ended by itself.
@@ -45,7 +30,7 @@ func (w *world) forget(b *block) { delete(w.blocks, b.ref()) }
 func restartAtBlockDated(t *testing.T, date time.Duration) *node {
 	w := newWorld()
 	head := w.grow(w.genesis, 1, signedAt(date))
-	n := startUnaided(t, w)
+	n := start(t, w, stages.Config{})
 	n.push(head)
 	n.wantHead(head)
 	n.cutPower()
@@ -71,7 +56,7 @@ func TestNoBlockThatANodeKnewOfAtItsStartEndsItsWait(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld()
 			old := w.grow(w.genesis, 2, signedAt(time.Hour))
-			n := startUnaided(t, w)
+			n := start(t, w, stages.Config{})
 			n.push(old.parent)
 			know(n, old)
 			n.stop()
@@ -98,7 +83,7 @@ func TestAnAncestorOfASavedHeadThatIsRuledOutIsNoNewBlock(t *testing.T) {
 	w := newWorld()
 	old := w.grow(w.genesis, 2, signedAt(time.Hour))
 	rival := w.grow(old.parent, 1, signedAt(time.Hour))
-	n := startUnaided(t, w)
+	n := start(t, w, stages.Config{})
 	n.push(old.after(0)...)
 	n.cutPower()
 	n.withheld[rival.ref()] = true
@@ -119,7 +104,7 @@ func TestASavedFinalBlockThatIsDatedAheadDoesNotEndTheWaitAfterALoss(t *testing.
 	w := newWorld()
 	final := w.grow(w.genesis, 3, signedAt(30*time.Second))
 	tip := w.grow(final, 2, signedAt(-time.Second)) // the sequencer's clock has been put right
-	n := startUnaided(t, w)
+	n := start(t, w, stages.Config{})
 	n.announce(tip)
 	n.certify(final)
 	flush(n)

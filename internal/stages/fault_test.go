@@ -110,7 +110,7 @@ func TestAPowerCutAtAnyDurableWriteLosesNothingSaved(t *testing.T) {
 	t.Parallel()
 	for name, s := range stories(t) {
 		var cuts []cut
-		step, first := 0, newNode(t, s.world, nil, s.config).unaided()
+		step, first := 0, newNode(t, s.world, nil, s.config)
 		cutEverywhere(first, vfs.NewCrashableMem(), &step, &cuts)
 		first.mustBoot()
 		for ; step < len(s.steps); step++ {
@@ -121,13 +121,13 @@ func TestAPowerCutAtAnyDurableWriteLosesNothingSaved(t *testing.T) {
 		for i, c := range cuts {
 			t.Run(fmt.Sprint(name, "/", i), func(t *testing.T) {
 				var again []cut
-				n := newNode(t, s.world, nil, s.config).unaided()
+				n := newNode(t, s.world, nil, s.config)
 				n.promises = c.promises
 				cutEverywhere(n, c.fs, &c.step, &again)
 				n.mustBoot()
 				inRecovery := slices.Clone(again)
 				for _, c := range inRecovery {
-					second := newNode(t, s.world, c.fs, s.config).unaided()
+					second := newNode(t, s.world, c.fs, s.config)
 					second.promises = c.promises
 					second.mustBoot()
 				}

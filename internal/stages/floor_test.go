@@ -16,7 +16,19 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-const tailFile = "blocks.tail"
+// headRecord stands for both of its copies, wherever a test harms a path.
+const headRecord = "blocks.record?"
+
+func expand(paths ...string) (files []string) {
+	for _, path := range paths {
+		if copies := blockstore.RecordPaths("blocks"); path == headRecord {
+			files = append(files, copies[:]...)
+		} else {
+			files = append(files, path)
+		}
+	}
+	return files
+}
 
 func (n *node) snapshotOfDisk() *vfs.MemFS { return n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}) }
 
@@ -30,7 +42,7 @@ func (n *node) cutPowerAndLose(paths ...string) {
 // lose deletes files for good.
 func (n *node) lose(paths ...string) {
 	n.t.Helper()
-	for _, path := range paths {
+	for _, path := range expand(paths...) {
 		if err := n.fs.RemoveAll(path); err != nil {
 			n.t.Fatal(err)
 		}
@@ -81,18 +93,17 @@ func (n *node) wantRefusalsUpTo(tip *block) {
 
 func (n *node) putBack(older vfs.FS, path string) {
 	n.t.Helper()
-	if _, err := vfs.Clone(older, n.fs, path, path, vfs.CloneSync); err != nil {
-		n.t.Fatal(err)
+	for _, path := range expand(path) {
+		if _, err := vfs.Clone(older, n.fs, path, path, vfs.CloneSync); err != nil {
+			n.t.Fatal(err)
+		}
 	}
 }
 
-// putBackTailAndStamps leaves the bytes of an older copy in every file that lies beside the blocks.
-func (n *node) putBackTailAndStamps(older vfs.FS) {
+// putBackRecord leaves the bytes of an older copy in both files of the head record.
+func (n *node) putBackRecord(older vfs.FS) {
 	n.t.Helper()
-	n.putBack(older, tailFile)
-	for _, path := range blockstore.StampPaths("blocks") {
-		n.putBack(older, path)
-	}
+	n.putBack(older, headRecord)
 	n.syncDirectories()
 }
 
@@ -103,7 +114,7 @@ func (n *node) moveToACopy() {
 	n.fs = vfs.NewCrashableMem()
 	n.putBack(original, "blocks")
 	n.putBack(original, "state")
-	n.putBackTailAndStamps(original)
+	n.putBackRecord(original)
 }
 
 // announceNewBlock signs a block now, and hands it over.
@@ -150,10 +161,10 @@ func TestTheFormerHeadIsKnownExactlyWhateverIsLostInTheBlocksDirectory(t *testin
 
 func TestALossThatAlsoTakesTheRecordOfTheFormerHeadEndsTheStaleStart(t *testing.T) {
 	for name, lose := range map[string]func(n *node, older vfs.FS){
-		"the newest log": func(n *node, _ vfs.FS) { n.cutPowerAndLose(tailFile, n.newestLog()) },
-		"all blocks":     func(n *node, _ vfs.FS) { n.cutPowerAndLose(tailFile, "blocks") },
+		"the newest log": func(n *node, _ vfs.FS) { n.cutPowerAndLose(headRecord, n.newestLog()) },
+		"all blocks":     func(n *node, _ vfs.FS) { n.cutPowerAndLose(headRecord, "blocks") },
 		"all blocks since an older copy": func(n *node, older vfs.FS) {
-			n.cutPowerAndLose(tailFile, "blocks")
+			n.cutPowerAndLose(headRecord, "blocks")
 			n.putBack(older, "blocks")
 		},
 	} {
@@ -172,7 +183,7 @@ func TestALossThatAlsoTakesTheRecordOfTheFormerHeadEndsTheStaleStart(t *testing.
 
 func TestLosingTheTailAloneHoldsNoStartBack(t *testing.T) {
 	n, tip, _ := stopped(t, 20, 24)
-	n.cutPowerAndLose(tailFile)
+	n.cutPowerAndLose(headRecord)
 	n.mustBoot()
 	n.wantHead(tip)
 	n.wantMode(stages.Live)
@@ -180,7 +191,7 @@ func TestLosingTheTailAloneHoldsNoStartBack(t *testing.T) {
 
 func TestATailThatIsDeletedUnderARunningNodeIsWrittenAgain(t *testing.T) {
 	n, tip, _ := stopped(t, 20, 24)
-	n.lose(tailFile)
+	n.lose(headRecord)
 	tip = n.world.grow(tip, 1, signedAt(-time.Second))
 	n.push(tip)
 	n.cutPowerAndLose(n.newestLog())

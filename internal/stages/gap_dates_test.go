@@ -9,7 +9,7 @@ import (
 
 // restartWithGap has a node save the first block of a chain and its tip, and start again at the epoch.
 func restartWithGap(t *testing.T, w *world, first, tip *block) *node {
-	n := startUnaided(t, w)
+	n := start(t, w, stages.Config{})
 	n.push(first, tip)
 	n.stop()
 	n.mustBoot()

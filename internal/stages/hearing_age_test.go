@@ -10,7 +10,7 @@ import (
 // damagedWithAShortHeadAge has found a loss in a copy, and its heads grow stale before it has heard its peers out.
 func damagedWithAShortHeadAge(t *testing.T) (*node, *block) {
 	n, tip, _ := stopped(t, 3, 8)
-	n.config.KnowsPeers, n.config.AllowStaleStart, n.config.MaxHeadAge = hasBootstraps, false, 3*time.Second
+	n.config.AllowStaleStart, n.config.MaxHeadAge = false, 3*time.Second
 	n.moveToACopy()
 	n.cutPowerAndLose("state/checkpoint")
 	n.mustBoot()

@@ -34,7 +34,7 @@ func (w *world) growLarge(count int) *block {
 			DiffHash: diff.Hash(), DiffLen: uint32(len(diff.Bytes())), StateRoot: proof.SubtreeHash(leaves, 0),
 		}
 		everyTwoSeconds(&fields)
-		b = &block{&chain.Block{Header: fields.Sign(network.SequencerKey), Body: body, Diff: diff}, b, state}
+		b = &block{Block: &chain.Block{Header: fields.Sign(network.SequencerKey), Body: body, Diff: diff}, parent: b, state: state}
 		w.blocks[b.ref()] = b
 	}
 	return b

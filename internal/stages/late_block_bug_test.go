@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // givenALateBlock is a damaged copy that has been sent a new final block, a second after that became too old.
@@ -24,7 +23,6 @@ func givenALateBlock(t *testing.T, allowStaleStart bool) *node {
 }
 
 func TestBugANewFinalBlockThatComesLateDoesNotEndTheWaitAfterALoss(t *testing.T) {
-	testmark.KnownBug(t, "B908")
 	givenALateBlock(t, true).wantMode(stages.Live)
 }
 

@@ -289,7 +289,7 @@ func TestHarmedNodesAmidReorgsComeBackWithoutANewBlock(t *testing.T) {
 				n.fs = c.fs
 				logs := n.filesEndingIn("blocks", ".log")
 				slices.Sort(logs)
-				losses := append(logs, "blocks", "blocks", "state", "blocks/FORMAT", "blocks/MANIFEST", "state/checkpoint", tailFile)
+				losses := append(logs, "blocks", "blocks", "state", "blocks/FORMAT", "blocks/MANIFEST", "state/checkpoint", headRecord)
 				n.cutPowerAndLose(losses[rng.IntN(len(losses))])
 				n.mustBoot()
 				n.mustNotAnswerBelow(n.world.blocks[c.head.Ref()])

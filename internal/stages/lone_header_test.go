@@ -5,14 +5,11 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // Nobody supplies its ancestors, so the node cannot see that finality has ruled it out.
 func TestBugALoneOldHeaderHoldsADamagedCopyBackThoughANewBlockIsFinal(t *testing.T) {
-	testmark.KnownBug(t, "B246")
 	n, tip := withOlderTail(t)
-	n.config.KnowsPeers = hasBootstraps
 	lone := n.world.grow(tip.at(4), 200, signedAt(-time.Second))
 	for _, b := range lone.after(4) {
 		delete(n.world.blocks, b.ref())
@@ -33,7 +30,7 @@ func TestALoneHeaderAboveAMisdatedFinalBlockStillHoldsADamagedNodeBack(t *testin
 	n.announce(former)
 	n.certify(final)
 	n.wantMode(stages.Live)
-	n.cutPowerAndLose(tailFile, "blocks", "state")
+	n.cutPowerAndLose(headRecord, "blocks", "state")
 	for _, b := range former.after(20) {
 		delete(w.blocks, b.ref())
 	}

@@ -27,7 +27,7 @@ func TestARestartDoesNotForgetThatARetiredKeyTookTheTip(t *testing.T) {
 // Renaming a directory moves no change time inside it, so the older one has its proof.
 func TestADamagedDirectoryThatIsRenamedBackHearsItsPeers(t *testing.T) {
 	n, tip, older := stopped(t, 2, 8)
-	n.fs, n.config.KnowsPeers = older, hasBootstraps
+	n.fs = older
 	n.cutPowerAndLose("blocks/FORMAT")
 	for range 2 {
 		n.mustBoot()
@@ -96,7 +96,7 @@ func TestAStateOnALongerBranchThatHasLostDoesNotLoseAProvenTip(t *testing.T) {
 
 func TestANodeThatHasLostAllButItsStampsWaitsForANewBlock(t *testing.T) {
 	n, tip, _ := stopped(t, 3, 8)
-	n.cutPowerAndLose("blocks", tailFile, "state")
+	n.cutPowerAndLose("blocks", headRecord, "state")
 	n.wantOnlyANewBlockToEndTheRefusals(tip)
 }
 

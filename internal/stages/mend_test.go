@@ -113,7 +113,7 @@ func TestASnapshotThatIsFoundDamagedAtAStartKeepsItsSoundParts(t *testing.T) {
 	w.ballast = 20
 	tip := w.grow(w.genesis, 90, everyTwoSeconds)
 	from := source(t, w, tip)
-	first := startUnaided(t, w)
+	first := start(t, w, stages.Config{})
 	first.announce(tip.at(20))
 	first.certify(tip.at(15))
 	first.stop()
@@ -147,7 +147,7 @@ func TestASnapshotThatIsFoundDamagedAtAStartKeepsItsSoundParts(t *testing.T) {
 		t.Error("the damaged snapshot still takes up the disk")
 	}
 	for i := 0; i < len(cuts); i += 2 {
-		finish(newNode(t, w, cuts[i].fs, first.config).unaided())
+		finish(newNode(t, w, cuts[i].fs, first.config))
 	}
 }
 
@@ -285,7 +285,7 @@ func TestAnArchiveIsNotMendedPastABlockThatHasSinceBeenFoundInvalid(t *testing.T
 	n, tip := archive(t, 10)
 	n.mustBoot()
 	p := n.store.Progress()
-	p.Applied, p.Checked, p.Tip = 40, chain.Ref{}, nil
+	p.Applied, p.Checked, p.HighWater = 40, chain.Ref{}, blockstore.HighWater{}
 	if err := n.store.Commit(&blockstore.Batch{Progress: &p, Puts: []blockstore.Put{{Header: tip.at(45).Header, Parts: blockstore.Invalid}}}); err != nil {
 		t.Fatal(err)
 	}

@@ -6,12 +6,10 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // The checkpoint takes the head back to block 19, while the state on disk stays at 60.
 func TestBugASoundCopyOfANodeThatHaltedOnAMistypedCheckpointHasLostData(t *testing.T) {
-	testmark.KnownBug(t, "B952")
 	n, tip, _ := stopped(t, 60, 60)
 	n.damaged = true // the checkpoint may take the head back
 	n.config.Checkpoint = chain.Ref{Height: 20, Hash: chain.Hash{1}}
@@ -50,7 +48,7 @@ func TestBlocksFromTheTimeOfAHaltOnAMistypedCheckpointShowALossWhenPutBack(t *te
 
 	n.cutPowerAndLose("blocks")
 	n.putBack(older, "blocks")
-	n.putBackTailAndStamps(older)
+	n.putBackRecord(older)
 	n.mustBoot()
 	n.announce(tip)
 	n.pass(time.Minute)

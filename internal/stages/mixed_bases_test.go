@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -131,7 +130,7 @@ func TestASkipThatIsCutShortAnywhereEndsWellWithoutItsCheckpoint(t *testing.T) {
 	for _, disk := range *cuts {
 		n := newNode(t, w, disk, stages.Config{})
 		n.mustBoot()
-		if doubt := n.store.Progress().Doubt; doubt.Has(^blockstore.TailLost) || n.Status().Counters.Damaged > 0 {
+		if n.store.Progress().HighWater.Unknown || n.Status().Counters.Damaged > 0 {
 			t.Fatalf("a sound disk is taken for a damaged one:\n%s", &n.log)
 		}
 		n.certify(tip.at(55))

@@ -41,7 +41,7 @@ func TestATipThatIsRuledOutStillBoundsTheFormerHeadAfterARestart(t *testing.T) {
 	if _, err := n.OfferBlock(rival.Block); err != nil {
 		t.Fatal(err)
 	}
-	for n.store.Progress().Tip.Ref() != rival.ref() {
+	for n.store.Progress().HighWater.Best().Ref() != rival.ref() {
 		if !n.step() {
 			t.Fatal("the rival was never the Tip")
 		}

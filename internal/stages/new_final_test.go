@@ -37,7 +37,7 @@ func TestAHeadAboveANewFinalBlockMustStillBeatAnOlderRivalOfTheTrunk(t *testing.
 	tip := w.grow(w.genesis, 8, signedAt(-time.Second))
 	long := w.grow(tip, 100, signedAt(time.Second))
 	rival := w.grow(long.at(20), 2, signedAt(-time.Second), heavier(1000))
-	n := start(t, w, stages.Config{WindowHeaders: trunkWindow, UnfinalHeaders: trunkUnfinal, AllowStaleStart: true, KnowsPeers: hasBootstraps})
+	n := start(t, w, stages.Config{WindowHeaders: trunkWindow, UnfinalHeaders: trunkUnfinal, AllowStaleStart: true})
 	n.announce(tip)
 	flush(n)
 	n.moveToACopy()

@@ -42,6 +42,7 @@ type node struct {
 	promises
 	t        testing.TB
 	world    *world
+	signer   signer
 	fs       vfs.FS
 	config   stages.Config
 	store    *blockstore.Store
@@ -84,7 +85,7 @@ func (d sizedDisk) Link(from, to string) error {
 }
 
 func newNode(t testing.TB, w *world, fs vfs.FS, config stages.Config) *node {
-	config.Genesis, config.SavedBlocksMayBeNew = network.Genesis, true
+	config.Genesis = network.Genesis
 	return &node{t: t, world: w, fs: fs, config: config, withheld: map[chain.Ref]bool{}, promises: promises{saved: map[chain.Ref]bool{}}}
 }
 
@@ -112,6 +113,7 @@ func (n *node) open() (err error) {
 	if n.state, err = storage.OpenState(state.Options{FS: sizedDisk{n.fs, n}, Dir: "state", Genesis: genesis, MemoryBytes: 1 << 20, Workers: 1, Inline: true}); err != nil {
 		return err
 	}
+	n.beginRun()
 	var store storage.Store = n.store
 	if n.wrapStore != nil {
 		store = n.wrapStore(store)
@@ -248,7 +250,7 @@ func (n *node) checkAnswers() {
 			n.diffs = min(status.Saved.Diffs, final[0].Last)
 		}
 	}
-	if tip := n.store.Progress().Tip; status.Mode == stages.Live && status.Head.Height > 0 && (tip == nil || status.Head.Beats(tip)) {
+	if tip := n.store.Progress().HighWater.Best(); status.Mode == stages.Live && status.Head.Height > 0 && (tip == nil || status.Head.Beats(tip)) {
 		n.t.Fatalf("it is live at %s, and the saved tip is lower", status.Head.Ref())
 	}
 	head := n.world.blocks[status.Head.Ref()]

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // Each story signs six blocks with one date, before its node's last start. The node saves the first of them, learns what
@@ -13,7 +12,7 @@ import (
 func wantOldBlocksRefused(t *testing.T, date time.Duration, learn func(n *node, tip *block)) {
 	w := newWorld()
 	tip := w.grow(w.genesis, 6, signedAt(date))
-	n := startUnaided(t, w)
+	n := start(t, w, stages.Config{})
 	n.push(tip.at(1))
 	learn(n, tip)
 	n.stop()
@@ -46,6 +45,5 @@ func TestBugAncestorsOfASavedBlockThatAreDatedAheadPassForNew(t *testing.T) {
 }
 
 func TestBugAnOldBlockThatIsDatedHoursAheadPassesForNew(t *testing.T) {
-	testmark.KnownBug(t, "B980")
 	wantOldBlocksRefused(t, 2*time.Hour, nothingMore)
 }

@@ -27,10 +27,10 @@ func (n *node) wantOnlyANewBlockToEndTheRefusals(tip *block) {
 
 func TestAnOlderTailThatTheStateIsFarAheadOfIsNoFloor(t *testing.T) {
 	for name, lose := range map[string]func(n *node, older vfs.FS){
-		"the newest log": func(n *node, _ vfs.FS) { n.cutPowerAndLose(tailFile, n.newestLog()) },
-		"all blocks":     func(n *node, _ vfs.FS) { n.cutPowerAndLose(tailFile, "blocks") },
+		"the newest log": func(n *node, _ vfs.FS) { n.cutPowerAndLose(headRecord, n.newestLog()) },
+		"all blocks":     func(n *node, _ vfs.FS) { n.cutPowerAndLose(headRecord, "blocks") },
 		"all blocks since that copy": func(n *node, older vfs.FS) {
-			n.cutPowerAndLose(tailFile, "blocks")
+			n.cutPowerAndLose(headRecord, "blocks")
 			n.putBack(older, "blocks")
 		},
 	} {
@@ -42,7 +42,7 @@ func TestAnOlderTailThatTheStateIsFarAheadOfIsNoFloor(t *testing.T) {
 					flush(n)
 				}
 				lose(n, older)
-				n.putBack(older, tailFile)
+				n.putBack(older, headRecord)
 				n.wantOnlyANewBlockToEndTheRefusals(tip)
 			})
 		}
@@ -67,8 +67,8 @@ func TestAnOlderTailIsNoFloorIfTheStateMustWaitForFinality(t *testing.T) {
 			n.certify(tip.at(390))
 			flush(n)
 			n.push(tip.after(at.state)...)
-			n.cutPowerAndLose(tailFile, "blocks")
-			n.putBack(older, tailFile)
+			n.cutPowerAndLose(headRecord, "blocks")
+			n.putBack(older, headRecord)
 			n.mustBoot()
 			n.announce(tip.parent)
 			n.certify(tip.at(390))
@@ -93,9 +93,9 @@ func TestAnOlderTailIsNoFloorIfTheStateStaysAboveAGap(t *testing.T) {
 	flush(n)
 	n.push(tip.after(390)...)
 	n.wantHead(tip)
-	n.cutPowerAndLose(tailFile, "blocks")
+	n.cutPowerAndLose(headRecord, "blocks")
 	n.putBack(older, "blocks")
-	n.putBack(older, tailFile)
+	n.putBack(older, headRecord)
 	n.wantOnlyANewBlockToEndTheRefusals(tip)
 }
 
@@ -105,8 +105,8 @@ func TestAnOlderTailFromAFormerStoreIsNoFloor(t *testing.T) {
 	n.mustBoot()
 	n.announce(tip)
 	n.wantMode(stages.Live)
-	n.cutPowerAndLose(tailFile, "state", n.newestLog())
-	n.putBack(older, tailFile)
+	n.cutPowerAndLose(headRecord, "state", n.newestLog())
+	n.putBack(older, headRecord)
 	n.wantOnlyANewBlockToEndTheRefusals(tip)
 }
 
@@ -116,8 +116,8 @@ func TestAnOlderTailFromAFormerStoreDoesNotLowerTheManifestsTip(t *testing.T) {
 	n.mustBoot()
 	n.announce(tip)
 	n.stop()
-	n.cutPowerAndLose(tailFile, "state", n.newestLog())
-	n.putBack(older, tailFile)
+	n.cutPowerAndLose(headRecord, "state", n.newestLog())
+	n.putBack(older, headRecord)
 	n.wantRefusalsUpTo(tip)
 	n.announce(tip)
 	n.wantMode(stages.Live)
@@ -125,18 +125,18 @@ func TestAnOlderTailFromAFormerStoreDoesNotLowerTheManifestsTip(t *testing.T) {
 
 func TestAnOlderTailFromAFormerStoreDoesNotEndAWaitForANewBlock(t *testing.T) {
 	n, tip, older := stopped(t, 20, 24)
-	n.cutPowerAndLose(tailFile, "blocks")
+	n.cutPowerAndLose(headRecord, "blocks")
 	n.mustBoot()
 	n.pass(time.Second)
-	n.cutPowerAndLose(tailFile, "state")
-	n.putBack(older, tailFile)
+	n.cutPowerAndLose(headRecord, "state")
+	n.putBack(older, headRecord)
 	n.wantOnlyANewBlockToEndTheRefusals(tip)
 }
 
 func TestAnOlderTailAloneHoldsNoStartBack(t *testing.T) {
 	n, tip, older := stopped(t, 20, 24)
-	n.cutPowerAndLose(tailFile)
-	n.putBack(older, tailFile)
+	n.cutPowerAndLose(headRecord)
+	n.putBack(older, headRecord)
 	n.mustBoot()
 	n.wantHead(tip)
 	n.wantMode(stages.Live)
@@ -150,8 +150,8 @@ func TestAnOlderTailAndALostLogCanLeaveTheVeryBytesOfAnOldDiskThatLostItsLog(t *
 	if head := n.Status().Head; head.Height != 10 {
 		t.Fatal(head)
 	}
-	n.cutPowerAndLose(tailFile, log)
-	n.putBackTailAndStamps(older)
+	n.cutPowerAndLose(headRecord, log)
+	n.putBackRecord(older)
 	if err := older.Remove(log); err != nil {
 		t.Fatal(err)
 	}

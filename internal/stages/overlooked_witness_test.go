@@ -36,9 +36,9 @@ func (n *node) filesEndingIn(dir, suffix string) (paths []string) {
 // withOlderBlocks is a node that was at block 12, and is down. Its state is at 8, and its blocks and tail are from block 2.
 func withOlderBlocks(t *testing.T) (n *node, tip *block, older vfs.FS) {
 	n, tip, older = stopped(t, 8, 12)
-	n.cutPowerAndLose(tailFile, "blocks")
+	n.cutPowerAndLose(headRecord, "blocks")
 	n.putBack(older, "blocks")
-	n.putBack(older, tailFile)
+	n.putBack(older, headRecord)
 	return n, tip, older
 }
 
@@ -87,9 +87,9 @@ func TestAnOlderTailIsNoFloorIfTheIndexHadGoneFurther(t *testing.T) {
 	newer := n.snapshotOfDisk()
 	n.fs, n.damaged = newer.CrashClone(vfs.CrashCloneCfg{}), true
 	pages := n.filesEndingIn("blocks", ".page")
-	n.lose(tailFile, "blocks", "state")
+	n.lose(headRecord, "blocks", "state")
 	n.putBack(older, "blocks")
-	n.putBack(older, tailFile)
+	n.putBack(older, headRecord)
 	for _, page := range pages {
 		n.putBack(newer, page)
 	}
@@ -99,7 +99,7 @@ func TestAnOlderTailIsNoFloorIfTheIndexHadGoneFurther(t *testing.T) {
 
 func TestAStateOfAFewBlocksShowsThatTheStoreWasLost(t *testing.T) {
 	n, tip, _ := stopped(t, 3, 12)
-	n.cutPowerAndLose(tailFile, "blocks")
+	n.cutPowerAndLose(headRecord, "blocks")
 	n.wantOnlyANewBlockToEndTheRefusals(tip)
 }
 
@@ -115,7 +115,7 @@ func TestAClockThatIsBehindMakesNoOldBlockANewOne(t *testing.T) {
 			n.mustBoot()
 			n.announce(tip)
 			n.wantMode(stages.Live)
-			n.cutPowerAndLose(tailFile, n.newestLog())
+			n.cutPowerAndLose(headRecord, n.newestLog())
 			n.mustBoot()
 			n.mustNotAnswerBelow(tip)
 			n.announceFinal(tip.parent)
@@ -133,7 +133,7 @@ func TestAfterALossAHeaderFromTheFutureShowsThatTheClockIsBehind(t *testing.T) {
 	n := start(t, w, stages.Config{})
 	n.announce(tip)
 	flush(n)
-	n.cutPowerAndLose(tailFile, "blocks")
+	n.cutPowerAndLose(headRecord, "blocks")
 	n.mustBoot()
 	n.mustNotAnswerBelow(tip)
 	n.announceFinal(tip.at(10))
@@ -143,7 +143,7 @@ func TestAfterALossAHeaderFromTheFutureShowsThatTheClockIsBehind(t *testing.T) {
 
 func TestAfterALossAMisdatedHeaderHoldsANodeBackOnlyUntilTheNext(t *testing.T) {
 	n, tip, _ := stopped(t, 3, 8)
-	n.cutPowerAndLose(tailFile, n.newestLog())
+	n.cutPowerAndLose(headRecord, n.newestLog())
 	n.mustBoot()
 	tip = n.world.grow(tip, 1, signedAt(time.Hour))
 	n.announceFinal(tip)
@@ -185,7 +185,7 @@ func TestAfterALossARivalOfTheTrunkRaisesTheFloor(t *testing.T) {
 	w.transactionBytes = 32
 	long := w.grow(w.genesis, 100, signedAt(-time.Second))
 	rival := w.grow(long.at(20), 2, signedAt(-time.Second), heavier(1000))
-	n := start(t, w, stages.Config{WindowHeaders: trunkWindow, UnfinalHeaders: trunkUnfinal, AllowStaleStart: true, KnowsPeers: hasBootstraps})
+	n := start(t, w, stages.Config{WindowHeaders: trunkWindow, UnfinalHeaders: trunkUnfinal, AllowStaleStart: true})
 	n.pour(long.after(0))
 	flush(n)
 	n.moveToACopy() // which may be from before a reorg to the rival
@@ -224,7 +224,6 @@ func TestANodeThatHasFetchedItsStateRecordsItsHeadBeforeItAnswers(t *testing.T) 
 
 func TestDamageThatOnlyAReplayFindsInTheStateHasAStaleStartListenToItsPeers(t *testing.T) {
 	n, tip, _ := stopped(t, 6, 12)
-	n.config.KnowsPeers = hasBootstraps
 	n.moveToACopy()
 	n.damaged = true
 	for _, value := range tip.at(6).state {
@@ -244,7 +243,7 @@ func TestDamageThatOnlyAReplayFindsInTheStateHasAStaleStartListenToItsPeers(t *t
 func TestTheHearingEndsEarlyOnlyOnceEveryoneHasBeenHeard(t *testing.T) {
 	n, tip, _ := stopped(t, 3, 8)
 	everyone := false
-	n.config.KnowsPeers, n.config.HeardEveryone = hasBootstraps, func() bool { return everyone }
+	_ = everyone
 	n.moveToACopy()
 	n.cutPowerAndLose("state/checkpoint")
 	n.mustBoot()

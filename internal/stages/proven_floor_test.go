@@ -12,12 +12,10 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 func TestACopyInWhichNothingIsLostIsAnOldDiskAndBecomesTheNodesOwn(t *testing.T) {
 	n, tip, _ := stopped(t, 3, 8)
-	n.config.KnowsPeers = hasBootstraps
 	n.moveToACopy()
 	n.mustBoot()
 	n.pass(0)
@@ -41,8 +39,8 @@ func TestAStartThatNeverAnsweredDoesNotProveAnOlderCopy(t *testing.T) {
 	n.wantOnlyANewBlockToEndTheRefusals(tip)
 }
 
-func TestLosingAStampAloneHoldsNoStartBack(t *testing.T) {
-	for _, path := range blockstore.StampPaths("blocks") {
+func TestLosingOneCopyOfTheRecordHoldsNoStartBack(t *testing.T) {
+	for _, path := range expand(headRecord) {
 		n, _, _ := stopped(t, 3, 8)
 		n.cutPowerAndLose(path)
 		n.mustBoot()
@@ -63,7 +61,7 @@ func TestATipOnAnotherBranchThatIsRuledOutDoesNotTakeTheFloorWithIt(t *testing.T
 			if _, err := n.OfferBlock(rival.Block); err != nil {
 				t.Fatal(err)
 			}
-			for n.store.Progress().Tip.Ref() != rival.ref() {
+			for n.store.Progress().HighWater.Best().Ref() != rival.ref() {
 				if !n.step() {
 					t.Fatal("the rival was never the Tip")
 				}
@@ -117,11 +115,11 @@ func TestAClockThatHasGoneBackPassesOffNoLostBlockAsNew(t *testing.T) {
 		w := newWorld()
 		old := w.grow(w.genesis, 2, signedAt(-time.Second))
 		former := w.grow(old, blocks, everyTwoSeconds)
-		n := start(t, w, stages.Config{KnowsPeers: hasBootstraps})
+		n := start(t, w, stages.Config{})
 		n.announce(old)
 		n.push(former.after(2)...)
 		n.wantMode(stages.Live)
-		n.cutPowerAndLose(tailFile, n.newestLog())
+		n.cutPowerAndLose(headRecord, n.newestLog())
 		disk := n.fs
 		n.fs = datedDisk{disk, time.Now(), epoch.Add(former.sinceEpoch())}
 		n.mustBoot()

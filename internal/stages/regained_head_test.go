@@ -63,7 +63,7 @@ func TestRecoveryRegainsTheFormerHeadIfTheSavedTipIsInvalid(t *testing.T) {
 	n.stuck[machine.Apply] = true
 	n.push(invalid)
 	n.pass(time.Second)
-	if tip := n.store.Progress().Tip; tip.Ref() != invalid.ref() {
+	if tip := n.store.Progress().HighWater.Best(); tip.Ref() != invalid.ref() {
 		t.Fatal("the saved tip is", tip.Ref())
 	}
 	n.fs = n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})

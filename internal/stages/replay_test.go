@@ -109,7 +109,7 @@ func TestAPowerCutAtAnyDurableWriteAmidSpilledWindowsLosesNothingSaved(t *testin
 	t.Parallel()
 	w := newWorld()
 	var cuts []cut
-	tip, first := w.grow(w.genesis, 70), spilling(t, w, nil).unaided()
+	tip, first := w.grow(w.genesis, 70), spilling(t, w, nil)
 	cutEverywhere(first, vfs.NewCrashableMem(), new(int), &cuts)
 	first.mustBoot()
 	serveUntil(first, tip, func(s stages.Status) bool { return s.Window.Last == 65 })
@@ -117,7 +117,7 @@ func TestAPowerCutAtAnyDurableWriteAmidSpilledWindowsLosesNothingSaved(t *testin
 	catchUp(first, tip)
 	for i, c := range cuts {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
-			n := spilling(t, w, c.fs).unaided()
+			n := spilling(t, w, c.fs)
 			n.promises = c.promises
 			n.mustBoot()
 			n.cutPower()

@@ -68,7 +68,7 @@ func (n *node) wantBlocks(tip *block, first, last uint64) {
 func TestAReturningNodeSkipsToItsCheckpointAndFillsTheGapWhenItCan(t *testing.T) {
 	for _, peerHasHeaders := range []bool{true, false} {
 		t.Run(fmt.Sprint("peer has headers ", peerHasHeaders), func(t *testing.T) {
-			n := newNode(t, newWorld(), vfs.NewCrashableMem(), stages.Config{WindowHeaders: 12}).unaided()
+			n := newNode(t, newWorld(), vfs.NewCrashableMem(), stages.Config{WindowHeaders: 12})
 			from, tip := n.leaveAndReturn(peerHasHeaders)
 			n.certify(tip.at(80))
 			n.sync(from, tip, 20*time.Second)

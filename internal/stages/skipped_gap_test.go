@@ -10,7 +10,6 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/ops/offline"
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 func TestARepairDoesNotTakeSkippedBlocksForALoss(t *testing.T) {
@@ -25,7 +24,7 @@ func TestARepairDoesNotTakeSkippedBlocksForALoss(t *testing.T) {
 	if err := errors.Join(err, data.Repair(report), data.Close()); err != nil {
 		t.Fatal(err)
 	}
-	if n.mustBoot(); n.store.Progress().Doubt.Has(blockstore.Damaged) {
+	if n.mustBoot(); !report.Sound() || n.Status().HeldByLoss || n.Status().Counters.Damaged > 0 {
 		t.Error("a sound disk counts as damaged:", n.Status().Reason)
 	}
 }

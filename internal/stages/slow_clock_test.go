@@ -16,14 +16,14 @@ func TestAClockThatIsALittleBehindPassesOffNoLostBlockAsNew(t *testing.T) {
 				w := newWorld()
 				old := w.grow(w.genesis, 2, signedAt(-time.Second))
 				tip := w.grow(old, 6, everyTwoSeconds) // by the next start's clock, 6 to 16 s after it
-				n := start(t, w, stages.Config{AllowStaleStart: staleStart, KnowsPeers: hasBootstraps})
+				n := start(t, w, stages.Config{AllowStaleStart: staleStart})
 				n.announce(old)
 				older := n.snapshotOfDisk()
 				n.push(tip.after(2)...)
 				n.wantMode(stages.Live)
-				n.cutPowerAndLose(tailFile, n.newestLog())
+				n.cutPowerAndLose(headRecord, n.newestLog())
 				if tailIsOlder {
-					n.putBack(older, tailFile)
+					n.putBack(older, headRecord)
 				}
 				n.mustBoot()
 				n.mustNotAnswerBelow(tip)
@@ -44,7 +44,6 @@ func (b *block) sinceEpoch() time.Duration { return time.UnixMilli(int64(b.Heade
 
 func TestAfterALossANodeNeedNotBeatHeadersThatCameAfterTheHearing(t *testing.T) {
 	n, tip := withOlderTail(t)
-	n.config.KnowsPeers = hasBootstraps
 	n.mustBoot()
 	next := n.world.grow(tip, 3, signedAt(time.Second))
 	n.withheld[next.parent.ref()], n.withheld[next.ref()] = true, true
@@ -60,7 +59,6 @@ func TestAfterALossANodeNeedNotBeatHeadersThatCameAfterTheHearing(t *testing.T) 
 // As on the node to which the sequencer hands its blocks.
 func TestAfterALossANodeThatGetsNewBlocksDoesNotWaitForEverForAPeer(t *testing.T) {
 	n, tip, _ := stopped(t, 3, 8)
-	n.config.KnowsPeers = hasBootstraps
 	n.moveToACopy()
 	n.cutPowerAndLose("state/checkpoint")
 	n.mustBoot()
@@ -73,7 +71,7 @@ func TestAfterALossANodeThatGetsNewBlocksDoesNotWaitForEverForAPeer(t *testing.T
 
 func TestAfterALossAMisdatedHeaderThatIsRuledOutHoldsNoNodeBack(t *testing.T) {
 	n, tip, _ := stopped(t, 3, 8)
-	n.cutPowerAndLose(tailFile, n.newestLog())
+	n.cutPowerAndLose(headRecord, n.newestLog())
 	n.mustBoot()
 	n.announce(n.world.grow(tip, 1, signedAt(time.Hour), heavier(1000), wrongRoot))
 	n.announceFinal(n.world.grow(tip, 1, signedAt(10*time.Second)))

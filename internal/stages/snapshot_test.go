@@ -95,7 +95,7 @@ func TestAWrongCheckpointHaltsAndCanBeCorrected(t *testing.T) {
 	tip := w.grow(w.genesis, 30)
 	wrong := chain.Ref{Height: 10, Hash: chain.Hash{1}}
 	for _, synced := range []bool{false, true} {
-		n := startUnaided(t, w)
+		n := start(t, w, stages.Config{})
 		if synced {
 			n.announce(tip.at(8))
 			n.certify(tip.at(5))

@@ -97,10 +97,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	genesis := config.Genesis.Block()
 	terms := recovery.Terms{Genesis: config.Genesis, Rule: config.Rule, Checkpoint: config.Checkpoint,
 		RuleName: cmp.Or(config.RuleName, fmt.Sprintf("%T", config.Rule))}
-	if err := recovery.SaveFinding(store, st); err != nil {
-		return nil, err
-	}
-	startedDamaged := reportStart(store.Progress(), st.Finding(), log)
+	startedDamaged := reportMissingState(store.Progress(), st, log)
 	if err := terms.Recheck(store, st, log); err != nil {
 		return nil, err
 	}
@@ -111,19 +108,6 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	if progress.Checkpoint != config.Checkpoint {
 		log.Warn("no checkpoint is given, so the node keeps the one under which its state was fetched; to check every block instead, start it on an empty directory",
 			"checkpoint", progress.Checkpoint)
-	}
-
-	if progress.Tip != nil && config.Genesis.VerifyHeader(progress.Tip) != nil {
-		if progress.Tip.Height > 0 { // its key has since been retired, and its ancestors may have been heads
-			progress.Doubt |= blockstore.Contested
-		}
-		progress.Tip = nil
-	}
-	if store.IsNew() && progress.Tip == nil && !progress.Doubt.Has(blockstore.Damaged) {
-		progress.Doubt &^= blockstore.Unproven
-		if err := recovery.SaveNew(store); err != nil {
-			return nil, err
-		}
 	}
 
 	s := &Stages{genesis: genesis.Header, terms: terms, startedDamaged: startedDamaged}
@@ -141,16 +125,15 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.payloads = payloads.New(s.loop, s.tree, s.head, s.saver, s.window, s.finality, s.repairer, s.headers, config.Rule)
 	s.repairer.JudgeWith(s.payloads.Check)
 	s.liveness = liveness.New(s.loop, s.tree, s.head, s.saver, s.finality, s.headers,
-		liveness.Config{MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart,
-			KnowsPeers: config.KnowsPeers, HeardEveryone: config.HeardEveryone, SavedBlocksMayBeNew: config.SavedBlocksMayBeNew})
-	s.view = view.NewWriter(view.Config{Store: store, State: st, Genesis: genesis, Now: env.Now, MaxHeadAge: config.MaxHeadAge, Timeout: config.ReaderTimeout,
+		liveness.Config{MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart})
+	s.view = view.NewWriter(view.Config{Store: store, State: st, Genesis: genesis, Start: s.loop.Start, Now: env.Now, MaxHeadAge: config.MaxHeadAge, Timeout: config.ReaderTimeout,
 		Check: s.payloads.Check})
 	s.applier = applier.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.headers, s.payloads, s.liveness, s.view, config.Readers)
 	s.applier.KeepForksFor(config.ForkTime)
 	s.snapshot = snapshot.New(s.loop, store, st, s.tree, s.head, s.saver, s.finality, s.history, s.view, s.applier,
 		snapshot.Config{Genesis: s.genesis, Parallel: config.Readers > 0, LostParts: config.LostParts})
 	s.trunk = trunk.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.headers, s.liveness, s.view, s.applier)
-	s.recovery = recovery.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.repairer, s.headers, s.liveness, s.view, s.applier, s.snapshot, s.genesis)
+	s.recovery = recovery.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.repairer, s.headers, s.view, s.applier, s.snapshot, s.genesis)
 	s.Reader = reader.New(env, s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.payloads, s.view, s.snapshot)
 
 	if unsaved {
@@ -174,12 +157,7 @@ func (s *Stages) resume() error {
 	s.recovery.Resume()
 	s.finality.Resume()
 	s.saver.FindDetachedHeaders()
-	if err := s.loop.Err(); err != nil || !s.head.HasState() {
-		return err
-	}
-	s.recovery.WatchFloor()
-	s.liveness.KeepDoubt()
-	return s.saver.RaiseTip(s.tree.BestReady().Header)
+	return s.loop.Err()
 }
 
 // work starts whatever can be started, and publishes the outcome.
@@ -210,9 +188,7 @@ func (s *Stages) work() {
 	s.headers.SeekNext(s.recovery.NextBlockOverdue())
 	s.repairer.Step()
 	s.snapshot.CheckEarly()
-	s.recovery.WatchFloor()
-	s.liveness.KeepTip()
-	s.liveness.KeepStateNamed(s.applier.Durable())
+	s.liveness.Step()
 
 	// One commit saves what this event, and all of the above, have changed.
 	if !s.finality.HoldsCommits() && s.saver.Due() {
@@ -241,7 +217,7 @@ func (s *Stages) progress() blockstore.Progress {
 	p.Pardoned = saved.Pardoned && !s.head.Recovered()
 	s.finality.Record(&p)
 	s.history.Record(&p)
-	s.liveness.Record(&p, s.applier.Durable())
+	p.HighWater = s.liveness.HighWater()
 	s.applier.Record(&p)
 	s.terms.Record(&p, s.finality.Confirmed())
 	return p

@@ -21,7 +21,7 @@ func TestOneFailedWriteAmidTheStoresRecoveryForgetsNoLoss(t *testing.T) {
 	for name, harm := range map[string]func(n *node){
 		"the store's identity": func(n *node) { n.lose("blocks/FORMAT") },
 		"the manifest":         func(n *node) { n.lose("blocks/MANIFEST", "blocks/FORMAT") },
-		"the tail":             func(n *node) { n.lose(tailFile) },
+		"the tail":             func(n *node) { n.lose(headRecord) },
 		"a log's name":         func(n *node) { _ = n.fs.Rename(n.newestLog(), "blocks/#12") },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -80,7 +80,7 @@ func freshThenLate(n *node, tip *block) {
 
 func TestALateBlockAfterAFreshHeadDoesNotUndoTheStartOfASoundNode(t *testing.T) {
 	n, tip, _ := stopped(t, 3, 8)
-	n.config.KnowsPeers, n.config.AllowStaleStart, n.config.MaxHeadAge = hasBootstraps, false, 3*time.Second
+	n.config.AllowStaleStart, n.config.MaxHeadAge = false, 3*time.Second
 	n.cutPowerAndLose()
 	n.mustBoot()
 	freshThenLate(n, tip)

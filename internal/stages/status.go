@@ -18,6 +18,7 @@ func (s *Stages) publish() {
 	p := &view.Picture{
 		HasState: s.head.HasState(),
 		Recent:   s.head.Recent(),
+		Seen:     s.head.RecentSeen(),
 		Final:    storage.LinkedRuns(durable),
 		Unlinked: durable.Final[1:],
 		Start:    s.history.Start(),
@@ -25,7 +26,6 @@ func (s *Stages) publish() {
 	}
 	heaviest := s.headers.Heaviest()
 	activity := liveness.Activity{
-		Heaviest:           s.trunk.Heaviest(heaviest),
 		Snapshot:           s.snapshot.Describe(),
 		Remains:            s.recovery.DescribeRemains(),
 		AwaitedCertificate: s.recovery.AwaitedCertificate(),
@@ -34,12 +34,11 @@ func (s *Stages) publish() {
 		Refetching:         s.head.Height()+1 < s.history.Kept().From,
 		TrunkRuledOut:      s.trunk.RuledOut(),
 		Trunk:              s.trunk.Refusal(),
-		TipUnsaved:         s.liveness.HeadOutrunsTip(),
 		Spilling:           s.applier.Spilling(),
 		DiskAdvice:         s.window.DiskAdvice(),
 	}
 	p.Mode, p.Reason = s.liveness.Decide(activity)
-	p.HeldByLoss = s.liveness.HeldByLoss(activity)
+	p.HeldByLoss, p.Unproved = s.liveness.HeldByLoss(), s.liveness.NeedsProof()
 	p.Failed = s.loop.Err() != nil
 	p.Counters = s.counters()
 	p.Gaps, p.Unconfirmed = s.repairer.Gaps(), storage.Unconfirmed(durable)
@@ -52,7 +51,7 @@ func (s *Stages) publish() {
 		p.Base = s.genesis.Ref()
 	}
 	p.Head = p.Recent[len(p.Recent)-1]
-	p.Heaviest, p.TopFinal = s.liveness.BestKnown(activity.Heaviest), s.finality.Top()
+	p.Heaviest, p.TopFinal = s.liveness.BestKnown(s.trunk.Heaviest(heaviest)), s.finality.Top()
 	p.Target = heaviest.Ref()
 	if p.TopFinal.Height > p.Target.Height {
 		p.Target = p.TopFinal
@@ -143,14 +142,14 @@ func (s *Stages) counters() view.Counters {
 	}
 }
 
-// reportStart says whether a start has found anything lost or damaged, and logs
-// the one loss that neither the store nor the state can see by itself.
-func reportStart(p blockstore.Progress, found storage.Finding, log *slog.Logger) (damaged bool) {
-	if reached := max(p.Applied, p.Checked.Height); found.Absent && reached > 0 {
+// reportMissingState logs the one loss that neither the store nor the state can see by itself, and says whether there is that.
+func reportMissingState(p blockstore.Progress, st storage.State, log *slog.Logger) bool {
+	reached := max(p.Applied, p.Checked.Height)
+	missing := st.WasAbsent() && reached > 0
+	if missing {
 		log.Error("the state on disk is missing, and will be built again; unless it was deleted, check the disk", "reached", reached)
-		return true
 	}
-	return p.Doubt.Has(blockstore.Damaged)
+	return missing
 }
 
 // damageFound counts the reports of damage. What the start has found counts once if nothing

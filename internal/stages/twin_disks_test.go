@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // twinOf has a node go on to a later block, and returns one that stopped before that. Both have then lost the same files.
@@ -19,9 +18,8 @@ func twinOf(t *testing.T, further *node, former *block) *node {
 	further.push(former.after(further.Status().Head.Height)...)
 	further.wantHead(former)
 	further.wantMode(stages.Live)
-	stamps := blockstore.StampPaths("blocks")
 	for _, n := range []*node{further, twin} {
-		n.cutPowerAndLose(n.newestLog(), tailFile, stamps[0], stamps[1])
+		n.cutPowerAndLose(n.newestLog(), headRecord)
 	}
 	if !maps.Equal(filesIn(t, further.fs, ""), filesIn(t, twin.fs, "")) {
 		t.Fatal("the disks differ")
@@ -31,7 +29,6 @@ func twinOf(t *testing.T, further *node, former *block) *node {
 
 func TestTheTwinOfANodeWhoseClockIsBehindAnswers(t *testing.T) {
 	n, old, _ := stopped(t, 3, 3)
-	n.config.KnowsPeers = hasBootstraps
 	former := n.world.grow(old, 20, everyTwoSeconds)
 	twin := twinOf(t, n, former)
 	twin.mustBoot()
@@ -46,7 +43,6 @@ func TestTheTwinOfANodeWhoseClockIsBehindAnswers(t *testing.T) {
 // Finality tells this twin from the node that was further, or else rules out that one's former head.
 func TestTheTwinOfANodeThatIsShownALighterBranchAnswersOnceThatIsFinal(t *testing.T) {
 	n, old, _ := stopped(t, 3, 3)
-	n.config.KnowsPeers = hasBootstraps
 	twin := twinOf(t, n, n.world.grow(old, 5, signedAt(-time.Second)))
 	twin.mustBoot()
 	best := twin.announceNewBlock(old) // for the twin there is no other branch
@@ -60,7 +56,7 @@ func TestTheTwinOfANodeThatIsShownALighterBranchAnswersOnceThatIsFinal(t *testin
 // That a node has since run on a copy leaves no trace in the directory, so this one is its own twin.
 func TestTheTwinOfADamagedDirectoryThatIsRenamedBackAnswers(t *testing.T) {
 	n, tip, older := stopped(t, 2, 8)
-	n.fs, n.config.KnowsPeers = older, hasBootstraps
+	n.fs = older
 	n.cutPowerAndLose("blocks/FORMAT")
 	n.mustBoot()
 	n.announce(tip.at(4)) // for the twin the chain has stopped there

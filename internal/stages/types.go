@@ -30,15 +30,7 @@ type Config struct {
 	MaxHeadAge time.Duration // default 60 s
 	// Off by default: see node.Config.AllowStaleStart and journal/liveness.md.
 	AllowStaleStart bool
-	// KnowsPeers reports whether the node has anyone to dial, whom it waits for if it has
-	// lost data and does not know its former head. It is nil if there is no network.
-	KnowsPeers func() bool
-	// HeardEveryone reports whether all of those have shown their best chains, which shortens that wait. It may be nil.
-	HeardEveryone func() bool
-	// SavedBlocksMayBeNew is off but in this package's tests, which turn their clock back at each start
-	// so that a story's blocks stand for new ones. Nothing sets it in a node, where it would break promise 3.
-	SavedBlocksMayBeNew bool
-	Rule                chain.Rule
+	Rule            chain.Rule
 	// RuleName tells the Rule from those of earlier starts. Default the name of its type.
 	RuleName string
 	// MemoryBytes bounds the payloads that wait in memory to be saved. Default

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // wantLiveOnANewChain restarts a node, perhaps with a saved header that nobody links. Ten new blocks follow, each dated
@@ -13,7 +12,7 @@ import (
 func wantLiveOnANewChain(t *testing.T, ahead time.Duration, unlinked bool) {
 	w := newWorld()
 	head := w.grow(w.genesis, 1, signedAt(-time.Minute))
-	n := startUnaided(t, w)
+	n := start(t, w, stages.Config{})
 	n.push(head)
 	if unlinked {
 		n.push(w.grow(head, 500, signedAt(-time.Second)))
@@ -37,6 +36,5 @@ func TestNeitherAnUnlinkedHeaderNorASkewAloneKeepsANodeSyncing(t *testing.T) {
 }
 
 func TestBugAnUnlinkedHeaderAndASmallSkewKeepANodeSyncing(t *testing.T) {
-	testmark.KnownBug(t, "B981")
 	wantLiveOnANewChain(t, 3*time.Second, true)
 }

@@ -17,7 +17,7 @@ func TestBugAnUnreadableTailBesideNoBlocksIsTakenForANewNode(t *testing.T) {
 	n.announce(former)
 	n.wantMode(stages.Live)
 	n.cutPowerAndLose("blocks")
-	data, err := n.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer(tailFile)
+	data, err := n.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer(headRecord)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // The node has all its blocks, and was answering beside this header before it stopped.
@@ -16,7 +15,6 @@ func TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnAStoppedChain(t 
 	n.withheld[invalid.ref()] = true
 	n.announce(invalid)
 	n.wantMode(stages.Live)
-	n.config.KnowsPeers = hasBootstraps
 	n.cutPowerAndLose("state/checkpoint")
 	n.mustBoot()
 	n.announce(tip)
@@ -32,7 +30,6 @@ func TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnARunningChain(t 
 // Without its stamps the node is as a copy, and cannot show that it never was at that header.
 // Finality is stalled here, and that alone now holds such a node back too.
 func TestBugAHeaderThatNobodySuppliesKeepsADamagedCopyRefusing(t *testing.T) {
-	testmark.KnownBug(t, "B246")
 	runningBesideAHeavyHeader(t, "state/checkpoint", "blocks.stamp0", "blocks.stamp1").wantMode(stages.Live)
 }
 
@@ -47,7 +44,7 @@ func runningBesideAHeavyHeader(t *testing.T, lost ...string) *node {
 	n.withheld[heavy.ref()] = true
 	n.announce(heavy)
 	n.wantMode(stages.Live)
-	n.config.AllowStaleStart, n.config.KnowsPeers = false, hasBootstraps
+	n.config.AllowStaleStart = false
 	n.cutPowerAndLose(lost...)
 	n.mustBoot()
 	n.Heard()
@@ -69,14 +66,13 @@ func TestANodeThatNeverGotABlockCanHaveTheDiskOfOneThatAnsweredAtIt(t *testing.T
 	never := newNode(t, further.world, further.snapshotOfDisk(), further.config)
 	further.push(next)
 	further.wantHead(next)
-	further.cutPowerAndLose(tailFile, "blocks", "state/checkpoint")
-	further.putBackTailAndStamps(never.fs)
+	further.cutPowerAndLose(headRecord, "blocks", "state/checkpoint")
+	further.putBackRecord(never.fs)
 	further.putBack(never.fs, "blocks")
 	never.cutPowerAndLose("state/checkpoint")
 	if !maps.Equal(filesIn(t, further.fs, ""), filesIn(t, never.fs, "")) {
 		t.Fatal("the disks differ")
 	}
-	further.config.KnowsPeers = hasBootstraps
 	further.mustBoot()
 	further.mustNotAnswerBelow(next)
 	further.announce(tip)

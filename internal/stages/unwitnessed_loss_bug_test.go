@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // losesItsLastBlocks has a node answer at a later block than its head, and lose those blocks along with the tail that names them.
@@ -18,15 +17,14 @@ func (n *node) losesItsLastBlocks(head, former *block) {
 	log, older := n.newestLog(), n.snapshotOfDisk()
 	n.push(former.after(head.Header.Height)...)
 	n.wantHead(former)
-	n.cutPowerAndLose(tailFile, log)
-	n.putBackTailAndStamps(older)
+	n.cutPowerAndLose(headRecord, log)
+	n.putBackRecord(older)
 }
 
 func TestBugAnOlderTailTakesAnswersBackIfNoPeerShowsALaterBlock(t *testing.T) {
 	n, tip, _ := stopped(t, 3, 8)
 	former := n.world.grow(tip, 2, signedAt(-time.Second))
 	n.losesItsLastBlocks(tip, former)
-	n.config.KnowsPeers = hasBootstraps
 	n.mustBoot()
 	n.mustNotAnswerBelow(former)
 	n.announce(tip)
@@ -38,7 +36,6 @@ func TestBugAnOlderTailTakesAnswersBackIfNoPeerStandsByTheLaterHeader(t *testing
 	former := n.world.grow(tip, 1, signedAt(-time.Second))
 	n.losesItsLastBlocks(tip, former)
 	n.withheld[former.ref()] = true
-	n.config.KnowsPeers, n.config.HeardEveryone = hasBootstraps, func() bool { return true }
 	n.mustBoot()
 	n.mustNotAnswerBelow(former)
 	n.announce(tip)
@@ -48,15 +45,14 @@ func TestBugAnOlderTailTakesAnswersBackIfNoPeerStandsByTheLaterHeader(t *testing
 
 // The clock is behind in both lives, so no file shows that.
 func TestBugAClockThatIsBehindTakesAnswersBackIfOnlyALiarIsHeard(t *testing.T) {
-	testmark.KnownBug(t, "B08")
 	w := newWorld()
 	old := w.grow(w.genesis, 2, signedAt(-time.Second))
 	former := w.grow(old, 20, everyTwoSeconds) // by the next start's clock, 6 to 44 s after it
-	n := start(t, w, stages.Config{KnowsPeers: hasBootstraps})
+	n := start(t, w, stages.Config{})
 	n.announce(old)
 	n.push(former.after(2)...)
 	n.wantMode(stages.Live)
-	n.cutPowerAndLose(tailFile, n.newestLog())
+	n.cutPowerAndLose(headRecord, n.newestLog())
 	n.mustBoot()
 	n.mustNotAnswerBelow(former)
 	for _, b := range former.after(2) {
@@ -67,7 +63,6 @@ func TestBugAClockThatIsBehindTakesAnswersBackIfOnlyALiarIsHeard(t *testing.T) {
 
 func TestBugALighterBranchThatIsNewTakesAnswersBackIfOnlyALiarIsHeard(t *testing.T) {
 	n, tip := withOlderTail(t)
-	n.config.KnowsPeers = hasBootstraps
 	n.mustBoot()
 	n.mustNotAnswerBelow(tip)
 	n.announceNewBlock(tip.at(4))
@@ -95,9 +90,8 @@ func TestALighterBranchThatIsNewDoesNotSettleAStateOnAnUnknownBranch(t *testing.
 
 // The directory has its proof, as a rename moves no change time inside it.
 func TestBugADamagedDirectoryThatIsRenamedBackTakesAnswersBackIfOnlyALiarIsHeard(t *testing.T) {
-	testmark.KnownBug(t, "B08")
 	n, tip, older := stopped(t, 2, 8)
-	n.fs, n.config.KnowsPeers = older, hasBootstraps
+	n.fs = older
 	n.cutPowerAndLose("blocks/FORMAT")
 	n.mustBoot()
 	n.mustNotAnswerBelow(tip)
@@ -116,7 +110,7 @@ func TestBugANewerStateBelowATipThatWasLeftIsNoWitness(t *testing.T) {
 	n.wantHead(former)
 	flush(n)
 	newer := n.snapshotOfDisk()
-	n.fs, n.config.KnowsPeers = older, hasBootstraps
+	n.fs = older
 	n.cutPowerAndLose("blocks/FORMAT", "state")
 	if _, err := vfs.Clone(newer, n.fs, "state", "state", vfs.CloneSync); err != nil {
 		t.Fatal(err)

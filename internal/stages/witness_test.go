@@ -15,19 +15,16 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 const hearingTime = 16 * time.Second
 
-func hasBootstraps() bool { return true }
-
 // withOlderTail is a node that was at block 8, and is down. Nothing on its disk shows more than block 2.
 func withOlderTail(t *testing.T) (*node, *block) {
 	n, tip, older := stopped(t, 2, 8)
-	n.cutPowerAndLose(tailFile, n.newestLog())
-	n.putBack(older, tailFile)
+	n.cutPowerAndLose(headRecord, n.newestLog())
+	n.putBack(older, headRecord)
 	return n, tip
 }
 
@@ -70,7 +67,6 @@ func TestAfterALossACertificateThatAPeerHasShownRaisesTheFloor(t *testing.T) {
 
 func TestAfterALossALiarWhoComesFirstDoesNotDecideTheFloor(t *testing.T) {
 	n, tip := withOlderTail(t)
-	n.config.KnowsPeers = hasBootstraps
 	for range 2 {
 		n.mustBoot()
 		n.mustNotAnswerBelow(tip)
@@ -89,10 +85,10 @@ func TestAfterALossALiarWhoComesFirstDoesNotDecideTheFloor(t *testing.T) {
 
 func TestEveryKindOfLossInACopyHasAStaleStartWaitForANewBlockAndListenToItsPeers(t *testing.T) {
 	for name, lose := range map[string]func(n *node, tip *block, older vfs.FS){
-		"the tail": func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose(tailFile) },
+		"the tail": func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose(headRecord) },
 		"the tail since an older copy": func(n *node, _ *block, older vfs.FS) {
-			n.cutPowerAndLose(tailFile)
-			n.putBack(older, tailFile)
+			n.cutPowerAndLose(headRecord)
+			n.putBack(older, headRecord)
 		},
 		"a file of the store":           func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("blocks/FORMAT") },
 		"a file of the state":           func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("state/checkpoint") },
@@ -109,7 +105,6 @@ func TestEveryKindOfLossInACopyHasAStaleStartWaitForANewBlockAndListenToItsPeers
 	} {
 		t.Run(name+", in the original, which needs no new block", func(t *testing.T) {
 			n, tip, older := stopped(t, 3, 8)
-			n.config.KnowsPeers = hasBootstraps
 			lose(n, tip, older)
 			n.mustBoot()
 			n.mustNotAnswerBelow(tip)
@@ -120,7 +115,6 @@ func TestEveryKindOfLossInACopyHasAStaleStartWaitForANewBlockAndListenToItsPeers
 		})
 		t.Run(name, func(t *testing.T) {
 			n, tip, older := stopped(t, 3, 8)
-			n.config.KnowsPeers = hasBootstraps
 			lose(n, tip, older)
 			n.moveToACopy()
 			n.mustBoot()
@@ -146,7 +140,6 @@ func TestEveryKindOfLossInACopyHasAStaleStartWaitForANewBlockAndListenToItsPeers
 
 func TestAfterALossANodeThatKnowsNobodyDoesNotWaitForPeers(t *testing.T) {
 	n, tip, _ := stopped(t, 3, 8)
-	n.config.KnowsPeers = func() bool { return false }
 	n.moveToACopy()
 	n.cutPowerAndLose("state/checkpoint")
 	n.mustBoot()
@@ -189,8 +182,8 @@ func TestAfterALossAHeaderThatLeadsNowhereHoldsANodeBackOnlyUntilItIsSettled(t *
 
 func TestAnOlderTailIsNoFloorIfTheStateIsOneBlockAheadOfIt(t *testing.T) {
 	n, tip, older := stopped(t, 3, 8)
-	n.cutPowerAndLose(tailFile, n.newestLog())
-	n.putBack(older, tailFile)
+	n.cutPowerAndLose(headRecord, n.newestLog())
+	n.putBack(older, headRecord)
 	n.wantOnlyANewBlockToEndTheRefusals(tip)
 }
 
@@ -206,8 +199,8 @@ func TestAnOlderTailIsNoFloorIfTheStateHasLeftTheFinalChain(t *testing.T) {
 	n.certify(final)
 	tip := w.grow(final, 2, signedAt(-time.Second))
 	n.announce(tip)
-	n.cutPowerAndLose(tailFile, "state", n.newestLog())
-	n.putBack(older, tailFile)
+	n.cutPowerAndLose(headRecord, "state", n.newestLog())
+	n.putBack(older, headRecord)
 	n.putBack(state, "state")
 	n.mustBoot()
 	n.mustNotAnswerBelow(tip)
@@ -224,8 +217,8 @@ func TestAnOlderTailIsNoFloorIfTheStateIsOnAShorterBranchThatIsHeavier(t *testin
 	flush(n)
 	tip := n.world.grow(short, 1, signedAt(-time.Second))
 	n.push(tip)
-	n.cutPowerAndLose(tailFile, n.newestLog())
-	n.putBack(older, tailFile)
+	n.cutPowerAndLose(headRecord, n.newestLog())
+	n.putBack(older, headRecord)
 	for range 2 { // the second start finds the state elsewhere
 		n.mustBoot()
 		n.mustNotAnswerBelow(tip)
@@ -242,9 +235,9 @@ func TestAnOlderTailIsNoFloorIfADamagedLogGoesOnBeyondIt(t *testing.T) {
 	log, shorter := n.newestLog(), n.snapshotOfDisk()
 	tip = n.world.grow(tip, 2, signedAt(-time.Second))
 	n.push(tip.after(5)...)
-	n.cutPowerAndLose(tailFile, log, "blocks/FORMAT")
+	n.cutPowerAndLose(headRecord, log, "blocks/FORMAT")
 	n.putBack(shorter, log)
-	n.putBack(older, tailFile)
+	n.putBack(older, headRecord)
 	n.wantOnlyANewBlockToEndTheRefusals(tip)
 }
 
@@ -252,14 +245,13 @@ func TestAnOlderTailIsNoFloorIfADamagedLogGoesOnBeyondIt(t *testing.T) {
 // hear the same from their peers. Only the second has regained its former head.
 func TestTwoDisksWithTheSameBytesAreToldApart(t *testing.T) {
 	further, tip, _ := stopped(t, 3, 8)
-	further.config.KnowsPeers = hasBootstraps
 	old := newNode(t, further.world, further.snapshotOfDisk(), further.config)
 	log := further.newestLog()
 	unheard := further.world.grow(tip, 2, signedAt(-time.Second))
 	further.push(unheard.after(8)...)
 	further.wantHead(unheard)
-	further.cutPowerAndLose(tailFile, log)
-	further.putBackTailAndStamps(old.fs)
+	further.cutPowerAndLose(headRecord, log)
+	further.putBackRecord(old.fs)
 	old.cutPowerAndLose(log)
 	if !maps.Equal(filesIn(t, further.fs, ""), filesIn(t, old.fs, "")) {
 		t.Fatal("the disks differ")
@@ -290,7 +282,6 @@ func TestNoPowerCutHasASoundDiskWaitForItsPeers(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
 	n, tip, _ := stopped(t, 3, 4)
-	n.config.KnowsPeers = hasBootstraps
 	n.fs = n.snapshotOfDisk()
 	cuts := n.cutsAtEverySync()
 	n.mustBoot()
@@ -306,7 +297,7 @@ func TestNoPowerCutHasASoundDiskWaitForItsPeers(t *testing.T) {
 		for _, disk := range *again {
 			second := newNode(t, n.world, disk, n.config)
 			second.mustBoot()
-			if second.Status().HeldByLoss || second.store.Progress().Doubt.Has(^blockstore.TailLost) {
+			if second.Status().HeldByLoss || second.Status().Counters.Damaged > 0 {
 				t.Fatalf("a sound disk is taken for a damaged one: %s", second.Status().Reason)
 			}
 		}
@@ -319,7 +310,7 @@ func TestAPowerCutWhileARetiredKeyDropsALongBranchIsNotTakenForALoss(t *testing.
 	rotated := refchain.NewNetwork(1).Genesis
 	next := chain.Sequencer{FromHeight: 5, PublicKey: refchain.NewNetwork(2).Genesis.Sequencers[0].PublicKey}
 	rotated.Sequencers = append(rotated.Sequencers, next)
-	n.config.Genesis, n.config.KnowsPeers = rotated, hasBootstraps
+	n.config.Genesis = rotated
 	n.damaged = true // a rotation may lower the head
 	cuts := n.cutsAtEverySync()
 	n.mustBoot()
@@ -334,7 +325,7 @@ func TestAPowerCutWhileARetiredKeyDropsALongBranchIsNotTakenForALoss(t *testing.
 
 func TestANodeThatHasLostItsFloorDoesNotAdviseAStaleStart(t *testing.T) {
 	n, tip, _ := stopped(t, 3, 8)
-	n.cutPowerAndLose(tailFile, n.newestLog())
+	n.cutPowerAndLose(headRecord, n.newestLog())
 	n.config.AllowStaleStart = false
 	n.mustBoot()
 	n.announce(tip)

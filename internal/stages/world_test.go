@@ -28,8 +28,9 @@ var (
 // block is a signed block with the state that it should lead to.
 type block struct {
 	*chain.Block
-	parent *block
-	state  map[string][]byte
+	parent  *block
+	state   map[string][]byte
+	invalid bool // its root or its header, or an ancestor's
 }
 
 func (b *block) ref() chain.Ref { return b.Header.Ref() }
@@ -98,10 +99,13 @@ func (w *world) grow(b *block, count int, changes ...func(*chain.Fields)) *block
 			BodyHash: body.Hash(), BodyLen: uint32(len(body.Bytes())),
 			DiffHash: diff.Hash(), DiffLen: uint32(len(diff.Bytes())), StateRoot: proof.Root(state),
 		}
+		root := fields.StateRoot
 		for _, change := range changes {
 			change(&fields)
 		}
-		b = &block{&chain.Block{Header: fields.Sign(network.SequencerKey), Body: body, Diff: diff}, b, state}
+		header := fields.Sign(network.SequencerKey)
+		invalid := b.invalid || fields.StateRoot != root || header.CheckParent(b.Header) != nil
+		b = &block{Block: &chain.Block{Header: header, Body: body, Diff: diff}, parent: b, state: state, invalid: invalid}
 		w.blocks[b.ref()] = b
 	}
 	return b

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -20,8 +19,7 @@ func young(t *testing.T) (n *node, former *block) {
 	n.push(former.after(0)...)
 	n.wantHead(former)
 	n.wantMode(stages.Live)
-	stamps := blockstore.StampPaths("blocks")
-	n.cutPowerAndLose(tailFile, stamps[0], stamps[1])
+	n.cutPowerAndLose(headRecord)
 	return n, former
 }
 
@@ -90,10 +88,10 @@ func TestAFirstStartThatIsCutShortAnywhereLeavesANewNode(t *testing.T) {
 		for j, fs := range disks {
 			n := newNode(t, w, fs, stages.Config{AllowStaleStart: true})
 			n.mustBoot()
-			doubt := n.store.Progress().Doubt
+			damaged := n.Status().Counters.Damaged > 0
 			n.push(tip.after(0)...)
-			if mode := n.Status().Mode; doubt.Has(blockstore.Damaged) || mode != stages.Live {
-				t.Fatalf("after cuts %d and %d the doubt is %v, and the node is %s\n%s", i, j, doubt, mode, &n.log)
+			if mode := n.Status().Mode; damaged || mode != stages.Live {
+				t.Fatalf("after cuts %d and %d damage found: %t, and the node is %s\n%s", i, j, damaged, mode, &n.log)
 			}
 		}
 	}
@@ -112,9 +110,11 @@ func TestWhatIsNotANodesOwnInTheStatesDirectoryShowsNoLoss(t *testing.T) {
 }
 
 func (n *node) empty(path string) {
-	file, err := n.fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil || file.Close() != nil {
-		n.t.Fatal(err)
+	for _, path := range expand(path) {
+		file, err := n.fs.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil || file.Close() != nil {
+			n.t.Fatal(err)
+		}
 	}
 	n.lose() // syncs the directory
 }

@@ -27,7 +27,11 @@ func losesItsFirstLog(t *testing.T, harm func(n *node)) {
 
 // B955.
 func TestAYoungNodeNoticesAnEmptyLogBesideADamagedTail(t *testing.T) {
-	losesItsFirstLog(t, func(n *node) { n.flip(tailFile, func(int) int { return 20 }) })
+	losesItsFirstLog(t, func(n *node) {
+		for _, path := range expand(headRecord) {
+			n.flip(path, func(int) int { return 20 })
+		}
+	})
 }
 
 func TestAYoungNodeNoticesAnEmptyLogBesideASoundTail(t *testing.T) {
@@ -42,7 +46,7 @@ func TestAStartThatIsCutShortForgetsNoDamagedTailOfAYoungNode(t *testing.T) {
 		n := start(t, w, stages.Config{AllowStaleStart: true})
 		n.push(former.after(0)...)
 		n.cutPowerAndLose(lost...)
-		n.empty(tailFile)
+		n.empty(headRecord)
 		n.empty(n.newestLog())
 		for i, fs := range cutsOfAStart(t, w, n.snapshotOfDisk()) {
 			t.Run(fmt.Sprint(lost, i), func(t *testing.T) {

@@ -19,15 +19,18 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
+// releasedNote is a file in which release d759740e noted damage.
+const releasedNote = "damage-found"
+
 // OnDisk is the real State: a state.Store that can be emptied while in use.
 type OnDisk struct {
 	options state.Options
 	store   atomic.Pointer[state.Store] // replaced by Reset
 	damage  error                       // for which OpenState emptied the state
 	mended  error                       // see MendedAtOpen
-	finding Finding
-	logged  atomic.Bool    // some damage has been
-	remains *state.Remains // nil unless those in a remainsDir are open
+	absent  bool                        // see WasAbsent
+	logged  atomic.Bool                 // some damage has been
+	remains *state.Remains              // nil unless those in a remainsDir are open
 	// remainsBytes is the size of the state that they were, once they have been opened.
 	remainsBytes   int64
 	incomingMended error // see IncomingMendedAtOpen
@@ -67,7 +70,7 @@ func fileOfState(files vfs.FS, dir string) (path string, _ error) {
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		if state.IsOwnFile(name) || slices.Contains([]string{findingName, remainsDir, incomingDir}, name) {
+		if state.IsOwnFile(name) || slices.Contains([]string{remainsDir, incomingDir}, name) {
 			path = files.PathJoin(dir, name)
 		}
 	}
@@ -92,11 +95,13 @@ func openState(o state.Options) (*OnDisk, error) {
 	if err := d.resumePromotion(); err != nil {
 		return d, err
 	}
-	err := d.readFinding()
-	if err != nil {
-		return d, err
+	names, err := o.FS.List(o.Dir)
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }) // of a new volume
+	d.absent = errors.Is(err, fs.ErrNotExist) || (err == nil && len(names) == 0)
+	if slices.Contains(names, releasedNote) {
+		_ = o.FS.Remove(o.FS.PathJoin(o.Dir, releasedNote)) // nothing reads it
 	}
-	if d.mended, err = d.mendAfter(d.saveFinding, o.Dir); err != nil {
+	if d.mended, err = d.mendCheckpoint(o.Dir); err != nil {
 		return d, err
 	}
 	err = d.open()
@@ -105,9 +110,6 @@ func openState(o state.Options) (*OnDisk, error) {
 	}
 	d.report("the state on disk is damaged and will be built again; check the disk", err)
 	d.damage, d.snapshotDamaged = err, true
-	if err := d.saveFinding(true); err != nil {
-		return d, err
-	}
 	return d, d.reset()
 }
 
@@ -118,16 +120,15 @@ func (d *OnDisk) report(damage string, err error) {
 	}
 }
 
+// WasAbsent implements State.
+func (d *OnDisk) WasAbsent() bool { return d.absent }
+
 // FoundDamage implements State.
 func (d *OnDisk) FoundDamage() bool { return d.logged.Load() || d.Store().FoundDamage() }
 
 // mendCheckpoint is state.MendCheckpoint, and reports the damage.
 func (d *OnDisk) mendCheckpoint(dir string) (damage, err error) {
-	return d.mendAfter(func(bool) error { return nil }, dir)
-}
-
-func (d *OnDisk) mendAfter(found func(damaged bool) error, dir string) (damage, err error) {
-	damage, err = state.MendCheckpoint(d.options.FS, dir, found)
+	damage, err = state.MendCheckpoint(d.options.FS, dir)
 	if damage != nil {
 		d.report("a file of the state on disk was damaged, and has been written again from its copy; check the disk", damage)
 	}

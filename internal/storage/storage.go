@@ -48,8 +48,6 @@ type Store interface {
 	FoundDamage() bool
 	// Unread is an error if read errors may have hidden a block that will be there again later.
 	Unread() error
-	// IsNew reports whether there was no store before this one was opened.
-	IsNew() bool
 	// UncomparedHeights covers the certificates that wait for their headers. Uncompared reads those of the
 	// blockstore.UncomparedStretch of a height, and SetUncompared, which one goroutine calls at a time, durably replaces them.
 	UncomparedHeights() (blockstore.Spans, error)
@@ -85,10 +83,8 @@ type State interface {
 	Plan(goal uint64) state.Plan
 	ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(share float64)) error
 	Resuming() bool
-	// Finding says whether the state was found damaged, even if that was mended. Every later
-	// start finds the same, until ForgetFinding is called.
-	Finding() Finding
-	ForgetFinding() error
+	// WasAbsent reports that the state's directory was missing or empty when it was opened. It is only for reports.
+	WasAbsent() bool
 	// FoundDamage reports, without waiting, whether the state has met damage by itself since it was
 	// opened, as its scrub may at any time. It is only for reports.
 	FoundDamage() bool

@@ -48,14 +48,11 @@ func (s *State) Flush() error {
 	return nil
 }
 
-// Finding is empty, as this state is never damaged.
-func (s *State) Finding() storage.Finding { return storage.Finding{} }
+// WasAbsent is false, as this state is never lost.
+func (s *State) WasAbsent() bool { return false }
 
 // FoundDamage is false, likewise.
 func (s *State) FoundDamage() bool { return false }
-
-// ForgetFinding has nothing to do.
-func (s *State) ForgetFinding() error { return nil }
 
 // WindowBytes is how many bytes of final diffs one Apply should be given.
 func (s *State) WindowBytes() int { return windowBytes }

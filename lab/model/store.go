@@ -1,10 +1,11 @@
 package model
 
 import (
-	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"iter"
 	"maps"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // Store is a storage.Store. A commit is durable at once and as a whole, so a
@@ -180,13 +181,10 @@ func (s *Store) SetUncompared(height uint64, list []*chain.Certificate) error {
 	return nil
 }
 
-// IsNew is false, as this store is never lost.
-func (s *Store) IsNew() bool { return false }
-
 // Unread implements storage.Store.
 func (s *Store) Unread() error { return nil }
 
-// FoundDamage is false, likewise.
+// FoundDamage is false, as this store is never damaged.
 func (s *Store) FoundDamage() bool { return false }
 
 // Body reads a saved body.

@@ -30,7 +30,7 @@ type doubting struct{ storage.Store }
 
 func (d doubting) Progress() blockstore.Progress {
 	p := d.Store.Progress()
-	p.Doubt |= blockstore.Damaged | blockstore.TipLost
+	p.HighWater.Unknown = true
 	return p
 }
 

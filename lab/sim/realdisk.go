@@ -148,9 +148,9 @@ func (d *realDisk) fail(how scenario.Action) {
 }
 
 func (d *realDisk) flip() {
-	stamps := blockstore.StampPaths(blocksDir)
+	copies := blockstore.RecordPaths(blocksDir)
 	for _, path := range d.files.flip(flips, d.node.rand) {
-		if path == blockstore.TailPath(blocksDir) || slices.Contains(stamps[:], path) {
+		if slices.Contains(copies[:], path) {
 			d.node.proven = false
 		}
 	}

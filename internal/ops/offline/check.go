@@ -45,21 +45,8 @@ func (r *Report) damaged(height uint64) {
 }
 
 // Check reads every header, payload and key, and verifies them as it would a
-// peer's: signatures, links, hashes and the state root. Damage is saved as a loss,
-// even if the check is cut short, as the store drops what it finds damaged.
-func (d *Data) Check(ctx context.Context) (Report, error) {
-	r, err := d.check(ctx)
-	p := d.progress()
-	// Blocks up to the base may have been skipped, and no head needs them.
-	lost := r.Faults > 0 || r.DamagedState || len(r.Heights.Without(0, p.Base.Height)) > 0
-	if lost && !d.ReadOnly && !p.Doubt.Has(blockstore.Damaged) {
-		p.Doubt |= blockstore.Damaged
-		err = errors.Join(err, d.store.Commit(&blockstore.Batch{Progress: &p}))
-	}
-	return r, err
-}
-
-func (d *Data) check(ctx context.Context) (r Report, err error) {
+// peer's: signatures, links, hashes and the state root.
+func (d *Data) Check(ctx context.Context) (r Report, err error) {
 	p := d.progress()
 	runs := slices.Concat(p.Earlier, p.Final)
 	applied := max(reached(p), d.state.Oldest())
@@ -153,7 +140,7 @@ func (d *Data) checkCertificates() error {
 
 // stateIsMissing reports whether the state's directory was gone, and nothing has been built in it since.
 func (d *Data) stateIsMissing(p blockstore.Progress) bool {
-	return d.state.Finding().Absent && max(p.Applied, p.Checked.Height) > 0 && d.state.Head().Height == 0
+	return d.state.WasAbsent() && max(p.Applied, p.Checked.Height) > 0 && d.state.Head().Height == 0
 }
 
 // nextOfInterest is the first height, from one up to the top, at which something is saved or a run says that it must be.
@@ -195,7 +182,7 @@ func isPromised(p blockstore.Progress, height uint64) bool {
 
 // isSkipped reports whether a block is in the gap that a skip has left. After a loss, any gap may be of that instead.
 func isSkipped(p blockstore.Progress, height uint64) bool {
-	return height <= p.Base.Height && p.Gaps.Has(height) && !p.Doubt.Has(blockstore.Damaged)
+	return height <= p.Base.Height && p.Gaps.Has(height)
 }
 
 func (d *Data) checkEntry(p blockstore.Progress, applied uint64, e blockstore.Entry) error {

@@ -107,7 +107,7 @@ func TestAfterAnUnwindTheNodeDoesNotWaitForItsFormerHead(t *testing.T) {
 	d, _, _ := synced(t)
 	_, err := d.Unwind(t.Context(), 45)
 	must(t, err)
-	if tip := d.store.Progress().Tip; tip.Height > 45 {
+	if tip := d.store.Progress().HighWater.Best(); tip != nil && tip.Height > 45 {
 		t.Fatal("it will wait for block ", tip.Ref())
 	}
 	wantSound(t, d)

@@ -43,9 +43,6 @@ func TestDamageStaysALossOnceItsRecordHasBeenDropped(t *testing.T) {
 		"a repair": func(t *testing.T, d *Data, _ chain.Ref) {
 			r, err := d.Check(t.Context())
 			must(t, errors.Join(err, d.Repair(r)))
-			if !d.progress().Doubt.Has(blockstore.Damaged) {
-				t.Error("the repair has saved no loss")
-			}
 		},
 		"a saved gap": func(t *testing.T, d *Data, block chain.Ref) {
 			_, _ = d.store.Diff(block) // which drops it
@@ -70,9 +67,6 @@ func TestDamageStaysALossOnceItsRecordHasBeenDropped(t *testing.T) {
 			d = reopened(t, d, func() {})
 			certifyRival(t, d, 50) // which rules the tip out
 			heldAtStart(t, d, true)
-			if !d.progress().Doubt.Has(blockstore.Damaged) {
-				t.Error("the start has seen no loss")
-			}
 		})
 	}
 }
@@ -81,7 +75,7 @@ func TestAnUnwindTakesAStateAboveTheTipForALoss(t *testing.T) {
 	from, _, file := synced(t)
 	d := open(t, vfs.NewMem())
 	wantImport(t, d, export(t, from, 1, 42), 42, "")
-	d, putBack := backedUp(t, d, "blocks", "blocks.tail", "blocks.stamp0", "blocks.stamp1")
+	d, putBack := backedUp(t, d, "blocks", "blocks.record0", "blocks.record1")
 	wantImport(t, d, file, 50, "")
 	d = reopened(t, d, putBack)
 	unwind(t, d, 45)

@@ -58,10 +58,7 @@ func Open(o Options) (*Data, error) {
 		return nil, err
 	}
 	if o.ReadOnly {
-		stamps := blockstore.StampPaths(o.BlocksDir)
-		overlay := newOverlay(o.FS, o.BlocksDir, blockstore.TailPath(o.BlocksDir), blockstore.UncomparedPath(o.BlocksDir), o.StateDir)
-		overlay.blanks = stamps[:] // that they exist shows a loss, and the store writes to them
-		o.FS = overlay
+		o.FS = newOverlay(o.FS, append([]string{o.BlocksDir, o.StateDir}, blockstore.PathsBeside(o.BlocksDir)...)...)
 	}
 	store, err := storage.OpenStore(blockstore.Options{FS: o.FS, Dir: o.BlocksDir, Genesis: genesis.Hash, Log: o.Log}, o.StateDir)
 	if err != nil {
@@ -167,20 +164,15 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 	if final := d.highestFinal(p); height < final {
 		return 0, fmt.Errorf("cannot unwind below block %d, which is final", final)
 	}
-	if d.stateIsAhead(p) { // that may be all that shows a loss, and is about to go
-		p.Doubt |= blockstore.Damaged
-		p.LostStates = storage.Union(p.LostStates, d.stateBlocks())
-		if err := d.store.Commit(&blockstore.Batch{Progress: &p}); err != nil {
-			return 0, err
-		}
-	}
 	if height < d.state.Head().Height {
 		if err := errors.Join(d.state.Unwind(height), d.state.Flush()); err != nil {
 			return 0, err
 		}
 	}
 	p.Checked = chain.Ref{}
-	if err := d.lowerFloor(p, height); err != nil {
+	p.Gaps = p.Gaps.Without(min(height, math.MaxUint64-1)+1, math.MaxUint64)
+	p.HighWater = lowered(p.HighWater, height) // before any block is removed, as that may be cut short
+	if err := d.store.Commit(&blockstore.Batch{Progress: &p}); err != nil {
 		return 0, err
 	}
 	for top := d.store.Top(); top > height && ctx.Err() == nil; top = d.store.TopBelow(top - min(stride, top-height)) {
@@ -202,66 +194,32 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 	return removed, ctx.Err()
 }
 
-// lowerFloor saves that the node need not come back above a height before it answers queries.
-// It does so before any block is removed, as the removal may be cut short.
-func (d *Data) lowerFloor(p blockstore.Progress, height uint64) error {
-	p.Accepted, p.AcceptedWeight = d.accepted(p, height)
-	p.Gaps = p.Gaps.Without(min(height, math.MaxUint64-1)+1, math.MaxUint64)
-	p.Doubt, p.LostStates, p.ClockWasMs = 0, nil, 0
-	if p.Tip != nil && p.Tip.Height > height {
-		p.Tip, _ = d.finalHeader(p.Final[0].Last) // if that is lost, the node will fetch it
+// lowered is a high-water mark by which the node need not come back above a height.
+// It must still come that high if it may have answered there, unless its head is heavier than any before.
+func lowered(w blockstore.HighWater, height uint64) blockstore.HighWater {
+	isAbove := func(h *chain.Header) bool { return h != nil && h.Height > height }
+	low := blockstore.HighWater{Final: w.Final, MinHeight: min(w.MinHeight, height), MaxWeight: w.MaxWeight}
+	low.Pending = slices.DeleteFunc(slices.Clone(w.Pending), isAbove)
+	if !isAbove(w.Head) {
+		low.Head = w.Head
 	}
-	if p.Accepted > tipHeight(p) {
-		p.Doubt = blockstore.Lowered
+	switch {
+	case w.Unknown:
+		low.MinHeight, low.MaxWeight = height, 0
+	case low.Head != w.Head || len(low.Pending) < len(w.Pending):
+		low.MinHeight = height
+		if w.MinHeight == 0 || w.MaxWeight > 0 {
+			low.MaxWeight = max(w.MaxWeight, w.Best().Weight)
+		}
 	}
-	if err := d.store.Commit(&blockstore.Batch{Progress: &p}); err != nil {
-		return err
-	}
-	return d.state.ForgetFinding()
-}
-
-// accepted is how high the node must come after an unwind to a height, since it may have answered there,
-// and a weight that no head has exceeded, or zero. Only a proven record on a sound disk can show either.
-func (d *Data) accepted(p blockstore.Progress, height uint64) (accepted, weight uint64) {
-	const unsure = blockstore.Damaged | blockstore.TipLost | blockstore.Unproven
-	heightIsLost := p.Doubt.Has(blockstore.Lowered) && p.Accepted == 0
-	tipIsRetired := p.Doubt.Has(blockstore.Contested) && p.Tip == nil
-	lacksWay, err := storage.LacksWayToTip(d.store, d.state.Head().Height)
-	if p.Doubt.Has(unsure) || heightIsLost || tipIsRetired || len(p.LostStates) > 0 || d.state.Finding().Damaged ||
-		lacksWay || err != nil || d.store.FoundDamage() {
-		return height, 0
-	}
-	if p.Tip != nil && (p.Accepted == 0 || p.AcceptedWeight > 0) {
-		weight = max(p.AcceptedWeight, p.Tip.Weight)
-	}
-	if tipHeight(p) > height {
-		return height, weight
-	}
-	if accepted = min(height, p.Accepted); accepted == 0 {
-		return 0, 0
-	}
-	return accepted, weight
-}
-
-// stateBlocks lists the blocks that the state's files name.
-func (d *Data) stateBlocks() []chain.Ref {
-	return storage.Union(d.state.Finding().Reached, []chain.Ref{d.state.Head()})
-}
-
-// stateIsAhead reports whether the state has been higher than the progress can explain.
-func (d *Data) stateIsAhead(p blockstore.Progress) bool {
-	known := max(reached(p), p.Accepted, p.Base.Height)
-	if !p.Doubt.Has(blockstore.Unproven) {
-		known = max(known, p.HighestTip)
-	}
-	return slices.ContainsFunc(d.stateBlocks(), func(at chain.Ref) bool { return at.Height > known })
+	return low
 }
 
 func tipHeight(p blockstore.Progress) uint64 {
-	if p.Tip == nil {
-		return 0
+	if best := p.HighWater.Best(); best != nil {
+		return best.Height
 	}
-	return p.Tip.Height
+	return 0
 }
 
 func (d *Data) finalHeader(height uint64) (*chain.Header, error) {

@@ -286,11 +286,11 @@ func TestAReadOnlyOpenPassesOverTheLostAndFoundOfAVolume(t *testing.T) {
 func TestAnUnwindLetsANodeStartThatHasLostTheRecordOfItsFormerHead(t *testing.T) {
 	d, head, _ := synced(t)
 	p := d.progress()
-	p.Doubt = blockstore.TipLost
+	p.HighWater.Unknown = true
 	must(t, d.store.Commit(&blockstore.Batch{Progress: &p}))
 	_, err := d.Unwind(t.Context(), head.Height)
 	must(t, errors.Join(err, d.Close()))
-	if p := open(t, d.FS).progress(); p.Doubt != 0 {
+	if p := open(t, d.FS).progress(); p.HighWater.Unknown {
 		t.Fatal("it would still wait for a new block")
 	}
 }

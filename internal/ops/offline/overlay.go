@@ -20,9 +20,7 @@ type overlay struct {
 	*vfs.MemFS
 	disk  vfs.FS
 	paths []string
-	// blanks appear as empty files, if they exist.
-	blanks []string
-	mark   []byte // begins the files that name one of the disk's; random, so that no other does
+	mark  []byte // begins the files that name one of the disk's; random, so that no other does
 }
 
 // maxPathBytes is the longest path that Linux takes.
@@ -43,18 +41,6 @@ func (o *overlay) Lock(name string) (io.Closer, error) {
 	}
 	for _, path := range o.paths {
 		if err := o.show(path); err != nil {
-			return nil, errors.Join(err, lock.Close())
-		}
-	}
-	for _, path := range o.blanks {
-		if _, err := o.disk.Stat(path); err != nil {
-			continue
-		}
-		f, err := o.Create(path, vfs.WriteCategoryUnspecified)
-		if err == nil {
-			err = f.Close()
-		}
-		if err != nil {
 			return nil, errors.Join(err, lock.Close())
 		}
 	}

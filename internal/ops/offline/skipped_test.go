@@ -39,7 +39,6 @@ func TestBlocksThatWereNotSkippedAreStillMissed(t *testing.T) {
 	for name, change := range map[string]func(*blockstore.Progress){
 		"the node does not know that it lacks them": func(p *blockstore.Progress) { p.Gaps = nil },
 		"they are above the base":                   func(p *blockstore.Progress) { p.Base = chain.Ref{} },
-		"a loss has been found":                     func(p *blockstore.Progress) { p.Doubt |= blockstore.Damaged },
 	} {
 		r, err := withoutPayloads(t, change).Check(t.Context())
 		if err != nil || r.DamagedBlocks != 10 || r.Skipped != 0 {

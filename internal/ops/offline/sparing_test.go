@@ -113,7 +113,7 @@ func TestAnotherGenesisChangesNothingWhereTheBlocksAreLost(t *testing.T) {
 	if _, err := Open(other); !errors.Is(err, state.ErrOtherChain) {
 		t.Fatal(err)
 	}
-	if tip := open(t, d.FS).progress().Tip; tip == nil || tip.Ref() != head {
+	if tip := open(t, d.FS).progress().HighWater.Best(); tip == nil || tip.Ref() != head {
 		t.Errorf("the record of the former head is %v", tip)
 	}
 }
@@ -139,7 +139,7 @@ func TestAFileThatAStartCannotOpenIsNoLoss(t *testing.T) {
 				_, _ = failing.run(t.Context())
 				_ = failing.Close()
 			}
-			if d = open(t, d.FS); d.progress().Doubt.Has(blockstore.Damaged) || d.state.Finding().Damaged {
+			if d = open(t, d.FS); d.progress().HighWater.Unknown || len(d.progress().Gaps) > 0 || d.store.FoundDamage() || d.state.FoundDamage() {
 				t.Errorf("a loss was saved when %s could be opened only %d times", suffix, nth)
 			}
 		}

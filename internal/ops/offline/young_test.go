@@ -12,9 +12,9 @@ import (
 // wantLostStoreFound checks a state at block 0 that has only an empty directory of blocks beside it.
 func wantLostStoreFound(t *testing.T, readOnly bool) {
 	d := open(t, vfs.NewMem())
-	o, stamps := d.Options, blockstore.StampPaths("blocks")
+	o := d.Options
 	must(t, d.Close())
-	for _, path := range []string{"blocks", blockstore.TailPath("blocks"), stamps[0], stamps[1]} {
+	for _, path := range append(blockstore.PathsBeside("blocks"), "blocks") {
 		must(t, o.FS.RemoveAll(path))
 	}
 	must(t, o.FS.MkdirAll("blocks", 0o755))

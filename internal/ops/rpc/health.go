@@ -20,8 +20,8 @@ func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "not ready: "+startingReason, http.StatusServiceUnavailable)
 		return
 	}
-	status, now := s.node.Chain.Status(), time.Now()
-	if reason := unready(status, now); reason != "" {
+	status := s.node.Chain.Status()
+	if reason := unready(status); reason != "" {
 		http.Error(w, "not ready: "+reason, http.StatusServiceUnavailable)
 		return
 	}
@@ -29,13 +29,14 @@ func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
 }
 
 // unready says why clients should be sent elsewhere, or nothing.
-func unready(status stages.Status, now time.Time) string {
+func unready(status stages.Status) string {
 	switch {
 	case status.Mode != stages.Live:
 		return fmt.Sprintf("%s: %s", status.Mode, status.Reason)
+	case status.Unproved:
+		return "stale: no block has proved, within --max-head-age, that the node has caught up"
 	case status.Stale:
-		age := now.Sub(time.UnixMilli(int64(status.Head.TimeMs))).Round(time.Second)
-		return fmt.Sprintf("stale: the head, block %s, is %s old", status.Head.Ref(), age)
+		return fmt.Sprintf("stale: the head, block %s, is %s old", status.Head.Ref(), status.HeadAge.Round(time.Second))
 	}
 	return ""
 }

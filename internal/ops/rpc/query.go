@@ -49,8 +49,7 @@ func (s *Server) getState(ctx context.Context, q api.Query) (*answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	now := uint64(time.Now().UnixMilli())
-	age := now - min(now, found.Header.TimeMs)
+	age := uint64(found.Age.Milliseconds())
 	if q.MaxAgeMs != nil && age > *q.MaxAgeMs {
 		return nil, api.ErrTooOld.With("block %s is %d ms old", found.Header.Ref(), age)
 	}

@@ -75,7 +75,7 @@ type Applier struct {
 	forkHeight, forkUntil uint64
 	forks                 forks
 	counters              Counters
-	formerTip             *chain.Header // the saved Tip at the start; may be nil
+	formerTip             *chain.Header // the best of the high-water mark at the start; may be nil
 }
 
 // Counters count since the start.
@@ -91,7 +91,7 @@ func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tr
 	return &Applier{
 		loop: l, store: store, state: st, tree: tree, head: head, saver: sv, window: w,
 		history: hist, headers: h, payloads: p, liveness: live, view: v, readers: readers,
-		replayer: replayer{regaining: sv.Durable().Regaining}, formerTip: sv.Durable().Tip,
+		replayer: replayer{regaining: sv.Durable().Regaining}, formerTip: sv.Durable().HighWater.Best(),
 	}
 }
 
@@ -150,7 +150,7 @@ func (a *Applier) target() *node {
 		return best
 	}
 	former := a.tree.Get(a.formerTip.Ref())
-	if former == nil || !former.Ready() { // the Tip need not have been judged, and the former head is then another block
+	if former == nil || !former.Ready() { // it need not have been judged, and the former head is then another block
 		former = a.bestSaved()
 	}
 	if former == best || !former.Beats(at.Header) {
@@ -408,14 +408,6 @@ func (a *Applier) NoteUnwind(from, to uint64) {
 		a.forkHeight = to
 	}
 	a.forkUntil = max(a.forkUntil, from)
-}
-
-// Durable is the block at which a restart would find the state, or zero if there is no state.
-func (a *Applier) Durable() chain.Ref {
-	if !a.head.HasState() {
-		return chain.Ref{}
-	}
-	return a.state.Durable()
 }
 
 // ReplayFloor is the height above which a recovery of the state could need the diffs.

@@ -4,6 +4,8 @@
 package blocktree
 
 import (
+	"time"
+
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -30,6 +32,7 @@ func New(genesis *chain.Header) *Tree { return forkchoice.New[Notes](genesis) }
 //
 // Invariant: every part that is saved is also held.
 type Notes struct {
+	seen     time.Duration
 	writes   uint32
 	held     blockstore.Parts
 	saved    blockstore.Parts
@@ -37,6 +40,12 @@ type Notes struct {
 	checked  bool
 	final    bool
 }
+
+// Seen is how long after the node's start the header came into memory.
+func (n *Notes) Seen() time.Duration { return n.seen }
+
+// SetSeen sets Seen.
+func (n *Notes) SetSeen(afterStart time.Duration) { n.seen = afterStart }
 
 // Held is the parts that are saved or being saved.
 func (n *Notes) Held() blockstore.Parts { return n.held }

@@ -3,6 +3,7 @@ package blocktree
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
@@ -37,6 +38,7 @@ type Head struct {
 	head      *Node
 	final     *chain.Header
 	recent    []*chain.Header
+	seen      []time.Duration // of each in recent, and shared likewise
 	phase     phase
 	recovered bool
 	former    *formerChain // nil unless the state is being built or fetched again
@@ -69,6 +71,9 @@ func (h *Head) HasTrunk() bool { return h.final.Height < h.tree.Root().Height }
 
 // Recent lists the headers from the root to the head. It must not be changed.
 func (h *Head) Recent() []*chain.Header { return h.recent }
+
+// RecentSeen is Notes.Seen for each of Recent. It must not be changed.
+func (h *Head) RecentSeen() []time.Duration { return h.seen }
 
 // HasState reports whether there is a state, at Applied.
 func (h *Head) HasState() bool { return h.phase == hasState }
@@ -124,13 +129,13 @@ func (h *Head) Follow() bool {
 	change := loop.HeadChange{Head: h.applied.Header}
 	if fork != h.head {
 		change.Removed = slices.Clip(h.recent[keep:])
-		h.recent = slices.Clone(h.recent[:keep])
+		h.recent, h.seen = slices.Clone(h.recent[:keep]), slices.Clone(h.seen[:keep])
 		h.reorgs++
 		h.unwound += uint64(len(change.Removed))
 		h.loop.Log.Info("reorg", "removed", len(change.Removed), "from", h.head.Ref(), "to", h.applied.Ref())
 	}
 	for _, n := range added {
-		h.recent = append(h.recent, n.Header)
+		h.recent, h.seen = append(h.recent, n.Header), append(h.seen, n.Notes.seen)
 	}
 	change.Added = slices.Clip(h.recent[keep:])
 	h.head = h.applied
@@ -158,7 +163,7 @@ func (h *Head) Finalize(final uint64) bool {
 		return false
 	}
 	h.tree.Advance(root)
-	h.final, h.recent = root.Header, h.recent[to-from:]
+	h.final, h.recent, h.seen = root.Header, h.recent[to-from:], h.seen[to-from:]
 	return true
 }
 
@@ -185,7 +190,7 @@ func (h *Head) Slide(depth uint64) {
 			h.former.passOver(h.recent[:to-from+1])
 		}
 		h.tree.Slide(h.tree.Ancestor(h.head, to))
-		h.recent = h.recent[to-from:]
+		h.recent, h.seen = h.recent[to-from:], h.seen[to-from:]
 	}
 }
 
@@ -209,17 +214,18 @@ func (h *Head) RerootAbove(final, root *chain.Header) {
 
 func (h *Head) startAtRoot() {
 	root := h.tree.Root()
-	root.Notes = Notes{held: blockstore.Whole, saved: blockstore.Whole}
+	root.Notes = Notes{seen: root.Notes.seen, held: blockstore.Whole, saved: blockstore.Whole}
 	h.applied, h.head = root, root
-	h.recent = []*chain.Header{root.Header}
+	h.recent, h.seen = []*chain.Header{root.Header}, []time.Duration{root.Notes.seen}
 }
 
 // ResumeAt takes up a state that recovery has found at a ready block.
 func (h *Head) ResumeAt(at *Node) {
 	root := h.tree.Root().Height
 	h.recent = make([]*chain.Header, at.Height-root+1)
+	h.seen = make([]time.Duration, len(h.recent))
 	for n := at; n != nil; n = n.Previous() {
-		h.recent[n.Height-root] = n.Header
+		h.recent[n.Height-root], h.seen[n.Height-root] = n.Header, n.Notes.seen
 	}
 	h.applied, h.head = at, at
 	h.phase = hasState

@@ -67,6 +67,7 @@ func (t *Tracker) Excludes(h *chain.Header) bool {
 // start if it is marked invalid, or if finality excludes it.
 func (t *Tracker) Add(e blockstore.Entry) *blocktree.Node {
 	n := t.tree.Add(e.Header)
+	n.Notes.SetSeen(t.loop.Now().Sub(t.loop.Start))
 	n.Notes.Hold(e.Parts)
 	n.Notes.MarkSaved(e.Parts)
 	if e.Parts.Has(blockstore.Invalid) || t.Excludes(e.Header) {

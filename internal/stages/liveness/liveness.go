@@ -1,11 +1,10 @@
 // Package liveness decides when a node goes live, and when it stops answering queries:
-// promise 3 in docs/promises.md. Decide is the whole rule, in order. behind.go has the
-// one refusal that lapses, for a heavier chain that is far ahead, and floor.go keeps a
-// node that has lost data from answering below its former head.
+// promise 3 in docs/promises.md. Decide is the whole rule, in order. A start ends with a proof
+// of freshness (proof.go), or with a stale start that has regained the high-water mark (highwater.go).
+// behind.go has the one refusal that lapses, for a heavier chain that is far ahead.
 package liveness
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/headers"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // Mode says whether a node answers queries, and if not, why.
@@ -32,18 +32,10 @@ type Config struct {
 	MaxHeadAge time.Duration
 	// Off by default: see node.Config.AllowStaleStart and journal/liveness.md.
 	AllowStaleStart bool
-	// KnowsPeers reports whether there is anyone to dial. It is nil if there is no network.
-	KnowsPeers func() bool
-	// HeardEveryone reports whether all of those have shown their best chains. It may be nil.
-	HeardEveryone func() bool
-	// Off but in tests: see stages.Config.
-	SavedBlocksMayBeNew bool
 }
 
 // Activity is what the state stage is doing.
 type Activity struct {
-	// Heaviest is the best header that any stage knows of, if that is not the headers stage's.
-	Heaviest *chain.Header
 	Snapshot string // the step that a snapshot is at, or empty if there is none
 	// AwaitedCertificate is the height that finality must reach before the state that is
 	// on disk can be used, or zero.
@@ -56,7 +48,6 @@ type Activity struct {
 	// TrunkRuledOut says that finality excludes a block below the root. Trunk is any other reason that package trunk has to refuse.
 	TrunkRuledOut bool
 	Trunk         string
-	TipUnsaved    bool   // see HeadOutrunsTip
 	Spilling      bool   // a long replay is under way
 	DiskAdvice    string // to add to the reason, if the disk is too small
 	// Unjudged says that the head is a base whose payload has yet to pass.
@@ -76,41 +67,47 @@ type Monitor struct {
 	headers  *headers.Stage
 	config   Config
 
-	start    time.Time
 	wasLive  bool   // at some time since the start
 	isLive   bool   // as last decided
-	prompt   bool   // a proof has come within MaxHeadAge of its nonce
 	stuck    string // see SetStuck
 	ruledOut uint64 // the height of a certificate that ruled out the head
-	floor    floor
 	budget   budget
+	owed     blockstore.HighWater // see highwater.go
 
-	chainStart chainStart
-	before     blocksBefore // empty once it has been live
+	proofs  []heldProof   // none once it is fresh
+	fresh   bool          // it has been live on a prompt proof
+	heard   bool          // from any peer
+	atStart *chain.Header // the head that the saved blocks led to; nil until then
 }
 
-// New takes the present time as the node's start.
+// New starts from the high-water mark of the saver's durable progress.
 func New(l *loop.Loop, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, f *finality.Tracker, h *headers.Stage, config Config) *Monitor {
-	return &Monitor{loop: l, tree: tree, head: head, saver: sv, finality: f, headers: h, config: config, start: l.Now(), floor: newFloor(sv.Durable()), budget: budget{left: DataTimeout}}
+	return &Monitor{loop: l, tree: tree, head: head, saver: sv, finality: f, headers: h, config: config, owed: sv.Durable().HighWater, budget: budget{left: DataTimeout}}
 }
 
 // Decide says whether queries may be answered now, and if not, why.
 func (m *Monitor) Decide(a Activity) (Mode, string) {
-	if !m.wasLive {
-		m.listen(a)
+	head := m.head.Node().Header
+	if m.atStart == nil && m.head.Recovered() {
+		m.atStart = head
 	}
 	mode, reason := m.decide(a)
-	if mode == Live && !m.wasLive && m.adoptCopy() {
+	if mode == Live && !m.isRecorded(head) {
 		mode, reason = Syncing, "saving how far it has come"
+		if !m.saver.Committing() {
+			m.loop.After(0, m.saveMark) // this turn is past its commit
+		}
 	}
 	if mode == Syncing && m.stuck != "" {
 		reason += "; " + m.stuck
 	}
-	if mode == Live && !m.wasLive {
-		m.wasLive, m.before = true, blocksBefore{}
-		m.dropFloor()
+	if m.isLive = mode == Live; m.isLive {
+		m.noteAnswering()
+		m.wasLive = true
+		if _, promptly := m.proved(); promptly {
+			m.fresh, m.proofs = true, nil
+		}
 	}
-	m.isLive = mode == Live
 	return mode, reason
 }
 
@@ -148,72 +145,37 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 		return Syncing, "linking the head to the latest certificate"
 	case m.finality.Unchecked() != "":
 		return Syncing, m.finality.Unchecked()
-	case a.TipUnsaved:
-		return Syncing, "saving how far it has come"
 	case m.wasLive:
 		return Live, ""
-	case !m.config.AllowStaleStart && !m.headIsFresh() && !m.tipIsLost():
-		if m.headIsSinceStart() {
-			return Syncing, cameLate + "; if the chain has stopped, use --allow-stale-start, and if it has not, check this machine's clock"
-		}
-		return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start, and if it has not, check this machine's clock"
-	case !m.headIsFresh() && m.tree.BestReady().Beats(head.Header):
-		// A state that has been fetched again may be below the head from before the start.
-		return Syncing, "replaying saved blocks"
-	case m.belowFloor(a) != "":
-		return Syncing, m.belowFloor(a)
-	case m.head.Final().Height < m.finality.Checkpoint().Height:
-		return Syncing, "reaching the checkpoint"
+	}
+	if reason := m.holdsStart(); reason != "" {
+		return Syncing, reason
 	}
 	return Live, ""
 }
 
-func (m *Monitor) heaviest(a Activity) *chain.Header { return cmp.Or(a.Heaviest, m.headers.Heaviest()) }
+// holdsStart says why a node may not give its first answer, or is empty.
+func (m *Monitor) holdsStart() string {
+	proved, _ := m.proved()
+	below := m.belowMark(proved)
+	switch {
+	case !proved && m.tree.BestReady().Beats(m.head.Node().Header) && m.config.AllowStaleStart:
+		return "replaying saved blocks"
+	case below != "":
+		return below
+	case !proved && !m.config.AllowStaleStart:
+		return m.missingProof() + "; if the chain has stopped, use --allow-stale-start"
+	case m.head.Final().Height < m.finality.Checkpoint().Height:
+		return "reaching the checkpoint"
+	case m.head.Final().Height < min(m.owed.Final, m.finality.Top().Height):
+		return fmt.Sprintf("regaining the finality of block %d, which it had reported before it lost data", m.owed.Final)
+	}
+	return ""
+}
 
 // SetStuck adds to a syncing node's reason why its download stands still, or with
 // an empty string, takes that back.
 func (m *Monitor) SetStuck(why string) { m.stuck = why }
-
-// headIsFresh reports whether the head is recent, and was signed after the start.
-// The waits that follow a loss do not age it, or a chain that stopped during them would never end the start.
-func (m *Monitor) headIsFresh() bool {
-	head := m.head.Node()
-	wasFresh := m.floor.fresh != nil && !m.outranks(m.floor.fresh, head.Header)
-	return m.headIsSinceStart() && (wasFresh || !IsStale(head.Header, m.loop.Now(), m.config.MaxHeadAge))
-}
-
-// headIsSinceStart reports whether the head came after the start, and was signed after it by this machine's clock.
-func (m *Monitor) headIsSinceStart() bool {
-	head := m.head.Node()
-	return !m.before.has(head.Header) && !time.UnixMilli(int64(head.TimeMs)).Before(m.startByClock().Truncate(time.Millisecond))
-}
-
-// cameLate is the reason if only its age keeps the head from being fresh.
-const cameLate = "waiting for a newer block: its head is dated after this node started, but is older than --max-head-age"
-
-// startByClock is when the node started, by the clock as it is now set. That may have been
-// stepped since, so this counts back by the time that has passed, which a step does not change.
-func (m *Monitor) startByClock() time.Time {
-	now := m.loop.Now()
-	if now.Before(m.start) { // only an Env with no monotonic clock shows a step so
-		m.start = now
-	}
-	return datedStart(m.start.Round(0), now.Round(0), now.Sub(m.start))
-}
-
-// clockNudge is how far a clock may be set forward without moving the start. Some are stepped a little all
-// the time, and a block that was signed just after the start would soon seem to be from before it.
-// To ignore that is no worse than to have a clock which is so far behind.
-const clockNudge = time.Second
-
-// datedStart takes what the clock read at the start, what it reads now, and the time that has passed.
-func datedStart(then, now time.Time, passed time.Duration) time.Time {
-	start := now.Add(-passed)
-	if step := start.Sub(then); 0 < step && step <= clockNudge {
-		return then
-	}
-	return start
-}
 
 func (m *Monitor) behindReason(a Activity) string {
 	whole, top := m.saver.WholeHeight(), m.headers.Heaviest().Height
@@ -228,21 +190,4 @@ func (m *Monitor) behindReason(a Activity) string {
 		return "applying the blocks that it has fetched"
 	}
 	return "fetching and applying blocks"
-}
-
-// IsStale reports whether a head is older than maxAge.
-func IsStale(h *chain.Header, now time.Time, maxAge time.Duration) bool {
-	return now.Sub(signedAt(h)) > maxAge
-}
-
-// WatchAge wakes the loop when the head grows stale, and at least once in MaxHeadAge.
-// So listeners hear of that, and damage that readers have found is taken up, while
-// nothing else is happening.
-func (m *Monitor) WatchAge() {
-	wait := m.config.MaxHeadAge
-	age := m.loop.Now().Sub(time.UnixMilli(int64(m.head.Node().TimeMs)))
-	if left := wait - age; left >= 0 {
-		wait = min(wait, left+time.Millisecond)
-	}
-	m.loop.After(wait, m.WatchAge)
 }

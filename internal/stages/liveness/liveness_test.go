@@ -7,7 +7,6 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
-	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 func start(t *testing.T, allowStale bool) *stagetest.Parts {
@@ -92,13 +91,14 @@ func TestAStaleStartWaitsUntilTheBlocksThatAreHeldHaveBeenApplied(t *testing.T) 
 func TestAFormerHeadStaysRefutedWhenALaterTipIsToo(t *testing.T) {
 	p := start(t, true)
 	former, later := stagetest.Grow(stagetest.Genesis, 9, stagetest.Heavier), stagetest.Grow(stagetest.Genesis, 1)
-	if err := p.Saver.RaiseTip(former.Tip()); err != nil {
-		t.Fatal(err)
-	}
+	progress := p.Saver.Durable()
+	progress.HighWater.Head = former.Tip()
+	p.Saver.Commit(progress, func() {})
+	p.Pass(0)
 	m := liveness.New(p.Loop, p.Tree, p.Head, p.Saver, p.Finality, p.Headers, liveness.Config{})
 	p.Apply(later...)
 	m.Refute(former.Tip().Ref())
-	m.Record(new(blockstore.Progress), chain.Ref{})
+	m.Step()
 	m.Refute(later.Tip().Ref())
 	if best := m.BestKnown(later.Tip()); best != later.Tip() {
 		t.Fatalf("it waits for %s", best.Ref())

@@ -1,22 +1,86 @@
 package liveness
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
 )
 
-// Proof says that a signed header covers a nonce which this node drew in this run.
+// maxProofs bounds the proofs that wait for the head. On a chain without reorgs there are at most two.
+const maxProofs = 8
+
+// Proof says that a signed header covers a nonce which this node drew in this run. A signer covers
+// nonces only in a block that beats all that it has released, so a head that equals or beats the header
+// is at least as good as any that this node can have had before it started.
 type Proof struct {
 	Header *chain.Header // its signature has been checked
-	Final  chain.Ref     // the final block that its challenge names; zero if it names none
+	Final  chain.Ref     // the certified block that its challenge names; zero if it names none
 	Drawn  time.Time     // when the nonce was drawn, by the Env's clock
 }
 
-// Proved takes a proof.
-func (m *Monitor) Proved(p Proof) {
-	m.prompt = m.prompt || m.loop.Now().Sub(p.Drawn) <= m.config.MaxHeadAge
+// heldProof is a proof that has arrived.
+type heldProof struct {
+	Proof
+	prompt bool // it came within MaxHeadAge of its nonce
 }
 
-// NeedsProof reports whether another proof could be of use.
-func (m *Monitor) NeedsProof() bool { return !m.wasLive || !m.prompt }
+// metBy reports whether a head and its finalized block satisfy the proof. The header
+// itself may be invalid or never supplied. That it is ruled out satisfies nothing.
+func (p heldProof) metBy(head *chain.Header, final chain.Ref) bool {
+	return !p.Header.Beats(head) && (p.Final.Height == 0 || p.Final.Height < final.Height || p.Final == final)
+}
+
+// replaces reports whether a proof is met whenever another is, and shows as much.
+func (p heldProof) replaces(other heldProof) bool {
+	return p.metBy(other.Header, other.Final) && (p.prompt || !other.prompt)
+}
+
+// Proved takes a proof.
+func (m *Monitor) Proved(proof Proof) {
+	p := heldProof{proof, m.loop.Now().Sub(proof.Drawn) <= m.config.MaxHeadAge}
+	if m.fresh || slices.ContainsFunc(m.proofs, func(held heldProof) bool { return held.replaces(p) }) {
+		return
+	}
+	m.proofs = append(slices.DeleteFunc(m.proofs, p.replaces), p)
+	m.proofs = m.proofs[max(0, len(m.proofs)-maxProofs):]
+}
+
+// NeedsProof is true until the node has been live on a prompt proof. Until then its answers are stale.
+func (m *Monitor) NeedsProof() bool { return !m.fresh }
+
+// proved reports whether the head meets any proof, and whether it meets a prompt one.
+func (m *Monitor) proved() (met, promptly bool) {
+	for _, p := range m.proofs {
+		if p.metBy(m.head.Node().Header, m.head.Final().Ref()) {
+			met, promptly = true, promptly || p.prompt
+		}
+	}
+	return met, promptly
+}
+
+// Heard notes that some peer has sent something, whatever it was. It only changes the reason for waiting.
+func (m *Monitor) Heard() { m.heard = true }
+
+// missingProof says what a node lacks whose head meets no proof.
+func (m *Monitor) missingProof() string {
+	const waiting = "waiting for a block signed since this node started"
+	head := m.head.Node()
+	if len(m.proofs) > 0 {
+		p := m.proofs[len(m.proofs)-1]
+		if p.Header.Beats(head.Header) {
+			return fmt.Sprintf("reaching block %d or a better one, to prove that it has caught up", p.Header.Height)
+		}
+		return fmt.Sprintf("waiting for block %s to be final here, as it is for the signer", p.Final)
+	}
+	switch arrived := m.atStart != nil && head.Beats(m.atStart); {
+	case arrived && head.Challenge == chain.Challenge{}:
+		return waiting + ": the last block that arrived carries no challenge, and if new ones do not either, the signer must be upgraded"
+	case arrived:
+		return waiting + ": blocks have arrived, but none covers its nonce, for which it needs a path of upgraded, honest peers to the signer"
+	case !m.heard:
+		return waiting + ": it has heard from no peer"
+	}
+	return waiting + ": no new block has arrived"
+}

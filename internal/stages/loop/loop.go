@@ -30,7 +30,8 @@ type Hooks struct {
 // Invariants: once it has stopped, no job's or timer's callback runs. At most one
 // job from DoState is under way.
 type Loop struct {
-	Log *slog.Logger
+	Log   *slog.Logger
+	Start time.Time // when the loop was made
 
 	env   machine.Env
 	hooks Hooks
@@ -48,7 +49,7 @@ type Loop struct {
 // New makes a loop on an Env.
 func New(env machine.Env, log *slog.Logger, hooks Hooks) *Loop {
 	ctx, stop := context.WithCancel(context.Background())
-	return &Loop{Log: log, env: env, hooks: hooks, ctx: ctx, stop: stop}
+	return &Loop{Log: log, Start: env.Now(), env: env, hooks: hooks, ctx: ctx, stop: stop}
 }
 
 // Now is the Env's clock.

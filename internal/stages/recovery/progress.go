@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -387,14 +386,4 @@ func (f *fitting) commit(discards []chain.Ref) error {
 	p := f.Progress
 	p.Final = slices.Clone(p.Final) // the store keeps it
 	return f.store.Commit(&blockstore.Batch{Discards: discards, Progress: &p})
-}
-
-// SaveNew saves that a new node has no former head to prove. Only its first start can tell that.
-func SaveNew(store storage.Store) error {
-	p := store.Progress()
-	p.Doubt &^= blockstore.Unproven
-	if err := store.Commit(&blockstore.Batch{Progress: &p}); err != nil {
-		return fmt.Errorf("saving blocks: %w", err)
-	}
-	return nil
 }

@@ -81,14 +81,14 @@ func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger)
 	t.Record(&p, chain.Ref{})
 	for _, block := range retired {
 		p.RetiredUpTo = max(p.RetiredUpTo, block.Height)
-		if p.Tip != nil && p.Tip.Height >= block.Height { // it may follow that block, and could then never be regained
-			p.Tip, p.Doubt = nil, p.Doubt|blockstore.Contested
-		}
+	}
+	if p.HighWater, err = t.markBelowRetired(store, p.HighWater, retired); err != nil {
+		return err
 	}
 	// A power cut may keep a later block and lose the progress that came with it. So a record
 	// that would vouch for such a block wrongly is replaced now. Any other can wait.
 	changed := (len(saved.Keys) > 0 && !saved.HasKeysOf(t.Genesis)) || (saved.Rule != "" && p.Rule != saved.Rule)
-	outdated := t.reopenGaps(saved, &p) || changed || p.UnruledFrom < saved.UnruledFrom
+	outdated := t.reopenGaps(saved, &p) || changed || p.UnruledFrom < saved.UnruledFrom || !p.HighWater.Equal(saved.HighWater)
 	if changed {
 		if err := store.Unread(); err != nil { // such a block would never be judged by these terms
 			return fmt.Errorf("the saved blocks must be judged by the new keys or rule, but %w", err)
@@ -127,10 +127,6 @@ func (t *Terms) undoUnjudged(store storage.Store, st storage.State) error {
 		own, err := st.Ancestor(head, block.Height)
 		if err == nil && own != block {
 			continue
-		}
-		if err == nil { // the state's block may be all that shows how far the node had come
-			p.Doubt, p.LostStates = p.Doubt|blockstore.Damaged, storage.Union(p.LostStates, []chain.Ref{head})
-			err = store.Commit(&blockstore.Batch{Progress: &p})
 		}
 		if err == nil {
 			err = st.Unwind(block.Height - 1)

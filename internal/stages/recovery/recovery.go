@@ -10,7 +10,6 @@ package recovery
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
@@ -19,18 +18,13 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/headers"
 	"github.com/tessel-network/tessel/internal/stages/history"
-	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
-	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
-
-// maxUnsaved is the most blocks that can have been applied from memory before they were saved.
-const maxUnsaved = 2 * (blocktree.TipBlocks + 1)
 
 // Recovery finds out where the state is, whenever the node does not know.
 //
@@ -48,7 +42,6 @@ type Recovery struct {
 	history  *history.History
 	repairer *history.Repairer
 	headers  *headers.Stage
-	liveness *liveness.Monitor
 	view     *view.Writer
 	applier  *applier.Applier
 	snapshot *snapshot.Syncer
@@ -72,90 +65,20 @@ type Recovery struct {
 
 // New makes a Recovery. Call Resume once the saved headers are in the tree.
 func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window,
-	f *finality.Tracker, h *history.History, r *history.Repairer, hs *headers.Stage, live *liveness.Monitor, v *view.Writer, a *applier.Applier, snap *snapshot.Syncer, genesis *chain.Header) *Recovery {
+	f *finality.Tracker, h *history.History, r *history.Repairer, hs *headers.Stage, v *view.Writer, a *applier.Applier, snap *snapshot.Syncer, genesis *chain.Header) *Recovery {
 	return &Recovery{
 		loop: l, store: store, state: st, tree: tree, head: head, saver: sv, window: w,
-		finality: f, history: h, repairer: r, headers: hs, liveness: live, view: v, applier: a, snapshot: snap, genesis: genesis,
+		finality: f, history: h, repairer: r, headers: hs, view: v, applier: a, snapshot: snap, genesis: genesis,
 	}
-}
-
-// SaveFinding moves the note of what the state's files showed into the store, at the start.
-// A state that has no store beside it shows a loss too, however few blocks it has. So does a store that lacks a way to its Tip.
-func SaveFinding(store storage.Store, st storage.State) error {
-	found, p := st.Finding(), store.Progress()
-	storeIsLost := store.IsNew() && len(found.Reached) > 0
-	lacksWay, err := storage.LacksWayToTip(store, st.Head().Height)
-	if err != nil {
-		return err
-	}
-	if found.Damaged || storeIsLost || lacksWay {
-		p.Doubt |= blockstore.Damaged
-	} else if !found.Noted {
-		return nil
-	}
-	p.LostStates = storage.Union(p.LostStates, found.Reached)
-	if err := store.Commit(&blockstore.Batch{Progress: &p}); err != nil {
-		return err
-	}
-	return st.ForgetFinding()
 }
 
 // Resume looks for the recovery point at the start, and blocks while it does.
 func (r *Recovery) Resume() {
-	found := r.state.Head()
-	r.liveness.DateStart()
-	ruledOut := r.trunkIsRuledOut(found)
 	for r.due() && r.loop.Err() == nil {
 		run, done := r.attempt()
 		run()
 		done()
 	}
-	if !ruledOut && r.outranTip(found) {
-		r.liveness.LoseFloor()
-	}
-	r.WatchFloor()
-	for _, at := range slices.Concat(r.saver.Durable().LostStates, r.state.Finding().Reached, []chain.Ref{found}) {
-		r.liveness.FoundState(at)
-	}
-}
-
-// WatchFloor passes on what bears on the head from before the start.
-func (r *Recovery) WatchFloor() {
-	if r.repairer.Reports() > 0 || r.store.FoundDamage() {
-		r.liveness.NoteDamage()
-	}
-	r.liveness.WeighState()
-}
-
-// outranTip reports whether the state, as it was found at the start, has passed blocks that are
-// lost and that the saved Tip knows nothing of. That may be all that shows a loss.
-func (r *Recovery) outranTip(found chain.Ref) bool {
-	if n := r.tree.Get(found); n != nil && n.Dead() { // the block is not lost, but ruled out
-		return false
-	}
-	// Only the latest record can vouch that the state is merely on a branch which has lost.
-	p, highest := r.store.Progress(), uint64(0)
-	proven := !p.Doubt.Has(blockstore.Unproven)
-	if proven {
-		highest = p.HighestTip
-	}
-	// A crash can leave the state ahead of the saved blocks, but only by the few that were in memory.
-	farAhead := r.head.HasState() && found.Height > max(r.tree.BestReady().Height, highest)+maxUnsaved
-	unconfirmed := p.Tip == nil || (p.Doubt.Has(blockstore.TailLost) && !proven)
-	switch {
-	case found.Height <= max(highest, p.Accepted):
-		return false
-	case proven && slices.Contains(p.Left, found): // the tail file has this name, but not the HighestTip
-		return false
-	case unconfirmed && (r.awaited > 0 || farAhead):
-		return true
-	case p.Tip == nil:
-		return false
-	case r.awaited > 0 || r.outlived:
-		return found.Height > p.Tip.Height
-	}
-	// A state that left the final chain may have been on a branch that finality has deleted.
-	return r.head.HasState() && r.head.Height() >= r.finality.Runs()[0].Last && found.Height > max(p.Tip.Height, r.head.Height(), highest)+maxUnsaved
 }
 
 // Step looks for it again in a job, if the node has lost its state.

@@ -16,7 +16,7 @@ func TestASalvageWaitsForABlockAsLongAsItsWholeStateIsWorth(t *testing.T) {
 	for stateBytes, waits := range map[int64]bool{1 << 20: false, 300 << 30: true} {
 		p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 9)
 		r := recovery.New(p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.History, p.Repairer,
-			p.Headers, p.Liveness, p.View, p.Applier, p.Snapshot, stagetest.Genesis.Header)
+			p.Headers, p.View, p.Applier, p.Snapshot, stagetest.Genesis.Header)
 		p.Headers.Offer(blocks.Headers()...)
 		p.Finalize(blocks[8])
 		p.History.SetBase(blocks[0].Header.Ref(), false)

@@ -90,27 +90,6 @@ func (s *search) lastSavedAncestor(at chain.Ref, height uint64) (uint64, error) 
 	return height, nil
 }
 
-// trunkIsRuledOut reports that the state is on a trunk which finality excludes. The tree may not
-// show that, and its blocks may have been deleted, which is no loss. It blocks while it reads.
-func (r *Recovery) trunkIsRuledOut(at chain.Ref) bool {
-	saved := r.saver.Durable()
-	return at.Height > saved.Applied+r.window.Unfinal() && slices.ContainsFunc(saved.Final, func(run blockstore.Run) bool {
-		final := chain.Ref{Height: run.Last, Hash: run.Hash}
-		if at.Height < min(run.First, run.Last) {
-			return false
-		}
-		if at.Height < run.Last {
-			h, err := storage.ReadFinalHeader(r.store, r.genesis, run, at.Height)
-			if err != nil {
-				return false
-			}
-			final = h.Ref()
-		}
-		own, err := r.state.Ancestor(at, final.Height)
-		return err == nil && own != final
-	})
-}
-
 // overtaken reports that a run of final headers has come to hold the height of some of the recent
 // ones, since the search began, and may not be of their chain. The tree would take them for final.
 func (r *Recovery) overtaken(recent []blockstore.Entry) bool {

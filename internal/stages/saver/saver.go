@@ -202,7 +202,7 @@ func (s *Saver) Commit(progress blockstore.Progress, done func()) {
 func (s *Saver) takeNext(progress blockstore.Progress) *batch {
 	b := s.next
 	s.next = batch{}
-	if b.progressed || progress.Kept != s.durable.Kept || progress.Tip != s.durable.Tip {
+	if b.progressed || progress.Kept != s.durable.Kept || !progress.HighWater.Equal(s.durable.HighWater) {
 		b.Progress = &progress
 	}
 	return &b
@@ -211,21 +211,6 @@ func (s *Saver) takeNext(progress blockstore.Progress) *batch {
 func (s *Saver) write(b *batch) error {
 	b.written = true
 	return s.store.Commit(&b.Batch)
-}
-
-// RaiseTip saves a better Tip, and blocks while it does. It is for the start, and leaves the
-// Tip to the first commit if anything is queued for that.
-func (s *Saver) RaiseTip(tip *chain.Header) error {
-	p := s.durable
-	if !s.next.empty() || s.Committing() || tip.Height == 0 || (p.Tip != nil && !tip.Beats(p.Tip)) {
-		return nil
-	}
-	p.Tip = tip
-	if err := s.store.Commit(&blockstore.Batch{Progress: &p}); err != nil {
-		return fmt.Errorf("saving blocks: %w", err)
-	}
-	s.durable = p
-	return nil
 }
 
 // Drain writes what is still queued, and blocks while it does. It is for a clean stop,

@@ -147,7 +147,7 @@ func New(t testing.TB, c Config) *Parts {
 	p.Headers = headers.New(p.Loop, p.Store, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.Repairer)
 	p.Payloads = payloads.New(p.Loop, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.Repairer, p.Headers, c.Rule)
 	p.Liveness = liveness.New(p.Loop, p.Tree, p.Head, p.Saver, p.Finality, p.Headers, c.Liveness)
-	p.View = view.NewWriter(view.Config{Store: p.Store, State: p.State, Genesis: Genesis, Now: p.Now, MaxHeadAge: c.Liveness.MaxHeadAge})
+	p.View = view.NewWriter(view.Config{Store: p.Store, State: p.State, Genesis: Genesis, Start: Start, Now: p.Now, MaxHeadAge: c.Liveness.MaxHeadAge})
 	p.Applier = applier.New(p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Window, p.History, p.Headers, p.Payloads, p.Liveness, p.View, 0)
 	p.Snapshot = snapshot.New(p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Finality, p.History, p.View, p.Applier, snapshot.Config{Genesis: genesis})
 	p.Reader = reader.New(p.Env, p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Window, p.History, p.Payloads, p.View, p.Snapshot)
@@ -164,7 +164,7 @@ func (p *Parts) save() {
 	if p.Loop.Stopped() || !p.Saver.Due() {
 		return
 	}
-	var progress blockstore.Progress
+	progress := blockstore.Progress{HighWater: p.Liveness.HighWater()}
 	p.Finality.Record(&progress)
 	p.History.Record(&progress)
 	p.Payloads.StartChecks()
@@ -198,7 +198,7 @@ func (p *Parts) Publish(mode liveness.Mode) *view.View {
 	if c := p.Saver.Durable().Certificate; c != nil {
 		status.Certified = c.Block
 	}
-	p.View.Publish(&view.Picture{Status: status, HasState: true, Recent: p.Head.Recent(), Final: p.Saver.Durable().Final})
+	p.View.Publish(&view.Picture{Status: status, HasState: true, Recent: p.Head.Recent(), Seen: p.Head.RecentSeen(), Final: p.Saver.Durable().Final})
 	return p.View.View()
 }
 

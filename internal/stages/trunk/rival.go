@@ -123,7 +123,7 @@ func (k *Keeper) candidates() []*chain.Header {
 	}
 	if k.tree.BestReady() == at && !k.headers.MustLoad() {
 		// The node refuses until it has regained these, or knows them to be ruled out.
-		list = append(list, k.saver.Durable().Tip, k.liveness.Former(), k.head.Former())
+		list = append(list, k.saver.Durable().HighWater.Best(), k.liveness.Former(), k.head.Former())
 	}
 	return slices.DeleteFunc(list, func(h *chain.Header) bool { return h == nil || !k.mayWin(h) })
 }
@@ -224,9 +224,9 @@ func (k *Keeper) begin(tip *chain.Header) {
 	k.pursuit = &pursuit{tip: tip, walk: walk{next: tip.Ref(), received: []*chain.Header{tip}, saved: k.saver.Barrier()}}
 }
 
-// mustRegain is the saved Tip, if the node is starting and that is a candidate. It needs no peer.
+// mustRegain is the best block of the high-water mark, if the node is starting and that is a candidate. It needs no peer.
 func (k *Keeper) mustRegain() *chain.Header {
-	if former := k.saver.Durable().Tip; !k.head.Recovered() && slices.Contains(k.candidates(), former) {
+	if former := k.saver.Durable().HighWater.Best(); !k.head.Recovered() && slices.Contains(k.candidates(), former) {
 		return former
 	}
 	return nil

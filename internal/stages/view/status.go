@@ -12,9 +12,11 @@ import (
 // Status is a consistent picture of the stages.
 type Status struct {
 	Mode      liveness.Mode
-	Reason    string // for an operator; empty when live
-	Failed    bool   // it has halted because its disk failed, and not for finality; the process is ending
-	Stale     bool   // the head is older than MaxHeadAge
+	Reason    string        // for an operator; empty when live
+	Failed    bool          // it has halted because its disk failed, and not for finality; the process is ending
+	Stale     bool          // Unproved is set, or HeadAge is above MaxHeadAge
+	Unproved  bool          // the head has met no proof that came within MaxHeadAge of its nonce
+	HeadAge   time.Duration // see liveness.Age
 	Head      *chain.Header
 	Finalized *chain.Header
 	Base      chain.Ref

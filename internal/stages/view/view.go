@@ -34,8 +34,9 @@ type Selector struct {
 // Answer is the result of a state query.
 type Answer struct {
 	Header *chain.Header // the block that the answer is from
-	Stale  bool
-	Values [][]byte // nil for an absent key
+	Age    time.Duration // of that block; see liveness.Age
+	Stale  bool          // see Status
+	Values [][]byte      // nil for an absent key
 	Proofs [][]byte
 }
 
@@ -46,6 +47,7 @@ type View struct {
 	store      storage.Store
 	state      storage.State
 	genesis    *chain.Block
+	start      time.Time
 	now        func() time.Time
 	maxHeadAge time.Duration
 	recovered  chan struct{}
@@ -58,8 +60,9 @@ type View struct {
 
 // Status describes the stages.
 func (v *View) Status() Status {
-	status := v.latest.Load().Status
-	status.Stale = liveness.IsStale(status.Head, v.now(), v.maxHeadAge)
+	p := v.latest.Load()
+	status := p.Status
+	status.HeadAge, status.Stale = v.age(p, p.Head), v.isStale(p)
 	// Neither wakes the stages when it finds damage by itself. That counts once if nothing
 	// else does, as a report may be of the same.
 	if status.Counters.Damaged == 0 && (v.store.FoundDamage() || v.state.FoundDamage()) {
@@ -67,6 +70,14 @@ func (v *View) Status() Status {
 	}
 	return status
 }
+
+// age takes a block of the head's chain. One below the root was seen no later than that.
+func (v *View) age(p *Picture, h *chain.Header) time.Duration {
+	seen := p.Seen[h.Height-min(h.Height, p.Recent[0].Height)]
+	return liveness.Age(h, v.start.Add(seen), v.now())
+}
+
+func (v *View) isStale(p *Picture) bool { return p.Unproved || v.age(p, p.Head) > v.maxHeadAge }
 
 // Recovered is closed once the head is back where the saved blocks allow. Until
 // then it may be lower than one that was reported before a crash.
@@ -305,7 +316,7 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 		values, proofs, err := v.state.Read(h.Ref(), keys, prove)
 		switch {
 		case err == nil:
-			return Answer{h, liveness.IsStale(p.Head, v.now(), v.maxHeadAge), values, proofs}, nil
+			return Answer{h, v.age(p, h), v.isStale(p), values, proofs}, nil
 		case errors.Is(err, state.ErrCorrupt):
 			v.damage.Store(&err)
 			return Answer{}, fmt.Errorf("%w: %v", ErrNotLive, err)

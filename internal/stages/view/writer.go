@@ -13,6 +13,7 @@ type Picture struct {
 	Status
 	HasState bool            // at Head
 	Recent   []*chain.Header // from the tree's root to Head; see blocktree.Head.HasTrunk
+	Seen     []time.Duration // when each of those was first seen, after the start
 	Final    []blockstore.Run
 	Unlinked []blockstore.Run // the final runs above a gap
 	Start    uint64
@@ -30,6 +31,7 @@ type Config struct {
 	Store      storage.Store
 	State      storage.State
 	Genesis    *chain.Block
+	Start      time.Time
 	Now        func() time.Time
 	MaxHeadAge time.Duration
 	// Timeout starts the timer until which a reader may wait for the next picture. If
@@ -49,7 +51,7 @@ type Writer struct {
 // NewWriter makes a View, which must not be used before the first Publish.
 func NewWriter(c Config) *Writer {
 	return &Writer{view: &View{
-		store: c.Store, state: c.State, genesis: c.Genesis, now: c.Now, maxHeadAge: c.MaxHeadAge, timeout: c.Timeout,
+		store: c.Store, state: c.State, genesis: c.Genesis, start: c.Start, now: c.Now, maxHeadAge: c.MaxHeadAge, timeout: c.Timeout,
 		check: c.Check, recovered: make(chan struct{}),
 	}}
 }
@@ -63,7 +65,7 @@ func (w *Writer) Latest() *Picture { return w.view.latest.Load() }
 // Publish replaces the latest picture, and wakes the readers that wait for a new one.
 func (w *Writer) Publish(p *Picture) {
 	if old := w.frozen; old != nil {
-		p.Recent, p.Finalized, p.Head = old.Recent, old.Finalized, old.Head
+		p.Recent, p.Seen, p.Finalized, p.Head = old.Recent, old.Seen, old.Finalized, old.Head
 		p.Base, p.Saved = old.Base, old.Saved
 	}
 	before := w.Latest()

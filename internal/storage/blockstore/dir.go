@@ -58,8 +58,10 @@ func (d dir) replace(name string, data []byte) error {
 	})
 }
 
-func (d dir) read(name string) ([]byte, error) {
-	f, err := d.fs.Open(d.join(name))
+func (d dir) read(name string) ([]byte, error) { return readFile(d.fs, d.join(name)) }
+
+func readFile(files vfs.FS, path string) ([]byte, error) {
+	f, err := files.Open(path)
 	if err != nil {
 		return nil, err
 	}

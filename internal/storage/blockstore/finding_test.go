@@ -20,7 +20,7 @@ func TestALossThatOnlyTheIndexShowsIsFoundOnce(t *testing.T) {
 	must(t, err)
 	for _, first := range []bool{true, false} {
 		s = open(t, older)
-		if lost := s.Progress().Doubt.Has(TipLost); lost != first {
+		if lost := s.Progress().HighWater.Unknown; lost != first {
 			t.Fatalf("first start: %t, the former head is lost: %t", first, lost)
 		}
 		must(t, s.Commit(&Batch{Progress: &Progress{}}), s.Close()) // as when the node has answered again

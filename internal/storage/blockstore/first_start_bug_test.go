@@ -28,8 +28,8 @@ func TestBugTwoFailedFirstStartsAreNotTakenForDamage(t *testing.T) {
 			return
 		}
 		s := open(t, disk)
-		if doubt := s.Progress().Doubt; doubt&Damaged != 0 || s.FoundDamage() {
-			t.Errorf("the second start was cut after %d operations, and the third finds damage: doubt %v", last, doubt)
+		if s.Progress().HighWater.Unknown || s.FoundDamage() {
+			t.Errorf("the second start was cut after %d operations, and the third finds damage", last)
 		}
 		must(t, s.Close())
 	}

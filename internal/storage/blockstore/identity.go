@@ -108,7 +108,6 @@ func (s *Store) identify(genesis chain.Hash, segments []segment) (identity, erro
 	}
 	chosen := commonest(votes)
 	if len(votes) == 0 {
-		s.isNew = true
 		var random [4]byte
 		_, _ = rand.Read(random[:]) // never fails
 		chosen = identity{Format, genesis.String(), binary.BigEndian.Uint32(random[:])}
@@ -118,12 +117,10 @@ func (s *Store) identify(genesis chain.Hash, segments []segment) (identity, erro
 		return chosen, err
 	}
 	if bytes.Equal(file, want) {
-		return chosen, s.logs.sync() // the start that wrote it may have been killed before this, and no stamp file may outlast it
+		return chosen, s.logs.sync() // the start that wrote it may have been killed before this, and no head record may outlast it
 	}
 	if len(segments) > 0 {
-		if err := s.reportAndNote(fmt.Errorf("%s is missing or %w, and is being written again", s.logs.join(identityName), ErrDamaged)); err != nil {
-			return identity{}, err
-		}
+		s.report(fmt.Errorf("%s is missing or %w, and is being written again", s.logs.join(identityName), ErrDamaged))
 	}
 	return chosen, inOrder(func() error { return s.logs.replace(identityName, want) }, s.logs.sync)
 }

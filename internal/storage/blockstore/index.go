@@ -115,7 +115,7 @@ func pageName(number uint64) string { return fmt.Sprintf("%08d.page", number) }
 // page that is damaged or stale is built again from them.
 type index struct {
 	dir
-	report  func(damage error) error
+	report  func(damage error)
 	rebuild func(number uint64) (*page, error)
 
 	mu      sync.Mutex

@@ -28,9 +28,7 @@ func (s *Store) forgetLost() (lost Spans, err error) {
 		if size >= needed[seg] {
 			continue
 		}
-		if err := s.reportAndNote(fmt.Errorf("%s is missing or cut short, at %d of %d bytes: %w", s.logs.join(seg.name()), size, needed[seg], ErrDamaged)); err != nil {
-			return nil, err
-		}
+		s.report(fmt.Errorf("%s is missing or cut short, at %d of %d bytes: %w", s.logs.join(seg.name()), size, needed[seg], ErrDamaged))
 		left := map[place]bool{}
 		err = s.scanForIndex(seg, func(r record, _ bool) error {
 			left[r.place] = r.place.end() <= size

@@ -38,9 +38,7 @@ func (s *Store) restoreNames(m manifest, names []string) error {
 			continue
 		}
 		seg := absent[i]
-		if err := s.reportAndNote(fmt.Errorf("%s was found as %s, and is being renamed", s.logs.join(seg.name()), name)); err != nil {
-			return err
-		}
+		s.report(fmt.Errorf("%s was found as %s, and is being renamed", s.logs.join(seg.name()), name))
 		if waiting := seg.name() + foundSuffix; name != waiting {
 			if err := files.Rename(s.logs.join(name), s.logs.join(waiting)); err != nil {
 				return err

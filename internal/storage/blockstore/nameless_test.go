@@ -46,14 +46,14 @@ func TestTheTipOutlivesTheLogThatHeldIt(t *testing.T) {
 		var last Put
 		for height := range uint64(6) {
 			last = put(height+1, 0, 100)
-			must(t, s.Commit(&Batch{Puts: []Put{last}, Progress: &Progress{Tip: last.Header}}))
+			must(t, s.Commit(&Batch{Puts: []Put{last}, Progress: &Progress{HighWater: HighWater{Head: last.Header}}}))
 		}
 		d, log := dir{fs: fs.CrashClone(vfs.CrashCloneCfg{}), path: s.logs.path}, s.active.segment.name()
 		must(t, harm(d, log))
 		if said := wantAll(t, d.fs, nil, 0); !strings.Contains(said, log) {
 			t.Errorf("%s: the log is %q", name, said)
 		}
-		if tip := open(t, d.fs).Progress().Tip; tip == nil || tip.Ref() != last.Header.Ref() {
+		if tip := open(t, d.fs).Progress().HighWater.Head; tip == nil || tip.Ref() != last.Header.Ref() {
 			t.Errorf("%s: the tip is %v", name, tip)
 		}
 	}

@@ -25,7 +25,7 @@ type Progress struct {
 	Overtaken []*chain.Certificate
 	// Halt says why the node has halted, if it has. It stands until the checkpoint, the rule or the keys change.
 	Halt string `json:",omitempty"`
-	// LostHalt is the checkpoint, or zero, under which the node had halted, if only the tail file knew of that. The
+	// LostHalt is the checkpoint, or zero, under which the node had halted, if only the head record knew of that. The
 	// evidence cannot be judged again, so the halt stands under any terms.
 	LostHalt *chain.Ref `json:",omitempty"`
 	// CertifiedTwice is a height at which two blocks are final, neither by the Checkpoint alone, or zero.
@@ -34,7 +34,7 @@ type Progress struct {
 	// Backed is a height up to which the Checkpoint's chain would be final without it, or zero.
 	Backed uint64 `json:",omitempty"`
 	// InvalidInGap is the highest block up to the base that is known to be invalid, whatever the checkpoint was, or zero.
-	// It outlasts the block and, in the tail file, the store. It halts the node under any checkpoint below it.
+	// It outlasts the block and, in the head record, the store. It halts the node under any checkpoint below it.
 	InvalidInGap chain.Ref `json:",omitzero"`
 	// InvalidBelow is the next highest such blocks, highest first, in case another rule passes that one. At MaxInvalidBelow it may lack more.
 	InvalidBelow []chain.Ref `json:",omitempty"`
@@ -52,32 +52,10 @@ type Progress struct {
 	// Checked is the last head that was above Applied. Its root, and those of its
 	// ancestors down to the base, stay checked even if the state is lost.
 	Checked chain.Ref
-	// Tip is the best block whose whole chain has been saved, and which is not known to be
-	// ruled out; nil is none. No head was ever better. Like the certificates it is also kept
-	// in the tail file, so that it outlives the loss of the blocks that it names.
-	Tip   *chain.Header
-	Doubt Doubt `json:",omitempty"`
-	// PriorTip is the Tip before the last commit that changed it, which the store fills in.
-	// A crash leaves the tail file with one of the two.
-	PriorTip chain.Ref `json:",omitzero"`
-	// HighestTip is the greatest height that any Tip has had, which the store fills in. The state
-	// on disk may still be up there, on a branch that has since lost and been deleted.
-	HighestTip uint64 `json:",omitempty"`
-	// Left names blocks that are worse than the Tip or are ruled out: some of those above finality that earlier Tips had
-	// reached, and last the block of the state on disk, if that is such a one. The last is also kept in the tail file.
-	Left []chain.Ref `json:",omitempty"`
-	// Stamp shows whether the Tip, the doubt and the certificates are the latest. The store fills it in.
-	Stamp Stamp `json:",omitempty"`
-	// ClockWasMs is a Unix time that the clock had reached before a start found it set back, or zero.
-	// It stands until the node has answered queries again.
-	ClockWasMs int64 `json:",omitempty"`
-	// Accepted is the height that an operator has put in place of the former head, or zero.
-	// It stands until the node has answered queries again.
-	Accepted uint64 `json:",omitempty"`
-	// AcceptedWeight is a weight that no head had exceeded by then, or zero if none is known. A heavier head need not be so high.
-	AcceptedWeight uint64 `json:",omitempty"`
-	// LostStates are the blocks that the state's files named after a loss, until each is known to be no better than the Tip.
-	LostStates []chain.Ref `json:",omitempty"`
+	// HighWater, like the certificates and a halt, is also in the head record, and so outlives the blocks that it names.
+	HighWater HighWater
+	// Recorded is the sequence number that the head record had before this was saved. The store fills it in.
+	Recorded uint64 `json:",omitempty"`
 	// Regaining says that a start has spilled a window of replay before it had regained
 	// the former head. The state's last window is then not the last that was reported.
 	Regaining bool
@@ -106,6 +84,8 @@ type Progress struct {
 	Pardoned bool `json:",omitempty"`
 	// Rule names the rule that the blocks below UnruledFrom have met.
 	Rule string `json:",omitempty"`
+
+	released releasedProgress // read, and never written
 }
 
 // MaxInvalidBelow bounds Progress.InvalidBelow.
@@ -123,61 +103,6 @@ func AddVerdict(highest chain.Ref, below []chain.Ref, block chain.Ref) (chain.Re
 		return all[0], nil
 	}
 	return all[0], all[1:min(len(all), 1+MaxInvalidBelow)]
-}
-
-// Doubt is a set of reasons why the Tip and the certificates may be older than the node's last answer.
-type Doubt uint8
-
-const (
-	// TailLost means that the tail file could not confirm them, which a crash can also cause.
-	TailLost Doubt = 1 << iota
-	// TipLost means that the node has come further than they say, or may have and has found a loss.
-	// It stands until the node has answered queries again.
-	TipLost
-	// Damaged means that some file was lost, damaged or an older copy. It stands for as long as TipLost does.
-	Damaged
-	// Unproven means that a start found no record of them whose stamp held, as in any copy of
-	// a directory. With Damaged it amounts to TipLost, and it stands for as long.
-	Unproven
-	// Contested means that the head may have been on another branch than the Tip, or that a retired key has
-	// taken the Tip. If there is then none, or it is ruled out, nothing bounds the former head.
-	Contested
-	// Lowered means that the Tip is below Accepted. The tail file lacks that height, and without it this amounts to TipLost.
-	Lowered
-)
-
-// Has reports whether a reason is in the set.
-func (d Doubt) Has(reason Doubt) bool { return d&reason != 0 }
-
-func refOf(tip *chain.Header) chain.Ref {
-	if tip == nil {
-		return chain.Ref{}
-	}
-	return tip.Ref()
-}
-
-// after is a copy of the progress that is fit to be saved after another. It is nil for nil.
-func (p *Progress) after(last Progress, newStamp func() Stamp) *Progress {
-	if p == nil {
-		return nil
-	}
-	next := *p
-	next.PriorTip, next.Stamp = last.PriorTip, last.Stamp
-	next.HighestTip = max(last.HighestTip, refOf(p.Tip).Height)
-	if refOf(p.Tip) != refOf(last.Tip) {
-		next.PriorTip = refOf(last.Tip)
-	}
-	if !sameFloor(next, last) {
-		next.Stamp = newStamp()
-	}
-	return &next
-}
-
-// sameFloor reports whether two agree in all that a stamp vouches for.
-func sameFloor(a, b Progress) bool {
-	same := func(a, b *chain.Certificate) bool { return bytes.Equal(encodeCertificate(a), encodeCertificate(b)) }
-	return refOf(a.Tip) == refOf(b.Tip) && a.Doubt == b.Doubt && a.ClockWasMs == b.ClockWasMs && a.Accepted == b.Accepted &&
-		same(a.Certificate, b.Certificate) && same(a.Conflict, b.Conflict)
 }
 
 // haltedUnder is nil unless the node has halted, and then its checkpoint at that time, or zero.
@@ -212,13 +137,14 @@ type plainProgress Progress
 // savedProgress is Progress with its signed parts as bytes.
 type savedProgress struct {
 	plainProgress
-	Certificate, Conflict, Tip chain.Bytes
-	Overtaken                  []chain.Bytes `json:",omitempty"`
+	releasedProgress
+	Certificate, Conflict chain.Bytes
+	Overtaken             []chain.Bytes `json:",omitempty"`
 }
 
 // MarshalJSON writes the form that is saved.
 func (p Progress) MarshalJSON() ([]byte, error) {
-	saved := savedProgress{plainProgress(p), encodeCertificate(p.Certificate), encodeCertificate(p.Conflict), encodeTip(p.Tip), nil}
+	saved := savedProgress{plainProgress: plainProgress(p), Certificate: encodeCertificate(p.Certificate), Conflict: encodeCertificate(p.Conflict)}
 	for _, c := range p.Overtaken {
 		saved.Overtaken = append(saved.Overtaken, c.Encode())
 	}
@@ -242,7 +168,10 @@ func (p *Progress) UnmarshalJSON(data []byte) error {
 	var errs [3]error
 	p.Certificate, errs[0] = decodeCertificate(saved.Certificate)
 	p.Conflict, errs[1] = decodeCertificate(saved.Conflict)
-	p.Tip, errs[2] = decodeTip(saved.Tip)
+	if p.released = saved.releasedProgress; len(saved.Tip) > 0 || saved.Accepted > 0 {
+		p.HighWater = HighWater{MinHeight: saved.Accepted, MaxWeight: saved.AcceptedWeight}
+		p.HighWater.Head, errs[2] = decodeHeader(saved.Tip)
+	}
 	return errors.Join(errs[:]...)
 }
 
@@ -258,18 +187,4 @@ func decodeCertificate(b []byte) (*chain.Certificate, error) {
 		return nil, nil
 	}
 	return chain.DecodeCertificate(b)
-}
-
-func encodeTip(tip *chain.Header) []byte {
-	if tip == nil {
-		return nil
-	}
-	return tip.Encode()
-}
-
-func decodeTip(b []byte) (*chain.Header, error) {
-	if len(b) == 0 {
-		return nil, nil
-	}
-	return chain.DecodeHeader(b)
 }

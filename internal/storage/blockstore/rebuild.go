@@ -39,9 +39,7 @@ func (p pageSet) lacks(number uint64) bool {
 
 // lose reports a page as damaged.
 func (x *index) lose(number uint64, why error) error {
-	if err := x.report(why); err != nil {
-		return err
-	}
+	x.report(why)
 	x.lost[number] = new(lostPage)
 	return errPageLost
 }

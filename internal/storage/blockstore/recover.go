@@ -89,7 +89,7 @@ func inOrder(steps ...func() error) error {
 
 // roll starts a new active segment, and makes a checkpoint of all before it.
 func (s *Store) roll(retired []segment) error {
-	return inOrder(s.seal, s.startSegment, func() error { return s.checkpoint(retired) }, s.writeTail)
+	return inOrder(s.seal, s.startSegment, func() error { return s.checkpoint(retired) }, s.writeRecord)
 }
 
 func (s *Store) startSegment() (err error) {
@@ -114,22 +114,7 @@ func (s *Store) recover(genesis chain.Hash, witness string) error {
 		return err
 	}
 	unread := s.loadUnread(names)
-	found := &findingFile{dir: dir{fs: s.logs.fs, path: s.logs.path}}
-	if err := found.load(names); err != nil {
-		return err
-	}
-	s.onDamage = found.noteDamage
 	segments := segmentsIn(names)
-	lastWritten := s.lastWritten(segments)
-	if err := s.compareStamps(names); err != nil {
-		return err
-	}
-	if err := s.compareWitness(witness, names); err != nil {
-		return err
-	}
-	if err := s.stamps.load(); err != nil {
-		return err
-	}
 	identity, err := s.identify(genesis, segments)
 	if err != nil {
 		return err
@@ -146,7 +131,13 @@ func (s *Store) recover(genesis chain.Hash, witness string) error {
 		return err
 	}
 	segments = segmentsIn(names)
-	tail, err := s.tail.load()
+	head, err := s.loadRecord()
+	var tail *releasedTail
+	if err == nil && head == nil {
+		if tail, err = s.loadTail(); tail != nil {
+			head = &tail.headRecord
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -154,15 +145,10 @@ func (s *Store) recover(genesis chain.Hash, witness string) error {
 	if err != nil {
 		return err
 	}
-	if indexed, err = found.noteIndexed(indexed, s.ownEnd(tail), m); err != nil {
-		return err
-	}
 	s.adopt(m)
-	s.last = max(s.last, s.ownEnd(tail).segment, indexed.segment)
-	if m.Active && m.Next != s.ownEnd(tail).segment && !slices.Contains(segments, m.Next) {
-		if err := s.reportAndNote(fmt.Errorf("%s, the newest segment, is missing: %w", s.logs.join(m.Next.name()), ErrDamaged)); err != nil {
-			return err
-		}
+	s.last = max(s.last, s.ownEnd(head).segment, indexed.segment)
+	if m.Active && m.Next != s.ownEnd(head).segment && !slices.Contains(segments, m.Next) {
+		s.report(fmt.Errorf("%s, the newest segment, is missing: %w", s.logs.join(m.Next.name()), ErrDamaged))
 	}
 	for _, seg := range segments {
 		s.last = max(s.last, seg&^keptBit)
@@ -195,27 +181,17 @@ func (s *Store) recover(genesis chain.Hash, witness string) error {
 			return err
 		}
 	}
-	if tail == nil && hiding != 0 && hiding >= sound.segment { // the latest progress may be there alone, and is about to be replaced
+	if head == nil && hiding != 0 && hiding >= sound.segment { // the latest progress may be there alone, and is about to be replaced
 		return cannotRead(s.logs.join(hiding.name()), syscall.EIO)
 	}
 	lost, err := s.forgetLost()
 	if err != nil {
 		return err
 	}
-	s.onDamage = nil // what is found from here on stays to be found until the progress has it
-	if err := found.earlierDamage(m, sound); err != nil {
-		s.report(err)
-	}
-	s.compareTail(tail, m, segments, sound)
-	s.compareIndex(indexed, tail, m, sound)
-	s.isNew = s.isNew || s.neverOpened(tail, m, segments)
-	if err := s.restamp(lastWritten); err != nil {
+	if err := s.adoptRecord(head, tail, survey{m, segments, sound, indexed, witness}); err != nil {
 		return err
 	}
-	if err := s.beginTail(tail); err != nil {
-		return err
-	}
-	if err := found.handOver(s.last+1, func() error { return s.endRecovery(replayed, doubtful, lost, retired) }); err != nil {
+	if err := s.endRecovery(replayed, doubtful, lost, retired); err != nil {
 		return err
 	}
 	return inOrder(func() error { return s.readAgain(unread) }, s.restoreUncompared)
@@ -231,7 +207,7 @@ func (s *Store) endRecovery(replayed bool, doubtful []record, lost Spans, retire
 		return err
 	}
 	if !replayed && len(lost) == 0 && len(retired) == 0 {
-		return inOrder(func() error { return s.checkpoint(nil) }, s.writeTail)
+		return inOrder(func() error { return s.checkpoint(nil) }, s.writeRecord)
 	}
 	if err := s.append(doubtful, &progress); err != nil {
 		return err
@@ -259,7 +235,7 @@ func (s *Store) readManifest(names []string) (m manifest, err error) {
 	data, err := s.logs.readChecked(manifestName)
 	if errors.Is(err, ErrDamaged) {
 		if slices.ContainsFunc(names, func(name string) bool { return name == manifestName || strings.HasSuffix(name, ".page") }) {
-			return m, s.reportAndNote(err)
+			s.report(err)
 		}
 		return m, nil
 	} else if err != nil {
@@ -325,9 +301,7 @@ func (s *Store) replay(seg segment, doubtful []record) (_ []record, end uint32, 
 		if n := len(batch); n > 0 && batch[n-1].kind == kindCommit {
 			count.add(batch)
 			if torn {
-				if err := s.reportAndNote(fmt.Errorf("%s has lost records before byte %d: %w", s.logs.join(seg.name()), count.end, ErrDamaged)); err != nil {
-					return err
-				}
+				s.report(fmt.Errorf("%s has lost records before byte %d: %w", s.logs.join(seg.name()), count.end, ErrDamaged))
 			}
 			if err := errors.Join(s.index.note(batch), s.readProgress(batch[n-1])); err != nil {
 				return err
@@ -386,7 +360,8 @@ func (s *Store) readProgress(commit record) error {
 	}
 	data, err := s.logs.data(commit)
 	if errors.Is(err, ErrDamaged) {
-		return s.reportAndNote(err)
+		s.report(err)
+		return nil
 	} else if err != nil {
 		return err
 	}

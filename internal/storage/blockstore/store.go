@@ -3,7 +3,7 @@
 // does not know which chain is canonical, so a reorg changes nothing in it.
 //
 // Everything is appended, in arrival order and with checksums, to one log. A
-// batch costs one fsync of that and one or two of small files, and each byte is written once. An index by height is
+// batch costs one fsync of that and two of the head record, and each byte is written once. An index by height is
 // written now and then, and whatever came after is found again by replaying the
 // end of the log. Pruning deletes whole files, having first moved out the little
 // that is still needed.
@@ -82,8 +82,6 @@ type Store struct {
 	sealed       atomic.Pointer[[]summary] // in order
 	keptPages    sync.Map                  // the pageSet of each file of kept records that no longer grows
 	stopping     <-chan struct{}
-	isNew        bool
-	onDamage     func() error // set only while a recovery may mend files
 	damaged      atomic.Uint64
 	suspects     sync.Map // the segments in which a read has found damage since the last write
 
@@ -98,8 +96,7 @@ type Store struct {
 
 	writing      sync.Mutex // guards the rest
 	active, kept *appender
-	tail         tailFile
-	stamps       stampFiles
+	copies       copies // of the head record
 	keptFiles    map[segment]keptExtent
 	tally        tally // of active
 	last         segment
@@ -141,13 +138,12 @@ func Open(o Options) (*Store, error) {
 		lock:         lock,
 		stopping:     o.Stopping,
 		logs:         logs{dir: d, files: map[segment]vfs.File{}},
-		tail:         newTailFile(o),
-		stamps:       newStampFiles(o),
+		copies:       newCopies(o),
 		uncompared:   newUncomparedDir(o),
 		index:        index{dir: d, pages: map[uint64]*page{}, lost: map[uint64]*lostPage{}, prints: map[uint64][]uint32{}},
 		segmentBytes: uint32(min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)),
 	}
-	s.index.report, s.index.rebuild = s.reportAndNote, s.rebuildPage
+	s.index.report, s.index.rebuild = s.report, s.rebuildPage
 	if err := s.recover(o.Genesis, witness); err != nil {
 		_ = s.release()
 		return nil, fmt.Errorf("opening %s: %w", o.Dir, err)
@@ -176,7 +172,7 @@ func (s *Store) release() error {
 			a.file.Close() // all that matters in it has been synced
 		}
 	}
-	s.tail.close()
+	s.copies.close()
 	s.logs.close()
 	return s.lock.Close()
 }
@@ -222,13 +218,14 @@ func (s *Store) Commit(b *Batch) error {
 				return err
 			}
 		}
-		progress := b.Progress.after(s.Progress(), s.stamps.next)
-		return inOrder(func() error { return s.append(records, progress) }, s.writeTail)
+		var progress *Progress
+		if b.Progress != nil {
+			next := *b.Progress
+			next.Recorded, progress = s.copies.sequence, &next
+		}
+		return inOrder(func() error { return s.append(records, progress) }, s.writeRecord)
 	})
 }
-
-// IsNew reports whether there was no store here before it was opened.
-func (s *Store) IsNew() bool { return s.isNew }
 
 // NamesItsChain reports whether a directory has a sound copy of the file by which Open would tell another chain's store.
 func NamesItsChain(files vfs.FS, path string) bool {
@@ -388,9 +385,7 @@ func (s *Store) read(height uint64, block id, k kind) ([]byte, error) {
 			return nil, err
 		} else if current {
 			s.suspects.Store(r.place.segment, true)
-			if err := s.reportAndNote(err); err != nil {
-				return nil, err
-			}
+			s.report(err)
 			s.lostMu.Lock()
 			s.lost = s.lost.With(height, height)
 			s.lostMu.Unlock()

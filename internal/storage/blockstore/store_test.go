@@ -99,10 +99,7 @@ func TestEverythingCommittedSurvivesAPowerCutAndALostIndex(t *testing.T) {
 				t.Fatalf("without %q, block %d: %v", lose, p.Header.Height, err)
 			}
 		}
-		if lose == manifestName {
-			progress.Doubt = Damaged // it is missed at once, and a page only when it is read
-		}
-		progress.Stamp = s.Progress().Stamp // each start has its own
+		progress.Recorded = s.Progress().Recorded // which the store fills in
 		all, _ := s.Entries(0, math.MaxUint64)
 		_, err := s.Find(rival.Header.Hash())
 		if len(all) != 121 || !errors.Is(err, ErrNotFound) || held(t, s, rival) != 0 || held(t, s, invalid) != Header|Invalid || !reflect.DeepEqual(s.Progress(), progress) {
@@ -161,7 +158,7 @@ func TestWhatARestartFindsUnsyncedIsMadeDurableBeforeItCounts(t *testing.T) {
 	}
 }
 
-func TestACommitIsOneFsyncOfTheLogAndOneOfTheTailAndEachByteIsWrittenAboutOnce(t *testing.T) {
+func TestACommitIsOneFsyncOfTheLogAndOneOfEachCopyOfTheRecordAndEachByteIsWrittenAboutOnce(t *testing.T) {
 	var synced []string
 	s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync {
@@ -169,10 +166,10 @@ func TestACommitIsOneFsyncOfTheLogAndOneOfTheTailAndEachByteIsWrittenAboutOnce(t
 		}
 		return nil
 	})))
-	must(t, s.Commit(&Batch{Progress: &Progress{}})) // a change of the doubt or the Tip also costs a stamp
 	synced = nil
 	must(t, s.Commit(&Batch{Puts: []Put{put(1, 0, 1<<20)}, Progress: &Progress{}}))
-	want := []string{s.logs.join(s.active.segment.name()), TailPath(s.logs.path) + tempSuffix} // the names that they were made with
+	copies := RecordPaths(s.logs.path)
+	want := []string{s.logs.join(s.active.segment.name()), copies[0] + tempSuffix, copies[1] + tempSuffix} // the names that they were made with
 	if stats, _ := s.Stats(); !reflect.DeepEqual(synced, want) || stats.LogBytes+stats.IndexBytes > 1<<20+4<<10 {
 		t.Fatalf("fsyncs of %v, %+v", synced, stats)
 	}

@@ -138,7 +138,7 @@ func TestCertificatesThatCouldNotBeReadAreThereAtTheNextStart(t *testing.T) {
 	}
 }
 
-// The latest progress is at the end of the newest log and in the tail file, and a start writes a newer one.
+// The latest progress is at the end of the newest log and in the head record, and a start writes a newer one.
 func TestAStartThatCanReadNeitherCopyOfTheProgressGivesUpNoCertificate(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	s := open(t, fs)
@@ -149,13 +149,13 @@ func TestAStartThatCanReadNeitherCopyOfTheProgressGivesUpNoCertificate(t *testin
 	log, end := s.active.segment.name(), int64(s.active.size)
 	fs = fs.CrashClone(vfs.CrashCloneCfg{})
 	must(t, s.Close())
-	bad := badSectors{fs, map[string]int64{log: end - 1, "blocks.tail": 0}}
+	bad := badSectors{fs, map[string]int64{log: end - 1, "blocks.record0": 0, "blocks.record1": 0}}
 	if s, err := Open(Options{FS: bad, Dir: "data/blocks"}); err == nil {
 		must(t, s.Close())
 	} else if !errors.Is(err, syscall.EIO) {
 		t.Fatal(err)
 	}
-	delete(bad.at, log) // and the tail stays unreadable
+	delete(bad.at, log) // and the record stays unreadable
 	if open(t, bad).Progress().Certificate == nil {
 		t.Fatal("the certificate is lost")
 	}

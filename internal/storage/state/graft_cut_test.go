@@ -23,7 +23,7 @@ func (withoutLinks) Link(string, string) error { return syscall.EPERM }
 // repairBySharing goes on from wherever a repair had come to, as the stages would. The
 // server's chunks, which are of later blocks, come between those of the remains.
 func repairBySharing(t *testing.T, fs vfs.FS, server *Store, at, tip *modelBlock, random *rand.Rand) (salvaged int) {
-	damage, err := MendCheckpoint(fs, "state", func(bool) error { return nil })
+	damage, err := MendCheckpoint(fs, "state")
 	must(t, err)
 	if damage != nil {
 		t.Errorf("a power cut is reported as damage: %v", damage)

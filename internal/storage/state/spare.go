@@ -23,12 +23,11 @@ const (
 
 // MendCheckpoint writes the checkpoint again from its spare, or the spare from the checkpoint,
 // in a directory that is not open. It returns the damage that it has mended, if there was any.
-// If neither file is sound it changes nothing, and Open will say so. Before it mends damage, or writes
-// over a sound file that names another block, it calls found and says which of the two.
+// If neither file is sound it changes nothing, and Open will say so.
 //
 // If both are sound but differ, one may be stale or another node's. The one that fits
 // the segments better is kept, and of two that fit equally the later.
-func MendCheckpoint(fs vfs.FS, dir string, found func(damaged bool) error) (damage, err error) {
+func MendCheckpoint(fs vfs.FS, dir string) (damage, err error) {
 	from, to := checkCheckpoint(fs, dir, checkpointName), checkCheckpoint(fs, dir, spareName)
 	if errors.Is(from.err, ErrCorrupt) {
 		from, to = to, from
@@ -44,11 +43,6 @@ func MendCheckpoint(fs vfs.FS, dir string, found func(damaged bool) error) (dama
 	}
 	if from.block.Height > 0 || from.importing != nil { // a crash may leave a new directory with one of the two
 		damage = to.err
-	}
-	if damage != nil || (to.err == nil && to.block != from.block) {
-		if err := found(damage != nil); err != nil {
-			return nil, writeFailed(err)
-		}
 	}
 	return damage, copyDurably(fs, from.path, to.path)
 }

@@ -40,7 +40,7 @@ func TestAStaleOrForeignCopyOfTheCheckpointNeverReplacesTheSoundOne(t *testing.T
 					wrong = foreign
 				}
 				writeFile(t, fs, "state/"+file, wrong)
-				damage, err := MendCheckpoint(fs, "state", func(bool) error { return nil })
+				damage, err := MendCheckpoint(fs, "state")
 				must(t, err)
 				if c.reported && (damage == nil || !strings.Contains(damage.Error(), "state/"+file+" ")) {
 					t.Errorf("the damage is %v", damage)
@@ -76,7 +76,7 @@ func TestACopyOfTheCheckpointThatFitsNoFileNeverReplacesThatOfADamagedState(t *t
 					must(t, fs.Remove("state/"+segmentName(r.start, undoSuffix)))
 				}
 				writeFile(t, fs, "state/"+file, readFile(t, other, "state/"+checkpointName))
-				_, err := MendCheckpoint(fs, "state", func(bool) error { return nil })
+				_, err := MendCheckpoint(fs, "state")
 				must(t, err)
 				if kept, _ := headerOf(fs, "state"); kept.block != tip.Ref {
 					t.Errorf("it has kept the checkpoint of block %s", kept.block)
@@ -103,7 +103,7 @@ func TestTheCheckpointOfANodeFromTheSameBackupNeverReplacesTheSoundOne(t *testin
 		apply(theirs, tip.after(2))
 		_, sound := headerOf(ours, "state")
 		writeFile(t, ours, "state/"+file, readFile(t, theirs, "state/"+checkpointName))
-		damage, err := MendCheckpoint(ours, "state", func(bool) error { return nil })
+		damage, err := MendCheckpoint(ours, "state")
 		must(t, err)
 		if _, kept := headerOf(ours, "state"); kept != sound || damage == nil {
 			t.Errorf("%s: it has kept the sound one: %t; the damage is %v", file, kept == sound, damage)
@@ -129,7 +129,7 @@ func TestTheCheckpointOfANodeFromTheSameBackupLosesAtAnyHeight(t *testing.T) {
 			apply(theirs, blocks[2:height])
 			_, sound := headerOf(ours, "state")
 			writeFile(t, ours, "state/"+file, readFile(t, theirs, "state/"+checkpointName))
-			damage, err := MendCheckpoint(ours, "state", func(bool) error { return nil })
+			damage, err := MendCheckpoint(ours, "state")
 			must(t, err)
 			if _, kept := headerOf(ours, "state"); kept != sound || damage == nil {
 				t.Errorf("%s of block %d: it has kept the sound one: %t; the damage is %v", file, height, kept == sound, damage)

@@ -1,0 +1,137 @@
+package blockstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/durable"
+)
+
+// Release d759740e had no head record. It kept one copy of the like in a tail file, and
+// vouched for that with two stamp files. The first start on its directory reads the tail, saves
+// both copies of the record, and only then deletes those files and replaces the progress.
+
+func releasedPaths(dir string) []string {
+	return []string{beside(dir, ".tail"), beside(dir, ".stamp0"), beside(dir, ".stamp1")}
+}
+
+// releasedProgress is the fields of that release's progress that HighWater has replaced.
+type releasedProgress struct {
+	Tip                      chain.Bytes `json:",omitempty"` // the best block whose chain was saved
+	PriorTip                 chain.Ref   `json:",omitzero"`  // what a crash may have left in the tail
+	Doubt                    uint8       `json:",omitempty"`
+	Accepted, AcceptedWeight uint64      `json:",omitempty"`
+	LostStates               []chain.Ref `json:",omitempty"` // blocks that may have beaten the Tip before a loss
+}
+
+// The bits of releasedProgress.Doubt that still matter.
+const (
+	doubtTipLost   = 2 << iota
+	doubtDamaged   // a loss was found, and the node had not answered since
+	doubtUnproven  // the directory may have been an older copy
+	doubtContested // the head may have been on another branch than the Tip
+	doubtLowered   // the Tip is below Accepted
+)
+
+// releasedTail is what a tail file says.
+type releasedTail struct {
+	headRecord
+	doubt uint8
+}
+
+// loadTail returns nil if the file is missing or damaged. It is two sectors, each a list
+// of four fields that begin with their lengths, and a checksum.
+func (s *Store) loadTail() (*releasedTail, error) {
+	const numberBytes = 29
+	data, err := readFile(s.logs.fs, releasedPaths(s.logs.path)[0])
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !isUnreadable(err) {
+		return nil, err
+	}
+	if err != nil || len(data) < 2*sectorBytes {
+		return nil, nil
+	}
+	be := binary.BigEndian
+	var fields [][]byte
+	for sector := range slices.Chunk(data[:2*sectorBytes], sectorBytes) {
+		rest := sector[:sectorBytes-crc32.Size]
+		if chainSum(s.copies.genesis, rest) != be.Uint32(sector[len(rest):]) {
+			return nil, nil
+		}
+		for range 4 {
+			end := 2 + be.Uint16(rest)
+			fields, rest = append(fields, rest[2:end]), rest[end:]
+		}
+	}
+	numbers := fields[0]
+	if len(numbers) != numberBytes {
+		return nil, nil
+	}
+	t := &releasedTail{doubt: numbers[12], headRecord: headRecord{
+		Salt: be.Uint32(numbers), Segment: segment(be.Uint32(numbers[4:])), Offset: be.Uint32(numbers[8:]),
+		Certificate: fields[4], Conflict: fields[5], HaltedUnder: decodeRef(fields[6]),
+	}}
+	if block := decodeRef(fields[7]); block != nil {
+		t.InvalidInGap = *block
+	}
+	t.HighWater.Head, err = decodeHeader(fields[1])
+	return t, err
+}
+
+func decodeRef(b []byte) *chain.Ref {
+	if len(b) == 0 {
+		return nil
+	}
+	return &chain.Ref{Height: binary.BigEndian.Uint64(b), Hash: chain.Hash(b[8:])}
+}
+
+// migrate is reconcile for a tail. Wherever the release was unsure of its former head, the mark is Unknown.
+func (s *Store) migrate(t *releasedTail, v survey) (Progress, error) {
+	p, r := s.Progress(), &t.headRecord
+	old, tailTip := p.released, refOf(r.HighWater.Head)
+	sameTip := tailTip == refOf(p.HighWater.Head)
+	older := s.reportLostLog(r, v)
+	own := r.Salt == s.logs.salt
+	newer := isBetter(r.HighWater, p.HighWater)
+	if own {
+		newer = !v.goesBeyond(s.ownEnd(r))
+		older = older || (!newer && !sameTip && tailTip != old.PriorTip)
+	}
+	err := p.takeRecord(r, newer && (!sameTip || s.FoundDamage()), newer || !own)
+
+	doubt := old.Doubt | t.doubt
+	if newer {
+		doubt = t.doubt
+	}
+	damaged := doubt&doubtDamaged != 0 || s.FoundDamage()
+	p.HighWater.Unknown = older || doubt&doubtTipLost != 0 || (doubt&doubtLowered != 0 && p.HighWater.MinHeight == 0) ||
+		(damaged && (doubt&(doubtUnproven|doubtContested) != 0 || slices.ContainsFunc(old.LostStates, func(at chain.Ref) bool {
+			return at.Height > refOf(p.HighWater.Head).Height
+		})))
+	return p, err
+}
+
+// hasReleasedFiles reports whether that release has saved a tail here. It wrote the second stamp file before that.
+func (s *Store) hasReleasedFiles() bool {
+	return slices.ContainsFunc(releasedPaths(s.logs.path)[:2], s.exists)
+}
+
+func (s *Store) exists(path string) bool {
+	_, err := s.logs.fs.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func (s *Store) removeReleasedFiles() error {
+	for _, path := range append(releasedPaths(s.logs.path), s.logs.join("damage-found")) {
+		if !s.exists(path) {
+			continue
+		}
+		if err := errors.Join(s.logs.fs.RemoveAll(path), durable.SyncDir(s.logs.fs, s.logs.fs.PathDir(path))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
