@@ -60,7 +60,8 @@ type contact struct {
 	freeAt  time.Time // when the next drip may leave
 	// listens says that it has asked to be dialled through its NAT.
 	listens bool
-	askAt   time.Time // for introductions
+	askAt   time.Time                 // for introductions
+	buried  map[chain.Hash]chain.Hash // its digests, by what the core was told in their place
 	dealings
 }
 
@@ -113,6 +114,9 @@ func (a *Adversary) tick() {
 	if a.does(scenario.Flood) {
 		a.flood()
 	}
+	if a.does(scenario.ChurnNonces) {
+		a.churnNonces()
+	}
 	a.feignQueue()
 	if a.does(scenario.RotateIdentity) && a.cfg.Rotate != nil && a.env.Now().After(a.rotateAt) {
 		a.rotateAt = a.rotateAt.Add(rotateEvery)
@@ -135,7 +139,7 @@ func (a *Adversary) Received(p *machine.Peer, m wire.Message) {
 	case !c.joined:
 		c.early = append(c.early, m)
 	default:
-		heard := c.restore(m)
+		heard := a.bury(c, c.restore(m))
 		a.overhear(c, m)
 		a.core.Parts.Received(p, heard)
 		if m.Kind() == wire.KindSubscribe {

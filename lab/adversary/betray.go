@@ -38,8 +38,11 @@ func (a *Adversary) betray(c *contact, m wire.Message, send func(wire.Message)) 
 	}
 	m = a.falsify(c, m)
 	var wait time.Duration
-	if a.does(scenario.Delay) && (carriesData(m) || m.Kind() == wire.KindAnnounce) {
+	if a.does(scenario.Delay) && (carriesData(m) || m.Kind() == wire.KindAnnounce || m.Kind() == wire.KindNoncePath) {
 		wait = cmp.Or(a.attack.Delay, defaultDelay)
+	}
+	if a.does(scenario.HoldPaths) && m.Kind() == wire.KindNoncePath {
+		wait = cmp.Or(a.attack.Delay, defaultHold)
 	}
 	if now := a.env.Now(); a.does(scenario.Drip) && carriesData(m) {
 		seconds := float64(8*wire.Size(m)) / float64(cmp.Or(a.attack.Rate, defaultDrip))
@@ -77,6 +80,8 @@ func (a *Adversary) withholds(c *contact, m wire.Message) bool {
 		return a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold)
 	case wire.KindAnnounce, wire.KindFinality:
 		return a.does(scenario.Withhold) || a.servesOrphan()
+	case wire.KindNoncePath:
+		return a.does(scenario.Withhold) || a.servesOrphan() || a.does(scenario.DropNonces)
 	case wire.KindHeaders, wire.KindOffer:
 		return a.does(scenario.Withhold)
 	case wire.KindGrant:
@@ -104,6 +109,10 @@ func (a *Adversary) falsify(c *contact, m wire.Message) wire.Message {
 		}
 	case *wire.Offer:
 		return a.falseOffer(m)
+	case *wire.NoncePath:
+		if a.does(scenario.PadPaths) {
+			return a.unbury(c, m)
+		}
 	case *wire.Status:
 		return a.falseStatus(m)
 	case *wire.Snapshot:
@@ -227,6 +236,10 @@ func corrupt(m wire.Message) wire.Message {
 		return lie
 	case *wire.Snapshot:
 		return &wire.Snapshot{ID: m.ID, Block: m.Block, Chunk: flipped(m.Chunk)}
+	case *wire.NoncePath:
+		lie := *m
+		lie.Final.Height--
+		return &lie
 	}
 	return m
 }

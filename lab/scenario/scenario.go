@@ -191,10 +191,20 @@ const (
 	Starve           Behaviour = "starve"
 	HoldBack         Behaviour = "hold-back"
 	FeignQueue       Behaviour = "feign-queue"
+	DropNonces       Behaviour = "drop-nonces"
+	ChurnNonces      Behaviour = "churn-nonces"
+	PadPaths         Behaviour = "pad-paths"
+	HoldPaths        Behaviour = "hold-paths"
 )
 
 // Behaviours lists them all.
-var Behaviours = []Behaviour{
+var Behaviours = slices.Concat(AgainstBlocks, AgainstProofs)
+
+// AgainstProofs are those that deliver blocks, and try to keep a starting node from its proof of freshness.
+var AgainstProofs = []Behaviour{DropNonces, ChurnNonces, PadPaths, HoldPaths}
+
+// AgainstBlocks are the rest.
+var AgainstBlocks = []Behaviour{
 	RelayHonestly, Withhold, AnnounceWithhold, Skimp, Delay, Drip, Corrupt, Replay, FalseTip,
 	FalseCapacity, Foretell, OmitKeys, OrphanedBranch, PoisonAddresses, FillSlots, ChurnSlots, Leech, Flood, RotateIdentity,
 	WithholdLarge, SameStripes, Token, Revoke, Stall, Backdate, Hoard, Watch, Starve, HoldBack, FeignQueue,

@@ -69,7 +69,7 @@ func Scenario(seed uint64) string { return write(seed, false) }
 func StreamedScenario(seed uint64) string { return write(seed, true) }
 
 func write(seed uint64, streamed bool) string {
-	w := &writer{Rand: rand.New(rand.NewPCG(seed, 0))}
+	w := &writer{Rand: rand.New(rand.NewPCG(seed, 0)), proofs: rand.New(rand.NewPCG(seed, 1))}
 	w.line("name: swarm\nstorage: real\nwarmup: 6s\nblocks: %d", (faultyTime+longestFault)/2)
 	w.line("queries: {per_second: 1, proofs: 0.2}")
 	w.line("network: {loss: %v, loss_burst: %d, jitter: %s, reorder: %v}",
@@ -102,6 +102,7 @@ type writer struct {
 	*rand.Rand
 	strings.Builder
 	hostile bool
+	proofs  *rand.Rand // draws the attacks on them, which come on top of the rest
 }
 
 func (w *writer) line(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
@@ -128,7 +129,12 @@ func (w *writer) nodes(history, lag int) {
 func (w *writer) attack() string {
 	var chosen []string
 	for range 1 + w.IntN(3) {
-		if b := pick(w, scenario.Behaviours...); b != scenario.Flood { // which only costs time
+		if b := pick(w, scenario.AgainstBlocks...); b != scenario.Flood { // which only costs time
+			chosen = append(chosen, string(b))
+		}
+	}
+	for _, b := range scenario.AgainstProofs {
+		if w.proofs.IntN(3) == 0 {
 			chosen = append(chosen, string(b))
 		}
 	}
