@@ -148,7 +148,7 @@ func (n *neighbours) publish(at time.Time, streamed bool) error {
 }
 
 func (n *neighbours) publishWhole(at time.Time) error {
-	draft := seal.Draft{Parent: n.head(), StateRoot: n.Roots[0]}
+	draft := seal.Draft{Parent: n.head(), StateRoot: n.Roots[0], Challenge: n.nodes[0].Status().Challenge}
 	draft.Body, draft.Diff = n.Workload.Next(refchain.Full)
 	b, err := seal.Sequencer{Key: network.SequencerKey, Now: func() time.Time { return at }}.Seal(draft)
 	if err != nil {

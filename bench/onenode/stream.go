@@ -43,7 +43,7 @@ func (n *neighbours) publishStreamed(at time.Time) error {
 	if err := a.feed(at, at); err != nil {
 		return err
 	}
-	block, err := a.seal(seal.Draft{Parent: n.head(), StateRoot: n.Roots[0]}, at)
+	block, err := a.seal(seal.Draft{Parent: n.head(), StateRoot: n.Roots[0], Challenge: n.nodes[0].Status().Challenge}, at)
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,8 @@
 //
 // A run can be spread over many hosts. Each is given the same scenario, seed,
 // host list and start time, and works out the whole plan and the whole chain
-// for itself, so that no host takes commands from another.
+// for itself, so that no host takes commands from another. They share only the
+// challenges that the headers carry.
 package local
 
 import (
@@ -44,8 +45,8 @@ type Options struct {
 	// Dir holds data and logs. If it is empty they are temporary.
 	Dir string
 
-	// Hosts, for a run on many, are their addresses. Each takes the UDP port
-	// given and one after it for each of its nodes.
+	// Hosts, for a run on many, are their addresses. Each takes the port given,
+	// for UDP and TCP, and one after it for each of its nodes.
 	Hosts []netip.AddrPort
 	Index int       // of this host
 	Start time.Time // of the warm-up; zero, on one host, is as soon as possible
@@ -103,6 +104,7 @@ func Run(ctx context.Context, plan *scenario.Plan, opts Options) (*record.Run, e
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
+	defer r.chain.challenges.close()
 	r.play(ctx)
 	if r.roots != nil {
 		if err := errors.Join(r.roots.err, r.roots.Close()); err != nil {
@@ -207,8 +209,11 @@ func (r *run) prepare(ctx context.Context) error {
 	for _, m := range r.members {
 		m.follow()
 	}
+	if err := r.chain.challenges.open(); err != nil {
+		return err
+	}
 	if earlier != nil {
-		r.chain.catchUp()
+		r.chain.catchUp(ctx)
 		r.resume(earlier, statuses)
 	}
 	return nil

@@ -41,7 +41,9 @@ type sequencer struct {
 	unsigned atomic.Int64 // the time of the first turn that the checker has not been told of
 	target   atomic.Int64 // the node that gets the blocks
 
-	warnLate sync.Once
+	challenges challenges
+	taken      int // turns
+	warnLate   sync.Once
 
 	queue sync.Mutex
 	turns []turn // in order of time
@@ -70,6 +72,7 @@ func newSequencer(r *run) *sequencer {
 		roots = rootsAhead(r.plan)
 	}
 	s := &sequencer{Signer: signer.New(r.plan, roots, r.zero), r: r}
+	s.challenges.r = r
 	s.target.Store(int64(r.plan.Sequencer))
 	for at := range r.plan.Signings() {
 		s.turns = append(s.turns, turn{at, func() signer.Output { return s.Next(at) }})
@@ -127,13 +130,14 @@ func (s *sequencer) run(ctx context.Context) {
 	var handing sync.WaitGroup
 	defer handing.Wait()
 	handing.Go(func() { s.handOver(ctx, releases) })
+	handing.Go(func() { s.challenges.watch(ctx) })
 	for ctx.Err() == nil {
 		t, ok := s.due()
 		if !ok {
 			s.r.sleepUntil(ctx, min(t.at-s.lead(), s.r.now()+s.lead()/2))
 			continue
 		}
-		out := s.take(t)
+		out := s.take(ctx, t)
 		at := max(t.at, s.r.now())
 		if late := at - t.at; late > s.lead() {
 			s.warnLate.Do(func() {
@@ -150,16 +154,22 @@ func (s *sequencer) run(ctx context.Context) {
 }
 
 // catchUp takes the turns that are in the past, for a host that comes back.
-func (s *sequencer) catchUp() {
+func (s *sequencer) catchUp(ctx context.Context) {
 	for len(s.turns) > 0 && s.turns[0].at < s.r.now() {
 		t, _ := s.due()
-		s.note(t.at, s.take(t))
+		s.note(t.at, s.take(ctx, t))
 	}
 }
 
-// take signs, and tells the checker.
-func (s *sequencer) take(t turn) signer.Output {
+// take signs, and tells the checker, unless the run ends first.
+func (s *sequencer) take(ctx context.Context, t turn) signer.Output {
+	challenge, err := s.challenges.of(ctx, s.taken, t.at)
+	if err != nil {
+		return signer.Output{}
+	}
+	s.taken++
 	s.signing.Lock()
+	s.Cover(challenge)
 	out, at := t.sign(), t.at
 	s.workload.Store(new(s.Workload()))
 	s.signing.Unlock()

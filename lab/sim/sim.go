@@ -200,6 +200,7 @@ func (s *simulation) tick() {
 		}
 		s.options.Watch(at, cores)
 	}
+	s.readChallenge()
 	s.publish(s.signer.Next(at), "")
 }
 
