@@ -61,6 +61,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [one-node.md](one-node.md) | What a block and a query cost one node, and why waking threads was most of it |
 | [cold-state.md](cold-state.md) | Halving the reads at the tip of a state nineteen times its memory, and what that costs in writing |
 | [block-in-parts.md](block-in-parts.md) | Applying most of a block while the rest arrives, and queries that need not wait |
+| [checked-finality.md](checked-finality.md) | Refusing a mistaken certificate, verifying finality in clients, and resuming without `finalized` |
 | [backlog.md](backlog.md) | The 900 blocks above finality as one window, with undo for each |
 | [spilled-replay.md](spilled-replay.md) | Replaying a state that is fifty times its memory |
 | **The outside** | |
