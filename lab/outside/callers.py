@@ -4,13 +4,8 @@ import base64, contextlib, glob, http.client, http.server, json, os, random, re,
 import model
 from liars import full, joined, stays_at_tip
 from peer import BULK, PAYLOADS, varint
-from rig import GONE, RPC_PORT, Node, Refused, background, built, counts, hexed, request, say, subscription, unhex, violation
+from rig import GONE, RPC_PORT, Node, Refused, background, built, counts, hexed, http_post, request, say, subscription, unhex, violation
 from scenarios import ALONE, answer, at, balance, expect, files, history, mixed, scenario, tick
-
-
-def post(body, length=None):
-    body = body if isinstance(body, bytes) else json.dumps(body).encode()
-    return b"POST / HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s" % (length or len(body), body)
 
 
 def websocket(*calls):
@@ -30,11 +25,11 @@ def hostile_callers(net, args):
     large, genesis = [hexed(b"L%d" % i) for i in range(15)], hexed(net.signer.genesis.hash)
     loads = {
         "idle": (3000, b""),
-        "stalled uploads": (200, post(b" " * 100000, 1200000)),
-        "brackets": (1000, post(b"[" * 10000)),
-        "unread blocks": (200, post([request("getBlock", {"block": i + 1}, i) for i in range(20)])),
-        "unread proofs": (200, post([request("getState", {"keys": large * 4, "proof": True, "block": 1}, i) for i in range(10)])),
-        "waiters": (200, post([request("getState", {"keys": large * 60, "minHeight": 1 << 40, "waitMs": 30000}, i) for i in range(20)])),
+        "stalled uploads": (200, http_post(b" " * 100000, 1200000)),
+        "brackets": (1000, http_post(b"[" * 10000)),
+        "unread blocks": (200, http_post([request("getBlock", {"block": i + 1}, i) for i in range(20)])),
+        "unread proofs": (200, http_post([request("getState", {"keys": large * 4, "proof": True, "block": 1}, i) for i in range(10)])),
+        "waiters": (200, http_post([request("getState", {"keys": large * 60, "minHeight": 1 << 40, "waitMs": 30000}, i) for i in range(20)])),
         "unknown hashes": (200, websocket(request("subscribe", {"topic": "changes", "after": [hexed(random.randbytes(32)) for _ in range(900)]}))),
         "unread changes": (200, websocket(request("subscribe", {"topic": "changes", "after": [genesis]}))),
         "idle subscriptions": (200, websocket(*[request("subscribe", {"topic": "changes", "keys": [hexed(b"%030d" % k) for k in range(900)]}, i) for i in range(8)])),
@@ -114,7 +109,7 @@ def evicted_uploads(net, args):
     for _ in range(4):
         with contextlib.ExitStack() as stack:
             crowd = [stack.enter_context(socket.create_connection((node.ip, port), 10, (f"127.7.{i}.1", 0))) for port in (RPC_PORT, 7343) for i in range(190)]
-            for data, pause in [(post(b" " * 100000, 1200000), 0.5), (b" " * 1000000, 2)]:
+            for data, pause in [(http_post(b" " * 100000, 1200000), 0.5), (b" " * 1000000, 2)]:
                 for s in crowd:
                     with contextlib.suppress(OSError):
                         s.setblocking(False)
@@ -140,7 +135,7 @@ def starved_collector(net, args):
     query = request("getState", {"keys": [hexed(b"%0256d" % i) for i in range(1000)], "proof": True, "minHeight": 1 << 40, "waitMs": 30000})
     loads = {"padded": json.dumps(query).encode().ljust(900000), "one long key": request("getState", {"keys": ["0x" + "ab" * 450000]})}
     for name, body in loads.items():
-        upload, crowd, deadline = memoryview(post(body)), {}, time.monotonic() + 15
+        upload, crowd, deadline = memoryview(http_post(body)), {}, time.monotonic() + 15
         while time.monotonic() < deadline:
             for i in range(300):
                 try:
@@ -177,10 +172,22 @@ def deep_reads(net, args):
             for i in range(200):
                 s = crowd.enter_context(socket.create_connection((node.ip, RPC_PORT), 10, (f"127.7.{i}.1", 0)))
                 s.setblocking(False)
-                s.send(3 * post([request("getState", params, i) for i in range(10)]))
+                s.send(3 * http_post([request("getState", params, i) for i in range(10)]))
             time.sleep(8)
         say(name, "peak", node.peak(), "MiB")
         expect(node.peak() <= budget + 256, "P50 memory", name, node.peak())
+
+
+def serve_rpc(reply_to):
+    """Serves JSON-RPC where tessel_get asks."""
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Type: application/json\r\n\r\n" + json.dumps(reply_to(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))).encode())
+    background(http.server.HTTPServer(("127.0.0.1", 7000), Handler).serve_forever)
+
+
+def tessel_get(net, key, block):
+    return subprocess.run([net.program, "get", key, "--rpc", "127.0.0.1:7000", "--genesis", net.genesis, "--block", block], capture_output=True, text=True, timeout=30)
 
 
 @scenario
@@ -207,13 +214,10 @@ def lying_rpc(net, args):
             reply["result"]["signature"] = hexed(net.signer.finality.sign(unhex(reply["result"]["hash"])))
         return reply
 
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_POST(self):
-            self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Type: application/json\r\n\r\n" + json.dumps(reply_to(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))).encode())
-    background(http.server.HTTPServer(("127.0.0.1", 7000), Handler).serve_forever)
+    serve_rpc(reply_to)
     for lie in lies:
         for block in ["10", hexed(net.tip.hash)] + ["latest", "finalized"][:2 * (lie == "block 0") or lie != "another block than was asked for"]:
-            done = subprocess.run([net.program, "get", key, "--rpc", "127.0.0.1:7000", "--genesis", net.genesis, "--block", block], capture_output=True, text=True, timeout=30)
+            done = tessel_get(net, key, block)
             expect(done.returncode == (lie != "none"), "P62 tessel get", lie, block, done.returncode, done.stdout, done.stderr)
 
 

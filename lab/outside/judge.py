@@ -3,7 +3,8 @@
 import bisect, collections, copy, re, sys
 
 import model, record
-from rig import NOT_LIVE, PRUNED, UNKNOWN, hexed, unhex
+from model import compatible, descends, fork_of
+from rig import NOT_LIVE, PRUNED, RECORDS, UNKNOWN, hexed, unhex
 
 TOO_OLD, OVER_LIMIT, NO_METHOD = -32003, -32005, -32601
 
@@ -11,48 +12,13 @@ TOO_OLD, OVER_LIMIT, NO_METHOD = -32003, -32005, -32601
 Floor = collections.namedtuple("Floor", "t head final saved live")
 
 
-def descends(b, ancestor):
-    return b.ancestor(ancestor.height) is ancestor
-
-
-def compatible(a, b):
-    return descends(a, b) or descends(b, a)
-
-
 def reaches(head, goal, final):
     return compatible(head, final) and (not goal.beats(head) or not compatible(goal, final) and descends(head, final))
 
 
-def serving(s, head, flags, began, chain_is_still):
-    """The node is live, or else has had no fresh block and cannot have one."""
-    excused = chain_is_still and not flags["allow_stale_start"] and (head.time < began * 1000 + 2000 or s["stale"])
-    return s["state"] == "live" or s["state"] == "syncing" and excused
-
-
-def lost_its_record(s):
-    """A node that cannot know its former head can keep P72 only by waiting for a new final block, and must say so (P80)."""
-    return s["state"] == "syncing" and bool(re.search("lost data and the record of its former head; if the chain has stopped.*db unwind", s.get("reason", "")))
-
-
-def awaits_finality(s, final, began):
-    """The same, and it has had a new block. But the final one is from before its start, or from its first moments."""
-    return s["state"] == "syncing" and final.time < began * 1000 + 2000 and bool(re.search("lost data and the record of its former head; if finality has stalled.*db unwind", s.get("reason", "")))
-
-
-def came_late(b, lacked_at, flags):
-    """The node still lacked the block when that was older than its --max-head-age of 3 s, so that block could not end its wait (P24, P72)."""
-    return flags["max_head_age"] == "3s" and lacked_at > b.time / 1000 + 3
-
-
-def awaits_a_header(s):
-    return s["state"] == "syncing" and "which it may have reached before it lost data" in s.get("reason", "")
-
-
-def fork_of(a, b):
-    a, b = a.ancestor(b.height), b.ancestor(a.height)
-    while a is not b:
-        a, b = a.parent, b.parent
-    return a
+def awaits_proof(s):
+    """A node that has no proof of freshness must say that it waits for the signer (P80)."""
+    return s["state"] == "syncing" and bool(re.search("nonce|proof|challenge", s.get("reason", "")))
 
 
 def latest(timed, before):
@@ -63,8 +29,13 @@ def latest(timed, before):
 class Disk:
     def __init__(self):
         self.damage, self.checkpoints, self.floors = [], [], []
+        self.announced = None  # the last head of which a subscriber was told, and the life that told it
         self.history, self.pruned = "all", 0  # its last --history, and the highest block that an earlier one may have pruned
-        self.doubts = []  # (time, whether it alone can cost the record of the former head) of each harm or copy since the node was last live
+        self.harmed = {}  # when each copy of the record was harmed, if the node has not written it again since
+        self.answered_final = 0  # the highest height that it has shown as finalized while live
+
+    def may_lack_record(self):
+        return len(self.harmed) == len(RECORDS)
 
     def floor(self, before):
         i = bisect.bisect_left(self.floors, before, key=lambda f: f.t)
@@ -74,26 +45,39 @@ class Disk:
 class Life:
     def __init__(self, event, disk):
         self.began, self.flags, self.disk, self.signals = event["t"], event["flags"], disk, []
-        self.powerless, self.fresh, self.heads, self.answered, self.live_since = False, None, {}, None, None
+        self.powerless, self.heads, self.answered, self.live_since = False, {}, None, None
+        if disk.may_lack_record():
+            disk.answered_final = 0
+        self.bound_by = disk.answered_final
+        self.proved = None  # when it first showed itself live and not stale
         self.max_age, self.history = int(self.flags["max_head_age"][:-1]), self.flags["history"]
 
 
 class Judge:
+    Life = Life
+
     def __init__(self, events):
         self.events, self.counts, self.checks, self.broken = events, collections.Counter(), collections.Counter(), {}
         self.genesis = self.final = model.Signer().genesis
+        self.genesis.hash = unhex(events[0].get("genesis")) or self.genesis.hash
+        self.challenges = []  # of each block that carries one: when it was signed, the block, and the height that it names as final
+        self.signatures, self.made = {}, {}
+        self.unlinked = set()  # blocks that the signer's node refused, and their descendants, of which it cannot tell that they are ruled out
         self.blocks, self.children, self.diffs = {hexed(self.genesis.hash): self.genesis}, collections.Counter(), {self.genesis: {}}
         self.lives, self.disks, self.copies = collections.defaultdict(list), collections.defaultdict(Disk), {}
         self.heads, self.followers, self.ended, self.calm = {}, {}, False, False
         self.offered, self.confirmed, self.certified = self.genesis, [], []  # what the signer's node was sent as final, and (time, block) of what it confirmed
         self.bases = {(e["node"], e["after"]["base"]["hash"]) for e in events if e["e"] == "call" and e["after"]}
 
-    def run(self):
-        for self.event in self.events:
+    def hear(self, events):
+        for self.event in events:
             try:
                 getattr(self, "on_" + self.event["e"].replace("-", "_"), lambda e: None)(self.event)
             except Unsigned as e:
                 self.expect(False, "P1 unsigned", e)
+
+    def run(self):
+        self.hear(self.events)
         self.expect(self.ended, "rig unfinished", "the record has no end")
         return self
 
@@ -119,9 +103,12 @@ class Judge:
     # The signer.
 
     def on_block(self, e):
-        raw, b = bytes.fromhex(e["header"]), model.Block()
-        _, _, _, b.height, parent, b.time, b.weight, _, _, _, _, b.root, _, _ = model.HEADER.unpack(raw)
-        b.hash, b.parent, writes = model.H(raw), self.blocks[hexed(parent)], dict(model.decode_diff(bytes.fromhex(e["diff"])))
+        header, b = model.decode_header(raw := bytes.fromhex(e["header"])), model.Block()
+        b.height, b.time, b.weight, b.root = header.height, header.time, header.weight, header.root
+        b.hash, b.parent, writes = model.H(raw), self.blocks[hexed(header.parent)], dict(model.decode_diff(bytes.fromhex(e["diff"])))
+        self.signatures[b], self.made[b] = "0x" + e["signature"], e["t"]
+        if any(header.challenge):
+            self.challenges.append((e["t"] + 0.001, b, e["names"]))
         b.tree = model.updated(b.parent.tree, writes)
         b.valid = b.parent.valid and not e["flaw"] and b.root == model.root_of(b.tree)
         self.blocks[hexed(b.hash)], self.diffs[b] = b, writes
@@ -146,8 +133,12 @@ class Judge:
         b = self.block(e["hash"])
         if e["reply"]:
             self.expect(not b.valid or not compatible(b, self.offered), "P57 submission refused", e["reply"])
+            self.unlinked.add(b)
             return
-        self.expect(compatible(b, latest(self.certified, e["t0"]) or b), "P57 ruled-out block accepted", b)
+        certified = latest(self.certified, e["t0"]) or b
+        if b.parent in self.unlinked and b.height > certified.height + 1:
+            self.unlinked.add(b)
+        self.expect(compatible(b, certified) or b in self.unlinked and b.parent in self.unlinked, "P57 ruled-out block accepted", b)
         best = latest(self.confirmed, e["t"])
         if b.valid and compatible(b, self.final) and (not best or b.beats(best) or not compatible(best, self.final)):
             self.confirmed.append((e["t"], b))
@@ -161,7 +152,7 @@ class Judge:
 
     def on_start(self, e):
         disk = self.disks[e["node"]]
-        self.lives[e["node"]].append(life := Life(e, disk))
+        self.lives[e["node"]].append(life := self.Life(e, disk))
         life.checkpoint = e["flags"]["checkpoint"] and self.block(e["flags"]["checkpoint"].split(":")[1])
         disk.checkpoints = disk.checkpoints + [life.checkpoint]
         if disk.history not in ("all", life.history):
@@ -180,11 +171,12 @@ class Judge:
             self.copies[node].floors = self.disks[node].floors[-1:]
         elif how == "torn":
             self.disks[node] = disk = copy.copy(self.disks[node])
-            disk.damage, disk.floors = disk.damage + ["torn copy"], []
+            disk.damage, disk.floors, disk.answered_final = disk.damage + ["torn copy"], [], 0
         else:
             self.disks[node] = self.copies.pop(node) if how == "old" else Disk()
-        if how in ("damage", "torn", "old"):
-            self.disks[node].doubts = self.disks[node].doubts + [(e["t"], how != "damage" or "stamp" in e["file"])]
+        for file in RECORDS:
+            if how == "torn" or file in (e.get("file"), e.get("other")):
+                self.disks[node].harmed = self.disks[node].harmed | {file: e["t"]}
 
     def on_signal(self, e):
         self.life(e).signals.append((e["signal"], e["t"]))
@@ -212,7 +204,14 @@ class Judge:
         self.expect(paused, "P48 no reply", e["sent"])
 
     def on_garbled(self, e):
-        self.expect(False, "P30 garbled reply", e["code"], e["body"])
+        self.expect(False, "P30 garbled reply", e["body"])
+
+    def on_check(self, e):
+        """What the rig had to judge on the spot."""
+        self.expect(e["holds"], e["rule"], *e["detail"])
+
+    def shaped(self, result):
+        return self.expect("misfit" not in result, "P30 shape", result.get("misfit"), result)
 
     def on_rig_failed(self, e):
         self.expect(False, "rig failed", e["why"])
@@ -248,32 +247,25 @@ class Judge:
     def on_wind(self, e):
         self.calm = False
 
-    def may_have_lost_its_record(self, disk):
-        """One harm to a node's own directory leaves the record, unless that may name a block which is ruled out. See docs/storage.md."""
-        floor = disk.floors[-1] if disk.floors else None
-        contested = any(b.valid and not compatible(b, self.final) and not (floor and floor.live and floor.live.beats(b)) for b in self.blocks.values())
-        return disk.damage and (len(disk.doubts) > 1 or any(alone for _, alone in disk.doubts) or contested)
-
     def on_reach(self, e):
         s, goal, life = e["status"], self.block(e["goal"]), self.lives[e["node"]][-1]
         head = s and self.block(s["head"])
-        late = e.get("lacked_at") and came_late(goal, e["lacked_at"], life.flags)
-        excused = s and ((self.calm or late) and lost_its_record(s) or self.calm and awaits_finality(s, self.final, life.began)) and self.may_have_lost_its_record(life.disk)
-        self.counts["blocks too late to end a wait"] += bool(excused and late)
-        if excused and lost_its_record(s) and life.answered and head.time > life.answered * 1000:  # only P24 excuses this, and the flag lifts that
-            was_fresh = life.heads.get(s["head"]["hash"], e["t"]) < head.time / 1000 + life.max_age  # when a status first showed it
-            self.expect(s["stale"] and not was_fresh and not life.flags["allow_stale_start"], "P80 a block signed since the start did not end the wait", s, life.flags, life.disk.damage[-4:])
-        there = s and reaches(head, goal, self.final) and (excused or serving(s, head, life.flags, life.began, self.calm))
-        self.counts["waits for a block after a loss"] += bool(excused)
+        needs_proof = not life.flags["allow_stale_start"] or life.disk.may_lack_record()
+        waits = s and self.calm and needs_proof and not life.live_since and awaits_proof(s)  # which nothing gives while the signer rests
+        there = s and reaches(head, goal, self.final) and (s["state"] == "live" or waits)
+        self.counts["waits for a proof"] += bool(waits)
         story = "goal", goal.height, s, life.flags, life.disk.damage[-4:]
         self.counts["longest recovery, s"] = max(self.counts["longest recovery, s"], round(e["t"] - e["t0"]))
-        if not there and s and reaches(head, goal, self.final) and life.disk.damage and awaits_a_header(s):
-            self.expect(False, "P25 P26 refuses at the tip for a header that nobody supplies", *story)
-        elif not e["still"]:
+        if not e["still"]:
             self.expect(there, "P41 live at the tip after a fault", *story)
         elif self.expect(there and head is goal, "P39 P41 at the best tip of a still chain", *story):
             self.expect(self.block(s["finalized"]) is self.final, "P36 finality reaches every node", *story)
             self.expect(not s.get("gaps"), "P14 gaps are filled", *story)
+
+    def on_proof_due(self, e):
+        life = self.lives[e["node"]][-1]
+        self.counts["most blocks for a proof"] = max(self.counts["most blocks for a proof"], e["blocks"])
+        self.expect(life.proved, "P80 P88 new blocks did not end the wait for a proof", e["status"], life.flags, life.disk.damage[-4:])
 
     def on_end(self, e):
         tip, self.ended = self.block(e["tip"]), True
@@ -293,9 +285,32 @@ class Judge:
         forks = (fork_of(b, old) for b in self.blocks.values() if b.valid and b.beats(old) and b.height > old_final.height and not compatible(b, self.final))
         return any(f is not old and f.height >= old_final.height and descends(new, f) for f in forks)
 
+    def covering(self, life):
+        """The blocks that may cover a nonce of this process, newest first, each with the height that it names as final."""
+        for signed, b, named in reversed(self.challenges):
+            if signed < life.began:
+                return
+            yield b, named
+
+    def may_have_proof(self, life, head, finalized):
+        """The head equals or beats such a block, or one did that finality has since ruled out; and the finality that it names is applied."""
+        def left_for_finality(b):
+            return any(x.valid and not b.beats(x) and not compatible(x, self.final) for x in self.blocks.values())
+        return (any(finalized >= named and not b.beats(head) for b, named in self.covering(life))
+                or any(finalized >= named and left_for_finality(b) for b, named in self.covering(life)))
+
+    def staleness(self, e, head, stale, shown):
+        """Until a node has a timely proof, a young head may be stale too."""
+        life, signed = self.life(e), head.time / 1000
+        first_shown = life.heads.get(hexed(head.hash), signed)  # a block is at least as old as that, whatever its date
+        old, young = e["t0"] - min(signed, first_shown) > life.max_age + 0.002, e["t"] - min(signed, self.made.get(head, 0)) < life.max_age - 0.002
+        if head.height:
+            self.expect(not (young and life.proved and life.proved < e["t0"] if stale else old), "P27 stale", shown)
+
     def status(self, e, s):
         head, final, base, live, life = self.block(s["head"]), self.block(s["finalized"]), self.block(s["base"]), s["state"] == "live", self.life(e)
         self.counts["statuses"] += 1
+        self.shaped(s)
         self.expect(head.valid, "P1 invalid head", s)
         self.expect(descends(self.final, final), "P36 finalized is final", s)
         self.expect(descends(head, final), "P35 head contains finalized", s)
@@ -312,20 +327,25 @@ class Judge:
         self.expect(s["state"] != "halted" or life.powerless, "P38 halted without cause", s)
         disk, floor = life.disk, life.disk.floor(e["t0"])
         life.live_since = life.live_since or live and e["t"]
-        if live and disk.doubts and e["t0"] > life.live_since + 5:  # by now it has saved that it has answered
-            disk.doubts = [doubt for doubt in disk.doubts if doubt[0] > life.began]
+        if live and disk.harmed and e["t0"] > life.live_since + 5:  # by now it has saved that it has answered
+            disk.harmed = {file: t for file, t in disk.harmed.items() if t > life.began}
+        if live and not any(disk.checkpoints):
+            self.expect(s["certified"]["height"] >= life.bound_by, "P72 a certificate was taken back", life.bound_by, s, disk.damage[-3:])
+            disk.answered_final = max(disk.answered_final, final.height)
         self.expect(base is self.genesis or any(disk.checkpoints), "P7 base without a checkpoint", s)
         if all(disk.checkpoints) and head.height and not disk.damage:
             self.expect(base.height >= min(c.height for c in disk.checkpoints), "P7 base below the checkpoint", s)
         if live and life.checkpoint:
             self.expect(descends(head, life.checkpoint), "P2 live below the checkpoint", s, life.flags)
-        if head.height:
-            late, early = e["t0"] - head.time / 1000 > life.max_age + 0.002, e["t"] - head.time / 1000 < life.max_age - 0.002
-            self.expect(not (early if s["stale"] else late), "P27 stale", s)
-            self.counts["stale and live"] += s["stale"] and live
-        if live and not life.flags["allow_stale_start"] and life.fresh is None:
-            life.fresh = any(b.valid and b.time >= int(life.began * 1000) and (not b.beats(head) or not compatible(b, self.final)) for b in self.blocks.values())
-            self.expect(life.fresh, "P24 live without a fresh head", s)
+        self.staleness(e, head, s["stale"], s)
+        self.counts["stale and live"] += s["stale"] and live
+        if live and not (s["stale"] and life.flags["allow_stale_start"]):
+            self.expect(self.may_have_proof(life, head, final.height), "P24 live without a proof", s, life.flags)
+        if live and not s["stale"]:
+            life.proved = life.proved or e["t"]
+        if disk.announced and disk.announced[1] is not life and not disk.damage:
+            told, disk.announced = disk.announced[0], None
+            self.expect(not told.beats(head) or self.may_fall(told, self.genesis, head), "P8 an announced head was lost at a restart", told, s)
         life.heads.setdefault(s["head"]["hash"], e["t"])
         if live and (ahead := s["saved"]["diffs"] - head.height) > 3:
             span = min(b.time for b in self.blocks.values() if b.height == s["saved"]["diffs"]) - head.time
@@ -365,8 +385,12 @@ class Judge:
         for s in filter(None, (e["before"], e["after"])):
             self.status(e, s)
         code, s = e.get("error", {}).get("code"), self.steady(e, e["before"], e["after"])
+        if "result" in e and not self.shaped(e["result"]):
+            return
         if e["method"].startswith("submit"):
             self.expect(code == NO_METHOD or code == NOT_LIVE and not e["before"], "P56 submission on the public port", e)
+        elif "due" in e:
+            self.expect(code == e["due"] or code == NOT_LIVE and not (e["before"] and e["after"]), "P30 code of a wrong call", e["method"], e["params"], e.get("error"))
         elif code:
             self.counts[f"refusals {code}"] += 1
             if self.expect(code in (NOT_LIVE, UNKNOWN, TOO_OLD, PRUNED, OVER_LIMIT), "P30 error code", e["method"], e["params"], e["error"]) and s and code != OVER_LIMIT:
@@ -397,6 +421,11 @@ class Judge:
         self.asked(e, b, s, "P21 block asked for")
         self.expect(a["stateRoot"] == hexed(b.root) and len(a["values"]) == len(p["keys"]), "P21 root", a)
         self.expect(not s or s["state"] == "live" or "minHeight" in p, "P23 answer while not live", s)
+        if (life := self.life(e)) and not (a["stale"] and life.flags["allow_stale_start"]):
+            proved = self.may_have_proof(life, b, self.final.height) if p.get("block", "latest") == "latest" else any(self.covering(life))
+            self.expect(proved, "P24 answer without a proof", p.get("block"), b, life.flags)
+        if s and "minHeight" not in p:
+            self.staleness(e, self.block(s["head"]), a["stale"], a)
         self.counts["answers"] += 1
         self.counts["answers below the head"] += bool(s) and b.height < s["head"]["height"]
         self.counts["answers from damaged disks"] += bool(self.disks[e["node"]].damage)
@@ -414,10 +443,16 @@ class Judge:
         header = r.get("header", r)
         b = self.block(header)
         self.asked(e, b, s, "P29 block asked for")
-        fields = b.time, b.weight, hexed(b.root), hexed(b.hash)
-        self.expect((header["time"], header["weight"], header["stateRoot"], hexed(model.H(unhex(header["raw"])))) == fields, "P29 header", header)
+        self.header(b, header)
         if "header" in r:
             self.expect(written(r["diff"]) == shown(self.diffs[b].items()), "P29 diff", b)
+            signed = model.decode_header(unhex(header["raw"]))
+            body = signed.diff_hash + len(r["diff"]).to_bytes(4, "big") + model.encode_transactions(bytes.fromhex(t[2:]) for t in r["transactions"])
+            self.expect(model.H(body) == signed.body_hash, "P29 transactions", b)
+
+    def header(self, b, h):
+        signed = b.time, b.weight, hexed(b.root), b.parent and hexed(b.parent.hash), self.signatures.get(b)
+        self.expect(model.H(unhex(h["raw"])) == b.hash and (not b.height or (h["time"], h["weight"], h["stateRoot"], h["parent"], h["signature"]) == signed), "P29 header", h)
 
     def retained(self, life, s, height):
         lowest = s["base"]["height"] + 1 if life.history == "all" else max(s["base"]["height"], s["head"]["height"] - life.history) + 1
@@ -429,6 +464,11 @@ class Judge:
     def refusal(self, e, code, s):
         life, p = self.life(e), e["params"]
         b = self.meant(p.get("block", "latest"), s)
+        if b and code in (UNKNOWN, PRUNED) and not life.disk.damage and "minHeight" not in p:
+            below = e["method"] == "getState" and p.get("block") == b.height < s["finalized"]["height"]
+            self.expect(b.height <= s["finalized"]["height"] if code == PRUNED else not below, "P30 not yet, or no longer", e["method"], p.get("block"), e["error"], s)
+        if code == UNKNOWN and b and b.height < p.get("minHeight", 0):
+            self.expect((e["t"] - e["t0"]) * 1000 >= p["waitMs"] - 1, "P28 did not wait for minHeight", p, e["error"])
         if e["method"] != "getState":
             if not b and life.heads.get(p["block"], e["t"]) < e["t0"] and not life.disk.damage:
                 removed = self.block(p["block"])
@@ -437,7 +477,7 @@ class Judge:
         elif s["state"] != "live":
             self.expect(code == NOT_LIVE or "minHeight" in p, "P30 code while not live", e["error"], s)
         elif code == TOO_OLD:
-            self.expect(not b or e["t"] * 1000 - b.time >= p.get("maxAgeMs", 1 << 60) - 2, "P27 maxAgeMs", p, b)
+            self.expect(not b or e["t"] * 1000 - min(b.time, self.made.get(b, 0) * 1000) >= p.get("maxAgeMs", 1 << 60) - 2, "P27 maxAgeMs", p, b)
         elif not life.disk.damage:
             owed = b and b.height >= max(s["finalized"]["height"], p.get("minHeight", 0))
             self.expect(not owed, "P26 live node refused", p.get("block"), e["error"], s)
@@ -451,6 +491,10 @@ class Judge:
         b, last = self.block(n), self.heads.get(key)
         self.heads[key] = b
         self.expect(b.valid, "P1 invalid head", b)
+        if self.shaped(n):
+            self.header(b, n)
+        if life := self.life(e):
+            life.disk.announced = b, life
         if not last:
             return
         anew = lambda first: (e["node"], hexed(first.hash)) in self.bases or self.disks[e["node"]].damage or any(self.disks[e["node"]].checkpoints) and descends(self.final, first)
@@ -467,8 +511,7 @@ class Judge:
     def on_resume(self, e):
         f = self.followers.setdefault(e["follower"], {"at": self.genesis, "final": self.genesis})
         f["filter"], f["after"] = e["filter"], [self.block(h) for h in e["after"]]
-        if not e.get("named", True):  # only what this node says binds it
-            f["final"] = self.genesis
+        f["floor"] = f["final"].height * e["named"]  # a node that is not told cannot know what another has called final
         code = e["error"] and e["error"]["code"]
         self.counts["resumptions" + f" refused with {code}" * bool(code)] += 1
         self.expect(code in (None, NOT_LIVE, PRUNED, OVER_LIMIT), "P30 error code", e["error"])
@@ -481,7 +524,7 @@ class Judge:
         if "error" in e:
             self.counts[f"followers cut off with {e['error']['code']}"] += 1
             return
-        c = e["result"]
+        self.shaped(c := e["result"])
         b, final, undo = self.block(c), self.block(c["finalized"]), c["type"] == "undo"
         was, after = b if undo else b.parent, f.pop("after", None)
         self.counts["changes: " + c["type"]] += 1
@@ -493,8 +536,8 @@ class Judge:
         self.expect(b.valid and c["parent"] == hexed(b.parent.hash) and written(c["changes"]) == right, "P32 changes", c["type"], b)
         self.expect(descends(self.final, final) and descends(f["at"], final), "P32 finalized", final, "with", c["type"], b)
         self.expect(descends(f["at"], f["final"]), "P32 final block undone", f["final"], "by", c["type"], b)
-        self.expect(final.height >= f["final"].height, "P73 a lower block named as final", f["final"], "and then", final)
-        f["final"] = max(f["final"], final, key=lambda b: b.height)
+        self.expect(final.height >= f["floor"], "P73 a lower block named as final", f["floor"], "and then", final)
+        f["floor"], f["final"] = max(f["floor"], final.height), max(f["final"], final, key=lambda b: b.height)
 
 
 class Unsigned(Exception):
@@ -516,8 +559,8 @@ def proves(tree, key, proofs, i):
         return False
 
 
-def main(path):
-    judge = Judge(record.read(path)).run()
+def main(path, kind=Judge):
+    judge = kind(record.read(path)).run()
     print("seen:", ", ".join(f"{what} {n:,}" for what, n in sorted(judge.counts.items())))
     by_number = lambda rule: [int(n) for n in re.findall(r"P(\d+)", rule)]
     print("held:", ", ".join(f"{rule} ({judge.checks[rule]:,})" for rule in sorted(judge.checks, key=by_number) if rule not in judge.broken))

@@ -72,7 +72,7 @@ class Liar:
         elif self.way == "garbage":
             peer.stream(random.choice([CONTROL, LIVE, BULK]), framed(bytes([random.randrange(1, 47)]) + random.randbytes(random.choice([1, 9, 400]))))
         elif self.way == "chunk":
-            manifest = signer.segments(tip, [(b"balance", b"never signed")])[0][:126]
+            manifest = signer.segments(tip, model.runs_of([(b"balance", b"never signed")]))[0][:model.MANIFEST_BYTES]
             peer.send(CHUNK, {1: manifest + bytes(121) + random.randbytes(-(-int.from_bytes(manifest[58:62], "big") // 32))})
 
     def truth(self, kind, fields):

@@ -1,7 +1,10 @@
 """The chain as docs/protocol describes it: a signer, segments, a state tree and ICS-23. No code of Tessel's."""
-import os, struct, time
+import collections, contextlib, os, struct, time
 from bisect import bisect_left
-from hashlib import sha256, sha512
+from hashlib import sha256
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 ZERO, CHAIN_ID = bytes(32), 7
 
@@ -10,43 +13,15 @@ def H(data):
     return sha256(data).digest()
 
 
-# Ed25519, for signing only.
-P, L = 2**255 - 19, 2**252 + 27742317777372353535851937790883648493
-D = -121665 * pow(121666, -1, P) % P
-
-
-def _add(p, q):
-    a, b, c, d = (p[1] - p[0]) * (q[1] - q[0]) % P, (p[1] + p[0]) * (q[1] + q[0]) % P, 2 * p[3] * q[3] * D % P, 2 * p[2] * q[2] % P
-    return (b - a) * (d - c) % P, (d + c) * (b + a) % P, (d - c) * (d + c) % P, (b - a) * (b + a) % P
-
-
-_x, _y = 15112221349535400772501151409588531511454012693041857206046113283949847762202, 4 * pow(5, -1, P) % P
-_table, _base = [], (_x, _y, 1, _x * _y % P)
-for _ in range(32):
-    _table.append([(0, 1, 1, 0)])
-    for _ in range(256):
-        _table[-1].append(_add(_table[-1][-1], _base))
-    _base = _table[-1][256]
-
-
-def _point(scalar):
-    p = (0, 1, 1, 0)
-    for row, byte in zip(_table, scalar.to_bytes(32, "little")):
-        p = _add(p, row[byte])
-    z = pow(p[2], -1, P)
-    return (p[1] * z % P | (p[0] * z % P & 1) << 255).to_bytes(32, "little")
-
-
 class Key:
     def __init__(self, seed):
-        h = sha512(seed).digest()
-        self.a, self.prefix = int.from_bytes(h[:32], "little") & (1 << 254) - 8 | 1 << 254, h[32:]
-        self.public = _point(self.a)
+        key = Ed25519PrivateKey.from_private_bytes(seed)
+        self.public, self.sign = key.public_key().public_bytes_raw(), key.sign
 
-    def sign(self, message):
-        r = int.from_bytes(sha512(self.prefix + message).digest(), "little") % L
-        k = int.from_bytes(sha512((R := _point(r)) + self.public + message).digest(), "little")
-        return R + ((r + k * self.a) % L).to_bytes(32, "little")
+
+def verifies(public, signature, message):
+    with contextlib.suppress(InvalidSignature):
+        return Ed25519PublicKey.from_public_bytes(public).verify(signature, message) is None
 
 
 def peer_id(seed):
@@ -162,6 +137,25 @@ class Block:
         return f"{self.height}:0x{self.hash.hex()}"
 
 
+def descends(b, ancestor):
+    return b.ancestor(ancestor.height) is ancestor
+
+
+def compatible(a, b):
+    return descends(a, b) or descends(b, a)
+
+
+def fork_of(a, b):
+    a, b = a.ancestor(b.height), b.ancestor(a.height)
+    while a is not b:
+        a, b = a.parent, b.parent
+    return a
+
+
+def best_of(blocks):
+    return max(blocks, key=lambda b: (b.weight, [-x for x in b.hash]))
+
+
 def encode_diff(writes):
     return b"".join(struct.pack(">HI", len(k), len(v or b"")) + k + (v or b"") for k, v in writes)
 
@@ -182,66 +176,95 @@ _log = {v: i for i, v in enumerate(_exp[:255])}
 _over = {d: bytes([0] + [_exp[_log[x] + 255 - _log[d]] for x in range(1, 256)]) for d in range(1, 64)}
 
 
-def chunks_root(packed):
+def erasure_code(packed, bad_parity):
+    """The 64 chunks of a segment's content, and the levels of their Merkle tree, from the leaves up."""
     size = -(-len(packed) // 32)
     chunks = [packed[i * size:(i + 1) * size].ljust(size, b"\0") for i in range(32)]
     for r in range(32, 64):
-        total = 0
+        total = int(bad_parity and r == 63)
         for c in range(32):
             total ^= int.from_bytes(chunks[c].translate(_over[r ^ c]), "big")
         chunks.append(total.to_bytes(size, "big"))
-    level = [H(bytes([0, i]) + c) for i, c in enumerate(chunks)]
-    while len(level) > 1:
-        level = [H(b"\1" + l[:20] + r[:20]) for l, r in zip(level[::2], level[1::2])]
-    return level[0]
+    levels = [[H(bytes([0, i]) + c) for i, c in enumerate(chunks)]]
+    while len(level := levels[-1]) > 1:
+        levels.append([H(b"\1" + l[:20] + r[:20]) for l, r in zip(level[::2], level[1::2])])
+    return chunks, levels
 
 
-HEADER = struct.Struct(">14sQ32sQ32sQQ32sI32sI32sQH22x")
-SEGMENT_BYTES = 100_000
+def chunks_of(segment, bad_parity=False):
+    """A signed segment's chunks, as peers send them."""
+    chunks, levels = erasure_code(segment[MANIFEST_BYTES:], bad_parity)
+    return [segment[:MANIFEST_BYTES] + bytes([i]) + b"".join(levels[up][i >> up ^ 1][:20] for up in range(6)) + data for i, data in enumerate(chunks)]
+
+
+def runs_of(writes, size=100_000):
+    """Encodes writes in runs of about that many bytes, one for each segment."""
+    runs = [b""]
+    for write in writes:
+        if len(runs[-1]) > size:
+            runs.append(b"")
+        runs[-1] += encode_diff([write])
+    return runs
+
+
+def encode_transactions(transactions):
+    return b"".join(struct.pack(">I", len(t)) + t for t in transactions)
+
+
+HEADER = struct.Struct(">14sQ32sQ32sQQ32sI32sI32sQH22s")
+Header = collections.namedtuple("Header", "domain chain_id network height parent time weight body_hash body_size diff_hash diff_size root attempt segments challenge")
+MANIFEST_BYTES = 126
+
+
+def decode_header(raw):
+    return Header(*HEADER.unpack(raw))
 
 
 class Signer:
     def __init__(self):
         self.sequencer, self.finality, self.blocks, self.attempts = Key(b"\1" * 32), Key(b"\2" * 32), {}, 0
-        self.clock = time.time
+        self.clock, self.rotation = time.time, None  # a rotation is the first height of another key, and that key
         self.genesis_file = {"chainId": CHAIN_ID, "block0": {"time": 1700000000000}, "finalityKey": "0x" + self.finality.public.hex(),
                              "sequencers": [{"fromHeight": 1, "publicKey": "0x" + self.sequencer.public.hex()}]}
         self.genesis = self.seal(None, {}, coded=False)
         assert self.genesis.hash.hex().startswith("dbbddc0aaf20b9f7"), "block 0 of vectors.json"
 
-    def seal(self, parent, writes, weight=1, flaw=None, coded=True, streamed=None, padding=0):
-        """A flaw makes the block invalid: "root", "count" (the body miscounts the writes), "twice" (a key is written twice), "height" (it skips three) or "weight" (with a weight of 0).
-        Its segments carry the streamed writes in place of its own, if there are any. Padding is the size of a transaction, and needs coded=False."""
+    def key_for(self, height, wrong=False):
+        return self.rotation[1] if self.rotation and (height >= self.rotation[0]) != wrong else self.sequencer
+
+    def seal(self, parent, writes, weight=1, flaw=None, coded=True, runs=None, padding=0, challenge=b"", bad_parity=None, root=None, delivery=(0, 0)):
+        """A flaw makes the block invalid: "root" (that given, or any wrong one), "count" (the body miscounts the writes), "twice" (a key is written twice),
+        "height" (it skips three), "weight" (with a weight of 0), "key" (the other one of a rotation) or "withheld" (no node will have all of it).
+        Its segments carry the runs in place of its own writes, if there are any, and the one whose index is bad_parity has a false chunk.
+        A block without segments claims the attempt and count in delivery. Padding is the size of a transaction."""
         b, items = Block(), list(writes.items()) + [(b"twice", b"1"), (b"twice", b"1")] * (flaw == "twice")
-        diff = encode_diff(items)
-        body = H(diff) + struct.pack(">I", len(items) + (flaw == "count")) + (struct.pack(">I", padding) + os.urandom(padding)) * bool(padding)
+        diff, transactions = encode_diff(items), encode_transactions([os.urandom(padding)] * bool(padding))
+        body = H(diff) + struct.pack(">I", len(items) + (flaw == "count")) + transactions
         assert len(body) + len(diff) <= 1 << 20
         b.parent, b.tree, b.keys, b.diff_hash = parent, updated(parent and parent.tree, dict(items)), list(writes), H(diff)
         b.height, b.weight, b.valid = (parent.height + 1, parent.weight + weight, parent.valid and not flaw) if parent else (0, 0, True)
         b.far = parent and (parent if parent.height % 256 == 0 else parent.far)  # a short cut for ancestor
         b.height += 3 * (flaw == "height")
-        b.root, b.time = H(b"wrong") if flaw == "root" else root_of(b.tree), int(self.clock() * 1000) if parent else 1700000000000
-        b.segments = self.segments(parent, streamed or items) if coded and flaw in (None, "root") else []
+        b.root, b.time = root or H(b"wrong") if flaw == "root" else root_of(b.tree), int(self.clock() * 1000) if parent else 1700000000000
+        b.segments = self.segments(parent, runs or runs_of(items), transactions, bad_parity) if coded and (runs or flaw in (None, "root")) else []
         network, link = (self.genesis.hash, parent.hash) if parent else (ZERO, H(self.sequencer.public + self.finality.public))
         raw = HEADER.pack(b"tessel/header\2", CHAIN_ID, network, b.height, link, b.time, b.weight, H(body), len(body), H(diff), len(diff),
-                          b.root, self.attempts if b.segments else 0, len(b.segments))
-        b.hash, b.bytes = H(raw), raw + self.sequencer.sign(H(raw)) + body + diff
+                          b.root, *(self.attempts, len(b.segments)) if b.segments else delivery, challenge)
+        b.hash, b.bytes = H(raw), raw + self.key_for(b.height, flaw == "key").sign(H(raw)) + body + diff
         self.blocks["0x" + b.hash.hex()] = b
         return b
 
-    def segments(self, parent, items):
-        """The writes as signed segments of a new attempt, in the form that POST /segment takes."""
-        self.attempts, runs, out = self.attempts + 1, [b""], []
-        for write in items:
-            if len(runs[-1]) > SEGMENT_BYTES:
-                runs.append(b"")
-            runs[-1] += encode_diff([write])
-        for index, run in enumerate(runs):
-            packed = struct.pack(">BI", 0, len(run)) + run
-            fields = struct.pack(">QHQ32sQI", self.attempts, index, parent.height, parent.hash, int(time.time() * 1000), len(packed))
-            signed = H(b"tessel/segment\1" + struct.pack(">Q", CHAIN_ID) + self.genesis.hash + fields + chunks_root(packed))
-            out.append(fields + self.sequencer.sign(signed) + packed)
-        return out
+    def segments(self, parent, runs, transactions=b"", bad_parity=None):
+        """The segments of a new attempt."""
+        self.attempts += 1
+        return [self.segment(parent, self.attempts, i, int(time.time() * 1000), run, transactions * (i == len(runs) - 1), i == bad_parity) for i, run in enumerate(runs)]
+
+    def segment(self, parent, attempt, index, made, run, transactions=b"", bad_parity=False):
+        """One signed segment, in the form that POST /segment takes."""
+        packed = struct.pack(">BI", 0, len(run)) + run + transactions
+        fields = struct.pack(">QHQ32sQI", attempt, index, parent.height, parent.hash, made, len(packed))
+        signed = H(b"tessel/segment\1" + struct.pack(">Q", CHAIN_ID) + self.genesis.hash + fields + erasure_code(packed, bad_parity)[1][-1][0])
+        return fields + self.key_for(parent.height + 1).sign(signed) + packed
 
     def certificate(self, block):
         raw = b"tessel/finality\2" + struct.pack(">Q32sQ", CHAIN_ID, self.genesis.hash, block.height) + block.hash

@@ -173,7 +173,7 @@ class Narrow(storm.Storm):
     def run(self):
         args, chain, stop_clients = self.args, self.chain, multiprocessing.Event()
         self.record("begin", args=vars(args), limit=storm.TIP_LIMIT)
-        args.rate_of_calls = argparse.Namespace(seed=args.seed, rate=args.calls)
+        args.rate_of_calls = argparse.Namespace(seed=args.seed, rate=args.calls, floods=0)
         multiprocessing.get_context("fork").Process(target=clients.run, daemon=True, args=(
             self.record, 0, 1, {n.name: n.ip for n in self.nodes}, hexed(chain.tip.hash), args.rate_of_calls, stop_clients)).start()
         background(self.gauge)

@@ -1,8 +1,9 @@
 """Scenarios about lost files, slow starts, long stalls of finality and subscribers amid reorgs."""
-import contextlib, glob, http.client, itertools, os, random, re, shutil, signal, time
+import contextlib, glob, itertools, os, random, re, shutil, signal, time
 
 import model
-from rig import GONE, NOT_LIVE, RPC_PORT, Node, Refused, background, counts, hexed, nft, say, shell, spoil, subscription, unhex, violation
+from freshness import lose_index, lose_records, lose_the_last_blocks, stopped_at_100
+from rig import GONE, NOT_LIVE, RECORDS, Node, Refused, background, counts, hexed, nft, say, shell, spoil, subscription, unhex, violation
 from scenarios import ALONE, answer, at, balance, copy_of, expect, files, history, mixed, newest_log, only, received, scenario, tick
 
 
@@ -12,12 +13,6 @@ def feed(net, node, parent, make, blocks):
         parent = net.signer.seal(parent, make(), coded=False)
         expect(not (reply := node.submit("/block", parent.bytes)), "P57 submission refused", reply)
     return parent
-
-
-def feed_final(net, node, parent):
-    """Signs and certifies one block for a node that has lost the record of its former head (P80)."""
-    node.certify(block := feed(net, node, parent, tick, 1))
-    return block
 
 
 def largest(node, pattern):
@@ -71,22 +66,17 @@ def state_files(net, args):
     keys = [k for k, _ in model.entries(tip.tree)]
     for pattern, how, own in itertools.product(["checkpoint", "checkpoint.spare", "*.tree", "*.undo"], ["delete", "truncate", "flips"], [True, False]):
         twin, what, head = copy_of(node, f"twin{len(net.nodes)}"), f"{how} {pattern}" + " of a copy" * (not own), tip
-        if own:  # a copy has no proof of its former head until it has answered
+        if own:
             expect(at(twin.start(), tip) and answer(twin), "P15 a sound copy does not answer", twin.brief())
             twin.stop(signal.SIGTERM)
             twin.news()
         spoil(path := largest(twin, "state/" + pattern), how)
         twin.start().until(30, bool)
-        if not own and "checkpoint" in pattern:  # it may wait for one block (P80)
-            expect(not (a := answer(twin)) or a["height"] >= 80, "P72 answered below its former head", what)
-            head = feed_final(net, twin, head)
         for _ in range(120):
             answers = [answer(twin, keys[i:i + 1000]) for i in range(0, len(keys), 1000)]
             expect(all(a["height"] >= 80 for a in answers if a), "P72 answered below its former head", what)
             if all(answers):
                 break
-            if not own and "checkpoint" not in pattern:
-                head = feed_final(net, twin, head)
             time.sleep(0.5)
         expect(all(answers) and twin.status()["base"]["height"] == 0, "P79 did not mend its state alone", what, twin.brief())
         twin.stop(signal.SIGTERM)
@@ -94,6 +84,46 @@ def state_files(net, args):
             expect(os.path.basename(path) in (log := twin.news()), "P13 the file was not named", what, log[-600:])
             expect(not (result := twin.db("check"))[0], "P13 P79 still damaged", what, result)
         twin.wipe()
+
+
+@scenario
+def named_losses(net, args):
+    """One file that a cleanly stopped node needs is deleted or halved. The node must name it in a warning, and come back (P13, P18)."""
+    history(net, balance, 2200)  # enough for a page of the index
+    net.run(tick, 0.2)
+    node = Node(net, "n0", history="all").start()
+    node.expect_tip("first")
+    node.stop(signal.SIGTERM)
+    cases = itertools.product(["blocks/FORMAT", "blocks/MANIFEST", "blocks/*.log", "state/checkpoint", *RECORDS], ["deleted", "halved"])
+    for pattern, how in [*cases, ("state/*.tree", "deleted")]:
+        twin = copy_of(node, f"twin{len(net.nodes)}")
+        path = newest_log(twin) if pattern.endswith(".log") else largest(twin, pattern)
+        os.remove(path) if how == "deleted" else os.truncate(path, os.path.getsize(path) // 2)
+        twin.start().expect_tip(f"{pattern} {how}")
+        warnings = re.findall("level=(?:WARN|ERROR).*", open(twin.log).read())
+        expect(any(os.path.basename(path) in line for line in warnings), "P13 the file was not named", pattern, how, warnings)
+        twin.wipe()
+
+
+@scenario
+def spills(net, args):
+    """A node is killed or loses power while it replays a window from disk. It must keep what it had shown, and open its port within 10 s (P8, P74)."""
+    history(net, mixed(large=0.1), args.history)
+    net.run(tick, 0.5)
+    node, disk = Node(net, "disk/n0", memory="32MiB", history=10), net.disk(net.dir + "/disk")
+    node.log, spilling = net.dir + "/n0.log", lambda: os.path.exists(node.dir + "/state/window.spill")
+    node.start().watch()
+    while counts["kills"] < 10 and node.until(60, lambda s: spilling() or s["state"] == "live") and node.status()["state"] != "live":
+        time.sleep(random.choice([0.02, 0.1, 0.7]) * random.random() * bool(counts["kills"]))
+        node.stop()
+        counts["kills"] += 1
+        if random.random() < 0.5:
+            disk.fail()
+            disk.mount_again()
+        expect(node.start().until(10, bool), "P74 no status 10 s after a start amid spilled windows")
+    expect(counts["kills"], "rig: no fault struck amid a spilled window")
+    node.expect_tip("after the kills")
+    sound(node, "after the kills")
 
 
 @scenario
@@ -136,111 +166,6 @@ def unmendable(net, args):
         expect(received(node) < 28e6, "P71 nothing of a state of 30 MB was kept", received(node))
 
 
-def stopped_at_100(net, node):
-    """Leaves a node that has answered at block 100, and beside its directory its blocks.tail from block 60 and the length of its log then."""
-    history(net, balance, 60)
-    net.finalize(50)
-    at(node.start(), net.tip)
-    node.stop(signal.SIGTERM)
-    shutil.copy(node.dir + "/blocks.tail", node.dir + ".tail")
-    logs = {os.path.basename(p): os.path.getsize(p) for p in glob.glob(node.dir + "/blocks/*.log")}
-    node.start()
-    history(net, balance, 40)
-    expect(at(node, net.tip) and answer(node), "rig: not at block 100")
-    node.stop(signal.SIGTERM)
-    return logs
-
-
-def lose_the_last_blocks(node, logs):
-    for path in glob.glob(node.dir + "/blocks/*.log"):
-        os.truncate(path, logs[name]) if (name := os.path.basename(path)) in logs else os.remove(path)
-
-
-@scenario
-def older_tail(net, args):
-    """A node loses its last 40 blocks, and blocks.tail is kept, lost or older. It must refuse and say why, until a new final block or db unwind ends that (P72, P80)."""
-    node = Node(net, "n0", allow_stale_start=True)
-    logs, twins = stopped_at_100(net, node), []
-    for tail, state, way_out in itertools.product(["kept", "lost", "older"], ["kept", "lost"], ["block", "unwind"]):
-        twins.append((twin := copy_of(node, f"twin{len(twins)}"), f"tail {tail}, state {state}", way_out))
-        lose_the_last_blocks(twin, logs)
-        if tail != "kept":
-            os.remove(twin.dir + "/blocks.tail") if tail == "lost" else shutil.copy(node.dir + ".tail", twin.dir + "/blocks.tail")
-        if state == "lost":
-            shutil.rmtree(twin.dir + "/state")
-        twin.start(**ALONE)
-    time.sleep(20)
-    for twin, what, way_out in twins:
-        expect(not (a := answer(twin)), "P72 answered below its former head", what, a)
-        expect(re.search("lost|damage", twin.brief().get("reason", "") + twin.news()), "P13 P80 does not say what is wrong", what, twin.brief())
-        twin.stop()
-        if way_out == "unwind":
-            result = twin.db("unwind", "--to", 55)
-            expect(twin.start(**ALONE).until(20, lambda s: s["state"] == "live") and answer(twin), "P80 db unwind did not end the wait", what, result, twin.brief())
-        else:
-            twin.start().until(20, bool)
-    time.sleep(2)
-    net.add(balance())
-    net.finalize(net.tip.height)
-    for twin, what, way_out in twins:
-        expect(way_out == "unwind" or at(twin, net.tip, 40), "P80 a final block did not end the wait", what, twin.brief())
-
-
-@scenario
-def late_block(net, args):
-    """Two damaged copies with --allow-stale-start wait for a new final block. One gets it at once, and the other after --max-head-age. It must end both waits (P80)."""
-    node = Node(net, "n0", allow_stale_start=True, max_head_age="3s")
-    stopped_at_100(net, node)
-    twins = [copy_of(node, name) for name in ("prompt", "late")]
-    for twin in twins:
-        os.remove(twin.dir + "/state/checkpoint")
-        expect(twin.start(**only(net.source)).until(30, lambda s: "signed since" in s.get("reason", "")), "rig: not waiting", twin.brief())
-    twins[1].process.send_signal(signal.SIGSTOP)
-    twins[0].submit("/block", net.add(balance(), keep=True).bytes)
-    net.finalize(net.tip.height)
-    time.sleep(4)
-    twins[1].process.send_signal(signal.SIGCONT)
-    for twin in twins:
-        expect(at(twin, net.tip, 30), "P80 a block signed since the start did not end the wait", twin.name, twin.brief())
-
-
-@scenario
-def older_tail_alone(net, args):
-    """The same, but the index is lost too, and the only peer stands at the older tail. This was a part of B08 (P72)."""
-    node, peer = Node(net, "n0", allow_stale_start=True), Node(net, "peer", bootstrap=None, allow_stale_start=True).start()
-    net.keep = True
-    logs = stopped_at_100(net, node)
-    for height in range(1, 61):
-        peer.submit("/block", net.tip.ancestor(height).bytes)
-    lose_the_last_blocks(node, logs)
-    shell(f"cp {node.dir}.tail {node.dir}/blocks.tail && rm -rf {node.dir}/state/checkpoint* {node.dir}/blocks/MANIFEST {node.dir}/blocks/*.page")
-    node.news()
-    node.start(**only(peer)).until(25, lambda s: s["state"] == "live")
-    expect(not (a := answer(node)), "P72 answered below its former head", a, re.findall("damaged.*", node.news())[:1])
-
-
-@scenario
-def lighter_branch(net, args):
-    """A node loses its last 40 blocks and every record of them, and its only peer has a new branch that is lighter. This was a part of B08 (P72, P80)."""
-    node, peer = Node(net, "n0", allow_stale_start=True), Node(net, "peer", bootstrap=None, allow_stale_start=True).start()
-    net.keep = True
-    logs = stopped_at_100(net, node)
-    for height in range(1, 61):
-        peer.submit("/block", net.tip.ancestor(height).bytes)
-    lose_the_last_blocks(node, logs)
-    shell(f"cd {node.dir} && rm -rf blocks.tail state/checkpoint* blocks/MANIFEST blocks/*.page")
-    net.source.stop()  # or it would supply them
-    node.start(**only(peer)).until(20, bool)
-    time.sleep(1)
-    light = feed(net, peer, net.tip.ancestor(60), balance, 2)
-    peer.certify(light.ancestor(60))  # an old certificate, which leaves both branches open
-    expect(at(node, light, live=False), "rig: not on the lighter branch", node.brief())
-    node.until(20, lambda s: s["state"] == "live")
-    expect(not (a := answer(node)), "P72 answered below its former head", a)
-    peer.certify(light.parent)
-    expect(at(node, light) and answer(node), "P80 a final block did not end the wait", node.brief())
-
-
 @scenario
 def unsupplied_header(net, args):
     """A node at the tip of a running chain loses a file, and knows a heavier header that nobody supplies. Its refusal must lapse (P25, P26)."""
@@ -249,7 +174,7 @@ def unsupplied_header(net, args):
 
 @scenario
 def unsupplied_copy(net, args):
-    """The same in a copy of its directory. This is the open part of B246 (P25, P26)."""
+    """The same in a copy of its directory (P25, P26)."""
     lose_a_file_below_a_header(net, copied=True)
 
 
@@ -298,12 +223,6 @@ def lost_blocks(net, args):
         thread.join()
 
 
-def get(node, path):
-    with contextlib.suppress(*GONE), contextlib.closing(http.client.HTTPConnection(node.ip, RPC_PORT, timeout=3)) as c:
-        c.request("GET", path)
-        return c.getresponse().status
-
-
 @scenario
 def slow_start(net, args):
     """A node starts while the disk of blocks/, or of state/, is frozen. /livez must answer, and a call must end within about 10 s (P74)."""
@@ -318,7 +237,7 @@ def slow_start(net, args):
         try:
             node.start()
             time.sleep(3)
-            expect((get(node, "/livez"), get(node, "/readyz")) == (200, 503), "P74 /livez and /readyz at a slow start", folder)
+            expect((node.get("/livez"), node.get("/readyz")) == (200, 503), "P74 /livez and /readyz at a slow start", folder)
             began = time.time()
             try:
                 node.call("getState", keys=["0x01"])
@@ -517,13 +436,14 @@ def tools_keep_finality(net, args):
     twin.start().until(3, lambda s: s["state"] == "live")
     expect(twin.status()["certified"]["height"] == 70 and not answer(twin), "P19 P36 db unwind forgot a certificate", twin.brief())
 
-    twin = copy_of(node, "exported")
-    lose_the_last_blocks(twin, logs)
-    shell(f"cp {node.dir}.tail {twin.dir}/blocks.tail && rm -rf {twin.dir}/state/checkpoint* {twin.dir}/blocks/MANIFEST {twin.dir}/blocks/*.page")
-    twin.db("check", "--repair")
-    twin.db("export", net.dir + "/export")
-    twin.start(**ALONE).until(5, lambda s: s["state"] == "live")
-    expect(not (a := answer(twin)), "P72 answered below its former head after db export", a)
+    for lost in (), RECORDS:
+        lose_the_last_blocks(twin := copy_of(node, f"exported{len(lost)}"), logs)
+        lose_index(twin)
+        lose_records(twin, lost)
+        twin.db("check", "--repair")
+        twin.db("export", twin.dir + ".export")
+        twin.start(**ALONE).until(5, lambda s: s["state"] == "live")
+        expect(twin.up() and not answer(twin), "P72 answered below its former head after db export", lost, twin.brief())
 
     twin, parent = copy_of(node, "halted", **ALONE), net.signer.seal(net.signer.seal(net.tip, tick()), tick())
     twin.start().until(20, bool)

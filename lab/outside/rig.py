@@ -4,6 +4,7 @@ import base64, collections, contextlib, fcntl, http.client, json, os, random, re
 import model
 
 PEER_PORT, RPC_PORT, SUBMIT_PORT = 7340, 7341, 7342
+RECORDS = "blocks.record0", "blocks.record1"  # the two copies of the record of a node's head, certificate and halt
 GONE = (OSError, http.client.HTTPException)
 NOT_LIVE, UNKNOWN, PRUNED = -32001, -32002, -32004
 counts, violations, began = collections.Counter(), collections.Counter(), time.time()
@@ -54,13 +55,13 @@ def background(work, *args):
 
 
 def spoil(path, how, rand=random):
-    """Damages a file: "delete", "empty", "truncate", "flip" (one bit), "flips" (40) or "zero" (4 KiB)."""
+    """Damages a file: "delete", "empty", "truncate", "lengthen", "flip" (one bit), "flips" (40) or "zero" (4 KiB)."""
     size = os.path.getsize(path)
     if how == "delete":
         return os.remove(path)
     with open(path, "r+b") as f:
-        if how in ("empty", "truncate"):
-            return f.truncate(0 if how == "empty" else int(rand.random() * size))
+        if how in ("empty", "truncate", "lengthen"):
+            return f.truncate(0 if how == "empty" else int(rand.random() * size) + size * (how == "lengthen"))
         for _ in range({"flip": 1, "flips": 40, "zero": 1}[how] if size else 0):
             f.seek(at := int(rand.random() * size))
             new = bytes(min(4096, size - at)) if how == "zero" else bytes([(f.read(1) or b"\0")[0] ^ 1 << rand.randrange(8)])
@@ -110,9 +111,14 @@ def request(method, params, id=1):
     return {"jsonrpc": "2.0", "id": id, "method": "tessel_" + method, "params": params}
 
 
-def subscription(ip, params, silence=None):
+def http_post(body, length=None):
+    body = body if isinstance(body, bytes) else json.dumps(body).encode()
+    return b"POST / HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s" % (length or len(body), body)
+
+
+def subscription(ip, params, silence=None, port=RPC_PORT):
     """Yields the reply to tessel_subscribe, and then each notification's params. Raises OSError when the connection ends or falls silent."""
-    with socket.create_connection((ip, RPC_PORT), silence) as s, s.makefile("rb") as f:
+    with socket.create_connection((ip, port), silence) as s, s.makefile("rb") as f:
         def read(size):
             if len(data := f.read(size)) < size:
                 raise ConnectionError("closed")
@@ -135,6 +141,29 @@ def subscription(ip, params, silence=None):
                 if kind & 0x80:
                     whole, message = json.loads(message), b""
                     yield whole.get("params", whole)
+
+
+class HighWaterMark:
+    """The signer's part in freshness. A block carries its node's challenge only if it beats all that the signer has released, except invalid or ruled-out ones.
+    A block that a scenario signs without this stands for one of another holder of the key."""
+
+    def __init__(self, signer, submit):
+        self.signer, self.submit, self.tips = signer, submit, set()
+
+    def seal(self, final, parent, writes, weight=1, **how):
+        """Returns the block, and the status whose challenge it carries, if it carries one."""
+        self.tips, status = {b for b in self.tips if model.descends(b, final)}, {}
+        if all(parent.weight + weight > b.weight for b in self.tips):
+            status = json.loads(self.submit("/", json.dumps(request("status", {})))).get("result", {})
+        b = self.signer.seal(parent, writes, weight, challenge=unhex(status.get("challenge", "0x")), **how)
+        if b.valid:
+            self.tips = self.tips - {parent} | {b}
+        return b, status if "challenge" in status else None
+
+
+def certificate_call(certificate, force=True):
+    """With force a node takes the certificate as it would a peer's, whatever its block."""
+    return json.dumps(request("submitCertificate", {"certificate": hexed(certificate)} | ({"force": True} if force else {})))
 
 
 class Refused(Exception):
@@ -224,9 +253,8 @@ class Node:
             c.request("POST", path, body, {"Content-Type": "application/json"})
             return c.getresponse().read()
 
-    def certify(self, block):
-        params = {"certificate": hexed(self.net.signer.certificate(block))}
-        reply = json.loads(self.submit("/", json.dumps(request("submitCertificate", params))))
+    def certify(self, block, force=True):
+        reply = json.loads(self.submit("/", certificate_call(self.net.signer.certificate(block), force)))
         if "error" in reply:
             raise Refused(reply["error"])
 
@@ -240,6 +268,12 @@ class Node:
         except GONE:
             self.local.life = None
             raise
+
+    def get(self, path):
+        """The HTTP status, or None if there is no reply."""
+        with contextlib.suppress(*GONE), contextlib.closing(http.client.HTTPConnection(self.ip, RPC_PORT, timeout=3)) as c:
+            c.request("GET", path)
+            return c.getresponse().status
 
     def call(self, method, **params):
         reply = json.loads(self.post("/", json.dumps(request(method, params))))
@@ -397,6 +431,7 @@ class Net:
         os.makedirs(folder)
         self.program, self.dir, self.lag, self.signer, self.nodes, self.bootstrap = program, folder, lag, model.Signer(), [], None
         self.tip = self.final = self.signer.genesis
+        self.mark = HighWaterMark(self.signer, lambda *call: self.source.submit(*call))
         self.dead_forks = []  # the heights at which lost branches leave the chain, if a liar or an export still offers them
         self.forks, self.keep, self.disks, self.processes = True, False, [], []
         self.final_at, self.keys, self.genesis, self.lock = {0: self.tip}, [b"absent"], os.path.join(folder, "genesis.json"), threading.RLock()
@@ -418,7 +453,7 @@ class Net:
 
     def add(self, writes, parent=None, keep=False, **how):
         with self.lock:
-            b = self.signer.seal(parent or self.tip, writes, **how)
+            b, _ = self.mark.seal(self.final, parent or self.tip, writes, **how)
             self.keys += b.keys[:20]
             if b.valid and b.beats(self.tip):
                 self.tip = b

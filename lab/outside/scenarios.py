@@ -5,7 +5,6 @@ import model
 from rig import GONE, Node, Refused, background, counts, hexed, say, spoil, subscription, violation, violations
 
 SCENARIOS = {}
-HEARING = 16  # seconds for which a node listens to its peers after a loss (docs/storage.md)
 
 
 def scenario(f):
@@ -401,14 +400,7 @@ def stale_tail(net, args):
     for alone in [False] * 6 + [True]:  # copies of that disk: on default settings amid empty blocks, then with no peer to wake it
         twin = Node(net, f"twin{len(net.nodes)}", **{"allow_stale_start": True, "allow_net": "127.99.0.0/16", "bootstrap": None} if alone else {})
         shutil.copytree(node.dir, twin.dir, ignore=shutil.ignore_patterns("*.sock", "node.key"))
-        if alone:  # it needs the original files, as a damaged copy waits for a new block
-            for a, b in [(node.dir, node.dir + "~"), (twin.dir, node.dir), (node.dir + "~", twin.dir)]:
-                os.rename(a, b)
-            os.remove(twin.dir + "/peers")  # or it would wait to hear one of them
-        began = time.time()
-        if twin.start().until(60, lambda s: s["state"] == "live" or "to become final" in s.get("reason", "")) and not alone and twin.status()["state"] != "live":
-            net.finalize(net.tip.height)  # a damaged copy waits for that (P80)
-        expect(twin.until(began + 60 - time.time(), lambda s: s["state"] == "live"), "P18 P79 did not mend its state", twin.name, twin.brief())
+        expect(twin.start().until(60, lambda s: s["state"] == "live"), "P18 P79 did not mend its state", twin.name, twin.brief())
         for _ in range(50):
             asked = random.sample(held, 100)
             batch = [{"jsonrpc": "2.0", "id": i, "method": "tessel_getState", "params": {"keys": [hexed(k)]}} for i, k in enumerate(asked)]
@@ -423,13 +415,8 @@ def stale_tail(net, args):
     net.add({wrong or key: b"new"})
     node.start()
     time.sleep(3)
-    net.finalize(net.tip.height)
     net.run(tick, 0.5)
-    began = time.time()
-    expect(node.caught_up(10, live=False), "stuck", node.name, "a valid block that writes to such a key", node.brief())
-    time.sleep(0.6)
-    net.finalize(net.tip.height)
-    node.expect_tip("a damaged copy that has heard its peers out", began + HEARING - time.time())
+    node.expect_tip("a valid block that writes to such a key", 10)
     node.stop()
     say(node.db("check", "--repair"))
     node.start().expect_tip("and after db check --repair", 10)
@@ -462,8 +449,22 @@ def returning(net, args):
     for node in (fresh, behind, halfway):
         node.flags = only(peer) | {"checkpoint": net.final}
         node.start()
-    for node in (fresh, behind, halfway):
-        say(node.name, bool(node.expect_tip("with a new checkpoint", 45)))
+    # The second waits 30 s before it skips. The third first waits twice as long as its state would take at 100 Mbit/s.
+    for thread in [background(reaches_tip_idling, *case) for case in [(fresh, 15), (behind, 40), (halfway, 68)]]:
+        thread.join()
+
+
+def reaches_tip_idling(node, seconds):
+    """The node must get to the tip with no more than that time spent idle, and without fetching the state three times.
+    How long it takes to download depends on the machine, and is not counted."""
+    state, idle, came = sum(len(k + v) for k, v in model.entries(node.net.tip.tree)), 0, 0
+    while idle < seconds and came < 3 * state and node.up() and not node.caught_up(1):
+        before = came
+        with contextlib.suppress(*GONE):
+            came = received(node)
+        idle += came - before < 1e6
+    say(node.name, f"was idle for {idle} s, and got {came / state:.1f} times the state")
+    node.expect_tip("with a new checkpoint", 1)
 
 
 @scenario
@@ -724,6 +725,16 @@ def at(node, block, seconds=30, live=True):
     return node.until(seconds, lambda s: s["head"]["hash"] == hexed(block.hash) and (s["state"] == "live" or not live))
 
 
+def prove(*nodes, make=tick):
+    """Signs blocks, and no certificate, until the nodes are live at the tip and not stale. They have 30 s for that."""
+    deadline = time.time() + 30
+    while time.time() < deadline:
+        tip = hexed(nodes[0].net.add(make()).hash)
+        if all([node.until(0.5, lambda s: s["head"]["hash"] == tip and s["state"] == "live" and not s["stale"]) for node in nodes]):
+            return True
+    violation("P80 P88 new blocks did not end the wait for a proof", *[(node.name, node.brief()) for node in nodes])
+
+
 def balance():
     return {b"balance": random.randbytes(8), b"k%d" % random.randrange(5000): random.randbytes(3000)}
 
@@ -885,7 +896,7 @@ def resume_skipped(net, args):
 
 @scenario
 def final_undone(net, args):
-    """A follower is told that a block is final, and resumes on a node that has yet to hear so. That block must never be undone (P32, P33, P73)."""
+    """A follower is told that a block is final, and resumes on a node that has yet to hear so, with `finalized` or without. That block must never be undone (P32, P33, P73)."""
     history(net, tick, 19)
     node = Node(net, "n0", allow_stale_start=True).start()
     last = net.add(tick())
@@ -895,13 +906,15 @@ def final_undone(net, args):
     net.source.until(10, lambda s: s["finalized"]["height"] == 20)
     events = subscription(net.source.ip, {"topic": "changes", "after": [hexed(last.parent.hash)]}, 5)
     final = next(itertools.islice(events, 1, None))["result"]["finalized"]
-    node.start(**ALONE).until(10, bool)
-    events = subscription(node.ip, {"topic": "changes", "after": [final["hash"]], "finalized": final}, 3)
-    next(events)
-    node.submit("/block", net.signer.seal(last.parent, tick(), weight=2, coded=False).bytes)
-    with contextlib.suppress(OSError):
-        if (event := next(events).get("result", {})).get("type") == "undo":
-            violation("P32 final block undone", "told that", final, "is final, and then", event)
+    for named in {"finalized": final}, {}:
+        (twin := copy_of(node, f"twin{len(named)}")).start(**ALONE).until(10, lambda s: s["state"] == "live")
+        events = subscription(twin.ip, {"topic": "changes", "after": [final["hash"]]} | named, 3)
+        expect("result" in (reply := next(events)), "P33 resumption refused", reply)
+        twin.submit("/block", (rival := net.signer.seal(last.parent, tick(), weight=2, coded=False)).bytes)
+        expect(at(twin, rival), "rig: no reorg", twin.brief())
+        with contextlib.suppress(OSError):
+            if (event := next(events).get("result", {})).get("type") == "undo":
+                violation("P32 final block undone", "told that", final, "is final; resumed with", named, "and then", event)
 
 
 @scenario

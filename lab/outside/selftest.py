@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Shows that the judge can fail: python3 selftest.py RECORD doctors a storm's record in one way at a time, and each rule must catch its own."""
-import copy, multiprocessing, re, sys
+import copy, json, multiprocessing, os, re, sys
 
-import judge, record
+import judge, model, record, shapes, timely
+from rig import RECORDS, hexed, unhex
 
 events = record.read(sys.argv[1])
 sound = judge.Judge(events).run()
@@ -79,12 +80,28 @@ def first_after_resuming(e):
     return id(e) in resumed and e.get("result", {}).get("type") == "apply" and e["result"]["hash"] not in resumed[id(e)]
 
 
-def await_a_block(e):
-    """The node is damaged, and at a tip that was signed since its start."""
-    e["status"].update(state="syncing", reason="it has lost data and the record of its former head; if the chain has stopped, see `tessel db unwind`")
-    return [before(e, "calm"), before(e, "disk", how="damage", way="flip", file="blocks.stamp0")]
+def waiting(e, *harmed, **flags):
+    """The node has just started on a still chain, and says that it waits for a proof."""
+    e["status"].update(state="syncing", reason="waiting for a proof")
+    return [before(e, "calm"), *[before(e, "disk", how="damage", way="flip", file=file) for file in harmed], restarted(e, **flags)]
 
 
+def long_after(e, seconds):
+    """The event comes that much later than the blocks around it."""
+    e.update(t=e["t"] + seconds, t0=e["t0"] + seconds)
+
+
+def model_is_as_published():
+    with open(os.path.dirname(os.path.abspath(__file__)) + "/../../docs/protocol/vectors.json") as f:
+        segments, signer = json.load(f)["segments"], model.Signer()
+    for v in segments:
+        chunks = model.chunks_of(signer.segment(signer.genesis, v["attempt"], v["index"], v["time"], unhex(v["writes"]), unhex(v["transactions"])))
+        yield all(hexed(chunks[int(stripe)]) == chunk for stripe, chunk in v["chunks"].items())
+    for count, root in (2, "9f784e75a33c5312"), (1000, "7977fcfa44d7891d"):
+        yield model.root_of(model.updated(None, {b"key%d" % i: b"value%d" % i for i in range(count)})).hex().startswith(root)
+
+
+assert all(model_is_as_published()), "the model's chunks or roots are not the published ones"
 end, resumed, resuming = next(e for e in events if e["e"] == "end"), {}, {}
 for e in events:
     if e["e"] == "change" and e["follower"] in resuming:
@@ -126,10 +143,7 @@ DOCTORINGS = [
     ("P58 dial outside --allow-net", lambda e: e["e"] == "end", lambda e: e.update(forbidden=1)),
     ("P12 valid block called invalid", lambda e: e["e"] == "memory" and e["node"] == "n1",
      lambda e: e.update(e="log", line=f'msg="the sequencer signed an invalid block" block=1:{ref(lambda b: b.height == 1)["hash"][2:10]} reason=x')),
-    ("P25 P26 refuses at the tip for a header that nobody supplies", lambda e: e["e"] == "reach" and e["still"] and e["node"] == "source",
-     lambda e: damaged(e, e["status"].update(state="syncing", stale=False, reason="fetching block 9, which it may have reached before it lost data"))),
-    ("P39 P41 at the best tip of a still chain", lambda e: e["e"] == "reach" and e["still"] and e["node"] == "source",  # its disk is sound
-     lambda e: e["status"].update(state="syncing", reason="it has lost data and the record of its former head; if the chain has stopped, see `tessel db unwind`")),
+    ("P39 P41 at the best tip of a still chain", lambda e: e["e"] == "reach" and e["still"] and e["node"] == "source", lambda e: waiting(e, RECORDS[0], "state/checkpoint")),
     ("P40 P72 live below its former head after damage", lambda e: steady(e) and e["after"]["finalized"]["height"] > 200, lambda e: damaged(e, both(e, head=ref(lambda b: b.height == 100)))),
     ("P57 submission refused", lambda e: e["e"] == "submitted" and not e["reply"] and sound.block(e["hash"]).height < 100, lambda e: e.update(reply="rejected")),
     ("P57 ruled-out block accepted", lambda e: e["e"] == "submitted" and "ruled out" in e["reply"], lambda e: e.update(reply="")),
@@ -147,7 +161,7 @@ DOCTORINGS = [
     ("P17 P29 retained block refused", lambda e: steady(e) and e["node"] == "n1" and e["method"] != "getState", lambda e: e.update(method="getBlock", params={"block": "latest"}) or refused(e, -32004)),
     ("P19 db tool crashed", *instead("db", words=["import"], code=2, output="")),
     ("P21 root", answer, lambda e: e["result"].update(stateRoot=flipped(e["result"]["stateRoot"]))),
-    ("P24 live without a fresh head", lambda e: steady(e) and last(e), lambda e: restarted(e, allow_stale_start=False)),
+    ("P24 live without a proof", lambda e: steady(e) and last(e), lambda e: restarted(e, allow_stale_start=False)),
     ("P25 live while far behind", lambda e: steady(e) and last(e), lambda e: both(e, head=low())),
     ("P27 livez", lambda e: e["e"] == "ready", lambda e: e.update(live=503)),
     ("P27 maxAgeMs", lambda e: answer(e) and last(e), lambda e: e["params"].update(maxAgeMs=1)),
@@ -157,7 +171,7 @@ DOCTORINGS = [
      lambda e: e.update(method="getHeader", params={"block": e["after"]["head"]["hash"]}) or both(e, head=parent_of(e["after"]["head"])) or refused(e, -32002)),
     ("P30 code while not live", answer, lambda e: both(e, state="syncing") or refused(e, -32002)),
     ("P30 error code", answer, lambda e: refused(e, -32603)),
-    ("P30 garbled reply", *instead("garbled", code=200, body="")),
+    ("P30 garbled reply", *instead("garbled", body="")),
     ("P31 P40 subscriber went backwards", lambda e: e is last_head, lambda e: e["result"].update(low())),
     ("P31 subscriber at the tip in the end", lambda e: e is last_head, drop),
     ("P32 finalized", lambda e: e is last_change, lambda e: e["result"].update(finalized=ref(lambda b: b is tip))),
@@ -177,28 +191,62 @@ DOCTORINGS = [
     ("P56 submission on the public port", answer, lambda e: e.update(method="submitBlock")),
     ("P57 certificate refused", lambda e: e["e"] == "certified", lambda e: e.update(reply="rejected")),
     ("P57 P74 submission put off by a running node", lambda e: e["e"] == "call" and e["node"] == "source" and last(e), lambda e: e.update(e="unready", reply="")),
-    ("P80 a block signed since the start did not end the wait", lambda e: e["e"] == "reach" and e["node"] == "source" and e["goal"] == end["tip"], await_a_block),
+    ("P80 P88 new blocks did not end the wait for a proof", lambda e: e["e"] == "proof-due", lambda e: before(e, "start", flags=sound.lives[e["node"]][-1].flags)),
+    ("P24 live without a proof", lambda e: steady(e) and last(e), lambda e: both(e, stale=False) or restarted(e, allow_stale_start=True)),
+    ("P24 live without a proof", lambda e: steady(e) and last(e), lambda e: both(e, stale=False, head=low())),
+    ("P24 live without a proof", lambda e: steady(e) and last(e), lambda e: both(e, stale=False, finalized=low())),
+    ("P24 answer without a proof", lambda e: answer(e) and last(e), lambda e: e["result"].update(stale=False) or restarted(e, allow_stale_start=True)),
+    ("P72 a certificate was taken back", lambda e: steady(e) and last(e), lambda e: both(e, certified=low()) or [damaged(e, None), restarted(e)]),
+    ("P8 an announced head was lost at a restart", lambda e: steady(e) and last(e), lambda e: both(e, head=low()) or restarted(e)),
+    ("P32 final block undone", lambda e: first_after_resuming(e) and e["result"]["finalized"]["height"] > 200 and e["follower"] == 6, lambda e: e["result"].update(low(), type="undo")),
+    ("P30 shape", steady, lambda e: e["after"].update(misfit=shapes.misfit(e["after"] | {"addresses": ["a"], "peers": {"inbound": 0, "outbound": "0"}}, "status"))),
+    ("P30 code of a wrong call", answer, lambda e: e.update(due=-32602)),
+    ("P30 not yet, or no longer", lambda e: answer(e) and last(e), lambda e: e["params"].update(block="latest") or refused(e, -32004)),
+    ("P28 did not wait for minHeight", answer, lambda e: e["params"].update(block="latest", minHeight=1 << 40, waitMs=60000) or refused(e, -32002)),
+    ("P29 transactions", lambda e: e.get("method") == "getBlock" and "result" in e, lambda e: e["result"]["transactions"].append("0x01")),
+    ("P29 header", lambda e: e is last_head, lambda e: e["result"].update(signature=flipped(e["result"]["signature"]))),
+]
+
+# The same for the rules of timely.py.
+TIMELY_DOCTORINGS = [
+    ("P26 P31 a running node hung up", lambda e: steady(e) and last(e), lambda e: e.update(e="hung-up", why="")),
+    ("P48 P59 slow reply", lambda e: steady(e) and last(e), lambda e: e.update(t=e["t"] + 11)),
+    ("P26 refuses without need", lambda e: steady(e) and last(e), lambda e: long_after(e, 1) or both(e, state="syncing")),
+    ("P25 a refusal did not lapse", lambda e: steady(e) and last(e), lambda e: [before(e, "cut", how="inbound"), long_after(e, 14), both(e, state="syncing", reason="")][:1]),
+    ("P41 not live long after its last fault", lambda e: steady(e) and last(e), lambda e: long_after(e, 30) or both(e, state="syncing")),
+    ("P42 behind the tip", lambda e: steady(e) and last(e), lambda e: long_after(e, 30) or both(e, head=parent_of(e["after"]["head"]))),
+    ("P36 finality is stuck", lambda e: steady(e) and last(e), lambda e: long_after(e, 30) or both(e, finalized=low())),
+    ("P31 a subscriber has not heard of a head", lambda e: e["e"] == "call" and e["node"] == "source" and last(e),
+     lambda e: long_after(e, 30) or last_head | {"result": last_head["result"] | low()}),
 ]
 
 
-def caught(index):
-    rule, fits, doctor = DOCTORINGS[index]
-    places, doctored = [i for i, e in enumerate(events) if fits(e)], list(events)
-    if not places:
-        print("no place for", rule, flush=True)
-        return False
-    i = places[len(places) // 2]
-    extra = doctor(event := copy.deepcopy(events[i]))
-    doctored[i:i + 1] = (extra if isinstance(extra, list) else [extra] * (isinstance(extra, dict) and "e" in extra)) + [event]
-    return len(judge.Judge(doctored).run().broken.get(rule, [])) > len(sound.broken.get(rule, []))
+def catches(so_far, rule, event, doctor):
+    """Whether a judge that has come as far as an event breaks the rule anew, once that is doctored. Runs in a process of its own."""
+    extra = doctor(doctored := copy.deepcopy(events[event]))
+    inserted = (extra if isinstance(extra, list) else [extra] * (isinstance(extra, dict) and "e" in extra)) + [doctored]
+    due = len(so_far.broken.get(rule, []))
+    so_far.hear(inserted)
+    if len(so_far.broken.get(rule, [])) == due and type(so_far) is judge.Judge:  # it may show only later
+        so_far.hear(events[event + 1:])
+        due = len(sound.broken.get(rule, []))
+    sys.exit(len(so_far.broken.get(rule, [])) <= due)
 
 
-with multiprocessing.get_context("fork").Pool(3) as pool:
-    results = pool.map(caught, range(len(DOCTORINGS)))
-for (rule, *_), ok in zip(DOCTORINGS, results):
-    print("caught" if ok else "MISSED", rule)
-with open(judge.__file__) as f:
-    untried = set(re.findall(r'"(P\d+ [^"]+)"', f.read())) - {rule for rule, *_ in DOCTORINGS}
-for rule in sorted(untried):
-    print("MISSED", rule, "as nothing doctors it")
-sys.exit(bool(untried) or not all(results))
+def missed(kind, doctorings):
+    placed = [([i for i, e in enumerate(events) if fits(e)], rule, doctor) for rule, fits, doctor in doctorings]
+    yield from (rule + ", for which the record has no place" for places, rule, _ in placed if not places)
+    so_far, heard = kind(events), 0
+    for place, rule, doctor in sorted(((places[len(places) // 2], *case) for places, *case in placed if places), key=lambda case: case[0]):
+        so_far.hear(events[heard:place])
+        heard, process = place, multiprocessing.get_context("fork").Process(target=catches, args=(so_far, rule, place, doctor))
+        process.start()
+        process.join()
+        yield from [rule] * bool(process.exitcode)
+    with open(sys.modules[kind.__module__].__file__) as f:
+        yield from (rule + ", as nothing doctors it" for rule in set(re.findall(r'"(P\d+ [^"]+)"', f.read())) - {rule for rule, *_ in doctorings})
+
+
+misses = [*missed(judge.Judge, DOCTORINGS), *missed(timely.Judge, TIMELY_DOCTORINGS)]
+print(f"doctored in {len(DOCTORINGS + TIMELY_DOCTORINGS)} ways", *["MISSED " + miss for miss in misses], sep="\n")
+sys.exit(bool(misses))

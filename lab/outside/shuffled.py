@@ -2,8 +2,8 @@
 import collections, contextlib, glob, json, os, random, re, shutil, signal, subprocess, time
 
 import model
-from judge import compatible, descends, fork_of
 from liars import Liar, address
+from model import best_of, compatible, descends, fork_of
 from peer import ANNOUNCE, FINALITY, GET_HEADERS, GET_PAYLOADS, REFUSAL, STATUS, Peer, first
 from rig import GONE, NOT_LIVE, PEER_PORT, Node, Refused, background, counts, hexed, say, spoil, subscription, unhex, violation
 from scenarios import at, copy_of, expect, scenario, tick
@@ -16,10 +16,6 @@ WRITES = ["fsync,fdatasync", "fsync,fdatasync", "pwrite64", "pwrite64", "renamea
 
 class Failed(Exception):
     pass
-
-
-def best_of(blocks):
-    return max(blocks, key=lambda b: (b.weight, [-x for x in b.hash]))
 
 
 def long_chain(net):
@@ -127,7 +123,7 @@ class Trial:
     def sign(self, parent=None):
         r = self.rand
         allowed = [b for b in self.blocks if b.valid and descends(b, self.final)]
-        flaw = not parent and r.random() < self.flawed and r.choice(["root"] * 3 + ["count", "twice", "weight", "height"] * ("damage" not in self.faults))  # their children would show B246
+        flaw = not parent and r.random() < self.flawed and r.choice(["root"] * 3 + ["count", "twice", "weight", "height"])
         parent = parent or r.choice([best_of(allowed)] * 3 + [self.blocks[-1]] * 3 + [r.choice(allowed), r.choice(self.blocks[-8:]), r.choice(self.blocks), self.final])
         writes = r.choice([{}, dict.fromkeys(KEYS), self.writes[r.choice(self.blocks[-4:])]] + [{k: r.choice([None, b"a", b"b", r.randbytes(r.choice([3, 65536]))]) for k in r.sample(KEYS, r.randint(1, 4))}] * 5)
         weight = 0 if flaw == "weight" else r.choice([1, 1, 1, 1, 2, 5, max(1, best_of(allowed).weight - parent.weight + r.choice([0, 1]))])
@@ -371,10 +367,6 @@ class Trial:
                         if b not in self.unsent:
                             self.hand(archive, b)
                     if self.final.height:
-                        self.give_certificate(archive, self.final)
-                    if wholly:  # a node that has lost data may wait for a new final block
-                        self.final = self.sign(best_of(b for b in self.blocks if b.valid and descends(b, self.final)))
-                        self.hand(archive, self.final)
                         self.give_certificate(archive, self.final)
                 time.sleep(0.02)
             heights = range(n.final.height, n.head.height + 1)

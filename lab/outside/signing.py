@@ -424,7 +424,16 @@ def wrong_clock(net, args):
     for node in nodes:
         s = node.status()
         expect(sum(s["peers"].values()) and s["head"]["height"] >= net.tip.height - 10, "P70 a wrong clock cost peers or blocks", node.launcher, node.brief())
-        expect(s["state"] == "live" or "clock" in s["reason"], "P70 does not say why it refuses", node.launcher, node.brief())
+        expect(s["state"] == "live", "P70 a wrong clock kept it from going live", node.launcher, node.brief())
     time.sleep(max(0, now + 30 - time.time()))
     for node in nodes:
         expect(node.until(10, lambda s: s["state"] == "live" and not s["stale"]) and answer(node, maxAgeMs=5000), "P70 lingers", node.launcher, node.brief())
+    net.pause()
+    for node in nodes:  # To a clock that is behind, every block looks newer than the start.
+        node.wipe() if random.random() < 0.5 else node.stop()
+        node.launcher[1:3] = "WRONG_FROM=0", f"WRONG_UNTIL={now + 3600}"
+    history(net, balance, 5)
+    for node in nodes:
+        node.start()
+    for node in nodes:
+        expect(at(node, net.tip, live=False) and not node.until(0.5, lambda s: s["state"] == "live"), "P24 P70 a wrong clock passed an old block for new", node.launcher, node.brief())

@@ -1,37 +1,11 @@
-"""Scenarios about where a node starts from: a skip, and a head that is dated ahead."""
-import contextlib, itertools, os, time, urllib.error, urllib.request
+"""Scenarios about where a node starts from: a skip, and a base whose payload is withheld."""
+import contextlib, itertools, os, time
 
 import model
-from liars import keep_only
-from rig import RPC_PORT, Node, Refused, hexed, say
-from scenarios import at, balance, expect, history, scenario
-
-
-def is_ready(node):
-    try:
-        return urllib.request.urlopen(f"http://{node.ip}:{RPC_PORT}/readyz").status == 200
-    except urllib.error.HTTPError:
-        return False
-
-
-@scenario
-def dated_ahead(net, args):
-    """A node stops at a block that is dated ahead of its clock. After a start it must not take that block, which it had before, for a new one (P24)."""
-    for ahead in 0, 120:
-        node = Node(net, f"n{ahead}").start()
-        net.signer.clock = lambda: time.time() + ahead
-        node.until(10, lambda s: s["peers"]["outbound"])
-        old = net.add({b"balance": b"old"})
-        net.signer.clock = time.time
-        expect(at(node, old), "rig: not at the tip", node.brief())
-        node.stop()
-        for _ in range(100):
-            net.add({b"balance": b"new"})
-        net.finalize(net.tip.height)
-        live = node.start(allow_net="127.255.0.0/16", listen=f"/ip4/{node.ip}/udp/7350/quic-v1").until(5, lambda s: s["state"] == "live")
-        say(f"dated {ahead} s ahead:", node.brief(), "ready" * is_ready(node))
-        expect(not live, "P24 live at the head that it had before its start", live and node.call("getState", keys=[hexed(b"balance")], maxAgeMs=1000))
-        node.stop()
+from liars import Liar, keep_only
+from peer import FINALITY, GET_PAYLOADS, SNAPSHOT
+from rig import Node, Refused, hexed, say
+from scenarios import answer, at, balance, expect, history, scenario
 
 
 @scenario
@@ -82,3 +56,49 @@ def wrong_then_skip(net, args):
     node.start(checkpoint=checkpoint, bootstrap=where).expect_tip("after the skip", 90)
     with contextlib.suppress(Refused):
         expect(net.block(node.call("getBlock", block=30)["header"]) is net.tip.ancestor(30), "P29 a block of another chain", node.brief())
+
+
+class StateWithoutPayload(Liar):
+    """Shows a final block, and the source's state as that block's. It supplies no payload while it withholds."""
+    withholds = True
+
+    def __init__(self, net, node, index, block):
+        self.block = block
+        super().__init__(net, node, index, "payloads withheld")
+
+    def boast(self, peer):
+        self.tip = self.block
+        super().boast(peer)
+        peer.send(FINALITY, {1: self.net.signer.certificate(self.block)})
+
+    def truth(self, kind, fields):
+        reply = not (kind == GET_PAYLOADS and self.withholds) and super().truth(kind, fields)
+        return reply and (reply[0], reply[1] | ({2: {1: self.block.height, 2: self.block.hash}} if reply[0] == SNAPSHOT else {}))
+
+
+@scenario
+def withheld_base(net, args):
+    """A peer supplies a final block's state, but not its payload, which may be invalid. That state is not the base until the payload has passed, or the checkpoint names it (P1, P7, P38)."""
+    net.keep, net.lag = True, 0
+    history(net, balance, 300)
+    invalid = net.signer.seal(net.tip, writes := balance(), flaw="count")
+    net.finalize((valid := net.add(writes, coded=False)).height)
+    net.source.until(10, lambda s: s["finalized"]["height"] == valid.height)
+    nodes = supplied, named, fooled = [Node(net, name, bootstrap=None, allow_stale_start=True, checkpoint=valid.ancestor(20)).start() for name in ("supplied", "named", "fooled")]
+    peers = [StateWithoutPayload(net, node, i, invalid if node is fooled else valid) for i, node in enumerate(nodes)]
+    for node, peer in zip(nodes, peers):
+        s = node.until(40, lambda s: s["head"]["height"] or f"--checkpoint {peer.block}" in s.get("reason", ""))
+        expect(s, "P7 a waiting node names no checkpoint", node.name, node.brief())
+    fooled.until(35, lambda s: s["head"]["height"])  # longer than any wait for a next block
+    for node in nodes:
+        for _ in range(2):
+            expect(not node.until(1, lambda s: s["head"]["height"] or s["base"]["height"] or s["state"] == "live"), "P1 P7 a base whose payload has not passed", node.name, node.brief())
+            node.stop()
+            node.start().until(20, bool)
+    named.stop()
+    named.start(checkpoint=valid)
+    peers[0].withholds = peers[2].withholds = False
+    for node in supplied, named:
+        expect((s := at(node, valid, 60)) and s["base"]["height"] == valid.height and answer(node), "P7 P41 the wait for a base did not end", node.name, node.brief())
+    s = fooled.until(60, lambda s: s["state"] == "halted" or s["head"]["height"])
+    expect(s and not s["head"]["height"], "P1 P38 not halted by an invalid final block", fooled.brief())

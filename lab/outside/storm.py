@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
 """Real nodes fail in every way under load, while the signer reorgs and signs bad blocks. All is recorded, and then judged. See README.md."""
-import argparse, contextlib, glob, http.client, json, multiprocessing, os, random, re, shutil, signal, subprocess, sys, threading, time
+import argparse, contextlib, glob, http.client, itertools, json, multiprocessing, os, random, re, shutil, signal, subprocess, sys, threading, time
 
 import clients, judge, liars, model
 from record import Record
-from rig import GONE, PEER_PORT, RPC_PORT, SUBMIT_PORT, Disk, background, hexed, isolate, nft, options, request, say, shell, spoil
+from rig import GONE, PEER_PORT, RPC_PORT, SUBMIT_PORT, Disk, HighWaterMark, background, certificate_call, hexed, isolate, nft, options, say, shell, spoil
 
-ALLOWED, FORBIDDEN = "127.96.0.0/11", "127.250.0.1"
+FORBIDDEN = "127.250.0.1"
 DECOY = f"/ip4/{FORBIDDEN}/udp/{PEER_PORT}/quic-v1/p2p/{model.peer_id(bytes(32))}"  # a bootstrap that nobody may dial
-START_LIMIT, STOP_LIMIT, TIP_LIMIT = 30, 20, 90  # seconds to open the port, to obey SIGTERM, and to be live at the tip
+START_LIMIT, STOP_LIMIT, TIP_LIMIT, PROOF_LIMIT = 30, 20, 90, 30  # seconds to open the port, to obey SIGTERM, to be live at the tip, and to get a proof there
 
 # Clients call from 127.0.0.1, and are never cut off. Packets vanish on arrival, but for "refused", where the sender gets EPERM.
 FIREWALL = """table ip storm {
@@ -21,6 +21,8 @@ FIREWALL = """table ip storm {
     chain leaving { type filter hook output priority 0; ip daddr %s counter name forbidden; ip daddr != 127.0.0.1 ip saddr @refused drop; }
 }
 """ % FORBIDDEN
+# A file is lengthened, overwritten by a sibling or swapped with one, or is taken from a later disk that was abandoned, or from another node.
+MIX_UPS = ["lengthen", "sibling", "swap", "abandoned", "foreign"]
 CUTS = {"both ways": ["deaf", "mute"], "inbound": ["deaf"], "outbound": ["mute"], "udp": ["no_udp"], "firewall": ["refused"]}
 
 
@@ -33,10 +35,14 @@ class Node:
         self.rand, self.caller = random.Random(repr((storm.args.seed, name))), clients.Caller(storm.record, name, self.ip)
         self.process, self.reader, self.life, self.checkpoint, self.parent, self.stuck = None, None, 0, None, None, False
         os.mkdir(self.disk)
-        self.image, self.awaits_block = storm.args.power_cuts and Disk(self.disk), False
+        self.image, self.proved_life = storm.args.power_cuts and Disk(self.disk), None
 
     def record(self, e, **fields):
         self.storm.record(e, node=self.name, **fields)
+
+    def expect(self, holds, rule, *detail):
+        self.record("check", holds=bool(holds), rule=rule, detail=[] if holds else list(map(str, detail)))
+        return holds
 
     def address(self):
         return f"/ip4/{self.ip}/udp/{PEER_PORT}/quic-v1/p2p/{model.peer_id(model.H(self.name.encode()))}"
@@ -51,8 +57,8 @@ class Node:
         r = self.rand
         flags = {"history": self.history, "memory": r.choice(["32MiB", "64MiB", "1GiB"]), "checkpoint": self.checkpoint and repr(self.checkpoint),
                  "allow_stale_start": self is self.storm.source or r.random() < 0.3, "max_head_age": r.choice(["60s", "3s"]),
-                 "no_udp": self is not self.storm.source and r.random() < 0.05, "no_datagrams": r.random() < 0.05}
-        fixed = {"genesis": self.storm.genesis, "datadir": self.dir, "listen": f"/ip4/{self.ip}/udp/{PEER_PORT}/quic-v1", "allow_net": ALLOWED,
+                 "no_udp": self is not self.storm.source and r.random() < 0.05, "no_datagrams": r.random() < 0.05} | self.storm.FLAGS
+        fixed = {"genesis": self.storm.genesis, "datadir": self.dir, "listen": f"/ip4/{self.ip}/udp/{PEER_PORT}/quic-v1", "allow_net": self.storm.ALLOWED,
                  "rpc": f"{self.ip}:{RPC_PORT}", "submit": f"{self.ip}:{SUBMIT_PORT}", "bootstrap": self.parent and f"{self.parent.address()},{DECOY}"}
         if any(node.parent is self for node in self.storm.nodes):  # others have been given its id
             os.makedirs(self.dir, exist_ok=True)
@@ -102,7 +108,9 @@ class Node:
 
     def status(self):
         with contextlib.suppress(*GONE):
-            return self.caller.call("status")[1]
+            if (s := self.caller.call("status")[1]) and s["state"] == "live" and not s["stale"]:
+                self.proved_life = self.life
+            return s
 
     def opened(self):
         deadline = time.time() + START_LIMIT
@@ -112,34 +120,40 @@ class Node:
             time.sleep(0.02)
         return self.up()
 
-    def reach(self, still=False, may_be_late=False):
+    def reach(self, still=False):
         """Waits until the node is at the present tip or a better one. While the chain is still, that is the tip with its finality and no gaps."""
         began, chain, s = time.time(), self.storm.chain, None
         goal = chain.tip
         self.start()
-        self.awaits_block, lacked_at = False, 0
         while not self.stuck and self.opened():
-            asked = time.time()
-            if (s := self.status()) and (head := chain.signer.blocks.get(s["head"]["hash"])):
-                lacked_at = asked if may_be_late and head is not goal else lacked_at
+            if (s := self.status()) and (head := chain.blocks.get(s["head"]["hash"])):
                 settled = head is goal and s["finalized"]["hash"] == hexed(chain.final.hash) and not s.get("gaps")
-                if settled if still else judge.reaches(head, goal, chain.final):
-                    self.awaits_block = (self.storm.calm.is_set() or judge.came_late(goal, lacked_at, self.flags)) and judge.lost_its_record(s)
-                    self.awaits_block = self.awaits_block or self.storm.calm.is_set() and judge.awaits_finality(s, chain.final, self.began)
-                    if self.awaits_block or judge.serving(s, head, self.flags, self.began, self.storm.calm.is_set()):
-                        break
-                    if judge.awaits_a_header(s) and time.time() > began + (20 if self.storm.failed else TIP_LIMIT - 1):
-                        self.storm.failed = True  # the judge fails this, but the storm can go on, and need not wait so long again
-                        break
-            self.stuck = time.time() > began + TIP_LIMIT  # it is then left as it is, for whoever looks into that
-            time.sleep(0.005 if may_be_late else 0.1)
+                if (settled if still else judge.reaches(head, goal, chain.final)) and (s["state"] == "live" or self.storm.calm.is_set() and judge.awaits_proof(s)):
+                    break
+            self.stuck = time.time() > began + self.storm.TIP_LIMIT  # it is then left as it is, for whoever looks into that
+            time.sleep(0.1)
         if s or not self.stuck:
-            self.record("reach", t0=began, goal=hexed(goal.hash), still=still, status=s, lacked_at=lacked_at)
+            self.record("reach", t0=began, goal=hexed(goal.hash), still=still, status=s)
 
-    def submit(self, path, data):
-        with contextlib.closing(http.client.HTTPConnection(self.ip, SUBMIT_PORT, timeout=30 if self is self.storm.source else 0.3)) as c:
+    def insist(self, method, **params):
+        """Calls until there is a result."""
+        deadline = time.time() + self.storm.TIP_LIMIT
+        while not self.stuck:
+            with contextlib.suppress(*GONE):
+                if self.caller.call(method, **params)[0]:
+                    return
+            self.stuck = not self.expect(time.time() < deadline, "P14 P26 refuses for good", method, params.get("block"))
+            time.sleep(0.05)
+
+    def submit(self, path, data, patience=30):
+        with contextlib.closing(http.client.HTTPConnection(self.ip, SUBMIT_PORT, timeout=patience)) as c:
             c.request("POST", path, data, {"Content-Type": "application/json"})
             return c.getresponse().read().decode()
+
+    def offer(self, path, data):
+        """Submits to a node that may be down."""
+        with contextlib.suppress(*GONE):
+            self.submit(path, data, 30 if self is self.storm.source else 0.3)
 
     def db(self, *words, kill_after=None):
         limit = ["timeout", "--signal=KILL", str(kill_after)] * bool(kill_after)
@@ -243,6 +257,9 @@ class Node:
         if not os.path.exists(self.dir + ".old"):
             return self.copy()
         self.record("disk", how="old")
+        shutil.rmtree(self.dir + ".left", ignore_errors=True)
+        if self.storm.args.mix_ups and os.path.exists(self.dir):
+            os.rename(self.dir, self.dir + ".left")
         shutil.rmtree(self.dir, ignore_errors=True)
         os.rename(self.dir + ".old", self.dir)
 
@@ -251,17 +268,26 @@ class Node:
         for path in sorted(glob.glob(self.dir + "/**", recursive=True)):
             if os.path.isfile(path) and not path.endswith("LOCK"):
                 kinds.setdefault(re.sub(r"/[0-9a-f]+\.", "/N.", path[len(self.dir):]), []).append(path)
-        how, dice = r.choice(ways), random.Random(r.random())
+        how, dice = r.choice(ways + MIX_UPS * self.storm.args.mix_ups), random.Random(r.random())
         if not kinds:
             return
         paths = kinds[dice.choice(list(kinds) + [k for k in kinds if re.search("log|tree|undo", k)] * 2)]
         path = dice.choice([dice.choice(paths), max(paths, key=lambda p: (os.path.exists(p) and os.path.getsize(p) > 2000, p))])
-        self.record("disk", how="damage", way=how, file=path[len(self.dir) + 1:], running=self.up())
+        sibling = dice.choice([p for paths in kinds.values() for p in paths if os.path.dirname(p) == os.path.dirname(path)]) if how in ("sibling", "swap") else ""
+        if sibling == path or how == "foreign" and path.endswith("node.key"):  # two nodes with one id are an operator's mistake
+            return
+        self.record("disk", how="damage", way=how, file=path[len(self.dir) + 1:], other=sibling[len(self.dir) + 1:] * (how == "swap"), running=self.up())
         with contextlib.suppress(FileNotFoundError):
-            if how == "stale":
-                shutil.copyfile(self.dir + ".old" + path[len(self.dir):], path)
+            if how == "swap":
+                for a, b in (path, self.disk + "/swapped"), (sibling, path), (self.disk + "/swapped", sibling):
+                    os.rename(a, b)
+            elif how in ("stale", "abandoned", "foreign", "sibling"):
+                shutil.copyfile(sibling or self.other_copy(how) + path[len(self.dir):], path)
             else:
                 spoil(path, how, dice)
+
+    def other_copy(self, how):
+        return {"stale": self.dir + ".old", "abandoned": self.dir + ".left", "foreign": self.storm.nodes[0].dir}[how]
 
     def damage(self):
         self.stop()
@@ -273,8 +299,9 @@ class Node:
         folder = self.rand.choice(["state", "blocks"])
         self.record("disk", how="damage", way="lose or restore", file=folder)
         shutil.rmtree(f"{self.dir}/{folder}", ignore_errors=True)
-        with contextlib.suppress(FileNotFoundError):
-            shutil.copytree(f"{self.dir}.old/{folder}", f"{self.dir}/{folder}")
+        other = self.other_copy(self.rand.choice(["stale", "abandoned", "foreign"]) if self.storm.args.mix_ups else "stale")
+        with contextlib.suppress(FileNotFoundError, shutil.Error):
+            shutil.copytree(f"{other}/{folder}", f"{self.dir}/{folder}")
 
     def torn_copy(self):
         """Comes back on a copy that was made file by file while it ran."""
@@ -313,10 +340,11 @@ class Node:
         if os.path.exists(self.storm.dir + "/export"):
             self.db("import", self.storm.dir + "/export", kill_after=self.rand.choice([None, None, 0.1, 0.4]))
 
-    def suffer(self):
+    def suffer(self, waits=True):
+        """Without waits it is never long away, and is not given time to reach the tip between faults."""
         faults = {self.crash: 5, self.stutter: 4, self.freeze: 3, self.cut: 4, self.hang_up: 0.3, self.power_cut: 8 * self.storm.args.power_cuts}
         if self is not self.storm.source:
-            faults |= {self.empty: 1.5, self.old: 2, self.repair: 0.7, self.away: 0.3 * self.fragile + self.from_checkpoint, self.other_checkpoint: 1.5 * self.from_checkpoint}
+            faults |= {self.empty: 1.5, self.old: 2, self.repair: 0.7, self.away: (0.3 * self.fragile + self.from_checkpoint) * waits, self.other_checkpoint: 1.5 * self.from_checkpoint}
         if self.fragile:
             faults |= {self.damage: 8, self.damage_running: 6, self.lose_folder: 2, self.torn_copy: 1}
         if self.storm.args.odd and self is not self.storm.source:
@@ -331,7 +359,7 @@ class Node:
             self.start()
             if self is self.storm.source:
                 self.storm.chain.certify()
-            if self.rand.random() < 0.4:
+            if self.rand.random() < 0.4 and waits:
                 self.reach()
 
 
@@ -342,6 +370,7 @@ class Chain:
         self.storm, self.signer, self.rand = storm, model.Signer(), random.Random(storm.args.seed)
         self.tip = self.final = self.signer.genesis
         self.signed, self.left, self.silent_until = [], [], 0
+        self.blocks, self.mark = self.signer.blocks, HighWaterMark(self.signer, self.hand_over)
 
     def writes(self):
         r = self.rand
@@ -356,7 +385,7 @@ class Chain:
             began = time.time()
             try:
                 reply = source.submit(path, data)
-                if not re.search(r'"code": ?-32001|has stopped', reply):
+                if '"result"' in reply or not re.search(r'"code": ?-32001|has stopped', reply):
                     return reply
                 source.record("unready", t0=began, reply=reply)
                 raise ConnectionError(reply)
@@ -368,19 +397,27 @@ class Chain:
     def certify(self):
         if (b := self.final).height:
             self.storm.record("certifying", hash=hexed(b.hash))
-            reply = self.hand_over("/", json.dumps(request("submitCertificate", {"certificate": hexed(self.signer.certificate(b))})))
+            reply = self.hand_over("/", certificate_call(self.signer.certificate(b)))
             self.storm.record("certified", hash=hexed(b.hash), reply=reply)
 
-    def sign(self, parent, weight=1, flaw=None, coded=True, streamed=None, meanwhile=None, writes=None):
-        b = self.signer.seal(parent, self.writes() if writes is None else writes, weight, flaw, coded and self.rand.random() < 0.95, streamed)
-        self.storm.record("block", header=b.bytes[:246].hex(), diff=b.bytes[310 + 36:].hex(), flaw=flaw)
+    def seal(self, parent, writes, weight=1, **how):
+        b, status = self.mark.seal(self.final, parent, writes, weight, **how)
+        diff = b.bytes[len(b.bytes) - model.decode_header(b.bytes[:246]).diff_size:]
+        self.storm.record("block", header=b.bytes[:246].hex(), signature=b.bytes[246:310].hex(), diff=diff.hex(), flaw=how.get("flaw"), names=status and status["certified"]["height"])
         self.signed.append(b)
+        return b
+
+    def submit(self, b):
+        began = time.time()
+        self.storm.record("submitted", reply=self.hand_over("/block", b.bytes), hash=hexed(b.hash), t0=began)
+
+    def sign(self, parent, weight=1, flaw=None, coded=True, streamed=None, meanwhile=None, writes=None):
+        b = self.seal(parent, self.writes() if writes is None else writes, weight, flaw=flaw, coded=coded and self.rand.random() < 0.95, runs=streamed)
         for segment in b.segments:
             self.hand_over("/segment", segment)
         if meanwhile:
             meanwhile()
-        began = time.time()
-        self.storm.record("submitted", reply=self.hand_over("/block", b.bytes), hash=hexed(b.hash), t0=began)
+        self.submit(b)
         if self.allowed(b) and b.beats(self.tip):
             self.left += [self.tip] * (parent is not self.tip)
             self.tip = b
@@ -438,15 +475,14 @@ class Chain:
         """Also goes straight to some nodes, which may not have the certificate yet."""
         b = self.overtake(self.final.parent, 1, margin=20)
         for node in self.rand.sample(self.storm.nodes, 3):
-            with contextlib.suppress(*GONE):
-                node.submit("/block", b.bytes)
+            node.offer("/block", b.bytes)
 
     def finalize_lighter_branch(self):
         if self.left:
             self.finalize(self.left.pop())
 
     def other_writes(self):
-        return list((self.writes() | {k: b"never signed" for k in clients.HOT + clients.KEYS[:300]}).items())
+        return model.runs_of((self.writes() | {k: b"never signed" for k in clients.HOT + clients.KEYS[:300]}).items())
 
     def abandon_attempt(self):
         for segment in self.signer.segments(self.tip, self.other_writes()):
@@ -493,9 +529,8 @@ class Chain:
         self.sign(self.below_tip(self.rand.choice([0, 1, 5])), meanwhile=lambda: (self.finalize(self.signed[-1]), time.sleep(0.5 * self.rand.random())))
 
     def certify_elsewhere(self):
-        params = {"certificate": hexed(self.signer.certificate(self.final.ancestor(self.rand.choice([self.final.height, self.rand.randint(1, self.final.height)]))))}
-        with contextlib.suppress(*GONE):
-            self.rand.choice(self.storm.nodes[1:]).submit("/", json.dumps(request("submitCertificate", params)))
+        b = self.final.ancestor(self.rand.choice([self.final.height, self.rand.randint(1, self.final.height)]))
+        self.rand.choice(self.storm.nodes[1:]).offer("/", certificate_call(self.signer.certificate(b)))
 
     def run(self):
         moves = {self.extend: 100, self.reorg: 5, self.reorg_to_finality: 1.2, self.flip_back: 3, self.tie: 1.5, self.invalid: 2,
@@ -516,7 +551,7 @@ class Chain:
 
 
 class Storm:
-    failed = False
+    ALLOWED, TIP_LIMIT, FLAGS = "127.96.0.0/11", TIP_LIMIT, {}  # the flags override those that a node draws at each start
     # history, starts from a checkpoint, has its files damaged
     ROLES = [("all", False, False), (10, False, False), (40, True, False), ("all", False, True), (10, False, True), (40, True, True),
              ("all", True, False), ("all", True, True), (1, True, False)]
@@ -529,9 +564,17 @@ class Storm:
         self.nodes = [self.source] + [Node(self, f"n{i + 1}", i + 1, *role) for i, role in enumerate(self.ROLES[:args.nodes - 1])]
         for i, node in enumerate(self.nodes[1:], 1):
             node.parent = self.nodes[(0 if i == 1 else 1 if i <= 4 else 4) * args.tree]
-        self.chain = Chain(self)
+        self.stop_clients, self.chain = multiprocessing.Event(), self.new_chain()
+
+    def new_chain(self, kind=Chain):
         with open(self.genesis, "w") as f:
-            json.dump(self.chain.signer.genesis_file, f)
+            json.dump((chain := kind(self)).signer.genesis_file, f)
+        return chain
+
+    def start_clients(self):
+        for share in range(2):
+            addresses, genesis = {n.name: n.ip for n in self.nodes}, hexed(self.chain.tip.ancestor(0).hash)
+            multiprocessing.get_context("fork").Process(target=clients.run, daemon=True, args=(self.record, share, 2, addresses, genesis, self.args, self.stop_clients)).start()
 
     def each(self, work):
         def guarded(node):
@@ -547,16 +590,13 @@ class Storm:
             thread.join()
 
     def run(self):
-        args, chain, stop_clients, rand = self.args, self.chain, multiprocessing.Event(), random.Random(self.args.seed)
+        args, chain, rand = self.args, self.chain, random.Random(self.args.seed)
         self.record("begin", seed=args.seed, limit=TIP_LIMIT, liars=args.liars)
         nft(FIREWALL)
         if args.tree:
             strangers = [f"{a.ip} . {b.ip}" for a in self.nodes for b in self.nodes if a.ip < b.ip and b.parent is not a]
             nft(f"add element ip storm strangers {{ {', '.join(strangers)} }}")
-        for share in range(2):
-            addresses = {n.name: n.ip for n in self.nodes}
-            multiprocessing.get_context("fork").Process(target=clients.run, daemon=True,
-                                                        args=(self.record, share, 2, addresses, hexed(chain.tip.hash), args, stop_clients)).start()
+        self.start_clients()
         self.source.start()
         self.source.opened()
         for _ in range(args.history):
@@ -579,12 +619,20 @@ class Storm:
         for move in [chain.extend] * 10 + [chain.invalid, chain.fork_below_finality, chain.reorg, chain.extend] * 2 * args.selftest:  # the self-test needs each
             move()
             time.sleep(0.2)
+        self.finish()
+
+    def finish(self):
         self.all(lambda node: node.reach(still=True))
         self.all(self.read_every_key)
+        self.all(self.read_final_blocks)
         time.sleep(8)  # for the followers
-        self.record("end", tip=hexed(chain.tip.hash), forbidden=int(re.search(r"packets (\d+)", nft("list counter ip storm forbidden"))[1]))
-        stop_clients.set()
+        self.record("end", tip=hexed(self.chain.tip.hash), forbidden=int(re.search(r"packets (\d+)", nft("list counter ip storm forbidden"))[1]))
+        self.stop_clients.set()
         self.all(self.check_disk)
+
+    def rest(self):
+        self.record("calm")
+        self.calm.set()
 
     def round(self, seconds):
         """Faults and blocks end together, so that no later block or certificate can help a node that has lost its way."""
@@ -593,19 +641,32 @@ class Storm:
         self.record("wind")
         threads = [background(self.chain.run)] + self.each(Node.suffer)
         time.sleep(seconds)
-        self.record("calm")
-        self.calm.set()
+        self.rest()
         for thread in threads:
             thread.join()
         self.all(lambda node: node.reach(still=True))
-        for may_be_late in (True, False):  # one final block must end that wait (P80); if it came too late to count (P24), the next must
-            if waiting := [node for node in self.nodes if node.awaits_block]:
-                self.calm.clear()
-                self.record("wind")
-                self.chain.extend()
-                self.chain.silent_until = 0
-                self.chain.finalize(self.chain.tip)
-                self.all(lambda node: node in waiting and node.reach(still=True, may_be_late=may_be_late))
+        self.prove()
+
+    def prove(self):
+        """Signs blocks, and no certificate, until every node has been live and not stale since its start."""
+        self.calm.clear()
+        self.record("wind")
+        waiting, deadline = [node for node in self.nodes if not node.stuck], time.time() + PROOF_LIMIT
+        for blocks in itertools.count():
+            for node in list(waiting):
+                if (s := node.status()) and node.proved_life == node.life or time.time() > deadline:
+                    node.record("proof-due", status=s, blocks=blocks)
+                    waiting.remove(node)
+            if not waiting:
+                return
+            self.chain.sign(self.chain.tip, writes={}, coded=False)
+            time.sleep(0.2)
+
+    def read_final_blocks(self, node):
+        """Those that a damaged archive must hold. It may find its damage only now, and then has time to repair it."""
+        if node.fragile and node.history == "all" and not self.args.odd and (s := node.status()):
+            for height in range(s["base"]["height"] + 1, s["finalized"]["height"] + 1):
+                node.insist("getBlock", block=height)
 
     def read_every_key(self, node):
         keys = [hexed(k) for k in clients.HOT + clients.KEYS]
@@ -627,37 +688,49 @@ class Storm:
                 shell(f"if [ -f {node.disk}.img ]; then umount -l {node.disk}; fi; rm -rf {node.disk} {node.disk}.img")
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+def common_arguments(description):
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("program", type=os.path.abspath, help="the tessel binary")
     parser.add_argument("dir", type=os.path.abspath, help="a new folder for the record and the logs, with a short path")
     parser.add_argument("--seed", type=int, default=1, help="fixes the signer's moves, the faults and the queries, but not their timing")
-    parser.add_argument("--nodes", type=int, default=9, choices=range(4, 11), metavar="4..10", help="with the signer's own")
-    parser.add_argument("--seconds", type=int, default=120, help="of faults")
-    parser.add_argument("--round", type=int, help="seconds of faults between two standstills; by default 3 to 50")
+    parser.add_argument("--nodes", type=int, default=9, choices=range(3, 11), metavar="3..10", help="with the signer's own")
     parser.add_argument("--favour", nargs="*", default=[], metavar="NAME", help="faults and moves to make ten times as likely, such as away or flip_back")
-    parser.add_argument("--history", type=int, default=400, help="blocks to sign first")
-    parser.add_argument("--interval", type=float, default=0.2, help="seconds between the signer's moves")
-    parser.add_argument("--lag", type=int, default=25, help="blocks between the tip and finality")
     parser.add_argument("--rate", type=int, default=60, help="calls a second to each node, at most")
-    parser.add_argument("--no-forks", action="store_true", help="one chain, so that nothing excuses a saved height that falls")
-    parser.add_argument("--tree", action="store_true", help="each node can reach only one supplier, an archive that suffers too")
     parser.add_argument("--power-cuts", action="store_true", help="give each node an ext4 image that loses power; needs root")
     parser.add_argument("--harms", type=int, default=1, help="the most files of a stopped node to damage at once")
-    parser.add_argument("--liars", type=int, default=0, help="how many lying peers dial each node but the signer's")
-    parser.add_argument("--odd", action="store_true", help="also twins, empty states, vast weights and early certificates; and exports, imports and changes of --history")
-    parser.add_argument("--selftest", action="store_true", help="then run selftest.py on the record")
     parser.add_argument("--keep", action="store_true", help="keep the data directories")
-    args = parser.parse_args()
+    parser.add_argument("--mix-ups", action="store_true", help="damaged files may also be lengthened, swapped, or taken from another disk")
+    parser.add_argument("--floods", type=int, default=0, help="further clients, which send batches and pipelined queries as fast as they can")
+    parser.set_defaults(tree=False, odd=False)
+    return parser
+
+
+def run_and_judge(kind, args, judge_kind=judge.Judge):
+    """Returns whether a promise was broken."""
     isolate()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
-    storm = Storm(args)
+    storm = kind(args)
     try:
         storm.run()
     finally:
         storm.close()
         shell(f"rm -f {args.dir}/export")
-    broken = judge.main(args.dir + "/record.jsonl")
+    return judge.main(args.dir + "/record.jsonl", judge_kind)
+
+
+def main():
+    parser = common_arguments(__doc__)
+    parser.add_argument("--seconds", type=int, default=120, help="of faults")
+    parser.add_argument("--round", type=int, help="seconds of faults between two standstills; by default 3 to 50")
+    parser.add_argument("--history", type=int, default=400, help="blocks to sign first")
+    parser.add_argument("--interval", type=float, default=0.2, help="seconds between the signer's moves")
+    parser.add_argument("--lag", type=int, default=25, help="blocks between the tip and finality")
+    parser.add_argument("--no-forks", action="store_true", help="one chain, so that nothing excuses a saved height that falls")
+    parser.add_argument("--tree", action="store_true", help="each node can reach only one supplier, an archive that suffers too")
+    parser.add_argument("--liars", type=int, default=0, help="how many lying peers dial each node but the signer's")
+    parser.add_argument("--odd", action="store_true", help="also twins, empty states, vast weights and early certificates; and exports, imports and changes of --history")
+    parser.add_argument("--selftest", action="store_true", help="then run selftest.py on the record")
+    broken = run_and_judge(Storm, args := parser.parse_args())
     sys.stdout.flush()
     return broken or args.selftest and subprocess.run([sys.executable, "-B", os.path.dirname(judge.__file__) + "/selftest.py", args.dir + "/record.jsonl"]).returncode
 

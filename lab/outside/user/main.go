@@ -1,4 +1,5 @@
-// Command user calls the public packages as a user's program would, for the scenarios of packages.py.
+// Command user calls the public packages as a user's program would, for the scenarios of packages.py,
+// and is the QUIC peer of bad_signer.py.
 // It takes one order a line on its standard input, and prints what came of it. It judges nothing.
 package main
 
@@ -22,7 +23,7 @@ type order struct {
 	Journal, Dir              string
 	Stream, Isolated, Abandon bool
 	Drafts                    []draft
-	Header                    chain.Bytes
+	Header, Data              chain.Bytes
 	Height                    uint64
 
 	Filter api.Filter
@@ -48,7 +49,7 @@ func say(r reply, err error) {
 
 func main() {
 	if len(os.Args) != 4 {
-		log.Fatal("usage: user signer|reader|embedder GENESIS KEY")
+		log.Fatal("usage: user signer|reader|embedder|accomplice GENESIS KEY")
 	}
 	text, err := os.ReadFile(os.Args[2])
 	if err != nil {
@@ -59,9 +60,10 @@ func main() {
 		log.Fatal(err)
 	}
 	obey := map[string]func(context.Context, order, reply) error{
-		"signer":   (&signer{genesis: genesis, keyFile: os.Args[3]}).obey,
-		"reader":   reader{genesis}.obey,
-		"embedder": (&embedder{genesis: genesis}).obey,
+		"signer":     (&signer{genesis: genesis, keyFile: os.Args[3]}).obey,
+		"reader":     reader{genesis}.obey,
+		"embedder":   (&embedder{genesis: genesis}).obey,
+		"accomplice": accomplice{genesis.Block().Header.Hash(), map[string]*peer{}}.obey,
 	}[os.Args[1]]
 	for orders := json.NewDecoder(os.Stdin); ; {
 		var o order

@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
-	"strings"
 	"sync"
 	"time"
 
@@ -17,13 +15,49 @@ import (
 	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/quic-go/quic-go"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tessel-network/tessel/chain"
 )
 
 // The kinds of message that a peer here knows, from docs/protocol/tessel.proto.
 const kindHello, kindPing, kindPong, kindAnnounce, kindChunk, kindStatus = 1, 2, 3, 16, 17, 32
 
-// A peer is the signer's accomplice. It hands one node the headers and chunks that
-// it is told to, when it is told to, and answers no request.
+const patience = 10 * time.Second
+
+// An accomplice hands nodes the headers and chunks that it is told to, over QUIC, which the Python peer
+// does not speak. It is written from docs/protocol, and answers no request.
+type accomplice struct {
+	network chain.Hash
+	peers   map[string]*peer // by the node's address
+}
+
+func (a accomplice) obey(ctx context.Context, o order, _ reply) error {
+	switch o.Op {
+	case "visit":
+		p, err := visit(ctx, o.Listen, o.Nodes[0], a.network[:])
+		if err != nil {
+			return err
+		}
+		a.peers[o.Nodes[0]] = p
+	case "announce", "chunk":
+		for _, address := range o.Nodes {
+			if p := a.peers[address]; p != nil && o.Op == "chunk" {
+				p.send(p.live, kindChunk, []byte(o.Data))
+			} else if p != nil {
+				p.send(p.control, kindAnnounce, []byte(o.Data))
+			}
+		}
+	case "leave":
+		for _, p := range a.peers {
+			p.leave()
+		}
+		clear(a.peers)
+	default:
+		return unknown(o)
+	}
+	return nil
+}
+
 type peer struct {
 	socket        net.PacketConn
 	conn          *quic.Conn
@@ -33,12 +67,11 @@ type peer struct {
 	readers       sync.WaitGroup
 }
 
-// visit joins the node at a multiaddr, as a stranger from a new loopback address.
-func visit(ctx context.Context, address string, network blob) (*peer, error) {
-	ctx, cancel := context.WithTimeout(ctx, followMs*time.Millisecond)
+// visit joins a node as a stranger.
+func visit(ctx context.Context, from, address string, network []byte) (*peer, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	parts := strings.Split(address, "/")
-	to, err := net.ResolveUDPAddr("udp", net.JoinHostPort(parts[2], parts[4]))
+	to, err := net.ResolveUDPAddr("udp", address)
 	key, _, keyErr := crypto.GenerateKeyPair(crypto.Ed25519, 0)
 	if err = errors.Join(err, keyErr); err != nil {
 		return nil, err
@@ -49,7 +82,7 @@ func visit(ctx context.Context, address string, network blob) (*peer, error) {
 	}
 	joined := make(chan struct{})
 	p := &peer{joined: sync.OnceFunc(func() { close(joined) })}
-	if p.socket, err = net.ListenPacket("udp", fmt.Sprintf("127.%d.%d.1:0", 100+rand.IntN(100), rand.IntN(256))); err != nil {
+	if p.socket, err = net.ListenPacket("udp", from); err != nil {
 		return nil, err
 	}
 	security, _ := identity.ConfigForPeer("")
@@ -68,7 +101,7 @@ func visit(ctx context.Context, address string, network blob) (*peer, error) {
 	return nil, err
 }
 
-func (p *peer) greet(network blob) (err error) {
+func (p *peer) greet(network []byte) (err error) {
 	var bulk *quic.Stream
 	for name, stream := range map[string]**quic.Stream{"control": &p.control, "live": &p.live, "bulk": &bulk} {
 		if *stream, err = p.conn.OpenStream(); err != nil {
@@ -128,13 +161,13 @@ func number(fields []byte, want protowire.Number) (value uint64) {
 	}
 }
 
-// send writes a message whose fields, numbered from 1, are blobs and integers.
+// send writes a message whose fields, numbered from 1, are bytes and integers.
 func (p *peer) send(stream *quic.Stream, kind byte, fields ...any) {
 	message := []byte{kind}
 	for i, field := range fields {
 		switch value := field.(type) {
-		case blob:
-			message = protowire.AppendString(protowire.AppendTag(message, protowire.Number(i+1), protowire.BytesType), string(value))
+		case []byte:
+			message = protowire.AppendBytes(protowire.AppendTag(message, protowire.Number(i+1), protowire.BytesType), value)
 		case uint64:
 			message = protowire.AppendVarint(protowire.AppendTag(message, protowire.Number(i+1), protowire.VarintType), value)
 		}
@@ -146,13 +179,11 @@ func (p *peer) send(stream *quic.Stream, kind byte, fields ...any) {
 func (p *peer) write(stream *quic.Stream, frames ...[]byte) {
 	p.writing.Lock()
 	defer p.writing.Unlock()
-	_ = stream.SetWriteDeadline(time.Now().Add(followMs * time.Millisecond))
+	_ = stream.SetWriteDeadline(time.Now().Add(patience))
 	for _, frame := range frames {
 		_, _ = stream.Write(protowire.AppendBytes(nil, frame))
 	}
 }
-
-func (p *peer) announce(d *draft) { p.send(p.control, kindAnnounce, d.Raw+d.Signature) }
 
 func (p *peer) leave() {
 	_, _ = p.conn.CloseWithError(0, ""), p.socket.Close()
