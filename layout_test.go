@@ -19,7 +19,7 @@ const module = "github.com/tessel-network/tessel/"
 
 // The diagram leaves out three kinds of box, and says so. Any package may import the
 // foundations, which import only each other. Instruments may import anything, and only
-// they import each other. The audit imports nothing of ours.
+// they import each other.
 var (
 	foundations = []string{"chain", "segment", "proof", "wire", "api", "seal", "util"}
 	instruments = []string{"lab", "tessel-lab", "scenarios", "e2e"}
@@ -106,7 +106,7 @@ func TestTheDiagramShowsEveryImportAndNoOther(t *testing.T) {
 	used := make([]bool, len(arrows))
 	imports(t, func(file, imported string) {
 		from, to := boxOf(path.Dir(file)), boxOf(imported)
-		if from == to || slices.Contains(instruments, from) || (slices.Contains(foundations, to) && from != "audit") {
+		if from == to || slices.Contains(instruments, from) || slices.Contains(foundations, to) {
 			return
 		}
 		i := slices.IndexFunc(arrows, func(a arrow) bool { return a.covers(from, to) })

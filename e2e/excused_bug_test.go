@@ -1,6 +1,6 @@
 package e2e
 
-// These tests hold the node to what the audit's rules were changed to excuse, or
+// These tests hold the node to what a check's rules were changed to excuse, or
 // what a run found and the documents then listed as a limit.
 
 import (
@@ -115,7 +115,6 @@ func TestBugAStaleStartThatHasLostBlocksDoesNotAnswerFromThePast(t *testing.T) {
 	}
 }
 
-// This is the failure of the audit's seed 9741.
 func TestBugSIGTERMAfterTheScrubHasFoundDamageExitsWithZero(t *testing.T) {
 	testmark.Slow(t)
 	keys := refchain.NewNetwork(1)

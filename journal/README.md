@@ -35,6 +35,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [hole-punching.md](hole-punching.md) | Joining nodes behind NAT to each other, and what an introducer can gain |
 | [handshake-storms.md](handshake-storms.md) | When every node dials one thin publisher |
 | [upkeep.md](upkeep.md) | Dials, statuses and peers on thin uplinks, behind NAT and without UDP |
+| [audit.md](audit.md) | A second check from outside: what it found, and why there is now only one |
 | [attack-review.md](attack-review.md) | What reading the code as an attacker found, and what is not fixed |
 | [shared-limits.md](shared-limits.md) | Places for handshakes and memory for windows, which a few peers could take from all |
 | [peer-costs.md](peer-costs.md) | Charging peers for memory and time; a missed key rotation; keeping the only honest peer |

@@ -189,7 +189,7 @@ The limits on reports are never reached in `tip-lossy`, `tip-home` or a deep reo
 
 ## Ground keys against a snapshot
 
-The [independent check](../results/audit.md) put 45 values of 64 KiB under one 16-bit path, which any user of the chain can do, and started a real `--checkpoint` node
+The [independent check](audit.md) put 45 values of 64 KiB under one 16-bit path, which any user of the chain can do, and started a real `--checkpoint` node
 from an honest peer. The state was 3 MB. The stores had been tested with such keys, but the fetcher's tests only ever cut an even state. The times are from real processes on a shared machine.
 
 | The path | Effect before | Cause | Fix | After |

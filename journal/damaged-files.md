@@ -93,7 +93,7 @@ On the code before this work, 70 of 100 seeds of the stages' test fail, 56 of th
 With all these fixes, seeds 500,001 to 510,000 of that test are clean (`go test ./internal/stages -run Harmed -first-seed 500001 -seeds 10000`), and so are the
 3,750 seeds of the swarm, from the same range, for which there was time.
 
-[The outside audit](../results/audit.md#damaged-files-again) later found three faults that these tests could not. They harm files only between two calls to the store, so never a draft that is about to be renamed.
+[The outside audit](audit.md#damaged-files-again) later found three faults that these tests could not. They harm files only between two calls to the store, so never a draft that is about to be renamed.
 They check what is answered, but did not check the reason for a refusal of a removed block. And they held no damaged node to its head from before a restart.
 
 ## A segment that was retired twice

@@ -89,7 +89,7 @@ supplies stopped the node for good, for four separate reasons:
 ## Readers and the state move at different moments
 
 Jobs change the state on other cores, and readers go by what the stages last published. We had thought the gap too short to matter, and refused queries that fell into it.
-The [audit](../results/audit.md), querying without a pause on real processes, was refused 1,722 times in 108 reorgs of one block, and now and then at `"finalized"`. The simulator cannot show this,
+The [audit](audit.md), querying without a pause on real processes, was refused 1,722 times in 108 reorgs of one block, and now and then at `"finalized"`. The simulator cannot show this,
 since its jobs and its readers never overlap.
 
 For finality, the state is now told only what has already been published. For a reorg, a reader that finds the state ahead waits for the next publication, for at most a second:

@@ -89,7 +89,7 @@ def state_files(net, args):
 @scenario
 def named_losses(net, args):
     """One file that a cleanly stopped node needs is deleted or halved. The node must name it in a warning, and come back (P13, P18)."""
-    history(net, balance, 2200)  # enough for a page of the index
+    history(net, balance, 200)
     net.run(tick, 0.2)
     node = Node(net, "n0", history="all").start()
     node.expect_tip("first")

@@ -119,7 +119,7 @@ func TestAPeerThatWakesIsNotAskedFirstForTheBlockThatItLastLacked(t *testing.T) 
 	}
 }
 
-// The audit found this with two: each rest of the peer's ended in a toss between them and the block that it had.
+// With two, each rest of the peer's could end in a toss between them and the block that it had.
 func TestSeveralBlocksThatNobodyHasDoNotHideOneThatAPeerHas(t *testing.T) {
 	const stall, longestRest, rounds, rivals = 2 * time.Second, 8 * time.Second, 12, 4
 	w := newWorld(t, 2)

@@ -1,7 +1,11 @@
 # The outside audit
 
-Every run of [`audit/`](../audit) so far, on one machine that was heavily loaded by other work (load 45 to 130 on 32 cores).
-[The promises](../docs/promises.md) say what it checks. **No run saw a wrong value, proof, root or notification, or an invalid head.** The first runs found six other faults, and [later ones](#power-cuts-spilled-windows-floods-and-slow-rivals) four.
+`audit/` was a second check from outside, in Go, with its own signer, replay and judge; `d759740e` has it. Every change of a promise had to be made in both checks, so what only it covered
+moved into [`lab/outside`](../lab/outside/README.md): `bad_signer.py`, `devnet.py` with `timely.py`, the storm's `--mix-ups` and `--floods`, and the scenarios `named-losses` and `spills`.
+They use the storm's record and judge, which is stricter than the watcher that the audit's bad signer had. About 800 lines took the place of 5,000.
+
+These were all its runs, on one machine that was heavily loaded by other work (load 45 to 130 on 32 cores).
+**No run saw a wrong value, proof, root or notification, or an invalid head.** The first runs found six other faults, and [later ones](#power-cuts-spilled-windows-floods-and-slow-rivals) four.
 [The fourth check](#damaged-files-and-hostile-chains), after the stores, the relay and the RPC had been rebuilt, found six more, of which one is still open.
 [The fifth](#after-the-stages-were-split-and-the-host-replaced) found five, of which one is open, and [running its failed seeds again](#damaged-files-again) three more, all fixed.
 [The sixth](#cut-offs-repairs-and-the-last-check) found four, all fixed. In one a node answered, with right values, from a branch that finality had ruled out.
@@ -319,11 +323,11 @@ After `221a70a`, only the decoding of a padded chunk changed, and the check was 
 
 | | What a client saw | Now |
 |---|---|---|
-| K | With 45 large values ground under one path, a snapshot of 3 MB would have taken over an hour. Under another path it took 177 s | [fixed](../journal/attack-review.md#ground-keys-against-a-snapshot): 1.2 s for each |
+| K | With 45 large values ground under one path, a snapshot of 3 MB would have taken over an hour. Under another path it took 177 s | [fixed](attack-review.md#ground-keys-against-a-snapshot): 1.2 s for each |
 | L | At 1 MiB every 100 ms, a node dropped its only, honest peer every 10 s for sending too many messages | fixed. It still happened at some hundreds of blocks a second, where the node reconnects and catches up |
-| M | Beside a withheld sibling, a node fetched nothing from two honest peers for 20 s | [fixed](../journal/attack-review.md#a-withheld-sibling-and-peers-that-rest) for one withheld block |
+| M | Beside a withheld sibling, a node fetched nothing from two honest peers for 20 s | [fixed](attack-review.md#a-withheld-sibling-and-peers-that-rest) for one withheld block |
 | N | A node stopped because a spill had been deleted while it was open | fixed |
-| O | Simulated: 4 of 400 fresh seeds of `tessel-lab swarm --stream` fail, each at a node with 1 Mbit/s | **[open](../journal/open.md#streaming)** |
+| O | Simulated: 4 of 400 fresh seeds of `tessel-lab swarm --stream` fail, each at a node with 1 Mbit/s | **[open](open.md#streaming)** |
 | P | After the state was fetched anew, a `reorg` listed as `added` only the blocks from the new base | the [reference](../docs/rpc.md) now says so |
 
 Two kinds of damage stop a node with a clear error, and it does not repair them itself: a garbled `node.key` must be removed, and a garbled `window.spill` needs a restart. (The first has since been fixed.)
@@ -459,7 +463,7 @@ Run `--power-cuts` in a mount namespace of its own where that can happen.
 | 4 | A node that was paused before it had opened its port refused connections | the rule was wrong |
 | 5 | A query was answered between two `syncing` statuses, across a pause of 35 s in which the refusal had lapsed | the rule was wrong |
 | 6 | A node without `--checkpoint` had a base above 0, after it was given `blocks/` from a disk that had one | the rule was wrong: an earlier start's checkpoint counts |
-| 7 | With `--allow-stale-start`, a node whose newest blocks were destroyed as it started was live below its former head | the rule now allows it, as it did for damage before a start. It is [a known limit](../journal/open.md#the-block-store-and-the-stages) |
+| 7 | With `--allow-stale-start`, a node whose newest blocks were destroyed as it started was live below its former head | the rule now allows it, as it did for damage before a start. It is [a known limit](open.md#the-block-store-and-the-stages) |
 | 8 | A node with `--checkpoint` at 123, given `blocks/` from a disk begun at 151, had no headers between the two | the same |
 
 So five rules were narrowed, each for one case. Applied to the record of the first run, they still report 1 and 2.
@@ -486,8 +490,8 @@ Each new rule catches a doctored record in the self-test. **No run saw a wrong v
 | V | With `--allow-stale-start` and a new `--checkpoint`, a node was live for 100 ms with a finalized block below that checkpoint. It could also go live before it had linked a certificate | the same |
 | W | Of 157 ways to cut, zero, garble or flip the start of each file of a stopped node, 6 harmed `node.key` and stopped the node until a person removed it | fixed in `8216f0c`, with a test. A plain file in place of `admin.sock` still stops it, with exit code 78 |
 
-The [attack on the protocol](../journal/attack-review.md#the-second-protocol-attacked-from-its-specification) found two more holes, both fixed.
-One exception to promise 3 [remains](../journal/open.md#the-block-store-and-the-stages): a live node keeps answering while a certificate up to 3 blocks above its head is unlinked.
+The [attack on the protocol](attack-review.md#the-second-protocol-attacked-from-its-specification) found two more holes, both fixed.
+One exception to promise 3 [remains](open.md#the-block-store-and-the-stages): a live node keeps answering while a certificate up to 3 blocks above its head is unlinked.
 
 ### Before the code was frozen
 
