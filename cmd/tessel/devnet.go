@@ -14,8 +14,9 @@ import (
 )
 
 type devnetCommand struct {
-	Nodes int    `default:"8" help:"How many node processes to start. The first is an archive."`
-	Dir   string `default:"devnet" help:"Where to keep the network. One that is there already carries on."`
+	Nodes   int    `default:"8" help:"How many node processes to start. The first is an archive."`
+	Signers int    `default:"1" help:"1, or 3 or 5 for a group of signers, each a process with a node of its own."`
+	Dir     string `default:"devnet" help:"Where to keep the network. One that is there already carries on."`
 	// Fresh is for starting over, and off because it deletes data. No gain was measured, and it
 	// has no journal entry.
 	Fresh      bool          `help:"Discard the network that is in the directory."`
@@ -39,14 +40,33 @@ func (*devnetCommand) Help() string {
 func (c *devnetCommand) Validate() error {
 	const leastBytes = chain.BodyOverheadBytes + chain.TransactionOverheadBytes
 	switch {
-	case c.Nodes < 1 || c.Nodes > devnet.MaxNodes:
-		return fmt.Errorf("--nodes must be from 1 to %d", devnet.MaxNodes)
+	case c.Signers != 1 && c.Signers != 3 && c.Signers != 5:
+		return fmt.Errorf("--signers must be 1, 3 or 5")
+	case c.Nodes < 1 || c.Nodes > devnet.MaxNodes-c.members():
+		return fmt.Errorf("--nodes must be from 1 to %d", devnet.MaxNodes-c.members())
 	case c.BlockBytes < leastBytes || c.BlockBytes > chain.MaxPayloadBytes:
 		return fmt.Errorf("--block-bytes must be from %d to %d", leastBytes, chain.MaxPayloadBytes)
 	case c.Interval < time.Millisecond:
 		return fmt.Errorf("--interval must be at least 1ms")
 	}
 	return nil
+}
+
+// members is the size of the group, or zero.
+func (c *devnetCommand) members() int {
+	if c.Signers == 1 {
+		return 0
+	}
+	return c.Signers
+}
+
+// devnetSignerCommand is how a devnet starts a member of its group.
+type devnetSignerCommand struct {
+	Settings string `arg:"" type:"path" help:"The file that the devnet wrote for it."`
+}
+
+func (c *devnetSignerCommand) Run(ctx context.Context, out io.Writer) error {
+	return devnet.RunSigner(ctx, c.Settings, out)
 }
 
 func (c *devnetCommand) Run(ctx context.Context, out io.Writer) error {
@@ -63,6 +83,7 @@ func (c *devnetCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	return devnet.Run(ctx, devnet.Config{
 		Nodes:       c.Nodes,
+		Signers:     c.members(),
 		Dir:         c.Dir,
 		Fresh:       c.Fresh,
 		History:     c.History,

@@ -33,6 +33,9 @@ type commands struct {
 	Keygen  keygenCommand  `cmd:"" group:"Launch a network" help:"Make a signing key."`
 	Genesis genesisCommand `cmd:"" group:"Launch a network" help:"Write the genesis file of a new chain."`
 
+	Group        groupCommand        `cmd:"" group:"Look after a group of signers" help:"Show a group, pass on its lead, or add or remove a member."`
+	DevnetSigner devnetSignerCommand `cmd:"" hidden:"" help:"Run one signer of a devnet."`
+
 	Completion completionCommand `cmd:"" group:"Shell" help:"Print the script that completes commands and flags."`
 
 	Version kong.VersionFlag `help:"Print the version."`

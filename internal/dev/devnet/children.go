@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/client"
 )
 
@@ -26,7 +27,7 @@ const (
 	pollTimeout = time.Second
 )
 
-// child is one node process.
+// child is one process: a node, or a signer with its node.
 type child struct {
 	Node
 	name    string
@@ -69,8 +70,8 @@ func (d *devnet) bootstraps() (addresses []string) {
 }
 
 func (d *devnet) startChild(i int, bootstrap []string) (*child, error) {
-	c := &child{name: fmt.Sprintf("node%d", i), exited: make(chan struct{}), client: client.New(d.ports.rpc(i))}
-	c.RPC, c.Datadir = "http://"+d.ports.rpc(i), d.dir.path("nodes", c.name)
+	name := fmt.Sprint("node", i)
+	c := Node{RPC: "http://" + d.ports.rpc(i), Datadir: d.dir.path("nodes", name)}
 	c.Command = []string{d.Program, "node", "--genesis", d.dir.path("genesis.json"), "--datadir", c.Datadir,
 		"--listen", d.ports.listen(i), "--rpc", d.ports.rpc(i), "--allow-net", loopback,
 		"--memory", fmt.Sprint(min(max(sharedMiB/d.Nodes, leastNodeMiB), mostNodeMiB), "MiB")}
@@ -80,7 +81,11 @@ func (d *devnet) startChild(i int, bootstrap []string) (*child, error) {
 	if i == 0 {
 		c.Command = append(c.Command, "--history", "all")
 	}
+	return d.launch(name, c)
+}
 
+func (d *devnet) launch(name string, node Node) (*child, error) {
+	c := &child{Node: node, name: name, exited: make(chan struct{}), client: client.New(node.RPC)}
 	log, err := d.dir.openLog(c.name)
 	if err != nil {
 		return nil, err
@@ -106,7 +111,17 @@ func (d *devnet) startChild(i int, bootstrap []string) (*child, error) {
 }
 
 func (c *child) awaitListening(ctx context.Context) error {
-	for c.address == "" {
+	return c.await(ctx, func(status api.Status) bool {
+		if len(status.Addresses) > 0 {
+			c.address = status.Addresses[0]
+		}
+		return c.address != ""
+	})
+}
+
+// await polls a child that is starting.
+func (c *child) await(ctx context.Context, ready func(api.Status) bool) error {
+	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -117,23 +132,24 @@ func (c *child) awaitListening(ctx context.Context) error {
 		case <-time.After(20 * time.Millisecond):
 		}
 		poll, cancel := context.WithTimeout(ctx, pollTimeout)
-		if status, err := c.client.Status(poll); err == nil && len(status.Addresses) > 0 {
-			c.address = status.Addresses[0]
-		}
+		status, err := c.client.Status(poll)
 		cancel()
+		if err == nil && ready(status) {
+			return nil
+		}
 	}
-	return nil
 }
 
 func (d *devnet) stopChildren() {
 	deadline, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
-	for _, c := range d.children {
+	all := slices.Concat(d.members, d.children)
+	for _, c := range all {
 		c.client.Close()
 		_ = c.process.Signal(syscall.SIGTERM) // fails only if it has gone already
 		_ = c.process.Signal(syscall.SIGCONT) // someone may have paused it
 	}
-	for _, c := range d.children {
+	for _, c := range all {
 		select {
 		case <-c.exited:
 		case <-deadline.Done():

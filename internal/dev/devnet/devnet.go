@@ -1,5 +1,6 @@
 // Package devnet runs a whole network on loopback: the development sequencer
 // with a node of its own in this process, and the other nodes as children.
+// With a group, each signer is a child too, and this process signs only finality.
 package devnet
 
 import (
@@ -17,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/devseq"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
@@ -31,6 +33,7 @@ const loopback = "127.0.0.0/8"
 // Config is the flags of `tessel devnet`.
 type Config struct {
 	Nodes      int
+	Signers    int // of a group; zero means a lone sequencer
 	Dir        string
 	Fresh      bool
 	History    uint64
@@ -52,6 +55,11 @@ type devnet struct {
 	own      *node.Node
 	current  atomic.Pointer[devseq.Sequencer]
 	children []*child
+
+	// Of a group:
+	members   []*child
+	signers   []Signer
+	forwardTo atomic.Pointer[[]*client.Client]
 }
 
 // Run returns once ctx has ended, or something has failed, and all has stopped.
@@ -88,7 +96,11 @@ func Run(ctx context.Context, cfg Config) error {
 // startOwnNode also settles the ports: of two devnets that find the same ones
 // free, only one gets the sequencer's.
 func (d *devnet) startOwnNode(log *os.File) (err error) {
-	for d.ports = range freePorts(d.Nodes) {
+	methods := devseq.Methods(d.current.Load)
+	if d.Signers > 0 {
+		methods = devseq.Forwarded(&d.forwardTo)
+	}
+	for d.ports = range freePorts(d.Nodes, d.Signers) {
 		d.own, err = node.Start(seams.With(node.Config{
 			Genesis:     d.network.Genesis,
 			DataDir:     d.dir.path("sequencer", "node"),
@@ -98,7 +110,7 @@ func (d *devnet) startOwnNode(log *os.File) (err error) {
 			AllowNet:    []netip.Prefix{netip.MustParsePrefix(loopback)},
 			History:     node.AllHistory,
 			Log:         slog.New(slog.NewTextHandler(log, nil)),
-		}, seams.Seams{Methods: devseq.Methods(d.current.Load)}))
+		}, seams.Seams{Methods: methods}))
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			return err
 		}
@@ -112,6 +124,29 @@ func (d *devnet) adminSocket() string { return d.dir.path("sequencer", "node", "
 func (d *devnet) sequence(ctx context.Context) error {
 	own := client.NewAdmin(d.adminSocket())
 	defer own.Close()
+	founded, err := d.isFounded()
+	if err == nil && !founded {
+		err = d.openSequencer(ctx, own)
+	}
+	if err != nil {
+		return err
+	}
+	defer d.stopChildren()
+	if d.Signers == 0 {
+		sequencer := d.current.Load()
+		return d.runNodes(ctx, func() chain.Ref { return sequencer.Head().Ref() }, sequencer.Run)
+	}
+	if err = d.startSigners(ctx); err == nil && !founded {
+		err = errors.Join(d.current.Swap(nil).Close(), d.found(ctx))
+	}
+	if err != nil {
+		return err
+	}
+	return d.runNodes(ctx, func() chain.Ref { return d.own.Status().Head }, func(ctx context.Context) error { return d.certify(ctx, own) })
+}
+
+// openSequencer starts the lone sequencer, which also makes the history from which a new group carries on.
+func (d *devnet) openSequencer(ctx context.Context, own *client.Client) error {
 	sequencer, err := devseq.Open(ctx, devseq.Config{
 		Network: d.network, Seed: d.Seed, BlockBytes: d.BlockBytes, Interval: d.Interval, FinalityLag: d.FinalityLag,
 		Stream: d.Stream, FS: vfs.Default, Dir: d.dir.path("sequencer", "scratch"),
@@ -120,11 +155,11 @@ func (d *devnet) sequence(ctx context.Context) error {
 		return err
 	}
 	d.current.Store(sequencer)
-	if err := d.generate(ctx, sequencer); err != nil {
-		return err
-	}
+	return d.generate(ctx, sequencer)
+}
 
-	defer d.stopChildren()
+// runNodes starts the nodes, and reports on them until work returns.
+func (d *devnet) runNodes(ctx context.Context, tip func() chain.Ref, work func(context.Context) error) error {
 	if err := d.startChildren(ctx); err != nil {
 		return err
 	}
@@ -134,10 +169,10 @@ func (d *devnet) sequence(ctx context.Context) error {
 	d.welcome()
 	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup
-	watching.Go(func() { d.watch(ctx, sequencer) })
+	watching.Go(func() { d.watch(ctx, tip) })
 	defer watching.Wait()
 	defer cancel()
-	return sequencer.Run(ctx)
+	return work(ctx)
 }
 
 func (d *devnet) generate(ctx context.Context, sequencer *devseq.Sequencer) error {

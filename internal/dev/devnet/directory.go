@@ -22,7 +22,7 @@ import (
 const lockName = "devnet.lock"
 
 // contents is all that a devnet makes in its directory, and all that it removes.
-var contents = []string{"devnet.json", "join.toml", "nodes", "sequencer", "logs", "genesis.json"}
+var contents = []string{"devnet.json", "join.toml", "nodes", "sequencer", "signers", "logs", "genesis.json"}
 
 type directory struct {
 	root string
@@ -120,7 +120,8 @@ type Description struct {
 	Sequencer struct {
 		RPC string `json:"rpc"`
 	} `json:"sequencer"`
-	Nodes []Node `json:"nodes"`
+	Nodes   []Node   `json:"nodes"`
+	Signers []Signer `json:"signers,omitempty"`
 }
 
 // Node describes one node process.
@@ -133,7 +134,7 @@ type Node struct {
 
 // describe writes devnet.json, and the settings with which one more node joins.
 func (d *devnet) describe() error {
-	description := Description{Genesis: d.dir.path("genesis.json"), Bootstrap: d.bootstraps()}
+	description := Description{Genesis: d.dir.path("genesis.json"), Bootstrap: d.bootstraps(), Signers: d.signers}
 	description.Sequencer.RPC = d.own.RPCURL()
 	for _, c := range d.children {
 		description.Nodes = append(description.Nodes, c.Node)

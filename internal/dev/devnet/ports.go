@@ -28,13 +28,15 @@ type ports struct {
 	aliases bool
 }
 
-func freePorts(nodes int) iter.Seq[ports] {
+func freePorts(nodes, signers int) iter.Seq[ports] {
 	return func(yield func(ports) bool) {
 		aliases := canListen("127.10.0.1:0")
 		for run := range runs {
 			p, free := ports{firstRPCPort + run*runPorts, aliases}, true
-			for i := sequencerIndex; free && i < nodes; i++ {
-				free = canListen(p.rpc(i)) && canListen(fmt.Sprintf("%s:%d", p.ip(i), p.peerPort(i)))
+			for i := sequencerIndex; free && i < MaxNodes; i++ {
+				if i < nodes || i > signerPlace(signers) {
+					free = canListen(p.rpc(i)) && canListen(fmt.Sprintf("%s:%d", p.ip(i), p.peerPort(i)))
+				}
 			}
 			if free && !yield(p) {
 				return

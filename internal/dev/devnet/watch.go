@@ -11,7 +11,6 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/dev/devseq"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/units"
 )
@@ -21,6 +20,9 @@ func (d *devnet) welcome() {
 	fmt.Fprintf(d.Out, "A devnet is running, with its data and logs in %s. Ctrl-C stops it.\n\n", d.Dir)
 	fmt.Fprintf(d.Out, "  %-10s %-23s %s\n", "", "RPC and status page", "peers")
 	fmt.Fprintf(d.Out, "  %-10s %-23s %s\n", "sequencer", d.own.RPCURL(), d.ports.listen(sequencerIndex))
+	for i, s := range d.signers {
+		fmt.Fprintf(d.Out, "  %-10s %-23s %s\n", d.members[i].name, s.RPC, s.Listen)
+	}
 	for i, c := range d.children {
 		fmt.Fprintf(d.Out, "  %-10s %-23s %s\n", c.name, c.RPC, d.ports.listen(i))
 	}
@@ -34,11 +36,14 @@ Join with a node of your own (from a checkout, "tessel" is "go run ./cmd/tessel"
   tessel node --config %[3]s
 
 `, last, key, filepath.Join(d.Dir, "join.toml"))
+	if d.Signers > 0 {
+		fmt.Fprintf(d.Out, "See which signer leads, and then kill it:\n  tessel group status --dir %s\n\n", filepath.Join(d.Dir, "signers", "signer0", "group"))
+	}
 }
 
 // watch prints a line on how the nodes are doing whenever that changes, some
 // while after a block so that they have had time to get it.
-func (d *devnet) watch(ctx context.Context, sequencer *devseq.Sequencer) {
+func (d *devnet) watch(ctx context.Context, tip func() chain.Ref) {
 	const settle = 500 * time.Millisecond
 	var printed string
 	for next := time.Now().Add(settle); ; next = next.Add(max(d.Interval, time.Second)) {
@@ -47,7 +52,7 @@ func (d *devnet) watch(ctx context.Context, sequencer *devseq.Sequencer) {
 			return
 		case <-time.After(time.Until(next)):
 		}
-		head := sequencer.Head().Ref()
+		head := tip()
 		if line := d.summary(head, d.poll(ctx)); line != printed && ctx.Err() == nil {
 			printed = line
 			fmt.Fprintln(d.Out, time.Now().Format(time.TimeOnly), line)

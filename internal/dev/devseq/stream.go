@@ -78,14 +78,19 @@ func (b *openBlock) appendUpTo(share float64) error {
 	return nil
 }
 
-// sealOpen completes the open block, with the puts last so that they prevail.
-func (s *Sequencer) sealOpen(ctx context.Context) error {
+// complete fills the open block, with the puts last so that they prevail.
+func (s *Sequencer) complete() (*sequencer.Block, error) {
 	b := s.open
 	s.open = nil
 	if err := b.appendUpTo(1); err != nil {
-		return err
+		return nil, err
 	}
-	if err := b.Append(nil, b.puts.over(nil)...); err != nil {
+	return b.Block, b.Append(nil, b.puts.over(nil)...)
+}
+
+func (s *Sequencer) sealOpen(ctx context.Context) error {
+	b, err := s.complete()
+	if err != nil {
 		return err
 	}
 	sealed, err := b.Seal(ctx)

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/tessel-network/tessel/sequencer/group"
+)
+
+type groupCommand struct {
+	Dir string `required:"" type:"path" placeholder:"DIR" help:"The group directory of a member that runs on this machine. Any member will do."`
+
+	Status   groupStatus   `cmd:"" default:"withargs" help:"Show each member, and fail if the group has a problem. This is the default."`
+	Init     groupInit     `cmd:"" help:"Start a new group, once all its members run."`
+	Handover groupHandover `cmd:"" help:"Pass the lead to another member."`
+	Add      groupAdd      `cmd:"" help:"Admit a member, or change the address of one."`
+	Remove   groupRemove   `cmd:"" help:"Expel a member. To replace one, add the new one first."`
+	Release  groupRelease  `cmd:"" help:"Stop waiting for a member that is gone for good."`
+}
+
+type groupStatus struct {
+	// JSON is for scripts, and off because people read text. No gain was measured, and it has no journal entry.
+	JSON bool `help:"Print JSON."`
+}
+
+func (s groupStatus) Run(ctx context.Context, c *groupCommand, out io.Writer) error {
+	status, err := group.At(c.Dir).Status(ctx)
+	if err != nil {
+		return err
+	}
+	if s.JSON {
+		err = printJSON(out, status)
+	} else {
+		printGroup(out, status)
+	}
+	if status.Problem != "" {
+		return errors.New(status.Problem)
+	}
+	return err
+}
+
+func printGroup(out io.Writer, status group.Status) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "ADDRESS\tSTATE\tHEIGHT\tTERM\tENTRY\tKEY")
+	for _, m := range status.Members {
+		if m.State == group.Silent {
+			fmt.Fprintf(table, "%s\t%s\t-\t-\t-\t%s\n", m.Address, m.State, m.ID)
+		} else {
+			fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%s\n", m.Address, m.State, m.Height, m.Term, m.Index, m.ID)
+		}
+	}
+	table.Flush()
+	for _, m := range status.Members {
+		if m.Reason != "" {
+			fmt.Fprintf(out, "%s is %s: %s\n", m.Address, m.State, m.Reason)
+		}
+	}
+}
+
+// announce prints what a command has done, unless it failed.
+func announce(out io.Writer, err error, done string) error {
+	if err == nil {
+		_, err = fmt.Fprintln(out, done)
+	}
+	return err
+}
+
+type groupInit struct{}
+
+func (groupInit) Run(ctx context.Context, c *groupCommand, out io.Writer) error {
+	return announce(out, group.At(c.Dir).Init(ctx), "The group is founded, and will elect a leader.")
+}
+
+type groupHandover struct {
+	Member string `arg:"" optional:"" help:"Its address or its key. The default is the next that has caught up."`
+}
+
+func (h groupHandover) Run(ctx context.Context, c *groupCommand, out io.Writer) error {
+	return announce(out, group.At(c.Dir).Handover(ctx, h.Member), "The lead is handed over.")
+}
+
+type groupAdd struct {
+	Member group.Member `arg:"" help:"KEY@HOST:PORT, with the public key that tessel keygen printed."`
+}
+
+func (a groupAdd) Run(ctx context.Context, c *groupCommand, out io.Writer) error {
+	return announce(out, group.At(c.Dir).Add(ctx, a.Member), "Added. It gets its vote once it has caught up, and the status then shows it as following.")
+}
+
+type groupRemove struct {
+	Member string `arg:"" help:"Its address or its key."`
+}
+
+func (r groupRemove) Run(ctx context.Context, c *groupCommand, out io.Writer) error {
+	return announce(out, group.At(c.Dir).Remove(ctx, r.Member), "Removed. Stop it, and take the signing key off its machine.")
+}
+
+type groupRelease struct{}
+
+func (groupRelease) Help() string {
+	return "The members that answer then trust their own disks. A confirmed block is lost if none of those has it, " +
+		"so first try to bring the missing member back. docs/signers.md has the steps."
+}
+
+func (groupRelease) Run(ctx context.Context, c *groupCommand, out io.Writer) error {
+	return announce(out, group.At(c.Dir).Release(ctx), "Released. Empty the group directory of any missing member before it runs again.")
+}
