@@ -213,7 +213,21 @@ func Open(ctx context.Context, cfg Config) (*Sequencer, error) {
 	return s, nil
 }
 
+// checkDirs refuses directories of another chain or version, before either is written to.
+func (c *Config) checkDirs() (err error) {
+	if c.Dir != "" {
+		err = state.CheckCompatible(c.FS, c.Genesis.Block().Header.Hash(), c.Dir)
+	}
+	if c.Journal != "" {
+		err = errors.Join(err, journal.CheckChain(c.FS, c.Journal, c.Genesis))
+	}
+	return err
+}
+
 func (s *Sequencer) openDirs() (err error) {
+	if err := s.cfg.checkDirs(); err != nil {
+		return err
+	}
 	for _, dir := range slices.Compact([]string{s.cfg.Journal, s.cfg.Dir}) {
 		if err := s.lock(dir); err != nil {
 			return err

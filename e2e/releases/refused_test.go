@@ -9,11 +9,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/ops/offline"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/node"
+	"github.com/tessel-network/tessel/sequencer"
 )
 
 // eachRefusal runs a test on files of another version, and on files of another chain.
@@ -57,6 +59,27 @@ func TestARefusedDataDirectoryIsNotWrittenTo(t *testing.T) {
 		check(t, os.Rename(u.path("pruned/state"), u.path("new/state")))
 		refused(t, u, "new")
 	})
+}
+
+func TestASequencerThatRefusesOneDirectoryWritesToNeither(t *testing.T) {
+	for _, lost := range []string{"*/LOCK", "journal"} {
+		eachRefusal(t, "without "+filepath.Base(lost), func(t *testing.T, u unpacked) { u.expectSequencerRefuses(t, lost) })
+	}
+	t.Run("another chain, without state", func(t *testing.T) {
+		u := unpack(t, Stopped)
+		u.Network = refchain.NewNetwork(2)
+		u.expectSequencerRefuses(t, "state")
+	})
+}
+
+func (u unpacked) expectSequencerRefuses(t *testing.T, lost string) {
+	u.remove(t, "sequencer/"+lost)
+	defer expectUnchanged(t, u.path("sequencer"))()
+	own := client.New(u.start(t, "new").SubmitURL())
+	defer own.Close()
+	if s, err := sequencer.Open(t.Context(), u.sequencerConfig(own)); err == nil {
+		t.Error("it opened, and then closed with", s.Close())
+	}
 }
 
 func (u unpacked) remove(t *testing.T, pattern string) {

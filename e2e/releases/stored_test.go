@@ -74,7 +74,7 @@ func TestAReleasedSequencerCarriesOnFromItsDirAndJournal(t *testing.T) {
 		n := u.start(t, "pruned")
 		own := client.New(n.SubmitURL())
 		defer own.Close()
-		s, err := sequencer.Open(t.Context(), u.sequencerConfig(own))
+		s, err := sequencer.Open(t.Context(), u.sequencerConfig(struct{ sequencer.Node }{own})) // from which no state can be fetched
 		check(t, err)
 		defer func() { check(t, s.Close()) }()
 		if last := u.Blocks[len(u.Blocks)-1].Header; s.Head().Ref() != last.Ref() || last.Height <= u.Statuses["pruned"].Head.Height {
@@ -86,7 +86,7 @@ func TestAReleasedSequencerCarriesOnFromItsDirAndJournal(t *testing.T) {
 			check(t, s.Unwind(parents[len(parents)-1].Header))
 			b := s.Begin(t.Context(), time.Time{})
 			b.AddWeight = 100 << i
-			check(t, b.Append(nil, chain.Write{Key: []byte("key1"), Value: []byte("upgraded")}))
+			check(t, b.Append(nil, upgraded))
 			sealed, err := b.Seal(t.Context())
 			check(t, err)
 			checkState(t, n, append(slices.Clip(parents), sealed.Block), final)
@@ -100,14 +100,7 @@ func TestEarlierExportsImport(t *testing.T) {
 			t.Parallel()
 			u := unpack(t, name)
 			was := u.Statuses["archive"]
-			file, err := os.Open(u.path("export"))
-			check(t, err)
-			defer file.Close()
-			data, err := offline.Open(u.toolOptions("imported"))
-			check(t, err)
-			_, err = data.Import(t.Context(), file)
-			check(t, errors.Join(err, data.Close()))
-
+			u.importExport(t, "imported")
 			n := u.start(t, "imported")
 			blocks := u.Blocks[:was.Head.Height+1]
 			checkPosition(t, n.Status(), was)
@@ -175,6 +168,17 @@ func (u unpacked) toolOptions(dir string) offline.Options {
 	return offline.Options{FS: vfs.Default, Genesis: u.Genesis, BlocksDir: u.path(dir + "/" + node.BlocksDir), StateDir: u.path(dir + "/" + node.StateDir)}
 }
 
+// importExport is `tessel db import`.
+func (u unpacked) importExport(t *testing.T, dir string) {
+	file, err := os.Open(u.path("export"))
+	check(t, err)
+	defer file.Close()
+	data, err := offline.Open(u.toolOptions(dir))
+	check(t, err)
+	_, err = data.Import(t.Context(), file)
+	check(t, errors.Join(err, data.Close()))
+}
+
 // checkSound is `tessel db check`.
 func (u unpacked) checkSound(t *testing.T, dir string) {
 	t.Helper()
@@ -191,7 +195,7 @@ func (u unpacked) checkSound(t *testing.T, dir string) {
 
 // withHeavyBlock extends a chain by one block that outweighs the fixture's.
 func (u unpacked) withHeavyBlock(t *testing.T, blocks []*chain.Block) []*chain.Block {
-	diff := chain.NewDiff([]chain.Write{{Key: []byte("key1"), Value: []byte("upgraded")}})
+	diff := chain.NewDiff([]chain.Write{upgraded})
 	state := StateAfter(append(slices.Clip(blocks), &chain.Block{Diff: diff}))
 	maps.DeleteFunc(state, func(_ string, value []byte) bool { return value == nil })
 	sealed, err := seal.Sequencer{Key: u.SequencerKey}.Seal(seal.Draft{
@@ -212,7 +216,7 @@ func checkPosition(t *testing.T, is, was api.Status) {
 func checkState(t *testing.T, n *node.Node, blocks []*chain.Block, final uint64) {
 	t.Helper()
 	head := blocks[len(blocks)-1].Header.Ref()
-	awaitStatus(t, n.Status, func(s api.Status) bool { return s.State == api.Live && s.Head == head })
+	awaitStatus(t, "the node", n.Status, func(s api.Status) bool { return s.State == api.Live && s.Head == head })
 	keys := StateAfter(blocks)
 	for height := final; height <= head.Height; height++ {
 		want := StateAfter(blocks[:height+1])
@@ -251,13 +255,13 @@ func checkHistory(t *testing.T, n *node.Node, blocks []*chain.Block, kept retain
 // timeout is only there to end a test that has hung.
 const timeout = 2 * time.Minute
 
-func awaitStatus(t *testing.T, status func() api.Status, condition func(api.Status) bool) api.Status {
+func awaitStatus(t *testing.T, who string, status func() api.Status, condition func(api.Status) bool) api.Status {
 	t.Helper()
 	for deadline := time.Now().Add(timeout); ; time.Sleep(10 * time.Millisecond) {
 		if s := status(); condition(s) {
 			return s
 		} else if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting at %+v", s)
+			t.Fatalf("gave up waiting for %s at %+v", who, s)
 		}
 	}
 }

@@ -8,6 +8,7 @@ package journal
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 
@@ -36,16 +37,12 @@ type Journal struct {
 
 // Open reads a directory that the caller has made and locked.
 func Open(fs vfs.FS, dir string, genesis *chain.Genesis) (*Journal, error) {
-	names, err := fs.List(dir)
+	files, err := listFiles(fs, dir)
 	if err != nil {
 		return nil, err
 	}
 	j := &Journal{fs: fs, dir: dir, genesis: genesis, index: newIndex(genesis), changed: make(chan struct{})}
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		f := &file{offsets: []int64{0}}
-		if _, err := fmt.Sscanf(name, fileName, &f.number, &f.height, &f.suffix); err != nil || (f.suffix != blocksSuffix && f.suffix != moveSuffix) {
-			continue
-		}
+	for _, f := range files {
 		if err := j.readHeaders(f); err != nil {
 			return nil, err
 		}
@@ -61,6 +58,31 @@ func Open(fs vfs.FS, dir string, genesis *chain.Genesis) (*Journal, error) {
 	}
 	// A crash may have left a name unsaved, and its blocks are about to be handed over.
 	return j, errors.Join(durable.SyncDir(fs, dir), durable.SyncDir(fs, fs.PathDir(dir)))
+}
+
+// CheckChain fails as Open would on another chain's journal. It only reads, and needs no lock, nor any directory.
+func CheckChain(fs vfs.FS, dir string, genesis *chain.Genesis) error {
+	files, _ := listFiles(fs, dir) // whoever makes and opens the directory will meet any error again
+	if len(files) == 0 {
+		return nil
+	}
+	err := (&Journal{fs: fs, dir: dir, genesis: genesis}).readHeaders(files[0])
+	if errors.Is(err, os.ErrNotExist) { // a running signer has forgotten it
+		return nil
+	}
+	return err
+}
+
+// listFiles returns a directory's entries in order, with only what their names tell.
+func listFiles(fs vfs.FS, dir string) (files []*file, _ error) {
+	names, err := fs.List(dir)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		f := &file{offsets: []int64{0}}
+		if _, err := fmt.Sscanf(name, fileName, &f.number, &f.height, &f.suffix); err == nil && (f.suffix == blocksSuffix || f.suffix == moveSuffix) {
+			files = append(files, f)
+		}
+	}
+	return files, err
 }
 
 // State is a journal at one moment.

@@ -1,0 +1,120 @@
+package releases
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/sequencer"
+)
+
+func TestASignerWithNoUsableStateOpensOnANodeThatLacksOldBlocks(t *testing.T) {
+	for name, c := range map[string]struct {
+		node    string
+		head    int // 61 if the journal is kept
+		prepare func(*testing.T, unpacked)
+	}{
+		"new":                 {"pruned", 60, func(t *testing.T, u unpacked) { u.remove(t, "sequencer") }},
+		"new on a checkpoint": {"checkpoint", 60, func(t *testing.T, u unpacked) { u.remove(t, "sequencer") }},
+		"with its Dir gone":   {"pruned", 61, func(t *testing.T, u unpacked) { u.remove(t, "sequencer/state") }},
+		"with an old Dir": {"pruned", 61, func(t *testing.T, u unpacked) {
+			u.remove(t, "sequencer/state")
+			old, err := state.Open(state.Options{FS: vfs.Default, Dir: u.path("sequencer/state"), Genesis: u.Blocks[0].Header.Ref()})
+			check(t, err)
+			check(t, old.Apply(t.Context(), state.Each(state.BlockOf(u.Blocks[1].Header, u.Blocks[1].Diff))))
+			check(t, old.Close())
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := unpack(t, Stopped)
+			c.prepare(t, u)
+			n := u.start(t, c.node)
+			s := u.openSequencer(t, client.New(n.SubmitURL()))
+			checkState(t, n, append(slices.Clip(u.Blocks[:c.head+1]), sealWrites(t, s, upgraded)), uint64(c.head))
+		})
+	}
+}
+
+// The steps are those of the changelog.
+func TestAPrereleaseSignerCarriesOnFromItsJournalOnceItsDirIsRemoved(t *testing.T) {
+	u := unpack(t, Prerelease)
+	u.remove(t, "pruned")
+	u.importExport(t, "pruned")
+	check(t, os.RemoveAll(u.path("sequencer/state")))
+	n := u.start(t, "pruned")
+	s := u.openSequencer(t, client.New(n.SubmitURL()))
+	checkState(t, n, append(u.Blocks, sealWrites(t, s, upgraded)), 61)
+}
+
+func TestASignerFetchesAStateWhileFinalityOutrunsItsNodesHistory(t *testing.T) {
+	testmark.Slow(t)
+	u := unpack(t, Stopped)
+	n := u.start(t, "pruned")
+	own := &chunkWatcher{Client: client.New(n.SubmitURL())}
+	s, blocks := u.openSequencer(t, own), u.Blocks
+	for i := range 100 {
+		writes := []chain.Write{{Key: fmt.Append(nil, "large", i)}} // deletes an earlier block's
+		for k := 1; k <= 4; k++ {
+			writes = append(writes, chain.Write{Key: fmt.Append(nil, "large", 4*i+k), Value: bytes.Repeat([]byte{byte(i)}, 20_000)})
+		}
+		blocks = append(blocks, sealWrites(t, s, writes...))
+	}
+	check(t, s.Close())
+	u.remove(t, "sequencer")
+
+	const first = 125
+	final := first
+	own.beforeChunk = func() {
+		final = min(final+5, len(blocks)-1)
+		block := blocks[final].Header.Ref()
+		check(t, n.SubmitCertificate(t.Context(), chain.SignCertificate(u.Genesis.Network(), block, u.FinalityKey)))
+		awaitStatus(t, "the node", n.Status, func(s api.Status) bool { return s.Finalized == block })
+	}
+	s = u.openSequencer(t, own)
+	checkState(t, n, append(blocks, sealWrites(t, s, upgraded)), uint64(len(blocks)))
+	if final <= first+16 {
+		t.Errorf("finality only came to %d", final)
+	}
+}
+
+type chunkWatcher struct {
+	*client.Client
+	beforeChunk func()
+}
+
+func (c *chunkWatcher) StateChunk(ctx context.Context, prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
+	c.beforeChunk()
+	return c.Client.StateChunk(ctx, prefix)
+}
+
+var upgraded = chain.Write{Key: []byte("key1"), Value: []byte("upgraded")}
+
+func (u unpacked) openSequencer(t *testing.T, own sequencer.Node) *sequencer.Sequencer {
+	t.Helper()
+	s, err := sequencer.Open(t.Context(), u.sequencerConfig(own))
+	check(t, err)
+	t.Cleanup(func() { _ = s.Close() }) // the test may have closed it
+	return s
+}
+
+func sealWrites(t *testing.T, s *sequencer.Sequencer, writes ...chain.Write) *chain.Block {
+	t.Helper()
+	b := s.Begin(t.Context(), time.Time{})
+	check(t, b.Append(nil, writes...))
+	sealed, err := b.Seal(t.Context())
+	check(t, err)
+	return sealed.Block
+}
