@@ -144,7 +144,9 @@ func TestAnInvalidBranchNeverTakesTheHeadAndIsRemembered(t *testing.T) {
 			n := start(t, w, stages.Config{Rule: rule})
 			tip := w.grow(w.genesis, 12)
 			n.announce(tip)
-			bad := w.grow(w.grow(w.grow(tip.at(2), 8), 1, defect), 9)
+			broken := w.grow(w.grow(tip.at(2), 8), 1, defect)
+			broken.invalid = true
+			bad := w.grow(broken, 9)
 			n.announce(bad)
 			n.wantHead(tip)
 			n.wantMode(stages.Live)

@@ -92,8 +92,7 @@ func TestTheStatesBlockStaysNamedThroughALongerBranchAndARestart(t *testing.T) {
 	n.wantBackWithoutANewBlock(tip, tip)
 }
 
-// So the commit that moves the Tip may have named the checkpoint before.
-func TestACheckpointAtAnyMomentOfAReorgIsNamedInTheTail(t *testing.T) {
+func TestACheckpointAtAnyMomentOfAReorgNeedsNoNewBlockAfterALoss(t *testing.T) {
 	t.Parallel()
 	for steps, busy := 0, true; busy; steps++ {
 		n, old, _ := stopped(t, 14, 18)
@@ -124,8 +123,7 @@ func TestAReorgWhileADamagedNodeIsDownNeedsNoNewBlock(t *testing.T) {
 	}
 }
 
-// The older directory is renamed back, so it has its proof. It names the first branch as left, but not what was later built on that.
-func TestAStateBeyondABlockThatWasLeftIsStillAWitness(t *testing.T) {
+func TestAnOlderDirectoryWithAStateFromALaterReorgTakesNoAnswerBack(t *testing.T) {
 	for _, length := range []int{3, 9} {
 		n, old, firstLog := onABranchThatWillLose(t)
 		n.mustBoot()
@@ -140,6 +138,7 @@ func TestAStateBeyondABlockThatWasLeftIsStillAWitness(t *testing.T) {
 		n.fs = older
 		n.cutPowerAndLose(firstLog, "state")
 		n.putBack(newer, "state")
+		n.config.AllowStaleStart = false
 		for range 3 {
 			n.mustBoot()
 			n.mustNotAnswerBelow(former)
@@ -261,7 +260,7 @@ func TestHarmedNodesAmidReorgsNeverAnswerBelowTheirFormerHead(t *testing.T) {
 	}
 }
 
-// No block is invalid and no head is ruled out, so the proof always holds, and the chain has stopped at each start.
+// No block is invalid and no head is ruled out, and the chain has stopped at each start.
 func TestHarmedNodesAmidReorgsComeBackWithoutANewBlock(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
@@ -289,7 +288,7 @@ func TestHarmedNodesAmidReorgsComeBackWithoutANewBlock(t *testing.T) {
 				n.fs = c.fs
 				logs := n.filesEndingIn("blocks", ".log")
 				slices.Sort(logs)
-				losses := append(logs, "blocks", "blocks", "state", "blocks/FORMAT", "blocks/MANIFEST", "state/checkpoint", headRecord)
+				losses := append(logs, "blocks", "blocks", "state", "blocks/FORMAT", "blocks/MANIFEST", "state/checkpoint", expand(headRecord)[step%2])
 				n.cutPowerAndLose(losses[rng.IntN(len(losses))])
 				n.mustBoot()
 				n.mustNotAnswerBelow(n.world.blocks[c.head.Ref()])

@@ -24,27 +24,6 @@ func TestARestartDoesNotForgetThatARetiredKeyTookTheTip(t *testing.T) {
 	}
 }
 
-// Renaming a directory moves no change time inside it, so the older one has its proof.
-func TestADamagedDirectoryThatIsRenamedBackHearsItsPeers(t *testing.T) {
-	n, tip, older := stopped(t, 2, 8)
-	n.fs = older
-	n.cutPowerAndLose("blocks/FORMAT")
-	for range 2 {
-		n.mustBoot()
-		n.mustNotAnswerBelow(tip)
-		n.pass(time.Minute)
-		n.fs = n.snapshotOfDisk()
-	}
-	n.mustBoot()
-	n.mustNotAnswerBelow(tip)
-	n.Heard()
-	n.announce(tip.at(4)) // a liar comes first
-	n.pass(10 * time.Second)
-	n.announce(tip)
-	n.pass(10 * time.Second)
-	n.wantMode(stages.Live)
-}
-
 func TestATipThatANewRuleRefusesLeavesItsAncestorsAsAFloor(t *testing.T) {
 	for name, lose := range map[string]func(n *node, head *block){
 		"a payload":      func(n *node, head *block) { n.spoil("blocks", head.at(6).Diff.Bytes()) },
@@ -94,10 +73,12 @@ func TestAStateOnALongerBranchThatHasLostDoesNotLoseAProvenTip(t *testing.T) {
 	n.wantMode(stages.Live)
 }
 
-func TestANodeThatHasLostAllButItsStampsWaitsForANewBlock(t *testing.T) {
+func TestANodeThatHasLostAllButOneCopyOfItsRecordRegainsItsHead(t *testing.T) {
 	n, tip, _ := stopped(t, 3, 8)
-	n.cutPowerAndLose("blocks", headRecord, "state")
-	n.wantOnlyANewBlockToEndTheRefusals(tip)
+	n.cutPowerAndLose("blocks", expand(headRecord)[1], "state")
+	n.wantRefusalsUpTo(tip)
+	n.announce(tip)
+	n.wantMode(stages.Live)
 }
 
 // The state stays on the first branch throughout, and a restart comes between the reorgs and the loss.

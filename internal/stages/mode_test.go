@@ -23,6 +23,7 @@ func TestANodeSyncsUntilItAdoptsAHeadSignedAfterItStarted(t *testing.T) {
 
 	n.pass(2 * time.Minute)
 	late := w.grow(old, 1, signedAt(time.Second))
+	n.release(late, false) // before the nonce has reached the signer
 	n.push(late)
 	n.wantMode(stages.Syncing)
 

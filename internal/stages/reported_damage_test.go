@@ -7,8 +7,8 @@ import (
 
 const stateIsMissing = "the state on disk is missing"
 
-func TestTheLossOfTheTailOrOfTheWholeStateIsReported(t *testing.T) {
-	for _, lost := range []string{"blocks.tail", "state"} {
+func TestTheLossOfACopyOfTheRecordOrOfTheWholeStateIsReported(t *testing.T) {
+	for _, lost := range expand(headRecord, "state") {
 		_, n, _ := following(t, 12)
 		n.stop()
 		n.damaged = true

@@ -51,7 +51,7 @@ func (n *node) release(tip *block, cover bool) {
 	}
 	cover = cover && !s.dropsNonces && len(line) > 0 && s.allows(tip)
 	for _, b := range slices.Backward(line) {
-		if cover && b.Header.TimeMs >= uint64(epoch.UnixMilli()) && s.isBest(b) {
+		if cover && b.Header.TimeMs >= uint64(min(epoch.UnixMilli(), n.now.UnixMilli())) && s.isBest(b) {
 			s.covering[b] = s.certified
 		}
 		s.released[b], s.tips[b] = true, true

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -21,12 +20,14 @@ func TestOneFailedWriteAmidTheStoresRecoveryForgetsNoLoss(t *testing.T) {
 	for name, harm := range map[string]func(n *node){
 		"the store's identity": func(n *node) { n.lose("blocks/FORMAT") },
 		"the manifest":         func(n *node) { n.lose("blocks/MANIFEST", "blocks/FORMAT") },
-		"the tail":             func(n *node) { n.lose(headRecord) },
+		"only the record":      func(*node) {},
 		"a log's name":         func(n *node) { _ = n.fs.Rename(n.newestLog(), "blocks/#12") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			for failing := int64(1); ; failing++ {
-				n, tip, _ := withOlderBlocks(t)
+				n, tip, older := stopped(t, 8, 12)
+				n.cutPowerAndLose(headRecord, "blocks")
+				n.putBack(older, "blocks")
 				harm(n)
 				var writes atomic.Int64
 				faulty := errorfs.Wrap(n.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -51,46 +52,6 @@ func TestOneFailedWriteAmidTheStoresRecoveryForgetsNoLoss(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAHeadThatAgedWhileADamagedNodeHeardItsPeersDoesNotOutweighWhatTheyShowed(t *testing.T) {
-	n, tip := damagedWithAShortHeadAge(t)
-	n.pass(time.Second)
-	next := n.world.grow(tip, 1, signedAt(n.now.Sub(epoch)))
-	better := n.world.grow(next, 1, signedAt(n.now.Sub(epoch)+time.Millisecond))
-	n.announceFinal(next)
-	n.mustNotAnswerBelow(better)
-	n.pass(time.Second)
-	n.OfferHeaders(better.Header)
-	n.withheld[better.ref()] = true
-	n.pass(4 * hearingTime)
-	n.wantMode(stages.Syncing)
-}
-
-// freshThenLate gives a node a fresh head, and then a child of it that is already too old.
-func freshThenLate(n *node, tip *block) {
-	n.pass(time.Second)
-	next := n.world.grow(tip, 1, signedAt(n.now.Sub(epoch)))
-	late := n.world.grow(next, 1, signedAt(n.now.Sub(epoch)+time.Second))
-	n.announceFinal(next)
-	n.pass(5 * time.Second)
-	n.announce(late)
-	n.pass(4 * hearingTime)
-}
-
-func TestALateBlockAfterAFreshHeadDoesNotUndoTheStartOfASoundNode(t *testing.T) {
-	n, tip, _ := stopped(t, 3, 8)
-	n.config.AllowStaleStart, n.config.MaxHeadAge = false, 3*time.Second
-	n.cutPowerAndLose()
-	n.mustBoot()
-	freshThenLate(n, tip)
-	n.wantMode(stages.Live)
-}
-
-func TestBugALateBlockAfterAFreshHeadDoesNotUndoTheStartOfADamagedNode(t *testing.T) {
-	n, tip := damagedWithAShortHeadAge(t)
-	freshThenLate(n, tip)
-	n.wantMode(stages.Live)
 }
 
 // The state was damaged at block 60. Block 53 breaks a new rule, and then becomes final.

@@ -200,3 +200,8 @@ func (e *env) pass(d time.Duration) {
 		}
 	}
 }
+
+// forget takes a block out of the world again, as later nodes are seeded by the number of its blocks.
+func (w *world) forget(b *block) { delete(w.blocks, b.ref()) }
+
+func (b *block) sinceEpoch() time.Duration { return time.UnixMilli(int64(b.Header.TimeMs)).Sub(epoch) }

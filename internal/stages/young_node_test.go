@@ -11,7 +11,7 @@ import (
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
-// young is a node that has answered and lost power, with its state on disk still at block 0. It has also lost its tail and stamps.
+// young is a node that has answered and lost power, with its state on disk still at block 0. It has also lost its head record.
 func young(t *testing.T) (n *node, former *block) {
 	w := newWorld()
 	former = w.grow(w.genesis, 8, signedAt(-time.Second))

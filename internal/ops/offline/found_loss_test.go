@@ -71,21 +71,21 @@ func TestDamageStaysALossOnceItsRecordHasBeenDropped(t *testing.T) {
 	}
 }
 
-func TestAnUnwindTakesAStateAboveTheTipForALoss(t *testing.T) {
+func TestAnUnwindOfOlderBlocksHoldsANodeToTheHeightThatWasGiven(t *testing.T) {
 	from, _, file := synced(t)
 	d := open(t, vfs.NewMem())
 	wantImport(t, d, export(t, from, 1, 42), 42, "")
-	d, putBack := backedUp(t, d, "blocks", "blocks.record0", "blocks.record1")
+	d, putBack := backedUp(t, d, "blocks")
 	wantImport(t, d, file, 50, "")
 	d = reopened(t, d, putBack)
 	unwind(t, d, 45)
 	heldAtStart(t, reopened(t, d, func() {}), true)
 }
 
-func TestAnUnwindAfterALossDoesNotTrustAProof(t *testing.T) {
+func TestAnUnwindWithNoRecordTakesTheOperatorsHeightEvenAboveTheBlocks(t *testing.T) {
 	d, _, _ := synced(t)
-	d = reopened(t, d, func() { must(t, d.FS.Remove("blocks/MANIFEST")) })
-	unwind(t, d, 60) // the directory may have been renamed back
+	d = reopened(t, d, func() { must(t, errors.Join(d.FS.Remove("blocks.record0"), d.FS.Remove("blocks.record1"))) })
+	unwind(t, d, 60)
 	d = reopened(t, d, func() {})
 	heldAtStart(t, d, true)
 	unwind(t, d, 50)

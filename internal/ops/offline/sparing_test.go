@@ -34,15 +34,15 @@ func withCheckpoint(t *testing.T, d *Data) {
 	must(t, d.store.Commit(&blockstore.Batch{Progress: &p}))
 }
 
-func TestCheckFindsALostStateDirectoryAndADamagedTail(t *testing.T) {
+func TestCheckFindsALostStateDirectoryAndADamagedRecord(t *testing.T) {
 	for name, harm := range map[string]func(*vfs.MemFS){
 		"no state": func(fs *vfs.MemFS) { must(t, fs.RemoveAll("state")) },
 		"a new volume for the state": func(fs *vfs.MemFS) {
 			must(t, errors.Join(fs.RemoveAll("state"), fs.MkdirAll("state/lost+found", 0o700)))
 		},
-		"no tail": func(fs *vfs.MemFS) { must(t, fs.Remove("blocks.tail")) },
-		"a flipped tail": func(fs *vfs.MemFS) {
-			data, _ := fs.UnsafeGetFileDataBuffer("blocks.tail")
+		"a lost copy of the record": func(fs *vfs.MemFS) { must(t, fs.Remove("blocks.record0")) },
+		"a flipped copy": func(fs *vfs.MemFS) {
+			data, _ := fs.UnsafeGetFileDataBuffer("blocks.record0")
 			data[5] ^= 1
 		},
 	} {
@@ -146,7 +146,7 @@ func TestAFileThatAStartCannotOpenIsNoLoss(t *testing.T) {
 	}
 }
 
-// repairedWithoutBlocks has only the remains of its state, and its tail.
+// repairedWithoutBlocks has only the remains of its state, and its head record.
 func repairedWithoutBlocks(t *testing.T, d *Data) {
 	d = reopened(t, d, func() { removeAll(t, d.FS, "state", ".undo") })
 	must(t, errors.Join(d.Close(), d.FS.RemoveAll("blocks")))
@@ -175,7 +175,7 @@ func TestAnImportDoesNotBlameAFileThatEndsBelowAStateWhoseBlocksAreLost(t *testi
 	}
 }
 
-func TestAReadOnlyOpenSeesAMissingStateAndStampsThatAreLeftAlone(t *testing.T) {
+func TestAReadOnlyOpenSeesAMissingStateAndACopyOfTheRecordThatIsLeftAlone(t *testing.T) {
 	d, _, _ := synced(t)
 	must(t, errors.Join(d.Close(), d.FS.RemoveAll("state")))
 	o := d.Options
@@ -185,7 +185,7 @@ func TestAReadOnlyOpenSeesAMissingStateAndStampsThatAreLeftAlone(t *testing.T) {
 	if d.StateDamage() == nil {
 		t.Error("a tool would make the state anew, and nothing would then show its loss")
 	}
-	must(t, errors.Join(d.Close(), o.FS.RemoveAll("blocks"), o.FS.Remove("blocks.tail")))
+	must(t, errors.Join(d.Close(), o.FS.RemoveAll("blocks"), o.FS.Remove("blocks.record0")))
 	d, err = Open(o)
 	must(t, err)
 	defer d.Close()
@@ -203,7 +203,7 @@ func TestAnotherGenesisChangesNothingInADamagedDirectory(t *testing.T) {
 			f, err := d.FS.Create("blocks/FORMAT", vfs.WriteCategoryUnspecified)
 			must(t, errors.Join(err, f.Close()))
 		},
-		"no tail": func(t *testing.T, d *Data) { must(t, errors.Join(d.Close(), d.FS.Remove("blocks.tail"))) },
+		"a lost copy of the record": func(t *testing.T, d *Data) { must(t, errors.Join(d.Close(), d.FS.Remove("blocks.record0"))) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			d, _, _ := synced(t)

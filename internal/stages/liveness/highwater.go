@@ -22,6 +22,9 @@ func (m *Monitor) HighWater() blockstore.HighWater {
 	w.Pending = nil
 	var candidates []*chain.Header
 	if m.head.HasState() {
+		if m.isLive { // it will report that as soon as this commit has returned
+			w.Final = max(w.Final, min(m.finality.Runs()[0].Last, m.tree.BestReady().Height))
+		}
 		for _, n := range []*blocktree.Node{m.tree.BestReady(), m.head.Applied(), m.head.Node()} {
 			if !n.Dead() {
 				candidates = append(candidates, n.Header)
@@ -83,6 +86,9 @@ func (m *Monitor) Step() {
 	outruns := m.head.HasState() && head.Height > 0 && !head.Dead() && (best == nil || head.Beats(best))
 	if (outruns || m.HoldsHeadBack()) && !m.saver.Committing() {
 		m.saveMark()
+	}
+	if m.awaitsOnlyFinality() {
+		m.saver.HurryQueued()
 	}
 }
 

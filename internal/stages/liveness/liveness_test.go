@@ -20,22 +20,18 @@ func want(t *testing.T, p *stagetest.Parts, mode liveness.Mode) {
 	}
 }
 
-func TestANodeGoesLiveAtAHeadSignedSinceItsStartAndStaysLiveWhenThatGrowsOld(t *testing.T) {
+func TestANodeGoesLiveAtAProvedHeadAndStaysLiveWhenThatGrowsOld(t *testing.T) {
 	p := start(t, false)
 	old := stagetest.Grow(stagetest.Genesis, 1, func(f *chain.Fields) { f.TimeMs = uint64(stagetest.Start.UnixMilli()) - 1 })
 	p.Apply(old...)
 	want(t, p, liveness.Syncing)
-	p.Apply(stagetest.Grow(old[0], 1)...)
+	next := stagetest.Grow(old[0], 1)
+	p.Apply(next...)
+	want(t, p, liveness.Syncing)
+	p.Liveness.Proved(liveness.Proof{Header: next.Tip(), Drawn: p.Now()})
 	want(t, p, liveness.Live)
 	p.Pass(time.Hour)
 	want(t, p, liveness.Live)
-}
-
-func TestAHeadThatIsAlreadyTooOldDoesNotMakeANodeLive(t *testing.T) {
-	p := start(t, false)
-	p.Pass(2 * time.Minute)
-	p.Apply(stagetest.Grow(stagetest.Genesis, 1)...)
-	want(t, p, liveness.Syncing)
 }
 
 func TestOnlyAChainThatIsFarAheadInBlocksOrInTimeCausesARefusal(t *testing.T) {

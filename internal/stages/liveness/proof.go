@@ -60,8 +60,21 @@ func (m *Monitor) proved() (met, promptly bool) {
 	return met, promptly
 }
 
+// awaitsOnlyFinality reports whether the head would meet a proof, once the finality that the node knows of is saved.
+func (m *Monitor) awaitsOnlyFinality() bool {
+	run := m.finality.Runs()[0]
+	return slices.ContainsFunc(m.proofs, func(p heldProof) bool {
+		return m.saver.FinalRun().Last < p.Final.Height && p.metBy(m.head.Node().Header, chain.Ref{Height: run.Last, Hash: run.Hash})
+	})
+}
+
 // Heard notes that some peer has sent something, whatever it was. It only changes the reason for waiting.
-func (m *Monitor) Heard() { m.heard = true }
+func (m *Monitor) Heard() {
+	if !m.heard {
+		m.heard = true
+		m.loop.After(0, func() {}) // to publish that
+	}
+}
 
 // missingProof says what a node lacks whose head meets no proof.
 func (m *Monitor) missingProof() string {

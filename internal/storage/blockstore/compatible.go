@@ -20,6 +20,15 @@ func CheckCompatible(files vfs.FS, genesis chain.Hash, path string) error {
 		votes, _, _ := s.witnesses(segmentsIn(names))
 		found, ok = commonest(votes), len(votes) > 0
 	}
+	if !ok { // the head record may be all that is left
+		c := newCopies(Options{FS: files, Dir: path, Genesis: genesis})
+		own, _ := c.load()
+		for _, f := range c.files {
+			if own == nil && f.foreign {
+				return fmt.Errorf("opening %s: %w: it belongs to another chain or version; check --genesis and --datadir", f.path, ErrIncompatible)
+			}
+		}
+	}
 	if err := found.check(genesis); ok && err != nil {
 		return fmt.Errorf("opening %s: %w", path, err)
 	}

@@ -56,6 +56,7 @@ type copyFile struct {
 	// What load has found. The sequence is zero unless the copy was whole.
 	sequence         uint64
 	missing, damaged bool
+	foreign          bool // it is whole, but of another chain or format, which counts as damage
 }
 
 func newCopies(o Options) copies {
@@ -63,9 +64,9 @@ func newCopies(o Options) copies {
 	return copies{fs: o.FS, genesis: o.Genesis, files: [2]*copyFile{{path: paths[0]}, {path: paths[1]}}}
 }
 
-// chainSum is a checksum that no other chain's file passes.
-func chainSum(genesis chain.Hash, data []byte) uint32 {
-	return crc32.Update(checksum(genesis[:]), castagnoli, data)
+// firstLine begins what a copy holds.
+func (c *copies) firstLine() []byte {
+	return fmt.Appendf(nil, "tessel-head-record 1 chain %s\n", c.genesis)
 }
 
 func (c *copies) encode(data []byte) (file []byte) {
@@ -74,7 +75,7 @@ func (c *copies) encode(data []byte) (file []byte) {
 	for part := range slices.Chunk(padded, sectorDataBytes) {
 		start := len(file)
 		file = append(binary.BigEndian.AppendUint64(file, c.sequence), part...)
-		file = binary.BigEndian.AppendUint32(file, chainSum(c.genesis, file[start:])^uint32(start))
+		file = binary.BigEndian.AppendUint32(file, checksum(file[start:])^uint32(start))
 	}
 	return file
 }
@@ -103,7 +104,7 @@ func (c *copies) loadOne(f *copyFile) (data []byte, _ error) {
 	for start := 0; start < len(file); start += sectorBytes {
 		end := start + sectorBytes - crc32.Size
 		sector := file[start:end]
-		if chainSum(c.genesis, sector)^uint32(start) != binary.BigEndian.Uint32(file[end:]) {
+		if checksum(sector)^uint32(start) != binary.BigEndian.Uint32(file[end:]) {
 			f.damaged = true
 			continue
 		}
@@ -114,12 +115,18 @@ func (c *copies) loadOne(f *copyFile) (data []byte, _ error) {
 	if torn || f.damaged {
 		return nil, nil
 	}
+	data, own := bytes.CutPrefix(data, c.firstLine())
+	if !own {
+		f.damaged, f.foreign = true, true
+		return nil, nil
+	}
 	f.sequence = sequence
 	return bytes.TrimRight(data, "\x00"), nil
 }
 
 // save replaces what both copies hold. The data must not end in a zero.
 func (c *copies) save(data []byte) error {
+	data = append(c.firstLine(), data...)
 	if len(data) > copySectors*sectorDataBytes {
 		return fmt.Errorf("%d bytes do not fit in %s", len(data), c.files[0].path)
 	}

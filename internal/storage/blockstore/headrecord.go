@@ -128,11 +128,14 @@ func (s *Store) reconcile(r *headRecord, v survey) (Progress, error) {
 		return p, nil
 	}
 	s.reportCopies(r.sequence > 1, p.Recorded)
-	newer := r.sequence > p.Recorded // if they are equal, a crash came between the log's fsync and the record's
-	if r.Salt != s.logs.salt {       // the two were not counted together
-		newer = isBetter(r.HighWater, p.HighWater)
+	if r.Salt != s.logs.salt { // the two were not counted together, so either may be the older
+		unknown := older || p.HighWater.Unknown || r.HighWater.Unknown
+		err := p.takeRecord(r, isBetter(r.HighWater, p.HighWater), true)
+		p.HighWater.Unknown = unknown || r.sequence < p.Recorded
+		return p, err
 	}
-	err := p.takeRecord(r, newer, newer || r.Salt != s.logs.salt)
+	newer := r.sequence > p.Recorded // if they are equal, a crash came between the log's fsync and the record's
+	err := p.takeRecord(r, newer, newer)
 	p.HighWater.Unknown = p.HighWater.Unknown || older || r.sequence < p.Recorded
 	return p, err
 }

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -134,4 +135,12 @@ func BenchmarkCommitOfABlock(b *testing.B) {
 		commitHead(b, s, height)
 	}
 	must(b, s.Close())
+}
+
+func TestARecordAloneKeepsAnotherChainOut(t *testing.T) {
+	disk := without(t, disksAfterCommits(t, 1)[0], "data/blocks", recordPaths[0])
+	must(t, CheckCompatible(disk, chain.Hash{}, "data/blocks"))
+	if err := CheckCompatible(disk, chain.Hash{1}, "data/blocks"); !errors.Is(err, ErrIncompatible) {
+		t.Fatal(err)
+	}
 }

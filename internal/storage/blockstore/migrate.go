@@ -58,7 +58,7 @@ func (s *Store) loadTail() (*releasedTail, error) {
 	var fields [][]byte
 	for sector := range slices.Chunk(data[:2*sectorBytes], sectorBytes) {
 		rest := sector[:sectorBytes-crc32.Size]
-		if chainSum(s.copies.genesis, rest) != be.Uint32(sector[len(rest):]) {
+		if crc32.Update(checksum(s.copies.genesis[:]), castagnoli, rest) != be.Uint32(sector[len(rest):]) {
 			return nil, nil
 		}
 		for range 4 {

@@ -4,6 +4,8 @@ package stages_test
 
 import (
 	"errors"
+	"io"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -12,8 +14,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // headRecord stands for both of its copies, wherever a test harms a path.
@@ -181,15 +185,7 @@ func TestALossThatAlsoTakesTheRecordOfTheFormerHeadEndsTheStaleStart(t *testing.
 	}
 }
 
-func TestLosingTheTailAloneHoldsNoStartBack(t *testing.T) {
-	n, tip, _ := stopped(t, 20, 24)
-	n.cutPowerAndLose(headRecord)
-	n.mustBoot()
-	n.wantHead(tip)
-	n.wantMode(stages.Live)
-}
-
-func TestATailThatIsDeletedUnderARunningNodeIsWrittenAgain(t *testing.T) {
+func TestARecordThatIsDeletedUnderARunningNodeIsWrittenAgain(t *testing.T) {
 	n, tip, _ := stopped(t, 20, 24)
 	n.lose(headRecord)
 	tip = n.world.grow(tip, 1, signedAt(-time.Second))
@@ -264,5 +260,202 @@ func TestAStateOnADiscardedBranchIsNotTakenForALoss(t *testing.T) {
 	n.cutPowerAndLose("state")
 	n.putBack(before, "state") // as if it had not reached the disk since
 	n.mustBoot()
+	n.wantMode(stages.Live)
+}
+
+// syncDirectories has a later power cut keep what has been lost or put back.
+func (n *node) syncDirectories() {
+	for _, dir := range []string{"", "blocks", "state"} {
+		if d, err := n.fs.OpenDir(dir); err == nil {
+			_, _ = d.Sync(), d.Close() // a disk in memory does not fail
+		}
+	}
+}
+
+func (n *node) filesEndingIn(dir, suffix string) (paths []string) {
+	names, _ := n.fs.List(dir)
+	for _, name := range names {
+		if strings.HasSuffix(name, suffix) {
+			paths = append(paths, dir+"/"+name)
+		}
+	}
+	return paths
+}
+
+// filesIn has the contents of every file below a path.
+func filesIn(t *testing.T, fs vfs.FS, path string) map[string]string {
+	files := map[string]string{}
+	if names, err := fs.List(path); err == nil {
+		for _, name := range names {
+			maps.Copy(files, filesIn(t, fs, fs.PathJoin(path, name)))
+		}
+		return files
+	}
+	f, err := fs.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	data, err := io.ReadAll(f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	files[path] = string(data)
+	return files
+}
+
+// mustNotAnswerBelow fails as soon as the node, as it now runs, is live at a worse block.
+func (n *node) mustNotAnswerBelow(former *block) {
+	check := func() {
+		if status := n.Status(); status.Mode == stages.Live && former.Header.Beats(status.Head) {
+			n.t.Fatalf("it is live at %s, and had answered at %s", status.Head.Ref(), former.ref())
+		}
+	}
+	check()
+	n.Listen(stages.Listener{Changed: check})
+}
+
+// cutsAtEverySync has the node's next start gather what a power cut would leave at each fsync.
+func (n *node) cutsAtEverySync() *[]*vfs.MemFS {
+	disk, cuts := n.fs.(*vfs.MemFS), new([]*vfs.MemFS)
+	n.fs = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			*cuts = append(*cuts, disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	}))
+	return cuts
+}
+
+func TestAfterAnyOneLossAStaleStartAnswersOnceItHasRegainedItsHead(t *testing.T) {
+	for name, lose := range map[string]func(n *node, tip *block, older vfs.FS){
+		"one copy of the record": func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose(expand(headRecord)[0]) },
+		"one copy of the record since an older copy": func(n *node, _ *block, older vfs.FS) {
+			n.cutPowerAndLose(expand(headRecord)[0])
+			n.putBack(older, expand(headRecord)[0])
+		},
+		"a file of the store":           func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("blocks/FORMAT") },
+		"a file of the state":           func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("state/checkpoint") },
+		"both checkpoints of the state": func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("state/checkpoint", "state/checkpoint.spare") },
+		"what only a replay reads of the state": func(n *node, tip *block, _ vfs.FS) {
+			n.cutPowerAndLose()
+			for _, value := range tip.at(3).state {
+				n.spoil("state", value)
+			}
+		},
+		"a header": func(n *node, tip *block, _ vfs.FS) {
+			n.stop()
+			n.spoil("blocks", tip.at(6).Header.Encode())
+		},
+		"a block to replay": func(n *node, tip *block, _ vfs.FS) {
+			n.stop()
+			n.lose("state")
+			n.spoil("blocks", tip.at(6).Diff.Bytes())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, copied := range []bool{false, true} {
+				n, tip, older := stopped(t, 3, 8)
+				lose(n, tip, older)
+				if copied {
+					original := n.fs
+					n.fs = vfs.NewCrashableMem()
+					n.putBack(original, "")
+				}
+				n.mustBoot()
+				n.mustNotAnswerBelow(tip)
+				n.announce(tip)
+				n.wantStale(true)
+			}
+		})
+	}
+}
+
+func TestNoPowerCutHasASoundDiskTakenForADamagedOne(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	n, tip, _ := stopped(t, 3, 4)
+	n.fs = n.snapshotOfDisk()
+	cuts := n.cutsAtEverySync()
+	n.mustBoot()
+	tip = n.world.grow(tip, 8, signedAt(-time.Second))
+	n.push(tip.after(4)...)
+	flush(n)
+	n.certify(n.world.grow(tip.at(6), 2, signedAt(-2*time.Second)))
+	n.stop()
+	for _, disk := range *cuts {
+		first := newNode(t, n.world, disk, n.config)
+		again := first.cutsAtEverySync()
+		first.mustBoot()
+		for _, disk := range *again {
+			second := newNode(t, n.world, disk, n.config)
+			second.mustBoot()
+			if second.Status().HeldByLoss || second.Status().Counters.Damaged > 0 {
+				t.Fatalf("a sound disk is taken for a damaged one: %s", second.Status().Reason)
+			}
+		}
+	}
+}
+
+// No block comes after the state has been fetched, so none carries the record of the head.
+func TestANodeThatHasFetchedItsStateRecordsItsHeadBeforeItAnswers(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 30, signedAt(-time.Second))
+	n := start(t, w, stages.Config{Checkpoint: tip.at(20).ref(), AllowStaleStart: true})
+	n.certify(tip.at(22))
+	n.announce(tip)
+	n.sync(source(t, w, tip), tip, 20*time.Second)
+	n.wantHead(tip)
+	n.wantMode(stages.Live)
+	n.cutPowerAndLose()
+	n.spoil("blocks", tip.Header.Encode())
+	n.mustBoot()
+	n.mustNotAnswerBelow(tip)
+	n.pass(time.Minute)
+	n.announce(tip)
+	n.wantMode(stages.Live)
+}
+
+func TestAnOlderRecordFromAFormerStoreDoesNotLowerTheManifestsTip(t *testing.T) {
+	n, tip, older := stopped(t, 3, 8)
+	n.cutPowerAndLose("blocks")
+	n.mustBoot()
+	n.announce(tip)
+	n.stop()
+	n.cutPowerAndLose(headRecord, "state", n.newestLog())
+	n.putBack(older, headRecord)
+	n.wantRefusalsUpTo(tip)
+	n.announceNewBlock(tip)
+	n.wantMode(stages.Live)
+}
+
+func TestAnOlderRecordFromAFormerStoreDoesNotEndAWaitForANewBlock(t *testing.T) {
+	n, tip, older := stopped(t, 20, 24)
+	n.cutPowerAndLose(headRecord, "blocks")
+	n.mustBoot()
+	n.pass(time.Second)
+	n.cutPowerAndLose(headRecord, "state")
+	n.putBack(older, headRecord)
+	n.wantRefusalsUpTo(tip)
+	n.announceNewBlock(tip)
+	n.wantMode(stages.Live)
+}
+
+// The checkpoint takes the head back to block 19, while the state on disk stays at 60.
+func TestASoundCopyOfANodeThatHaltedOnAMistypedCheckpointHasLostNothing(t *testing.T) {
+	n, tip, _ := stopped(t, 60, 60)
+	n.damaged = true // the checkpoint may take the head back
+	n.config.Checkpoint = chain.Ref{Height: 20, Hash: chain.Hash{1}}
+	n.cutPower()
+	n.OfferCertificate(tip.at(30).certificate())
+	for n.Status().Mode != stages.Halted && n.step() {
+	}
+	n.wantMode(stages.Halted)
+	n.config.Checkpoint = chain.Ref{}
+	n.moveToACopy()
+	n.mustBoot()
+	n.announce(tip)
+	n.pass(time.Minute)
+	n.wantHead(tip)
 	n.wantMode(stages.Live)
 }

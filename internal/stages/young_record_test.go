@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
@@ -26,7 +28,7 @@ func losesItsFirstLog(t *testing.T, harm func(n *node)) {
 }
 
 // B955.
-func TestAYoungNodeNoticesAnEmptyLogBesideADamagedTail(t *testing.T) {
+func TestAYoungNodeNoticesAnEmptyLogBesideADamagedRecord(t *testing.T) {
 	losesItsFirstLog(t, func(n *node) {
 		for _, path := range expand(headRecord) {
 			n.flip(path, func(int) int { return 20 })
@@ -34,11 +36,11 @@ func TestAYoungNodeNoticesAnEmptyLogBesideADamagedTail(t *testing.T) {
 	})
 }
 
-func TestAYoungNodeNoticesAnEmptyLogBesideASoundTail(t *testing.T) {
+func TestAYoungNodeNoticesAnEmptyLogBesideASoundRecord(t *testing.T) {
 	losesItsFirstLog(t, func(*node) {})
 }
 
-func TestAStartThatIsCutShortForgetsNoDamagedTailOfAYoungNode(t *testing.T) {
+func TestAStartThatIsCutShortForgetsNoDamagedRecordOfAYoungNode(t *testing.T) {
 	t.Parallel()
 	for _, lost := range [][]string{nil, {"blocks/MANIFEST", "blocks/00000001.log"}} {
 		w := newWorld()
@@ -59,4 +61,33 @@ func TestAStartThatIsCutShortForgetsNoDamagedTailOfAYoungNode(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The state was never saved, so only the record, which is there and fails its checksum, shows that the node is not new.
+func TestAnUnreadableRecordBesideNoBlocksIsNotTakenForANewNode(t *testing.T) {
+	w := newWorld()
+	former := w.grow(w.genesis, 8, signedAt(-time.Second))
+	n := start(t, w, stages.Config{AllowStaleStart: true})
+	n.announce(former)
+	n.wantMode(stages.Live)
+	n.cutPowerAndLose("blocks")
+	for _, path := range expand(headRecord) {
+		data, err := n.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		data[0] ^= 1
+	}
+	n.mustBoot()
+	for range 2 {
+		n.pass(time.Minute)
+		if s := n.Status(); s.Mode == stages.Live {
+			t.Fatalf("it answers at block %d, after %d", s.Head.Height, former.Header.Height)
+		}
+		n.cutPower()
+	}
+	n.pass(time.Minute)
+	n.announceFinal(w.grow(former, 1, signedAt(time.Minute)))
+	n.pass(time.Minute)
+	n.wantMode(stages.Live)
 }

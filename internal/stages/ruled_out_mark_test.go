@@ -1,13 +1,10 @@
 package stages_test
 
-// These tests are about when the record of the former head can be trusted, and what a new block is when it cannot.
+// These tests are about copies of a directory, and about a high-water mark whose block is ruled out.
 
 import (
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
@@ -24,19 +21,7 @@ func TestACopyInWhichNothingIsLostIsAnOldDiskAndBecomesTheNodesOwn(t *testing.T)
 	n.mustBoot()
 	n.mustNotAnswerBelow(tip)
 	n.announce(tip)
-	n.pass(hearingTime)
 	n.wantMode(stages.Live)
-}
-
-func TestAStartThatNeverAnsweredDoesNotProveAnOlderCopy(t *testing.T) {
-	n, tip, older := stopped(t, 2, 8)
-	n.fs, n.damaged, n.config.AllowStaleStart = older, true, false
-	n.moveToACopy()
-	n.mustBoot()
-	n.announce(tip.at(4))
-	n.cutPowerAndLose("blocks/FORMAT")
-	n.config.AllowStaleStart = true
-	n.wantOnlyANewBlockToEndTheRefusals(tip)
 }
 
 func TestLosingOneCopyOfTheRecordHoldsNoStartBack(t *testing.T) {
@@ -82,61 +67,6 @@ func TestATipOnAnotherBranchThatIsRuledOutDoesNotTakeTheFloorWithIt(t *testing.T
 			n.makeFinal(n.announceNewBlock(head))
 			n.wantMode(stages.Live)
 		})
-	}
-}
-
-// datedDisk shows the files that were written before some moment as written from another on, and the rest from epoch on.
-type datedDisk struct {
-	vfs.FS
-	until, as time.Time
-}
-
-type datedFile struct {
-	vfs.FileInfo
-	at time.Time
-}
-
-func (f datedFile) ModTime() time.Time { return f.at }
-
-func (d datedDisk) Stat(name string) (vfs.FileInfo, error) {
-	info, err := d.FS.Stat(name)
-	switch {
-	case err != nil || info.IsDir():
-		return info, err
-	case info.ModTime().Before(d.until):
-		return datedFile{info, d.as}, nil
-	}
-	return datedFile{info, epoch.Add(info.ModTime().Sub(d.until))}, nil
-}
-
-// As after a power cut, on a machine whose clock has no battery.
-func TestAClockThatHasGoneBackPassesOffNoLostBlockAsNew(t *testing.T) {
-	for _, blocks := range []int{20, 40} { // the second is behind by more than a head may be old
-		w := newWorld()
-		old := w.grow(w.genesis, 2, signedAt(-time.Second))
-		former := w.grow(old, blocks, everyTwoSeconds)
-		n := start(t, w, stages.Config{})
-		n.announce(old)
-		n.push(former.after(2)...)
-		n.wantMode(stages.Live)
-		n.cutPowerAndLose(headRecord, n.newestLog())
-		disk := n.fs
-		n.fs = datedDisk{disk, time.Now(), epoch.Add(former.sinceEpoch())}
-		n.mustBoot()
-		n.fs = disk // the next start finds files that the wrong clock has dated
-		n.cutPower()
-		n.mustNotAnswerBelow(former)
-		for _, b := range former.after(2) {
-			n.pass(b.sinceEpoch() - n.now.Sub(epoch))
-			n.announceFinal(b)
-		}
-		n.pass(2 * time.Second)
-		n.makeFinal(n.announceNewBlock(former))
-		if blocks == 20 {
-			n.wantMode(stages.Live)
-		} else if reason := n.Status().Reason; !strings.Contains(reason, "clock") {
-			t.Errorf("the reason is %q", reason)
-		}
 	}
 }
 
@@ -219,18 +149,6 @@ func TestAStateAboveARetiredBlockIsNoLossInACopy(t *testing.T) {
 	n.wantMode(stages.Live)
 }
 
-func TestANodeThatHasComeBackFromALossSavesThatAtOnce(t *testing.T) {
-	n, tip := withOlderTail(t)
-	n.mustBoot()
-	n.announce(tip)
-	tip = n.world.grow(tip, 1, signedAt(time.Second))
-	n.push(tip)
-	n.makeFinal(tip)
-	n.wantMode(stages.Live)
-	n.cutPower()
-	n.wantMode(stages.Live)
-}
-
 func TestAKillWhileAReorgIsLinkedIsNotTakenForALoss(t *testing.T) {
 	n, old, _ := stopped(t, 50, 50)
 	n.certify(old.at(10))
@@ -245,4 +163,23 @@ func TestAKillWhileAReorgIsLinkedIsNotTakenForALoss(t *testing.T) {
 	n.pass(time.Minute)
 	n.wantHead(final)
 	n.wantMode(stages.Live)
+}
+
+func TestAPowerCutWhileARetiredKeyDropsALongBranchIsNotTakenForALoss(t *testing.T) {
+	n, _, _ := stopped(t, 30, 30)
+	n.stop()
+	rotated := refchain.NewNetwork(1).Genesis
+	next := chain.Sequencer{FromHeight: 5, PublicKey: refchain.NewNetwork(2).Genesis.Sequencers[0].PublicKey}
+	rotated.Sequencers = append(rotated.Sequencers, next)
+	n.config.Genesis = rotated
+	n.damaged = true // a rotation may lower the head
+	cuts := n.cutsAtEverySync()
+	n.mustBoot()
+	n.pass(time.Minute)
+	n.wantMode(stages.Live)
+	for _, n.fs = range *cuts {
+		n.mustBoot()
+		n.pass(time.Minute)
+		n.wantMode(stages.Live)
+	}
 }

@@ -1,0 +1,97 @@
+package stages_test
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tessel-network/tessel/e2e/releases"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/stages/stagetest"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+// statusAfterStart starts a node with no peer on a directory, and leaves it running.
+func statusAfterStart(t *testing.T, fs vfs.FS, dir string, config stages.Config) stages.Status {
+	t.Helper()
+	genesis, env := config.Genesis.Block().Header.Ref(), stagetest.NewEnv()
+	store, err := storage.OpenStore(blockstore.Options{FS: fs, Dir: dir + "/blocks", Genesis: genesis.Hash}, dir+"/state")
+	if err != nil {
+		t.Fatal(err)
+	}
+	st, err := storage.OpenState(state.Options{FS: fs, Dir: dir + "/state", Genesis: genesis, MemoryBytes: 1 << 20, Workers: 1, Inline: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := stages.New(env, store, st, slog.New(slog.DiscardHandler), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	env.Pass(time.Minute)
+	return s.Status()
+}
+
+func TestAReleasedDirectoryKeepsItsHeadCertificateAndHaltThroughAnyPowerCutInItsMigration(t *testing.T) {
+	testmark.Slow(t)
+	for _, fixture := range []string{releases.Stopped, releases.Killed} {
+		for _, name := range []string{"archive", "pruned", "checkpoint", "halted"} {
+			for _, lost := range []string{"nothing", "blocks", "blocks.tail"} {
+				t.Run(fmt.Sprintf("%s %s without %s", fixture, name, lost), func(t *testing.T) {
+					t.Parallel()
+					wantMigrated(t, fixture, name, lost)
+				})
+			}
+		}
+	}
+}
+
+func wantMigrated(t *testing.T, fixture, name, lost string) {
+	disk, dir := vfs.NewCrashableMem(), "x/"+name
+	f, err := releases.Unpack(fixture, disk, "x")
+	if err := errors.Join(err, disk.RemoveAll(dir+"/"+lost), durable.SyncDir(disk, dir)); err != nil {
+		t.Fatal(err)
+	}
+	config, was := stages.Config{Genesis: f.Genesis, AllowStaleStart: true}, f.Statuses[name]
+	check := func(when string, fs vfs.FS, lost string) {
+		want, got := stages.Mode(was.State), statusAfterStart(t, fs, dir, config)
+		if want == stages.Live && lost != "nothing" {
+			want = stages.Syncing
+		}
+		keepsHead := lost == "blocks" || want == stages.Halted || (got.Head.Hash() == was.Head.Hash && got.Finalized.Height == was.Finalized.Height)
+		if got.Mode != want || !keepsHead || got.Certified != was.Certified || (lost == "nothing" && got.Counters.Damaged > 0) {
+			t.Fatalf("%s it is %s (%s) at %s, with %s certified and %d reports of damage", when, got.Mode, got.Reason, got.Head.Ref(), got.Certified, got.Counters.Damaged)
+		}
+	}
+	var cuts []*vfs.MemFS
+	rng := rand.New(rand.NewPCG(1, 2))
+	check("at the first start", errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isDurableWrite(op) {
+			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{}), disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rng}))
+		}
+		return nil
+	})), lost)
+	if names, _ := disk.List(dir); slices.Contains(names, "blocks.tail") || slices.Contains(names, "blocks.stamp0") {
+		t.Errorf("it has left %v", names)
+	}
+	for i, cut := range cuts {
+		if lost == "nothing" {
+			bare := cut.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rng})
+			if err := bare.RemoveAll(dir + "/blocks"); err != nil {
+				t.Fatal(err)
+			}
+			check(fmt.Sprint("without its blocks after cut ", i), bare, "blocks")
+		}
+		check(fmt.Sprint("after cut ", i), cut, lost)
+	}
+}
