@@ -181,6 +181,9 @@ func (s *Stages) RepairFrom(height uint64) {
 func (s *Stages) Heard() {
 	s.liveness.Heard()
 	s.recovery.Heard()
+	if s.view.HasDamage() { // a reader cannot wake the stages, and no block may come to do so
+		s.loop.React()
+	}
 }
 
 // Stuck adds to a syncing node's reason why its download stands still, or with

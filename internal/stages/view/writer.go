@@ -99,6 +99,9 @@ func (w *Writer) Thaw() { w.frozen = nil }
 // MarkRecovered closes View.Recovered. It is called once.
 func (w *Writer) MarkRecovered() { close(w.view.recovered) }
 
+// HasDamage reports whether TakeDamage would return any.
+func (w *Writer) HasDamage() bool { return w.view.damage.Load() != nil }
+
 // TakeDamage returns, once, the last damage that a reader has found, or nil.
 func (w *Writer) TakeDamage() error {
 	if err := w.view.damage.Swap(nil); err != nil {
