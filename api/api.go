@@ -36,6 +36,8 @@ type Status struct {
 	// Certified the highest block that it knows to be final. It may not have either block.
 	Best      Tip       `json:"best"`
 	Certified chain.Ref `json:"certified"`
+	// Unproved says that no block has yet proved, within --max-head-age of the node's asking, that it has caught up. It is Stale until one has.
+	Unproved bool `json:"unproved,omitzero"`
 	// Challenge is what this node's signer, if it has one, is to put in its next header.
 	Challenge chain.Challenge `json:"challenge,omitzero"`
 	// Isolated says that the node knows or has known of other nodes, but that no peer has told it

@@ -15,7 +15,8 @@ type Report struct {
 	TimeMs     uint64     `json:"time"`
 	StartedMs  uint64     `json:"started"`
 	HeadTimeMs uint64     `json:"headTime"`
-	Target     chain.Ref  `json:"target"` // the best signed header known
+	HeadAgeMs  uint64     `json:"headAgeMs"` // by its date, or since the node first saw it if that is longer
+	Target     chain.Ref  `json:"target"`    // the best signed header known
 
 	Stages []Stage `json:"stages"`
 	// EtaMs is roughly the time left until the tip, if the node is catching up and can tell.

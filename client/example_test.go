@@ -67,7 +67,8 @@ func startChain() (url string, genesis *chain.Genesis, stop func()) {
 
 	diff := chain.NewDiff([]chain.Write{{Key: []byte("alice"), Value: []byte("10")}})
 	root := proof.Root(map[string][]byte{"alice": []byte("10")})
-	sealed, err := seal.Sequencer{Key: key}.Seal(seal.Draft{Parent: genesis.Block().Header, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: root})
+	sealed, err := seal.Sequencer{Key: key}.Seal(seal.Draft{
+		Parent: genesis.Block().Header, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: root, Challenge: n.Status().Challenge})
 	check(err)
 	check(sealed.SubmitTo(context.Background(), n))
 	_, err = heads.Next(context.Background())

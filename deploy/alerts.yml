@@ -20,7 +20,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} answers from an old block: the sequencer has stopped, or the node is cut off."
+          summary: "{{ $labels.instance }} gives stale answers: the sequencer has stopped, the node is cut off, or no block has proved that it has caught up."
 
       # A long catch-up is no cause for alarm as long as something is being saved or applied.
       - alert: TesselSyncStalled

@@ -26,17 +26,12 @@ var excusedKey = chain.Bytes("balance")
 
 // excusedGrow signs blocks that each overwrite the state's only key, and hands them to a node.
 func excusedGrow(t *testing.T, keys refchain.Network, to place, parent *chain.Header, branch string, count int) (headers []*chain.Header) {
-	admin := client.NewAdmin(filepath.Join(to.datadir, "admin.sock"))
-	defer admin.Close()
 	for range count {
 		value := fmt.Appendf(nil, "%s%d", branch, parent.Height+1)
 		diff := chain.NewDiff([]chain.Write{{Key: excusedKey, Value: value}})
 		path, hashed := sha256.Sum256(excusedKey), sha256.Sum256(value)
 		root := sha256.Sum256(slices.Concat([]byte{0}, path[:], hashed[:]))
-		block, err := seal.Sequencer{Key: keys.SequencerKey}.Seal(seal.Draft{Parent: parent, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: root})
-		check(t, err)
-		check(t, block.SubmitTo(t.Context(), admin))
-		parent = block.Header
+		parent = to.seal(t, keys, seal.Draft{Parent: parent, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: root})
 		headers = append(headers, parent)
 	}
 	return headers
@@ -82,8 +77,11 @@ func TestBugALowerCheckpointThatContradictsTheChainStopsAnswers(t *testing.T) {
 	other := chain.Ref{Height: 10, Hash: sha256.Sum256([]byte("block 10 of another branch"))}
 	node = launch(t, home.args("--bootstrap", address, "--checkpoint", excusedCheckpoint(other))...)
 	excusedWithin(t, home.Client, 10*time.Second, func(s api.Status) bool { return s.Peers != api.PeerCounts{} })
-	excusedGrow(t, keys, source, blocks[29], "a", 1)
-	excusedWithin(t, home.Client, 10*time.Second, liveAt(31))
+	tip := blocks[29]
+	excusedWithin(t, home.Client, 10*time.Second, func(s api.Status) bool { // so that it lacks no proof
+		tip = excusedGrow(t, keys, source, tip, "a", 1)[0]
+		return liveAt(31)(s)
+	})
 	if answer, err := home.State(t.Context(), api.Query{Keys: []chain.Bytes{excusedKey}}); err == nil {
 		t.Errorf("with --checkpoint %v it answers %q at block %d, whose chain has %v at that height; its log mentions the checkpoint: %v",
 			other, *answer.Values[0], answer.Height, blocks[9].Ref(), node.said("checkpoint"))

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
@@ -41,13 +40,9 @@ func TestBadInputGetsOneClearErrorAndLosesNothing(t *testing.T) {
 	running := launch(t, home.args()...)
 	awaitStatus(t, home.Client, "the node", func(api.Status) bool { return true })
 	diff := chain.NewDiff([]chain.Write{{Key: []byte("k"), Value: []byte("v")}})
-	block, err := seal.Sequencer{Key: keys.SequencerKey}.Seal(seal.Draft{
+	home.seal(t, keys, seal.Draft{
 		Parent: keys.Genesis.Block().Header, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.Root(map[string][]byte{"k": []byte("v")}),
 	})
-	check(t, err)
-	admin := client.NewAdmin(filepath.Join(home.datadir, "admin.sock"))
-	defer admin.Close()
-	check(t, block.SubmitTo(t.Context(), admin))
 	before := awaitStatus(t, home.Client, "a block", func(s api.Status) bool { return s.Head.Height == 1 })
 
 	other := newPlace(t, home.genesis)

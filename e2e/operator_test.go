@@ -18,7 +18,6 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -209,11 +208,9 @@ func TestANodeOnIPv6FollowsTheChain(t *testing.T) {
 	launch(t, second.args(append(onIPv6, "--bootstrap", address)...)...)
 	awaitStatus(t, second.Client, "the second node", anyStatus)
 
-	diff := chain.NewDiff(nil)
-	block, err := seal.Sequencer{Key: keys.SequencerKey}.Seal(seal.Draft{Parent: keys.Genesis.Block().Header, Body: chain.NewBody(nil, diff), Diff: diff})
-	check(t, err)
-	admin := client.NewAdmin(filepath.Join(first.datadir, "admin.sock"))
-	defer admin.Close()
-	check(t, block.SubmitTo(t.Context(), admin))
-	awaitStatus(t, second.Client, "the block", liveAt(1))
+	tip, diff := keys.Genesis.Block().Header, chain.NewDiff(nil)
+	awaitStatus(t, second.Client, "a block that proves it", func(s api.Status) bool {
+		tip = first.seal(t, keys, seal.Draft{Parent: tip, Body: chain.NewBody(nil, diff), Diff: diff})
+		return liveAt(1)(s)
+	})
 }

@@ -49,24 +49,27 @@ func Example() {
 	defer first.Close()
 	second := start("second", first.Addresses()...)
 	defer second.Close()
-	heads := second.Heads()
 
-	diff := chain.NewDiff([]chain.Write{{Key: []byte("alice"), Value: []byte("10")}})
-	sealed, err := seal.Sequencer{Key: key}.Seal(seal.Draft{
-		Parent:    genesis.Block().Header,
-		Body:      chain.NewBody(nil, diff),
-		Diff:      diff,
-		StateRoot: proof.Root(map[string][]byte{"alice": []byte("10")}),
-	})
-	check(err)
+	// A node answers only once a new block has carried its challenge, which reaches
+	// the signer's node through the peers. Package sequencer sees to that by itself.
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	check(sealed.SubmitTo(ctx, first))
+	for head := genesis.Block().Header; second.Status().State != api.Live; time.Sleep(100 * time.Millisecond) {
+		diff := chain.NewDiff([]chain.Write{{Key: []byte("alice"), Value: []byte("10")}})
+		sealed, err := seal.Sequencer{Key: key}.Seal(seal.Draft{
+			Parent:    head,
+			Body:      chain.NewBody(nil, diff),
+			Diff:      diff,
+			StateRoot: proof.Root(map[string][]byte{"alice": []byte("10")}),
+			Challenge: first.Status().Challenge,
+		})
+		check(err)
+		check(sealed.SubmitTo(ctx, first))
+		head = sealed.Header
+	}
 
-	_, err = heads.Next(ctx)
+	_, values, err := second.Get(api.Latest, []byte("alice"))
 	check(err)
-	head, values, err := second.Get(api.Latest, []byte("alice"))
-	check(err)
-	fmt.Printf("at height %d alice has %s\n", head.Height, values[0])
-	// Output: at height 1 alice has 10
+	fmt.Printf("alice has %s\n", values[0])
+	// Output: alice has 10
 }

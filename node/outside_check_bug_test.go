@@ -57,7 +57,7 @@ func (c *outsideChain) submitUpTo(height int) {
 		rand.Read(value)
 		c.state[key] = value
 		diff := chain.NewDiff([]chain.Write{{Key: []byte(key), Value: value}})
-		draft := seal.Draft{Parent: c.headers[len(c.headers)-1], Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.Root(c.state)}
+		draft := seal.Draft{Parent: c.headers[len(c.headers)-1], Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.Root(c.state), Challenge: c.source.Status().Challenge}
 		b, err := seal.Sequencer{Key: keys.SequencerKey}.Seal(draft)
 		if err == nil {
 			err = b.SubmitTo(c.t.Context(), c.source)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -180,16 +181,19 @@ func (s shell) launchNetwork() {
 }
 
 // sealBlock writes hello=world by way of the node in a directory.
-func (s shell) sealBlock(datadir string) {
+func (s shell) sealBlock(datadir string) (height uint64) {
 	node := client.NewAdmin(filepath.Join(datadir, "admin.sock"))
+	defer node.Close()
 	key, err1 := seal.ReadKey("sequencer.key")
 	head, err2 := node.Header(s.Context(), api.Latest)
-	s.check(errors.Join(err1, err2))
+	status, err3 := node.Status(s.Context())
+	s.check(errors.Join(err1, err2, err3))
 	diff := chain.NewDiff([]chain.Write{{Key: []byte("hello"), Value: []byte("world")}})
 	block, err := seal.Sequencer{Key: key}.Seal(seal.Draft{Parent: head, Body: chain.NewBody(nil, diff), Diff: diff,
-		StateRoot: proof.Root(map[string][]byte{"hello": []byte("world")})})
+		StateRoot: proof.Root(map[string][]byte{"hello": []byte("world")}), Challenge: status.Challenge})
 	s.check(err)
 	s.check(block.SubmitTo(s.Context(), node))
+	return block.Header.Height
 }
 
 func TestANetworkCanBeLaunchedFromNewKeysAndLookedAfter(t *testing.T) {
@@ -200,9 +204,14 @@ func TestANetworkCanBeLaunchedFromNewKeysAndLookedAfter(t *testing.T) {
 	s.expect("doctor --datadir a --json", `"no-bootstrap"`, `"healthy": false`)
 	s.node("b", "--genesis genesis.json --max-head-age 1h --bootstrap "+first)
 	s.await("peers --datadir b", shortID(first))
-	s.sealBlock("a")
-	s.await("status --datadir b", "live at block 1")
-	s.expect("get --datadir b --genesis genesis.json hello 0x00", `hello = 0x776f726c64 ("world")`, "0x00 is absent", "Proved against block 1")
+	s.expect("status --datadir b", "syncing", "waiting for a block signed since")
+	var height uint64
+	for ; height < 100 && !strings.Contains(s.run("status --datadir b"), "live at"); time.Sleep(100 * time.Millisecond) {
+		height = s.sealBlock("a")
+		s.await("status --datadir a", fmt.Sprint("live at block ", height))
+	}
+	s.await("status --datadir b", fmt.Sprint("live at block ", height))
+	s.expect("get --datadir b --genesis genesis.json hello 0x00", `hello = 0x776f726c64 ("world")`, "0x00 is absent", fmt.Sprint("Proved against block ", height))
 	s.expect("get --datadir b --genesis other.json hello", "does not verify")
 	s.expect("doctor --datadir b --genesis other.json", "problem: The node's block 0", "error: ")
 

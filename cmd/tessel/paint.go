@@ -31,7 +31,7 @@ func (p painter) in(style, text string) string {
 	return "\x1b[" + style + "m" + text + "\x1b[0m"
 }
 
-func headAge(r api.Report) string { return units.Ms(int64(r.TimeMs) - int64(r.HeadTimeMs)) }
+func headAge(r api.Report) string { return units.Ms(r.HeadAgeMs) }
 
 func peerCount(r api.Report) string {
 	return fmt.Sprintf("%d (%d out, %d in)", r.Peers.Outbound+r.Peers.Inbound, r.Peers.Outbound, r.Peers.Inbound)
@@ -40,6 +40,8 @@ func peerCount(r api.Report) string {
 // headline is the state, and why.
 func (p painter) headline(r api.Report) string {
 	switch {
+	case r.State == api.Live && r.Unproved:
+		return fmt.Sprintf("%s at block %s, signed %s ago: no block has proved that it has caught up", p.in(yellow, "live but stale"), units.Count(r.Head.Height), headAge(r))
 	case r.State == api.Live && r.Stale:
 		return fmt.Sprintf("%s: the head, block %s, is %s old", p.in(yellow, "live but stale"), units.Count(r.Head.Height), headAge(r))
 	case r.State == api.Live:

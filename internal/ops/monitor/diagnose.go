@@ -15,6 +15,8 @@ const (
 	// settleTime is how long a node may take to find a peer and a fresh block
 	// before the lack of them means something.
 	settleTime = 8 * time.Second
+	// A proof of freshness usually comes with the first or second block at the tip, so proofBlocks without one mean something.
+	proofBlocks = 4
 	// With fewer than fewOutbound outbound peers, chance alone could make all of them hostile.
 	fewOutbound = 4
 	// A clock that is off by wrongClock spoils the figures for lag. One that is off by
@@ -47,15 +49,14 @@ type evidence struct {
 	losing   *slowness // nil unless the chain grows faster than the node catches up
 	// diskLackingBytes is above zero if the catch-up is forecast not to fit.
 	diskLackingBytes float64
-	// unseenSince is when Chain.UnseenCertified last changed, or the node last had no peer to ask for it.
-	unseenSince time.Time
+	waits
 }
 
 // diagnose lists what is wrong, causes before their effects.
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, diskSpace, clock, oldGenesis, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks, neverFresh,
+		halted, diskSpace, clock, oldGenesis, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks, neverFresh, noProof,
 		invalidBlock, slowDisk, lagging, damage, gaps, smallBuffer, unreachable, costlyPeers,
 	} {
 		if f := check(e); f != nil {
@@ -69,15 +70,14 @@ func finding(severity api.Severity, code, summary, advice string) *api.Finding {
 	return &api.Finding{Code: code, Severity: severity, Summary: summary, Advice: advice}
 }
 
-func (e evidence) peers() int { return e.Peers.Inbound + e.Peers.Outbound }
-
 func (e evidence) settled() bool { return e.At.Sub(e.first.At) >= settleTime }
 
 func (e evidence) clockIsOff() bool { return e.Peers.ClockOffset.Abs() >= wrongClock }
 
-// headAge is the age of the head by the peers' clocks, in case this machine's is wrong.
+// headAge is the age of the head by the peers' clocks, in case this machine's is wrong. It is
+// at least the time for which the head has stood still, in case the sequencer's is.
 func (e evidence) headAge() time.Duration {
-	return e.At.Add(-e.Peers.ClockOffset).Sub(time.UnixMilli(int64(e.Chain.Head.TimeMs)))
+	return max(e.At.Add(-e.Peers.ClockOffset).Sub(time.UnixMilli(int64(e.Chain.Head.TimeMs))), e.At.Sub(e.headSince))
 }
 
 // waiting reports that the node has all that it knows of, and is still not live.
@@ -231,11 +231,11 @@ func noNewBlocks(e evidence) *api.Finding {
 	if e.missedRotation() {
 		return nil
 	}
-	if !e.settled() || e.peers() == 0 || e.Chain.Mode == stages.Halted || e.Chain.Target.Height > e.Chain.Head.Height+1 {
+	if !e.settled() || e.peers() == 0 || e.Chain.Mode == stages.Halted || !e.atTip() {
 		return nil
 	}
 	age, waiting := e.headAge(), e.waiting()
-	if age < settleTime || (!waiting && age < e.MaxHeadAge) {
+	if age < settleTime || (!waiting && !e.Chain.Unproved && age < e.MaxHeadAge) {
 		return nil
 	}
 	advice := "The sequencer has probably stopped. If it has not, this node is cut off, and is searching for better peers."
@@ -243,19 +243,36 @@ func noNewBlocks(e evidence) *api.Finding {
 	case e.Chain.HeldByLoss:
 		advice += " The node has lost data and may have been further than this, so --allow-stale-start does not let it answer queries. If the chain will not go on, see `tessel db unwind`."
 	case waiting:
-		advice += " To answer queries on a chain that has stopped, start with --allow-stale-start."
+		advice += " Only a new block can prove that the node has caught up. To answer queries on a chain that has stopped, start with --allow-stale-start."
 	}
 	return finding(api.Problem, "no-new-blocks",
 		fmt.Sprintf("The newest block that any of %d peers has shown is %s old.", e.peers(), units.Duration(age)), advice)
 }
 
 func neverFresh(e evidence) *api.Finding {
-	if age := e.headAge(); !e.settled() || !e.waiting() || e.clockIsOff() || age >= settleTime || age <= e.MaxHeadAge {
+	if age := e.headAge(); !e.settled() || !e.atTip() || e.Chain.Mode != stages.Live || e.clockIsOff() || age >= settleTime || age <= e.MaxHeadAge {
 		return nil
 	}
 	return finding(api.Problem, "never-fresh",
-		fmt.Sprintf("New blocks arrive, but are already older than --max-head-age, which is %s.", e.MaxHeadAge),
+		fmt.Sprintf("New blocks arrive, but the head is older than --max-head-age, which is %s, so answers are stale.", e.MaxHeadAge),
 		"Raise it to several times the interval between blocks.")
+}
+
+func noProof(e evidence) *api.Finding {
+	blocks, waited := minus(e.Chain.Head.Height, e.tipFrom), e.At.Sub(e.tipSince)
+	if !e.Chain.Unproved || e.Chain.Mode == stages.Halted || blocks < proofBlocks || waited < settleTime || neverFresh(e) != nil {
+		return nil
+	}
+	effect := "refuses queries"
+	if e.Chain.Mode == stages.Live {
+		effect = "marks its answers as stale"
+	}
+	advice := "Its nonce must reach the signer through upgraded, honest peers. It is searching for such; `tessel peers add` can point it at one."
+	if e.Chain.Head.Challenge == (chain.Challenge{}) {
+		advice += " The last block carries no challenge, so if other nodes wait too, tell the sequencer's operator: each header needs the `challenge` from its own node's status."
+	}
+	return finding(api.Problem, "no-proof",
+		fmt.Sprintf("%s new blocks have arrived in %s, but none proves that the node has caught up, so it %s.", units.Count(blocks), units.Duration(waited), effect), advice)
 }
 
 func invalidBlock(e evidence) *api.Finding {

@@ -17,7 +17,7 @@ func healthy() evidence {
 	e := evidence{Facts: Facts{Genesis: headerAt(0, epoch), Contacts: 3, MaxHeadAge: time.Minute}, saveTime: 3 * time.Millisecond}
 	e.At, e.Disk = epoch.Add(time.Hour), Disk{FreeBytes: 100 << 30, TotalBytes: 1 << 40}
 	e.Chain = stages.Status{Mode: stages.Live, Head: headerAt(10_000, e.At.Add(-time.Second))}
-	e.Chain.Target.Height = 10_000
+	e.Chain.Target.Height, e.headSince = 10_000, e.At
 	e.Peers.Counters = peerset.Counters{Inbound: 20, Outbound: 16, NewAddresses: 900, Dials: 40, DialFailures: 20, Joins: 36}
 	e.first = Sample{At: epoch, Disk: e.Disk, Chain: stages.Status{Head: headerAt(0, epoch)}}
 	return e
@@ -67,7 +67,15 @@ var ailments = []struct {
 	}},
 	{"no-new-blocks", func(e *evidence) { e.headIs(2 * time.Minute) }},
 	{"no-new-blocks", func(e *evidence) { e.Chain.Mode = stages.Syncing; e.headIs(20 * time.Second) }},
-	{"never-fresh", func(e *evidence) { e.Chain.Mode, e.MaxHeadAge = stages.Syncing, time.Millisecond }},
+	{"no-new-blocks", func(e *evidence) { e.Chain.Unproved, e.tipFrom = true, 10_000; e.headIs(20 * time.Second) }},
+	{"no-new-blocks", func(e *evidence) { e.headSince = e.At.Add(-2 * time.Minute) }},
+	{"never-fresh", func(e *evidence) { e.Chain.Unproved, e.MaxHeadAge = true, time.Millisecond }},
+	{"no-proof", func(e *evidence) { e.Chain.Unproved = true }},
+	{"no-proof", func(e *evidence) { e.Chain.Mode, e.Chain.Unproved = stages.Syncing, true }},
+	{"", func(e *evidence) { e.Chain.Mode, e.Chain.Unproved, e.tipFrom = stages.Syncing, true, 9_998 }},
+	{"", func(e *evidence) {
+		e.Chain.Mode, e.Chain.Unproved, e.tipSince = stages.Syncing, true, e.At.Add(-time.Second)
+	}},
 	{"invalid-block", func(e *evidence) { e.Chain.Mode, e.Chain.Counters.BlocksInvalid = stages.Syncing, 1 }},
 	{"invalid-block", func(e *evidence) { e.Chain.Mode, e.Chain.Counters.InvalidAtStart = stages.Syncing, 1 }},
 	{"slow-disk", func(e *evidence) { e.saveTime = time.Second }},

@@ -79,8 +79,7 @@ type Monitor struct {
 	progress  progress
 	disk      diskForecast
 	statusLog statusLog
-
-	unseenSince time.Time // see evidence
+	waits     waits
 }
 
 // second is what is kept of a sample.
@@ -125,9 +124,7 @@ func (m *Monitor) tick() {
 }
 
 func (m *Monitor) take(s Sample) {
-	if s.Chain.UnseenCertified != m.latest.Chain.UnseenCertified || s.Peers.Inbound+s.Peers.Outbound == 0 {
-		m.unseenSince = s.At
-	}
+	m.waits.follow(m.latest, s)
 	m.latest = s
 }
 

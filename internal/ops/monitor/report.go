@@ -35,6 +35,7 @@ func StatusOf(c stages.Status, peers api.PeerCounts, addresses []string) api.Sta
 		State:     api.State(c.Mode),
 		Reason:    c.Reason,
 		Stale:     c.Stale,
+		Unproved:  c.Unproved,
 		Head:      c.Head.Ref(),
 		Finalized: c.Finalized.Ref(),
 		Base:      c.Base,
@@ -58,6 +59,7 @@ func (m *Monitor) report(private bool) api.Report {
 		TimeMs:         unixMs(s.At),
 		StartedMs:      unixMs(m.first.At),
 		HeadTimeMs:     s.Chain.Head.TimeMs,
+		HeadAgeMs:      uint64(s.Chain.HeadAge.Milliseconds()),
 		Target:         s.Chain.Target,
 		Lag:            m.timeline.lag(s.At),
 		Reachability:   string(s.Peers.Reachability),
@@ -80,7 +82,7 @@ func (m *Monitor) report(private bool) api.Report {
 	}
 
 	r.Findings = diagnose(evidence{Facts: m.facts, Sample: s, first: m.first, lag: r.Lag, saveTime: m.timeline.usualSaveTime(), losing: m.progress.losing(),
-		diskLackingBytes: m.disk.lackingBytes(), unseenSince: m.unseenSince})
+		diskLackingBytes: m.disk.lackingBytes(), waits: m.waits})
 	if private {
 		for _, ban := range s.Peers.Bans {
 			r.Bans = append(r.Bans, api.Ban{ID: p2p.LibP2PID(ban.ID).String(), Reason: ban.Reason, UntilMs: unixMs(ban.Until)})

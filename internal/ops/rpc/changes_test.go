@@ -64,8 +64,7 @@ func (tr *tree) sign(parent *signed, blocks int, weight uint64) (branch []*signe
 		if i == blocks-1 {
 			draft.AddWeight = weight
 		}
-		sealed, err := seal.Sequencer{Key: network.SequencerKey}.Seal(draft)
-		tr.check(err)
+		sealed := tr.seal(draft)
 		parent = &signed{&chain.Block{Header: sealed.Header, Body: draft.Body, Diff: diff}, state}
 		tr.blocks[parent.hash()] = parent
 		branch = append(branch, parent)

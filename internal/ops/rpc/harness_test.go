@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/node"
+	"github.com/tessel-network/tessel/seal"
 )
 
 const finalityLag = 5
@@ -81,6 +82,15 @@ func (r *rig) await(what string, ok func(api.Status) bool) {
 			r.Fatalf("still waiting for %s: %+v", what, r.node.Status())
 		}
 	}
+}
+
+// seal signs a draft with the node's challenge, as any signer must for the node to go live.
+func (r *rig) seal(d seal.Draft) *seal.Sealed {
+	r.Helper()
+	d.Challenge = r.node.Status().Challenge
+	sealed, err := seal.Sequencer{Key: network.SequencerKey}.Seal(d)
+	r.check(err)
+	return sealed
 }
 
 // step makes blocks, and waits until the node has them and their finality.

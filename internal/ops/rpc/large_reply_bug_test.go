@@ -22,8 +22,7 @@ func TestBugAnIdleNodeWithLittleMemoryServesABlockOfManySmallWrites(t *testing.T
 	}
 	diff := chain.NewDiff(writes)
 	draft := seal.Draft{Parent: network.Genesis.Block().Header, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.Root(state), Uncoded: true}
-	b, err := (&seal.Sequencer{Key: network.SequencerKey}).Seal(draft)
-	r.check(err)
+	b := r.seal(draft)
 	give(r, &signed{Block: b.Block})
 	if _, err := r.Client.Block(t.Context(), api.AtHeight(1)); err != nil {
 		t.Error(err)

@@ -193,8 +193,7 @@ func (tr *tree) signWrites(parent *signed, writes []chain.Write) *signed {
 		}
 	}
 	diff := chain.NewDiff(writes)
-	sealed, err := seal.Sequencer{Key: network.SequencerKey}.Seal(seal.Draft{Parent: parent.Header, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.Root(state)})
-	tr.check(err)
+	sealed := tr.seal(seal.Draft{Parent: parent.Header, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.Root(state)})
 	block := &signed{sealed.Block, state}
 	tr.blocks[block.hash()] = block
 	return block

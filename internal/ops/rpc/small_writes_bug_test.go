@@ -28,8 +28,7 @@ func TestBugFollowersDoNotBlockEachOtherAtABlockOfManySmallWrites(t *testing.T) 
 	}
 	diff := chain.NewDiff(writes)
 	draft := seal.Draft{Parent: genesis, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.Root(state), Uncoded: true}
-	b, err := (&seal.Sequencer{Key: network.SequencerKey}).Seal(draft)
-	r.check(err)
+	b := r.seal(draft)
 	give(r, &signed{Block: b.Block})
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
