@@ -42,6 +42,9 @@ func newTree(r *rig) (*tree, *signed) {
 	return &tree{r, rand.New(rand.NewPCG(1, 2)), map[chain.Hash]*signed{genesis.hash(): genesis}}, genesis
 }
 
+// proving is the same tree, whose new blocks carry another node's challenge.
+func (tr *tree) proving(r *rig) *tree { return &tree{r, tr.random, tr.blocks} }
+
 // fewKeys makes blocks overwrite, delete and restore each other's keys all the time.
 var fewKeys = strings.Fields("a aa ab abc b ba bb c ca d")
 
@@ -260,7 +263,6 @@ func TestASubscriptionResumesAfterTheFirstBlockThatIsCanonicalAndRetained(t *tes
 func TestEventsPauseWhileTheNodeIsNotLive(t *testing.T) {
 	tr, genesis := newTree(start(t))
 	old := tr.sign(genesis, 2, 1)
-	time.Sleep(2 * time.Millisecond) // so they were certainly signed before the start
 	r := start(t)
 	events, err := r.node.Changes(api.Filter{}, genesis.hash())
 	r.check(err)
@@ -273,7 +275,7 @@ func TestEventsPauseWhileTheNodeIsNotLive(t *testing.T) {
 	if event, err := events.Next(ended); err == nil {
 		t.Fatalf("a syncing node sent %+v", event)
 	}
-	tr.mirror(events, api.Filter{}, genesis).followTo(give(r, tr.sign(old[1], 1, 1)...))
+	tr.mirror(events, api.Filter{}, genesis).followTo(give(r, tr.proving(r).sign(old[1], 1, 1)...))
 }
 
 func TestAnEmbedderHearsOfHeadsUntilTheNodeStops(t *testing.T) {
@@ -292,7 +294,8 @@ func TestAnEmbedderHearsOfHeadsUntilTheNodeStops(t *testing.T) {
 func TestAFollowerNeitherRepeatsNorMissesABlockAcrossNodesThatDiffer(t *testing.T) {
 	first, behind, other := start(t), start(t), start(t)
 	tr, genesis := newTree(first)
-	trunk := tr.sign(genesis, 6, 1)
+	trunk := tr.sign(genesis, 1, 1)
+	trunk = append(trunk, tr.proving(behind).sign(trunk[0], 5, 1)...)
 	follower := &client.Follower{Nodes: []*client.Client{first.Client, behind.Client, other.Client}, Applied: []chain.Ref{genesis.Header.Ref()}}
 	defer follower.Close()
 	m := tr.mirror(follower, api.Filter{}, genesis)
@@ -313,7 +316,7 @@ func TestAFollowerNeitherRepeatsNorMissesABlockAcrossNodesThatDiffer(t *testing.
 		t.Fatalf("on one chain it saw %v", m.seen)
 	}
 
-	tip := give(other, slices.Concat(trunk[:3], tr.sign(trunk[2], 2, 100))...)
+	tip := give(other, slices.Concat(trunk[:3], tr.proving(other).sign(trunk[2], 2, 100))...)
 	behind.check(behind.node.Close())
 	m.followTo(tip)
 	if m.seen[client.Rewind] != 1 {
