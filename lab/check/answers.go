@@ -69,7 +69,7 @@ func (n *Node) Answer(at time.Duration, a Answer) {
 	}
 	if a.Latest && a.AskedAt >= n.startedAt {
 		n.checkStale(at, a, b)
-		n.answersAt(a.AskedAt, at, b)
+		n.answersAt(a.AskedAt, at, b, b.Height)
 	}
 	if a.AskedAt >= n.since {
 		n.markSaved(at, b, allStages)
@@ -152,10 +152,10 @@ func (n *Node) checkStale(at time.Duration, a Answer, b *block) {
 }
 
 // answersAt notes that at some moment between two times the node was live with
-// the given head.
-func (n *Node) answersAt(from, to time.Duration, head *block) {
-	if n.lastLive == nil && head.signedAt < n.startedAt-n.skew-time.Millisecond {
-		n.broke(3, to, "live at %s, which was signed before it started", head.Ref)
+// the given head, and a finalized block no higher than the given one.
+func (n *Node) answersAt(from, to time.Duration, head *block, finalized uint64) {
+	if n.lastLive == nil {
+		n.checkProved(to, head, finalized)
 	}
 	if n.lastLive == nil || head.beats(n.lastLive) || n.c.chain.excluded(n.lastLive) {
 		n.lastLive = head
@@ -183,7 +183,7 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 	switch s.State {
 	case record.Live:
 		n.dataAt = at
-		n.answersAt(at-s.Took, at, head)
+		n.answersAt(at-s.Took, at, head, s.Finalized.Height)
 		if far {
 			n.checkNotFetching(at, s)
 		}

@@ -25,6 +25,7 @@ type block struct {
 	line             *line
 	weight, timeMs   uint64
 	root             chain.Hash
+	challenge        chain.Challenge
 	bodyLen, diffLen uint32
 	invalid          bool // itself or through an ancestor
 	signedAt         time.Duration
@@ -87,7 +88,9 @@ type blockTree struct {
 	byHash    map[chain.Hash]*block
 	byAttempt map[uint64]*block
 	lines     []*line
-	height    uint64 // the greatest
+	covering  []*block                   // those with a challenge
+	named     map[chain.Challenge]uint64 // the height that each names as final
+	height    uint64                     // the greatest
 	final     *block
 	conflict  bool // certificates contradict each other, or name an invalid block
 	state     *stateTree
@@ -98,6 +101,7 @@ func newBlockTree(cfg Config) *blockTree {
 	zero := &block{Ref: h.Ref(), line: new(line), timeMs: h.TimeMs, signedAt: longAgo, firstHeld: longAgo}
 	zero.line.blocks = []*block{zero}
 	t := &blockTree{genesis: cfg.Genesis, byHash: map[chain.Hash]*block{zero.Hash: zero}, byAttempt: make(map[uint64]*block), lines: []*line{zero.line}, final: zero}
+	t.named = make(map[chain.Challenge]uint64)
 	if !cfg.NoReplay {
 		t.state = &stateTree{hashedAt: zero}
 	}
@@ -116,7 +120,10 @@ func (t *blockTree) add(b *chain.Block, at time.Duration) *block {
 	}
 	added := &block{
 		Ref: h.Ref(), parent: parent, line: parent.line, weight: h.Weight, timeMs: h.TimeMs, root: h.StateRoot, bodyLen: h.BodyLen, diffLen: h.DiffLen,
-		invalid: parent.invalid || h.Weight <= parent.weight, signedAt: at, firstHeld: never,
+		invalid: parent.invalid || h.Weight <= parent.weight, signedAt: at, firstHeld: never, challenge: h.Challenge,
+	}
+	if h.Challenge != (chain.Challenge{}) {
+		t.covering = append(t.covering, added)
 	}
 	if parent.line.tip() != parent {
 		added.line = new(line)

@@ -111,12 +111,11 @@ func (c *Checker) Certified(cert *chain.Certificate) {
 // Finish judges how the run ended, and writes all findings to its record. It
 // also marks there the blocks that are invalid or that finality has excluded.
 func (c *Checker) Finish(run *record.Run) {
-	c.Ended(run)
+	c.ended(run)
 	c.Findings(run)
 }
 
-// Ended is Finish without writing the findings, for a caller that goes on watching after the end.
-func (c *Checker) Ended(run *record.Run) {
+func (c *Checker) ended(run *record.Run) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.checkNobodyIsStuck(run.End)

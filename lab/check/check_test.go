@@ -43,10 +43,11 @@ type story struct {
 	// intervalMs is between the dates of the blocks that are signed next. No two
 	// are alike, so that siblings differ.
 	intervalMs uint64
+	challenge  chain.Challenge // of those blocks
 }
 
 func newStory() *story {
-	s := &story{Network: refchain.NewNetwork(1), intervalMs: 2000}
+	s := &story{Network: refchain.NewNetwork(1), intervalMs: 2000, challenge: chain.Challenge{1}}
 	s.Node = New(Config{Genesis: s.Genesis}).Node(NodeConfig{})
 	s.a = s.branch(s.Genesis.Block().Header, 10)
 	s.Started(-time.Second, DiskKept)
@@ -63,7 +64,7 @@ func (s *story) sign(parent *chain.Header, writes ...chain.Write) *chain.Header 
 	h := (&chain.Fields{
 		Network: parent.Child().Network, Height: parent.Height + 1, Parent: parent.Hash(), Weight: parent.Weight + 1, TimeMs: parent.TimeMs + s.intervalMs,
 		BodyHash: body.Hash(), BodyLen: uint32(len(body.Bytes())), DiffHash: diff.Hash(), DiffLen: uint32(len(diff.Bytes())),
-		Attempt: rand.Uint64(), Segments: 1,
+		Attempt: rand.Uint64(), Segments: 1, Challenge: s.challenge,
 	}).Sign(s.SequencerKey)
 	_ = s.c.Signed(s.now, &chain.Block{Header: h, Body: body, Diff: diff})
 	return h
@@ -138,6 +139,28 @@ func TestStories(t *testing.T) {
 		{"probes that overshoot a few times", "", func(s *story) {
 			s.says(live, s.a[10])
 			s.probesFor(s.sign(s.a[5]), s.a[4], maxOvershoots)
+		}},
+		{"a start on a new block that covers no nonce", "3: live at", func(s *story) {
+			s.restarts(DiskKept)
+			s.challenge = chain.Challenge{}
+			s.says(live, s.sign(s.a[10]))
+		}},
+		{"a start below the block that covers the nonce", "3: live at", func(s *story) {
+			s.restarts(DiskKept)
+			s.challenge = chain.Challenge{}
+			head := s.sign(s.a[10])
+			s.challenge = chain.Challenge{2}
+			s.sign(head)
+			s.says(live, head)
+		}},
+		{"a start on an old block that a wrong clock shows as new", "3: live at", func(s *story) {
+			s.Skewed(-time.Hour)
+			s.restarts(DiskKept)
+			s.says(live, s.a[10])
+		}},
+		{"a start without the finality that the proof names", "3: live with", func(s *story) {
+			s.c.Challenged(s.challenge, s.a[3].Ref())
+			s.says(live, s.a[10])
 		}},
 		{"a change that was never written", "3: its changes", func(s *story) {
 			s.Replica(s.now, s.a[5].Ref(), map[string][]byte{"absent": nil, "k": []byte("v")})

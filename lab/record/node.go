@@ -22,10 +22,6 @@ type Node struct {
 	CutOff     bool
 	RejoinedAt *time.Duration
 
-	// AwaitedFinality says that it ended with a harmed disk, before any block of its last life was final,
-	// had kept pace, came within a block of the tip unaided, and answered as soon as that was final.
-	AwaitedFinality bool
-
 	// Served is the size of all that it sent in the bulk stream.
 	Served int64
 	// Resident is the most memory that a real process of it had, in bytes.

@@ -60,7 +60,7 @@ func (t *timeline) endsInReorg() bool {
 func (v view) notLive() (never, atEnd int) {
 	excused := v.endsInReorg()
 	for _, l := range v.nodes {
-		if !v.couldBeLive(l) || l.AwaitedFinality {
+		if !v.couldBeLive(l) {
 			continue
 		}
 		steps := l.lastLife()

@@ -24,7 +24,6 @@ func TestOnlyANodeThatCouldBeLiveAtTheEndMustBe(t *testing.T) {
 		"paused":                    {func(n *record.Node) { n.Observe(25*s, record.Paused, ref(0, 10)) }, 0, 0},
 		"restarted in time":         {func(n *record.Node) { restart(n, 17*s) }, 1, 1},
 		"restarted after the block": {func(n *record.Node) { restart(n, 19*s) }, 0, 0},
-		"awaited finality":          {func(n *record.Node) { restart(n, 0); n.AwaitedFinality = true }, 0, 0},
 		"cut off":                   {func(n *record.Node) { restart(n, 0); n.NoteCutOff(0, true) }, 0, 0},
 		"rejoined in time":          {func(n *record.Node) { restart(n, 0); n.NoteCutOff(0, true); n.NoteCutOff(17*s, false) }, 1, 1},
 		"rejoined too late":         {func(n *record.Node) { restart(n, 0); n.NoteCutOff(0, true); n.NoteCutOff(19*s, false) }, 0, 0},

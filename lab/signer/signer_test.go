@@ -39,12 +39,23 @@ func play(t *testing.T) chain.Hash {
 	for b := range s.History() {
 		judge.History(b)
 	}
+	s.Cover(chain.Challenge{1})
+	valid := map[chain.Hash]*chain.Header{}
+	covering, uncovered := 0, 0
 	take := func(out Output, e *scenario.Event) {
 		spoilt := false
 		for _, b := range out.Blocks {
 			spoilt = spoilt || b.Defective
 			if err := judge.Signed(0, b.Block); (err != nil) != spoilt {
 				t.Fatalf("%+v: block %d should be invalid: %v, but the checker says: %v", e, b.Header.Height, spoilt, err)
+			}
+			if b.Header.Challenge == (chain.Challenge{}) {
+				uncovered++
+			} else if covering++; !beatsAllThatStand(b.Header, valid, s.Certificate().Block) {
+				t.Fatalf("%+v: block %d covers nonces, though a better one has been released", e, b.Header.Height)
+			}
+			if !spoilt {
+				valid[b.Header.Hash()] = b.Header
 			}
 		}
 	}
@@ -64,7 +75,26 @@ func play(t *testing.T) chain.Hash {
 	if s.forks < 50 {
 		t.Errorf("only %d branches were signed", s.forks)
 	}
+	if covering < 100 || uncovered == 0 {
+		t.Errorf("%d blocks covered nonces, and %d did not", covering, uncovered)
+	}
 	return s.Tip().Hash()
+}
+
+// beatsAllThatStand compares a header with the released ones that descend from the final block.
+func beatsAllThatStand(h *chain.Header, released map[chain.Hash]*chain.Header, final chain.Ref) bool {
+	for _, other := range released {
+		if h.Beats(other) {
+			continue
+		}
+		for other.Height > final.Height+1 && released[other.Parent] != nil {
+			other = released[other.Parent]
+		}
+		if other.Height > final.Height+1 || other.ParentRef() == final {
+			return false
+		}
+	}
+	return true
 }
 
 func TestEveryBlockIsAsValidAsItClaimsAndCopiesAgree(t *testing.T) {

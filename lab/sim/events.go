@@ -168,9 +168,8 @@ func (n *node) tamper(step *scenario.Step) {
 		return
 	case scenario.Wipe:
 		n.disk, _ = n.newDisk(n.sim.history[:1]) // writes nothing, so cannot fail
-		n.proven = false
 	case scenario.OldDisk:
-		n.disk, n.proven = n.sim.copies[step][n], false
+		n.disk = n.sim.copies[step][n]
 		if n.flipped {
 			n.found = check.DiskDamaged // the copy may be, too
 			return

@@ -26,6 +26,7 @@ func (s *simulation) readChallenge() {
 	var challenge chain.Challenge
 	if s.publisher.listening() {
 		challenge = s.publisher.core.Prover.Challenge()
+		s.checker.Challenged(challenge, s.publisher.core.Stages.Status().Certified)
 	}
 	s.signer.Cover(challenge)
 }

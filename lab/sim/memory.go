@@ -87,17 +87,15 @@ func mix(synced, latest []byte, keep float64, r *rand.Rand) []byte {
 }
 
 // flip inverts some bytes, in files chosen evenly so that small ones are hit too. It returns their paths.
-func (m *memory) flip(count int, r *rand.Rand) (hit []string) {
+func (m *memory) flip(count int, r *rand.Rand) {
 	files := read(m.MemFS)
 	paths := slices.Sorted(maps.Keys(files))
 	for i := 0; i < count && len(paths) > 0; i++ {
 		if path := paths[r.IntN(len(paths))]; len(files[path]) > 0 {
 			files[path][r.IntN(len(files[path]))] ^= 0xff
 			m.write(path, files[path])
-			hit = append(hit, path)
 		}
 	}
-	return hit
 }
 
 // write replaces a file, durably.

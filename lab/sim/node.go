@@ -36,8 +36,6 @@ type node struct {
 	disk    disk
 	found   check.Disk // what the next start will find
 	flipped bool       // bytes on its disk have been flipped at some time
-	// proven says that its disk must prove its former head: it has answered on that very disk, whose tail and stamps are unharmed since.
-	proven  bool
 	failing bool       // the disk has been made to fail, so stopping is right
 	core    *core.Core // nil while it is down
 	hostile *adversary.Adversary

@@ -25,7 +25,6 @@ type observer struct {
 
 	told            check.Status // what the checker heard last
 	wasLive         bool         // since the last start
-	startedAt       time.Duration
 	startHeight     uint64
 	startTip        uint64
 	asked, answered float64
@@ -66,7 +65,6 @@ func (n *node) began() {
 		n.check.Started(n.now(), n.found)
 		n.record.Observe(n.now(), record.Syncing, n.told.Head)
 		n.found, n.told, n.wasLive = check.DiskKept, check.Status{}, false
-		n.startedAt = n.now()
 	}
 }
 
@@ -155,7 +153,6 @@ func (n *node) observe() {
 		return
 	}
 	n.told, n.wasLive = seen, n.wasLive || seen.State == record.Live
-	n.proven = n.proven || n.wasLive
 	n.check.Status(at, seen)
 	if n.log != nil && news {
 		n.log.Debug("status", "mode", status.Mode, "head", seen.Head, "final", seen.Finalized.Height, "saved", status.Saved, "why", status.Reason)

@@ -147,14 +147,7 @@ func (d *realDisk) fail(how scenario.Action) {
 	d.failure = how
 }
 
-func (d *realDisk) flip() {
-	copies := blockstore.RecordPaths(blocksDir)
-	for _, path := range d.files.flip(flips, d.node.rand) {
-		if slices.Contains(copies[:], path) {
-			d.node.proven = false
-		}
-	}
-}
+func (d *realDisk) flip() { d.files.flip(flips, d.node.rand) }
 
 func (d *realDisk) remember() {
 	d.vandal.Dirs = []string{blocksDir, stateDir}

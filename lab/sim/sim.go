@@ -297,8 +297,6 @@ func (s *simulation) finish() {
 	s.run.Events = s.net.Events()
 	s.survey()
 	s.findCutOff()
-	s.checker.Ended(s.run) // first, so that a stuck node gains nothing by the epilogue
-	s.epilogue()
 	byID := make(map[wire.PeerID]int)
 	for _, n := range s.nodes {
 		byID[n.ID()] = n.Index
@@ -306,7 +304,7 @@ func (s *simulation) finish() {
 	for _, n := range s.nodes {
 		n.finish(byID)
 	}
-	s.checker.Findings(s.run)
+	s.checker.Finish(s.run)
 	slices.SortFunc(s.run.Violations, func(a, b record.Violation) int {
 		return cmp.Or(cmp.Compare(a.AtS, b.AtS), cmp.Compare(a.Node, b.Node), cmp.Compare(a.What, b.What))
 	})
