@@ -124,11 +124,6 @@ func New(groups *Groups, r *rand.Rand) *Book {
 // Len counts the addresses that have never answered, and those that have.
 func (b *Book) Len() (untried, tried int) { return len(b.entries) - b.tried, b.tried }
 
-// Any reports whether some address in the book meets a condition.
-func (b *Book) Any(meets func(wire.Address) bool) bool {
-	return slices.ContainsFunc(b.entries, func(e entry) bool { return meets(e.address()) })
-}
-
 // LineageFrom is the lineage of what a bootstrap says.
 func (b *Book) LineageFrom(bootstrap wire.Address) Lineage {
 	return b.rootLineage(hashIP(bootstrap.At.Addr()))

@@ -59,7 +59,7 @@ func (bs *bootstraps) start() { bs.next = bs.env.Rand().IntN(max(len(bs.list), 1
 
 // join asks each bootstrap for a slot, while no peer brings a proof. A visit carries no nonce.
 func (bs *bootstraps) join(now time.Time) {
-	if !bs.unproved() && (bs.cfg.SeeksWitnesses == nil || !bs.cfg.SeeksWitnesses()) {
+	if !bs.unproved() {
 		return
 	}
 	for _, b := range bs.list {

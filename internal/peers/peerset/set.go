@@ -34,7 +34,6 @@
 package peerset
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -381,27 +380,6 @@ func (s *Set) Seek(a wire.Address) { s.history.seek(s.env.Now(), a) }
 func (s *Set) KnowsAnyone() bool {
 	untried, tried := s.book.Len()
 	return untried+tried+len(s.cfg.Bootstraps)+len(s.cfg.BootstrapNames)+len(s.cfg.Pins) > 0
-}
-
-// JoinedEveryone reports whether every node that it has an address of is now its peer. So is
-// one whose address it has dialled and found another id at: that is a node which has lost its key.
-func (s *Set) JoinedEveryone() bool {
-	absent := func(a wire.Address) bool {
-		c := s.table.byID[a.ID]
-		if a.ID == s.cfg.Self || (c != nil && c.phase == joined) {
-			return false
-		}
-		return !slices.ContainsFunc(s.table.peers, func(c *conn) bool {
-			at, ok := s.cfg.addressOf(c)
-			return ok && c.dialled() && at.At == a.At
-		})
-	}
-	for _, b := range s.bootstraps.list {
-		if len(b.addresses.list) == 0 || slices.ContainsFunc(b.addresses.list, absent) {
-			return false
-		}
-	}
-	return !slices.ContainsFunc(s.cfg.Pins, absent) && !s.book.Any(absent)
 }
 
 // Starved reports that the node is looking for peers and has next to no suppliers.

@@ -28,3 +28,18 @@ func TestANodeThatGetsBlocksAndNoProofTriesOtherPeers(t *testing.T) {
 		t.Error("the search outlasted its need")
 	}
 }
+
+func TestANodeWithNoProofJoinsItsBootstrapsThoughItHasAnotherPeer(t *testing.T) {
+	r := newRig(t)
+	crowd := r.crowd(2, 2, 20*time.Millisecond)
+	for _, x := range crowd {
+		x.knows = crowd[1:] // nobody names the bootstrap
+	}
+	crowd[0].rtt = 300 * time.Millisecond
+	unproved := func() (time.Duration, time.Duration) { return time.Second, time.Second }
+	r.boot(Config{Pins: []wire.Address{crowd[1].Address}, Unproved: unproved}, crowd[0])
+	r.run(4 * time.Second)
+	if among(r.inSlot(wire.ForRandom), crowd[:1]) == 0 {
+		t.Error("the bootstrap is not its peer")
+	}
+}
