@@ -68,6 +68,17 @@ func (v *vectorChain) addSegment(id segment.ID, content segment.Content) {
 	v.segments = append(v.segments, s)
 }
 
+func all(b byte) chain.Hash { return chain.Hash(bytes.Repeat([]byte{b}, 32)) }
+
+// noncePath is the example in freshness.md, with a header like block 1's.
+func (v *vectorChain) noncePath() *NoncePath {
+	fields := v.block.Header.Fields
+	if err := fields.Challenge.UnmarshalText([]byte("0xd66dda66e6da2a138a9bd54e0518fce1919017f394cf")); err != nil {
+		panic(err)
+	}
+	return &NoncePath{Digest: all(2), Header: fields.Sign(v.sequencer), Final: chain.Ref{Height: 7, Hash: all(3)}, Path: []chain.Hash{all(1), all(0xff)}}
+}
+
 // describeSegments gives a data chunk and a parity chunk of each segment, whose proofs pin all the rest.
 func describeSegments(segments []*segment.Segment) (described []map[string]any) {
 	for _, s := range segments {
@@ -106,6 +117,8 @@ func TestThePublishedVectorsHold(t *testing.T) {
 			"hello":       frame(&Hello{Network: network, Nonce: 300}),
 			"starved":     frame(&Hello{Network: network, Nonce: 300, Starved: true}),
 			"goodbye":     frame(&Goodbye{Reason: ByeFull, RetryMs: 14_000}),
+			"nonces":      frame(&Nonces{Digest: all(2), Hops: 31}),
+			"noncePath":   frame(v.noncePath()),
 			"announce":    frame(&Announce{Header: b.Header}),
 			"chunk":       frame(&Chunk{Chunk: v.segments[0].Chunk(1)}),
 			"pull":        frame(&Pull{Segment: v.segments[1].ID, Stripes: segment.Only(1) | segment.Only(45), Count: 1}),

@@ -1,11 +1,24 @@
 package freshness
 
 import (
+	"bytes"
+	"fmt"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
 )
+
+func TestTheHashesAreThoseOfTheSpecification(t *testing.T) {
+	all := func(b byte) chain.Hash { return chain.Hash(bytes.Repeat([]byte{b}, 32)) }
+	root := RootOf(all(2), []chain.Hash{all(1), all(0xff)})
+	challenge := ChallengeOf(root, chain.Ref{Height: 7, Hash: all(3)})
+	want := fmt.Appendf(nil, "The root is `%x`, and the challenge `%x`.", root[:], challenge[:])
+	if page, err := os.ReadFile("../../docs/protocol/freshness.md"); !bytes.Contains(page, want) {
+		t.Errorf("the page lacks %q: %v", want, err)
+	}
+}
 
 func TestEveryLeafHasAPathToTheRoot(t *testing.T) {
 	var leaves []*request

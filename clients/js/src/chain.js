@@ -25,7 +25,7 @@ function parseHeader (raw) {
     stateRoot: r.bytes(32),
     attempt: r.bytes(8),
     segments: r.uint(2),
-    reserved: r.bytes(22)
+    challenge: r.bytes(22)
   }
 }
 

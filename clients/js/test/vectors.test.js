@@ -29,7 +29,7 @@ function resigned (changes, seed = vectors.sequencerSeed) {
   const h = { ...header, ...changes }
   return signHash(seed, Buffer.concat([
     raw.subarray(0, 14), uint(8, h.chainId), h.genesisHash, uint(8, h.height), h.parent, uint(8, h.time), uint(8, h.weight),
-    h.bodyHash, uint(4, h.bodyLength), h.diffHash, uint(4, h.diffLength), h.stateRoot, h.attempt, uint(2, h.segments), h.reserved
+    h.bodyHash, uint(4, h.bodyLength), h.diffHash, uint(4, h.diffLength), h.stateRoot, h.attempt, uint(2, h.segments), h.challenge
   ]))
 }
 

@@ -31,6 +31,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out.events("peer", "the peer set", s.Peers.Counters)
 	out.events("relay", "the relay of new blocks", s.Relay.Counters)
 	out.events("fetch", "requests to peers", s.Fetch.Counters)
+	out.events("freshness", "the proof of freshness", s.Freshness.Counters)
 	out.events("serve", "requests from peers", s.Serve)
 }
 
@@ -92,6 +93,7 @@ func (out sink) peers(s Sample, r api.Report) {
 	}
 	out.put("peer_groups", "Network groups among the peers.", float64(len(groups)))
 	out.put("peers_banned", "Bans in force.", float64(len(s.Peers.Bans)))
+	out.put("nonces_waiting", "Peers, and this node, whose nonces wait for a signed header.", float64(s.Freshness.Waiting))
 	out.put("known_addresses", "Addresses in the book.", float64(r.KnownAddresses))
 	out.put("clock_offset_seconds", "This machine's clock, less the median of its outbound peers'.", s.Peers.ClockOffset.Seconds())
 }
