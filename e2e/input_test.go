@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -26,10 +27,16 @@ func refused(t *testing.T, code int, phrase string, args []string) {
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, program, args...)
+	command.Env = withoutSettings()
 	out, _ := command.CombinedOutput()
 	if text := strings.TrimSpace(string(out)); command.ProcessState.ExitCode() != code || strings.Contains(text, "\n") || !strings.Contains(text, phrase) {
 		t.Errorf("wanted code %d and one line with %q from %v; it exited with %d and said:\n%s", code, phrase, args[len(args)-2:], command.ProcessState.ExitCode(), out)
 	}
+}
+
+// withoutSettings is the environment without the tests' own variables, of which a node would warn as misspelt settings.
+func withoutSettings() []string {
+	return slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "TESSEL_") })
 }
 
 func TestBadInputGetsOneClearErrorAndLosesNothing(t *testing.T) {

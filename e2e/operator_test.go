@@ -54,7 +54,7 @@ func TestAFailureToStartIsLoggedInTheChosenFormat(t *testing.T) {
 		{"", "/p2p/", []string{"-c", file, "--bootstrap", "/ip4/127.0.0.1/udp/9/quic-v1"}},
 	} {
 		command := exec.CommandContext(t.Context(), program, home.args(c.args...)...)
-		command.Env = append(os.Environ(), c.variable)
+		command.Env = append(withoutSettings(), c.variable)
 		out, _ := command.CombinedOutput()
 		var line struct {
 			Level, Msg string
