@@ -18,7 +18,7 @@ def reaches(head, goal, final):
 
 def awaits_proof(s):
     """A node that has no proof of freshness must say that it waits for the signer (P80)."""
-    return s["state"] == "syncing" and bool(re.search("nonce|proof|challenge", s.get("reason", "")))
+    return s["state"] == "syncing" and "signed since this node started" in s.get("reason", "")
 
 
 def latest(timed, before):
@@ -295,7 +295,7 @@ class Judge:
     def may_have_proof(self, life, head, finalized):
         """The head equals or beats such a block, or one did that finality has since ruled out; and the finality that it names is applied."""
         def left_for_finality(b):
-            return any(x.valid and not b.beats(x) and not compatible(x, self.final) for x in self.blocks.values())
+            return any(x.valid and not b.beats(x) and not compatible(x, self.final) and descends(head, fork_of(x, self.final)) for x in self.blocks.values())
         return (any(finalized >= named and not b.beats(head) for b, named in self.covering(life))
                 or any(finalized >= named and left_for_finality(b) for b, named in self.covering(life)))
 

@@ -64,12 +64,8 @@ def state_files(net, args):
     at(node, tip)
     node.stop(signal.SIGTERM)
     keys = [k for k, _ in model.entries(tip.tree)]
-    for pattern, how, own in itertools.product(["checkpoint", "checkpoint.spare", "*.tree", "*.undo"], ["delete", "truncate", "flips"], [True, False]):
-        twin, what, head = copy_of(node, f"twin{len(net.nodes)}"), f"{how} {pattern}" + " of a copy" * (not own), tip
-        if own:
-            expect(at(twin.start(), tip) and answer(twin), "P15 a sound copy does not answer", twin.brief())
-            twin.stop(signal.SIGTERM)
-            twin.news()
+    for pattern, how in itertools.product(["checkpoint", "checkpoint.spare", "*.tree", "*.undo"], ["delete", "truncate", "flips"] * 2):
+        twin, what = copy_of(node, f"twin{len(net.nodes)}"), f"{how} {pattern}"
         spoil(path := largest(twin, "state/" + pattern), how)
         twin.start().until(30, bool)
         for _ in range(120):

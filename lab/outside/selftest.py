@@ -19,7 +19,7 @@ def flipped(text):
 
 
 def steady(e, state="live"):
-    return e["e"] == "call" and e["node"] in ("n1", "n2") and e["before"] and e["before"] == e["after"] and e["after"]["state"] == state and e["after"]["head"]["height"]
+    return e["e"] == "call" and "due" not in e and not e["method"].startswith("submit") and e["node"] in ("n1", "n2") and e["before"] and e["before"] == e["after"] and e["after"]["state"] == state and e["after"]["head"]["height"]
 
 
 def answer(e):
@@ -82,7 +82,7 @@ def first_after_resuming(e):
 
 def waiting(e, *harmed, **flags):
     """The node has just started on a still chain, and says that it waits for a proof."""
-    e["status"].update(state="syncing", reason="waiting for a proof")
+    e["status"].update(state="syncing", reason="waiting for a block signed since this node started")
     return [before(e, "calm"), *[before(e, "disk", how="damage", way="flip", file=file) for file in harmed], restarted(e, **flags)]
 
 
