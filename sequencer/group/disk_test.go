@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/sequencer/journal"
@@ -61,4 +63,42 @@ func TestADamagedLogIsMendedFromTheLeader(t *testing.T) {
 	c.settle()
 	c.kill(c.machines[1])
 	c.commit(1)
+}
+
+// delayed calls wait before each sync of a disk.
+func delayed(wait func()) vfs.FS {
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			wait()
+		}
+		return nil
+	}))
+}
+
+func TestALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var hung atomic.Pointer[machine]
+	defer hung.Store(nil)
+	for _, m := range c.machines {
+		m.cfg.FS = delayed(func() {
+			for hung.Load() == m {
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+	c.found()
+	leader, others := c.roles()
+	hung.Store(leader)
+	leader.group().Append(nextEntry(leader.group()))
+	c.eventually("another member leads", func() bool { return others[0].leads() || others[1].leads() })
+}
+
+func TestElectionsTakeLongerUntilSlowDisksCanSaveAVote(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	for _, m := range c.machines {
+		m.cfg.FS = delayed(func() { time.Sleep(c.timeout / 3) }) // a vote takes six
+	}
+	c.found()
 }

@@ -18,6 +18,7 @@ import (
 type leadership struct {
 	// deciding is held while the lead is being confirmed or passed on.
 	deciding sync.Mutex
+	ledTerm  uint64 // the last in which a leader was known, which deciding guards
 
 	mu      sync.Mutex
 	lead    journal.Lead
@@ -74,6 +75,10 @@ func (g *Group) confirmLead() error {
 	_, address, _ := strings.Cut(string(leader), "@")
 	lead := journal.Lead{Term: g.raft.CurrentTerm(), Leader: address}
 	leads := g.raft.State() == raft.Leader
+	if leader != "" || g.leadership.ledTerm == 0 {
+		g.leadership.ledTerm = lead.Term
+	}
+	g.allowElection(lead.Term - g.leadership.ledTerm) // or slow disks would fail every election
 	if told, _ := g.Lead(); leads && told.Mine && told.Term == lead.Term {
 		return nil
 	}
@@ -139,5 +144,13 @@ func (g *Group) passLeadTo(ctx context.Context, heir Member) error {
 	g.leadership.deciding.Lock()
 	defer g.leadership.deciding.Unlock()
 	g.announce(journal.Lead{Term: g.raft.CurrentTerm()})
+	g.allowElection(voteTimeouts) // which Raft also gives the heir to receive the last blocks
 	return g.await(g.raft.LeadershipTransferToServer(heir.server()))
+}
+
+// allowElection sets how many times Config.Timeout an election may take.
+func (g *Group) allowElection(timeouts uint64) {
+	config := g.raft.ReloadableConfig()
+	config.ElectionTimeout = time.Duration(min(max(timeouts, 1), voteTimeouts)) * g.cfg.Timeout
+	_ = g.raft.ReloadConfig(config) // it is valid
 }

@@ -115,3 +115,15 @@ func TestMetricsShowASilentMember(t *testing.T) {
 	c.eventually("the group is unhealthy", func() bool { return !healthy() })
 	c.says(c.machines[0], "only 2 of 3 members vote")
 }
+
+func TestAMemberCanMove(t *testing.T) {
+	c := runningCluster(t, 3)
+	moved := c.machines[0]
+	c.kill(moved)
+	moved.Address = c.subnet + "99:26000"
+	moved.cfg.Members = membersOf(c.machines...)
+	c.eventually("its address is changed", func() bool { return c.machines[1].group().Add(t.Context(), moved.Member) == nil })
+	c.start(moved)
+	c.commit(1)
+	c.settle()
+}

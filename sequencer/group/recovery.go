@@ -65,8 +65,10 @@ func (r *recovery) electionBegan(term uint64) time.Time {
 	return r.electionTime
 }
 
+const voteTimeouts = 4
+
 // voteLife is for how long after it asked a candidate counts votes.
-func (g *Group) voteLife() time.Duration { return 4 * g.cfg.Timeout }
+func (g *Group) voteLife() time.Duration { return voteTimeouts * g.cfg.Timeout }
 
 func (r *recovery) explain(own report) string {
 	r.mu.Lock()

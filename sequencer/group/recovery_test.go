@@ -1,11 +1,17 @@
 package group
 
 import (
+	"bytes"
+	"encoding/binary"
+	"io"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/raft"
+
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 func TestAMemberThatForgotABlockDoesNotElectOneThatLacksIt(t *testing.T) {
@@ -37,7 +43,7 @@ func votesFor(candidate, voter *machine, term uint64, log logPosition) (bool, er
 	id, address := voter.server()
 	var reply raft.RequestVoteResponse
 	err := candidate.group().transport.urgent.RequestVote(id, address, &raft.RequestVoteRequest{
-		RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(candidate.ID()), Addr: []byte(candidate.String())},
+		RPCHeader: headerOf(candidate),
 		Term:      term, LastLogTerm: log.Term, LastLogIndex: log.Index, LeadershipTransfer: true,
 	}, &reply)
 	return reply.Granted, err
@@ -145,4 +151,84 @@ func TestAWipedMajorityFoundsNoSecondGroup(t *testing.T) {
 	c.staysLeaderless(c.machines...)
 	c.eventually("it is released", func() bool { return wiped[0].group().Release(t.Context()) == nil })
 	c.settle()
+}
+
+func TestACandidateDiscardsAVoteThatMayHaveBeenForgottenSince(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.start(c.machines[:2]...)
+	candidate := c.machines[0].group()
+	candidate.setBound(0, logPosition{})
+	c.machines[1].group().setBound(0, logPosition{})
+	candidate.recovery.electionBegan(5)
+	time.Sleep(candidate.voteLife())
+	c.eventually("the vote is discarded", func() bool {
+		id, address := c.machines[1].server()
+		m := &raft.RequestVoteRequest{RPCHeader: headerOf(c.machines[0]), Term: 5}
+		err := candidate.transport.RequestVote(id, address, m, new(raft.RequestVoteResponse))
+		c.refused(err, "")
+		return err == errLateVote
+	})
+}
+
+func headerOf(m *machine) raft.RPCHeader {
+	return raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(m.ID()), Addr: []byte(m.String())}
+}
+
+// scripted is a follower whose leader is played by the test. Its log has three entries of term 1 that were never committed.
+type scripted struct {
+	*cluster
+	g      *Group
+	leader raft.RPCHeader
+}
+
+func newScripted(t *testing.T) scripted {
+	c := newCluster(t, 3)
+	c.start(c.machines[0])
+	s := scripted{c, c.machines[0].group(), headerOf(c.machines[1])}
+	s.g.setBound(0, logPosition{})
+	s.append(raft.AppendEntriesRequest{Term: 1, Entries: []*raft.Log{
+		{Index: 1, Term: 1, Type: raft.LogNoop}, {Index: 2, Term: 1, Data: nextEntry(s.g).Encode()}, {Index: 3, Term: 1, Type: raft.LogNoop},
+	}})
+	return s
+}
+
+func (s scripted) send(command any, stream io.Reader) any {
+	s.Helper()
+	reply := make(chan raft.RPCResponse, 1)
+	if err := s.g.transport.admit(raft.RPC{Command: command, Reader: stream, RespChan: reply}); err != nil {
+		s.Fatal(err)
+	}
+	return (<-reply).Response
+}
+
+func (s scripted) append(m raft.AppendEntriesRequest) {
+	s.Helper()
+	m.RPCHeader = s.leader
+	if !s.send(&m, nil).(*raft.AppendEntriesResponse).Success {
+		s.Fatal("the follower has rejected", m)
+	}
+}
+
+func TestAnOldDisksTailIsNotTakenForCommitted(t *testing.T) {
+	s := newScripted(t)
+	s.append(raft.AppendEntriesRequest{Term: 2, PrevLogEntry: 1, PrevLogTerm: 1, LeaderCommitIndex: 9})
+	if committed := s.g.raft.CommitIndex(); committed != 1 {
+		t.Error("it has committed up to entry", committed)
+	}
+}
+
+func TestAFollowerGoesOnFromASnapshotWhereverItsOldTailEnds(t *testing.T) {
+	for index := uint64(2); index <= 4; index++ {
+		s := newScripted(t)
+		contents, _ := binary.Append(nil, binary.BigEndian, journal.Position{})
+		s.send(&raft.InstallSnapshotRequest{
+			RPCHeader: s.leader, SnapshotVersion: 1, Term: 2, LastLogIndex: index, LastLogTerm: 2,
+			Configuration: raft.EncodeConfiguration(configurationOf(s.g.cfg.Members)),
+		}, bytes.NewReader(contents))
+		s.append(raft.AppendEntriesRequest{Term: 2, PrevLogEntry: index, PrevLogTerm: 2, Entries: []*raft.Log{{Index: index + 1, Term: 2, Type: raft.LogNoop}}})
+		if first, last := s.g.store.span(); first != index+1 || last != first {
+			t.Errorf("after a snapshot at %d its log is from %d to %d", index, first, last)
+		}
+	}
 }

@@ -20,6 +20,7 @@ import (
 type replica struct {
 	journal *journal.Journal
 	stop    func(error)
+	timer   writeTimer
 
 	mu     sync.Mutex
 	end    journal.Position
@@ -41,6 +42,7 @@ func (r *replica) Apply(log *raft.Log) any {
 	case e.After != r.end:
 		return fmt.Errorf("%w: it follows entry %d, and not the last, which is entry %d at block %s", journal.ErrRejected, e.After.Count, r.end.Count, r.end.Tip.Short())
 	}
+	defer r.timer.start()()
 	r.end = e.End()
 	err = r.journal.Commit(e)
 	if errors.Is(err, journal.ErrRejected) {

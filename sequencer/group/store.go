@@ -13,8 +13,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/raft"
@@ -41,9 +39,9 @@ type store struct {
 	dir  string
 	stop func(error)
 
-	writing      sync.Mutex // is held for each change, and guards closed
-	closed       bool
-	writingSince atomic.Pointer[time.Time]
+	writing sync.Mutex // is held for each change, and guards closed
+	closed  bool
+	timer   writeTimer
 
 	mu     sync.Mutex // for what follows, which changes only while writing is held too
 	state  savedState
@@ -185,8 +183,7 @@ func (s *store) change(do func() error) error {
 	if s.closed {
 		runtime.Goexit()
 	}
-	s.writingSince.Store(new(time.Now()))
-	defer s.writingSince.Store(nil)
+	defer s.timer.start()()
 	err := do()
 	if err == nil {
 		err = durable.SyncDir(s.fs, s.dir)
@@ -197,12 +194,6 @@ func (s *store) change(do func() error) error {
 		runtime.Goexit()
 	}
 	return nil
-}
-
-// stalled reports whether a write has been under way for so long.
-func (s *store) stalled(limit time.Duration) bool {
-	since := s.writingSince.Load()
-	return since != nil && time.Since(*since) > limit
 }
 
 func (s *store) close() {

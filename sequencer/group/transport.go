@@ -19,14 +19,15 @@ const (
 	bulkTimeout = 20 * time.Second
 	// pipelineDepth covers a second of blocks and of the empty messages that tell of commits.
 	pipelineDepth = 64
-	// stallLimit is how long a leader's write may take before it lets the others elect another.
-	stallLimit = 3 * time.Second
-	retryPause = 100 * time.Millisecond
+	retryPause    = 100 * time.Millisecond
 	// primingBytes take a new connection out of slow start, which costs a full block seven round trips.
 	primingBytes = 2 << 20
 )
 
-var errNotVoting = errors.New("the member has not caught up since it started")
+var (
+	errNotVoting = errors.New("the member has not caught up since it started")
+	errLateVote  = errors.New("the vote came too late to count")
+)
 
 // transport is Raft's own, with three additions: heartbeats and votes have connections apart from
 // blocks; every message passes the rules of recovery; and a snapshot brings the journal with it.
@@ -145,13 +146,30 @@ func (t *transport) answerAtOnce(rpc raft.RPC, m *raft.AppendEntriesRequest) boo
 // for up to 10 s, during which a member that has come back could not make up a majority.
 func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, m *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
 	g := t.group
+	if err := g.checkDisk(); err != nil {
+		return err
+	}
 	if m.PrevLogEntry == 0 && len(m.Entries) == 0 {
-		if g.store.stalled(stallLimit) {
-			return errors.New("the leader's disk has stalled")
-		}
 		return t.urgent.AppendEntries(id, to, m, reply)
 	}
 	return t.insist(to, m.Term, func() error { return t.NetworkTransport.AppendEntries(id, to, m, reply) })
+}
+
+func (t *transport) AppendEntriesPipeline(id raft.ServerID, to raft.ServerAddress) (raft.AppendPipeline, error) {
+	inner, err := t.NetworkTransport.AppendEntriesPipeline(id, to)
+	return pipeline{inner, t.group}, err
+}
+
+type pipeline struct {
+	raft.AppendPipeline
+	group *Group
+}
+
+func (p pipeline) AppendEntries(m *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) (raft.AppendFuture, error) {
+	if err := p.group.checkDisk(); err != nil {
+		return nil, err
+	}
+	return p.AppendPipeline.AppendEntries(m, reply)
 }
 
 func (t *transport) insist(to raft.ServerAddress, term uint64, try func() error) error {
@@ -178,7 +196,7 @@ func (t *transport) RequestVote(id raft.ServerID, to raft.ServerAddress, m *raft
 	began := g.recovery.electionBegan(m.Term)
 	err := t.urgent.RequestVote(id, to, m, reply)
 	if err == nil && time.Since(began) > g.voteLife() {
-		return errors.New("the vote came too late to count")
+		return errLateVote
 	}
 	return err
 }
