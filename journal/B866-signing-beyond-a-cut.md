@@ -1,6 +1,8 @@
 # B866. A signer that is cut off can sign blocks of which a standby cannot know
 
-**Partly open.** The 10 s after a cut are closed. A cut in the instant of signing, or one that leaves the node most of its pins, can still give a standby's block a rival. No signer can avoid those rivals, as is shown below.
+**Fixed** by [a group of signers](group-member.md), which publishes a block only once a majority has saved it. `TestAGroupLosesNoBlockWhenItsLeaderIsCutOff` runs the two cases that were left, on Raft and real nodes.
+**Two lone signers can still sign rivals,** as is shown below, and a lone signer no longer promises otherwise. `TestALoneSignerLosesNoBlockThatItSignsBeyondACut` holds what it does promise.
+The rest of this page describes `d759740e`, and its roll call, which has been deleted.
 
 ## How it showed
 

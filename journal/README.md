@@ -384,7 +384,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B863](B863-deleted-test.md) | A fix overwrote a file of tests, and so deleted a test of B08 | fixed |
 | [B864](B864-faults-upon-a-waiting-sequencer.md) | The outside check's `sequencer-crash` mostly killed a sequencer that was waiting | fixed |
 | [B865](B865-stranger-stops-a-lone-signer.md) | One stranger that joins a lone node and leaves stops its sequencer | as promised; the error now says what to do |
-| [B866](B866-signing-beyond-a-cut.md) | A signer that is cut off can sign blocks of which a standby cannot know | **partly open** |
+| [B866](B866-signing-beyond-a-cut.md) | A signer that is cut off can sign blocks of which a standby cannot know | fixed |
 | [B867](B867-pong-overtakes-the-header.md) | A pong overtook a header, and a signer signed a rival of a block that all its pins held | fixed |
 | [B868](B868-roll-calls-as-flooding.md) | Two neighbours that both called `tessel_freshStatus` dropped each other for flooding | fixed |
 | [B869](B869-answer-held-up-by-a-cut.md) | A signer went by an answer that a cut had held up | fixed |

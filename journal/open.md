@@ -8,7 +8,6 @@ A bare number is one of [the five promises](../docs/promises.md). One with a P i
 | | What | State | Promise |
 |---|---|---|---|
 | [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | partly open | 2: P12, P72 |
-| [B866](B866-signing-beyond-a-cut.md) | A signer that is cut off can sign blocks of which a standby cannot know | partly open | P68 |
 | [B980](B980-unseen-block-dated-ahead.md) | An old block from a peer passes for new, however far ahead it is dated | open | 3: P24 |
 | [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | open | 3: P25, P26, P70 |
 | [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | partly open | 5: P42 |

@@ -38,12 +38,12 @@ type twoSites struct {
 // cuttingKey can cut the link in the instant when it signs.
 type cuttingKey struct {
 	crypto.Signer
-	cuts *atomic.Bool
+	cuts atomic.Pointer[atomic.Bool]
 }
 
 func (k *cuttingKey) Sign(r io.Reader, digest []byte, o crypto.SignerOpts) ([]byte, error) {
-	if k.cuts != nil {
-		k.cuts.Store(true)
+	if cut := k.cuts.Swap(nil); cut != nil {
+		cut.Store(true)
 	}
 	return k.Signer.Sign(r, digest, o)
 }
@@ -195,19 +195,24 @@ func TestASignerWithTwoOfThreePinsGoesOn(t *testing.T) {
 	}
 }
 
-func TestBugASignerBeyondACutSignsWhatAStandbyCannotKnow(t *testing.T) {
-	t.Run("with most of its pins", func(t *testing.T) {
-		testmark.KnownBug(t, "B866")
-		r := newTwoSites(t)
-		r.begin(node.Config{Pinned: r.addressesOfNew(home, home, away), Hidden: true})
-		r.cut.Store(true)
-		r.wantNothingSigned(time.Minute)
-	})
-	t.Run("in the instant of signing", func(t *testing.T) {
-		testmark.KnownBug(t, "B866")
-		r := newTwoSites(t)
-		r.begin(node.Config{Pinned: r.addressesOfNew(away), Hidden: true})
-		r.key.cuts = &r.cut
-		r.wantNothingSigned(time.Minute)
-	})
+// These are the two cases of B866. With no other signer, what it confirms beyond a cut is the chain.
+func TestALoneSignerLosesNoBlockThatItSignsBeyondACut(t *testing.T) {
+	testmark.Slow(t)
+	for name, sites := range map[string][]byte{"with most of its pins": {home, home, away}, "in the instant of signing": {away}} {
+		t.Run(name, func(t *testing.T) {
+			r := newTwoSites(t)
+			r.begin(node.Config{Pinned: r.addressesOfNew(sites...), Hidden: true})
+			r.cut.Store(len(sites) > 1)
+			r.key.cuts.Store(&r.cut)
+			beyond, err := r.seal(100)
+			r.must(err)
+			r.cut.Store(false)
+			next, err := r.seal(100)
+			r.must(err)
+			r.until("the far pin to follow", r.bothAtTheTip)
+			if next.Header.ParentRef() != beyond.Header.Ref() {
+				t.Errorf("block %s was replaced", beyond.Header.Ref())
+			}
+		})
+	}
 }

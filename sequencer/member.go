@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// retryPeriod is how often a standby looks at its node and its engine when the journal is still. It
-	// also paces the passing of the lead among members of which none can build.
+	// retryPeriod is how often a standby looks at its node and its engine when the journal is still.
 	retryPeriod = 250 * time.Millisecond
 	// takeOverTime is how long a member that is elected has to catch up before it passes the lead on.
+	// If no member can build, the lead goes round once in that time.
 	takeOverTime = 2 * time.Second
 )
 
@@ -123,7 +123,7 @@ func (m *member) lead(ctx context.Context) error {
 
 // decline says why this member cannot build, and passes on the lead if it has that.
 func (m *member) decline(ctx context.Context, lead journal.Lead, reason error) {
-	if lead.Mine && time.Since(m.passedAt) >= retryPeriod {
+	if lead.Mine && time.Since(m.passedAt) >= takeOverTime {
 		reason = errors.Join(reason, m.log.PassLead(ctx))
 		m.passedAt = time.Now()
 	}
