@@ -18,6 +18,7 @@ import (
 //
 // An engine has a head, which is always a block of the journal or the node's chain. A leader's engine also
 // executes blocks on top of that as it builds them. Those are provisional until Apply, and Rewind drops them.
+// Execute only after Begin, or just before Extend: Lead rewinds the engine if a block that it knows of is not committed.
 //
 // In a group, an engine that fails is tried again, from whatever Head then says, and its member does not lead meanwhile.
 type Engine interface {

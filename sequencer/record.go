@@ -10,6 +10,10 @@ import (
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
+// HighWater is the weight of the heaviest block that has been signed, on any branch, other than those known to be
+// invalid or ruled out. After Unwind, nodes follow the new branch once a block exceeds it. It is valid when Head is.
+func (s *Sequencer) HighWater() uint64 { return s.highWater(api.Status{Finalized: s.nodeFinal}) }
+
 // highWater is the weight that a block must exceed to carry a challenge. A node that goes live on a
 // lighter one could take back answers that it gave before it lost its disk.
 func (s *Sequencer) highWater(status api.Status) uint64 {

@@ -174,6 +174,7 @@ type Sequencer struct {
 	failed      error // of the journal, after which nothing is signed
 	// sharedFinal is the height of the last block of the head's chain that the node has reported as finalized.
 	sharedFinal uint64
+	nodeFinal   chain.Ref // the last that the node has reported as finalized, on any branch
 	// heardAt is since when Open has seen that the node is not isolated.
 	heardAt time.Time
 }
@@ -374,6 +375,7 @@ func (s *Sequencer) finalizeState() { s.state.Finalize(min(s.callerFinal, s.shar
 
 // noteFinalized takes the block that the node reports as finalized, which may be of another branch.
 func (s *Sequencer) noteFinalized(final chain.Ref) {
+	s.nodeFinal = final
 	for len(s.own) > 0 && s.own[0].Height < final.Height {
 		s.own = s.own[1:]
 	}

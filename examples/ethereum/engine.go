@@ -20,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethdb"
 	gethnode "github.com/ethereum/go-ethereum/node"
 	"github.com/ethereum/go-ethereum/p2p"
+	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/tessel-network/tessel/chain"
@@ -28,19 +29,18 @@ import (
 // engine is go-ethereum, in memory and with no network of its own. It takes transactions
 // by its usual JSON-RPC, and builds a block when it is told to.
 type engine struct {
-	stack  *gethnode.Node
-	db     ethdb.Database
-	chain  *core.BlockChain
-	beacon *catalyst.SimulatedBeacon
-	update atomic.Pointer[tracing.StateUpdate] // of the last block that was executed
+	stack   *gethnode.Node
+	db      ethdb.Database
+	chain   *core.BlockChain
+	backend *eth.Ethereum
+	update  atomic.Pointer[tracing.StateUpdate] // of the last block that was executed
 }
 
 // newEngine executes the genesis block. The engine signs eth_sendTransaction with the key.
-func newEngine(dir string, genesis *core.Genesis, key *ecdsa.PrivateKey, port int) (_ *engine, err error) {
+func newEngine(dir string, genesis *core.Genesis, key *ecdsa.PrivateKey) (_ *engine, err error) {
 	e := new(engine)
 	e.stack, err = gethnode.New(&gethnode.Config{
 		HTTPHost:         loopback,
-		HTTPPort:         port,
 		HTTPModules:      []string{"eth", "net", "web3", "dev"},
 		HTTPVirtualHosts: []string{"localhost"},
 		HTTPTimeouts:     rpc.DefaultHTTPTimeouts,
@@ -69,11 +69,7 @@ func newEngine(dir string, genesis *core.Genesis, key *ecdsa.PrivateKey, port in
 	if err != nil {
 		return nil, err
 	}
-	e.db, e.chain = backend.ChainDb(), backend.BlockChain()
-	e.beacon, err = catalyst.NewSimulatedBeacon(0, common.Address{}, backend)
-	if err != nil {
-		return nil, err
-	}
+	e.backend, e.db, e.chain = backend, backend.ChainDb(), backend.BlockChain()
 	return e, e.unlock(filepath.Join(dir, "keystore"), key)
 }
 
@@ -97,19 +93,37 @@ func (e *engine) close() error {
 
 // build executes the transactions that are waiting, as a new head.
 func (e *engine) build() (*types.Block, error) {
+	// A beacon remembers the time of its last block, and would not know of those that were imported since.
+	beacon, err := catalyst.NewSimulatedBeacon(0, common.Address{}, e.backend)
+	if err != nil {
+		return nil, err
+	}
 	parent := e.chain.CurrentBlock().Hash()
-	block := e.chain.GetBlockByHash(e.beacon.Commit())
+	block := e.chain.GetBlockByHash(beacon.Commit())
 	if block.ParentHash() != parent {
 		return nil, errors.New("go-ethereum built no block; its log says why")
 	}
 	return block, nil
 }
 
+// insert executes a block that another signer's engine has built, as a new head.
+func (e *engine) insert(encoded []byte) error {
+	block := new(types.Block)
+	if err := rlp.DecodeBytes(encoded, block); err != nil {
+		return err
+	}
+	_, err := e.chain.InsertChain(types.Blocks{block})
+	return err
+}
+
 // rewind makes an ancestor the head, and drops all transactions that are not in its chain.
 func (e *engine) rewind(number uint64) error {
+	if number == e.chain.CurrentBlock().Number.Uint64() {
+		return nil
+	}
 	// The beacon calls every 32nd block final, and those up to it are soon frozen. Only SetHead takes them back.
 	err := e.chain.SetHead(number)
-	e.beacon.Rollback()
+	e.backend.TxPool().Clear()
 	return err
 }
 

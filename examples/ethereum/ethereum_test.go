@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,6 +31,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -50,15 +52,41 @@ type rig struct {
 }
 
 func newRig(t *testing.T, genesis *core.Genesis) *rig {
-	n, err := startNetwork(context.Background(), t.TempDir(), genesis, 3, 0)
+	n, err := startNetwork(context.Background(), t.TempDir(), genesis, 3, 0, 0)
 	r := &rig{T: t, network: n}
 	r.check(err)
 	t.Cleanup(func() { r.check(n.close()) })
-	r.sequencer = r.dial(n.rollup.engine.stack.HTTPEndpoint())
+	r.sequencer = r.dial(n.front)
 	for _, url := range n.gateways {
 		r.readers = append(r.readers, r.dial(url))
 	}
+	r.advance(2)
+	r.await("every node to be live", func() error {
+		r.check(r.sequencer.Client().Call(nil, "dev_reorg", 1)) // for a new block, which may cover their nonces
+		if i := slices.IndexFunc(r.nodes, func(n *node.Node) bool { return n.Status().State != api.Live }); i >= 0 {
+			return errors.New(r.nodes[i].Status().Reason)
+		}
+		return nil
+	})
+	r.order(func(leader *rollup, ctx context.Context) error { return leader.unwind(ctx, 1) }) // to the genesis block
 	return r
+}
+
+// order has the leader do something.
+func (r *rig) order(f func(*rollup, context.Context) error) {
+	r.Helper()
+	ctx, cancel := context.WithTimeout(r.Context(), timeout)
+	defer cancel()
+	leader, err := r.leader(ctx)
+	r.check(err)
+	r.check(leader.order(ctx, func(ctx context.Context) error { return f(leader, ctx) }))
+}
+
+// engine is the leader's.
+func (r *rig) engine() *engine {
+	leader, err := r.leader(r.Context())
+	r.check(err)
+	return leader.engine
 }
 
 func (r *rig) check(err error) {
@@ -78,7 +106,7 @@ func (r *rig) dial(url string) *ethclient.Client {
 func (r *rig) advance(blocks int) {
 	r.Helper()
 	for range blocks {
-		r.check(r.rollup.advance(r.Context()))
+		r.order((*rollup).advance)
 	}
 }
 
@@ -90,7 +118,7 @@ func (r *rig) nonce() uint64 {
 
 func (r *rig) submit(data types.TxData) *types.Transaction {
 	r.Helper()
-	tx := types.MustSignNewTx(faucetKey, types.LatestSigner(r.rollup.engine.chain.Config()), data)
+	tx := types.MustSignNewTx(faucetKey, types.LatestSigner(r.engine().chain.Config()), data)
 	r.check(r.sequencer.SendTransaction(r.Context(), tx))
 	return tx
 }
@@ -125,7 +153,11 @@ func (r *rig) await(what string, try func() error) {
 // awaitTip waits until every node is live at the sequencer's head.
 func (r *rig) awaitTip() {
 	r.Helper()
-	tip := r.rollup.sequencer.Head().Ref()
+	var tip chain.Ref
+	r.order(func(leader *rollup, ctx context.Context) (err error) {
+		tip, err = leader.Head(ctx)
+		return err
+	})
 	for i, n := range r.nodes {
 		r.await(fmt.Sprint("node ", i), func() error {
 			if s := n.Status(); s.State != api.Live || s.Head != tip {
@@ -214,6 +246,51 @@ func TestWritesReachEveryNodeAndAReorgTakesThemBack(t *testing.T) {
 	r.expect(payee, nil, view{balance: "5"})
 }
 
+func TestTheChainOutlivesAHandoverAndTheDeathOfItsLeader(t *testing.T) {
+	r := newRig(t, developmentGenesis())
+	contract, first := r.deploy(storer), r.engine()
+	r.check(r.sequencer.Client().Call(nil, "dev_handover"))
+	r.advance(1)
+	r.send(&contract, 0, word(1).Bytes())
+	second := r.engine()
+
+	// This one is executed, and is never committed.
+	r.submit(&types.LegacyTx{Nonce: r.nonce(), To: &payee, Value: big.NewInt(1000), Gas: params.TxGas, GasPrice: big.NewInt(10 * params.GWei)})
+	r.order(func(leader *rollup, ctx context.Context) error {
+		err := leader.member.Close()
+		if leader.advance(ctx) == nil {
+			t.Error("a block was confirmed without the group")
+		}
+		return err
+	})
+	r.advance(1)
+	r.send(&payee, 42, nil)
+	r.awaitTip()
+	r.expectNumber(5)
+	r.expect(contract, nil, view{"0", 1, storer, slot7(1)})
+	r.expect(payee, nil, view{balance: "42"})
+	if first == second || second == r.engine() {
+		t.Error("the lead has not moved twice")
+	}
+}
+
+func TestALeaderCarriesOnAfterSealHasFailed(t *testing.T) {
+	r := newRig(t, developmentGenesis())
+	r.order(func(leader *rollup, ctx context.Context) error {
+		ended, cancel := context.WithCancel(ctx)
+		cancel()
+		if leader.advance(ended) == nil {
+			t.Error("the block was sealed")
+		}
+		return nil
+	})
+	r.advance(1)
+	r.send(&payee, 42, nil)
+	r.awaitTip()
+	r.expectNumber(2)
+	r.expect(payee, nil, view{balance: "42"})
+}
+
 func TestAFinalBlockIsAnsweredAndCannotBeTakenBack(t *testing.T) {
 	r := newRig(t, developmentGenesis())
 	r.send(&payee, 1, nil)
@@ -276,7 +353,7 @@ func TestABlockFullOfTheCheapestBytesFits(t *testing.T) {
 	for body := range carried.Body.Transactions() {
 		r.check(rlp.DecodeBytes(body, &block))
 	}
-	if block.Hash() != r.rollup.engine.chain.CurrentBlock().Hash() || block.GasUsed() < gasLimit*99/100 {
+	if block.Hash() != r.engine().chain.CurrentBlock().Hash() || block.GasUsed() < gasLimit*99/100 {
 		t.Errorf("the node holds block %s, which used %d gas", block.Hash(), block.GasUsed())
 	}
 }
@@ -310,9 +387,12 @@ func TestTheConformanceChainEndsInItsHeadState(t *testing.T) {
 			break
 		}
 		r.check(err)
-		_, err = r.rollup.engine.chain.InsertChain(types.Blocks{block})
-		r.check(err)
-		r.check(r.rollup.publish(t.Context(), block))
+		r.order(func(leader *rollup, ctx context.Context) error {
+			return leader.publish(ctx, func() (*types.Block, error) {
+				_, err := leader.engine.chain.InsertChain(types.Blocks{block})
+				return block, err
+			})
+		})
 		last = block
 	}
 	if last.Root() != common.HexToHash(head.Root) || len(head.Accounts) == 0 {
@@ -363,7 +443,7 @@ func TestAReorgTakesBackBlocksThatTheEngineHasFrozen(t *testing.T) {
 	r.advance(24)
 	r.send(&payee, 42, nil)
 	r.advance(15)
-	db := reflect.ValueOf(r.rollup.engine.db).Elem().FieldByName("Database").Interface() // inside the node's wrapper
+	db := reflect.ValueOf(r.engine().db).Elem().FieldByName("Database").Interface() // inside the node's wrapper
 	r.check(db.(interface{ Freeze() error }).Freeze())
 	r.check(r.sequencer.Client().Call(nil, "dev_reorg", 20))
 	r.advance(1)

@@ -1,5 +1,5 @@
 // Command ethereum runs an Ethereum rollup on Tessel, on this machine. go-ethereum
-// executes transactions at the sequencer alone, and nodes that execute nothing answer
+// executes transactions at the signers alone, and nodes that execute nothing answer
 // Ethereum's state queries. README.md walks through it.
 package main
 
@@ -61,7 +61,7 @@ func run(ctx context.Context, nodes, port int, out io.Writer) (err error) {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	n, err := startNetwork(ctx, dir, developmentGenesis(), nodes, port)
+	n, err := startNetwork(ctx, dir, developmentGenesis(), nodes, port, blockInterval)
 	if err != nil {
 		return err
 	}
@@ -72,16 +72,8 @@ func run(ctx context.Context, nodes, port int, out io.Writer) (err error) {
 	if err := n.describe(out); err != nil {
 		return err
 	}
-	for tick := time.Tick(blockInterval); ; {
-		if err := n.rollup.advance(ctx); err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-tick:
-		}
-	}
+	<-ctx.Done()
+	return nil
 }
 
 // developmentGenesis stops at the Osaka fork, for whose prices gasLimit was chosen.
@@ -103,9 +95,9 @@ func (n *network) describe(out io.Writer) error {
 	if err := os.WriteFile(genesisFile, text, 0o644); err != nil {
 		return err
 	}
-	sequencer := n.rollup.engine.stack.HTTPEndpoint()
+	sequencer := n.front
 	fmt.Fprintf(out, "An Ethereum chain with id %d, and a block every %s. Ctrl-C stops it, and nothing is kept.\n\n", n.genesis.ChainID, blockInterval)
-	fmt.Fprintf(out, "  sequencer  %s  go-ethereum, which executes\n", sequencer)
+	fmt.Fprintf(out, "  sequencer  %s  go-ethereum, at whichever of three signers leads\n", sequencer)
 	for i, url := range n.gateways {
 		fmt.Fprintf(out, "  node %-4d  %s  executes nothing; its status page is at %s\n", i, url, n.nodes[i].RPCURL())
 	}
@@ -116,6 +108,6 @@ func (n *network) describe(out io.Writer) error {
 	fmt.Fprintf(out, curl, n.gateways[0], "eth_getBalance", payee+`,"latest"`)
 	fmt.Fprintln(out, "\nAn ordinary node can join, from the top of the repository:")
 	_, err = fmt.Fprintf(out, "  go run ./cmd/tessel node --genesis %s --datadir %s \\\n    --listen /ip4/127.0.0.1/udp/0/quic-v1 --allow-net 127.0.0.0/8 --bootstrap %s\n",
-		genesisFile, filepath.Join(n.dir, "yours"), n.own.Addresses()[0])
+		genesisFile, filepath.Join(n.dir, "yours"), n.bootstrap[0])
 	return err
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"net"
@@ -19,29 +18,31 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/node"
-	"github.com/tessel-network/tessel/seal"
-	"github.com/tessel-network/tessel/sequencer"
 )
 
 const loopback = "127.0.0.1"
 
-// network is a sequencer and some nodes, all in this process. The nodes share nothing
-// with the engine or with each other, and get their blocks through sockets.
+// network is three signers and some nodes, all in this process. They share nothing,
+// and reach each other through sockets.
 type network struct {
-	dir      string
-	genesis  *chain.Genesis
-	rollup   *rollup
-	own      *node.Node // the sequencer's
-	nodes    []*node.Node
-	gateways []string // the URL of each node's
-	closers  []func() error
+	dir       string
+	genesis   *chain.Genesis
+	signers   []*rollup
+	bootstrap []string // the addresses of their nodes
+	front     string   // the URL at which the leader's engine answers
+	nodes     []*node.Node
+	gateways  []string // the URL of each node's
+	closers   []func() error
 }
 
-// startNetwork gives the engine the port, and the gateways those after it. With port 0,
-// each takes any that is free.
-func startNetwork(ctx context.Context, dir string, genesis *core.Genesis, nodes, port int) (*network, error) {
+// startNetwork gives the signers the port, and the gateways those after it. With port 0,
+// each takes any that is free. With an interval of 0, blocks are made only on order.
+func startNetwork(ctx context.Context, dir string, genesis *core.Genesis, nodes, port int, interval time.Duration) (*network, error) {
 	n := &network{dir: dir}
-	err := n.startSequencer(ctx, genesis, port)
+	err := n.startSigners(ctx, genesis, interval)
+	if err == nil {
+		n.front, err = n.serve(port, http.HandlerFunc(n.forwardToLeader))
+	}
 	for i := 0; i < nodes && err == nil; i++ {
 		if port != 0 {
 			port++
@@ -54,42 +55,8 @@ func startNetwork(ctx context.Context, dir string, genesis *core.Genesis, nodes,
 	return n, nil
 }
 
-func (n *network) startSequencer(ctx context.Context, genesis *core.Genesis, port int) (err error) {
-	blockPublic, blockKey, _ := ed25519.GenerateKey(nil) // which never fails
-	finalPublic, finalKey, _ := ed25519.GenerateKey(nil)
-	n.genesis = &chain.Genesis{
-		ChainID:     genesis.Config.ChainID.Uint64(),
-		Block0:      chain.Block0{TimeMs: uint64(time.Now().UnixMilli())},
-		Sequencers:  []chain.Sequencer{{FromHeight: 1, PublicKey: chain.Bytes(blockPublic)}},
-		FinalityKey: chain.Bytes(finalPublic),
-	}
-	n.own, err = n.startNode("sequencer", node.Config{Submit: loopback + ":0"})
-	if err != nil {
-		return err
-	}
-
-	r := &rollup{node: client.New(n.own.SubmitURL()), watcher: seal.Watcher{Network: n.genesis.Network(), Key: finalKey}}
-	n.rollup = r
-	// The key was made just now, so there is no other signer that the node could fail to hear of.
-	r.sequencer, err = sequencer.Open(ctx, sequencer.Config{Genesis: n.genesis, Key: blockKey, Node: r.node, Journal: filepath.Join(n.dir, "journal"), AllowIsolated: true})
-	if err != nil {
-		return err
-	}
-	n.closers = append(n.closers, r.sequencer.Close)
-	r.engine, err = newEngine(n.dir, genesis, faucetKey, port)
-	if err != nil {
-		return err
-	}
-	n.closers = append(n.closers, r.engine.close)
-	if err := r.publish(ctx, r.engine.chain.Genesis()); err != nil {
-		return err
-	}
-	r.engine.stack.RegisterAPIs([]rpc.API{{Namespace: "dev", Service: devAPI{r}}})
-	return r.engine.stack.Start()
-}
-
 func (n *network) startNode(name string, cfg node.Config) (*node.Node, error) {
-	cfg.Genesis = n.genesis
+	cfg.Genesis, cfg.Bootstrap = n.genesis, n.bootstrap
 	cfg.DataDir = filepath.Join(n.dir, name)
 	// These two keep the example on this machine.
 	cfg.Listen = "/ip4/" + loopback + "/udp/0/quic-v1"
@@ -103,7 +70,7 @@ func (n *network) startNode(name string, cfg node.Config) (*node.Node, error) {
 
 // addNode starts a node, and a gateway in front of its JSON-RPC.
 func (n *network) addNode(name string, gatewayPort int) error {
-	started, err := n.startNode(name, node.Config{RPC: loopback + ":0", Bootstrap: n.own.Addresses()[:1]})
+	started, err := n.startNode(name, node.Config{RPC: loopback + ":0"})
 	if err != nil {
 		return err
 	}
@@ -111,16 +78,20 @@ func (n *network) addNode(name string, gatewayPort int) error {
 	if err := handler.RegisterName("eth", gateway{client.New(started.RPCURL()), n.genesis.ChainID}); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(gatewayPort)))
+	url, err := n.serve(gatewayPort, handler)
+	n.nodes, n.gateways = append(n.nodes, started), append(n.gateways, url)
+	return err
+}
+
+func (n *network) serve(port int, handler http.Handler) (url string, _ error) {
+	listener, err := net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(port)))
 	if err != nil {
-		return err
+		return "", err
 	}
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: rpc.DefaultHTTPTimeouts.ReadHeaderTimeout}
 	go server.Serve(listener)
 	n.closers = append(n.closers, server.Close)
-	n.nodes = append(n.nodes, started)
-	n.gateways = append(n.gateways, "http://"+listener.Addr().String())
-	return nil
+	return "http://" + listener.Addr().String(), nil
 }
 
 func (n *network) close() (err error) {

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"sync"
+	"iter"
+	"log/slog"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -13,73 +15,96 @@ import (
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
+	"github.com/tessel-network/tessel/sequencer/group"
 )
 
 // settlementBlocks is how long we pretend that the parent chain takes to make a block final.
 const settlementBlocks = 100
 
-// rollup keeps Tessel's chain in step with the engine's. It is the part to copy.
+// rollup is one signer of the group. It keeps Tessel's chain and its engine's in step, and is the part to copy.
 type rollup struct {
-	mu        sync.Mutex
 	engine    *engine
+	member    *group.Group
 	sequencer *sequencer.Sequencer
 	watcher   seal.Watcher
-	node      *client.Client // the sequencer's own
+	node      *client.Client // this signer's own
 
-	recent []*chain.Header // from the final block to the head
-	// heaviest is the greatest weight signed so far. Nodes follow only a block that exceeds it.
-	heaviest uint64
-	// failure is for good, since the two chains may then have parted.
-	failure error
+	applied []*chain.Header // the committed chain, by height, as far as the engine has it
+	orders  chan func()     // for run to carry out while it leads
+}
+
+// run makes a block at each tick while this signer leads, and otherwise follows.
+func (r *rollup) run(ctx context.Context, ticks <-chan time.Time) error {
+	for {
+		if err := r.sequencer.Lead(ctx); err != nil {
+			return err
+		}
+		err := r.settle(ctx)
+		select {
+		case <-ticks:
+			err = errors.Join(err, r.advance(ctx))
+		case order := <-r.orders:
+			order()
+		case <-ctx.Done():
+		}
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("carrying on from the last committed block", "error", err) // Lead rewinds the engine
+		}
+	}
+}
+
+// Head, Apply, Rewind and Restore implement sequencer.Engine.
+func (r *rollup) Head(context.Context) (chain.Ref, error) {
+	return r.applied[len(r.applied)-1].Ref(), nil
+}
+
+func (r *rollup) Apply(_ context.Context, block *chain.Block, executed bool) error {
+	if !executed && block.Header.Height > heightOf(0) { // every engine begins with the genesis block
+		for body := range block.Body.Transactions() {
+			if err := r.engine.insert(body); err != nil {
+				return err
+			}
+		}
+	}
+	r.applied = append(r.applied, block.Header)
+	return nil
+}
+
+func (r *rollup) Rewind(_ context.Context, to chain.Ref) error {
+	r.applied = r.applied[:to.Height+1]
+	return r.engine.rewind(numberAt(max(to.Height, heightOf(0))))
+}
+
+func (r *rollup) Restore(context.Context, *chain.Header, iter.Seq2[chain.Write, error]) error {
+	return errors.New("go-ethereum cannot start from Tessel's state, so its signer's node must keep every block")
 }
 
 // advance has the engine build a block, and publishes it.
 func (r *rollup) advance(ctx context.Context) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.failure == nil {
-		r.failure = r.buildAndPublish(ctx)
+	if r.sequencer.Head().Height == 0 {
+		return r.publish(ctx, func() (*types.Block, error) { return r.engine.chain.Genesis(), nil })
 	}
-	return r.failure
+	return r.publish(ctx, r.engine.build)
 }
 
-// reorg replaces the last blocks with one that is heavier than all of them. Their
-// transactions are dropped.
-func (r *rollup) reorg(ctx context.Context, depth int) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if unsettled := len(r.recent) - 1; depth < 1 || depth > unsettled {
-		return fmt.Errorf("the depth must be from 1 to %d, since older blocks are final", unsettled)
+// publish has the engine execute a block, and signs it.
+func (r *rollup) publish(ctx context.Context, execute func() (*types.Block, error)) error {
+	block := r.sequencer.Begin(ctx, time.Time{}) // first, so that Lead rewinds the engine unless this is sealed
+	if err := r.fill(block, execute); err != nil {
+		return errors.Join(err, r.sequencer.PassLead(ctx))
 	}
-	if r.failure == nil {
-		r.failure = r.replace(ctx, depth)
-	}
-	return r.failure
+	// After a reorg, nodes follow only a block that outweighs the branch which was left.
+	block.AddWeight = r.sequencer.HighWater() + 1 - r.sequencer.Head().Weight
+	_, err := block.Seal(ctx)
+	return err
 }
 
-func (r *rollup) replace(ctx context.Context, depth int) error {
-	r.recent = r.recent[:len(r.recent)-depth]
-	ancestor := r.recent[len(r.recent)-1]
-	if err := r.engine.rewind(numberAt(ancestor.Height)); err != nil {
-		return err
-	}
-	if err := r.sequencer.Unwind(ancestor); err != nil {
-		return err
-	}
-	return r.buildAndPublish(ctx)
-}
-
-func (r *rollup) buildAndPublish(ctx context.Context) error {
-	block, err := r.engine.build()
+// fill makes the Ethereum block, in RLP, the body's one transaction.
+func (r *rollup) fill(block *sequencer.Block, execute func() (*types.Block, error)) error {
+	executed, err := execute()
 	if err != nil {
 		return err
 	}
-	return r.publish(ctx, block)
-}
-
-// publish signs the block that the engine has just executed. The Ethereum block, in RLP,
-// is the body's one transaction.
-func (r *rollup) publish(ctx context.Context, executed *types.Block) error {
 	body, err := rlp.EncodeToBytes(executed)
 	if err != nil {
 		return err
@@ -88,38 +113,18 @@ func (r *rollup) publish(ctx context.Context, executed *types.Block) error {
 	if err != nil {
 		return err
 	}
-	block := r.sequencer.Begin(ctx, time.Time{})
-	block.AddWeight = r.heaviest + 1 - r.sequencer.Head().Weight
 	if err := block.Append(body, writes...); err != nil {
 		return fmt.Errorf("carrying Ethereum block %d: %w", executed.Number(), err)
 	}
-	sealed, err := block.Seal(ctx)
-	if err != nil {
-		return err
-	}
-	r.heaviest = sealed.Header.Weight
-	r.recent = append(r.recent, sealed.Header)
-	return r.settle(ctx)
+	return nil
 }
 
 // settle plays the settlement watcher. Ethereum's genesis block is final at once.
 func (r *rollup) settle(ctx context.Context) error {
-	r.recent = r.recent[max(0, len(r.recent)-1-settlementBlocks):]
-	final := r.recent[0].Ref()
-	if final == r.watcher.Last {
+	head := len(r.applied) - 1
+	final := r.applied[max(head-settlementBlocks, min(head, 1))]
+	if final.Height <= r.watcher.Last.Height {
 		return nil
 	}
-	if err := r.watcher.Certify(ctx, r.node, final); err != nil {
-		return err
-	}
-	r.sequencer.Finalize(final.Height)
-	return nil
-}
-
-// devAPI is served beside the engine's own methods, with the prefix dev_.
-type devAPI struct{ rollup *rollup }
-
-// Reorg carries on if the caller hangs up, which must not leave it half done.
-func (d devAPI) Reorg(ctx context.Context, depth int) error {
-	return d.rollup.reorg(context.WithoutCancel(ctx), depth)
+	return r.watcher.Certify(ctx, r.node, final.Ref())
 }

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/node"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/sequencer"
+	"github.com/tessel-network/tessel/sequencer/group"
+)
+
+// electionTimeout is long, since a busy laptop can pause this whole process.
+const electionTimeout = 2 * time.Second
+
+// startSigners makes the keys of a new chain, and founds a group of three.
+func (n *network) startSigners(ctx context.Context, genesis *core.Genesis, interval time.Duration) error {
+	blockPublic, blockKey, _ := ed25519.GenerateKey(nil) // which never fails
+	finalPublic, finalKey, _ := ed25519.GenerateKey(nil)
+	n.genesis = &chain.Genesis{
+		ChainID:     genesis.Config.ChainID.Uint64(),
+		Block0:      chain.Block0{TimeMs: uint64(time.Now().UnixMilli())},
+		Sequencers:  []chain.Sequencer{{FromHeight: 1, PublicKey: chain.Bytes(blockPublic)}},
+		FinalityKey: chain.Bytes(finalPublic),
+	}
+	if err := n.openGroup(); err != nil {
+		return err
+	}
+	for i, r := range n.signers {
+		r.watcher = seal.Watcher{Network: n.genesis.Network(), Key: finalKey}
+		if err := n.openSigner(ctx, r, fmt.Sprint("signer", i), genesis, blockKey); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		running.Go(func() {
+			if err := r.run(ctx, time.Tick(interval)); ctx.Err() == nil {
+				slog.Error("a signer has stopped", "error", errors.Join(err, r.member.Close()))
+			}
+		})
+		n.closers = append(n.closers, func() error {
+			cancel()
+			running.Wait()
+			return nil
+		})
+	}
+	return n.signers[0].member.Init(ctx) // once in a group's life
+}
+
+// openGroup gives each member a key of its own and a free port.
+func (n *network) openGroup() error {
+	var members []group.Member
+	var keys []ed25519.PrivateKey
+	var reserved []net.Listener
+	for range 3 {
+		public, key, _ := ed25519.GenerateKey(nil)
+		free, err := net.Listen("tcp", loopback+":0")
+		if err != nil {
+			return err
+		}
+		defer free.Close()
+		members = append(members, group.Member{Key: public, Address: free.Addr().String()})
+		keys, reserved = append(keys, key), append(reserved, free)
+	}
+	for i, key := range keys {
+		reserved[i].Close()
+		member, err := group.Open(group.Config{Genesis: n.genesis, Dir: filepath.Join(n.dir, fmt.Sprint("member", i)), Key: key,
+			Members: members, Timeout: electionTimeout, Log: slog.New(slog.DiscardHandler)})
+		if err != nil {
+			return err
+		}
+		n.closers = append(n.closers, member.Close)
+		n.signers = append(n.signers, &rollup{member: member, applied: []*chain.Header{n.genesis.Block().Header}, orders: make(chan func())})
+	}
+	return nil
+}
+
+// openSigner gives a member its node, its engine and its sequencer.
+func (n *network) openSigner(ctx context.Context, r *rollup, name string, genesis *core.Genesis, key ed25519.PrivateKey) error {
+	own, err := n.startNode(name, node.Config{Submit: loopback + ":0", History: node.AllHistory})
+	if err != nil {
+		return err
+	}
+	r.node, n.bootstrap = client.New(own.SubmitURL()), append(n.bootstrap, own.Addresses()[0])
+	r.engine, err = newEngine(filepath.Join(n.dir, name+"-engine"), genesis, faucetKey)
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, r.engine.close)
+	// The key was made just now, so there is no earlier signer that the node could fail to hear of.
+	r.sequencer, err = sequencer.Open(ctx, sequencer.Config{Genesis: n.genesis, Key: key, Node: r.node, Group: r.member, Engine: r, AllowIsolated: true,
+		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("signer", name)})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, r.sequencer.Close)
+	r.engine.stack.RegisterAPIs([]rpc.API{{Namespace: "dev", Service: devAPI{r}}})
+	return r.engine.stack.Start()
+}
+
+// leader waits until there is one.
+func (n *network) leader(ctx context.Context) (*rollup, error) {
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		for _, r := range n.signers {
+			if lead, _ := r.member.Lead(); lead.Mine {
+				return r, nil
+			}
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// forwardToLeader stands for the load balancer in front of a real group.
+func (n *network) forwardToLeader(w http.ResponseWriter, request *http.Request) {
+	if leader, err := n.leader(request.Context()); err == nil {
+		engine, _ := url.Parse(leader.engine.stack.HTTPEndpoint()) // which is a URL
+		httputil.NewSingleHostReverseProxy(engine).ServeHTTP(w, request)
+	}
+}

@@ -1,0 +1,119 @@
+package journal_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+var (
+	network = refchain.NewNetwork(1)
+	block0  = network.Genesis.Block().Header
+)
+
+type rig struct {
+	*testing.T
+	*journal.Journal
+	fs *vfs.MemFS
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{T: t, fs: vfs.NewCrashableMem()}
+	r.crash()
+	return r
+}
+
+func (r *rig) check(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+// crash opens the journal again with only what was synced.
+func (r *rig) crash() {
+	var err error
+	r.fs = r.fs.CrashClone(vfs.CrashCloneCfg{})
+	r.Journal, err = journal.Open(r.fs, "/", network.Genesis)
+	r.check(err)
+}
+
+// next is an entry with a new child of a block.
+func (r *rig) next(parent *chain.Header, weight uint64) journal.Entry {
+	diff := chain.NewDiff(nil)
+	sealed, err := seal.Sequencer{Key: network.SequencerKey}.Seal(seal.Draft{
+		Parent: parent, Body: chain.NewBody([][]byte{[]byte(rand.Text())}, diff), Diff: diff, AddWeight: weight, Uncoded: true})
+	r.check(err)
+	return journal.Entry{After: r.State().End, Blocks: []*chain.Block{sealed.Block}}
+}
+
+func (r *rig) commit(e journal.Entry) *chain.Header {
+	decoded, err := journal.DecodeEntry(e.Encode())
+	r.check(err)
+	r.check(r.Commit(decoded))
+	return e.Tip()
+}
+
+func TestAnEntryIsRejectedUnlessItFollowsTheLast(t *testing.T) {
+	r := newRig(t)
+	first := r.commit(r.next(block0, 1))
+	stale := r.next(first, 1)
+	onStale := r.next(stale.Tip(), 1)
+	onStale.After = stale.End()
+	r.commit(r.next(first, 1))
+	afterARival := r.Commit(onStale)
+	r.commit(journal.Entry{After: r.State().End, MoveTo: first})
+	for _, err := range []error{afterARival, r.Commit(stale), r.Append(journal.Entry{After: r.State().End})} {
+		if !errors.Is(err, journal.ErrRejected) {
+			t.Error("it ended with", err)
+		}
+	}
+	r.crash()
+	if end := r.State().End; end != (journal.Position{Count: 3, Tip: first.Hash()}) {
+		t.Error("the journal ends at", end)
+	}
+}
+
+func TestTheHighWaterMarkFallsOnlyToTheNextBranchThatCanStillWin(t *testing.T) {
+	r := newRig(t)
+	heaviest, trunk := r.commit(r.next(block0, 90)), r.commit(r.next(block0, 1))
+	valid := r.commit(r.next(trunk, 50))
+	invalid := r.commit(r.next(valid, 100))
+	r.commit(r.next(invalid, 1))
+	r.commit(journal.Entry{After: r.State().End, MoveTo: trunk, Invalid: invalid})
+	head := r.commit(r.next(trunk, 1))
+	for range 2 {
+		for final, want := range map[*chain.Header]*chain.Header{block0: heaviest, trunk: valid, head: head} {
+			if got := r.HighWater(head, final.Ref()); got.Ref() != want.Ref() {
+				t.Errorf("with block %s final, the mark is at weight %d, and not %d", final.Ref(), got.Weight, want.Weight)
+			}
+		}
+		r.crash()
+	}
+}
+
+func TestADamagedEntryIsAnError(t *testing.T) {
+	r := newRig(t)
+	e := r.next(block0, 1)
+	encoded := e.Encode()
+	for length := range encoded {
+		if _, err := journal.DecodeEntry(encoded[:length]); err == nil {
+			t.Errorf("%d of its %d bytes were taken for an entry", length, len(encoded))
+		}
+	}
+	r.commit(r.next(r.commit(e), 1))
+	file, err := r.fs.OpenReadWrite("/00000000000000000000-1.signed", vfs.WriteCategoryUnspecified)
+	r.check(err)
+	_, err = file.WriteAt([]byte("damage"), int64(chain.HeaderBytes))
+	r.check(errors.Join(err, file.Close()))
+	if block, err := r.Block(e.Tip().Ref()); block != nil || err == nil {
+		t.Errorf("it returned %v and %v", block, err)
+	}
+}
