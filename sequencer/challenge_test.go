@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -140,6 +141,22 @@ func TestInvalidBlocksThatWereGivenUpHoldUpNoChallenge(t *testing.T) {
 		r.cfg.AllowRivals = false
 		r.wantToOpenAt(valid)
 		r.wantCovered("#")
+	})
+}
+
+// fullNode has no room for any block.
+type fullNode struct{ *moodyNode }
+
+func (fullNode) SubmitBlock(context.Context, *chain.Block) error { return api.ErrRejected }
+
+func TestValidBlocksThatWereLeftBehindStillHoldUpTheChallenge(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		node := r.challenged()
+		kept := r.wantCovered("#")
+		r.wantCovered("##")
+		r.node.blocks, r.cfg.Node, r.cfg.AllowRivals = r.node.blocks[:2], fullNode{node}, true
+		r.wantToOpenAt(kept)
+		r.wantCovered("..#")
 	})
 }
 

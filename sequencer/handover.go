@@ -83,8 +83,10 @@ func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []journal.
 	if !s.cfg.AllowRivals {
 		return status, nil, fmt.Errorf("%w; if no node can take it, open once with AllowRivals to sign another in its place", err)
 	}
-	if err := s.giveUp(ctx, path[taken].Header); err != nil {
-		return status, nil, err
+	if errors.Is(err, chain.ErrInvalid) { // or else other nodes may have answered from it
+		if err := s.giveUp(ctx, path[taken].Header); err != nil {
+			return status, nil, err
+		}
 	}
 	last = nil
 	if taken > 0 {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -31,9 +32,10 @@ type member struct {
 	log       journal.Log
 	publisher *publisher
 
-	ctx     context.Context // ends with Close
-	cancel  context.CancelFunc
-	running sync.WaitGroup
+	ctx        context.Context // ends with Close
+	cancel     context.CancelFunc
+	running    sync.WaitGroup
+	forgetting sync.Mutex // is held while forget runs
 
 	reign     atomic.Pointer[reign] // nil for a standby
 	end       journal.Position      // that the next entry follows
@@ -153,19 +155,43 @@ func (m *member) isObsolete(tip *chain.Header, status api.Status) bool {
 // moveTo brings the state and the engine to a block. The status is zero if the node is down.
 func (m *member) moveTo(ctx context.Context, tip *chain.Header, status api.Status) error {
 	if err := m.follow(ctx, m.routeTo(tip, m.state.Head()), status.Finalized.Height); err != nil {
+		if broken := m.stateFailure(); broken != nil {
+			m.failed = fmt.Errorf("%w; the sequencer must be opened again", broken)
+		}
 		return err
 	}
 	m.noteFinalized(status.Finalized)
 	return m.settle(ctx, tip)
 }
 
+// stateFailure tells a state that has failed for good, as on a full disk, from one that only lacks blocks.
+func (m *member) stateFailure() error {
+	if m.state == nil {
+		return nil // resetState has said why
+	}
+	return m.state.Flush()
+}
+
 // settle gives the engine the blocks up to a committed one, and only then forgets those that are final.
 func (m *member) settle(ctx context.Context, tip *chain.Header) error {
-	err := m.driveEngine(ctx, tip)
-	if err == nil {
-		m.finalize(min(m.sharedFinal, tip.Height))
+	if err := m.driveEngine(ctx, tip); err != nil {
+		return err
 	}
-	return err
+	m.callerFinal = max(m.callerFinal, min(m.sharedFinal, tip.Height))
+	m.finalizeState()
+	if m.forgetting.TryLock() {
+		store, final := m.state, m.callerFinal
+		m.running.Go(func() { m.forget(store, final) })
+	}
+	return nil
+}
+
+// forget saves the state if it must, and then drops the final blocks. That can outlast many blocks, so none waits for it.
+func (m *member) forget(store *state.Store, final uint64) {
+	defer m.forgetting.Unlock()
+	if final <= store.Durable().Height || store.Flush() == nil { // a failure also fails the store's next change
+		m.journal.Forget(final)
+	}
 }
 
 // takeOver makes a member that has been elected ready to build.

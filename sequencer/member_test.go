@@ -7,9 +7,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -224,6 +227,33 @@ func TestAStandbyForgetsWhatItsNodeHasFinalized(t *testing.T) {
 		if b.journal.Header(final.Ref()) != nil || b.journal.Header(next.Ref()) == nil || b.OldestState() != final.Height {
 			g.Errorf("it keeps undo from block %d, or the wrong blocks", b.OldestState())
 		}
+	})
+}
+
+func TestAMemberWhoseDiskHasFailedIsToldSo(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+		var full atomic.Bool
+		g.check(b.Close())
+		b.cfg.FS = errorfs.Wrap(b.cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if full.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		b.open()
+		full.Store(true)
+		tip := a.seal(2)
+		b.node.set(func() { b.node.final = tip.Ref() })
+		ctx, cancel := context.WithTimeout(g.Context(), time.Minute)
+		defer cancel()
+		if err := b.Lead(ctx); !errors.Is(err, syscall.ENOSPC) || ctx.Err() != nil {
+			g.Error("Lead ended with", err)
+		}
+		b.Close()
+		full.Store(false)
+		b.open()
+		g.elect(b)
+		b.seal(1)
 	})
 }
 

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,9 +31,10 @@ type realGroup struct {
 	*twoSites
 	members []*realMember
 
-	mu        sync.Mutex
-	released  map[uint64]chain.Ref // what Seal has returned, or a node has been handed
-	confirmed []chain.Ref          // the last of each member
+	mu         sync.Mutex
+	released   map[uint64]chain.Ref // what Seal has returned, or a node has been handed
+	mayReplace uint64               // the height from which blocks may have rivals
+	confirmed  []chain.Ref          // the last of each member
 }
 
 type realMember struct {
@@ -62,7 +65,7 @@ func (n watchedNode) SubmitHeader(ctx context.Context, h *chain.Header) error {
 func (g *realGroup) release(block chain.Ref) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if other, ok := g.released[block.Height]; ok && other != block {
+	if other, ok := g.released[block.Height]; ok && other != block && block.Height < g.mayReplace {
 		g.Errorf("both block %s and block %s have left the group", other, block)
 	}
 	g.released[block.Height] = block
@@ -70,7 +73,7 @@ func (g *realGroup) release(block chain.Ref) {
 
 // startGroup returns once the first member leads.
 func (r *twoSites) startGroup(atHome, elsewhere node.Config) *realGroup {
-	g := &realGroup{twoSites: r, released: map[uint64]chain.Ref{}, confirmed: make([]chain.Ref, 3)}
+	g := &realGroup{twoSites: r, mayReplace: math.MaxUint64, released: map[uint64]chain.Ref{}, confirmed: make([]chain.Ref, 3)}
 	var configs []group.Config
 	var members []group.Member
 	for i, site := range []byte{home, away, away} {
@@ -92,7 +95,7 @@ func (r *twoSites) startGroup(atHome, elsewhere node.Config) *realGroup {
 		m.Group, err = group.Open(configs[i])
 		r.must(err)
 		r.Cleanup(func() { m.Close() })
-		m.cfg = sequencer.Config{Genesis: r.genesis, Key: network.SequencerKey, Node: watchedNode{m.client, g.release}, Group: m.Group, Log: configs[i].Log}
+		m.cfg = sequencer.Config{Genesis: r.genesis, Key: network.SequencerKey, Node: watchedNode{m.client, g.release}, Group: m.Group, Stream: i < 2, Log: configs[i].Log}
 	}
 	g.members[0].cfg.Key = &r.key
 	for i := range g.members {
@@ -242,5 +245,36 @@ func TestAMemberWithNoStateTakesOverOnAPrunedNode(t *testing.T) {
 	g.wantNothingLost()
 	if m.stop(); m.engine.restored != 1 {
 		t.Errorf("the engine was given the state %d times", m.engine.restored)
+	}
+}
+
+// bannedHeight is a rule under which the first block that any node sees at a height is invalid.
+type bannedHeight struct {
+	height uint64
+	block  atomic.Pointer[chain.Header]
+}
+
+func (r *bannedHeight) Check(b *chain.Block) error {
+	if b.Header.Height == r.height && (r.block.CompareAndSwap(nil, b.Header) || r.block.Load().Ref() == b.Header.Ref()) {
+		return errors.New("it is banned")
+	}
+	return nil
+}
+
+func TestAGroupGivesUpABlockThatRealNodesFindInvalid(t *testing.T) {
+	testmark.Slow(t)
+	r, rule := newTwoSites(t), &bannedHeight{height: 60}
+	cfg := node.Config{Pinned: r.start(home, node.Config{Rule: rule}).Addresses()[:1], Rule: rule}
+	g := r.startGroup(cfg, cfg)
+	g.mu.Lock()
+	g.mayReplace = rule.height
+	g.mu.Unlock()
+	r.until("the invalid block", func() bool { return rule.block.Load() != nil })
+	m := g.members[2]
+	m.stop()
+	m.cfg.AllowRivals = true
+	g.run(2)
+	for _, m := range g.members {
+		r.until("the chain to go on", func() bool { return m.node.Status().Head.Height > rule.height+5 })
 	}
 }

@@ -351,12 +351,9 @@ func (s *Sequencer) PassLead(ctx context.Context) error {
 //
 // A member of a group goes by its node's finality alone, and ignores this call.
 func (s *Sequencer) Finalize(height uint64) {
-	if s.failed == nil && s.member == nil {
-		s.finalize(height)
+	if s.failed != nil || s.member != nil {
+		return
 	}
-}
-
-func (s *Sequencer) finalize(height uint64) {
 	s.callerFinal = max(s.callerFinal, height)
 	s.finalizeState()
 	final := min(s.callerFinal, s.sharedFinal)

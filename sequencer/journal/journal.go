@@ -31,6 +31,7 @@ type Journal struct {
 	files   []*file    // in order; Import may have left gaps
 	index   index
 	newest  []*chain.Block // of the last entry, which Commit may still be writing
+	unsaved bool           // says that it is
 	exports int            // that are open, during which nothing is forgotten
 	changed chan struct{}
 }
@@ -117,7 +118,7 @@ func (j *Journal) appendAt(end Position, e Entry) error {
 	}
 	f := fileOf(e)
 	if j.failed = j.write(f, e); j.failed == nil {
-		j.show(f, e)
+		j.show(f, e, false)
 	}
 	return j.failed
 }
@@ -131,8 +132,11 @@ func (j *Journal) Commit(e Entry) error {
 		return err
 	}
 	f := fileOf(e)
-	j.show(f, e)
+	j.show(f, e, true)
 	j.failed = j.write(f, e)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.unsaved = j.failed != nil
 	return j.failed
 }
 
@@ -143,10 +147,10 @@ func (j *Journal) admit(end Position, e Entry) error {
 	return e.check(end)
 }
 
-func (j *Journal) show(f *file, e Entry) {
+func (j *Journal) show(f *file, e Entry, unsaved bool) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.files, j.newest = append(j.files, f), e.Blocks
+	j.files, j.newest, j.unsaved = append(j.files, f), e.Blocks, unsaved
 	j.index.add(f)
 	close(j.changed)
 	j.changed = make(chan struct{})
@@ -154,11 +158,15 @@ func (j *Journal) show(f *file, e Entry) {
 
 // Forget deletes the oldest entries that end at or below a height, at which the tip's chain must be final.
 // So each of their blocks is either ruled out or an ancestor of the tip, and the high-water mark
-// does not fall. The newest entry stays, to show a later start how far the chain has come.
+// does not fall. The newest that is durable stays, to show a later start how far the chain has come.
 func (j *Journal) Forget(height uint64) {
 	j.mu.Lock()
 	var gone []*file
-	for j.exports == 0 && len(j.files) > 1 && j.files[0].height <= height {
+	kept := 1
+	if j.unsaved {
+		kept++
+	}
+	for j.exports == 0 && len(j.files) > kept && j.files[0].height <= height {
 		j.index.remove(j.files[0])
 		gone, j.files = append(gone, j.files[0]), j.files[1:]
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
@@ -115,5 +116,23 @@ func TestADamagedEntryIsAnError(t *testing.T) {
 	r.check(errors.Join(err, file.Close()))
 	if block, err := r.Block(e.Tip().Ref()); block != nil || err == nil {
 		t.Errorf("it returned %v and %v", block, err)
+	}
+}
+
+func TestForgettingDuringACommitLeavesADurableEntry(t *testing.T) {
+	r := newRig(t)
+	first := r.commit(r.next(block0, 1))
+	var err error
+	r.Journal, err = journal.Open(errorfs.Wrap(r.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpCreate {
+			return nil
+		}
+		r.Forget(first.Height)
+		return errorfs.ErrInjected
+	})), "/", network.Genesis)
+	r.check(err)
+	err = r.Commit(r.next(first, 1))
+	if names, _ := r.fs.List("/"); err == nil || len(names) != 1 {
+		t.Errorf("the commit ended with %v, and left %v", err, names)
 	}
 }
