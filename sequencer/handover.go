@@ -308,32 +308,34 @@ func keepsUp(status api.Status, head *chain.Header) bool {
 }
 
 func (s *Sequencer) submitUnconfirmed(ctx context.Context, streamed *stream) error {
-	for len(s.unconfirmed) > 0 {
-		if err := streamed.submit(ctx, s.cfg.Node, *s.unconfirmed[0]); err != nil {
-			return err
+	taken, err := submitBranch(len(s.unconfirmed), func(i int, whole bool) error {
+		if whole {
+			return s.cfg.Node.SubmitBlock(ctx, s.unconfirmed[i].Block)
 		}
-		s.confirmed = api.TipOf(s.unconfirmed[0].Header)
-		s.unconfirmed[0] = nil
-		s.unconfirmed = s.unconfirmed[1:]
+		return streamed.submit(ctx, s.cfg.Node, *s.unconfirmed[i])
+	})
+	if taken > 0 {
+		s.confirmed = api.TipOf(s.unconfirmed[taken-1].Header)
 	}
-	return nil
+	s.unconfirmed = slices.Delete(s.unconfirmed, 0, taken)
+	return err
 }
 
 // submitAgain hands over blocks from the journal, and says how many the node has taken.
 func (s *Sequencer) submitAgain(ctx context.Context, path []journal.Signed) (taken int, _ error) {
-	for i, e := range path {
-		block, err := heldBlock(s.journal, e.Ref())
+	return submitBranch(len(path), func(i int, _ bool) error {
+		block, err := heldBlock(s.journal, path[i].Ref())
 		if err != nil {
-			return i, err
+			return err
 		}
-		if err := s.cfg.Node.SubmitBlock(ctx, block); err != nil {
-			if s.nodeAnswers(ctx) {
-				err = fmt.Errorf("%w: %w", errRefused, err)
-			}
-			return i, fmt.Errorf("submitting block %s again: %w", e.Ref(), err)
+		if err = s.cfg.Node.SubmitBlock(ctx, block); err == nil {
+			return nil
 		}
-	}
-	return len(path), nil
+		if s.nodeAnswers(ctx) {
+			err = fmt.Errorf("%w: %w", errRefused, err)
+		}
+		return fmt.Errorf("submitting block %s again: %w", path[i].Ref(), err)
+	})
 }
 
 // pathFromNode lists the journal's blocks that lead from the chain of the node's head to

@@ -235,7 +235,7 @@ func TestAMemberWhoseDiskHasFailedIsToldSo(t *testing.T) {
 		var full atomic.Bool
 		g.check(b.Close())
 		b.cfg.FS = errorfs.Wrap(b.cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if full.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			if full.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) { // a failed write is merely tried again
 				return syscall.ENOSPC
 			}
 			return nil

@@ -70,19 +70,16 @@ func (p *publisher) deliver(ctx context.Context, tip *chain.Header, check bool) 
 			return delivery{err: err}
 		}
 	}
-	for _, e := range path {
-		if d.err = p.submit(ctx, e.Ref()); d.err != nil {
-			if check && errors.Is(d.err, chain.ErrInvalid) {
-				d.invalid = e.Header
-			}
-			return d
-		}
+	taken, err := submitBranch(len(path), func(i int, whole bool) error { return p.submit(ctx, path[i].Ref(), whole) })
+	if d.err = err; err == nil {
+		p.handed = tip.Ref()
+	} else if check && errors.Is(err, chain.ErrInvalid) {
+		d.invalid = path[taken].Header
 	}
-	p.handed = tip.Ref()
 	return d
 }
 
-func (p *publisher) submit(ctx context.Context, ref chain.Ref) error {
+func (p *publisher) submit(ctx context.Context, ref chain.Ref, whole bool) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	p.mu.Lock()
@@ -98,6 +95,9 @@ func (p *publisher) submit(ctx context.Context, ref chain.Ref) error {
 		if sealed.Block, err = heldBlock(p.s.journal, ref); err != nil {
 			return err
 		}
+	}
+	if whole {
+		return p.s.cfg.Node.SubmitBlock(ctx, sealed.Block)
 	}
 	return streamed.submit(ctx, p.s.cfg.Node, sealed)
 }

@@ -78,7 +78,7 @@ const lockName = "LOCK"
 
 // Node is the sequencer's own node: a *client.Client of its --submit port or its
 // admin socket. Anything that wraps one should pass on its StateChunk method too, without
-// which a state cannot be fetched from a pruned node.
+// which a state cannot be fetched from a pruned node. It is used by several goroutines at once.
 type Node interface {
 	seal.Node
 	Status(context.Context) (api.Status, error)
@@ -94,7 +94,7 @@ type Config struct {
 	Node Node
 
 	// Group makes this sequencer a member of a group of signers. It is a *group.Group, which
-	// the caller closes after the sequencer. Node is then used by several goroutines at once.
+	// the caller closes after the sequencer.
 	Group journal.Log
 	// Engine, if set, is kept in step with the chain by Lead.
 	Engine Engine
