@@ -222,6 +222,7 @@ func TestACommittedInvalidBlockIsGivenUpOnlyIfThatIsAllowed(t *testing.T) {
 func TestAStandbyForgetsWhatItsNodeHasFinalized(t *testing.T) {
 	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
 		final, next := a.seal(3), a.seal(1)
+		g.wantNodesAt(next)
 		b.node.set(func() { b.node.final = final.Ref() })
 		b.leads()
 		if b.journal.Header(final.Ref()) != nil || b.journal.Header(next.Ref()) == nil || b.OldestState() != final.Height {
@@ -243,6 +244,7 @@ func TestAMemberWhoseDiskHasFailedIsToldSo(t *testing.T) {
 		b.open()
 		full.Store(true)
 		tip := a.seal(2)
+		g.wantNodesAt(tip)
 		b.node.set(func() { b.node.final = tip.Ref() })
 		ctx, cancel := context.WithTimeout(g.Context(), time.Minute)
 		defer cancel()
