@@ -18,6 +18,10 @@ func (s *Sequencer) follow(ctx context.Context, r *route, final uint64) error {
 	if _, interrupted := s.state.Importing(); !interrupted {
 		err := s.replay(ctx, r, final)
 		if errors.Is(err, errLostBranch) || s.state.FoundDamage() {
+			if s.member != nil {
+				s.member.forgetting.Lock() // so that no save meets a closed state
+				defer s.member.forgetting.Unlock()
+			}
 			_ = s.state.Close() // what it fails to save is not wanted
 			if err = s.resetState(); err == nil {
 				err = s.replay(ctx, r, final)

@@ -35,7 +35,8 @@ type member struct {
 	ctx        context.Context // ends with Close
 	cancel     context.CancelFunc
 	running    sync.WaitGroup
-	forgetting sync.Mutex // is held while forget runs
+	forgetting sync.Mutex // is held while forget runs, and guards saveErr
+	saveErr    error
 
 	reign     atomic.Pointer[reign] // nil for a standby
 	end       journal.Position      // that the next entry follows
@@ -155,8 +156,8 @@ func (m *member) isObsolete(tip *chain.Header, status api.Status) bool {
 // moveTo brings the state and the engine to a block. The status is zero if the node is down.
 func (m *member) moveTo(ctx context.Context, tip *chain.Header, status api.Status) error {
 	if err := m.follow(ctx, m.routeTo(tip, m.state.Head()), status.Finalized.Height); err != nil {
-		if broken := m.stateFailure(); broken != nil {
-			m.failed = fmt.Errorf("%w; the sequencer must be opened again", broken)
+		if m.failed == nil {
+			m.fail(m.state.Flush()) // which tells a state that has failed for good from one that only lacks blocks
 		}
 		return err
 	}
@@ -164,12 +165,11 @@ func (m *member) moveTo(ctx context.Context, tip *chain.Header, status api.Statu
 	return m.settle(ctx, tip)
 }
 
-// stateFailure tells a state that has failed for good, as on a full disk, from one that only lacks blocks.
-func (m *member) stateFailure() error {
-	if m.state == nil {
-		return nil // resetState has said why
+// fail ends Lead for good, unless an error of the state is nil.
+func (m *member) fail(err error) {
+	if err != nil {
+		m.failed = fmt.Errorf("%w; the sequencer must be opened again", err)
 	}
-	return m.state.Flush()
 }
 
 // settle gives the engine the blocks up to a committed one, and only then forgets those that are final.
@@ -180,6 +180,7 @@ func (m *member) settle(ctx context.Context, tip *chain.Header) error {
 	m.callerFinal = max(m.callerFinal, min(m.sharedFinal, tip.Height))
 	m.finalizeState()
 	if m.forgetting.TryLock() {
+		m.fail(m.saveErr)
 		store, final := m.state, m.callerFinal
 		m.running.Go(func() { m.forget(store, final) })
 	}
@@ -189,7 +190,10 @@ func (m *member) settle(ctx context.Context, tip *chain.Header) error {
 // forget saves the state if it must, and then drops the final blocks. That can outlast many blocks, so none waits for it.
 func (m *member) forget(store *state.Store, final uint64) {
 	defer m.forgetting.Unlock()
-	if final <= store.Durable().Height || store.Flush() == nil { // a failure also fails the store's next change
+	if final > store.Durable().Height {
+		m.saveErr = store.Flush()
+	}
+	if m.saveErr == nil {
 		m.journal.Forget(final)
 	}
 }
