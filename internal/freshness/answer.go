@@ -66,7 +66,7 @@ func (p *Prover) onPath(peer *machine.Peer, m *wire.NoncePath) {
 		p.judge.BadSignature(peer, "sent a path to a header with a bad signature")
 	default:
 		if len(m.Path) <= shortPath {
-			p.upstream.answerer = linkOf(peer)
+			p.upstream.answeredBy(linkOf(peer))
 		}
 		p.answer(t, m)
 	}

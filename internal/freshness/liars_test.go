@@ -64,7 +64,7 @@ func TestARelayRemembersWhoAnswered(t *testing.T) {
 	w.produce(publisher, 10, 2*time.Second)
 	later := w.starting()
 	line(relay, later)
-	if w.produce(publisher, 1, time.Second); !later.proved() {
+	if w.produce(publisher, 1, time.Second); !later.proved() || !relay.ends[2].Proves {
 		t.Error("the next node to start had to wait as well")
 	}
 }

@@ -44,6 +44,15 @@ func intervalBetween(earlier, h *chain.Header) time.Duration {
 // answerTime allows for a signer that reads its challenge a whole interval before it signs.
 func (u *upstream) answerTime() time.Duration { return roundTrip + 2*u.interval }
 
+func (u *upstream) answeredBy(l *link) {
+	if u.answerer != nil {
+		u.answerer.peer.Proves = false
+	}
+	if u.answerer = l; l != nil {
+		l.peer.Proves = true
+	}
+}
+
 func (u *upstream) forget(l *link) {
 	u.fastest = slices.DeleteFunc(u.fastest, func(other *link) bool { return other == l })
 	if u.answerer == l {

@@ -1362,5 +1362,11 @@
   never: 'f.cfg.Unproved != nil'
   test: TestANodeThatGetsBlocksAndNoProofTriesOtherPeers
 - name: A node that has no proof queues too
-  never: 'd.purpose == wire.ForFeeler && dl.unproved()'
+  never: 'dl.unproved()'
+  test: TestANodeThatGetsBlocksAndNoProofTriesOtherPeers
+- name: A node that has no proof always gives a bootstrap a trial
+  never: 'c.dial.configured'
+  test: TestANodeWithNoProofComesBackToAFullBootstrapThoughOthersHoldEveryTrial
+- name: A feeler stays while it is the way to the signer
+  always: '!c.Proves'
   test: TestANodeThatGetsBlocksAndNoProofTriesOtherPeers

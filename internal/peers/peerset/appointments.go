@@ -98,7 +98,7 @@ func (dl *dialer) starved(now time.Time, d *dial) bool {
 	case d.purpose == wire.ForFeeler && dl.tip.old(now):
 		return true
 	// Defence: a node that has no proof queues too.
-	case d.purpose == wire.ForFeeler && dl.unproved():
+	case dl.unproved():
 		return true
 	}
 	return dl.tip.stale(now) || d.appointed || d.patrols || d.leads
@@ -208,7 +208,7 @@ func (as *appointments) dropWeakest() {
 // keepAppointments dials the listeners whose time has come, if the node still needs them.
 func (dl *dialer) keepAppointments(now time.Time) {
 	as := &dl.appointments
-	wanted := func(a appointment) bool { return a.needed || dl.tip.stale(now) || dl.tip.old(now) }
+	wanted := func(a appointment) bool { return a.needed || dl.tip.stale(now) || dl.tip.old(now) || dl.unproved() }
 	lapsed := func(a appointment) bool { return now.Sub(a.at) > bookingGrace }
 	// Another dial may lead to a trial that is cut short, so it does not use up the ticket.
 	pending := func(a appointment) bool {

@@ -180,7 +180,8 @@ func (f *feelers) claim(now time.Time, c *conn, m *wire.Hello) bool {
 	// Defence: a feeler stays only if it claims more.
 	ahead := behind && m.Weight > f.tip.weight
 	anotherSupplier := (f.fewSuppliersLeft(now) || c.dial.appointed) && m.Weight >= f.tip.weight
-	if !ahead && !anotherSupplier {
+	// Defence: a node that has no proof always gives a bootstrap a trial.
+	if !ahead && !anotherSupplier && !(f.unproved() && c.dial.configured) {
 		return f.unproved() && f.table.held(wire.ForFeeler) < f.slots.feelers
 	}
 	if f.table.held(wire.ForFeeler) < f.slots.feelers {
@@ -230,7 +231,7 @@ func (f *feelers) givesWay(newcomer *conn) *conn {
 // slot of the kind that it was dialled for. If it were closed, its next turn would
 // come only after every other address has had one.
 func (f *feelers) adopt(now time.Time, c *conn, m *wire.Hello) bool {
-	if c.Punched || !f.unsupplied(now) || !f.claim(now, c, m) {
+	if c.Punched || !(f.unsupplied(now) || f.unproved()) || !f.claim(now, c, m) {
 		return false
 	}
 	f.table.reassign(c, wire.ForFeeler)
@@ -258,7 +259,8 @@ func (f *feelers) endTrials(now time.Time) {
 			// What it knows is worth more than all that the node has heard so far.
 			f.discovery.ask(c)
 			f.near.askForHints(now, c)
-		} else {
+			// Defence: a feeler stays while it is the way to the signer.
+		} else if !c.Proves {
 			f.table.drop(c, wire.ByeDone)
 		}
 	}

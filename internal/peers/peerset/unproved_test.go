@@ -23,9 +23,10 @@ func TestANodeThatGetsBlocksAndNoProofTriesOtherPeers(t *testing.T) {
 			t.Fatalf("a peer was dropped before it could answer (%v), or was not told that the node is starved", !r.has(x))
 		}
 	}
+	tried[3].peer.Proves = true
 	r.cfg.Unproved = func() (time.Duration, time.Duration) { return 0, answerTime }
-	if r.run(10 * time.Second); r.Status().Searching || len(r.inSlot(wire.ForFeeler)) > 0 {
-		t.Error("the search outlasted its need")
+	if r.run(10 * time.Second); r.Status().Searching || len(r.inSlot(wire.ForFeeler)) != 1 || !r.has(tried[3]) {
+		t.Error("the search outlasted its need, or the peer that brought the proof was not kept")
 	}
 }
 
@@ -39,7 +40,26 @@ func TestANodeWithNoProofJoinsItsBootstrapsThoughItHasAnotherPeer(t *testing.T) 
 	unproved := func() (time.Duration, time.Duration) { return time.Second, time.Second }
 	r.boot(Config{Pins: []wire.Address{crowd[1].Address}, Unproved: unproved}, crowd[0])
 	r.run(4 * time.Second)
-	if among(r.inSlot(wire.ForRandom), crowd[:1]) == 0 {
+	if !r.has(crowd[0]) {
 		t.Error("the bootstrap is not its peer")
+	}
+}
+
+func TestANodeWithNoProofComesBackToAFullBootstrapThoughOthersHoldEveryTrial(t *testing.T) {
+	r := newRig(t)
+	crowd := r.crowd(300, 300, far)
+	bootstrap := r.crowd(1, 1, far)[0] // which nobody names
+	bootstrap.knows = crowd
+	r.boot(Config{}, bootstrap)
+	r.run(20 * time.Second)
+	if r.has(bootstrap) {
+		r.Close(bootstrap.peer)
+	}
+	bootstrap.full, bootstrap.retryAt = true, r.now.Add(12*time.Second)
+	r.cfg.Unproved = func() (time.Duration, time.Duration) { return time.Second, time.Minute }
+	r.run(11 * time.Second)
+	bootstrap.full = false
+	if r.run(3 * time.Second); !r.has(bootstrap) || len(r.inSlot(wire.ForFeeler)) != feelerSlots {
+		t.Errorf("of %d trials, the bootstrap has one: %v", len(r.inSlot(wire.ForFeeler)), r.has(bootstrap))
 	}
 }
