@@ -97,6 +97,24 @@ func TestACertificateWaitsForItsSavedBlockToBeApplied(t *testing.T) {
 	must(t, n.SubmitCertificate(t.Context(), certificateOf(rival)))
 }
 
+func TestOfTwoRivalCertificatesThatRaceAReorgExactlyOneIsTaken(t *testing.T) {
+	n := run(t, config(vfs.NewMem()))
+	final := n.head()
+	for round := range 100 {
+		old, rival := submitBranch(t, n, final, 1, 1)[0], sealChild(t, final, 2)
+		oldErr := make(chan error)
+		time.AfterFunc(time.Duration(round)*10*time.Microsecond, func() { oldErr <- n.SubmitCertificate(t.Context(), certificateOf(old)) })
+		_ = rival.SubmitTo(t.Context(), n) // finality may have ruled it out
+		errs := []error{n.SubmitCertificate(t.Context(), certificateOf(rival.Header)), <-oldErr}
+		if (errs[0] == nil) == (errs[1] == nil) {
+			t.Fatalf("in round %d they got %v", round, errs)
+		}
+		if final = old; errs[0] == nil {
+			final = rival.Header
+		}
+	}
+}
+
 func TestACertificateForAPrunedBlockSucceeds(t *testing.T) {
 	cfg := config(vfs.NewMem())
 	cfg.History = 2
