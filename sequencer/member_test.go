@@ -133,6 +133,27 @@ func TestALeaderThatCannotBuildPassesTheLeadOn(t *testing.T) {
 	}
 }
 
+func TestTheLeadPassesToTheMemberWithTheNewKeyAtARotation(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, _, c *fakeMember) {
+		c.cfg.Key = nextKey
+		for _, m := range g.members {
+			g.check(m.Close())
+			var err error
+			m.cfg.Genesis = rotatedAt(3)
+			m.journal, err = journal.Open(vfs.NewMem(), "/", m.cfg.Genesis)
+			g.check(err)
+			m.open()
+		}
+		tip := a.seal(2)
+		for _, m := range g.members[:2] {
+			defer m.run(func(b *seal.Sealed) { g.Error("the old key has signed block", b.Header.Ref()) })()
+		}
+		if next := c.seal(1); next.ParentRef() != tip.Ref() {
+			g.Error("it has built on block", next.ParentRef())
+		}
+	})
+}
+
 func TestAMemberThatDoesNotCallLeadPassesItOn(t *testing.T) {
 	withGroup(t, false, func(g *fakeGroup, _, _, c *fakeMember) {
 		ctx, cancel := context.WithTimeout(g.Context(), 5*time.Second)
