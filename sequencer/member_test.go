@@ -3,6 +3,7 @@ package sequencer_test
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,12 +13,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 func TestAStandbyFollowsTheChainAndTakesOverAtOnce(t *testing.T) {
@@ -212,6 +215,48 @@ func TestAGroupGoesBackToABranchThatBecomesFinal(t *testing.T) {
 		}
 		if next := b.seal(1); next.ParentRef() != left.Ref() || next.Challenge != challenge {
 			g.Errorf("it has built on block %s, with challenge %x", next.ParentRef(), next.Challenge)
+		}
+	})
+}
+
+func TestAGroupCarriesOnFromAnotherSignersBlockOnlyIfThatReplacesNone(t *testing.T) {
+	for _, replaces := range []bool{false, true} {
+		withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+			first, second, draft := a.seal(1), a.seal(1), emptyDraft()
+			draft.Parent = map[bool]*chain.Header{true: first, false: second}[replaces]
+			draft.StateRoot, draft.AddWeight = draft.Parent.StateRoot, 5
+			foreign, err := seal.Sequencer{Key: network.SequencerKey}.Seal(draft)
+			g.check(err)
+			for _, m := range g.members {
+				g.check(m.node.SubmitBlock(g.Context(), foreign.Block))
+			}
+			if sealed, err := a.Extend(g.Context(), emptyDraft()); sealed != nil || !errors.Is(err, sequencer.ErrNodeBehind) {
+				g.Fatalf("it returned %v and %v", sealed, err)
+			}
+			if b.leads() == replaces || (b.Head().Ref() == foreign.Header.Ref()) == replaces {
+				g.Errorf("the other's block replaces a confirmed one: %t; the next leader is at block %s", replaces, b.Head().Ref())
+			}
+		})
+	}
+}
+
+func TestAMemberTakesNoBlockFromANodeThatIsOnABranchWhichWasLeft(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+		fork, old := a.seal(1), newTreeNode()
+		g.wantNodesAt(a.seal(2))
+		b.node.set(func() { old.blocks = maps.Clone(b.node.blocks) })
+		g.check(a.Unwind(fork))
+		final := a.seal(2)
+		g.wantNodesAt(a.seal(1))
+		b.node.set(func() { b.node.final = final.Ref() })
+		b.leads()
+		g.check(b.Close())
+		b.cfg.Node, b.cfg.Dir = old, ""
+		b.cfg.Replayed = func(block *chain.Block) { g.Error("it took block", block.Header.Ref()) }
+		b.open()
+		g.elect(b)
+		if b.leads() {
+			g.Error("it would build on block", b.Head().Ref())
 		}
 	})
 }
