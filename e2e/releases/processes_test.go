@@ -87,8 +87,13 @@ type member struct {
 	data, flags  []string
 }
 
+// randomLoopback is an address whose ports no other test is likely to have.
+func randomLoopback() string {
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+}
+
 func newMember(t *testing.T, name, genesis string, flags ...string) *member {
-	ip := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250)) // so no other test has its ports
+	ip := randomLoopback()
 	m := &member{Client: client.New(ip + ":21001"), name: name, submit: ip + ":21002", data: []string{"--genesis", genesis, "--datadir", t.TempDir()}}
 	m.flags = append([]string{"--listen", "/ip4/" + ip + "/udp/21000/quic-v1", "--rpc", ip + ":21001", "--submit", m.submit, "--allow-net", "127.0.0.0/8"}, flags...)
 	t.Cleanup(m.Close)

@@ -3,9 +3,11 @@ package releases
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"fmt"
-	"os"
+	"log/slog"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,6 +20,7 @@ import (
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/sequencer"
+	"github.com/tessel-network/tessel/sequencer/group"
 )
 
 func TestASignerWithNoUsableStateOpensOnANodeThatLacksOldBlocks(t *testing.T) {
@@ -53,7 +56,7 @@ func TestAPrereleaseSignerCarriesOnFromItsJournalOnceItsDirIsRemoved(t *testing.
 	u := unpack(t, Prerelease)
 	u.remove(t, "pruned")
 	u.importExport(t, "pruned")
-	check(t, os.RemoveAll(u.path("sequencer/state")))
+	u.remove(t, "sequencer/state")
 	n := u.start(t, "pruned")
 	s := u.openSequencer(t, client.New(n.SubmitURL()))
 	checkState(t, n, append(u.Blocks, sealWrites(t, s, upgraded)), 61)
@@ -88,6 +91,42 @@ func TestASignerFetchesAStateWhileFinalityOutrunsItsNodesHistory(t *testing.T) {
 	if final <= first+16 {
 		t.Errorf("finality only came to %d", final)
 	}
+}
+
+func TestANewGroupTakesOverAChainFromAPrunedNode(t *testing.T) {
+	testmark.Slow(t)
+	u := unpack(t, Stopped)
+	n := u.start(t, "pruned")
+	var members []group.Member
+	var keys []ed25519.PrivateKey
+	for range 3 {
+		public, key, err := ed25519.GenerateKey(nil)
+		check(t, err)
+		members, keys = append(members, group.Member{Key: public, Address: randomLoopback() + ":21003"}), append(keys, key)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	var standbys sync.WaitGroup
+	defer standbys.Wait()
+	defer cancel()
+	leaders := make(chan *sequencer.Sequencer, len(keys))
+	var founder *group.Group
+	for _, key := range keys {
+		g, err := group.Open(group.Config{Genesis: u.Genesis, Dir: t.TempDir(), Key: key, Members: members, Timeout: 3 * time.Second, Log: slog.New(slog.DiscardHandler)})
+		check(t, err)
+		t.Cleanup(func() { check(t, g.Close()) })
+		s, err := sequencer.Open(ctx, sequencer.Config{Genesis: u.Genesis, Key: u.SequencerKey, Node: client.New(n.SubmitURL()), Group: g, Dir: t.TempDir(), AllowIsolated: true})
+		check(t, err)
+		t.Cleanup(func() { check(t, s.Close()) })
+		standbys.Go(func() {
+			_ = s.Lead(ctx) // after an error, sealing fails
+			leaders <- s
+		})
+		founder = g
+	}
+	for founder.Init(ctx) != nil && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	checkState(t, n, append(slices.Clip(u.Blocks[:61]), sealWrites(t, <-leaders, upgraded)), 60)
 }
 
 type chunkWatcher struct {
