@@ -38,6 +38,7 @@ func (p *Prover) redeem(h *chain.Header) {
 	}
 	s := p.shown[i]
 	if t := p.treeOf(s.root); t != nil {
+		p.upstream.answeredBy(nil)
 		p.answer(t, &wire.NoncePath{Header: h, Final: s.final})
 	}
 }

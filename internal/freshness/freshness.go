@@ -232,7 +232,7 @@ func (p *Prover) Starved() (length, answerTime time.Duration) {
 	if asking && flowing && u.headers-first.headers >= starvedHeaders {
 		length = max(now.Sub(first.madeAt)-starvedAfter, 0)
 	}
-	return length, u.answerTime()
+	return length, u.answerTime() + p.gap()
 }
 
 // awaited is the first and last of the unanswered trees that should reach the signer, or nil if there is none.

@@ -166,3 +166,23 @@ func TestOneRestartDoesNotWakeNodesOffItsWay(t *testing.T) {
 		t.Errorf("proved: %v; the bystander was sent %d bytes", n.proved(), bystander.ends[0].far.sentBytes)
 	}
 }
+
+func TestTheNodeOfAStandbyThatSubmitsTheLeadersBlocksPassesNoncesOn(t *testing.T) {
+	w := newWorld(t)
+	leader, standby := w.starting(), w.starting()
+	line(leader, standby)
+	commit := func() {
+		w.run(time.Second)
+		leader.submit(w.sign(leader.Challenge()))
+		standby.submit(w.tip)
+		w.run(time.Second)
+	}
+	for range 5 {
+		commit()
+	}
+	n := w.starting()
+	line(n, standby)
+	if commit(); !n.proved() {
+		t.Error("the next block did not prove it")
+	}
+}

@@ -191,3 +191,18 @@ func TestADigestThatCannotReachTheSignerStarvesNobody(t *testing.T) {
 		t.Error("the relay is starved")
 	}
 }
+
+func TestAPeerThatKeepsAskingTakesLittleOfAThinLink(t *testing.T) {
+	w := newWorld(t)
+	publisher, relay := w.live(), w.live()
+	relay.rate = 500e3 / 8
+	line(publisher, relay)
+	greedy := connect(w.live(), relay, latency)
+	greedy.churn(maxHops)
+	w.produce(publisher, 300, 100*time.Millisecond)
+	const packetBytes = 60
+	sent := relay.ends[0].sentBytes + greedy.far.sentBytes + packetBytes*int(relay.counters.DigestsSent+relay.counters.PathsSent)
+	if share := float64(sent) / 30 / relay.rate; share > 0.1 {
+		t.Errorf("it took %.0f%% of the uplink", 100*share)
+	}
+}

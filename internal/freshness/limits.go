@@ -11,8 +11,11 @@ const (
 	// that go unanswered. So however fast peers change their digests, maxTrees last for over
 	// three minutes, and then for over ten. A tree takes about 100 bytes for each peer that asks.
 	leastGap         = 25 * time.Millisecond
+	maxGap           = 128 * leastGap
 	treesPerDoubling = 32
 	maxTrees         = 255
+	// Sending a tree takes about treeBytes of the link's upkeep, which slows only links under 2 Mbit/s.
+	treeBytes = 300
 	// maxShown bounds the challenges that a signer may yet use. They change with the tree and with finality.
 	maxShown = 4 * maxTrees
 

@@ -19,7 +19,7 @@ type upstream struct {
 
 	local    bool    // the newest came from the node's own signer
 	fastest  []*link // the first to announce it
-	answerer *link   // whose path last settled a tree, or nil
+	answerer *link   // whose path last settled a tree; nil if none has, or the node's own signer did
 }
 
 // see notes a header, and reports whether it is the newest.
@@ -78,9 +78,12 @@ func (p *Prover) Submitted(h *chain.Header) {
 	p.redeem(h)
 }
 
-func (p *Prover) nextTreeAt() time.Time {
+func (p *Prover) nextTreeAt() time.Time { return p.madeAt.Add(p.gap()) }
+
+func (p *Prover) gap() time.Duration {
+	least := max(leastGap, p.env.Link().UpkeepTime(treeBytes))
 	// Defence: digests that keep changing do not push out a tree whose answer is slow.
-	return p.madeAt.Add(leastGap << (len(p.trees) / treesPerDoubling))
+	return min(least<<(len(p.trees)/treesPerDoubling), maxGap)
 }
 
 // route makes a tree if one is due, and sends the latest to those that should have it. Some request is waiting.
@@ -92,14 +95,15 @@ func (p *Prover) route(now time.Time) {
 		}
 		p.makeTree()
 	}
-	if u := &p.upstream; !u.local {
+	u := &p.upstream
+	if !u.local {
 		for _, l := range u.fastest {
 			p.ask(now, l)
 		}
-		// Defence: a peer that has answered is asked again, although liars announce sooner.
-		if u.answerer != nil {
-			p.ask(now, u.answerer)
-		}
+	}
+	// Defence: a peer that has answered is asked again, although liars announce sooner.
+	if u.answerer != nil {
+		p.ask(now, u.answerer)
 	}
 	// Defence: every peer is asked in turn for what the fastest do not answer.
 	p.askOthers(now)

@@ -90,6 +90,7 @@ type node struct {
 	rand *rand.Rand
 	ends []*end
 	best *chain.Header
+	rate float64 // of its link, in bytes a second
 
 	final  chain.Ref
 	needs  int // proofs
@@ -115,7 +116,7 @@ type end struct {
 }
 
 func (w *world) add(needs int) *node {
-	n := &node{w: w, rand: rand.New(rand.NewPCG(1, uint64(len(w.nodes)))), needs: needs, best: w.tip}
+	n := &node{w: w, rand: rand.New(rand.NewPCG(1, uint64(len(w.nodes)))), needs: needs, best: w.tip, rate: 1e7}
 	final := func() chain.Ref { return n.final }
 	n.Prover = New(n, n, Config{
 		Genesis: w.keys.Genesis, MaxAge: time.Minute, Certified: final, Final: final,
@@ -154,7 +155,7 @@ func line(nodes ...*node) {
 func (n *node) Now() time.Time                                { return n.w.now }
 func (n *node) After(d time.Duration, f func()) machine.Timer { return n.w.After(d, f) }
 func (n *node) Rand() *rand.Rand                              { return n.rand }
-func (n *node) Link() machine.Link                            { return machine.Link{Up: 1e7, Down: 1e7} }
+func (n *node) Link() machine.Link                            { return machine.Link{Up: n.rate, Down: n.rate} }
 func (n *node) Lied(_ *machine.Peer, reason string)           { n.blamed = append(n.blamed, reason) }
 func (n *node) BadSignature(p *machine.Peer, reason string)   { n.Lied(p, reason) }
 
