@@ -230,7 +230,7 @@ func TestAGroupCarriesOnFromAnotherSignersBlockOnlyIfThatReplacesNone(t *testing
 			for _, m := range g.members {
 				g.check(m.node.SubmitBlock(g.Context(), foreign.Block))
 			}
-			if sealed, err := a.Extend(g.Context(), emptyDraft()); sealed != nil || !errors.Is(err, sequencer.ErrNodeBehind) {
+			if sealed, err := a.Extend(g.Context(), emptyDraft()); sealed != nil || !errors.Is(err, sequencer.ErrNodeBehind) || a.leads() {
 				g.Fatalf("it returned %v and %v", sealed, err)
 			}
 			if b.leads() == replaces || (b.Head().Ref() == foreign.Header.Ref()) == replaces {
