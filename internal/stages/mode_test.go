@@ -11,8 +11,8 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
-// muchLater dates a block more than six seconds after those of the usual world.
-var muchLater = signedAt(7 * time.Second)
+// muchLater dates a block more than six seconds after those of the usual world, and after its parent.
+func muchLater(f *chain.Fields) { signedAt(time.Duration(f.Height) * 7 * time.Second)(f) }
 
 func TestANodeSyncsUntilItAdoptsAHeadSignedAfterItStarted(t *testing.T) {
 	w := newWorld()
@@ -160,7 +160,8 @@ func TestQueriesAreRefusedOnlyForAChainThatIsFarAheadInBlocksOrInTime(t *testing
 		for _, attached := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%s, attached %t", c.name, attached), func(t *testing.T) {
 				w, n, tip := following(t, 5)
-				blocks := w.grow(tip.at(uint64(c.fork)), c.count, signedAt(forkTime+c.after)).after(uint64(c.fork))
+				first := w.grow(tip.at(uint64(c.fork)), 1, signedAt(forkTime))
+				blocks := w.grow(first, c.count-1, signedAt(forkTime+c.after)).after(uint64(c.fork))
 				if !attached {
 					blocks = blocks[1:]
 				}
@@ -173,10 +174,19 @@ func TestQueriesAreRefusedOnlyForAChainThatIsFarAheadInBlocksOrInTime(t *testing
 	}
 }
 
-func TestTheRefusalIsTimedFromTheForkAndEndsThreeBlocksFromTheTip(t *testing.T) {
+func TestABurstAfterAQuietSpellIsNoReasonToRefuse(t *testing.T) {
+	for span, want := range map[time.Duration]stages.Mode{6 * time.Second: stages.Live, 6*time.Second + time.Millisecond: stages.Syncing} {
+		w, n, head := following(t, 5)
+		first := w.grow(head, 1, signedAt(time.Hour))
+		n.OfferHeaders(headersOf(w.grow(first, 9, signedAt(time.Hour+span)).after(5))...)
+		n.wantMode(want)
+	}
+}
+
+func TestTheRefusalIsTimedFromTheFirstBlockToUndoAndEndsThreeBlocksFromTheTip(t *testing.T) {
 	w, n, fork := following(t, 5)
-	n.push(w.grow(fork, 2, muchLater).after(5)...)
-	rival := w.grow(fork, 4, muchLater)
+	n.push(w.grow(fork, 2, signedAt(7*time.Second)).after(5)...)
+	rival := w.grow(fork, 4, signedAt(14*time.Second))
 	for _, b := range rival.after(5) {
 		n.OfferHeaders(b.Header)
 	}

@@ -110,11 +110,16 @@ func TestAnotherGenesisChangesNothingWhereTheBlocksAreLost(t *testing.T) {
 	must(t, errors.Join(d.Close(), d.FS.RemoveAll("blocks")))
 	other := d.Options
 	other.Genesis = refchain.NewNetwork(2).Genesis
-	if _, err := Open(other); !errors.Is(err, state.ErrOtherChain) {
+	if _, err := Open(other); !errors.Is(err, blockstore.ErrIncompatible) {
 		t.Fatal(err)
 	}
-	if tip := open(t, d.FS).progress().HighWater.Best(); tip == nil || tip.Ref() != head {
+	d = open(t, d.FS)
+	if tip := d.progress().HighWater.Best(); tip == nil || tip.Ref() != head {
 		t.Errorf("the record of the former head is %v", tip)
+	}
+	must(t, errors.Join(d.Close(), d.FS.RemoveAll("blocks"), d.FS.Remove("blocks.record0"), d.FS.Remove("blocks.record1")))
+	if _, err := Open(other); !errors.Is(err, state.ErrOtherChain) {
+		t.Fatal(err)
 	}
 }
 

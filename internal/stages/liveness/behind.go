@@ -12,8 +12,8 @@ import (
 
 // The figures of promise 3. A heavier chain is distant, and makes the node refuse
 // queries, if it needs more than distantBlocks applied, or more than TipBlocks
-// with a tip signed over distantTime after the fork. Blocks alone would not do:
-// on a fast chain, a node across the world is always several behind.
+// with a tip signed over distantTime after the earliest block that the node lacks
+// or would undo. Blocks alone would not do: on a fast chain, a node across the world is always several behind.
 const (
 	distantBlocks = 64
 	distantTime   = 6 * time.Second
@@ -22,12 +22,28 @@ const (
 	DataTimeout = 10 * time.Second
 )
 
-// IsFar reports whether a header is distant from the last block that its chain
-// shares with the head's.
-func IsFar(tip, fork *chain.Header) bool {
-	blocks := tip.Height - min(tip.Height, fork.Height)
-	span := tip.TimeMs - min(tip.TimeMs, fork.TimeMs)
+// IsFar reports whether a header may be distant, given only the last block that its chain shares with the head's.
+func IsFar(tip, fork *chain.Header) bool { return isFar(tip, fork.Height, fork.TimeMs) }
+
+func isFar(tip *chain.Header, forkHeight, earliestMs uint64) bool {
+	blocks := tip.Height - min(tip.Height, forkHeight)
+	span := tip.TimeMs - min(tip.TimeMs, earliestMs)
 	return blocks > distantBlocks || (blocks > blocktree.TipBlocks && span > uint64(distantTime.Milliseconds()))
+}
+
+// earliestMs dates the earlier of the two blocks that follow a fork, on a tip's chain and on the head's.
+// The fork stands in for one whose header has yet to come, so that withholding that gains nothing.
+func (m *Monitor) earliestMs(tip *blocktree.Node, fork *chain.Header) uint64 {
+	if !tip.Attached() {
+		return fork.TimeMs
+	}
+	earliest := tip.TimeMs
+	for _, end := range []*blocktree.Node{tip, m.head.Node()} {
+		if end.Height > fork.Height {
+			earliest = min(earliest, m.tree.Ancestor(end, fork.Height+1).TimeMs)
+		}
+	}
+	return earliest
 }
 
 // latestFork is the last block that n's chain shares with the head's. If n is not
@@ -51,7 +67,11 @@ func (m *Monitor) latestFork(n *blocktree.Node) *chain.Header {
 // distant reports whether a tip beats the head, and is far enough from it for
 // the node to refuse queries.
 func (m *Monitor) distant(tip *blocktree.Node) bool {
-	return tip.Beats(m.head.Node().Header) && IsFar(tip.Header, m.latestFork(tip))
+	if !tip.Beats(m.head.Node().Header) {
+		return false
+	}
+	fork := m.latestFork(tip)
+	return tip.Height > fork.Height+distantBlocks || isFar(tip.Header, fork.Height, m.earliestMs(tip, fork))
 }
 
 // bestIsDistant also counts the final headers that continue the best chain beyond the
@@ -99,7 +119,7 @@ func (m *Monitor) awaited(n *blocktree.Node) bool {
 	if m.tree.OnBest(n) && (m.bestIsDistant() || m.inDoubt()) {
 		return true
 	}
-	return IsFar(n.Header, m.head.Node().Header) || slices.ContainsFunc(m.tree.Tips(), func(tip *blocktree.Node) bool {
+	return n.Height > m.head.Height()+distantBlocks || slices.ContainsFunc(m.tree.Tips(), func(tip *blocktree.Node) bool {
 		return m.distant(tip) && m.tree.Ancestor(tip, n.Height) == n
 	})
 }

@@ -41,8 +41,8 @@ func TestOnlyAChainThatIsFarAheadInBlocksOrInTimeCausesARefusal(t *testing.T) {
 		mode     liveness.Mode
 	}{
 		{3, time.Minute, liveness.Live},
-		{6, time.Second, liveness.Live},
-		{7, time.Second, liveness.Syncing},
+		{7, time.Second, liveness.Live},
+		{8, time.Second, liveness.Syncing},
 		{64, time.Millisecond, liveness.Live},
 		{65, time.Millisecond, liveness.Syncing},
 	} {
