@@ -1,6 +1,8 @@
 # B08. With `--allow-stale-start` a node answered from below its former head
 
-**Partly open.** A node that has lost data, and also the record of its former head, waits until a block that was signed since its start is final. If it hears no honest peer, and its clock is behind in a way that no file shows, it can be given an old one.
+**Fixed.** A start now ends on a proof of freshness, and the head is recorded in two copies. An older directory that is put back and started with `--allow-stale-start` answers only as stale. [The head record](head-record.md) has the design and its tests. The rest of this page is from before that.
+
+A node that has lost data, and also the record of its former head, waits until a block that was signed since its start is final. If it hears no honest peer, and its clock is behind in a way that no file shows, it can be given an old one.
 [The last section](#waiting-for-finality) has the latest fix, which closed the case of a lighter branch, and an attempt at this one that was undone. The sections before it are in the order in which they were written.
 A damaged older directory that is renamed back can also answer too low, if no honest peer supplies the later blocks.
 An older copy of `blocks.tail` no longer does it: [the stamps](#the-stamps) replaced most of the waits that the earlier sections describe.

@@ -1,6 +1,8 @@
 # B246. A header that nobody supplies keeps a damaged node refusing
 
-**Partly open.** A node that has found damage and has no proof of its former head, such as a copy that was made file by file while its node ran, refuses queries while it knows of a heavier signed header whose blocks nobody supplies.
+**Fixed.** Any one proof ends a start, whatever other headers are known. [The head record](head-record.md) has the design and its tests. The rest of this page is from before that.
+
+A node that has found damage and has no proof of its former head, such as a copy that was made file by file while its node ran, refuses queries while it knows of a heavier signed header whose blocks nobody supplies.
 The header must be from before the start, or be shown in the first 16 s of listening. That lasts until the chain outweighs it, finality is seen to rule it out, or the operator runs `tessel db unwind`. No answer is wrong.
 
 ## How it showed

@@ -1,6 +1,8 @@
 # B364. A clock that was once ahead keeps a damaged copy refusing
 
-**Open.** A damaged copy of a data directory whose files were dated by a clock that was ahead refuses queries until that time, even on a running chain. `tessel db unwind` at its head ends it.
+**Fixed.** No start reads a file's times any more. [The head record](head-record.md) has the design and its tests. The rest of this page is from before that.
+
+A damaged copy of a data directory whose files were dated by a clock that was ahead refuses queries until that time, even on a running chain. `tessel db unwind` at its head ends it.
 
 ## How it showed
 

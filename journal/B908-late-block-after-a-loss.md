@@ -1,6 +1,8 @@
 # B908. A new block that comes late does not end the wait after a loss
 
-**Open.** The node gave a false reason for refusing, which is fixed. It still refuses until a block comes in time, or until `tessel db unwind`.
+**Fixed.** A proof ends the wait however late its block comes. If the chain stops before any block covers the nonce, a node with no record waits for its operator. [The head record](head-record.md) has the design and its tests. The rest of this page is from before that.
+
+The node gave a false reason for refusing, which is fixed. It still refuses until a block comes in time, or until `tessel db unwind`.
 
 ## How it showed
 

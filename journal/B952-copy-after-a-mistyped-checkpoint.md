@@ -1,6 +1,8 @@
 # B952. After a halt on a mistyped checkpoint, a sound copy says that it has lost data
 
-**Open.** It refuses queries until a new block is final.
+**Fixed.** The head is recorded, and no longer inferred from the state. [The head record](head-record.md) has the design and its tests. The rest of this page is from before that.
+
+It refuses queries until a new block is final.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B980. An old block from a peer passes for new, however far ahead it is dated
 
-**Open.** It takes a wrong clock, the node's or the sequencer's.
+**Fixed.** A block is new only if it covers a nonce of this run, and ages from when it was first seen. [The head record](head-record.md) has the design and its tests. The rest of this page is from before that.
+
+It takes a wrong clock, the node's or the sequencer's.
 
 ## How it showed
 

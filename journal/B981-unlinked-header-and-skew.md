@@ -1,6 +1,8 @@
 # B981. An unlinked header and a small skew keep a restarted node syncing
 
-**Open.** It takes a sequencer's clock that is more than a second ahead of the node's, and a signed header that nobody links. No answer is wrong. The fix of [B969](B969-ancestors-dated-ahead.md) caused it.
+**Fixed.** Neither dates nor saved headers decide whether a block is new. [The head record](head-record.md) has the design and its tests. The rest of this page is from before that.
+
+It takes a sequencer's clock that is more than a second ahead of the node's, and a signed header that nobody links. No answer is wrong. The fix of [B969](B969-ancestors-dated-ahead.md) caused it.
 
 ## How it showed
 

@@ -4,7 +4,7 @@
 A starting node waited until it knew of no better header than its head. Headers travel faster than blocks, so a node whose lag exceeds the block interval
 always knows of one. A running node refused when more than 3 blocks behind, which at that pace is 600 ms. Both rules assumed a quiet gap after each block.
 
-**The rule now** is promise 3's, in `internal/stages/liveness`.
+**The rule now** is promise 3's, in `internal/stages/liveness`. What this page says about a start has since been replaced by [a proof](head-record.md).
 
 - A start ends at a head that was signed after it and is fresh. It must be the head at that moment: when any earlier one would do, 2 of 1,000 swarm seeds went live on an older, heavier rival.
   The node also waits while a certificate above that head is not linked to it.

@@ -117,11 +117,11 @@ type Config struct {
 	History uint64
 	// MaxHeadAge is the age at which the head counts as stale.
 	MaxHeadAge time.Duration
-	// AllowStaleStart lets the node go live on a chain that has stopped.
+	// AllowStaleStart lets the node go live on a chain that has stopped. Its answers are stale until it has a proof.
 	// Without it such a node refuses queries until the next block; there is no gain to measure. It
 	// is off because only a new block shows that the head is recent, so an old disk or a lying
 	// peer could have the node answer from the past. Turn it on only while you know that the chain
-	// has stopped. See journal/liveness.md and journal/B08-answers-from-the-past.md.
+	// has stopped. See journal/liveness.md and journal/head-record.md.
 	AllowStaleStart bool
 	// MemoryBytes is the budget for caches and for catching up.
 	MemoryBytes int

@@ -75,9 +75,9 @@ func TestManyWithheldChainsShareTenSecondsUntilFinalityHasPassedThem(t *testing.
 
 func TestCatchingUpLeavesTheWholeBudgetForTheNextDistantChain(t *testing.T) {
 	w, n, tip := following(t, 5)
-	for i := range 3 {
+	for range 3 {
 		from := tip.Header.Height
-		tip = w.grow(tip, 4, signedAt(time.Duration(i+1)*time.Minute))
+		tip = w.grow(tip, 4, muchLater)
 		n.offerHeaders(tip.after(from))
 		n.pass(9 * time.Second)
 		n.wantMode(stages.Syncing)

@@ -149,7 +149,7 @@ func TestAnOlderDirectoryWithAStateFromALaterReorgTakesNoAnswerBack(t *testing.T
 	}
 }
 
-// The Tip that left the state's block had yet to be judged, so that block was still the head.
+// The pending block that left the state's block had yet to be judged, so that block was still the head.
 func TestANamedBlockIsNoExcuseToAnswerBelowItOnceTheTipProvesInvalid(t *testing.T) {
 	t.Parallel()
 	n, old, firstLog := onABranchThatWillLose(t)

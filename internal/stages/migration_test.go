@@ -1,10 +1,13 @@
 package stages_test
 
 import (
+	"archive/zip"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -93,5 +96,36 @@ func wantMigrated(t *testing.T, fixture, name, lost string) {
 			check(fmt.Sprint("without its blocks after cut ", i), bare, "blocks")
 		}
 		check(fmt.Sprint("after cut ", i), cut, lost)
+	}
+}
+
+// The release's own tests wrote these directories. Each is stopped(t, 3, 8) with block 2 final, which then lost
+// its blocks, was given the first four again and was stopped. Two also lost their tail, and one of those was unwound to 6.
+func TestAReleasedDirectoryThatWasWaitingAfterALossWaitsForTheSame(t *testing.T) {
+	files, err := zip.OpenReader("testdata/d759740e-waiting.zip")
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	if err := errors.Join(os.CopyFS(dir, files), files.Close()); err != nil {
+		t.Fatal(err)
+	}
+	for name, firstAnswer := range map[string]uint64{"unwound": 6, "regaining": 8, "unknown": 9} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld()
+			tip := w.grow(w.grow(w.genesis, 8, signedAt(-time.Second)), 1)
+			first := newNode(t, w, vfs.NewCrashableMem(), stages.Config{AllowStaleStart: true})
+			if _, err := vfs.Clone(vfs.Default, first.fs, filepath.Join(dir, name), "", vfs.CloneSync); err != nil {
+				t.Fatal(err)
+			}
+			for _, disk := range first.startsCutShort() {
+				n := newNode(t, w, disk, first.config)
+				n.mustBoot()
+				n.mustNotAnswerBelow(tip.at(firstAnswer))
+				n.wantHead(tip.at(4))
+				n.push(tip.at(firstAnswer).after(4)...)
+				n.wantMode(stages.Live)
+			}
+		})
 	}
 }

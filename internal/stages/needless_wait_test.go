@@ -8,7 +8,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
-// B921. A block that is saved while there is no state is not recorded as the Tip by its own commit.
+// B921. A block that is saved while there is no state is not recorded by its own commit.
 func TestANodeThatHasRebuiltItsStateDoesNotRefuseAgainForTheNextBlock(t *testing.T) {
 	w, n, tip := following(t, 10)
 	n.certify(tip.at(8))
@@ -34,7 +34,7 @@ func TestANodeWhoseFirstLifeSavedNothingHasItsProof(t *testing.T) {
 	n.wantBackWithoutANewBlock(w.genesis, tip)
 }
 
-// B923. The node cannot tell its former head, but that was no better than the Tip.
+// B923. The node cannot tell its former head, but that was no better than the pending block.
 func TestATipThatIsRuledOutStillBoundsTheFormerHeadAfterARestart(t *testing.T) {
 	n, head, _ := stopped(t, 3, 8)
 	rival := n.world.grow(head.at(4), 1, signedAt(-time.Second), heavier(100), wrongRoot)

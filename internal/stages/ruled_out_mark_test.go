@@ -34,7 +34,7 @@ func TestLosingOneCopyOfTheRecordHoldsNoStartBack(t *testing.T) {
 	}
 }
 
-// The Tip is saved before its root is checked, so it can be a block that never was the head.
+// A pending block is recorded before its root is checked, so it can be a block that never was the head.
 func TestATipOnAnotherBranchThatIsRuledOutDoesNotTakeTheFloorWithIt(t *testing.T) {
 	for name, ruleOut := range map[string]func(n *node, head, rival *block){
 		"it is invalid":        func(n *node, _, rival *block) { n.announce(rival) },

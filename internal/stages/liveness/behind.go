@@ -39,8 +39,8 @@ func (m *Monitor) earliestMs(tip *blocktree.Node, fork *chain.Header) uint64 {
 	}
 	earliest := tip.TimeMs
 	for _, end := range []*blocktree.Node{tip, m.head.Node()} {
-		if end.Height > fork.Height {
-			earliest = min(earliest, m.tree.Ancestor(end, fork.Height+1).TimeMs)
+		if first := m.tree.Ancestor(end, fork.Height+1); first != nil {
+			earliest = min(earliest, first.TimeMs)
 		}
 	}
 	return earliest

@@ -89,7 +89,7 @@ func (m *Monitor) missingProof() string {
 	}
 	switch arrived := m.atStart != nil && head.Beats(m.atStart); {
 	case arrived && head.Challenge == chain.Challenge{}:
-		return waiting + ": the last block that arrived carries no challenge, and if new ones do not either, the signer must be upgraded"
+		return waiting + ": the last block that arrived carries no challenge, so if the chain is running, the signer must be upgraded or no peer passes the nonce on"
 	case arrived:
 		return waiting + ": blocks have arrived, but none covers its nonce, for which it needs a path of upgraded, honest peers to the signer"
 	case !m.heard:
