@@ -183,3 +183,35 @@ func TestAPowerCutWhileARetiredKeyDropsALongBranchIsNotTakenForALoss(t *testing.
 		n.wantMode(stages.Live)
 	}
 }
+
+// No peer has the branch that lost, so the node cannot see that the certificate excludes it.
+func TestAProofOverridesARecordedHeadThatFinalityMayHaveRuledOut(t *testing.T) {
+	n, former, _ := stopped(t, 3, 20)
+	n.cutPowerAndLose("blocks")
+	n.mustBoot()
+	light := n.world.grow(former.at(4), 2, signedAt(-time.Second))
+	n.certify(light)
+	n.wantWaiting("regaining block 20")
+	n.announceNewBlock(light)
+	n.wantStale(false)
+	n.cutPower()
+	n.wantStale(true)
+}
+
+func TestAfterALossANodeAnswersOnlyOnceItsFinalizedBlockIsBack(t *testing.T) {
+	n, former, _ := stopped(t, 3, 8)
+	n.stop()
+	n.mustBoot() // which begins a new log
+	n.certify(former.at(6))
+	n.cutPowerAndLose(n.newestLog())
+	n.mustBoot()
+	check := func() {
+		if s := n.Status(); s.Mode == stages.Live && s.Finalized.Height < 6 {
+			t.Fatalf("it is live with block %d finalized", s.Finalized.Height)
+		}
+	}
+	check()
+	n.Listen(stages.Listener{Changed: check})
+	n.pass(time.Second)
+	n.wantMode(stages.Live)
+}
