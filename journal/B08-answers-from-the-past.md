@@ -161,7 +161,7 @@ The bytes of the two disks are the same, but the change times of their files are
 and then writes and syncs the first before it returns. So a record holds exactly if no later one has counted, and it may be found in the log, the manifest or the tail.
 
 **The rule.** After a loss, a record that holds is the floor, and no header or peer matters. If none holds, or something on disk has gone further, the former head is unknown, and only a new block or `tessel db unwind` will do.
-That a start found no proof is saved until the node is about to answer, so a second start does not launder a copy. [storage.md](../docs/storage.md#the-former-head) has the whole rule.
+That a start found no proof is saved until the node is about to answer, so a second start does not launder a copy. [storage.md](../docs/storage.md#the-head-record) has the whole rule.
 
 | Doubt | Answer |
 |---|---|

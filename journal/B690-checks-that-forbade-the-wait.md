@@ -9,7 +9,7 @@ Found by the outside check, and by the author of the fix of B575.
 
 ## Cause
 
-Both checks were older than the rules for [the former head](../docs/storage.md#the-former-head). After a loss a node hears its peers for up to 16 s. One that has lost its proof has the same files as one that had gone further,
+Both checks were older than the rules for [the former head](../docs/storage.md#the-head-record). After a loss a node hears its peers for up to 16 s. One that has lost its proof has the same files as one that had gone further,
 so [it must wait for a new block](B08-answers-from-the-past.md#why-no-fix-is-possible).
 
 ## Fix

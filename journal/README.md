@@ -55,6 +55,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [liveness.md](liveness.md) | When a node refuses queries, and why blocks alone do not say how far behind it is |
 | **Disk** | |
 | [block-store.md](block-store.md) | Why blocks are in a log and not a database |
+| [head-record.md](head-record.md) | Why a start ends on a proof, and what the disk records in place of guessing the former head |
 | [damaged-files.md](damaged-files.md) | Lost, stale and misplaced files in the block store: what to trust, how to repair, and what it costs |
 | [returning-nodes.md](returning-nodes.md) | Skipping ahead when peers have pruned the next block, and two ways in which saved work went backwards |
 | [state-storage.md](state-storage.md) | A state that checks every root at batch speed |
@@ -95,7 +96,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B05](B05-deleted-log.md) | Blocks were reported as saved into a deleted log | fixed |
 | [B06](B06-unsaved-head.md) | A stop or power cut left a head that was never saved | fixed |
 | [B07](B07-unchecked-checkpoint.md) | A node was live on a chain without its configured checkpoint | fixed |
-| [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | **partly open** |
+| [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | fixed |
 | [B09](B09-removed-checkpoint.md) | A removed checkpoint came back at the next start | fixed |
 | [B10](B10-cut-in-recovery.md) | A power cut during a recovery that spills lowered `head` and `finalized` | fixed |
 | [B11](B11-foreign-snapshot.md) | An unfinished snapshot of another chain had a valid final block judged invalid | fixed |
@@ -194,7 +195,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | **partly open** |
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | **partly open** |
 | [B245](B245-no-floor-after-a-snapshot.md) | A node that had just fetched its state kept no record of its head | fixed |
-| [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | **partly open** |
+| [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | fixed |
 | [B250](B250-keys-that-share-a-prefix.md) | A crowded server could not export two large values whose paths share 64 bits | fixed |
 | [B251](B251-copies-of-an-answer.md) | A crowd can have a slow client of plain streams ended for the copies of its answer | fixed |
 | [B255](B255-stale-checkpoint-over-its-spare.md) | A stale or foreign checkpoint was written over its sound spare | fixed |
@@ -255,7 +256,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B361](B361-final-ancestors-of-a-lost-tip.md) | A reorg that ruled out the tip left a damaged node without a floor | fixed |
 | [B362](B362-retired-tip-left-no-floor.md) | A tip whose key was retired left a damaged node without a floor | fixed |
 | [B363](B363-wait-that-came-back.md) | A kill just after coming back from a loss brought the wait back | fixed |
-| [B364](B364-clock-that-was-ahead.md) | A clock that was once ahead keeps a damaged copy refusing | **open** |
+| [B364](B364-clock-that-was-ahead.md) | A clock that was once ahead keeps a damaged copy refusing | fixed |
 | [B365](B365-new-rule-and-a-lost-header.md) | A new rule and a lost header left a damaged node without a floor | fixed |
 | [B366](B366-log-cut-amid-a-commit.md) | A node stopped if its open log was cut short amid a commit | fixed |
 | [B367](B367-state-on-a-branch-that-lost.md) | A state on a longer branch that had lost made a damaged node wait for a new block | fixed |
@@ -411,7 +412,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B905](B905-saved-rivals-of-the-trunk.md) | In a very long stall of finality, a node forgot a heavier block that it had confirmed | fixed |
 | [B906](B906-damaged-block-after-a-tool.md) | After `db export`, one damaged block kept an embedder's node from starting | fixed |
 | [B907](B907-headers-in-a-small-budget.md) | Beside a very long dead branch, a node with a small `--memory` went over its bound | fixed |
-| [B908](B908-late-block-after-a-loss.md) | A new block that comes late does not end the wait after a loss | **open** |
+| [B908](B908-late-block-after-a-loss.md) | A new block that comes late does not end the wait after a loss | fixed |
 | [B930](B930-crowds-beyond-the-bound.md) | Peers and callers together took a node over its bound on memory | fixed |
 | [B931](B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | **open** |
 | [B883](B883-certificate-behind-two-bad-sectors.md) | Two read errors that passed cost a confirmed certificate | fixed |
@@ -443,16 +444,16 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B985](B985-filter-too-large-to-send.md) | A `Follower` whose filter was too large to send tried again for ever | fixed |
 | [B950](B950-checkpoint-header-yet-to-come.md) | `tessel db check` calls a new node damaged while its checkpoint's header has yet to come | fixed |
 | [B951](B951-import-on-a-node-that-is-behind.md) | `tessel db import` succeeds and fills no gap, if the node has a certificate above its head | fixed |
-| [B952](B952-copy-after-a-mistyped-checkpoint.md) | After a halt on a mistyped checkpoint, a sound copy says that it has lost data | **open** |
+| [B952](B952-copy-after-a-mistyped-checkpoint.md) | After a halt on a mistyped checkpoint, a sound copy says that it has lost data | fixed |
 | [B953](B953-reorg-untold-after-a-wrong-checkpoint.md) | After a skip from a wrong checkpoint, a `heads` subscriber is not told that its last blocks have gone | fixed |
 | [B966](B966-evicted-uploads.md) | Evicted uploads stayed in memory until their next turn | fixed |
 | [B967](B967-small-containers.md) | The budgets did not fit in a small container | **partly open** |
 | [B968](B968-new-checkpoint-dated-ahead.md) | A new checkpoint that is dated ahead passes for a new block | fixed |
 | [B969](B969-ancestors-dated-ahead.md) | Ancestors of a saved block pass for new, if they are dated ahead | fixed |
-| [B980](B980-unseen-block-dated-ahead.md) | An old block from a peer passes for new, however far ahead it is dated | **open** |
+| [B980](B980-unseen-block-dated-ahead.md) | An old block from a peer passes for new, however far ahead it is dated | fixed |
 | [B976](B976-uploads-outrun-a-starved-collector.md) | Uploads outrun the collector of a node with more threads than cores | **partly open** |
 | [B977](B977-waiting-uploads-evict-each-other.md) | Honest uploads that wait for the collector evict each other | **open** |
-| [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | **open** |
+| [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | fixed |
 | [B982](B982-gap-after-a-clock-was-put-back.md) | A block in a gap passes for new, if the sequencer's clock was put back after it | fixed |
 | [B995](B995-epilogue-and-slow-disks.md) | The swarm failed a waiting node for a lag that it allows a live one | fixed |
 | [B970](B970-slow-refusals-of-a-clump.md) | Peers that refuse slowly keep a node from a clump of blocks for over a minute | **open** |

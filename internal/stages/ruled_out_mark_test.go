@@ -200,10 +200,10 @@ func TestAProofOverridesARecordedHeadThatFinalityMayHaveRuledOut(t *testing.T) {
 
 func TestAfterALossANodeAnswersOnlyOnceItsFinalizedBlockIsBack(t *testing.T) {
 	n, former, _ := stopped(t, 3, 8)
-	n.stop()
-	n.mustBoot() // which begins a new log
+	older := n.snapshotOfDisk()
 	n.certify(former.at(6))
-	n.cutPowerAndLose(n.newestLog())
+	n.cutPowerAndLose("blocks")
+	n.putBack(older, "blocks")
 	n.mustBoot()
 	check := func() {
 		if s := n.Status(); s.Mode == stages.Live && s.Finalized.Height < 6 {
