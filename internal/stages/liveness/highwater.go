@@ -22,7 +22,7 @@ func (m *Monitor) HighWater() blockstore.HighWater {
 	w.Pending = nil
 	var candidates []*chain.Header
 	if m.head.HasState() {
-		if m.isLive { // it will report that as soon as this commit has returned
+		if m.isLive { // so the head agrees with the finality that this commit saves
 			w.Final = max(w.Final, min(m.finality.Runs()[0].Last, m.tree.BestReady().Height))
 		}
 		for _, n := range []*blocktree.Node{m.tree.BestReady(), m.head.Applied(), m.head.Node()} {

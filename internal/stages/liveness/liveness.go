@@ -167,8 +167,6 @@ func (m *Monitor) holdsStart() string {
 		return m.missingProof() + "; if the chain has stopped, use --allow-stale-start"
 	case m.head.Final().Height < m.finality.Checkpoint().Height:
 		return "reaching the checkpoint"
-	case m.head.Final().Height < min(m.owed.Final, m.finality.Top().Height):
-		return fmt.Sprintf("regaining the finality of block %d, which it had reported before it lost data", m.owed.Final)
 	}
 	return ""
 }

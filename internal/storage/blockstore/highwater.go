@@ -15,7 +15,7 @@ const MaxPending = 4
 type HighWater struct {
 	// Head is the head at the last commit, or a better one that the node has yet to regain. It may be nil.
 	Head *chain.Header
-	// Final is the height that the node may have reported as finalized.
+	// Final is a height up to which finality is known to allow Head.
 	Final uint64 `json:",omitempty"`
 	// Pending is the saved blocks that may have become the head since. They are named before their
 	// roots are checked, so that the head waits for no further fsync. Any of them may be invalid.
