@@ -2,6 +2,8 @@
 import contextlib, glob, itertools, os, shutil, signal, time
 
 from judge import awaits_proof
+from liars import Liar
+from peer import ANNOUNCE, NONCE_PATH, NONCES, first
 from rig import RECORDS, Node, Refused, counts, shell, unhex
 from scenarios import ALONE, answer, at, balance, copy_of, expect, history, only, prove, scenario, tick
 
@@ -166,9 +168,9 @@ def record_binds(net, args):
             twins.append((twin := copy_of(node, name + file[-1]), name))
             shell(f"cd {twin.dir} && rm -r blocks state {file}")
     net.source.stop(signal.SIGTERM)
-    first = net.source
+    stopped = net.source
     for twin, name in twins:  # each has a signer's node of its own, as it may pass the certificate on
-        net.source = copy_of(first, "source-" + twin.name, bootstrap=None).start()
+        net.source = copy_of(stopped, "source-" + twin.name, bootstrap=None).start()
         s = twin.start(**ALONE).until(20, bool)
         expect(s["state"] == "halted" if name == "halted" else s["certified"]["height"] == 21, "P72 a certificate or halt was taken back", twin.name, s)
         twin.stop()
@@ -190,12 +192,12 @@ def prompt_proof(net, args):
     for i in range(3):
         nodes.append(Node(net, f"n{i}", bootstrap=(where := only(nodes[-1])["pin"]), pin=where, allow_net=nodes[-1].ip + "/32").start())
     nodes[-1].expect_tip("first")
-    for first in [3, 2, 1] * 3:
-        for node in nodes[first:]:
+    for nearest in [3, 2, 1] * 3:
+        for node in nodes[nearest:]:
             node.stop()
         time.sleep(2 * interval)
         goal = net.tip
-        for node in nodes[first:]:
+        for node in nodes[nearest:]:
             node.start().until(20, bool)
         expect(node.until(30, lambda s: not goal.beats(net.block(s["head"]))), "P41 not at the tip", node.brief())
         began = time.time()
@@ -203,7 +205,7 @@ def prompt_proof(net, args):
         last = net.tip.height + 2
         node.until(30, lambda s: s["state"] == "live" or s["head"]["height"] > last)
         counts["longest wait, ms"] = max(counts["longest wait, ms"], int(1000 * (time.time() - began)))
-        for node in nodes[first:]:
+        for node in nodes[nearest:]:
             expect(node.get("/readyz") == 200 or node.until(30, lambda s: s["state"] == "live" or s["head"]["height"] > last)["state"] == "live", "P88 a proof came late", node.name, node.brief())
 
 
@@ -222,6 +224,44 @@ def unanswered(net, args):
         expect(not node.until(0.3, lambda s: s["state"] == "live"), "P24 live without a proof", challenge.hex())
     expect(awaits_proof(s := node.status()), "P80 does not say what it waits for", s)
     prove(node)
+
+
+class ProofSpoiler(Liar):
+    """Announces and supplies each block at once, and passes no nonce on. It may also answer with a false path, or send a new digest every 25 ms."""
+    WAYS = ["drops nonces", "false paths", "many digests"]
+    UNSIGNED = ["false paths"]
+
+    def boast(self, peer):
+        super().boast(peer)
+        tip = self.net.tip
+        while not peer.closed.wait(0.025) and self.node in self.net.nodes:
+            if tip is not (tip := self.net.tip):
+                peer.send(ANNOUNCE, {1: tip.bytes[:310]})
+            if self.way == "many digests":
+                peer.send(NONCES, {1: os.urandom(32), 2: 31})
+
+    def handle(self, peer, kind, fields):
+        if kind == NONCES and self.way == "false paths":
+            counts["false paths"] += 1
+            peer.send(NONCE_PATH, {1: first(fields, 1), 2: self.net.tip.bytes[:310], 4: [os.urandom(32)] * (counts["false paths"] % 2)})
+        super().handle(peer, kind, fields)
+
+
+@scenario
+def spoilt_proofs(net, args):
+    """Twelve peers deliver every block and spoil proofs. A node that has only them must refuse. With one honest peer too, it must be live within 30 s (P24, P53, P88)."""
+    net.keep = True
+    history(net, balance, 20)
+    net.run(balance, 0.5)
+    honest, node = Node(net, "honest").start(), Node(net, "n0", bootstrap=None)
+    where = honest.expect_tip("honest")["addresses"][0]
+    for i, way in enumerate(ProofSpoiler.WAYS * 5):
+        ProofSpoiler(net, node if i >= 3 else honest, i, way)
+    expect(node.start(allow_net="127.99.0.0/16").caught_up(30, live=False), "P41 not at the tip", node.brief())
+    expect(not node.until(10, lambda s: s["state"] == "live") and counts["false paths"], "P24 P53 live without a proof", node.brief())
+    for _ in range(8):
+        node.stop()
+        expect(node.start(bootstrap=where, allow_net=honest.ip + "/32").caught_up(30), "P88 liars kept a node from its proof", node.brief())
 
 
 @scenario
