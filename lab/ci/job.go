@@ -23,6 +23,7 @@ type job struct {
 	dir     string
 	env     []string
 	needs   []*job // they must pass first
+	target  string // the packages that its first need is to compile for it, if any
 	test    string // if set, the command prints this test's events, as `go test -json` does
 
 	realClock bool // it may fail if it has to wait for a core

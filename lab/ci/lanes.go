@@ -17,9 +17,12 @@ import (
 var (
 	// simulated matches the packages whose tests keep their own time, so that a busy machine cannot
 	// fail them. Any other package is taken to run on the real clock, which is the safe mistake.
-	simulated = regexp.MustCompile(`^(internal/(core|peers|relay|stages|storage|sync)|lab/(adversary|check|sim|simnet|swarm|worlds)|chain|proof|wire)(/|$)`)
+	simulated = regexp.MustCompile(`^(internal/(core|peers|relay|stages|storage|sync)|lab/(adversary|check|sim|simnet|steady|swarm|worlds)|chain|proof|wire)(/|$)`)
 	// manyProcesses matches the packages whose tests start whole networks.
 	manyProcesses = regexp.MustCompile(`^(e2e|lab/local|examples/mirror)(/|$)`)
+	// measuresNode matches the tests that bound a node's memory or CPU. The race detector multiplies
+	// both, so under it they still start nodes that were built without.
+	measuresNode = regexp.MustCompile(`/e2e/TestANodeAmongHostilePeers$`)
 	// longHistory matches the tests that catch up on ten times their default number of blocks.
 	longHistory = regexp.MustCompile(`^full/e2e/(TestADevnet|\w*Killed)`)
 )
@@ -34,6 +37,7 @@ type lanes struct {
 	test2json string
 	install   *job
 	released  *job
+	full      *variant
 }
 
 func allJobs(bin string) ([]*job, error) {
@@ -47,17 +51,18 @@ func allJobs(bin string) ([]*job, error) {
 	l.install = build("install", nil, ".ci/install")
 	l.released = build("released", nil, "e2e/releases/build.sh", released, bin+"/released")
 	full, race := l.newVariant("full", "1", "tools"), l.newVariant("race", testmark.OnlySlow, "race", "-race")
+	l.full = full
 
 	err := errors.Join(l.addTests(race, "."), l.addOutside(full.program, race.program))
 	l.add(&job{name: "lint/gofmt", command: []string{".ci/formatted"}})
 	for _, module := range modules {
 		err = errors.Join(err, l.addTests(full, module))
 		compiled := []*job{full.compile(module)}
-		l.add(&job{name: path.Join("lint/vet", module), dir: module, needs: compiled, command: []string{"go", "vet", "-tags", full.tags, "./..."}})
-		l.add(&job{name: path.Join("lint/staticcheck", module), dir: module, needs: compiled, command: []string{staticcheck, "-tags", full.tags, "./..."}})
+		l.add(&job{name: path.Join("lint/vet", module), dir: module, needs: compiled, target: "./...", command: []string{"go", "vet", "-tags", full.tags, "./..."}})
+		l.add(&job{name: path.Join("lint/staticcheck", module), dir: module, needs: compiled, target: "./...", command: []string{staticcheck, "-tags", full.tags, "./..."}})
 	}
 	l.add(&job{name: "plain/go-test", realClock: true, cores: 4, needs: []*job{full.program}, command: []string{"go", "test", "-count=1", "./..."}})
-	l.addSwarms(full.compile("."))
+	l.addSwarms(full.program)
 	l.addScripts(full.program)
 	return l.jobs, err
 }
@@ -80,7 +85,7 @@ type variant struct {
 
 func (l *lanes) newVariant(lane, marked, tags string, flags ...string) *variant {
 	v := &variant{lane: lane, marked: marked, tags: tags, flags: append(flags, "-tags="+tags), compiled: map[string]*job{}}
-	v.program = v.link("tessel", ".", "build", "-o", path.Join(l.bin, lane, "tessel"), "./cmd/tessel")
+	v.program = v.link("tessel", ".", "./cmd/tessel", "build", "-o", path.Join(l.bin, lane, "tessel"))
 	return v
 }
 
@@ -89,17 +94,19 @@ func (v *variant) goCommand(module, verb string, args ...string) []string {
 }
 
 // compile fills Go's cache, or else each of the builds that follow would compile what they share.
-// It leaves errors to those builds, so that one broken package does not stop the tests of the others.
+// They name its packages, in choose. It leaves errors to them, so that a broken package stops no others.
 func (v *variant) compile(module string) *job {
 	if v.compiled[module] == nil {
-		v.compiled[module] = build(path.Join(v.lane, "compile", module), nil, v.goCommand(module, "list", "-e", "-export", "-test", "-f={{/**/}}", "./...")...)
+		v.compiled[module] = build(path.Join(v.lane, "compile", module), nil, v.goCommand(module, "list", "-e", "-export", "-test", "-f={{/**/}}")...)
 	}
 	return v.compiled[module]
 }
 
-// link leaves out the debugger's tables, as `go test` does, which saves half of its time.
-func (v *variant) link(name, module, verb string, args ...string) *job {
-	return build(path.Join(v.lane, name), []*job{v.compile(module)}, v.goCommand(module, verb, append([]string{"-ldflags=-w"}, args...)...)...)
+// link leaves out the debugger's tables, as `go test` does.
+func (v *variant) link(name, module, target, verb string, args ...string) *job {
+	j := build(path.Join(v.lane, name), []*job{v.compile(module)}, v.goCommand(module, verb, append(args, "-ldflags=-w", target)...)...)
+	j.target = target
+	return j
 }
 
 // addTests gives each test a process of its own.
@@ -108,11 +115,11 @@ func (l *lanes) addTests(v *variant, module string) error {
 	for _, p := range packages {
 		dir := path.Join(module, p.dir)
 		binary := path.Join(l.bin, v.lane, "tests", dir, path.Base(dir)+".test")
-		needs := []*job{v.link(path.Join("tests", dir), module, "test", "-c", "-vet=off", "-o", binary, p.dir)}
+		needs := []*job{v.link(path.Join("tests", dir), module, p.dir, "test", "-c", "-vet=off", "-o", binary)}
 		env := []string{testmark.Variable + "=" + v.marked}
 		if manyProcesses.MatchString(dir) {
 			needs = append(needs, l.install, v.program)
-			env = append(env, "TESSEL_PROGRAM="+path.Join(l.bin, v.lane, "tessel"))
+			env = append(env, l.programOf(v))
 		}
 		if dir == "e2e/releases" {
 			needs = append(needs, l.released)
@@ -122,6 +129,9 @@ func (l *lanes) addTests(v *variant, module string) error {
 			j := &job{name: path.Join(v.lane, dir, test.name), test: test.name, dir: dir, env: env, needs: needs}
 			j.realClock, j.network = test.timed || !simulated.MatchString(dir), manyProcesses.MatchString(dir)
 			j.command = []string{l.test2json, binary, "-test.v=test2json", "-test.paniconexit0", "-test.timeout=" + timeout.String(), "-test.run=^" + test.name + "$"}
+			if measuresNode.MatchString(j.name) {
+				j.needs, j.env = append(slices.Clip(needs), l.full.program), append(slices.Clip(env), l.programOf(l.full))
+			}
 			if longHistory.MatchString(j.name) {
 				j.command = append(j.command, "-history=3000")
 			}
@@ -129,6 +139,11 @@ func (l *lanes) addTests(v *variant, module string) error {
 		}
 	}
 	return err
+}
+
+// programOf is the variable that tells tests which tessel to start.
+func (l *lanes) programOf(v *variant) string {
+	return "TESSEL_PROGRAM=" + path.Join(l.bin, v.lane, "tessel")
 }
 
 func (l *lanes) addSwarms(compiled *job) {
@@ -183,6 +198,9 @@ func choose(all []*job, only, except *regexp.Regexp) (chosen []*job) {
 		seen[j] = true
 		for _, need := range j.needs {
 			add(need)
+		}
+		if j.target != "" {
+			j.needs[0].command = append(j.needs[0].command, j.target)
 		}
 		chosen = append(chosen, j)
 	}
