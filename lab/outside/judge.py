@@ -348,7 +348,7 @@ class Judge:
             self.expect(not told.beats(head) or self.may_fall(told, self.genesis, head), "P8 an announced head was lost at a restart", told, s)
         life.heads.setdefault(s["head"]["hash"], e["t"])
         if live and (ahead := s["saved"]["diffs"] - head.height) > 3:
-            span = min(b.time for b in self.blocks.values() if b.height == s["saved"]["diffs"]) - head.time
+            span = min(b.time - b.ancestor(head.height + 1).time for b in self.blocks.values() if b.height == s["saved"]["diffs"])
             self.expect(ahead <= 64 and span <= 6000, "P25 live while far behind", span, "ms", s)
         if floor and not disk.damage:
             restarted = floor.t < life.began

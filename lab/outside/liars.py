@@ -236,6 +236,22 @@ def stays_at_tip(net, node, seconds, what):
         time.sleep(0.2)
 
 
+@scenario
+def quiet_spell(net, args):
+    """A node learns of six blocks whose first is withheld. It must refuse only if they span over 6 s, and not for the quiet spell before them (P25, P26)."""
+    net.lag = 0
+    for before, amid in (7, 0), (0, 7):
+        history(net, tick, 5)
+        time.sleep(before)
+        withheld = net.tip = net.signer.seal(net.tip, tick(), coded=False)
+        joined(net, net.source, before).send(ANNOUNCE, {1: withheld.bytes[:310]})
+        time.sleep(amid + 0.5)
+        for _ in range(5):
+            net.add(tick(), coded=False)
+        expect(bool(net.source.until(5, lambda s: s["state"] != "live")) == bool(amid), "P25 P26 refuses for a burst, or not for a long run", amid, net.source.brief())
+        net.source.submit("/block", withheld.bytes)
+
+
 def full():
     return balance() | {b"L%d" % i: random.randbytes(65000) for i in range(15)}
 
