@@ -17,8 +17,8 @@ def reaches(head, goal, final):
 
 
 def awaits_proof(s):
-    """A node that has no proof of freshness must say that it waits for the signer (P80)."""
-    return s["state"] == "syncing" and "signed since this node started" in s.get("reason", "")
+    """A node that has no proof of freshness must say that it waits for a new block, or for one that beats a header which may be invalid (P80)."""
+    return s["state"] == "syncing" and bool(re.search("signed since this node started|or a better one, to prove", s.get("reason", "")))
 
 
 def latest(timed, before):
