@@ -109,7 +109,7 @@ func (d *devnet) found(ctx context.Context) error {
 	return d.dir.writeJSON(foundedName, d.Signers)
 }
 
-// certify is the watcher of a group's chain, until ctx ends. A refusal only means that a reorg is under way.
+// certify is the watcher of a group's chain, until ctx ends. It tries again after a refusal, as a reorg may be under way.
 func (d *devnet) certify(ctx context.Context, own *client.Client) error {
 	watcher := seal.Watcher{Network: d.network.Genesis.Network(), Key: d.network.FinalityKey, Last: d.own.Status().Certified}
 	for {
@@ -121,12 +121,16 @@ func (d *devnet) certify(ctx context.Context, own *client.Client) error {
 		case <-time.After(d.Interval / 2):
 		}
 		status := d.own.Status()
-		if status.Certified.Height < watcher.Last.Height {
-			_ = watcher.Certify(ctx, own, watcher.Last)
-		} else if height := status.Head.Height - min(status.Head.Height, d.FinalityLag); height > watcher.Last.Height {
-			if header, err := own.Header(ctx, api.AtHeight(height)); err == nil {
-				_ = watcher.Certify(ctx, own, header.Ref())
+		block := watcher.Last
+		if status.Certified.Height >= block.Height {
+			header, err := own.Header(ctx, api.AtHeight(status.Head.Height-min(status.Head.Height, d.FinalityLag)))
+			if err != nil || header.Height <= block.Height {
+				continue
 			}
+			block = header.Ref()
+		}
+		if err := watcher.Certify(ctx, own, block); err != nil && ctx.Err() == nil {
+			fmt.Fprintln(d.Out, "Finality waits:", err)
 		}
 	}
 }
