@@ -38,8 +38,8 @@ type packet struct {
 	bytes []byte
 }
 
-// openLink's goroutines last as long as the process, and its namespace.
-func openLink(o options) (*link, error) {
+// openDevice makes a point-to-point interface, whose packets are read from and written to a file.
+func openDevice(name string, near, far netip.Addr) (*os.File, error) {
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR, 0)
 	if err != nil {
 		return nil, err
@@ -50,7 +50,7 @@ func openLink(o options) (*link, error) {
 	}
 	defer unix.Close(control)
 	set := func(fd int, request uint, fill func(*unix.Ifreq)) {
-		r, _ := unix.NewIfreq("link0")
+		r, _ := unix.NewIfreq(name)
 		fill(r)
 		err = errors.Join(err, unix.IoctlIfreq(fd, request, r))
 	}
@@ -59,10 +59,16 @@ func openLink(o options) (*link, error) {
 	set(control, unix.SIOCSIFDSTADDR, func(r *unix.Ifreq) { r.SetInet4Addr(far.AsSlice()) })
 	set(control, unix.SIOCSIFTXQLEN, func(r *unix.Ifreq) { r.SetUint32(1 << 14) })
 	set(control, unix.SIOCSIFFLAGS, func(r *unix.Ifreq) { r.SetUint16(unix.IFF_UP) })
+	return os.NewFile(uintptr(fd), name), err
+}
+
+// openLink's goroutines last as long as the process, and its namespace.
+func openLink(o options) (*link, error) {
+	device, err := openDevice("link0", near, far)
 	if err != nil {
 		return nil, err
 	}
-	l := &link{device: os.NewFile(uintptr(fd), "link0")}
+	l := &link{device: device}
 	l.mbit.Store(o.Mbit[0])
 	go l.carry(o)
 	return l, nil

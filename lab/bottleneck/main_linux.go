@@ -4,6 +4,8 @@
 //
 // A hub's peers push it a share each of a block's chunks every two seconds, or send
 // it history as fast as they can. With --upload the hub sends to them instead.
+//
+// With --failovers it measures a group of three signers in its place.
 package main
 
 import (
@@ -38,6 +40,8 @@ type options struct {
 	Warmup      time.Duration `default:"6s"`
 	For         time.Duration `default:"20s"`
 	Seed        uint64        `default:"1"`
+	Failovers   int           `help:"Replicate a full block every 100 ms among three signers, and lose the leader this many times."`
+	Timeout     time.Duration `help:"The signers' silence before an election."`
 	// Upload is off because the usual case is a shared downlink. Turn it on to study an uplink. No
 	// gain was measured. See journal/datagram.md.
 	Upload bool `help:"Turn it round: the hub sends, and the rate is its uplink."`
@@ -168,6 +172,9 @@ func connect(o options, hub *host) (senders []end, err error) {
 }
 
 func run(o options) error {
+	if o.Failovers > 0 {
+		return runSigners(o)
+	}
 	l, err := openLink(o)
 	if err != nil {
 		return err

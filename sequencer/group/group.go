@@ -37,7 +37,7 @@ const (
 	// batchEntries go in one message, and cachedEntries stay in memory.
 	batchEntries  = 4
 	cachedEntries = 32
-	// The log has from one to about two times keptEntries. A member that is further behind gets the journal's.
+	// The log keeps keptEntries before its snapshot. A member that is further behind gets the journal's.
 	keptEntries = 64
 
 	rebuildAdvice = "empty this member's directory and start it again, and it will catch up from the others"

@@ -91,11 +91,11 @@ func (d *devnet) startSigners(ctx context.Context) error {
 	return nil
 }
 
-// found starts the group, once every member's node has the chain so far. An earlier run may have done that, and died.
+// found starts the group, once every member's node has the chain and hears its peers. An earlier run may have done that, and died.
 func (d *devnet) found(ctx context.Context) error {
 	head := d.own.Status().Head
 	for _, c := range d.members {
-		if err := c.await(ctx, func(s api.Status) bool { return s.Head.Height >= head.Height }); err != nil {
+		if err := c.await(ctx, func(s api.Status) bool { return s.Head.Height >= head.Height && !s.Settling }); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,203 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/sequencer/group"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+const peakInterval = 100 * time.Millisecond
+
+// signerTripMs is the round trip between each two signers.
+var signerTripMs = [3][3]time.Duration{{0, 20, 90}, {20, 0, 100}, {90, 100, 0}}
+
+// signer is a member of a group, with neither a state nor a node.
+type signer struct {
+	*group.Group
+	link
+	near, far netip.Addr
+	lost      atomic.Bool
+}
+
+// signers is a group at the peak.
+type signers struct {
+	all     [3]signer
+	network refchain.Network
+	signed  sync.Map // from a block's hash to its commit, while that is awaited
+
+	mu      sync.Mutex
+	commits []commit
+}
+
+// commit is when a block was signed, and when its signer could publish it.
+type commit struct {
+	by            int
+	signed, shown time.Time
+}
+
+// route carries the packets for one signer, through its downlink.
+func (s *signers) route(o options, to int) {
+	var paths [3]chan packet
+	for from := range paths {
+		paths[from] = make(chan packet, maxHeld)
+		go s.all[from].deliver(paths[from])
+	}
+	chance := rand.New(rand.NewPCG(o.Seed, uint64(to)))
+	for free := time.Now(); ; {
+		b := make([]byte, mtu)
+		n, err := s.all[to].device.Read(b)
+		if err != nil {
+			return
+		}
+		from := int(b[14]) // the third byte of the source
+		if b[0] != 0x45 || s.all[from].lost.Load() || s.all[to].lost.Load() || chance.Float64() < o.LossPercent/100 {
+			continue
+		}
+		*(*[4]byte)(b[12:]), *(*[4]byte)(b[16:]) = s.all[from].far.As4(), s.all[to].near.As4()
+		free = time.Now().Add(max(time.Until(free), 0) + time.Duration(int64(n)*8*1000/o.Mbit[0]))
+		paths[from] <- packet{free.Add(signerTripMs[from][to] * time.Millisecond / 2), b[:n]}
+	}
+}
+
+// sign proposes a full block at each interval while a member leads, and at once when it comes to.
+func (s *signers) sign(i int) {
+	g, diff := s.all[i].Group, chain.NewDiff(nil)
+	body := chain.NewBody([][]byte{make([]byte, chain.MaxPayloadBytes-100)}, diff)
+	for g.Err() == nil {
+		lead, changed := g.Lead()
+		at, ticker := g.Journal().State(), time.NewTicker(peakInterval)
+		if at.Tip == nil {
+			at.Tip = s.network.Genesis.Block().Header
+		}
+		for lead.Mine {
+			sealed, _ := seal.Sequencer{Key: s.network.SequencerKey}.Seal(seal.Draft{Parent: at.Tip, Body: body, Diff: diff, Uncoded: true})
+			e := journal.Entry{After: at.End, Blocks: []*chain.Block{sealed.Block}}
+			s.signed.Store(sealed.Header.Hash(), commit{by: i, signed: time.Now()})
+			outcome := g.Append(e)
+			if at.End, at.Tip = e.End(), e.Tip(); at.End.Count >= g.Journal().State().End.Count+8 { // as package sequencer waits
+				<-outcome
+			}
+			select {
+			case <-changed:
+				lead.Mine = false
+			case <-ticker.C:
+			}
+		}
+		<-changed
+	}
+}
+
+// publish notes when a member's journal shows each of its own blocks.
+func (s *signers) publish(i int) {
+	for j := s.all[i].Journal(); ; {
+		at := j.State()
+		if pending, _ := s.signed.Load(at.End.Tip); pending != nil && pending.(commit).by == i {
+			s.mu.Lock()
+			s.commits = append(s.commits, commit{i, pending.(commit).signed, time.Now()})
+			s.mu.Unlock()
+		}
+		j.Forget(max(at.End.Count, 100) - 100)
+		<-at.Changed
+	}
+}
+
+func (s *signers) since(t time.Time) []commit {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.commits), func(c commit) bool { return c.shown.Before(t) })
+}
+
+// longestGap is between two commits, around an event.
+func (s *signers) longestGap(event func()) (gap time.Duration) {
+	began := time.Now().Add(-time.Second)
+	event()
+	time.Sleep(4 * time.Second)
+	for _, c := range append(s.since(began), commit{shown: time.Now()}) {
+		gap, began = max(gap, c.shown.Sub(began)), c.shown
+	}
+	return gap
+}
+
+func (s *signers) start(o options, dir string) (err error) {
+	var members []group.Member
+	var keys []ed25519.PrivateKey
+	for i := range s.all {
+		m := &s.all[i]
+		m.near = netip.AddrFrom4([4]byte{198, 18, byte(i), 1})
+		m.far = m.near.Next()
+		if m.device, err = openDevice(fmt.Sprint("link", i), m.near, m.far); err != nil {
+			return err
+		}
+		public, key, _ := ed25519.GenerateKey(nil)
+		members, keys = append(members, group.Member{Key: public, Address: m.far.String() + ":7000"}), append(keys, key)
+	}
+	for i := range s.all {
+		go s.route(o, i)
+		if s.all[i].Group, err = group.Open(group.Config{
+			Genesis: s.network.Genesis, Dir: fmt.Sprint(dir, "/", i), Key: keys[i], Members: members,
+			Listen: s.all[i].near.String() + ":7000", Timeout: o.Timeout, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("signer", i),
+		}); err != nil {
+			return err
+		}
+		go s.sign(i)
+		go s.publish(i)
+	}
+	return s.all[0].Init(context.Background())
+}
+
+// runSigners has each member in turn be handed the lead, keep it for --for, and be lost.
+func runSigners(o options) error {
+	dir, err := os.MkdirTemp("", "signers")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	s := &signers{network: refchain.NewNetwork(o.Seed)}
+	if err := s.start(o, dir); err != nil {
+		return err
+	}
+	took := map[string][]int64{}
+	note := func(what string, d time.Duration) { took[what] = append(took[what], d.Milliseconds()) }
+	for round := range o.Failovers {
+		time.Sleep(o.Warmup)
+		leader := &s.all[round%3]
+		if lead, _ := leader.Lead(); !lead.Mine {
+			note(fmt.Sprint("gap in a handover to signer ", round%3), s.longestGap(func() {
+				if err := leader.Handover(context.Background(), leader.far.String()+":7000"); err != nil {
+					fmt.Println("a handover failed:", err)
+				}
+			}))
+		}
+		time.Sleep(o.For)
+		for _, c := range s.since(time.Now().Add(-o.For)) {
+			note(fmt.Sprint("added lag under signer ", c.by), c.shown.Sub(c.signed))
+		}
+		if lead, _ := leader.Lead(); lead.Mine {
+			note(fmt.Sprint("gap at the loss of signer ", round%3), s.longestGap(func() { leader.lost.Store(true) }))
+			leader.lost.Store(false)
+		}
+	}
+	for _, what := range slices.Sorted(maps.Keys(took)) {
+		ms, n := slices.Sorted(slices.Values(took[what])), len(took[what])
+		fmt.Printf("%s: least %d ms, p50 %d, p99 %d, most %d, of %d\n", what, ms[0], ms[n/2], ms[n*99/100], ms[n-1], n)
+	}
+	for i := range s.all {
+		_ = s.all[i].Close()
+	}
+	return nil
+}
