@@ -2,13 +2,18 @@ package group_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log"
 	"os"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
 	"github.com/tessel-network/tessel/sequencer/group"
@@ -48,4 +53,33 @@ func Example() {
 			log.Println(err)
 		}
 	}
+}
+
+// Three members in one process found a group.
+func ExampleControl_Init() {
+	ctx, genesis := context.Background(), refchain.NewNetwork(1).Genesis
+	var members []group.Member
+	var keys []ed25519.PrivateKey
+	for range 3 {
+		public, key, _ := ed25519.GenerateKey(nil)
+		address := fmt.Sprintf("127.250.%d.%d:26000", public[0], public[1])
+		members, keys = append(members, group.Member{Key: public, Address: address}), append(keys, key)
+	}
+	var g *group.Group
+	for _, key := range keys {
+		var err error
+		if g, err = group.Open(group.Config{Genesis: genesis, FS: vfs.NewMem(), Dir: "group", Key: key, Members: members}); err != nil {
+			log.Fatal(err)
+		}
+		defer g.Close()
+	}
+	for g.Init(ctx) != nil { // until all answer
+		time.Sleep(100 * time.Millisecond)
+	}
+	var status group.Status
+	for ; status.Leader == "" || status.Problem != ""; status, _ = g.Status(ctx) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	fmt.Println(len(status.Members), "members vote")
+	// Output: 3 members vote
 }
