@@ -70,6 +70,7 @@ func newEngine(dir string, genesis *core.Genesis, key *ecdsa.PrivateKey) (_ *eng
 		return nil, err
 	}
 	e.backend, e.db, e.chain = backend, backend.ChainDb(), backend.BlockChain()
+	e.chain.SetFinalized(e.chain.Genesis().Header()) // or a standby warns at every block that none is
 	return e, e.unlock(filepath.Join(dir, "keystore"), key)
 }
 
