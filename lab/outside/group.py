@@ -1,0 +1,343 @@
+#!/usr/bin/env python3
+"""Makes a group of signers fail under load, and judges the record with group_judge.py. See README.md."""
+import argparse, os, random, signal, subprocess, time
+
+import group_judge, record
+from group_rig import PARTS, Group, Machine, Stalled
+from rig import PEER_PORT, SUBMIT_PORT, Net, built, counts, isolate, run_and_exit, say, shell, violation, violations
+
+HARMS, STEPS = {}, {}
+
+
+def harm(f):
+    """A harm strikes one machine, and lasts until the group is healed."""
+    HARMS[f.__name__] = f
+    return f
+
+
+def step(f):
+    STEPS[f.__name__.replace("_", "-")] = f
+    return f
+
+
+def power_cut(*machines):
+    for m in machines:
+        m.signal(signal.SIGSTOP)
+    for m in machines:
+        m.disk.fail()
+    for m in machines:
+        m.kill()
+        m.disk.mount_again()
+
+
+@harm
+def power(g, m):
+    power_cut(m)
+
+
+@harm
+def kill(g, m):
+    random.choice([m.kill, m.node.stop, lambda: m.kill(node=False)])()
+
+
+@harm
+def pause(g, m):
+    m.signal(signal.SIGSTOP, *random.choice([(True, True), (True, False), (False, True)]))
+
+
+@harm
+def cut(g, m):
+    g.cut([m], g.others(m), random.choice(["both", "send", "receive", "dial"]))
+
+
+@harm
+def cut_link(g, m):
+    g.cut(*random.sample([[m], [random.choice(g.others(m))]], 2), random.choice(["both", "dial"]))
+
+
+@harm
+def cut_from_node(g, m):
+    g.drop(random.choice([f"ip daddr {m.node.ip} tcp dport {SUBMIT_PORT}", f"ip saddr {m.node.ip} tcp sport {SUBMIT_PORT}"]))
+
+
+@harm
+def cut_from_peers(g, m):
+    g.drop(*(f"ip {side} {m.node.ip} meta l4proto {{ tcp, udp }} th {port} {PEER_PORT}" for side in ("saddr", "daddr") for port in ("sport", "dport")))
+
+
+@harm
+def order(g, m):
+    m.order(random.choice(["unwind", "pass", "fail", "forget"]), random.randint(1, 4))
+
+
+def strike(g, m):
+    name = random.choice(list(HARMS))
+    say(" ", name, m)
+    counts["harm " + name] += 1
+    HARMS[name](g, m)
+
+
+def lose_disks(m, parts=PARTS):
+    m.kill()
+    for part in parts:
+        if how := random.choice([None, "old", "empty"]):
+            say(" ", how, part, m)
+            m.lose(part, how == "old")
+
+
+@step
+def minority(g):
+    """Harms a minority. The chain must go on."""
+    for m in g.minority():
+        strike(g, m)
+    g.goes_on("blocks, with a sound majority")
+
+
+@step
+def partition(g):
+    """Cuts the leader's minority off, one way or both. Only the rest may go on."""
+    few = [leader := g.leader()] + random.sample(g.others(leader), len(g.members) // 2 - 1)
+    g.cut(few, g.others(*few), random.choice(["both", "send", "receive"]))
+    with g.outnumbered(few):
+        g.goes_on("blocks, beyond a partition", 10)
+
+
+@step
+def melee(g):
+    """Harms any members in quick succession, and restarts them. Only a minority loses its group directories."""
+    few = g.minority()
+    for _ in range(8):
+        m = random.choice(g.members + [g.leader()])
+        strike(g, m)
+        if random.random() < 0.3:
+            lose_disks(m, PARTS if m in few else PARTS[1:])
+        time.sleep(random.random())
+        if random.random() < 0.6:
+            g.heal(wait=False)
+
+
+@step
+def disks(g):
+    """Restarts a minority at once, with any of its directories old or empty."""
+    for m in g.minority():
+        lose_disks(m)
+
+
+@step
+def backup(g):
+    """Takes a new backup."""
+    random.choice(g.members).back_up()
+
+
+@step
+def blackout(g):
+    """All lose power at once, and the leader its whole disk, so only what its followers had synced is left."""
+    leader = g.leader()
+    power_cut(*g.members)
+    for part in PARTS:
+        leader.lose(part, old=False)
+
+
+@step
+def amnesia(g):
+    """A bare majority confirms blocks. One of it forgets them, and meets only those that never had them."""
+    absent = random.sample(g.others(g.leader()), len(g.members) // 2)
+    forgetful, *holders = random.sample(g.others(*absent), len(absent) + 1)
+    g.cut(absent, g.others(*absent))
+    for m in absent:
+        cut_from_peers(g, m)
+    g.goes_on("blocks, with a bare majority", 5)
+    power_cut(forgetful, *holders)
+    old = random.random() < 0.7
+    for part in PARTS:
+        forgetful.lose(part, old)
+    g.reconnect()
+    for m in g.members:
+        cut_from_peers(g, m)
+    with g.outnumbered(g.members):
+        forgetful.start()
+        time.sleep(6)
+
+
+@step
+def unwind(g):
+    """Unwinds, and changes the leader while the new branch is the lighter and a node with an empty disk asks for a proof."""
+    leader, m = g.leader(), random.choice(g.others(g.leader()))
+    leader.order("unwind", min(25, g.confirmed[-1][2] // 2))
+    m.node.wipe()
+    m.start()
+    g.goes_on("blocks, after an Unwind")
+    random.choice([lambda: leader.kill(node=False), lambda: leader.order("pass")])()
+
+
+@step
+def other_branch(g):
+    """Finalizes a block that the group has unwound."""
+    with g.finality:
+        g.goes_on("blocks, with no fault left", 8)
+        head = g.until("finality at the source", lambda: (s := g.net.source.status()) and s["finalized"]["height"] == g.final and s["head"])
+        g.leader().order("unwind", 8)
+        g.goes_on("blocks, after an Unwind", random.choice([3, 15]))
+        g.certify(head["height"], head["hash"])
+    if random.random() < 0.5:
+        strike(g, g.leader())
+
+
+@step
+def handover(g):
+    """Passes the lead to a named member."""
+    heir = random.choice(g.others(g.leader()))
+    g.operate(random.choice(g.members), "handover", heir.address)
+
+
+@step
+def full_disk(g):
+    """Fills the leader's disk. Its programs may exit, and the others must go on."""
+    m = g.leader()
+    subprocess.run(f"fallocate -l 2G {m.dir}/filler; cat /dev/zero > {m.dir}/filler2", shell=True, capture_output=True)
+    g.goes_on("blocks, beside a full disk", 20)
+    m.kill()
+    shell(f"rm -f {m.dir}/filler {m.dir}/filler2")
+
+
+@step
+def frozen_engine(g):
+    """The leader's engine hangs in Apply, until its context ends."""
+    shell(f"touch {(flag := g.leader().dir + '/frozen')}")
+    g.goes_on("blocks, while the leader's engine hangs", 12)
+    os.remove(flag)
+
+
+def admit(g, new, members):
+    new.start(members)
+    at = next(m for m in g.members if m.up())
+    g.operate(at, "add", new.entry)
+    g.until("a new member's vote", lambda: any(m["id"] == new.id and m["state"] in ("following", "leading") for m in at.status()["members"]))
+    g.until("a new member's node", new.node.status)
+    new.back_up()
+    g.members.append(new)
+
+
+def expect_refused(g, key, whose):
+    for m in g.members:
+        g.until("an answer to a member's key", lambda: m.answers_key(g.others(m)[0].key))
+        counts["keys refused"] += 1
+        if m.answers_key(key):
+            violation(f"P90 {whose} key was answered", m)
+
+
+@step
+def replace(g, old=None):
+    """Replaces the leader by the runbook, but leaves it running. Its key and a stranger's must be refused."""
+    old, new = old or g.leader(), Machine(g)
+    if old.up():
+        expect_refused(g, new.key, "a stranger's")
+    admit(g, new, g.others(old) + [new])
+    g.operate(new, "remove", old.address)
+    g.members.remove(old)
+    with g.outnumbered([old]):
+        g.heal()
+        expect_refused(g, old.key, "a removed member's")
+    old.kill()
+
+
+@step
+def release(g):
+    """One member of three is gone for good and another restarts. The runbook must get the group going, and lose nothing."""
+    gone, restarted, *_ = [leader := g.leader()] + g.others(leader)
+    power_cut(gone, restarted)
+    restarted.start()
+    g.until("a status that names the way out", lambda: "tessel group release" in restarted.command("status").stdout)
+    g.operate(random.choice(g.others(gone)), "release")
+    g.goes_on("blocks, after a release")
+    replace(g, gone)
+
+
+@step
+def move(g):
+    """Gives the leader's key another machine while the first still runs, and parts the two. If that is refused, the first is stopped."""
+    old = g.leader()
+    new, (near, far, *_) = Machine(g, key_of=old), g.others(old)
+    if near.command("add", new.entry).returncode:
+        old.kill()
+        g.operate(near, "add", new.entry)
+    g.members[g.members.index(old)] = new
+    new.start()
+    g.until("a moved member's node", lambda: g.reached.get(new.node.name))
+    new.back_up()
+    g.cut([old, near], [new, far])
+    for m in new, far:
+        cut_from_peers(g, m)
+    time.sleep(6)
+    old.kill()
+
+
+@step
+def outgrown(g):
+    """Three grow to five while one is cut off. The other two founders go back to their backups, and hear only that one."""
+    founders, absent, added = list(g.members), g.members[-1], [Machine(g), Machine(g)]
+    g.cut([absent], founders[:2] + added)
+    cut_from_peers(g, absent)
+    for new in added:
+        admit(g, new, founders + added)
+    g.goes_on("blocks, with five members")
+    power_cut(*g.others(absent))
+    g.reconnect()
+    for m in founders:
+        cut_from_peers(g, m)
+    for m in founders[:2]:
+        for part in PARTS:
+            m.lose(part, old=True)
+        m.start()
+    time.sleep(12)
+
+
+STORM = ["minority"] * 4 + ["melee", "disks"] * 2 + "partition backup blackout amnesia unwind other-branch handover full-disk".split()
+
+
+def play(g, args):
+    g.found()
+    end, steps = time.time() + args.seconds, list(args.steps)
+    while steps or time.time() < end:
+        name = steps.pop(0) if steps else random.choice(STORM)
+        say(name, "at block", g.confirmed[-1][2], "of", g.leader())
+        counts["step " + name] += 1
+        STEPS[name](g)
+        g.heal()
+
+
+def run(args):
+    random.seed(args.seed)
+    net = Net(os.path.abspath(args.program), os.path.abspath(args.dir))
+    try:
+        play(g := Group(net, built(net, "member"), args), args)
+    except Stalled:
+        pass
+    finally:
+        net.close()
+        shell(f"rm -rf {net.dir}/*.old")
+    judge = group_judge.Judge(events := record.read(g.path))
+    for rule, cases in judge.broken.items():
+        violation(rule, len(cases), "times, first", *cases[0])
+    for words in [] if violations else group_judge.missed(events, judge):
+        violation("the judge missed a doctored record", words)
+    counts.update([*judge.outcomes.values(), *("engine " + e["call"] for e in judge.of["engine"])], released=len(judge.order) - 1, answers=len(judge.of["answer"]),
+                  challenges=sum(b.challenged for b in judge.order[1:]), unwinds=len(judge.of["unwind"]))
+    say(f"ran {dict(sorted(counts.items()))}\nviolations {dict(violations)}\n")
+    return violations
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, epilog="\n".join(f"{name}: {f.__doc__}" for name, f in STEPS.items()))
+    parser.add_argument("program", help="the tessel binary")
+    parser.add_argument("dir", help="a new folder, where the logs and the record stay")
+    parser.add_argument("--steps", nargs="*", default=[], choices=STEPS, metavar="STEP", help="are taken first, in order")
+    parser.add_argument("--seconds", type=int, default=0, help="until when steps are drawn at random")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--signers", type=int, default=3, choices=[3, 5])
+    parser.add_argument("--stream", action="store_true")
+    parser.add_argument("--interval-ms", type=int, default=100)
+    parser.add_argument("--block-bytes", type=int, default=60_000, help="at most; half of it on average")
+    args = parser.parse_args()
+    isolate()
+    run_and_exit(lambda: run(args))

@@ -1,0 +1,230 @@
+"""A group of signers: machines that each have a disk, a node and the program in member/, with clients and finality."""
+import contextlib, json, os, random, re, signal, socket, ssl, subprocess, threading, time
+from datetime import datetime
+
+from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from group_judge import KEYS, header_of
+from record import Record
+from rig import GONE, SUBMIT_PORT, Node, Refused, background, counts, hexed, nft, say, shell, unhex, violation
+from model import Block
+
+GROUP_PORT, PARTS, PEM = 7350, ("group", "state", "engine", "node"), serialization.Encoding.PEM
+PATIENCE = 90  # seconds. This tells a stall from a busy machine, and measures no failover.
+
+
+class Stalled(Exception):
+    pass
+
+
+class Machine:
+    def __init__(self, group, key_of=None):
+        i, net = len(group.machines), group.net
+        self.group, self.name, self.ip, self.process = group, f"m{i}", f"127.{200 + i}.0.1", None
+        self.dir, self.address = f"{net.dir}/{self.name}", f"{self.ip}:{GROUP_PORT}"
+        self.disk, self.node = net.disk(self.dir), Node(net, f"n{i}", history="all" if i % 3 == 2 else 16)
+        self.node.dir, self.key = self.dir + "/node", key_of.key if key_of else self.dir + ".key"
+        self.id = key_of.id if key_of else re.search("0x[0-9a-f]{64}", subprocess.check_output([net.program, "keygen", self.key], text=True))[0]
+        self.entry = f"{self.id}@{self.address}"
+        group.machines.append(self)
+        background(group.ask, self.node)
+
+    def __repr__(self):
+        return self.name
+
+    def up(self):
+        return self.process and self.process.poll() is None
+
+    def start(self, members=None):
+        """Starts whichever of its two programs is not running."""
+        g = self.group
+        if not self.node.up():
+            self.node.start()
+        if not self.up():
+            settings = {"Name": self.name, "Genesis": g.net.genesis, "SigningKey": g.signing_key, "MemberKey": self.key, "Dir": self.dir, "Node": f"http://{self.node.ip}:{SUBMIT_PORT}",
+                        "Members": [m.entry for m in members or g.members], "Stream": g.args.stream, "IntervalMs": g.args.interval_ms, "Bytes": g.args.block_bytes}
+            with open(self.dir + ".log", "a") as log:
+                self.process = subprocess.Popen([g.program, json.dumps(settings)], stdin=subprocess.PIPE, stdout=g.record.fd, stderr=log, bufsize=0)
+            g.net.processes.append(self.process)
+
+    def kill(self, node=True):
+        if process := self.process:
+            self.process = None
+            process.kill()
+            process.wait()
+        if node:
+            self.node.stop()
+
+    def signal(self, number, member=True, node=True):
+        for process in [self.process] * member + [self.node.process] * node:
+            if process:
+                process.send_signal(number)
+
+    def order(self, op, n=0):
+        if self.up():
+            self.process.stdin.write(json.dumps({"Op": op, "N": n}).encode())
+
+    def back_up(self):
+        self.signal(signal.SIGSTOP)
+        copy = f"rm -rf {self.dir}.old && cp -a {self.dir} {self.dir}.old && diff -rq -x '*.sock' {self.dir} {self.dir}.old"
+        self.group.until("a backup", lambda: subprocess.run(copy, shell=True, capture_output=True).returncode == 0)
+        self.signal(signal.SIGCONT)
+
+    def lose(self, part, old):
+        """Empties a part of the disk, or puts its backup in its place."""
+        shell(f"rm -rf {self.dir}/{part}" + f" && cp -a {self.dir}.old/{part} {self.dir}/" * old)
+        counts[f"{'old' if old else 'empty'} {part}"] += 1
+
+    def command(self, *words):
+        return subprocess.run([self.group.net.program, "group", *words, "--dir", self.dir + "/group"], capture_output=True, text=True)
+
+    def status(self):
+        return json.loads(self.command("status", "--json").stdout or '{"problem": "it does not answer", "members": []}')
+
+    def answers_key(self, path):
+        """Whether the member's port answers the holder of a key."""
+        with open(path, "rb") as f, open(certificate := path + ".crt", "wb") as out:
+            key, name = serialization.load_pem_private_key(f.read(), None), x509.Name.from_rfc4514_string("CN=x")
+            out.write(x509.CertificateBuilder(name, name, key.public_key(), 1, datetime(2020, 1, 1), datetime(2049, 1, 1)).sign(key, None).public_bytes(PEM))
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
+        tls.load_cert_chain(certificate, path)
+        tls.set_alpn_protocols(["tessel-group/1/calls/" + hexed(self.group.net.signer.genesis.hash)])
+        with contextlib.suppress(OSError), tls.wrap_socket(socket.create_connection((self.ip, GROUP_PORT), 10)) as s:
+            s.sendall(b'{"Op": "report"}\n')
+            return b"Report" in s.recv(4096)
+
+
+class Group:
+    def __init__(self, net, program, args):
+        self.net, self.program, self.args, self.machines, self.path = net, program, args, [], net.dir + "/record.jsonl"
+        self.record, self.signing_key, self.finality = Record(self.path), net.dir + "/signing.key", threading.Lock()
+        self.confirmed = []  # when each block was begun, by whom, its height and its hash
+        self.reached = {}  # when the block that each engine or node is at was begun
+        with open(os.open(self.signing_key, os.O_CREAT | os.O_WRONLY, 0o600), "wb") as f:
+            f.write(Ed25519PrivateKey.from_private_bytes(b"\1" * 32).private_bytes(PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()))
+        self.members = [Machine(self) for _ in range(args.signers)]
+        nft("table ip cuts { chain arriving { type filter hook input priority 0; }; }")
+        for work in self.follow, self.finalize:
+            background(work)
+
+    def found(self):
+        self.heal(wait=False)
+        self.operate(self.members[0], "init")
+        self.heal()
+        for m in self.members:
+            m.back_up()
+
+    def follow(self):
+        begun, line = {}, ""
+        with open(self.path) as f:
+            while True:
+                line += f.readline()
+                if not line.endswith("\n"):
+                    time.sleep(0.02)
+                    continue
+                e, line = json.loads(line), ""
+                if e["e"] == "begin":
+                    begun[e["id"]] = e["t"]
+                elif e["e"] == "engine":
+                    self.reached[e["who"]] = begun.get((e["pairs"] or {}).get("id"), 0)
+                elif e["e"] == "answer":
+                    self.reached[e["who"]] = begun.get(e["values"][1], 0)
+                elif e.get("outcome") == "confirmed" and (found := header_of(e)):
+                    self.confirmed.append((begun[e["id"]], e["who"], found[1].height, found[0]))
+
+    def ask(self, node):
+        while node in self.net.nodes:
+            with contextlib.suppress(Refused, *GONE):
+                a = node.call("getState", keys=[hexed(k.encode()) for k in KEYS], block="latest")
+                self.record("answer", who=node.name, hash=a["hash"], values=[v and unhex(v).decode() for v in a["values"]])
+            time.sleep(0.05)
+
+    def certify(self, height, name):
+        b = Block()
+        b.height, b.hash = height, unhex(name)
+        self.record("certify", hash=name)
+        self.net.source.certify(b)
+        self.final = height
+
+    def finalize(self):
+        """Certifies what is 30 blocks deep at a node outside the group, whatever the group is doing."""
+        self.final, source = 0, self.net.source
+        while source in self.net.nodes:
+            with self.finality, contextlib.suppress(Refused, *GONE):
+                s = source.call("status")
+                if s["finalized"]["height"] == self.final < (height := s["head"]["height"] - 30):
+                    self.certify(height, source.call("getHeader", block=height)["hash"])
+            time.sleep(1)
+
+    def until(self, what, holds):
+        began = time.time()
+        while not (result := holds()):
+            if time.time() > began + PATIENCE:
+                violation("P91 stalled: " + what)
+                for m in self.members:
+                    say(m, m.status(), m.node.brief())
+                raise Stalled
+            time.sleep(0.1)
+        counts["longest wait"] = max(counts["longest wait"], round(time.time() - began))
+        return result
+
+    def operate(self, at, *words):
+        """Repeats a command until it is taken, as one may meet an election."""
+        def taken():
+            done = at.command(*words)
+            say("group", *words, "at", at, ":", (done.stdout + done.stderr).strip()[:200])
+            return done.returncode == 0 or words[0] == "remove" and "is not a member" in done.stderr or time.sleep(1)
+        self.until("tessel group " + words[0], taken)
+
+    def goes_on(self, what, blocks=3, by=None):
+        """Waits until blocks that are begun from now on are confirmed."""
+        since, names = time.time(), [m.name for m in by or self.machines]
+        self.until(what, lambda: sum(t > since and who in names for t, who, *_ in self.confirmed[-1000:]) >= blocks)
+
+    def leader(self):
+        return next((m for m in self.members if m.name == self.confirmed[-1][1]), self.members[0])
+
+    def others(self, *machines):
+        return [m for m in self.members if m not in machines]
+
+    def minority(self):
+        """As many members as the group can do without. More often than not the first is the leader."""
+        first = self.leader() if random.random() < 0.7 else random.choice(self.members)
+        return [first] + random.sample(self.others(first), len(self.members) // 2 - 1)
+
+    def drop(self, *matches):
+        nft("\n".join(f"add rule ip cuts arriving {match} drop" for match in matches))
+
+    def cut(self, these, those, how="both"):
+        """Drops packets "both" ways, or those that these "send" or "receive", or only the connections that they "dial"."""
+        ways = [(these, those)] * (how != "receive") + [(those, these)] * (how in ("both", "receive"))
+        self.drop(*(f"ip saddr {a.ip} ip daddr {b.ip}" + f" tcp dport {GROUP_PORT}" * (how == "dial") for xs, ys in ways for a in xs for b in ys))
+
+    def reconnect(self):
+        nft("flush chain ip cuts arriving")
+
+    @contextlib.contextmanager
+    def outnumbered(self, machines):
+        """Tells the judge that these reach no majority meanwhile."""
+        since = time.time()
+        try:
+            yield
+        finally:
+            self.record("minority", members=[m.name for m in machines], since=since)
+
+    def heal(self, wait=True):
+        """Ends every fault. Each member must then vote, and its engine and its node must come to a new block."""
+        self.reconnect()
+        for m in self.members:
+            if m.process and not m.up():
+                violation("P91 a member has exited", m)
+            m.signal(signal.SIGCONT)
+            m.start()
+        if wait:
+            since = time.time()
+            self.goes_on("blocks, with no fault left")
+            self.until("engines and nodes at a new block", lambda: all(self.reached.get(x.name, 0) > since for m in self.members for x in (m, m.node)))
+            self.until("a status with no problem", lambda: not self.members[0].status()["problem"])
