@@ -10,6 +10,7 @@ PROGRAMS = {
     "tessel-clock": (".", "-overlay={folder}/overlay.json", "./cmd/tessel"),
     "user": (".", "./lab/outside/user"),
     "user-race": (".", "-race", "./lab/outside/user"),
+    "member": (".", "./lab/outside/member"),
     "sequencer": (".", "./examples/sequencer"),
     "embed": (".", "./examples/embed"),
     "mirror": ("examples/mirror", "."),
