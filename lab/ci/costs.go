@@ -47,10 +47,10 @@ func readCosts(file string) (costs, error) {
 	return known, err
 }
 
-// write adds the results that passed, and forgets the jobs that are light or no longer exist.
+// write adds the results, but for failures that may have been cut short. It forgets the jobs that are light or no longer exist.
 func (known costs) write(file string, all []*job, results []result) error {
 	for _, r := range results {
-		if r.status != failed {
+		if r.status != failed || r.cost.cpu > known[r.job.name].cpu {
 			known[r.job.name] = r.cost
 		}
 	}
@@ -79,7 +79,7 @@ func (known costs) plan(jobs []*job) {
 	for _, j := range jobs {
 		c, measured := known[j.name]
 		j.cores = cmp.Or(j.cores, coresFor(j, c.cpu/max(c.seconds, 1), measured))
-		j.seconds = cmp.Or(c.seconds, j.seconds, unknownSeconds)
+		j.seconds, j.cpu = cmp.Or(c.seconds, j.seconds, unknownSeconds), c.cpu
 		j.mib = max(c.mib, j.cores*mibPerCore)
 		if j.lane() == "build" {
 			j.seconds = math.Inf(1)

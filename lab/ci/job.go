@@ -29,7 +29,8 @@ type job struct {
 	realClock bool // it may fail if it has to wait for a core
 	network   bool // it starts several nodes as processes
 
-	cores, seconds, mib float64 // what it reserves, and how long it is expected to take
+	cores, mib   float64 // what it reserves
+	seconds, cpu float64 // what it is expected to take, by the clock and of CPU
 }
 
 func (j *job) lane() string {
@@ -53,6 +54,9 @@ type result struct {
 	output string
 	cost   cost
 }
+
+// longSeconds is where the jobs begin that could decide when a whole run ends.
+const longSeconds = 100
 
 // grace is how long a test that has timed out gets to print its stacks, and a stopped job to clean up.
 const grace = 30 * time.Second
@@ -112,9 +116,14 @@ func (j *job) confined(cpus []int) (command, env []string) {
 		list = append(list, strconv.Itoa(cpu))
 	}
 	if j.lane() != "build" {
-		env = []string{"GOMAXPROCS=4"} // enough to run in parallel; more threads mostly spin
+		// Four are enough to run in parallel, and only the heaviest jobs need more to end in time.
+		env = []string{"GOMAXPROCS=" + strconv.Itoa(max(4, int(j.cpu/longSeconds)))}
 	}
-	return append([]string{"nice", "-n", "15", "taskset", "-c", strings.Join(list, ",")}, j.command...), append(env, j.env...)
+	niceness := "16"
+	if j.seconds >= longSeconds {
+		niceness = "10" // with four times the others' share of a busy core, it does not end last
+	}
+	return append([]string{"nice", "-n", niceness, "taskset", "-c", strings.Join(list, ",")}, j.command...), append(env, j.env...)
 }
 
 // A script that cannot run on this machine says so, and exits with 0.
