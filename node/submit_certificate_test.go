@@ -49,6 +49,7 @@ func wantRefusal(t *testing.T, n *Node, block chain.Ref, because string) {
 }
 
 func TestACertificateOffTheHeadsChainIsNeitherSavedNorPublished(t *testing.T) {
+	testmark.Slow(t)
 	cfg, peerCfg := config(vfs.NewMem()), config(vfs.NewMem())
 	n := run(t, cfg)
 	peerCfg.Pinned = n.Addresses()[:1]

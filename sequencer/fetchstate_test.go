@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -221,6 +222,7 @@ func TestAnUnprovedChunkDoesNotReplaceTheState(t *testing.T) {
 }
 
 func TestAFetchOfTheStateSurvivesAPowerCutAtEveryWrite(t *testing.T) {
+	testmark.Slow(t)
 	n, disk := newPruningSource(t, 1), vfs.NewCrashableMem()
 	n.must(n.oldState(disk).Close())
 	type cut struct {

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/ops/offline"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
@@ -24,6 +25,7 @@ import (
 )
 
 func TestReleasedDirectoriesOpenWholeWithNoPeer(t *testing.T) {
+	testmark.Slow(t)
 	for dir, kept := range map[string]retained{
 		"archive": {firstHeader: 1, firstBlock: 1}, "pruned": {firstHeader: 1, firstBlock: 45}, "checkpoint": {firstHeader: 35, firstBlock: 36},
 	} {

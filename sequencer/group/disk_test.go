@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
@@ -95,6 +96,7 @@ func TestALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
 }
 
 func TestElectionsTakeLongerUntilSlowDisksCanSaveAVote(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	c := newCluster(t, 3)
 	for _, m := range c.machines {

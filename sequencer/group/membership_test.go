@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestTheLeadComesToEveryMemberInTurn(t *testing.T) {
@@ -28,6 +29,7 @@ func TestTheLeadComesToEveryMemberInTurn(t *testing.T) {
 }
 
 func TestEveryMemberCanBeReplaced(t *testing.T) {
+	testmark.Slow(t)
 	c := runningCluster(t, 3)
 	c.refused(c.machines[0].group().Remove(t.Context(), c.machines[1].Address), "needs three voters")
 	for i, old := range slices.Clone(c.machines) {

@@ -11,10 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/raft"
 
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 func TestAMemberThatForgotABlockDoesNotElectOneThatLacksIt(t *testing.T) {
+	testmark.Slow(t)
 	t.Parallel()
 	for name, disk := range map[string]func(*machine) vfs.FS{
 		"empty": func(*machine) vfs.FS { return vfs.NewCrashableMem() },

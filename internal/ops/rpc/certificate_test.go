@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/seal"
 )
 
@@ -38,6 +39,7 @@ func TestACertificateForAnotherBranchNeedsForceAndIsThenTheHighest(t *testing.T)
 }
 
 func TestAVerifierReadsFinalValuesWhileFinalityMovesAsFastAsItCan(t *testing.T) {
+	testmark.Slow(t)
 	r := start(t)
 	r.step(finalityLag + 1)
 	stepped := make(chan error)
