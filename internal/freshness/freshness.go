@@ -230,7 +230,7 @@ func (p *Prover) Starved() (length, answerTime time.Duration) {
 	asking := first != nil && now.Sub(last.madeAt) < 3*maxRedraw
 	flowing := now.Sub(u.newestAt) < max(u.answerTime(), starvedAfter) // a stale tip has a search of its own
 	if asking && flowing && u.headers-first.headers >= starvedHeaders {
-		length = max(now.Sub(first.madeAt)-starvedAfter, 0)
+		length = max(now.Sub(first.madeAt)-p.patience()-starvedAfter, 0)
 	}
 	return length, u.answerTime() + p.gap()
 }

@@ -169,10 +169,12 @@ func TestANodeAndItsRelayAreStarvedOnlyWhileBlocksComeWithoutAProof(t *testing.T
 			t.Errorf("%s: the node is starved: %v, and its relay: %v, which blamed %v", when, starved(n), starved(relay), relay.blamed)
 		}
 	}
-	w.run(time.Minute)
-	expect("before any block", false)
 	w.produce(publisher, 3, 2*time.Second)
-	expect("after three", true)
+	if !starved(n) || starved(relay) {
+		t.Error("after three, the node is not starved, or the relay is before it has given all its peers a chance")
+	}
+	w.produce(publisher, 2, 2*time.Second)
+	expect("after five", true)
 	w.run(time.Minute)
 	expect("once the chain has stopped", false)
 	old.lying(nil)
@@ -204,5 +206,14 @@ func TestAPeerThatKeepsAskingTakesLittleOfAThinLink(t *testing.T) {
 	sent := relay.ends[0].sentBytes + greedy.far.sentBytes + packetBytes*int(relay.counters.DigestsSent+relay.counters.PathsSent)
 	if share := float64(sent) / 30 / relay.rate; share > 0.1 {
 		t.Errorf("it took %.0f%% of the uplink", 100*share)
+	}
+}
+
+func TestANodeIsNotStarvedBeforeAnyBlock(t *testing.T) {
+	w := newWorld(t)
+	relay, n := w.live(), w.starting()
+	line(n, relay)
+	if w.run(time.Minute); starved(n) || starved(relay) {
+		t.Error("it is, or its relay is")
 	}
 }

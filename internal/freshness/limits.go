@@ -46,8 +46,8 @@ const (
 	leastRedraw = 500 * time.Millisecond
 	maxRedraw   = 10 * time.Second
 
-	// The node looks for other peers once a request has waited for starvedAfter, and starvedHeaders
-	// have passed it by. The first of those may have been signed before the request arrived.
+	// The node looks for other peers once it has asked its own in vain for starvedAfter, and starvedHeaders
+	// have passed a request by. The first of those may have been signed before the request arrived.
 	starvedAfter   = 5 * time.Second
 	starvedHeaders = 2
 )

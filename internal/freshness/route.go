@@ -166,18 +166,22 @@ func (p *Prover) askOthers(now time.Time) {
 	}
 }
 
-// overdue reports that the node has waited long enough for its guess, or else sets the timer for when it will have.
-// It does not wait if it has no guess, or has yet to get its own first proof.
-func (p *Prover) overdue(now time.Time) bool {
+// patience is how long the node trusts its guess. It does not if it has none, or has yet to get its own first proof.
+func (p *Prover) patience() time.Duration {
 	u := &p.upstream
 	if (!u.local && len(u.fastest) == 0) || (p.self.waiting != nil && p.counters.Proofs == 0) {
-		return true
+		return 0
 	}
+	return min(u.answerTime(), maxPatience)
+}
+
+// overdue reports that patience has run out, or else sets the timer for when it will.
+func (p *Prover) overdue(now time.Time) bool {
 	first, _ := p.awaited()
 	if first == nil {
-		return false
+		return p.patience() == 0
 	}
-	at := first.madeAt.Add(min(u.answerTime(), maxPatience))
+	at := first.madeAt.Add(p.patience())
 	if now.Before(at) {
 		p.wakeBy(at)
 	}

@@ -2,9 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/lab/record"
 )
 
 const restartAmongLiars = `
@@ -64,4 +67,45 @@ events:
 	if r.Err() != nil || r.TimeToTipS == nil {
 		t.Errorf("it took %v: %v", r.TimeToTipS, r.Err())
 	}
+}
+
+func TestARestartTakesAtMostASecondAndTwoBlocksAtAnyPaceThoughThePublisherMoves(t *testing.T) {
+	testmark.Slow(t)
+	for _, interval := range []time.Duration{100 * time.Millisecond, time.Minute} {
+		span := max(4*interval, 12*time.Second)
+		run, r := simulate(t, fmt.Sprintf(`
+warmup: %[1]v
+blocks: %[2]d
+settle: %[1]v
+chain: {interval: %[3]v, eras: [{bytes: 2KB}]}
+nodes: [{count: 5, bootstraps: 2}, {name: next}, {name: herd, count: 4, blocked_udp: 0.5}]
+events:
+  - {do: kill, at: 1s, for: 2s, group: herd}
+  - {do: move-sequencer, at: 3s, group: next}`, span, span/interval, interval), Options{})
+		if err := r.Err(); err != nil {
+			t.Fatal(err)
+		}
+		for _, n := range run.Nodes {
+			if wait := waitAtTip(run, n); n.Group == "herd" && wait > time.Second+2*interval {
+				t.Errorf("with a block every %v, node %d waited at the tip for %v", interval, n.Index, wait)
+			}
+		}
+	}
+}
+
+// waitAtTip is how long after it first had the newest block a node went live, in its last run.
+func waitAtTip(run *record.Run, n *record.Node) time.Duration {
+	reached, live := run.End, run.End
+	for _, s := range n.Steps {
+		newer := func(b record.Block) bool { return b.SignedAt <= s.At && b.Height > uint64(s.Height) }
+		switch {
+		case s.State == record.Down:
+			reached, live = run.End, run.End
+		case s.State == record.Live:
+			live = min(live, s.At)
+		case !slices.ContainsFunc(run.Blocks, newer):
+			reached = min(reached, s.At)
+		}
+	}
+	return max(live-reached, 0)
 }
