@@ -112,6 +112,26 @@ func TestAGroupOfSignersFailsOverAndLosesNothing(t *testing.T) {
 	awaitStatus(t, g.nodes[0], "finality", func(s api.Status) bool { return s.Finalized.Height >= tip })
 }
 
+func TestAGroupOfFiveGoesOnWithoutTwo(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	g := &signerGroup{t: t, network: startDevnet(t, "--signers", "5", "--nodes", "1", "--interval", "200ms", "--block-bytes", "20000")}
+	g.goesOn()
+	first := g.leader()
+	wiped := (first + 1) % 5
+	g.kill(first)
+	g.kill(wiped)
+	g.goesOn()
+	check(t, os.RemoveAll(g.Signers[wiped].Datadir))
+	g.start(wiped)
+	await(t, "the wiped member's vote", func() bool {
+		text, _ := g.command(wiped, "status", "--json")
+		return strings.Contains(string(text), "only 4 of 5")
+	})
+	g.kill((first + 2) % 5)
+	g.goesOn()
+}
+
 func TestADevnetWithAGroupThatStreams(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()

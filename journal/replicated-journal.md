@@ -53,7 +53,11 @@ The price: with one of three gone, a restart of another stops the chain, though 
 A group of five does not have this with one member gone. `Init` is explicit, since three replaced machines that were wiped would otherwise found a second group.
 
 - **A wrong guess: any majority of the others gives a bound.** Among five, a leader that was not asked may still count an entry that the member acknowledged, and a candidate its vote. So the member hears all the others, or a leader that commits without it.
-  Only that second way uses a clock: a candidate discards votes after four timeouts, and the member waits eight. A suspended machine whose monotonic clock stands still breaks that assumption.
+  At first a candidate discarded votes after four timeouts, and the member waited eight. A suspended machine, whose clock stands still, broke that.
+  Now a candidate that holds two votes or more asks those voters whether they have restarted. That costs five members a round trip in an election, and three nothing.
+- **A wrong guess: a member can move in one step.** Its key then voted on two machines, and on real processes both sides of a partition confirmed blocks. Refusing while the old one answers misses one that is cut off, so a move is a removal and an addition.
+- **A wrong guess: an old log names everyone to ask.** Two of five, on backups from when they were three, lost 116 confirmed blocks. A longer list in the settings now counts too.
+  The group then waited for ever, since the founder that had been away refused the new keys, so members pass on the latest list that they have heard.
 - **Two of three on old disks at once** cannot be detected. Two empty ones can, and the group then waits for the operator.
 
 ## What the library needed
@@ -68,6 +72,7 @@ A leader does refill a follower whose log has shrunk, also on an idle chain. The
 | A leader whose disk hangs leads for ever. Silencing its heartbeats alone failed: empty appends kept it | it sends nothing after 3 s |
 | With fsyncs of a third of the timeout, no election ends | each failed one gets longer, up to four timeouts |
 | A handover to the far member timed out at the peak, twice of twice | it gets four timeouts; none of the next nine failed |
+| After two handovers to a member whose disk hangs, the leader takes no entry | no second one until that member has saved something |
 | Heartbeats change the term in a race with the main loop | they go through the loop |
 | Replication to a member that was down backs off for 10 s | the transport retries every 100 ms |
 | Some failed writes are ignored, and others panic | the store stops the member |

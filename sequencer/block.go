@@ -142,13 +142,18 @@ func (b *Block) end(sealing bool) bool {
 	return true
 }
 
+func (b *Block) awaitState() {
+	defer b.sequencer.member.beginStep()()
+	b.applying.Wait()
+}
+
 // Abandon drops the block, unless it has been sealed. What was streamed stays
 // public, but no node acts on it.
 func (b *Block) Abandon() {
 	if b.end(false) {
 		b.sequencer.engine.disown()
 		b.stream.stop()
-		b.applying.Wait()
+		b.awaitState()
 	}
 }
 
@@ -183,7 +188,7 @@ func (b *Block) Propose(ctx context.Context) (*Proposal, error) {
 	}
 	d := seal.Draft{AddWeight: b.AddWeight}
 	d.Body, d.Diff = segment.Join(b.contents)
-	b.applying.Wait()
+	b.awaitState()
 
 	s := b.sequencer
 	sign := seal.Sequencer{Key: s.cfg.Key}.Seal

@@ -21,6 +21,7 @@ import (
 // Execute only after Begin, or just before Extend: Lead rewinds the engine if a block that it knows of is not committed.
 //
 // In a group, an engine that fails is tried again, from whatever Head then says, and its member does not lead meanwhile.
+// A leader whose engine holds up one Lead for 8 to 10 s loses the lead.
 type Engine interface {
 	// Head is the block that Apply, Rewind or Restore last left the engine at, or an earlier one if it has
 	// lost data. It is the zero Ref at first. It is asked in every Lead, so it shows that the engine is up.
@@ -29,6 +30,7 @@ type Engine interface {
 	// Executed says that the engine has built this one and has not been rewound since, so it need not execute it again.
 	Apply(ctx context.Context, block *chain.Block, executed bool) error
 	// Rewind goes back to the head or to an ancestor of it, and drops all that is provisional.
+	// An engine that lacks that state, as below a Restore, empties itself and returns an error.
 	Rewind(ctx context.Context, to chain.Ref) error
 	// Restore replaces all that the engine has with the state after a block: every key, once, in no order.
 	// It is called if the blocks that lead there are pruned. An engine that cannot do that returns an error.

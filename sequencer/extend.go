@@ -110,9 +110,11 @@ func (s *Sequencer) produce(ctx context.Context, status api.Status, b batch) ([]
 		}
 		diffs[i] = d.Diff
 	}
+	defer s.member.beginStep()()
 	var sealed []*seal.Sealed
 	parent, highWater := s.head, s.highWater(status)
 	err := s.state.Produce(ctx, diffs, func(i int, root chain.Hash) (chain.Ref, error) {
+		s.member.beginStep() // each block of a branch is one
 		d := b.drafts[i]
 		d.Parent, d.StateRoot, d.Challenge = parent, root, chain.Challenge{}
 		if parent.Weight+max(d.AddWeight, 1) > highWater {

@@ -308,7 +308,7 @@ type mapEngine struct {
 	chain       []chain.Ref // up to the head
 	states      []map[string][]byte
 	provisional []map[string][]byte
-	down        atomic.Bool
+	down, hung  atomic.Bool
 	executed    int // blocks that were not its own
 	restored    int
 }
@@ -345,7 +345,11 @@ func (e *mapEngine) Head(context.Context) (chain.Ref, error) {
 	return last(e.chain), nil
 }
 
-func (e *mapEngine) Apply(_ context.Context, b *chain.Block, executed bool) error {
+func (e *mapEngine) Apply(ctx context.Context, b *chain.Block, executed bool) error {
+	if e.hung.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	state := maps.Clone(last(e.states))
 	if executed != (len(e.provisional) > 0) {
 		e.t.Errorf("block %s comes with executed=%t, and %d blocks are provisional", b.Header.Ref(), executed, len(e.provisional))

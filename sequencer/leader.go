@@ -42,6 +42,7 @@ func (m *member) lastProposal() *Proposal {
 
 // goOn is Lead for a leader with which all is well, and reports whether that is so.
 func (m *member) goOn(ctx context.Context) bool {
+	defer m.beginStep()()
 	if m.reign.Load() != nil && m.unfit == nil {
 		d, _ := m.publisher.latest()
 		m.unfit = d.err

@@ -21,6 +21,8 @@ const (
 	// takeOverTime is how long a member that is elected has to catch up before it passes the lead on.
 	// If no member can build, the lead goes round once in that time.
 	takeOverTime = 2 * time.Second
+	// stepTime is how long a leader may wait for its engine, its key or its state before it loses the lead.
+	stepTime = 8 * time.Second
 )
 
 // member is a Sequencer's part in a group. It is a standby, whose state follows the journal, until
@@ -37,6 +39,8 @@ type member struct {
 	running    sync.WaitGroup
 	forgetting sync.Mutex // is held while forget runs, and guards saveErr
 	saveErr    error
+
+	stepBegan atomic.Pointer[time.Time] // nil between steps
 
 	reign     atomic.Pointer[reign] // nil for a standby
 	end       journal.Position      // that the next entry follows
@@ -69,7 +73,7 @@ func (m *member) stop() {
 }
 
 // passUnusedLead keeps the chain from waiting for a member that is elected while it is far
-// behind, or while its caller is not in Lead.
+// behind, or while its caller is not in Lead, and for a leader that hangs.
 func (m *member) passUnusedLead() {
 	for {
 		lead, changed := m.log.Lead()
@@ -79,11 +83,25 @@ func (m *member) passUnusedLead() {
 			return
 		case <-changed:
 		case <-time.After(takeOverTime):
-			if r := m.reign.Load(); lead.Mine && ((r == nil && wasStandby) || (r != nil && r.term != lead.Term)) {
+			if r := m.reign.Load(); lead.Mine && (m.hangs() || (r == nil && wasStandby) || (r != nil && r.term != lead.Term)) {
 				_ = m.log.PassLead(m.ctx) // it is tried again
 			}
 		}
 	}
+}
+
+// beginStep times a wait that no context can be relied on to end. m may be nil.
+func (m *member) beginStep() (end func()) {
+	if m == nil {
+		return func() {}
+	}
+	m.stepBegan.Store(new(time.Now()))
+	return func() { m.stepBegan.Store(nil) }
+}
+
+func (m *member) hangs() bool {
+	began := m.stepBegan.Load()
+	return began != nil && time.Since(*began) >= stepTime
 }
 
 // lead is Sequencer.Lead.

@@ -120,6 +120,7 @@ func TestALeaderThatCannotBuildPassesTheLeadOn(t *testing.T) {
 		"its node hangs":         {func(m *fakeMember) { m.node.hung.Store(true) }, 3 * time.Second},
 		"its node hears no peer": {func(m *fakeMember) { m.node.settling.Store(true) }, 11 * time.Second},
 		"its engine is down":     {func(m *fakeMember) { m.engine.down.Store(true) }, 0},
+		"its engine hangs":       {func(m *fakeMember) { m.engine.hung.Store(true) }, 10 * time.Second},
 		"its key fails":          {func(m *fakeMember) { m.key.setBroken(true) }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -2,9 +2,11 @@ package sequencer_test
 
 import (
 	"context"
+	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"math"
@@ -221,6 +223,32 @@ func TestAGroupLosesNoBlockWhenItsLeaderIsCutOff(t *testing.T) {
 			g.wantNothingLost()
 		})
 	}
+}
+
+// hangingKey answers only when its context ends, once it is hung.
+type hangingKey struct {
+	crypto.Signer
+	ctx  context.Context
+	hung atomic.Bool
+}
+
+func (k *hangingKey) Sign(r io.Reader, digest []byte, o crypto.SignerOpts) ([]byte, error) {
+	if k.hung.Load() {
+		<-k.ctx.Done()
+	}
+	return k.Signer.Sign(r, digest, o)
+}
+
+func TestALeaderWhoseKeyHangsIsReplaced(t *testing.T) {
+	testmark.Slow(t)
+	r := newTwoSites(t)
+	key := &hangingKey{Signer: network.SequencerKey, ctx: t.Context()}
+	r.key.Signer = key
+	cfg := node.Config{Pinned: r.addressesOfNew(home)}
+	g := r.startGroup(cfg, cfg)
+	key.hung.Store(true)
+	g.until("the others to go on", func() bool { return max(g.lastOf(1).Height, g.lastOf(2).Height) > g.lastOf(0).Height })
+	g.wantNothingLost()
 }
 
 func TestAMemberWithNoStateTakesOverOnAPrunedNode(t *testing.T) {

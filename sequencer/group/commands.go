@@ -84,7 +84,7 @@ func (g *Group) atLeader(ctx context.Context, r request) error {
 		_, err := g.call(ctx, leader, r)
 		return err
 	case r.Op == opAdd:
-		return g.add(r.Member)
+		return g.add(ctx, r.Member)
 	case r.Op == opHandover:
 		return g.handover(ctx, r.Member)
 	case roster{{Member: leader}}.index(r.Member) < 0:
@@ -125,7 +125,7 @@ func (g *Group) handover(ctx context.Context, name string) error {
 	return err
 }
 
-func (g *Group) add(text string) error {
+func (g *Group) add(ctx context.Context, text string) error {
 	var m Member
 	if err := m.UnmarshalText([]byte(text)); err != nil {
 		return err
@@ -138,6 +138,14 @@ func (g *Group) add(text string) error {
 		return fmt.Errorf("the member %s has that address; give the new one another port", members[byAddress].Member.ID())
 	case byKey < 0 && len(members) >= maxMembers:
 		return fmt.Errorf("the group has %d members already; remove one first", len(members))
+	case byKey >= 0 && byAddress < 0:
+		if _, runs := g.survey(ctx).from(m); runs {
+			return fmt.Errorf("that member still runs at %s; stop it first", members[byKey].Member.Address)
+		}
+		// It may only be cut off. In one step, the old machine and the new could each make up a majority.
+		if err := g.await(g.raft.RemoveServer(raft.ServerID(m.ID()), 0, commitTimeout)); err != nil {
+			return err
+		}
 	}
 	id, address := m.server()
 	return g.await(g.raft.AddNonvoter(id, address, 0, commitTimeout)) // a voter stays one

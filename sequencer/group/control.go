@@ -46,7 +46,7 @@ func (c Control) Init(ctx context.Context) error { return c.do(ctx, opInit, "") 
 // Handover passes the lead to a member, or to the next if the name is empty.
 func (c Control) Handover(ctx context.Context, name string) error { return c.do(ctx, opHandover, name) }
 
-// Add admits a member, or changes the address of one. It gets its vote by itself, once it has caught up.
+// Add admits a member, or changes the address of one that is stopped. It gets its vote by itself, once it has caught up.
 func (c Control) Add(ctx context.Context, m Member) error { return c.do(ctx, opAdd, m.String()) }
 
 // Remove expels a member. To replace one, add the new one first.

@@ -3,13 +3,18 @@ package group
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/hashicorp/raft"
 
+	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/sequencer/journal"
@@ -76,11 +81,11 @@ func delayed(wait func()) vfs.FS {
 	}))
 }
 
-func TestALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
+// hangingCluster runs, and the disk of whichever machine is put in hung stops syncing.
+func hangingCluster(t *testing.T) (c *cluster, hung *atomic.Pointer[machine]) {
 	t.Parallel()
-	c := newCluster(t, 3)
-	var hung atomic.Pointer[machine]
-	defer hung.Store(nil)
+	c, hung = newCluster(t, 3), new(atomic.Pointer[machine])
+	t.Cleanup(func() { hung.Store(nil) })
 	for _, m := range c.machines {
 		m.cfg.FS = delayed(func() {
 			for hung.Load() == m {
@@ -89,6 +94,24 @@ func TestALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
 		})
 	}
 	c.found()
+	return c, hung
+}
+
+func TestHandoversToAMemberWhoseDiskHangsDoNotStopTheLeader(t *testing.T) {
+	testmark.Slow(t)
+	c, hung := hangingCluster(t)
+	leader, others := c.roles()
+	hung.Store(others[0])
+	c.commit(1)
+	time.Sleep(pipelineDepth * 2 * raft.DefaultConfig().CommitTimeout) // until empty messages have filled its pipeline
+	for range 3 {
+		c.refused(leader.group().Handover(t.Context(), others[0].Address), "")
+		c.commit(1)
+	}
+}
+
+func TestALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
+	c, hung := hangingCluster(t)
 	leader, others := c.roles()
 	hung.Store(leader)
 	leader.group().Append(nextEntry(leader.group()))
@@ -103,4 +126,111 @@ func TestElectionsTakeLongerUntilSlowDisksCanSaveAVote(t *testing.T) {
 		m.cfg.FS = delayed(func() { time.Sleep(c.timeout / 3) }) // a vote takes six
 	}
 	c.found()
+}
+
+// onWrite calls a function before each change to a disk, which fails with its error.
+func onWrite(disk vfs.FS, do func(errorfs.Op) error) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsRead {
+			return nil
+		}
+		return do(op)
+	}))
+}
+
+func TestAWriteThatFailsOnlyInTheJournalStopsItsMemberAndLosesNothing(t *testing.T) {
+	c := runningCluster(t, 3)
+	m := c.machines[0]
+	for _, leader := range c.machines[:2] {
+		var full atomic.Bool
+		c.kill(m)
+		disk := m.cfg.FS
+		c.restartOn(m, onWrite(disk, func(op errorfs.Op) error {
+			if full.Load() && strings.HasPrefix(op.Path, "member/journal") {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		c.eventually("the lead is passed", func() bool { return m.group().Handover(t.Context(), leader.Address) == nil })
+		full.Store(true)
+		c.commit(3)
+		c.eventually("the member stops", func() bool { return m.group().Err() != nil })
+		c.refused(m.running.Swap(nil).Close(), "in the journal")
+		c.restartOn(m, disk)
+		c.settle()
+	}
+}
+
+func TestAPowerCutAtAnyWriteKeepsWhatTheMemberHadAcknowledged(t *testing.T) {
+	testmark.Long(t)
+	c := runningCluster(t, 3)
+	m, chance := c.machines[0], rand.New(rand.NewPCG(1, 0))
+	type cut struct {
+		disk  vfs.FS
+		saved uint64 // an index of the log
+	}
+	var mu sync.Mutex
+	var cuts []cut
+	var saved atomic.Uint64
+	c.kill(m)
+	c.commit(2 * keptEntries)
+	c.awaitCompaction() // so that it begins with a snapshot
+	disk := m.cfg.FS.(*vfs.MemFS)
+	c.restartOn(m, onWrite(disk, func(errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		cuts = append(cuts, cut{saved: saved.Load(), disk: disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * chance.IntN(3), RNG: chance})})
+		return nil
+	}))
+	c.settle()
+	c.kill(c.machines[1]) // so that each commit needs the member
+	for first, _ := m.group().store.span(); first == 0 || m.group().store.holds(first); {
+		c.commit(1)
+		if first == 0 {
+			first, _ = m.group().store.span()
+		}
+		saved.Store(c.machines[2].group().raft.CommitIndex())
+	}
+	c.kill(m)
+	for i, at := range cuts {
+		c.restartOn(m, at.disk)
+		if last := m.group().store.last(); last.Index < at.saved {
+			t.Fatalf("after cut %d the log ends at entry %d, and %d was acknowledged", i, last.Index, at.saved)
+		}
+	}
+	c.start(c.machines[1])
+	for i := 0; i < len(cuts); i += len(cuts) / 8 {
+		c.settle()
+		c.restartOn(m, cuts[i].disk)
+	}
+	c.settle()
+	t.Log(len(cuts), "cuts")
+}
+
+func TestARefusedDirectoryIsNotWrittenTo(t *testing.T) {
+	c := runningCluster(t, 3)
+	m := c.machines[0]
+	c.kill(m)
+	for words, edit := range map[string]func(*Config){
+		"belongs to member": func(cfg *Config) { cfg.Key = c.machines[1].cfg.Key },
+		"has format 2": func(cfg *Config) {
+			_ = (&store{fs: cfg.FS, dir: "member/log"}).saveState(func(s *savedState) { s.Format = 2 })
+		},
+		"member/journal": func(cfg *Config) {
+			cfg.Genesis = refchain.NewNetwork(2).Genesis
+			_ = cfg.FS.RemoveAll("member/log")
+		},
+	} {
+		cfg := m.cfg
+		cfg.FS = m.backup()
+		edit(&cfg)
+		cfg.FS = onWrite(cfg.FS, func(op errorfs.Op) error {
+			if op.Kind != errorfs.OpFileClose {
+				t.Errorf("%s: it has written to %s", words, op.Path)
+			}
+			return nil
+		})
+		_, err := Open(cfg)
+		c.refused(err, words)
+	}
 }

@@ -108,8 +108,8 @@ func Open(cfg Config) (*Group, error) {
 	g := &Group{cfg: cfg, self: self}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.Control, g.metrics = Control{g.handle}, newMetrics(g)
-	g.recovery.began, g.recovery.obstacle = time.Now(), "it is asking the other members how far they are"
-	g.leadership.changed = make(chan struct{})
+	g.recovery.obstacle = "it is asking the other members how far they are"
+	g.leadership.changed, g.leadership.failedAt = make(chan struct{}), map[string]logPosition{}
 	g.heard.Store(&answers{})
 	if err = g.openDir(); err == nil {
 		err = g.start()
@@ -148,6 +148,13 @@ func (cfg Config) check() (self Member, _ error) {
 func (g *Group) openDir() error {
 	fs, dir := g.cfg.FS, g.cfg.Dir
 	logDir, journalDir := fs.PathJoin(dir, "log"), fs.PathJoin(dir, "journal")
+	owner := fmt.Sprintf("member %s on chain %s", g.self.ID(), g.cfg.Genesis.Network().GenesisHash)
+	if _, err := readStore(fs, logDir, owner); err != nil { // before anything is written
+		return withAdvice(err)
+	}
+	if err := journal.CheckChain(fs, journalDir, g.cfg.Genesis); err != nil {
+		return withAdvice(err)
+	}
 	if err := errors.Join(durable.MakeDir(fs, logDir), durable.MakeDir(fs, journalDir)); err != nil {
 		return fmt.Errorf("cannot use the directory %s: %w", dir, err)
 	}
@@ -156,15 +163,18 @@ func (g *Group) openDir() error {
 		return fmt.Errorf("cannot lock %s, which another signer may be using: %w", dir, err)
 	}
 	g.lock = lock
-	owner := fmt.Sprintf("member %s on chain %s", g.self.ID(), g.cfg.Genesis.Network().GenesisHash)
 	g.replica = &replica{stop: g.stop}
 	if g.store, err = openStore(fs, logDir, owner, g.cfg.Log, g.stop); err == nil {
 		g.replica.journal, err = journal.Open(fs, journalDir, g.cfg.Genesis)
 	}
 	if err != nil {
-		return fmt.Errorf("%w; if the settings are right and the disk is sound, %s", err, rebuildAdvice)
+		return withAdvice(err)
 	}
 	return nil
+}
+
+func withAdvice(err error) error {
+	return fmt.Errorf("%w; if the settings are right and the disk is sound, %s", err, rebuildAdvice)
 }
 
 func (g *Group) start() (err error) {

@@ -14,11 +14,16 @@ import (
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
+// voteTimeouts is how many times Config.Timeout the longest election takes.
+const voteTimeouts = 4
+
 // leadership is who leads, as the sequencer is told.
 type leadership struct {
 	// deciding is held while the lead is being confirmed or passed on.
 	deciding sync.Mutex
 	ledTerm  uint64 // the last in which a leader was known, which deciding guards
+	// failedAt is where the log ended when a handover to a member last failed, by ID. Deciding guards it too.
+	failedAt map[string]logPosition
 
 	mu      sync.Mutex
 	lead    journal.Lead
@@ -143,9 +148,15 @@ func (g *Group) passLeadTo(ctx context.Context, heir Member) error {
 	}
 	g.leadership.deciding.Lock()
 	defer g.leadership.deciding.Unlock()
+	if !g.leadership.failedAt[heir.ID()].before(theirs.Report.Last) { // Raft would take no entry until it did
+		return errors.New("it has saved nothing since the last handover to it failed")
+	}
 	g.announce(journal.Lead{Term: g.raft.CurrentTerm()})
 	g.allowElection(voteTimeouts) // which Raft also gives the heir to receive the last blocks
-	return g.await(g.raft.LeadershipTransferToServer(heir.server()))
+	if err = g.await(g.raft.LeadershipTransferToServer(heir.server())); err != nil {
+		g.leadership.failedAt[heir.ID()] = g.store.last()
+	}
+	return err
 }
 
 // allowElection sets how many times Config.Timeout an election may take.

@@ -1,14 +1,19 @@
 package group
 
 import (
+	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 func TestTheLeadComesToEveryMemberInTurn(t *testing.T) {
@@ -126,6 +131,130 @@ func TestAMemberCanMove(t *testing.T) {
 	moved.cfg.Members = membersOf(c.machines...)
 	c.eventually("its address is changed", func() bool { return c.machines[1].group().Add(t.Context(), moved.Member) == nil })
 	c.start(moved)
+	c.commit(1)
+	c.settle()
+}
+
+// Both machines have the key, and each hears two other members.
+func TestAMemberThatWasMovedWhileCutOffMakesNoSecondMajority(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 5)
+	leader, others := c.roles()
+	old, twin := others[0], c.newMachine()
+	twin.Key, twin.cfg.Key = old.Key, old.cfg.Key
+	twin.cfg.Members = membersOf(leader, twin, others[1], others[2], others[3])
+	c.isolate(old)
+	c.eventually("it is moved", func() bool { return leader.group().Add(t.Context(), twin.Member) == nil })
+	if voters := leader.group().ownRoster().voters(); voters.index(twin.String()) >= 0 {
+		t.Fatal("the new machine has the vote that the old one may still cast")
+	}
+	c.start(twin)
+	c.eventually("it votes", func() bool {
+		return twin.group().ownRoster().voters().index(twin.String()) >= 0 && twin.group().report().caughtUp()
+	})
+	c.cuts.Clear()
+	for _, a := range []*machine{leader, twin, others[1]} {
+		for _, b := range []*machine{old, others[2], others[3]} {
+			c.cut(a, b)
+			c.cut(b, a)
+		}
+	}
+	c.eventually("the old side has no leader", func() bool { return !others[2].leads() && !others[3].leads() })
+	c.staysLeaderless(old, others[2], others[3])
+}
+
+func TestAMemberThatStillRunsIsNotMoved(t *testing.T) {
+	c := runningCluster(t, 3)
+	for _, m := range c.machines {
+		c.eventually("the move is refused", func() bool {
+			err := m.group().Add(t.Context(), Member{m.Key, c.subnet + "99:26000"})
+			c.refused(err, "")
+			return strings.Contains(err.Error(), "still runs at "+m.Address)
+		})
+	}
+}
+
+func TestTwoOfFiveOnDisksFromWhenTheyWereThreeElectNobody(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	a, b, absent, added := c.machines[0], c.machines[1], c.machines[2], []*machine{c.newMachine(), c.newMachine()}
+	oldA, oldB := a.backup(), b.backup()
+	c.isolate(absent)
+	for _, m := range c.machines {
+		m.cfg.Members = membersOf(c.machines...)
+	}
+	for _, m := range added {
+		c.start(m)
+		c.eventually("it is added", func() bool { return a.group().Add(t.Context(), m.Member) == nil })
+	}
+	c.eventually("five vote", func() bool { return len(a.group().ownRoster().voters()) == 5 })
+	c.commit(3)
+	c.kill(append(added, a, b)...)
+	c.restartOn(a, oldA)
+	c.restartOn(b, oldB)
+	c.cuts.Clear()
+	c.says(absent, "until it hears")
+	c.staysLeaderless(a, b, absent)
+	c.start(added...)
+	c.commit(1)
+	c.settle()
+}
+
+func TestALeaderWhoseHandoverIsStuckStops(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	gone := c.machines[0]
+	c.kill(gone)
+	c.eventually("a leader stops", func() bool {
+		for _, m := range c.machines[1:] {
+			if g := m.group(); g.Err() != nil {
+				c.refused(m.running.Swap(nil).Close(), "handover of the lead is stuck")
+				return true
+			} else if m.leads() { // as passLeadTo would, without its checks
+				_ = g.await(g.raft.LeadershipTransferToServer(gone.server()))
+				g.announce(journal.Lead{})
+			}
+		}
+		return false
+	})
+}
+
+func TestNoConfirmedBlockIsLostWhileMembersAreReplacedAmidFaults(t *testing.T) {
+	testmark.Slow(t)
+	c, chance := runningCluster(t, 3), rand.New(rand.NewPCG(1, 0))
+	for range 6 {
+		c.newMachine()
+	}
+	stop := c.load()
+	defer stop()
+	for i, added := range c.machines[3:] {
+		old, staying := c.machines[i], c.machines[i+1:i+4]
+		// disturbed has a command race with a fault of the leader, and then repeats it until it has had its effect.
+		disturbed := func(command func(*Group), done func(roster) bool) {
+			leader, _ := c.roles()
+			g, disk := leader.group(), leader.backup()
+			var racing sync.WaitGroup
+			racing.Go(func() { command(g) })
+			time.Sleep(time.Duration(chance.IntN(8000)) * time.Microsecond)
+			if c.isolate(leader); i%2 == 0 {
+				c.restartOn(leader, disk)
+			}
+			racing.Wait()
+			time.Sleep(time.Duration(chance.IntN(4)) * c.timeout)
+			c.cuts.Clear()
+			c.eventually("the members have changed", func() bool {
+				leader, _ := c.roles()
+				command(leader.group())
+				return !slices.ContainsFunc(staying, func(m *machine) bool { return !m.group().report().caughtUp() || !done(m.group().ownRoster()) })
+			})
+		}
+		added.cfg.Members = membersOf(staying...)
+		c.start(added)
+		disturbed(func(g *Group) { _ = g.Add(t.Context(), added.Member) }, func(r roster) bool { return len(r.voters()) == 4 && r.index(added.ID()) >= 0 })
+		disturbed(func(g *Group) { _ = g.Remove(t.Context(), old.Address) }, func(r roster) bool { return r.index(old.ID()) < 0 })
+		c.kill(old)
+	}
+	stop()
 	c.commit(1)
 	c.settle()
 }

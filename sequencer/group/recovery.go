@@ -5,7 +5,6 @@ import (
 	"math"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/hashicorp/raft"
 )
@@ -23,17 +22,19 @@ import (
 //   - Every other voter answers. Whoever got a promise is among them, and has that term or entry.
 //   - A leader commits an entry without this member. A majority then had no later term, so no later
 //     leader exists, and this one has all that can be committed. A candidate might still hold a forgotten
-//     vote, so the member first waits until that is too old to count.
+//     vote, but counts only votes that were all remembered at one moment: see transport.RequestVote.
+//
+// Neither relies on a clock.
 type recovery struct {
-	began time.Time
+	askedIn sync.Map // from a candidate's ID to the last term in which it has asked for a vote since this start
 
 	mu       sync.Mutex
 	known    bool
 	position logPosition
 	obstacle string // why it is not known
-	// The last election in which this member stood.
+	// The last election in which this member stood, and the others who have voted for it.
 	electionTerm uint64
-	electionTime time.Time
+	electors     []raft.Server
 }
 
 // firstEntry is the list of members that Init writes.
@@ -53,22 +54,18 @@ func (r *recovery) allows(candidate logPosition) bool {
 	return known && !candidate.before(bound)
 }
 
-// electionBegan is long ago for any term but the latest.
-func (r *recovery) electionBegan(term uint64) time.Time {
+// addElector returns all who have voted for this member in a term, or nil if it has stood again since.
+func (r *recovery) addElector(term uint64, elector raft.Server) []raft.Server {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if term < r.electionTerm {
-		return time.Time{}
+		return nil
 	} else if term > r.electionTerm {
-		r.electionTerm, r.electionTime = term, time.Now()
+		r.electionTerm, r.electors = term, nil
 	}
-	return r.electionTime
+	r.electors = append(r.electors, elector)
+	return r.electors
 }
-
-const voteTimeouts = 4
-
-// voteLife is for how long after it asked a candidate counts votes.
-func (g *Group) voteLife() time.Duration { return voteTimeouts * g.cfg.Timeout }
 
 func (r *recovery) explain(own report) string {
 	r.mu.Lock()
@@ -104,6 +101,13 @@ func (g *Group) recover(heard answers) bool {
 			empty = append(empty, s.Member.Address)
 		}
 	}
+	if len(g.cfg.Members) > len(members.voters()) { // the group may have grown since these logs were current
+		for _, m := range g.cfg.Members {
+			if _, ok := heard.from(m); !ok && members.voters().index(m.ID()) < 0 {
+				silent = append(silent, m.Address)
+			}
+		}
+	}
 	var obstacle string
 	switch {
 	case len(silent) > 0:
@@ -114,7 +118,7 @@ func (g *Group) recover(heard answers) bool {
 		return g.setBound(term, bound)
 	}
 	for _, s := range members {
-		if theirs, _ := heard.from(s.Member); theirs.Leads && time.Since(g.recovery.began) > 2*g.voteLife() {
+		if theirs, _ := heard.from(s.Member); theirs.Leads {
 			if confirmed, err := g.call(g.ctx, s.Member, request{Op: opConfirm}); err == nil {
 				return g.setBound(confirmed.Report.Term, confirmed.Report.Last)
 			}

@@ -3,6 +3,7 @@ package group
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 	"math"
 	"testing"
@@ -155,22 +156,28 @@ func TestAWipedMajorityFoundsNoSecondGroup(t *testing.T) {
 	c.settle()
 }
 
+// No time need pass on the candidate's clock, as in a machine that was suspended.
 func TestACandidateDiscardsAVoteThatMayHaveBeenForgottenSince(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3)
-	c.start(c.machines[:2]...)
-	candidate := c.machines[0].group()
-	candidate.setBound(0, logPosition{})
-	c.machines[1].group().setBound(0, logPosition{})
-	candidate.recovery.electionBegan(5)
-	time.Sleep(candidate.voteLife())
-	c.eventually("the vote is discarded", func() bool {
-		id, address := c.machines[1].server()
-		m := &raft.RequestVoteRequest{RPCHeader: headerOf(c.machines[0]), Term: 5}
-		err := candidate.transport.RequestVote(id, address, m, new(raft.RequestVoteResponse))
-		c.refused(err, "")
-		return err == errLateVote
-	})
+	c := newCluster(t, 5)
+	candidate, first, second := c.machines[0], c.machines[1], c.machines[2]
+	for _, m := range c.machines[:3] {
+		m.cfg.Timeout = time.Hour
+		c.start(m)
+		m.group().setBound(0, logPosition{})
+	}
+	ask := func(voter *machine, term uint64) error {
+		id, address := voter.server()
+		m := &raft.RequestVoteRequest{RPCHeader: headerOf(candidate), Term: term}
+		return candidate.group().transport.RequestVote(id, address, m, new(raft.RequestVoteResponse))
+	}
+	if err := errors.Join(ask(first, 4), ask(second, 4), ask(first, 5)); err != nil {
+		t.Fatal(err)
+	}
+	c.restartOn(first, vfs.NewCrashableMem())
+	first.group().setBound(4, logPosition{})
+	c.eventually("it answers", func() bool { return candidate.group().transport.ping(first.Member, 0) == nil })
+	c.refused(ask(second, 5), "may have been forgotten")
 }
 
 func headerOf(m *machine) raft.RPCHeader {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -90,6 +91,50 @@ func TestAnEmptyMemberGetsAllThatIsNotFinal(t *testing.T) {
 		c.restartOn(m, vfs.NewCrashableMem())
 		c.commit(1)
 		c.settle()
+	}
+}
+
+// brittle is a connection that breaks once it has carried so many bytes.
+type brittle struct {
+	net.Conn
+	left   int
+	broken *atomic.Int64
+}
+
+func (b *brittle) Write(p []byte) (int, error) {
+	if b.left -= len(p); b.left < 0 {
+		b.broken.Add(1)
+		b.Close()
+	}
+	return b.Conn.Write(p)
+}
+
+func TestATransferOfTheJournalThatKeepsBreakingResumes(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	c := newCluster(t, 3)
+	wiped := c.machines[0]
+	var breaking atomic.Bool
+	var broken atomic.Int64
+	for _, m := range c.machines {
+		m.cfg.wrap = func(to Member, conn net.Conn) net.Conn {
+			if breaking.Load() && to.Address == wiped.Address {
+				return &brittle{conn, 24 << 10, &broken}
+			}
+			return conn
+		}
+	}
+	c.found()
+	c.kill(wiped)
+	c.commit(4 * keptEntries)
+	c.awaitCompaction()
+	breaking.Store(true)
+	c.restartOn(wiped, vfs.NewCrashableMem())
+	c.eventually("a part has come", func() bool { return wiped.group().report().Entries > 0 })
+	c.restartOn(wiped, wiped.backup())
+	c.settle()
+	if broken.Load() == 0 {
+		t.Error("no transfer broke")
 	}
 }
 

@@ -75,7 +75,17 @@ func later(p, q logPosition) logPosition {
 }
 
 func openStore(files vfs.FS, dir, owner string, log *slog.Logger, stop func(error)) (*store, error) {
-	s := &store{fs: files, dir: dir, stop: stop}
+	s, err := readStore(files, dir, owner)
+	if err != nil {
+		return nil, err
+	}
+	s.stop = stop
+	return s, s.loadLog(log)
+}
+
+// readStore reads and checks all but the log. It writes nothing.
+func readStore(files vfs.FS, dir, owner string) (*store, error) {
+	s := &store{fs: files, dir: dir}
 	s.state = savedState{Format: storeFormat, Owner: owner, Numbers: map[string]uint64{}, Values: map[string][]byte{}}
 	data, err := s.read(stateName)
 	if err == nil {
@@ -89,7 +99,7 @@ func openStore(files vfs.FS, dir, owner string, log *slog.Logger, stop func(erro
 	case s.state.Owner != owner:
 		return nil, fmt.Errorf("%s belongs to %s, and this is %s", dir, s.state.Owner, owner)
 	}
-	return s, s.loadLog(log)
+	return s, nil
 }
 
 // loadLog keeps the unbroken run of sound entries around the snapshot. To drop the rest is

@@ -22,10 +22,17 @@ type report struct {
 	Bounded bool
 	Bound   logPosition // see recovery
 	Roster  roster      // as of Last
+	Newest  hearsay     // the latest log of those that have answered it
 	Leads   bool
 	Entries uint64 // of the journal, forgotten or not
 	Height  uint64
 	Waiting string // why it does not vote
+}
+
+// hearsay is who belongs, by a log that ends at Last.
+type hearsay struct {
+	Last   logPosition
+	Roster roster
 }
 
 func (r report) caughtUp() bool { return r.Bounded && !r.Last.before(r.Bound) }
@@ -44,11 +51,11 @@ func (a answers) from(m Member) (report, bool) {
 	return got.report, asked && got.err == nil
 }
 
-// newest is the report with the latest log.
-func (a answers) newest() (newest report) {
+// newest is the latest of their logs.
+func (a answers) newest() (newest hearsay) {
 	for _, got := range a {
 		if newest.Last.before(got.Last) {
-			newest = got.report
+			newest = hearsay{got.Last, got.Roster}
 		}
 	}
 	return newest
@@ -58,7 +65,7 @@ func (g *Group) report() report {
 	state := g.Journal().State()
 	r := report{Last: g.store.last(), Roster: g.ownRoster(), Leads: g.raft.State() == raft.Leader, Entries: state.End.Count}
 	r.Bound, r.Bounded = g.recovery.bound()
-	r.Term = g.raft.CurrentTerm()
+	r.Term, r.Newest = g.raft.CurrentTerm(), g.heard.Load().newest()
 	if state.Tip != nil {
 		r.Height = state.Tip.Height
 	}
@@ -75,8 +82,16 @@ func (g *Group) ownRoster() roster {
 }
 
 // roster is by the latest log that this member has heard of, as the leader may have joined while it was away.
+// That may be at second hand, if only members that it does not know yet have that log.
 func (g *Group) roster() roster {
-	if newest := g.heard.Load().newest(); g.store.last().before(newest.Last) {
+	heard := *g.heard.Load()
+	newest := heard.newest()
+	for id, got := range heard {
+		if id != g.self.ID() && newest.Last.before(got.Newest.Last) {
+			newest = got.Newest
+		}
+	}
+	if g.store.last().before(newest.Last) {
 		return newest.Roster
 	}
 	return g.ownRoster()

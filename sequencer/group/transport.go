@@ -10,6 +10,7 @@ import (
 
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
@@ -26,7 +27,7 @@ const (
 
 var (
 	errNotVoting = errors.New("the member has not caught up since it started")
-	errLateVote  = errors.New("the vote came too late to count")
+	errStaleVote = errors.New("a vote in this election may have been forgotten")
 )
 
 // transport is Raft's own, with three additions: heartbeats and votes have connections apart from
@@ -44,7 +45,7 @@ func newTransport(g *Group, log hclog.Logger) *transport {
 			Stream: g.links.raft, Logger: log, Timeout: timeout, MaxPool: 1, MaxRPCsInFlight: pipelineDepth,
 		})
 	}
-	return &transport{with(bulkTimeout), with(g.voteLife()), g, make(chan raft.RPC, 1)}
+	return &transport{with(bulkTimeout), with(voteTimeouts * g.cfg.Timeout), g, make(chan raft.RPC, 1)}
 }
 
 func (t *transport) Consumer() <-chan raft.RPC     { return t.admitted }
@@ -88,6 +89,7 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 	case *raft.RequestPreVoteRequest:
 		candidate = logPosition{m.LastLogTerm, m.LastLogIndex}
 	case *raft.RequestVoteRequest:
+		g.recovery.askedIn.Store(string(m.ID), m.Term)
 		candidate = logPosition{m.LastLogTerm, m.LastLogIndex}
 	case *raft.TimeoutNowRequest:
 		candidate = g.store.last()
@@ -128,7 +130,8 @@ func (t *transport) deliver(rpc raft.RPC) error {
 // answerAtOnce is for what must not wait behind the fsync of a block: a ping, or a heartbeat that changes nothing.
 func (t *transport) answerAtOnce(rpc raft.RPC, m *raft.AppendEntriesRequest) bool {
 	if m.Term == 0 {
-		rpc.Respond(&raft.AppendEntriesResponse{}, nil)
+		asked, _ := t.group.recovery.askedIn.LoadOrStore(string(m.ID), uint64(0))
+		rpc.Respond(&raft.AppendEntriesResponse{Term: asked.(uint64)}, nil)
 		return true
 	}
 	if m.PrevLogEntry != 0 || len(m.Entries) > 0 || m.Term != t.group.raft.CurrentTerm() {
@@ -188,17 +191,33 @@ func (t *transport) RequestPreVote(id raft.ServerID, to raft.ServerAddress, m *r
 	return t.urgent.RequestPreVote(id, to, m, reply)
 }
 
+// RequestVote counts a vote beside others only if none of their voters has restarted since.
 func (t *transport) RequestVote(id raft.ServerID, to raft.ServerAddress, m *raft.RequestVoteRequest, reply *raft.RequestVoteResponse) error {
 	g := t.group
 	if !g.recovery.allows(logPosition{m.LastLogTerm, m.LastLogIndex}) {
 		return errNotVoting
 	}
-	began := g.recovery.electionBegan(m.Term)
-	err := t.urgent.RequestVote(id, to, m, reply)
-	if err == nil && time.Since(began) > g.voteLife() {
-		return errLateVote
+	if err := t.urgent.RequestVote(id, to, m, reply); err != nil || !reply.Granted {
+		return err
 	}
-	return err
+	electors := g.recovery.addElector(m.Term, raft.Server{ID: id, Address: to})
+	switch len(electors) {
+	case 0:
+		return errStaleVote
+	case 1:
+		return nil
+	}
+	var asking errgroup.Group
+	for _, e := range electors {
+		asking.Go(func() error {
+			var pong raft.AppendEntriesResponse
+			if err := t.urgent.AppendEntries(e.ID, e.Address, t.newPing(), &pong); err != nil || pong.Term != m.Term {
+				return errStaleVote
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
 }
 
 func (t *transport) TimeoutNow(id raft.ServerID, to raft.ServerAddress, m *raft.TimeoutNowRequest, reply *raft.TimeoutNowResponse) error {
@@ -263,14 +282,19 @@ func (r *watchedReader) Read(p []byte) (n int, _ error) {
 	return n, r.err
 }
 
+// newPing is answered with the last term in which this member has asked that run of the other for its vote.
+func (t *transport) newPing() *raft.AppendEntriesRequest {
+	return &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ID: []byte(t.group.self.ID())}}
+}
+
 // ping opens both connections to a member, or checks them, so that an election and the
 // first block after it need no handshake.
 func (t *transport) ping(to Member, padding int) error {
 	id, address := to.server()
-	m := raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ID: []byte(t.group.self.ID())}}
-	if err := t.urgent.AppendEntries(id, address, &m, new(raft.AppendEntriesResponse)); err != nil {
+	m := t.newPing()
+	if err := t.urgent.AppendEntries(id, address, m, new(raft.AppendEntriesResponse)); err != nil {
 		return err
 	}
 	m.Entries = []*raft.Log{{Data: make([]byte, padding)}}
-	return t.NetworkTransport.AppendEntries(id, address, &m, new(raft.AppendEntriesResponse))
+	return t.NetworkTransport.AppendEntries(id, address, m, new(raft.AppendEntriesResponse))
 }
