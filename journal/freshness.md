@@ -51,7 +51,7 @@ Three real nodes of `d759740e` were sent about 370 digests each in a minute, ove
 - **Eight peers at once was too few.** Echoes spent the burst, and the first block missed a quarter of a ring of 24. It is now 30.
 - **Starting the search was not enough.** Among 90% droppers one victim in ten was not live after 50 s. Honest listeners were full, and the node booked seats that it never took, because its tip was fresh.
   Keeping them, trying bootstraps and keeping the peer that answers gave 30, 28 and 20 s at worst. Saying `starved` on every dial, and not only as a feeler, gave 18, 16 and 16 s.
-- **Relays searched before they had asked their own peers.** Under `attacks/proofs` up to 200 of 700 nodes were searching at once. The 5 s now begin when a node starts to go round its peers. The gain at that size was not measured.
+- **Relays searched before they had asked their own peers.** Under `attacks/proofs` up to 200 of 700 nodes were searching at once. The 5 s now begin when a node starts to go round its peers. The gain at that size was not measured, and the worst start among 90% droppers rose from 18 to 24 s.
 
 ## What is left
 
