@@ -10,7 +10,7 @@ import (
 	"golang.org/x/tools/go/packages"
 )
 
-var publicPackages = []string{"./api", "./chain", "./client", "./node", "./proof", "./seal", "./segment", "./sequencer", "./sequencer/group", "./wire"}
+var publicPackages = []string{"./api", "./chain", "./client", "./node", "./proof", "./seal", "./segment", "./sequencer", "./sequencer/group", "./sequencer/inbox", "./wire"}
 
 // internalsIn lists the internal types that a user of a type can reach.
 func internalsIn(t types.Type, seen map[types.Type]bool) (found []string) {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/ops/forward"
 	"github.com/tessel-network/tessel/internal/peers/peerset"
 	"github.com/tessel-network/tessel/internal/seams"
 )
@@ -156,6 +157,10 @@ type Config struct {
 	// visitor's browser. Set it behind a proxy, or for a web application. See
 	// journal/operators.md.
 	RPCOrigins []string
+	// Forward are the sequencer's URLs, to which tessel_sendTransaction passes transactions on.
+	// Callers then need only this node; there is no gain to measure. It is empty because only the chain's
+	// operators know those URLs. Set it on a node that serves wallets. See journal/transactions.md.
+	Forward []string
 	// AdminSocket is the path of the Unix socket for admin methods. Empty
 	// serves none.
 	AdminSocket string
@@ -189,6 +194,11 @@ func (c *Config) setDefaults() error {
 		return errors.New("a hidden node cannot advertise an address")
 	case c.MaxPeers != 0 && c.MaxPeers < peerset.MinMaxPeers:
 		return fmt.Errorf("the limit on peers is %d, but must be at least %d", c.MaxPeers, peerset.MinMaxPeers)
+	}
+	for i, url := range c.Forward {
+		if err := forward.CheckURL(url); err != nil {
+			return fmt.Errorf("entry %d of --forward: %w", i+1, err)
+		}
 	}
 	if err := c.Genesis.Validate(); err != nil {
 		return fmt.Errorf("malformed genesis: %w", err)

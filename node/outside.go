@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/net/p2p"
+	"github.com/tessel-network/tessel/internal/ops/forward"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 	"github.com/tessel-network/tessel/internal/ops/monitor"
 	"github.com/tessel-network/tessel/internal/ops/rpc"
@@ -31,6 +32,7 @@ func (n *Node) servePorts(descriptors int) (server *rpc.Server, stop func()) {
 		WithPeers:   n.orderPeers,
 		More:        seams.Of(&n.cfg).Methods,
 		Origins:     n.cfg.RPCOrigins,
+		Forwarder:   n.newForwarder(),
 		Metrics:     n.metrics,
 		Log:         n.cfg.Log,
 	})
@@ -49,6 +51,16 @@ func (n *Node) servePorts(descriptors int) (server *rpc.Server, stop func()) {
 			port.Close()
 		}
 	})
+}
+
+// newForwarder returns nil if the node passes on no transactions.
+func (n *Node) newForwarder() *forward.Forwarder {
+	if len(n.cfg.Forward) == 0 {
+		return nil
+	}
+	forwarder := forward.New(forward.Config{URLs: n.cfg.Forward, Allow: n.cfg.AllowNet, Log: n.cfg.Log})
+	n.onClose(forwarder.Close)
+	return forwarder
 }
 
 // serve starts the monitor, lets calls through, and answers on the admin socket.

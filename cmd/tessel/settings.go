@@ -82,6 +82,8 @@ type settings struct {
 	Submit string `group:"Serving" placeholder:"HOST:PORT" help:"A second RPC port that also accepts blocks and certificates. Open it to your signer alone."`
 	// Off by default: see node.Config.Metrics and journal/B18-descriptors.md.
 	Metrics string `group:"Serving" placeholder:"HOST:PORT" help:"A port that serves only /metrics, /livez and /readyz."`
+	// Off by default: see node.Config.Forward and journal/transactions.md.
+	Forward []string `group:"Serving" placeholder:"URL" help:"The sequencer's URLs, to which tessel_sendTransaction passes transactions on. Repeat the flag, or use commas."`
 	// Off by default: see node.Config.RPCOrigins and journal/operators.md.
 	RPCOrigin   []origin `group:"Serving" placeholder:"URL" help:"Web origins that may call the RPC, and names by which it may be called, or '*' for all."`
 	AdminSocket string   `group:"Serving" type:"path" placeholder:"PATH" help:"The Unix socket for admin methods (default DATADIR/admin.sock)."`
@@ -120,6 +122,7 @@ func (s *settings) nodeConfig() (node.Config, error) {
 		UploadBytesPerSecond: int(s.UploadLimit),
 		Submit:               s.Submit,
 		Metrics:              s.Metrics,
+		Forward:              s.Forward,
 		AdminSocket:          adminSocket(s.AdminSocket, s.Datadir),
 	}
 	if s.RPC != "off" {

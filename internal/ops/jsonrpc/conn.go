@@ -35,6 +35,8 @@ type conn struct {
 	task   task       // of the goroutine that reads
 	heads  knownHeads // belongs to that goroutine too
 
+	forwarded bool // the request that is being served has api.ForwardedHeader
+
 	ctx    context.Context // ends when the connection is aborted
 	cancel context.CancelFunc
 

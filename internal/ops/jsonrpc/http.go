@@ -56,7 +56,7 @@ func (s *Server) serveKnown(w *response, bodyBytes int) bool {
 	if err != nil || body.Len() < bodyBytes {
 		return w.refuse(err)
 	}
-	w.last = false
+	w.last, w.conn.forwarded = false, false
 	w.conn.task.beginMessage()
 	s.serveCall(w, body.Bytes())
 	return w.send()
@@ -81,7 +81,7 @@ func (s *Server) serveUnknown(w *response, head []byte) bool {
 	if err != nil {
 		return w.refuse(err)
 	}
-	w.last = isLast(r)
+	w.last, c.forwarded = isLast(r), isForwarded(r)
 	c.task.beginMessage()
 	if s.origins.admit(w, r) {
 		if kept != "" {

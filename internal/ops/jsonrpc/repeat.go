@@ -35,7 +35,7 @@ func (k knownHeads) bodyBytesAfter(head []byte) (int, bool) {
 // learn is given a request that has been admitted, and its head. It keeps the head of
 // a call for which nothing has to be done but to read its body and to answer.
 func (k *knownHeads) learn(head string, r *http.Request) {
-	if !isCall(r) || isLast(r) || r.ContentLength <= 0 || r.Header["Origin"] != nil || r.Header["Expect"] != nil {
+	if !isCall(r) || isLast(r) || isForwarded(r) || r.ContentLength <= 0 || r.Header["Origin"] != nil || r.Header["Expect"] != nil {
 		return
 	}
 	if len(*k) == keptHeads {

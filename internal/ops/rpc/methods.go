@@ -15,14 +15,15 @@ const blockBytesPerByte = 5
 
 func (s *Server) publicMethods() jsonrpc.Methods {
 	return jsonrpc.Methods{
-		"tessel_status":         jsonrpc.Typed(s.status),
-		"tessel_report":         s.report(false),
-		"tessel_getHeader":      jsonrpc.Typed(s.getHeader),
-		"tessel_getBlock":       jsonrpc.Typed(s.getBlock),
-		"tessel_getState":       jsonrpc.Typed(s.getState),
-		"tessel_getCertificate": jsonrpc.Typed(s.getCertificate),
-		"tessel_subscribe":      jsonrpc.Typed(s.subscribe),
-		"tessel_unsubscribe":    jsonrpc.Typed(unsubscribe),
+		"tessel_status":          jsonrpc.Typed(s.status),
+		"tessel_report":          s.report(false),
+		"tessel_getHeader":       jsonrpc.Typed(s.getHeader),
+		"tessel_getBlock":        jsonrpc.Typed(s.getBlock),
+		"tessel_getState":        jsonrpc.Typed(s.getState),
+		"tessel_getCertificate":  jsonrpc.Typed(s.getCertificate),
+		"tessel_sendTransaction": jsonrpc.Typed(s.sendTransaction),
+		"tessel_subscribe":       jsonrpc.Typed(s.subscribe),
+		"tessel_unsubscribe":     jsonrpc.Typed(unsubscribe),
 	}
 }
 

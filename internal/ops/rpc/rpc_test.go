@@ -44,7 +44,7 @@ func (r *rig) getFrom(url string) string {
 }
 
 func TestEveryMethodAnswersAsItsDescriptionSays(t *testing.T) {
-	r := start(t)
+	r := start(t, forwardingTo(t, acceptAll))
 	other := start(t, func(c *node.Config) { c.Bootstrap = r.node.Addresses()[:1] })
 	r.await("a peer", func(s api.Status) bool { return s.Peers.Inbound+s.Peers.Outbound == 1 })
 	r.step(8)
@@ -65,6 +65,7 @@ func TestEveryMethodAnswersAsItsDescriptionSays(t *testing.T) {
 		"tessel_submitCertificate": {"certificate": chain.Bytes(final.Encode()), "force": false},
 		"tessel_checkCertifiable":  {"block": block.Header.Ref(), "previous": final.Block},
 		"tessel_getCertificate":    {},
+		"tessel_sendTransaction":   {"transaction": "0x01"},
 		"admin_addPeer":            {"address": other.node.Addresses()[0]},
 		"admin_removePeer":         {"id": id},
 		"admin_banPeer":            {"id": id, "seconds": 60},

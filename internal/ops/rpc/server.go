@@ -17,6 +17,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/ops/forward"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/proof"
@@ -58,6 +59,8 @@ type Config struct {
 	WithPeers func(f func(Peers) error) error
 	More      jsonrpc.Methods // served beside the node's own
 	Origins   []string        // web origins that may call, besides the node's own
+	// Forwarder passes on transactions. With none, they are refused.
+	Forwarder *forward.Forwarder
 	// Metrics is served at /metrics, with the RPC's and the process's added.
 	Metrics *prometheus.Registry
 	Log     *slog.Logger

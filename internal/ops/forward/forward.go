@@ -1,0 +1,143 @@
+// Package forward passes callers' transactions to the sequencer's operators, over HTTP. It keeps none.
+//
+// A transaction is offered to one URL after another, and to each at most once. It goes to the
+// next only if the last has certainly not taken it, so no call is ever accepted twice.
+package forward
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+)
+
+const (
+	// answerTimeout is for one URL's verdict, and dialTimeout for a connection to it or for a probe.
+	answerTimeout = 5 * time.Second
+	dialTimeout   = 2 * time.Second
+	// warningPeriod is the least time between two warnings about one URL.
+	warningPeriod = time.Minute
+)
+
+// Config says where transactions go.
+type Config struct {
+	URLs []string
+	// Allow, unless empty, is the only addresses that are dialled.
+	Allow []netip.Prefix
+	Log   *slog.Logger
+}
+
+// Forwarder is safe for concurrent use.
+type Forwarder struct {
+	http  *http.Client
+	log   *slog.Logger
+	quota quota
+
+	mu      sync.Mutex
+	targets []*target // the last to have given a verdict is first
+}
+
+// target is one URL.
+type target struct {
+	url  string
+	host string // all that is logged, since the rest may hold a secret
+	// silent is set after a timeout. The URL then gets no transaction until it has answered a probe, so that
+	// a signer which hangs does not swallow those that arrive while its group elects another.
+	silent   atomic.Bool
+	warnedAt time.Time // guarded by the Forwarder's lock
+}
+
+// New takes URLs that have passed CheckURL. It connects when it is first used.
+func New(cfg Config) *Forwarder {
+	f := &Forwarder{http: newClient(cfg.Allow), log: cfg.Log}
+	for _, text := range cfg.URLs {
+		if !slices.ContainsFunc(f.targets, func(t *target) bool { return t.url == text }) {
+			f.targets = append(f.targets, &target{url: text, host: hostOf(text)})
+		}
+	}
+	return f
+}
+
+// Close hangs up idle connections.
+func (f *Forwarder) Close() { f.http.CloseIdleConnections() }
+
+// Send returns nil once a URL has accepted a caller's transaction. Its errors are for the caller, and so name no URL.
+func (f *Forwarder) Send(ctx context.Context, caller netip.Prefix, transaction api.Transaction) error {
+	if err := transaction.Check(); err != nil {
+		return err
+	}
+	done, err := f.quota.admit(time.Now(), caller, len(transaction.Transaction))
+	if err != nil {
+		return err
+	}
+	defer done()
+
+	call := encodeCall(transaction)
+	var reasons []string
+	for _, t := range f.inOrder() {
+		err := f.offer(ctx, t, call)
+		failed, ok := errors.AsType[*failure](err)
+		if !ok {
+			f.prefer(t)
+			return err
+		}
+		if ctx.Err() == nil {
+			f.note(t, failed)
+		}
+		if failed.maybeTaken {
+			return api.ErrOutcomeUnknown.With("the transaction was sent on, and may have been accepted: the sequencer %s", failed.summary)
+		}
+		reasons = append(reasons, "one "+failed.summary)
+	}
+	return api.ErrNotLive.With("no sequencer took the transaction, so it can be sent again: %s", strings.Join(reasons, "; "))
+}
+
+// offer returns a URL's verdict, or a *failure.
+func (f *Forwarder) offer(ctx context.Context, t *target, call []byte) error {
+	if t.silent.Load() {
+		if err := f.probe(ctx, t.url); err != nil {
+			return &failure{summary: "cannot be reached", cause: err}
+		}
+		t.silent.Store(false)
+	}
+	return f.post(ctx, t.url, call)
+}
+
+func (f *Forwarder) inOrder() []*target {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.targets)
+}
+
+func (f *Forwarder) prefer(t *target) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.targets = slices.Insert(f.without(t), 0, t)
+}
+
+// note puts a URL that has failed last.
+func (f *Forwarder) note(t *target, failed *failure) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.targets = append(f.without(t), t)
+	now := time.Now()
+	if errors.Is(failed.cause, context.DeadlineExceeded) {
+		t.silent.Store(true)
+	}
+	if failed.cause != nil && now.Sub(t.warnedAt) >= warningPeriod {
+		t.warnedAt = now
+		f.log.Warn("cannot forward transactions to one of the URLs in --forward", "host", t.host, "error", failed.cause)
+	}
+}
+
+func (f *Forwarder) without(t *target) []*target {
+	return slices.DeleteFunc(f.targets, func(other *target) bool { return other == t })
+}

@@ -1,0 +1,83 @@
+package forward
+
+import (
+	"maps"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
+)
+
+const (
+	// A transaction counts once for each unitBytes that it begins.
+	unitBytes = 4 << 10
+	// maxUnderWay bounds the transactions that await a verdict, and so the sockets that they take.
+	maxUnderWay = 256
+	// The node's limit is cut into one share more than it has callers, within these bounds.
+	fewestShares, mostShares = 10, 1000
+	// forgetPeriod is how often callers that owe nothing are forgotten.
+	forgetPeriod = time.Second
+)
+
+var (
+	nodeLimit = tokenbucket.Limit{Rate: 1000, Burst: 2000}
+
+	errCallerTooFast = api.ErrLimit.With("this address sends too many transactions; this one was not forwarded, so send it again later")
+	errNodeTooBusy   = api.ErrLimit.With("the node is forwarding all the transactions that it may; this one was not forwarded, so send it later or to another node")
+)
+
+// quota shares what a node may forward between its callers.
+//
+// One share is spare, and a caller may have no more under way than it leaves free.
+// So fewer than mostShares addresses cannot use up the rate, and keep a newcomer out. Only a caller that
+// has been admitted gets an entry, so the node's own rate bounds the table.
+type quota struct {
+	mu       sync.Mutex
+	node     account
+	callers  map[netip.Prefix]*account
+	forgotAt time.Time
+}
+
+type account struct {
+	tokenbucket.Bucket
+	underWay int
+}
+
+// admit charges for a transaction. The caller must call done once that has its verdict.
+func (q *quota) admit(now time.Time, from netip.Prefix, bytes int) (done func(), _ error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	at, units := tokenbucket.At(now), float64((bytes+unitBytes-1)/unitBytes)
+	share := nodeLimit.Scale(1 / float64(min(max(len(q.callers)+1, fewestShares), mostShares)))
+	if now.Sub(q.forgotAt) >= forgetPeriod {
+		q.forgotAt = now
+		maps.DeleteFunc(q.callers, func(_ netip.Prefix, a *account) bool { return a.underWay == 0 && a.Full(at, share) })
+	}
+
+	caller := q.callers[from]
+	if caller == nil {
+		caller = new(account)
+	}
+	switch free := maxUnderWay - q.node.underWay; {
+	case free == 0 || q.node.Available(at, nodeLimit) < units:
+		return nil, errNodeTooBusy
+	case caller.underWay >= free || caller.Available(at, share) < 1: // a large one may overdraw a small share
+		return nil, errCallerTooFast
+	}
+	if q.callers == nil {
+		q.callers = map[netip.Prefix]*account{}
+	}
+	q.callers[from] = caller
+	caller.Spend(units)
+	q.node.Spend(units)
+	caller.underWay++
+	q.node.underWay++
+	return func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		caller.underWay--
+		q.node.underWay--
+	}, nil
+}
