@@ -116,6 +116,9 @@ func (c *Client) post(ctx context.Context, path, contentType string, body []byte
 		return 0, nil, err
 	}
 	req.Header.Set("Content-Type", contentType)
+	if callers, ok := ctx.Value(callersKey{}).(string); ok {
+		req.Header.Set("X-Forwarded-For", callers)
+	}
 	resp, err := c.http.Do(req)
 	if wrapped, ok := err.(*url.Error); ok {
 		return 0, nil, wrapped.Err // it names the address already

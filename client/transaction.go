@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strings"
 
 	"github.com/tessel-network/tessel/api"
 )
@@ -13,4 +14,12 @@ import (
 // After api.ErrOutcomeUnknown, or no answer, it may have been accepted.
 func (c *Client) SendTransaction(ctx context.Context, transaction []byte) error {
 	return c.Call(ctx, "tessel_sendTransaction", api.Transaction{Transaction: transaction}, nil)
+}
+
+type callersKey struct{}
+
+// OnBehalfOf is for a proxy. Calls with the context that it returns name those addresses in X-Forwarded-For, the
+// proxy's own caller last. A node that has the proxy in --trusted-proxy then gives each such caller its own limits.
+func OnBehalfOf(ctx context.Context, addresses ...string) context.Context {
+	return context.WithValue(ctx, callersKey{}, strings.Join(addresses, ", "))
 }
