@@ -219,3 +219,29 @@ func TestANodeSeeksThePayloadOfItsCheckpointForPeersThatTakeItsState(t *testing.
 		t.Fatal("it offers", blocks)
 	}
 }
+
+func TestAWithheldPayloadThatComesAfterAPowerCutWithdrawsNoBase(t *testing.T) {
+	const most = 20
+	for steps := range most + 1 {
+		w := newWorld()
+		withheld := w.grow(w.genesis, 15)
+		tip := w.grow(withheld, 5)
+		n := atUnreadBase(t, w, withheld, stages.Config{})
+		n.announce(tip)
+		n.pass(2 * time.Second)
+		n.OfferCertificate(tip.at(18).certificate())
+		for range steps {
+			if !n.step() {
+				n.pass(100 * time.Millisecond)
+			}
+		}
+		reported := n.Status().Base
+		clear(n.withheld)
+		n.cutPower()
+		n.certify(tip.at(18))
+		n.wantHead(tip)
+		if base := n.Status().Base; (reported.Height > 0 || steps == most) && base != reported {
+			t.Errorf("after %d steps its base was %s, and is now %s", steps, reported, base)
+		}
+	}
+}

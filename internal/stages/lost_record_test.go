@@ -5,6 +5,7 @@ package stages_test
 import (
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -200,11 +201,24 @@ func TestARecordThatTheBlocksShowToBeOlderCountsAsLost(t *testing.T) {
 			n.cutPowerAndLose(headRecord)
 			harm(n, older)
 			n.putBackRecord(older)
-			n.wantRefusalsUpTo(tip)
-			n.announceFinal(tip)
-			n.wantWaiting("lost the record")
-			n.pushNew(tip)
-			n.wantMode(stages.Live)
+			const page = "blocks/00000000.page"
+			first := n.snapshotOfDisk()
+			for _, disk := range append([]*vfs.MemFS{n.snapshotOfDisk()}, n.startsCutShort()...) {
+				changed := func(path string) bool { return !maps.Equal(filesIn(t, first, path), filesIn(t, disk, path)) }
+				n := newNode(t, n.world, disk, n.config)
+				n.damaged = true
+				if name == "the index alone" && changed(page) && !slices.ContainsFunc(expand(headRecord), changed) {
+					n.mustBoot() // the replay has written the index again, which leaves just an old disk
+					n.wantHead(tip.at(2))
+					n.wantStale(true)
+					continue
+				}
+				n.wantRefusalsUpTo(tip)
+				n.announceFinal(tip)
+				n.wantWaiting("lost the record")
+				n.pushNew(tip)
+				n.wantMode(stages.Live)
+			}
 		})
 	}
 }

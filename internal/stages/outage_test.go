@@ -216,8 +216,13 @@ func wantNothingLost(t *testing.T, s story, fs vfs.FS, held map[chain.Ref]blocks
 	now := heldBy(n, s.end)
 	lost := maps.Clone(held)
 	maps.DeleteFunc(lost, func(block chain.Ref, parts blockstore.Parts) bool {
-		pruned := s.config.History > 0 && block.Height+s.config.History <= s.end.Header.Height && !n.store.Progress().Kept.Keeps(block.Height)
-		return now[block] == parts || now[block] == parts|blockstore.Payload || (pruned && now[block] == blockstore.Header)
+		if now[block] == parts || s.config.History == 0 || block.Height+s.config.History > s.end.Header.Height {
+			return now[block] == parts
+		}
+		if n.store.Progress().Kept.Keeps(block.Height) { // the outage has hidden the commit that pruned it
+			return now[block] == blockstore.Whole
+		}
+		return now[block] == blockstore.Header
 	})
 	if status := n.Status(); len(lost) > 0 || status.Head.Ref() != s.end.ref() || status.Base != base || status.Mode != stages.Live || n.fatal != nil {
 		t.Fatalf("%v are lost, and it is %s at %s with the base %s: %v\n%s", lost, status.Mode, status.Head.Ref(), status.Base, n.fatal, &n.log)

@@ -180,7 +180,7 @@ func isPromised(p blockstore.Progress, height uint64) bool {
 	return height > p.Start && p.Kept.Keeps(height)
 }
 
-// isSkipped reports whether a block is in the gap that a skip has left. After a loss, any gap may be of that instead.
+// isSkipped reports whether a block up to the base is in a saved gap: that of a skip, or of a loss that has been reported.
 func isSkipped(p blockstore.Progress, height uint64) bool {
 	return height <= p.Base.Height && p.Gaps.Has(height)
 }

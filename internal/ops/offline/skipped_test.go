@@ -1,7 +1,10 @@
 package offline
 
 import (
+	"bytes"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -44,5 +47,23 @@ func TestBlocksThatWereNotSkippedAreStillMissed(t *testing.T) {
 		if err != nil || r.DamagedBlocks != 10 || r.Skipped != 0 {
 			t.Errorf("%s: %+v: %v", name, r, err)
 		}
+	}
+}
+
+func TestDamageBelowTheBaseIsFoundBesideSkippedBlocksAndStillCountedAfterARepair(t *testing.T) {
+	d := reopened(t, withoutPayloads(t, func(*blockstore.Progress) {}), func() {})
+	names, err := d.FS.List("blocks")
+	must(t, err)
+	for _, name := range names {
+		data, _ := d.FS.(*vfs.MemFS).UnsafeGetFileDataBuffer("blocks/" + name)
+		copy(data, bytes.ReplaceAll(data, []byte("value24."), []byte("spoilt..")))
+	}
+	r, err := d.Check(t.Context())
+	if err != nil || r.Sound() || r.DamagedBlocks != 1 || !r.Heights.Has(25) || r.Skipped != 10 {
+		t.Fatalf("%+v: %v", r, err)
+	}
+	must(t, d.Repair(r))
+	if r, err = reopened(t, d, func() {}).Check(t.Context()); err != nil || r.DamagedBlocks+r.Skipped != 11 {
+		t.Fatalf("after the repair, %+v: %v", r, err)
 	}
 }

@@ -67,3 +67,12 @@ func TestTheScrubFindsADamagedBlockWhichIsNotPromisedUntilItIsRepaired(t *testin
 	repeat(p.Repairer.Step)
 	wantPromised(t, p, blockstore.Spans{{First: 1, Last: 10}})
 }
+
+// A power cut can lose a snapshot's highest chunk after its base has been saved.
+func TestASavedBaseDoesNotVouchForTheBlocksBelowIt(t *testing.T) {
+	p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 5)
+	p.History.SetBase(blocks.Tip().Ref(), false)
+	if p.History.MayEndAt(blocks[2].Header) {
+		t.Fatal("a snapshot may end at a block whose payload was never judged")
+	}
+}
