@@ -229,7 +229,7 @@ func (n *Node) checkNotFetching(at time.Duration, s Status) {
 // with the given head refuse queries.
 func (t *blockTree) hasFarBetter(head *block) bool {
 	for _, l := range t.lines {
-		if tip := l.best(); tip.beats(head) && isFar(tip, commonAncestor(tip, head)) {
+		if tip := l.best(); tip.beats(head) && maySeemFar(tip, head) {
 			return true
 		}
 	}
@@ -249,13 +249,29 @@ func (t *blockTree) allFarAt(height uint64, head *block) bool {
 	}
 	return !slices.ContainsFunc(t.lines, func(l *line) bool {
 		b := l.tip().at(height)
-		return b != nil && !isFar(b, commonAncestor(b, head))
+		return b != nil && !isFar(b, head)
 	})
 }
 
-// isFar reports whether a tip is so far from a fork that a node must not answer
-// while it fetches the blocks between.
-func isFar(tip, fork *block) bool {
+// isFar reports whether a node must not answer at a head while it fetches the blocks up to a tip.
+// Time counts from the earliest block that it lacks or would undo.
+func isFar(tip, head *block) bool {
+	fork, earliestMs := commonAncestor(tip, head), tip.timeMs
+	for _, end := range []*block{tip, head} {
+		if first := end.at(fork.Height + 1); first != nil {
+			earliestMs = min(earliestMs, first.timeMs)
+		}
+	}
+	return isFarFrom(tip, fork, earliestMs)
+}
+
+// maySeemFar is isFar for a node that lacks that block's header, and so must count from the fork.
+func maySeemFar(tip, head *block) bool {
+	fork := commonAncestor(tip, head)
+	return isFarFrom(tip, fork, fork.timeMs)
+}
+
+func isFarFrom(tip, fork *block, earliestMs uint64) bool {
 	blocks := tip.Height - fork.Height
-	return blocks > mayLagQuickBlocks || (blocks > mayLagBlocks && tip.timeMs > fork.timeMs+mayLagMs)
+	return blocks > mayLagQuickBlocks || (blocks > mayLagBlocks && tip.timeMs > earliestMs+mayLagMs)
 }

@@ -122,6 +122,16 @@ func fetched(headers, blocks uint64) func(*Status) {
 	return func(s *Status) { s.Headers, s.Bodies, s.Diffs = headers, blocks, blocks }
 }
 
+// fetchesAfterQuietSpell has the node stay live while nine blocks come, the first a minute after its head.
+func (s *story) fetchesAfterQuietSpell(intervalMs uint64) {
+	s.intervalMs = 60_000
+	first := s.sign(s.a[10])
+	s.intervalMs = intervalMs
+	s.branch(first, 8)
+	s.says(record.Live, s.a[10], fetched(19, 11))
+	s.says(record.Live, s.a[10], fetched(19, 12))
+}
+
 func TestStories(t *testing.T) {
 	const live, syncing = record.Live, record.Syncing
 	for _, c := range []struct {
@@ -268,6 +278,8 @@ func TestStories(t *testing.T) {
 			s.says(live, quick[0], func(st *Status) { st.Headers = 76 })
 			s.says(live, quick[1], func(st *Status) { st.Headers = 76 })
 		}},
+		{"answering amid a burst after a quiet spell", "", func(s *story) { s.fetchesAfterQuietSpell(700) }},
+		{"answering amid a run of over 6 s after a quiet spell", "3: live at", func(s *story) { s.fetchesAfterQuietSpell(800) }},
 		{"refusing on headers alone", "3: still refuses", func(s *story) {
 			s.says(live, s.a[1])
 			for height := range uint64(8) {
