@@ -16,21 +16,35 @@ import (
 
 const kb = 1 << 10
 
-func TestCatchUpUsesEveryPeerAndFetchesEachByteOnce(t *testing.T) {
-	w := newWorld(t, 5)
+// leastShareOfACatchUp has a node fetch 30 MB once from four peers, and returns the least that one of them sent.
+func leastShareOfACatchUp(t *testing.T, seed uint64, uplink scenario.Rate) int64 {
+	w := newSeededWorld(t, 5, seed)
 	blocks := w.grow(nil, 600, 50*kb)
 	n := w.holder(nil)
-	for range 4 {
-		n.dial(w.holder(tip(blocks)))
-	}
+	n.holders(4, tip(blocks), uplink)
 	w.reach(tip(blocks), 10*time.Second, n)
-	if got := n.received(wire.KindPayloads); got > 600*52*kb {
-		t.Errorf("received %d bytes of a chain of %d; %+v", got, 600*50*kb, n.fetcher.Status())
+	least := n.received(wire.KindPayloads)
+	if least > 600*52*kb {
+		t.Errorf("seed %d: received %d bytes of a chain of %d; %+v", seed, least, 600*50*kb, n.fetcher.Status())
 	}
-	for i, holder := range w.nodes[1:] {
-		if holder.sent(wire.KindPayloads) < 1000*kb {
-			t.Errorf("peer %d sent only %d bytes", i, holder.sent(wire.KindPayloads))
-		}
+	for _, holder := range w.nodes[1:] {
+		least = min(least, holder.sent(wire.KindPayloads))
+	}
+	return least
+}
+
+func TestCatchUpUsesEveryPeerAndFetchesEachByteOnce(t *testing.T) {
+	if least := leastShareOfACatchUp(t, 1, 20*scenario.Mbit); least < 5000*kb {
+		t.Errorf("the downlink has room for all peers, and one sent only %d bytes", least)
+	}
+	// Where any one peer fills the downlink, chance decides whose packets are lost there.
+	const seeds = 3
+	var total int64
+	for seed := range uint64(seeds) {
+		total += leastShareOfACatchUp(t, 1+seed, 100*scenario.Mbit)
+	}
+	if total < seeds*1000*kb {
+		t.Errorf("the peer that sent least sent only %d bytes on average", total/seeds)
 	}
 }
 
