@@ -218,7 +218,12 @@ func TestANodeKilledInEachStageResumesAndRequestsNothingThatItSaved(t *testing.T
 	}
 
 	r.allow(math.MaxInt, math.MaxInt, math.MaxUint64)
+	earlier := source.Status().Challenge
 	restart()
+	await(t, "its new nonce, which the last block must cover", func() bool {
+		challenge := source.Status().Challenge
+		return challenge != earlier && challenge != chain.Challenge{}
+	})
 	check(t, sequencer.Step(t.Context()))
 	tip := sequencer.Head().Ref()
 	awaitStatus(t, victim.Client, "the tip", func(s api.Status) bool { return s.Head == tip && s.State == api.Live })
