@@ -9,4 +9,4 @@ trap 'rm -rf "$tree"' EXIT
 
 git -C "$here/../.." archive "$1" | tar -x -C "$tree"
 cp -r "$here"/testdata/*/ "$tree/cmd/"
-go build -C "$tree" -trimpath -buildvcs=false -o "$out/" ./cmd/tessel ./cmd/write ./cmd/sign
+CGO_ENABLED=0 go build -C "$tree" -trimpath -buildvcs=false -o "$out/" ./cmd/tessel ./cmd/write ./cmd/sign

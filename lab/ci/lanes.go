@@ -23,6 +23,8 @@ var (
 	// measuresNode matches the tests that bound a node's memory or CPU. The race detector multiplies
 	// both, so under it they still start nodes that were built without.
 	measuresNode = regexp.MustCompile(`/e2e/TestANodeAmongHostilePeers$`)
+	// buildsForARM matches the tests that build that release.
+	buildsForARM = regexp.MustCompile(`/e2e/TestTheARMRelease`)
 	// longHistory matches the tests that catch up on ten times their default number of blocks.
 	longHistory = regexp.MustCompile(`^full/e2e/(TestADevnet|\w*Killed)`)
 )
@@ -32,19 +34,19 @@ const released = "d759740e"
 
 // lanes collects the jobs that check something. Builds are reached only through their needs.
 type lanes struct {
-	jobs      []*job
-	bin       string // the folder that builds write to
-	test2json string
-	install   *job
-	released  *job
-	full      *variant
+	jobs       []*job
+	bin        string // the folder that builds write to
+	test2json  string
+	install    *job
+	released   *job
+	operations *job
+	full       *variant
 }
 
 func allJobs(bin string) ([]*job, error) {
 	modules, errModules := findModules()
 	test2json, errTool := output("go", "tool", "-n", "test2json")
-	staticcheck, errLinter := output("go", "tool", "-n", "staticcheck")
-	if err := errors.Join(errModules, errTool, errLinter); err != nil {
+	if err := errors.Join(errModules, errTool); err != nil {
 		return nil, err
 	}
 	l := &lanes{bin: bin, test2json: test2json}
@@ -52,6 +54,10 @@ func allJobs(bin string) ([]*job, error) {
 	l.released = build("released", nil, "e2e/releases/build.sh", released, bin+"/released")
 	full, race := l.newVariant("full", "1", "tools"), l.newVariant("race", testmark.OnlySlow, "race", "-race")
 	l.full = full
+	// It runs between the builds for amd64 and ARM, so that Go's cache holds each platform once.
+	l.operations = &job{name: "script/operations", needs: []*job{l.install, l.released}, command: []string{".ci/operations"}}
+	staticcheck := bin + "/staticcheck"
+	linter := build("staticcheck", nil, "go", "build", "-o", staticcheck, "honnef.co/go/tools/cmd/staticcheck")
 
 	err := errors.Join(l.addTests(race, "."), l.addOutside(full.program, race.program))
 	l.add(&job{name: "lint/gofmt", command: []string{".ci/formatted"}})
@@ -59,7 +65,7 @@ func allJobs(bin string) ([]*job, error) {
 		err = errors.Join(err, l.addTests(full, module))
 		compiled := []*job{full.compile(module)}
 		l.add(&job{name: path.Join("lint/vet", module), dir: module, needs: compiled, target: "./...", command: []string{"go", "vet", "-tags", full.tags, "./..."}})
-		l.add(&job{name: path.Join("lint/staticcheck", module), dir: module, needs: compiled, target: "./...", command: []string{staticcheck, "-tags", full.tags, "./..."}})
+		l.add(&job{name: path.Join("lint/staticcheck", module), dir: module, needs: append(compiled, linter), target: "./...", command: []string{staticcheck, "-tags", full.tags, "./..."}})
 	}
 	l.add(&job{name: "plain/go-test", realClock: true, cores: 4, needs: []*job{full.program}, command: []string{"go", "test", "-count=1", "./..."}})
 	l.addSwarms(full.program)
@@ -121,6 +127,9 @@ func (l *lanes) addTests(v *variant, module string) error {
 			needs = append(needs, l.install, v.program)
 			env = append(env, l.programOf(v))
 		}
+		if dir == "lab/steady" {
+			env = append(env, "GOGC=400") // its simulations spend a seventh of their time collecting
+		}
 		if dir == "e2e/releases" {
 			needs = append(needs, l.released)
 			env = append(env, "TESSEL_RELEASED="+l.bin+"/released")
@@ -131,6 +140,9 @@ func (l *lanes) addTests(v *variant, module string) error {
 			j.command = []string{l.test2json, binary, "-test.v=test2json", "-test.paniconexit0", "-test.timeout=" + timeout.String(), "-test.run=^" + test.name + "$"}
 			if measuresNode.MatchString(j.name) {
 				j.needs, j.env = append(slices.Clip(needs), l.full.program), append(slices.Clip(env), l.programOf(l.full))
+			}
+			if buildsForARM.MatchString(j.name) {
+				j.needs = append(slices.Clip(needs), l.operations)
 			}
 			if longHistory.MatchString(j.name) {
 				j.command = append(j.command, "-history=3000")
@@ -182,8 +194,9 @@ func (l *lanes) addOutside(compiled ...*job) error {
 }
 
 func (l *lanes) addScripts(compiled *job) {
-	for _, name := range []string{"clocks", "nat", "operations", "second-client"} {
-		l.add(&job{name: "script/" + name, realClock: name != "operations", network: true, needs: []*job{l.install, compiled}, command: []string{".ci/" + name}})
+	l.add(l.operations)
+	for _, name := range []string{"clocks", "nat", "second-client"} {
+		l.add(&job{name: "script/" + name, realClock: true, network: true, needs: []*job{l.install, compiled}, command: []string{".ci/" + name}})
 	}
 }
 
