@@ -58,8 +58,11 @@ func openDevice(name string, near, far netip.Addr) (*os.File, error) {
 	set(control, unix.SIOCSIFADDR, func(r *unix.Ifreq) { r.SetInet4Addr(near.AsSlice()) })
 	set(control, unix.SIOCSIFDSTADDR, func(r *unix.Ifreq) { r.SetInet4Addr(far.AsSlice()) })
 	set(control, unix.SIOCSIFTXQLEN, func(r *unix.Ifreq) { r.SetUint32(1 << 14) })
-	set(control, unix.SIOCSIFFLAGS, func(r *unix.Ifreq) { r.SetUint16(unix.IFF_UP) })
-	return os.NewFile(uintptr(fd), name), err
+	device := os.NewFile(uintptr(fd), name)
+	for _, name = range []string{name, "lo"} { // a signer reaches its node on loopback
+		set(control, unix.SIOCSIFFLAGS, func(r *unix.Ifreq) { r.SetUint16(unix.IFF_UP) })
+	}
+	return device, err
 }
 
 // openLink's goroutines last as long as the process, and its namespace.

@@ -21,12 +21,15 @@ import (
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
-const peakInterval = 100 * time.Millisecond
+const (
+	peakInterval = 100 * time.Millisecond
+	finalityLag  = 100
+)
 
 // signerTripMs is the round trip between each two signers.
 var signerTripMs = [3][3]time.Duration{{0, 20, 90}, {20, 0, 100}, {90, 100, 0}}
 
-// signer is a member of a group, with neither a state nor a node.
+// signer is a member of a group, and its machine's link.
 type signer struct {
 	*group.Group
 	link
@@ -38,16 +41,27 @@ type signer struct {
 type signers struct {
 	all     [3]signer
 	network refchain.Network
-	signed  sync.Map // from a block's hash to its commit, while that is awaited
+	shown   [3]sync.Map // from a block's height to when each member's journal showed it
+
+	running sync.WaitGroup // sequencers and their nodes
 
 	mu      sync.Mutex
 	commits []commit
 }
 
-// commit is when a block was signed, and when its signer could publish it.
+// commit is when a block was complete, was signed, could be published by its signer, and was confirmed to that.
 type commit struct {
-	by            int
-	signed, shown time.Time
+	by                                 int
+	complete, signed, shown, confirmed time.Time
+}
+
+// confirm records a block that has just been confirmed.
+func (s *signers) confirm(by int, h *chain.Header, complete time.Time) {
+	now := time.Now()
+	shown, _ := s.shown[by].LoadOrStore(h.Height, now)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.commits = append(s.commits, commit{by, complete, time.UnixMilli(int64(h.TimeMs)), shown.(time.Time), now})
 }
 
 // route carries the packets for one signer, through its downlink.
@@ -74,7 +88,7 @@ func (s *signers) route(o options, to int) {
 	}
 }
 
-// sign proposes a full block at each interval while a member leads, and at once when it comes to.
+// sign is for a member with no state or node. It proposes a full block at each interval while it leads, and at once when it comes to.
 func (s *signers) sign(i int) {
 	g, diff := s.all[i].Group, chain.NewDiff(nil)
 	body := chain.NewBody([][]byte{make([]byte, chain.MaxPayloadBytes-100)}, diff)
@@ -87,10 +101,15 @@ func (s *signers) sign(i int) {
 		for lead.Mine {
 			sealed, _ := seal.Sequencer{Key: s.network.SequencerKey}.Seal(seal.Draft{Parent: at.Tip, Body: body, Diff: diff, Uncoded: true})
 			e := journal.Entry{After: at.End, Blocks: []*chain.Block{sealed.Block}}
-			s.signed.Store(sealed.Header.Hash(), commit{by: i, signed: time.Now()})
-			outcome := g.Append(e)
+			outcome, ended := g.Append(e), make(chan struct{})
+			go func() {
+				if <-outcome == nil {
+					s.confirm(i, sealed.Header, time.Time{})
+				}
+				close(ended)
+			}()
 			if at.End, at.Tip = e.End(), e.Tip(); at.End.Count >= g.Journal().State().End.Count+8 { // as package sequencer waits
-				<-outcome
+				<-ended
 			}
 			select {
 			case <-changed:
@@ -102,16 +121,16 @@ func (s *signers) sign(i int) {
 	}
 }
 
-// publish notes when a member's journal shows each of its own blocks.
-func (s *signers) publish(i int) {
-	for j := s.all[i].Journal(); ; {
+// watch notes when a member's journal shows each block.
+func (s *signers) watch(i int, forget bool) {
+	for j, height := s.all[i].Journal(), uint64(0); ; {
 		at := j.State()
-		if pending, _ := s.signed.Load(at.End.Tip); pending != nil && pending.(commit).by == i {
-			s.mu.Lock()
-			s.commits = append(s.commits, commit{i, pending.(commit).signed, time.Now()})
-			s.mu.Unlock()
+		for ; at.Tip != nil && height <= at.Tip.Height; height++ {
+			s.shown[i].Store(height, time.Now())
 		}
-		j.Forget(max(at.End.Count, 100) - 100)
+		if forget {
+			j.Forget(max(height, finalityLag) - finalityLag)
+		}
 		<-at.Changed
 	}
 }
@@ -119,16 +138,16 @@ func (s *signers) publish(i int) {
 func (s *signers) since(t time.Time) []commit {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(s.commits), func(c commit) bool { return c.shown.Before(t) })
+	return slices.DeleteFunc(slices.Clone(s.commits), func(c commit) bool { return c.confirmed.Before(t) })
 }
 
-// longestGap is between two commits, around an event.
+// longestGap is between two confirmations, around an event.
 func (s *signers) longestGap(event func()) (gap time.Duration) {
 	began := time.Now().Add(-time.Second)
 	event()
 	time.Sleep(4 * time.Second)
-	for _, c := range append(s.since(began), commit{shown: time.Now()}) {
-		gap, began = max(gap, c.shown.Sub(began)), c.shown
+	for _, c := range append(s.since(began), commit{confirmed: time.Now()}) {
+		gap, began = max(gap, c.confirmed.Sub(began)), c.confirmed
 	}
 	return gap
 }
@@ -154,8 +173,12 @@ func (s *signers) start(o options, dir string) (err error) {
 		}); err != nil {
 			return err
 		}
-		go s.sign(i)
-		go s.publish(i)
+		go s.watch(i, o.Writes == 0)
+		if o.Writes == 0 {
+			go s.sign(i)
+		} else if err := s.startSequencer(o, i, dir, keys); err != nil {
+			return err
+		}
 	}
 	return s.all[0].Init(context.Background())
 }
@@ -186,6 +209,10 @@ func runSigners(o options) error {
 		time.Sleep(o.For)
 		for _, c := range s.since(time.Now().Add(-o.For)) {
 			note(fmt.Sprint("added lag under signer ", c.by), c.shown.Sub(c.signed))
+			if o.Writes > 0 {
+				note("from Propose to the signing", c.signed.Sub(c.complete))
+				note("from the commit until the node has saved", c.confirmed.Sub(c.shown))
+			}
 		}
 		if lead, _ := leader.Lead(); lead.Mine {
 			note(fmt.Sprint("gap at the loss of signer ", round%3), s.longestGap(func() { leader.lost.Store(true) }))
@@ -196,8 +223,11 @@ func runSigners(o options) error {
 		ms, n := slices.Sorted(slices.Values(took[what])), len(took[what])
 		fmt.Printf("%s: least %d ms, p50 %d, p99 %d, most %d, of %d\n", what, ms[0], ms[n/2], ms[n*99/100], ms[n-1], n)
 	}
+	lead, _ := s.all[0].Lead()
+	fmt.Println("the last term is", lead.Term)
 	for i := range s.all {
 		_ = s.all[i].Close()
 	}
+	s.running.Wait()
 	return nil
 }
