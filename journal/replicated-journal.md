@@ -73,6 +73,7 @@ A leader does refill a follower whose log has shrunk, also on an idle chain. The
 | With fsyncs of a third of the timeout, no election ends | each failed one gets longer, up to four timeouts |
 | A handover to the far member timed out at the peak, twice of twice | it gets four timeouts; none of the next nine failed |
 | After two handovers to a member whose disk hangs, the leader takes no entry | no second one until that member has saved something |
+| A member refuses its vote to one that joined after its log ends, so a live majority has no leader, even after a release | the candidate is shown to Raft under a known voter's ID |
 | Heartbeats change the term in a race with the main loop | they go through the loop |
 | Replication to a member that was down backs off for 10 s | the transport retries every 100 ms |
 | Some failed writes are ignored, and others panic | the store stops the member |

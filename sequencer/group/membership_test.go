@@ -200,6 +200,28 @@ func TestTwoOfFiveOnDisksFromWhenTheyWereThreeElectNobody(t *testing.T) {
 	c.settle()
 }
 
+// Only the new member has the blocks, and the other's log does not name it.
+func TestAMemberThatMissedAReplacementVotesForTheNewOne(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	lost, old, absent, added := c.machines[0], c.machines[1], c.machines[2], c.newMachine()
+	c.kill(absent)
+	added.cfg.Members = membersOf(lost, absent, added)
+	absent.cfg.Members = added.cfg.Members
+	c.start(added)
+	c.eventually("it is added", func() bool { return lost.group().Add(t.Context(), added.Member) == nil })
+	c.eventually("the old one is removed", func() bool {
+		_ = lost.group().Remove(t.Context(), old.Address)
+		return lost.group().ownRoster().index(old.ID()) < 0
+	})
+	c.commit(3)
+	c.kill(old, lost)
+	c.start(absent)
+	c.eventually("it is released", func() bool { return absent.group().Release(t.Context()) == nil })
+	c.commit(1)
+	c.settle()
+}
+
 func TestALeaderWhoseHandoverIsStuckStops(t *testing.T) {
 	testmark.Slow(t)
 	c := runningCluster(t, 3)

@@ -87,10 +87,10 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 	candidate := bound
 	switch m := rpc.Command.(type) {
 	case *raft.RequestPreVoteRequest:
-		candidate = logPosition{m.LastLogTerm, m.LastLogIndex}
+		candidate, m.ID = logPosition{m.LastLogTerm, m.LastLogIndex}, g.asKnownVoter(m.RPCHeader)
 	case *raft.RequestVoteRequest:
 		g.recovery.askedIn.Store(string(m.ID), m.Term)
-		candidate = logPosition{m.LastLogTerm, m.LastLogIndex}
+		candidate, m.ID = logPosition{m.LastLogTerm, m.LastLogIndex}, g.asKnownVoter(m.RPCHeader)
 	case *raft.TimeoutNowRequest:
 		candidate = g.store.last()
 	case *raft.InstallSnapshotRequest:
@@ -116,6 +116,16 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 		return errNotVoting
 	}
 	return t.deliver(rpc)
+}
+
+// asKnownVoter lends a voter's ID to a candidate that got its vote after this member's log ends. Raft would
+// refuse it, though it may be the only one that can win. Raft records a vote by the address, which stays.
+func (g *Group) asKnownVoter(candidate raft.RPCHeader) []byte {
+	known := g.ownRoster().voters()
+	if known.index(string(candidate.ID)) < 0 && g.roster().voters().index(string(candidate.Addr)) >= 0 {
+		return []byte(known[0].Member.ID())
+	}
+	return candidate.ID
 }
 
 func (t *transport) deliver(rpc raft.RPC) error {
