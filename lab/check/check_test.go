@@ -132,6 +132,24 @@ func (s *story) fetchesAfterQuietSpell(intervalMs uint64) {
 	s.says(record.Live, s.a[10], fetched(19, 12))
 }
 
+func (s *story) commitsFor(d time.Duration) {
+	s.Committing(s.now, true)
+	s.now += d
+	s.Committing(s.now, false)
+}
+
+// losesABlockToASlowDisk has a block arrive just too late for a commit of 5 s, and the node stop in the next.
+func (s *story) losesABlockToASlowDisk(between func()) {
+	s.asksFor(s.a[9])
+	s.Delivered(s.now+time.Millisecond, 1, 1, 0)
+	s.asksFor(s.a[10])
+	s.commitsFor(5 * time.Second)
+	between()
+	s.Committing(s.now, true)
+	s.restarts(DiskKept)
+	s.asksFor(s.a[9])
+}
+
 func TestStories(t *testing.T) {
 	const live, syncing = record.Live, record.Syncing
 	for _, c := range []struct {
@@ -228,6 +246,16 @@ func TestStories(t *testing.T) {
 			s.says(syncing, s.a[2], saved(8))
 			s.asksFor(rival[2])
 			s.asksFor(s.a[6])
+		}},
+		{"a request for what waited behind a slow commit", "", func(s *story) { s.losesABlockToASlowDisk(func() {}) }},
+		{"the same, but the disk was left idle", "2: it requested bodies again", func(s *story) {
+			s.losesABlockToASlowDisk(func() { s.now += time.Millisecond })
+		}},
+		{"the same, but a commit left it out", "2: it requested bodies again", func(s *story) {
+			s.losesABlockToASlowDisk(func() { s.commitsFor(time.Millisecond) })
+		}},
+		{"the same, but downloads went on", "2: it requested bodies again", func(s *story) {
+			s.losesABlockToASlowDisk(func() { s.Delivered(s.now, 1, 1, 0) })
 		}},
 		{"a request for what arrived out of order", "2: it requested bodies again", func(s *story) {
 			s.asksFor(s.a[9])

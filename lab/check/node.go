@@ -74,7 +74,7 @@ func (n *Node) Started(at time.Duration, found Disk) {
 	defer n.c.mu.Unlock()
 	n.running, n.paused, n.startedAt = true, false, at
 	n.progressed(at)
-	n.status, n.head, n.liveness = Status{}, nil, liveness{}
+	n.status, n.head, n.liveness, n.commits = Status{}, nil, liveness{}, commits{}
 	if found != DiskKept {
 		n.disk = disk{since: at, damaged: found == DiskDamaged}
 	}

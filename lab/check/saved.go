@@ -43,9 +43,35 @@ type disk struct {
 	asked   map[uint64][]wire.Want // open requests for payloads, by id
 	arrived map[part]time.Duration // answers to them that no mark covers yet
 	sweptAt time.Duration
+	commits commits
 
 	probes     map[uint64]probe   // open ones, by id
 	overshoots map[chain.Hash]int // by the tip that was probed for
+}
+
+// commits is what has been seen of the node's writes to its block store in this life.
+type commits struct {
+	running      bool
+	began, ended time.Duration
+	// queuedSince is when the commit before the running one began, if there was no gap
+	// between them, or else when this one did. What has arrived since has waited only for the disk.
+	queuedSince time.Duration
+	lastArrival time.Duration
+}
+
+// Committing notes that a commit to the block store begins or ends. It need not be called.
+func (n *Node) Committing(at time.Duration, running bool) {
+	n.c.mu.Lock()
+	defer n.c.mu.Unlock()
+	c := &n.commits
+	switch c.running = running; {
+	case !running:
+		c.ended = at
+	case at == c.ended:
+		c.queuedSince, c.began = c.began, at
+	default:
+		c.queuedSince, c.began = at, at
+	}
 }
 
 // probe is a request for headers that searches for a common ancestor.
@@ -271,18 +297,23 @@ func (n *Node) Delivered(at time.Duration, id uint64, nBodies, nDiffs int) {
 func (n *Node) arrive(at time.Duration, p part) {
 	n.dataAt = max(n.dataAt, at)
 	if _, again := n.arrived[p]; !again && p.block != nil && n.running {
-		n.arrived[p] = at
+		n.arrived[p], n.commits.lastArrival = at, at
 		n.progressed(at)
 	}
 }
 
-// forgetUnsaved excuses what arrived too shortly before a stop to be saved.
+// forgetUnsaved excuses what arrived too shortly before a stop to be saved. A commit may take
+// any time, so for what has waited only for the disk, the time since downloads paused does not count.
 func (n *Node) forgetUnsaved(stop time.Duration) {
 	clear(n.asked)
 	clear(n.probes)
 	clear(n.overshoots)
 	for p, at := range n.arrived {
-		if stop-at <= mayStayUnsaved+n.c.cfg.Slack {
+		until := stop
+		if c := n.commits; c.running && at >= c.queuedSince {
+			until = c.lastArrival
+		}
+		if until-at <= mayStayUnsaved+n.c.cfg.Slack {
 			delete(n.arrived, p)
 		}
 	}

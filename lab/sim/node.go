@@ -157,7 +157,7 @@ func (n *node) build(env machine.Env, cfg core.Config) (m machine.Machine, err e
 		return n.core
 	}
 	if n.Honest() {
-		honest(env)
+		honest(timedCommits{env, n})
 		if err != nil {
 			return nil, err
 		}

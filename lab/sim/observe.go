@@ -102,6 +102,24 @@ func (o overheard) Received(p *machine.Peer, m wire.Message) {
 	o.Core.Received(p, m)
 }
 
+// timedCommits shows the checker when the node is waiting for its disk.
+type timedCommits struct {
+	machine.Env
+	node *node
+}
+
+func (e timedCommits) Do(job machine.Job, done func()) {
+	if job.Queue != machine.Save {
+		e.Env.Do(job, done)
+		return
+	}
+	e.node.check.Committing(e.node.now(), true)
+	e.Env.Do(job, func() {
+		e.node.check.Committing(e.node.now(), false)
+		done()
+	})
+}
+
 func (n *node) sent(_ *machine.Peer, m wire.Message) {
 	if check.Concerns(m.Kind()) {
 		n.check.Sent(n.now(), m)
