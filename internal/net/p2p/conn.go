@@ -31,6 +31,7 @@ type conn struct {
 
 	// These belong to the turn.
 	closing bool // nothing more is sent or delivered
+	wornOut bool // it is about to be ended, as it cannot follow its peer again
 	gone    bool // the machine has been told that the connection has ended
 
 	standing standing // as its account has it

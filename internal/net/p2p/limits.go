@@ -51,6 +51,9 @@ const (
 	// maxUnknownBytes bounds a message of a later version, which is skipped.
 	maxUnknownBytes = 4 << 20
 
+	// quicPacketBytes is what RFC 9000 asks of every path. quic-go's own 1,280 do not fit an MTU of 1,280.
+	quicPacketBytes = 1200
+
 	// A window starts above a full block, so that none ever waits for credit.
 	initialStreamWindow     = 1280 << 10
 	initialConnectionWindow = 1536 << 10

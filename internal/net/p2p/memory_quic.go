@@ -35,6 +35,7 @@ type quicMeter struct {
 	// awaitingSince is the transportTime of the first packet that needs an acknowledgement
 	// and was sent after the last one came, or zero.
 	awaitingSince atomic.Int64
+	paths         pathCount
 }
 
 // silence is for how long the peer has owed an acknowledgement.
@@ -70,6 +71,7 @@ func (m *quicMeter) RecordEvent(event qlogwriter.Event) {
 		}
 	case qlog.PacketSent:
 		m.sent(e.Header.PacketNumber, e.Frames)
+		m.paths.sent(e)
 		if m.awaitingSince.Load() == 0 && slices.ContainsFunc(e.Frames, needsAcknowledgement) {
 			m.awaitingSince.Store(int64(transportTime()))
 		}

@@ -200,6 +200,7 @@ func (q *quicPorts) configure(theirs *quic.Config) *quic.Config {
 		// Its probes would be most of what a connection costs to open. The bulk of the
 		// traffic is in datagrams, which find their own size.
 		DisablePathMTUDiscovery: true,
+		InitialPacketSize:       quicPacketBytes,
 	}
 }
 
