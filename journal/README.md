@@ -39,6 +39,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [upkeep.md](upkeep.md) | Dials, statuses and peers on thin uplinks, behind NAT and without UDP |
 | [audit.md](audit.md) | A second check from outside: what it found, and why there is now only one |
 | [attack-review.md](attack-review.md) | What reading the code as an attacker found, and what is not fixed |
+| [review-of-changed-tests.md](review-of-changed-tests.md) | A model's check that the tests and judges which changed after the release are as strict |
 | [shared-limits.md](shared-limits.md) | Places for handshakes and memory for windows, which a few peers could take from all |
 | [peer-costs.md](peer-costs.md) | Charging peers for memory and time; a missed key rotation; keeping the only honest peer |
 | [defences.md](defences.md) | Taking each defence out, to see whether a test fails |

@@ -1,0 +1,49 @@
+# A model's review of the tests and judges that changed after `d759740e`
+
+Proved freshness, the judged base, checked finality, groups and the new CI replaced about 190 tests and a whole second check.
+A model that wrote none of that compared `d759740e` with `f3a035a8`: is each test as strict as before, unless its promise has changed?
+It read the diffs and ran single tests and mutations. It ran neither the whole CI nor `lab/outside`. **It found no wrong answer** in the base, the head record or liveness.
+
+## What holds each deleted test's behaviour
+
+| Deleted | Now |
+|---|---|
+| Old blocks that pass for new by their dates; clocks that hold a node back | `freshness_test.go`: six things that a node may have known, by four datings |
+| An older tail beside lost or older files | `lost_record_test.go`, 11 disks. Nine more had **no replacement**, and are now in `older_record_test.go` |
+| A start that is cut short with only the index ahead | **No replacement.** Added to `TestARecordThatTheBlocksShowToBeOlderCountsAsLost` |
+| Stamps, the hearing of peers, the wait for a new final block, the roll call | Deleted with their code. No page of the manual describes them |
+| B900 and B975, pins with another rotation | **No replacement.** A lone signer no longer promises to notice. `rotation_test.go` now requires that it, and a group, lose no block |
+| A base that was reported unjudged | `judged_base_test.go`. The peers that now hold block 80 follow from "to hold a state includes its block's payload" |
+
+## Where a test had become weaker
+
+- **`TestReadErrorsThatPassCostNothing`** had come to allow any block to gain a payload. Without that, two cases fail: the outage hides the commit that pruned five blocks, which are then whole again. Nothing is lost. Now only a block that is due for pruning may do so.
+- **`db check`** counts a saved gap up to the base as skipped, even if damage made it. A new test requires that such damage is reported when it is found, and that the block is still counted after a repair.
+- **Both copies of the record are older, and the start is stale.** The node may answer below its former head, as stale, and never below the record. The contract allows that, and the tests require just that.
+  The restored test found one more such disk: if only the index is newer, a kill after the replay has rewritten it and before the record is saved leaves an old disk. The release refused there. It was left so.
+- **Forced certificates** are what every submission was in the release, so those tests are unchanged in effect. The checked path has its own tests, and the devnet's watcher uses it, but it meets no node under faults.
+- **`lab/outside`**, at that commit: `returning` limited only idle time; one excuse for accepting a ruled-out block, whose parent was refused, applied to every storm; and CI did not run `group.py`.
+  Two rules of the audit had narrowed: only damaged archives had all their final blocks read, and a `changes` subscriber had to be at the tip only in the end. Its other rules, faults and signer's moves are there. `PROMISES.md` follows the contract.
+
+## Two checks that measured luck
+
+`TestCatchUpUsesEveryPeerAndFetchesEachByteOnce` required 1,000 KiB from each of four peers, and one sent 951. Each can fill the downlink alone. One flow crawled, and its blocks were rightly asked of another.
+Over 24 simulated seeds the least share was 1,351 to 2,903 KiB in the release, and 951 to 3,103 now. The first guess, that exploring requests go to busy peers, was wrong: changing that altered no byte.
+The limit is now on the mean of three seeds, the first included. A new case has uplinks of 20 Mbit/s, and requires 5,000 KiB from each peer.
+
+Swarm seed 288 broke the checker's rule for promise 2: a block that had arrived 4.4 s before a power cut was requested again. The node's fsyncs take 400 ms, and one commit drew 3.6 s. It had fetched nothing after the first 0.6 s of that.
+The promise is two seconds' *worth*, and the rule took that for an age, which no node can keep to on such a disk. The checker now sees each commit. For a block that has waited only for the one under way and its own, time counts up to the last download.
+An idle disk, a commit that leaves the block out, and downloads that go on are still caught, each by a test. One commit for a whole answer was not tried: another block had come 0.6 s later, and was lost too.
+
+## Mutations
+
+Each of 22 changes took out one rule: 8 of proofs, the mark and age, 3 of the record, 5 of the base and 6 of checked finality. Tests caught 21.
+The other let a saved base vouch for the blocks below it, and `TestASavedBaseDoesNotVouchForTheBlocksBelowIt` now catches it.
+
+## The judges and CI
+
+- **Worlds.** The four rules and both margins are as the targets state. Lateness and refusals in the warm-up are not judged, and `close` also limits copies. `tessel-lab run` lists stalls but does not fail on them.
+- **The simulator's checker** still required a refusal by the fork's time. It now counts from the earliest block that is lacking. It allows a refusal by the fork's time, as a node may lack that header.
+- **CI** lists every test, the same 360 swarm seeds, and all 117 outside jobs with their arguments and seeds, two of them renamed. No older test has left the race detector, and sweeps have all their seeds.
+  The bad signer's runs are now counted in steps and not in seconds.
+- **The release's tests** cover each kind of directory, stopped and killed, both exports, a rolling upgrade under load, and refusals that write nothing.
