@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -80,7 +81,8 @@ func (r *twoSites) startGroup(atHome, elsewhere node.Config) *realGroup {
 	var members []group.Member
 	for i, site := range []byte{home, away, away} {
 		public, key, _ := ed25519.GenerateKey(nil)
-		listen := fmt.Sprintf("127.%d.0.%d:%d", site, i+1, r.freePort())
+		// Members dial from where they listen, so on an address that tests shared, many ports would be taken.
+		listen := fmt.Sprintf("127.%d.%d.%d:%d", site, rand.N(256), 2+rand.N(250), r.freePort())
 		members = append(members, group.Member{Key: public, Address: r.gateTo(site, listen)})
 		configs = append(configs, group.Config{Genesis: r.genesis, Dir: "member", FS: vfs.NewMem(), Key: key, Listen: listen,
 			Timeout: 2 * time.Second, Log: slog.New(slog.NewTextHandler(r.Output(), nil)).With("member", i)})
@@ -223,6 +225,20 @@ func TestAGroupLosesNoBlockWhenItsLeaderIsCutOff(t *testing.T) {
 			g.wantNothingLost()
 		})
 	}
+}
+
+// Only the leader's node supplies challenges, and a standby's node gets its headers from its own member.
+func TestANodeThatReachesOnlyAStandbysNodeGoesLive(t *testing.T) {
+	testmark.Slow(t)
+	r := newTwoSites(t)
+	pin := r.addressesOfNew(home)
+	g := r.startGroup(node.Config{Pinned: pin, Hidden: true}, node.Config{Pinned: pin})
+	for leader, standby := range []int{1, 2} {
+		g.handTo(leader)
+		behind := r.start(away, node.Config{Pinned: g.members[standby].node.Addresses()[:1], Hidden: true})
+		r.until("a proof", func() bool { return behind.Status().State == api.Live })
+	}
+	g.wantNothingLost()
 }
 
 // hangingKey answers only when its context ends, once it is hung.
