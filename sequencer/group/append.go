@@ -69,6 +69,7 @@ func (g *Group) enqueue(p proposal) error {
 	case g.raft.LastIndex()+uint64(g.queued.Load()) >= g.raft.CommitIndex()+maxProposals:
 		return fmt.Errorf("%d entries are waiting for a majority already", maxProposals)
 	}
+	g.bursts.sendAhead(p.data)
 	given := make(chan struct{})
 	previous := g.lastGiven.Swap(&given)
 	g.queued.Add(1)

@@ -29,10 +29,11 @@ var network = refchain.NewNetwork(1)
 // cluster is members in one process, on loopback and on disks that can lose power.
 type cluster struct {
 	*testing.T
-	subnet   string
-	timeout  time.Duration
-	machines []*machine
-	cuts     sync.Map // of two addresses, from and to
+	subnet     string
+	timeout    time.Duration
+	blockBytes int
+	machines   []*machine
+	cuts       sync.Map // of two addresses, from and to
 
 	mu        sync.Mutex
 	confirmed []*chain.Header
@@ -48,7 +49,7 @@ func (m *machine) group() *Group { return m.running.Load() }
 
 // newCluster makes machines and starts none.
 func newCluster(t *testing.T, size int) *cluster {
-	c := &cluster{T: t, subnet: fmt.Sprintf("127.%d.%d.", 210+random.N(40), random.N(256)), timeout: 150 * time.Millisecond}
+	c := &cluster{T: t, subnet: fmt.Sprintf("127.%d.%d.", 210+random.N(40), random.N(256)), timeout: 150 * time.Millisecond, blockBytes: 100}
 	for range size {
 		c.newMachine()
 	}
@@ -220,9 +221,9 @@ func entryAfter(end journal.Position, parent *chain.Header, size int) journal.En
 	return journal.Entry{After: end, Blocks: []*chain.Block{sealed.Block}}
 }
 
-func nextEntry(g *Group) journal.Entry {
+func (c *cluster) nextEntry(g *Group) journal.Entry {
 	state := g.Journal().State()
-	return entryAfter(state.End, state.Tip, 100)
+	return entryAfter(state.End, state.Tip, c.blockBytes)
 }
 
 // record notes an entry if it was confirmed.
@@ -241,7 +242,7 @@ func (c *cluster) commit(blocks int) {
 	c.Helper()
 	c.eventually("blocks are confirmed", func() bool {
 		for leader, _ := c.roles(); blocks > 0; blocks-- {
-			if e := nextEntry(leader.group()); c.record(e, leader.group().Append(e)) != nil {
+			if e := c.nextEntry(leader.group()); c.record(e, leader.group().Append(e)) != nil {
 				return false
 			}
 		}

@@ -40,7 +40,7 @@ func TestAFailingDiskStopsItsMemberAndLosesNothing(t *testing.T) {
 				c.commit(3)
 				c.eventually("the member stops", func() bool { return m.group().Err() != nil && !m.leads() })
 				g := m.running.Swap(nil)
-				if err := <-g.Append(nextEntry(g)); !errors.Is(err, journal.ErrRejected) {
+				if err := <-g.Append(c.nextEntry(g)); !errors.Is(err, journal.ErrRejected) {
 					t.Error("a stopped member's entry got", err)
 				}
 				c.refused(g.Close(), dir)
@@ -114,7 +114,7 @@ func TestALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
 	c, hung := hangingCluster(t)
 	leader, others := c.roles()
 	hung.Store(leader)
-	leader.group().Append(nextEntry(leader.group()))
+	leader.group().Append(c.nextEntry(leader.group()))
 	c.eventually("another member leads", func() bool { return others[0].leads() || others[1].leads() })
 }
 

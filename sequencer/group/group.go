@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -37,6 +38,8 @@ const (
 	// batchEntries go in one message, and cachedEntries stay in memory.
 	batchEntries  = 4
 	cachedEntries = 32
+	// commitNotice, or up to twice that, is how soon the others are told of a commit.
+	commitNotice = 20 * time.Millisecond
 	// The log keeps keptEntries before its snapshot. A member that is further behind gets the journal's.
 	keptEntries = 64
 
@@ -61,10 +64,17 @@ type Config struct {
 	// Timeout is the silence after which a leader is replaced. It must be the same on all members, and
 	// over twice their longest round trip. Zero means DefaultTimeout.
 	Timeout time.Duration
-	Log     *slog.Logger // nil means slog.Default
-	FS      vfs.FS       // nil means the operating system's; with any other there is no socket
+	// BurstMbit, if set on every member, has large blocks sent in UDP datagrams with parity, at that many Mbit/s and
+	// on the same port. A lost packet then costs no round trip, and no block waits for TCP's pacing, which about halves
+	// the lag that a group adds to full blocks. It is off because it does not slow down for other traffic: it
+	// only falls back to TCP when blocks are lost. Turn it on, at no more than the slowest link's rate, if the
+	// links between the members are yours to fill. See journal/group-speed.md.
+	BurstMbit int
+	Log       *slog.Logger // nil means slog.Default
+	FS        vfs.FS       // nil means the operating system's; with any other there is no socket
 
-	wrap func(to Member, conn net.Conn) net.Conn // lets tests cut links
+	wrap      func(to Member, conn net.Conn) net.Conn // lets tests cut links
+	wrapInbox func(net.Conn) net.Conn                 // and lose datagrams
 }
 
 // Group is one member's end of a group. Its methods may be called by several goroutines at once.
@@ -83,10 +93,13 @@ type Group struct {
 	replica   *replica
 	links     *links
 	transport *transport
+	bursts    bursts
+	inbox     inbox
 	raft      *raft.Raft
 	metrics   *metrics
 
 	recovery   recovery
+	election   election
 	leadership leadership
 	heard      atomic.Pointer[answers] // in the last survey
 	changing   sync.Mutex              // is held while the members are changed
@@ -127,6 +140,8 @@ func (cfg Config) check() (self Member, _ error) {
 		return self, errors.New("a member of a group needs a Genesis, a Dir and a Key")
 	case len(cfg.Members) != 3 && len(cfg.Members) != 5:
 		return self, fmt.Errorf("a group has three or five members, not %d", len(cfg.Members))
+	case cfg.Timeout < 0 || cfg.BurstMbit < 0:
+		return self, errors.New("a member's Timeout and BurstMbit cannot be negative")
 	}
 	var seen roster
 	for _, m := range cfg.Members {
@@ -182,6 +197,9 @@ func (g *Group) start() (err error) {
 		return err
 	}
 	g.closeAtStop(g.links.listener)
+	if err := g.startBursts(); err != nil {
+		return err
+	}
 	log := hclog.FromStandardLogger(slog.NewLogLogger(g.cfg.Log.Handler(), slog.LevelDebug), &hclog.LoggerOptions{Name: "raft"})
 	g.transport = newTransport(g, log)
 	g.closeAtStop(g.transport)
@@ -189,7 +207,7 @@ func (g *Group) start() (err error) {
 	config := raft.DefaultConfig()
 	config.LocalID, config.Logger = raft.ServerID(g.self.ID()), log
 	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = g.cfg.Timeout, g.cfg.Timeout, g.cfg.Timeout
-	config.MaxAppendEntries = batchEntries
+	config.MaxAppendEntries, config.CommitTimeout = batchEntries, commitNotice
 	config.TrailingLogs, config.SnapshotThreshold, config.SnapshotInterval = keptEntries, keptEntries/4, time.Second/2
 	config.ShutdownOnRemove, config.NoLegacyTelemetry = false, true
 	var starting sync.WaitGroup // since a failing store ends its caller's goroutine
@@ -219,7 +237,31 @@ func (g *Group) start() (err error) {
 	g.running.Go(func() { serve(g.links.calls, g.answer) })
 	g.running.Go(g.transport.receive)
 	g.running.Go(g.watch)
+	g.running.Go(g.watchSilence)
 	g.running.Go(g.followLead)
+	return nil
+}
+
+func (g *Group) startBursts() error {
+	g.bursts.group, g.bursts.queue, g.bursts.receivers = g, make(chan *burst, maxParcels), map[string]*receiver{}
+	g.inbox.completed = make(chan struct{})
+	if g.cfg.BurstMbit == 0 {
+		return nil
+	}
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(g.links.listener.Addr().(*net.TCPAddr).AddrPort()))
+	if err != nil {
+		return fmt.Errorf("listening for the other members' datagrams: %w", err)
+	}
+	g.closeAtStop(socket)
+	_ = socket.SetReadBuffer(maxEntryBytes) // with less, more bursts fail
+	g.bursts.socket = socket
+	rand.Read(g.inbox.key[:])
+	var from net.Conn = socket
+	if g.cfg.wrapInbox != nil {
+		from = g.cfg.wrapInbox(from)
+	}
+	g.running.Go(g.bursts.send)
+	g.running.Go(func() { g.inbox.receive(from) })
 	return nil
 }
 

@@ -20,8 +20,9 @@ const voteTimeouts = 4
 // leadership is who leads, as the sequencer is told.
 type leadership struct {
 	// deciding is held while the lead is being confirmed or passed on.
-	deciding sync.Mutex
-	ledTerm  uint64 // the last in which a leader was known, which deciding guards
+	deciding    sync.Mutex
+	ledTerm     uint64 // the last in which a leader was known, which deciding guards
+	awaitedTerm uint64 // the last that this member was elected for, likewise
 	// failedAt is where the log ended when a handover to a member last failed, by ID. Deciding guards it too.
 	failedAt map[string]logPosition
 
@@ -91,7 +92,7 @@ func (g *Group) confirmLead() error {
 	if !leads {
 		return nil
 	}
-	if err := g.await(g.raft.Barrier(commitTimeout)); err != nil {
+	if err := g.awaitEarlierEntries(lead.Term); err != nil {
 		return err
 	}
 	level := g.replica.level()
@@ -104,6 +105,31 @@ func (g *Group) confirmLead() error {
 	lead.Mine = level
 	g.announce(lead)
 	return nil
+}
+
+// awaitEarlierEntries returns once the journal has every entry of a leader's log. After a handover it mostly has them already.
+func (g *Group) awaitEarlierEntries(term uint64) error {
+	if term > g.leadership.awaitedTerm { // or else a proposal or a handover may be under way
+		g.leadership.awaitedTerm = term
+		for began := time.Now(); g.raft.State() == raft.Leader && time.Since(began) < commitTimeout; {
+			if g.queued.Load() == 0 && g.hasAppliedAll() && g.replica.level() {
+				return nil
+			} else if !g.pause(glance) {
+				break
+			}
+		}
+	}
+	return g.await(g.raft.Barrier(commitTimeout))
+}
+
+func (g *Group) hasAppliedAll() bool {
+	snapshot, _, _ := g.store.Open(stateName)
+	for index := g.store.last().Index; index > max(g.replica.applied.Load(), snapshot.Index); index-- {
+		if entry := new(raft.Log); g.store.GetLog(index, entry) != nil || entry.Type == raft.LogCommand {
+			return false
+		}
+	}
+	return true
 }
 
 // PassLead implements journal.Log. It chooses the next member, in the order of their keys, that has caught up.
@@ -157,11 +183,4 @@ func (g *Group) passLeadTo(ctx context.Context, heir Member) error {
 		g.leadership.failedAt[heir.ID()] = g.store.last()
 	}
 	return err
-}
-
-// allowElection sets how many times Config.Timeout an election may take.
-func (g *Group) allowElection(timeouts uint64) {
-	config := g.raft.ReloadableConfig()
-	config.ElectionTimeout = time.Duration(min(max(timeouts, 1), voteTimeouts)) * g.cfg.Timeout
-	_ = g.raft.ReloadConfig(config) // it is valid
 }

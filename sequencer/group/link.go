@@ -40,6 +40,7 @@ type lane struct {
 	*links
 	protocol string
 	accepted chan net.Conn
+	spares   sync.Map // from a member, as text, to a connection that Dial may take
 }
 
 func listen(ctx context.Context, cfg Config) (*links, error) {
@@ -55,7 +56,7 @@ func listen(ctx context.Context, cfg Config) (*links, error) {
 	l := &links{ctx: ctx, cfg: cfg, listener: netutil.LimitListener(listener, maxInbound)}
 	l.certificate = tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: cfg.Key}
 	named := func(name string) *lane {
-		return &lane{l, fmt.Sprintf("tessel-group/1/%s/%s", name, cfg.Genesis.Network().GenesisHash), make(chan net.Conn)}
+		return &lane{links: l, protocol: fmt.Sprintf("tessel-group/1/%s/%s", name, cfg.Genesis.Network().GenesisHash), accepted: make(chan net.Conn)}
 	}
 	l.raft, l.calls = named("raft"), named("calls")
 	return l, nil
@@ -164,7 +165,26 @@ func (l *lane) dial(ctx context.Context, to Member) (net.Conn, error) {
 	return conn, nil
 }
 
+// keepSpare dials ahead, for a vote or a handover that finds the usual connection busy. A handshake takes two round trips.
+func (l *lane) keepSpare(to Member, life time.Duration) {
+	conn, err := l.dial(l.ctx, to)
+	if err != nil {
+		return
+	}
+	if old, ok := l.spares.Swap(to.String(), conn); ok {
+		old.(net.Conn).Close()
+	}
+	time.AfterFunc(life, func() {
+		if l.spares.CompareAndDelete(to.String(), conn) {
+			conn.Close()
+		}
+	})
+}
+
 func (l *lane) Dial(address raft.ServerAddress, _ time.Duration) (net.Conn, error) {
+	if spare, ok := l.spares.LoadAndDelete(string(address)); ok {
+		return spare.(net.Conn), nil
+	}
 	var to Member
 	if err := to.UnmarshalText([]byte(address)); err != nil {
 		return nil, err

@@ -197,7 +197,7 @@ func newScripted(t *testing.T) scripted {
 	s := scripted{c, c.machines[0].group(), headerOf(c.machines[1])}
 	s.g.setBound(0, logPosition{})
 	s.append(raft.AppendEntriesRequest{Term: 1, Entries: []*raft.Log{
-		{Index: 1, Term: 1, Type: raft.LogNoop}, {Index: 2, Term: 1, Data: nextEntry(s.g).Encode()}, {Index: 3, Term: 1, Type: raft.LogNoop},
+		{Index: 1, Term: 1, Type: raft.LogNoop}, {Index: 2, Term: 1, Data: s.nextEntry(s.g).Encode()}, {Index: 3, Term: 1, Type: raft.LogNoop},
 	}})
 	return s
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/raft"
 
@@ -21,6 +22,7 @@ type replica struct {
 	journal *journal.Journal
 	stop    func(error)
 	timer   writeTimer
+	applied atomic.Uint64 // the index in the log of the last entry that Apply has judged
 
 	mu     sync.Mutex
 	end    journal.Position
@@ -33,6 +35,7 @@ var errDiverged = errors.New("this member's journal does not agree with the grou
 func (r *replica) Apply(log *raft.Log) any {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	defer r.applied.Store(log.Index)
 	e, err := journal.DecodeEntry(log.Data)
 	switch {
 	case r.closed:

@@ -21,7 +21,7 @@ func TestALeaderWithoutAMajorityConfirmsAndShowsNothing(t *testing.T) {
 	c := runningCluster(t, 3)
 	leader, _ := c.roles()
 	c.isolate(leader)
-	e := nextEntry(leader.group())
+	e := c.nextEntry(leader.group())
 	if err := <-leader.group().Append(e); !errors.Is(err, journal.ErrUnknown) && !errors.Is(err, journal.ErrRejected) {
 		t.Fatal("the outcome is", err)
 	}
@@ -147,7 +147,7 @@ func (c *cluster) load() (stop func()) {
 			for ; !stopped.Load(); time.Sleep(20 * time.Millisecond) {
 				if g := m.group(); g != nil && m.leads() {
 					var waiting sync.WaitGroup
-					for i, e := 0, nextEntry(g); i < 3; i, e = i+1, entryAfter(e.End(), e.Tip(), 100) {
+					for i, e := 0, c.nextEntry(g); i < 3; i, e = i+1, entryAfter(e.End(), e.Tip(), c.blockBytes) {
 						outcome := g.Append(e)
 						waiting.Go(func() { _ = c.record(e, outcome) })
 					}
@@ -165,53 +165,55 @@ func (c *cluster) load() (stop func()) {
 func TestNoConfirmedBlockIsLostAmidRandomFaults(t *testing.T) {
 	testmark.Slow(t)
 	for seed, size := range []int{3, 5} {
-		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			c, chance := runningCluster(t, size), rand.New(rand.NewPCG(uint64(seed), 0))
-			pick := func() *machine { return c.machines[chance.IntN(size)] }
-			backups := map[*machine]vfs.FS{}
-			stop := c.load()
-			defer stop()
-			for range 15 {
-				for range 3 {
-					switch m := pick(); chance.IntN(5) {
-					case 0:
-						c.kill(m)
-					case 1:
-						c.isolate(m)
-					case 2:
-						c.cut(m, pick())
-					case 3:
-						backups[m] = m.backup()
-					case 4:
-						if g := m.group(); g != nil {
-							_ = g.PassLead(t.Context())
-						}
-					}
-					time.Sleep(time.Duration(chance.IntN(400)) * time.Millisecond)
-				}
-				for range size / 2 { // a minority forgets
-					m := pick()
-					if backups[m] == nil {
-						backups[m] = vfs.NewCrashableMem()
-					}
-					c.restartOn(m, backups[m])
-					delete(backups, m)
-				}
-				c.cuts.Clear()
-				for _, m := range c.machines {
-					if m.group() == nil {
-						time.Sleep(time.Duration(chance.IntN(600)) * time.Millisecond)
-						c.start(m)
-					}
-				}
-				for _, m := range c.machines {
-					c.eventually(m.Address+" votes again", func() bool { return m.group().report().caughtUp() })
+		t.Run(fmt.Sprint(size), func(t *testing.T) { runningCluster(t, size).sufferRandomFaults(uint64(seed)) })
+	}
+}
+
+func (c *cluster) sufferRandomFaults(seed uint64) {
+	size, chance := len(c.machines), rand.New(rand.NewPCG(seed, 0))
+	pick := func() *machine { return c.machines[chance.IntN(size)] }
+	backups := map[*machine]vfs.FS{}
+	stop := c.load()
+	defer stop()
+	for range 15 {
+		for range 3 {
+			switch m := pick(); chance.IntN(5) {
+			case 0:
+				c.kill(m)
+			case 1:
+				c.isolate(m)
+			case 2:
+				c.cut(m, pick())
+			case 3:
+				backups[m] = m.backup()
+			case 4:
+				if g := m.group(); g != nil {
+					_ = g.PassLead(c.Context())
 				}
 			}
-			stop()
-			c.commit(1)
-			c.settle()
-			t.Log(len(c.confirmed), "blocks were confirmed")
-		})
+			time.Sleep(time.Duration(chance.IntN(400)) * time.Millisecond)
+		}
+		for range size / 2 { // a minority forgets
+			m := pick()
+			if backups[m] == nil {
+				backups[m] = vfs.NewCrashableMem()
+			}
+			c.restartOn(m, backups[m])
+			delete(backups, m)
+		}
+		c.cuts.Clear()
+		for _, m := range c.machines {
+			if m.group() == nil {
+				time.Sleep(time.Duration(chance.IntN(600)) * time.Millisecond)
+				c.start(m)
+			}
+		}
+		for _, m := range c.machines {
+			c.eventually(m.Address+" votes again", func() bool { return m.group().report().caughtUp() })
+		}
 	}
+	stop()
+	c.commit(1)
+	c.settle()
+	c.Log(len(c.confirmed), "blocks were confirmed")
 }

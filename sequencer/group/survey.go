@@ -27,6 +27,8 @@ type report struct {
 	Entries uint64 // of the journal, forgotten or not
 	Height  uint64
 	Waiting string // why it does not vote
+
+	BurstKey [32]byte `json:",omitzero"` // for datagrams to it
 }
 
 // hearsay is who belongs, by a log that ends at Last.
@@ -69,7 +71,7 @@ func (g *Group) report() report {
 	if state.Tip != nil {
 		r.Height = state.Tip.Height
 	}
-	r.Waiting = g.recovery.explain(r)
+	r.Waiting, r.BurstKey = g.recovery.explain(r), g.inbox.key
 	return r
 }
 
@@ -117,7 +119,11 @@ func (g *Group) survey(ctx context.Context) answers {
 			continue
 		}
 		asking.Go(func() {
+			began := time.Now()
 			got, err := g.call(ctx, s.Member, request{Op: opReport})
+			if ctx.Err() == nil {
+				g.bursts.learn(s.Member, got.Report, time.Since(began))
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			if _, ok := all.from(s.Member); !ok {
@@ -143,8 +149,12 @@ func (g *Group) watch() {
 		heard := g.survey(g.ctx)
 		for _, s := range g.ownRoster() {
 			id := s.Member.ID()
-			switch theirs, ok := heard.from(s.Member); {
-			case !ok || id == g.self.ID():
+			theirs, ok := heard.from(s.Member)
+			if !ok || id == g.self.ID() {
+				continue
+			}
+			g.running.Go(func() { g.links.raft.keepSpare(s.Member, surveyPeriod+dialTimeout) })
+			switch {
 			case g.raft.State() == raft.Leader:
 				primed[id] = false // Raft closes the connection when it steps down
 				if !s.Voter && g.isLevel(theirs) {

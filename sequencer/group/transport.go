@@ -30,8 +30,8 @@ var (
 	errStaleVote = errors.New("a vote in this election may have been forgotten")
 )
 
-// transport is Raft's own, with three additions: heartbeats and votes have connections apart from
-// blocks; every message passes the rules of recovery; and a snapshot brings the journal with it.
+// transport is Raft's own, with four additions: heartbeats and votes have connections apart from blocks; those
+// may go in bursts; every message passes the rules of recovery; and a snapshot brings the journal with it.
 type transport struct {
 	*raft.NetworkTransport // for blocks
 	urgent                 *raft.NetworkTransport
@@ -84,15 +84,19 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 	if !g.isMember(string(rpc.Command.(raft.WithRPCHeader).GetRPCHeader().ID)) {
 		return errors.New("the sender is no longer a member")
 	}
-	candidate := bound
+	standing := bound // the log of a candidate
 	switch m := rpc.Command.(type) {
 	case *raft.RequestPreVoteRequest:
-		candidate, m.ID = logPosition{m.LastLogTerm, m.LastLogIndex}, g.asKnownVoter(m.RPCHeader)
+		standing = logPosition{m.LastLogTerm, m.LastLogIndex}
+		if err := g.considerPreVote(candidate{standing, string(m.ID)}); err != nil {
+			return err
+		}
+		m.ID = g.asKnownVoter(m.RPCHeader)
 	case *raft.RequestVoteRequest:
 		g.recovery.askedIn.Store(string(m.ID), m.Term)
-		candidate, m.ID = logPosition{m.LastLogTerm, m.LastLogIndex}, g.asKnownVoter(m.RPCHeader)
+		standing, m.ID = logPosition{m.LastLogTerm, m.LastLogIndex}, g.asKnownVoter(m.RPCHeader)
 	case *raft.TimeoutNowRequest:
-		candidate = g.store.last()
+		standing = g.store.last()
 	case *raft.InstallSnapshotRequest:
 		if rpc.Reader, err = t.importJournal(m, rpc.Reader); err != nil {
 			return err
@@ -102,17 +106,23 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 			return nil
 		}
 	case *raft.AppendEntriesRequest:
+		if m.Term > 0 && m.Term == g.raft.CurrentTerm() {
+			g.election.hearLeader()
+		}
 		// Raft would commit up to the end of this member's log, whose tail may be an old disk's.
 		m.LeaderCommitIndex = min(m.LeaderCommitIndex, m.PrevLogEntry+uint64(len(m.Entries)))
 		if t.answerAtOnce(rpc, m) {
 			return nil
+		}
+		if err := g.inbox.restore(m, g.cfg.Timeout/3); err != nil {
+			return err
 		}
 		// After a snapshot, Raft would still compare the previous entry with the log that the snapshot replaced.
 		if held, _, _ := g.store.Open(stateName); m.PrevLogEntry == held.Index && m.PrevLogTerm == held.Term {
 			m.PrevLogEntry = 0
 		}
 	}
-	if candidate.before(bound) {
+	if standing.before(bound) {
 		return errNotVoting
 	}
 	return t.deliver(rpc)
@@ -165,24 +175,46 @@ func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, m *ra
 	if m.PrevLogEntry == 0 && len(m.Entries) == 0 {
 		return t.urgent.AppendEntries(id, to, m, reply)
 	}
-	return t.insist(to, m.Term, func() error { return t.NetworkTransport.AppendEntries(id, to, m, reply) })
+	if m.PrevLogTerm < m.Term && len(m.Entries) == 0 { // it would hold up that entry for a round trip
+		return errors.New("the term's first entry is about to follow")
+	}
+	return t.insist(to, m.Term, func() error {
+		short := g.bursts.abridge(id, m)
+		err := t.NetworkTransport.AppendEntries(id, to, short, reply)
+		if err != nil && short != m {
+			g.bursts.fail(id)
+		}
+		return err
+	})
 }
 
 func (t *transport) AppendEntriesPipeline(id raft.ServerID, to raft.ServerAddress) (raft.AppendPipeline, error) {
 	inner, err := t.NetworkTransport.AppendEntriesPipeline(id, to)
-	return pipeline{inner, t.group}, err
+	return &pipeline{AppendPipeline: inner, group: t.group, to: id}, err
 }
 
 type pipeline struct {
 	raft.AppendPipeline
-	group *Group
+	group    *Group
+	to       raft.ServerID
+	abridged bool // some message was
 }
 
-func (p pipeline) AppendEntries(m *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) (raft.AppendFuture, error) {
+func (p *pipeline) AppendEntries(m *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) (raft.AppendFuture, error) {
 	if err := p.group.checkDisk(); err != nil {
 		return nil, err
 	}
-	return p.AppendPipeline.AppendEntries(m, reply)
+	short := p.group.bursts.abridge(p.to, m)
+	p.abridged = p.abridged || short != m
+	return p.AppendPipeline.AppendEntries(short, reply)
+}
+
+// Close is called by a leader only after a failure.
+func (p *pipeline) Close() error {
+	if p.abridged && p.group.raft.State() == raft.Leader {
+		p.group.bursts.fail(p.to)
+	}
+	return p.AppendPipeline.Close()
 }
 
 func (t *transport) insist(to raft.ServerAddress, term uint64, try func() error) error {
@@ -195,10 +227,14 @@ func (t *transport) insist(to raft.ServerAddress, term uint64, try func() error)
 }
 
 func (t *transport) RequestPreVote(id raft.ServerID, to raft.ServerAddress, m *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
-	if !t.group.recovery.allows(logPosition{m.LastLogTerm, m.LastLogIndex}) {
+	own := candidate{logPosition{m.LastLogTerm, m.LastLogIndex}, string(m.ID)}
+	if !t.group.recovery.allows(own.log) {
 		return errNotVoting
 	}
-	return t.urgent.RequestPreVote(id, to, m, reply)
+	if err := t.urgent.RequestPreVote(id, to, m, reply); err != nil || !reply.Granted {
+		return err
+	}
+	return t.group.rank(own)
 }
 
 // RequestVote counts a vote beside others only if none of their voters has restarted since.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 )
@@ -92,10 +93,7 @@ func (e Entry) Encode() []byte {
 		data[0] = kindMove
 	}
 	data = append(binary.BigEndian.AppendUint64(data, e.After.Count), e.After.Tip[:]...)
-	for _, part := range e.contents() {
-		data = append(data, part...)
-	}
-	return data
+	return slices.Concat(append([][]byte{data}, e.contents()...)...)
 }
 
 // DecodeEntry checks payloads against their headers, but no signature. The entry shares data.

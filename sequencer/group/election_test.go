@@ -1,0 +1,85 @@
+package group
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+// Raft's own timer is that prompt about one time in five.
+func TestAFollowerMissesItsLeaderAfterOneTimeoutAndNoSooner(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	s, prompt := newScripted(t), 0
+	s.eventually("it is prompt seven times running", func() bool {
+		began := time.Now()
+		s.append(raft.AppendEntriesRequest{Term: 1, PrevLogEntry: 1, PrevLogTerm: 1})
+		heard := time.Now()
+		s.eventually("it misses its leader", func() bool { return !s.g.follows() })
+		if time.Since(began) < s.timeout {
+			t.Fatal("it gave up after", time.Since(began))
+		}
+		if prompt++; time.Since(heard) > s.timeout*13/10 {
+			prompt = 0
+		}
+		return prompt == 7
+	})
+}
+
+func TestOfCandidatesThatStandAtOnceOnlyTheBestGoesOnInTheFirstRound(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	best, second, voter := c.machines[0], c.machines[1], c.machines[2]
+	if second.ID() < best.ID() {
+		best, second = second, best
+	}
+	for _, m := range c.machines[:3] {
+		m.cfg.Timeout = time.Hour
+		c.start(m)
+		m.group().setBound(0, logPosition{})
+		m.group().election.hearLeader()
+	}
+	want := func(candidate, voter *machine, log uint64, want bool) {
+		t.Helper()
+		id, address := voter.server()
+		var reply raft.RequestPreVoteResponse
+		err := candidate.group().transport.RequestPreVote(id, address, &raft.RequestPreVoteRequest{RPCHeader: headerOf(candidate), Term: 1, LastLogIndex: log}, &reply)
+		if granted := err == nil && reply.Granted; granted != want {
+			t.Errorf("granted is %t: %v", granted, err)
+		}
+	}
+	want(second, best, 0, false)
+	want(best, second, 1, true)
+	want(second, voter, 1, false) // which has not heard the best
+	e := &second.group().election
+	e.mu.Lock()
+	e.heardAt = e.heardAt.Add(-2 * time.Hour)
+	e.mu.Unlock()
+	want(second, voter, 1, true)
+}
+
+// The leader dies before it has told of its last commit.
+func TestAnElectedMemberClaimsTheLeadOnlyWithEveryConfirmedBlock(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	c := newCluster(t, 3)
+	for _, m := range c.machines {
+		m.cfg.FS = delayed(func() { time.Sleep(5 * time.Millisecond) })
+	}
+	c.found()
+	old, _ := c.roles()
+	state, e := old.group().Journal().State(), c.nextEntry(old.group())
+	select {
+	case <-old.group().Append(e):
+	case <-state.Changed:
+	}
+	c.isolate(old)
+	shown := old.group().Journal().State().End
+	c.kill(old)
+	if heir, _ := c.roles(); heir.group().Journal().State().End.Count < shown.Count {
+		t.Error("its journal lacks a block that may have been published")
+	}
+}
