@@ -39,12 +39,13 @@ type fakeGroup struct {
 // fakeMember is a journal.Log, and the sequencer that uses it.
 type fakeMember struct {
 	*sequencer.Sequencer
-	group   *fakeGroup
-	cfg     sequencer.Config
-	journal *journal.Journal
-	node    *treeNode
-	engine  *mapEngine
-	key     *watchedKey
+	group    *fakeGroup
+	cfg      sequencer.Config
+	journal  *journal.Journal
+	node     *treeNode
+	engine   *mapEngine
+	key      *watchedKey
+	obstacle func() error
 	// unaware makes it believe that it leads. Its entries still arrive, as if it had been elected again.
 	// With unsure it hears no outcome, and with mute its entries are lost too.
 	unaware, unsure, mute atomic.Bool
@@ -89,6 +90,8 @@ func (g *fakeGroup) elect(m *fakeMember) {
 type fakeLog struct{ *fakeMember }
 
 func (l fakeLog) Journal() *journal.Journal { return l.journal }
+
+func (l fakeLog) ShowObstacle(obstacle func() error) { l.obstacle = obstacle }
 
 func (l fakeLog) Err() error { return nil }
 

@@ -41,6 +41,7 @@ type member struct {
 	saveErr    error
 
 	stepBegan atomic.Pointer[time.Time] // nil between steps
+	lastTry   atomic.Pointer[try]
 
 	reign     atomic.Pointer[reign] // nil for a standby
 	end       journal.Position      // that the next entry follows
@@ -49,6 +50,12 @@ type member struct {
 	unfit     error                 // why the lead is to be passed on
 	passedAt  time.Time
 	complaint time.Time // when a failure was last logged
+}
+
+// try is how an attempt to follow or to lead has ended.
+type try struct {
+	at  time.Time
+	err error
 }
 
 // reign is a time as the leader.
@@ -62,6 +69,8 @@ func startMember(s *Sequencer) *member {
 	m := &member{Sequencer: s, log: s.cfg.Group}
 	m.publisher = &publisher{s: s, own: map[chain.Ref]*Proposal{}, changed: make(chan struct{})}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.noteTry(nil)
+	m.log.ShowObstacle(m.obstacle)
 	m.running.Go(func() { m.publisher.run(m.ctx) })
 	m.running.Go(m.passUnusedLead)
 	return m
@@ -104,9 +113,26 @@ func (m *member) hangs() bool {
 	return began != nil && time.Since(*began) >= stepTime
 }
 
+func (m *member) noteTry(err error) { m.lastTry.Store(&try{time.Now(), err}) }
+
+// obstacle is why this member could not build now. Any goroutine may call it.
+func (m *member) obstacle() error {
+	last := m.lastTry.Load()
+	lead, _ := m.log.Lead()
+	switch {
+	case m.ctx.Err() != nil:
+		return errors.New("its sequencer is closed")
+	case !lead.Mine && time.Since(last.at) > stepTime:
+		return fmt.Errorf("for %s its state or its engine has been catching up or hanging, or Lead has not been called", time.Since(last.at).Round(time.Second))
+	}
+	d, _ := m.publisher.latest()
+	return cmp.Or(last.err, d.err)
+}
+
 // lead is Sequencer.Lead.
 func (m *member) lead(ctx context.Context) error {
 	if m.goOn(ctx) {
+		m.noteTry(nil)
 		return m.failed
 	}
 	if err := m.stepDown(ctx); err != nil {
@@ -119,6 +145,7 @@ func (m *member) lead(ctx context.Context) error {
 		m.unfit = nil
 		if err == nil && lead.Mine {
 			if err = m.takeOver(ctx, now); err == nil {
+				m.noteTry(nil)
 				m.reign.Store(&reign{lead.Term, time.Now()})
 				m.cfg.Log.Info("leading the group of signers", "term", lead.Term, "head", m.head.Ref())
 				return m.failed
@@ -126,8 +153,10 @@ func (m *member) lead(ctx context.Context) error {
 		} else if err == nil {
 			err = m.standBy(ctx, now.Tip)
 		}
-		if err != nil && ctx.Err() == nil {
-			m.decline(ctx, lead, err)
+		if ctx.Err() == nil {
+			if m.noteTry(err); err != nil {
+				m.decline(ctx, lead, err)
+			}
 		}
 		if stopped := cmp.Or(m.failed, m.log.Err()); stopped != nil {
 			return stopped

@@ -137,6 +137,33 @@ func TestALeaderThatCannotBuildPassesTheLeadOn(t *testing.T) {
 	}
 }
 
+func TestAStandbySaysWhyItCouldNotBuild(t *testing.T) {
+	testmark.Slow(t)
+	for name, fault := range map[string]func(*fakeMember) *atomic.Bool{
+		"its node is down":   func(m *fakeMember) *atomic.Bool { return &m.node.down },
+		"its node hangs":     func(m *fakeMember) *atomic.Bool { return &m.node.hung },
+		"its engine is down": func(m *fakeMember) *atomic.Bool { return &m.engine.down },
+		"its engine hangs":   func(m *fakeMember) *atomic.Bool { return &m.engine.hung },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, false, func(g *fakeGroup, _, b, _ *fakeMember) {
+				for _, m := range g.members {
+					defer m.run(func(*seal.Sealed) {})()
+				}
+				for _, faulty := range []bool{false, true, fault(b) == &b.engine.hung} { // which is for good
+					fault(b).Store(faulty)
+					time.Sleep(10 * time.Second)
+					for _, m := range g.members {
+						if err := m.obstacle(); (err != nil) != (faulty && m == b) {
+							g.Errorf("with faulty=%t, a member's obstacle is %v", faulty, err)
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestTheLeadPassesToTheMemberWithTheNewKeyAtARotation(t *testing.T) {
 	withGroup(t, false, func(g *fakeGroup, a, _, c *fakeMember) {
 		c.cfg.Key = nextKey

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/hashicorp/raft"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/faultfs"
@@ -69,6 +70,24 @@ func TestADamagedLogIsMendedFromTheLeader(t *testing.T) {
 	c.settle()
 	c.kill(c.machines[1])
 	c.commit(1)
+}
+
+func TestAMemberStopsOnceItFindsAPayloadInItsJournalDamaged(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	m := c.machines[0]
+	file, err := m.cfg.FS.OpenReadWrite(fmt.Sprintf("member/journal/%020d-%d.signed", c.confirmed[0].Height-1, c.confirmed[0].Height), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	file.WriteAt(make([]byte, 50), int64(chain.HeaderBytes))
+	file.Close()
+	_, err = m.group().Journal().Block(c.confirmed[0].Ref())
+	c.refused(err, "damaged")
+	c.eventually("the member stops", func() bool { return m.group().Err() != nil })
+	c.refused(m.running.Swap(nil).Close(), rebuildAdvice)
+	c.restartOn(m, vfs.NewCrashableMem())
+	c.settle()
 }
 
 // delayed calls wait before each sync of a disk.

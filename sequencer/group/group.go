@@ -101,8 +101,9 @@ type Group struct {
 	recovery   recovery
 	election   election
 	leadership leadership
-	heard      atomic.Pointer[answers] // in the last survey
-	changing   sync.Mutex              // is held while the members are changed
+	heard      atomic.Pointer[answers]      // in the last survey
+	obstacle   atomic.Pointer[func() error] // of the sequencer
+	changing   sync.Mutex                   // is held while the members are changed
 
 	queued    atomic.Int64                  // proposals that Raft has yet to take
 	lastGiven atomic.Pointer[chan struct{}] // is closed when it has taken them all

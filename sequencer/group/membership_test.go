@@ -1,6 +1,7 @@
 package group
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -121,6 +122,13 @@ func TestMetricsShowASilentMember(t *testing.T) {
 	c.kill(c.machines[1])
 	c.eventually("the group is unhealthy", func() bool { return !healthy() })
 	c.says(c.machines[0], "only 2 of 3 members vote")
+}
+
+func TestTheStatusNamesAMemberThatCannotBuild(t *testing.T) {
+	c := runningCluster(t, 3)
+	c.machines[1].group().ShowObstacle(func() error { return errors.New("its engine is down") })
+	c.says(c.machines[0], c.machines[1].Address+" cannot build")
+	c.says(c.machines[0], "its engine is down")
 }
 
 func TestAMemberCanMove(t *testing.T) {

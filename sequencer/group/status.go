@@ -1,6 +1,10 @@
 package group
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+	"strings"
+)
 
 // State is what a member is doing.
 type State string
@@ -19,7 +23,7 @@ type Status struct {
 	Self    string         `json:"self"`   // that member's ID
 	Leader  string         `json:"leader"` // an ID, or empty
 	Members []MemberStatus `json:"members"`
-	// Problem is empty if the group has a leader, three or five members, and all of them vote.
+	// Problem is empty if the group has a leader, three or five members, and all of them vote and could build.
 	Problem string `json:"problem"`
 }
 
@@ -28,22 +32,26 @@ type MemberStatus struct {
 	ID      string `json:"id"`
 	Address string `json:"address"`
 	State   State  `json:"state"`
-	Reason  string `json:"reason"` // why it is Recovering or Silent
+	Reason  string `json:"reason"` // why it is Recovering or Silent, or cannot build
 	Term    uint64 `json:"term"`
 	Index   uint64 `json:"index"`  // of the last entry in its log
 	Height  uint64 `json:"height"` // of its journal's tip
 }
 
+// ShowObstacle implements journal.Log.
+func (g *Group) ShowObstacle(obstacle func() error) { g.obstacle.Store(&obstacle) }
+
 func (g *Group) status(heard answers) Status {
 	status, members := Status{Self: g.self.ID()}, g.roster()
 	var voting int
 	var leaderTerm uint64
+	var unfit []string
 	for _, s := range members {
 		theirs, ok := heard.from(s.Member)
 		if s.Member.ID() == g.self.ID() {
 			theirs, ok = g.report(), true
 		}
-		m := MemberStatus{s.Member.ID(), s.Member.Address, Following, theirs.Waiting, theirs.Term, theirs.Last.Index, theirs.Height}
+		m := MemberStatus{s.Member.ID(), s.Member.Address, Following, cmp.Or(theirs.Waiting, theirs.Unfit), theirs.Term, theirs.Last.Index, theirs.Height}
 		switch {
 		case !ok:
 			m.State = Silent
@@ -63,6 +71,9 @@ func (g *Group) status(heard answers) Status {
 		default:
 			voting++
 		}
+		if theirs.Unfit != "" {
+			unfit = append(unfit, m.Address)
+		}
 		status.Members = append(status.Members, m)
 	}
 	switch {
@@ -74,6 +85,8 @@ func (g *Group) status(heard answers) Status {
 		status.Problem = "no member leads"
 	case voting < len(members):
 		status.Problem = fmt.Sprintf("only %d of %d members vote", voting, len(members))
+	case len(unfit) > 0:
+		status.Problem = strings.Join(unfit, " and ") + " cannot build"
 	case len(members)%2 == 0:
 		status.Problem = fmt.Sprintf("%d members survive no more failures than %d; finish adding or removing", len(members), len(members)-1)
 	}

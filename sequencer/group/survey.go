@@ -2,6 +2,7 @@ package group
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,7 @@ type report struct {
 	Entries uint64 // of the journal, forgotten or not
 	Height  uint64
 	Waiting string // why it does not vote
+	Unfit   string // why it could not build
 
 	BurstKey [32]byte `json:",omitzero"` // for datagrams to it
 }
@@ -72,6 +74,11 @@ func (g *Group) report() report {
 		r.Height = state.Tip.Height
 	}
 	r.Waiting, r.BurstKey = g.recovery.explain(r), g.inbox.key
+	if obstacle := g.obstacle.Load(); obstacle != nil {
+		if err := (*obstacle)(); err != nil {
+			r.Unfit = fmt.Sprintf("it cannot build: %.1000s", err)
+		}
+	}
 	return r
 }
 
@@ -146,6 +153,10 @@ func (g *Group) watch() {
 	}
 	primed := map[string]bool{}
 	for g.pause(surveyPeriod) {
+		if err := g.Journal().ReadErr(); err != nil {
+			g.stop(fmt.Errorf("reading the journal: %w", withAdvice(err)))
+			return
+		}
 		heard := g.survey(g.ctx)
 		for _, s := range g.ownRoster() {
 			id := s.Member.ID()

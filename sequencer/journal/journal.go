@@ -33,6 +33,7 @@ type Journal struct {
 	newest  []*chain.Block // of the last entry, which Commit may still be writing
 	unsaved bool           // says that it is
 	exports int            // that are open, during which nothing is forgotten
+	readErr error          // the last of Block
 	changed chan struct{}
 }
 
@@ -192,5 +193,17 @@ func (j *Journal) Block(ref chain.Ref) (*chain.Block, error) {
 	if _, held := j.Find(ref); !held { // it was forgotten meanwhile
 		return nil, nil
 	}
+	if err != nil {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		j.readErr = err
+	}
 	return block, err
+}
+
+// ReadErr is nil until a block that the journal holds could not be read. Open reads no payload but the last.
+func (j *Journal) ReadErr() error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.readErr
 }

@@ -28,6 +28,8 @@ type Log interface {
 	// PassLead asks another member to lead, and returns once this one does not. Repeated calls
 	// must come to every member in turn, since the next one may be unable to build too.
 	PassLead(context.Context) error
+	// ShowObstacle has the group's status ask a function, which must not block, why this member could not build now.
+	ShowObstacle(func() error)
 	// Err is nil until the member stops for good, as when its disk fails. That closes Lead's channel too.
 	Err() error
 }
