@@ -40,7 +40,7 @@ func markedBugs(t *testing.T) (bugs []string) {
 
 func TestTheReadmeTheJournalAndTheExpectedFailuresNameTheSameOpenBugs(t *testing.T) {
 	set := func(bugs []string) []string { return slices.Compact(slices.Sorted(slices.Values(bugs))) }
-	pages, _ := filepath.Glob("journal/B*.md") // a valid pattern
+	pages, _ := filepath.Glob("journal/bugs/B*.md") // a valid pattern
 	var open []string
 	for _, page := range pages {
 		open = append(open, matches(t, page, openBug)...)

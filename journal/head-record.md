@@ -2,8 +2,8 @@
 
 **The problem.** A starting node must not answer from below a head at which it has answered before. Release `d759740e` inferred that head from whatever was left on disk,
 vouched for it with two files' change times, and told new blocks by their dates. Each failure added a rule: six bits of doubt, ten reasons to wait, two notes of damage, and 16 s of listening to peers.
-Seven bugs were still open. Two gave wrong answers ([B08](B08-answers-from-the-past.md), [B980](B980-unseen-block-dated-ahead.md)), and five refused without need
-([B246](B246-header-that-nobody-supplies.md), [B364](B364-clock-that-was-ahead.md), [B908](B908-late-block-after-a-loss.md), [B952](B952-copy-after-a-mistyped-checkpoint.md), [B981](B981-unlinked-header-and-skew.md)).
+Seven bugs were still open. Two gave wrong answers ([B08](bugs/B08-answers-from-the-past.md), [B980](bugs/B980-unseen-block-dated-ahead.md)), and five refused without need
+([B246](bugs/B246-header-that-nobody-supplies.md), [B364](bugs/B364-clock-that-was-ahead.md), [B908](bugs/B908-late-block-after-a-loss.md), [B952](bugs/B952-copy-after-a-mistyped-checkpoint.md), [B981](bugs/B981-unlinked-header-and-skew.md)).
 No rule could be complete, because a node that went further and one that did not can be left with the same bytes and shown the same blocks.
 
 **The decision.** A start ends on a [proof](../docs/protocol/freshness.md): a signed header covers a nonce of this run, the head equals or beats it, and the finality that it names is applied.

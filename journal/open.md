@@ -7,49 +7,49 @@ A bare number is one of [the five promises](../docs/promises.md). One with a P i
 
 | | What | State | Promise |
 |---|---|---|---|
-| [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | partly open | 5: P42 |
-| [B39](B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | partly open | 5: P42 |
-| [B765](B765-thin-neighbours-of-the-sequencer.md) | Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that | open | 5: P42 |
-| [B292](B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | partly open | 5: P42 |
-| [B40](B40-runs-of-large-blocks.md) | After a run of large blocks, a thin network never reached the tip again | partly open | 5: P42 |
-| [B41](B41-no-udp.md) | A node without UDP on a thin uplink fell behind for good | partly open | 5: P42 |
-| [B782](B782-squeezed-uplink.md) | A node falls behind while other traffic takes nearly all of a thin uplink | open | 5: P42 |
-| [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | partly open | 5: P42 |
-| [B200](B200-thin-bootstraps.md) | When a whole network starts at once, thin bootstraps leave some nodes without a peer | partly open | 5: P41 |
-| [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | partly open | 5: P42, P83 |
-| [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | partly open | 5: P41, P55, P83 |
-| [B310](B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | partly open | 5: P41, P55, P85 |
-| [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | partly open | 5: P41 |
-| [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2: P13 |
-| [B882](B882-unreadable-logs-of-the-state.md) | A fetched state whose logs alone could not be read for a while needs a peer to come back | open | 2: P13 |
-| [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2: P10 |
-| [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | partly open | 5: P42 |
-| [B970](B970-slow-refusals-of-a-clump.md) | Peers that refuse slowly keep a node from a clump of blocks for over a minute | open | 5: P42 |
-| [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | partly open | 5: P41, P42 |
-| [B513](B513-node-hangs-up-on-a-slow-link.md) | A node hung up on a caller that needed over a minute for one message | partly open | P32, P63 |
-| [B542](B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | partly open | P63, P84 |
-| [B967](B967-small-containers.md) | The budgets did not fit in a small container | partly open | P50, P54 |
-| [B931](B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | open | P50, P54 |
-| [B976](B976-uploads-outrun-a-starved-collector.md) | Uploads outrun the collector of a node with more threads than cores | partly open | P50, P54 |
-| [B977](B977-waiting-uploads-evict-each-other.md) | Honest uploads that wait for the collector evict each other | open | P59, P84 |
-| [B957](B957-damage-behind-a-lost-header.md) | On a pruned node, one repair leaves damage that lay behind a damaged header | open | P19 |
-| [B986](B986-checkpoint-at-a-certified-block.md) | A checkpoint at a block that was certified long before leaves the blocks below it unbacked | open | P17 |
-| [B963](B963-checkpoint-left-out-after-an-unfinished-skip.md) | A pruned node without its state keeps the checkpoint of an unfinished skip when the flag is left out | open | P69 |
+| [B38](bugs/B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | partly open | 5: P42 |
+| [B39](bugs/B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | partly open | 5: P42 |
+| [B765](bugs/B765-thin-neighbours-of-the-sequencer.md) | Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that | open | 5: P42 |
+| [B292](bugs/B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | partly open | 5: P42 |
+| [B40](bugs/B40-runs-of-large-blocks.md) | After a run of large blocks, a thin network never reached the tip again | partly open | 5: P42 |
+| [B41](bugs/B41-no-udp.md) | A node without UDP on a thin uplink fell behind for good | partly open | 5: P42 |
+| [B782](bugs/B782-squeezed-uplink.md) | A node falls behind while other traffic takes nearly all of a thin uplink | open | 5: P42 |
+| [B170](bugs/B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | partly open | 5: P42 |
+| [B200](bugs/B200-thin-bootstraps.md) | When a whole network starts at once, thin bootstraps leave some nodes without a peer | partly open | 5: P41 |
+| [B140](bugs/B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | partly open | 5: P42, P83 |
+| [B141](bugs/B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | partly open | 5: P41, P55, P83 |
+| [B310](bugs/B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | partly open | 5: P41, P55, P85 |
+| [B237](bugs/B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | partly open | 5: P41 |
+| [B58](bugs/B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2: P13 |
+| [B882](bugs/B882-unreadable-logs-of-the-state.md) | A fetched state whose logs alone could not be read for a while needs a peer to come back | open | 2: P13 |
+| [B61](bugs/B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2: P10 |
+| [B240](bugs/B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | partly open | 5: P42 |
+| [B970](bugs/B970-slow-refusals-of-a-clump.md) | Peers that refuse slowly keep a node from a clump of blocks for over a minute | open | 5: P42 |
+| [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | partly open | 5: P41, P42 |
+| [B513](bugs/B513-node-hangs-up-on-a-slow-link.md) | A node hung up on a caller that needed over a minute for one message | partly open | P32, P63 |
+| [B542](bugs/B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | partly open | P63, P84 |
+| [B967](bugs/B967-small-containers.md) | The budgets did not fit in a small container | partly open | P50, P54 |
+| [B931](bugs/B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | open | P50, P54 |
+| [B976](bugs/B976-uploads-outrun-a-starved-collector.md) | Uploads outrun the collector of a node with more threads than cores | partly open | P50, P54 |
+| [B977](bugs/B977-waiting-uploads-evict-each-other.md) | Honest uploads that wait for the collector evict each other | open | P59, P84 |
+| [B957](bugs/B957-damage-behind-a-lost-header.md) | On a pruned node, one repair leaves damage that lay behind a damaged header | open | P19 |
+| [B986](bugs/B986-checkpoint-at-a-certified-block.md) | A checkpoint at a block that was certified long before leaves the blocks below it unbacked | open | P17 |
+| [B963](bugs/B963-checkpoint-left-out-after-an-unfinished-skip.md) | A pruned node without its state keeps the checkpoint of an unfinished skip when the flag is left out | open | P69 |
 
 ## Not yet settled
 
 - **Of 100 fresh random worlds, 27 broke promise 5** in their last minute, and one did not finish ([results](../results/worlds.md#after-the-fixes)). All have been run again after later fixes, one only in small, and 11 then passed. That page names the open bug for each of the rest, but a few were not traced.
-- **Of another 100, after those fixes, 19 broke it**, and one did not finish ([results](../results/worlds.md#another-100-fresh-worlds)). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](B39-sites.md#a-node-that-reaches-no-bootstrap).
-- Seen only in simulation, with no test yet: liars undo much of what [B766](B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.
-- One real run of three of [B561](B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.
+- **Of another 100, after those fixes, 19 broke it**, and one did not finish ([results](../results/worlds.md#another-100-fresh-worlds)). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](bugs/B39-sites.md#a-node-that-reaches-no-bootstrap).
+- Seen only in simulation, with no test yet: liars undo much of what [B766](bugs/B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.
+- One real run of three of [B561](bugs/B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.
 - Two real nodes on starved cores once fetched no block for about 35 s beside a live archive. They may have deferred to a mate at their site that was fetching a snapshot. It has not been repeated.
 - A liar's true but old first chunk of state seemed to delay a new node by 29 to 46 s (real). The runs were inconclusive.
 - The herd of 80 real nodes on shaped links was run once, short of processors, and [18 reached the tip only after the chain had stopped](../results/promises.md#narrow-links). That has no test.
 - Not run since the fixes: worlds 9018 and 610018, and the siege on a state that fills its share of memory.
 - `jsonrpc.TestACrowdThatNeverReadsDoesNotDelayOneWhoComesLater` and `TestACrowdOnBothSides…` run on the real clock, and failed once under `-race` on a machine with four times more work than cores. Starved on purpose, the first fails at `13df39dc` too. Neither was changed.
-- [B160](B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.
-- `go run ./lab/defences` reports "A rival at the tip does not hide that the download is late" as not seen to fail, with and without the fix of [B942](B942-fragments-rest-the-only-peer.md). Its test passes without that defence, so it no longer shows that the defence is needed. Why has not been traced.
-- History yields to a queue at its sender while its receiver is getting chunks, and can sink to a few KB a second. That was cured only for senior peers ([B45](B45-drained-friend.md)).
+- [B160](bugs/B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.
+- `go run ./lab/defences` reports "A rival at the tip does not hide that the download is late" as not seen to fail, with and without the fix of [B942](bugs/B942-fragments-rest-the-only-peer.md). Its test passes without that defence, so it no longer shows that the defence is needed. Why has not been traced.
+- History yields to a queue at its sender while its receiver is getting chunks, and can sink to a few KB a second. That was cured only for senior peers ([B45](bugs/B45-drained-friend.md)).
 
 The rest of this page lists limits and missed goals. Its figures are from before the fixes of B01 and the rest, unless it names a bug.
 
@@ -126,10 +126,10 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - Salvage holds an index of the damaged state's saved pages, a tenth of their size or less, whatever `--memory` is.
 - Salvage reads the whole state, and copies it if there is room. It has been run on 150 MB at most. A mending holds up to 128 MiB, whatever `--memory` is.
 - If the damage is in one of the few undo records that lead back to the final block, or that belong to the top pages of the tree, the state is salvaged only if its head becomes final in time.
-- The loss of both checkpoint files still costs the whole state ([B58](B58-repairs-of-the-state.md)).
+- The loss of both checkpoint files still costs the whole state ([B58](bugs/B58-repairs-of-the-state.md)).
 - A node that is damaged and has also been away for longer than peers keep blocks copies its state first, and only then finds that it cannot use it.
 - Undoing 20 ordinary blocks takes about twice as long as it did, and the median block at the tip perhaps 4 ms more ([figures](state-integrity.md#what-it-costs)). Undo takes 1.5 MB a full block, not 0.8.
-- A task of the state is reckoned from its writes, and [nothing but the seeded test](B67-state-memory-budget.md) holds it to that. The test does not count a window's diffs, which are the model's.
+- A task of the state is reckoned from its writes, and [nothing but the seeded test](bugs/B67-state-memory-budget.md) holds it to that. The test does not count a window's diffs, which are the model's.
 - Reading the past takes time in proportion to the blocks since. If finality stalls for a day, so does a proof or a chunk at the finalized block. Skip links in the undo lists would bound it. A query for many keys can then be over its 2 s (`-32005`), as one for 24 proofs was in a stall of 75,000 blocks. One key is answered however long it takes.
 - A write reads its bucket, which may be one value of 64 KiB. In a state of such values, a block of 100,000 deletions of absent keys reads gigabytes.
 - Over a megabyte of entries whose paths share 64 bits cannot be cut into snapshot chunks. Finding such keys takes about 2^64 hashes.
@@ -175,7 +175,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 ## The relay
 
 - **The target on random worlds is missed** ([results](../results/worlds.md)): of 200, 101 were close and 35 failed, 27 of them with a shared bottleneck. That was before the fixes for thin networks, and before worlds were judged by `lab/steady` too.
-- **On thin networks and at sites, promise 5 can still break:** see [B38](B38-thin-uplinks.md), [B39](B39-sites.md), [B40](B40-runs-of-large-blocks.md), [B41](B41-no-udp.md) and [B170](B170-leeches-on-thin-uplinks.md).
+- **On thin networks and at sites, promise 5 can still break:** see [B38](bugs/B38-thin-uplinks.md), [B39](bugs/B39-sites.md), [B40](bugs/B40-runs-of-large-blocks.md), [B41](bugs/B41-no-udp.md) and [B170](bugs/B170-leeches-on-thin-uplinks.md).
 - A node without UDP on lossy paths can leave the relay and then fetch more slowly than the chain (world 9004 at `df930d4`). Later runs have not shown it, but nothing was changed for it.
 - A node whose uplink falls to under 0.1 Mbit/s keeps the parents that it has, but cannot replace those that fail meanwhile (world 9181).
   Its parents also stop sending when its reports do not come, and over TCP its acknowledgements stop them. Both fresh worlds that failed in [the last trial](critical-paths.md), 7020 and 7068, are of this kind.
@@ -226,7 +226,7 @@ See [congestion-collapse.md](congestion-collapse.md).
 ## Operations
 
 - A peer's rest still grows to 8 s for refusing blocks that nobody has, and the block that it does have waits for that. A withheld *chain* of over eight blocks can still take each turn by chance.
-- Replayed fragments of a heavier branch rest a peer from loose gaps for up to 8 s. Headers that it does have wait for that, if no certificate leads to them: up to 9 s (simulated). A stream of certificates for blocks that nobody has still rests it from all work, and held up a block for 15 s (simulated). See [B942](B942-fragments-rest-the-only-peer.md).
+- Replayed fragments of a heavier branch rest a peer from loose gaps for up to 8 s. Headers that it does have wait for that, if no certificate leads to them: up to 9 s (simulated). A stream of certificates for blocks that nobody has still rests it from all work, and held up a block for 15 s (simulated). See [B942](bugs/B942-fragments-rest-the-only-peer.md).
 - The forecast of disk for an archive's catch-up starts low, because the state grows after its blocks have been saved. It has been tried only on 1.8 GB, and for a snapshot only in a unit test.
 - No release has spoken two protocol versions, so [the rules for an overlap](../docs/upgrading.md#versions) are untried. A node that meets a header of a later version bans its sender, and no finding says "upgrade".
 - `SECURITY.md` names no address of its own, and relies on the host's private reporting being switched on.

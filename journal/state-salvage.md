@@ -24,7 +24,7 @@ Nothing depends on the old files, so any part of them may be lost at any time. S
   for its next block for ever, where an emptied one went to the tip. A peer's chunk puts the base near the tip, and the rule that gives up a hopeless snapshot does the rest.
   `TestADamagedNodeThatHasAlsoBeenAwayTooLongStillReachesTheTip` fails without it.
 - **The old files go before the disk fills**, and the rest is fetched.
-- **A node with all its blocks asks no peer**, and keeps block 0 as its base. It mends what is missing, and builds the rest from its diffs ([B58](B58-repairs-of-the-state.md#fix)).
+- **A node with all its blocks asks no peer**, and keeps block 0 as its base. It mends what is missing, and builds the rest from its diffs ([B58](bugs/B58-repairs-of-the-state.md#fix)).
 
 ## A damaged checkpoint
 

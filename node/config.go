@@ -92,7 +92,7 @@ type Config struct {
 	// peer. TCP took half the CPU for a block's chunks (10 to 11 ms against 20 to 23), but without
 	// BBR delivered them in 266 ms against QUIC's 149 (real sockets, the former on a busier
 	// machine, and before chunks went in datagrams). Turn one on if the firewall blocks that
-	// transport. See journal/transport.md and journal/B41-no-udp.md.
+	// transport. See journal/transport.md and journal/bugs/B41-no-udp.md.
 	NoUDP, NoTCP bool
 	// NoDatagrams sends everything on QUIC's own streams, which is slower on long or lossy paths.
 	// It spares attempts on a network that drops UDP which is not QUIC; that gain was not
@@ -150,7 +150,7 @@ type Config struct {
 	// serves none.
 	// Load on the RPC port then does not delay probes; the gain was not measured. It is off
 	// because the RPC port serves the same. Set it if that port is busy, or closed to your
-	// monitoring. See journal/B18-descriptors.md.
+	// monitoring. See journal/bugs/B18-descriptors.md.
 	Metrics string
 	// RPCOrigins are the web origins that may call the RPC, besides its own.
 	// There is no gain to measure. It is empty so that no web page can call the node through a

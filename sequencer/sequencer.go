@@ -113,13 +113,13 @@ type Config struct {
 	// After a restart only the node knows how far the chain had come, so if it is behind, starting nodes may answer from older blocks.
 	// It saves two fsyncs in each block's lag, which were not measured. It is off because of those
 	// risks. Turn it on only for a chain that you can throw away. See
-	// journal/B02-sequencer-signs-rivals.md.
+	// journal/bugs/B02-sequencer-signs-rivals.md.
 	NoJournal bool
 	// AllowIsolated signs though the node hears no peer, or too few of its pins. It is for the first node of
 	// a new chain, which its only peer could otherwise stop by leaving, and for a node whose peers are gone.
 	// There is no gain to measure. It is off because such a node cannot know of another signer's
 	// blocks, which this one's may then replace. Turn it on only while no other signer can have
-	// run. See journal/B722-signing-on-an-isolated-node.md.
+	// run. See journal/bugs/B722-signing-on-an-isolated-node.md.
 	AllowIsolated bool
 	// AllowRivals builds on the node's head even if the node is isolated, or knows of a better
 	// header. It is for development, and for a chain whose last blocks are lost for good, or
@@ -128,7 +128,7 @@ type Config struct {
 	// Starting nodes still wait until the chain outweighs the lost blocks, which some node may have answered from.
 	// There is no gain to measure. It is off because the sequencer may then sign rivals of its own
 	// blocks, so turn it off again once the chain moves. See
-	// journal/B02-sequencer-signs-rivals.md.
+	// journal/bugs/B02-sequencer-signs-rivals.md.
 	AllowRivals bool
 	// Replayed, if set, hears of each block that Open takes from the node or the journal.
 	// An Open that fails may have told of some, which the next one need not tell of again.

@@ -80,7 +80,7 @@ type settings struct {
 	RPC string `group:"Serving" default:"${rpc}" placeholder:"HOST:PORT" help:"Where to serve JSON-RPC, health, metrics and the status page, or off (default ${default})."`
 	// Off by default: see node.Config.Submit and journal/callers.md.
 	Submit string `group:"Serving" placeholder:"HOST:PORT" help:"A second RPC port that also accepts blocks and certificates. Open it to your signer alone."`
-	// Off by default: see node.Config.Metrics and journal/B18-descriptors.md.
+	// Off by default: see node.Config.Metrics and journal/bugs/B18-descriptors.md.
 	Metrics string `group:"Serving" placeholder:"HOST:PORT" help:"A port that serves only /metrics, /livez and /readyz."`
 	// Off by default: see node.Config.Forward and journal/transactions.md.
 	Forward []string `group:"Serving" placeholder:"URL" help:"The sequencer's URLs, to which tessel_sendTransaction passes transactions on. Repeat the flag, or use commas."`

@@ -33,11 +33,11 @@ var (
 	journal = flag.String("journal", "sequencer-journal", "a directory that keeps signed blocks, so that none is lost or gets a rival; the last certificate is kept beside it, in DIR-finality")
 	// This lets a chain go on that has one node; there is no gain to measure. It is off because
 	// such a node cannot know of another signer's blocks. Turn it on only while no other signer
-	// can have run. See journal/B722-signing-on-an-isolated-node.md.
+	// can have run. See journal/bugs/B722-signing-on-an-isolated-node.md.
 	allowIsolated = flag.Bool("allow-isolated", false, "sign even if the node hears no peer, or too few of its pins (AllowIsolated)")
 	// This lets a chain go on whose last blocks are lost; there is no gain to measure. It is off
 	// because it can sign rivals of the sequencer's own blocks. Turn it on only in that case.
-	// See journal/B02-sequencer-signs-rivals.md.
+	// See journal/bugs/B02-sequencer-signs-rivals.md.
 	allowRivals  = flag.Bool("allow-rivals", false, "start even if the node has no peer, or knows of a block that it cannot get")
 	sequencerKey = flag.String("sequencer", "sequencer.key", "the key that signs blocks")
 	finalityKey  = flag.String("finality", "finality.key", "the key that signs finality")

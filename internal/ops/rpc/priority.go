@@ -14,7 +14,7 @@ const longestPriority = 500 * time.Millisecond
 // A worker can make a gigabyte of garbage in a second, and the heap passes its limit by what is
 // allocated while the collector marks. So the memory bounds the workers, however many cores there
 // are. More than jsonrpc.FullMemoryBytes allows no more, since the margin beyond the heap's limit
-// is the same for every budget. Both figures were measured; see journal/B932-proofs-on-many-cores.md.
+// is the same for every budget. Both figures were measured; see journal/bugs/B932-proofs-on-many-cores.md.
 const (
 	smallNodeWorkers = 3
 	fullNodeWorkers  = 7

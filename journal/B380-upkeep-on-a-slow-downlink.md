@@ -1,73 +1,0 @@
-# B380. On a very slow downlink a node with many peers does not reach the tip
-
-**Partly open.** A node with 64 kbit/s and twenty peers, or 24 kbit/s and four, can stay behind a large block for as long as the chain runs. A fix for that caused worse bugs, and was undone. Its own dials no longer keep it from every peer.
-At 128 kbit/s with blocks of 20 KB, which is 1.6 times the chain's rate, upkeep leaves so little that it gains only slowly. No answer is wrong. Fewer peers avoid it.
-
-## How it showed
-
-Found by the author of the fix of [B266](B266-relay-starves-history.md), who ran its scenario with more nodes. It showed before that fix too. All runs were simulated.
-
-A node with 64 kbit/s and twenty peers, or 24 kbit/s and four, stayed behind a large block for as long as the chain ran.
-
-## Cause
-
-Several rules take no link to be thinner than about 500 kbit/s, since a lower estimate mostly shows slow peers. These were seen or read, and their shares were not measured:
-
-- A node may always dial once a second, which is reckoned as 48 kbit/s (`leastDialsPerSecond`, `Link.Upkeep`).
-- The fetcher puts less than 64 KiB a second down to its peers (`thinnestLink`), so it asks others for the same block, and the copies share the link.
-- Headers come from several peers, and the transport's estimate is never below 16 KB a second. With UDP at 16 kbit/s even one peer's data can sink to a few dozen bytes a second, for minutes. That was traced in two of the four runs that failed, of eight that lasted half an hour.
-
-Traces then showed two collapses. Ten or more copies of the block shared the link, and their peers were dropped before any had ended. And at 32 kbit/s or less the replies to dials waited behind each other until all had timed out, so a node could have no peer at all.
-
-## Fix
-
-The second is fixed. From within it looks just like a dead book, for which the cure is more dials, so the node tries both in turn.
-It makes **one dial at a time** (`peerset/lull.go`) for 20 s after each 40 s in which 16 dials have failed and none was answered within a second. Slow answers prolong that up to 5 minutes, and a quick one ends it.
-
-**Tried, and undone: one supplier** (`5a1ea8f1`). If the head had stood still for 20 s, under 32 KiB a second arrived, and copies of the next block were among it, the node kept to the peer that was furthest with that block.
-It withdrew all other requests, left the relay and did not dial, for 3 minutes or more. Simulated, with a block of 330 KB, that gave the figures below. Without it, none of six runs on any of these links had the block in 400 to 600 s.
-
-| Link | Peers | Runs | Had the block after | At the tip in the last minute |
-|---|---|---|---|---|
-| 64 kbit/s | 20 | 10 of 400 s | 144 to 244 s | 10 |
-| 24 kbit/s | 4 | 10 of 1,800 s | 256 to 402 s | 10 |
-| 32 kbit/s | 12 | 10 of 1,800 s | 222 to 648 s, and once 1,446 | 6 |
-
-But any outage of 20 s could begin such a spell ([B875](B875-outage-ties-a-node-to-a-slow-peer.md)), and one liar could exploit it ([B876](B876-liar-prolongs-one-supplier.md)). The first is far more likely than a link this thin.
-
-Also tried, and dropped: spells of one minute, after which the copies undid most of the gain. Dialling seldom (`Frugal`) alone had cured two of four runs at 24 kbit/s, and none at 64.
-
-**What is left.** The copies, and the upkeep: announcements, statuses and the handshakes of peers that dial the node take most of such a link.
-At 24 kbit/s with two or four peers, a simulated node also stalled after about 17 minutes on tiny blocks alone, with or without the rule of one supplier. That was not traced.
-Left to try: let an operator state the link's width, so that the node need not guess it, and keep fewer peers on a thin one.
-
-## Tests
-
-`steady.TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` fails without the lull, and `lull_test.go` has its bounds.
-It uses seed 1. On 9 of the seeds from 1 to 40 the slow node is still not at the tip all through the last minute, before the fix of [B901](B901-restart-beside-the-only-peer.md) and after it. So any change that alters a node's draws may fail that test.
-
-These show what is left, and are expected to fail. The first three passed with the rule of one supplier.
-
-- `fetch.TestCopiesDoNotKeepABlockFromCrossingAVeryThinLink`
-- `steady.TestBugUpkeepKeepsANodeOnASlowDownlinkAmongManyPeersFromALargeBlock`
-- `steady.TestItsOwnDialsDoNotKeepANodeOnASlowDownlinkFromEveryPeer`
-- `steady.TestBugUpkeepLeavesANodeOnASlowDownlinkTooLittleToCatchUp`
-
-Another fix must also pass the tests of B875 and B876, and `fetch.TestLiarsThatNeverFinishDoNotKeepANodeFromASlowerHonestPeer`.
-
-## Cost
-
-A node whose dials all fail makes about a third fewer. No message has changed.
-
-## Review
-
-Someone who did not write the fix attacked it at `5635544c`, on real processes. **The rule of one supplier broke promise 42 in two ways, which `3a38e88a` did not.**
-
-- **An outage of about 20 s begins a spell, with no liar.** It meets every test of a thin link, and the peer that was in mid-answer is kept, which is often a slow one. The link's return does not end the spell, since the pace is compared with that of the outage.
-  Eighteen nodes were cut off for 18 or 22 s while they caught up from one peer with six times the chain's rate and three with half of it. Four began a spell, and took 235 to 304 s to the tip. The others took 27 to 74 s, and twelve of the older build 22 to 104.
-  [The site's case](../results/promises.md#narrow-links) failed in three runs of three, each time at nodes that had begun a spell.
-- **A liar can keep the spells from doubling.** One that outlasts its length by a minute counts as a gain, though a block or two buy that minute. So an honest peer that needs over 40 s for a block is cut off each time.
-  With a block of 1 MB every 90 s and an honest peer of 1.8 times that rate, one liar held the head to block 6 of 16 after 21 minutes, in two runs of two. It then mistimed a cycle, and lost its hold. Without the liar, and with it on the older build, the node kept up.
-
-The rule was then undone. The tests of both rules failed without them. No test failed without the doubling. The older test lost only its mark.
-The lull was only read: a liar that answers slowly in each one can hold dials to one at a time for 5 minutes in about 6, until any dial is answered quickly.

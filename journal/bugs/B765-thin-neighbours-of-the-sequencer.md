@@ -1,0 +1,30 @@
+# B765. Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that
+
+**Open.** The whole network outside then falls behind, and stays there. A link of its own for the sequencer avoids it. It is a case of what is left of [B39](B39-sites.md).
+
+## How it showed
+
+Found by a trace of [random world](../../results/worlds.md) 770058, in simulation.
+
+The sequencer and twelve nodes share 37.9 Mbit/s, for a chain of 3. Nearly all of the 133 others fell behind in the first half minute, and were 52 s behind at the end.
+
+## Cause
+
+From the fifth second on, 45 to 75 Mbit/s were offered to the link. The publisher saw that, and sent 10 to 20. But nine neighbours with 4 to 6.6 Mbit/s up had the earliest chunks, and sent all that they could across it.
+In 37 s five of them never found the shared link, and the others only after 22 to 30 s. A node finds it by a queue that far peers report and near ones do not (`datagram/shared.go`). Where its own thin uplink has a queue, near peers report one too.
+Once the others are behind, the neighbours' answers fill the link as well, and the roots' chunks are lost among them.
+
+## Fix
+
+None. Tried, in one to three simulated runs each, without gain: narrower probes ([B763](B763-probes-for-one-chunk.md)); taking the queue to stand when three in four far peers report it; and fewer roots with no pulls across the link.
+
+Not tried: the publisher could tell its near peers. But any near liar could say the same, and in a thin network that would cut nodes off from far children, as in [B290](B290-feigned-shared-link.md).
+
+## Tests
+
+`sequencer-site-thin` in `TestBugNodesReachTheTipAndStayThere` is expected to fail. In three simulated takes 53 to 56 of 66 nodes did, by 31 to 44 s.
+[B766](B766-tiers-before-age.md) to [B769](B769-lean-for-one-old-block.md) have not changed that: 53 fail, by 37 s. The world itself falls behind as a whole in one take of three, with those fixes and without.
+
+## Cost
+
+None.

@@ -1,0 +1,374 @@
+# Bugs
+
+One file for each: how it showed, its cause, the fix, its tests and its cost. Those from B100 were found while the others were fixed. [open.md](../open.md) lists what is left.
+
+| | | |
+|---|---|---|
+| [B01](B01-acknowledged-block-lost.md) | A block that the sequencer's node had acknowledged was lost, and the chain halted for good | fixed |
+| [B02](B02-sequencer-signs-rivals.md) | The sequencer signed rivals of its own blocks, final ones included | fixed |
+| [B03](B03-retired-key.md) | After a key rotation, a block signed with the retired key stayed the head | fixed |
+| [B04](B04-unwind-below-finality.md) | After a crash, `tessel db unwind` deleted final blocks | fixed |
+| [B05](B05-deleted-log.md) | Blocks were reported as saved into a deleted log | fixed |
+| [B06](B06-unsaved-head.md) | A stop or power cut left a head that was never saved | fixed |
+| [B07](B07-unchecked-checkpoint.md) | A node was live on a chain without its configured checkpoint | fixed |
+| [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | fixed |
+| [B09](B09-removed-checkpoint.md) | A removed checkpoint came back at the next start | fixed |
+| [B10](B10-cut-in-recovery.md) | A power cut during a recovery that spills lowered `head` and `finalized` | fixed |
+| [B11](B11-foreign-snapshot.md) | An unfinished snapshot of another chain had a valid final block judged invalid | fixed |
+| [B12](B12-tools-empty-the-state.md) | `db stats` or a plain `db check` emptied a damaged state | fixed |
+| [B13](B13-clients-and-tools.md) | Clients and tools accepted what they must not | fixed |
+| [B14](B14-unsaved-halt.md) | A halt was reported before it was saved | fixed |
+| [B15](B15-final-block-undone.md) | A subscriber to `changes` was sent `undo` for a block that it had been told was final | fixed |
+| [B16](B16-withheld-header-hides-reorg.md) | One withheld header let a node answer through a deep reorg | fixed |
+| [B17](B17-phantom-frame.md) | A stranger could have a node's honest peers dropped with 24 bytes | fixed |
+| [B18](B18-descriptors.md) | Idle callers of two ports stopped the node with "too many open files" | fixed |
+| [B19](B19-silent-callers.md) | A few silent callers locked everyone out of blocks and `changes` | fixed |
+| [B20](B20-headers-in-memory.md) | Headers were loaded into memory without bound, again at every start | fixed |
+| [B21](B21-large-values-in-snapshots.md) | A value of 64 KiB made a snapshot endless | fixed |
+| [B22](B22-lost-cleaning.md) | Superseded stream attempts grew the disk without bound | fixed |
+| [B23](B23-rolling-forward.md) | Rolling a snapshot forward freed no garbage, and a restart began it again | fixed |
+| [B24](B24-undo-of-splits.md) | Any user of the chain could fill every node's disk with undo | fixed |
+| [B25](B25-opening-within-the-budget.md) | Opening the state ignored `--memory` | fixed |
+| [B26](B26-cleaning-in-a-cramped-window.md) | A spilled window that was planned to fit filled the disk at every start | fixed |
+| [B27](B27-replayed-certificates.md) | Replayed certificates grew memory, writes and CPU without bound | fixed |
+| [B28](B28-retired-key-floods.md) | A retired sequencer key could flood the whole network | fixed |
+| [B29](B29-surrounded-publisher.md) | A publisher that Sybils surrounded never looked for the network | fixed |
+| [B30](B30-livez-at-the-start.md) | `/livez` hung for the whole replay at a start | fixed |
+| [B31](B31-page-rebuild.md) | One damaged page of the index stopped the head while the archive was scanned | fixed |
+| [B32](B32-nested-brackets.md) | Nested brackets held megabytes of stack for each connection | fixed |
+| [B33](B33-stateless-reset.md) | Repeating one overheard packet ended a QUIC connection | fixed |
+| [B34](B34-slow-frames.md) | A compressed answer could cost 450 times a plain one | fixed |
+| [B35](B35-huge-height.md) | One signed header with a huge height hung `db check` and `db unwind` | fixed |
+| [B36](B36-smaller-stops.md) | Smaller stops and holes: SIGPIPE, the exit code after a scrub, pprof, the lock, a panic and the key's mode | fixed |
+| [B36](B36-state-files.md) | A garbled spill stopped the node, and the tree's log wrapped at 52 bits | fixed |
+| [B37](B37-herd.md) | An honest herd livelocked its server | fixed |
+| [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | **partly open** |
+| [B39](B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | **partly open** |
+| [B40](B40-runs-of-large-blocks.md) | After a run of large blocks, a thin network never reached the tip again | **partly open** |
+| [B41](B41-no-udp.md) | A node without UDP on a thin uplink fell behind for good | **partly open** |
+| [B42](B42-slow-refusals.md) | Ten peers that refused slowly froze a node beside twenty honest ones | fixed |
+| [B43](B43-orphan-probes.md) | Replayed headers of a lost branch stopped the download | fixed |
+| [B44](B44-besieged-friend.md) | Liars that churn the only honest peer's inbound slots shut a node out | fixed |
+| [B45](B45-drained-friend.md) | Sybils drain the only honest peer's uplink | fixed |
+| [B46](B46-false-mates.md) | False site mates kept a node from asking any honest peer | fixed |
+| [B47](B47-late-chain.md) | Liars that played the chain late kept a node from its honest bootstrap | fixed |
+| [B48](B48-dripper.md) | One dripper kept a node off the tip | fixed |
+| [B49](B49-rationing.md) | Empty requests kept recent blocks from another peer, block after block | fixed |
+| [B50](B50-lighter-tip.md) | After a heavier branch had lost, a node did not learn of its honest peer's lighter tip | fixed |
+| [B51](B51-stuck-past-the-checkpoint.md) | A node with a checkpoint was stuck beside a peer from which an empty disk would sync | fixed |
+| [B52](B52-long-slices.md) | From 12.1 million blocks, pruned nodes stopped offering their slices | fixed |
+| [B53](B53-wrong-clocks.md) | A wrong clock cost a node its peers, and its effects lingered | fixed |
+| [B54](B54-near-empty-blocks.md) | On near-empty blocks a node dropped its honest peer every few seconds | fixed |
+| [B55](B55-wedged-links.md) | Links wedged | fixed |
+| [B56](B56-stalled-finality.md) | After a long stall of finality, a missed reorg was never followed | fixed |
+| [B57](B57-no-undo.md) | `changes` sent no `undo` in ordinary reorgs | fixed |
+| [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | **partly open** |
+| [B59](B59-repairs-of-blocks.md) | Repairs of the blocks discarded what was sound | fixed |
+| [B60](B60-tail-not-synced.md) | A loss in the newest log after a power cut was not reported | fixed |
+| [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | **partly open** |
+| [B62](B62-refusal-on-headers-alone.md) | Headers alone kept a node refusing queries | fixed |
+| [B63](B63-resuming-refused.md) | `changes` refused to resume where it should | fixed |
+| [B64](B64-tools.md) | Two tools gave the wrong verdict, and a node skipped without asking | fixed |
+| [B65](B65-autonat-ipv6.md) | AutoNAT never counted a dial-back over QUIC and IPv6 | fixed |
+| [B66](B66-flaky-tests.md) | Three tests failed now and then | fixed |
+| [B67](B67-holes-in-the-checkers.md) | Broken promises passed the project's own checkers | fixed |
+| [B67](B67-state-memory-budget.md) | The state's seeded test allowed the memory budget once for each worker | fixed |
+| [B68](B68-weakened-documents.md) | Documents were weakened after failing runs | fixed |
+| [B100](B100-race-in-assembly.md) | A job that assembled a block read what the relay was writing | fixed |
+| [B101](B101-retired-key-fools-clients.md) | A stolen key still proved any value to clients after it had been retired | fixed |
+| [B102](B102-changed-rule.md) | A node took one embedder's rule for another | fixed |
+| [B110](B110-head-stops-without-finality.md) | In a very long stall of finality the head stopped | fixed |
+| [B111](B111-needless-skips.md) | A sound node gave up its state after 30 s without a block | fixed |
+| [B112](B112-unlisted-gaps.md) | A state that had outlived its blocks hid what the store lacked | fixed |
+| [B113](B113-livez-before-the-lock.md) | The ports stayed closed while the disk stood still at a start | fixed |
+| [B114](B114-base-from-other-blocks.md) | The `blocks/` of a checkpointed directory moves the base of a state that was replayed | fixed |
+| [B120](B120-idle-after-recovery.md) | What waits for the end of recovery began only at the next event | fixed |
+| [B121](B121-lost-certificate.md) | A loss in the newest log took back finality, or a halt | fixed |
+| [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | **partly open** |
+| [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | **partly open** |
+| [B150](B150-long-yamux-frames.md) | A peer built on js-libp2p was dropped when it sent a large message over TCP | fixed |
+| [B151](B151-stalled-log.md) | A node hung while nothing read its log | fixed |
+| [B152](B152-unread-changes.md) | Subscribers that never read kept other callers from `getBlock` | fixed |
+| [B160](B160-stolen-turns.md) | Liars could keep a turn for good, waste the honest peer's, or keep turns from beginning | fixed |
+| [B161](B161-blocked-dials.md) | Dials to a bootstrap's id at dead addresses kept the node from dialling the real one | fixed |
+| [B162](B162-seconds-late.md) | Liars could keep a node, or the whole network, up to 15 s behind for good | fixed |
+| [B163](B163-wasted-answers.md) | Pauses for a slow disk threw away a third of a thin link | fixed |
+| [B164](B164-slow-disk-thin-link.md) | A slow disk kept a node on a thin link from catching up in time | fixed |
+| [B165](B165-stale-votes.md) | One liar that keeps connecting could hide a thin uplink long after it had stopped | fixed |
+| [B166](B166-two-blocks-behind.md) | Liars that hold all of a node's slots can keep it two blocks behind for good | fixed |
+| [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | **partly open** |
+| [B175](B175-thin-askers.md) | Askers with thin downlinks made a wide server take its own uplink for thin | fixed |
+| [B176](B176-fresh-names.md) | One network group could take all of a supplier's invitations | fixed |
+| [B177](B177-lean-and-held.md) | Feeders could hold a lean node where none of its rules saw it | fixed |
+| [B200](B200-thin-bootstraps.md) | When a whole network starts at once, thin bootstraps leave some nodes without a peer | **partly open** |
+| [B210](B210-read-races-a-commit.md) | A peer's read that raced a commit had a sound disk reported as damaged | fixed |
+| [B211](B211-saved-heights-fall.md) | `saved.diffs` or `saved.bodies` fell in a restart, on a chain without forks | fixed |
+| [B220](B220-slice-in-a-test.md) | A test of resuming failed in one run of 256 | fixed |
+| [B230](B230-backlog-on-a-thin-downlink.md) | A node on a thin downlink fetched a backlog of full blocks several times over | fixed |
+| [B235](B235-headers-among-strangers.md) | Strangers that withheld headers passed them among themselves while an honest peer was idle | fixed |
+| [B236](B236-foreseen-visits.md) | Liars could tell when a node would visit its bootstraps, and be on time only then | fixed |
+| [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | **partly open** |
+| [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | **partly open** |
+| [B245](B245-no-floor-after-a-snapshot.md) | A node that had just fetched its state kept no record of its head | fixed |
+| [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | fixed |
+| [B250](B250-keys-that-share-a-prefix.md) | A crowded server could not export two large values whose paths share 64 bits | fixed |
+| [B251](B251-copies-of-an-answer.md) | A crowd can have a slow client of plain streams ended for the copies of its answer | fixed |
+| [B255](B255-stale-checkpoint-over-its-spare.md) | A stale or foreign checkpoint was written over its sound spare | fixed |
+| [B260](B260-certificate-amid-a-deep-reorg.md) | A certificate that came amid a reorg of the trunk could make a losing block final | fixed |
+| [B261](B261-deep-reorg-on-a-damaged-trunk.md) | After a reorg of a damaged trunk the node answered far below its former head | fixed |
+| [B262](B262-capped-archive.md) | Beside an archive with an upload limit, the next block did not come in time | fixed |
+| [B265](B265-slow-tcp-peer.md) | A peer on a slow TCP link was dropped as silent in the middle of every large block | fixed |
+| [B266](B266-relay-starves-history.md) | On a very slow downlink the relay's chunks keep a node from a large block for good | fixed |
+| [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | **partly open** |
+| [B267](B267-panic-at-a-stop-amid-a-dial.md) | A node that was stopped amid a dial could panic | fixed |
+| [B275](B275-left-out-of-the-queue.md) | Some nodes that needed a besieged listener never got their turn in its queue | fixed |
+| [B276](B276-hostile-appointments.md) | Liars could make a node miss every appointment with its honest peer | fixed |
+| [B277](B277-guests-past-max-peers.md) | Guests could take a node one peer past `--max-peers` | fixed |
+| [B278](B278-uplink-kept-full.md) | Peers that kept an uplink full with headers kept all recent blocks from the others | fixed |
+| [B279](B279-hole-in-a-status.md) | A node never asked its only honest peer for a block that it had once lacked | fixed |
+| [B280](B280-closed-in-mid-undo.md) | Subscribers that read at once were closed in the middle of an undo | fixed |
+| [B281](B281-excused-for-ever.md) | A slow disk excused a peer that withheld blocks for ever | fixed |
+| [B285](B285-index-ahead-for-good.md) | A page of the index that was ahead of the log was a new loss at every start | fixed |
+| [B286](B286-misdated-header-after-a-loss.md) | A misdated header that was ruled out kept a damaged node refusing | fixed |
+| [B290](B290-feigned-shared-link.md) | Liars that feigned a shared link kept an honest node from answering | fixed |
+| [B291](B291-feigned-queue.md) | Liars that feigned a queue could halt the sequencer's uplink | fixed |
+| [B292](B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | **partly open** |
+| [B295](B295-lean-after-an-outage.md) | One short outage took every node without UDP out of the relay | fixed |
+| [B296](B296-seldom-on-time.md) | Feeders that were seldom on time kept a node without UDP out of the relay for good | fixed |
+| [B297](B297-false-launch.md) | One subnet could make a node that had just started drop the peer that supplied it | fixed |
+| [B325](B325-heavy-feigned-losses.md) | Heavy feigned losses and a false leader keep a lean node behind again and again | fixed |
+| [B326](B326-uninvited-on-a-bad-path.md) | A feigned shared link keeps invitations from a peer on a bad path without a bound | fixed |
+| [B305](B305-base-below-the-checkpoint-after-a-salvage.md) | After a restart in a salvage, a peer could put the base below the checkpoint | fixed |
+| [B306](B306-archive-moves-its-base.md) | A power cut in a salvage could move an archive's base, even to below its checkpoint | fixed |
+| [B307](B307-salvage-past-a-new-rule.md) | A resumed salvage passed a block that a new rule could not judge | fixed |
+| [B320](B320-lost-block-passes-a-new-rule.md) | A block that was lost without a trace passed a new rule, under a base of block 0 | fixed |
+| [B321](B321-snapshot-over-an-invalid-block.md) | A resumed snapshot passed over a final block that the node had marked invalid | fixed |
+| [B322](B322-fetched-snapshot-under-a-raised-checkpoint.md) | A snapshot that lacked only blocks was fetched again if the checkpoint was raised | fixed |
+| [B323](B323-kept-remains-fill-the-disk.md) | Chunks from peers could fill the disk beside a damaged state that was kept | fixed |
+| [B340](B340-invalid-block-beyond-a-gap.md) | A resumed snapshot passed an invalid final block that lay beyond a gap | fixed |
+| [B341](B341-roll-forward-beside-kept-remains.md) | Rolling a repaired state forward could fill the disk beside the damaged one | fixed |
+| [B345](B345-head-aged-by-the-hearing.md) | A damaged node never went live if its head aged while it heard its peers out | fixed |
+| [B300](B300-losing-block-inside-a-run.md) | A certificate below the tip of a rival that was being recovered could make a losing block final | fixed |
+| [B301](B301-stuck-after-a-deep-reorg.md) | After a very long stall of finality a node could stay off the heaviest chain, or refuse for a head that was ruled out | fixed |
+| [B302](B302-answers-taken-back-on-a-trunk.md) | In a very long stall of finality, a rebuild or a start could end below the former head | fixed |
+| [B303](B303-start-amid-linking-a-trunk.md) | A start amid the linking of a trunk took a sound disk for one that had lost data, and saved blocks were asked for again | fixed |
+| [B330](B330-refuted-head-comes-back.md) | After a skip, a node could refuse for a former head that it had already refuted | fixed |
+| [B331](B331-checkpoint-replaced-amid-a-reorg.md) | A checkpoint that is replaced amid a deep reorg can leave a sound disk looking as if it had lost data | fixed |
+| [B315](B315-closed-for-a-call.md) | A subscriber that made a small call could be closed as stalled | fixed |
+| [B310](B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | **partly open** |
+| [B311](B311-reads-that-look-like-a-full-uplink.md) | Peers that kept old blocks being read kept recent ones from the others | fixed |
+| [B335](B335-loss-mended-unnoted.md) | A start that could not note a loss mended it all the same, and the next forgot it | fixed |
+| [B350](B350-halt-forgotten-beside-a-damaged-state.md) | A node with a damaged state that halted at an invalid final block went live beyond it after a restart | fixed |
+| [B351](B351-late-block-during-the-hearing.md) | A late block undid the fresh head of a damaged node that was hearing its peers out | fixed |
+| [B370](B370-fresh-head-ruled-out.md) | A damaged node keeps refusing if finality rules out its fresh head while it hears its peers out | fixed |
+| [B371](B371-damaged-state-below-finality.md) | A damaged state that finality has passed makes a node wait for a fresh block | fixed |
+| [B405](B405-pruned-below-a-state-on-a-lost-branch.md) | A pruned node deleted blocks that its state on disk still needed | fixed |
+| [B421](B421-sequencer-on-a-pruned-node.md) | After one crash a sequencer could never be opened again on its pruned node | fixed |
+| [B512](B512-sequencer-on-a-rebuilt-node.md) | A sequencer could not be opened on a node that was rebuilt from a checkpoint | fixed |
+| [B514](B514-state-ahead-of-the-journal.md) | After `Finalize` of a height to come, a sequencer could not be opened again | fixed |
+| [B423](B423-rivals-of-a-standby.md) | After a reorg to a lighter final branch, a sequencer signed rivals of a standby's blocks | fixed |
+| [B360](B360-tip-ruled-out-on-another-branch.md) | A tip that was ruled out took the floor of another branch with it | fixed |
+| [B361](B361-final-ancestors-of-a-lost-tip.md) | A reorg that ruled out the tip left a damaged node without a floor | fixed |
+| [B362](B362-retired-tip-left-no-floor.md) | A tip whose key was retired left a damaged node without a floor | fixed |
+| [B363](B363-wait-that-came-back.md) | A kill just after coming back from a loss brought the wait back | fixed |
+| [B364](B364-clock-that-was-ahead.md) | A clock that was once ahead keeps a damaged copy refusing | fixed |
+| [B365](B365-new-rule-and-a-lost-header.md) | A new rule and a lost header left a damaged node without a floor | fixed |
+| [B366](B366-log-cut-amid-a-commit.md) | A node stopped if its open log was cut short amid a commit | fixed |
+| [B367](B367-state-on-a-branch-that-lost.md) | A state on a longer branch that had lost made a damaged node wait for a new block | fixed |
+| [B483](B483-directory-renamed-back.md) | A damaged directory that was renamed back answered without hearing its peers | fixed |
+| [B486](B486-restart-after-a-retired-tip.md) | A restart forgot that a retired key had taken a damaged node's tip | fixed |
+| [B491](B491-unwind-left-no-floor.md) | After a loss, `tessel db unwind` let a node answer below finality | fixed |
+| [B571](B571-damage-found-before-the-start.md) | Damage that a repair or a live node had found was no loss to the next start | fixed |
+| [B572](B572-unwind-removed-the-witness.md) | `tessel db unwind` removed the signs of a loss, and left no floor | fixed |
+| [B573](B573-heavier-head-after-an-unwind.md) | After an unwind a sound node refused at a better head that was lower | fixed |
+| [B574](B574-height-of-an-earlier-unwind.md) | The height of an earlier unwind passed for that of the latest | fixed |
+| [B575](B575-state-below-a-tip-that-was-left.md) | A newer state below a tip that was left does not show that a directory is older | fixed |
+| [B402](B402-kills-after-a-reorg.md) | After a reorg, kills made a sound disk say that it had lost data | fixed |
+| [B442](B442-export-forgot-a-loss.md) | `tessel db export` erased the record of a loss | fixed |
+| [B446](B446-tip-above-a-retired-block.md) | After a rotation was put off, a sound node waited for a tip that it could never regain | fixed |
+| [B422](B422-follower-gives-up.md) | `client.Follower` gave up though a node retained the blocks | fixed |
+| [B511](B511-follower-and-a-dead-node.md) | With one of its nodes down, `client.Follower` could hang for ever after a reorg | fixed |
+| [B424](B424-follower-on-a-slow-link.md) | On a slow link `client.Follower` hung for ever at one large block | fixed |
+| [B513](B513-node-hangs-up-on-a-slow-link.md) | A node hung up on a caller that needed over a minute for one message | **partly open** |
+| [B425](B425-text-keys-and-frozen-blocks.md) | `tessel get` proved another key's value, and the Ethereum example exited after a reorg | fixed |
+| [B426](B426-empty-values-and-decimal-slots.md) | An empty value deleted its key, and the Ethereum gateway read the wrong slot | fixed |
+| [B441](B441-unwind-forgets-finality.md) | `tessel db unwind` forgot certificates, and ended a halt | fixed |
+| [B443](B443-doctor-misses-what-a-start-finds.md) | `tessel doctor` missed damage that a start had found, and an invalid block after a restart | fixed |
+| [B444](B444-last-height.md) | A checkpoint of height 2^64 - 1 ruined a sound directory | fixed |
+| [B445](B445-unmarked-checkpoint.md) | `tessel db check` called a checkpoint damaged whose header was saved before it was given | fixed |
+| [B447](B447-unwind-amid-a-snapshot.md) | After `tessel db unwind` amid a snapshot, every start panicked | fixed |
+| [B450](B450-unwind-after-a-loss.md) | After a loss, `tessel db unwind` went below finality | fixed |
+| [B451](B451-older-export.md) | `tessel db import` refused an export of the former format | fixed |
+| [B401](B401-halt-forgotten-at-a-restart.md) | A halted node was live again after a restart | fixed |
+| [B406](B406-reorg-during-recovery.md) | A reorg that arrived during recovery ended it below the former head | fixed |
+| [B407](B407-kill-as-a-skip-begins.md) | A kill as a skip began took the head and finality back to 0 | fixed |
+| [B410](B410-snapshot-past-an-invalid-header.md) | A snapshot could pass a final header that breaks a rule | fixed |
+| [B411](B411-conflict-below-a-gap.md) | A certificate that contradicted the blocks below a gap was ignored | fixed |
+| [B412](B412-invalid-block-in-a-gap.md) | A block that filled a gap was served though it broke a rule | fixed |
+| [B448](B448-late-for-a-rotation.md) | A node that was late for a key rotation was banned by its honest peers | fixed |
+| [B403](B403-chunks-ahead-of-the-disk.md) | A node with a checkpoint never got the state if its commits were slow | fixed |
+| [B461](B461-ping-behind-an-answer.md) | A slow TCP peer was dropped as silent while it was taking an answer | fixed |
+| [B521](B521-slow-tcp-cut-off.md) | Over TCP a slow peer was cut off in mid-answer, and never got a large block | fixed |
+| [B404](B404-false-alarms-after-a-kill.md) | A kill at the end of a skip, or in the first start, was reported as damage | fixed |
+| [B471](B471-no-hard-links.md) | On a file system without hard links a skip stopped the node for good, and no state was salvaged | fixed |
+| [B472](B472-applied-not-saved.md) | An archive replayed everything if a block that had lately become final was damaged too | fixed |
+| [B492](B492-halt-outlives-its-verdict.md) | A halt outlived the verdict that `db check --repair` had withdrawn | fixed |
+| [B493](B493-rival-at-the-checkpoint.md) | `db check` called a sound disk damaged if it had a rival of the checkpoint's header | fixed |
+| [B494](B494-doctor-missed-three-losses.md) | `tessel doctor` missed what the scrub had found, a lost `blocks.tail` and a lost `state/` | fixed |
+| [B501](B501-halt-lost-with-the-blocks.md) | A halted node that lost `blocks/` went live on the rival of a final block | fixed |
+| [B502](B502-header-in-a-gap.md) | A block in a gap was served though its header broke a rule | fixed |
+| [B581](B581-lost-halt-ended-by-a-checkpoint.md) | A halt that had outlived `blocks/` ended with a second restart, an import or another checkpoint | fixed |
+| [B582](B582-halt-pruned-with-its-gap.md) | A halt on an invalid block in a gap ended once that block was no longer kept | fixed |
+| [B583](B583-header-at-the-edge-of-a-gap.md) | A block that added no weight was served if it was the base, or the lowest in a gap | fixed |
+| [B600](B600-conflict-pruned-while-it-is-judged-again.md) | A halt on conflicting certificates ends if pruning drops the evidence while it is judged again | fixed |
+| [B601](B601-header-whose-parent-is-damaged.md) | A block that adds no weight is served once its parent's header is damaged | fixed |
+| [B602](B602-lowered-checkpoint-still-vouches.md) | A checkpoint that was lowered still vouches for an invalid block | fixed |
+| [B603](B603-verdict-lost-with-the-blocks.md) | A verdict that a checkpoint has set aside is lost with `blocks/` | fixed |
+| [B660](B660-gap-filled-without-the-rule.md) | Blocks that had filled a gap without the embedder's rule were never judged by it | fixed |
+| [B661](B661-verdict-erased-by-another-rule.md) | A change of rule erased the verdict on a block that could not be judged again | fixed |
+| [B662](B662-tool-applies-a-pardoned-block.md) | After a repair, `db export` applied a block that the embedder's rule had refused | fixed |
+| [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | fixed |
+| [B504](B504-invalid-tip-in-recovery.md) | A reorg ended recovery below the former head if the saved tip was invalid | fixed |
+| [B505](B505-conflict-below-the-first-run.md) | Conflicting certificates below the first run were forgotten | fixed |
+| [B841](B841-hidden-base.md) | A hidden base took the head back to block 0, or left a ruled-out one showing | fixed |
+| [B842](B842-base-not-offered.md) | A node did not offer its base's payload once its checkpoint vouched for it | fixed |
+| [B845](B845-test-that-passed-by-waiting.md) | A snapshot's test no longer showed that the base may not move | fixed |
+| [B843](B843-halt-lost-with-a-kept-certificate.md) | Damage to `blocks.certificates/` ended a halt, and `db check` did not see it | fixed |
+| [B844](B844-answers-before-a-kept-certificate.md) | A node answered for a moment before it compared a kept certificate | fixed |
+| [B846](B846-lower-verdict-lost.md) | A rule that passed the highest invalid block erased the verdicts below it | fixed |
+| [B847](B847-halt-lost-with-its-runs.md) | A higher checkpoint ended a halt on conflicting certificates | fixed |
+| [B848](B848-one-verdict-for-a-step.md) | Of two invalid blocks in one step of a repair, only the higher kept its verdict | fixed |
+| [B849](B849-certificate-dropped-with-its-run.md) | A higher checkpoint dropped a certificate that had no header yet | fixed |
+| [B541](B541-unheard-journalled-block.md) | `Open` published a block whose `Seal` had failed, and did not tell the caller | fixed |
+| [B542](B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | **partly open** |
+| [B532](B532-one-liar-shields-the-rest.md) | One liar could shield every other peer that failed | fixed |
+| [B462](B462-unreadable-tail-beside-no-blocks.md) | A node that had lost `blocks/` and had a damaged tail took itself for new, and answered at block 0 | fixed |
+| [B543](B543-long-list-on-a-slow-uplink.md) | After one refusal, a Follower on a slow uplink hung on its own long list of blocks | fixed |
+| [B551](B551-repair-passes-a-rule.md) | After a kill, `db check --repair` had a node accept a block that breaks its rule | fixed |
+| [B372](B372-lost-blocks-one-at-a-time.md) | A repair of the state met a run of lost blocks one at a time | fixed |
+| [B560](B560-repair-ends-a-true-halt.md) | A repair ends a true halt if the node then fetches its state beyond the invalid block | fixed |
+| [B561](B561-long-list-that-fails-otherwise.md) | A Follower on a slow uplink still hangs on its long list, unless its own `Silence` ends the attempt | fixed |
+| [B562](B562-subscribers-each-hold-half.md) | At a block of many small writes, subscribers each hold half of the memory that they need | fixed |
+| [B590](B590-own-firewall-forbids-udp.md) | A node whose own firewall forbids outgoing UDP never dials over TCP | fixed |
+| [B591](B591-silent-behind-a-lost-segment.md) | A slow TCP peer is dropped as silent while its data arrives behind a lost segment | fixed |
+| [B621](B621-repair-takes-a-skip-for-a-loss.md) | `db check --repair` on a sound node that had skipped saved a loss | fixed |
+| [B622](B622-gap-of-an-unfinished-skip.md) | The gap of a skip that was taken back passed for a loss | fixed |
+| [B630](B630-event-memory-closes-the-spared.md) | Memory for an event's writes was taken from the subscribers that were being spared | fixed |
+| [B670](B670-only-the-stamps-are-left.md) | A node that had lost all but its stamp files answered at block 0 | fixed |
+| [B610](B610-failed-first-starts.md) | After starts that fail on a full disk, a new node takes its sound disk for damaged | fixed |
+| [B640](B640-reply-that-can-never-fit.md) | With little memory a block of many small writes is never served, and asking for it closes slow subscribers | fixed |
+| [B721](B721-first-peers-word.md) | A signer that was opened again on its journal took its node's first peer's word, and replaced a standby's blocks | fixed |
+| [B722](B722-signing-on-an-isolated-node.md) | A running sequencer signed on an isolated node, and replaced a standby's blocks | fixed |
+| [B723](B723-removed-blocks-beyond-a-bound.md) | Only the last 4,096 removed blocks were served by hash | fixed |
+| [B724](B724-held-block-above-a-gap.md) | A final block that the node held above a gap was rejected when it was submitted again | fixed |
+| [B650](B650-flood-that-did-not-arrive.md) | The test of a flood of vandals failed now and then, as too little of the flood had been read | fixed |
+| [B690](B690-checks-that-forbade-the-wait.md) | Two checks forbade the wait that a damaged node must make | fixed |
+| [B760](B760-moves-fill-a-full-downlink.md) | Each change of parent brought copies of a backlog, which kept a full downlink full | fixed |
+| [B761](B761-backlog-beside-the-stream.md) | A node was held in a relay that left no room for its backlog | fixed |
+| [B762](B762-given-up-for-queueing.md) | The whole network gave up blocks that were only queued at the publisher | fixed |
+| [B763](B763-probes-for-one-chunk.md) | When a segment was late for all, every neighbour answered a probe with the same chunk | fixed |
+| [B764](B764-own-links-taken-for-a-site.md) | Neighbours that were late on their own downlinks took themselves for a site | fixed |
+| [B765](B765-thin-neighbours-of-the-sequencer.md) | Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that | **open** |
+| [B766](B766-tiers-before-age.md) | On a full downlink a parent sent new chunks before the old ones that its child waited for | fixed |
+| [B767](B767-answers-starved-by-chunks.md) | Beside chunks that filled a downlink, the block that held up the head came at 0.1 Mbit/s | fixed |
+| [B768](B768-leaving-in-mid-run.md) | Nodes left the relay in the middle of a run of large blocks, and threw away seconds of chunks | fixed |
+| [B769](B769-lean-for-one-old-block.md) | A node without UDP left a working relay for one slow block of its start, and stayed seconds behind | fixed |
+| [B741](B741-check-misses-whole-losses.md) | `db check` passed a directory without its state, or with a damaged tail | fixed |
+| [B742](B742-restored-copy-after-a-rotation.md) | A sound backup said that it had lost data after a rotation was put off | fixed |
+| [B743](B743-import-blames-its-file.md) | `db import` called a valid file invalid when the node was waiting for a state | fixed |
+| [B744](B744-tools-delete-the-remains.md) | After a repair, an export or import deleted all that was left of a damaged state | fixed |
+| [B745](B745-lost-blocks-and-a-tool.md) | With `blocks/` lost, an import deleted a sound state, and a wrong genesis spoilt the directory | fixed |
+| [B780](B780-lean-over-far-streams.md) | A node without UDP turned lean on a wide link, and then fell behind for good | fixed |
+| [B781](B781-answers-behind-chunks.md) | On a heavy chain, the one block that a node without UDP lacked took half a minute | fixed |
+| [B782](B782-squeezed-uplink.md) | A node falls behind while other traffic takes nearly all of a thin uplink | **open** |
+| [B746](B746-unopened-file-taken-for-a-loss.md) | A start that merely could not open a file saved a loss | fixed |
+| [B701](B701-dead-branch-in-the-tree.md) | Beside a long dead branch, a node asked for headers for ever and dropped them | fixed |
+| [B691](B691-finality-between-two-reads.md) | A subscription to `changes` ended if finality passed its block between two reads | fixed |
+| [B692](B692-new-mirror-and-its-first-node.md) | A new mirror exited if its first node was down | fixed |
+| [B693](B693-second-client-in-a-long-stall.md) | The JavaScript client stopped following in a long stall of finality | fixed |
+| [B694](B694-nudged-clock.md) | Small forward steps of the clock made a new block seem to be from before the start | fixed |
+| [B851](B851-state-left-on-a-lost-branch.md) | After a reorg, a kill and one loss, a node with its proof refused on a stopped chain | fixed |
+| [B852](B852-second-import-deletes-the-remains.md) | With `blocks/` lost, a second import still deleted what was left of a damaged state | fixed |
+| [B853](B853-tools-and-a-missing-state.md) | A tool hid the loss of the state, and an import still blamed a valid file | fixed |
+| [B854](B854-another-genesis-on-a-damaged-disk.md) | Another genesis still spoilt a damaged directory | fixed |
+| [B855](B855-audit-timed-by-a-stepped-clock.md) | The audit timed a story's waits by a clock that can be stepped | fixed |
+| [B856](B856-invalid-tip-took-the-floor.md) | An invalid block that was the tip for a moment took the former head's place | fixed |
+| [B820](B820-long-way-back.md) | A start on a long branch that finality had ruled out took quadratic time | fixed |
+| [B821](B821-skipped-is-not-damaged.md) | After a skip, `db check` called a sound disk damaged | fixed |
+| [B822](B822-read-error-exit-code.md) | A read error in the state ended a tool or a start with 1, and not 74 | fixed |
+| [B861](B861-not-the-first-node.md) | A node that had known others took itself for the first, and its signer replaced a standby's blocks | fixed |
+| [B862](B862-majority-of-the-pins.md) | A signer that heard one of its two pins replaced a standby's blocks | fixed |
+| [B863](B863-deleted-test.md) | A fix overwrote a file of tests, and so deleted a test of B08 | fixed |
+| [B864](B864-faults-upon-a-waiting-sequencer.md) | The outside check's `sequencer-crash` mostly killed a sequencer that was waiting | fixed |
+| [B865](B865-stranger-stops-a-lone-signer.md) | One stranger that joins a lone node and leaves stops its sequencer | as promised; the error now says what to do |
+| [B866](B866-signing-beyond-a-cut.md) | A signer that is cut off can sign blocks of which a standby cannot know | fixed |
+| [B867](B867-pong-overtakes-the-header.md) | A pong overtook a header, and a signer signed a rival of a block that all its pins held | fixed |
+| [B868](B868-roll-calls-as-flooding.md) | Two neighbours that both called `tessel_freshStatus` dropped each other for flooding | fixed |
+| [B869](B869-answer-held-up-by-a-cut.md) | A signer went by an answer that a cut had held up | fixed |
+| [B870](B870-certificates-lost-between-checkpoints.md) | Conflicting certificates did not halt a node whose checkpoint changed between them | fixed |
+| [B871](B871-mark-of-a-former-checkpoint.md) | The header of a former checkpoint was taken for final under its rival | fixed |
+| [B875](B875-outage-ties-a-node-to-a-slow-peer.md) | After a short outage a node kept to one slow peer for minutes | fixed |
+| [B876](B876-liar-prolongs-one-supplier.md) | One liar kept a node from a slow honest peer, by being its one supplier | fixed |
+| [B880](B880-read-errors-that-pass.md) | Read errors that passed made a node forget sound blocks for good | fixed |
+| [B881](B881-start-that-can-read-nothing.md) | A start that could read nothing took the directory for new, and lost it | fixed |
+| [B882](B882-unreadable-logs-of-the-state.md) | A fetched state whose logs alone could not be read for a while needs a peer to come back | **open** |
+| [B890](B890-second-client-drops-an-honest-node.md) | The JavaScript client dropped a node that announced a header before it had the ancestors | fixed |
+| [B891](B891-doctor-asks-another-node.md) | `tessel doctor` called a dead node healthy if another had its RPC port | fixed |
+| [B892](B892-new-volume-for-the-state.md) | The loss of a state that had its own volume was not reported | fixed |
+| [B893](B893-lost-block-that-counted-as-whole.md) | A block that was lost as the head froze the node when its branch won again | fixed |
+| [B894](B894-small-call-beside-an-event.md) | A subscriber that kept up was cut off for making a small call on its WebSocket | fixed |
+| [B895](B895-check-passes-a-damaged-snapshot.md) | `tessel db check` passed a damaged snapshot that was unfinished | fixed |
+| [B896](B896-check-without-blocks.md) | With `blocks/` lost, `tessel db check` blamed `--datadir` | fixed |
+| [B897](B897-export-after-a-skip.md) | `tessel db export` failed on a sound node that had skipped ahead | fixed |
+| [B900](B900-pins-that-missed-a-rotation.md) | Pins that had missed a key rotation let two signers confirm rivals | fixed |
+| [B901](B901-restart-beside-the-only-peer.md) | A restarted node could take half a minute to rejoin its only peer | fixed |
+| [B902](B902-no-search-for-an-updated-peer.md) | A signer's node whose slots are full of peers that missed a rotation does not look for one that has it | fixed |
+| [B903](B903-replacing-the-old-keys-last-block.md) | The old key cannot replace its last block while the pins lack the rotation | fixed |
+| [B905](B905-saved-rivals-of-the-trunk.md) | In a very long stall of finality, a node forgot a heavier block that it had confirmed | fixed |
+| [B906](B906-damaged-block-after-a-tool.md) | After `db export`, one damaged block kept an embedder's node from starting | fixed |
+| [B907](B907-headers-in-a-small-budget.md) | Beside a very long dead branch, a node with a small `--memory` went over its bound | fixed |
+| [B908](B908-late-block-after-a-loss.md) | A new block that comes late does not end the wait after a loss | fixed |
+| [B930](B930-crowds-beyond-the-bound.md) | Peers and callers together took a node over its bound on memory | fixed |
+| [B931](B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | **open** |
+| [B883](B883-certificate-behind-two-bad-sectors.md) | Two read errors that passed cost a confirmed certificate | fixed |
+| [B920](B920-swarm-timed-a-rebuild.md) | The swarm wanted answers from a node that was building its state again | fixed |
+| [B921](B921-second-refusal-after-a-rebuild.md) | A node that had rebuilt its state answered, and refused again for one commit | fixed |
+| [B922](B922-first-life-without-a-commit.md) | A node whose first life saved nothing had no proof of its former head | fixed |
+| [B923](B923-ruled-out-tip-as-a-bound.md) | A restart made a node forget that its former head was no better than a tip that was ruled out | fixed |
+| [B935](B935-blocks-above-a-hole.md) | In a very long stall of finality, blocks above a hole kept a node off a heavier branch that it had whole | fixed |
+| [B924](B924-young-node-without-its-blocks.md) | A young node that lost all but its state took itself for a new one | fixed |
+| [B975](B975-pins-with-an-unknown-rotation.md) | Pins with a key rotation that the signer's node lacked let two signers confirm rivals | fixed |
+| [B932](B932-proofs-on-many-cores.md) | On many cores, unread proofs took a node past its bound on memory | fixed |
+| [B965](B965-a-compressor-for-each-core.md) | The sequencer kept a compressor for each core | fixed |
+| [B940](B940-saved-head-dated-ahead.md) | A start takes its own saved head for a new block, if that is dated ahead | fixed |
+| [B942](B942-fragments-rest-the-only-peer.md) | Fragments that nobody can link delay what a node fetches from its only honest peer | fixed |
+| [B945](B945-final-height-on-a-branch-that-lost.md) | A signer that has been overtaken, and is told the final height, cannot be opened again | fixed |
+| [B941](B941-skip-gives-up-the-slice.md) | A pruned node that skips ahead gives up its slice of history | fixed |
+| [B960](B960-wrong-chain-served-after-a-skip.md) | After a skip, blocks that only a wrong checkpoint had made final were served by height | fixed |
+| [B961](B961-certificate-after-a-replaced-checkpoint.md) | A certificate that comes after its checkpoint was replaced does not back the blocks | fixed |
+| [B962](B962-unfinished-skip-without-a-state.md) | A node without its state keeps the wrong checkpoint of an unfinished skip, and later halts on it | fixed |
+| [B986](B986-checkpoint-at-a-certified-block.md) | A checkpoint at a block that was certified long before leaves the blocks below it unbacked | **open** |
+| [B963](B963-checkpoint-left-out-after-an-unfinished-skip.md) | A pruned node without its state keeps the checkpoint of an unfinished skip when the flag is left out | **open** |
+| [B946](B946-reorg-untold-after-a-skip.md) | After a skip, a `heads` subscriber is not told that its last blocks have gone | fixed |
+| [B955](B955-damaged-tail-of-a-young-node.md) | A young node overlooks the loss of its log if `blocks.tail` is damaged too | fixed |
+| [B956](B956-plain-check-of-a-young-node.md) | A plain `db check` overlooks the lost store of a young node | fixed |
+| [B957](B957-damage-behind-a-lost-header.md) | On a pruned node, one repair leaves damage that lay behind a damaged header | **open** |
+| [B947](B947-confirmed-by-its-height.md) | In a very long stall of finality, a submitted block could be confirmed before it was saved, or refused though it was | fixed |
+| [B948](B948-handed-over-by-a-failed-open.md) | A block that a failed `Open` had handed over was never passed to `Replayed` | fixed |
+| [B949](B949-late-answer-for-a-finalized-height.md) | A query that waited for a finalized height was not woken by the certificate | fixed |
+| [B985](B985-filter-too-large-to-send.md) | A `Follower` whose filter was too large to send tried again for ever | fixed |
+| [B950](B950-checkpoint-header-yet-to-come.md) | `tessel db check` calls a new node damaged while its checkpoint's header has yet to come | fixed |
+| [B951](B951-import-on-a-node-that-is-behind.md) | `tessel db import` succeeds and fills no gap, if the node has a certificate above its head | fixed |
+| [B952](B952-copy-after-a-mistyped-checkpoint.md) | After a halt on a mistyped checkpoint, a sound copy says that it has lost data | fixed |
+| [B953](B953-reorg-untold-after-a-wrong-checkpoint.md) | After a skip from a wrong checkpoint, a `heads` subscriber is not told that its last blocks have gone | fixed |
+| [B966](B966-evicted-uploads.md) | Evicted uploads stayed in memory until their next turn | fixed |
+| [B967](B967-small-containers.md) | The budgets did not fit in a small container | **partly open** |
+| [B968](B968-new-checkpoint-dated-ahead.md) | A new checkpoint that is dated ahead passes for a new block | fixed |
+| [B969](B969-ancestors-dated-ahead.md) | Ancestors of a saved block pass for new, if they are dated ahead | fixed |
+| [B980](B980-unseen-block-dated-ahead.md) | An old block from a peer passes for new, however far ahead it is dated | fixed |
+| [B976](B976-uploads-outrun-a-starved-collector.md) | Uploads outrun the collector of a node with more threads than cores | **partly open** |
+| [B977](B977-waiting-uploads-evict-each-other.md) | Honest uploads that wait for the collector evict each other | **open** |
+| [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | fixed |
+| [B982](B982-gap-after-a-clock-was-put-back.md) | A block in a gap passes for new, if the sequencer's clock was put back after it | fixed |
+| [B995](B995-epilogue-and-slow-disks.md) | The swarm failed a waiting node for a lag that it allows a live one | fixed |
+| [B970](B970-slow-refusals-of-a-clump.md) | Peers that refuse slowly keep a node from a clump of blocks for over a minute | **open** |
