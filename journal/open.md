@@ -2,39 +2,39 @@
 
 ## Open bugs
 
-Each has a page, a test that is expected to fail, and a line in [the README](../README.md#known-issues).
+Each has a page, and a test that is expected to fail. One against promises 1 to 4 loses data or gives a wrong answer, and so also has a line in [the README](../README.md#known-issues).
 A bare number is one of [the five promises](../docs/promises.md). One with a P is from [the longer list](../lab/outside/PROMISES.md), and its [verdict](../results/promises.md#verdicts) names the bug.
 
-| | What | State | Promise |
+| | What is left, and how to avoid it | State | Promise |
 |---|---|---|---|
-| [B38](bugs/B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | partly open | 5: P42 |
-| [B39](bugs/B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | partly open | 5: P42 |
-| [B765](bugs/B765-thin-neighbours-of-the-sequencer.md) | Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that | open | 5: P42 |
-| [B292](bugs/B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | partly open | 5: P42 |
-| [B40](bugs/B40-runs-of-large-blocks.md) | After a run of large blocks, a thin network never reached the tip again | partly open | 5: P42 |
-| [B41](bugs/B41-no-udp.md) | A node without UDP on a thin uplink fell behind for good | partly open | 5: P42 |
-| [B782](bugs/B782-squeezed-uplink.md) | A node falls behind while other traffic takes nearly all of a thin uplink | open | 5: P42 |
-| [B170](bugs/B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | partly open | 5: P42 |
-| [B200](bugs/B200-thin-bootstraps.md) | When a whole network starts at once, thin bootstraps leave some nodes without a peer | partly open | 5: P41 |
-| [B140](bugs/B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | partly open | 5: P42, P83 |
-| [B141](bugs/B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | partly open | 5: P41, P55, P83 |
-| [B310](bugs/B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | partly open | 5: P41, P55, P85 |
-| [B237](bugs/B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | partly open | 5: P41 |
-| [B58](bugs/B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2: P13 |
-| [B882](bugs/B882-unreadable-logs-of-the-state.md) | A fetched state whose logs alone could not be read for a while needs a peer to come back | open | 2: P13 |
-| [B61](bugs/B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2: P10 |
-| [B240](bugs/B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | partly open | 5: P42 |
-| [B970](bugs/B970-slow-refusals-of-a-clump.md) | Peers that refuse slowly keep a node from a clump of blocks for over a minute | open | 5: P42 |
-| [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | partly open | 5: P41, P42 |
-| [B513](bugs/B513-node-hangs-up-on-a-slow-link.md) | A node hung up on a caller that needed over a minute for one message | partly open | P32, P63 |
-| [B542](bugs/B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | partly open | P63, P84 |
-| [B967](bugs/B967-small-containers.md) | The budgets did not fit in a small container | partly open | P50, P54 |
-| [B931](bugs/B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | open | P50, P54 |
-| [B976](bugs/B976-uploads-outrun-a-starved-collector.md) | Uploads outrun the collector of a node with more threads than cores | partly open | P50, P54 |
-| [B977](bugs/B977-waiting-uploads-evict-each-other.md) | Honest uploads that wait for the collector evict each other | open | P59, P84 |
-| [B957](bugs/B957-damage-behind-a-lost-header.md) | On a pruned node, one repair leaves damage that lay behind a damaged header | open | P19 |
-| [B986](bugs/B986-checkpoint-at-a-certified-block.md) | A checkpoint at a block that was certified long before leaves the blocks below it unbacked | open | P17 |
-| [B963](bugs/B963-checkpoint-left-out-after-an-unfinished-skip.md) | A pruned node without its state keeps the checkpoint of an unfinished skip when the flag is left out | open | P69 |
+| [B38](bugs/B38-thin-uplinks.md) | Among hundreds of nodes whose uplinks have under three times the rate of a chain of small blocks, the slowest are about 6 s behind, and refuse queries for a moment now and then. Uplinks of over three times what the relay takes avoid it. | partly open | 5: P42 |
+| [B39](bugs/B39-sites.md) | A hundred nodes that start together behind one narrow link take minutes to reach the tip, and small sites lag now and then. If the sequencer shares such a link, a network that has fallen far behind may stay there for minutes or longer. Put fewer nodes behind the link, or widen it. | partly open | 5: P42 |
+| [B765](bugs/B765-thin-neighbours-of-the-sequencer.md) | If the sequencer shares a link with nodes on thin uplinks, and their uplinks together can nearly fill it, the whole network outside can fall behind for good. Give the sequencer a link of its own, or one well above the sum of those uplinks. | open | 5: P42 |
+| [B292](bugs/B292-false-leader-and-feigned-losses.md) | A near liar that claims to lead a site, with far ones that feign losses, can keep a node up to two minutes behind, about once an hour. It takes a third of the far peers that the node dialled, and most of its nearest. | partly open | 5: P42 |
+| [B40](bugs/B40-runs-of-large-blocks.md) | While a run of large blocks exceeds the links or nearly fills them, nodes are about 6 s behind and refuse some queries, and a few are 12 to 20 s behind. With large blocks, a downlink of 1.5 times the chain's rate is now and then 7 s behind. Size links for the runs, and not for the mean. | partly open | 5: P42 |
+| [B41](bugs/B41-no-udp.md) | A node without UDP whose uplink narrows to 0.3 Mbit/s or keeps cutting out is now and then 6 to 11 s behind, and one with 0.3 Mbit/s up is as late with full blocks, and slow to catch up. With large blocks and far or busy peers, or a downlink of about twice the chain, they are 6 to 18 s behind in each run of them, and on a chain of tens of Mbit/s they can stay behind for good. Allow UDP. | partly open | 5: P42 |
+| [B782](bugs/B782-squeezed-uplink.md) | While other traffic leaves a node only about 60 kbit/s of its uplink, it can fall 6 to 23 s behind. Keep 0.5 Mbit/s free for it. | open | 5: P42 |
+| [B170](bugs/B170-leeches-on-thin-uplinks.md) | Where honest uplinks have under three times the chain's rate, hostile leeches can keep the others 5 to 12 s behind, and at times 45. Wider uplinks, above all the publisher's, should avoid it. | partly open | 5: P42 |
+| [B200](bugs/B200-thin-bootstraps.md) | If hundreds of nodes start at once and all their bootstraps are thin, some have no peer for up to a minute. Give them one bootstrap with a wide uplink. | partly open | 5: P41 |
+| [B140](bugs/B140-room-for-answers.md) | About 45 hostile peers that take an answer and then stop reading can hold a server's other peers to about 256 KiB a round trip, which beyond 300 ms is less than full blocks need. Have nearer suppliers, or several. | partly open | 5: P42, P83 |
+| [B141](bugs/B141-asked-crowd.md) | About 100 hostile peers that leave answers unfinished can keep a node from taking full blocks from a peer that dialled it, for minutes, or for hours if that peer sends under 0.7 Mbit/s. Pin a peer that can be dialled. | partly open | 5: P41, P55, P83 |
+| [B310](bugs/B310-appointments-with-a-stranger.md) | Liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it, and with no bound if they are over 4,095. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
+| [B237](bugs/B237-restarted-publisher.md) | Where nine nodes in ten are hostile, the others often run 2 s late, and now and then one loses its only honest peer, is up to 10 s behind, and refuses queries for a moment. Pinning honest peers should avoid it. | partly open | 5: P41 |
+| [B58](bugs/B58-repairs-of-the-state.md) | A repair fetches or replays the whole state if both copies of its checkpoint file are lost. It fetches or replays sound parts too if the disk has no room for what it mends, if `blocks/` is lost as well, or if a pruned node without a `--checkpoint` loses a part that it cannot mend. No answer is wrong meanwhile. Restoring a backup avoids the wait. | partly open | 2: P13 |
+| [B882](bugs/B882-unreadable-logs-of-the-state.md) | If the state's logs fail reads for a while, and its other files do not, the node takes that for bad sectors and repairs the state. With a `--checkpoint` it then needs a peer, and deletes its old files although they are sound. | open | 2: P13 |
+| [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
+| [B240](bugs/B240-drippers-on-a-thin-link.md) | A node with only 1.5 times the chain's rate, among many peers that hold answers back, can now and then stay seconds behind and refuse queries for two minutes after its start. A wider link shortens that. | partly open | 5: P42 |
+| [B970](bugs/B970-slow-refusals-of-a-clump.md) | If dozens of blocks are signed at once and none follows, a dozen peers that refuse slowly can keep a node whose honest peer is an archive from them for over a minute. Later blocks end that. | open | 5: P42 |
+| [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 128 kbit/s or less, dials and second copies can keep a node with several peers behind for as long as the chain runs. Fewer peers or a wider link avoid it. | partly open | 5: P41, P42 |
+| [B513](bugs/B513-node-hangs-up-on-a-slow-link.md) | A subscriber that reads less than about 32 kbit/s can be cut off amid a large event, and a `client.Follower` is then sent that event again for ever. It misses no block and is told nothing wrong. A filter that keeps events small, or a wider link, avoids it. | partly open | P32, P63 |
+| [B542](bugs/B542-slow-subscribers-close-each-other.md) | When subscribers' events exceed the node's memory for callers, those that need over a second for one can be closed amid it again and again: if their links are under about 70 kbit/s, or while hostile slow readers hold the places of those who may finish. Narrower filters, or a node that strangers cannot call, avoid it. | partly open | P63, P84 |
+| [B967](bugs/B967-small-containers.md) | In a container of under 288 MiB, a crowd of hostile peers and callers can take a node past the limit, so that it is killed. Give it more. | partly open | P50, P54 |
+| [B931](bugs/B931-headers-beside-a-crowd.md) | With hundreds of thousands of headers above finality, as in a stall of days with a rival branch, a crowd of hostile peers and callers can take a node over `--memory` + 256 MiB. Half a million signed rival blocks can do so with no crowd. Leave it 256 MiB more in such a stall. | open | P50, P54 |
+| [B976](bugs/B976-uploads-outrun-a-starved-collector.md) | Large uploads wait for the garbage collector, but only for a second at a time. If a node with a small `--memory` has many more threads than cores that it can use, a hostile crowd may still take it past its bound, though no run has since they wait. Set `GOMAXPROCS` to the cores that it really has, or keep strangers from its RPC. | partly open | P50, P54 |
+| [B977](bugs/B977-waiting-uploads-evict-each-other.md) | While a process holds more live memory than Go's limit, as a program that embeds a node may, large queries to its public RPC port are up to 4 s late, and a steady flow of them close each other. Set `GOMEMLIMIT` well above what the program holds, or send them to `--submit` if the callers are trusted. | open | P59, P84 |
+| [B957](bugs/B957-damage-behind-a-lost-header.md) | If a pruned node has both the header and the payload of an old block damaged, `tessel db check` can list that block again after a repair, and after an import that succeeded. A second `check --repair`, once the node has run, ends it. | open | P19 |
+| [B986](bugs/B986-checkpoint-at-a-certified-block.md) | After a skip, a node may refuse its old blocks if its last finalized block had been given as `--checkpoint` while it was far behind. A peer that has the skipped headers ends that. | open | P17 |
+| [B963](bugs/B963-checkpoint-left-out-after-an-unfinished-skip.md) | A pruned node that began at block 0, has lost its state, and runs for 30 s with a `--checkpoint` on a branch that has lost, keeps that one when the flag is left out, and halts. A right checkpoint ends that. | open | P69 |
 
 ## Not yet settled
 
@@ -52,6 +52,14 @@ A bare number is one of [the five promises](../docs/promises.md). One with a P i
 - History yields to a queue at its sender while its receiver is getting chunks, and can sink to a few KB a second. That was cured only for senior peers ([B45](bugs/B45-drained-friend.md)).
 
 The rest of this page lists limits and missed goals. Its figures are from before the fixes of B01 and the rest, unless it names a bug.
+
+## Limits by design
+
+- No one genesis file serves a verifying client on both sides of a key rotation. It refuses, and is never wrong: change files when the chain reaches the rotation ([B101](bugs/B101-retired-key-fools-clients.md)).
+- A lone signer with a new journal cannot know of blocks that none of its node's peers shows it, and may sign rivals of them. To fail over, run a group of signers ([why](bugs/B02-sequencer-signs-rivals.md)).
+- After any loss on disk, a node that reaches none of the peers that it knows refuses queries until it does, or until `tessel db unwind` ([B483](bugs/B483-directory-renamed-back.md)).
+- While the chain is stopped, a node that has lost both copies of its head record waits for its operator. An older directory that is started with `--allow-stale-start` answers from its old head, as stale ([why](head-record.md#the-two-cases-that-have-no-other-fix)).
+- The time left in a catch-up is [a rough estimate](time-left.md). From genesis it is usually too short, by half or more on a slow disk.
 
 ## The block store and the stages
 
