@@ -1,6 +1,6 @@
 # Charging callers for what they cost
 
-All figures are from real processes on one machine, which was shared and very busy (load 70 to 110 on 32 cores). [The threat model](../docs/threat-model.md#callers) has the final table.
+All figures are from real processes on one machine, which was shared and very busy (load 70 to 110 on 32 cores). [The threat model](attack-catalogue.md#callers) has the final table.
 
 ## The problem
 

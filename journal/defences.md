@@ -3,7 +3,7 @@
 **The problem.** A test that was written after its defence, and passed at once, may hold nothing. Three had also been loosened to get a change through.
 
 **Decision.** [`lab/defences`](../lab/defences) takes each defence out in turn, through a build overlay, and expects a named test to fail.
-The table is in the [threat model](../docs/threat-model.md).
+`go run ./lab/defences` prints the table.
 
 At first each entry named a file and quoted its code, so any rename or move broke it. Now a comment marks the place, and the quotation is matched token by token with any names.
 The price is that a change which only swaps one name for another passes `go test`, and shows only in the full run.

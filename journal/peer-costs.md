@@ -51,7 +51,7 @@ Payloads that nobody asked for cost 4,096 hashes for 8 KB. Calling every unasked
 
 ## Datagrams and the relay
 
-Both were written after the siege, and were read for the most that a peer could cost. The figures before and after are in [the threat model](../docs/threat-model.md#what-a-peer-can-cost).
+Both were written after the siege, and were read for the most that a peer could cost. The figures before and after are in [the threat model](attack-catalogue.md#what-a-peer-can-cost).
 
 **A chunk is a hundred times larger than it looks.** Queues bounded chunks by their own bytes and did not charge for them, since all peers share them. But a chunk that a node has
 coded itself points into its segment, and a peer chose how long it stayed: unreported in flight, in the queue behind newer ones of a lower tier, or in a lane that it read slowly. Four

@@ -49,7 +49,7 @@ and writing answers to a file, which lets a peer make the node write to its disk
 - Peers that never read over UDP now keep their part of the pool for as long as they stay.
 - **A reserve bounds the rate.** While a crowd fills the pool, a peer gets about 256 KiB in a round trip and 40 ms. [The review](#review) has the figures.
   A `--memory` above 4 GiB gives larger reserves.
-- With over 128 askers the reserves shrink, and can [pass the budget](../../docs/threat-model.md#the-budget-for-peers) by a bounded amount.
+- With over 128 askers the reserves shrink, and can [pass the budget](../attack-catalogue.md#the-budget-for-peers) by a bounded amount.
 - `machine.Env` has `SendExcerpt` and `BulkHeld`, and package `wire` has `Excerpt` and `AnswerID`. The simulator has no budget for peers, so it sends no excerpts.
 
 ## Review

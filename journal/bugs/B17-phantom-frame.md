@@ -18,7 +18,7 @@ and only a dialled one had room for an answer.
 - Each account has a standing: a stranger, a peer that has not been asked, or one that has. They give way in that order, and the last keeps room for an answer.
 - Each standing has a share, and gives way only while it is above that. Otherwise a crowd that got itself asked could hoard the budget for good, at the cost of every other peer.
 
-[The threat model](../../docs/threat-model.md#the-budget-for-peers) has the figures. One limit is left, since memory must stay bounded: if over 32 peers that were all asked fill their reserves and
+[The threat model](../attack-catalogue.md#the-budget-for-peers) has the figures. One limit is left, since memory must stay bounded: if over 32 peers that were all asked fill their reserves and
 the budget is full, they are judged by age again, and a slow inbound peer may be among those that go. That was [B141](B141-asked-crowd.md), which is still partly open.
 
 ## Tests

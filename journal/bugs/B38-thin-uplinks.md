@@ -24,7 +24,7 @@ The first form of the fix left four more causes, which traces of each block show
 ## Fix
 
 A node that stays late among thin uplinks turns *lean* ([the rules](../../docs/relay.md), [the messages](../../docs/protocol/sync.md#lean-nodes)). It leaves the relay, and asks for each block once, rarest first, when a supplier's uplink has room.
-The transport measures an uplink by its answers. [The threat model](../../docs/threat-model.md) says what liars gain by that.
+The transport measures an uplink by its answers. [The threat model](../attack-catalogue.md) says what liars gain by that.
 
 - Wide uplinks count only if those peers supply as much as the others, and a node's first seconds of lateness count too. A late node most of whose peers are lean turns lean at once.
 - A `Watch` says which heights are wanted. Only those who want something are invited, and a block that neighbours have asked for is no longer rare.

@@ -71,7 +71,7 @@ In a run of 202 s, whose chances fell otherwise, the last node reached the tip 1
 ## Cost
 
 A node that has found a full shared link grants far peers no stripes for ten minutes, and for longer when it finds it again. In thin networks about one node in twenty believes that wrongly, with no harm seen. None does in `tip-4000` or `tip-home`, on 300 and 150 nodes.
-At a cold start more regions take themselves for sites for a while. In world 770097 that held one node to 1.5 Mbit/s for 25 s, and it was 36 s behind; no small test shows that. [The threat model](../../docs/threat-model.md#what-is-not-defended) says what liars gain by these rules. No message or format has changed.
+At a cold start more regions take themselves for sites for a while. In world 770097 that held one node to 1.5 Mbit/s for 25 s, and it was 36 s behind; no small test shows that. [The threat model](../attack-catalogue.md#what-is-not-defended) says what liars gain by these rules. No message or format has changed.
 
 ## Review
 

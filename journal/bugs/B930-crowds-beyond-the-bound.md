@@ -13,7 +13,7 @@ A node kept 3,072 of them however small it was, and 12,288 at the default. The l
 ## Fix
 
 A connection counts as 64 KiB. Those of `--rpc` may take 16 MiB and an eighth of `--memory`, which is the eighth that the state, blocks and peers leave (`jsonrpc.Allowance`). `--metrics` keeps at most 256; it was 64 until the review.
-[The threat model](../../docs/threat-model.md#the-whole-process) has the sum, and the peaks before and after. A tree that is full of headers is not in that sum: see [B931](B931-headers-beside-a-crowd.md).
+[The threat model](../attack-catalogue.md#the-whole-process) has the sum, and the peaks before and after. A tree that is full of headers is not in that sum: see [B931](B931-headers-beside-a-crowd.md).
 
 ## Tests
 

@@ -7,7 +7,7 @@
 //
 //	go run ./lab/defences [-only PATTERN]
 //
-// It prints the table in docs/threat-model.md.
+// It prints a table of the defences and their tests.
 package main
 
 import (
