@@ -1,6 +1,6 @@
 # The journal
 
-One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. The runs themselves are in [results/](../results).
+One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. [results/](../results) has the current figures. Read an older page or report that is named as `COMMIT:PATH` with `git show`.
 
 | | |
 |---|---|

@@ -144,7 +144,7 @@ The limits are 50 ms more lag under callers, and `--memory` + 256 MiB under peer
 | `83e5a52`, 256 MiB | 56, 79; 134 | **117, 214**; 482 | 74, 172; 482 | **234, 526**; 482 |
 
 Under both, the node used 3.7 to 3.9 of its four cores. Callers are held to three cores and peers have limits of their own, but nothing limits the two together, and the tip has no priority in Go's scheduler.
-Since then costly calls wait while a block is on its way. [In one later run](../results/one-node.md#the-siege) callers alone added 4 ms, and both together still missed, with 132 and 886 ms.
+Since then costly calls wait while a block is on its way. In one later run (`d759740e:results/one-node.md`) callers alone added 4 ms, and both together still missed, with 132 and 886 ms.
 
 The next table is from before nine of those ways, against datagrams and the relay, were added.
 These are trials: the node had two cores and not four, and a state of about 100 MB; the machine was shared and overloaded, which also held back the attackers; each phase had 30 blocks.
@@ -268,7 +268,7 @@ a flood of connections delays new honest ones, by 0.6 s when measured; and behin
   What remains is the search, and the four plain random slots, for which the attacker's ordinary addresses compete.
 - **Many subnets that are really one owner's.** Without `--asmap` or `--group-file`, a subnet is a /16 or an IPv6 /32. One IPv6 /48 weighs as eight nodes.
 - **Betraying again and again.** Sybils that serve most blocks keep enough standing to slow the others, by withholding or by revoking as a block begins.
-- **Betrayal during a long reorg.** Sybils that had been most nodes' parents, and that also leech, make a reorg of 20 full blocks take about half as long again ([results](../results/relay-attacks.md)).
+- **Betrayal during a long reorg.** Sybils that had been most nodes' parents, and that also leech, make a reorg of 20 full blocks take about half as long again (`d759740e:results/relay-attacks.md`).
 - **Leeches that ask only for what they are offered.** Each connection gets the share of an honest child, which about doubles tip lag, and costs seconds on thin uplinks ([B170](bugs/B170-leeches-on-thin-uplinks.md)).
 - **Delay that stays under the thresholds.** Peers that hold all of a node's slots can keep it a few seconds behind. It notices only through the
   node that it tests every 45 s and its visits to its bootstraps, and only if it is over 2 s behind them at that moment.

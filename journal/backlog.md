@@ -1,7 +1,7 @@
 # The blocks above finality
 
 "Shared" is the 32-core Xeon at a load of 10 to 20, with four cores kept free; "quiet" is the EPYC. Each figure is one run, with seed 1 unless it says otherwise.
-The runs are in [results/state.md](../results/state.md#a-backlog-above-finality).
+The runs are in `d759740e:results/state.md`.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Applying a block before it is whole
 
 "Shared" is the 32-core Xeon at a load of 10 to 28, with four cores kept free; "quiet" is the EPYC. All is on 3 GB of state, with full blocks and seed 1.
-The runs are in [results/state.md](../results/state.md).
+The runs are in `d759740e:results/state.md`.
 
 Excerpts of a diff have since given way to [the writes of segments](streaming.md#applying-writes-speculatively), which may be superseded. The passes are the same.
 

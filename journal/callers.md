@@ -62,7 +62,7 @@ In the alternating runs above the p99 was 52 to 68 ms, against 16 and 56 before:
 
 ## The tip first
 
-Later, on four cores of a quiet machine ([results](../results/one-node.md)). Callers had stood back only once a block was complete, but by then a node has decoded it and applied most of it.
+Later, on four cores of a quiet machine (`d759740e:results/one-node.md`). Callers had stood back only once a block was complete, but by then a node has decoded it and applied most of it.
 Serving history already waits from a block's announcement. Now costly calls do too, after 10 ms of them, so a few honest ones never notice. A rest as long follows each wait.
 With every load at once, lag went from 50 ms to 54, and the worst block from 79 to 76. Before, callers had added 110 to 220 ms to the worst, on other machines.
 

@@ -1,6 +1,6 @@
 # One node from genesis, at a gigabit
 
-`catchup-genesis`: 6.8 GB from four archives at 90 ms, on 4 cores, within 120 s. Real processes on one machine; runs are in [results/sync.md](../results/sync.md).
+`catchup-genesis`: 6.8 GB from four archives at 90 ms, on 4 cores, within 120 s. Real processes on one machine; runs are in `d759740e:results/sync.md`.
 
 We expected replay to be the limit. It was the download, and replay was the cause.
 

@@ -46,7 +46,7 @@ In the first profile a third was the write to the socket, a quarter waking and s
 We considered letting a few goroutines serve all idle subscribers in batches. Fairness needs a batch for each address, so it would help a benchmark and a proxy, and nobody else.
 
 On four quiet cores an event cost 37 µs, and the p99 was 155 ms. Events now encode themselves, a filter rules out most keys by one bit each, and notifications may use the core that callers
-otherwise leave free. The median fell from 84 to 64 or 67 ms, but **the p99 is 127 to 165 ms, and still misses** ([results](../results/one-node.md)). The write to the socket alone was 14 µs.
+otherwise leave free. The median fell from 84 to 64 or 67 ms, but **the p99 is 127 to 165 ms, and still misses** (`d759740e:results/one-node.md`). The write to the socket alone was 14 µs.
 
 Later `.ci/fleet` failed in most runs, with up to one query in seven refused. Nearly all refusals were nginx's own. It sets a node aside for 2 s after one failure, and the test strikes
 all three in less than that. `deploy/nginx.conf` now lists the nodes again as backups that are never set aside.

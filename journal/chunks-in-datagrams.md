@@ -3,7 +3,7 @@
 *Replaced by [one datagram transport](datagram.md). The code described here is at `8d8d867`.*
 
 **Decision.** Chunks, headers and offers leave QUIC's streams, and go in sealed datagrams with reports, repair and a pace of their own.
-The stream remains for backlogs, for paths that keep overflowing, and for peers that do not answer. The runs are in [results/datagrams.md](../results/datagrams.md).
+The stream remains for backlogs, for paths that keep overflowing, and for peers that do not answer. The runs are in `d759740e:results/datagrams.md`.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # The tip on a state far larger than memory
 
 All figures are from one real node, seed 1, on about 21 GB of keys and values with 1,080 MB of memory, page cache included.
-The runs are in [results/one-node.md](../results/one-node.md). Those on this page had 4 neighbours, on four cores of a shared machine.
+The runs are in `d759740e:results/one-node.md`. Those on this page had 4 neighbours, on four cores of a shared machine.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Downloading from peers that may be slow, silent or lying
 
 `internal/sync/fetch` decides whom to ask for what. Everything it fetches is checked against a signature, so the only thing at stake is time.
-Figures are simulated unless they say otherwise; runs are in [results/sync.md](../results/sync.md).
+Figures are simulated unless they say otherwise; runs are in `d759740e:results/sync.md`.
 
 ## What it does
 

@@ -1,6 +1,6 @@
 # A herd that feeds itself
 
-Two hundred nodes need 2.3 GB that three archives hold. Figures are simulated unless they say otherwise; runs are in [results/sync.md](../results/sync.md).
+Two hundred nodes need 2.3 GB that three archives hold. Figures are simulated unless they say otherwise; runs are in `d759740e:results/sync.md`.
 
 ## The archive hands out each block once
 

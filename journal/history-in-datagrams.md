@@ -7,7 +7,7 @@ So a node whose one honest peer was in another region never reached the tip, and
 Our first cure, [TCP with BBR](transport.md), worked only where the sender's kernel had BBR, and neither the simulator nor the emulated links could judge it.
 
 Unless marked, figures are single runs of `go run ./lab/transports` on a busy machine: real sockets in a network namespace, 90 ms, 0.1% loss, a 50 ms queue, seed 1.
-Runs of whole nodes are in [results/sync.md](../results/sync.md).
+Runs of whole nodes are in `d759740e:results/sync.md`.
 
 ## The options
 

@@ -82,7 +82,7 @@ Three remedies were tried on 1,500 nodes, with seed 9201. The figures are for no
 The first remedy helps only nodes that are already well supplied, since a starved node has supplied nobody. The second took 55 more dials a node to gain 0.4 honest peers, and was removed.
 The third keeps apart whoever has had four introductions in 20 s, or has been connected for under 5 s. In peace it changed nothing: `tip-nat` gave 334 and 338 ms against 333 and 339, and four worlds were within 2%.
 
-On 4,000 nodes, at `7ce2531` with its later relay and DCUtR, the same seed and 20 blocks gave **514 ms**, and the median node behind NAT had 15 honest peers in place of 9 ([report](../results/relay/7ce2531/sybil-nat.json)).
+On 4,000 nodes, at `7ce2531` with its later relay and DCUtR, the same seed and 20 blocks gave **514 ms**, and the median node behind NAT had 15 honest peers in place of 9 (report (`d759740e:results/relay/7ce2531/sybil-nat.json`)).
 **The limit on eclipses is still missed**, at 11.5 s. The node with the worst lag had lived for 30 s on one honest peer, a punched one, which may not introduce. Some 350 dials in that time had brought it no other that lasted, and then it lost that one.
 Letting a punched supplier introduce a node that has no other introducer might mend this, and has not been tried.
 

@@ -19,7 +19,7 @@ The relay and the peer set changed in the same hours, and share the credit.
 | World 9175, on 100 nodes | | 0 | 0 | 5.4 s |
 | World 9018, on 80 nodes | | **77** | 111 | infinite |
 
-The first four were run before at `816b1d0`, and the next two are from [the results](../results/worlds.md). The tails are far above par: nodes now come back, but only after they have fallen behind.
+The first four were run before at `816b1d0`, and the next two are from the results (`d759740e:results/worlds.md`). The tails are far above par: nodes now come back, but only after they have fallen behind.
 `thin-all` on seed 31 meets both limits, with 24 s and 1,631 ms. It had already stopped collapsing at `816b1d0`, so that is not to the credit of this work.
 
 ## A site behind a bottleneck

@@ -2,7 +2,7 @@
 
 All figures are from one machine, seed 1. **Quiet** is an idle 32-core EPYC without AVX-512. **Shared** is a Xeon with AVX-512 turned off for the hashing, which others kept
 at a load of 15 to 100: the same build gave 170 and 215 ms there minutes apart, so only large differences mean anything. Both are virtual machines, where waking a thread is dear.
-The comparison of the builds before and after is in [results/state.md](../results/state.md#one-node-full-blocks-on-3-gb-of-state).
+The comparison of the builds before and after is in `d759740e:results/state.md`.
 
 ## The problem
 

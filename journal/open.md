@@ -3,7 +3,7 @@
 ## Open bugs
 
 Each has a page, and a test that is expected to fail. One against promises 1 to 4 loses data or gives a wrong answer, and so also has a line in [the README](../README.md#known-issues).
-A bare number is one of [the five promises](../docs/promises.md). One with a P is from [the longer list](../lab/outside/PROMISES.md), and its [verdict](../results/promises.md#verdicts) names the bug.
+A bare number is one of [the five promises](../docs/promises.md). One with a P is from [the longer list](../lab/outside/PROMISES.md), and its verdict (`d759740e:results/promises.md`) names the bug.
 
 | | What is left, and how to avoid it | State | Promise |
 |---|---|---|---|
@@ -38,13 +38,13 @@ A bare number is one of [the five promises](../docs/promises.md). One with a P i
 
 ## Not yet settled
 
-- **Of 100 fresh random worlds, 27 broke promise 5** in their last minute, and one did not finish ([results](../results/worlds.md#after-the-fixes)). All have been run again after later fixes, one only in small, and 11 then passed. That page names the open bug for each of the rest, but a few were not traced.
-- **Of another 100, after those fixes, 19 broke it**, and one did not finish ([results](../results/worlds.md#another-100-fresh-worlds)). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](bugs/B39-sites.md#a-node-that-reaches-no-bootstrap).
+- **Of 100 fresh random worlds, 27 broke promise 5** in their last minute, and one did not finish (`d759740e:results/worlds.md`). All have been run again after later fixes, one only in small, and 11 then passed. That page names the open bug for each of the rest, but a few were not traced.
+- **Of another 100, after those fixes, 19 broke it**, and one did not finish (`d759740e:results/worlds.md`). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](bugs/B39-sites.md#a-node-that-reaches-no-bootstrap).
 - Seen only in simulation, with no test yet: liars undo much of what [B766](bugs/B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.
 - One real run of three of [B561](bugs/B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.
 - Two real nodes on starved cores once fetched no block for about 35 s beside a live archive. They may have deferred to a mate at their site that was fetching a snapshot. It has not been repeated.
 - A liar's true but old first chunk of state seemed to delay a new node by 29 to 46 s (real). The runs were inconclusive.
-- The herd of 80 real nodes on shaped links was run once, short of processors, and [18 reached the tip only after the chain had stopped](../results/promises.md#narrow-links). That has no test.
+- The herd of 80 real nodes on shaped links was run once, short of processors, and 18 reached the tip only after the chain had stopped (`d759740e:results/promises.md`). That has no test.
 - Not run since the fixes: worlds 9018 and 610018, and the siege on a state that fills its share of memory.
 - `jsonrpc.TestACrowdThatNeverReadsDoesNotDelayOneWhoComesLater` and `TestACrowdOnBothSides…` run on the real clock, and failed once under `-race` on a machine with four times more work than cores. Starved on purpose, the first fails at `13df39dc` too. Neither was changed.
 - [B160](bugs/B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.
@@ -79,7 +79,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The lab
 
-- The first relay was scored on only a part of the 200 worlds, and mostly the lighter ones ([results](../results/worlds.md)).
+- The first relay was scored on only a part of the 200 worlds, and mostly the lighter ones (`d759740e:results/worlds.md`).
 - The simulator's median for whole blocks is a fifth to a third below that of 100 real machines, though its p99 is within 7%. It takes all machines to be equally quick, and lets no datagram overtake another.
 - An attack on 4,000 simulated nodes can need more than 32 GB, and so can `tip-16000`.
 - In an hour's soak, descriptors rose from 40 to 49.
@@ -104,7 +104,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## What peers cost
 
-- `TestASiege` still fails with callers and hostile peers together: they add 82 ms at p50 and 800 to the worst block ([figures](../results/one-node.md#the-siege)). Callers alone now add next to nothing.
+- `TestASiege` still fails with callers and hostile peers together: they add 82 ms at p50 and 800 to the worst block (`d759740e:results/one-node.md`). Callers alone now add next to nothing.
   Costly calls and the serving of history wait for a block, but what peers cost in the transport does not. Memory holds, though the siege has not run on a state that fills its share, which at the tip is now 55% of `--memory` and not 25%.
 - The intruder now lies in reports and floods with sealed datagrams, and `TestASiegeOfANodeThatIsCatchingUp` attacks a new node. In one run on 2,000 blocks and two busy cores (`1f214d2`), that took 15.8 s and 373 MiB to reach the tip, against 7.3 s and 183 MiB in calm. What those lies cost a node at the tip is not recorded.
 - A hundred peers that send the relay's messages and subscribe anew for each draw 44 Mbit/s, and add about 50 ms of lag on two cores. All the peers' attacks together add 100 ms.
@@ -117,7 +117,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## Streaming
 
-- `stream-thin-link` is met narrowly, in three runs. `stream-sybil-30` has only had trials ([results](../results/relay.md)).
+- `stream-thin-link` is met narrowly, in three runs. `stream-sybil-30` has only had trials (`d759740e:results/relay.md`).
 - A segment that the sequencer signed and never handed over delays its block by about 4 s, until nodes fetch it by hash.
 - Each speculative pass leaves undo records, so on a streamed chain a proof 31 blocks back takes five times as long. The passes of a block could be merged into one record.
 - Joining a block from its segments takes 2.8 ms after the last has come. Most of that could be done as they arrive.
@@ -127,7 +127,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The state
 
-- A full block takes 211 to 252 ms of CPU on 3 GB of state, against a limit of 150, and about three quarters of that is the state ([figures](../results/one-node.md)).
+- A full block takes 211 to 252 ms of CPU on 3 GB of state, against a limit of 150, and about three quarters of that is the state (`d759740e:results/one-node.md`).
 - A cold state writes 40 to 45 MB for a full block, four times what it did, to save reads ([cold-state.md](cold-state.md)). It counts as cold from ten times `--memory`, whatever the page cache holds.
 - After an import or a long window, pages come back into memory only as writes touch them. Replay of a large state also keeps fewer pages than it did, and its estimate for the full size was not run again.
 - A node with all its blocks [mends](state-salvage.md#mending) a damaged bucket from its diffs, back to the last write of its oldest key. That is often all of them, though a peer could have supplied it at once.
@@ -145,7 +145,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The RPC
 
-- Queries have a p99 of 9 to 28 ms against 10, and subscribers 127 to 165 ms against 100 ([figures](../results/one-node.md)). In one run queries also added 170 ms to the worst block.
+- Queries have a p99 of 9 to 28 ms against 10, and subscribers 127 to 165 ms against 100 (`d759740e:results/one-node.md`). In one run queries also added 170 ms to the worst block.
 - A flood of ordinary queries that are not pipelined keeps three cores of four while a block is applied. No load in `lab/callers` does that.
 - With thousands of subscriptions, an honest query now and then takes 200 to 500 ms. The cause is not known.
 - With three neighbours, `onenode` often sees blocks arrive seconds late, even without load. Whether `unread-changes` makes that worse is not settled.
@@ -178,11 +178,11 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - Arrival times are taken when the socket is read, not by the kernel. No real policer, Wi-Fi link or drifting clock was tried.
 - A lost control message on a quiet link is repeated only after about a second. Small chunks for one peer do not share a datagram.
 - With its congestion control it has 172 constants in 4,500 lines, which is far more than was meant ([each rule's worth](relay-rules.md)). The uplink's three kinds of evidence are the first place to simplify.
-- The simulator charges a datagram as much CPU as a QUIC packet, and was not calibrated again against real nodes. The lossy catch-up scenarios were [no slower at full size](../results/sync.md#at-01-loss) at `816b1d0`, in two runs each, but the transport has changed since.
+- The simulator charges a datagram as much CPU as a QUIC packet, and was not calibrated again against real nodes. The lossy catch-up scenarios were no slower at full size (`d759740e:results/sync.md`) at `816b1d0`, in two runs each, but the transport has changed since.
 
 ## The relay
 
-- **The target on random worlds is missed** ([results](../results/worlds.md)): of 200, 101 were close and 35 failed, 27 of them with a shared bottleneck. That was before the fixes for thin networks, and before worlds were judged by `lab/steady` too.
+- **The target on random worlds is missed** (`d759740e:results/worlds.md`): of 200, 101 were close and 35 failed, 27 of them with a shared bottleneck. That was before the fixes for thin networks, and before worlds were judged by `lab/steady` too.
 - **On thin networks and at sites, promise 5 can still break:** see [B38](bugs/B38-thin-uplinks.md), [B39](bugs/B39-sites.md), [B40](bugs/B40-runs-of-large-blocks.md), [B41](bugs/B41-no-udp.md) and [B170](bugs/B170-leeches-on-thin-uplinks.md).
 - A node without UDP on lossy paths can leave the relay and then fetch more slowly than the chain (world 9004 at `df930d4`). Later runs have not shown it, but nothing was changed for it.
 - A node whose uplink falls to under 0.1 Mbit/s keeps the parents that it has, but cannot replace those that fail meanwhile (world 9181).
@@ -191,7 +191,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - Behind a thin publisher a lost chunk near a root still costs a pull or a chain of rebuilding. Such worlds stay at 1.0 to 1.2 times their limit.
 - Where cross traffic leaves under 2 Mbit/s down, the coding of small blocks alone fills the link (world 9187, at four times its limit).
 - An uplink that has queued and then grows is found out by 5% at a time for a minute, unless a burst lasts 400 ms. No adversary has tried to raise a site's penalty on imports.
-- **With 1,000 real nodes on slow machines, a deep reorg took 26 s with a herd and 59 s with a betrayal** ([results](../results/current.md#1000-real-nodes)). A shortage of CPU is the likely cause, but that is not proved. The simulator shows 10 s and 36 s with `--machines 100x8`, which is where to begin. 4,000 real nodes have not been run.
+- **With 1,000 real nodes on slow machines, a deep reorg took 26 s with a herd and 59 s with a betrayal** (`d759740e:results/current.md`). A shortage of CPU is the likely cause, but that is not proved. The simulator shows 10 s and 36 s with `--machines 100x8`, which is where to begin. 4,000 real nodes have not been run.
 - `thin-all` missed its p99 on one seed of three, with 3,120 ms against 2,000.
 - `sybil-nat` met its limits in its one full run, but in a shorter one a node went 11.5 s without a fresh head, against 10. A few nodes behind NAT live on one honest peer, and need hundreds of dials to find another.
   If that peer is punched it cannot introduce them ([hole-punching.md](hole-punching.md#sybils-use-up-the-introductions)).

@@ -2,7 +2,7 @@
 
 **The problem.** With three bootstrap addresses, 4,000 nodes must each find a dozen close neighbours within half a minute, while 30% of the
 nodes try to be all of them. Every figure here is simulated, with seed 1 unless it says otherwise, and was taken while the code was changing:
-compare figures only within one table. [results/sybils.md](../results/sybils.md) has the final ones.
+compare figures only within one table. `d759740e:results/sybils.md` has the final ones.
 
 "Honest of 16" is the mean number of honest peers in a node's 16 random slots, and so on. With half of the honest behind NAT,
 54% of the nodes that answer are honest, so a fair draw gives 8.6 of 16.

@@ -1,7 +1,7 @@
 # Measuring real processes
 
 How the lab gives real nodes a wide-area network, a disk that loses power and a checker, and what went
-wrong on the way. The runs are in [results/real-machines.md](../results/real-machines.md).
+wrong on the way. The runs are in `d759740e:results/real-machines.md`.
 
 ## Links
 

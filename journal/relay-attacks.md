@@ -2,7 +2,7 @@
 
 The relay was attacked while it was being written, in three ways: by reading it for what each message buys, by tests with scripted neighbours and a
 fuzzer (`internal/relay/*_test.go`), and by adversaries that aim at its own rules (`lab/adversary/adapt.go`). All figures are single simulated runs with
-30% Sybils, on a shared machine: 150 nodes and seed 1 unless they say otherwise. [The results](../results/relay-attacks.md) have the final ones.
+30% Sybils, on a shared machine: 150 nodes and seed 1 unless they say otherwise. The results (`d759740e:results/relay-attacks.md`) have the final ones.
 
 ## Found by tests
 

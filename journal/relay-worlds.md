@@ -3,7 +3,7 @@
 **Decision.** Nodes of one site share what they import, a root offers what it is dealt, repair starts sooner, and a thin uplink keeps room for its own upkeep.
 Tuning the existing constants was tried first, and gave almost nothing.
 
-All figures are simulated. The worlds named here are among seeds 5000 to 5199, which were therefore used for tuning. [The results](../results/worlds.md) are from other seeds.
+All figures are simulated. The worlds named here are among seeds 5000 to 5199, which were therefore used for tuning. The results (`d759740e:results/worlds.md`) are from other seeds.
 
 ## The problem
 

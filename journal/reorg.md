@@ -67,7 +67,7 @@ The link needs about 14 s for the branch and the blocks that are signed meanwhil
 
 ## Short of CPU, with datagrams
 
-On 96 real nodes whose machines were short of CPU, a 20-block reorg took 8.1 s before chunks went in datagrams, and 9.9 and 10.05 s after ([the runs](../results/real-machines.md#with-datagrams)). The time is the source's, which waits for lagging peers.
+On 96 real nodes whose machines were short of CPU, a 20-block reorg took 8.1 s before chunks went in datagrams, and 9.9 and 10.05 s after (the runs (`d759740e:results/real-machines.md`)). The time is the source's, which waits for lagging peers.
 With idle cores the simulator shows no change (5.5 s). With five cores for eight nodes it shows 9.0 and 9.3 s against 9.7 and 10.4, and with seven no loss.
 
 | Suspect | Simulated, five cores, two seeds | Real, one run |

@@ -83,7 +83,7 @@ The whole node was another matter. 48 nodes, seed 1, 30 blocks:
 
 The first costs were those of warm benchmarks, and left out handing the block to the sequencer's
 node and the sending of a packet. Timing each step in both backends showed where: the header was
-already 9 ms late before any chunk moved. The third row is a fit, not a test; `results/calibration`
+already 9 ms late before any chunk moved. The third row is a fit, not a test; `d759740e:results/calibration`
 has runs on other seeds and a later relay.
 
 The last row is a trap. That machine was 80% idle on average, but all 48 nodes save and apply a
@@ -117,7 +117,7 @@ more than the state. The scheduler's fifth is mostly threads going to sleep and 
 fade when cores are full; that choice was made after seeing the third row.
 
 On the large runs it found most of the median at four a core, a third of the gap at two, and missed both p99s
-by a third ([the table](../results/calibration/README.md#shared-cores)). The tail belongs to the slowest
+by a third (the table (`d759740e:results/calibration/README.md`)). The tail belongs to the slowest
 machines. Under equal loads they were from 34% to 68% busy, and the worst of the 4,000 nodes was on the
 busiest of 125. Their differences alone raise the p99s from 389 to 420 and from 673 to 762; with the CPU
 that a block really took, every figure is within 15%. So nothing in the node collapses when cores are short.

@@ -1,7 +1,7 @@
 # Replaying a state that is fifty times its memory
 
 All figures are from one machine, seed 1. "Shared" is the 32-core Xeon, with six cores kept free but a disk that others used; "quiet" is the EPYC. Byte counts are
-exact on both. Memory was limited by a cgroup, **page cache included**. The runs are in [results/state.md](../results/state.md).
+exact on both. Memory was limited by a cgroup, **page cache included**. The runs are in `d759740e:results/state.md`.
 
 ## The problem
 

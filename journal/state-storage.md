@@ -2,7 +2,7 @@
 
 All figures are from one machine. "Shared" is a 32-core Xeon that others kept at a load of 20 to 60, where times are up to half as long
 again and only byte and read counts are exact. "Quiet" is an idle EPYC without AVX-512. Seed 1 throughout; the runs are in
-[results/state.md](../results/state.md).
+`d759740e:results/state.md`.
 
 ## The problem
 

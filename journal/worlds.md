@@ -3,7 +3,7 @@
 **The problem.** The first relay was tuned on one map and one chain, a full block every 2 s, and there it is within 1.3 times
 the floor. Runs on real machines then showed it falling behind without bound on links with twice the chain's rate. More hand-written scenarios
 would only move the blind spot, so the lab now draws networks at random and scores each against what its own links allow.
-[docs/lab.md](../docs/lab.md#random-worlds) says how to use it, and [results/worlds.md](../results/worlds.md) has the scores.
+[docs/lab.md](../docs/lab.md#random-worlds) says how to use it, and `d759740e:results/worlds.md` has the scores.
 
 ## Choices
 

@@ -112,7 +112,7 @@ type Config struct {
 	// against 3 to 4 hours or a little more. It is off because no root below it is checked, so it
 	// must come from someone you trust. Set it if you have one and cannot wait, or no peer has the
 	// old blocks. See journal/returning-nodes.md and journal/catch-up.md; the estimates are in
-	// results/state.md.
+	// results/catch-up.md.
 	Checkpoint *chain.Ref
 	// History is how many recent blocks to keep, or AllHistory.
 	History uint64

@@ -141,7 +141,7 @@ type Config struct {
 	// It is off because it costs more: 1.27 copies against 1.21, and about 265 ms of a node's CPU
 	// for each block against 223 to 241. Small blocks took 1.7 to 1.8 copies against 1.5, to save
 	// 35 ms (simulated). Turn it on if blocks are large and fill up during their interval. See
-	// journal/streaming.md; the figures are in results/current.md and journal/open.md.
+	// journal/streaming.md; the figures are in results/network.md and journal/open.md.
 	Stream bool
 	Pace   segment.Pace // zero means segment.DefaultPace
 }

@@ -4,7 +4,7 @@
 
 Found by the outside check.
 
-In a storm of [the outside check](../../results/promises.md#every-failed-run) at `6e7253e`, seed 7005, `blocks/` alone was put back from a directory that had a checkpoint.
+In a storm of the outside check (`d759740e:results/promises.md`) at `6e7253e`, seed 7005, `blocks/` alone was put back from a directory that had a checkpoint.
 A node without one took over that checkpoint and its base, and logged that its state had been fetched under it. That state was replayed from block 0. No answer was wrong.
 
 ## Cause

@@ -11,7 +11,7 @@ Found by a reviewer of the fix of B08, and the outside check.
 
 `audit --bad-signer --damage --nodes 3`, which gives a node 20 s to be live again, failed in the review of [B08](B08-answers-from-the-past.md), on seeds 24502, 24504 and 24505. The signer had made a heavier branch, and no node could get all of it.
 
-Three storms of [the outside check](../../results/promises.md#every-failed-run) met it too. In two the chain was running, and in one of those the node had no `--allow-stale-start`: it followed each new block, and refused while the header was heavier.
+Three storms of the outside check (`d759740e:results/promises.md`) met it too. In two the chain was running, and in one of those the node had no `--allow-stale-start`: it followed each new block, and refused while the header was heavier.
 
 ## Cause
 

@@ -65,7 +65,7 @@ Someone who did not write the fix attacked it at `5635544c`, on real processes. 
 
 - **An outage of about 20 s begins a spell, with no liar.** It meets every test of a thin link, and the peer that was in mid-answer is kept, which is often a slow one. The link's return does not end the spell, since the pace is compared with that of the outage.
   Eighteen nodes were cut off for 18 or 22 s while they caught up from one peer with six times the chain's rate and three with half of it. Four began a spell, and took 235 to 304 s to the tip. The others took 27 to 74 s, and twelve of the older build 22 to 104.
-  [The site's case](../../results/promises.md#narrow-links) failed in three runs of three, each time at nodes that had begun a spell.
+  The site's case (`d759740e:results/promises.md`) failed in three runs of three, each time at nodes that had begun a spell.
 - **A liar can keep the spells from doubling.** One that outlasts its length by a minute counts as a gain, though a block or two buy that minute. So an honest peer that needs over 40 s for a block is cut off each time.
   With a block of 1 MB every 90 s and an honest peer of 1.8 times that rate, one liar held the head to block 6 of 16 after 21 minutes, in two runs of two. It then mistimed a cycle, and lost its hold. Without the liar, and with it on the older build, the node kept up.
 

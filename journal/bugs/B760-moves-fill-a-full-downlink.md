@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a trace of the [random worlds](../../results/worlds.md) 770067, 770071 and 770097, in simulation.
+Found by a trace of the random worlds (`d759740e:results/worlds.md`) 770067, 770071 and 770097, in simulation.
 
 Nodes with 1.5 to 2 times the chain's rate were up to 68 s behind for a minute or more after a cold start. Their downlinks were full, their segments took 3 to 4 s, and a third of the chunks that came were surplus, where a tenth is planned.
 
@@ -30,4 +30,4 @@ One optional field, and about 25 bytes for each segment of a backlog at each mov
 ## Review
 
 Someone who did not write the fix read it at `5635544c`, and saw both tests in `relay` fail when their rules are taken out. No older test was changed. A `Done` reaches only what is meant for its sender.
-On real processes, [24 nodes on thin uplinks](../../results/promises.md#narrow-links) reached the tip from a cold start, and stayed. No attack was run.
+On real processes, 24 nodes on thin uplinks (`d759740e:results/promises.md`) reached the tip from a cold start, and stayed. No attack was run.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a trace of the [random worlds](../../results/worlds.md) 770067, 770071 and 770097, in simulation. The fix of [B40](B40-runs-of-large-blocks.md) had brought it.
+Found by a trace of the random worlds (`d759740e:results/worlds.md`) 770067, 770071 and 770097, in simulation. The fix of [B40](B40-runs-of-large-blocks.md) had brought it.
 
 In 770071 a chain of 6.3 Mbit/s takes 7.5 in chunks, and 35 nodes have 9.55. One that lacked a few old blocks fetched them at 0.5 Mbit/s, and its head stood still for half a minute while most of its peers were at the tip.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a trace of [random world](../../results/worlds.md) 770053, in simulation.
+Found by a trace of random world (`d759740e:results/worlds.md`) 770053, in simulation.
 
 The publisher has 4.6 Mbit/s, four times the chain's mean rate, and had sent every block of a run within 3.8 s. Yet all nodes were up to 9.5 s behind, and many left the relay.
 

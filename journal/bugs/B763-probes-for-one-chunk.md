@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a trace of the [random worlds](../../results/worlds.md) 770053 and 770058, in simulation.
+Found by a trace of the random worlds (`d759740e:results/worlds.md`) 770053 and 770058, in simulation.
 
 While the publisher's link held a run of blocks back, a node with 95 peers received 50 useful chunks a second and 300 to 400 surplus ones, most of them from thin uplinks that were needed for the stream.
 

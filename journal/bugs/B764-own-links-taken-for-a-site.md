@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a trace of [random world](../../results/worlds.md) 770018, in simulation.
+Found by a trace of random world (`d759740e:results/worlds.md`) 770018, in simulation.
 
 There 119 nodes have 2.2 times the chain's mean rate, and are 3 to 5 s late in each run of large blocks. After a few runs they left the relay in mid-run to elect a leader, and were then 8 to 13 s behind.
 
@@ -28,4 +28,4 @@ A true site whose link queues without loss, and still gives each node half as mu
 ## Review
 
 Someone who did not write the fix read it at `5635544c`, and saw its test fail without it. No older scenario was changed, and none that had to pass has been marked. No attack was run.
-[A true site](../../results/promises.md#narrow-links) failed on real processes, but for [another cause](B380-upkeep-on-a-slow-downlink.md#review): with that rule taken out and this one in, it passed (one run).
+A true site (`d759740e:results/promises.md`) failed on real processes, but for [another cause](B380-upkeep-on-a-slow-downlink.md#review): with that rule taken out and this one in, it passed (one run).

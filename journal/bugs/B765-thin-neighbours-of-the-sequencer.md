@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Found by a trace of [random world](../../results/worlds.md) 770058, in simulation.
+Found by a trace of random world (`d759740e:results/worlds.md`) 770058, in simulation.
 
 The sequencer and twelve nodes share 37.9 Mbit/s, for a chain of 3. Nearly all of the 133 others fell behind in the first half minute, and were 52 s behind at the end.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a trace of [random world](../../results/worlds.md) 770018. All figures here are simulated.
+Found by a trace of random world (`d759740e:results/worlds.md`) 770018. All figures here are simulated.
 
 In a run of large blocks, a node whose link carried nine tenths of the run's rate lost a second in every second. Its oldest segment had 29 to 31 of 32 chunks for 5 s, while the link was full of useful chunks for 50 later ones.
 

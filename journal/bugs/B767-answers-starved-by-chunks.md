@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by traces of [random world](../../results/worlds.md) 770097 and of `cold-backlog`. All figures here are simulated.
+Found by traces of random world (`d759740e:results/worlds.md`) 770097 and of `cold-backlog`. All figures here are simulated.
 
 A node that returned to the relay with three or four blocks still to fetch got every new block at once. But its head stood still for 12 to 40 s, since all answers together had 0.1 to 1 of its 10 to 14 Mbit/s.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by traces of the [random worlds](../../results/worlds.md) 770001 and 770018. All figures here are simulated.
+Found by traces of the random worlds (`d759740e:results/worlds.md`) 770001 and 770018. All figures here are simulated.
 
 Nodes that were 3 s late in a run left the relay with up to 50 segments nearly whole, fetched those blocks over the same full link, and were 7 to 12 s behind. Some did so in every run.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by the author of the fix, in tracing the [random worlds](../../results/worlds.md#after-the-fixes) in which a few nodes fail.
+Found by the author of the fix, in tracing the random worlds (`d759740e:results/worlds.md`) in which a few nodes fail.
 
 In world 770077 three nodes with 347 Mbit/s were up to 26 s behind a chain of 12, and in 770049 one with 904 Mbit/s was 17 s behind. All failing nodes there, and in 770020, 770069 and 770098, had only TCP.
 In `scenarios/thin/far-streams-large.yaml` such nodes were 0.3 s behind in the relay. They left it after 20 s, and then lost half a second in every second. All figures here are simulated.

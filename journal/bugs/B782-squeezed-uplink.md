@@ -5,7 +5,7 @@ Keep other traffic from taking the last 0.5 Mbit/s, and allow UDP.
 
 ## How it showed
 
-Found by the author of the fix of B780, in tracing the [random worlds](../../results/worlds.md#after-the-fixes) in which a few nodes fail.
+Found by the author of the fix of B780, in tracing the random worlds (`d759740e:results/worlds.md`) in which a few nodes fail.
 
 In worlds 770033, 770064, 770079 and 770087 every failing node had an uplink that stepped down to about 1 Mbit/s, under cross traffic that was drawn for its former rate. That leaves a twentieth of it, for 3 to 14 s at a time.
 In 770026 it left a node without UDP 0.43 Mbit/s, for a chain of 12. All figures here are simulated.

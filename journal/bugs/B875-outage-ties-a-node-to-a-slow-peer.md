@@ -5,7 +5,7 @@
 Found by a tester of the fix of [B380](B380-upkeep-on-a-slow-downlink.md#review), on real processes at `5635544c`, with no liar. It broke promise 42.
 
 Of eighteen nodes that were cut off for about 20 s while they caught up, four needed 235 to 304 s for the tip, and the others 27 to 74 s.
-[The site's case](../../results/promises.md#narrow-links) failed in three runs of three. In one, five nodes did not reach the tip in 180 s.
+The site's case (`d759740e:results/promises.md`) failed in three runs of three. In one, five nodes did not reach the tip in 180 s.
 
 ## Cause
 
