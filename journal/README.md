@@ -13,6 +13,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [tails.md](tails.md) | Why light chains had long tails: too few spare stripes under loss, and nodes whose uplinks fail |
 | [group-member.md](group-member.md) | A signer in a group: the high-water mark, hot standbys, passing the lead, and why the roll call went |
 | [replicated-journal.md](replicated-journal.md) | Raft among the signers: the transport, snapshots of 40 bytes, old disks, and what failover costs |
+| [group-speed.md](group-speed.md) | Quicker commits and failovers among distant signers |
 | [signer-state.md](signer-state.md) | How a signer gets its state from a pruned node, while finality moves on |
 | [streaming.md](streaming.md) | Sending a block while it is built: segment sizes, signatures, and applying writes speculatively |
 | [datagram.md](datagram.md) | One datagram transport: who shares out a downlink, how links are measured, and how history stays fair |
@@ -75,6 +76,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [rpc.md](rpc.md) | Our own JSON-RPC envelope, and a way in for blocks that skips JSON |
 | [callers.md](callers.md) | Charging callers for the time that they take, and why wall time misled us |
 | [changes.md](changes.md) | A stream of changes that subscribers pull, with undo and resuming |
+| [transactions.md](transactions.md) | Passing transactions on to the sequencer |
 | [operators.md](operators.md) | Telling an operator what is wrong |
 | [ethereum.md](ethereum.md) | go-ethereum as the engine of a chain on Tessel, and what its tracing hook does not say |
 | [time-left.md](time-left.md) | How long a catch-up has left, and why the estimate is a rough one |

@@ -3,7 +3,7 @@
 ## Open bugs
 
 Each has a page, and a test that is expected to fail. One against promises 1 to 4 loses data or gives a wrong answer, and so also has a line in [the README](../README.md#known-issues).
-A bare number is one of [the five promises](../docs/promises.md). One with a P is from [the longer list](../lab/outside/PROMISES.md), and its verdict (`d759740e:results/promises.md`) names the bug.
+A bare number is one of [the five promises](../README.md#what-it-promises). One with a P is from [the longer list](../lab/outside/PROMISES.md).
 
 | | What is left, and how to avoid it | State | Promise |
 |---|---|---|---|
@@ -38,8 +38,7 @@ A bare number is one of [the five promises](../docs/promises.md). One with a P i
 
 ## Not yet settled
 
-- **Of 100 fresh random worlds, 27 broke promise 5** in their last minute, and one did not finish (`d759740e:results/worlds.md`). All have been run again after later fixes, one only in small, and 11 then passed. That page names the open bug for each of the rest, but a few were not traced.
-- **Of another 100, after those fixes, 19 broke it**, and one did not finish (`d759740e:results/worlds.md`). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](bugs/B39-sites.md#a-node-that-reaches-no-bootstrap).
+- **Of 100 fresh random worlds, 19 broke promise 5** in their last minute, and one did not finish (`d759740e:results/worlds.md`). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](bugs/B39-sites.md#a-node-that-reaches-no-bootstrap).
 - Seen only in simulation, with no test yet: liars undo much of what [B766](bugs/B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.
 - One real run of three of [B561](bugs/B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.
 - Two real nodes on starved cores once fetched no block for about 35 s beside a live archive. They may have deferred to a mate at their site that was fetching a snapshot. It has not been repeated.
@@ -51,13 +50,12 @@ A bare number is one of [the five promises](../docs/promises.md). One with a P i
 - `go run ./lab/defences` reports "A rival at the tip does not hide that the download is late" as not seen to fail, with and without the fix of [B942](bugs/B942-fragments-rest-the-only-peer.md). Its test passes without that defence, so it no longer shows that the defence is needed. Why has not been traced.
 - History yields to a queue at its sender while its receiver is getting chunks, and can sink to a few KB a second. That was cured only for senior peers ([B45](bugs/B45-drained-friend.md)).
 
-The rest of this page lists limits and missed goals. Its figures are from before the fixes of B01 and the rest, unless it names a bug.
+The rest of this page lists limits and missed goals. Its figures are from before `d759740e`, unless it says otherwise.
 
 ## Limits by design
 
 - No one genesis file serves a verifying client on both sides of a key rotation. It refuses, and is never wrong: change files when the chain reaches the rotation ([B101](bugs/B101-retired-key-fools-clients.md)).
 - A lone signer with a new journal cannot know of blocks that none of its node's peers shows it, and may sign rivals of them. To fail over, run a group of signers ([why](bugs/B02-sequencer-signs-rivals.md)).
-- After any loss on disk, a node that reaches none of the peers that it knows refuses queries until it does, or until `tessel db unwind` ([B483](bugs/B483-directory-renamed-back.md)).
 - While the chain is stopped, a node that has lost both copies of its head record waits for its operator. An older directory that is started with `--allow-stale-start` answers from its old head, as stale ([why](head-record.md#the-two-cases-that-have-no-other-fix)).
 - The time left in a catch-up is [a rough estimate](time-left.md). From genesis it is usually too short, by half or more on a slow disk.
 
@@ -75,11 +73,10 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 - Beside a peer's one score, the relay and the fetcher each keep their own measures of its speed.
 - The GitHub workflow has never been run.
-- `p2p.Network` has 71 methods, and is probably several types: connections, datagrams, circuits and dial-backs.
+- `p2p.Network` has over 70 methods, and is probably several types: connections, datagrams, circuits and dial-backs.
 
 ## The lab
 
-- The first relay was scored on only a part of the 200 worlds, and mostly the lighter ones (`d759740e:results/worlds.md`).
 - The simulator's median for whole blocks is a fifth to a third below that of 100 real machines, though its p99 is within 7%. It takes all machines to be equally quick, and lets no datagram overtake another.
 - An attack on 4,000 simulated nodes can need more than 32 GB, and so can `tip-16000`.
 - In an hour's soak, descriptors rose from 40 to 49.
@@ -123,7 +120,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - Joining a block from its segments takes 2.8 ms after the last has come. Most of that could be done as they arrive.
 - The simulator takes a header's word for which attempt it is, so it undercharges a block that differs from its stream.
 - Streaming costs small blocks more than it gains: history blocks took 1.7 to 1.8 copies against 1.5, to save 35 ms at p99.
-- The devnet does not use the journal of package `sequencer`. What its two fsyncs add to the lag has not been measured.
+- Neither the lab's signer nor a devnet's lone one keeps a journal. What a lone signer's two fsyncs add to the lag has not been measured.
 
 ## The state
 
@@ -223,7 +220,6 @@ See [congestion-collapse.md](congestion-collapse.md).
 - A node whose every path carries under a third of the chain's rate can fall half a minute behind. It returns to the relay only if it has UDP, and while its estimate of its downlink, which sinks to what arrives, has room for the stream.
 - When most of its peers are seconds behind too, as at the start of `thin-all`, two in three of a node's requests are refused, because "following" is taken to cover the newest blocks. Each costs a round trip.
 - In `overload` the slow nodes use 0.60 to 0.65 of their link, down from 0.70 ([left-behind.md](left-behind.md#what-it-cost)), and 0.8 is wanted ([thin-links.md](thin-links.md#overload)). At full size the others' p99 is 423 ms, against a limit of 398.
-- A clump of over three blocks after a gap of over 6 s makes every node refuse queries until it has most of them, as promise 3 asks. World 5142 ends in one, and so fails.
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
 - Thirty nodes of 100 behind one link of 8 Mbit/s, with a block of 150 KB a second, need about two minutes to settle at the tip, and are up to 27 s behind until then (one seed).
 - Since `8a7a438`, slow nodes in a small `overload` (60 nodes, 40 s) use 0.3 to 0.6 of their link, where they used 0.73. The cause is the trial of more peers in `breadth.go`.
