@@ -97,9 +97,19 @@ def minority(g):
 def partition(g):
     """Cuts the leader's minority off, one way or both. Only the rest may go on."""
     few = [leader := g.leader()] + random.sample(g.others(leader), len(g.members) // 2 - 1)
-    g.cut(few, g.others(*few), random.choice(["both", "send", "receive"]))
-    with g.outnumbered(few):
+    g.cut(few, g.others(*few), how := random.choice(["both", "send", "receive"]))
+    with g.outnumbered(few, heard=how == "receive"):
         g.goes_on("blocks, beyond a partition", 10)
+
+
+@step
+def one_builder(g):
+    """A minority loses power, and all but one of the rest lose their nodes. The lead must find that one."""
+    power_cut(*(few := g.minority()))
+    builder, *unfit = random.sample(g.others(*few), len(few) + 1)
+    for m in unfit:
+        random.choice([m.node.stop, lambda: cut_from_node(g, m)])()
+    g.goes_on("blocks, with one member that can build", by=[builder])
 
 
 @step
@@ -292,7 +302,7 @@ def outgrown(g):
     time.sleep(12)
 
 
-STORM = ["minority"] * 4 + ["melee", "disks"] * 2 + "partition backup blackout amnesia unwind other-branch handover full-disk".split()
+STORM = ["minority"] * 4 + ["melee", "disks"] * 2 + "partition one-builder backup blackout amnesia unwind other-branch handover full-disk".split()
 
 
 def play(g, args):

@@ -30,7 +30,7 @@ class Judge:
         self.outcomes = {e["id"]: e["outcome"] for e in self.of["outcome"]}
         self.genesis = g = Block()
         g.hash, g.height, g.weight, g.pairs, g.begun, g.released = model.Signer().genesis.hash, 0, 0, {}, 0, 0
-        self.blocks = {hexed(g.hash): g}
+        self.blocks, self.releases = {hexed(g.hash): g}, collections.defaultdict(dict)
         self.trace(events)
         self.order = sorted(self.blocks.values(), key=lambda b: b.begun)
         for judge in self.succession, self.challenges, self.minorities, self.engines, self.answers:
@@ -50,6 +50,7 @@ class Judge:
         for e in events:
             if found := header_of(e):
                 first.setdefault(found[0], (found[1], e["t"]))
+                self.releases[found[0]].setdefault(e["who"], e["t"])
         for name, (h, t) in sorted(first.items(), key=lambda item: item[1][0].height):
             parent = self.blocks.get(hexed(h.parent))
             begin = parent and next((e for e in children[hexed(h.parent)] if root_of(parent.pairs | e["writes"]) == h.root), None)
@@ -83,8 +84,10 @@ class Judge:
             tips = tips - {b.parent} | {b}
 
     def minorities(self):
+        """If the rest still hear a minority, they may save and commit its blocks. It cannot learn that."""
         for e in self.of["minority"]:
-            early = [b for b in self.order[1:] if b.who in e["members"] and e["since"] < b.begun and b.released < e["t"]]
+            early = [(b, who) for b in self.order[1:] if b.who in e["members"] and e["since"] < b.begun
+                     for who, t in self.releases[hexed(b.hash)].items() if t < e["t"] and (who in e["members"] or not e.get("heard"))]
             self.rule("P90 P91 nothing is confirmed or leaves without a majority", not early, e, early)
 
     def engines(self):
@@ -102,7 +105,7 @@ class Judge:
             b = self.blocks.get(e["hash"])
             if self.rule("P90 a node answers with a released block's state", b and b.released < e["t"] and e["values"] == [b.pairs.get(k) for k in KEYS], e):
                 last, latest[e["who"]] = latest.get(e["who"], b), b
-                self.rule("P88 a node's answers never go back", not last.beats(b) or not model.descends(last, self.final_at(e["t"])), last, e)
+                self.rule("P88 a node's answers never go back", not last.beats(b) or not model.compatible(last, self.final_at(e["t"])), last, e)
 
 
 def doctored(events, judge):
@@ -113,7 +116,7 @@ def doctored(events, judge):
     def child(parent, challenge=b"", **writes):
         writes = {"count": str(parent.height + 1), "id": "planted"} | writes
         h = sample._replace(height=parent.height + 1, parent=parent.hash, weight=parent.weight + 1, root=root_of(parent.pairs | writes), challenge=challenge)
-        return [{"e": "begin", "t": end + 1, "who": "m0", "id": "planted", "parent": hexed(parent.hash), "writes": writes}, {"e": "out", "t": end + 2, "header": hexed(model.HEADER.pack(*h))}]
+        return [{"e": "begin", "t": end + 1, "who": "m0", "id": "planted", "parent": hexed(parent.hash), "writes": writes}, {"e": "out", "t": end + 2, "who": "m0", "header": hexed(model.HEADER.pack(*h))}]
 
     unwind = [{"e": "unwind", "t": end, "id": "back", "to": hexed(tip.parent.hash)}, {"e": "outcome", "t": end, "id": "back", "outcome": "confirmed"}]
     applied, answer = next(e for e in judge.of["engine"] if e["call"] == "apply") | {"t": end}, judge.of["answer"][0] | {"t": end}
@@ -125,6 +128,7 @@ def doctored(events, judge):
         ("no rival", unwind + child(tip)),
         ("a challenge", unwind + child(tip.parent, b"\1")),
         ("without a majority", child(tip) + [{"e": "minority", "t": end + 3, "since": end, "members": ["m0"]}]),
+        ("without a majority", child(tip) + [{"e": "minority", "t": end + 3, "since": end, "members": ["m0"], "heard": True}]),
         ("its block's state", [applied | {"pairs": {}}]),
         ("a child or an ancestor", [applied]),
         ("a node answers", [answer | {"values": []}]),

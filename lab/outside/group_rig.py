@@ -74,7 +74,7 @@ class Machine:
 
     def lose(self, part, old):
         """Empties a part of the disk, or puts its backup in its place."""
-        shell(f"rm -rf {self.dir}/{part}" + f" && cp -a {self.dir}.old/{part} {self.dir}/" * old)
+        shell(f"rm -rf {self.dir}/{part}" + f" && cp -a {self.dir}.old/{part} {self.dir}/" * old + f" && sync -f {self.dir}")
         counts[f"{'old' if old else 'empty'} {part}"] += 1
 
     def command(self, *words):
@@ -207,13 +207,13 @@ class Group:
         nft("flush chain ip cuts arriving")
 
     @contextlib.contextmanager
-    def outnumbered(self, machines):
-        """Tells the judge that these reach no majority meanwhile."""
+    def outnumbered(self, machines, heard=False):
+        """Tells the judge that these hear no majority meanwhile, and whether their own packets still arrive."""
         since = time.time()
         try:
             yield
         finally:
-            self.record("minority", members=[m.name for m in machines], since=since)
+            self.record("minority", members=[m.name for m in machines], since=since, heard=heard)
 
     def heal(self, wait=True):
         """Ends every fault. Each member must then vote, and its engine and its node must come to a new block."""
