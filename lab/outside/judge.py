@@ -517,7 +517,8 @@ class Judge:
         self.expect(code in (None, NOT_LIVE, PRUNED, OVER_LIMIT), "P30 error code", e["error"])
         if code and code != OVER_LIMIT and (s := self.steady(e, e["before"], e["status"])):
             fits = [b for b in f["after"] if descends(self.block(s["head"]), b) and self.retained(self.life(e), s, b.height + 1)]
-            self.expect(not fits, "P33 resumption refused", fits[:1], e["error"], s)
+            baseless = any(self.life(e).disk.checkpoints) and not s["head"]["height"] and s["state"] == "syncing"  # it is fetching a state, and will never have block 1
+            self.expect(not fits or baseless and code == NOT_LIVE, "P33 resumption refused", fits[:1], e["error"], s)
 
     def on_change(self, e):
         f = self.followers[e["follower"]]

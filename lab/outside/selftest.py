@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Shows that the judge can fail: python3 selftest.py RECORD doctors a storm's record in one way at a time, and each rule must catch its own."""
-import copy, json, multiprocessing, os, re, sys
+import collections, copy, json, multiprocessing, os, re, sys
 
 import judge, model, record, shapes, timely
 from rig import RECORDS, hexed, unhex
@@ -80,6 +80,16 @@ def first_after_resuming(e):
     return id(e) in resumed and e.get("result", {}).get("type") == "apply" and e["result"]["hash"] not in resumed[id(e)]
 
 
+def resumes_at_source(e):
+    return e["e"] == "resume" and e["node"] == "source" and e["before"] and last(e)
+
+
+def refused_at_block_0(e):
+    """Only a node with a checkpoint may do that."""
+    e["before"].update(state="syncing", head=(first := ref(lambda b: b.height == 0)), finalized=first)
+    e.update(after=[first["hash"]], error={"code": -32001}, status=e["before"])
+
+
 def waiting(e, *harmed, **flags):
     """The node has just started on a still chain, and says that it waits for a proof."""
     e["status"].update(state="syncing", reason="waiting for a block signed since this node started")
@@ -108,6 +118,11 @@ for e in events:
         resumed[id(e)] = resuming.pop(e["follower"])
     elif e["e"] == "resume":
         resuming[e["follower"]] = e["after"]
+subscriptions = collections.defaultdict(list)
+for e in events:
+    if e["e"] in ("change", "heads") and "result" in e:
+        subscriptions[e["t0"]].append(id(e))
+inner = {event for ids in subscriptions.values() for event in ids[1:-1]}  # neither the first of its subscription nor the last
 tip, low = sound.block(end["tip"]), lambda: ref(lambda b: b.height == 1)
 last_head = [e for e in events if e["e"] == "heads" and e["node"] == "source" and e["t"] < end["t"]][-1]
 last_change = [e for e in events if e["e"] == "change" and "result" in e and e["t"] < end["t"] and e["result"]["hash"] == end["tip"]][-1]
@@ -115,7 +130,7 @@ last_change = [e for e in events if e["e"] == "change" and "result" in e and e["
 # The rule, which events may be doctored, and how.
 DOCTORINGS = [
     ("P1 unsigned", steady, lambda e: e["after"]["head"].update(hash=flipped(e["after"]["head"]["hash"]))),
-    ("P1 invalid head", lambda e: steady(e) and e["t"] > events[-1]["t"] - 20, lambda e: both(e, head=ref(lambda b: not b.valid))),
+    ("P1 invalid head", lambda e: steady(e) and last(e), lambda e: both(e, head=ref(lambda b: not b.valid))),
     ("P7 base without a checkpoint", lambda e: steady(e) and e["node"] == "n1", lambda e: both(e, base=e["after"]["finalized"])),
     ("P9 saved below head", steady, lambda e: e["after"]["saved"].update(diffs=e["after"]["head"]["height"] - 1)),
     ("P9 saved fell", lambda e: steady(e) and e["after"]["finalized"]["height"] > 9, lambda e: e["after"]["saved"].update(headers=1)),
@@ -130,9 +145,9 @@ DOCTORINGS = [
     ("P27 readyz", lambda e: e["e"] == "ready" and e["before"] == e["after"] and e["ready"] == 503, lambda e: e.update(ready=200)),
     ("P28 minHeight", lambda e: "minHeight" in e.get("params", {}) and "result" in e, lambda e: e["params"].update(minHeight=e["result"]["height"] + 1)),
     ("P29 diff", lambda e: e.get("method") == "getBlock" and e.get("result", {}).get("diff"), lambda e: e["result"]["diff"].pop()),
-    ("P31 head", lambda e: notice(e, "head", "heads") and e["node"] == "source" and e["t"] > e["t0"] + 1, drop),
-    ("P31 reorg", lambda e: notice(e, "reorg", "heads") and e["t"] > e["t0"] + 2, lambda e: e["result"]["removed"].pop()),
-    ("P32 in order", lambda e: notice(e, "apply") and e["t"] > e["t0"] + 0.5, drop),
+    ("P31 head", lambda e: notice(e, "head", "heads") and e["node"] == "source" and id(e) in inner, drop),
+    ("P31 reorg", lambda e: notice(e, "reorg", "heads") and id(e) in inner, lambda e: e["result"]["removed"].pop()),
+    ("P32 in order", lambda e: notice(e, "apply") and id(e) in inner, drop),
     ("P32 changes", lambda e: notice(e, "undo") and e["result"]["changes"], lambda e: e["result"]["changes"][0].update(value="0x00ff00")),
     ("P36 finalized fell", lambda e: steady(e) and e["after"]["finalized"]["height"] > 200, lambda e: both(e, finalized=ref(lambda b: b.height == 1))),
     ("P39 P41 at the best tip of a still chain", lambda e: e["e"] == "reach" and e["still"], lambda e: e["status"].update(head=parent_of(e["status"]["head"]))),
@@ -147,10 +162,10 @@ DOCTORINGS = [
     ("P40 P72 live below its former head after damage", lambda e: steady(e) and e["after"]["finalized"]["height"] > 200, lambda e: damaged(e, both(e, head=ref(lambda b: b.height == 100)))),
     ("P57 submission refused", lambda e: e["e"] == "submitted" and not e["reply"] and sound.block(e["hash"]).height < 100, lambda e: e.update(reply="rejected")),
     ("P57 ruled-out block accepted", lambda e: e["e"] == "submitted" and "ruled out" in e["reply"], lambda e: e.update(reply="")),
-    ("P67 confirmed block lost", lambda e: e["e"] == "call" and e["node"] == "source" and e["after"] and e["t"] > events[-1]["t"] - 5, lambda e: e["after"]["best"].update(weight=1)),
-    ("P67 confirmed certificate lost", lambda e: e["e"] == "call" and e["node"] == "source" and e["after"] and e["t"] > events[-1]["t"] - 5, lambda e: e["after"]["certified"].update(height=1)),
-    ("P73 a lower block named as final", lambda e: notice(e, "apply") and e["result"]["finalized"]["height"] > 200, lambda e: e["result"].update(finalized=ref(lambda b: b.height == 1))),
-    ("P74 status refused", lambda e: steady(e) and e["t"] > events[-1]["t"] - 5, lambda e: e.update(before=None)),
+    ("P67 confirmed block lost", lambda e: e["e"] == "call" and e["node"] == "source" and e["after"] and last(e), lambda e: e["after"]["best"].update(weight=1)),
+    ("P67 confirmed certificate lost", lambda e: e["e"] == "call" and e["node"] == "source" and e["after"] and last(e), lambda e: e["after"]["certified"].update(height=1)),
+    ("P73 a lower block named as final", lambda e: notice(e, "apply") and e["follower"] < 6 and e["result"]["finalized"]["height"] > 200, lambda e: e["result"].update(finalized=ref(lambda b: b.height == 1))),
+    ("P74 status refused", lambda e: steady(e) and last(e), lambda e: e.update(before=None)),
     ("P1 invalid block served", lambda e: answer(e) and last(e), lambda e: e["result"].update(ref(lambda b: not b.valid))),
     ("P2 live below the checkpoint", lambda e: steady(e) and last(e), lambda e: both(e, head=low()) or restarted(e, checkpoint=repr(tip.ancestor(9)))),
     ("P7 base is final", lambda e: steady(e) and last(e), lambda e: both(e, base=e["after"]["head"])),
@@ -177,7 +192,8 @@ DOCTORINGS = [
     ("P32 finalized", lambda e: e is last_change, lambda e: e["result"].update(finalized=ref(lambda b: b is tip))),
     ("P32 final block undone", lambda e: notice(e, "apply") and e["result"]["finalized"]["height"] > 200 and e["follower"] < 6, lambda e: e["result"].update(low(), type="undo")),
     ("P33 resumed with nothing missed", first_after_resuming, lambda e: e["result"].update(type="undo")),
-    ("P33 resumption refused", lambda e: e["e"] == "resume" and e["node"] == "source" and e["before"] and last(e), lambda e: e.update(error={"code": -32004}, status=e["before"])),
+    ("P33 resumption refused", resumes_at_source, lambda e: e.update(error={"code": -32004}, status=e["before"])),
+    ("P33 resumption refused", resumes_at_source, refused_at_block_0),
     ("P33 follower at the tip in the end", lambda e: e is last_change, drop),
     ("P35 head contains finalized", lambda e: steady(e) and last(e), lambda e: both(e, head=low())),
     ("P36 finalized is final", lambda e: steady(e) and last(e), lambda e: both(e, finalized=e["after"]["head"])),
@@ -198,7 +214,7 @@ DOCTORINGS = [
     ("P24 answer without a proof", lambda e: answer(e) and last(e), lambda e: e["result"].update(stale=False) or restarted(e, allow_stale_start=True)),
     ("P72 a certificate was taken back", lambda e: steady(e) and last(e), lambda e: both(e, certified=low()) or [damaged(e, None), restarted(e)]),
     ("P8 an announced head was lost at a restart", lambda e: steady(e) and last(e), lambda e: both(e, head=low()) or restarted(e)),
-    ("P32 final block undone", lambda e: first_after_resuming(e) and e["result"]["finalized"]["height"] > 200 and e["follower"] == 6, lambda e: e["result"].update(low(), type="undo")),
+    ("P32 final block undone", lambda e: id(e) in resumed and e.get("result", {}).get("height", 0) > 2 and e["follower"] == 6, lambda e: e["result"].update(low(), type="undo")),
     ("P30 shape", steady, lambda e: e["after"].update(misfit=shapes.misfit(e["after"] | {"addresses": ["a"], "peers": {"inbound": 0, "outbound": "0"}}, "status"))),
     ("P30 code of a wrong call", answer, lambda e: e.update(due=-32602)),
     ("P30 not yet, or no longer", lambda e: answer(e) and last(e), lambda e: e["params"].update(block="latest") or refused(e, -32004)),

@@ -75,7 +75,7 @@ class Judge(judge.Judge):
     def far_behind(self, head):
         """A better chain needs over 64 blocks applied, or over 3 with a tip signed over 6 s after the fork, whose time stands in
         for that of a next header which the node may lack. Or finality is over 3 above the head, or rules it out."""
-        forks = ((b, fork_of(b, head)) for b in self.blocks.values() if b.beats(head))
+        forks = ((b, fork_of(b, head)) for b in self.blocks.values() if b.valid and b.beats(head))
         return (self.final.height > head.height + 3 or not compatible(head, self.final)
                 or any(b.height - fork.height > (3 if b.time - fork.time > 6000 else 64) for b, fork in forks))
 
