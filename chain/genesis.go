@@ -117,6 +117,11 @@ func (g *Genesis) SequencerKey(height uint64) ed25519.PublicKey {
 	return ed25519.PublicKey(g.sequencerAt(height).PublicKey)
 }
 
+// KeyRetired reports whether finality has passed a height, and the next block must have another key than that one had.
+func (g *Genesis) KeyRetired(height, final uint64) bool {
+	return height <= final && !g.SequencerKey(height).Equal(g.SequencerKey(final+1))
+}
+
 func (g *Genesis) sequencerAt(height uint64) *Sequencer {
 	i := len(g.Sequencers) - 1
 	for i > 0 && g.Sequencers[i].FromHeight > height {

@@ -58,7 +58,7 @@ func (p *Prover) onPath(peer *machine.Peer, m *wire.NoncePath) {
 	// Defence: a path that is no news costs no signature check.
 	case t == nil || len(m.Path) >= t.shortest:
 	// Defence: a retired key proves nothing.
-	case p.retired(m.Header):
+	case p.cfg.Genesis.KeyRetired(m.Header.Height, p.cfg.Final().Height):
 	// Defence: a path must lead to its header's challenge.
 	case ChallengeOf(RootOf(m.Digest, m.Path), m.Final) != m.Header.Challenge:
 		p.judge.Lied(peer, "sent a path that does not lead to its header's challenge")
@@ -71,12 +71,6 @@ func (p *Prover) onPath(peer *machine.Peer, m *wire.NoncePath) {
 		}
 		p.answer(t, m)
 	}
-}
-
-// retired reports that finality has passed the last block that a header's key may sign.
-func (p *Prover) retired(h *chain.Header) bool {
-	g, final := p.cfg.Genesis, p.cfg.Final().Height
-	return h.Height <= final && !g.SequencerKey(h.Height).Equal(g.SequencerKey(final+1))
 }
 
 // answer extends a checked path for a tree's root down to each of its leaves.

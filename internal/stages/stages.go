@@ -125,7 +125,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.payloads = payloads.New(s.loop, s.tree, s.head, s.saver, s.window, s.finality, s.repairer, s.headers, config.Rule)
 	s.repairer.JudgeWith(s.payloads.Check)
 	s.liveness = liveness.New(s.loop, s.tree, s.head, s.saver, s.finality, s.headers,
-		liveness.Config{MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart})
+		liveness.Config{Genesis: config.Genesis, MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart})
 	s.view = view.NewWriter(view.Config{Store: store, State: st, Genesis: genesis, Start: s.loop.Start, Now: env.Now, MaxHeadAge: config.MaxHeadAge, Timeout: config.ReaderTimeout,
 		Check: s.payloads.Check})
 	s.applier = applier.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.headers, s.payloads, s.liveness, s.view, config.Readers)

@@ -29,6 +29,7 @@ const (
 
 // Config is what an operator decides.
 type Config struct {
+	Genesis    *chain.Genesis
 	MaxHeadAge time.Duration
 	// Off by default: see node.Config.AllowStaleStart and journal/liveness.md.
 	AllowStaleStart bool
@@ -91,6 +92,7 @@ func (m *Monitor) Decide(a Activity) (Mode, string) {
 	if m.atStart == nil && m.head.Recovered() {
 		m.atStart = head
 	}
+	m.dropRetiredProofs()
 	mode, reason := m.decide(a)
 	if mode == Live && !m.isRecorded(head) {
 		mode, reason = Syncing, "saving how far it has come"

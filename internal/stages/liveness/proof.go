@@ -47,6 +47,14 @@ func (m *Monitor) Proved(proof Proof) {
 	m.proofs = m.proofs[max(0, len(m.proofs)-maxProofs):]
 }
 
+// dropRetiredProofs forgets those whose key finality has retired since they came. Whoever has stolen
+// such a key could otherwise answer a new node's first nonce with a block that every head beats.
+func (m *Monitor) dropRetiredProofs() {
+	m.proofs = slices.DeleteFunc(m.proofs, func(p heldProof) bool {
+		return m.config.Genesis.KeyRetired(p.Header.Height, m.finality.Top().Height)
+	})
+}
+
 // NeedsProof is true until the node has been live on a prompt proof. Until then its answers are stale.
 func (m *Monitor) NeedsProof() bool { return !m.fresh }
 

@@ -146,6 +146,7 @@ func New(t testing.TB, c Config) *Parts {
 	p.History, p.Repairer, p.Scrubber = history.New(p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Finality, c.History)
 	p.Headers = headers.New(p.Loop, p.Store, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.Repairer)
 	p.Payloads = payloads.New(p.Loop, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.Repairer, p.Headers, c.Rule)
+	c.Liveness.Genesis = network.Genesis
 	p.Liveness = liveness.New(p.Loop, p.Tree, p.Head, p.Saver, p.Finality, p.Headers, c.Liveness)
 	p.View = view.NewWriter(view.Config{Store: p.Store, State: p.State, Genesis: Genesis, Start: Start, Now: p.Now, MaxHeadAge: c.Liveness.MaxHeadAge})
 	p.Applier = applier.New(p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Window, p.History, p.Headers, p.Payloads, p.Liveness, p.View, 0)
