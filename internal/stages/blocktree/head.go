@@ -198,7 +198,12 @@ func (h *Head) Slide(depth uint64) {
 func (h *Head) Reroot(final *chain.Header) {
 	h.noteFormerFinal()
 	if h.tree.Root().Ref() != final.Ref() {
+		seen := h.loop.Now().Sub(h.loop.Start)
+		if n := h.tree.Get(final.Ref()); n != nil {
+			seen = n.Notes.seen
+		}
 		h.tree.Reroot(final)
+		h.tree.Root().Notes.seen = seen
 	}
 	h.startAtRoot()
 	h.FinalizeTrunk(final)
