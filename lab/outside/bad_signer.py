@@ -345,7 +345,7 @@ class Story(storm.Storm):
         return super().new_chain(Chain)
 
     def run(self):
-        self.record("begin", seed=self.args.seed)
+        self.record("begin", seed=self.args.seed, extends_refused=True)
         storm.nft(storm.FIREWALL)
         self.start_clients()
         self.processes = []  # the accomplices' program ends with this one

@@ -16,6 +16,14 @@ PROGRAMS = {
     "mirror": ("examples/mirror", "."),
 }
 
+# No job needs these, so they are built only by name. The old ones are the last release's.
+RELEASE = "d759740e"
+OTHERS = {
+    "member-clock": (".", "-overlay={folder}/overlay.json", "./lab/outside/member"),
+    "tessel-old": ("{folder}/release", "-buildvcs=false", "./cmd/tessel"),
+    "sequencer-old": ("{folder}/release", "-buildvcs=false", "./examples/sequencer"),
+}
+
 
 def write_clock_overlay(folder):
     """A process cannot have a wall clock of its own. So time.Now adds WRONG_BY seconds, from the Unix time WRONG_FROM until WRONG_UNTIL."""
@@ -32,19 +40,20 @@ def write_clock_overlay(folder):
 
 
 def build(folder, name):
-    module, *words = PROGRAMS[name]
-    if name == "tessel-clock":
-        write_clock_overlay(folder)
-    subprocess.run(["go", "build", "-o", f"{folder}/{name}", *[w.format(folder=folder) for w in words]], cwd=f"{CHECKOUT}/{module}", check=True)
+    module, *words = [word.format(folder=folder) for word in (PROGRAMS | OTHERS)[name]]
+    subprocess.run(["go", "build", "-o", f"{folder}/{name}", *words], cwd=os.path.join(CHECKOUT, module), check=True)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=os.path.abspath)
-    parser.add_argument("programs", nargs="*", metavar="program", help="by default all: " + ", ".join(PROGRAMS))
+    parser.add_argument("programs", nargs="*", metavar="program", help=f"by default {', '.join(PROGRAMS)}; there are also {', '.join(OTHERS)}")
     args = parser.parse_args()
-    if unknown := set(args.programs) - set(PROGRAMS):
+    if unknown := set(args.programs) - set(PROGRAMS | OTHERS):
         parser.error("no such program: " + ", ".join(unknown))
     os.makedirs(args.folder, exist_ok=True)
+    write_clock_overlay(args.folder)
+    if any(name.endswith("-old") for name in args.programs):
+        subprocess.run(["tar", "-x"], input=subprocess.check_output(["git", "archive", "--prefix=release/", RELEASE], cwd=CHECKOUT), cwd=args.folder, check=True)
     with concurrent.futures.ThreadPoolExecutor(3) as pool:
         list(pool.map(lambda name: build(args.folder, name), args.programs or PROGRAMS))

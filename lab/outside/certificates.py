@@ -1,10 +1,10 @@
 """Scenarios about certificates that are signed by mistake, and servers that pass a block off as final."""
-import json, threading, time
+import json, random, subprocess, time
 
 import model
 from callers import serve_rpc, tessel_get
-from rig import Node, Refused, hexed
-from scenarios import answer, at, balance, expect, history, scenario
+from rig import RPC_PORT, Node, Refused, background, hexed
+from scenarios import answer, at, balance, expect, history, mixed, prove, scenario
 
 
 def accepts(node, block):
@@ -83,3 +83,40 @@ def lying_finality(net, args):
             honest = lie == "a true certificate" and not swapped
             expect(not unsettled and (done.returncode == 0 and final and lie == "a true certificate" or done.returncode == 1 and not honest or lie == "another block's certificate" and final),
                    "P62 tessel get --block finalized", lie, swapped, done.returncode, done.stdout, done.stderr)
+
+
+@scenario
+def fast_tip(net, args):
+    """Blocks come every 60 ms, with shallow reorgs, invalid rivals and unforced certificates. No live node may refuse, and `tessel get --block finalized` must succeed (P26, P62, P89)."""
+    net.lag, make, deadline = 0, mixed(10, 20000, 0.003), time.time() + args.seconds
+    nodes = [Node(net, f"n{i}", history=[1, "all", 5][i], no_udp=i == 2).start().watch() for i in range(3)]
+    prove(*nodes)
+    net.finalize(1)
+
+    def ask(node):
+        while time.time() < deadline:
+            try:
+                expect(not node.call("getState", keys=["0x01"])["stale"], "P27 stale at the tip", node.name)
+            except Refused as e:
+                expect(False, "P26 a live node refused", node.name, e, net.tip.height, node.brief())
+            time.sleep(0.002)
+
+    def get():
+        while time.time() < deadline:
+            done = subprocess.run([net.program, "get", "--genesis", net.genesis, "--rpc", f"http://{random.choice(nodes).ip}:{RPC_PORT}", "--block", "finalized", "0x01"], capture_output=True, text=True)
+            expect(done.returncode == 0, "P62 tessel get failed at an honest node", done.stderr)
+    time.sleep(1)
+    threads = [background(ask, node) for node in nodes] + [background(get)]
+    net.source.certify = lambda block: Node.certify(net.source, block, force=False)
+    while time.time() < deadline:
+        if (draw := random.random()) < 0.15 and net.tip.height > net.final.height + 2:
+            net.reorg(d := random.randint(1, 2), make, random.choice([1, d, d + 1]))
+        elif draw < 0.25:
+            net.add(make(), flaw="root", weight=random.choice([1, 3]))
+        else:
+            net.add(make())
+        if random.random() < 0.3:
+            net.finalize(max(0, net.tip.height - random.choice([3, 5, 8])))
+        time.sleep(0.06)
+    for thread in threads:
+        thread.join()

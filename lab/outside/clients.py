@@ -181,6 +181,18 @@ def hear_heads(record, name, ip):
         time.sleep(0.01)
 
 
+def hear_changes(record, name, ip):
+    """Stays on one node, and notes only how far it has been brought."""
+    while True:
+        began = time.time()
+        with contextlib.suppress(OSError):
+            for n in subscription(ip, {"topic": "changes", "keys": ["0x00"]}):
+                if "error" in n:
+                    break
+                record("brought", node=name, t0=began, to="subscription" in n and n["result"]["hash" if n["result"]["type"] == "apply" else "parent"])
+        time.sleep(0.05)
+
+
 def follow(record, id, callers, genesis, rand):
     """Follows the changes from block 0, on one node after another, as docs/rpc.md says to. The last follower names no final block."""
     named = id < FOLLOWERS - 1
@@ -220,6 +232,8 @@ def run(record, share, shares, nodes, genesis, args, stop):
     for name, ip in list(nodes.items())[share::shares]:
         background(ask, Caller(record, name, ip), seeded(name), 1 / args.rate)
         background(hear_heads, record, name, ip)
+        if getattr(args, "timely", False):
+            background(hear_changes, record, name, ip)
     for id in range(share, FOLLOWERS, shares):
         background(follow, record, id, everywhere(), genesis, seeded("follower", id))
     background(roam, everywhere(), seeded("roamer", share))

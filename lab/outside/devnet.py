@@ -169,5 +169,5 @@ if __name__ == "__main__":
     parser.add_argument("--block-bytes", type=int, default=4096)
     parser.add_argument("--stream", action="store_true", help="the sequencer streams its blocks; they are applied early only from about 100,000 bytes")
     parser.add_argument("--damage", action="store_true", help="also damage the files of two nodes")
-    parser.set_defaults(nodes=5)
+    parser.set_defaults(nodes=5, timely=True)
     sys.exit(storm.run_and_judge(Devnet, parser.parse_args(), timely.Judge))

@@ -1,10 +1,11 @@
 """Scenarios about proofs of freshness, and the record of a node's head, certificate and halt."""
-import contextlib, glob, itertools, os, shutil, signal, time
+import contextlib, glob, itertools, os, random, shutil, signal, time
 
+import model
 from judge import awaits_proof
 from liars import Liar
 from peer import ANNOUNCE, NONCE_PATH, NONCES, first
-from rig import RECORDS, Node, Refused, counts, shell, unhex
+from rig import RECORDS, Node, Refused, background, built, counts, shell, spoil, unhex
 from scenarios import ALONE, answer, at, balance, copy_of, expect, history, only, prove, scenario, tick
 
 
@@ -289,3 +290,85 @@ def aged_ahead(net, args):
     time.sleep(3.1)
     expect((a := answer(node)) and a["stale"] and node.get("/readyz") == 503 and not answer(node, maxAgeMs=3000), "P27 a block that is dated ahead does not age", a)
     prove(node)
+
+
+def harm(node, name, how):
+    """Loses a file or folder, puts back that of DIR.old, or spoils each file in it."""
+    path = f"{node.dir}/{name}"
+    if how in ("lost", "old"):
+        shell(f"rm -rf {path}" + f"; cp -r {node.old}/{name} {path}" * (how == "old"))
+    elif how != "kept":
+        for file in [path] if os.path.isfile(path) else [f"{folder}/{f}" for folder, _, names in os.walk(path) for f in names if random.random() < 0.6]:
+            spoil(file, how)
+
+
+def ended_as(net, kind, program):
+    """A killed node that has answered at the tip, and then was told alone of a certificate for a rival, or of one that halts it. DIR.old is from before."""
+    node = Node(net, kind, allow_stale_start=True)
+    node.program, node.old = program, node.dir + ".old"
+    at(node.start(), net.tip)
+    node.stop(signal.SIGTERM)
+    shutil.copytree(node.dir, node.old, ignore=shutil.ignore_patterns("*.sock"))
+    node.start()
+    history(net, balance, 20)
+    net.finalize(net.tip.height - 10)
+    expect(at(node, net.tip) and node.until(20, lambda s: s["finalized"]["height"] == net.final.height) and answer(node), "rig: not at the tip", node.brief())
+    node.stop()
+    node.tip, node.certified = net.tip, net.final
+    if kind != "plain":
+        node.start(**ALONE).until(20, bool)
+        block = net.signer.seal({"certified": net.final, "conflict": net.final.parent, "invalid": net.tip}[kind], tick(), flaw="root" * (kind == "invalid"))
+        if kind == "invalid":
+            node.submit("/block", block.bytes)
+        with contextlib.suppress(Refused):
+            node.certify(block, force=program == net.program)  # the release takes any, and knows no force
+        node.certified = block if kind == "certified" else net.final
+        expect(node.until(20, lambda s: s["certified"]["height"] == block.height if kind == "certified" else s["state"] == "halted"), "rig: not " + kind, node.brief())
+        node.stop()
+    return node
+
+
+@scenario
+def mixed_losses(net, args):
+    """blocks/, state/ and one copy of the record are each kept, lost, old or spoilt, and the next starts are cut short by power cuts.
+    No answer, certificate or halt may be taken back (P38, P72). With --size 1, tessel-old has written the directories."""
+    net.lag, old = 0, args.size == 1
+    origins = [ended_as(net, kind, built(net, "tessel-old") if old else net.program) for kind in ("plain", "certified", "conflict", "invalid")]
+    deadline = time.time() + args.seconds
+
+    def trial(node, disk):
+        origin, ways = random.choice(origins), ["kept", "lost", "old", "flips", "truncate", "zero"]
+        shell(f"rm -rf {node.dir}; cp -r {origin.dir} {node.dir}")
+        node.old, story = origin.old, {name: random.choice(ways) for name in ["blocks", "state"] + [random.choice(RECORDS)] * (not old)}
+        for name, how in story.items():
+            harm(node, name, how)
+        shell(f"sync -f {node.dir}")
+        for _ in range(random.randrange(3)):
+            node.start()
+            time.sleep(random.random() * node.opens_in)
+            disk.fail()
+            node.stop()
+            disk.mount_again()
+            counts["power cuts"] += 1
+        began, what = time.time(), (origin.name, story)
+        if not (s := node.start().until(30, bool)):
+            return expect(False, "P18 does not start", what, node.news()[-500:])
+        node.opens_in = time.time() - began
+        if origin.name in ("conflict", "invalid"):
+            expect(node.until(5, lambda s: s["state"] in ("halted", "live")) and node.status()["state"] == "halted", "P38 P72 a halt was taken back", what, node.brief())
+        else:
+            expect(s["certified"]["height"] == origin.certified.height, "P72 a certificate was taken back", what, s)
+            whole = origin.name == "plain" and story["blocks"] == "kept"
+            s = node.until(20 if whole else 0.3, lambda s: s["state"] in ("live", "halted"))
+            expect(s or not whole, "P26 P79 refuses with all its blocks and a record", what, node.brief())
+            expect(not s or s["state"] == "live" and (net.block(s["head"]) is origin.tip if origin.name == "plain" else model.compatible(net.block(s["head"]), origin.certified)), "P72 an answer was taken back", what, s)
+        counts["trials " + origin.name] += 1
+
+    def loop(node, disk):
+        node.dir, node.opens_in = disk.path + "/data", 0.3
+        while time.time() < deadline:
+            trial(node, disk)
+            node.stop()
+            node.news()
+    for thread in [background(loop, Node(net, f"n{i}", allow_stale_start=True, **ALONE), net.disk(f"{net.dir}/disk{i}")) for i in range(3)]:
+        thread.join()

@@ -4,7 +4,7 @@ import argparse, os, random, signal, subprocess, time
 
 import group_judge, record
 from group_rig import PARTS, Group, Machine, Stalled
-from rig import PEER_PORT, SUBMIT_PORT, Net, built, counts, isolate, run_and_exit, say, shell, violation, violations
+from rig import PEER_PORT, SUBMIT_PORT, Net, built, counts, isolate, run_and_exit, say, shell, spoil, violation, violations
 
 HARMS, STEPS = {}, {}
 
@@ -63,6 +63,11 @@ def cut_from_node(g, m):
 @harm
 def cut_from_peers(g, m):
     g.drop(*(f"ip {side} {m.node.ip} meta l4proto {{ tcp, udp }} th {port} {PEER_PORT}" for side in ("saddr", "daddr") for port in ("sport", "dport")))
+
+
+@harm
+def lossy(g, m):
+    g.drop(*(f"ip {side} {m.ip} numgen random mod 100 < {random.choice([5, 20, 50])}" for side in ("saddr", "daddr")))
 
 
 @harm
@@ -181,6 +186,27 @@ def unwind(g):
 
 
 @step
+def deep_unwind(g):
+    """Unwinds 100 blocks. A member with an empty disk, whose node never sees them, then leads while another node asks for a proof."""
+    with g.finality:
+        g.goes_on("blocks, with no fault left", 80)
+        heir, asker, *_ = random.sample(g.others(leader := g.leader()), 2)
+        leader.order("unwind", min(100, g.confirmed[-1][2] - g.final - 2))
+        g.goes_on("blocks, after an Unwind")
+        for m in heir, asker:
+            m.kill()
+            for part in PARTS if m is heir else ["node"]:
+                m.lose(part, old=False)
+        pair, rest = (", ".join(n.ip for n in g.net.nodes if (n in (heir.node, asker.node)) == inside) for inside in (True, False))
+        g.drop(*(f"ip saddr {{ {a} }} ip daddr {{ {b} }}" for a, b in [(pair, rest), (rest, pair)]))
+        heir.start()
+        asker.node.start(bootstrap=g.until("the heir's node", heir.node.status)["addresses"][0])
+        asker.start()
+        g.operate(leader, "handover", heir.address)
+        g.goes_on("blocks, after a handover", 110)
+
+
+@step
 def other_branch(g):
     """Finalizes a block that the group has unwound."""
     with g.finality:
@@ -208,6 +234,58 @@ def full_disk(g):
     g.goes_on("blocks, beside a full disk", 20)
     m.kill()
     shell(f"rm -f {m.dir}/filler {m.dir}/filler2")
+
+
+@step
+def damage(g):
+    """Spoils files of one member, or puts older ones back. If it stops, the runbook's repair must bring it back."""
+    m = g.minority()[0]
+    m.kill()
+    files = [f"{folder}/{name}" for part in PARTS[:2] for folder, _, names in os.walk(f"{m.dir}/{part}") for name in sorted(names)[:2] + sorted(names)[2:][-3:]
+             if not name.endswith((".sock", "LOCK"))]
+    for path in random.sample(files, min(len(files), random.randint(1, 3))):
+        say(" ", how := random.choice(["delete", "empty", "truncate", "flip", "flips", "zero", "old"]), path)
+        spoil(path, how) if how != "old" else shell(f"cp {path.replace(m.dir, m.dir + '.old')} {path} 2>/dev/null || true")
+    m.start()
+    g.goes_on("blocks, beside a damaged member", 30)
+    if m.up():
+        m.command("handover", m.address)
+        g.goes_on("blocks, after a handover to a damaged member", 20)
+    if not m.up():
+        with open(m.dir + ".log") as log:
+            say(" ", last := log.readlines()[-1].strip())
+        counts["stops for damage"] += 1
+        m.kill()
+        m.lose("state" if f"{m.dir}/state" in last else "group", old=False)
+
+
+@step
+def rolling(g):
+    """Empties each member's disk in turn, as soon as the status names no problem. A mistaken `init` on it must be refused."""
+    for m in random.sample(g.members, len(g.members)):
+        m.kill()
+        for part in PARTS:
+            m.lose(part, old=False)
+        g.cut([m], random.sample(g.others(m), random.randint(0, len(g.members) - 1)))
+        m.start()
+        g.until("an empty member's status", lambda: m.status()["members"])
+        if m.command("init").returncode == 0:
+            violation("P90 a group was founded twice", m)
+        g.reconnect()
+        g.until("a status with no problem", lambda: not m.status()["problem"])
+
+
+@step
+def clocks(g):
+    """Restarts each member with a clock that is, or soon becomes, hours or years wrong, and hands it the lead. Needs member-clock."""
+    g.program = built(g.net, "member-clock")
+    for m in g.members:
+        m.kill(node=False)
+        m.clock = {"WRONG_FROM": int(time.time()) + random.choice([0, 4]), "WRONG_UNTIL": int(time.time()) + random.choice([8, 60]), "WRONG_BY": random.choice([-1, 1]) * random.choice([7200, 400 * 86400])}
+        g.heal()
+        g.operate(m, "handover", m.address)
+        random.choice(g.members).node.stop()
+        g.heal()
 
 
 @step
@@ -300,6 +378,28 @@ def outgrown(g):
             m.lose(part, old=True)
         m.start()
     time.sleep(12)
+
+
+@step
+def shrink(g):
+    """Five go down to three. The two that are removed stay running on their backups, and hear only one of the rest, which restarts."""
+    few = g.minority()
+    for m in few:
+        g.operate(g.others(*few)[0], "remove", m.address)
+        g.members.remove(m)
+    few.append(stays := random.choice(g.members))
+    g.cut(few, g.others(stays))
+    for m in few:
+        m.kill()
+        cut_from_peers(g, m)
+        for part in PARTS * (m is not stays):
+            m.lose(part, old=True)
+    with g.outnumbered(few):
+        for m in few:
+            m.start(g.members + few[:2])
+        g.goes_on("blocks, with two of three", 60)
+    for m in few:
+        m.kill()
 
 
 STORM = ["minority"] * 4 + ["melee", "disks"] * 2 + "partition one-builder backup blackout amnesia unwind other-branch handover full-disk".split()

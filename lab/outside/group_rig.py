@@ -27,7 +27,7 @@ class Machine:
         self.disk, self.node = net.disk(self.dir), Node(net, f"n{i}", history="all" if i % 3 == 2 else 16)
         self.node.dir, self.key = self.dir + "/node", key_of.key if key_of else self.dir + ".key"
         self.id = key_of.id if key_of else re.search("0x[0-9a-f]{64}", subprocess.check_output([net.program, "keygen", self.key], text=True))[0]
-        self.entry = f"{self.id}@{self.address}"
+        self.entry, self.clock = f"{self.id}@{self.address}", {}
         group.machines.append(self)
         background(group.ask, self.node)
 
@@ -46,7 +46,8 @@ class Machine:
             settings = {"Name": self.name, "Genesis": g.net.genesis, "SigningKey": g.signing_key, "MemberKey": self.key, "Dir": self.dir, "Node": f"http://{self.node.ip}:{SUBMIT_PORT}",
                         "Members": [m.entry for m in members or g.members], "Stream": g.args.stream, "IntervalMs": g.args.interval_ms, "Bytes": g.args.block_bytes}
             with open(self.dir + ".log", "a") as log:
-                self.process = subprocess.Popen([g.program, json.dumps(settings)], stdin=subprocess.PIPE, stdout=g.record.fd, stderr=log, bufsize=0)
+                self.process = subprocess.Popen(["env", *(f"{k}={v}" for k, v in self.clock.items()), g.program, json.dumps(settings)],
+                                                stdin=subprocess.PIPE, stdout=g.record.fd, stderr=log, bufsize=0)
             g.net.processes.append(self.process)
 
     def kill(self, node=True):

@@ -133,7 +133,8 @@ class Judge:
         b = self.block(e["hash"])
         if e["reply"]:
             self.expect(not b.valid or not compatible(b, self.offered), "P57 submission refused", e["reply"])
-            self.unlinked.add(b)
+            if self.events[0].get("extends_refused"):
+                self.unlinked.add(b)
             return
         certified = latest(self.certified, e["t0"]) or b
         if b.parent in self.unlinked and b.height > certified.height + 1:

@@ -450,15 +450,15 @@ def returning(net, args):
         node.flags = only(peer) | {"checkpoint": net.final}
         node.start()
     # The second waits 30 s before it skips. The third first waits twice as long as its state would take at 100 Mbit/s.
-    for thread in [background(reaches_tip_idling, *case) for case in [(fresh, 15), (behind, 40), (halfway, 68)]]:
+    for thread in [background(reaches_tip_idling, *case) for case in [(fresh, 15, 45), (behind, 40, 90), (halfway, 68, 135)]]:
         thread.join()
 
 
-def reaches_tip_idling(node, seconds):
-    """The node must get to the tip with no more than that time spent idle, and without fetching the state three times.
-    How long it takes to download depends on the machine, and is not counted."""
+def reaches_tip_idling(node, seconds, in_all):
+    """The node must get to the tip with no more than those seconds spent idle and in all, and without fetching the state three times."""
+    deadline = time.time() + in_all
     state, idle, came = sum(len(k + v) for k, v in model.entries(node.net.tip.tree)), 0, 0
-    while idle < seconds and came < 3 * state and node.up() and not node.caught_up(1):
+    while idle < seconds and time.time() < deadline and came < 3 * state and node.up() and not node.caught_up(1):
         before = came
         with contextlib.suppress(*GONE):
             came = received(node)

@@ -234,6 +234,8 @@ TIMELY_DOCTORINGS = [
     ("P36 finality is stuck", lambda e: steady(e) and last(e), lambda e: long_after(e, 30) or both(e, finalized=low())),
     ("P31 a subscriber has not heard of a head", lambda e: e["e"] == "call" and e["node"] == "source" and last(e),
      lambda e: long_after(e, 30) or last_head | {"result": last_head["result"] | low()}),
+    ("P32 a subscriber has not got a block", lambda e: e["e"] == "call" and e["node"] == "source" and last(e),
+     lambda e: long_after(e, 30) or before(e, "brought", t0=e["t"], to=False) | {"t": 0}),
 ]
 
 

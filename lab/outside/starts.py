@@ -1,11 +1,11 @@
 """Scenarios about where a node starts from: a skip, and a base whose payload is withheld."""
-import contextlib, itertools, os, time
+import contextlib, itertools, os, random, time
 
 import model
 from liars import Liar, keep_only
 from peer import FINALITY, GET_PAYLOADS, SNAPSHOT
-from rig import Node, Refused, hexed, say
-from scenarios import answer, at, balance, expect, history, scenario
+from rig import Node, Refused, counts, hexed, say
+from scenarios import answer, at, balance, each_victim, expect, history, mixed, only, scenario
 
 
 @scenario
@@ -102,3 +102,71 @@ def withheld_base(net, args):
         expect((s := at(node, valid, 60)) and s["base"]["height"] == valid.height and answer(node), "P7 P41 the wait for a base did not end", node.name, node.brief())
     s = fooled.until(60, lambda s: s["state"] == "halted" or s["head"]["height"])
     expect(s and not s["head"]["height"], "P1 P38 not halted by an invalid final block", fooled.brief())
+
+
+@scenario
+def pruned_starts(net, args):
+    """Nodes start from a checkpoint, with kills, on a chain of 60 ms blocks whose finality is close behind. Their only peer keeps one block (P7, P41)."""
+    make, net.lag = mixed(30, 40000, 0.003), 2
+    history(net, make, 300)
+    net.run(make, 0.06)
+    peer = Node(net, "peer", history=1).start()
+    peer.expect_tip("peer")
+
+    def work(node):
+        node.wipe()
+        node.flags, node.may_skip, began = only(peer) | {"allow_net": peer.ip + "/32", "checkpoint": net.final_at[random.randint(1, net.final.height)], "history": 1}, True, time.time()
+        for _ in range(random.randrange(3)):
+            node.start()
+            time.sleep(random.random())
+            node.stop()
+        node.start().expect_tip("from a checkpoint", 50)
+        counts["recoveries"] += 1
+        counts["longest, s"] = max(counts["longest, s"], int(time.time() - began))
+    each_victim(net, args, 2, work)
+
+
+class PassesOver(StateWithoutPayload):
+    """Withholds only its block's payload. Its tip, which it shows to be final, may be a later block."""
+    final = None
+
+    def boast(self, peer):
+        self.tip = self.final or self.block
+        Liar.boast(self, peer)
+        peer.send(FINALITY, {1: self.net.signer.certificate(self.tip)})
+
+    def truth(self, kind, fields):
+        if kind != GET_PAYLOADS:
+            return super().truth(kind, fields)
+        counts["asked for the withheld block by " + self.node.name] += any(self.block.hash in want for want in fields[2])
+        wants = list(itertools.takewhile(lambda want: not (self.withholds and self.block.hash in want), fields[2]))
+        return wants and Liar.truth(self, kind, fields | {2: wants})
+
+
+@scenario
+def passed_over(net, args):
+    """A state's block is invalid and withheld, so the next becomes the base. Finality moves on, and nodes restart. The block must halt those whose history reaches it, when it comes (P7, P38)."""
+    net.keep, net.lag = True, 0
+    history(net, balance, 300)
+    tip = invalid = net.signer.seal(net.tip, writes := balance(), flaw="count")
+    net.finalize(net.add(writes, coded=False).height)
+    net.source.until(10, lambda s: s["finalized"]["height"] == invalid.height)
+    nodes = [Node(net, f"{kept}-{fate}", bootstrap=None, allow_stale_start=True, history=kept, checkpoint=invalid.ancestor(20)).start() for kept in (1000, "all") for fate in ("runs", "restarts")]
+    peers = [PassesOver(net, node, i, invalid) for i, node in enumerate(nodes)]
+    for node in nodes:
+        expect(node.until(30, lambda s: f"--checkpoint {invalid}" in s.get("reason", "")), "P7 a waiting node names no checkpoint", node.name, node.brief())
+    for blocks in 1, 20:
+        for _ in range(blocks):
+            tip = net.signer.seal(tip, balance(), coded=False)
+        for peer in peers:
+            peer.final = tip
+        for node in nodes:
+            expect((s := at(node, tip, 20)) and s["base"]["height"] == invalid.height + 1, "P7 P41 the next block did not become the base", node.name, node.brief())
+        for node in nodes[1::2]:
+            node.stop()
+            node.start()
+    for peer in peers:
+        peer.withholds = False
+    deadline = time.time() + 30
+    for node in nodes:
+        expect(node.until(max(1, deadline - time.time()), lambda s: s["state"] == "halted"), "P38 not halted by the block that it passed over", node.name, node.brief())

@@ -530,7 +530,17 @@ class Chain:
 
     def certify_elsewhere(self):
         b = self.final.ancestor(self.rand.choice([self.final.height, self.rand.randint(1, self.final.height)]))
-        self.rand.choice(self.storm.nodes[1:]).offer("/", certificate_call(self.signer.certificate(b)))
+        (node := self.rand.choice(self.storm.nodes[1:])).offer("/", certificate_call(self.signer.certificate(b)))
+        mistake = model.Block()
+        mistake.height, mistake.hash = b.height + len(self.signed) % (self.tip.height + 2 - b.height), os.urandom(32)
+        for block in b, mistake:
+            background(self.certify_unforced, node, block, block is b)
+
+    def certify_unforced(self, node, block, right):
+        """A node that is amid a fault may refuse any certificate, but must never take one that names no block."""
+        with contextlib.suppress(*GONE):
+            taken = '"result"' in (reply := node.submit("/", certificate_call(self.signer.certificate(block), force=False)))
+            node.expect(right or not taken, "P89 a mistaken certificate was taken", block.height, reply)
 
     def run(self):
         moves = {self.extend: 100, self.reorg: 5, self.reorg_to_finality: 1.2, self.flip_back: 3, self.tie: 1.5, self.invalid: 2,
@@ -663,10 +673,13 @@ class Storm:
             time.sleep(0.2)
 
     def read_final_blocks(self, node):
-        """Those that a damaged archive must hold. It may find its damage only now, and then has time to repair it."""
-        if node.fragile and node.history == "all" and not self.args.odd and (s := node.status()):
-            for height in range(s["base"]["height"] + 1, s["finalized"]["height"] + 1):
-                node.insist("getBlock", block=height)
+        """The judge knows which a sound node must hold. A damaged archive may find its damage only now, and then has time to repair it."""
+        read = node.insist if node.fragile and node.history == "all" and not self.args.odd else node.caller.call
+        if s := node.status():
+            lowest = 0 if node.history == "all" else s["head"]["height"] - node.history
+            for height in range(max(lowest, s["base"]["height"]) + 1, s["finalized"]["height"] + 1):
+                with contextlib.suppress(*GONE):
+                    read("getBlock", block=height)
 
     def read_every_key(self, node):
         keys = [hexed(k) for k in clients.HOT + clients.KEYS]

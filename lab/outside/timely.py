@@ -16,6 +16,7 @@ class Life(judge.Life):
         super().__init__(event, disk)
         self.disturbed, self.cut, self.deaf_since = self.began, None, None  # the first is infinite during a pause or a cut
         self.last_live, self.heads_since, self.heard = None, [], None  # when it was last live, its heads from then on, and the last one that it announced
+        self.last_refusal, self.subscribed, self.brought = self.began, float("inf"), None  # the last two are of a subscriber to changes
 
     def ran_since(self, t):
         return not self.powerless and self.disturbed < t and not any(name in ("TERM", "KILL") for name, _ in self.signals)
@@ -72,6 +73,10 @@ class Judge(judge.Judge):
         if "result" in e and (life := self.life(e)):
             life.heard = self.block(e["result"])
 
+    def on_brought(self, e):
+        if life := self.life(e):
+            life.subscribed, life.brought = life.subscribed if e["to"] else e["t"], e["to"] and self.block(e["to"])
+
     def far_behind(self, head):
         """A better chain needs over 64 blocks applied, or over 3 with a tip signed over 6 s after the fork, whose time stands in
         for that of a next header which the node may lack. Or finality is over 3 above the head, or rules it out."""
@@ -85,6 +90,7 @@ class Judge(judge.Judge):
             return
         head, live = self.block(s["head"]), s["state"] == "live"
         rebuilding = life.disk.damage and s["state"] == "syncing"
+        life.last_refusal = life.last_refusal if live else e["t"]
         if live:
             life.last_live, life.heads_since = e["t"], [head]
         elif life.last_live and life.last_live < e["t0"] and not rebuilding:
@@ -107,8 +113,13 @@ class Judge(judge.Judge):
         self.expect(not tip.beats(head) or rebuilding and lately_live or left, "P42 behind the tip", tip, s)
         if s["state"] == "live":
             self.expect(s["finalized"]["height"] + 1 >= judge.latest(self.finals, due).height, "P36 finality is stuck", s)
-            shown = [self.block(h) for h, t in life.heads.items() if life.answered + 1 < t < due]
-            self.expect(not shown or left or life.heard and not (shown[-1].beats(life.heard) and compatible(shown[-1], self.final)), "P31 a subscriber has not heard of a head", life.heard, s)
+            self.expect(left or self.was_told(life, life.heard, life.answered, due), "P31 a subscriber has not heard of a head", life.heard, s)
+            self.expect(left or life.last_refusal > due or self.was_told(life, life.brought, life.subscribed, due), "P32 a subscriber has not got a block", life.brought, s)
+
+    def was_told(self, life, told, since, due):
+        """Whether a subscriber has come as far as the last head that the node showed between two times."""
+        shown = [self.block(h) for h, t in life.heads.items() if since + 1 < t < due]
+        return not shown or told and not (shown[-1].beats(told) and compatible(shown[-1], self.final))
 
 
 if __name__ == "__main__":

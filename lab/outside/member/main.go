@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	random "math/rand/v2"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -40,7 +41,9 @@ type event map[string]any
 var own settings
 
 func note(kind string, e event) {
-	e["e"], e["who"], e["t"] = kind, own.Name, float64(time.Now().UnixMicro())/1e6
+	var now syscall.Timeval // which is right even where time.Now is built to be wrong
+	must(0, syscall.Gettimeofday(&now))
+	e["e"], e["who"], e["t"] = kind, own.Name, float64(now.Nano())/1e9
 	must(0, json.NewEncoder(os.Stdout).Encode(e))
 }
 
