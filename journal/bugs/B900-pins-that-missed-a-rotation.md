@@ -41,7 +41,7 @@ That block also waits if the pins already list a later rotation that the signer'
 A tester who did not write the fix ran it on real processes, at `80bfd86a`. No confirmed block was seen to be replaced. The first case now signs nothing with three pins on the old file, and goes on with one (one run each).
 Both new tests fail if the roll call ignores the keys. The changes to existing tests only add to their rigs.
 
-Rotations that followed [the guide](../../docs/launching.md#keys-and-genesis) did not wait for the fix:
+Rotations that followed [the guide](../../docs/launching.md#rotating-the-sequencers-key) did not wait for the fix:
 
 - **Planned**, with three pins (6 runs) and with none (10): the signer's node first, last or in between, and peers of this build, of the one before, and of one without `Tip`. The longest gap was 6 to 9 s, while nodes restarted, except for [B901](B901-restart-beside-the-only-peer.md).
 - **At once**, with N the next block or below blocks of the old key that were not final (3 runs), and **taken back** (3). The first block came within 6 s of `Open`. Two updated pins of three were enough.
