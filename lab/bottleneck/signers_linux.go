@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -183,6 +184,12 @@ func (s *signers) start(o options, dir string) (err error) {
 	return s.all[0].Init(context.Background())
 }
 
+func (m *signer) takeLead() {
+	if err := m.Handover(context.Background(), m.far.String()+":7000"); err != nil {
+		fmt.Println("a handover failed:", err)
+	}
+}
+
 // runSigners has each member in turn be handed the lead, keep it for --for, and be lost.
 func runSigners(o options) error {
 	dir, err := os.MkdirTemp("", "signers")
@@ -194,17 +201,21 @@ func runSigners(o options) error {
 	if err := s.start(o, dir); err != nil {
 		return err
 	}
+	for began := time.Now(); len(s.since(began)) == 0; time.Sleep(peakInterval) {
+		if time.Since(began) > time.Minute {
+			return errors.New("the group has confirmed no block")
+		}
+	}
+	first, _ := s.all[0].Lead()
 	took := map[string][]int64{}
 	note := func(what string, d time.Duration) { took[what] = append(took[what], d.Milliseconds()) }
 	for round := range o.Failovers {
 		time.Sleep(o.Warmup)
 		leader := &s.all[round%3]
-		if lead, _ := leader.Lead(); !lead.Mine {
-			note(fmt.Sprint("gap in a handover to signer ", round%3), s.longestGap(func() {
-				if err := leader.Handover(context.Background(), leader.far.String()+":7000"); err != nil {
-					fmt.Println("a handover failed:", err)
-				}
-			}))
+		for _, i := range []int{(round + 1 + round/3%2) % 3, round % 3} { // so that every pair has its turn
+			if lead, _ := s.all[i].Lead(); !lead.Mine {
+				note(fmt.Sprint("gap in a handover to signer ", i), s.longestGap(s.all[i].takeLead))
+			}
 		}
 		time.Sleep(o.For)
 		for _, c := range s.since(time.Now().Add(-o.For)) {
@@ -224,7 +235,7 @@ func runSigners(o options) error {
 		fmt.Printf("%s: least %d ms, p50 %d, p99 %d, most %d, of %d\n", what, ms[0], ms[n/2], ms[n*99/100], ms[n-1], n)
 	}
 	lead, _ := s.all[0].Lead()
-	fmt.Println("the last term is", lead.Term)
+	fmt.Println("elections, of which each gap needs one:", lead.Term-first.Term)
 	for i := range s.all {
 		_ = s.all[i].Close()
 	}
