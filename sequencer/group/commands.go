@@ -115,7 +115,7 @@ func (g *Group) awaitLeader(ctx context.Context) (Member, error) {
 
 // handover also checks who has taken the lead.
 func (g *Group) handover(ctx context.Context, name string) error {
-	if err := g.passLead(ctx, name); err != nil {
+	if err := g.passLead(ctx, name, true); err != nil {
 		return err
 	}
 	leader, err := g.awaitLeader(ctx)

@@ -90,8 +90,8 @@ func (g *Group) allowElection(timeouts uint64) {
 // considerPreVote returns once Raft can answer a candidate, or fails if that is to yield. It waits until this
 // member has heard its leader again or has missed it too, since a refusal costs the candidate a whole round.
 func (g *Group) considerPreVote(c candidate) error {
-	for since := g.silentSince(); g.follows() && g.silentSince() == since && time.Since(since) < 2*g.cfg.Timeout && g.pause(glance); {
-	}
+	since := g.silentSince()
+	g.briefly(func() bool { return !g.follows() || g.silentSince() != since })
 	own := candidate{g.store.last(), g.self.ID()}
 	if g.recovery.allows(own.log) && g.ownRoster().voters().index(own.id) >= 0 {
 		_ = g.rank(own)

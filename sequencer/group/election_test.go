@@ -83,3 +83,21 @@ func TestAnElectedMemberClaimsTheLeadOnlyWithEveryConfirmedBlock(t *testing.T) {
 		t.Error("its journal lacks a block that may have been published")
 	}
 }
+
+// Raft's own word is not sent at all, and then comes late.
+func TestAnHeirStandsOnceAtTheWordThatFollowsTheLastEntry(t *testing.T) {
+	c := runningCluster(t, 3)
+	c.eventually("an heir takes the lead and keeps it", func() bool {
+		old, others := c.roles()
+		heir, term := others[0].group(), old.group().raft.CurrentTerm()+1
+		id, address := heir.self.server()
+		old.group().succession.heir.Store(id)
+		defer old.group().succession.heir.Store(raft.ServerID(""))
+		c.eventually("an election", func() bool { return !old.leads() || old.group().raft.CurrentTerm() >= term })
+		c.commit(1)
+		err := old.group().transport.TimeoutNow(id, address, &raft.TimeoutNowRequest{RPCHeader: headerOf(old)}, new(raft.TimeoutNowResponse))
+		c.commit(1)
+		return err == nil && others[0].leads() && heir.raft.CurrentTerm() == term
+	})
+	c.settle()
+}

@@ -101,6 +101,7 @@ type Group struct {
 	recovery   recovery
 	election   election
 	leadership leadership
+	succession succession
 	heard      atomic.Pointer[answers]      // in the last survey
 	obstacle   atomic.Pointer[func() error] // of the sequencer
 	changing   sync.Mutex                   // is held while the members are changed

@@ -1,10 +1,7 @@
 package group
 
 import (
-	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -130,57 +127,4 @@ func (g *Group) hasAppliedAll() bool {
 		}
 	}
 	return true
-}
-
-// PassLead implements journal.Log. It chooses the next member, in the order of their keys, that has caught up.
-func (g *Group) PassLead(ctx context.Context) error {
-	if g.raft.State() != raft.Leader {
-		return nil
-	}
-	return g.passLead(ctx, "")
-}
-
-// passLead is to a named member, or to the next.
-func (g *Group) passLead(ctx context.Context, name string) error {
-	voters := g.ownRoster().voters()
-	own := voters.index(g.self.ID())
-	heirs := slices.Concat(voters[own+1:], voters[:max(own, 0)])
-	if name != "" {
-		i := voters.index(name)
-		if i < 0 {
-			return fmt.Errorf("%s is not a voting member", name)
-		} else if i == own {
-			return nil
-		}
-		heirs = voters[i : i+1]
-	}
-	failures := errors.New("no member has taken the lead")
-	for _, heir := range heirs {
-		err := g.passLeadTo(ctx, heir.Member)
-		if err == nil || g.raft.State() != raft.Leader {
-			return nil
-		}
-		failures = fmt.Errorf("%w; %s: %w", failures, heir.Member.Address, err)
-	}
-	return failures
-}
-
-func (g *Group) passLeadTo(ctx context.Context, heir Member) error {
-	theirs, err := g.call(ctx, heir, request{Op: opReport})
-	if err != nil {
-		return err
-	} else if !g.isLevel(theirs.Report) {
-		return errors.New("it has not caught up")
-	}
-	g.leadership.deciding.Lock()
-	defer g.leadership.deciding.Unlock()
-	if !g.leadership.failedAt[heir.ID()].before(theirs.Report.Last) { // Raft would take no entry until it did
-		return errors.New("it has saved nothing since the last handover to it failed")
-	}
-	g.announce(journal.Lead{Term: g.raft.CurrentTerm()})
-	g.allowElection(voteTimeouts) // which Raft also gives the heir to receive the last blocks
-	if err = g.await(g.raft.LeadershipTransferToServer(heir.server())); err != nil {
-		g.leadership.failedAt[heir.ID()] = g.store.last()
-	}
-	return err
 }

@@ -96,6 +96,10 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 		g.recovery.askedIn.Store(string(m.ID), m.Term)
 		standing, m.ID = logPosition{m.LastLogTerm, m.LastLogIndex}, g.asKnownVoter(m.RPCHeader)
 	case *raft.TimeoutNowRequest:
+		if _, leader := g.raft.LeaderWithID(); string(leader) != string(m.ID) { // it has stood already, and may have won
+			rpc.Respond(&raft.TimeoutNowResponse{}, nil)
+			return nil
+		}
 		standing = g.store.last()
 	case *raft.InstallSnapshotRequest:
 		if rpc.Reader, err = t.importJournal(m, rpc.Reader); err != nil {
@@ -116,6 +120,9 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 		}
 		if err := g.inbox.restore(m, g.cfg.Timeout/3); err != nil {
 			return err
+		}
+		if string(m.Leader) == standWord {
+			defer t.stand(m)
 		}
 		// After a snapshot, Raft would still compare the previous entry with the log that the snapshot replaced.
 		if held, _, _ := g.store.Open(stateName); m.PrevLogEntry == held.Index && m.PrevLogTerm == held.Term {
@@ -175,7 +182,11 @@ func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, m *ra
 	if m.PrevLogEntry == 0 && len(m.Entries) == 0 {
 		return t.urgent.AppendEntries(id, to, m, reply)
 	}
-	if m.PrevLogTerm < m.Term && len(m.Entries) == 0 { // it would hold up that entry for a round trip
+	if m.PrevLogTerm < m.Term && len(m.Entries) == 0 { // it would hold up the term's first entry for a round trip
+		if g.succession.predecessor.CompareAndSwap(id, raft.ServerID("")) {
+			*reply = raft.AppendEntriesResponse{Term: m.Term, Success: true} // which acknowledges no entry
+			return nil
+		}
 		return errors.New("the term's first entry is about to follow")
 	}
 	return t.insist(to, m.Term, func() error {
@@ -204,6 +215,7 @@ func (p *pipeline) AppendEntries(m *raft.AppendEntriesRequest, reply *raft.Appen
 	if err := p.group.checkDisk(); err != nil {
 		return nil, err
 	}
+	p.group.tellHeir(p.to, m)
 	short := p.group.bursts.abridge(p.to, m)
 	p.abridged = p.abridged || short != m
 	return p.AppendPipeline.AppendEntries(short, reply)
