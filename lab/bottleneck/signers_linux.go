@@ -142,11 +142,11 @@ func (s *signers) since(t time.Time) []commit {
 	return slices.DeleteFunc(slices.Clone(s.commits), func(c commit) bool { return c.confirmed.Before(t) })
 }
 
-// longestGap is between two confirmations, around an event.
-func (s *signers) longestGap(event func()) (gap time.Duration) {
+// longestGap is between two confirmations, from just before an event until some time after it.
+func (s *signers) longestGap(after time.Duration, event func()) (gap time.Duration) {
 	began := time.Now().Add(-time.Second)
 	event()
-	time.Sleep(4 * time.Second)
+	time.Sleep(after)
 	for _, c := range append(s.since(began), commit{confirmed: time.Now()}) {
 		gap, began = max(gap, c.confirmed.Sub(began)), c.confirmed
 	}
@@ -214,7 +214,7 @@ func runSigners(o options) error {
 		leader := &s.all[round%3]
 		for _, i := range []int{(round + 1 + round/3%2) % 3, round % 3} { // so that every pair has its turn
 			if lead, _ := s.all[i].Lead(); !lead.Mine {
-				note(fmt.Sprint("gap in a handover to signer ", i), s.longestGap(s.all[i].takeLead))
+				note(fmt.Sprint("gap in a handover to signer ", i), s.longestGap(1500*time.Millisecond, s.all[i].takeLead))
 			}
 		}
 		time.Sleep(o.For)
@@ -226,7 +226,7 @@ func runSigners(o options) error {
 			}
 		}
 		if lead, _ := leader.Lead(); lead.Mine {
-			note(fmt.Sprint("gap at the loss of signer ", round%3), s.longestGap(func() { leader.lost.Store(true) }))
+			note(fmt.Sprint("gap at the loss of signer ", round%3), s.longestGap(3*time.Second, func() { leader.lost.Store(true) }))
 			leader.lost.Store(false)
 		}
 	}

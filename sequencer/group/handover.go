@@ -22,8 +22,13 @@ type succession struct {
 	predecessor atomic.Value // the one that has told this member
 }
 
-// standWord goes in a message's field Leader, which Raft no longer reads.
 const standWord = "stand"
+
+// wordOf is where a message has room for one.
+func wordOf(m *raft.AppendEntriesRequest) *[]byte {
+	//lint:ignore SA1019 Raft still carries the field, and no longer reads it.
+	return &m.Leader
+}
 
 // PassLead implements journal.Log. It chooses the next member, in the order of their keys, that has caught up.
 func (g *Group) PassLead(ctx context.Context) error {
@@ -97,7 +102,7 @@ func (g *Group) tellHeir(to raft.ServerID, m *raft.AppendEntriesRequest) {
 	g.briefly(func() bool { return g.raft.CommitIndex() >= m.PrevLogEntry })
 	// A commit of a later term would be of another leader's entries.
 	if committed := g.raft.CommitIndex(); committed == m.PrevLogEntry && committed == g.raft.LastIndex() && g.raft.CurrentTerm() == m.Term {
-		m.LeaderCommitIndex, m.Leader = committed, []byte(standWord)
+		m.LeaderCommitIndex, *wordOf(m) = committed, []byte(standWord)
 	}
 }
 

@@ -121,7 +121,7 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 		if err := g.inbox.restore(m, g.cfg.Timeout/3); err != nil {
 			return err
 		}
-		if string(m.Leader) == standWord {
+		if string(*wordOf(m)) == standWord {
 			defer t.stand(m)
 		}
 		// After a snapshot, Raft would still compare the previous entry with the log that the snapshot replaced.
