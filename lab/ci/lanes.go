@@ -195,7 +195,7 @@ func (l *lanes) addOutside(compiled ...*job) error {
 
 func (l *lanes) addScripts(compiled *job) {
 	l.add(l.operations)
-	for _, name := range []string{"clocks", "nat", "second-client"} {
+	for _, name := range []string{"browser", "clocks", "nat", "second-client"} {
 		l.add(&job{name: "script/" + name, realClock: true, network: true, needs: []*job{l.install, compiled}, command: []string{".ci/" + name}})
 	}
 }

@@ -1,0 +1,67 @@
+export type Hex = `0x${string}`
+
+/** A chain's genesis file, parsed. All that is believed follows from it, so ship it with your page. */
+export interface Genesis {
+  chainId: number
+  block0: { time: number }
+  sequencers: ReadonlyArray<{ fromHeight: number, publicKey: string }>
+  finalityKey: string
+}
+
+export interface VerifierOptions {
+  genesis: Genesis
+  /** Any node's JSON-RPC. */
+  url: string | URL
+  /** The hash of a block that you know to be final. A node that started from it may have no certificate yet. */
+  checkpoint?: Hex
+  /** Replaces the global `fetch`, such as to add an API key. */
+  fetch?: typeof fetch
+}
+
+export interface ReadOptions {
+  /** A height, a hash or a name. The default is `'latest'`. */
+  block?: number | Hex | 'latest' | 'finalized'
+  /** The oldest block to accept, by this machine's clock. The default is a minute for `'latest'`, a day for `'finalized'`, and otherwise `Infinity`. */
+  maxAgeMs?: number
+  /** Ends the read. The default does so after 30 s. */
+  signal?: AbortSignal
+}
+
+/** The fields of a header that the sequencer has signed. */
+export interface Header {
+  height: number
+  hash: Hex
+  parent: Hex
+  /** Unix milliseconds. */
+  time: number
+  weight: bigint
+  stateRoot: Hex
+}
+
+export interface Proved {
+  header: Header
+  /** One for each key, in order. It is null for a key that is proved absent. */
+  values: Array<Hex | null>
+}
+
+export interface Verifier {
+  /** Reads up to 1,024 keys at one block, and checks each proof against that block's header, which it checks as `header` does. */
+  get(keys: ReadonlyArray<Hex | Uint8Array>, options?: ReadOptions): Promise<Proved>
+  /** Fetches a header, and checks its signature, its age and that it is the one asked for. For `'finalized'` it also checks a certificate. */
+  header(options?: ReadOptions): Promise<Header>
+}
+
+/** Checks its options, and calls nobody yet. */
+export function createVerifier(options: VerifierOptions): Promise<Verifier>
+
+/** The answer does not follow from what the chain's keys have signed. The node lies, or has another genesis. */
+export class UnverifiedError extends Error {}
+
+/** The answer is true of a block that is older than `maxAgeMs`. */
+export class TooOldError extends Error {}
+
+/** The node has refused, or has given no answer. Its message is not verified. */
+export class NodeError extends Error {
+  /** The JSON-RPC code of a refusal, such as -32001 from a node that is not live. */
+  readonly code?: number
+}
