@@ -21,4 +21,7 @@ Shares also shrank without end, so a stream of new addresses was never forgotten
 ## Not done
 
 - The limits are constants. A thousand addresses can use up a node's rate.
-- `tessel devnet` takes no transactions, as its blocks are generated.
+
+## Costs
+
+On two busy cores and loopback, a call through a node to the Ethereum example's inbox, which rejected it, took 2.5 ms at the median for 110 bytes, and 12 ms for 128 KiB.

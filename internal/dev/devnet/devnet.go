@@ -100,6 +100,7 @@ func (d *devnet) startOwnNode(log *os.File) (err error) {
 	if d.Signers > 0 {
 		methods = devseq.Forwarded(&d.forwardTo)
 	}
+	methods["tessel_sendTransaction"] = devseq.SendTransaction(methods["dev_put"])
 	for d.ports = range freePorts(d.Nodes, d.Signers) {
 		d.own, err = node.Start(seams.With(node.Config{
 			Genesis:     d.network.Genesis,

@@ -145,6 +145,7 @@ func (d *devnet) describe() error {
 		"listen":    fmt.Sprintf("/ip4/%s/udp/0/quic-v1", d.ports.ip(MaxNodes)),
 		"bootstrap": description.Bootstrap,
 		"allow-net": []string{loopback},
+		"forward":   []string{description.Sequencer.RPC},
 	})
 	if err == nil {
 		err = os.WriteFile(d.dir.path("join.toml"), join, 0o644)
