@@ -81,6 +81,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [ethereum.md](ethereum.md) | go-ethereum as the engine of a chain on Tessel, and what its tracing hook does not say |
 | [time-left.md](time-left.md) | How long a catch-up has left, and why the estimate is a rough one |
 | [browser-verifier.md](browser-verifier.md) | Verifying reads in a browser, and why npm's ICS-23 library cannot |
+| [execution-clients.md](execution-clients.md) | Feeding a stock geth through the Engine API, and what killing it showed |
 | [second-client.md](second-client.md) | What writing a client from the specification alone found |
 | **The code** | |
 | [structure.md](structure.md) | Splitting the stages, and showing that nothing else changed |

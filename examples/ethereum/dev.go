@@ -23,6 +23,11 @@ func (d devAPI) Handover(ctx context.Context) error {
 	return d.rollup.order(ctx, d.rollup.sequencer.PassLead)
 }
 
+// Crash stops the leader for good, with no handover. The other two elect one of themselves.
+func (d devAPI) Crash(ctx context.Context) error {
+	return d.rollup.order(ctx, func(context.Context) error { return d.rollup.member.Close() })
+}
+
 // order has run call f between two blocks, once this signer leads.
 func (r *rollup) order(ctx context.Context, f func(context.Context) error) error {
 	done := make(chan error)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"encoding/json"
 	"errors"
@@ -10,9 +11,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/accounts/keystore"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/eth"
 	"github.com/ethereum/go-ethereum/eth/catalyst"
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
@@ -39,13 +42,7 @@ type engine struct {
 // newEngine executes the genesis block. The engine signs eth_sendTransaction with the key.
 func newEngine(dir string, genesis *core.Genesis, key *ecdsa.PrivateKey) (_ *engine, err error) {
 	e := new(engine)
-	e.stack, err = gethnode.New(&gethnode.Config{
-		HTTPHost:         loopback,
-		HTTPModules:      []string{"eth", "net", "web3", "dev"},
-		HTTPVirtualHosts: []string{"localhost"},
-		HTTPTimeouts:     rpc.DefaultHTTPTimeouts,
-		P2P:              p2p.Config{NoDiscovery: true, NoDial: true},
-	})
+	e.stack, err = gethnode.New(gethSettings("dev"))
 	if err != nil {
 		return nil, err
 	}
@@ -69,9 +66,22 @@ func newEngine(dir string, genesis *core.Genesis, key *ecdsa.PrivateKey) (_ *eng
 	if err != nil {
 		return nil, err
 	}
+	serveLogs(e.stack, backend)
 	e.backend, e.db, e.chain = backend, backend.ChainDb(), backend.BlockChain()
 	e.chain.SetFinalized(e.chain.Genesis().Header()) // or a standby warns at every block that none is
 	return e, e.unlock(filepath.Join(dir, "keystore"), key)
+}
+
+// gethSettings keep go-ethereum on this machine, and have it serve one more namespace than wallets need.
+func gethSettings(namespace string) *gethnode.Config {
+	return &gethnode.Config{
+		Name:             "geth",
+		HTTPHost:         loopback,
+		HTTPModules:      []string{"eth", "net", "web3", namespace},
+		HTTPVirtualHosts: []string{"localhost"},
+		HTTPTimeouts:     rpc.DefaultHTTPTimeouts,
+		P2P:              p2p.Config{NoDiscovery: true, NoDial: true},
+	}
 }
 
 func (e *engine) unlock(dir string, key *ecdsa.PrivateKey) error {
@@ -90,6 +100,13 @@ func (e *engine) close() error {
 		return nil // it closes itself if it fails to start
 	}
 	return err
+}
+
+// accept puts a transaction that a node has forwarded into the pool.
+func (e *engine) accept(ctx context.Context, transaction []byte) error {
+	own := e.stack.Attach()
+	defer own.Close()
+	return own.CallContext(ctx, nil, "eth_sendRawTransaction", hexutil.Bytes(transaction))
 }
 
 // build executes the transactions that are waiting, as a new head.
@@ -126,6 +143,24 @@ func (e *engine) rewind(number uint64) error {
 	err := e.chain.SetHead(number)
 	e.backend.TxPool().Clear()
 	return err
+}
+
+// requests are what a block asks of the beacon chain (EIP-7685). Any sender can cause one, and no execution client
+// then takes the block without it. The simulated beacon does not return them, so such a block is executed again.
+func (e *engine) requests(block *types.Block) ([][]byte, error) {
+	if hash := block.RequestsHash(); hash == nil || *hash == types.EmptyRequestsHash {
+		return nil, nil
+	}
+	parent := e.chain.GetHeaderByHash(block.ParentHash())
+	state, err := e.chain.StateAt(parent.Root, parent.Number, parent.Time)
+	if err != nil {
+		return nil, err
+	}
+	result, err := e.chain.Processor().Process(context.Background(), block, state, nil, nil, vm.Config{}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return result.Requests, nil
 }
 
 // writes is the diff of the block that was executed last.

@@ -1,6 +1,6 @@
 // Command ethereum runs an Ethereum rollup on Tessel, on this machine. go-ethereum
-// executes transactions at the signers alone, and nodes that execute nothing answer
-// Ethereum's state queries. README.md walks through it.
+// executes transactions at the signers, nodes that execute nothing answer Ethereum's
+// state queries, and geths that follow those nodes serve wallets. README.md walks through it.
 package main
 
 import (
@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -25,12 +26,9 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 )
 
-const (
-	blockInterval = 2 * time.Second
-	// gasLimit keeps a block and its diff within Tessel's 1 MiB. A byte of calldata costs
-	// at least 10 gas (EIP-7623), and a byte of the diff about 50 or more.
-	gasLimit = 8_000_000
-)
+// gasLimit keeps a block and its diff within Tessel's 1 MiB. A byte of calldata costs
+// at least 10 gas (EIP-7623), and a byte of the diff about 50 or more.
+const gasLimit = 8_000_000
 
 // The faucet holds the first ether. Its key is the number 1, so it guards nothing.
 var (
@@ -38,14 +36,22 @@ var (
 	faucet    = crypto.PubkeyToAddress(faucetKey.PublicKey)
 )
 
+type options struct {
+	nodes, followers, port int
+	interval               time.Duration
+}
+
 func main() {
-	nodes := flag.Int("nodes", 3, "how many nodes to start besides the sequencer's")
-	port := flag.Int("port", 8545, "the sequencer's Ethereum JSON-RPC port; the nodes' gateways take those after it")
+	var o options
+	flag.IntVar(&o.nodes, "nodes", 3, "how many nodes to start besides the signers'")
+	flag.IntVar(&o.followers, "followers", 2, "how many geths follow those nodes")
+	flag.IntVar(&o.port, "port", 8545, "the sequencer's Ethereum JSON-RPC port; the nodes' gateways and then the followers take those after it")
+	flag.DurationVar(&o.interval, "interval", 2*time.Second, "the time between blocks")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
 
-	err := run(ctx, max(*nodes, 1), *port, os.Stdout)
+	err := run(ctx, o, os.Stdout)
 	if errors.Is(err, syscall.EADDRINUSE) {
 		err = fmt.Errorf("%w; choose other ports with -port", err)
 	}
@@ -55,21 +61,29 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, nodes, port int, out io.Writer) (err error) {
+func run(ctx context.Context, o options, out io.Writer) (err error) {
+	if o.interval <= 0 {
+		return errors.New("-interval must be above zero")
+	}
 	dir, err := os.MkdirTemp("", "tessel-ethereum")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	n, err := startNetwork(ctx, dir, developmentGenesis(), nodes, port, blockInterval)
+	n, err := startNetwork(ctx, dir, developmentGenesis(), max(o.nodes, 1), o.port, o.interval)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.close()) }()
+	for i := range o.followers {
+		if err := n.addFollower(ctx, fmt.Sprint("follower", i), n.nodes[i%len(n.nodes)].RPCURL(), portAfter(o.port, 1+len(n.nodes)+i)); err != nil {
+			return err
+		}
+	}
 
 	// Until now go-ethereum would only have warned that it is new and has no peers.
 	log.SetDefault(log.NewLogger(log.NewTerminalHandlerWithLevel(os.Stderr, log.LevelWarn, false)))
-	if err := n.describe(out); err != nil {
+	if err := n.describe(out, o.interval); err != nil {
 		return err
 	}
 	<-ctx.Done()
@@ -85,21 +99,20 @@ func developmentGenesis() *core.Genesis {
 	return genesis
 }
 
-// describe says what is where, and writes the genesis file with which other nodes can join.
-func (n *network) describe(out io.Writer) error {
-	genesisFile := filepath.Join(n.dir, "genesis.json")
-	text, err := json.Marshal(n.genesis)
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(genesisFile, text, 0o644); err != nil {
+// describe says what is where, and writes the genesis files with which other nodes and geths can join.
+func (n *network) describe(out io.Writer, interval time.Duration) error {
+	genesisFile, ethereumFile := filepath.Join(n.dir, "genesis.json"), filepath.Join(n.dir, "ethereum.json")
+	if err := errors.Join(writeJSON(genesisFile, n.genesis), writeJSON(ethereumFile, n.ethereum)); err != nil {
 		return err
 	}
 	sequencer := n.front
-	fmt.Fprintf(out, "An Ethereum chain with id %d, and a block every %s. Ctrl-C stops it, and nothing is kept.\n\n", n.genesis.ChainID, blockInterval)
-	fmt.Fprintf(out, "  sequencer  %s  go-ethereum, at whichever of three signers leads\n", sequencer)
+	fmt.Fprintf(out, "An Ethereum chain with id %d, and a block every %s. Ctrl-C stops it, and nothing is kept.\n\n", n.genesis.ChainID, interval)
+	fmt.Fprintf(out, "  sequencer   %s  go-ethereum, at whichever of three signers leads\n", sequencer)
 	for i, url := range n.gateways {
-		fmt.Fprintf(out, "  node %-4d  %s  executes nothing; its status page is at %s\n", i, url, n.nodes[i].RPCURL())
+		fmt.Fprintf(out, "  node %-5d  %s  executes nothing; its status page is at %s\n", i, url, n.nodes[i].RPCURL())
+	}
+	for i, url := range n.followers {
+		fmt.Fprintf(out, "  follower %d  %s  for wallets, also by WebSocket: a geth that follows node %d\n", i, url, i%len(n.nodes))
 	}
 	const curl = `  curl -s %s -H content-type:application/json -d '{"jsonrpc":"2.0","id":1,"method":"%s","params":[%s]}'` + "\n"
 	const payee = `"0x000000000000000000000000000000000000bEEF"`
@@ -107,7 +120,16 @@ func (n *network) describe(out io.Writer) error {
 	fmt.Fprintf(out, curl, sequencer, "eth_sendTransaction", fmt.Sprintf(`{"from":"%s","to":%s,"value":"0x2a"}`, faucet, payee))
 	fmt.Fprintf(out, curl, n.gateways[0], "eth_getBalance", payee+`,"latest"`)
 	fmt.Fprintln(out, "\nAn ordinary node can join, from the top of the repository:")
-	_, err = fmt.Fprintf(out, "  go run ./cmd/tessel node --genesis %s --datadir %s \\\n    --listen /ip4/127.0.0.1/udp/0/quic-v1 --allow-net 127.0.0.0/8 --bootstrap %s\n",
-		genesisFile, filepath.Join(n.dir, "yours"), n.bootstrap[0])
+	fmt.Fprintf(out, "  go run ./cmd/tessel node --genesis %s --datadir %s \\\n    --listen /ip4/127.0.0.1/udp/0/quic-v1 --allow-net 127.0.0.0/8 --bootstrap %s \\\n    --forward %s\n",
+		genesisFile, filepath.Join(n.dir, "yours"), n.bootstrap[0], strings.Join(n.inboxes, ","))
+	_, err := fmt.Fprintf(out, "\nYour own geth can follow that node, as docs/execution-clients.md says. Its genesis is %s\n", ethereumFile)
 	return err
+}
+
+func writeJSON(name string, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(name, text, 0o644)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -60,10 +61,8 @@ func (r *rollup) Head(context.Context) (chain.Ref, error) {
 
 func (r *rollup) Apply(_ context.Context, block *chain.Block, executed bool) error {
 	if !executed && block.Header.Height > heightOf(0) { // every engine begins with the genesis block
-		for body := range block.Body.Transactions() {
-			if err := r.engine.insert(body); err != nil {
-				return err
-			}
+		if err := r.engine.insert(slices.Collect(block.Body.Transactions())[0]); err != nil {
+			return err
 		}
 	}
 	r.applied = append(r.applied, block.Header)
@@ -99,7 +98,7 @@ func (r *rollup) publish(ctx context.Context, execute func() (*types.Block, erro
 	return err
 }
 
-// fill makes the Ethereum block, in RLP, the body's one transaction.
+// fill makes the Ethereum block, in RLP, the body's first transaction, and its requests the others. That is what tessel-engine reads.
 func (r *rollup) fill(block *sequencer.Block, execute func() (*types.Block, error)) error {
 	executed, err := execute()
 	if err != nil {
@@ -113,7 +112,12 @@ func (r *rollup) fill(block *sequencer.Block, execute func() (*types.Block, erro
 	if err != nil {
 		return err
 	}
-	if err := block.Append(body, writes...); err != nil {
+	requests, err := r.engine.requests(executed)
+	err = errors.Join(err, block.Append(body, writes...))
+	for _, request := range requests {
+		err = errors.Join(err, block.Append(request))
+	}
+	if err != nil {
 		return fmt.Errorf("carrying Ethereum block %d: %w", executed.Number(), err)
 	}
 	return nil

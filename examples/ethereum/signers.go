@@ -12,7 +12,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core"
@@ -24,6 +23,7 @@ import (
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
 	"github.com/tessel-network/tessel/sequencer/group"
+	"github.com/tessel-network/tessel/sequencer/inbox"
 )
 
 // electionTimeout is long, since a busy laptop can pause this whole process.
@@ -47,17 +47,10 @@ func (n *network) startSigners(ctx context.Context, genesis *core.Genesis, inter
 		if err := n.openSigner(ctx, r, fmt.Sprint("signer", i), genesis, blockKey); err != nil {
 			return err
 		}
-		ctx, cancel := context.WithCancel(ctx)
-		var running sync.WaitGroup
-		running.Go(func() {
+		n.background(ctx, func(ctx context.Context) {
 			if err := r.run(ctx, time.Tick(interval)); ctx.Err() == nil {
 				slog.Error("a signer has stopped", "error", errors.Join(err, r.member.Close()))
 			}
-		})
-		n.closers = append(n.closers, func() error {
-			cancel()
-			running.Wait()
-			return nil
 		})
 	}
 	return n.signers[0].member.Init(ctx) // once in a group's life
@@ -111,7 +104,12 @@ func (n *network) openSigner(ctx context.Context, r *rollup, name string, genesi
 	}
 	n.closers = append(n.closers, r.sequencer.Close)
 	r.engine.stack.RegisterAPIs([]rpc.API{{Namespace: "dev", Service: devAPI{r}}})
-	return r.engine.stack.Start()
+	if err := r.engine.stack.Start(); err != nil {
+		return err
+	}
+	url, err := n.serve(0, inbox.Handler{Group: r.member, Accept: r.engine.accept})
+	n.inboxes = append(n.inboxes, url)
+	return err
 }
 
 // leader waits until there is one.

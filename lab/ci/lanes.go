@@ -70,6 +70,7 @@ func allJobs(bin string) ([]*job, error) {
 	l.add(&job{name: "plain/go-test", realClock: true, cores: 4, needs: []*job{full.program}, command: []string{"go", "test", "-count=1", "./..."}})
 	l.addSwarms(full.program)
 	l.addScripts(full.program)
+	l.addWallets()
 	return l.jobs, err
 }
 
@@ -198,6 +199,14 @@ func (l *lanes) addScripts(compiled *job) {
 	for _, name := range []string{"browser", "clocks", "nat", "second-client"} {
 		l.add(&job{name: "script/" + name, realClock: true, network: true, needs: []*job{l.install, compiled}, command: []string{".ci/" + name}})
 	}
+}
+
+func (l *lanes) addWallets() {
+	const module = "examples/ethereum"
+	program := l.bin + "/ethereum"
+	needs := []*job{l.install, l.full.link("ethereum", module, ".", "build", "-o", program)}
+	l.add(&job{name: "script/wallets", realClock: true, network: true, needs: needs, command: []string{".ci/wallets", program}})
+	l.full.compile("engineapi").needs = []*job{l.full.compile(module)} // or both would compile go-ethereum
 }
 
 // choose returns the jobs that match, with all that they need.

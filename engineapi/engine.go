@@ -1,0 +1,113 @@
+package engineapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/ethereum/go-ethereum/beacon/engine"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/golang-jwt/jwt/v4"
+)
+
+// callTimeout is for any one call. It is long, since a client may have to rebuild a state before it answers.
+const callTimeout = 30 * time.Second
+
+var (
+	errNoState = errors.New("the execution client lacks the state to execute it, or waits for a sync of its own; " +
+		"stop it cleanly and start it again, with --syncmode full if it is geth")
+	errSilent  = errors.New("it does not answer")
+	errNoBlock = errors.New("the execution client has no such block")
+)
+
+// Engine is an execution client's Engine API.
+type Engine struct{ rpc *rpc.Client }
+
+// NewEngine takes an HTTP URL, and the secret that the client reads from its JWT file. It connects when it is first used.
+func NewEngine(url string, secret [32]byte) (*Engine, error) {
+	c, err := rpc.DialOptions(context.Background(), url, rpc.WithHTTPAuth(func(h http.Header) error {
+		token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"iat": time.Now().Unix()}).SignedString(secret[:])
+		h.Set("Authorization", "Bearer "+token)
+		return err
+	}))
+	return &Engine{c}, err
+}
+
+func (e *Engine) call(ctx context.Context, result any, method string, params ...any) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err := e.rpc.CallContext(ctx, result, method, params...)
+	if err == nil {
+		return nil
+	}
+	if refusal, ok := errors.AsType[rpc.HTTPError](err); ok && refusal.StatusCode == http.StatusUnauthorized {
+		return fmt.Errorf("the execution client refuses the JWT secret; give both the same file, and check their clocks: %w", err)
+	}
+	if detailed, ok := errors.AsType[rpc.DataError](err); ok && detailed.ErrorData() != nil {
+		err = fmt.Errorf("%w: %v", err, detailed.ErrorData())
+	} else if !ok {
+		err = fmt.Errorf("%w: %w", errSilent, err)
+	}
+	return fmt.Errorf("calling the execution client's %s: %w", method, err)
+}
+
+// blockAt names a block of the client's own chain.
+func (e *Engine) blockAt(ctx context.Context, at rpc.BlockNumber) (ref, error) {
+	var found *struct {
+		Number hexutil.Uint64
+		Hash   common.Hash
+	}
+	if err := e.call(ctx, &found, "eth_getBlockByNumber", at, false); err != nil {
+		return ref{}, err
+	} else if found == nil {
+		return ref{}, fmt.Errorf("%w: %s", errNoBlock, at)
+	}
+	return ref{uint64(found.Number), found.Hash}, nil
+}
+
+// finalized is zero if the client knows of no final block, which some say with null and some with an error.
+func (e *Engine) finalized(ctx context.Context) (ref, error) {
+	final, err := e.blockAt(ctx, rpc.FinalizedBlockNumber)
+	if _, answered := errors.AsType[rpc.Error](err); answered || errors.Is(err, errNoBlock) {
+		return ref{}, nil
+	}
+	return final, err
+}
+
+// execute has the client check a block, without moving its head.
+func (e *Engine) execute(ctx context.Context, b *block) error {
+	var status engine.PayloadStatusV1
+	if err := e.call(ctx, &status, fmt.Sprint("engine_newPayloadV", b.version), b.params...); err != nil {
+		return err
+	}
+	return errorOf(status, b.ref)
+}
+
+// choose sets the client's head, and its final block unless that is zero. Version is a block's.
+func (e *Engine) choose(ctx context.Context, version int, head, final ref) error {
+	var response engine.ForkChoiceResponse
+	state := engine.ForkchoiceStateV1{HeadBlockHash: head.hash, SafeBlockHash: final.hash, FinalizedBlockHash: final.hash}
+	if err := e.call(ctx, &response, fmt.Sprint("engine_forkchoiceUpdatedV", min(version, 3)), state, nil); err != nil {
+		return err
+	}
+	return errorOf(response.PayloadStatus, head)
+}
+
+func errorOf(status engine.PayloadStatusV1, b ref) error {
+	var err error
+	switch {
+	case status.Status == engine.VALID:
+		return nil
+	case status.Status == engine.SYNCING, status.Status == engine.ACCEPTED:
+		err = errNoState
+	case status.ValidationError != nil:
+		err = fmt.Errorf("the execution client finds it invalid, so check its version and its genesis: %s", *status.ValidationError)
+	default:
+		err = fmt.Errorf("the execution client answers %q", status.Status)
+	}
+	return fmt.Errorf("at Ethereum block %d, %s: %w", b.number, b.hash, err)
+}

@@ -1,0 +1,324 @@
+// Package engineapi joins a stock Ethereum execution client to a Tessel node. A Follower gives the client the node's
+// blocks and finality, and a Proxy answers wallets from that client and passes their transactions to the node.
+// docs/execution-clients.md is the guide.
+//
+// Each Tessel block must carry one Ethereum block. The body's first transaction is that block in RLP,
+// and any others are its execution requests (EIP-7685).
+package engineapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
+)
+
+const (
+	// checkPeriod is the longest time between two steps, and the shortest between two changes of the client's final block.
+	checkPeriod = time.Second
+	// logPeriod is how often a lasting failure, or the progress of a catch-up, is logged.
+	logPeriod = 10 * time.Second
+	// readyFor is how long ago the client may last have been at the node's head, and still count as ready.
+	readyFor = 5 * time.Second
+	// readAhead is how many blocks are fetched while the client executes.
+	readAhead = 8
+)
+
+// Follower keeps an execution client at a node's head. Set its fields, and call Run.
+//
+// It saves nothing. Whenever anything fails, it asks both sides where they are, so any of the three
+// may restart or lose data. It believes the node, as the client believes it.
+type Follower struct {
+	Node   *client.Client
+	Engine *Engine
+	Log    *slog.Logger
+
+	at     *position // nil until the client has been asked
+	leftAt uint64    // the number of the last head that it was given
+	last   atomic.Pointer[outcome]
+	// caughtUp says that the client has reached a live node's head, and has not been seen to stop or to lose data since.
+	caughtUp atomic.Bool
+}
+
+var errCatchingUp = api.ErrNotLive.With("the execution client has yet to catch up with a live node")
+
+// position is what is known of the client.
+type position struct {
+	head, final ref
+	// shared is its newest block that is on the node's chain, and carrier is the Tessel block which has that.
+	// The carrier's hash may be unknown.
+	shared  ref
+	carrier chain.Ref
+	version int // of a block near shared
+
+	finalCarrier chain.Ref
+	finalizedAt  time.Time
+}
+
+type outcome struct {
+	began time.Time
+	node  api.Status
+	err   error
+}
+
+// Run follows until ctx ends. It logs each failure, and tries again.
+func (f *Follower) Run(ctx context.Context) {
+	moved := make(chan struct{}, 1)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { f.watch(ctx, moved) })
+	for warnedAt := (time.Time{}); ; {
+		step := outcome{began: time.Now()}
+		step.node, step.err = f.step(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		before := f.last.Swap(&step)
+		hadFailed := before == nil || before.err != nil
+		if step.err == nil && hadFailed {
+			f.Log.Info("following the node", "block", f.at.shared.number)
+		} else if step.err != nil && (!hadFailed || time.Since(warnedAt) >= logPeriod) {
+			warnedAt = time.Now()
+			f.Log.Warn("cannot follow the node; trying again", "error", step.err)
+		}
+		if step.err != nil {
+			f.at = nil
+		} else if step.node.State == api.Live && time.Since(step.began) <= readyFor {
+			f.caughtUp.Store(true)
+		}
+		if errors.Is(step.err, errSilent) {
+			f.caughtUp.Store(false)
+		}
+		select {
+		case <-ctx.Done():
+		case <-moved:
+		case <-time.After(checkPeriod):
+		}
+	}
+}
+
+// Ready fails unless the client was lately at the head of a node that is live and not stale. Any goroutine may call it.
+func (f *Follower) Ready() error {
+	switch last := f.last.Load(); {
+	case last == nil || !f.caughtUp.Load():
+		return errCatchingUp
+	case last.err != nil:
+		return errors.New("the execution client does not follow the node; the log says why")
+	case time.Since(last.began) > readyFor:
+		return errors.New("the execution client is behind the node")
+	case last.node.State != api.Live:
+		return fmt.Errorf("the node is %s", last.node.State)
+	case last.node.Stale:
+		return errors.New("the node is stale")
+	}
+	return nil
+}
+
+// watch signals each move of the node's head. That only saves waiting for checkPeriod, so step is left to report failures.
+func (f *Follower) watch(ctx context.Context, moved chan<- struct{}) {
+	for ctx.Err() == nil {
+		heads, err := f.Node.Heads(ctx)
+		for err == nil {
+			select {
+			case moved <- struct{}{}:
+			default:
+			}
+			if _, err = heads.Next(ctx); err != nil {
+				heads.Close()
+			}
+		}
+		sleep(ctx, checkPeriod/4)
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// step brings the client to where the node is now.
+func (f *Follower) step(ctx context.Context) (api.Status, error) {
+	asking, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	node, err := f.Node.Status(asking)
+	switch {
+	case err != nil:
+		return node, fmt.Errorf("asking the node for its status: %w", err)
+	case node.State == api.Halted || node.State == api.Unwinding:
+		return node, fmt.Errorf("the node is %s: %s", node.State, node.Reason)
+	}
+	if f.at == nil || f.carryOn(ctx, node.Head) != nil {
+		if err := f.resume(ctx, node); err != nil {
+			return node, err
+		}
+	}
+	return node, f.finalize(ctx, node.Finalized)
+}
+
+// carryOn fails after a reorg, and if the client is no longer where it was left.
+func (f *Follower) carryOn(ctx context.Context, head chain.Ref) error {
+	if head.Height > f.at.carrier.Height && f.at.shared == f.at.head {
+		return f.advance(ctx, head.Height)
+	}
+	now, err := f.Engine.blockAt(ctx, rpc.LatestBlockNumber)
+	if err == nil && (now != f.at.head || head != f.at.carrier) {
+		return errors.New("one side has moved")
+	}
+	return err
+}
+
+// resume is carryOn from wherever the client is. A client that is only ahead of the node is left there.
+func (f *Follower) resume(ctx context.Context, node api.Status) (err error) {
+	if f.at, err = f.locate(ctx, node.Head); err != nil {
+		return err
+	}
+	at := f.at
+	if at.head.number < f.leftAt {
+		f.caughtUp.Store(false)
+	}
+	f.leftAt = at.head.number
+	if at.shared != at.head && at.carrier != node.Head {
+		if node.State != api.Live { // it may be on an old branch, as after losing its disk
+			return fmt.Errorf("the node is on another branch than the execution client, and is not live: %s", node.Reason)
+		}
+		f.Log.Info("following a reorg", "from", at.head.number, "depth", at.head.number-at.shared.number)
+	}
+	// After a crash geth has blocks above its head, and ignores a choice of those until it has been told its own head.
+	if err := f.Engine.choose(ctx, at.version, at.head, at.final); err != nil {
+		return err
+	}
+	return f.advance(ctx, node.Head.Height)
+}
+
+// locate finds the newest block that the two chains share. It knows each of the node's blocks by its
+// child, so the node need not have the client's head, as when a chain has moved here.
+func (f *Follower) locate(ctx context.Context, nodeHead chain.Ref) (*position, error) {
+	tip, err := fetchBlock(ctx, f.Node, api.AtHash(nodeHead.Hash))
+	if err != nil {
+		return nil, err
+	}
+	head, err := f.Engine.blockAt(ctx, rpc.LatestBlockNumber)
+	if err != nil {
+		return nil, err
+	}
+	final, err := f.Engine.finalized(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if final.number > head.number { // a crash has taken its state back
+		final = head
+	}
+	at := &position{head: head, final: final, shared: tip.ref, carrier: tip.carrier, version: tip.version}
+	for number := min(head.number, tip.number); ; number-- {
+		if below := tip.number - number; below > nodeHead.Height {
+			return nil, fmt.Errorf("the execution client needs Ethereum block %d, which is from before this chain; start it from a newer copy of its data", number+1)
+		} else if below > 0 {
+			child, err := fetchBlock(ctx, f.Node, api.AtHeight(nodeHead.Height-below+1))
+			if err != nil {
+				return nil, err
+			}
+			at.shared, at.carrier, at.version = ref{number, child.parent}, chain.Ref{Height: nodeHead.Height - below}, child.version
+		}
+		own, err := f.Engine.blockAt(ctx, rpc.BlockNumber(number))
+		if err != nil || own == at.shared {
+			return at, err
+		}
+		if number <= final.number {
+			return nil, fmt.Errorf("the execution client is on another chain: its block %d is %s and is final, and the node's is %s; check its genesis and its data directory", number, own.hash, at.shared.hash)
+		}
+	}
+}
+
+// advance gives the client the node's blocks up to a height. In a reorg the client's
+// head stays until the new branch is as long or is complete, so that its readers see one change.
+func (f *Follower) advance(ctx context.Context, to uint64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	at, blocks := f.at, make(chan *block, readAhead)
+	var fetchErr error
+	go func(from uint64) {
+		defer close(blocks)
+		fetchErr = f.fetchRange(ctx, from, to, blocks)
+	}(at.carrier.Height + 1)
+
+	loggedAt := time.Now()
+	for b := range blocks {
+		if b.parent != at.shared.hash {
+			return fmt.Errorf("the Ethereum block in %s does not follow the one before, as during a reorg", b.carrier)
+		}
+		if err := f.execute(ctx, b); err != nil {
+			return err
+		}
+		at.shared, at.carrier, at.version = b.ref, b.carrier, b.version
+		if b.number >= at.head.number || b.carrier.Height == to {
+			if err := f.chooseShared(ctx); err != nil {
+				return err
+			}
+		}
+		if time.Since(loggedAt) >= logPeriod {
+			loggedAt = time.Now()
+			f.Log.Info("catching up", "block", b.number, "left", to-b.carrier.Height)
+		}
+	}
+	return fetchErr
+}
+
+func (f *Follower) fetchRange(ctx context.Context, from, to uint64, blocks chan<- *block) error {
+	for height := from; height <= to; height++ {
+		b, err := fetchBlock(ctx, f.Node, api.AtHeight(height))
+		if err != nil {
+			return err
+		}
+		select {
+		case blocks <- b:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// execute moves the client's head back first if it must: geth keeps only the states of its last 128 blocks at hand.
+func (f *Follower) execute(ctx context.Context, b *block) error {
+	err := f.Engine.execute(ctx, b)
+	if !errors.Is(err, errNoState) || f.at.shared == f.at.head {
+		return err
+	}
+	if err := f.chooseShared(ctx); err != nil {
+		return fmt.Errorf("going back to Ethereum block %d, for which geth needs --engine.maxreorgdepth 0: %w", f.at.shared.number, err)
+	}
+	return f.Engine.execute(ctx, b)
+}
+
+func (f *Follower) chooseShared(ctx context.Context) error {
+	f.at.head, f.leftAt = f.at.shared, f.at.shared.number
+	return f.Engine.choose(ctx, f.at.version, f.at.head, f.at.final)
+}
+
+// finalize passes on the node's final block, which no node prunes.
+func (f *Follower) finalize(ctx context.Context, final chain.Ref) error {
+	at := f.at
+	if final == at.finalCarrier || time.Since(at.finalizedAt) < checkPeriod {
+		return nil
+	}
+	at.finalCarrier, at.finalizedAt = final, time.Now()
+	b, err := fetchBlock(ctx, f.Node, api.AtHash(final.Hash))
+	if errors.Is(err, errEmpty) || (err == nil && b.number < at.final.number) {
+		return nil // the chain's first block, or a node that is behind
+	} else if err != nil {
+		return err
+	}
+	at.final = b.ref
+	return f.Engine.choose(ctx, at.version, at.head, at.final)
+}

@@ -1,0 +1,66 @@
+// Wallets use a follower alone. The sequencer's port is called only to cause trouble.
+import assert from 'node:assert/strict'
+import { after, before, describe, it } from 'node:test'
+import { withEthers, withViem } from './libraries.js'
+import { call, startRollup, until } from './rollup.js'
+
+const rollup = await startRollup('400ms')
+after(() => rollup.stop())
+
+function describeWallet (name, open, url, failover) {
+  describe(name, { timeout: 300_000 }, () => {
+    let wallet
+    const heads = []
+
+    before(async () => {
+      await until(async () => (await fetch(url + '/readyz')).ok)
+      await until(async () => await call(url, 'eth_getTransactionReceipt', '0x' + '0'.repeat(64)) === null) // a new geth is indexing
+      wallet = await open(url)
+      await wallet.watchHeads(number => heads.push(number))
+      await until(() => heads.length > 0)
+    })
+
+    async function set (value) {
+      const hash = await wallet.set(value)
+      const receipt = await wallet.receipt(hash)
+      assert(receipt.succeeded)
+      assert.equal(await wallet.get(), value)
+      await until(() => heads.includes(receipt.number))
+      return { hash, ...receipt }
+    }
+
+    it('deploys a contract, and reads calls, receipts, logs and new heads', async () => {
+      await wallet.deploy()
+      const first = await set(1n)
+      await set(2n)
+      assert.equal(await wallet.get(first.number), 1n)
+      assert.deepEqual(await wallet.logs(), [1n, 2n])
+    })
+
+    it("is given the sequencer's reason for a rejection", async () => {
+      await assert.rejects(wallet.set(9n, await wallet.nextNonce() - 1), /nonce too low/)
+    })
+
+    it('sees a reorg, after which its transaction is in another block', async () => {
+      const sent = await set(3n)
+      const announced = heads.length
+      await until(async () => {
+        await call(rollup.sequencer[0], 'dev_reorg', await call(rollup.sequencer[0], 'eth_blockNumber') - sent.number + 1)
+        return (await call(rollup.sequencer[0], 'eth_getBlockByNumber', '0x' + sent.number.toString(16), false)).hash !== sent.blockHash
+      })
+      await until(() => heads.some((number, i) => i >= announced && number <= heads[i - 1]))
+      await until(async () => (await wallet.receipt(sent.hash)).blockHash !== sent.blockHash)
+      assert.equal(await wallet.get(), 3n)
+      assert.deepEqual(await wallet.logs(), [1n, 2n, 3n])
+    })
+
+    it(`sends straight after ${failover}`, async () => {
+      await call(rollup.sequencer[0], failover)
+      await set(4n)
+      assert.deepEqual(await wallet.logs(), [1n, 2n, 3n, 4n])
+    })
+  })
+}
+
+describeWallet('ethers', withEthers, rollup.follower[0], 'dev_handover')
+describeWallet('viem', withViem, rollup.follower[1], 'dev_crash')
