@@ -10,6 +10,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -23,6 +24,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/redact"
 	"github.com/tessel-network/tessel/internal/util/unixsock"
 	"github.com/tessel-network/tessel/segment"
 )
@@ -39,7 +41,7 @@ const (
 
 // Client calls one node. It is safe for concurrent use.
 type Client struct {
-	url  string
+	url  string // may hold credentials, so messages use String
 	http *http.Client
 }
 
@@ -60,6 +62,21 @@ func NewAdmin(socket string) *Client {
 		return unixsock.Dial(ctx, socket)
 	}
 	return c
+}
+
+// String is the node's address, without any password or key that it holds.
+func (c *Client) String() string { return redact.URL(c.url) }
+
+// withoutURL takes out of an error the URL that net/http puts in. A failure to connect names the host anyway.
+func (c *Client) withoutURL(err error) error {
+	wrapped, ok := errors.AsType[*url.Error](err)
+	switch {
+	case !ok:
+		return err
+	case wrapped.Op == "parse": // its cause quotes a part
+		return fmt.Errorf("%s is not a valid URL; in a password, write / as %%2F, # as %%23 and so on", c)
+	}
+	return wrapped.Err
 }
 
 // Close hangs up idle connections.
@@ -101,7 +118,7 @@ func (c *Client) Call(ctx context.Context, method string, params, result any) er
 	var r reply
 	switch {
 	case json.Unmarshal(body, &r) != nil, !r.isAnswer(method), r.Error == nil && status != http.StatusOK:
-		return fmt.Errorf("%s did not answer as a node does: HTTP %d: %.200s", c.url, status, bytes.TrimSpace(body))
+		return fmt.Errorf("%s did not answer as a node does: HTTP %d: %.200s", c, status, bytes.TrimSpace(body))
 	case r.Error != nil:
 		return r.Error
 	case result == nil:
@@ -113,15 +130,15 @@ func (c *Client) Call(ctx context.Context, method string, params, result any) er
 func (c *Client) post(ctx context.Context, path, contentType string, body []byte) (status int, _ []byte, _ error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+path, bytes.NewReader(body))
 	if err != nil {
-		return 0, nil, err
+		return 0, nil, c.withoutURL(err)
 	}
 	req.Header.Set("Content-Type", contentType)
 	if callers, ok := ctx.Value(callersKey{}).(string); ok {
 		req.Header.Set("X-Forwarded-For", callers)
 	}
 	resp, err := c.http.Do(req)
-	if wrapped, ok := err.(*url.Error); ok {
-		return 0, nil, wrapped.Err // it names the address already
+	if err != nil {
+		return 0, nil, c.withoutURL(err)
 	}
 	defer resp.Body.Close()
 	body, err = io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
@@ -184,7 +201,7 @@ func (c *Client) Get(ctx context.Context, at api.BlockID, keys ...[]byte) (chain
 		return chain.Ref{}, nil, err
 	}
 	if len(answer.Values) != len(keys) {
-		return chain.Ref{}, nil, fmt.Errorf("%s answered with %d values for %d keys", c.url, len(answer.Values), len(keys))
+		return chain.Ref{}, nil, fmt.Errorf("%s answered with %d values for %d keys", c, len(answer.Values), len(keys))
 	}
 	return chain.Ref{Height: answer.Height, Hash: answer.Hash}, valuesOf(answer), nil
 }
@@ -232,7 +249,7 @@ func (c *Client) upload(ctx context.Context, path string, encoded []byte) error 
 	}
 	refused := new(api.Error)
 	if json.Unmarshal(body, refused) != nil || refused.Code == 0 {
-		return fmt.Errorf("%s did not take the upload: HTTP %d: %.200s", c.url, status, bytes.TrimSpace(body))
+		return fmt.Errorf("%s did not take the upload: HTTP %d: %.200s", c, status, bytes.TrimSpace(body))
 	}
 	return refused
 }
@@ -242,7 +259,7 @@ func (c *Client) upload(ctx context.Context, path string, encoded []byte) error 
 func (c *Client) CheckCertifiable(ctx context.Context, block, previous chain.Ref) error {
 	passed, err := call[bool](ctx, c, "tessel_checkCertifiable", map[string]chain.Ref{"block": block, "previous": previous})
 	if err == nil && !passed {
-		return fmt.Errorf("%s did not answer as a node does: its result is false", c.url)
+		return fmt.Errorf("%s did not answer as a node does: its result is false", c)
 	}
 	return err
 }
@@ -265,7 +282,7 @@ func (c *Client) submitCertificate(ctx context.Context, certificate *chain.Certi
 		Force       bool        `json:"force,omitzero"`
 	}{certificate.Encode(), force})
 	if err == nil && final != certificate.Block {
-		return fmt.Errorf("%s did not answer as a node does: it was given a certificate for block %s, and names block %s", c.url, certificate.Block, final)
+		return fmt.Errorf("%s did not answer as a node does: it was given a certificate for block %s, and names block %s", c, certificate.Block, final)
 	}
 	return err
 }

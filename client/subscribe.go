@@ -45,7 +45,7 @@ func (e dialError) Unwrap() error { return e.error }
 func subscribe[Event any](ctx context.Context, c *Client, params api.Subscription) (*Subscription[Event], error) {
 	conn, _, err := websocket.Dial(ctx, c.url, &websocket.DialOptions{HTTPClient: c.http})
 	if err != nil {
-		return nil, dialError{err}
+		return nil, dialError{c.withoutURL(err)}
 	}
 	conn.SetReadLimit(maxEventBytes)
 	s := &Subscription[Event]{conn}

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/ops/rpc"
+	"github.com/tessel-network/tessel/internal/util/redact"
 	"github.com/tessel-network/tessel/internal/util/unixsock"
 )
 
@@ -66,7 +67,7 @@ func (t *target) find(ctx context.Context, from *sources) link {
 	}
 	switch {
 	case byRPC:
-		return link{client.New(t.RPC), t.RPC, false}
+		return link{client.New(t.RPC), redact.URL(t.RPC), false}
 	case named:
 		return viaSocket
 	}
