@@ -13,7 +13,8 @@ COPY --from=build /src/dist/*/tessel /bin/tessel
 COPY --from=build --chown=65532:65532 /data /data
 USER 65532:65532
 # Inside a container, loopback reaches nobody: publish the RPC port with care.
-ENV TESSEL_DATADIR=/data TESSEL_RPC=0.0.0.0:7341
+# These only replace the built-in defaults, so a settings file wins over them.
+ENV TESSEL_DEFAULT_DATADIR=/data TESSEL_DEFAULT_RPC=0.0.0.0:7341
 VOLUME /data
 EXPOSE 7340/udp 7340/tcp 7341/tcp
 ENTRYPOINT ["/bin/tessel"]

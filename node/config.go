@@ -3,7 +3,6 @@ package node
 import (
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math"
 	"net"
@@ -14,8 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/ops/forward"
-	"github.com/tessel-network/tessel/internal/peers/peerset"
 	"github.com/tessel-network/tessel/internal/seams"
 )
 
@@ -172,6 +169,7 @@ type Config struct {
 	Key ed25519.PrivateKey
 
 	hiddenSeams
+	grouping    grouping
 	ownsRuntime bool // see TuneRuntime
 }
 
@@ -179,29 +177,11 @@ type Config struct {
 type hiddenSeams = seams.Holder
 
 func (c *Config) setDefaults() error {
-	switch {
-	case c.Genesis == nil:
+	if c.Genesis == nil {
 		return errors.New("no genesis was given")
-	case c.DataDir == "":
-		return errors.New("no data directory was given")
-	case c.MaxHeadAge < 0 || c.MemoryBytes < 0 || c.Cores < 0 || c.UploadBytesPerSecond < 0:
-		return errors.New("the head age, the memory budget, the cores and the upload cap cannot be negative")
-	case c.Checkpoint != nil && c.Checkpoint.Height > chain.MaxFinalHeight:
-		return fmt.Errorf("the checkpoint is at height %d, which cannot be final", c.Checkpoint.Height)
-	case c.Hidden && len(c.Pinned) == 0:
-		return errors.New("a hidden node needs at least one pinned peer")
-	case c.Hidden && c.Advertise != "":
-		return errors.New("a hidden node cannot advertise an address")
-	case c.MaxPeers != 0 && c.MaxPeers < peerset.MinMaxPeers:
-		return fmt.Errorf("the limit on peers is %d, but must be at least %d", c.MaxPeers, peerset.MinMaxPeers)
 	}
-	for i, url := range c.Forward {
-		if err := forward.CheckURL(url); err != nil {
-			return fmt.Errorf("entry %d of --forward: %w", i+1, err)
-		}
-	}
-	if err := c.Genesis.Validate(); err != nil {
-		return fmt.Errorf("malformed genesis: %w", err)
+	if err := c.Check(); err != nil {
+		return err
 	}
 	orDefault(&c.Listen, DefaultListen)
 	orDefault(&c.History, DefaultHistory)

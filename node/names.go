@@ -45,13 +45,14 @@ type contact struct {
 func (c *Config) contacts(peers *peerset.Config) (named []contact, err error) {
 	for i, text := range slices.Concat(c.Bootstrap, c.Pinned) {
 		next, err := parseContact(text)
-		if err != nil {
-			return nil, err
-		}
 		next.pinned = i >= len(c.Bootstrap)
 		switch {
+		case err != nil && next.pinned:
+			return nil, settingError{"pin", err}
+		case err != nil:
+			return nil, settingError{"bootstrap", err}
 		case next.pinned && next.ID == wire.PeerID{}:
-			return nil, fmt.Errorf("cannot pin %q: add /p2p/ and the peer's id", text)
+			return nil, settingError{"pin", fmt.Errorf("cannot pin %q: add /p2p/ and the peer's id", text)}
 		case next.pinned:
 			peers.Pins = append(peers.Pins, next.Address)
 		case next.name != nil:

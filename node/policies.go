@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"github.com/tessel-network/tessel/internal/peers/addrbook"
 	"github.com/tessel-network/tessel/internal/peers/peerset"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/textfile"
 )
 
 // The state gets five eighths of the memory budget, as its pages save a read for each
@@ -58,9 +60,15 @@ func (c *Config) policies() (core.Config, error) {
 	var err error
 	p.Peers.Advertise, err = parseAdvertised(c.Advertise)
 	if err != nil {
-		return p, err
+		return p, settingError{"advertise", err}
 	}
-	p.Peers.Groups, err = c.groups()
+	if files := [2]string{c.GroupFile, c.ASMap}; c.grouping.files != files {
+		c.grouping.groups, err = c.groups()
+		if err == nil {
+			c.grouping.files = files
+		}
+	}
+	p.Peers.Groups = c.grouping.groups
 	return p, err
 }
 
@@ -77,12 +85,18 @@ func parseAdvertised(multiaddr string) (netip.AddrPort, error) {
 	return at, nil
 }
 
+// grouping is what has been read from GroupFile and ASMap. Each is read only once, as it may be a pipe.
+type grouping struct {
+	files  [2]string
+	groups *addrbook.Groups
+}
+
 // groups is nil if no file is named.
 func (c *Config) groups() (groups *addrbook.Groups, err error) {
 	if c.GroupFile != "" {
 		groups, err = readGroups(c.GroupFile)
 		if err != nil {
-			return nil, err
+			return nil, settingError{"group-file", err}
 		}
 	}
 	if c.ASMap == "" {
@@ -90,22 +104,21 @@ func (c *Config) groups() (groups *addrbook.Groups, err error) {
 	}
 	data, err := os.ReadFile(c.ASMap)
 	if err != nil {
-		return nil, fmt.Errorf("cannot read the asmap: %w", err)
+		return nil, settingError{"asmap", fmt.Errorf("cannot read the asmap: %w", err)}
 	}
 	groups, err = groups.WithASMap(data)
 	if err != nil {
-		return nil, fmt.Errorf("%s is not an asmap in Bitcoin Core's binary format: %w", c.ASMap, err)
+		return nil, settingError{"asmap", fmt.Errorf("%s is not an asmap in Bitcoin Core's binary format: %w", c.ASMap, err)}
 	}
 	return groups, nil
 }
 
 func readGroups(path string) (*addrbook.Groups, error) {
-	f, err := os.Open(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the group file: %w", err)
 	}
-	defer f.Close()
-	groups, err := addrbook.ParseGroups(f)
+	groups, err := addrbook.ParseGroups(bytes.NewReader(text))
 	if err != nil {
 		return nil, fmt.Errorf("group file %s: %w", path, err)
 	}

@@ -1,12 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/util/outage"
+	"github.com/tessel-network/tessel/internal/util/textfile"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -88,14 +89,14 @@ func logFormatOf(args []string) string {
 		LogFormat string `toml:"log-format"`
 	}
 	// A file that cannot be read is the very failure to report, and then text must do.
-	text, _ := os.ReadFile(flagOrVariable(args, "config", "-c"))
+	text, _ := textfile.Read(flagOrVariable(args, "config", "-c"))
 	_ = toml.Unmarshal(text, &file)
-	return file.LogFormat
+	return cmp.Or(file.LogFormat, variable(defaultVariableFor("log-format")))
 }
 
 func flagOrVariable(args []string, setting string, aliases ...string) string {
 	names := append(aliases, "--"+setting)
-	value := os.Getenv(variableFor(setting))
+	value := variable(variableFor(setting))
 	for i, arg := range args {
 		name, joined, isJoined := strings.Cut(arg, "=")
 		switch {

@@ -91,6 +91,7 @@ func run(ctx context.Context, args []string, out io.Writer, stderr *logWriter) e
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}),
 		kong.Writers(out, os.Stderr),
 		kong.Resolvers(sources),
+		lists(),
 		kong.Bind(sources, stderr),
 		kong.BindFor(ctx),
 		kong.BindFor(out),
@@ -99,7 +100,7 @@ func run(ctx context.Context, args []string, out io.Writer, stderr *logWriter) e
 	if sources.err != nil {
 		return settingsError{sources.err}
 	} else if err != nil {
-		return settingsError{sources.blame(err)}
+		return sources.blame(err, " (see --help)")
 	}
 	return command.Run()
 }

@@ -92,19 +92,21 @@ func (s shell) node(datadir, flags string) string {
 
 func TestAFlagBeatsAVariableWhichBeatsTheFile(t *testing.T) {
 	s := newShell(t)
-	s.write("etc/tessel.toml", "genesis = 'g.json'\nhistory = 7\nmemory = '2GB'\nrpc = 'file:1'\nhidden = true\nallow-net = ['10.0.0.0/8', '::1/128']\n")
+	s.write("etc/tessel.toml", "genesis = 'g.json'\nhistory = 7\nmemory = '2GB'\nrpc = 'file:1'\nno-udp = true\nallow-net = ['10.0.0.0/8', '::1/128']\n")
+	s.launchNetwork()
+	s.check(os.Rename("genesis.json", "etc/g.json"))
 	t.Setenv("TESSEL_CONFIG", "etc/tessel.toml")
 	t.Setenv("TESSEL_MEMORY", "3GiB")
 	t.Setenv("TESSEL_RPC", "variable:1")
 	t.Setenv("TESSEL_HISTROY", "9")
 	s.expect("config --rpc flag:1",
 		`rpc = "flag:1"  # from --rpc`, `memory = "3GiB"  # from TESSEL_MEMORY`, `history = "7"  # from etc/tessel.toml`,
-		"hidden = true", `allow-net = ["10.0.0.0/8", "::1/128"]`, filepath.Join("etc", `g.json"`), `max-head-age = "1m0s"`+"\n", "TESSEL_HISTROY")
+		"no-udp = true", `allow-net = ["10.0.0.0/8", "::1/128"]`, filepath.Join("etc", `g.json"`), `max-head-age = "1m0s"`+"\n", "TESSEL_HISTROY")
 }
 
 func TestWhatConfigPrintsIsASettingsFile(t *testing.T) {
 	s := newShell(t)
-	printed := s.run("config --history all --checkpoint 5:" + strings.Repeat("ab", 32) + " --upload-limit 1.5MB --bootstrap a,b --log-level warn")
+	printed := s.run("config --history all --checkpoint 5:" + strings.Repeat("ab", 32) + " --upload-limit 1.5MB --bootstrap /dnsaddr/a,/dnsaddr/b --log-level warn")
 	s.write("again.toml", printed)
 	for line := range strings.Lines(printed) {
 		setting, _, _ := strings.Cut(strings.TrimSpace(line), "  #")
@@ -120,10 +122,10 @@ func TestBadSettingsGetOneClearError(t *testing.T) {
 	s.write("list.toml", "rpc = ['a', 'b']")
 	s.write("value.toml", "history = 'some'")
 	for line, want := range map[string]string{
-		"node -c typo.toml":             `typo.toml: unknown setting "bootstraps"`,
+		"node -c typo.toml":             `typo.toml:1: unknown setting "bootstraps"`,
 		"node -c broken.toml":           "broken.toml:2:",
 		"node -c list.toml":             "rpc takes one value",
-		"node -c value.toml":            `--history: "some" is neither all nor a number of blocks from 1 up (from value.toml)`,
+		"node -c value.toml":            `--history: "some" is neither all nor a number of blocks from 1 up (from value.toml:1)`,
 		"node -c snake.toml":            `did you mean "allow-net"?`,
 		"node --rpc-origin example.org": "such as https://",
 		"node -c none.toml":             "no such file",

@@ -29,8 +29,11 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources, stderr *logWriter)
 	signal.Ignore(syscall.SIGPIPE) // or the next line of the log would end a node whose reader has gone
 
 	cfg, err := c.nodeConfig()
+	if err == nil && cfg.Genesis == nil {
+		err = errNoGenesis
+	}
 	if err != nil {
-		return settingsError{err}
+		return from.blame(err, "")
 	}
 	cfg.TuneRuntime()
 	var screen *screen

@@ -7,8 +7,8 @@ import (
 	"math"
 	"net/netip"
 	"net/url"
-	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -16,6 +16,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/textfile"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -30,6 +31,12 @@ var defaults = kong.Vars{
 
 // leastMemory holds a few full blocks, and catches a size given without its unit.
 const leastMemory byteSize = 32 << 20
+
+// leastUploadLimit catches the same.
+const leastUploadLimit byteSize = 1000
+
+// off closes a port.
+const off = "off"
 
 // settingsFile makes a command read the variables and the file that a node
 // reads, for those of its flags that a node has too.
@@ -92,6 +99,7 @@ type settings struct {
 	LogLevel  slog.Level `group:"Log" default:"info" help:"debug, info, warn or error."`
 }
 
+// nodeConfig has been checked, but has no genesis if none was named.
 func (s *settings) nodeConfig() (node.Config, error) {
 	if s.MaxHeadAge <= 0 {
 		return node.Config{}, errors.New("--max-head-age must be above zero")
@@ -99,7 +107,13 @@ func (s *settings) nodeConfig() (node.Config, error) {
 	if s.Memory < leastMemory {
 		return node.Config{}, fmt.Errorf("--memory must be at least %s", leastMemory)
 	}
+	if s.UploadLimit > 0 && s.UploadLimit < leastUploadLimit {
+		return node.Config{}, fmt.Errorf("--upload-limit is in bytes a second, and must be 0 for none or at least %s", leastUploadLimit)
+	}
 	genesis, err := readGenesis(s.Genesis)
+	if err != nil && err != errNoGenesis {
+		return node.Config{}, err
+	}
 	cfg := node.Config{
 		Genesis:              genesis,
 		DataDir:              s.Datadir,
@@ -120,13 +134,11 @@ func (s *settings) nodeConfig() (node.Config, error) {
 		NoUDP:                s.NoUDP,
 		NoDatagrams:          s.NoDatagrams,
 		UploadBytesPerSecond: int(s.UploadLimit),
-		Submit:               s.Submit,
-		Metrics:              s.Metrics,
+		Submit:               unlessOff(s.Submit),
+		RPC:                  unlessOff(s.RPC),
+		Metrics:              unlessOff(s.Metrics),
 		Forward:              s.Forward,
 		AdminSocket:          adminSocket(s.AdminSocket, s.Datadir),
-	}
-	if s.RPC != "off" {
-		cfg.RPC = s.RPC
 	}
 	for _, allowed := range s.RPCOrigin {
 		cfg.RPCOrigins = append(cfg.RPCOrigins, allowed.String())
@@ -134,7 +146,15 @@ func (s *settings) nodeConfig() (node.Config, error) {
 	for _, allowed := range s.AllowNet {
 		cfg.AllowNet = append(cfg.AllowNet, allowed.Prefix)
 	}
+	err = cfg.Check()
 	return cfg, err
+}
+
+func unlessOff(hostPort string) string {
+	if hostPort == off {
+		return ""
+	}
+	return hostPort
 }
 
 func adminSocket(given, datadir string) string {
@@ -144,11 +164,13 @@ func adminSocket(given, datadir string) string {
 	return filepath.Join(datadir, "admin.sock")
 }
 
+var errNoGenesis = errors.New("no genesis was given: name the chain's file with --genesis, or the node's settings with --config (to try Tessel out, run `tessel devnet`)")
+
 func readGenesis(path string) (*chain.Genesis, error) {
 	if path == "" {
-		return nil, errors.New("no genesis was given: name the chain's file with --genesis, or the node's settings with --config (to try Tessel out, run `tessel devnet`)")
+		return nil, errNoGenesis
 	}
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the genesis: %w", err)
 	}
@@ -240,12 +262,23 @@ var sizeUnits = []struct {
 	bytes int
 }{{"GiB", 1 << 30}, {"GB", 1e9}, {"MiB", 1 << 20}, {"MB", 1e6}, {"KiB", 1 << 10}, {"kB", 1e3}, {"B", 1}, {"", 1}}
 
+var (
+	// Those who write "mb" mean bytes, and those who take the trouble to write "Mb" may not.
+	inBits = regexp.MustCompile(`([KMG]i?b|(?i:bits?|bps))(/s)?$`)
+	// Kubernetes leaves out the B. A small "m" is a thousandth there and a MiB to Docker, so it is refused.
+	withoutB = regexp.MustCompile(`([KMG]i?|k)$`)
+)
+
 func (b *byteSize) UnmarshalText(text []byte) error {
+	if inBits.Match(text) {
+		return fmt.Errorf("%q: sizes are in bytes, not bits, so write MB or GB; 8 Mbit is 1MB", text)
+	}
+	spelt := strings.ToLower(withoutB.ReplaceAllString(string(text), "${1}B"))
 	for _, unit := range sizeUnits {
-		number, ok := strings.CutSuffix(strings.ToLower(string(text)), strings.ToLower(unit.name))
+		number, ok := strings.CutSuffix(spelt, strings.ToLower(unit.name))
 		size, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
 		size *= float64(unit.bytes)
-		if ok && err == nil && size >= 0 && size < math.MaxInt {
+		if ok && err == nil && (size == 0 || size >= 1) && size < math.MaxInt {
 			*b = byteSize(size)
 			return nil
 		}

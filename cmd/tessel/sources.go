@@ -1,0 +1,219 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+
+	"github.com/tessel-network/tessel/internal/util/textfile"
+)
+
+// sources fills in the settings that no flag gave: from a TESSEL_ variable, or else from the file, or
+// else from a TESSEL_DEFAULT_ variable. The last is for images, which must not overrule their user's file.
+type sources struct {
+	known  map[string]bool // the names of a node's settings; nil until loaded
+	path   string
+	file   map[string]any
+	lines  map[string]int    // of the file's keys
+	origin map[string]string // by setting, if a variable or the file gave it
+	err    error             // kept here, since the parser would blame a flag for it
+}
+
+func variableFor(setting string) string {
+	return "TESSEL_" + strings.ToUpper(strings.ReplaceAll(setting, "-", "_"))
+}
+
+func defaultVariableFor(setting string) string { return variableFor("default-" + setting) }
+
+// variable drops the spaces and carriage returns that a file of variables leaves around a value.
+func variable(name string) string { return strings.TrimSpace(os.Getenv(name)) }
+
+// Validate is part of kong.Resolver.
+func (s *sources) Validate(*kong.Application) error { return nil }
+
+// Resolve is part of kong.Resolver.
+func (s *sources) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+	if s.known == nil {
+		s.err = s.load(ctx)
+	}
+	if !s.known[flag.Name] || s.err != nil {
+		return nil, nil
+	}
+	text, origin, err := s.find(flag)
+	if err == nil && flag.Tag.Type == "path" && strings.IndexAny(text, `"'$`) == 0 {
+		err = fmt.Errorf("is %s, but neither quotes nor variables are expanded there", text)
+	}
+	if err != nil {
+		s.err = fmt.Errorf("%s: %s %w", origin, flag.Name, err)
+	}
+	if err != nil || text == "" {
+		return nil, nil
+	}
+	s.origin[flag.Name] = origin
+	if origin == s.lineOf(flag.Name) && flag.Tag.Type == "path" && !filepath.IsAbs(text) && !strings.HasPrefix(text, "~") {
+		text = filepath.Join(filepath.Dir(s.path), text) // the file then works from any directory
+	}
+	return text, nil
+}
+
+func (s *sources) find(flag *kong.Flag) (text, origin string, err error) {
+	if name := variableFor(flag.Name); variable(name) != "" {
+		return variable(name), name, nil
+	}
+	if value, ok := s.file[flag.Name]; ok {
+		text, err = asFlagValue(flag, value)
+		return text, s.lineOf(flag.Name), err
+	}
+	name := defaultVariableFor(flag.Name)
+	return variable(name), name, nil
+}
+
+func (s *sources) lineOf(key string) string { return fmt.Sprintf("%s:%d", s.path, s.lines[key]) }
+
+// asFlagValue writes a value of the file as it would follow the flag. An error reads on from the setting's name.
+func asFlagValue(flag *kong.Flag, value any) (string, error) {
+	switch value := value.(type) {
+	case string:
+		if value == "" && flag.HasDefault {
+			return "", fmt.Errorf("is empty: give it a value, or remove the line to have %s", flag.Default)
+		}
+		return value, nil
+	case bool, int64, float64:
+		if flag.Target.Kind() == reflect.String {
+			return "", fmt.Errorf("takes text in quotes, not %v", value)
+		}
+		return fmt.Sprint(value), nil
+	case []any:
+		if !flag.IsSlice() {
+			return "", errors.New("takes one value, not a list")
+		}
+		var items []string
+		for _, item := range value {
+			text, _ := item.(string)
+			if text == "" {
+				return "", errors.New("takes a list of texts in quotes, none of them empty")
+			}
+			items = append(items, text)
+		}
+		return strings.Join(items, ","), nil
+	case map[string]any:
+		return "", fmt.Errorf("is no table: write %s = VALUE, under no [heading]", flag.Name)
+	}
+	return "", errors.New("takes no date or time of day")
+}
+
+func (s *sources) load(ctx *kong.Context) error {
+	s.known, s.origin = map[string]bool{}, map[string]string{}
+	at := slices.IndexFunc(ctx.Flags(), func(f *kong.Flag) bool { return f.Name == "config" })
+	if at < 0 {
+		return nil
+	}
+	for _, command := range ctx.Model.Children {
+		for _, flag := range command.Flags {
+			if command.Name == "node" && flag.Name != "config" {
+				s.known[flag.Name] = true
+			}
+		}
+	}
+	s.path, _ = ctx.FlagValue(ctx.Flags()[at]).(string)
+	if s.path == "" {
+		s.path = variable(variableFor("config"))
+	}
+	if s.path == "" {
+		return nil
+	}
+	return s.readFile()
+}
+
+func (s *sources) readFile() error {
+	data, err := textfile.Read(s.path)
+	if err != nil {
+		return fmt.Errorf("reading the settings: %w", err)
+	}
+	if err := toml.Unmarshal(data, &s.file); err != nil {
+		if at, ok := errors.AsType[*toml.DecodeError](err); ok {
+			line, _ := at.Position()
+			return fmt.Errorf("%s:%d: %w", s.path, line, err)
+		}
+		return fmt.Errorf("%s: %w", s.path, err)
+	}
+	s.lines = linesOfKeys(data)
+	for _, key := range slices.Sorted(maps.Keys(s.file)) {
+		if meant := strings.ToLower(strings.ReplaceAll(key, "_", "-")); !s.known[key] && s.known[meant] {
+			return fmt.Errorf("%s: unknown setting %q; did you mean %q?", s.lineOf(key), key, meant)
+		} else if !s.known[key] {
+			return fmt.Errorf("%s: unknown setting %q; `tessel config` lists them all", s.lineOf(key), key)
+		}
+	}
+	return nil
+}
+
+// linesOfKeys says where each key or table of a sound document is first named.
+func linesOfKeys(document []byte) map[string]int {
+	lines := map[string]int{}
+	var parser unstable.Parser
+	for parser.Reset(document); parser.NextExpression(); {
+		if key := parser.Expression().Key(); key.Next() && lines[string(key.Node().Data)] == 0 {
+			lines[string(key.Node().Data)] = parser.Shape(key.Node().Raw).Start.Line
+		}
+	}
+	return lines
+}
+
+// blame names the variable or the line that a bad value came from, if the error begins with its flag or
+// is one of node.Config's. Otherwise it adds orElse.
+func (s *sources) blame(err error, orElse string) error {
+	flag, _, _ := strings.Cut(strings.TrimPrefix(err.Error(), "--"), " ")
+	if about, ok := errors.AsType[settingError](err); ok {
+		flag = about.Setting()
+	}
+	if origin := s.origin[strings.TrimSuffix(flag, ":")]; origin != "" {
+		orElse = " (from " + origin + ")"
+	}
+	return settingsError{fmt.Errorf("%w%s", err, orElse)}
+}
+
+// settingError is how node.Config.Check names the setting that is at fault.
+type settingError interface {
+	error
+	Setting() string
+}
+
+// strayVariables lists TESSEL_ variables that mean nothing. They are worth a
+// warning but not an error, as Kubernetes sets some for a service named tessel.
+func (s *sources) strayVariables() (names []string) {
+	meant := map[string]bool{variableFor("config"): true}
+	for setting := range s.known {
+		meant[variableFor(setting)], meant[defaultVariableFor(setting)] = true, true
+	}
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "TESSEL_") && !meant[name] {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// lists lets every flag that takes a list have spaces around its commas.
+func lists() kong.Option {
+	plain := kong.NewRegistry().RegisterDefaults()
+	return kong.KindMapper(reflect.Slice, kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+		if text, ok := ctx.Scan.Peek().Value.(string); ok && ctx.Value.Flag != nil && ctx.Value.Tag.Sep == ',' {
+			items := strings.Split(text, ",")
+			for i := range items {
+				items[i] = strings.TrimSpace(items[i])
+			}
+			ctx.Scan.PushTyped(strings.Join(items, ","), ctx.Scan.Pop().Type)
+		}
+		return plain.ForValue(target).Decode(ctx, target)
+	}))
+}

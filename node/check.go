@@ -1,0 +1,82 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/net/p2p"
+	"github.com/tessel-network/tessel/internal/ops/forward"
+	"github.com/tessel-network/tessel/internal/peers/peerset"
+	"github.com/tessel-network/tessel/internal/util/redact"
+)
+
+// settingError names the flag of `tessel node` that an error is about, so that the command can say where it was set.
+type settingError struct {
+	flag string
+	error
+}
+
+func (e settingError) Setting() string { return e.flag }
+func (e settingError) Unwrap() error   { return e.error }
+
+// Check finds what Start would refuse in a Config, but for a missing Genesis. It reads the files
+// that are named, and touches neither the data directory nor the network.
+func (c *Config) Check() error {
+	switch {
+	case c.DataDir == "":
+		return errors.New("no data directory was given")
+	case c.MaxHeadAge < 0 || c.MemoryBytes < 0 || c.Cores < 0 || c.UploadBytesPerSecond < 0:
+		return errors.New("the head age, the memory budget, the cores and the upload cap cannot be negative")
+	case c.Checkpoint != nil && c.Checkpoint.Height > chain.MaxFinalHeight:
+		return settingError{"checkpoint", fmt.Errorf("the checkpoint is at height %d, which cannot be final", c.Checkpoint.Height)}
+	case c.Hidden && len(c.Pinned) == 0:
+		return settingError{"hidden", errors.New("a hidden node needs at least one pinned peer")}
+	case c.Hidden && c.Advertise != "":
+		return settingError{"advertise", errors.New("a hidden node cannot advertise an address")}
+	case c.MaxPeers != 0 && c.MaxPeers < peerset.MinMaxPeers:
+		return settingError{"max-peers", fmt.Errorf("the limit on peers is %d, but must be at least %d", c.MaxPeers, peerset.MinMaxPeers)}
+	}
+	if c.Genesis != nil {
+		if err := c.Genesis.Validate(); err != nil {
+			return fmt.Errorf("malformed genesis: %w", err)
+		}
+	}
+	if _, err := p2p.ParseListen(c.Listen); err != nil && c.Listen != "" {
+		return settingError{"listen", err}
+	}
+	policies, err := c.policies()
+	if err != nil {
+		return err
+	}
+	if _, err := c.contacts(&policies.Peers); err != nil {
+		return err
+	}
+	for i, url := range c.Forward {
+		if err := forward.CheckURL(url); err != nil {
+			return settingError{"forward", fmt.Errorf("entry %d of --forward: %w", i+1, err)}
+		}
+	}
+	return c.checkPorts()
+}
+
+func (c *Config) checkPorts() error {
+	taken := map[string]string{}
+	for _, port := range []struct{ flag, hostPort string }{{"rpc", c.RPC}, {"submit", c.Submit}, {"metrics", c.Metrics}} {
+		if port.hostPort == "" {
+			continue
+		}
+		_, digits, _ := net.SplitHostPort(port.hostPort) // none after an error
+		number, err := strconv.ParseUint(digits, 10, 16)
+		if err != nil {
+			return settingError{port.flag, fmt.Errorf("cannot listen on %q: write --%s like 127.0.0.1:7341", redact.URL(port.hostPort), port.flag)}
+		}
+		if other := taken[port.hostPort]; other != "" && number != 0 {
+			return settingError{port.flag, fmt.Errorf("--%s and --%s cannot both have %s", other, port.flag, port.hostPort)}
+		}
+		taken[port.hostPort] = port.flag
+	}
+	return nil
+}
