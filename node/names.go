@@ -92,23 +92,61 @@ func parseContact(text string) (contact, error) {
 	return named, nil
 }
 
-// followNames keeps the peer set told where the named contacts are, until the node stops.
+// nameFollowers keep the peer set told where the named contacts are.
+type nameFollowers struct {
+	running sync.WaitGroup
+	ofPins  map[wire.PeerID][]context.CancelFunc // touched only within network.Call
+}
+
+// followNames follows those of the settings.
 func (n *Node) followNames(named []contact) {
-	var running sync.WaitGroup
-	n.onClose(running.Wait)
-	for _, c := range named {
-		tell := func(addresses []wire.Address) {
-			n.call(func() error {
-				if c.pinned {
-					n.core.Peers.MovePin(c.ID, addresses)
-				} else {
-					n.core.Peers.Resolved(c.name.String(), addresses)
-				}
-				return nil
-			})
+	n.onClose(func() {
+		n.network.Call(func() {}) // after this turn, none is started
+		n.names.running.Wait()
+	})
+	n.network.Call(func() {
+		n.names.ofPins = map[wire.PeerID][]context.CancelFunc{}
+		for _, c := range named {
+			n.follow(c)
 		}
-		running.Go(func() { followName(n.ctx, seams.Of(&n.cfg).Resolver, c.name, n.cfg.Log, tell) })
+	})
+}
+
+// repinned hears that the operator has given a peer a new address, or none. That replaces any name that it had.
+func (n *Node) repinned(id wire.PeerID, multiaddr string) {
+	for _, stop := range n.names.ofPins[id] {
+		stop()
 	}
+	delete(n.names.ofPins, id)
+	if c, err := parseContact(multiaddr); err == nil && c.name != nil {
+		c.pinned = true
+		n.follow(c)
+	}
+}
+
+// follow goes on until the node stops, or the contact is repinned. Both are called within network.Call.
+func (n *Node) follow(c contact) {
+	if n.ctx.Err() != nil {
+		return
+	}
+	ctx := n.ctx
+	if c.pinned {
+		var stop context.CancelFunc
+		ctx, stop = context.WithCancel(ctx)
+		n.names.ofPins[c.ID] = append(n.names.ofPins[c.ID], stop)
+	}
+	tell := func(addresses []wire.Address) {
+		n.network.Call(func() {
+			switch {
+			case ctx.Err() != nil:
+			case c.pinned:
+				n.core.Peers.MovePin(c.ID, addresses)
+			default:
+				n.core.Peers.Resolved(c.name.String(), addresses)
+			}
+		})
+	}
+	n.names.running.Go(func() { followName(ctx, seams.Of(&n.cfg).Resolver, c.name, n.cfg.Log, tell) })
 }
 
 // followName calls found with each answer, until ctx ends. It logs only a change

@@ -50,6 +50,7 @@ type Node struct {
 	feed     *feed.Feed  // nil if core is nil
 	server   *rpc.Server // touched only within network.Call; nil until it serves
 	hearing  hearing     // touched only within network.Call
+	names    nameFollowers
 	ports    ports
 	listened []string // the node's multiaddrs, except one from port mapping
 

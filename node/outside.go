@@ -30,6 +30,7 @@ func (n *Node) servePorts(descriptors int) (server *rpc.Server, stop func()) {
 		MemoryBytes: n.cfg.MemoryBytes,
 		Descriptors: descriptors,
 		WithPeers:   n.orderPeers,
+		Repinned:    n.repinned,
 		More:        seams.Of(&n.cfg).Methods,
 		Origins:     n.cfg.RPCOrigins,
 		Forwarder:   n.newForwarder(),

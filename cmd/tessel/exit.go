@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"net"
 	"slices"
 	"strings"
 	"syscall"
@@ -47,11 +48,15 @@ var exits = []struct {
 	{[]error{syscall.ENOSPC, syscall.EDQUOT}, exitDiskFull, "Free some space, and start it again; --history keeps fewer blocks."},
 	{[]error{syscall.EIO, syscall.EROFS, outage.Err}, exitDiskError, "Check the disk and how it is mounted, and then run `tessel db check`."},
 	{[]error{syscall.EADDRINUSE, blockstore.ErrLocked}, exitInUse, ""},
+	{[]error{syscall.EADDRNOTAVAIL}, exitInUse, "This machine has no such address, or not yet."},
 	{[]error{fs.ErrPermission}, exitSettings, "Check which user runs this, and who owns the files."},
 	{[]error{node.ErrConfig, blockstore.ErrIncompatible, state.ErrFormat, state.ErrOtherChain}, exitSettings, ""},
 }
 
 func classify(err error) (code int, advice string) {
+	if _, ok := errors.AsType[*net.DNSError](err); ok && errors.Is(err, node.ErrConfig) { // at boot, a name to listen on may not resolve yet
+		return exitInUse, ""
+	}
 	for _, exit := range exits {
 		if slices.ContainsFunc(exit.causes, func(cause error) bool { return errors.Is(err, cause) }) {
 			return exit.code, exit.advice

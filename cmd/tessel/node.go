@@ -19,7 +19,7 @@ type nodeCommand struct{ settings }
 func (*nodeCommand) Help() string {
 	return "Each flag is also a variable (--allow-net is TESSEL_ALLOW_NET) and a key of the settings file (allow-net). " +
 		"A flag wins over a variable, and a variable over the file. Ctrl-C or SIGTERM stops the node cleanly. " +
-		"It exits with 78 for bad settings, 73 for a full disk, 74 for a failing disk, 75 if its port or directory is in use, and otherwise 1."
+		"It exits with 78 for bad settings, 73 for a full disk, 74 for a failing disk, 75 if its port or directory is in use or its address is missing, and otherwise 1."
 }
 
 func (c *nodeCommand) Run(ctx context.Context, from *sources, stderr *logWriter) error {

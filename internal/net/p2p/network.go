@@ -117,7 +117,7 @@ func Listen(cfg Config) (*Network, error) {
 	case errors.Is(err, syscall.EADDRINUSE):
 		return nil, fmt.Errorf("cannot listen on %s: %w; stop what holds the port, or choose another", cfg.Listen, syscall.EADDRINUSE)
 	case errors.Is(err, syscall.EADDRNOTAVAIL):
-		return nil, fmt.Errorf("cannot listen on %s: this machine has no such address", cfg.Listen)
+		return nil, fmt.Errorf("cannot listen on %s: %w", cfg.Listen, syscall.EADDRNOTAVAIL)
 	case err != nil:
 		return nil, fmt.Errorf("cannot listen on %s: %w", cfg.Listen, err)
 	}

@@ -38,7 +38,13 @@ func (s *Server) addPeer(ctx context.Context, p addParams) (bool, error) {
 	if err != nil {
 		return false, api.ErrInvalidParams.With("%v", err)
 	}
-	return true, rejection(s.cfg.WithPeers(func(peers Peers) error { return peers.Add(address) }))
+	return true, rejection(s.cfg.WithPeers(func(peers Peers) error {
+		err := peers.Add(address)
+		if err == nil {
+			s.cfg.Repinned(address.ID, p.Address)
+		}
+		return err
+	}))
 }
 
 type removeParams struct {
@@ -52,6 +58,7 @@ func (s *Server) removePeer(_ context.Context, p removeParams) (found bool, err 
 	}
 	err = s.cfg.WithPeers(func(peers Peers) error {
 		found = peers.Remove(id)
+		s.cfg.Repinned(id, "")
 		return nil
 	})
 	return found, err

@@ -22,6 +22,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/wire"
 )
 
 // Chain is what queries are answered from: a *stages.View.
@@ -57,8 +58,10 @@ type Config struct {
 	Descriptors int
 	// WithPeers runs f on the policies' turn, unless the node has stopped.
 	WithPeers func(f func(Peers) error) error
-	More      jsonrpc.Methods // served beside the node's own
-	Origins   []string        // web origins that may call, besides the node's own
+	// Repinned is told, within WithPeers, the multiaddr of a peer that was added, or none for one that was removed.
+	Repinned func(id wire.PeerID, multiaddr string)
+	More     jsonrpc.Methods // served beside the node's own
+	Origins  []string        // web origins that may call, besides the node's own
 	// Forwarder passes on transactions. With none, they are refused.
 	Forwarder *forward.Forwarder
 	// Metrics is served at /metrics, with the RPC's and the process's added.
