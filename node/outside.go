@@ -142,6 +142,7 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 		s.Chain = c.Stages.Status()
 		s.Peers = c.Peers.Status()
 		s.Isolated, s.Settling = n.standing()
+		s.Supplanted = n.network.Supplanted()
 		s.Fetch = c.Fetcher.Status()
 		s.Freshness = c.Prover.Status()
 		s.Serve = c.Server.Counters()
@@ -153,9 +154,7 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 	s.At = time.Now()
 	s.Traffic = n.network.Traffic()
 	s.Addresses = n.Addresses()
-	if usage, err := seams.Of(&n.cfg).FS.GetDiskUsage(n.cfg.DataDir); err == nil {
-		s.Disk = monitor.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
-	}
+	s.Disk = monitor.MeasureDisk(seams.Of(&n.cfg).FS, n.cfg.DataDir, BlocksDir, StateDir)
 	return s, err
 }
 

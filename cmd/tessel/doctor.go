@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/ops/monitor"
+	"github.com/tessel-network/tessel/node"
 )
 
 type doctorCommand struct {
@@ -118,8 +119,8 @@ func (c *doctorCommand) checkGenesis(r api.Report) []api.Finding {
 }
 
 // whyDown looks for what would stop a node, or keep one from starting.
-func (c *doctorCommand) whyDown(node link, failure error) []api.Finding {
-	down := problem("down", fmt.Sprintf("No node answers at %s.", node.where),
+func (c *doctorCommand) whyDown(asked link, failure error) []api.Finding {
+	down := problem("down", fmt.Sprintf("No node answers at %s.", asked.where),
 		"If it should be running, the last line of its log says why it stopped. If it runs elsewhere, name it with --config, --datadir or --rpc.")
 	switch {
 	case errors.Is(failure, context.DeadlineExceeded):
@@ -130,10 +131,8 @@ func (c *doctorCommand) whyDown(node link, failure error) []api.Finding {
 		return []api.Finding{down}
 	}
 	findings := []api.Finding{down}
-	if usage, err := vfs.Default.GetDiskUsage(c.datadir()); err == nil {
-		if f := monitor.DiskSpace(monitor.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}); f != nil {
-			findings = append(findings, *f)
-		}
+	if f := monitor.DiskSpace(monitor.MeasureDisk(vfs.Default, c.datadir(), node.BlocksDir, node.StateDir)); f != nil {
+		findings = append(findings, *f)
 	}
 	for _, port := range c.takenPorts() {
 		findings = append(findings, problem("port-in-use", fmt.Sprintf("Another program has %s.", port),

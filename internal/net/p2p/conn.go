@@ -42,6 +42,7 @@ type conn struct {
 
 var (
 	errReplaced    = errors.New("replaced by a newer connection")
+	errSupplanted  = errors.New("replaced by a newer connection from elsewhere")
 	errSlow        = errors.New("did not read what it was sent")
 	errClosed      = errors.New("closed by this node")
 	errGoodbye     = errors.New("closed by the peer")
@@ -87,7 +88,7 @@ func (n *Network) adopt(s *session, punched bool) (*machine.Peer, error) {
 	case old != nil && old.outranks(s.dial != nil):
 		return nil, machine.ErrConnected
 	case old != nil:
-		old.cancel(errReplaced)
+		old.cancel(old.whyReplaced(s))
 		old.forget()
 	}
 	c := n.newConn(s, punched)
@@ -111,6 +112,15 @@ func (c *conn) outranks(newIsOutbound bool) bool {
 	}
 	selfIsLower := bytes.Compare(c.network.self.ID[:], c.id[:]) < 0
 	return c.peer.Outbound == selfIsLower
+}
+
+// whyReplaced tells a connection that may be a twin's from one that has only crossed with c, or follows it from the same port.
+func (c *conn) whyReplaced(by *session) error {
+	crossed := c.peer.Outbound != (by.dial != nil) && time.Since(c.since) <= crossingWindow
+	if crossed || by.remote == c.remote {
+		return errReplaced
+	}
+	return errSupplanted
 }
 
 func (n *Network) newConn(s *session, punched bool) *conn {
@@ -154,6 +164,9 @@ func (c *conn) awaitEnd() {
 	case <-c.ctx.Done():
 	case <-c.account.ended.Done():
 	}
+	if context.Cause(c.ctx) == errSupplanted {
+		c.hosted.CloseWithError(network.ConnSupplanted)
+	}
 	c.close()
 	if cause := context.Cause(c.account.ended); cause == errClosed {
 		c.fail(cause)
@@ -175,6 +188,7 @@ func (c *conn) forget() {
 		return
 	}
 	n := c.network
+	n.noteSupplanted(c)
 	c.closing, c.gone = true, true
 	c.forgotten.Store(true)
 	// Defence: connections that end leave nothing behind (CVE-2023-40583).

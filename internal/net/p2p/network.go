@@ -87,18 +87,19 @@ type Network struct {
 	routines sync.WaitGroup
 	workers  [machine.Queues]jobQueue
 
-	turn      sync.Mutex // guards the machine and all below
-	machine   machine.Machine
-	closed    bool
-	rand      *rand.Rand
-	clock     clock
-	conns     map[*machine.Peer]*conn
-	byID      map[wire.PeerID]*conn
-	strangers strangers
-	deadFlows deadFlows
-	transport transport
-	soon      []func()     // to run before this turn ends
-	written   []*sendQueue // whose writers are woken when this turn ends
+	turn         sync.Mutex // guards the machine and all below
+	machine      machine.Machine
+	closed       bool
+	rand         *rand.Rand
+	clock        clock
+	conns        map[*machine.Peer]*conn
+	byID         map[wire.PeerID]*conn
+	strangers    strangers
+	deadFlows    deadFlows
+	supplantings []supplanting
+	transport    transport
+	soon         []func()     // to run before this turn ends
+	written      []*sendQueue // whose writers are woken when this turn ends
 }
 
 var _ machine.Env = (*Network)(nil)

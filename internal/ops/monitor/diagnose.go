@@ -56,7 +56,7 @@ type evidence struct {
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, diskSpace, clock, oldGenesis, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks, neverFresh, noProof,
+		halted, diskSpace, clock, oldGenesis, sharedIdentity, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks, neverFresh, noProof,
 		invalidBlock, slowDisk, lagging, damage, gaps, smallBuffer, unreachable, costlyPeers,
 	} {
 		if f := check(e); f != nil {
@@ -101,9 +101,9 @@ func DiskSpace(d Disk) *api.Finding {
 	case d.TotalBytes == 0 || d.FreeBytes >= lowDiskBytes:
 		return nil
 	case d.FreeBytes < fullDiskBytes:
-		return finding(api.Problem, "disk-full", fmt.Sprintf("The disk is all but full: %s is free.", units.Bytes(d.FreeBytes)), advice)
+		return finding(api.Problem, "disk-full", fmt.Sprintf("%s is all but full: %s is free.", d.name(), units.Bytes(d.FreeBytes)), advice)
 	}
-	return finding(api.Warning, "disk-low", fmt.Sprintf("The disk is filling up: %s is free.", units.Bytes(d.FreeBytes)), advice)
+	return finding(api.Warning, "disk-low", fmt.Sprintf("%s is filling up: %s is free.", d.name(), units.Bytes(d.FreeBytes)), advice)
 }
 
 func diskSpace(e evidence) *api.Finding {
@@ -111,8 +111,9 @@ func diskSpace(e evidence) *api.Finding {
 	if lacking <= 0 || e.Disk.FreeBytes < fullDiskBytes {
 		return DiskSpace(e.Disk)
 	}
+	free := e.Disk.freeFor(e.Chain.Snapshot || lacking > e.diskLackingBytes)
 	return finding(api.Warning, "disk-too-small",
-		fmt.Sprintf("At this rate the disk will fill before the node has caught up. It needs about %s more than the %s that is free.", units.Bytes(lacking), units.Bytes(e.Disk.FreeBytes)),
+		fmt.Sprintf("At this rate the disk will fill before the node has caught up. It needs about %s more than the %s that is free.", units.Bytes(lacking), units.Bytes(free)),
 		"Move the data directory to a larger disk, or keep fewer blocks with --history.")
 }
 
@@ -148,6 +149,17 @@ func oldGenesis(e evidence) *api.Finding {
 	return finding(api.Problem, "old-genesis",
 		fmt.Sprintf("The genesis file is probably out of date: %d of the nodes met list other sequencer keys, and have sent blocks that this node cannot verify.", e.Peers.Suspects),
 		"The sequencer's key has probably been rotated. Get the current genesis file from the chain's operator, and restart the node with it. Keep the data directory.")
+}
+
+// sharedIdentity rests on peers' word, so one among many is not enough.
+func sharedIdentity(e evidence) *api.Finding {
+	const enoughPeers = 3
+	if s := e.Supplanted; s.Connections < 2 || (s.Peers < enoughPeers && 2*s.Peers < e.peers()) {
+		return nil
+	}
+	return finding(api.Warning, "shared-identity",
+		fmt.Sprintf("Another node seems to have this one's identity: peers have lately closed %d connections for a newer one with the same id.", e.Supplanted.Connections),
+		"If a data directory was copied, stop the copy, remove node.key and peers from it, and start it again.")
 }
 
 func fewPeers(e evidence) (f *api.Finding) {

@@ -47,6 +47,8 @@ var ailments = []struct {
 	{"falling-behind", func(e *evidence) { e.losing = &slowness{stage: 300_000, tip: 500_000} }},
 	{"wrong-clock", func(e *evidence) { e.Peers.ClockOffset = time.Hour; e.headIs(time.Hour) }},
 	{"wrong-clock", func(e *evidence) { e.headIs(-time.Hour) }},
+	{"shared-identity", func(e *evidence) { e.Supplanted.Connections, e.Supplanted.Peers = 3, 3 }},
+	{"", func(e *evidence) { e.Supplanted.Connections, e.Supplanted.Peers = 50, 1 }},
 	{"few-peers", func(e *evidence) { e.Peers.Outbound = 1 }},
 	{"wrong-genesis", func(e *evidence) { e.alone(peerset.Counters{Dials: 3, OtherNetwork: 3}) }},
 	{"no-bootstrap", func(e *evidence) { e.alone(peerset.Counters{}); e.Contacts = 0 }},

@@ -1,6 +1,11 @@
 package monitor
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 const (
 	// measureDiskEvery keeps the cost low on an archive, which has thousands of files.
@@ -10,6 +15,47 @@ const (
 	leastForecastShare = 0.005
 	leastForecastBytes = 128 << 20
 )
+
+// Disk is the fullest of the file systems under a data directory. TotalBytes is zero if it cannot tell.
+type Disk struct {
+	FreeBytes, TotalBytes uint64
+	Part                  string // the directory that is on it, unless the data directory itself is
+
+	blocksFreeBytes, stateFreeBytes uint64
+}
+
+// MeasureDisk looks at a data directory, and at its two large parts, which may have volumes of their own.
+func MeasureDisk(fs vfs.FS, dir, blocks, state string) Disk {
+	top, _ := fs.GetDiskUsage(dir) // zero after an error
+	d := Disk{FreeBytes: top.AvailBytes, TotalBytes: top.TotalBytes}
+	free := func(part string) uint64 {
+		usage, err := fs.GetDiskUsage(fs.PathJoin(dir, part))
+		// Two readings of one volume differ by what was written between them.
+		apart := usage.TotalBytes != d.TotalBytes || usage.AvailBytes+fullDiskBytes < d.FreeBytes
+		if err == nil && apart && usage.AvailBytes < d.FreeBytes {
+			d.FreeBytes, d.TotalBytes, d.Part = usage.AvailBytes, usage.TotalBytes, part
+		}
+		return usage.AvailBytes
+	}
+	d.blocksFreeBytes = free(blocks)
+	d.stateFreeBytes = free(state)
+	return d
+}
+
+// freeFor is the room that the state has to grow, or else the blocks.
+func (d Disk) freeFor(state bool) uint64 {
+	if state {
+		return cmp.Or(d.stateFreeBytes, d.FreeBytes)
+	}
+	return cmp.Or(d.blocksFreeBytes, d.FreeBytes)
+}
+
+func (d Disk) name() string {
+	if d.Part == "" {
+		return "The disk"
+	}
+	return "The disk under " + d.Part + "/"
+}
 
 // diskForecast says how much more disk a catch-up will take. It goes by the growth of the
 // node's own directory, so what other programs write is never extrapolated.
@@ -46,7 +92,7 @@ func (f *diskForecast) observe(s Sample) {
 	if s.At.Before(f.next) {
 		return
 	}
-	f.next, f.freeBytes = s.At.Add(measureDiskEvery), float64(s.Disk.FreeBytes)
+	f.next, f.freeBytes = s.At.Add(measureDiskEvery), float64(s.Disk.freeFor(c.Snapshot))
 
 	now := diskPoint{snapshot: c.Snapshot, used: float64(f.measure())}
 	if c.Snapshot {

@@ -77,7 +77,7 @@ func (out sink) chain(s Sample, r api.Report) {
 	}
 	out.put("block_bytes_saved_total", "Bytes of bodies and diffs saved.", float64(s.Chain.Counters.PayloadBytesSaved))
 	if r.DiskFreeBytes != nil {
-		out.put("disk_free_bytes", "Space left under the data directory.", float64(*r.DiskFreeBytes))
+		out.put("disk_free_bytes", "Space left on the fullest volume of the data directory.", float64(*r.DiskFreeBytes))
 	}
 	for _, f := range r.Findings {
 		out.put("finding", "1 for each thing that `tessel doctor` finds wrong.", 1, "code", f.Code, "severity", string(f.Severity))

@@ -33,23 +33,19 @@ const (
 
 // Sample is a node at one moment.
 type Sample struct {
-	At        time.Time
-	Chain     stages.Status
-	Peers     peerset.Status
-	Isolated  bool // see api.Status
-	Settling  bool // see api.Status
-	Fetch     fetch.Status
-	Freshness freshness.Status
-	Serve     serve.Counters
-	Relay     relay.Status
-	Traffic   p2p.Traffic
-	Addresses []string
-	Disk      Disk
-}
-
-// Disk is the file system under the data directory. TotalBytes is zero if it cannot tell.
-type Disk struct {
-	FreeBytes, TotalBytes uint64
+	At         time.Time
+	Chain      stages.Status
+	Peers      peerset.Status
+	Isolated   bool // see api.Status
+	Settling   bool // see api.Status
+	Fetch      fetch.Status
+	Freshness  freshness.Status
+	Serve      serve.Counters
+	Relay      relay.Status
+	Traffic    p2p.Traffic
+	Supplanted p2p.Supplanted
+	Addresses  []string
+	Disk       Disk
 }
 
 // Facts are what never changes about a node.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -33,6 +34,9 @@ func newOverlay(disk vfs.FS, paths ...string) *overlay {
 // Lock takes the lock on the disk. Only then do the files appear, as no node can change them.
 func (o *overlay) Lock(name string) (io.Closer, error) {
 	lock, err := o.disk.Lock(name)
+	if _, unopened := errors.AsType[*fs.PathError](err); unopened && (errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission)) {
+		lock, err = lockToRead(o.disk, name)
+	}
 	if errors.Is(err, fs.ErrNotExist) { // a node would have made the directory
 		lock, err = o.MemFS.Lock(name)
 	}
@@ -45,6 +49,18 @@ func (o *overlay) Lock(name string) (io.Closer, error) {
 		}
 	}
 	return lock, nil
+}
+
+// lockToRead is for a file that cannot be written. It still excludes a node that has the same files under another mount.
+func lockToRead(disk vfs.FS, name string) (io.Closer, error) {
+	f, err := disk.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.FcntlFlock(f.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_RDLCK}); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
 }
 
 func (o *overlay) show(path string) error {
