@@ -99,13 +99,12 @@ func (n *Node) open() error {
 	}
 	descriptors := n.descriptorLimit()
 	var server *rpc.Server
-	var stopPorts func()
 	takePorts := func() error {
 		if err := n.openPorts(); err != nil {
 			return configError{err}
 		}
-		server, stopPorts = n.servePorts(callersPartOf(descriptors))
-		n.onClose(stopPorts)
+		server = n.servePorts(callersPartOf(descriptors))
+		n.onClose(n.ports.stop)
 		return nil
 	}
 	// The ports do not wait for the disk. But if a node runs already, that its directory is
@@ -141,7 +140,7 @@ func (n *Node) open() error {
 	if err := context.Cause(n.ctx); err != nil {
 		return err
 	}
-	return n.serve(server, stopPorts)
+	return n.serve(server)
 }
 
 // openDisk opens the block store first: it takes the lock, and checks that the

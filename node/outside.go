@@ -22,9 +22,9 @@ import (
 )
 
 // servePorts answers on the ports from the start, so that a supervisor sees the node
-// alive however long it takes to recover. Calls wait for serve. The result may be called twice.
-func (n *Node) servePorts(descriptors int) (server *rpc.Server, stop func()) {
-	server = rpc.New(rpc.Config{
+// alive however long it takes to recover. Calls wait for serve.
+func (n *Node) servePorts(descriptors int) *rpc.Server {
+	server := rpc.New(rpc.Config{
 		Backend:     n,
 		Cores:       n.cfg.Cores,
 		MemoryBytes: n.cfg.MemoryBytes,
@@ -32,6 +32,7 @@ func (n *Node) servePorts(descriptors int) (server *rpc.Server, stop func()) {
 		WithPeers:   n.orderPeers,
 		Repinned:    n.repinned,
 		More:        seams.Of(&n.cfg).Methods,
+		Proxies:     n.cfg.TrustedProxies,
 		Origins:     n.cfg.RPCOrigins,
 		Forwarder:   n.newForwarder(),
 		Metrics:     n.metrics,
@@ -47,11 +48,18 @@ func (n *Node) servePorts(descriptors int) (server *rpc.Server, stop func()) {
 	if n.ports.metrics != nil {
 		serving = append(serving, server.ServeMetrics(n.ports.metrics))
 	}
-	return server, sync.OnceFunc(func() {
+	n.ports.drain = func() {
+		server.Drain()
+		for _, port := range serving {
+			port.Drain()
+		}
+	}
+	n.ports.stop = sync.OnceFunc(func() {
 		for _, port := range serving {
 			port.Close()
 		}
 	})
+	return server
 }
 
 // newForwarder returns nil if the node passes on no transactions.
@@ -65,7 +73,7 @@ func (n *Node) newForwarder() *forward.Forwarder {
 }
 
 // serve starts the monitor, lets calls through, and answers on the admin socket.
-func (n *Node) serve(server *rpc.Server, stopPorts func()) error {
+func (n *Node) serve(server *rpc.Server) error {
 	if err := n.startMonitor(); err != nil {
 		return err
 	}
@@ -76,7 +84,7 @@ func (n *Node) serve(server *rpc.Server, stopPorts func()) error {
 		}
 		n.onClose(server.ServeAdmin(socket).Close)
 	}
-	n.onClose(stopPorts) // now before all that calls use is closed
+	n.onClose(n.ports.stop) // now before all that calls use is closed
 	n.network.Call(func() {
 		n.server = server
 		n.core.Stages.Listen(stages.Listener{Head: func(stages.HeadChange) { server.HeadMoved() }})

@@ -19,6 +19,8 @@ type ports struct {
 	rpc     net.Listener
 	submit  net.Listener
 	metrics net.Listener
+
+	drain, stop func() // of the servers on them
 }
 
 // openPorts takes the ports early, so that /livez answers, and a clash is reported, before a long recovery.

@@ -51,6 +51,7 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources, stderr *logWriter)
 		return err
 	}
 	attend(ctx, n, screen, hangups, cfg.Log)
+	n.Drain(c.Drain)
 	if err := n.Close(); err != nil {
 		return fmt.Errorf("the node has stopped: %w", err)
 	}

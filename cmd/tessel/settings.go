@@ -94,6 +94,11 @@ type settings struct {
 	// Off by default: see node.Config.RPCOrigins and journal/operators.md.
 	RPCOrigin   []origin `group:"Serving" placeholder:"URL" help:"Web origins that may call the RPC, and names by which it may be called, or '*' for all."`
 	AdminSocket string   `group:"Serving" type:"path" placeholder:"PATH" help:"The Unix socket for admin methods (default DATADIR/admin.sock)."`
+	// Off by default: see node.Config.TrustedProxies and journal/fleet.md.
+	TrustedProxy []cidr `group:"Serving" placeholder:"CIDR" help:"Your proxies. A call from one counts against the client that its X-Forwarded-For names."`
+	// With it, a balancer that polls /readyz moves its traffic before the port closes. It is off because it only
+	// delays the stop of a node that has none. See journal/fleet.md.
+	Drain time.Duration `group:"Serving" placeholder:"DURATION" help:"When told to stop, fail /readyz but go on answering for so long."`
 
 	LogFormat string     `group:"Log" enum:"text,json" default:"text" help:"text or json."`
 	LogLevel  slog.Level `group:"Log" default:"info" help:"debug, info, warn or error."`
@@ -103,6 +108,9 @@ type settings struct {
 func (s *settings) nodeConfig() (node.Config, error) {
 	if s.MaxHeadAge <= 0 {
 		return node.Config{}, errors.New("--max-head-age must be above zero")
+	}
+	if s.Drain < 0 {
+		return node.Config{}, errors.New("--drain cannot be negative")
 	}
 	if s.Memory < leastMemory {
 		return node.Config{}, fmt.Errorf("--memory must be at least %s", leastMemory)
@@ -145,6 +153,9 @@ func (s *settings) nodeConfig() (node.Config, error) {
 	}
 	for _, allowed := range s.AllowNet {
 		cfg.AllowNet = append(cfg.AllowNet, allowed.Prefix)
+	}
+	for _, proxy := range s.TrustedProxy {
+		cfg.TrustedProxies = append(cfg.TrustedProxies, proxy.Prefix)
 	}
 	err = cfg.Check()
 	return cfg, err

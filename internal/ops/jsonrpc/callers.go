@@ -2,7 +2,6 @@ package jsonrpc
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -33,14 +32,18 @@ type caller struct {
 type callerTable struct {
 	scheduler      *scheduler
 	maxConnections int
+	maxCandidates  int // besides those; with none, a newcomer always displaces another
 	maxBytes       int
+	proxies        proxies
 
 	mu          sync.Mutex
 	callers     map[netip.Prefix]*caller
 	connections []*conn
+	candidates  []*conn            // among those, the oldest first
 	holders     map[*conn]struct{} // those that hold over freeBytes
 	bytes       int
 	evicted     uint64
+	refused     uint64
 
 	queue   memoryQueue
 	serving bool          // a goroutine is in serveQueue
@@ -49,68 +52,30 @@ type callerTable struct {
 
 // entry is a connection's place in the table, and is guarded by the table's lock.
 type entry struct {
-	listed   bool
-	index    int
-	counted  int // bytes
-	standing standing
+	listed    bool
+	candidate bool
+	used      bool // it has sent the head of a request
+	index     int
+	counted   int // bytes
+	standing  standing
 }
 
 func newCallerTable(s *scheduler, maxConnections, maxBytes int) *callerTable {
 	return &callerTable{scheduler: s, maxConnections: maxConnections, maxBytes: maxBytes, callers: map[netip.Prefix]*caller{}, holders: map[*conn]struct{}{}, wake: make(chan struct{}, 1)}
 }
 
-func prefixOf(from net.Addr) netip.Prefix {
-	tcp, ok := from.(*net.TCPAddr)
-	if !ok {
-		return netip.Prefix{}
-	}
-	address := tcp.AddrPort().Addr().Unmap()
+// addressOf is the zero address for a Unix socket.
+func addressOf(from net.Addr) netip.Addr {
+	tcp, _ := from.(*net.TCPAddr)
+	return tcp.AddrPort().Addr().Unmap().WithZone("")
+}
+
+func callerPrefix(address netip.Addr) netip.Prefix {
 	prefix, _ := address.Prefix(min(address.BitLen(), 64)) // the length is in range
 	return prefix
 }
 
-// add lists a new connection, and gives it its caller.
-func (t *callerTable) add(c *conn) {
-	if victim := t.list(c); victim != nil {
-		victim.dismiss(errEvictedForConnection)
-	}
-}
-
-// list returns the connection that it has evicted, if any.
-func (t *callerTable) list(c *conn) (victim *conn) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if len(t.connections) >= t.maxConnections {
-		victim = t.leastDeserving()
-		t.evict(victim)
-	}
-	prefix := prefixOf(c.RemoteAddr())
-	who := t.callers[prefix]
-	if who == nil {
-		who = &caller{prefix: prefix}
-		who.light.parent = &t.scheduler.light
-		who.heavy.parent = &t.scheduler.heavy
-		who.notifications.parent = &t.scheduler.notifications
-		t.callers[prefix] = who
-	}
-	who.connections++
-	c.caller, c.entry = who, entry{listed: true, index: len(t.connections)}
-	t.connections = append(t.connections, c)
-	return victim
-}
-
-// leastDeserving samples the connections. Of the caller that has most, it picks the one
-// that has been quiet longest.
-func (t *callerTable) leastDeserving() *conn {
-	worst := t.connections[rand.N(len(t.connections))]
-	for range evictionSample {
-		c := t.connections[rand.N(len(t.connections))]
-		if ranksWorse(c, worst, c.caller.connections-worst.caller.connections) {
-			worst = c
-		}
-	}
-	return worst
-}
+func prefixOf(from net.Addr) netip.Prefix { return callerPrefix(addressOf(from)) }
 
 // ranksWorse compares two connections by how much more a's caller holds than b's,
 // and then by which has been quiet for longer.
@@ -129,13 +94,18 @@ func (t *callerTable) remove(c *conn) {
 
 // evict only takes a connection off the list. It must be dismissed once the lock is free.
 func (t *callerTable) evict(c *conn) {
-	t.evicted++
+	if !c.entry.candidate {
+		t.evicted++
+	}
 	t.unlist(c)
 }
 
 func (t *callerTable) unlist(c *conn) {
 	if !c.entry.listed {
 		return
+	}
+	if c.entry.candidate {
+		t.refused++
 	}
 	t.count(c, 0)
 	t.wakeQueue()
@@ -146,10 +116,8 @@ func (t *callerTable) unlist(c *conn) {
 	t.connections[c.entry.index] = moved
 	t.connections[last] = nil
 	t.connections = t.connections[:last]
-	c.caller.connections--
-	if c.caller.connections == 0 {
-		delete(t.callers, c.caller.prefix)
-	}
+	t.dropCandidate(c)
+	t.detach(c)
 }
 
 // recount updates the table after a connection's memory has changed. If that has grown,
@@ -320,10 +288,11 @@ type Usage struct {
 	Connections int
 	Bytes       int    // beyond what each connection may hold freely
 	Evicted     uint64 // connections closed to make room, since the start
+	Refused     uint64 // new ones for which there was none
 }
 
 func (t *callerTable) usage() Usage {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return Usage{len(t.connections), t.bytes, t.evicted}
+	return Usage{len(t.connections), t.bytes, t.evicted, t.refused}
 }

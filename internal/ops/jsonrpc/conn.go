@@ -32,8 +32,12 @@ type conn struct {
 	server *Server
 	caller *caller
 	entry  entry
-	task   task       // of the goroutine that reads
-	heads  knownHeads // belongs to that goroutine too
+	task   task // of the goroutine that reads
+
+	// These belong to that goroutine too.
+	heads    knownHeads
+	admitted bool // it has a place of its own in the table
+	proxied  bool // its last request came through a balancer
 
 	forwarded bool // the request that is being served has api.ForwardedHeader
 
@@ -47,6 +51,7 @@ type conn struct {
 	queuedAt    atomic.Int64 // Unix nanoseconds since which the queue has not been empty, or zero
 	progressAt  atomic.Int64 // Unix nanoseconds at which the caller last took progressBytes from the queue
 	uploadDueAt atomic.Int64 // Unix nanoseconds from which a message that has begun counts as stalled, or zero
+	asked       atomic.Bool  // some of the next request has been read
 	interrupted atomic.Bool  // no more is read
 
 	// farewellMu is held while the connection is dismissed.
@@ -67,12 +72,12 @@ func (s *Server) newConn(socket socketConn) (*conn, error) {
 	_ = raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
 	})
-	c := &conn{socketConn: socket, raw: raw, server: s}
+	c := &conn{socketConn: socket, raw: raw, server: s, farewell: refuseRequest}
 	c.ctx, c.cancel = context.WithCancel(context.WithValue(context.Background(), taskKey{}, &c.task))
 	c.activeAt.Store(time.Now().UnixNano())
 	s.callers.add(c)
-	light := c.caller.light.newLeaf()
-	c.task = task{conn: c, light: light, heavy: c.caller.heavy.newLeaf(), account: light}
+	c.task.conn = c
+	c.task.openAccounts()
 	return c, nil
 }
 
@@ -92,6 +97,7 @@ func (c *conn) Read(b []byte) (int, error) {
 	if err != nil {
 		return n, err // all that follows is to let go of the connection's memory
 	}
+	c.asked.Store(true)
 	c.task.readBytes += n
 	// An evicted connection's memory has been given to others, so it must not be kept until a worker is free.
 	waited, entered := c.task.enterUnless(c.ctx.Done())
@@ -164,22 +170,40 @@ func (c *conn) hungUp() (gone bool) {
 	return gone || err != nil
 }
 
+// hasInput reports whether a request has begun to come.
+func (c *conn) hasInput() bool {
+	return c.receiveNow(make([]byte, 1), unix.MSG_PEEK) > 0 || c.asked.Load()
+}
+
+// receiveNow reads what has come, without waiting and without regard to the goroutine that reads.
+func (c *conn) receiveNow(b []byte, flags int) (n int) {
+	_ = c.raw.Control(func(fd uintptr) { n, _, _ = unix.Recvfrom(int(fd), b, flags) }) // a failure is no input
+	return n
+}
+
 // watchForHangUp aborts the connection if its caller goes before stop is called.
 func (c *conn) watchForHangUp() (stop func()) {
+	return repeatEvery(hangUpCheckEvery, func() bool {
+		gone := c.hungUp()
+		if gone {
+			c.abort()
+		}
+		return !gone
+	})
+}
+
+// repeatEvery calls f until it returns false, or stop is called. It keeps no goroutine meanwhile.
+func repeatEvery(interval time.Duration, f func() bool) (stop func()) {
 	var mu sync.Mutex
 	var timer *time.Timer
 	stopped := false
 	mu.Lock()
 	defer mu.Unlock()
-	timer = time.AfterFunc(hangUpCheckEvery, func() {
+	timer = time.AfterFunc(interval, func() {
 		mu.Lock()
 		defer mu.Unlock()
-		switch {
-		case stopped:
-		case c.hungUp():
-			c.abort()
-		default:
-			timer.Reset(hangUpCheckEvery)
+		if !stopped && f() {
+			timer.Reset(interval)
 		}
 	})
 	return func() {

@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -71,15 +72,16 @@ type request struct {
 }
 
 // answer writes the reply to one message, or nothing if it needs none.
-func (s *Server) answer(ctx context.Context, out *bytes.Buffer, message jsontext.Value) {
-	err := s.answerAll(ctx, out, message)
+func (s *Server) answer(ctx context.Context, out *bytes.Buffer, message jsontext.Value) (all outcome) {
+	err := s.answerAll(ctx, out, message, &all)
 	if err != nil {
 		*out = bytes.Buffer{}
 		writeReply(out, nil, nil, err)
 	}
+	return all
 }
 
-func (s *Server) answerAll(ctx context.Context, out *bytes.Buffer, message jsontext.Value) error {
+func (s *Server) answerAll(ctx context.Context, out *bytes.Buffer, message jsontext.Value, all *outcome) error {
 	err := s.payToDecode(ctx, message)
 	if err != nil {
 		return err
@@ -96,7 +98,7 @@ func (s *Server) answerAll(ctx context.Context, out *bytes.Buffer, message jsont
 	requestBytes := t.held
 	for i, call := range calls {
 		before := out.Len()
-		s.answerOne(ctx, out, call, i == 0)
+		s.answerOne(ctx, out, call, i == 0, all)
 		if batch && out.Len() > before {
 			out.WriteByte(',')
 		}
@@ -174,7 +176,7 @@ func splitBatch(message jsontext.Value) (calls []jsontext.Value, err error) {
 	return calls, err
 }
 
-func (s *Server) answerOne(ctx context.Context, out *bytes.Buffer, message jsontext.Value, first bool) {
+func (s *Server) answerOne(ctx context.Context, out *bytes.Buffer, message jsontext.Value, first bool, all *outcome) {
 	var call request
 	if err := json.Unmarshal(message, &call); err != nil {
 		if message.IsValid() {
@@ -205,6 +207,11 @@ func (s *Server) answerOne(ctx context.Context, out *bytes.Buffer, message jsont
 	}
 	if err == nil {
 		result, err = method(ctx, call.Params)
+		if errors.Is(err, api.ErrNotLive) {
+			all.notLive = true
+		} else if slices.Contains(s.unrepeatable, call.Method) {
+			all.acted = true
+		}
 	}
 	if call.ID != nil {
 		writeReply(out, call.ID, result, err)

@@ -3,6 +3,7 @@ package jsonrpc
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -24,6 +25,8 @@ func (s *Server) serveHTTP(c *conn) {
 		if c.task.endMessage(c.ctx) != nil {
 			return
 		}
+		c.asked.Store(in.Buffered() > 0)
+		c.onDismissal(refuseRequest)
 	}
 }
 
@@ -42,16 +45,17 @@ func (s *Server) serveRequest(c *conn, in *bufio.Reader, timeout time.Duration) 
 	if err != nil {
 		return false
 	}
-	if bodyBytes, known := c.heads.bodyBytesAfter(head); known {
+	if known, ok := c.heads.find(head); ok {
 		_, _ = in.Discard(len(head)) // it is all in the buffer
-		return s.serveKnown(w, bodyBytes)
+		return s.serveKnown(w, known)
 	}
 	return s.serveUnknown(w, head)
 }
 
 // serveKnown finishes a request whose head has been read, and is one of the connection's knownHeads.
-func (s *Server) serveKnown(w *response, bodyBytes int) bool {
-	body := new(bytes.Buffer)
+func (s *Server) serveKnown(w *response, head knownHead) bool {
+	w.conn.receiveFrom(head.from, false) // it was admitted when the head was learnt
+	body, bodyBytes := new(bytes.Buffer), head.bodyBytes
 	err := s.readMessage(w.conn, io.LimitReader(w.in, int64(bodyBytes)), bodyBytes, 0, body)
 	if err != nil || body.Len() < bodyBytes {
 		return w.refuse(err)
@@ -69,42 +73,70 @@ func (s *Server) serveUnknown(w *response, head []byte) bool {
 	if headBytes <= maxKeptHeadBytes {
 		kept = string(head)
 	}
+	hasLength := namesLength(head)
 	r, err := http.ReadRequest(w.in)
 	if err != nil || !wellFormed(r) {
 		http.Error(w, "this is not a valid HTTP/1 request", http.StatusBadRequest)
 		return w.send()
 	}
 	w.headOnly = r.Method == http.MethodHead
+	s.origins.share(w, r)
+	from := s.callers.proxies.senderOf(addressOf(c.RemoteAddr()), r.Header)
+	if !c.receiveFrom(from, isUpgrade(r)) {
+		return w.refuse(errFull)
+	}
 
 	body := new(bytes.Buffer)
 	err = s.readBody(c, r, headBytes, body)
 	if err != nil {
 		return w.refuse(err)
 	}
-	w.last, c.forwarded = isLast(r), isForwarded(r)
+	// A proxy may have gone by the other of two lengths (RFC 9112, section 6.1).
+	w.last = isLast(r) || (hasLength && r.TransferEncoding != nil)
+	c.forwarded = isForwarded(r)
 	c.task.beginMessage()
 	if s.origins.admit(w, r) {
 		if kept != "" {
-			c.heads.learn(kept, r)
+			c.heads.learn(kept, r, from)
 		}
 		s.route(w, r, body.Bytes())
 	}
 	return !w.hijacked && w.send()
 }
 
-// refuse answers a request whose body could not be read, if the error is one to tell the
+// namesLength reports whether a head has a Content-Length, which http.ReadRequest drops if the body is chunked.
+func namesLength(head []byte) bool {
+	const name = "Content-Length:"
+	for line := range bytes.Lines(head) {
+		if bytes.EqualFold(line[:min(len(line), len(name))], []byte(name)) {
+			return true
+		}
+	}
+	return false
+}
+
+// refuse answers a request whose body has not been read, if the error is one to tell the
 // caller of. Like send, it reports whether the connection can take another request.
 func (w *response) refuse(err error) bool {
 	status, refused := refusalStatus[err]
 	if !refused {
 		return false
 	}
-	w.status, w.isJSON = status, true
-	writeReply(w.body, nil, nil, err)
+	w.fail(status, err)
 	return w.send()
 }
 
-var refusalStatus = map[error]int{errTooLarge: http.StatusRequestEntityTooLarge, errNoMemory: http.StatusTooManyRequests, errMemoryTaken: http.StatusTooManyRequests}
+func (w *response) fail(status int, err error) {
+	w.status, w.isJSON = status, true
+	writeReply(w.body, nil, nil, err)
+}
+
+var refusalStatus = map[error]int{
+	errTooLarge:    http.StatusRequestEntityTooLarge,
+	errNoMemory:    http.StatusTooManyRequests,
+	errMemoryTaken: http.StatusTooManyRequests,
+	errFull:        http.StatusServiceUnavailable,
+}
 
 // awaitHead returns a request's line and headers once they are all in the buffer, so that
 // nothing is parsed, and so multiplied in memory, for a caller that then stalls. They
@@ -123,8 +155,13 @@ func awaitHead(c *conn, in *bufio.Reader, timeout time.Duration) ([]byte, error)
 		}
 		size += len(line) + 1
 		lines++
-		if len(line) == 0 || string(line) == "\r" {
+		switch {
+		case len(line) > 0 && string(line) != "\r":
+		case size > len(line)+1:
 			return held[:size], nil
+		default: // some clients end a body with an empty line (RFC 9112, section 2.2)
+			_, _ = in.Discard(size) // it is all in the buffer
+			size = 0
 		}
 	}
 	return nil, errTooLarge
@@ -169,7 +206,7 @@ func (s *Server) route(w *response, r *http.Request, body []byte) {
 	switch {
 	case isCall(r):
 		s.serveCall(w, body)
-	case r.Method == http.MethodGet && len(body) == 0 && r.Header.Get("Sec-Websocket-Key") != "":
+	case isUpgrade(r):
 		s.serveWebSocket(w, r)
 	default:
 		r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
@@ -185,19 +222,24 @@ func (s *Server) route(w *response, r *http.Request, body []byte) {
 
 func (s *Server) serveCall(w *response, call []byte) {
 	w.isJSON = true
-	w.conn.onDismissal(refuseCall)
-	s.answer(w.conn.ctx, w.body, call)
-	w.conn.onDismissal(nil)
+	// A balancer reads only the status. Some clients read no body unless that is 200.
+	if s.answer(w.conn.ctx, w.body, call).belongsElsewhere() && w.conn.proxied {
+		w.status = http.StatusServiceUnavailable
+	}
 	if w.body.Len() > 0 {
 		w.body.WriteByte('\n')
 	}
 }
 
-// refuseCall answers in place of a call that is still at work.
-func refuseCall(c *conn, why error) {
-	w := &response{conn: c, body: new(bytes.Buffer), status: http.StatusTooManyRequests, isJSON: true, last: true}
-	writeReply(w.body, nil, nil, why)
-	w.send()
+// refuseRequest answers in place of a request that is on its way or at work. A connection that
+// is idle between two is closed without a word, as its client expects.
+func refuseRequest(c *conn, why error) {
+	// To close with input unread would reset the connection.
+	if c.receiveNow(make([]byte, maxHeadBytes), 0) > 0 || c.asked.Load() || c.taken.Load() == 0 {
+		w := &response{conn: c, body: new(bytes.Buffer), last: true}
+		w.fail(cmp.Or(refusalStatus[why], http.StatusTooManyRequests), why)
+		w.write()
+	}
 }
 
 // response is an http.ResponseWriter that keeps the whole reply until it is sent.
@@ -235,6 +277,15 @@ func (w *response) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 
 // send reports whether the connection can take another request.
 func (w *response) send() bool {
+	c := w.conn
+	c.onDismissal(nil)
+	if !w.hijacked && (c.interrupted.Load() || (c.server.draining.Load() && !c.proxied)) {
+		w.last = true
+	}
+	return w.write()
+}
+
+func (w *response) write() bool {
 	out := borrow()
 	defer giveBack(out)
 	w.writeHead(out)
@@ -264,6 +315,9 @@ func (w *response) writeHead(out *bytes.Buffer) {
 	}
 	if w.last {
 		head = append(head, "\r\nConnection: close"...)
+	}
+	if w.status == http.StatusServiceUnavailable || w.status == http.StatusTooManyRequests {
+		head = append(head, "\r\nRetry-After: 1"...)
 	}
 	if w.isJSON {
 		head = append(head, "\r\nContent-Type: application/json"...)

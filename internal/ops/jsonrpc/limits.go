@@ -78,6 +78,12 @@ const (
 	// evictionSample is how many connections are compared to find one to close. An
 	// honest one is picked only if none of the others is a worse offender.
 	evictionSample = 32
+	// A caller has clearly more connections than another if it has one in fairMargin more.
+	fairMargin = 8
+	// maxCandidates is how many connections beyond the limit may wait to be admitted or refused. Each holds
+	// only the head of a request. They take at most one in candidateShare of the descriptors.
+	maxCandidates  = 64
+	candidateShare = 32
 
 	// Each connection may hold freeBytes, which is enough for an ordinary query or
 	// one subscription, so those are never refused. The rest counts towards budgetBytes.
@@ -135,6 +141,8 @@ const (
 	transferTimeout = 15 * time.Second
 	// idleTimeout ends a connection that neither asks nor reads.
 	idleTimeout = time.Minute
+	// pingEvery is well within the time for which proxies keep a silent WebSocket: a minute for nginx, and half that for some.
+	pingEvery = 20 * time.Second
 	// lingerTimeout and lingerBytes bound what is discarded before a close. Closing
 	// with input unread would reset the connection, and lose the last reply.
 	lingerTimeout = time.Second

@@ -13,6 +13,14 @@ import (
 // the operator's browser to reach the node.
 type originPolicy struct{ origins []string }
 
+// share lets an allowed page read the reply, even if that is a refusal.
+func (p originPolicy) share(w http.ResponseWriter, r *http.Request) {
+	if origin := r.Header.Get("Origin"); origin != "" && p.allowsHost(r.Host) && p.allowsOrigin(origin, r.Host) {
+		w.Header().Set("Access-Control-Allow-Origin", origin)
+		w.Header().Set("Vary", "Origin")
+	}
+}
+
 // admit reports whether a request should be served, and otherwise answers it.
 func (p originPolicy) admit(w http.ResponseWriter, r *http.Request) bool {
 	if !p.allowsHost(r.Host) {
@@ -27,10 +35,9 @@ func (p originPolicy) admit(w http.ResponseWriter, r *http.Request) bool {
 		http.Error(w, fmt.Sprintf("origin %.80q is not allowed: name it with --rpc-origin", origin), http.StatusForbidden)
 		return false
 	}
-	w.Header().Set("Access-Control-Allow-Origin", origin)
-	w.Header().Set("Vary", "Origin")
 	if r.Method == http.MethodOptions {
-		w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
+		w.Header().Set("Access-Control-Allow-Headers", "Content-Type, Authorization") // the second is for a proxy
+		w.Header().Set("Access-Control-Max-Age", "600")
 		w.WriteHeader(http.StatusNoContent)
 		return false
 	}

@@ -21,6 +21,7 @@ const (
 	continuationFrame = 0x00
 	textFrame         = 0x01
 	closeFrame        = 0x08
+	pingFrame         = 0x09
 	finalFrame        = 0x80
 )
 

@@ -19,32 +19,36 @@ type knownHeads []knownHead
 
 type knownHead struct {
 	text      string
-	bodyBytes int
+	bodyBytes int // of the call that follows
+	from      sender
 }
 
-// bodyBytesAfter returns the length of the call that follows a head, if that is known.
-func (k knownHeads) bodyBytesAfter(head []byte) (int, bool) {
+func (k knownHeads) find(head []byte) (knownHead, bool) {
 	for _, known := range k {
 		if known.text == string(head) {
-			return known.bodyBytes, true
+			return known, true
 		}
 	}
-	return 0, false
+	return knownHead{}, false
 }
 
 // learn is given a request that has been admitted, and its head. It keeps the head of
 // a call for which nothing has to be done but to read its body and to answer.
-func (k *knownHeads) learn(head string, r *http.Request) {
+func (k *knownHeads) learn(head string, r *http.Request, from sender) {
 	if !isCall(r) || isLast(r) || isForwarded(r) || r.ContentLength <= 0 || r.Header["Origin"] != nil || r.Header["Expect"] != nil {
 		return
 	}
 	if len(*k) == keptHeads {
 		*k = slices.Delete(*k, 0, 1)
 	}
-	*k = append(*k, knownHead{head, int(r.ContentLength)})
+	*k = append(*k, knownHead{head, int(r.ContentLength), from})
 }
 
 func isCall(r *http.Request) bool { return r.Method == http.MethodPost && r.URL.Path == "/" }
+
+func isUpgrade(r *http.Request) bool {
+	return r.Method == http.MethodGet && r.ContentLength == 0 && r.Header.Get("Sec-Websocket-Key") != ""
+}
 
 // isLast reports whether the connection ends after a request.
 func isLast(r *http.Request) bool { return r.Close || !r.ProtoAtLeast(1, 1) }

@@ -9,8 +9,10 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"net/netip"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-network/tessel/api"
@@ -35,6 +37,15 @@ type Config struct {
 	// Connections bounds those that are open, and so the descriptors that they take.
 	// Zero is MaxConnections.
 	Connections int
+	// RefuseExcess turns a new connection away rather than close one that is in use, unless that one's
+	// caller has more. Without it the newest always gets in, as a probe or a signer must.
+	RefuseExcess bool
+	// TrustedProxies are believed when they say, in X-Forwarded-For, whom a request is from.
+	TrustedProxies []netip.Prefix
+	// Unavailable says why a balancer should take a new WebSocket to another node, if it should. It may be nil.
+	Unavailable func() error
+	// Unrepeatable are the methods that a balancer must not be invited to call again elsewhere.
+	Unrepeatable []string
 	// Timeout is the most time that one message may use, and the most that it may
 	// wait. Zero is defaultTimeout.
 	Timeout time.Duration
@@ -49,6 +60,9 @@ type Server struct {
 	methods      Methods
 	routes       *http.ServeMux
 	origins      originPolicy
+	unavailable  func() error
+	unrepeatable []string
+	pingEvery    time.Duration
 	requestBytes int
 	timeout      time.Duration
 	limited      bool // in workers
@@ -60,6 +74,7 @@ type Server struct {
 
 	heapOverLimit func() bool
 
+	draining      atomic.Bool
 	accepting     context.Context
 	stopAccepting context.CancelFunc
 	acceptor      sync.WaitGroup
@@ -73,6 +88,9 @@ func Serve(listener net.Listener, cfg Config) *Server {
 		methods:       cfg.Methods,
 		routes:        http.NewServeMux(),
 		origins:       originPolicy{cfg.Origins},
+		unavailable:   cfg.Unavailable,
+		unrepeatable:  cfg.Unrepeatable,
+		pingEvery:     pingEvery,
 		requestBytes:  cmp.Or(cfg.RequestBytes, MaxRequestBytes),
 		timeout:       cmp.Or(cfg.Timeout, defaultTimeout),
 		limited:       cfg.Workers > 0,
@@ -85,7 +103,12 @@ func Serve(listener net.Listener, cfg Config) *Server {
 	workers := cmp.Or(cfg.Workers, MaxConnections)
 	s.scheduler = newScheduler(workers)
 	connections, memory := Allowance(cmp.Or(cfg.MemoryBytes, math.MaxInt))
-	s.callers = newCallerTable(s.scheduler, min(connections, cmp.Or(cfg.Connections, MaxConnections)), memory)
+	descriptors, candidates := cmp.Or(cfg.Connections, math.MaxInt), 0
+	if cfg.RefuseExcess {
+		candidates = min(maxCandidates, descriptors/candidateShare)
+	}
+	s.callers = newCallerTable(s.scheduler, min(connections, descriptors-candidates), memory)
+	s.callers.maxCandidates, s.callers.proxies = candidates, cfg.TrustedProxies
 	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
 	s.acceptor.Go(func() { s.acceptAll(tokenbucket.NewLimiter(float64(workers*acceptsPerWorker), acceptBurst)) })
 	return s
@@ -135,6 +158,10 @@ func (s *Server) survivePanic(c *conn) {
 // wait, so that neither they nor the collecting of their garbage compete with it.
 // Ordinary queries go on. It never waits.
 func (s *Server) SetYielding(yielding bool) { s.scheduler.setYielding(yielding) }
+
+// Drain has each reply from now on end its connection, so that a client who keeps one open through
+// a balancer of TCP comes back to another node. A proxy chooses for each request, and keeps its own.
+func (s *Server) Drain() { s.draining.Store(true) }
 
 // Usage reports what callers hold now.
 func (s *Server) Usage() Usage { return s.callers.usage() }

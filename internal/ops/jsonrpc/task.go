@@ -20,6 +20,9 @@ var (
 
 	errEvictedForMemory     = api.ErrLimit.With("this connection was closed because others needed the memory that it held")
 	errEvictedForConnection = api.ErrLimit.With("this connection was closed to make room for a new one")
+	errFull                 = api.ErrLimit.With("the node has no room for another connection; use one that is open, try again later, or ask another node")
+
+	errStopping = api.ErrNotLive.With("the node is stopping")
 )
 
 // task is one goroutine's work for a caller: a connection's requests, or one
@@ -56,6 +59,16 @@ type taskKey struct{}
 func taskOf(ctx context.Context) *task {
 	t, _ := ctx.Value(taskKey{}).(*task)
 	return t
+}
+
+// openAccounts puts a connection's own task, which has no worker, under the connection's present caller.
+func (t *task) openAccounts() {
+	wasHeavy := t.account != t.light
+	t.light, t.heavy = t.conn.caller.light.newLeaf(), t.conn.caller.heavy.newLeaf()
+	t.account = t.light
+	if wasHeavy {
+		t.account = t.heavy
+	}
 }
 
 // enter takes a worker, and returns how long that took.

@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
+	"unicode/utf8"
 
 	"github.com/coder/websocket"
 
@@ -49,9 +51,17 @@ type subscription struct {
 
 type socketKey struct{}
 
+var errNotUTF8 = api.ErrParse.With("a text message must be UTF-8")
+
 var errSlow = api.ErrLimit.With("the subscriber is too slow: it left a notification unread for %s", transferTimeout)
 
 func (s *Server) serveWebSocket(w *response, r *http.Request) {
+	if w.conn.proxied && s.unavailable != nil {
+		if err := s.unavailable(); err != nil {
+			w.fail(http.StatusServiceUnavailable, err)
+			return
+		}
+	}
 	ws, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true}) // originPolicy has checked
 	if err != nil {
 		return
@@ -65,7 +75,11 @@ func (s *Server) serveWebSocket(w *response, r *http.Request) {
 	sock.cutOff = cutOff
 	defer cutOff(nil)
 	ctx := context.WithValue(c.ctx, socketKey{}, sock)
+	defer sock.keepPinging(s.pingEvery)()
 	defer func() {
+		if s.accepting.Err() != nil && ended.Err() == nil {
+			sock.dismiss(c, errStopping)
+		}
 		for _, sub := range sock.subscriptions { // stop all first, or the rest would go on working while each is waited for
 			if sub.stop != nil {
 				sub.stop()
@@ -76,13 +90,19 @@ func (s *Server) serveWebSocket(w *response, r *http.Request) {
 		}
 		if why := context.Cause(ended); why != nil {
 			_ = c.Close() // so that the library does not wait for an answer
-			_ = ws.Close(websocket.StatusTryAgainLater, closeReason(why))
+			_ = ws.Close(closeStatus(why), closeReason(why))
 		}
 		_ = ws.CloseNow()
 	}()
 	for c.task.endMessage(ctx) == nil && s.serveMessage(ctx, sock) == nil {
 		sock.startSubscriptions()
 	}
+}
+
+// keepPinging keeps proxies from closing a quiet connection. It insists on no answer, which
+// many clients send only while they read. TCP finds those that have gone.
+func (sock *socket) keepPinging(every time.Duration) (stop func()) {
+	return repeatEvery(every, func() bool { return sock.writeFrame(pingFrame|finalFrame, nil) == nil })
 }
 
 // The library's own timeouts are not used, since they would outlive the connection's.
@@ -92,7 +112,7 @@ func (s *Server) serveMessage(ctx context.Context, sock *socket) error {
 	c := sock.conn
 	c.task.enter() // the next message may have been read already
 	c.expectWithin(0)
-	_, message, err := sock.ws.Reader(noTimeout)
+	kind, message, err := sock.ws.Reader(noTimeout)
 	if err != nil {
 		return err
 	}
@@ -101,7 +121,10 @@ func (s *Server) serveMessage(ctx context.Context, sock *socket) error {
 	defer giveBack(out)
 	// Without a grace, any call could have the connection closed for the memory of its subscriptions.
 	err = s.readMessage(c, message, -1, stalledAfter, in)
-	if _, refused := refusalStatus[err]; refused {
+	if err == nil && kind == websocket.MessageText && !utf8.Valid(in.Bytes()) {
+		err = errNotUTF8
+	}
+	if _, refused := refusalStatus[err]; refused || err == errNotUTF8 {
 		writeReply(out, nil, nil, err)
 		sock.cutOff(err)
 		return errors.Join(err, sock.write(ctx, out))
@@ -142,8 +165,21 @@ func (sock *socket) dismiss(c *conn, why error) {
 		}
 	}
 	// The library's Close would wait for the caller's answer.
-	payload := append(binary.BigEndian.AppendUint16(nil, uint16(websocket.StatusTryAgainLater)), closeReason(why)...)
+	payload := append(binary.BigEndian.AppendUint16(nil, uint16(closeStatus(why))), closeReason(why)...)
 	_, _ = c.Write(frame(closeFrame|finalFrame, payload))
+}
+
+// closeStatus is the code that RFC 6455 has for a reason to close.
+func closeStatus(why error) websocket.StatusCode {
+	switch why {
+	case errStopping:
+		return websocket.StatusGoingAway
+	case errNotUTF8:
+		return websocket.StatusInvalidFramePayloadData
+	case errTooLarge:
+		return websocket.StatusMessageTooBig
+	}
+	return websocket.StatusTryAgainLater
 }
 
 // closeReason is as much of an error as a WebSocket's close can carry.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
@@ -16,6 +17,10 @@ func serveLive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive"
 // any penalty for having dropped out would take a whole fleet out of service together.
 func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
+	if s.draining.Load() {
+		http.Error(w, "not ready: draining: the node is about to stop", http.StatusServiceUnavailable)
+		return
+	}
 	if !s.hasBegun() {
 		http.Error(w, "not ready: "+startingReason, http.StatusServiceUnavailable)
 		return
@@ -26,6 +31,20 @@ func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	fmt.Fprintf(w, "ready: live at block %s\n", status.Head.Ref())
+}
+
+// Drain has /readyz fail from now on.
+func (s *Server) Drain() { s.draining.Store(true) }
+
+// notLive is the refusal that a query would get now, if any.
+func (s *Server) notLive() error {
+	if !s.hasBegun() {
+		return api.ErrNotLive.With(startingReason)
+	}
+	if status := s.node.Chain.Status(); status.Mode != stages.Live {
+		return api.ErrNotLive.With("%s: %s", status.Mode, status.Reason)
+	}
+	return nil
 }
 
 // unready says why clients should be sent elsewhere, or nothing.

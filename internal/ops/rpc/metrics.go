@@ -58,4 +58,7 @@ func measureUsage(server *jsonrpc.Server, registry prometheus.Registerer) {
 	promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{
 		Name: "tessel_rpc_evicted_total", Help: "Idle or stalled connections that were closed to make room for others.",
 	}, func() float64 { return float64(server.Usage().Evicted) })
+	promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{
+		Name: "tessel_rpc_refused_total", Help: "New connections for which there was no room.",
+	}, func() float64 { return float64(server.Usage().Refused) })
 }

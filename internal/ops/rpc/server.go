@@ -9,6 +9,9 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/netip"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,6 +67,7 @@ type Config struct {
 	Origins  []string        // web origins that may call, besides the node's own
 	// Forwarder passes on transactions. With none, they are refused.
 	Forwarder *forward.Forwarder
+	Proxies   []netip.Prefix // whose word the public port takes on whom a call is from
 	// Metrics is served at /metrics, with the RPC's and the process's added.
 	Metrics *prometheus.Registry
 	Log     *slog.Logger
@@ -78,6 +82,7 @@ type Server struct {
 	public   jsonrpc.Methods
 	submit   jsonrpc.Methods // only for a signer's port and the admin socket
 	priority blockPriority
+	draining atomic.Bool
 }
 
 // New makes a server that listens nowhere yet.
@@ -122,6 +127,11 @@ func (s *Server) ServePublic(listener net.Listener) *jsonrpc.Server {
 		Routes:      union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(refuseUpload), "POST /segment": http.HandlerFunc(refuseUpload)}),
 		Origins:     s.cfg.Origins,
 		Log:         s.cfg.Log,
+
+		RefuseExcess:   true,
+		TrustedProxies: s.cfg.Proxies,
+		Unavailable:    s.notLive,
+		Unrepeatable:   append(slices.Collect(maps.Keys(s.cfg.More)), "tessel_sendTransaction"),
 	})
 	s.priority.attach(server)
 	measureUsage(server, s.cfg.Metrics)

@@ -48,7 +48,9 @@ func (s *Server) awaitBegin(ctx context.Context) error {
 	}
 	waiting, cancel := context.WithTimeout(ctx, StartWait-jsonrpc.Slept(ctx))
 	defer cancel()
-	_ = jsonrpc.Wait(waiting, s.begun) // either way, look once more
+	if !jsonrpc.Proxied(ctx) { // a balancer has other nodes to ask
+		_ = jsonrpc.Wait(waiting, s.begun) // either way, look once more
+	}
 	if !s.hasBegun() {
 		return api.ErrNotLive.With(startingReason)
 	}

@@ -1,0 +1,113 @@
+package jsonrpc
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+)
+
+const (
+	testDescriptors = 64
+	testPlaces      = testDescriptors - testDescriptors/candidateShare
+)
+
+func serveFew(t *testing.T) fixture {
+	return serveWith(t, Config{Connections: testDescriptors, RefuseExcess: true, TrustedProxies: trusted})
+}
+
+// occupy takes every place with connections that count as being in use, however slow the machine.
+func (f fixture) occupy(host byte, headers string) (conns []net.Conn) {
+	for range testPlaces {
+		conns = append(conns, f.connectFrom(host))
+		f.exchange(conns[len(conns)-1], rawPost(headers, repeat(1)))
+	}
+	f.lastActive(time.Hour)
+	return conns
+}
+
+func (f fixture) lastActive(fromNow time.Duration) {
+	var all []*conn
+	f.server.callers.each(func(c *conn) { all = append(all, c) })
+	for _, c := range all {
+		c.mu.Lock() // its last Write has ended
+		c.activeAt.Store(time.Now().Add(fromNow).UnixNano())
+		c.mu.Unlock()
+	}
+}
+
+func (f fixture) expectStatus(conn net.Conn, headers string, want int) {
+	f.Helper()
+	reply, body := f.exchange(conn, rawPost(headers, repeat(1)))
+	clear := reply.Close && reply.Header.Get("Retry-After") != "" && strings.Contains(body, "-32005")
+	if reply.StatusCode != want || clear != (want != http.StatusOK) {
+		f.Fatalf("got %s %v %s, want %d", reply.Status, reply.Header, body, want)
+	}
+}
+
+func TestExcessConnectionsAreRefusedClearlyAndThoseInUseAreKept(t *testing.T) {
+	f := serveFew(t)
+	kept := f.occupy(2, "")
+	var excess []net.Conn
+	for range 50 { // far more at once than there are spare places
+		excess = append(excess, f.connectFrom(2))
+	}
+	for _, conn := range excess {
+		f.expectStatus(conn, "", http.StatusServiceUnavailable)
+		conn.Close()
+	}
+	for _, conn := range kept {
+		f.expectStatus(conn, "", http.StatusOK)
+	}
+	f.await("the count", func() bool { return f.server.Usage() == Usage{Connections: testPlaces, Refused: 50} })
+}
+
+func TestACallerThatHasEveryConnectionKeepsNoOtherOut(t *testing.T) {
+	f := serveFew(t)
+	f.occupy(1, on("192.0.2.66"))
+	f.expectStatus(f.connectFrom(1), on("192.0.2.66"), http.StatusServiceUnavailable)
+	f.expectStatus(f.connectFrom(1), on("192.0.2.1"), http.StatusOK)
+	f.expectStatus(f.connectFrom(3), "", http.StatusOK)
+}
+
+func TestIdleAndSilentConnectionsGiveWayToTheirOwnAddress(t *testing.T) {
+	f := serveFew(t)
+	for range 2 * testPlaces {
+		f.connectFrom(2)
+	}
+	f.expectStatus(f.connectFrom(2), "", http.StatusOK)
+
+	f = serveFew(t)
+	f.occupy(2, "")
+	f.lastActive(-stalledAfter)
+	f.expectStatus(f.connectFrom(2), "", http.StatusOK)
+}
+
+func TestExcessSubscribersAreRefusedButShutOutNoPlainCall(t *testing.T) {
+	f := serveFew(t)
+	for range testPlaces {
+		f.hear(f.dial(), call("sub", "null"), `"result":1`)
+	}
+	f.lastActive(-time.Hour)
+	_, reply, err := websocket.Dial(t.Context(), f.url, nil)
+	if err == nil || reply.StatusCode != http.StatusServiceUnavailable || f.server.Usage().Evicted > 0 {
+		t.Errorf("one more got %v, %v", reply, err)
+	}
+	f.expectStatus(f.connectFrom(1), "", http.StatusOK)
+}
+
+func TestARequestWhoseConnectionIsDisplacedIsToldSo(t *testing.T) {
+	f := serveWith(t, Config{Connections: 1})
+	conn := f.connectFrom(2)
+	f.exchange(conn, rawPost("", repeat(1)))
+	_, _ = io.WriteString(conn, postLine+"Host: localhost\r\nContent-Length: 100000\r\n\r\n"+strings.Repeat(" ", 50_000))
+	f.await("the request", func() bool { return f.server.Usage().Bytes > 0 })
+	f.connectFrom(3)
+	if reply, body := f.exchange(conn, ""); reply.StatusCode != http.StatusTooManyRequests || !strings.Contains(body, "to make room") {
+		t.Errorf("it got %s: %s", reply.Status, body)
+	}
+}
