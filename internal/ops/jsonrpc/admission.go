@@ -9,7 +9,7 @@ import (
 
 // This file is how a callerTable shares connections.
 //
-// When it is full, a new connection displaces one whose caller has clearly more, or one that is idle.
+// When it is full, a new connection displaces one whose caller has clearly more, or one that is idle or stalled.
 // Otherwise it is refused: to displace one that is at work would only bring that back to displace the next.
 // Until its first request has said whom it is from, and can be answered, such a connection is a candidate,
 // and has one of a few spare places.
@@ -91,10 +91,11 @@ func (c *conn) yieldsTo(newcomer *conn) bool {
 	if has := newcomer.caller.connections - 1; c.caller != newcomer.caller && c.caller.connections > has+has/fairMargin {
 		return true
 	}
-	if !c.entry.used && !c.hasInput() {
+	now := time.Now()
+	if c.stalled(now) || (!c.entry.used && !c.hasInput()) {
 		return true
 	}
-	return c.parked.Load() == 0 && time.Since(time.Unix(0, c.activeAt.Load())) >= stalledAfter
+	return c.parked.Load() == 0 && now.Sub(time.Unix(0, c.activeAt.Load())) >= stalledAfter
 }
 
 // leastDeserving samples the connections that are not candidates. Of the caller that has most, it picks

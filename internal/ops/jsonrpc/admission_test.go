@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 )
 
 const (
@@ -110,4 +113,28 @@ func TestARequestWhoseConnectionIsDisplacedIsToldSo(t *testing.T) {
 	if reply, body := f.exchange(conn, ""); reply.StatusCode != http.StatusTooManyRequests || !strings.Contains(body, "to make room") {
 		t.Errorf("it got %s: %s", reply.Status, body)
 	}
+}
+
+func TestClientsThatComeStraightBackAreRefusedLateButAsClearly(t *testing.T) {
+	testmark.Slow(t)
+	f := serveFew(t)
+	f.server.callers.mu.Lock() // which each new connection takes first
+	f.server.late.prompt = tokenbucket.NewLimiter(1e-3, 1)
+	f.server.late.prompt.Allow(1)
+	f.server.callers.mu.Unlock()
+	const room = 20
+	f.server.late.room.Store(room)
+	f.occupy(2, "")
+	began := time.Now()
+	var excess []net.Conn
+	for range 2 * room {
+		excess = append(excess, f.connectFrom(2))
+	}
+	for _, conn := range excess {
+		f.expectStatus(conn, "", http.StatusServiceUnavailable)
+	}
+	if took := time.Since(began); took < refusalDelay {
+		t.Errorf("all were refused in %s", took)
+	}
+	f.await("the descriptors to be given back", func() bool { return f.server.late.room.Load() == room })
 }

@@ -83,6 +83,12 @@ func (s *Server) serveUnknown(w *response, head []byte) bool {
 	s.origins.share(w, r)
 	from := s.callers.proxies.senderOf(addressOf(c.RemoteAddr()), r.Header)
 	if !c.receiveFrom(from, isUpgrade(r)) {
+		// A late refusal has no header for a browser, and cannot take in a large body.
+		plain := w.header == nil && r.ContentLength >= 0 && r.ContentLength <= maxHeadBytes
+		if plain && s.late.putOff(c) {
+			c.abort()
+			return false
+		}
 		return w.refuse(errFull)
 	}
 
@@ -234,6 +240,9 @@ func (s *Server) serveCall(w *response, call []byte) {
 // refuseRequest answers in place of a request that is on its way or at work. A connection that
 // is idle between two is closed without a word, as its client expects.
 func refuseRequest(c *conn, why error) {
+	if why == errFull && c.server.late.putOff(c) {
+		return
+	}
 	// To close with input unread would reset the connection.
 	if c.receiveNow(make([]byte, maxHeadBytes), 0) > 0 || c.asked.Load() || c.taken.Load() == 0 {
 		w := &response{conn: c, body: new(bytes.Buffer), last: true}

@@ -84,6 +84,10 @@ const (
 	// only the head of a request. They take at most one in candidateShare of the descriptors.
 	maxCandidates  = 64
 	candidateShare = 32
+	// See lateRefusals. Each of maxLateRefusals holds a descriptor and a timer.
+	promptRefusals  = 100
+	refusalDelay    = time.Second
+	maxLateRefusals = 4096
 
 	// Each connection may hold freeBytes, which is enough for an ordinary query or
 	// one subscription, so those are never refused. The rest counts towards budgetBytes.

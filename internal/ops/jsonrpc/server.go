@@ -70,6 +70,7 @@ type Server struct {
 
 	scheduler *scheduler
 	callers   *callerTable
+	late      lateRefusals
 	pauses    pauseMeter
 
 	heapOverLimit func() bool
@@ -109,6 +110,8 @@ func Serve(listener net.Listener, cfg Config) *Server {
 	}
 	s.callers = newCallerTable(s.scheduler, min(connections, descriptors-candidates), memory)
 	s.callers.maxCandidates, s.callers.proxies = candidates, cfg.TrustedProxies
+	s.late.prompt = tokenbucket.NewLimiter(promptRefusals, promptRefusals)
+	s.late.room.Store(int64(min(descriptors-candidates-s.callers.maxConnections, maxLateRefusals)))
 	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
 	s.acceptor.Go(func() { s.acceptAll(tokenbucket.NewLimiter(float64(workers*acceptsPerWorker), acceptBurst)) })
 	return s
