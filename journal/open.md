@@ -148,7 +148,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - With three neighbours, `onenode` often sees blocks arrive seconds late, even without load. Whether `unread-changes` makes that worse is not settled.
 - A worker waits for the disk, so on a cold state three workers bound the rate of queries. Only 5,000 a second have been tried, on a fast disk.
 - Batches of whole blocks from one address can hold its memory between them until they time out.
-- Callers behind a proxy share one address. `X-Forwarded-For` is not read.
+- The PROXY protocol is not spoken, so callers behind a balancer of TCP that hides their addresses share one. See [fleet.md](fleet.md).
 - A search for an unknown hash goes through the whole index. It is charged, but has been measured only on 31,000 blocks.
 
 ## The libp2p host
