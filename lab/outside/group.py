@@ -4,7 +4,7 @@ import argparse, os, random, signal, subprocess, time
 
 import group_judge, record
 from group_rig import PARTS, Group, Machine, Stalled
-from rig import PEER_PORT, SUBMIT_PORT, Net, built, counts, isolate, run_and_exit, say, shell, spoil, violation, violations
+from rig import PEER_PORT, SUBMIT_PORT, Net, background, built, counts, isolate, run_and_exit, say, shell, spoil, violation, violations
 
 HARMS, STEPS = {}, {}
 
@@ -224,6 +224,18 @@ def handover(g):
     """Passes the lead to a named member."""
     heir = random.choice(g.others(g.leader()))
     g.operate(random.choice(g.members), "handover", heir.address)
+
+
+@step
+def broken_handover(g):
+    """Harms the leader or its heir within 30 ms of a handover's start. The chain must go on."""
+    heir = random.choice(g.others(leader := g.leader()))
+    asking = background(leader.command, "handover", heir.address)
+    time.sleep(0.03 * random.random())
+    strike(g, random.choice([heir, heir, leader]))
+    g.goes_on("blocks, after a broken handover", 10)
+    g.heal(wait=False)
+    asking.join()
 
 
 @step
