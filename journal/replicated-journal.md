@@ -58,6 +58,8 @@ A group of five does not have this with one member gone. `Init` is explicit, sin
 - **A wrong guess: a member can move in one step.** Its key then voted on two machines, and on real processes both sides of a partition confirmed blocks. Refusing while the old one answers misses one that is cut off, so a move is a removal and an addition.
 - **A wrong guess: an old log names everyone to ask.** Two of five, on backups from when they were three, lost 116 confirmed blocks. A longer list in the settings now counts too.
   The group then waited for ever, since the founder that had been away refused the new keys, so members pass on the latest list that they have heard.
+- **A wrong guess: a bound can always be reached.** Members that started took as theirs an entry that only the leader had. Its disk was then put back, and all five waited for ever.
+  A member now lowers its bound to the best log once every voter answers. That alone would give up a confirmed block if two of three lost their disks in turn, so members also pass on what they have heard was committed, and never go below that.
 - **Two of three on old disks at once** cannot be detected. Two empty ones can, and the group then waits for the operator.
 
 ## What the library needed

@@ -148,7 +148,7 @@ func (b *bursts) abridge(id raft.ServerID, m *raft.AppendEntriesRequest) *raft.A
 	return short
 }
 
-// fail notes that a member has not taken a message that named parcels.
+// fail notes that a member lacks a parcel. Raft keeps a failure in its pipeline to itself, so it is the second tries that count.
 func (b *bursts) fail(id raft.ServerID) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -61,7 +62,7 @@ func TestOfCandidatesThatStandAtOnceOnlyTheBestGoesOnInTheFirstRound(t *testing.
 	want(second, voter, 1, true)
 }
 
-// The leader dies before it has told of its last commit.
+// The leader is cut off before it has told of its last commit.
 func TestAnElectedMemberClaimsTheLeadOnlyWithEveryConfirmedBlock(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
@@ -70,7 +71,7 @@ func TestAnElectedMemberClaimsTheLeadOnlyWithEveryConfirmedBlock(t *testing.T) {
 		m.cfg.FS = delayed(func() { time.Sleep(5 * time.Millisecond) })
 	}
 	c.found()
-	old, _ := c.roles()
+	old, others := c.roles()
 	state, e := old.group().Journal().State(), c.nextEntry(old.group())
 	select {
 	case <-old.group().Append(e):
@@ -78,10 +79,13 @@ func TestAnElectedMemberClaimsTheLeadOnlyWithEveryConfirmedBlock(t *testing.T) {
 	}
 	c.isolate(old)
 	shown := old.group().Journal().State().End
-	c.kill(old)
-	if heir, _ := c.roles(); heir.group().Journal().State().End.Count < shown.Count {
-		t.Error("its journal lacks a block that may have been published")
-	}
+	c.eventually("another leads", func() bool {
+		i := slices.IndexFunc(others, (*machine).leads)
+		if i >= 0 && others[i].group().Journal().State().End.Count < shown.Count {
+			t.Error("its journal lacks a block that may have been published")
+		}
+		return i >= 0
+	})
 }
 
 // Raft's own word is not sent at all, and then comes late.

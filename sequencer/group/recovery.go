@@ -24,7 +24,7 @@ import (
 //     leader exists, and this one has all that can be committed. A candidate might still hold a forgotten
 //     vote, but counts only votes that were all remembered at one moment: see transport.RequestVote.
 //
-// Neither relies on a clock.
+// Neither relies on a clock. The bound may be an entry that only one member has, and then loses: see lowerBound.
 type recovery struct {
 	askedIn sync.Map // from a candidate's ID to the last term in which it has asked for a vote since this start
 
@@ -32,6 +32,8 @@ type recovery struct {
 	known    bool
 	position logPosition
 	obstacle string // why it is not known
+	// committed is the last entry that any member called so before the bound was known.
+	committed logPosition
 	// The last election in which this member stood, and the others who have voted for it.
 	electionTerm uint64
 	electors     []raft.Server
@@ -46,6 +48,16 @@ func (r *recovery) bound() (_ logPosition, known bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.position, r.known
+}
+
+// noteCommitted returns the latest that it has been given.
+func (r *recovery) noteCommitted(entry logPosition) logPosition {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.known {
+		r.committed = later(r.committed, entry)
+	}
+	return later(r.committed, entry)
 }
 
 // allows reports whether a candidate with such a log may have this member's vote.
@@ -90,26 +102,17 @@ func (g *Group) recover(heard answers) bool {
 	members := g.roster()
 	var term uint64
 	var bound logPosition
-	var silent, empty []string
+	var empty []string
 	for _, s := range members.voters() {
 		theirs, ok := heard.from(s.Member)
 		promised := later(theirs.Last, theirs.Bound)
-		term, bound = max(term, theirs.Term), later(bound, promised)
-		if !ok {
-			silent = append(silent, s.Member.Address)
-		} else if promised == (logPosition{}) {
+		term, bound = max(term, theirs.Term), later(later(bound, promised), g.recovery.noteCommitted(theirs.Committed))
+		if ok && promised == (logPosition{}) {
 			empty = append(empty, s.Member.Address)
 		}
 	}
-	if len(g.cfg.Members) > len(members.voters()) { // the group may have grown since these logs were current
-		for _, m := range g.cfg.Members {
-			if _, ok := heard.from(m); !ok && members.voters().index(m.ID()) < 0 {
-				silent = append(silent, m.Address)
-			}
-		}
-	}
 	var obstacle string
-	switch {
+	switch silent := g.silentAmong(members, heard); {
 	case len(silent) > 0:
 		obstacle = fmt.Sprintf("it cannot tell whether its disk is old until it hears %s; if that is gone for good, %s", strings.Join(silent, " and "), releaseAdvice)
 	case len(empty) >= members.majority() && firstEntry.before(bound):
@@ -120,6 +123,7 @@ func (g *Group) recover(heard answers) bool {
 	for _, s := range members {
 		if theirs, _ := heard.from(s.Member); theirs.Leads {
 			if confirmed, err := g.call(g.ctx, s.Member, request{Op: opConfirm}); err == nil {
+				g.recovery.noteCommitted(confirmed.Report.Committed)
 				return g.setBound(confirmed.Report.Term, confirmed.Report.Last)
 			}
 		}
@@ -131,6 +135,47 @@ func (g *Group) recover(heard answers) bool {
 	}
 	g.recovery.obstacle = obstacle
 	return false
+}
+
+// silentAmong lists those who may have been promised something, and have not answered.
+func (g *Group) silentAmong(members roster, heard answers) (silent []string) {
+	needed := members.voters()
+	if len(g.cfg.Members) > len(needed) { // the group may have grown since these logs were current
+		for _, m := range g.cfg.Members {
+			if needed.index(m.ID()) < 0 {
+				needed = append(needed, seat{Member: m})
+			}
+		}
+	}
+	for _, s := range needed {
+		if _, ok := heard.from(s.Member); !ok {
+			silent = append(silent, s.Member.Address)
+		}
+	}
+	return silent
+}
+
+// lowerBound ends the wait for an entry that no voter has any more. It was never committed, unless a majority
+// has lost its disks. If there is any sign of that, only the operator may end the wait.
+func (g *Group) lowerBound(heard answers) {
+	members, empty := g.roster(), 0
+	var best, committed logPosition
+	for _, s := range members.voters() {
+		theirs, _ := heard.from(s.Member)
+		best, committed = later(best, theirs.Last), later(committed, theirs.Committed)
+		if theirs.Last == (logPosition{}) {
+			empty++
+		}
+	}
+	if len(g.silentAmong(members, heard)) > 0 || empty >= members.majority() || best.before(committed) {
+		return
+	}
+	g.recovery.mu.Lock()
+	defer g.recovery.mu.Unlock()
+	if best.before(g.recovery.position) {
+		g.cfg.Log.Info("no member has the entry that this one waited for", "entry", g.recovery.position.Index, "votes_from_entry", best.Index)
+		g.recovery.position = best
+	}
 }
 
 // setBound lets the member take part, unless it has stopped. First it moves Raft to the
@@ -154,5 +199,8 @@ func (g *Group) setBound(term uint64, bound logPosition) bool {
 	g.recovery.mu.Lock()
 	defer g.recovery.mu.Unlock()
 	g.recovery.known, g.recovery.position = true, bound
+	if bound.before(g.recovery.committed) { // the operator has given that up
+		g.recovery.committed = logPosition{}
+	}
 	return true
 }

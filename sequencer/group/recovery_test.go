@@ -41,6 +41,55 @@ func TestAMemberThatForgotABlockDoesNotElectOneThatLacksIt(t *testing.T) {
 	}
 }
 
+// strand has a member restart while only the leader has its last entry, and then gives the leader an old disk.
+// The member's disk is old too if that entry was confirmed.
+func strand(t *testing.T, confirmed bool) *cluster {
+	t.Parallel()
+	c := newCluster(t, 3)
+	leader, member := c.machines[0], c.machines[1]
+	for _, m := range c.machines {
+		m.cfg.Timeout = time.Hour // so that the test plays the leader's part
+		c.start(m)
+	}
+	for _, m := range c.machines {
+		c.eventually("it takes part", func() bool { return m.group().report().Bounded })
+	}
+	give := func(to *machine, entry raft.Log, committed uint64) {
+		scripted{c, to.group(), headerOf(leader)}.append(raft.AppendEntriesRequest{
+			Term: 1, PrevLogEntry: entry.Index - 1, PrevLogTerm: 1, Entries: []*raft.Log{&entry}, LeaderCommitIndex: committed,
+		})
+	}
+	for _, m := range c.machines {
+		give(m, raft.Log{Index: 1, Term: 1, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(configurationOf(m.cfg.Members))}, 1)
+	}
+	leadersDisk, membersDisk := leader.backup(), member.backup()
+	give(leader, raft.Log{Index: 2, Term: 1, Data: c.nextEntry(leader.group()).Encode()}, map[bool]uint64{false: 1, true: 2}[confirmed])
+	member.cfg.Timeout = c.timeout
+	c.restartOn(member, membersDisk)
+	c.says(member, "catching up to entry 2")
+	for _, m := range []*machine{leader, c.machines[2]} {
+		m.cfg.Timeout = c.timeout
+		c.restartOn(m, map[bool]vfs.FS{true: leadersDisk, false: m.backup()}[m == leader])
+		c.eventually("it takes part", func() bool { return m.group().report().Bounded })
+	}
+	return c
+}
+
+func TestNoMemberWaitsForAnEntryThatWasNeverCommittedAndIsOnNoDisk(t *testing.T) {
+	testmark.Slow(t)
+	c := strand(t, false)
+	c.commit(1)
+	c.settle()
+}
+
+func TestAGroupThatHasLostACommittedEntryWaitsForTheOperator(t *testing.T) {
+	testmark.Slow(t)
+	c := strand(t, true)
+	c.staysLeaderless(c.machines...)
+	c.eventually("it is released", func() bool { return c.machines[0].group().Release(t.Context()) == nil })
+	c.commit(1)
+}
+
 // votesFor asks a member for its vote, as a candidate would in a handover.
 func votesFor(candidate, voter *machine, term uint64, log logPosition) (bool, error) {
 	id, address := voter.server()

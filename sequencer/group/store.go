@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -224,12 +225,16 @@ func (s *store) saveState(edit func(*savedState)) error {
 }
 
 // last is the end of the log, or else of the snapshot.
-func (s *store) last() logPosition {
+func (s *store) last() logPosition { return s.upTo(math.MaxUint64) }
+
+// upTo is what last would be if the log ended at an index.
+func (s *store) upTo(index uint64) logPosition {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	end := logPosition{s.state.Snapshot.Term, s.state.Snapshot.Index}
-	if n := len(s.terms); n > 0 {
-		end = later(end, logPosition{s.terms[n-1], s.first + uint64(n) - 1})
+	if len(s.terms) > 0 && index >= s.first {
+		i := min(index-s.first, uint64(len(s.terms)-1))
+		end = later(end, logPosition{s.terms[i], s.first + i})
 	}
 	return end
 }

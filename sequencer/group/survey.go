@@ -18,17 +18,18 @@ const (
 
 // report is what a member says of itself.
 type report struct {
-	Term    uint64
-	Last    logPosition
-	Bounded bool
-	Bound   logPosition // see recovery
-	Roster  roster      // as of Last
-	Newest  hearsay     // the latest log of those that have answered it
-	Leads   bool
-	Entries uint64 // of the journal, forgotten or not
-	Height  uint64
-	Waiting string // why it does not vote
-	Unfit   string // why it could not build
+	Term      uint64
+	Last      logPosition
+	Bounded   bool
+	Bound     logPosition // see recovery
+	Committed logPosition // as far as it knows, or heard at its start
+	Roster    roster      // as of Last
+	Newest    hearsay     // the latest log of those that have answered it
+	Leads     bool
+	Entries   uint64 // of the journal, forgotten or not
+	Height    uint64
+	Waiting   string // why it does not vote
+	Unfit     string // why it could not build
 
 	BurstKey [32]byte `json:",omitzero"` // for datagrams to it
 }
@@ -67,7 +68,8 @@ func (a answers) newest() (newest hearsay) {
 
 func (g *Group) report() report {
 	state := g.Journal().State()
-	r := report{Last: g.store.last(), Roster: g.ownRoster(), Leads: g.raft.State() == raft.Leader, Entries: state.End.Count}
+	committed := g.recovery.noteCommitted(g.store.upTo(g.raft.CommitIndex()))
+	r := report{Committed: committed, Last: g.store.last(), Roster: g.ownRoster(), Leads: g.raft.State() == raft.Leader, Entries: state.End.Count}
 	r.Bound, r.Bounded = g.recovery.bound()
 	r.Term, r.Newest = g.raft.CurrentTerm(), g.heard.Load().newest()
 	if state.Tip != nil {
@@ -158,6 +160,7 @@ func (g *Group) watch() {
 			return
 		}
 		heard := g.survey(g.ctx)
+		g.lowerBound(heard)
 		for _, s := range g.ownRoster() {
 			id := s.Member.ID()
 			theirs, ok := heard.from(s.Member)

@@ -190,9 +190,8 @@ func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, m *ra
 		return errors.New("the term's first entry is about to follow")
 	}
 	return t.insist(to, m.Term, func() error {
-		short := g.bursts.abridge(id, m)
-		err := t.NetworkTransport.AppendEntries(id, to, short, reply)
-		if err != nil && short != m {
+		err := t.NetworkTransport.AppendEntries(id, to, g.bursts.abridge(id, m), reply)
+		if err != nil && err.Error() == errParcelLost.Error() { // Raft carries only the text
 			g.bursts.fail(id)
 		}
 		return err
@@ -201,32 +200,21 @@ func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, m *ra
 
 func (t *transport) AppendEntriesPipeline(id raft.ServerID, to raft.ServerAddress) (raft.AppendPipeline, error) {
 	inner, err := t.NetworkTransport.AppendEntriesPipeline(id, to)
-	return &pipeline{AppendPipeline: inner, group: t.group, to: id}, err
+	return pipeline{inner, t.group, id}, err
 }
 
 type pipeline struct {
 	raft.AppendPipeline
-	group    *Group
-	to       raft.ServerID
-	abridged bool // some message was
+	group *Group
+	to    raft.ServerID
 }
 
-func (p *pipeline) AppendEntries(m *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) (raft.AppendFuture, error) {
+func (p pipeline) AppendEntries(m *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) (raft.AppendFuture, error) {
 	if err := p.group.checkDisk(); err != nil {
 		return nil, err
 	}
 	p.group.tellHeir(p.to, m)
-	short := p.group.bursts.abridge(p.to, m)
-	p.abridged = p.abridged || short != m
-	return p.AppendPipeline.AppendEntries(short, reply)
-}
-
-// Close is called by a leader only after a failure.
-func (p *pipeline) Close() error {
-	if p.abridged && p.group.raft.State() == raft.Leader {
-		p.group.bursts.fail(p.to)
-	}
-	return p.AppendPipeline.Close()
+	return p.AppendPipeline.AppendEntries(p.group.bursts.abridge(p.to, m), reply)
 }
 
 func (t *transport) insist(to raft.ServerAddress, term uint64, try func() error) error {
