@@ -1,0 +1,81 @@
+package statedb
+
+// budget divides the store's memory, and paces the sweep so that the waiting leaves fit their share.
+type budget struct {
+	*limits
+	bytes int64
+}
+
+const (
+	defaultMemoryBytes = 192 << 20
+
+	// sweepPerValueByte keeps the value log to a fifth of the state.
+	sweepPerValueByte = 5
+
+	// A window takes this much memory beside its diffs, and the pages that it copies.
+	windowBytesPerWrite, windowBytesPerBlock = 200, 512
+	maxWindowBlocks                          = 1 << 13
+)
+
+// treeBytes are for the head's nodes and pages.
+func (b budget) treeBytes() int64 { return b.bytes / 8 * 6 }
+
+// versionBytes are for those and the recent versions together.
+func (b budget) versionBytes() int64 { return b.bytes / 8 * 7 }
+
+func (b budget) cachedRecords() int { return max(int(b.bytes/64)/(b.tableLeaves*leafBytes), 64) }
+
+func (b budget) prefetchBytes() int { return int(min(b.bytes/16, 1<<30)) }
+
+// branchBytes of copied pages stay in memory for a branch. It never needs more than a whole tree of its own.
+func (b budget) branchBytes(root *node) int64 {
+	if spare := b.spareBytes(root); spare < 2*root.memoryBytes {
+		return spare + 1
+	}
+	return 4 * b.bytes
+}
+
+// spareBytes are for a window, or for a branch.
+func (b budget) spareBytes(root *node) int64 {
+	return max(b.versionBytes()-root.memoryBytes, b.bytes/8)
+}
+
+// sweepDebt is how much more of the extent log is due after a pass.
+//
+// If the sweep takes n new leaves to go once round the state, the page that it is about to reach has
+// waited for all of them and the one behind it for none, so n/2 are waiting.
+func (b budget) sweepDebt(root *node, p *pass) int64 {
+	room := max(b.treeBytes()-b.fixedBytes(root), 0) / int64(leafBytes+leafBytes/16)
+	perLeaf := min(max(root.extentBytes/(2*room+1), b.minSweepPerLeaf), b.maxSweepPerLeaf)
+	// Keys that are written again and again, and a budget that has shrunk, leave more than that.
+	excess := min(max(float64(2*root.waiting*perLeaf)/float64(root.extentBytes+1), 1), 2)
+	debt := max(int64(float64(p.addedLeaves.Load()*perLeaf)*excess*excess), p.loggedBytes.Load()*sweepPerValueByte)
+	// A page that could not wait leaves garbage in the middle of the log, which only the sweep reaches.
+	if end := p.logs[extentLog].end.Load(); int64(end-min(root.oldest[extentLog], end)) > root.extentBytes+root.extentBytes/5 {
+		debt += 4 * p.overflowBytes.Load()
+	}
+	return debt
+}
+
+// pageFloor keeps the page log to about four times the index, a little at a time.
+func (b budget) pageFloor(root *node, logEnd uint64, edits int) uint64 {
+	oldest := root.oldest[pageLog]
+	if oldest == noAddress {
+		return 0
+	}
+	excess := int64(logEnd-oldest) - 4*b.indexBytes(root) - b.minFileBytes
+	if excess <= 0 {
+		return 0
+	}
+	return oldest + uint64(min(excess, int64(edits+16)<<13))
+}
+
+// windowIsFull says whether a window has used up the spare memory. Both the old and
+// the new page are in memory for each one that it writes to.
+func (b budget) windowIsFull(root *node, blocks, writes, diffBytes int) bool {
+	pages := root.extentBytes/int64(b.extentBytes)*3/2 + 1
+	copies := root.memoryBytes / pages * min(int64(writes), pages)
+	// A page is one task however many writes it gets, so a small state takes small windows.
+	return blocks >= maxWindowBlocks || int64(diffBytes) > root.extentBytes+b.taskBytes ||
+		int64(diffBytes+writes*windowBytesPerWrite+blocks*windowBytesPerBlock)+copies > b.spareBytes(root)
+}

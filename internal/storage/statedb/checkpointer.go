@@ -1,0 +1,187 @@
+package statedb
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/durable"
+)
+
+// checkpointer knows what is durable. A checkpoint stores the head's whole tree, syncs the logs, and writes a manifest.
+//
+// Invariants: a manifest names only what is durable. No file is removed that either copy needs.
+type checkpointer struct {
+	*disk
+	directory
+	genesis   chain.Ref
+	versions  *versions
+	summaries *summaries
+
+	mu   sync.Mutex // held throughout a checkpoint
+	last atomic.Pointer[checkpoint]
+}
+
+// checkpoint is what is remembered of the last one.
+type checkpoint struct {
+	position
+	sequence  uint64
+	needs     floors
+	made      floors // the ends of its version
+	written   uint64 // to all logs
+	blocks    int64
+	fileBytes int64
+}
+
+const (
+	// A checkpoint is due once the logs have grown by this part of the state. Until then the sweep's garbage stays on disk.
+	checkpointShare = 6
+	// blockWeight is what even an empty block counts for, since it must be kept, and replayed after a crash.
+	blockWeight = 256 << 10
+)
+
+func sum(f floors) (total uint64) {
+	for _, n := range f {
+		total += n
+	}
+	return total
+}
+
+// overdue says how many checkpoints' worth of work is not durable.
+func (c *checkpointer) overdue() int64 {
+	last := c.last.Load()
+	head, blocks := c.versions.progress()
+	work := max(int64(sum(c.ends())-last.written), (blocks-last.blocks)*blockWeight)
+	return work / max(head.root.extentBytes/checkpointShare, c.limits.minCheckpointBytes)
+}
+
+func (c *checkpointer) flush() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, blocks := c.versions.progress()
+	v, final, err := c.versions.current()
+	if err != nil {
+		return err
+	}
+	v, err = c.forget(v, final)
+	_ = c.versions.note(err) // the head is sound without its history
+	if last := c.last.Load(); c.oneCopy.Swap(false) || v.position != last.position || v.ends != last.made {
+		err = c.save(v, blocks)
+	} else {
+		err = c.restoreNames()
+	}
+	if err != nil {
+		// After a failed write nothing is known about what is on disk.
+		err = fmt.Errorf("saving the state: %w", err)
+		c.versions.fail(err)
+		return err
+	}
+	var errs []error
+	for i, floor := range lower(c.last.Load().needs, c.versions.needed()) {
+		errs = append(errs, c.logs[i].dropBelow(floor))
+	}
+	return errors.Join(errs...)
+}
+
+func (c *checkpointer) save(v *version, blocks int64) (err error) {
+	next := &checkpoint{position: v.position, sequence: c.last.Load().sequence + 1, needs: v.floors(), made: v.ends, blocks: blocks}
+	m := &manifest{Format: format, Sequence: next.sequence, Genesis: c.genesis.Hash, position: v.position, Summaries: c.summaries.above(v.History.Oldest)}
+	m.tree = c.encode(nil, v.root, 0, c.limits.residentLevels)
+	m.Ends = c.ends()
+	for i, l := range c.logs {
+		if m.Files[i], err = l.sync(m.Ends[i]); err != nil {
+			return err
+		}
+		m.Files[i] = slices.DeleteFunc(m.Files[i], func(s span) bool { return s.End <= next.needs[i] })
+	}
+	if err := errors.Join(c.restoreNames(), durable.SyncDir(c.fs, c.dir)); err != nil {
+		return err
+	}
+	if err := m.encode(); err != nil {
+		return err
+	}
+	if err := c.writeManifests(m); err != nil {
+		return err
+	}
+	c.logs[pageLog].append(m.file)
+	next.written, next.fileBytes = sum(m.Ends)+2*uint64(len(m.file)), int64(len(m.file))
+	c.last.Store(next)
+	return c.disk.flush()
+}
+
+func (c *checkpointer) restoreNames() error {
+	for _, l := range c.logs {
+		restored, err := l.restoreNames()
+		if len(restored) > 0 {
+			c.log.Warn("files of the state were deleted or replaced while it was open, and have been written again", "files", restored)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// acceptLosses keeps later manifests from naming what is gone.
+func (c *checkpointer) acceptLosses() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range c.logs {
+		l.acceptLosses()
+	}
+	c.oneCopy.Store(true) // so that the next flush writes one
+}
+
+// recover opens the logs, and returns the version of the last checkpoint with only the top of its tree loaded.
+func (c *checkpointer) recover() (*version, error) {
+	names, err := c.list()
+	if err != nil {
+		return nil, err
+	}
+	m, same, damage, err := c.chooseManifest(c.genesis.Hash, names)
+	if err != nil {
+		return nil, err
+	}
+	if damage != nil {
+		c.log.Warn("the state's manifest is damaged, and is being written again from another copy", "error", damage)
+	}
+	if !same {
+		if err := c.writeManifests(m); err != nil {
+			return nil, err
+		}
+	}
+	for i, l := range c.logs {
+		damage, err := l.open(m.Files[i], m.Ends[i])
+		if err != nil {
+			return nil, err
+		}
+		if damage != nil && (i == pageLog || i == mirrorLog) {
+			c.lostCopy(damage)
+		} else {
+			_ = c.versions.note(damage)
+		}
+	}
+	listed := append(m.fileNames(), manifestNames[:]...)
+	for _, name := range names {
+		if IsOwnFile(name) && !slices.Contains(listed, name) {
+			if err := c.fs.Remove(c.path(name)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, s := range m.Summaries {
+		c.summaries.known[s.spanID] = s.undo
+	}
+	v := &version{position: position{Block: c.genesis, History: noHistory(c.genesis.Height)}, root: emptyNode(0), ends: m.Ends}
+	if len(m.tree) > 0 {
+		v.position = m.position
+		v.root, _ = decode(m.tree, 0)
+	}
+	c.last.Store(&checkpoint{
+		position: v.position, sequence: m.Sequence, needs: v.floors(), made: v.ends, written: sum(m.Ends), fileBytes: int64(len(m.file)),
+	})
+	return v, nil
+}

@@ -1,0 +1,274 @@
+package statedb
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// sectorBytes aligns direct reads. It suits disks with sectors of either usual size.
+	sectorBytes = 4096
+	// Two reads become one if at most gapBytes lie between them, up to maxReadBytes.
+	gapBytes     = 4096
+	maxReadBytes = 512 << 10
+)
+
+var errClosed = errors.New("the state is closed")
+
+// disk is the logs, and the ways to read them.
+type disk struct {
+	logs   [logCount]*log
+	limits limits
+	cache  recordCache
+	// direct says that the state is too large for the page cache, which would only cost CPU.
+	direct atomic.Bool
+	rings  chan *ring // nil without io_uring
+	reads  atomic.Int64
+
+	log *slog.Logger
+	// oneCopy says that only one copy of some pages is sound, since the last checkpoint.
+	oneCopy atomic.Bool
+
+	closing sync.RWMutex
+	closed  bool
+}
+
+func (d *disk) ends() (ends [logCount]uint64) {
+	for i, l := range d.logs {
+		ends[i] = l.end.Load()
+	}
+	ends[mirrorLog] = ends[pageLog] // it is ahead amid an append
+	return ends
+}
+
+func (d *disk) flush() error {
+	for _, l := range d.logs {
+		if err := l.flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *disk) close() (err error) {
+	d.closing.Lock()
+	defer d.closing.Unlock()
+	d.closed = true
+	for _, l := range d.logs {
+		for _, s := range *l.segments.Load() {
+			err = errors.Join(err, s.close())
+		}
+	}
+	for len(d.rings) > 0 {
+		(<-d.rings).close()
+	}
+	return err
+}
+
+// record reads and checks a record, into memory of its own.
+func (d *disk) record(kind int, p pointer) ([]byte, error) {
+	d.closing.RLock()
+	defer d.closing.RUnlock()
+	if d.closed {
+		return nil, errClosed
+	}
+	s, err := d.logs[kind].find(p.At)
+	if err != nil {
+		return nil, err
+	}
+	d.reads.Add(1)
+	r := read{segment: s, file: s.file, offset: int64(p.At - s.start), need: int(p.Size), into: make([]byte, p.Size)}
+	if err := r.do(); err != nil {
+		return nil, err
+	}
+	if checksum(r.into) != p.Sum {
+		return nil, d.logs[kind].mismatch(p.At)
+	}
+	return r.into, nil
+}
+
+// pageRecord is record for the page log, or else its mirror.
+func (d *disk) pageRecord(p pointer) ([]byte, error) {
+	data, damage := d.record(pageLog, p)
+	if !errors.Is(damage, ErrCorrupt) {
+		return data, damage
+	}
+	data, err := d.record(mirrorLog, p)
+	if err != nil {
+		return nil, errors.Join(damage, err)
+	}
+	d.lostCopy(damage)
+	return data, nil
+}
+
+func (d *disk) lostCopy(damage error) {
+	if !d.oneCopy.Swap(true) {
+		d.log.Warn("one copy of the state's pages is damaged, and will be written again from the other", "error", damage)
+	}
+}
+
+// want is some bytes of a log. readAll fills in data.
+type want struct {
+	at   uint64
+	size int
+	data []byte
+}
+
+// read is one request to the system.
+type read struct {
+	segment *segment
+	file    vfs.File
+	offset  int64
+	into    []byte
+	need    int // the rest of into is padding, which may lie beyond the file's end
+	done    bool
+}
+
+func (r *read) do() error {
+	if n, err := r.file.ReadAt(r.into, r.offset); n < r.need {
+		return readError(r.segment.name, err)
+	}
+	return nil
+}
+
+// readAll reads many parts of a log at once. Neighbours in the list that are near each
+// other on disk share a read. The caller checks the data.
+func (d *disk) readAll(kind int, wants []want, space *arena) error {
+	d.closing.RLock()
+	defer d.closing.RUnlock()
+	if d.closed {
+		return errClosed
+	}
+	err := d.readTogether(kind, wants, space, d.direct.Load())
+	if !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	for i := range wants { // a bad sector may lie between them, or in the padding
+		if err := d.readTogether(kind, wants[i:i+1], space, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *disk) readTogether(kind int, wants []want, space *arena, direct bool) error {
+	reads := space.reads[:0]
+	for len(wants) > 0 {
+		if wants[0].size == 0 {
+			wants = wants[1:]
+			continue
+		}
+		s, err := d.logs[kind].find(wants[0].at)
+		if err != nil {
+			return err
+		}
+		n, end := adjacent(wants, s.end.Load())
+		r, align := read{segment: s, file: s.file}, 1
+		if direct {
+			s.openDirect.Do(func() { s.direct = openDirect(d.logs[kind].fs, s.name) })
+			if s.direct != nil {
+				r.file, align = s.direct, sectorBytes
+			}
+		}
+		r.offset = int64(wants[0].at-s.start) &^ int64(align-1)
+		first := s.start + uint64(r.offset)
+		r.need = int(end - first)
+		r.into = space.take((r.need+align-1)&^(align-1), align)
+		for i := range wants[:n] {
+			wants[i].data = r.into[wants[i].at-first:][:wants[i].size]
+		}
+		reads, wants = append(reads, r), wants[n:]
+	}
+	space.reads = reads
+	d.reads.Add(int64(len(reads)))
+	if direct && d.rings != nil && len(reads) > 1 {
+		r := <-d.rings
+		r.readAll(reads)
+		d.rings <- r
+	}
+	for i := range reads {
+		if !reads[i].done {
+			if err := reads[i].do(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// adjacent counts the first wants that one read can serve, and says where it ends.
+func adjacent(wants []want, fileEnd uint64) (n int, end uint64) {
+	start := wants[0].at
+	end = start + uint64(wants[0].size)
+	for n = 1; n < len(wants); n++ {
+		w := &wants[n]
+		if w.at < start || w.at > end+gapBytes || w.at >= fileEnd || end-start > maxReadBytes {
+			break
+		}
+		end = max(end, w.at+uint64(w.size))
+	}
+	return n, end
+}
+
+// arena is memory to read into, all of which is given back at once.
+type arena struct {
+	block []byte
+	used  int
+	reads []read
+}
+
+func (a *arena) reset() { a.used = 0 }
+
+func (a *arena) take(size, align int) []byte {
+	if a.used+size+align > len(a.block) {
+		a.block, a.used = make([]byte, max(len(a.block)*3/2, 2*(size+align))), 0
+	}
+	a.used += int(-uintptr(unsafe.Pointer(&a.block[a.used])) & uintptr(align-1))
+	a.used += size
+	return a.block[a.used-size : a.used : a.used]
+}
+
+// recordCache keeps records of the undo log that were read lately. Each has one place in it.
+type recordCache []atomic.Pointer[cachedRecord]
+
+type cachedRecord struct {
+	pointer
+	data []byte
+}
+
+// cached is record for the undo log. Its result must not be changed.
+func (d *disk) cached(p pointer) ([]byte, error) {
+	place := &d.cache[int(p.Sum>>1)%len(d.cache)]
+	if c := place.Load(); c != nil && c.pointer == p {
+		return c.data, nil
+	}
+	data, err := d.record(undoLog, p)
+	if err == nil {
+		place.Store(&cachedRecord{p, data})
+	}
+	return data, err
+}
+
+func (c recordCache) clear() {
+	for i := range c {
+		c[i].Store(nil)
+	}
+}
+
+func (d *disk) openRings(count int) error {
+	rings := make(chan *ring, count)
+	for range count {
+		r, err := newRing()
+		if err != nil {
+			return err
+		}
+		rings <- r
+		d.rings = rings
+	}
+	return nil
+}

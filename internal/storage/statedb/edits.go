@@ -1,0 +1,145 @@
+package statedb
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// edit is one write of a pass.
+type edit struct {
+	leaf
+	block  int32 // in the window
+	source int32 // which of the pass's sources has its bytes, or logged
+	offset uint32
+}
+
+// logged is the source of an edit whose bytes are already in the value log.
+const logged = -1
+
+// hashShare is how many writes a worker hashes at a time.
+const hashShare = 1024
+
+// prepare hashes each source's writes up to the first malformed one, and sorts them by path and then by age.
+// In a window each source is a block. Otherwise all are one block, and only a key's last write is kept.
+func (ws *workers) prepare(sources [][]byte, window bool) []edit {
+	total := 0
+	for _, source := range sources {
+		for range chain.WritesOf(source) {
+			total++
+		}
+	}
+	edits := make([]edit, 0, total)
+	for i, source := range sources {
+		at := 0
+		for write := range chain.WritesOf(source) {
+			edits = append(edits, edit{source: int32(i), offset: uint32(at)})
+			at += write.EncodedBytes()
+		}
+	}
+	ws.each((total+hashShare-1)/hashShare, func(w *worker, i int) {
+		w.hashEdits(edits[i*hashShare:min((i+1)*hashShare, total)], sources, window)
+	})
+	edits = ws.sorted(edits)
+	if window {
+		return edits
+	}
+	n := 0
+	for i := range edits {
+		if isLast(edits, i) {
+			edits[n] = edits[i]
+			n++
+		}
+	}
+	return edits[:n]
+}
+
+func (w *worker) hashEdits(edits []edit, sources [][]byte, window bool) {
+	w.entries = w.entries[:0]
+	for i := range edits {
+		w.entries = append(w.entries, entry{raw: sources[edits[i].source][edits[i].offset:]})
+	}
+	w.hashEntries(w.entries)
+	for i := range edits {
+		e, hashed := &edits[i], &w.entries[i]
+		e.path = *hashed.path()
+		if _, value, size := splitEntry(hashed.raw); len(value) > 0 {
+			e.hash = hashed.leafSum
+			e.setPlace(0, size)
+		}
+		if window {
+			e.block = e.source
+		}
+	}
+	clear(w.entries)
+}
+
+// sorted is a stable sort by path: by counting on the first bits, and then within each such bin.
+func (ws *workers) sorted(edits []edit) []edit {
+	inOrder := true
+	for i := 1; i < len(edits) && inOrder; i++ {
+		inOrder = edits[i-1].path.compare(&edits[i].path) <= 0
+	}
+	if inOrder {
+		return edits
+	}
+	type key struct {
+		bits  uint64
+		index int
+	}
+	width := min(bits.Len(uint(len(edits)/4)), 12)
+	keys, ends := make([]key, len(edits)), make([]int, 1<<width+1)
+	for i := range edits {
+		ends[edits[i].path.bits()>>(64-width)+1]++
+	}
+	for i := range ends[1:] {
+		ends[i+1] += ends[i]
+	}
+	starts := slices.Clone(ends)
+	for i := range edits {
+		b := edits[i].path.bits()
+		keys[ends[b>>(64-width)]] = key{b, i}
+		ends[b>>(64-width)]++
+	}
+	out, shares := make([]edit, len(edits)), min(1+len(edits)/(8*hashShare), 64)
+	ws.each(shares, func(_ *worker, share int) {
+		for bin := share << width / shares; bin < (share+1)<<width/shares; bin++ {
+			slices.SortFunc(keys[starts[bin]:ends[bin]], func(a, b key) int {
+				if a.bits != b.bits {
+					return cmp.Compare(a.bits, b.bits)
+				}
+				return cmp.Or(edits[a.index].path.compare(&edits[b.index].path), a.index-b.index)
+			})
+			for i := starts[bin]; i < ends[bin]; i++ {
+				out[i] = edits[keys[i].index]
+			}
+		}
+	})
+	return out
+}
+
+// isLast says whether a sorted edit is its key's last.
+func isLast(edits []edit, i int) bool {
+	return i+1 == len(edits) || !edits[i+1].path.equals(&edits[i].path)
+}
+
+// halves splits the sorted edits of a subtree between its children.
+func halves(edits []edit, at proof.Prefix) [2][]edit {
+	right := at.Child(1).Bits
+	n := sort.Search(len(edits), func(i int) bool { return edits[i].path.bits() >= right })
+	return [2][]edit{edits[:n], edits[n:]}
+}
+
+// cutEdits is cutLeaves for edits.
+func cutEdits(edits []edit, last uint64) (upTo, rest []edit) {
+	for i := range edits {
+		if edits[i].path.bits() > last {
+			return edits[:i], edits[i:]
+		}
+	}
+	return edits, nil
+}

@@ -1,0 +1,130 @@
+package statedb
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// Importing reports on an unfinished import, which survives a restart.
+func (s *Store) Importing() (Progress, bool) {
+	p := s.versions.latest().Importing
+	if p == nil {
+		return Progress{}, false
+	}
+	return Progress{Missing: slices.Clone(p.Missing), Lowest: p.Lowest, Highest: p.Highest}, true
+}
+
+// Import adds chunks that have passed Verify at final heights, in any order. The first replaces
+// whatever state there was; until FinishImport there are no views. They are durable after a Flush.
+func (s *Store) Import(chunks ...*proof.Chunk) error { return s.importChunks(chunks, false) }
+
+// BeginImport is Import for a first chunk, which replaces an unfinished import too.
+func (s *Store) BeginImport(first *proof.Chunk) error {
+	return s.importChunks([]*proof.Chunk{first}, true)
+}
+
+func (s *Store) importChunks(chunks []*proof.Chunk, afresh bool) error {
+	if len(chunks) == 0 {
+		return nil
+	}
+	return s.writer.advance(func(v *version) (*version, error) {
+		if afresh = afresh || v.Importing == nil; afresh {
+			v = s.unfinished(emptyNode(0), []proof.Prefix{{}}, chunks[0].Height)
+		}
+		progress, sources, parts := *v.Importing, make([][]byte, len(chunks)), make([]proof.Prefix, len(chunks))
+		for i, c := range chunks {
+			sources[i], parts[i] = c.Entries, c.Prefix
+			progress.Lowest, progress.Highest = min(progress.Lowest, c.Height), max(progress.Highest, c.Height)
+		}
+		progress.Missing = state.Without(progress.Missing, parts...)
+		next, err := s.writer.withEntries(v, sources, &progress, 0)
+		if err != nil {
+			return nil, err
+		}
+		// Chunks do not come back to a page, and a tree that is on disk makes a Flush cheap.
+		next.root = s.disk.shrink(next.root, 0, 0)
+		if err := s.disk.flush(); err != nil {
+			return nil, err
+		}
+		if afresh {
+			s.versions.repaired()
+		}
+		return next, nil
+	})
+}
+
+// unfinished is an import that has some of the state at a height.
+func (s *Store) unfinished(root *node, missing []proof.Prefix, height uint64) *version {
+	genesis := s.checkpointer.genesis
+	return &version{root: root, ends: s.disk.ends(), position: position{
+		Block: genesis, History: noHistory(genesis.Height), Importing: &Progress{Missing: missing, Lowest: height, Highest: height},
+	}}
+}
+
+// withEntries adds encoded writes to an import, which has then come so far.
+func (w *writer) withEntries(v *version, sources [][]byte, progress *Progress, sweepBytes int64) (*version, error) {
+	next, _, err := w.derive(v, w.newPass(v, progress.Highest, sources), w.workers.prepare(sources, false), sweepBytes)
+	if err == nil {
+		next.Importing = progress
+	}
+	return next, err
+}
+
+// RollImport durably rolls the chunks so far forward, with the blocks from Lowest+1 up to a final height.
+// Writes do not depend on what they overwrite, so a chunk comes to no harm from blocks that it already reflects.
+// It passes over any blocks up to Lowest, so after an error or a crash it carries on from where it was.
+func (s *Store) RollImport(ctx context.Context, blocks Blocks, height uint64) error {
+	p, ok := s.Importing()
+	if !ok {
+		return errors.New("no snapshot is being imported")
+	}
+	w := s.writer
+	err := w.inWindows(ctx, w, state.Above(p.Lowest, blocks), height, func(v *version, window []Block) (*version, error) {
+		last := window[len(window)-1].Ref
+		if last.Height > height {
+			return nil, fmt.Errorf("block %s was given to a snapshot that ends at height %d", last, height)
+		}
+		v, err := w.loaded(v, math.MaxInt64)
+		if err = cmp.Or(err, checkHeights(v.Importing.Lowest, window)); err != nil {
+			return nil, err
+		}
+		progress := &Progress{Missing: v.Importing.Missing, Lowest: last.Height, Highest: max(last.Height, v.Importing.Highest)}
+		return w.withEntries(v, sourcesOf(window), progress, w.due(v))
+	})
+	return cmp.Or(err, s.Flush())
+}
+
+// FinishImport is RollImport up to end, which is at or above Highest. It then checks the whole
+// state against root. That block is then the head, durably, and base is the store's Base.
+func (s *Store) FinishImport(ctx context.Context, blocks Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error {
+	if p, ok := s.Importing(); !ok || len(p.Missing) > 0 || end.Height < p.Highest {
+		return errors.New("the snapshot is not complete up to its last block")
+	}
+	if err := s.RollImport(ctx, blocks, end.Height); err != nil {
+		return err
+	}
+	err := s.writer.moveHead(func(v *version) (*version, error) {
+		if height := v.Importing.Lowest; height != end.Height {
+			return nil, fmt.Errorf("the snapshot was rolled forward to %d, not to block %s", height, end)
+		}
+		if v.root.hash != root {
+			return nil, cmp.Or(s.Scrub(ctx), error(&WrongRootError{Block: end, Signed: root, Computed: v.root.hash}))
+		}
+		v, err := s.writer.loaded(v, math.MaxInt64)
+		if err != nil {
+			return nil, err
+		}
+		done := *v
+		done.Block, done.Base, done.Importing, done.History = end, base, nil, noHistory(end.Height)
+		return &done, nil
+	}, true)
+	return cmp.Or(err, s.Flush())
+}

@@ -1,0 +1,346 @@
+package statedb
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/util/durable"
+)
+
+// The logs. The tree points into the first three.
+const (
+	extentLog = iota
+	valueLog
+	pageLog
+	undoLog
+	mirrorLog // a copy of the page log, as a lost page would cost fifty times its size
+	logCount
+
+	treeLogs = undoLog
+)
+
+var suffixes = [logCount]string{".extents", ".values", ".pages", ".history", ".mirror"}
+
+const (
+	appendBufferBytes = 64 << 10
+	writebackBytes    = 2 << 20
+	// A log has about filesPerLog files, so that all can stay open at any size of state.
+	filesPerLog  = 64
+	maxFileBytes = 4 << 30
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// pointer names a record in a log. The checksum is here and not in the record, so that a
+// stale or misplaced file fails it too.
+type pointer struct {
+	At        uint64
+	Size, Sum uint32
+}
+
+func (p pointer) put(b []byte) {
+	binary.BigEndian.PutUint64(b, p.At)
+	binary.BigEndian.PutUint32(b[8:], p.Size)
+	binary.BigEndian.PutUint32(b[12:], p.Sum)
+}
+
+const pointerBytes = 16
+
+func pointerIn(b []byte) pointer {
+	return pointer{binary.BigEndian.Uint64(b), binary.BigEndian.Uint32(b[8:]), binary.BigEndian.Uint32(b[12:])}
+}
+
+// span is the addresses that one file holds.
+type span struct{ Start, End uint64 }
+
+// segment is one file of a log.
+type segment struct {
+	start  uint64
+	end    atomic.Uint64 // of what has been written
+	synced uint64        // only the checkpointer uses it
+	name   string
+	file   vfs.File // nil if it is lost
+
+	openDirect sync.Once
+	direct     vfs.File // bypasses the page cache; may be nil
+}
+
+// log is a sequence of bytes that grows at one end and is dropped from the other.
+//
+// Invariants: no record crosses two files. A record can be read after the next flush. A file
+// from an earlier run is never written to. After a failed write or sync nothing more is written.
+type log struct {
+	fs           vfs.FS
+	dir, suffix  string
+	minFileBytes uint64
+	mirror       *log // has the same bytes at the same addresses; may be nil
+
+	segments atomic.Pointer[[]*segment]
+	end      atomic.Uint64
+
+	mu      sync.Mutex
+	active  *segment
+	buffer  []byte
+	started uint64 // writeback has been started up to here
+	err     error
+}
+
+func fileName(start uint64, suffix string) string { return fmt.Sprintf("%016x%s", start, suffix) }
+
+func (l *log) nameOf(start uint64) string { return l.fs.PathJoin(l.dir, fileName(start, l.suffix)) }
+
+// open opens the files that a manifest lists. It reports those that are lost or short as damage.
+func (l *log) open(spans []span, end uint64) (damage, err error) {
+	var segments []*segment
+	defer func() { l.segments.Store(&segments) }()
+	l.end.Store(end)
+	for _, sp := range spans {
+		s := &segment{start: sp.Start, synced: sp.End, name: l.nameOf(sp.Start)}
+		s.end.Store(sp.End)
+		segments = append(segments, s)
+		file, err := l.fs.Open(s.name, vfs.RandomReadsOption)
+		if err == nil {
+			s.file = file
+		} else if err = readError(s.name, err); !errors.Is(err, ErrCorrupt) {
+			return nil, err
+		}
+		damage = cmp.Or(damage, err, l.checkName(s))
+	}
+	return damage, nil
+}
+
+// checkName notices a file that has been deleted or cut short.
+func (l *log) checkName(s *segment) error {
+	want := int64(s.end.Load() - s.start)
+	info, err := l.fs.Stat(s.name)
+	if err == nil && info.Size() < want {
+		err = io.ErrUnexpectedEOF
+	}
+	return readError(s.name, err)
+}
+
+// restoreNames writes again, from their open files, those that have been deleted or replaced by shorter ones.
+// A sync succeeds on such a file, but a restart would not find it.
+func (l *log) restoreNames() (restored []string, err error) {
+	for _, s := range *l.segments.Load() {
+		if s.file == nil || !errors.Is(l.checkName(s), ErrCorrupt) {
+			continue
+		}
+		l.retire(s)
+		size := int64(s.end.Load() - s.start)
+		if _, err := s.file.ReadAt(make([]byte, 1), size-1); err != nil {
+			continue // the open file is short too, which its readers will report
+		}
+		file, err := durable.Restore(l.fs, s.name, s.file, size)
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil {
+			return restored, err
+		}
+		restored = append(restored, s.name)
+	}
+	return restored, nil
+}
+
+// retire ends the appends to a file.
+func (l *log) retire(s *segment) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.active == s {
+		l.writeBuffer()
+		l.active = nil
+	}
+}
+
+// acceptLosses takes the files for what is left of them, once nothing points to the rest.
+func (l *log) acceptLosses() {
+	for _, s := range *l.segments.Load() {
+		if s.file == nil {
+			s.end.Store(s.start)
+		} else if want := s.end.Load(); errors.Is(l.checkName(s), ErrCorrupt) {
+			l.retire(s)
+			if info, err := s.file.Stat(); err == nil && s.start+uint64(info.Size()) < want {
+				s.end.Store(s.start + uint64(info.Size()))
+			}
+		}
+	}
+}
+
+// readError makes an ErrCorrupt of the errors that say that data is gone.
+func readError(name string, err error) error {
+	for _, loss := range []error{io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EIO} {
+		if errors.Is(err, loss) {
+			return fmt.Errorf("%w: %s: %w", ErrCorrupt, name, err)
+		}
+	}
+	return err
+}
+
+// append returns the address of some bytes. An error is returned by the next flush.
+func (l *log) append(data []byte) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at := l.end.Load()
+	if len(data) == 0 {
+		return at
+	}
+	if l.mirror != nil {
+		l.mirror.append(data)
+	}
+	if l.err == nil && (l.active == nil || at-l.active.start >= l.fileBytes()) {
+		l.startFile(at)
+	}
+	l.end.Add(uint64(len(data)))
+	if len(l.buffer)+len(data) > appendBufferBytes {
+		l.writeBuffer()
+	}
+	if len(data) > appendBufferBytes {
+		l.write(data)
+	} else {
+		l.buffer = append(l.buffer, data...)
+	}
+	return at
+}
+
+func (l *log) appendRecord(data []byte) pointer {
+	return pointer{l.append(data), uint32(len(data)), checksum(data)}
+}
+
+func (l *log) fileBytes() uint64 {
+	return min(max(uint64(l.diskBytes())/filesPerLog, l.minFileBytes), maxFileBytes)
+}
+
+func (l *log) startFile(at uint64) {
+	l.writeBuffer()
+	s := &segment{start: at, synced: at, name: l.nameOf(at)}
+	s.end.Store(at)
+	file, err := l.fs.Create(s.name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		l.err = err
+		return
+	}
+	vfs.RandomReadsOption.Apply(file)
+	s.file, l.active, l.started = file, s, at
+	segments := append(slices.Clone(*l.segments.Load()), s)
+	l.segments.Store(&segments)
+}
+
+func (l *log) writeBuffer() {
+	l.write(l.buffer)
+	l.buffer = l.buffer[:0]
+}
+
+func (l *log) write(data []byte) {
+	if l.err != nil || len(data) == 0 {
+		return
+	}
+	s := l.active
+	if _, l.err = s.file.WriteAt(data, int64(s.end.Load()-s.start)); l.err != nil {
+		return
+	}
+	// Without this a checkpoint would sync gigabytes at once, and hold up the saving of blocks.
+	if ready := (s.end.Add(uint64(len(data))) - l.started) &^ (writebackBytes - 1); ready > 0 {
+		startWriteback(s.file, int64(l.started-s.start), int64(ready))
+		l.started += ready
+	}
+}
+
+func (l *log) flush() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.writeBuffer()
+	return l.err
+}
+
+// sync makes the log durable up to an address, and says which files have that.
+func (l *log) sync(end uint64) (spans []span, err error) {
+	if err := l.flush(); err != nil {
+		return nil, err
+	}
+	for _, s := range *l.segments.Load() {
+		upTo := min(s.end.Load(), end)
+		if upTo <= s.start {
+			continue
+		}
+		if s.synced < upTo {
+			if err := s.file.SyncData(); err != nil {
+				return nil, err
+			}
+			s.synced = upTo
+		}
+		spans = append(spans, span{s.start, upTo})
+	}
+	return spans, nil
+}
+
+// dropBelow removes the files that end at or below an address, except the last.
+func (l *log) dropBelow(floor uint64) (err error) {
+	l.mu.Lock()
+	all, n := *l.segments.Load(), 0
+	for n < len(all)-1 && all[n].end.Load() <= floor {
+		n++
+	}
+	kept := all[n:]
+	l.segments.Store(&kept)
+	l.mu.Unlock()
+	for _, s := range all[:n] {
+		err = errors.Join(err, s.close())
+		if removal := l.fs.Remove(s.name); !errors.Is(removal, fs.ErrNotExist) {
+			err = errors.Join(err, removal)
+		}
+	}
+	return err
+}
+
+// find returns the file that holds an address.
+func (l *log) find(at uint64) (*segment, error) {
+	all := *l.segments.Load()
+	i := sort.Search(len(all), func(i int) bool { return all[i].start > at }) - 1
+	if i < 0 {
+		return nil, readError(l.nameOf(at), fs.ErrNotExist)
+	}
+	if all[i].file == nil {
+		return nil, readError(all[i].name, fs.ErrNotExist)
+	}
+	return all[i], nil
+}
+
+// mismatch is the error for bytes that are not those that were written.
+func (l *log) mismatch(at uint64) error {
+	s, err := l.find(at)
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %s fails its checksum at offset %d", ErrCorrupt, s.name, at-s.start)
+}
+
+func (l *log) diskBytes() int64 {
+	if all := *l.segments.Load(); len(all) > 0 {
+		return int64(l.end.Load() - all[0].start)
+	}
+	return 0
+}
+
+func (s *segment) close() (err error) {
+	for _, file := range []vfs.File{s.file, s.direct} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
+}

@@ -1,0 +1,272 @@
+package statedb
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sort"
+
+	"github.com/tessel-network/tessel/proof"
+)
+
+// rewriter writes a page's extent again with its waiting leaves and some edits merged in.
+// It hashes only the groups that change, and cuts groups, buckets and pages that have grown too large.
+type rewriter struct {
+	circuit
+	pass    *pass
+	space   arena
+	values  valueReader
+	old     []oldGroup
+	entries []entry
+	leaves  []leaf // the waiting ones and the edits
+	raws    [][]byte
+	items   []item
+	keyed   []keyed
+	groups  []newGroup
+	pieces  [][]byte
+	out     []byte
+}
+
+type oldGroup struct {
+	*tile
+	first    uint64
+	bytes    []byte
+	from, to int // in entries, if it has leaves
+	leaves   int
+}
+
+// item is an entry of a group that changes.
+type item struct {
+	keyed
+	raw []byte
+}
+
+type newGroup struct {
+	first    uint64
+	cell     cell
+	depth    uint8
+	size     int32 // of its entries
+	from, to int32 // in pieces
+	end      int   // the bytes of all groups up to this one, with their tiles
+}
+
+func (r *rewriter) rewrite(p *pass, n *node, at proof.Prefix, edits []edit) (*node, error) {
+	r.pass = p
+	r.circuit.reset()
+	r.space.reset()
+	defer func() {
+		r.pass, r.raws, r.pieces, r.items = nil, emptied(r.raws), emptied(r.pieces), emptied(r.items[:cap(r.items)])
+	}()
+	if err := r.gatherLeaves(page(n.data).waiting(), edits); err != nil {
+		return nil, err
+	}
+	if err := r.readGroups(n.data, at); err != nil {
+		return nil, err
+	}
+	r.groups = r.groups[:0]
+	leaves, raws := r.leaves, r.raws
+	for i := range r.old {
+		g := &r.old[i]
+		if g.leaves == 0 {
+			r.pieces = append(r.pieces, g.bytes)
+			r.addGroup(proof.Prefix{Bits: g.first, Len: g.depth}, r.given(&g.hash, g.keys), 1, len(g.bytes), at.Len)
+			continue
+		}
+		r.mergeGroup(g, leaves[:g.leaves], raws)
+		r.cutGroups(r.items, proof.Prefix{Bits: g.first, Len: g.depth}, at.Len)
+		leaves, raws = leaves[g.leaves:], raws[g.leaves:]
+	}
+	r.run()
+	next := r.cutPages(r.groups, at)
+	if len(edits) == 0 && next.hash != n.hash {
+		return nil, wrongHash(at)
+	}
+	return next, nil
+}
+
+func wrongHash(at proof.Prefix) error {
+	return fmt.Errorf("%w: the keys under %s do not have the hash that is recorded for them", ErrCorrupt, at)
+}
+
+// gatherLeaves finds the newest leaf of each key that has one, and its bytes.
+func (r *rewriter) gatherLeaves(waiting []leaf, edits []edit) error {
+	r.leaves = r.leaves[:0]
+	for all := (layers{waiting: waiting, edits: edits}); ; {
+		path, _, newest, edits := all.next()
+		if path == nil {
+			return r.values.read(r.pass.disk, &r.circuit, &r.space, r.pass.prefetched, r.leaves, r.raws)
+		}
+		var raw []byte
+		if len(edits) > 0 {
+			e := &edits[len(edits)-1]
+			if newest = &e.leaf; e.source != logged {
+				raw = r.pass.bytesOf(e)
+			}
+		}
+		r.leaves, r.raws = append(r.leaves, *newest), append(r.raws, raw)
+	}
+}
+
+// readGroups lists the groups of an extent, and hashes the entries of those that have leaves.
+func (r *rewriter) readGroups(p page, at proof.Prefix) error {
+	extent := [1]want{p.wantExtent()}
+	if err := r.pass.readAll(extentLog, extent[:], &r.space); err != nil {
+		return err
+	}
+	r.old, r.entries = r.old[:0], r.entries[:0]
+	tiles, first, leaves := p.buckets(), at.Bits, r.leaves
+	for i := range tiles {
+		start, end := bounds(tiles, i)
+		b, err := r.pass.openBucket(p, i, extent[0].data[start:end])
+		if err != nil {
+			return err
+		}
+		for j := range b.groups {
+			last, from, bytes := lastOf(first, b.groups[j].depth), len(r.entries), b.group(j)
+			var own []leaf
+			if own, leaves = cutLeaves(leaves, last); len(own) > 0 {
+				r.entries = appendEntries(r.entries, bytes)
+			}
+			r.old = append(r.old, oldGroup{&b.groups[j], first, bytes, from, len(r.entries), len(own)})
+			first = last + 1
+		}
+	}
+	r.hashEntries(r.entries)
+	return nil
+}
+
+// mergeGroup sets items to a group's entries with its leaves over them.
+func (r *rewriter) mergeGroup(g *oldGroup, leaves []leaf, raws [][]byte) {
+	r.items = r.items[:0]
+	all := layers{stored: r.entries[g.from:g.to], waiting: leaves}
+	for path, stored, newer, _ := all.next(); path != nil; path, stored, newer, _ = all.next() {
+		it := item{keyed: keyed{path: path}}
+		if newer != nil {
+			it.first, it.raw, raws = r.givenLeaf(newer), raws[0], raws[1:]
+		} else {
+			it.first, it.raw = r.given(&stored.leafSum, one), stored.raw
+		}
+		if it.first.keys != none {
+			r.items = append(r.items, it)
+		}
+	}
+}
+
+func (r *rewriter) cutGroups(items []item, at proof.Prefix, pageDepth uint8) {
+	limits, size := &r.pass.limits, 0
+	tooMany := len(items) > limits.groupEntries && at.Len < proof.MaxPrefixBits
+	for i := 0; i < len(items) && !tooMany; i++ {
+		size += len(items[i].raw)
+	}
+	if tooMany || len(items) > 1 && size > limits.groupBytes && at.Len < proof.MaxPrefixBits {
+		n := sort.Search(len(items), func(i int) bool { return items[i].path.side(int(at.Len)) == 1 })
+		r.cutGroups(items[:n], at.Child(0), pageDepth)
+		r.cutGroups(items[n:], at.Child(1), pageDepth)
+		return
+	}
+	r.keyed = r.keyed[:0]
+	for i := range items {
+		r.keyed, r.pieces = append(r.keyed, items[i].keyed), append(r.pieces, items[i].raw)
+	}
+	r.addGroup(at, r.subtree(r.keyed, int(at.Len)).first, len(items), size, pageDepth)
+}
+
+// addGroup makes a group of the last pieces. An empty group is merged with its sibling.
+func (r *rewriter) addGroup(at proof.Prefix, c cell, pieces, size int, pageDepth uint8) {
+	g := newGroup{first: at.Bits, depth: at.Len, cell: c, size: int32(size), from: int32(len(r.pieces) - pieces), to: int32(len(r.pieces))}
+	n := len(r.groups)
+	for ; g.depth > pageDepth && g.first>>(64-g.depth)&1 == 1; n-- {
+		left := &r.groups[n-1]
+		if left.depth != g.depth || left.size > 0 && g.size > 0 {
+			break
+		}
+		g.first, g.depth, g.cell, g.size, g.from = left.first, g.depth-1, r.pair(left.cell, g.cell), left.size+g.size, left.from
+	}
+	if g.end = tileBytes + int(g.size); n > 0 {
+		g.end += r.groups[n-1].end
+	}
+	r.groups = append(r.groups[:n], g)
+}
+
+// halve returns how many of a subtree's groups are in its left half, or 0 if they fit a limit or cannot be cut.
+func halve(groups []newGroup, at proof.Prefix, limit int) int {
+	if len(groups) == 1 || groups[len(groups)-1].end-groups[0].end+tileBytes+int(groups[0].size) <= limit {
+		return 0
+	}
+	right := at.Child(1).Bits
+	return sort.Search(len(groups), func(i int) bool { return groups[i].first >= right })
+}
+
+func (r *rewriter) cutPages(groups []newGroup, at proof.Prefix) *node {
+	n := halve(groups, at, r.pass.limits.extentBytes)
+	if n == 0 {
+		return r.writePage(groups, at)
+	}
+	return r.hashedInner(r.cutPages(groups[:n], at.Child(0)), r.cutPages(groups[n:], at.Child(1)), at.Len)
+}
+
+func (c *circuit) hashedInner(left, right *node, depth uint8) *node {
+	n, both := newInner(left, right, depth), c.pair(c.given(&left.hash, left.keys), c.given(&right.hash, right.keys))
+	c.run()
+	n.hash = c.hashOf(both)
+	return n
+}
+
+type newBucket struct {
+	groups []newGroup
+	depth  uint8
+	cell   cell
+}
+
+func (r *rewriter) cutBuckets(list []newBucket, groups []newGroup, at proof.Prefix) ([]newBucket, cell) {
+	if n := halve(groups, at, r.pass.limits.bucketBytes); n > 0 {
+		list, left := r.cutBuckets(list, groups[:n], at.Child(0))
+		list, right := r.cutBuckets(list, groups[n:], at.Child(1))
+		return list, r.pair(left, right)
+	}
+	f := r.newFold()
+	for i := range groups {
+		f.add(timeline{first: cell{gate: groups[i].cell.gate, keys: groups[i].cell.keys}}, groups[i].depth)
+	}
+	c := f.result().first
+	return append(list, newBucket{groups, at.Len, c}), c
+}
+
+func (r *rewriter) writePage(groups []newGroup, at proof.Prefix) *node {
+	buckets, whole := r.cutBuckets(make([]newBucket, 0, 32), groups, at)
+	r.run()
+	p, out := newPage(r.pass.height, len(buckets)), r.out[:0]
+	for i, b := range buckets {
+		start := len(out)
+		if b.cell.keys != none {
+			out = r.appendBucket(out, b.groups)
+		}
+		p.buckets()[i] = r.tileOf(b.cell, b.depth, len(out))
+		binary.BigEndian.PutUint32(p.sumOf(i), checksum(out[start:]))
+	}
+	r.out = out
+	p.setExtent(r.pass.logs[extentLog].append(out))
+	n := newPageNode(p, 0)
+	n.hash, n.keys = r.hashOf(whole), whole.keys
+	return n
+}
+
+func (r *rewriter) appendBucket(out []byte, groups []newGroup) []byte {
+	out = binary.BigEndian.AppendUint16(out, uint16(len(groups)))
+	start, end := len(out), 0
+	out = append(out, make([]byte, len(groups)*tileBytes)...)
+	tiles := recordsIn[tile](out[start:])
+	for i := range groups {
+		end += int(groups[i].size)
+		tiles[i] = r.tileOf(groups[i].cell, groups[i].depth, end)
+	}
+	for _, piece := range r.pieces[groups[0].from:groups[len(groups)-1].to] {
+		out = append(out, piece...)
+	}
+	return out
+}
+
+func (c *circuit) tileOf(x cell, depth uint8, end int) tile {
+	t := tile{hash: c.hashOf(x), depth: depth, keys: x.keys}
+	binary.BigEndian.PutUint32(t.end[:], uint32(end))
+	return t
+}

@@ -1,0 +1,237 @@
+package statedb
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// Salvage is what is sound in a damaged state, as an unfinished import. Once it is committed, Import and
+// FinishImport supply the rest as for any snapshot: with chunks from peers, or with empty chunks at
+// height 0 and all the blocks. Sound extents stay where they are, so it needs room only for the pages.
+//
+// Until Commit nothing has been given up. So a caller that cannot supply the rest yet can discard it, and
+// read errors that pass cost nothing.
+type Salvage struct {
+	store *Store
+	next  *version // nil once it has ended
+	pin   floors
+	// Missing is in path order.
+	Missing []proof.Prefix
+}
+
+const (
+	// Beyond maxHoles a damaged page is given up whole, so the list is bounded by the number of pages.
+	maxHoles = 1 << 16
+	// lostKeyBytes of the budget pay for remembering a key whose value is lost.
+	lostKeyBytes = 512
+)
+
+// Salvage checks the whole state as it was at a height from Oldest to Head, which must be final by the time of
+// Commit. The head needs none of the history. An unfinished import stays at its own heights.
+//
+// A value that is lost while its hash is known is looked for in saved, which may be any blocks in any order.
+func (s *Store) Salvage(ctx context.Context, height uint64, saved Blocks) (*Salvage, error) {
+	head, pin := s.versions.retainHead()
+	result := &Salvage{store: s, pin: pin}
+	err := s.writer.locked(func(_ *version, final uint64) error {
+		sv := salvager{writer: s.writer, ctx: ctx, height: height, lost: map[chain.Hash]proof.Prefix{}}
+		s.disk.cache.clear()
+		if head.Importing != nil {
+			sv.height = head.Importing.Highest
+		} else if oldest := head.oldestGiven(final); height < oldest || height > head.Block.Height {
+			return fmt.Errorf("%w: %d is outside %d to %d", ErrNotRetained, height, oldest, head.Block.Height)
+		} else if view, err := s.lookBack(head, height); err != nil {
+			return err
+		} else {
+			sv.past = view.past
+		}
+		root, err := sv.walk(head.root, proof.Prefix{})
+		if err = cmp.Or(s.disk.flush(), err); err != nil {
+			return err
+		}
+		v := s.unfinished(root, nil, sv.height)
+		if head.Importing != nil {
+			v.Importing.Lowest, sv.holes = head.Importing.Lowest, append(sv.holes, head.Importing.Missing...)
+		}
+		if result.next, err = sv.findLost(v, saved); err == nil {
+			result.Missing = tidyPrefixes(sv.holes)
+			result.next.Importing.Missing = slices.Clone(result.Missing)
+		}
+		return err
+	})
+	if err != nil {
+		s.versions.release(pin)
+		return nil, err
+	}
+	return result, nil
+}
+
+// Commit durably replaces the store's state with the salvage, and ends it.
+func (v *Salvage) Commit() error {
+	if v.next == nil {
+		return errEnded
+	}
+	err := v.store.writer.moveHead(func(*version) (*version, error) { return v.next, nil }, true)
+	if v.Discard(); err != nil {
+		return err
+	}
+	v.store.versions.repaired()
+	v.store.checkpointer.acceptLosses()
+	return v.store.Flush()
+}
+
+// Discard ends the salvage. It does nothing after Commit.
+func (v *Salvage) Discard() {
+	if v.next != nil {
+		v.next = nil
+		v.store.versions.release(v.pin)
+	}
+}
+
+type salvager struct {
+	*writer
+	ctx    context.Context
+	height uint64
+	past   past
+	holes  []proof.Prefix
+	lost   map[chain.Hash]proof.Prefix // by the hashes of their leaves
+}
+
+// walk returns what is sound in a subtree. All but its top is stored, as the head's tree is still in memory.
+func (s *salvager) walk(n *node, at proof.Prefix) (*node, error) {
+	n, err := s.load(n, at.Len)
+	switch {
+	case err != nil:
+	case n.isInner():
+		var child [2]*node
+		for side := range child {
+			if child[side], err = s.walk(n.child[side], at.Child(side)); err != nil {
+				return nil, err
+			}
+		}
+		r := s.newReader(nil)
+		n = r.hashedInner(child[0], child[1], at.Len)
+		r.release()
+	default:
+		n, err = s.page(n, at)
+	}
+	if errors.Is(err, ErrCorrupt) {
+		n, err, s.holes = emptyNode(at.Len), nil, appendPrefix(s.holes, at)
+	}
+	if err == nil && (!n.isInner() || at.Len >= s.limits.residentLevels && at.Len%recordLevels == 0) {
+		n = s.store(n, at.Len)
+	}
+	return n, cmp.Or(err, s.ctx.Err())
+}
+
+// page takes a sound page back to the height. Of a damaged one it makes a new page.
+func (s *salvager) page(n *node, at proof.Prefix) (*node, error) {
+	replaced, err := s.leavesUnder(s.past, at)
+	if err != nil {
+		return nil, err
+	}
+	p := &pass{disk: s.disk, workers: s.workers, height: max(s.height, page(n.data).height())}
+	var edits []edit
+	switch err := cmp.Or(s.checkPage(n, at), s.checkValues(replaced)); {
+	case err == nil:
+		for _, l := range replaced {
+			edits = append(edits, edit{leaf: l, source: logged})
+		}
+	case !errors.Is(err, ErrCorrupt) || len(s.holes) >= maxHoles:
+		return nil, err
+	default:
+		for _, b := range bucketsOf(nil, n, at) {
+			var own []leaf
+			own, replaced = cutLeaves(replaced, lastOf(b.at.Bits, b.at.Len))
+			b.leaves = overlay(nil, b.leaves, own)
+			entries, err := s.bucket(b)
+			if errors.Is(err, ErrCorrupt) {
+				s.holes = appendPrefix(s.holes, b.at)
+			} else if err != nil {
+				return nil, err
+			}
+			p.sources = append(p.sources, entries)
+		}
+		n, edits = emptyNode(at.Len), s.workers.prepare(p.sources, false)
+	}
+	o, err := p.run(n, at, edits)
+	return o.node, err
+}
+
+// bucket returns the entries that can be read, and notes the keys of the others.
+func (s *salvager) bucket(b part) ([]byte, error) {
+	r := s.newReader(nil)
+	defer r.release()
+	var all listing
+	r.list(&all, r.openBucketPart(b), math.MaxInt, true)
+	if err := r.finish(); err != nil {
+		return nil, err
+	}
+	for i, l := range slices.Backward(all.leaves) {
+		raw, err := r.entryOf(&l)
+		if errors.Is(err, ErrCorrupt) && int64(len(s.lost)) < s.budget.bytes/lostKeyBytes {
+			raw, s.lost[l.hash] = nil, proof.Prefix{Bits: l.path.bits(), Len: proof.MaxPrefixBits}
+		} else if err != nil {
+			return nil, err
+		}
+		all.entries = slices.Replace(all.entries, all.gaps[i], all.gaps[i]+l.size(), raw...)
+	}
+	return all.entries, nil
+}
+
+// findLost adds the lost values that some blocks have, and makes holes of the others.
+func (s *salvager) findLost(v *version, saved Blocks) (*version, error) {
+	for b, err := range saved {
+		if err := s.ctx.Err(); err != nil {
+			return nil, err
+		}
+		if err != nil || len(s.lost) == 0 {
+			break
+		}
+		var found []byte
+		for write := range b.Diff.Writes() {
+			if hash := proof.LeafOf(write.Key, write.Value).Hash; s.lost[hash].Len > 0 {
+				found = write.Append(found)
+				delete(s.lost, hash)
+			}
+		}
+		if v, err = s.withEntries(v, [][]byte{found}, v.Importing, 0); err != nil {
+			return nil, err
+		}
+	}
+	for _, key := range s.lost {
+		s.holes = append(s.holes, key)
+	}
+	return v, nil
+}
+
+// appendPrefix adds to disjoint prefixes in path order, and joins siblings.
+func appendPrefix(list []proof.Prefix, p proof.Prefix) []proof.Prefix {
+	for ; len(list) > 0; list = list[:len(list)-1] {
+		switch last := list[len(list)-1]; {
+		case last.Covers(p):
+			return list
+		case p.Covers(last):
+		case last.Len == p.Len && last.Truncate(p.Len-1) == p.Truncate(p.Len-1):
+			p = p.Truncate(p.Len - 1)
+		default:
+			return append(list, p)
+		}
+	}
+	return append(list, p)
+}
+
+func tidyPrefixes(all []proof.Prefix) (list []proof.Prefix) {
+	slices.SortFunc(all, func(a, b proof.Prefix) int { return cmp.Or(cmp.Compare(a.Bits, b.Bits), cmp.Compare(a.Len, b.Len)) })
+	for _, p := range all {
+		list = appendPrefix(list, p)
+	}
+	return list
+}

@@ -1,0 +1,125 @@
+package statedb
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// Store is the state. It only joins its parts; see the package's comment.
+type Store struct {
+	disk         *disk
+	versions     *versions
+	summaries    *summaries
+	writer       *writer
+	checkpointer *checkpointer
+	upkeep       *upkeep
+
+	scrubbedBytes atomic.Int64
+}
+
+// Open opens or creates the state in a directory. It fails with ErrCorrupt only if neither copy of
+// the manifest can be read. Any other damage that it meets is left for Damage to report.
+func Open(o Options) (*Store, error) {
+	s, err := open(o, defaultLimits)
+	if err != nil {
+		return nil, fmt.Errorf("opening the state: %w", err)
+	}
+	return s, nil
+}
+
+func open(o Options, l limits) (*Store, error) {
+	o.Log, o.Workers = cmp.Or(o.Log, slog.New(slog.DiscardHandler)), cmp.Or(o.Workers, runtime.GOMAXPROCS(0))
+	d := &disk{limits: l, log: o.Log}
+	b := budget{&d.limits, int64(cmp.Or(o.MemoryBytes, defaultMemoryBytes))}
+	d.cache = make(recordCache, b.cachedRecords())
+	for i, suffix := range suffixes {
+		d.logs[i] = &log{fs: o.FS, dir: o.Dir, suffix: suffix, minFileBytes: uint64(l.minFileBytes)}
+		d.logs[i].segments.Store(new([]*segment))
+	}
+	d.logs[pageLog].mirror = d.logs[mirrorLog]
+	s := &Store{disk: d, versions: &versions{pins: map[floors]int{}}, summaries: &summaries{disk: d, known: map[spanID]undo{}}}
+	s.checkpointer = &checkpointer{disk: d, directory: directory{o.FS, o.Dir}, genesis: o.Genesis, versions: s.versions, summaries: s.summaries}
+	head, err := s.checkpointer.recover()
+	if err != nil {
+		return nil, errors.Join(err, d.close())
+	}
+	if head.Importing == nil {
+		head.root, err = d.grow(head.root, 0, b.treeBytes()-head.root.memoryBytes, o.Workers > 1)
+		if err != nil && !errors.Is(s.versions.note(err), ErrCorrupt) {
+			return nil, errors.Join(err, d.close())
+		}
+	}
+	s.versions.head = head
+	s.upkeep = &upkeep{store: s, inline: o.Inline}
+	s.writer = &writer{
+		disk: d, budget: b, versions: s.versions, workers: newWorkers(),
+		cores: o.Workers, pageCacheBytes: o.PageCacheBytes, onMove: s.upkeep.headMoved,
+	}
+	if o.PageCacheBytes > 0 && !o.NoRing {
+		if err := d.openRings(2*o.Workers + 1); err != nil {
+			o.Log.Info("io_uring is not available, so a state that is larger than memory will take more CPU", "error", err)
+		}
+	}
+	s.writer.suit(head.root)
+	s.upkeep.start()
+	return s, nil
+}
+
+// Close flushes and closes. Views that are still open then fail.
+func (s *Store) Close() error {
+	s.upkeep.stop()
+	err := s.Flush()
+	if errors.Is(err, errClosed) {
+		return err
+	}
+	s.versions.fail(errClosed)
+	return errors.Join(err, s.disk.close())
+}
+
+// Flush makes the head durable. The store also does so by itself, in the background.
+// It may be called beside any other method.
+func (s *Store) Flush() error { return s.checkpointer.flush() }
+
+// Durable is the head that Open would return after a power cut now. Keep the diffs above it.
+func (s *Store) Durable() chain.Ref { return s.checkpointer.last.Load().Block }
+
+// Head is the last block applied.
+func (s *Store) Head() chain.Ref { return s.versions.latest().Block }
+
+// Base is the block from which every root up to the head has been checked, as
+// FinishImport was told. It is zero for a state that was replayed from nothing.
+func (s *Store) Base() chain.Ref { return s.versions.latest().Base }
+
+// Oldest is the lowest height that can be read or unwound to.
+func (s *Store) Oldest() uint64 {
+	head, final, _ := s.versions.current()
+	return head.oldestGiven(final)
+}
+
+// Finalize gives up reading and unwinding below a height, which may be above the head. Blocks up to
+// it then need no history, and are applied in windows.
+func (s *Store) Finalize(height uint64) { s.versions.finalize(height) }
+
+// Damage returns, without waiting for the disk, the first ErrCorrupt since the store was opened or repaired.
+func (s *Store) Damage() error { return s.versions.firstDamage() }
+
+// Stats reports the store's sizes.
+func (s *Store) Stats() Stats {
+	root := s.versions.latest().root
+	stats := Stats{
+		DiskBytes: int64(len(manifestNames)) * s.checkpointer.last.Load().fileBytes, UndoBytes: s.disk.logs[undoLog].diskBytes(),
+		LiveBytes: root.extentBytes, MemoryBytes: root.memoryBytes, WaitingLeaves: root.waiting,
+		Reads: s.disk.reads.Load(), ScrubbedBytes: s.scrubbedBytes.Load(),
+	}
+	for _, l := range s.disk.logs {
+		stats.DiskBytes += l.diskBytes()
+		stats.WrittenBytes += int64(l.end.Load())
+	}
+	return stats
+}

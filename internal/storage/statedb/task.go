@@ -1,0 +1,454 @@
+package statedb
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// worker does one task at a time: a subtree with about a hundred edits. It lists what must be
+// done, reads all the buckets at once, hashes their touched entries, describes the rest of the
+// hashing, and runs that.
+type worker struct {
+	circuit
+	pass *pass
+	undo *[]leaf
+
+	steps   []step
+	wants   []want
+	buckets []touchedBucket
+	groups  []touchedGroup
+	entries []entry
+	keyed   []keyed
+	built   []built
+	owed    []owed
+	marks   []leaf
+	latest  []leaf
+	merged  []leaf
+	space   arena
+
+	rewriter rewriter
+}
+
+// step is one node of a task, in postorder.
+type step struct {
+	action  action
+	node    *node // the old one, in memory unless it is kept; and then the new one
+	at      proof.Prefix
+	edits   []edit
+	buckets int // how many it touches
+	store   bool
+}
+
+type action uint8
+
+const (
+	keepNode action = iota
+	joinHalves
+	addLeaves
+	rewritePage
+)
+
+type touchedBucket struct {
+	bucket
+	page    page
+	index   int
+	first   uint64
+	waiting []leaf
+	edits   []edit
+	touched int // groups
+}
+
+// touchedGroup is a group whose hash on disk is out of date.
+type touchedGroup struct {
+	index    int
+	from, to int // in the worker's entries
+	waiting  []leaf
+	edits    []edit
+}
+
+type built struct {
+	node *node
+	timeline
+}
+
+// owed is a hash that a new node or page gets once the circuit has run.
+type owed struct {
+	to   *chain.Hash
+	cell cell
+}
+
+func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *[]leaf) (outcome, error) {
+	w.pass, w.undo = p, undo
+	w.circuit.reset()
+	w.space.reset()
+	w.entries = w.entries[:0]
+	defer w.letGo()
+	if err := w.plan(n, at, edits); err != nil {
+		return outcome{}, err
+	}
+	w.logValues()
+	if err := w.readBuckets(); err != nil {
+		return outcome{}, err
+	}
+	if err := w.build(); err != nil {
+		return outcome{}, err
+	}
+	w.run()
+	for _, o := range w.owed {
+		*o.to = w.hashOf(o.cell)
+	}
+	if len(w.marks) > 0 {
+		p.addMarks(w.marks...)
+	}
+	return outcome{digests: w.digestsOf(w.built[0].timeline), node: w.storeAgain()}, nil
+}
+
+// letGo empties the lists, which would otherwise keep an old tree and a window's edits alive.
+func (w *worker) letGo() {
+	w.pass, w.undo, w.wants, w.marks = nil, nil, w.wants[:0], w.marks[:0]
+	w.steps, w.buckets, w.groups = emptied(w.steps), emptied(w.buckets), emptied(w.groups)
+	w.built, w.owed, w.keyed = emptied(w.built[:cap(w.built)]), emptied(w.owed), nil
+}
+
+func emptied[T any](list []T) []T {
+	clear(list)
+	return list[:0]
+}
+
+// plan lists the steps for a subtree, and the buckets that they need.
+func (w *worker) plan(n *node, at proof.Prefix, edits []edit) (err error) {
+	p := w.pass
+	if len(edits) == 0 && !p.isDue(n) {
+		w.steps = append(w.steps, step{action: keepNode, node: n})
+		return nil
+	}
+	s := step{action: joinHalves, at: at, edits: edits, store: n.stored}
+	if s.node, err = p.load(n, at.Len); err != nil {
+		return err
+	}
+	if s.node.isInner() {
+		for side, edits := range halves(edits, at) {
+			if err := w.plan(s.node.child[side], at.Child(side), edits); err != nil {
+				return err
+			}
+		}
+	} else {
+		w.planPage(&s)
+	}
+	w.steps = append(w.steps, s)
+	return nil
+}
+
+func (w *worker) planPage(s *step) {
+	p, pg := w.pass, page(s.node.data)
+	s.action, s.store = addLeaves, s.store || p.storeCopies
+	if s.node.oldest[extentLog] < p.extentFloor {
+		s.action = rewritePage
+	} else if p.limits.overflows(pg.waiting(), s.edits) {
+		s.action = rewritePage
+		p.overflowBytes.Add(s.node.extentBytes)
+	}
+	if s.action == rewritePage && !p.window && !p.keepUndo {
+		return // only the last hash is wanted, and rewriting gives that
+	}
+	tiles, first, waiting, edits := pg.buckets(), s.at.Bits, pg.waiting(), s.edits
+	for i := 0; len(edits) > 0; i++ {
+		last := lastOf(first, tiles[i].depth)
+		if edits[0].path.bits() <= last {
+			b := touchedBucket{page: pg, index: i, first: first}
+			if first > 0 {
+				_, waiting = cutLeaves(waiting, first-1)
+			}
+			b.waiting, waiting = cutLeaves(waiting, last)
+			b.edits, edits = cutEdits(edits, last)
+			w.buckets, w.wants = append(w.buckets, b), append(w.wants, pg.wantBucket(i))
+			s.buckets++
+		}
+		first = last + 1
+	}
+}
+
+// overflows says whether a page would have too much waiting, so that it cannot wait for the sweep.
+func (l *limits) overflows(waiting []leaf, edits []edit) bool {
+	leaves, bytes := len(waiting), 0
+	for i := range waiting {
+		bytes += waiting[i].size()
+	}
+	for i := range edits {
+		if isLast(edits, i) {
+			leaves, bytes = leaves+1, bytes+edits[i].size()
+		}
+	}
+	return leaves > l.waitingLeaves || bytes > l.extentBytes
+}
+
+// logValues appends the entries that are going to wait, side by side in path order.
+func (w *worker) logValues() {
+	each := func(do func(*edit)) {
+		for i := range w.steps {
+			if s := &w.steps[i]; s.action == addLeaves {
+				for j := range s.edits {
+					if e := &s.edits[j]; e.source != logged && e.size() > 0 && isLast(s.edits, j) {
+						do(e)
+					}
+				}
+			}
+		}
+	}
+	values := w.rewriter.out[:0]
+	each(func(e *edit) { values = append(values, w.pass.bytesOf(e)...) })
+	at := w.pass.logValue(values)
+	each(func(e *edit) {
+		e.setPlace(at, e.size())
+		at += uint64(e.size())
+	})
+	w.rewriter.out = values
+}
+
+func (p *pass) bytesOf(e *edit) []byte { return p.sources[e.source][e.offset:][:e.size()] }
+
+func (p *pass) logValue(entries []byte) uint64 {
+	p.loggedBytes.Add(int64(len(entries)))
+	return p.logs[valueLog].append(entries)
+}
+
+// readBuckets also finds the touched groups, and hashes their entries.
+func (w *worker) readBuckets() (err error) {
+	if err := w.pass.readAll(extentLog, w.wants, &w.space); err != nil {
+		return err
+	}
+	for i := range w.buckets {
+		b := &w.buckets[i]
+		if b.bucket, err = w.pass.openBucket(b.page, b.index, w.wants[i].data); err != nil {
+			return err
+		}
+		before := len(w.groups)
+		w.groups, w.entries = b.touchedGroups(w.groups, w.entries, b.first, b.waiting, b.edits)
+		b.touched = len(w.groups) - before
+	}
+	w.hashEntries(w.entries)
+	return nil
+}
+
+// touchedGroups appends the groups that have leaves or edits, and their entries. The bucket starts at first.
+func (b *bucket) touchedGroups(groups []touchedGroup, entries []entry, first uint64, waiting []leaf, edits []edit) ([]touchedGroup, []entry) {
+	for index := 0; len(waiting)+len(edits) > 0; index++ {
+		last := lastOf(first, b.groups[index].depth)
+		first = last + 1
+		if (len(waiting) == 0 || waiting[0].path.bits() > last) && (len(edits) == 0 || edits[0].path.bits() > last) {
+			continue
+		}
+		g := touchedGroup{index: index, from: len(entries)}
+		g.waiting, waiting = cutLeaves(waiting, last)
+		g.edits, edits = cutEdits(edits, last)
+		entries = appendEntries(entries, b.group(index))
+		g.to = len(entries)
+		groups = append(groups, g)
+	}
+	return groups, entries
+}
+
+// build makes the new nodes and describes their hashes.
+func (w *worker) build() (err error) {
+	buckets, groups, copied := w.buckets, w.groups, int64(0)
+	for i := range w.steps {
+		s := &w.steps[i]
+		var b built
+		switch s.action {
+		case keepNode:
+			w.built = append(w.built, built{s.node, timeline{first: w.given(&s.node.hash, s.node.keys)}})
+			continue
+		case joinHalves:
+			left, right := w.built[len(w.built)-2], w.built[len(w.built)-1]
+			w.built = w.built[:len(w.built)-2]
+			b = built{newInner(left.node, right.node, s.at.Len), w.join(left.timeline, right.timeline)}
+		case addLeaves:
+			b.node = w.withLeaves(s.node, s.edits)
+			b.timeline, groups = w.describePage(s.node.data, b.node.data, buckets[:s.buckets], groups)
+		case rewritePage:
+			if b.node, err = w.rewriter.rewrite(w.pass, s.node, s.at, s.edits); err != nil {
+				return err
+			}
+			b.first = w.given(&b.node.hash, b.node.keys)
+			if s.buckets > 0 {
+				b.timeline, groups = w.describePage(s.node.data, nil, buckets[:s.buckets], groups)
+			}
+		}
+		if w.pass.keepUndo && len(s.edits) > 0 && isMarked(s.at) {
+			w.marks = append(w.marks, markOf(s.node, s.at))
+		}
+		last := w.last(b.timeline)
+		s.node, b.node.keys, buckets = b.node, last.keys, buckets[s.buckets:]
+		w.owed, w.built = append(w.owed, owed{&b.node.hash, last}), append(w.built, b)
+		copied += nodeBytes + int64(len(b.node.data))
+	}
+	w.pass.copiedBytes.Add(copied)
+	return nil
+}
+
+// storeAgain returns the new subtree, with those parts stored that were before.
+func (w *worker) storeAgain() *node {
+	if !slices.ContainsFunc(w.steps, func(s step) bool { return s.store }) {
+		return w.built[0].node
+	}
+	var stack []*node
+	for _, s := range w.steps {
+		if s.action == joinHalves {
+			rest := len(stack) - 2
+			s.node, stack = s.node.withChildren([2]*node(stack[rest:]), s.at.Len), stack[:rest]
+		}
+		if s.store {
+			s.node = w.pass.store(s.node, s.at.Len)
+		}
+		stack = append(stack, s.node)
+	}
+	return stack[0]
+}
+
+// withLeaves copies a page, with each key's last edit among its waiting leaves.
+func (w *worker) withLeaves(n *node, edits []edit) *node {
+	old := page(n.data)
+	w.latest = w.latest[:0]
+	for i := range edits {
+		if isLast(edits, i) {
+			w.latest = append(w.latest, edits[i].leaf)
+		}
+	}
+	w.merged = overlay(w.merged[:0], old.waiting(), w.latest)
+	next := page(concat(old[:old.fixedBytes()], bytesOf(w.merged)))
+	if n.oldest[extentLog] == noAddress { // it joins the sweep's queue at the back
+		next.setExtent(w.pass.logs[extentLog].end.Load())
+	}
+	w.pass.addedLeaves.Add(int64(len(w.merged)) - n.waiting)
+	return newPageNode(next, w.pass.logs[valueLog].end.Load())
+}
+
+// concat does not clear the memory that it is about to fill, as make would.
+func concat(a, b []byte) []byte { return bytes.Join([][]byte{a, b}, nil) }
+
+// describePage uses up the first of some groups. The new page, if there is one, is owed its buckets' hashes.
+func (w *worker) describePage(old, next page, buckets []touchedBucket, groups []touchedGroup) (timeline, []touchedGroup) {
+	f, tiles := w.newFold(), old.buckets()
+	for i := range tiles {
+		if len(buckets) == 0 || buckets[0].index != i {
+			f.addTile(&tiles[i])
+			continue
+		}
+		b := &buckets[0]
+		t := w.describeBucket(b, &tiles[i], groups[:b.touched])
+		buckets, groups = buckets[1:], groups[b.touched:]
+		if next != nil {
+			changed, last := &next.buckets()[i], w.last(t)
+			changed.keys, w.owed = last.keys, append(w.owed, owed{&changed.hash, last})
+		}
+		f.add(t, tiles[i].depth)
+	}
+	return f.result(), groups
+}
+
+// describeBucket hashes nothing for the time before the bucket's first edit, when its hash is known.
+func (w *worker) describeBucket(b *touchedBucket, before *tile, groups []touchedGroup) timeline {
+	start := b.edits[0].block
+	for i := range b.edits {
+		start = min(start, b.edits[i].block)
+	}
+	f := w.newFold()
+	for i := range b.groups {
+		if t := &b.groups[i]; len(groups) == 0 || groups[0].index != i {
+			f.addTile(t)
+		} else {
+			f.add(w.describeGroup(&groups[0], t.depth, start), t.depth)
+			groups = groups[1:]
+		}
+	}
+	if start == 0 {
+		return f.result()
+	}
+	return w.precede(w.given(&before.hash, before.keys), start, f.result())
+}
+
+// describeGroup puts the waiting leaves over a group's entries, and the edits over both.
+func (w *worker) describeGroup(g *touchedGroup, depth uint8, start int32) timeline {
+	w.keyed = w.keyed[:0]
+	layers := layers{w.entries[g.from:g.to], g.waiting, g.edits}
+	for {
+		path, stored, waiting, edits := layers.next()
+		if path == nil {
+			return w.subtree(w.keyed, int(depth))
+		}
+		if w.pass.keepUndo && len(edits) > 0 {
+			*w.undo = append(*w.undo, w.pass.replaced(path, stored, waiting))
+		}
+		t := timeline{from: uint32(len(w.moments))}
+		switch {
+		case len(edits) > 0 && edits[0].block == start:
+			t.first, edits = w.givenLeaf(&edits[0].leaf), edits[1:]
+		case waiting != nil:
+			t.first = w.givenLeaf(waiting)
+		case stored != nil:
+			t.first = w.given(&stored.leafSum, one)
+		}
+		for i := range edits {
+			w.moments = append(w.moments, moment{edits[i].block, w.givenLeaf(&edits[i].leaf)})
+		}
+		t.to = uint32(len(w.moments))
+		w.keyed = append(w.keyed, keyed{path, t})
+	}
+}
+
+func (c *circuit) givenLeaf(l *leaf) cell { return c.given(&l.hash, l.keys()) }
+
+// replaced is the leaf that brings back what a key had before an edit.
+func (p *pass) replaced(path *path, stored *entry, waiting *leaf) leaf {
+	if waiting != nil {
+		return *waiting
+	}
+	l := leaf{path: *path}
+	if stored != nil {
+		l.hash = stored.leafSum
+		l.setPlace(p.logValue(stored.raw), len(stored.raw))
+	}
+	return l
+}
+
+// layers are what is known of some keys, from the oldest to the newest. Each is in path order.
+type layers struct {
+	stored  []entry
+	waiting []leaf
+	edits   []edit
+}
+
+// next takes all that they have for the lowest path, which is nil at the end.
+func (l *layers) next() (lowest *path, stored *entry, waiting *leaf, edits []edit) {
+	if len(l.stored) > 0 {
+		stored = &l.stored[0]
+		lowest = stored.path()
+	}
+	if len(l.waiting) > 0 {
+		if p := &l.waiting[0].path; lowest == nil || p.compare(lowest) < 0 {
+			lowest, stored, waiting = p, nil, &l.waiting[0]
+		} else if p.equals(lowest) {
+			waiting = &l.waiting[0]
+		}
+	}
+	if len(l.edits) > 0 {
+		if p := &l.edits[0].path; lowest == nil || p.compare(lowest) < 0 {
+			lowest, stored, waiting = p, nil, nil
+		}
+		n := 0
+		for n < len(l.edits) && l.edits[n].path.equals(lowest) {
+			n++
+		}
+		edits, l.edits = l.edits[:n], l.edits[n:]
+	}
+	if stored != nil {
+		l.stored = l.stored[1:]
+	}
+	if waiting != nil {
+		l.waiting = l.waiting[1:]
+	}
+	return lowest, stored, waiting, edits
+}

@@ -1,0 +1,116 @@
+package statedb
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// scrubInterval between two pages takes about a thousandth of a core, and checks 20 GB a day. The sweep
+// of a busy chain reads everything far sooner.
+const scrubInterval = 500 * time.Millisecond
+
+// upkeep says when the sweep, the summaries, checkpoints and the scrub run.
+type upkeep struct {
+	store  *Store
+	inline bool
+
+	wake    []chan struct{}
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+func (u *upkeep) jobs() []func(context.Context) error {
+	return []func(context.Context) error{u.sweep, u.summarize, u.checkpoint}
+}
+
+func (u *upkeep) start() {
+	var ctx context.Context
+	if ctx, u.cancel = context.WithCancel(context.Background()); u.inline {
+		return
+	}
+	for _, job := range u.jobs() {
+		wake := make(chan struct{}, 1)
+		u.wake = append(u.wake, wake)
+		u.running.Go(func() { repeat(ctx, u, wake, job) })
+	}
+	u.running.Go(func() {
+		ticker, next := time.NewTicker(scrubInterval), uint64(0)
+		defer ticker.Stop()
+		repeat(ctx, u, ticker.C, func(context.Context) error {
+			at, err := u.store.scrubPageAt(next)
+			next = lastOf(at.Bits, at.Len) + 1
+			return err
+		})
+	})
+}
+
+// repeat logs the first of a run of failures. One that stops the store is also returned by the next change.
+func repeat[T any](ctx context.Context, u *upkeep, wake <-chan T, job func(context.Context) error) {
+	for failing := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-wake:
+		}
+		err := u.store.versions.note(job(ctx))
+		if err != nil && ctx.Err() == nil && !failing {
+			u.store.disk.log.Warn("upkeep of the state failed", "error", err)
+		}
+		failing = err != nil || failing && u.store.Damage() != nil
+	}
+}
+
+func (u *upkeep) stop() {
+	u.cancel()
+	u.running.Wait()
+}
+
+// headMoved makes the writer wait if checkpoints have fallen behind. It also does so after a window,
+// as the next would copy the tree that the checkpoint holds.
+func (u *upkeep) headMoved(window bool) error {
+	if overdue := u.store.checkpointer.overdue(); overdue >= 3 || overdue >= 1 && window {
+		if err := u.store.Flush(); err != nil {
+			return err
+		}
+	}
+	if window {
+		return nil
+	}
+	for _, wake := range u.wake {
+		select {
+		case wake <- struct{}{}:
+		default:
+		}
+	}
+	if u.inline {
+		for _, job := range u.jobs() {
+			if err := u.store.versions.note(job(context.Background())); err != nil && !errors.Is(err, ErrCorrupt) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (u *upkeep) sweep(ctx context.Context) (err error) {
+	for more := true; more && err == nil && ctx.Err() == nil; {
+		u.store.writer.lookAhead()
+		more, err = u.store.writer.tidy()
+	}
+	return err
+}
+
+func (u *upkeep) summarize(ctx context.Context) error {
+	v, pin := u.store.versions.retainHead()
+	defer u.store.versions.release(pin)
+	return u.store.summaries.catchUp(ctx, v.Block.Height, v.History)
+}
+
+func (u *upkeep) checkpoint(context.Context) error {
+	if u.store.checkpointer.overdue() == 0 {
+		return nil
+	}
+	return u.store.Flush()
+}

@@ -1,0 +1,192 @@
+package statedb
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// version is the state after a block. It is never changed once it has been published.
+type version struct {
+	position
+	root *node
+	// ends are those of the logs when it was made. Nothing that is derived from it is written below them.
+	ends floors
+	// copiedBytes of nodes and pages have been made on the way to it. So an ancestor that is kept
+	// beside it takes at most the difference.
+	copiedBytes int64
+	// copyLimit is where a branch's copies no longer fit in memory. It is zero on the head's line.
+	copyLimit int64
+}
+
+// position is what a manifest records of a version, beside its tree.
+type position struct {
+	Block, Base chain.Ref
+	Importing   *Progress
+	History     history
+	SweepDebt   int64 // bytes of the extent log
+}
+
+// floors has an address in each log.
+type floors = [logCount]uint64
+
+func lower(a, b floors) floors {
+	for i := range a {
+		a[i] = min(a[i], b[i])
+	}
+	return a
+}
+
+// floors is the lowest addresses that the version, or any that is derived from it, can need.
+func (v *version) floors() floors {
+	oldest := v.root.oldest
+	return lower(v.ends, floors{oldest[extentLog], min(oldest[valueLog], v.History.ValueFloor), oldest[pageLog], v.History.UndoFloor, oldest[pageLog]})
+}
+
+func (v *version) oldestGiven(final uint64) uint64 {
+	return max(v.History.Oldest, min(final, v.Block.Height))
+}
+
+// maxRecent ancestors of the head stay in memory, if there is room. Reading them, or unwinding to them, costs nothing.
+const maxRecent = 32
+
+// versions knows the head, and what others still need of the logs. Its lock is never held during I/O.
+//
+// Invariants: the final height never falls. recent has the head's last ancestors, in order.
+type versions struct {
+	mu     sync.Mutex
+	head   *version
+	recent []*version
+	final  uint64
+	blocks int64 // that the head has moved by, since the store was opened
+	pins   map[floors]int
+	failed error // after which nothing changes
+	damage error // the first that was found
+}
+
+func (vs *versions) current() (head *version, final uint64, err error) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	return vs.head, vs.final, vs.failed
+}
+
+func (vs *versions) latest() *version {
+	head, _, _ := vs.current()
+	return head
+}
+
+// publish moves the head. Unless it is a switch, the new one is derived from the old.
+func (vs *versions) publish(next *version, isSwitch bool, memoryBytes int64) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	old := vs.head
+	switch {
+	case isSwitch || next.History.Oldest == next.Block.Height:
+		vs.recent = emptied(vs.recent)
+	case next.Block != old.Block:
+		vs.recent = append(vs.recent, old)
+	}
+	vs.recent = slices.DeleteFunc(vs.recent, func(v *version) bool {
+		return v.Block.Height+maxRecent < next.Block.Height || v.Block.Height < next.History.Oldest ||
+			next.root.memoryBytes+next.copiedBytes-v.copiedBytes > memoryBytes
+	})
+	vs.head, vs.blocks = next, vs.blocks+max(int64(next.Block.Height-old.Block.Height), 0)
+}
+
+func (vs *versions) finalize(height uint64) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.final = max(vs.final, height)
+}
+
+// retain pins the version at a height, or else the head, from which history leads there.
+func (vs *versions) retain(height uint64) (*version, floors, error) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	v := vs.head
+	switch oldest := v.oldestGiven(vs.final); {
+	case vs.failed == errClosed:
+		return nil, floors{}, errClosed
+	case v.Importing != nil:
+		return nil, floors{}, fmt.Errorf("%w: a snapshot is being imported", ErrNotRetained)
+	case height == Latest || height == v.Block.Height:
+	case height > v.Block.Height || height < oldest:
+		return nil, floors{}, fmt.Errorf("%w: %d is outside %d to %d", ErrNotRetained, height, oldest, v.Block.Height)
+	case v.Block.Height-height <= uint64(len(vs.recent)):
+		v = vs.recent[uint64(len(vs.recent))-(v.Block.Height-height)]
+	}
+	pin := v.floors()
+	vs.pins[pin]++
+	return v, pin, nil
+}
+
+// retainHead pins the head, even amid an import.
+func (vs *versions) retainHead() (*version, floors) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	pin := vs.head.floors()
+	vs.pins[pin]++
+	return vs.head, pin
+}
+
+func (vs *versions) release(pin floors) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	if vs.pins[pin]--; vs.pins[pin] == 0 {
+		delete(vs.pins, pin)
+	}
+}
+
+// needed is the lowest addresses that anything in memory needs.
+func (vs *versions) needed() floors {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	f := vs.head.floors()
+	for _, v := range vs.recent {
+		f = lower(f, v.floors())
+	}
+	for pin := range vs.pins {
+		f = lower(f, pin)
+	}
+	return f
+}
+
+func (vs *versions) fail(err error) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	if vs.failed == nil || err == errClosed {
+		vs.failed = err
+	}
+}
+
+// note remembers an error if it is damage, and returns it.
+func (vs *versions) note(err error) error {
+	if errors.Is(err, ErrCorrupt) {
+		vs.mu.Lock()
+		defer vs.mu.Unlock()
+		vs.damage = cmp.Or(vs.damage, err)
+	}
+	return err
+}
+
+func (vs *versions) firstDamage() error {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	return vs.damage
+}
+
+func (vs *versions) repaired() {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.damage = nil
+}
+
+func (vs *versions) progress() (head *version, blocks int64) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	return vs.head, vs.blocks
+}

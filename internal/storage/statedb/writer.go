@@ -1,0 +1,225 @@
+package statedb
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tessel-network/tessel/proof"
+)
+
+// writer derives versions, one at a time, and moves the head.
+//
+// Invariants: mu is held whenever the workers or the speculation are used. A block becomes the head
+// only once its root has been checked. No speculation outlives a move of the head.
+type writer struct {
+	*disk
+	budget         budget
+	versions       *versions
+	cores          int
+	pageCacheBytes int64
+	onMove         func(window bool) error // called without mu
+	prefetched     atomic.Pointer[prefetched]
+
+	mu          sync.Mutex
+	workers     *workers
+	speculation *speculation // may be nil
+}
+
+// change makes the next version of a line. It may return one together with an error: that of the last good block.
+type change func(*version) (*version, error)
+
+// line is a chain of versions that blocks extend: the head's, or a branch's.
+type line interface {
+	tip() *version
+	advance(next change) error
+}
+
+func (w *writer) tip() *version { return w.versions.latest() }
+
+func (w *writer) advance(next change) error { return w.moveHead(next, false) }
+
+// moveHead replaces the head with what a change makes of it, or in a switch with any version.
+func (w *writer) moveHead(next change, isSwitch bool) error {
+	window := false
+	err := w.locked(func(head *version, final uint64) error {
+		v, err := next(head)
+		w.speculation = nil
+		if v != nil {
+			window = v.Block.Height > head.Block.Height+1 && !isSwitch || v.Importing != nil
+			w.publish(v, final, isSwitch)
+		}
+		return err
+	})
+	return cmp.Or(err, w.onMove(window))
+}
+
+func (w *writer) publish(v *version, final uint64, isSwitch bool) {
+	v, err := w.forget(v, final)
+	_ = w.versions.note(err) // the head is sound without its history
+	w.versions.publish(v, isSwitch, w.budget.versionBytes())
+	w.suit(v.root)
+}
+
+func (w *writer) locked(do func(head *version, final uint64) error) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	head, final, err := w.versions.current()
+	if err != nil {
+		return err
+	}
+	return w.versions.note(do(head, final))
+}
+
+// workerBytes of the budget pay for a worker beyond the first two.
+const workerBytes = 16 << 20
+
+// suit chooses how to read a state of some size. A worker that waits for the disk leaves its core to another.
+func (w *writer) suit(root *node) {
+	direct, count := w.pageCacheBytes > 0 && root.extentBytes > 2*w.pageCacheBytes, w.cores
+	if direct && count > 1 {
+		if count *= 2; w.rings == nil {
+			count *= 3
+		}
+	}
+	w.direct.Store(direct)
+	w.workers.resize(min(count, 2+int(w.budget.bytes/workerBytes)))
+}
+
+// newPass begins a pass over a version, whose edits are of blocks up to a height.
+func (w *writer) newPass(v *version, height uint64, sources [][]byte) *pass {
+	return &pass{
+		disk: w.disk, workers: w.workers, prefetched: w.prefetched.Load(), sources: sources, height: height,
+		storeCopies: v.copyLimit != 0 && v.copiedBytes > v.copyLimit,
+	}
+}
+
+// sweepStep is the most that one pass at the tip sweeps: what about four full blocks make due.
+func (l *limits) sweepStep() int64 { return 32 * l.minSweepBytes }
+
+// derive runs a pass, and sweeps so many bytes of the extent log in it.
+func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*version, []digest, error) {
+	if oldest := v.root.oldest[extentLog]; sweepBytes > 0 && oldest != noAddress {
+		p.extentFloor = oldest + uint64(sweepBytes)
+	}
+	p.pageFloor = w.budget.pageFloor(v.root, w.logs[pageLog].end.Load(), len(edits))
+	end := w.logs[extentLog].end.Load()
+	o, err := p.run(v.root, proof.Prefix{}, edits)
+	if err != nil {
+		return nil, nil, err
+	}
+	if reached := min(o.node.oldest[extentLog], end); p.extentFloor != 0 && reached > p.extentFloor {
+		sweepBytes += min(int64(reached-p.extentFloor), int64(w.limits.extentBytes)) // extents are swept whole
+	}
+	next := *v
+	next.root, next.copiedBytes = o.node, v.copiedBytes+p.copiedBytes.Load()
+	next.SweepDebt += w.budget.sweepDebt(next.root, p) - sweepBytes
+	if limit := w.budget.treeBytes(); next.root.memoryBytes > limit+limit/8 {
+		next.root = w.shrink(next.root, 0, limit+limit/10)
+	}
+	next.ends = w.ends()
+	if err := w.flush(); err != nil {
+		return nil, nil, err
+	}
+	return &next, o.digests, nil
+}
+
+// growStep of stored pages are loaded between two blocks, when there is room for them again.
+const growStep = 4 << 20
+
+// loaded returns a version with up to so much more of its tree in memory, as far as the budget goes.
+func (w *writer) loaded(v *version, bytes int64) (*version, error) {
+	root, err := w.grow(v.root, 0, min(w.budget.treeBytes()-v.root.memoryBytes, bytes), w.cores > 1 && bytes > growStep)
+	if root == v.root {
+		return v, err
+	}
+	next := *v
+	next.root = root
+	return &next, err
+}
+
+// tidy does a step of the sweep between two blocks, and says whether more is due. If the next block
+// has been begun it works on that, as the head will not be built on.
+func (w *writer) tidy() (more bool, err error) {
+	err = w.locked(func(head *version, final uint64) (err error) {
+		v := head
+		if w.speculation != nil {
+			v = w.speculation.next
+		}
+		if v.Importing != nil {
+			return nil
+		}
+		if v, err = w.loaded(v, growStep); err != nil {
+			return err
+		}
+		if v.SweepDebt >= w.limits.minSweepBytes {
+			height := head.Block.Height
+			if w.speculation != nil {
+				height++
+			}
+			if v, _, err = w.derive(v, w.newPass(v, height, nil), nil, min(v.SweepDebt, w.limits.sweepStep()/2)); err != nil {
+				return err
+			}
+		}
+		if more = v.SweepDebt >= w.limits.minSweepBytes; w.speculation != nil {
+			w.speculation.next = v
+		} else if v != head {
+			w.publish(v, final, false)
+		}
+		return nil
+	})
+	return more, err
+}
+
+// prefetchShare of the state has its waiting values read at a time. That takes so many reads for each block.
+const prefetchShare = 128
+
+// lookAhead reads the values that the next steps of the sweep will need. It holds no lock.
+func (w *writer) lookAhead() {
+	v, pin := w.versions.retainHead()
+	defer w.versions.release(pin)
+	oldest := v.root.oldest[extentLog]
+	if p := w.prefetched.Load(); v.SweepDebt >= w.limits.minSweepBytes && oldest != noAddress && (p == nil || p.extentFloor < oldest+uint64(v.SweepDebt)) {
+		w.prefetched.Store(w.prefetch(v.root, oldest+uint64(v.SweepDebt+v.root.extentBytes/prefetchShare), w.budget.prefetchBytes()))
+	}
+}
+
+// rewindEdits are undone in one pass.
+const rewindEdits = 1 << 15
+
+// rewound returns a version as a view of it sees it.
+func (w *writer) rewound(v *version, to *View) (_ *version, err error) {
+	var edits []edit
+	undo := func() {
+		v, _, err = w.derive(v, w.newPass(v, v.Block.Height, nil), edits, w.overdue(v))
+		edits = edits[:0]
+	}
+	for l, readErr := range merge(w.uncached, to.past.leaves(), 0, math.MaxUint64) {
+		if readErr != nil {
+			return nil, readErr
+		}
+		if edits = append(edits, edit{leaf: *l, source: logged}); len(edits) == min(rewindEdits, w.limits.crowdEdits) {
+			if undo(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if undo(); err != nil {
+		return nil, err
+	}
+	if v.root.hash != to.Root {
+		return nil, fmt.Errorf("%w: its history does not lead back to the root of block %s", ErrCorrupt, to.Block)
+	}
+	v.Block, v.History.Links = to.Block, to.links
+	if v.History.Oldest == v.Block.Height {
+		v.History = noHistory(v.Block.Height)
+	}
+	return v, nil
+}
+
+// overdue is what a pass must sweep itself, because there has been no time between blocks.
+func (w *writer) overdue(v *version) int64 {
+	return max(v.SweepDebt-w.limits.sweepStep()-v.root.extentBytes/prefetchShare, 0)
+}
