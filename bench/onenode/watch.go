@@ -17,8 +17,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/bench/diskuse"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
 )
 
 type runCommand struct {
@@ -72,7 +74,7 @@ func (c *runCommand) withNode(measure func() error) error {
 		return err
 	}
 	if c.Cold {
-		if err := dropCache(dir); err != nil {
+		if err := diskuse.DropCache(dir); err != nil {
 			return err
 		}
 	}
@@ -188,14 +190,14 @@ func (c *runCommand) phase(name string, blocks int) error {
 	}
 	go c.profile(name, blocks)
 	from := c.others.Workload.Height
-	cpuBefore, diskBefore := c.cpu(), diskUseOf(c.pid)
+	cpuBefore, diskBefore := c.cpu(), diskuse.Of(c.pid)
 	link := c.others.links.of[c.others.links.watched]
 	inBefore, outBefore := link.in.Load(), link.out.Load()
 	err := c.publish(blocks)
 	if c.streaming {
 		time.Sleep(interval / 2) // for the last block to arrive
 	}
-	cpu, disk := c.cpu()-cpuBefore, diskUseOf(c.pid)
+	cpu, disk := c.cpu()-cpuBefore, diskuse.Of(c.pid)
 	in, out := link.in.Load(), link.out.Load()
 	var r api.Report
 	if err := errors.Join(err, c.node.Call(context.Background(), "tessel_report", map[string]bool{"history": true}, &r)); err != nil {
@@ -215,7 +217,7 @@ func (c *runCommand) phase(name string, blocks int) error {
 		name, len(lag), blocks, r.Status.Peers.Inbound+r.Status.Peers.Outbound, copies(in-inBefore), copies(out-outBefore),
 		quantiles(saving), quantiles(applying), quantiles(lag), cpu.Seconds()*1000/float64(blocks), c.peakResidentBytes()/1e6)
 	if c.Cold {
-		fmt.Println(" ", disk.since(diskBefore, blocks))
+		fmt.Println(" ", disk.Since(diskBefore, blocks, blocks*refchain.Full.Writes))
 	}
 	return nil
 }

@@ -33,7 +33,7 @@ func (c *historyCommand) Run() (err error) {
 	if err != nil {
 		return err
 	}
-	file, err := os.Create(c.File)
+	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644) // it may be a pipe
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func (c *historyCommand) Run() (err error) {
 			return chain.Ref{Height: uint64(done + i + 1)}, err
 		})
 	}
-	return errors.Join(err, out.Flush(), file.Sync(), file.Close(), closeStore())
+	return errors.Join(err, out.Flush(), file.Close(), closeStore())
 }
 
 func generate(w *refchain.Workload, shape refchain.Shape, n int) []*chain.Diff {

@@ -3,50 +3,14 @@ package main
 import (
 	"os"
 	"path/filepath"
-	"runtime/debug"
+	"runtime"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
-
-	"github.com/tessel-network/tessel/internal/storage/state"
 )
 
 const megabyte = 1e6
-
-// storeFlags say how to open a state.
-type storeFlags struct {
-	Dir      string `required:"" help:"The state's directory."`
-	MemoryMB int    `default:"192" help:"The state's memory budget."`
-	// Cold is no gain, and is off because a small state fits in memory. Turn it on to estimate a
-	// large one. See journal/cold-state.md.
-	Cold bool `help:"Keep dropping the state's files from the page cache, as if it were far larger than memory."`
-}
-
-// open returns the store and a function that closes it.
-func (f *storeFlags) open() (*state.Store, func() error, error) {
-	// A node sets such a limit too. Without one the heap grows to twice its use.
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(f.MemoryMB+64) << 20 * 3 / 2)
-	}
-	s, err := state.Open(state.Options{FS: vfs.Default, Dir: f.Dir, MemoryBytes: f.MemoryMB << 20})
-	stop := make(chan struct{})
-	if f.Cold && err == nil {
-		dropCache(f.Dir)
-		go func() {
-			for {
-				select {
-				case <-time.After(250 * time.Millisecond):
-					dropCache(f.Dir)
-				case <-stop:
-					return
-				}
-			}
-		}()
-	}
-	return s, func() error { close(stop); return s.Close() }, err
-}
 
 // dropCache evicts the clean pages of a directory's files, and starts writing
 // the dirty ones. Files come and go meanwhile, so errors mean nothing.
@@ -92,10 +56,13 @@ func quantiles(times []time.Duration, unit time.Duration, name string) []any {
 	return []any{"p50_" + name, at(0.5), "p99_" + name, at(0.99), "max_" + name, at(1)}
 }
 
-func sizes(s *state.Store) []any {
-	stats := s.Stats()
-	return []any{
-		"live_mb", stats.LiveBytes / megabyte, "disk_mb", stats.DiskBytes / megabyte,
-		"undo_mb", stats.UndoBytes / megabyte, "pages_mb", stats.MemoryBytes / megabyte,
-	}
+// threadTime is the CPU time that a function takes on its own thread.
+func threadTime(f func()) time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var before, after unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &before) // cannot fail with these arguments
+	f()
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &after)
+	return time.Duration(after.Nano() - before.Nano())
 }

@@ -42,7 +42,7 @@ func (c *replayCommand) Run() error {
 	for {
 		select {
 		case <-time.After(50 * time.Millisecond):
-			peakDisk = max(peakDisk, s.Stats().DiskBytes)
+			peakDisk = max(peakDisk, s.stats().DiskBytes)
 		case err := <-done:
 			summary("replay")
 			report("replay", "peak_disk_mb", peakDisk/megabyte, "writes_per_s", int(float64(writes)/time.Since(start.at).Seconds()))
@@ -52,7 +52,7 @@ func (c *replayCommand) Run() error {
 }
 
 // replay sizes windows as a node does whose download is always ahead.
-func (c *replayCommand) replay(s *state.Store, blocks state.Blocks, summary func(string)) (err error) {
+func (c *replayCommand) replay(s store, blocks state.Blocks, summary func(string)) (err error) {
 	next, stop := iter.Pull2(blocks)
 	defer stop()
 	readBlocks, readBytes := int64(0), int64(0)
@@ -71,14 +71,18 @@ func (c *replayCommand) replay(s *state.Store, blocks state.Blocks, summary func
 			}
 		}
 	}
-	for head := uint64(0); err == nil && head < c.Blocks; head = s.Head().Height {
-		plan := s.Plan(c.Blocks)
+	patched, spills := s.(patchedStore)
+	if !spills {
+		err = s.Apply(context.Background(), upTo(c.Blocks, 1<<60))
+	}
+	for head := s.Head().Height; err == nil && head < c.Blocks; head = s.Head().Height {
+		plan := patched.Plan(c.Blocks)
 		if plan.SpillBytes == 0 || c.NoSpill {
 			err = s.Apply(context.Background(), upTo(c.Blocks, int64(s.WindowBytes())))
 			continue
 		}
 		last := min(head+plan.SpillBlocks, c.Blocks)
-		err = s.ApplySpilled(context.Background(), upTo(last, plan.SpillBytes), last, func(float64) {})
+		err = patched.ApplySpilled(context.Background(), upTo(last, plan.SpillBytes), last, func(float64) {})
 		if c.Windows {
 			summary("window")
 		}

@@ -30,27 +30,27 @@ func (c *exportCommand) Run() error {
 		return err
 	}
 	defer closeStore()
-	v, err := s.View(s.Oldest())
+	v, root, err := s.view(s.Oldest())
 	if err != nil {
 		return err
 	}
 	defer v.Close()
-	file, err := os.Create(c.File)
+	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644) // it may be a pipe
 	if err != nil {
 		return err
 	}
 	start, errs := used(), make([]error, 1<<streamBits+1)
-	_, errs[1<<streamBits] = file.Write(v.Root[:])
+	_, errs[1<<streamBits] = file.Write(root[:])
 	var streams sync.WaitGroup
 	for i := range 1 << streamBits {
 		streams.Go(func() { errs[i] = export(v, proof.Prefix{Bits: uint64(i) << (64 - streamBits), Len: streamBits}, file) })
 	}
 	streams.Wait()
 	report("export", slices.Concat(start.since(), sizes(s))...)
-	return errors.Join(append(errs, file.Sync(), file.Close())...)
+	return errors.Join(append(errs, file.Close())...)
 }
 
-func export(v *state.View, prefix proof.Prefix, file *os.File) error {
+func export(v view, prefix proof.Prefix, file *os.File) error {
 	for missing := []proof.Prefix{prefix}; len(missing) > 0; {
 		chunk, err := v.Export(missing[0], proof.MaxChunkBytes)
 		if err != nil {

@@ -1,4 +1,5 @@
-package main
+// Package diskuse measures what a process asks of the disk, on Linux.
+package diskuse
 
 import (
 	"fmt"
@@ -8,13 +9,11 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tessel-network/tessel/internal/dev/refchain"
 )
 
-// dropCache evicts a directory's files from the page cache. A limit on the node's
+// DropCache evicts a directory's files from the page cache. A limit on the node's
 // memory would not count the pages that another process has read or written.
-func dropCache(dir string) error {
+func DropCache(dir string) error {
 	unix.Sync()
 	return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
@@ -29,11 +28,11 @@ func dropCache(dir string) error {
 	})
 }
 
-// diskUse is what a process has asked of the disk.
-type diskUse struct{ reads, writes, readBytes, writtenBytes float64 }
+// Use is what a process has asked of the disk.
+type Use struct{ reads, writes, readBytes, writtenBytes float64 }
 
-// diskUseOf counts requests by the process's cgroup, which limited.sh makes its own.
-func diskUseOf(pid int) (u diskUse) {
+// Of counts requests by the process's cgroup, which limited.sh makes its own.
+func Of(pid int) (u Use) {
 	io, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
 	u.readBytes, u.writtenBytes = sumAfter(io, "\nread_bytes:"), sumAfter(io, "\nwrite_bytes:")
 	groups, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
@@ -61,10 +60,10 @@ func sumAfter(text []byte, label string) (sum float64) {
 	return sum
 }
 
-// since words the use over so many full blocks.
-func (u diskUse) since(before diskUse, blocks int) string {
+// Since words the use over so many blocks, of so many writes in all.
+func (u Use) Since(before Use, blocks, writes int) string {
 	n := float64(blocks)
 	return fmt.Sprintf("disk_reads_per_write=%.2f disk_writes_per_block=%.0f read_mb_per_block=%.1f written_mb_per_block=%.1f",
-		(u.reads-before.reads)/n/float64(refchain.Full.Writes), (u.writes-before.writes)/n,
+		(u.reads-before.reads)/float64(writes), (u.writes-before.writes)/n,
 		(u.readBytes-before.readBytes)/n/1e6, (u.writtenBytes-before.writtenBytes)/n/1e6)
 }

@@ -1,0 +1,110 @@
+package statedb
+
+import (
+	"errors"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tessel-network/tessel/proof"
+)
+
+// closedState has some 15 KB of entries, and five blocks above finality.
+func closedState(t *testing.T) (*vfs.MemFS, *modelBlock) {
+	fs, l := vfs.NewCrashableMem(), tiny
+	l.minFileBytes = 1000
+	s, err := open(tinyOptions(fs, 1<<20), l)
+	must(t, err)
+	head := genesis.grow(seeded(1), 5, modelKeys, 0).grow(seeded(2), 30, 20, 0.1)
+	must(t, resume(t, s, head))
+	s.Finalize(head.Ref.Height - 5)
+	must(t, s.Close())
+	return fs, head
+}
+
+func removeAll(t *testing.T, fs vfs.FS, paths ...string) {
+	for _, path := range paths {
+		must(t, fs.Remove(path))
+	}
+}
+
+func TestARepairGivesUpOnlyWhatIsLost(t *testing.T) {
+	sound, head := closedState(t)
+	extents := filesOf(t, sound, ".extents")
+	for name, c := range map[string]struct {
+		lost      []string
+		height    uint64
+		mostBytes int
+	}{
+		"one manifest":             {[]string{"state/manifest"}, 30, 0},
+		"both manifests":           {[]string{"state/manifest", "state/manifest.spare"}, 30, 0},
+		"all pages":                {filesOf(t, sound, ".pages"), 30, 0},
+		"all pages and manifests":  {append(filesOf(t, sound, ".pages"), "state/manifest", "state/manifest.spare"), 30, 0},
+		"the mirror":               {filesOf(t, sound, ".mirror"), 30, 0},
+		"all history":              {filesOf(t, sound, ".history"), 35, 0},
+		"all values":               {filesOf(t, sound, ".values"), 35, 0},
+		"1,000 bytes or so of all": {extents[len(extents)-5:][:1], 30, 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: seeded(1)})
+			removeAll(t, fs, c.lost...)
+			s := openTiny(t, fs, 1<<20)
+			missing, err := repair(t, s, head, c.height, false)
+			if must(t, errors.Join(err, s.Close())); missing > c.mostBytes || (missing == 0) != (c.mostBytes == 0) {
+				t.Errorf("%d bytes were missing", missing)
+			}
+			s = openTiny(t, fs, 1<<20)
+			must(t, errors.Join(s.Damage(), s.Scrub(t.Context()), compare(t, s, head)))
+		})
+	}
+}
+
+func TestReadErrorsThatPassCostNothing(t *testing.T) {
+	fs, head := closedState(t)
+	failing := true
+	s := openTiny(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing && op.Kind == errorfs.OpFileReadAt && filepath.Ext(op.Path) != "" {
+			return syscall.EIO
+		}
+		return nil
+	})), 1<<20)
+	if err := s.Damage(); !errors.Is(err, ErrCorrupt) || !errors.Is(err, syscall.EIO) {
+		t.Fatal("the damage is", err)
+	}
+	salvage, err := s.Salvage(t.Context(), head.Ref.Height, head.after(0))
+	if must(t, err); len(salvage.Missing) != 1 || salvage.Missing[0] != (proof.Prefix{}) {
+		t.Errorf("%v is missing", salvage.Missing)
+	}
+	salvage.Discard()
+	failing = false
+	missing, err := repair(t, s, head, s.Oldest(), false)
+	if must(t, errors.Join(err, s.Damage(), compare(t, s, head))); missing > 0 {
+		t.Errorf("%d bytes had to come from a peer", missing)
+	}
+}
+
+func TestFilesThatAreDeletedUnderAnOpenStoreAreWrittenAgain(t *testing.T) {
+	fs, head := closedState(t)
+	s, next := openTiny(t, fs, 1<<20), head.grow(seeded(3), 2, 20, 0)
+	must(t, resume(t, s, next.parent))
+	removeAll(t, fs, filesOf(t, fs, "")...)
+	must(t, errors.Join(s.Flush(), resume(t, s, next), s.Close()))
+	s = openTiny(t, fs.CrashClone(vfs.CrashCloneCfg{}), 1<<20)
+	must(t, errors.Join(s.Damage(), s.Scrub(t.Context()), compare(t, s, next)))
+}
+
+func TestADamagedImportKeepsItsSoundChunks(t *testing.T) {
+	fs, head := vfs.NewMem(), genesis.grow(seeded(1), 4, modelKeys, 0.1)
+	s, left := openTiny(t, fs, 1<<20), proof.Prefix{}.Child(0)
+	must(t, errors.Join(s.Import(head.at(3).chunk(left.Child(0)), head.chunk(left.Child(1))), s.Close()))
+	flipBit(t, fs, seeded(1), ".extents")
+	s = openTiny(t, fs, 1<<20)
+	missing, err := repair(t, s, head, head.Ref.Height, false)
+	must(t, errors.Join(err, compare(t, s, head)))
+	if lost := missing - len(head.chunk(proof.Prefix{}.Child(1)).Entries); lost <= 0 || lost > 1000 {
+		t.Errorf("one bit cost %d bytes", lost)
+	}
+}
