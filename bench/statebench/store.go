@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/internal/util/hugepages"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -73,6 +74,7 @@ type storeFlags struct {
 	Dir         string `required:"" help:"The state's directory."`
 	MemoryMB    int    `default:"192" help:"The state's memory budget."`
 	PageCacheMB int64  `help:"What the swept store may expect of the page cache. Zero is any amount."`
+	HugeMB int `help:"So much of the heap is on huge pages, as in a node."`
 	NoRing      bool   `help:"Keep the swept store from using io_uring."`
 	// Cold is no gain, and is off because a small state fits in memory. Turn it on to estimate a
 	// large one. See journal/cold-state.md.
@@ -85,6 +87,7 @@ func (f *storeFlags) open() (store, func() error, error) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(f.MemoryMB+64) << 20 * 3 / 2)
 	}
+	hugepages.Prefer(f.HugeMB << 20)
 	s, err := f.openStore()
 	stop := make(chan struct{})
 	if f.Cold && err == nil {

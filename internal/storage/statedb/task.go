@@ -28,6 +28,7 @@ type worker struct {
 	latest  []leaf
 	merged  []leaf
 	space   arena
+	sink int64 // keeps the loads of warm
 
 	rewriter rewriter
 }
@@ -86,6 +87,7 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 	w.space.reset()
 	w.entries = w.entries[:0]
 	defer w.letGo()
+	w.warm(n, at.Len, edits)
 	if err := w.plan(n, at, edits); err != nil {
 		return outcome{}, err
 	}
@@ -116,6 +118,33 @@ func (w *worker) letGo() {
 func emptied[T any](list []T) []T {
 	clear(list)
 	return list[:0]
+}
+
+// warm brings the nodes and pages of some edits into the processor's cache. It goes
+// a level at a time, so that the waits for memory overlap.
+func (w *worker) warm(top *node, depth uint8, edits []edit) {
+	const cacheLine = 64
+	var space [256]*node
+	nodes, sink := space[:min(len(edits), len(space))], int64(0)
+	for i := range nodes {
+		nodes[i] = top
+	}
+	for deeper := true; deeper; depth++ {
+		deeper = false
+		for i, n := range nodes {
+			if n.isInner() {
+				left, right := n.child[0], n.child[1]
+				sink += int64(left.keys+right.keys) + left.memoryBytes + right.memoryBytes
+				nodes[i], deeper = n.child[edits[i].path.side(int(depth))], true
+			}
+		}
+	}
+	for _, n := range slices.Compact(nodes) {
+		for at := 0; at < len(n.data); at += cacheLine {
+			sink += int64(n.data[at])
+		}
+	}
+	w.sink = sink
 }
 
 // plan lists the steps for a subtree, and the buckets that they need.

@@ -52,7 +52,7 @@ func (v *version) oldestGiven(final uint64) uint64 {
 }
 
 // maxRecent ancestors of the head stay in memory, if there is room. Reading them, or unwinding to them, costs nothing.
-const maxRecent = 32
+const maxRecent = 4
 
 // versions knows the head, and what others still need of the logs. Its lock is never held during I/O.
 //
