@@ -35,7 +35,7 @@ func (s *Store) Produce(ctx context.Context, diffs []*chain.Diff, seal func(i in
 
 // WindowBytes of final diffs are enough for one call of Apply to run at full speed.
 func (s *Store) WindowBytes() int {
-	return int(s.writer.budget.spareBytes(s.versions.latest().root) / 2)
+	return int(s.writer.budget.spareBytes(s.versions.latest().totals) / 2)
 }
 
 // sealer completes a block whose root has just been computed. It is nil for blocks that have theirs.
@@ -76,7 +76,7 @@ func (w *writer) inWindows(ctx context.Context, l line, blocks Blocks, final uin
 			return cmp.Or(flush(), err)
 		}
 		window, writes, diffBytes = append(window, b), writes+b.Diff.Len(), diffBytes+len(b.Diff.Bytes())
-		if b.Ref.Height >= final || w.budget.windowIsFull(l.tip().root, len(window), writes, diffBytes) {
+		if b.Ref.Height >= final || w.budget.windowIsFull(l.tip().totals, len(window), writes, diffBytes) {
 			if err := flush(); err != nil {
 				return err
 			}

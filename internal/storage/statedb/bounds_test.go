@@ -132,7 +132,7 @@ func TestGroundKeysAndTheLargestValuesKeepEveryPageSmall(t *testing.T) {
 		if n.isInner() {
 			visit(n.child[0])
 			visit(n.child[1])
-		} else if n.extentBytes > int64(defaultLimits.extentBytes)+1000 || n.waiting > int64(defaultLimits.waitingLeaves) {
+		} else if n.extentBytes > int64(defaultLimits.extentBytes)+1000 || n.waiting > uint32(defaultLimits.waitingLeaves) {
 			t.Errorf("a page has %d bytes and %d waiting leaves", n.extentBytes, n.waiting)
 		}
 	}

@@ -14,7 +14,7 @@ type Branch struct {
 	last     *version // nil once it has ended
 	head     chain.Ref
 	ancestor uint64
-	pin      floors
+	pin      *pin
 }
 
 var errEnded = errors.New("the branch or salvage has been committed or discarded")
@@ -26,7 +26,7 @@ func (s *Store) Fork(height uint64) (*Branch, error) {
 		return nil, err
 	}
 	v := *from
-	v.copyLimit = v.copiedBytes + s.writer.budget.branchBytes(v.root)
+	v.copyLimit = v.copiedBytes + s.writer.budget.branchBytes(v.totals)
 	b := &Branch{writer: s.writer, last: &v, head: v.Block, ancestor: min(height, v.Block.Height), pin: pin}
 	if height >= v.Block.Height {
 		return b, nil
@@ -72,6 +72,7 @@ func (b *Branch) advance(next change) error {
 		v, err := next(b.last)
 		if v != nil {
 			b.last, b.head = v, v.Block
+			b.writer.versions.movePin(b.pin, v.root)
 		}
 		return err
 	})

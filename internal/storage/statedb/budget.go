@@ -28,7 +28,7 @@ func (b budget) cachedRecords() int { return max(int(b.bytes/64)/(b.tableLeaves*
 func (b budget) prefetchBytes() int { return int(min(b.bytes/16, 1<<30)) }
 
 // branchBytes of copied pages stay in memory for a branch. It never needs more than a whole tree of its own.
-func (b budget) branchBytes(root *node) int64 {
+func (b budget) branchBytes(root totals) int64 {
 	if spare := b.spareBytes(root); spare < 2*root.memoryBytes {
 		return spare + 1
 	}
@@ -36,7 +36,7 @@ func (b budget) branchBytes(root *node) int64 {
 }
 
 // spareBytes are for a window, or for a branch.
-func (b budget) spareBytes(root *node) int64 {
+func (b budget) spareBytes(root totals) int64 {
 	return max(b.versionBytes()-root.memoryBytes, b.bytes/8)
 }
 
@@ -44,11 +44,11 @@ func (b budget) spareBytes(root *node) int64 {
 //
 // If the sweep takes n new leaves to go once round the state, the page that it is about to reach has
 // waited for all of them and the one behind it for none, so n/2 are waiting.
-func (b budget) sweepDebt(root *node, p *pass) int64 {
-	room := max(b.treeBytes()-b.fixedBytes(root), 0) / int64(leafBytes+leafBytes/16)
+func (b budget) sweepDebt(root totals, p *pass) int64 {
+	room := max(b.treeBytes()-b.fixedBytes(root), 0) / int64(leafBytes)
 	perLeaf := min(max(root.extentBytes/(2*room+1), b.minSweepPerLeaf), b.maxSweepPerLeaf)
 	// Keys that are written again and again, and a budget that has shrunk, leave more than that.
-	excess := min(max(float64(2*root.waiting*perLeaf)/float64(root.extentBytes+1), 1), 2)
+	excess := min(max(float64(2*int64(root.waiting)*perLeaf)/float64(root.extentBytes+1), 1), 2)
 	debt := max(int64(float64(p.addedLeaves.Load()*perLeaf)*excess*excess), p.loggedBytes.Load()*sweepPerValueByte)
 	// A page that could not wait leaves garbage in the middle of the log, which only the sweep reaches.
 	if end := p.logs[extentLog].end.Load(); int64(end-min(root.oldest[extentLog], end)) > root.extentBytes+root.extentBytes/5 {
@@ -58,7 +58,7 @@ func (b budget) sweepDebt(root *node, p *pass) int64 {
 }
 
 // pageFloor keeps the page log to about four times the index, a little at a time.
-func (b budget) pageFloor(root *node, logEnd uint64, edits int) uint64 {
+func (b budget) pageFloor(root totals, logEnd uint64, edits int) uint64 {
 	oldest := root.oldest[pageLog]
 	if oldest == noAddress {
 		return 0
@@ -72,7 +72,7 @@ func (b budget) pageFloor(root *node, logEnd uint64, edits int) uint64 {
 
 // windowIsFull says whether a window has used up the spare memory. Both the old and
 // the new page are in memory for each one that it writes to.
-func (b budget) windowIsFull(root *node, blocks, writes, diffBytes int) bool {
+func (b budget) windowIsFull(root totals, blocks, writes, diffBytes int) bool {
 	pages := root.extentBytes/int64(b.extentBytes)*3/2 + 1
 	copies := root.memoryBytes / pages * min(int64(writes), pages)
 	// A page is one task however many writes it gets, so a small state takes small windows.

@@ -55,21 +55,23 @@ func (c *checkpointer) overdue() int64 {
 	last := c.last.Load()
 	head, blocks := c.versions.progress()
 	work := max(int64(sum(c.ends())-last.written), (blocks-last.blocks)*blockWeight)
-	return work / max(head.root.extentBytes/checkpointShare, c.limits.minCheckpointBytes)
+	return work / max(head.extentBytes/checkpointShare, c.limits.minCheckpointBytes)
 }
 
 func (c *checkpointer) flush() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_, blocks := c.versions.progress()
-	v, final, err := c.versions.current()
+	_, final, err := c.versions.current()
 	if err != nil {
 		return err
 	}
+	v, pin := c.versions.retainHead()
+	defer c.versions.release(pin)
 	v, err = c.forget(v, final)
 	_ = c.versions.note(err) // the head is sound without its history
 	if last := c.last.Load(); c.oneCopy.Swap(false) || v.position != last.position || v.ends != last.made {
-		err = c.save(v, blocks)
+		err = c.save(v, pin, blocks)
 	} else {
 		err = c.restoreNames()
 	}
@@ -86,11 +88,12 @@ func (c *checkpointer) flush() error {
 	return errors.Join(errs...)
 }
 
-func (c *checkpointer) save(v *version, blocks int64) (err error) {
+func (c *checkpointer) save(v *version, pin *pin, blocks int64) (err error) {
 	next := &checkpoint{position: v.position, sequence: c.last.Load().sequence + 1, needs: v.floors(), made: v.ends, blocks: blocks}
 	m := &manifest{Format: format, Sequence: next.sequence, Genesis: c.genesis.Hash, position: v.position, Summaries: c.summaries.above(v.History.Oldest)}
 	m.tree = c.encode(nil, v.root, 0, c.limits.residentLevels)
 	m.Ends = c.ends()
+	c.versions.release(pin) // only this goroutine removes files
 	for i, l := range c.logs {
 		if m.Files[i], err = l.sync(m.Ends[i]); err != nil {
 			return err
@@ -136,7 +139,7 @@ func (c *checkpointer) acceptLosses() {
 }
 
 // recover opens the logs, and returns the version of the last checkpoint with only the top of its tree loaded.
-func (c *checkpointer) recover() (*version, error) {
+func (c *checkpointer) recover(t trees) (*version, error) {
 	names, err := c.list()
 	if err != nil {
 		return nil, err
@@ -175,11 +178,13 @@ func (c *checkpointer) recover() (*version, error) {
 	for _, s := range m.Summaries {
 		c.summaries.known[s.spanID] = s.undo
 	}
-	v := &version{position: position{Block: c.genesis, History: noHistory(c.genesis.Height)}, root: emptyNode(0), ends: m.Ends}
+	v := &version{position: position{Block: c.genesis, History: noHistory(c.genesis.Height)}, ends: m.Ends}
+	root := t.emptyNode(0)
 	if len(m.tree) > 0 {
 		v.position = m.position
-		v.root, _ = decode(m.tree, 0)
+		root, _ = t.decode(m.tree, 0)
 	}
+	v = v.withRoot(root)
 	c.last.Store(&checkpoint{
 		position: v.position, sequence: m.Sequence, needs: v.floors(), made: v.ends, written: sum(m.Ends), fileBytes: int64(len(m.file)),
 	})

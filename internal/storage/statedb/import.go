@@ -37,7 +37,7 @@ func (s *Store) importChunks(chunks []*proof.Chunk, afresh bool) error {
 	}
 	return s.writer.advance(func(v *version) (*version, error) {
 		if afresh = afresh || v.Importing == nil; afresh {
-			v = s.unfinished(emptyNode(0), []proof.Prefix{{}}, chunks[0].Height)
+			v = s.unfinished(s.writer.emptyNode(0), []proof.Prefix{{}}, chunks[0].Height)
 		}
 		progress, sources, parts := *v.Importing, make([][]byte, len(chunks)), make([]proof.Prefix, len(chunks))
 		for i, c := range chunks {
@@ -50,7 +50,7 @@ func (s *Store) importChunks(chunks []*proof.Chunk, afresh bool) error {
 			return nil, err
 		}
 		// Chunks do not come back to a page, and a tree that is on disk makes a Flush cheap.
-		next.root = s.disk.shrink(next.root, 0, 0)
+		next = next.withRoot(s.writer.shrink(next.root, 0, 0))
 		if err := s.disk.flush(); err != nil {
 			return nil, err
 		}
@@ -64,7 +64,7 @@ func (s *Store) importChunks(chunks []*proof.Chunk, afresh bool) error {
 // unfinished is an import that has some of the state at a height.
 func (s *Store) unfinished(root *node, missing []proof.Prefix, height uint64) *version {
 	genesis := s.checkpointer.genesis
-	return &version{root: root, ends: s.disk.ends(), position: position{
+	return &version{root: root, totals: root.totals, ends: s.disk.ends(), position: position{
 		Block: genesis, History: noHistory(genesis.Height), Importing: &Progress{Missing: missing, Lowest: height, Highest: height},
 	}}
 }

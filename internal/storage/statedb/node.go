@@ -1,7 +1,6 @@
 package statedb
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -27,27 +26,42 @@ const (
 type node struct {
 	child  [2]*node // nil unless it is an inner node
 	data   []byte   // the page, or the pointer
-	stored bool
-	keys   count
-	// marked has a bit for each position that has a node, at the next marked depth below; see markEvery.
-	marked uint32
-	hash   chain.Hash
+	unit   uint32   // its place in the heap
+	marked uint32   // a bit for each position that has a node, at the next marked depth below; see markEvery
+	totals
+	hash chain.Hash
+}
 
+// totals describe a whole subtree.
+type totals struct {
 	oldest      [treeLogs]uint64 // the lowest address that it needs in each log
 	extentBytes int64
-	waiting     int64 // leaves
 	memoryBytes int64
+	waiting     uint32 // leaves
+	keys        count
+	stored      bool // its top is not in memory
 }
 
 func (n *node) isInner() bool { return n.child[0] != nil }
 
+// trees makes nodes in a heap, and moves them between that and the disk.
+type trees struct {
+	*disk
+	heap *heap
+}
+
+// aside is for nodes that no version will have.
+func (d *disk) aside() trees { return trees{disk: d} }
+
 // newInner leaves the hash to its caller.
-func newInner(left, right *node, depth uint8) *node {
-	n := &node{
-		child: [2]*node{left, right}, keys: min(left.keys+right.keys, many), marked: 0b11,
-		extentBytes: left.extentBytes + right.extentBytes, waiting: left.waiting + right.waiting,
-		memoryBytes: nodeBytes + left.memoryBytes + right.memoryBytes,
+func (t trees) newInner(left, right *node, depth uint8) *node {
+	if t.heap != nil && min(left.unit, right.unit) == 0 {
+		panic("a node of a version would point outside the heap")
 	}
+	n := t.heap.newNode(0)
+	n.child, n.keys, n.marked = [2]*node{left, right}, min(left.keys+right.keys, many), 0b11
+	n.extentBytes, n.waiting = left.extentBytes+right.extentBytes, left.waiting+right.waiting
+	n.memoryBytes += left.memoryBytes + right.memoryBytes
 	if below := markEvery - 1 - depth%markEvery; below > 0 {
 		n.marked = left.marked | right.marked<<(1<<below)
 	}
@@ -58,59 +72,56 @@ func newInner(left, right *node, depth uint8) *node {
 }
 
 // withChildren is an inner node with the same keys, held differently.
-func (n *node) withChildren(child [2]*node, depth uint8) *node {
+func (t trees) withChildren(n *node, child [2]*node, depth uint8) *node {
 	if child == n.child {
 		return n
 	}
-	next := newInner(child[0], child[1], depth)
+	next := t.newInner(child[0], child[1], depth)
 	next.hash = n.hash
 	return next
 }
 
-// newPageNode leaves the hash and the count of keys to its caller.
-func newPageNode(p page, valueLogEnd uint64) *node {
-	waiting := p.waiting()
-	n := &node{
-		data: p, oldest: [treeLogs]uint64{noAddress, noAddress, noAddress},
-		extentBytes: int64(p.wantExtent().size), waiting: int64(len(waiting)),
-		memoryBytes: nodeBytes + int64(len(p)+len(p)/16), // the allocator rounds up
+// newPageNode copies a page, with more leaves over those that wait. It leaves the hash and the count of keys to its caller.
+func (t trees) newPageNode(old page, leaves []leaf) *node {
+	waiting, fixed, size := old.waiting(), old.fixedBytes(), len(old)
+	for i := range leaves {
+		if _, replaces := findLeaf(waiting, &leaves[i].path); !replaces {
+			size += leafBytes
+		}
 	}
+	n := t.heap.newNode(size)
+	copy(n.data, old[:fixed])
+	waiting = overlay(recordsIn[leaf](n.data[fixed:])[:0], waiting, leaves)
+	n.oldest, n.extentBytes, n.waiting = [treeLogs]uint64{noAddress, noAddress, noAddress}, int64(old.wantExtent().size), uint32(len(waiting))
 	if n.extentBytes > 0 || n.waiting > 0 {
-		n.oldest[extentLog] = p.extent()
+		n.oldest[extentLog] = old.extent()
 	}
-	for i := range waiting {
+	for i, end := 0, t.logs[valueLog].end.Load(); i < len(waiting); i++ {
 		if waiting[i].size() > 0 {
-			n.oldest[valueLog] = min(n.oldest[valueLog], waiting[i].address(valueLogEnd))
+			n.oldest[valueLog] = min(n.oldest[valueLog], waiting[i].address(end))
 		}
 	}
 	return n
 }
 
-func emptyNode(depth uint8) *node {
-	p := newPage(0, 1)
+func (t trees) emptyNode(depth uint8) *node {
+	p := newPage(nil, 0, 1)
 	p.buckets()[0].depth = depth
-	return newPageNode(p, 0)
+	return t.newPageNode(p, nil)
 }
 
 // store writes a subtree to the page log, and returns what stands for it.
-func (d *disk) store(n *node, depth uint8) *node {
-	if n.stored {
-		return n
+func (t trees) store(n *node, depth uint8) *node {
+	if !n.stored {
+		var space [1 + len(n.hash) + stubBytes]byte
+		n, _ = t.decode(t.encode(space[:0], n, depth, depth), depth)
 	}
-	stub := *n
-	stub.oldest[pageLog] = min(n.oldest[pageLog], d.logs[pageLog].end.Load())
-	record := n.data
-	if n.isInner() {
-		record = d.encode(make([]byte, 0, 2048), n, depth, depth-depth%recordLevels+recordLevels)
-	}
-	stub.child, stub.data, stub.stored, stub.memoryBytes = [2]*node{}, make([]byte, pointerBytes), true, nodeBytes+pointerBytes
-	d.logs[pageLog].appendRecord(record).put(stub.data)
-	return &stub
+	return n
 }
 
 const (
 	innerTag  = 0xff // in place of a stored node's count of keys
-	stubBytes = pointerBytes + 4 + 8*(treeLogs+2)
+	stubBytes = pointerBytes + 4 + 4 + 8*(treeLogs+1)
 )
 
 // encode appends the inner nodes above a depth in preorder, and stores what hangs from them.
@@ -119,80 +130,92 @@ func (d *disk) encode(b []byte, n *node, depth, limit uint8) []byte {
 		b = append(append(b, innerTag), n.hash[:]...)
 		return d.encode(d.encode(b, n.child[0], depth+1, limit), n.child[1], depth+1, limit)
 	}
-	n = d.store(n, depth)
-	b = append(append(append(b, byte(n.keys)), n.hash[:]...), n.data...)
-	b = binary.BigEndian.AppendUint32(b, n.marked)
-	for _, word := range [...]uint64{n.oldest[0], n.oldest[1], n.oldest[2], uint64(n.extentBytes), uint64(n.waiting)} {
+	b = append(append(b, byte(n.keys)), n.hash[:]...)
+	oldest := n.oldest
+	if n.stored {
+		b = append(b, n.data...)
+	} else {
+		record := n.data
+		if oldest[pageLog] = min(oldest[pageLog], d.logs[pageLog].end.Load()); n.isInner() {
+			record = d.encode(make([]byte, 0, 2048), n, depth, depth-depth%recordLevels+recordLevels)
+		}
+		b = append(b, make([]byte, pointerBytes)...)
+		d.logs[pageLog].appendRecord(record).put(b[len(b)-pointerBytes:])
+	}
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, n.marked), n.waiting)
+	for _, word := range [...]uint64{oldest[0], oldest[1], oldest[2], uint64(n.extentBytes)} {
 		b = binary.BigEndian.AppendUint64(b, word)
 	}
 	return b
 }
 
 // decode reads what encode wrote, once that has passed its checksum.
-func decode(b []byte, depth uint8) (n *node, rest []byte) {
+func (t trees) decode(b []byte, depth uint8) (n *node, rest []byte) {
 	tag, hash, b := b[0], chain.Hash(b[1:]), b[1+len(chain.Hash{}):]
 	if tag == innerTag {
-		left, b := decode(b, depth+1)
-		right, b := decode(b, depth+1)
-		n = newInner(left, right, depth)
+		left, b := t.decode(b, depth+1)
+		right, b := t.decode(b, depth+1)
+		n = t.newInner(left, right, depth)
 		n.hash = hash
 		return n, b
 	}
-	word := func(i int) uint64 { return binary.BigEndian.Uint64(b[pointerBytes+4+8*i:]) }
-	return &node{
-		data: bytes.Clone(b[:pointerBytes]), stored: true, keys: count(tag), hash: hash, marked: binary.BigEndian.Uint32(b[pointerBytes:]),
-		oldest: [treeLogs]uint64{word(0), word(1), word(2)}, extentBytes: int64(word(3)), waiting: int64(word(4)), memoryBytes: nodeBytes + pointerBytes,
-	}, b[stubBytes:]
+	n = t.heap.newNode(pointerBytes)
+	n.stored, n.keys, n.hash, rest = true, count(tag), hash, b[stubBytes:]
+	b = b[copy(n.data, b):]
+	word := func(i int) uint64 { return binary.BigEndian.Uint64(b[8+8*i:]) }
+	n.marked, n.waiting = binary.BigEndian.Uint32(b), binary.BigEndian.Uint32(b[4:])
+	n.oldest, n.extentBytes = [treeLogs]uint64{word(0), word(1), word(2)}, int64(word(3))
+	return n, rest
 }
 
 // load returns an inner node or a page.
-func (d *disk) load(n *node, depth uint8) (*node, error) {
+func (t trees) load(n *node, depth uint8) (*node, error) {
 	if !n.stored {
 		return n, nil
 	}
-	record, err := d.pageRecord(pointerIn(n.data))
+	record, err := t.pageRecord(pointerIn(n.data))
 	if err != nil {
 		return nil, err
 	}
 	if record[0] == innerTag { // a page starts with the high byte of an address
-		loaded, _ := decode(record, depth)
+		loaded, _ := t.decode(record, depth)
 		return loaded, nil
 	}
-	loaded := newPageNode(record, d.logs[valueLog].end.Load())
+	loaded := t.newPageNode(record, nil)
 	loaded.hash, loaded.keys = n.hash, n.keys
 	return loaded, nil
 }
 
 // shrink stores the rightmost parts of a subtree until the rest fits some memory, or only the top is left.
-func (d *disk) shrink(n *node, depth uint8, bytes int64) *node {
+func (t trees) shrink(n *node, depth uint8, bytes int64) *node {
 	if n.memoryBytes <= bytes {
 		return n
 	}
-	if !n.isInner() || depth >= d.limits.residentLevels && depth%recordLevels == 0 && bytes < n.memoryBytes/2 {
-		return d.store(n, depth)
+	if !n.isInner() || depth >= t.limits.residentLevels && depth%recordLevels == 0 && bytes < n.memoryBytes/2 {
+		return t.store(n, depth)
 	}
-	right := d.shrink(n.child[1], depth+1, bytes-nodeBytes-n.child[0].memoryBytes)
-	left := d.shrink(n.child[0], depth+1, bytes-nodeBytes-right.memoryBytes)
-	return n.withChildren([2]*node{left, right}, depth)
+	right := t.shrink(n.child[1], depth+1, bytes-nodeBytes-n.child[0].memoryBytes)
+	left := t.shrink(n.child[0], depth+1, bytes-nodeBytes-right.memoryBytes)
+	return t.withChildren(n, [2]*node{left, right}, depth)
 }
 
 // indexBytes estimates the memory that a subtree would take if none of it were stored.
-func (l *limits) indexBytes(n *node) int64 {
-	return l.fixedBytes(n) + n.waiting*int64(leafBytes+leafBytes/16)
+func (l *limits) indexBytes(n totals) int64 {
+	return l.fixedBytes(n) + int64(n.waiting)*int64(leafBytes)
 }
 
 // fixedBytes is the part of indexBytes that no sweep can lower. Buckets and pages are about two thirds full.
-func (l *limits) fixedBytes(n *node) int64 {
-	return (n.extentBytes*int64(tileBytes+4)/int64(l.bucketBytes) + n.extentBytes*2*nodeBytes/int64(l.extentBytes)) * 3 / 2
+func (l *limits) fixedBytes(n totals) int64 {
+	return (n.extentBytes*int64(tileBytes+4)/int64(l.bucketBytes) + n.extentBytes*(5*nodeBytes/2)/int64(l.extentBytes)) * 3 / 2
 }
 
 // grow loads the leftmost stored parts of a subtree, until it takes about so much more memory.
 // What cannot be read stays stored, and the error is returned beside the result.
-func (d *disk) grow(n *node, depth uint8, bytes int64, parallel bool) (*node, error) {
+func (t trees) grow(n *node, depth uint8, bytes int64, parallel bool) (*node, error) {
 	if bytes <= 0 || n.oldest[pageLog] == noAddress {
 		return n, nil
 	}
-	loaded, err := d.load(n, depth)
+	loaded, err := t.load(n, depth)
 	if err != nil {
 		return n, err
 	}
@@ -204,19 +227,19 @@ func (d *disk) grow(n *node, depth uint8, bytes int64, parallel bool) (*node, er
 	var leftHalf errgroup.Group
 	var leftErr error
 	if all := bytes; parallel && depth < parallelLoadLevels {
-		bytes -= max(d.limits.indexBytes(left)-left.memoryBytes, 0)
+		bytes -= max(t.limits.indexBytes(left.totals)-left.memoryBytes, 0)
 		if left.oldest[pageLog] == noAddress {
 			bytes = all
 		}
 		leftHalf.Go(func() (err error) {
-			child[0], err = d.grow(left, depth+1, all, true)
+			child[0], err = t.grow(left, depth+1, all, true)
 			return err
 		})
 	} else {
-		child[0], leftErr = d.grow(left, depth+1, bytes, false)
+		child[0], leftErr = t.grow(left, depth+1, bytes, false)
 		bytes -= child[0].memoryBytes - left.memoryBytes
 	}
-	child[1], err = d.grow(child[1], depth+1, bytes, parallel)
+	child[1], err = t.grow(child[1], depth+1, bytes, parallel)
 	err = cmp.Or(leftHalf.Wait(), leftErr, err)
-	return loaded.withChildren(child, depth), err
+	return t.withChildren(loaded, child, depth), err
 }

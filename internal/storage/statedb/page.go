@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"sort"
 	"unsafe"
 
 	"github.com/tessel-network/tessel/chain"
@@ -88,6 +89,11 @@ func cutLeaves(leaves []leaf, last uint64) (upTo, rest []leaf) {
 	return leaves[:n], leaves[n:]
 }
 
+// findLeaf is a binary search.
+func findLeaf(leaves []leaf, p *path) (i int, found bool) {
+	return sort.Find(len(leaves), func(i int) int { return p.compare(&leaves[i].path) })
+}
+
 // overlay appends the union of two sorted lists. Where both have a path, over wins.
 func overlay(out, under, over []leaf) []leaf {
 	for i := range over {
@@ -143,8 +149,8 @@ type page []byte
 
 const pageHeaderBytes = 20
 
-func newPage(height uint64, buckets int) page {
-	p := make(page, pageHeaderBytes+buckets*(tileBytes+4))
+func newPage(space []byte, height uint64, buckets int) page {
+	p := append(space[:0], make([]byte, pageHeaderBytes+buckets*(tileBytes+4))...)
 	binary.BigEndian.PutUint64(p[8:], height)
 	binary.BigEndian.PutUint32(p[16:], uint32(buckets))
 	return p

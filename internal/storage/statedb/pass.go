@@ -17,7 +17,7 @@ var errCrowded = errors.New("too many of a window's writes are to one page")
 // pass makes a new tree from an old one. It is the only way in which keys change: blocks,
 // windows of them, speculation, unwinding, imports and the sweep are all passes.
 type pass struct {
-	*disk
+	trees
 	workers *workers
 	sources [][]byte
 	window  bool   // the edits are of more than one block
@@ -137,7 +137,7 @@ func (p *pass) fork(old, n *node, at proof.Prefix, edits []edit, done func(*work
 			w.circuit.reset()
 			t := w.join(w.timelineOf(parts[0].digests), w.timelineOf(parts[1].digests))
 			w.run()
-			next := newInner(parts[0].node, parts[1].node, at.Len)
+			next := p.newInner(parts[0].node, parts[1].node, at.Len)
 			next.hash = w.hashOf(w.last(t))
 			if old.stored {
 				next = p.store(next, at.Len)

@@ -148,7 +148,7 @@ func (r *reader) openOnce(c cell) (inside cell) {
 }
 
 func (r *reader) openPresent(n *node, at proof.Prefix) cell {
-	n, err := r.load(n, at.Len)
+	n, err := r.aside().load(n, at.Len)
 	if r.failed(err) {
 		return cell{}
 	}
@@ -170,7 +170,7 @@ func (r *reader) openPast(top *node, topAt proof.Prefix, marked uint32) cell {
 			}
 			return r.unmarked(n, at)
 		}
-		n, err := r.load(n, at.Len)
+		n, err := r.aside().load(n, at.Len)
 		if r.failed(err) {
 			return cell{}
 		}

@@ -23,6 +23,7 @@ type rewriter struct {
 	keyed   []keyed
 	groups  []newGroup
 	pieces  [][]byte
+	page    page
 	out     []byte
 }
 
@@ -201,11 +202,11 @@ func (r *rewriter) cutPages(groups []newGroup, at proof.Prefix) *node {
 	if n == 0 {
 		return r.writePage(groups, at)
 	}
-	return r.hashedInner(r.cutPages(groups[:n], at.Child(0)), r.cutPages(groups[n:], at.Child(1)), at.Len)
+	return r.hashedInner(r.pass.trees, r.cutPages(groups[:n], at.Child(0)), r.cutPages(groups[n:], at.Child(1)), at.Len)
 }
 
-func (c *circuit) hashedInner(left, right *node, depth uint8) *node {
-	n, both := newInner(left, right, depth), c.pair(c.given(&left.hash, left.keys), c.given(&right.hash, right.keys))
+func (c *circuit) hashedInner(t trees, left, right *node, depth uint8) *node {
+	n, both := t.newInner(left, right, depth), c.pair(c.given(&left.hash, left.keys), c.given(&right.hash, right.keys))
 	c.run()
 	n.hash = c.hashOf(both)
 	return n
@@ -234,7 +235,7 @@ func (r *rewriter) cutBuckets(list []newBucket, groups []newGroup, at proof.Pref
 func (r *rewriter) writePage(groups []newGroup, at proof.Prefix) *node {
 	buckets, whole := r.cutBuckets(make([]newBucket, 0, 32), groups, at)
 	r.run()
-	p, out := newPage(r.pass.height, len(buckets)), r.out[:0]
+	p, out := newPage(r.page, r.pass.height, len(buckets)), r.out[:0]
 	for i, b := range buckets {
 		start := len(out)
 		if b.cell.keys != none {
@@ -243,9 +244,9 @@ func (r *rewriter) writePage(groups []newGroup, at proof.Prefix) *node {
 		p.buckets()[i] = r.tileOf(b.cell, b.depth, len(out))
 		binary.BigEndian.PutUint32(p.sumOf(i), checksum(out[start:]))
 	}
-	r.out = out
+	r.page, r.out = p, out
 	p.setExtent(r.pass.logs[extentLog].append(out))
-	n := newPageNode(p, 0)
+	n := r.pass.newPageNode(p, nil)
 	n.hash, n.keys = r.hashOf(whole), whole.keys
 	return n
 }

@@ -21,7 +21,7 @@ import (
 type Salvage struct {
 	store *Store
 	next  *version // nil once it has ended
-	pin   floors
+	pin   *pin
 	// Missing is in path order.
 	Missing []proof.Prefix
 }
@@ -56,11 +56,13 @@ func (s *Store) Salvage(ctx context.Context, height uint64, saved Blocks) (*Salv
 		if err = cmp.Or(s.disk.flush(), err); err != nil {
 			return err
 		}
+		root, _ = s.writer.decode(s.disk.encode(nil, root, 0, proof.MaxPrefixBits), 0)
 		v := s.unfinished(root, nil, sv.height)
 		if head.Importing != nil {
 			v.Importing.Lowest, sv.holes = head.Importing.Lowest, append(sv.holes, head.Importing.Missing...)
 		}
 		if result.next, err = sv.findLost(v, saved); err == nil {
+			s.versions.movePin(pin, result.next.root)
 			result.Missing = tidyPrefixes(sv.holes)
 			result.next.Importing.Missing = slices.Clone(result.Missing)
 		}
@@ -106,7 +108,7 @@ type salvager struct {
 
 // walk returns what is sound in a subtree. All but its top is stored, as the head's tree is still in memory.
 func (s *salvager) walk(n *node, at proof.Prefix) (*node, error) {
-	n, err := s.load(n, at.Len)
+	n, err := s.aside().load(n, at.Len)
 	switch {
 	case err != nil:
 	case n.isInner():
@@ -117,16 +119,16 @@ func (s *salvager) walk(n *node, at proof.Prefix) (*node, error) {
 			}
 		}
 		r := s.newReader(nil)
-		n = r.hashedInner(child[0], child[1], at.Len)
+		n = r.hashedInner(s.aside(), child[0], child[1], at.Len)
 		r.release()
 	default:
 		n, err = s.page(n, at)
 	}
 	if errors.Is(err, ErrCorrupt) {
-		n, err, s.holes = emptyNode(at.Len), nil, appendPrefix(s.holes, at)
+		n, err, s.holes = s.aside().emptyNode(at.Len), nil, appendPrefix(s.holes, at)
 	}
 	if err == nil && (!n.isInner() || at.Len >= s.limits.residentLevels && at.Len%recordLevels == 0) {
-		n = s.store(n, at.Len)
+		n = s.aside().store(n, at.Len)
 	}
 	return n, cmp.Or(err, s.ctx.Err())
 }
@@ -137,7 +139,7 @@ func (s *salvager) page(n *node, at proof.Prefix) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &pass{disk: s.disk, workers: s.workers, height: max(s.height, page(n.data).height())}
+	p := &pass{trees: s.aside(), workers: s.workers, height: max(s.height, page(n.data).height())}
 	var edits []edit
 	switch err := cmp.Or(s.checkPage(n, at), s.checkValues(replaced)); {
 	case err == nil:
@@ -159,7 +161,7 @@ func (s *salvager) page(n *node, at proof.Prefix) (*node, error) {
 			}
 			p.sources = append(p.sources, entries)
 		}
-		n, edits = emptyNode(at.Len), s.workers.prepare(p.sources, false)
+		n, edits = s.aside().emptyNode(at.Len), s.workers.prepare(p.sources, false)
 	}
 	o, err := p.run(n, at, edits)
 	return o.node, err

@@ -36,7 +36,7 @@ func (s *Store) scrubPageAt(bits uint64) (at proof.Prefix, err error) {
 			r.release()
 		}
 		if err == nil {
-			n, err = s.disk.load(n, at.Len)
+			n, err = s.disk.aside().load(n, at.Len)
 		}
 		if err != nil {
 			return at, err

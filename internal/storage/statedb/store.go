@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
 	"sync/atomic"
 
@@ -43,22 +44,16 @@ func open(o Options, l limits) (*Store, error) {
 		d.logs[i].segments.Store(new([]*segment))
 	}
 	d.logs[pageLog].mirror = d.logs[mirrorLog]
-	s := &Store{disk: d, versions: &versions{pins: map[floors]int{}}, summaries: &summaries{disk: d, known: map[spanID]undo{}}}
+	s := &Store{disk: d, versions: &versions{pins: map[*pin]struct{}{}}, summaries: &summaries{disk: d, known: map[spanID]undo{}}}
 	s.checkpointer = &checkpointer{disk: d, directory: directory{o.FS, o.Dir}, genesis: o.Genesis, versions: s.versions, summaries: s.summaries}
-	head, err := s.checkpointer.recover()
+	t := trees{d, newHeap(b.bytes)}
+	head, err := s.checkpointer.recover(t)
 	if err != nil {
 		return nil, errors.Join(err, d.close())
 	}
-	if head.Importing == nil {
-		head.root, err = d.grow(head.root, 0, b.treeBytes()-head.root.memoryBytes, o.Workers > 1)
-		if err != nil && !errors.Is(s.versions.note(err), ErrCorrupt) {
-			return nil, errors.Join(err, d.close())
-		}
-	}
-	s.versions.head = head
 	s.upkeep = &upkeep{store: s, inline: o.Inline}
 	s.writer = &writer{
-		disk: d, budget: b, versions: s.versions, workers: newWorkers(),
+		trees: t, budget: b, versions: s.versions, workers: newWorkers(),
 		cores: o.Workers, pageCacheBytes: o.PageCacheBytes, onMove: s.upkeep.headMoved,
 	}
 	if o.PageCacheBytes > 0 && !o.NoRing {
@@ -66,7 +61,13 @@ func open(o Options, l limits) (*Store, error) {
 			o.Log.Info("io_uring is not available, so a state that is larger than memory will take more CPU", "error", err)
 		}
 	}
-	s.writer.suit(head.root)
+	if head.Importing == nil {
+		if head, err = s.writer.loaded(head, math.MaxInt64); err != nil && !errors.Is(s.versions.note(err), ErrCorrupt) {
+			return nil, errors.Join(err, d.close())
+		}
+	}
+	s.versions.head = head
+	s.writer.suit(head.totals)
 	s.upkeep.start()
 	return s, nil
 }
@@ -111,10 +112,10 @@ func (s *Store) Damage() error { return s.versions.firstDamage() }
 
 // Stats reports the store's sizes.
 func (s *Store) Stats() Stats {
-	root := s.versions.latest().root
+	root := s.versions.latest().totals
 	stats := Stats{
 		DiskBytes: int64(len(manifestNames)) * s.checkpointer.last.Load().fileBytes, UndoBytes: s.disk.logs[undoLog].diskBytes(),
-		LiveBytes: root.extentBytes, MemoryBytes: root.memoryBytes, WaitingLeaves: root.waiting,
+		LiveBytes: root.extentBytes, MemoryBytes: root.memoryBytes, WaitingLeaves: int64(root.waiting),
 		Reads: s.disk.reads.Load(), ScrubbedBytes: s.scrubbedBytes.Load(),
 	}
 	for _, l := range s.disk.logs {

@@ -1,7 +1,6 @@
 package statedb
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -26,9 +25,8 @@ type worker struct {
 	owed    []owed
 	marks   []leaf
 	latest  []leaf
-	merged  []leaf
 	space   arena
-	sink int64 // keeps the loads of warm
+	sink    int64 // keeps the loads of warm
 
 	rewriter rewriter
 }
@@ -134,7 +132,7 @@ func (w *worker) warm(top *node, depth uint8, edits []edit) {
 		for i, n := range nodes {
 			if n.isInner() {
 				left, right := n.child[0], n.child[1]
-				sink += int64(left.keys+right.keys) + left.memoryBytes + right.memoryBytes
+				sink += int64(left.unit+right.unit) + int64(left.keys+right.keys)
 				nodes[i], deeper = n.child[edits[i].path.side(int(depth))], true
 			}
 		}
@@ -282,7 +280,7 @@ func (b *bucket) touchedGroups(groups []touchedGroup, entries []entry, first uin
 
 // build makes the new nodes and describes their hashes.
 func (w *worker) build() (err error) {
-	buckets, groups, copied := w.buckets, w.groups, int64(0)
+	buckets, groups, copied, added := w.buckets, w.groups, int64(0), int64(0)
 	for i := range w.steps {
 		s := &w.steps[i]
 		var b built
@@ -293,9 +291,10 @@ func (w *worker) build() (err error) {
 		case joinHalves:
 			left, right := w.built[len(w.built)-2], w.built[len(w.built)-1]
 			w.built = w.built[:len(w.built)-2]
-			b = built{newInner(left.node, right.node, s.at.Len), w.join(left.timeline, right.timeline)}
+			b = built{w.pass.newInner(left.node, right.node, s.at.Len), w.join(left.timeline, right.timeline)}
 		case addLeaves:
 			b.node = w.withLeaves(s.node, s.edits)
+			added += int64(b.node.waiting - s.node.waiting)
 			b.timeline, groups = w.describePage(s.node.data, b.node.data, buckets[:s.buckets], groups)
 		case rewritePage:
 			if b.node, err = w.rewriter.rewrite(w.pass, s.node, s.at, s.edits); err != nil {
@@ -315,6 +314,7 @@ func (w *worker) build() (err error) {
 		copied += nodeBytes + int64(len(b.node.data))
 	}
 	w.pass.copiedBytes.Add(copied)
+	w.pass.addedLeaves.Add(added)
 	return nil
 }
 
@@ -327,7 +327,7 @@ func (w *worker) storeAgain() *node {
 	for _, s := range w.steps {
 		if s.action == joinHalves {
 			rest := len(stack) - 2
-			s.node, stack = s.node.withChildren([2]*node(stack[rest:]), s.at.Len), stack[:rest]
+			s.node, stack = w.pass.withChildren(s.node, [2]*node(stack[rest:]), s.at.Len), stack[:rest]
 		}
 		if s.store {
 			s.node = w.pass.store(s.node, s.at.Len)
@@ -346,17 +346,12 @@ func (w *worker) withLeaves(n *node, edits []edit) *node {
 			w.latest = append(w.latest, edits[i].leaf)
 		}
 	}
-	w.merged = overlay(w.merged[:0], old.waiting(), w.latest)
-	next := page(concat(old[:old.fixedBytes()], bytesOf(w.merged)))
 	if n.oldest[extentLog] == noAddress { // it joins the sweep's queue at the back
-		next.setExtent(w.pass.logs[extentLog].end.Load())
+		old = slices.Clone(old)
+		old.setExtent(w.pass.logs[extentLog].end.Load())
 	}
-	w.pass.addedLeaves.Add(int64(len(w.merged)) - n.waiting)
-	return newPageNode(next, w.pass.logs[valueLog].end.Load())
+	return w.pass.newPageNode(old, w.latest)
 }
-
-// concat does not clear the memory that it is about to fill, as make would.
-func concat(a, b []byte) []byte { return bytes.Join([][]byte{a, b}, nil) }
 
 // describePage uses up the first of some groups. The new page, if there is one, is owed its buckets' hashes.
 func (w *worker) describePage(old, next page, buckets []touchedBucket, groups []touchedGroup) (timeline, []touchedGroup) {

@@ -13,7 +13,9 @@ import (
 // version is the state after a block. It is never changed once it has been published.
 type version struct {
 	position
+	// Only the holder of a pin, or of the lock on changes, may follow root. Anybody may read its totals.
 	root *node
+	totals
 	// ends are those of the logs when it was made. Nothing that is derived from it is written below them.
 	ends floors
 	// copiedBytes of nodes and pages have been made on the way to it. So an ancestor that is kept
@@ -31,6 +33,18 @@ type position struct {
 	SweepDebt   int64 // bytes of the extent log
 }
 
+func (v *version) withRoot(root *node) *version {
+	next := *v
+	next.root, next.totals = root, root.totals
+	return &next
+}
+
+// pin keeps a tree in memory, and its files on disk.
+type pin struct {
+	floors floors
+	root   *node // may be nil
+}
+
 // floors has an address in each log.
 type floors = [logCount]uint64
 
@@ -43,7 +57,7 @@ func lower(a, b floors) floors {
 
 // floors is the lowest addresses that the version, or any that is derived from it, can need.
 func (v *version) floors() floors {
-	oldest := v.root.oldest
+	oldest := v.oldest
 	return lower(v.ends, floors{oldest[extentLog], min(oldest[valueLog], v.History.ValueFloor), oldest[pageLog], v.History.UndoFloor, oldest[pageLog]})
 }
 
@@ -63,7 +77,7 @@ type versions struct {
 	recent []*version
 	final  uint64
 	blocks int64 // that the head has moved by, since the store was opened
-	pins   map[floors]int
+	pins   map[*pin]struct{}
 	failed error // after which nothing changes
 	damage error // the first that was found
 }
@@ -92,7 +106,7 @@ func (vs *versions) publish(next *version, isSwitch bool, memoryBytes int64) {
 	}
 	vs.recent = slices.DeleteFunc(vs.recent, func(v *version) bool {
 		return v.Block.Height+maxRecent < next.Block.Height || v.Block.Height < next.History.Oldest ||
-			next.root.memoryBytes+next.copiedBytes-v.copiedBytes > memoryBytes
+			next.memoryBytes+next.copiedBytes-v.copiedBytes > memoryBytes
 	})
 	vs.head, vs.blocks = next, vs.blocks+max(int64(next.Block.Height-old.Block.Height), 0)
 }
@@ -104,41 +118,64 @@ func (vs *versions) finalize(height uint64) {
 }
 
 // retain pins the version at a height, or else the head, from which history leads there.
-func (vs *versions) retain(height uint64) (*version, floors, error) {
+func (vs *versions) retain(height uint64) (*version, *pin, error) {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
 	v := vs.head
 	switch oldest := v.oldestGiven(vs.final); {
 	case vs.failed == errClosed:
-		return nil, floors{}, errClosed
+		return nil, nil, errClosed
 	case v.Importing != nil:
-		return nil, floors{}, fmt.Errorf("%w: a snapshot is being imported", ErrNotRetained)
+		return nil, nil, fmt.Errorf("%w: a snapshot is being imported", ErrNotRetained)
 	case height == Latest || height == v.Block.Height:
 	case height > v.Block.Height || height < oldest:
-		return nil, floors{}, fmt.Errorf("%w: %d is outside %d to %d", ErrNotRetained, height, oldest, v.Block.Height)
+		return nil, nil, fmt.Errorf("%w: %d is outside %d to %d", ErrNotRetained, height, oldest, v.Block.Height)
 	case v.Block.Height-height <= uint64(len(vs.recent)):
 		v = vs.recent[uint64(len(vs.recent))-(v.Block.Height-height)]
 	}
-	pin := v.floors()
-	vs.pins[pin]++
-	return v, pin, nil
+	return v, vs.pin(v), nil
 }
 
 // retainHead pins the head, even amid an import.
-func (vs *versions) retainHead() (*version, floors) {
+func (vs *versions) retainHead() (*version, *pin) {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
-	pin := vs.head.floors()
-	vs.pins[pin]++
-	return vs.head, pin
+	return vs.head, vs.pin(vs.head)
 }
 
-func (vs *versions) release(pin floors) {
+func (vs *versions) pin(v *version) *pin {
+	p := &pin{v.floors(), v.root}
+	vs.pins[p] = struct{}{}
+	return p
+}
+
+// movePin has a pin keep a tree that was derived from its own, or none.
+func (vs *versions) movePin(p *pin, root *node) {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
-	if vs.pins[pin]--; vs.pins[pin] == 0 {
-		delete(vs.pins, pin)
+	p.root = root
+}
+
+func (vs *versions) release(p *pin) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	delete(vs.pins, p)
+}
+
+// roots lists the trees that anybody may read until the head next moves.
+func (vs *versions) roots() []*node {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	roots := []*node{vs.head.root}
+	for _, v := range vs.recent {
+		roots = append(roots, v.root)
 	}
+	for p := range vs.pins {
+		if p.root != nil {
+			roots = append(roots, p.root)
+		}
+	}
+	return roots
 }
 
 // needed is the lowest addresses that anything in memory needs.
@@ -150,7 +187,7 @@ func (vs *versions) needed() floors {
 		f = lower(f, v.floors())
 	}
 	for pin := range vs.pins {
-		f = lower(f, pin)
+		f = lower(f, pin.floors)
 	}
 	return f
 }

@@ -3,7 +3,6 @@ package statedb
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/proof"
@@ -19,7 +18,7 @@ type View struct {
 	tree  *node  // of the version that it looks back from
 	past  past
 	links links
-	pin   floors
+	pin   *pin
 }
 
 // View opens the state at a height from Oldest to Head. Until it is closed, the
@@ -82,7 +81,7 @@ func (v *View) Get(key []byte) ([]byte, error) {
 func (r *reader) candidates(n *node, p *path) (_ []byte, err error) {
 	depth := uint8(0)
 	for ; ; n, depth = n.child[p.side(int(depth))], depth+1 {
-		if n, err = r.load(n, depth); err != nil {
+		if n, err = r.aside().load(n, depth); err != nil {
 			return nil, err
 		}
 		if !n.isInner() {
@@ -90,7 +89,7 @@ func (r *reader) candidates(n *node, p *path) (_ []byte, err error) {
 		}
 	}
 	pg := page(n.data)
-	i, waits := slices.BinarySearchFunc(pg.waiting(), p, func(l leaf, p *path) int { return l.path.compare(p) })
+	i, waits := findLeaf(pg.waiting(), p)
 	for _, u := range r.past {
 		if !waits && u.To >= pg.height() {
 			break

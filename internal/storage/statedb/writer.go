@@ -15,7 +15,7 @@ import (
 // Invariants: mu is held whenever the workers or the speculation are used. A block becomes the head
 // only once its root has been checked. No speculation outlives a move of the head.
 type writer struct {
-	*disk
+	trees
 	budget         budget
 	versions       *versions
 	cores          int
@@ -60,7 +60,7 @@ func (w *writer) publish(v *version, final uint64, isSwitch bool) {
 	v, err := w.forget(v, final)
 	_ = w.versions.note(err) // the head is sound without its history
 	w.versions.publish(v, isSwitch, w.budget.versionBytes())
-	w.suit(v.root)
+	w.suit(v.totals)
 }
 
 func (w *writer) locked(do func(head *version, final uint64) error) error {
@@ -77,7 +77,7 @@ func (w *writer) locked(do func(head *version, final uint64) error) error {
 const workerBytes = 16 << 20
 
 // suit chooses how to read a state of some size. A worker that waits for the disk leaves its core to another.
-func (w *writer) suit(root *node) {
+func (w *writer) suit(root totals) {
 	direct, count := w.pageCacheBytes > 0 && root.extentBytes > 2*w.pageCacheBytes, w.cores
 	if direct && count > 1 {
 		if count *= 2; w.rings == nil {
@@ -91,7 +91,7 @@ func (w *writer) suit(root *node) {
 // newPass begins a pass over a version, whose edits are of blocks up to a height.
 func (w *writer) newPass(v *version, height uint64, sources [][]byte) *pass {
 	return &pass{
-		disk: w.disk, workers: w.workers, prefetched: w.prefetched.Load(), sources: sources, height: height,
+		trees: w.trees, workers: w.workers, prefetched: w.prefetched.Load(), sources: sources, height: height,
 		storeCopies: v.copyLimit != 0 && v.copiedBytes > v.copyLimit,
 	}
 }
@@ -99,12 +99,24 @@ func (w *writer) newPass(v *version, height uint64, sources [][]byte) *pass {
 // sweepStep is the most that one pass at the tip sweeps: what about four full blocks make due.
 func (l *limits) sweepStep() int64 { return 32 * l.minSweepBytes }
 
-// derive runs a pass, and sweeps so many bytes of the extent log in it.
+// collect may free any tree that is not published, pinned, the speculation's or one version's.
+func (w *writer) collect(keep *version) {
+	if w.heap.isDue() {
+		roots := append(w.versions.roots(), keep.root)
+		if w.speculation != nil {
+			roots = append(roots, w.speculation.next.root)
+		}
+		w.heap.collect(roots)
+	}
+}
+
+// derive runs a pass, and sweeps so many bytes of the extent log in it. It first collects, keeping v.
 func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*version, []digest, error) {
-	if oldest := v.root.oldest[extentLog]; sweepBytes > 0 && oldest != noAddress {
+	w.collect(v)
+	if oldest := v.oldest[extentLog]; sweepBytes > 0 && oldest != noAddress {
 		p.extentFloor = oldest + uint64(sweepBytes)
 	}
-	p.pageFloor = w.budget.pageFloor(v.root, w.logs[pageLog].end.Load(), len(edits))
+	p.pageFloor = w.budget.pageFloor(v.totals, w.logs[pageLog].end.Load(), len(edits))
 	end := w.logs[extentLog].end.Load()
 	o, err := p.run(v.root, proof.Prefix{}, edits)
 	if err != nil {
@@ -113,17 +125,17 @@ func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*v
 	if reached := min(o.node.oldest[extentLog], end); p.extentFloor != 0 && reached > p.extentFloor {
 		sweepBytes += min(int64(reached-p.extentFloor), int64(w.limits.extentBytes)) // extents are swept whole
 	}
-	next := *v
-	next.root, next.copiedBytes = o.node, v.copiedBytes+p.copiedBytes.Load()
-	next.SweepDebt += w.budget.sweepDebt(next.root, p) - sweepBytes
-	if limit := w.budget.treeBytes(); next.root.memoryBytes > limit+limit/8 {
-		next.root = w.shrink(next.root, 0, limit+limit/10)
+	next := v.withRoot(o.node)
+	if limit := w.budget.treeBytes(); next.memoryBytes > limit+limit/8 {
+		next = v.withRoot(w.shrink(o.node, 0, limit+limit/10))
 	}
+	next.copiedBytes += p.copiedBytes.Load()
+	next.SweepDebt += w.budget.sweepDebt(next.totals, p) - sweepBytes
 	next.ends = w.ends()
 	if err := w.flush(); err != nil {
 		return nil, nil, err
 	}
-	return &next, o.digests, nil
+	return next, o.digests, nil
 }
 
 // growStep of stored pages are loaded between two blocks, when there is room for them again.
@@ -135,9 +147,7 @@ func (w *writer) loaded(v *version, bytes int64) (*version, error) {
 	if root == v.root {
 		return v, err
 	}
-	next := *v
-	next.root = root
-	return &next, err
+	return v.withRoot(root), err
 }
 
 // tidy does a step of the sweep between two blocks, and says whether more is due. If the next block
@@ -168,6 +178,7 @@ func (w *writer) tidy() (more bool, err error) {
 		} else if v != head {
 			w.publish(v, final, false)
 		}
+		w.collect(v)
 		return nil
 	})
 	return more, err

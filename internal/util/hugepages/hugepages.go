@@ -21,3 +21,6 @@ func Prefer(bytes int) {
 	}
 	runtime.GC()
 }
+
+// Advise asks for huge pages under a large allocation that has not been touched yet.
+func Advise(b []byte) { advise(b) }

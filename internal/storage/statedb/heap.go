@@ -1,0 +1,177 @@
+package statedb
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/tessel-network/tessel/internal/util/hugepages"
+)
+
+// heap holds the nodes and pages of versions, where Go's collector does not look. They fill most of the memory, and
+// a block copies 15 MB of them, so that collector would trace them all every few blocks. This one does the same
+// in a twentieth of the time, since it knows that they are trees. See journal/swept-state.md.
+//
+// Invariants: a node in the heap points only to nodes in the heap. Whoever reads one holds a pin on
+// its tree, or the lock on changes. The nil heap is Go's own, and is for nodes that no version will have.
+type heap struct {
+	slabBits int // a slab has 1<<slabBits units, each the size of a node
+
+	mu    sync.Mutex
+	slabs []slab
+	swept int // the free runs of these slabs have been listed
+	// free lists runs by their length. The last list has all the longer ones too.
+	free [longRun + 1][]run
+	// filled has a bit for each list that is not empty.
+	filled [longRun/64 + 1]uint64
+
+	liveUnits, newUnits int64 // at the last collection, and since
+	frontier            [2][]*node
+}
+
+type slab struct {
+	bytes  []byte // nil once it has been given back
+	marked []uint64
+}
+
+type run struct{ unit, length uint32 }
+
+const (
+	longRun = 255
+	// A slab is far larger than any page.
+	minSlabBits, maxSlabBits = 11, 16
+	// garbageShare of the live bytes may be garbage before a collection.
+	garbageShare = 12
+)
+
+func newHeap(budgetBytes int64) *heap {
+	// Slab 0 is never used, so that unit 0 can mean Go's heap.
+	return &heap{slabBits: min(max(bits.Len64(uint64(budgetBytes/nodeBytes/64)), minSlabBits), maxSlabBits), slabs: make([]slab, 1)}
+}
+
+func unitsFor(dataBytes int) uint32 { return uint32((2*nodeBytes - 1 + int64(dataBytes)) / nodeBytes) }
+
+// newNode returns a node with room for some data, which may have anything in it.
+func (h *heap) newNode(dataBytes int) *node {
+	length := unitsFor(dataBytes)
+	if h == nil {
+		return &node{data: make([]byte, dataBytes), totals: totals{memoryBytes: int64(length) * nodeBytes}}
+	}
+	h.mu.Lock()
+	unit := h.take(length)
+	b := h.slabs[unit>>h.slabBits].bytes[int64(unit&(1<<h.slabBits-1))*nodeBytes:]
+	h.mu.Unlock()
+	clear(b[:nodeBytes]) // as bytes, since Go's collector looks at any pointer that is overwritten
+	n := (*node)(unsafe.Pointer(&b[0]))
+	if n.unit, n.memoryBytes = unit, int64(length)*nodeBytes; dataBytes > 0 {
+		n.data = b[nodeBytes:][:dataBytes:dataBytes]
+	}
+	return n
+}
+
+// take uses the shortest run that will do. Later slabs are used only when the earlier have none, and so they empty.
+func (h *heap) take(length uint32) uint32 {
+	h.newUnits += int64(length)
+	for {
+		list := nextBit(h.filled[:], int(min(length, longRun)), 0)
+		if list > longRun {
+			h.sweepNext()
+			continue
+		}
+		last := len(h.free[list]) - 1
+		r := h.free[list][last]
+		if h.free[list] = h.free[list][:last]; last == 0 {
+			h.filled[list/64] &^= 1 << (list % 64)
+		}
+		if r.length >= length {
+			h.addFree(run{r.unit + length, r.length - length})
+			return r.unit
+		}
+	}
+}
+
+func (h *heap) addFree(r run) {
+	if list := min(r.length, longRun); list > 0 {
+		h.free[list] = append(h.free[list], r)
+		h.filled[list/64] |= 1 << (list % 64)
+	}
+}
+
+// nextBit finds the first bit from one on that differs from those of skip, or returns the number of bits.
+func nextBit(words []uint64, from int, skip uint64) int {
+	for ; from < 64*len(words); from = from&^63 + 64 {
+		if rest := (words[from/64] ^ skip) >> (from % 64); rest != 0 {
+			return from + bits.TrailingZeros64(rest)
+		}
+	}
+	return 64 * len(words)
+}
+
+// sweepNext lists the free runs of one more slab, or of a new one.
+func (h *heap) sweepNext() {
+	units := 1 << h.slabBits
+	if h.swept == len(h.slabs) {
+		i := 1 + slices.IndexFunc(h.slabs[1:], func(s slab) bool { return s.bytes == nil })
+		if i == 0 {
+			i, h.slabs, h.swept = len(h.slabs), append(h.slabs, slab{}), h.swept+1
+		}
+		h.slabs[i] = slab{make([]byte, int64(units)*nodeBytes), make([]uint64, units/64)}
+		hugepages.Advise(h.slabs[i].bytes)
+		h.addFree(run{uint32(i * units), uint32(units)})
+		return
+	}
+	marked := h.slabs[h.swept].marked
+	for end := 0; end < 64*len(marked); {
+		start := nextBit(marked, end, ^uint64(0))
+		end = nextBit(marked, start, 0)
+		h.addFree(run{uint32(h.swept*units + start), uint32(end - start)})
+	}
+	h.swept++
+}
+
+func (h *heap) isDue() bool { return h.newUnits > h.liveUnits/garbageShare }
+
+// collect frees all but some trees. Nothing may be allocated meanwhile.
+func (h *heap) collect(roots []*node) {
+	for i := range h.free {
+		h.free[i] = h.free[i][:0]
+	}
+	for _, s := range h.slabs {
+		clear(s.marked)
+	}
+	spare := h.newUnits + h.newUnits/2
+	h.filled, h.swept, h.liveUnits, h.newUnits = [len(h.filled)]uint64{}, 0, 0, 0
+	// It goes a level at a time, so that the waits for memory overlap.
+	level, next := append(h.frontier[0], roots...), h.frontier[1]
+	for ; len(level) > 0; level, next = next, emptied(level) {
+		for _, n := range level {
+			if h.mark(n) && n.isInner() {
+				next = append(next, n.child[0], n.child[1])
+			}
+		}
+	}
+	h.frontier = [2][]*node{level, next}
+
+	wanted := h.liveUnits + spare
+	for i, s := range h.slabs {
+		if wanted < 0 && nextBit(s.marked, 0, 0) == 64*len(s.marked) {
+			h.slabs[i] = slab{}
+		}
+		wanted -= int64(64 * len(s.marked))
+	}
+}
+
+// mark says whether the node had not been marked yet.
+func (h *heap) mark(n *node) bool {
+	marked, at := h.slabs[n.unit>>h.slabBits].marked, n.unit&(1<<h.slabBits-1)
+	if marked[at/64]>>(at%64)&1 == 1 {
+		return false
+	}
+	length := unitsFor(len(n.data))
+	h.liveUnits += int64(length)
+	for end := at + length; at < end; at = at&^63 + 64 {
+		marked[at/64] |= (1<<(end-at) - 1) << (at % 64)
+	}
+	return true
+}
