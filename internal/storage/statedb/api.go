@@ -22,10 +22,11 @@ const Latest = state.Latest
 
 // These are package state's too. After ErrCorrupt the sound parts of the state still answer; see Salvage.
 var (
-	ErrCorrupt     = state.ErrCorrupt
-	ErrFormat      = state.ErrFormat
-	ErrOtherChain  = state.ErrOtherChain
-	ErrNotRetained = state.ErrNotRetained
+	ErrCorrupt      = state.ErrCorrupt
+	ErrFormat       = state.ErrFormat
+	ErrOtherChain   = state.ErrOtherChain
+	ErrSpillDamaged = state.ErrSpillDamaged
+	ErrNotRetained  = state.ErrNotRetained
 )
 
 // Options configure a Store.
@@ -68,8 +69,8 @@ type limits struct {
 	groupEntries, groupBytes, bucketBytes, extentBytes int
 	// waitingLeaves in one page are several times what the sweep usually finds there.
 	waitingLeaves int
-	// A subtree with more edits, or more to sweep, is several tasks. A window with more
-	// than crowdEdits for one page is halved.
+	// A subtree with more edits, or more to sweep, is several tasks. So is a page
+	// with more than crowdEdits of different blocks.
 	taskEdits, crowdEdits int
 	taskBytes             int64
 	// residentLevels of inner nodes are never stored.
@@ -85,7 +86,7 @@ type limits struct {
 
 var defaultLimits = limits{
 	groupEntries: 4, groupBytes: 2 << 10, bucketBytes: 10 << 10, extentBytes: 160 << 10, waitingLeaves: 384,
-	taskEdits: 96, crowdEdits: 1 << 15, taskBytes: 1 << 20, residentLevels: 2 * recordLevels,
+	taskEdits: 96, crowdEdits: 1 << 13, taskBytes: 1 << 20, residentLevels: 2 * recordLevels,
 	minFileBytes: 8 << 20, minSweepBytes: 1 << 20, minCheckpointBytes: 64 << 20, tableLeaves: 64,
 	minSweepPerLeaf: 1280, maxSweepPerLeaf: 4096,
 }

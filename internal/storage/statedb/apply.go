@@ -1,9 +1,7 @@
 package statedb
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/tessel-network/tessel/chain"
@@ -35,7 +33,8 @@ func (s *Store) Produce(ctx context.Context, diffs []*chain.Diff, seal func(i in
 
 // WindowBytes of final diffs are enough for one call of Apply to run at full speed.
 func (s *Store) WindowBytes() int {
-	return int(s.writer.budget.spareBytes(s.versions.latest().totals) / 2)
+	root := s.versions.latest().totals
+	return int(max(s.writer.budget.spareBytes(root)/2, s.writer.spillBytes(root)))
 }
 
 // sealer completes a block whose root has just been computed. It is nil for blocks that have theirs.
@@ -43,46 +42,18 @@ type sealer func(b *Block, root chain.Hash) error
 
 func (w *writer) apply(ctx context.Context, l line, blocks Blocks, seal sealer) error {
 	_, final, _ := w.versions.current()
-	return w.inWindows(ctx, l, blocks, final, func(v *version, window []Block) (*version, error) {
+	return w.inWindows(ctx, l, blocks, final, true, func(v *version, win *window) (*version, error) {
 		if v.Importing != nil {
-			return nil, fmt.Errorf("block %s cannot be applied while a snapshot is being imported", window[0].Ref)
+			return nil, fmt.Errorf("block %s cannot be applied while a snapshot is being imported", win.blocks[0].Ref)
 		}
-		if err := checkHeights(v.Block.Height, window); err != nil {
+		if err := checkHeights(v.Block.Height, win.blocks); err != nil {
 			return nil, err
 		}
-		if window[0].Ref.Height > final {
-			return w.applyBlock(v, &window[0], seal)
+		if win.blocks[0].Ref.Height > final {
+			return w.applyBlock(v, &win.blocks[0], seal)
 		}
-		return w.applyWindow(v, window, seal)
+		return w.applyWindow(ctx, v, win, seal)
 	})
-}
-
-// inWindows gathers final blocks into windows as large as memory allows. Any other block is a window by itself.
-func (w *writer) inWindows(ctx context.Context, l line, blocks Blocks, final uint64, next func(*version, []Block) (*version, error)) error {
-	var window []Block
-	writes, diffBytes := 0, 0
-	flush := func() (err error) {
-		if len(window) > 0 {
-			err = l.advance(func(v *version) (*version, error) { return next(v, window) })
-		}
-		window, writes, diffBytes = nil, 0, 0
-		return err
-	}
-	for b, err := range blocks {
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if err != nil {
-			return cmp.Or(flush(), err)
-		}
-		window, writes, diffBytes = append(window, b), writes+b.Diff.Len(), diffBytes+len(b.Diff.Bytes())
-		if b.Ref.Height >= final || w.budget.windowIsFull(l.tip().totals, len(window), writes, diffBytes) {
-			if err := flush(); err != nil {
-				return err
-			}
-		}
-	}
-	return flush()
 }
 
 func checkHeights(parent uint64, window []Block) error {
@@ -92,14 +63,6 @@ func checkHeights(parent uint64, window []Block) error {
 		}
 	}
 	return nil
-}
-
-func sourcesOf(window []Block) [][]byte {
-	sources := make([][]byte, len(window))
-	for i, b := range window {
-		sources[i] = b.Diff.Bytes()
-	}
-	return sources
 }
 
 // draft is a version with some or all of the next block's writes.
@@ -112,7 +75,7 @@ type draft struct {
 func (w *writer) write(d draft, sources ...[]byte) (draft, error) {
 	p := w.newPass(d.next, d.next.Block.Height+1, sources)
 	p.keepUndo = true
-	next, _, err := w.derive(d.next, p, w.workers.prepare(sources, false), w.overdue(d.next))
+	next, _, err := w.derive(d.next, p, w.workers.prepare(sources, nil), w.overdue(d.next))
 	if err != nil {
 		return draft{}, err
 	}
@@ -141,59 +104,6 @@ func (w *writer) applyBlock(v *version, b *Block, seal sealer) (_ *version, err 
 		return nil, err
 	}
 	return next, nil
-}
-
-// applyWindow applies final blocks in one pass, which also sweeps all that is due.
-func (w *writer) applyWindow(v *version, window []Block, seal sealer) (*version, error) {
-	p := w.newPass(v, window[len(window)-1].Ref.Height, sourcesOf(window))
-	p.window = len(window) > 1
-	next, roots, err := w.derive(v, p, w.workers.prepare(p.sources, p.window), w.due(v))
-	if errors.Is(err, errCrowded) {
-		half, err := w.applyWindow(v, window[:len(window)/2], seal)
-		if err != nil {
-			return half, err
-		}
-		whole, err := w.applyWindow(half, window[len(window)/2:], seal)
-		return cmp.Or(whole, half), err
-	}
-	if err != nil {
-		return nil, err
-	}
-	for i := range window {
-		if len(roots) > 1 && int(roots[1].block) == i {
-			roots = roots[1:]
-		}
-		b, root := &window[i], roots[0].hash
-		if seal != nil {
-			if err := seal(b, root); err != nil {
-				return nil, err
-			}
-		}
-		if root != b.Root {
-			return w.upToWrongRoot(v, window[:i+1], root)
-		}
-	}
-	next.Block = window[len(window)-1].Ref
-	next.History = noHistory(next.Block.Height)
-	return next, nil
-}
-
-func (w *writer) due(v *version) int64 {
-	if v.SweepDebt < w.limits.minSweepBytes {
-		return 0
-	}
-	return v.SweepDebt
-}
-
-// upToWrongRoot returns the parent of a window's last block, and the verdict on that block.
-func (w *writer) upToWrongRoot(v *version, window []Block, computed chain.Hash) (_ *version, err error) {
-	last := len(window) - 1
-	if last > 0 {
-		if v, err = w.applyWindow(v, window[:last], nil); err != nil {
-			return v, err
-		}
-	}
-	return v, w.blame(v, &window[last], computed)
 }
 
 // blame returns a WrongRootError only if all that a block's writes met hashes up to its parent's root.

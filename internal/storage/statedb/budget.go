@@ -40,6 +40,11 @@ func (b budget) spareBytes(root totals) int64 {
 	return max(b.versionBytes()-root.memoryBytes, b.bytes/8)
 }
 
+// spillLoadBytes of a spill's entries are in memory at a time. Their edits take as much again, and a half.
+func (b budget) spillLoadBytes(root totals) int64 {
+	return min(b.spareBytes(root)/8, 1<<30) + b.taskBytes
+}
+
 // sweepDebt is how much more of the extent log is due after a pass.
 //
 // If the sweep takes n new leaves to go once round the state, the page that it is about to reach has
@@ -79,3 +84,6 @@ func (b budget) windowIsFull(root totals, blocks, writes, diffBytes int) bool {
 	return blocks >= maxWindowBlocks || int64(diffBytes) > root.extentBytes+b.taskBytes ||
 		int64(diffBytes+writes*windowBytesPerWrite+blocks*windowBytesPerBlock)+copies > b.spareBytes(root)
 }
+
+// spillBlocks bounds a spill, whose roots and timelines are in memory.
+func (b budget) spillBlocks(root totals) int64 { return b.spareBytes(root)/2/windowBytesPerBlock + 64 }

@@ -25,8 +25,8 @@ const logged = -1
 const hashShare = 1024
 
 // prepare hashes each source's writes up to the first malformed one, and sorts them by path and then by age.
-// In a window each source is a block. Otherwise all are one block, and only a key's last write is kept.
-func (ws *workers) prepare(sources [][]byte, window bool) []edit {
+// blockOf is given a source, and a write's number among all. If it is nil there is one block, and only a key's last write is kept.
+func (ws *workers) prepare(sources [][]byte, blockOf func(source, write int) int32) []edit {
 	total := 0
 	for _, source := range sources {
 		for range chain.WritesOf(source) {
@@ -38,14 +38,17 @@ func (ws *workers) prepare(sources [][]byte, window bool) []edit {
 		at := 0
 		for write := range chain.WritesOf(source) {
 			edits = append(edits, edit{source: int32(i), offset: uint32(at)})
+			if blockOf != nil {
+				edits[len(edits)-1].block = blockOf(i, len(edits)-1)
+			}
 			at += write.EncodedBytes()
 		}
 	}
 	ws.each((total+hashShare-1)/hashShare, func(w *worker, i int) {
-		w.hashEdits(edits[i*hashShare:min((i+1)*hashShare, total)], sources, window)
+		w.hashEdits(edits[i*hashShare:min((i+1)*hashShare, total)], sources)
 	})
 	edits = ws.sorted(edits)
-	if window {
+	if blockOf != nil {
 		return edits
 	}
 	n := 0
@@ -58,7 +61,7 @@ func (ws *workers) prepare(sources [][]byte, window bool) []edit {
 	return edits[:n]
 }
 
-func (w *worker) hashEdits(edits []edit, sources [][]byte, window bool) {
+func (w *worker) hashEdits(edits []edit, sources [][]byte) {
 	w.entries = w.entries[:0]
 	for i := range edits {
 		w.entries = append(w.entries, entry{raw: sources[edits[i].source][edits[i].offset:]})
@@ -71,18 +74,16 @@ func (w *worker) hashEdits(edits []edit, sources [][]byte, window bool) {
 			e.hash = hashed.leafSum
 			e.setPlace(0, size)
 		}
-		if window {
-			e.block = e.source
-		}
 	}
 	clear(w.entries)
 }
 
-// sorted is a stable sort by path: by counting on the first bits, and then within each such bin.
+// sorted is a stable sort by path: by counting on the first bits that differ, and then within each such bin.
 func (ws *workers) sorted(edits []edit) []edit {
-	inOrder := true
-	for i := 1; i < len(edits) && inOrder; i++ {
-		inOrder = edits[i-1].path.compare(&edits[i].path) <= 0
+	inOrder, differing := true, uint64(0)
+	for i := 1; i < len(edits); i++ {
+		inOrder = inOrder && edits[i-1].path.compare(&edits[i].path) <= 0
+		differing |= edits[i].path.bits() ^ edits[0].path.bits()
 	}
 	if inOrder {
 		return edits
@@ -91,10 +92,10 @@ func (ws *workers) sorted(edits []edit) []edit {
 		bits  uint64
 		index int
 	}
-	width := min(bits.Len(uint(len(edits)/4)), 12)
+	shared, width := bits.LeadingZeros64(differing), min(bits.Len(uint(len(edits)/4)), 14)
 	keys, ends := make([]key, len(edits)), make([]int, 1<<width+1)
 	for i := range edits {
-		ends[edits[i].path.bits()>>(64-width)+1]++
+		ends[edits[i].path.bits()<<shared>>(64-width)+1]++
 	}
 	for i := range ends[1:] {
 		ends[i+1] += ends[i]
@@ -102,8 +103,8 @@ func (ws *workers) sorted(edits []edit) []edit {
 	starts := slices.Clone(ends)
 	for i := range edits {
 		b := edits[i].path.bits()
-		keys[ends[b>>(64-width)]] = key{b, i}
-		ends[b>>(64-width)]++
+		keys[ends[b<<shared>>(64-width)]] = key{b, i}
+		ends[b<<shared>>(64-width)]++
 	}
 	out, shares := make([]edit, len(edits)), min(1+len(edits)/(8*hashShare), 64)
 	ws.each(shares, func(_ *worker, share int) {

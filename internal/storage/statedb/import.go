@@ -71,7 +71,7 @@ func (s *Store) unfinished(root *node, missing []proof.Prefix, height uint64) *v
 
 // withEntries adds encoded writes to an import, which has then come so far.
 func (w *writer) withEntries(v *version, sources [][]byte, progress *Progress, sweepBytes int64) (*version, error) {
-	next, _, err := w.derive(v, w.newPass(v, progress.Highest, sources), w.workers.prepare(sources, false), sweepBytes)
+	next, _, err := w.derive(v, w.newPass(v, progress.Highest, sources), w.workers.prepare(sources, nil), sweepBytes)
 	if err == nil {
 		next.Importing = progress
 	}
@@ -87,17 +87,17 @@ func (s *Store) RollImport(ctx context.Context, blocks Blocks, height uint64) er
 		return errors.New("no snapshot is being imported")
 	}
 	w := s.writer
-	err := w.inWindows(ctx, w, state.Above(p.Lowest, blocks), height, func(v *version, window []Block) (*version, error) {
-		last := window[len(window)-1].Ref
+	err := w.inWindows(ctx, w, state.Above(p.Lowest, blocks), height, false, func(v *version, win *window) (*version, error) {
+		last := win.blocks[len(win.blocks)-1].Ref
 		if last.Height > height {
 			return nil, fmt.Errorf("block %s was given to a snapshot that ends at height %d", last, height)
 		}
 		v, err := w.loaded(v, math.MaxInt64)
-		if err = cmp.Or(err, checkHeights(v.Importing.Lowest, window)); err != nil {
+		if err = cmp.Or(err, checkHeights(v.Importing.Lowest, win.blocks)); err != nil {
 			return nil, err
 		}
 		progress := &Progress{Missing: v.Importing.Missing, Lowest: last.Height, Highest: max(last.Height, v.Importing.Highest)}
-		return w.withEntries(v, sourcesOf(window), progress, w.due(v))
+		return w.withEntries(v, sourcesOf(win.blocks), progress, w.due(v))
 	})
 	return cmp.Or(err, s.Flush())
 }

@@ -51,7 +51,7 @@ func (d directory) path(name string) string { return d.fs.PathJoin(d.dir, name) 
 
 // IsOwnFile reports whether a name in a state's directory is one of this package's.
 func IsOwnFile(name string) bool {
-	return slices.Contains(manifestNames[:], name) || slices.Contains(suffixes[:], filepath.Ext(name))
+	return name == spillName || slices.Contains(manifestNames[:], name) || slices.Contains(suffixes[:], filepath.Ext(name))
 }
 
 // Reset empties the state in a directory that is not open.

@@ -2,17 +2,15 @@ package statedb
 
 import (
 	"cmp"
-	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/batchhash"
 	"github.com/tessel-network/tessel/proof"
 )
-
-// errCrowded asks for a shorter window, as this one would take too much memory.
-var errCrowded = errors.New("too many of a window's writes are to one page")
 
 // pass makes a new tree from an old one. It is the only way in which keys change: blocks,
 // windows of them, speculation, unwinding, imports and the sweep are all passes.
@@ -101,8 +99,7 @@ func (p *pass) visit(old *node, at proof.Prefix, edits []edit, done func(*worker
 			p.fork(old, n, at, edits, done)
 			return
 		}
-		if p.window && len(edits) > p.limits.crowdEdits {
-			p.fail(errCrowded)
+		if len(edits) > p.limits.crowdEdits && p.inTwoSteps(old, at, edits, done) {
 			return
 		}
 	}
@@ -131,21 +128,74 @@ func (p *pass) fork(old, n *node, at proof.Prefix, edits []edit, done func(*work
 	for side, edits := range halves(edits, at) {
 		p.visit(n.child[side], at.Child(side), edits, func(w *worker, o outcome) {
 			parts[side] = o
-			if ended.Add(1) < 2 {
-				return
+			if ended.Add(1) == 2 {
+				o, parts = p.joined(&w.batch, parts, at.Len, old.stored), [2]outcome{}
+				done(w, o)
 			}
-			w.circuit.reset()
-			t := w.join(w.timelineOf(parts[0].digests), w.timelineOf(parts[1].digests))
-			w.run()
-			next := p.newInner(parts[0].node, parts[1].node, at.Len)
-			next.hash = w.hashOf(w.last(t))
-			if old.stored {
-				next = p.store(next, at.Len)
-			}
-			parts = [2]outcome{}
-			done(w, outcome{next, w.digestsOf(t)})
 		})
 	}
+}
+
+// inTwoSteps applies a page's earlier blocks and then its later ones, as one task for all would take too much memory.
+// It does nothing if the edits are of one block.
+func (p *pass) inTwoSteps(n *node, at proof.Prefix, edits []edit, done func(*worker, outcome)) bool {
+	byBlock := func(a, b edit) int { return cmp.Compare(a.block, b.block) }
+	first, last := slices.MinFunc(edits, byBlock).block, slices.MaxFunc(edits, byBlock).block
+	if first == last {
+		return false
+	}
+	half := func(later bool) []edit {
+		return slices.DeleteFunc(slices.Clone(edits), func(e edit) bool { return e.block > (first+last)/2 != later })
+	}
+	if earlier, err := p.run(n, at, half(false)); err != nil {
+		p.fail(err)
+	} else {
+		p.visit(earlier.node, at, half(true), func(w *worker, later outcome) { done(w, earlier.then(later)) })
+	}
+	return true
+}
+
+// then adds what later blocks have made of an outcome.
+func (o outcome) then(later outcome) outcome {
+	return outcome{later.node, append(o.digests, later.digests[min(1, len(later.digests)):]...)}
+}
+
+// joined is the outcome for a subtree, given those for its halves.
+func (p *pass) joined(batch *batchhash.Batch, parts [2]outcome, depth uint8, store bool) outcome {
+	left, right := parts[0].digests, parts[1].digests
+	list := make([]digest, 0, min(len(left)+len(right), 1+int(max(left[len(left)-1].block, right[len(right)-1].block))))
+	for {
+		l, r := &left[0], &right[0]
+		list = append(list, digest{l.hash, max(l.block, r.block), min(l.keys+r.keys, many)})
+		if both := &list[len(list)-1]; both.keys == many {
+			batch.AddPair((*[32]byte)(&both.hash), proof.InnerDomain, (*[32]byte)(&l.hash), (*[32]byte)(&r.hash))
+		} else if r.keys == one {
+			both.hash = r.hash
+		}
+		block := min(nextBlock(left), nextBlock(right))
+		if block == math.MaxInt32 {
+			break
+		}
+		if nextBlock(left) == block {
+			left = left[1:]
+		}
+		if nextBlock(right) == block {
+			right = right[1:]
+		}
+	}
+	batch.Flush()
+	n := p.newInner(parts[0].node, parts[1].node, depth)
+	if n.hash = list[len(list)-1].hash; store {
+		n = p.store(n, depth)
+	}
+	return outcome{n, list}
+}
+
+func nextBlock(list []digest) int32 {
+	if len(list) == 1 {
+		return math.MaxInt32
+	}
+	return list[1].block
 }
 
 // digestsOf takes a timeline out of a circuit that has run.
@@ -155,13 +205,4 @@ func (c *circuit) digestsOf(t timeline) []digest {
 		list = append(list, digest{c.hashOf(m.cell), m.block, m.cell.keys})
 	}
 	return list
-}
-
-func (c *circuit) timelineOf(list []digest) timeline {
-	t := timeline{first: c.given(&list[0].hash, list[0].keys), from: uint32(len(c.moments))}
-	for i := 1; i < len(list); i++ {
-		c.moments = append(c.moments, moment{list[i].block, c.given(&list[i].hash, list[i].keys)})
-	}
-	t.to = uint32(len(c.moments))
-	return t
 }

@@ -161,7 +161,7 @@ func (s *salvager) page(n *node, at proof.Prefix) (*node, error) {
 			}
 			p.sources = append(p.sources, entries)
 		}
-		n, edits = s.aside().emptyNode(at.Len), s.workers.prepare(p.sources, false)
+		n, edits = s.aside().emptyNode(at.Len), s.workers.prepare(p.sources, nil)
 	}
 	o, err := p.run(n, at, edits)
 	return o.node, err

@@ -53,7 +53,7 @@ func open(o Options, l limits) (*Store, error) {
 	}
 	s.upkeep = &upkeep{store: s, inline: o.Inline}
 	s.writer = &writer{
-		trees: t, budget: b, versions: s.versions, workers: newWorkers(),
+		trees: t, directory: s.checkpointer.directory, budget: b, versions: s.versions, workers: newWorkers(),
 		cores: o.Workers, pageCacheBytes: o.PageCacheBytes, onMove: s.upkeep.headMoved,
 	}
 	if o.PageCacheBytes > 0 && !o.NoRing {

@@ -16,6 +16,7 @@ import (
 // only once its root has been checked. No speculation outlives a move of the head.
 type writer struct {
 	trees
+	directory      directory
 	budget         budget
 	versions       *versions
 	cores          int
@@ -99,10 +100,10 @@ func (w *writer) newPass(v *version, height uint64, sources [][]byte) *pass {
 // sweepStep is the most that one pass at the tip sweeps: what about four full blocks make due.
 func (l *limits) sweepStep() int64 { return 32 * l.minSweepBytes }
 
-// collect may free any tree that is not published, pinned, the speculation's or one version's.
-func (w *writer) collect(keep *version) {
+// collect may free any tree that is not published, pinned, the speculation's or among some to keep.
+func (w *writer) collect(keep ...*node) {
 	if w.heap.isDue() {
-		roots := append(w.versions.roots(), keep.root)
+		roots := append(w.versions.roots(), keep...)
 		if w.speculation != nil {
 			roots = append(roots, w.speculation.next.root)
 		}
@@ -112,7 +113,7 @@ func (w *writer) collect(keep *version) {
 
 // derive runs a pass, and sweeps so many bytes of the extent log in it. It first collects, keeping v.
 func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*version, []digest, error) {
-	w.collect(v)
+	w.collect(v.root)
 	if oldest := v.oldest[extentLog]; sweepBytes > 0 && oldest != noAddress {
 		p.extentFloor = oldest + uint64(sweepBytes)
 	}
@@ -125,17 +126,22 @@ func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*v
 	if reached := min(o.node.oldest[extentLog], end); p.extentFloor != 0 && reached > p.extentFloor {
 		sweepBytes += min(int64(reached-p.extentFloor), int64(w.limits.extentBytes)) // extents are swept whole
 	}
-	next := v.withRoot(o.node)
-	if limit := w.budget.treeBytes(); next.memoryBytes > limit+limit/8 {
-		next = v.withRoot(w.shrink(o.node, 0, limit+limit/10))
+	next, err := w.conclude(v, p, o.node, sweepBytes)
+	return next, o.digests, err
+}
+
+// conclude returns the version that a pass has made, within the budget.
+func (w *writer) conclude(v *version, p *pass, root *node, sweptBytes int64) (*version, error) {
+	if limit := w.budget.treeBytes(); root.memoryBytes > limit+limit/8 {
+		root = w.shrink(root, 0, limit+limit/10)
 	}
-	next.copiedBytes += p.copiedBytes.Load()
-	next.SweepDebt += w.budget.sweepDebt(next.totals, p) - sweepBytes
-	next.ends = w.ends()
 	if err := w.flush(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return next, o.digests, nil
+	next := v.withRoot(root)
+	next.ends, next.copiedBytes = w.ends(), v.copiedBytes+p.copiedBytes.Load()
+	next.SweepDebt += w.budget.sweepDebt(next.totals, p) - sweptBytes
+	return next, nil
 }
 
 // growStep of stored pages are loaded between two blocks, when there is room for them again.
@@ -178,7 +184,7 @@ func (w *writer) tidy() (more bool, err error) {
 		} else if v != head {
 			w.publish(v, final, false)
 		}
-		w.collect(v)
+		w.collect(v.root)
 		return nil
 	})
 	return more, err
@@ -197,9 +203,6 @@ func (w *writer) lookAhead() {
 	}
 }
 
-// rewindEdits are undone in one pass.
-const rewindEdits = 1 << 15
-
 // rewound returns a version as a view of it sees it.
 func (w *writer) rewound(v *version, to *View) (_ *version, err error) {
 	var edits []edit
@@ -211,7 +214,7 @@ func (w *writer) rewound(v *version, to *View) (_ *version, err error) {
 		if readErr != nil {
 			return nil, readErr
 		}
-		if edits = append(edits, edit{leaf: *l, source: logged}); len(edits) == min(rewindEdits, w.limits.crowdEdits) {
+		if edits = append(edits, edit{leaf: *l, source: logged}); len(edits) == 4*w.limits.crowdEdits {
 			if undo(); err != nil {
 				return nil, err
 			}
