@@ -48,22 +48,27 @@ func (c *Chunk) Verify(root chain.Hash) error {
 		return fail("malformed prefix")
 	}
 	subtree := c.Prefix.Truncate(uint8(len(c.Siblings)))
-	leaves, size := make([]Leaf, 0, len(c.Entries)/128), 0
+	count, size := 0, 0
 	for w := range c.Writes() {
-		leaf := LeafOf(w.Key, w.Value)
-		if w.Value == nil || !subtree.Holds(&leaf.Path) {
+		if w.Value == nil {
 			return fail("an entry does not belong")
 		}
-		if n := len(leaves); n > 0 && bytes.Compare(leaves[n-1].Path[:], leaf.Path[:]) >= 0 {
-			return fail("entries out of order")
-		}
-		leaves = append(leaves, leaf)
-		size += chain.WriteOverheadBytes + len(w.Key) + len(w.Value)
+		count, size = count+1, size+w.EncodedBytes()
 	}
-	if size != len(c.Entries) || (subtree != c.Prefix && len(leaves) > 1) {
+	if size != len(c.Entries) || (subtree != c.Prefix && count > 1) {
 		return fail("malformed entries")
 	}
-	hash, path := SubtreeHash(leaves, len(c.Siblings)), c.Prefix.First()
+	var b batcher
+	leaves := b.leavesOf(c.Entries, count)
+	for i := range leaves {
+		if !subtree.Holds(&leaves[i].Path) {
+			return fail("an entry does not belong")
+		}
+		if i > 0 && bytes.Compare(leaves[i-1].Path[:], leaves[i].Path[:]) >= 0 {
+			return fail("entries out of order")
+		}
+	}
+	hash, path := b.subtreeHash(leaves, len(c.Siblings)), c.Prefix.First()
 	for depth := len(c.Siblings) - 1; depth >= 0; depth-- {
 		if Bit(&path, depth) == 0 {
 			hash = InnerHash(hash, c.Siblings[depth])

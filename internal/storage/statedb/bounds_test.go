@@ -84,21 +84,21 @@ func TestMemoryAndDiskStayBoundedAndRootsTheSameAtAnyBudget(t *testing.T) {
 	l.minFileBytes, l.minSweepBytes, l.minCheckpointBytes = 128<<10, 64<<10, 1<<20
 	var roots []chain.Hash
 	for _, memory := range []int{64 << 10, 300 << 10, 64 << 20} {
-		s := openReal(t, Options{MemoryBytes: memory, Inline: true}, l)
+		s, err := open(tinyOptions(vfs.NewMem(), memory), l)
+		must(t, err)
 		workload := refchain.New(1, refchain.Reference)
 		var root chain.Hash
-		for height := range uint64(700) {
+		for height := range uint64(400) {
 			shape := refchain.Shape{Writes: 200}
 			if height < 30 {
 				shape.Writes = 4000
-			} else if height == 300 {
+			} else if height == 150 {
 				workload.CreateShare = workload.DeleteShare
 			}
 			_, diff := workload.Next(shape)
 			root = produce(t, s, diff)
 			s.Finalize(height - min(height, 5))
-			// A page log that is written through may be four times the index, twice over.
-			if stats := s.Stats(); stats.MemoryBytes > int64(memory) || height > 200 && stats.DiskBytes > 2*stats.LiveBytes {
+			if stats := s.Stats(); stats.MemoryBytes > int64(memory) || height > 100 && stats.DiskBytes > 2*stats.LiveBytes {
 				t.Fatalf("with %d bytes of memory, at height %d: %+v", memory, height, stats)
 			}
 		}

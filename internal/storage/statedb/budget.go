@@ -45,16 +45,16 @@ func (b budget) spillLoadBytes(root totals) int64 {
 	return min(b.spareBytes(root)/8, 1<<30) + b.taskBytes
 }
 
-// sweepDebt is how much more of the extent log is due after a pass.
+// sweepDebt is how much more of the extent log is due after a pass, and so many more bytes in the value log.
 //
 // If the sweep takes n new leaves to go once round the state, the page that it is about to reach has
 // waited for all of them and the one behind it for none, so n/2 are waiting.
-func (b budget) sweepDebt(root totals, p *pass) int64 {
+func (b budget) sweepDebt(root totals, p *pass, valueBytes int64) int64 {
 	room := max(b.treeBytes()-b.fixedBytes(root), 0) / int64(leafBytes)
 	perLeaf := min(max(root.extentBytes/(2*room+1), b.minSweepPerLeaf), b.maxSweepPerLeaf)
 	// Keys that are written again and again, and a budget that has shrunk, leave more than that.
 	excess := min(max(float64(2*int64(root.waiting)*perLeaf)/float64(root.extentBytes+1), 1), 2)
-	debt := max(int64(float64(p.addedLeaves.Load()*perLeaf)*excess*excess), p.loggedBytes.Load()*sweepPerValueByte)
+	debt := max(int64(float64(p.addedLeaves.Load()*perLeaf)*excess*excess), valueBytes*sweepPerValueByte)
 	// A page that could not wait leaves garbage in the middle of the log, which only the sweep reaches.
 	if end := p.logs[extentLog].end.Load(); int64(end-min(root.oldest[extentLog], end)) > root.extentBytes+root.extentBytes/5 {
 		debt += 4 * p.overflowBytes.Load()

@@ -144,7 +144,9 @@ func (d *disk) readAll(kind int, wants []want, space *arena) error {
 	if d.closed {
 		return errClosed
 	}
-	err := d.readTogether(kind, wants, space, d.direct.Load())
+	// A query reads one bucket or one value, often a popular one, which the page cache may as well keep.
+	query := len(wants) == 1 && wants[0].size <= d.limits.bucketBytes
+	err := d.readTogether(kind, wants, space, d.direct.Load() && !query)
 	if !errors.Is(err, ErrCorrupt) {
 		return err
 	}

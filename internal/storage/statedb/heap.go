@@ -41,8 +41,6 @@ const (
 	longRun = 255
 	// A slab is far larger than any page.
 	minSlabBits, maxSlabBits = 11, 16
-	// garbageShare of the live bytes may be garbage before a collection.
-	garbageShare = 12
 )
 
 func newHeap(budgetBytes int64) *heap {
@@ -53,28 +51,47 @@ func newHeap(budgetBytes int64) *heap {
 func unitsFor(dataBytes int) uint32 { return uint32((2*nodeBytes - 1 + int64(dataBytes)) / nodeBytes) }
 
 // newNode returns a node with room for some data, which may have anything in it.
-func (h *heap) newNode(dataBytes int) *node {
+func (t trees) newNode(dataBytes int) *node {
 	length := unitsFor(dataBytes)
-	if h == nil {
+	if t.heap == nil {
 		return &node{data: make([]byte, dataBytes), totals: totals{memoryBytes: int64(length) * nodeBytes}}
 	}
-	h.mu.Lock()
-	unit := h.take(length)
-	b := h.slabs[unit>>h.slabBits].bytes[int64(unit&(1<<h.slabBits-1))*nodeBytes:]
-	h.mu.Unlock()
+	from := t.stock
+	if from == nil || dataBytes > 0 {
+		from = &stock{}
+		from.fill(t.heap, length, length)
+	} else if len(from.bytes) == 0 {
+		from.fill(t.heap, minStock, maxStock)
+	}
+	b := from.bytes
 	clear(b[:nodeBytes]) // as bytes, since Go's collector looks at any pointer that is overwritten
 	n := (*node)(unsafe.Pointer(&b[0]))
-	if n.unit, n.memoryBytes = unit, int64(length)*nodeBytes; dataBytes > 0 {
+	if n.unit, n.memoryBytes = from.unit, int64(length)*nodeBytes; dataBytes > 0 {
 		n.data = b[nodeBytes:][:dataBytes:dataBytes]
 	}
+	from.unit, from.bytes = from.unit+length, b[n.memoryBytes:]
 	return n
 }
 
+// stock is room for a few inner nodes, so that a task need not take the heap's lock for each. A collection voids it.
+type stock struct {
+	unit  uint32
+	bytes []byte
+}
+
+const minStock, maxStock = 4, 16
+
+func (s *stock) fill(h *heap, least, most uint32) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	r := h.take(least, most)
+	s.unit, s.bytes = r.unit, h.slabs[r.unit>>h.slabBits].bytes[int64(r.unit&(1<<h.slabBits-1))*nodeBytes:][:int64(r.length)*nodeBytes]
+}
+
 // take uses the shortest run that will do. Later slabs are used only when the earlier have none, and so they empty.
-func (h *heap) take(length uint32) uint32 {
-	h.newUnits += int64(length)
+func (h *heap) take(least, most uint32) run {
 	for {
-		list := nextBit(h.filled[:], int(min(length, longRun)), 0)
+		list := nextBit(h.filled[:], int(min(least, longRun)), 0)
 		if list > longRun {
 			h.sweepNext()
 			continue
@@ -84,9 +101,10 @@ func (h *heap) take(length uint32) uint32 {
 		if h.free[list] = h.free[list][:last]; last == 0 {
 			h.filled[list/64] &^= 1 << (list % 64)
 		}
-		if r.length >= length {
+		if length := min(r.length, most); length >= least {
 			h.addFree(run{r.unit + length, r.length - length})
-			return r.unit
+			h.newUnits += int64(length)
+			return run{r.unit, length}
 		}
 	}
 }
@@ -130,7 +148,10 @@ func (h *heap) sweepNext() {
 	h.swept++
 }
 
-func (h *heap) isDue() bool { return h.newUnits > h.liveUnits/garbageShare }
+// isDue allows from an eighth of the live bytes to all of them again in garbage, as far as there is room.
+func (h *heap) isDue(roomBytes int64) bool {
+	return h.newUnits > min(max(roomBytes/nodeBytes-h.liveUnits, h.liveUnits/8), h.liveUnits)
+}
 
 // collect frees all but some trees. Nothing may be allocated meanwhile.
 func (h *heap) collect(roots []*node) {
@@ -145,9 +166,15 @@ func (h *heap) collect(roots []*node) {
 	// It goes a level at a time, so that the waits for memory overlap.
 	level, next := append(h.frontier[0], roots...), h.frontier[1]
 	for ; len(level) > 0; level, next = next, emptied(level) {
-		for _, n := range level {
-			if h.mark(n) && n.isInner() {
-				next = append(next, n.child[0], n.child[1])
+		for batch := range slices.Chunk(level, 128) {
+			var units [128]uint32
+			for i, n := range batch {
+				units[i] = n.unit
+			}
+			for i, n := range batch {
+				if h.mark(units[i], unitsFor(len(n.data))) && n.isInner() {
+					next = append(next, n.child[0], n.child[1])
+				}
 			}
 		}
 	}
@@ -162,13 +189,12 @@ func (h *heap) collect(roots []*node) {
 	}
 }
 
-// mark says whether the node had not been marked yet.
-func (h *heap) mark(n *node) bool {
-	marked, at := h.slabs[n.unit>>h.slabBits].marked, n.unit&(1<<h.slabBits-1)
+// mark says whether a node had not been marked yet.
+func (h *heap) mark(unit, length uint32) bool {
+	marked, at := h.slabs[unit>>h.slabBits].marked, unit&(1<<h.slabBits-1)
 	if marked[at/64]>>(at%64)&1 == 1 {
 		return false
 	}
-	length := unitsFor(len(n.data))
 	h.liveUnits += int64(length)
 	for end := at + length; at < end; at = at&^63 + 64 {
 		marked[at/64] |= (1<<(end-at) - 1) << (at % 64)

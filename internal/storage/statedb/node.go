@@ -47,7 +47,8 @@ func (n *node) isInner() bool { return n.child[0] != nil }
 // trees makes nodes in a heap, and moves them between that and the disk.
 type trees struct {
 	*disk
-	heap *heap
+	heap  *heap
+	stock *stock // nil if several goroutines use it
 }
 
 // aside is for nodes that no version will have.
@@ -58,7 +59,7 @@ func (t trees) newInner(left, right *node, depth uint8) *node {
 	if t.heap != nil && min(left.unit, right.unit) == 0 {
 		panic("a node of a version would point outside the heap")
 	}
-	n := t.heap.newNode(0)
+	n := t.newNode(0)
 	n.child, n.keys, n.marked = [2]*node{left, right}, min(left.keys+right.keys, many), 0b11
 	n.extentBytes, n.waiting = left.extentBytes+right.extentBytes, left.waiting+right.waiting
 	n.memoryBytes += left.memoryBytes + right.memoryBytes
@@ -89,7 +90,7 @@ func (t trees) newPageNode(old page, leaves []leaf) *node {
 			size += leafBytes
 		}
 	}
-	n := t.heap.newNode(size)
+	n := t.newNode(size)
 	copy(n.data, old[:fixed])
 	waiting = overlay(recordsIn[leaf](n.data[fixed:])[:0], waiting, leaves)
 	n.oldest, n.extentBytes, n.waiting = [treeLogs]uint64{noAddress, noAddress, noAddress}, int64(old.wantExtent().size), uint32(len(waiting))
@@ -159,7 +160,7 @@ func (t trees) decode(b []byte, depth uint8) (n *node, rest []byte) {
 		n.hash = hash
 		return n, b
 	}
-	n = t.heap.newNode(pointerBytes)
+	n = t.newNode(pointerBytes)
 	n.stored, n.keys, n.hash, rest = true, count(tag), hash, b[stubBytes:]
 	b = b[copy(n.data, b):]
 	word := func(i int) uint64 { return binary.BigEndian.Uint64(b[8+8*i:]) }

@@ -27,7 +27,7 @@ type pass struct {
 	keepUndo               bool
 
 	// What it has done.
-	addedLeaves, loggedBytes, overflowBytes, copiedBytes atomic.Int64
+	addedLeaves, overflowBytes, copiedBytes atomic.Int64
 
 	undoLeaves []*[]leaf // of each task, in path order
 	mu         sync.Mutex

@@ -62,6 +62,7 @@ func (d *disk) checkPage(n *node, at proof.Prefix) error {
 func (s *Store) scrubHistory(ctx context.Context) error {
 	v, pin := s.versions.retainHead()
 	defer s.versions.release(pin)
+	s.versions.movePin(pin, nil)
 	for height, p := v.Block.Height, v.History.Links[0]; height > v.History.Oldest; height-- {
 		data, err := s.disk.uncached(p)
 		if err = cmp.Or(err, ctx.Err()); err != nil {

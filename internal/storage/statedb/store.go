@@ -46,7 +46,7 @@ func open(o Options, l limits) (*Store, error) {
 	d.logs[pageLog].mirror = d.logs[mirrorLog]
 	s := &Store{disk: d, versions: &versions{pins: map[*pin]struct{}{}}, summaries: &summaries{disk: d, known: map[spanID]undo{}}}
 	s.checkpointer = &checkpointer{disk: d, directory: directory{o.FS, o.Dir}, genesis: o.Genesis, versions: s.versions, summaries: s.summaries}
-	t := trees{d, newHeap(b.bytes)}
+	t := trees{disk: d, heap: newHeap(b.bytes)}
 	head, err := s.checkpointer.recover(t)
 	if err != nil {
 		return nil, errors.Join(err, d.close())

@@ -227,7 +227,7 @@ func (w *worker) logValues() {
 	}
 	values := w.rewriter.out[:0]
 	each(func(e *edit) { values = append(values, w.pass.bytesOf(e)...) })
-	at := w.pass.logValue(values)
+	at := w.pass.logs[valueLog].append(values)
 	each(func(e *edit) {
 		e.setPlace(at, e.size())
 		at += uint64(e.size())
@@ -236,11 +236,6 @@ func (w *worker) logValues() {
 }
 
 func (p *pass) bytesOf(e *edit) []byte { return p.sources[e.source][e.offset:][:e.size()] }
-
-func (p *pass) logValue(entries []byte) uint64 {
-	p.loggedBytes.Add(int64(len(entries)))
-	return p.logs[valueLog].append(entries)
-}
 
 // readBuckets also finds the touched groups, and hashes their entries.
 func (w *worker) readBuckets() (err error) {
@@ -281,6 +276,7 @@ func (b *bucket) touchedGroups(groups []touchedGroup, entries []entry, first uin
 // build makes the new nodes and describes their hashes.
 func (w *worker) build() (err error) {
 	buckets, groups, copied, added := w.buckets, w.groups, int64(0), int64(0)
+	nodes := trees{w.pass.disk, w.pass.heap, new(stock)}
 	for i := range w.steps {
 		s := &w.steps[i]
 		var b built
@@ -291,7 +287,7 @@ func (w *worker) build() (err error) {
 		case joinHalves:
 			left, right := w.built[len(w.built)-2], w.built[len(w.built)-1]
 			w.built = w.built[:len(w.built)-2]
-			b = built{w.pass.newInner(left.node, right.node, s.at.Len), w.join(left.timeline, right.timeline)}
+			b = built{nodes.newInner(left.node, right.node, s.at.Len), w.join(left.timeline, right.timeline)}
 		case addLeaves:
 			b.node = w.withLeaves(s.node, s.edits)
 			added += int64(b.node.waiting - s.node.waiting)
@@ -433,7 +429,7 @@ func (p *pass) replaced(path *path, stored *entry, waiting *leaf) leaf {
 	l := leaf{path: *path}
 	if stored != nil {
 		l.hash = stored.leafSum
-		l.setPlace(p.logValue(stored.raw), len(stored.raw))
+		l.setPlace(p.logs[valueLog].append(stored.raw), len(stored.raw))
 	}
 	return l
 }

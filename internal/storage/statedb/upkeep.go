@@ -105,6 +105,7 @@ func (u *upkeep) sweep(ctx context.Context) (err error) {
 func (u *upkeep) summarize(ctx context.Context) error {
 	v, pin := u.store.versions.retainHead()
 	defer u.store.versions.release(pin)
+	u.store.versions.movePin(pin, nil)
 	return u.store.summaries.catchUp(ctx, v.Block.Height, v.History)
 }
 

@@ -102,7 +102,7 @@ func (l *limits) sweepStep() int64 { return 32 * l.minSweepBytes }
 
 // collect may free any tree that is not published, pinned, the speculation's or among some to keep.
 func (w *writer) collect(keep ...*node) {
-	if w.heap.isDue() {
+	if w.heap.isDue(w.budget.versionBytes()) {
 		roots := append(w.versions.roots(), keep...)
 		if w.speculation != nil {
 			roots = append(roots, w.speculation.next.root)
@@ -140,7 +140,7 @@ func (w *writer) conclude(v *version, p *pass, root *node, sweptBytes int64) (*v
 	}
 	next := v.withRoot(root)
 	next.ends, next.copiedBytes = w.ends(), v.copiedBytes+p.copiedBytes.Load()
-	next.SweepDebt += w.budget.sweepDebt(next.totals, p) - sweptBytes
+	next.SweepDebt += w.budget.sweepDebt(next.totals, p, int64(next.ends[valueLog]-v.ends[valueLog])) - sweptBytes
 	return next, nil
 }
 

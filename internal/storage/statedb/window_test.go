@@ -1,0 +1,70 @@
+package statedb
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// openSpilling returns a store for which a chain is final, and calls a function before each read of a spill.
+func openSpilling(t *testing.T, head *modelBlock, memory int, onRead func(fs vfs.FS)) (*Store, vfs.FS) {
+	fs := vfs.NewMem()
+	s := openTiny(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && filepath.Base(op.Path) == spillName {
+			onRead(fs)
+		}
+		return nil
+	})), memory)
+	s.Finalize(head.Ref.Height)
+	return s, fs
+}
+
+func TestAReplayFindsAWrongRootAtAnyBlockThoughTheNextIsRight(t *testing.T) {
+	eachSeed(t, 2, func(t *testing.T, seed uint64) {
+		random, spills := seeded(seed), 0
+		head := genesis.grow(random, 3, modelKeys, 0).grow(random, 24, 60, 0.2)
+		for bad := head; bad != genesis; bad = bad.parent {
+			s, fs := openSpilling(t, head, tinyMemories[bad.Ref.Height%3], func(vfs.FS) { spills++ })
+			want := WrongRootError{Block: bad.Ref, Signed: chain.Hash{7}, Computed: bad.Root}
+			bad.Root = want.Signed
+			err := resume(t, s, head)
+			if got, ok := errors.AsType[*WrongRootError](err); !ok || *got != want || s.Head() != bad.parent.Ref {
+				t.Fatalf("it is at %s after a wrong root at %s, and said: %v", s.Head(), bad.Ref, err)
+			}
+			bad.Root = want.Computed
+			must(t, errors.Join(compare(t, s, bad.parent, keyOf(1)), resume(t, s, head), s.Scrub(t.Context())))
+			if left := filesOf(t, fs, filepath.Ext(spillName)); len(left) > 0 {
+				t.Fatal(left, "is left")
+			}
+		}
+		if spills == 0 {
+			t.Error("nothing was spilled")
+		}
+	})
+}
+
+func TestASpillThatIsDamagedOrCancelledCostsOnlyItsOwnWork(t *testing.T) {
+	random := seeded(1)
+	head := genesis.grow(random, 3, modelKeys, 0).grow(random, 24, 60, 0.2)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for i, harm := range []func(vfs.FS){func(fs vfs.FS) { flipBit(t, fs, random, filepath.Ext(spillName)) }, func(vfs.FS) { cancel() }} {
+		harming := true
+		s, _ := openSpilling(t, head, 1, func(fs vfs.FS) {
+			if harming {
+				harm(fs)
+			}
+		})
+		if err := s.Apply(ctx, head.after(0)); !errors.Is(err, []error{ErrSpillDamaged, context.Canceled}[i]) {
+			t.Fatal(err)
+		}
+		harming = false
+		must(t, errors.Join(s.Damage(), resume(t, s, head), compare(t, s, head)))
+	}
+}
