@@ -119,6 +119,6 @@ func sizes(s store) []any {
 	stats := s.stats()
 	return []any{
 		"live_mb", stats.LiveBytes / megabyte, "disk_mb", stats.DiskBytes / megabyte,
-		"undo_mb", stats.UndoBytes / megabyte, "pages_mb", stats.MemoryBytes / megabyte, "waiting", stats.WaitingLeaves,
+		"undo_mb", stats.UndoBytes / megabyte, "pages_mb", stats.MemoryBytes / megabyte, "heap_mb", stats.HeapBytes / megabyte, "waiting", stats.WaitingLeaves,
 	}
 }

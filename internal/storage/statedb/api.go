@@ -56,6 +56,7 @@ type Stats struct {
 	UndoBytes     int64 // of those, history, less its values
 	LiveBytes     int64 // the head's extents
 	MemoryBytes   int64 // the head's nodes and pages
+	HeapBytes     int64 // those of all versions, with their garbage
 	WaitingLeaves int64
 	WrittenBytes  int64 // to the logs, since the state was empty
 	Reads         int64 // since the store was opened

@@ -73,13 +73,13 @@ type draft struct {
 
 // write adds to a draft. A later write to a key replaces an earlier one.
 func (w *writer) write(d draft, sources ...[]byte) (draft, error) {
-	p := w.newPass(d.next, d.next.Block.Height+1, sources)
-	p.keepUndo = true
-	next, _, err := w.derive(d.next, p, w.workers.prepare(sources, nil), w.overdue(d.next))
+	p, edits := w.newPass(d.next, d.next.Block.Height+1, sources), w.workers.prepare(sources, nil)
+	p.recordUndo(len(edits))
+	next, _, err := w.derive(d.next, p, edits, w.overdue(d.next))
 	if err != nil {
 		return draft{}, err
 	}
-	return draft{next, d.replaced.then(p.undo())}, nil
+	return draft{next, d.replaced.then(p.sortedUndo())}, nil
 }
 
 // applyBlock applies a block above finality.
@@ -99,7 +99,7 @@ func (w *writer) applyBlock(v *version, b *Block, seal sealer) (_ *version, err 
 	if next.root.hash != b.Root {
 		return nil, w.blame(v, b, next.root.hash)
 	}
-	next.Block = b.Ref
+	next.Block, next.hints = b.Ref, v.hints.with(d.replaced.hints, w.budget.hintBytes())
 	if next.History, err = w.extend(v, d.replaced); err != nil {
 		return nil, err
 	}

@@ -20,10 +20,15 @@ const (
 // treeBytes are for the head's nodes and pages.
 func (b budget) treeBytes() int64 { return b.bytes / 8 * 6 }
 
-// versionBytes are for those and the recent versions together.
+// recentBytes are for those and its recent ancestors together.
+func (b budget) recentBytes() int64 { return b.bytes / 16 * 13 }
+
+// versionBytes are for all versions.
 func (b budget) versionBytes() int64 { return b.bytes / 8 * 7 }
 
 func (b budget) cachedRecords() int { return max(int(b.bytes/64)/(b.tableLeaves*leafBytes), 64) }
+
+func (b budget) hintBytes() int { return int(b.bytes / 48) }
 
 func (b budget) prefetchBytes() int { return int(min(b.bytes/16, 1<<30)) }
 

@@ -21,8 +21,9 @@ type checkpointer struct {
 	versions  *versions
 	summaries *summaries
 
-	mu   sync.Mutex // held throughout a checkpoint
-	last atomic.Pointer[checkpoint]
+	mu      sync.Mutex // held throughout a checkpoint
+	storing sync.Mutex
+	last    atomic.Pointer[checkpoint]
 }
 
 // checkpoint is what is remembered of the last one.
@@ -91,9 +92,8 @@ func (c *checkpointer) flush() error {
 func (c *checkpointer) save(v *version, pin *pin, blocks int64) (err error) {
 	next := &checkpoint{position: v.position, sequence: c.last.Load().sequence + 1, needs: v.floors(), made: v.ends, blocks: blocks}
 	m := &manifest{Format: format, Sequence: next.sequence, Genesis: c.genesis.Hash, position: v.position, Summaries: c.summaries.above(v.History.Oldest)}
-	m.tree = c.encode(nil, v.root, 0, c.limits.residentLevels)
+	m.tree = c.storeTree(v.root, pin)
 	m.Ends = c.ends()
-	c.versions.release(pin) // only this goroutine removes files
 	for i, l := range c.logs {
 		if m.Files[i], err = l.sync(m.Ends[i]); err != nil {
 			return err
@@ -113,6 +113,31 @@ func (c *checkpointer) save(v *version, pin *pin, blocks int64) (err error) {
 	next.written, next.fileBytes = sum(m.Ends)+2*uint64(len(m.file)), int64(len(m.file))
 	c.last.Store(next)
 	return c.disk.flush()
+}
+
+// storeTree lets go of each part as soon as it is stored, since the head is copying pages meanwhile. It releases
+// the pin: only a checkpoint removes files.
+func (c *checkpointer) storeTree(root *node, pin *pin) (encoded []byte) {
+	c.storing.Lock()
+	defer c.storing.Unlock()
+	defer c.versions.release(pin)
+	for rest, depths := []*node{root}, []uint8{0}; len(rest) > 0; {
+		last := len(rest) - 1
+		n, depth := rest[last], depths[last]
+		if rest, depths = slices.Clone(rest[:last]), depths[:last]; n.isInner() && depth < c.limits.residentLevels {
+			encoded, rest, depths = appendInner(encoded, n), append(rest, n.child[1], n.child[0]), append(depths, depth+1, depth+1)
+		} else {
+			encoded = c.encode(encoded, n, depth, depth)
+		}
+		c.versions.movePin(pin, rest...)
+	}
+	return encoded
+}
+
+// awaitTree returns once no checkpoint holds a tree.
+func (c *checkpointer) awaitTree() {
+	c.storing.Lock()
+	defer c.storing.Unlock()
 }
 
 func (c *checkpointer) restoreNames() error {

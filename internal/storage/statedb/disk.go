@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// sectorBytes aligns direct reads. It suits disks with sectors of either usual size.
-	sectorBytes = 4096
 	// Two reads become one if at most gapBytes lie between them, up to maxReadBytes.
 	gapBytes     = 4096
 	maxReadBytes = 512 << 10
@@ -86,10 +84,7 @@ func (d *disk) record(kind int, p pointer) ([]byte, error) {
 	if err := r.do(); err != nil {
 		return nil, err
 	}
-	if checksum(r.into) != p.Sum {
-		return nil, d.logs[kind].mismatch(p.At)
-	}
-	return r.into, nil
+	return d.logs[kind].checked(p, r.into)
 }
 
 // pageRecord is record for the page log, or else its mirror.
@@ -172,9 +167,9 @@ func (d *disk) readTogether(kind int, wants []want, space *arena, direct bool) e
 		n, end := adjacent(wants, s.end.Load())
 		r, align := read{segment: s, file: s.file}, 1
 		if direct {
-			s.openDirect.Do(func() { s.direct = openDirect(d.logs[kind].fs, s.name) })
+			s.openDirect.Do(func() { s.direct, s.sectorBytes = openDirect(d.logs[kind].fs, s.name) })
 			if s.direct != nil {
-				r.file, align = s.direct, sectorBytes
+				r.file, align = s.direct, s.sectorBytes
 			}
 		}
 		r.offset = int64(wants[0].at-s.start) &^ int64(align-1)

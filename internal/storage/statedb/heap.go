@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/tessel-network/tessel/internal/util/hugepages"
@@ -27,7 +28,7 @@ type heap struct {
 	filled [longRun/64 + 1]uint64
 
 	liveUnits, newUnits int64 // at the last collection, and since
-	frontier            [2][]*node
+	liveBytes           atomic.Int64
 }
 
 type slab struct {
@@ -155,6 +156,8 @@ func (h *heap) isDue(roomBytes int64) bool {
 
 // collect frees all but some trees. Nothing may be allocated meanwhile.
 func (h *heap) collect(roots []*node) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	for i := range h.free {
 		h.free[i] = h.free[i][:0]
 	}
@@ -163,22 +166,22 @@ func (h *heap) collect(roots []*node) {
 	}
 	spare := h.newUnits + h.newUnits/2
 	h.filled, h.swept, h.liveUnits, h.newUnits = [len(h.filled)]uint64{}, 0, 0, 0
-	// It goes a level at a time, so that the waits for memory overlap.
-	level, next := append(h.frontier[0], roots...), h.frontier[1]
-	for ; len(level) > 0; level, next = next, emptied(level) {
-		for batch := range slices.Chunk(level, 128) {
-			var units [128]uint32
-			for i, n := range batch {
-				units[i] = n.unit
-			}
-			for i, n := range batch {
-				if h.mark(units[i], unitsFor(len(n.data))) && n.isInner() {
-					next = append(next, n.child[0], n.child[1])
-				}
+	for stack := slices.Clone(roots); len(stack) > 0; {
+		// It loads from many nodes before it looks at any, so that the waits for memory overlap.
+		var batch [128]*node
+		var units [len(batch)]uint32
+		count := copy(batch[:], stack[max(len(stack)-len(batch), 0):])
+		stack = stack[:len(stack)-count]
+		for i, n := range batch[:count] {
+			units[i] = n.unit
+		}
+		for i, n := range batch[:count] {
+			if h.mark(units[i], unitsFor(len(n.data))) && n.isInner() {
+				stack = append(stack, n.child[0], n.child[1])
 			}
 		}
 	}
-	h.frontier = [2][]*node{level, next}
+	h.liveBytes.Store(h.liveUnits * nodeBytes)
 
 	wanted := h.liveUnits + spare
 	for i, s := range h.slabs {
@@ -200,4 +203,13 @@ func (h *heap) mark(unit, length uint32) bool {
 		marked[at/64] |= (1<<(end-at) - 1) << (at % 64)
 	}
 	return true
+}
+
+func (h *heap) bytes() (total int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, s := range h.slabs {
+		total += int64(len(s.bytes))
+	}
+	return total
 }

@@ -30,7 +30,10 @@ func (l *leaf) mark() (keys count, marked uint32) {
 }
 
 // reverseDiff is what some writes have replaced.
-type reverseDiff struct{ leaves, marks []leaf }
+type reverseDiff struct {
+	leaves, marks []leaf
+	hints         hints
+}
 
 // then adds what later writes have replaced.
 func (r reverseDiff) then(later reverseDiff) reverseDiff {
@@ -38,7 +41,7 @@ func (r reverseDiff) then(later reverseDiff) reverseDiff {
 		return later
 	}
 	both := func(newer, older []leaf) []leaf { return overlay(make([]leaf, 0, len(newer)+len(older)), newer, older) }
-	return reverseDiff{both(later.leaves, r.leaves), both(later.marks, r.marks)}
+	return reverseDiff{both(later.leaves, r.leaves), both(later.marks, r.marks), slices.Concat(r.hints, later.hints)}
 }
 
 // undo is a reverseDiff on disk, of one block or several.
@@ -192,7 +195,7 @@ func (s *summaries) wayBack(from uint64, l links, to uint64, levels int) (p past
 
 // leavesUnder lists what the keys under a prefix had, as far as that has changed.
 func (d *disk) leavesUnder(p past, at proof.Prefix) (leaves []leaf, err error) {
-	for l, err := range merge(d.cached, p.leaves(), at.Bits, lastOf(at.Bits, at.Len)) {
+	for l, err := range d.merge(p.leaves(), at.Bits, lastOf(at.Bits, at.Len)) {
 		if err != nil {
 			return nil, err
 		}
@@ -205,7 +208,7 @@ func (d *disk) leavesUnder(p past, at proof.Prefix) (leaves []leaf, err error) {
 func (d *disk) marksUnder(p past, at proof.Prefix, wanted uint32) (marks [1 << markEvery]*leaf, err error) {
 	for i := 0; i < len(p) && wanted != 0; i++ {
 		first := markIndex(proof.Prefix{Bits: at.Bits, Len: at.Len + markEvery})
-		for l, err := range merge(d.cached, []table{p[i].Marks}, first, first+uint64(len(marks))-1) {
+		for l, err := range d.merge([]table{p[i].Marks}, first, first+uint64(len(marks))-1) {
 			if err != nil {
 				return marks, err
 			}

@@ -75,8 +75,9 @@ type segment struct {
 	name   string
 	file   vfs.File // nil if it is lost
 
-	openDirect sync.Once
-	direct     vfs.File // bypasses the page cache; may be nil
+	openDirect  sync.Once
+	direct      vfs.File // bypasses the page cache; may be nil
+	sectorBytes int
 }
 
 // log is a sequence of bytes that grows at one end and is dropped from the other.
@@ -318,6 +319,13 @@ func (l *log) find(at uint64) (*segment, error) {
 		return nil, readError(all[i].name, fs.ErrNotExist)
 	}
 	return all[i], nil
+}
+
+func (l *log) checked(p pointer, data []byte) ([]byte, error) {
+	if checksum(data) != p.Sum {
+		return nil, l.mismatch(p.At)
+	}
+	return data, nil
 }
 
 // mismatch is the error for bytes that are not those that were written.

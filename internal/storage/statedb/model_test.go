@@ -136,7 +136,7 @@ func must(t testing.TB, err error) {
 func seeded(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
 
 // tinyMemories keep none, some and all of a model's pages in memory.
-var tinyMemories = []int{1, 24 << 10, 1 << 20}
+var tinyMemories = []int{1, 24 << 10, 16 << 20}
 
 func tinyOptions(fs vfs.FS, memory int) Options {
 	return Options{FS: fs, Dir: "state", Genesis: genesis.Ref, MemoryBytes: memory, Workers: 1, Inline: true}

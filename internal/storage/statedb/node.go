@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sync/errgroup"
@@ -47,8 +48,9 @@ func (n *node) isInner() bool { return n.child[0] != nil }
 // trees makes nodes in a heap, and moves them between that and the disk.
 type trees struct {
 	*disk
-	heap  *heap
-	stock *stock // nil if several goroutines use it
+	heap      *heap
+	preloaded []want // records of the page log, by address
+	stock     *stock // nil if several goroutines use it
 }
 
 // aside is for nodes that no version will have.
@@ -128,8 +130,7 @@ const (
 // encode appends the inner nodes above a depth in preorder, and stores what hangs from them.
 func (d *disk) encode(b []byte, n *node, depth, limit uint8) []byte {
 	if n.isInner() && depth < limit {
-		b = append(append(b, innerTag), n.hash[:]...)
-		return d.encode(d.encode(b, n.child[0], depth+1, limit), n.child[1], depth+1, limit)
+		return d.encode(d.encode(appendInner(b, n), n.child[0], depth+1, limit), n.child[1], depth+1, limit)
 	}
 	b = append(append(b, byte(n.keys)), n.hash[:]...)
 	oldest := n.oldest
@@ -149,6 +150,8 @@ func (d *disk) encode(b []byte, n *node, depth, limit uint8) []byte {
 	}
 	return b
 }
+
+func appendInner(b []byte, n *node) []byte { return append(append(b, innerTag), n.hash[:]...) }
 
 // decode reads what encode wrote, once that has passed its checksum.
 func (t trees) decode(b []byte, depth uint8) (n *node, rest []byte) {
@@ -174,7 +177,7 @@ func (t trees) load(n *node, depth uint8) (*node, error) {
 	if !n.stored {
 		return n, nil
 	}
-	record, err := t.pageRecord(pointerIn(n.data))
+	record, err := t.recordOf(pointerIn(n.data))
 	if err != nil {
 		return nil, err
 	}
@@ -185,6 +188,37 @@ func (t trees) load(n *node, depth uint8) (*node, error) {
 	loaded := t.newPageNode(record, nil)
 	loaded.hash, loaded.keys = n.hash, n.keys
 	return loaded, nil
+}
+
+// preload reads, in one batch, the records of those of some nodes that are stored. If that fails, load will say why.
+func (t trees) preload(nodes []*node, space *arena) trees {
+	var wants []want
+	for _, n := range nodes {
+		if n.stored {
+			wants = append(wants, want{at: pointerIn(n.data).At, size: int(pointerIn(n.data).Size)})
+		}
+	}
+	byAddress := func(a, b want) int { return cmp.Compare(a.at, b.at) }
+	if slices.SortFunc(wants, byAddress); len(wants) > 1 && t.readAll(pageLog, wants, space) == nil {
+		t.preloaded = wants
+	}
+	return t
+}
+
+func (t trees) recordOf(p pointer) ([]byte, error) {
+	i, found := slices.BinarySearchFunc(t.preloaded, p.At, func(w want, at uint64) int { return cmp.Compare(w.at, at) })
+	if found && checksum(t.preloaded[i].data) == p.Sum {
+		return t.preloaded[i].data, nil
+	}
+	return t.pageRecord(p)
+}
+
+// appendBelow appends what hangs from the first levels of a subtree.
+func appendBelow(list []*node, n *node, levels int) []*node {
+	if levels == 0 || !n.isInner() {
+		return append(list, n)
+	}
+	return appendBelow(appendBelow(list, n.child[0], levels-1), n.child[1], levels-1)
 }
 
 // shrink stores the rightmost parts of a subtree until the rest fits some memory, or only the top is left.
@@ -222,6 +256,11 @@ func (t trees) grow(n *node, depth uint8, bytes int64, parallel bool) (*node, er
 	}
 	if !loaded.isInner() {
 		return loaded, nil
+	}
+	if depth%recordLevels == 0 {
+		r := t.newReader(nil)
+		defer r.release()
+		t = t.preload(appendBelow(nil, loaded, recordLevels), &r.space)
 	}
 	bytes -= loaded.memoryBytes - n.memoryBytes
 	left, child := loaded.child[0], loaded.child

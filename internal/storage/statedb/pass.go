@@ -24,15 +24,15 @@ type pass struct {
 	extentFloor, pageFloor uint64
 	prefetched             *prefetched // may be nil
 	storeCopies            bool        // changed pages leave memory
+	hints                  hints
 	keepUndo               bool
 
 	// What it has done.
 	addedLeaves, overflowBytes, copiedBytes atomic.Int64
 
-	undoLeaves []*[]leaf // of each task, in path order
-	mu         sync.Mutex
-	undoMarks  []leaf
-	err        error
+	replaced reverseDiff // each task fills in its share of the leaves and hints
+	mu       sync.Mutex
+	err      error
 }
 
 // outcome is a new subtree, and its hash after the first block and each later one that writes to it.
@@ -54,19 +54,14 @@ func (p *pass) run(n *node, at proof.Prefix, edits []edit) (result outcome, err 
 	return result, cmp.Or(p.flush(), p.err)
 }
 
-// undo returns what the edits have replaced.
-func (p *pass) undo() (u reverseDiff) {
-	total := 0
-	for _, part := range p.undoLeaves {
-		total += len(*part)
-	}
-	u.leaves = make([]leaf, 0, total)
-	for _, part := range p.undoLeaves {
-		u.leaves = append(u.leaves, *part...)
-	}
-	u.marks = p.undoMarks
-	slices.SortFunc(u.marks, func(a, b leaf) int { return cmp.Compare(a.path.bits(), b.path.bits()) })
-	return u
+// recordUndo is called before a pass of so many edits, and sortedUndo after it.
+func (p *pass) recordUndo(edits int) {
+	p.keepUndo, p.replaced = true, reverseDiff{make([]leaf, 0, edits), make([]leaf, 0, edits+edits/4), make(hints, 0, edits)}
+}
+
+func (p *pass) sortedUndo() reverseDiff {
+	slices.SortFunc(p.replaced.marks, func(a, b leaf) int { return cmp.Compare(a.path.bits(), b.path.bits()) })
+	return p.replaced
 }
 
 func (p *pass) fail(err error) {
@@ -78,7 +73,7 @@ func (p *pass) fail(err error) {
 func (p *pass) addMarks(marks ...leaf) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.undoMarks = append(p.undoMarks, marks...)
+	p.replaced.marks = append(p.replaced.marks, marks...)
 }
 
 // isDue says whether a subtree has anything to be written again.
@@ -103,10 +98,11 @@ func (p *pass) visit(old *node, at proof.Prefix, edits []edit, done func(*worker
 			return
 		}
 	}
-	undo := new([]leaf)
-	if p.keepUndo {
-		*undo = make([]leaf, 0, len(edits))
-		p.undoLeaves = append(p.undoLeaves, undo)
+	undo := new(reverseDiff)
+	if all := &p.replaced; p.keepUndo {
+		from, to := len(all.leaves), len(all.leaves)+len(edits)
+		undo.leaves, undo.hints = all.leaves[from:from:to], all.hints[from:from:to]
+		all.leaves, all.hints = all.leaves[:to], all.hints[:to]
 	}
 	p.workers.start(at.Len == 0 || len(edits) == 0 && !p.isDue(old), func(w *worker) {
 		o, err := w.runTask(p, old, at, edits, undo)

@@ -60,11 +60,10 @@ func (d *disk) checkPage(n *node, at proof.Prefix) error {
 
 // scrubHistory reads each block's tables and the values that they point to, and each summary.
 func (s *Store) scrubHistory(ctx context.Context) error {
-	v, pin := s.versions.retainHead()
+	v, pin := s.versions.retainHistory()
 	defer s.versions.release(pin)
-	s.versions.movePin(pin, nil)
 	for height, p := v.Block.Height, v.History.Links[0]; height > v.History.Oldest; height-- {
-		data, err := s.disk.uncached(p)
+		data, err := s.disk.record(undoLog, p)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
@@ -84,7 +83,7 @@ func (s *Store) scrubHistory(ctx context.Context) error {
 func (d *disk) checkUndo(u undo, withValues bool) error {
 	var leaves []leaf
 	for _, t := range []table{u.Leaves, u.Marks} {
-		for l, err := range merge(d.uncached, []table{t}, 0, math.MaxUint64) {
+		for l, err := range d.merge([]table{t}, 0, math.MaxUint64) {
 			if err != nil {
 				return err
 			}

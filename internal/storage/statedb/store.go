@@ -116,7 +116,7 @@ func (s *Store) Stats() Stats {
 	stats := Stats{
 		DiskBytes: int64(len(manifestNames)) * s.checkpointer.last.Load().fileBytes, UndoBytes: s.disk.logs[undoLog].diskBytes(),
 		LiveBytes: root.extentBytes, MemoryBytes: root.memoryBytes, WaitingLeaves: int64(root.waiting),
-		Reads: s.disk.reads.Load(), ScrubbedBytes: s.scrubbedBytes.Load(),
+		HeapBytes: s.writer.heap.bytes(), Reads: s.disk.reads.Load(), ScrubbedBytes: s.scrubbedBytes.Load(),
 	}
 	for _, l := range s.disk.logs {
 		stats.DiskBytes += l.diskBytes()

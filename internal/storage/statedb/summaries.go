@@ -121,13 +121,10 @@ func (s *summaries) summarize(ctx context.Context, span summary) error {
 
 func (d *disk) mergeTables(ctx context.Context, tables []table) (table, error) {
 	w := tableWriter{disk: d}
-	read := func(p pointer) ([]byte, error) {
-		if err := ctx.Err(); err != nil {
-			return nil, err
+	for l, err := range d.merge(tables, 0, math.MaxUint64) {
+		if err == nil {
+			err = ctx.Err()
 		}
-		return d.uncached(p)
-	}
-	for l, err := range merge(read, tables, 0, math.MaxUint64) {
 		if err != nil {
 			return table{}, err
 		}

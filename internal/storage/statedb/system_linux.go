@@ -1,6 +1,7 @@
 package statedb
 
 import (
+	"cmp"
 	"runtime"
 	"sync/atomic"
 	"unsafe"
@@ -16,17 +17,19 @@ func startWriteback(file vfs.File, offset, size int64) {
 	}
 }
 
-// openDirect returns nil if the file cannot be read past the page cache.
-func openDirect(fs vfs.FS, name string) vfs.File {
+// openDirect returns nil if the file cannot be read past the page cache. Reads must be of whole sectors.
+func openDirect(fs vfs.FS, name string) (_ vfs.File, sectorBytes int) {
 	file, err := fs.Open(name)
 	if err != nil {
-		return nil
+		return nil, 0
 	}
 	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
 		file.Close()
-		return nil
+		return nil, 0
 	}
-	return file
+	var stat unix.Statx_t
+	_ = unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &stat) // the larger usual size suits either
+	return file, cmp.Or(int(max(stat.Dio_offset_align, stat.Dio_mem_align)), 4096)
 }
 
 const ringEntries = 128

@@ -10,7 +10,7 @@ import (
 
 func startWriteback(vfs.File, int64, int64) {}
 
-func openDirect(vfs.FS, string) vfs.File { return nil }
+func openDirect(vfs.FS, string) (vfs.File, int) { return nil, 0 }
 
 type ring struct{}
 

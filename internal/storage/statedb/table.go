@@ -2,6 +2,7 @@ package statedb
 
 import (
 	"iter"
+	"math"
 	"sort"
 )
 
@@ -53,71 +54,109 @@ func (w *tableWriter) finish() table {
 	return table{w.logs[undoLog].appendRecord(bytesOf(w.levels[len(w.levels)-1])), uint8(len(w.levels))}
 }
 
-// recordReader is disk.cached, or disk.uncached for a long scan that would only empty the cache.
-type recordReader func(pointer) ([]byte, error)
+// scanBytes are read at a time from a table that is read whole.
+const scanBytes = 64 << 10
 
-func (d *disk) uncached(p pointer) ([]byte, error) { return d.record(undoLog, p) }
+// cursor is a place in a table.
+type cursor struct {
+	*disk
+	levels [][]leaf   // what is left of a record at each, from the root down
+	ahead  *readAhead // nil if it reads through the cache
+}
 
-// cursor has what is left of a record at each level of a table, from the root down.
-type cursor [][]leaf
+// readAhead is for a long scan, which would only empty the cache. A table's records are nearly adjacent, and end with its root.
+type readAhead struct {
+	want
+	end   uint64
+	space arena
+}
 
-// descend loads the levels from one down, each from its first path that begins with at least first.
-func (c cursor) descend(read recordReader, level int, p pointer, first uint64) error {
-	for ; level < len(c); level++ {
-		data, err := read(p)
+// read returns bytes that last until the next call, if they are of the lowest level.
+func (c *cursor) read(p pointer, level int) ([]byte, error) {
+	a := c.ahead
+	if a == nil {
+		return c.cached(p)
+	}
+	if level < len(c.levels)-1 {
+		return c.record(undoLog, p)
+	}
+	if p.At < a.at || p.At+uint64(p.Size) > a.at+uint64(a.size) {
+		a.space.reset()
+		wants := [1]want{{at: p.At, size: int(min(a.end-p.At, max(scanBytes, uint64(p.Size))))}}
+		if a.want = (want{}); c.readAll(undoLog, wants[:], &a.space) != nil { // the file may end sooner
+			return c.record(undoLog, p)
+		}
+		a.want = wants[0]
+	}
+	return c.logs[undoLog].checked(p, a.data[p.At-a.at:][:p.Size])
+}
+
+// seek starts at the first path that begins with at least some bits.
+func (d *disk) seek(t table, first uint64, scanning bool) (cursor, error) {
+	c := cursor{disk: d, levels: make([][]leaf, t.Levels)}
+	if scanning {
+		c.ahead = &readAhead{end: t.Root.At + uint64(t.Root.Size)}
+	}
+	return c, c.descend(0, t.Root, first)
+}
+
+func (c *cursor) descend(level int, p pointer, first uint64) error {
+	for ; level < len(c.levels); level++ {
+		data, err := c.read(p, level)
 		if err != nil {
 			return err
 		}
 		record := recordsIn[leaf](data)
-		c[level] = record[sort.Search(len(record), func(i int) bool { return record[i].path.bits() >= first }):]
-		if len(c[level]) == 0 {
+		record = record[sort.Search(len(record), func(i int) bool { return record[i].path.bits() >= first }):]
+		if c.levels[level] = record; len(record) == 0 {
 			break
 		}
-		p = pointerIn(c[level][0].hash[:])
+		p = pointerIn(record[0].hash[:])
 	}
 	return nil
 }
 
 // current is nil at the end.
-func (c cursor) current() *leaf {
-	if len(c) == 0 || len(c[len(c)-1]) == 0 {
-		return nil
+func (c *cursor) current() *leaf {
+	if n := len(c.levels); n > 0 && len(c.levels[n-1]) > 0 {
+		return &c.levels[n-1][0]
 	}
-	return &c[len(c)-1][0]
+	return nil
 }
 
-func (c cursor) advance(read recordReader) error {
-	for level := len(c) - 1; level >= 0; level-- {
-		if c[level] = c[level][1:]; len(c[level]) > 0 {
-			return c.descend(read, level+1, pointerIn(c[level][0].hash[:]), 0)
+func (c *cursor) advance() error {
+	for level := len(c.levels) - 1; level >= 0; level-- {
+		if c.levels[level] = c.levels[level][1:]; len(c.levels[level]) > 0 {
+			return c.descend(level+1, pointerIn(c.levels[level][0].hash[:]), 0)
 		}
 	}
 	return nil
 }
 
 // merge yields, in order, the leaves whose paths begin with first to last. Of those with one path it
-// yields that of the earliest table.
-func merge(read recordReader, tables []table, first, last uint64) iter.Seq2[*leaf, error] {
+// yields that of the earliest table. If that is all of them, each lasts only until the next.
+func (d *disk) merge(tables []table, first, last uint64) iter.Seq2[*leaf, error] {
 	return func(yield func(*leaf, error) bool) {
 		cursors, heads := make([]cursor, len(tables)), make([]*leaf, len(tables))
 		for i, t := range tables {
-			cursors[i] = make(cursor, t.Levels)
-			if err := cursors[i].descend(read, 0, t.Root, first); err != nil {
+			var err error
+			if cursors[i], err = d.seek(t, first, last-first == math.MaxUint64); err != nil {
 				yield(nil, err)
 				return
 			}
 			heads[i] = cursors[i].current()
 		}
-		var previous *leaf
-		for i := lowest(heads, last); i >= 0; i = lowest(heads, last) {
-			if (previous == nil || !heads[i].path.equals(&previous.path)) && !yield(heads[i], nil) {
+		var previous path
+		for i, begun := lowest(heads, last), false; i >= 0; i, begun = lowest(heads, last), true {
+			if (!begun || !heads[i].path.equals(&previous)) && !yield(heads[i], nil) {
 				return
 			}
-			if err := cursors[i].advance(read); err != nil {
+			previous = heads[i].path
+			if err := cursors[i].advance(); err != nil {
 				yield(nil, err)
 				return
 			}
-			previous, heads[i] = heads[i], cursors[i].current()
+			heads[i] = cursors[i].current()
 		}
 	}
 }
@@ -138,10 +177,8 @@ func lowest(leaves []*leaf, bits uint64) int {
 
 // lookUp returns nil if a table lacks a path.
 func (d *disk) lookUp(t table, p *path) (*leaf, error) {
-	var levels [8][]leaf
-	c := append(cursor(levels[:0]), make(cursor, t.Levels)...)
-	err := c.descend(d.cached, 0, t.Root, p.bits())
-	for ; err == nil && c.current() != nil && c.current().path.bits() == p.bits(); err = c.advance(d.cached) {
+	c, err := d.seek(t, p.bits(), false)
+	for ; err == nil && c.current() != nil && c.current().path.bits() == p.bits(); err = c.advance() {
 		if c.current().path == *p {
 			return c.current(), nil
 		}

@@ -12,8 +12,9 @@ import (
 // hashing, and runs that.
 type worker struct {
 	circuit
-	pass *pass
-	undo *[]leaf
+	pass  *pass
+	nodes trees
+	undo  *reverseDiff
 
 	steps   []step
 	wants   []want
@@ -57,7 +58,8 @@ type touchedBucket struct {
 	first   uint64
 	waiting []leaf
 	edits   []edit
-	touched int // groups
+	touched int   // groups
+	known   *tile // what the edits make of it, if they undo recent blocks
 }
 
 // touchedGroup is a group whose hash on disk is out of date.
@@ -79,12 +81,14 @@ type owed struct {
 	cell cell
 }
 
-func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *[]leaf) (outcome, error) {
+func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *reverseDiff) (outcome, error) {
 	w.pass, w.undo = p, undo
 	w.circuit.reset()
 	w.space.reset()
 	w.entries = w.entries[:0]
 	defer w.letGo()
+	w.nodes = p.trees
+	w.nodes.stock = new(stock)
 	w.warm(n, at.Len, edits)
 	if err := w.plan(n, at, edits); err != nil {
 		return outcome{}, err
@@ -110,7 +114,7 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 func (w *worker) letGo() {
 	w.pass, w.undo, w.wants, w.marks = nil, nil, w.wants[:0], w.marks[:0]
 	w.steps, w.buckets, w.groups = emptied(w.steps), emptied(w.buckets), emptied(w.groups)
-	w.built, w.owed, w.keyed = emptied(w.built[:cap(w.built)]), emptied(w.owed), nil
+	w.built, w.owed, w.keyed = emptied(w.built[:cap(w.built)]), emptied(w.owed), emptied(w.keyed[:cap(w.keyed)])
 }
 
 func emptied[T any](list []T) []T {
@@ -118,7 +122,7 @@ func emptied[T any](list []T) []T {
 	return list[:0]
 }
 
-// warm brings the nodes and pages of some edits into the processor's cache. It goes
+// warm brings the nodes and pages of some edits into the processor's cache, or from the disk. It goes
 // a level at a time, so that the waits for memory overlap.
 func (w *worker) warm(top *node, depth uint8, edits []edit) {
 	const cacheLine = 64
@@ -137,7 +141,9 @@ func (w *worker) warm(top *node, depth uint8, edits []edit) {
 			}
 		}
 	}
-	for _, n := range slices.Compact(nodes) {
+	nodes = slices.Compact(nodes)
+	w.nodes = w.nodes.preload(nodes, &w.space)
+	for _, n := range nodes {
 		for at := 0; at < len(n.data); at += cacheLine {
 			sink += int64(n.data[at])
 		}
@@ -153,7 +159,7 @@ func (w *worker) plan(n *node, at proof.Prefix, edits []edit) (err error) {
 		return nil
 	}
 	s := step{action: joinHalves, at: at, edits: edits, store: n.stored}
-	if s.node, err = p.load(n, at.Len); err != nil {
+	if s.node, err = w.nodes.load(n, at.Len); err != nil {
 		return err
 	}
 	if s.node.isInner() {
@@ -191,7 +197,11 @@ func (w *worker) planPage(s *step) {
 			}
 			b.waiting, waiting = cutLeaves(waiting, last)
 			b.edits, edits = cutEdits(edits, last)
-			w.buckets, w.wants = append(w.buckets, b), append(w.wants, pg.wantBucket(i))
+			wanted := pg.wantBucket(i)
+			if b.known = p.hints.before(proof.Prefix{Bits: first, Len: tiles[i].depth}); b.known != nil {
+				wanted, b.waiting, b.edits = want{}, nil, nil
+			}
+			w.buckets, w.wants = append(w.buckets, b), append(w.wants, wanted)
 			s.buckets++
 		}
 		first = last + 1
@@ -276,7 +286,6 @@ func (b *bucket) touchedGroups(groups []touchedGroup, entries []entry, first uin
 // build makes the new nodes and describes their hashes.
 func (w *worker) build() (err error) {
 	buckets, groups, copied, added := w.buckets, w.groups, int64(0), int64(0)
-	nodes := trees{w.pass.disk, w.pass.heap, new(stock)}
 	for i := range w.steps {
 		s := &w.steps[i]
 		var b built
@@ -287,7 +296,7 @@ func (w *worker) build() (err error) {
 		case joinHalves:
 			left, right := w.built[len(w.built)-2], w.built[len(w.built)-1]
 			w.built = w.built[:len(w.built)-2]
-			b = built{nodes.newInner(left.node, right.node, s.at.Len), w.join(left.timeline, right.timeline)}
+			b = built{w.nodes.newInner(left.node, right.node, s.at.Len), w.join(left.timeline, right.timeline)}
 		case addLeaves:
 			b.node = w.withLeaves(s.node, s.edits)
 			added += int64(b.node.waiting - s.node.waiting)
@@ -371,9 +380,15 @@ func (w *worker) describePage(old, next page, buckets []touchedBucket, groups []
 
 // describeBucket hashes nothing for the time before the bucket's first edit, when its hash is known.
 func (w *worker) describeBucket(b *touchedBucket, before *tile, groups []touchedGroup) timeline {
+	if b.known != nil {
+		return timeline{first: w.given(&b.known.hash, b.known.keys)}
+	}
 	start := b.edits[0].block
 	for i := range b.edits {
 		start = min(start, b.edits[i].block)
+		if w.pass.keepUndo {
+			w.undo.hints = append(w.undo.hints, hint{bits: b.edits[i].path.bits(), bucket: *before})
+		}
 	}
 	f := w.newFold()
 	for i := range b.groups {
@@ -400,7 +415,7 @@ func (w *worker) describeGroup(g *touchedGroup, depth uint8, start int32) timeli
 			return w.subtree(w.keyed, int(depth))
 		}
 		if w.pass.keepUndo && len(edits) > 0 {
-			*w.undo = append(*w.undo, w.pass.replaced(path, stored, waiting))
+			w.undo.leaves = append(w.undo.leaves, w.pass.undoLeaf(path, stored, waiting))
 		}
 		t := timeline{from: uint32(len(w.moments))}
 		switch {
@@ -421,8 +436,8 @@ func (w *worker) describeGroup(g *touchedGroup, depth uint8, start int32) timeli
 
 func (c *circuit) givenLeaf(l *leaf) cell { return c.given(&l.hash, l.keys()) }
 
-// replaced is the leaf that brings back what a key had before an edit.
-func (p *pass) replaced(path *path, stored *entry, waiting *leaf) leaf {
+// undoLeaf is the leaf that brings back what a key had before an edit.
+func (p *pass) undoLeaf(path *path, stored *entry, waiting *leaf) leaf {
 	if waiting != nil {
 		return *waiting
 	}

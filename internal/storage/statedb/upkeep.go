@@ -67,13 +67,16 @@ func (u *upkeep) stop() {
 	u.running.Wait()
 }
 
-// headMoved makes the writer wait if checkpoints have fallen behind. It also does so after a window,
-// as the next would copy the tree that the checkpoint holds.
+// headMoved makes the writer wait if checkpoints have fallen behind, or if there is no room to copy
+// more of the tree that one holds, as there never is for a window.
 func (u *upkeep) headMoved(window bool) error {
 	if overdue := u.store.checkpointer.overdue(); overdue >= 3 || overdue >= 1 && window {
 		if err := u.store.Flush(); err != nil {
 			return err
 		}
+	}
+	if w := u.store.writer; w.heap.liveBytes.Load() > w.budget.versionBytes() {
+		u.store.checkpointer.awaitTree()
 	}
 	if window {
 		return nil
@@ -103,9 +106,8 @@ func (u *upkeep) sweep(ctx context.Context) (err error) {
 }
 
 func (u *upkeep) summarize(ctx context.Context) error {
-	v, pin := u.store.versions.retainHead()
+	v, pin := u.store.versions.retainHistory()
 	defer u.store.versions.release(pin)
-	u.store.versions.movePin(pin, nil)
 	return u.store.summaries.catchUp(ctx, v.Block.Height, v.History)
 }
 

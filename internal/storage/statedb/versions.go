@@ -16,6 +16,7 @@ type version struct {
 	// Only the holder of a pin, or of the lock on changes, may follow root. Anybody may read its totals.
 	root *node
 	totals
+	hints recentHints
 	// ends are those of the logs when it was made. Nothing that is derived from it is written below them.
 	ends floors
 	// copiedBytes of nodes and pages have been made on the way to it. So an ancestor that is kept
@@ -42,7 +43,7 @@ func (v *version) withRoot(root *node) *version {
 // pin keeps a tree in memory, and its files on disk.
 type pin struct {
 	floors floors
-	root   *node // may be nil
+	roots  []*node
 }
 
 // floors has an address in each log.
@@ -144,16 +145,25 @@ func (vs *versions) retainHead() (*version, *pin) {
 }
 
 func (vs *versions) pin(v *version) *pin {
-	p := &pin{v.floors(), v.root}
+	p := &pin{v.floors(), []*node{v.root}}
 	vs.pins[p] = struct{}{}
 	return p
 }
 
-// movePin has a pin keep a tree that was derived from its own, or none.
-func (vs *versions) movePin(p *pin, root *node) {
+// movePin has a pin keep parts of its tree, or one that was derived from it.
+func (vs *versions) movePin(p *pin, roots ...*node) {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
-	p.root = root
+	p.roots = roots
+}
+
+// retainHistory pins only the head's history.
+func (vs *versions) retainHistory() (*version, *pin) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	p := vs.pin(vs.head)
+	p.roots, p.floors[extentLog], p.floors[pageLog], p.floors[mirrorLog] = nil, noAddress, noAddress, noAddress
+	return vs.head, p
 }
 
 func (vs *versions) release(p *pin) {
@@ -171,9 +181,7 @@ func (vs *versions) roots() []*node {
 		roots = append(roots, v.root)
 	}
 	for p := range vs.pins {
-		if p.root != nil {
-			roots = append(roots, p.root)
-		}
+		roots = append(roots, p.roots...)
 	}
 	return roots
 }

@@ -116,7 +116,7 @@ func (w *writer) passWindow(ctx context.Context, v *version, win *window, blocks
 	}
 	if err == nil && blocks > 0 {
 		next.Block = win.blocks[blocks-1].Ref
-		next.History = noHistory(next.Block.Height)
+		next.History, next.hints = noHistory(next.Block.Height), nil
 	}
 	return next, roots, following, err
 }

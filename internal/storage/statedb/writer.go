@@ -60,7 +60,7 @@ func (w *writer) moveHead(next change, isSwitch bool) error {
 func (w *writer) publish(v *version, final uint64, isSwitch bool) {
 	v, err := w.forget(v, final)
 	_ = w.versions.note(err) // the head is sound without its history
-	w.versions.publish(v, isSwitch, w.budget.versionBytes())
+	w.versions.publish(v, isSwitch, w.budget.recentBytes())
 	w.suit(v.totals)
 }
 
@@ -206,11 +206,14 @@ func (w *writer) lookAhead() {
 // rewound returns a version as a view of it sees it.
 func (w *writer) rewound(v *version, to *View) (_ *version, err error) {
 	var edits []edit
+	earlier, hints := v.hints.cut(v.Block.Height - to.Block.Height)
 	undo := func() {
-		v, _, err = w.derive(v, w.newPass(v, v.Block.Height, nil), edits, w.overdue(v))
+		p := w.newPass(v, v.Block.Height, nil)
+		p.hints = hints
+		v, _, err = w.derive(v, p, edits, 0) // a sweep would find that a bucket has its hinted hash before all its leaves
 		edits = edits[:0]
 	}
-	for l, readErr := range merge(w.uncached, to.past.leaves(), 0, math.MaxUint64) {
+	for l, readErr := range w.merge(to.past.leaves(), 0, math.MaxUint64) {
 		if readErr != nil {
 			return nil, readErr
 		}
@@ -226,7 +229,7 @@ func (w *writer) rewound(v *version, to *View) (_ *version, err error) {
 	if v.root.hash != to.Root {
 		return nil, fmt.Errorf("%w: its history does not lead back to the root of block %s", ErrCorrupt, to.Block)
 	}
-	v.Block, v.History.Links = to.Block, to.links
+	v.Block, v.History.Links, v.hints = to.Block, to.links, earlier
 	if v.History.Oldest == v.Block.Height {
 		v.History = noHistory(v.Block.Height)
 	}
