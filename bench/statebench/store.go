@@ -74,7 +74,7 @@ type storeFlags struct {
 	Dir         string `required:"" help:"The state's directory."`
 	MemoryMB    int    `default:"192" help:"The state's memory budget."`
 	PageCacheMB int64  `help:"What the swept store may expect of the page cache. Zero is any amount."`
-	HugeMB int `help:"So much of the heap is on huge pages, as in a node."`
+	HugeMB      int    `help:"So much of the heap is on huge pages, as in a node."`
 	NoRing      bool   `help:"Keep the swept store from using io_uring."`
 	// Cold is no gain, and is off because a small state fits in memory. Turn it on to estimate a
 	// large one. See journal/cold-state.md.
