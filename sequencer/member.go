@@ -44,6 +44,7 @@ type member struct {
 	lastTry   atomic.Pointer[try]
 
 	reign     atomic.Pointer[reign] // nil for a standby
+	reigns    atomic.Uint64         // how many have begun
 	end       journal.Position      // that the next entry follows
 	pending   []*Proposal           // in order; those that have succeeded are dropped
 	doubted   *Proposal             // the lowest whose outcome the caller may not know
@@ -86,13 +87,14 @@ func (m *member) stop() {
 func (m *member) passUnusedLead() {
 	for {
 		lead, changed := m.log.Lead()
-		wasStandby := m.reign.Load() == nil
+		reigns, wasStandby := m.reigns.Load(), m.reign.Load() == nil
 		select {
 		case <-m.ctx.Done():
 			return
 		case <-changed:
 		case <-time.After(takeOverTime):
-			if r := m.reign.Load(); lead.Mine && (m.hangs() || (r == nil && wasStandby) || (r != nil && r.term != lead.Term)) {
+			stayedStandby := wasStandby && m.reigns.Load() == reigns
+			if r := m.reign.Load(); lead.Mine && (m.hangs() || (r == nil && stayedStandby) || (r != nil && r.term != lead.Term)) {
 				_ = m.log.PassLead(m.ctx) // it is tried again
 			}
 		}
@@ -147,6 +149,7 @@ func (m *member) lead(ctx context.Context) error {
 			if err = m.takeOver(ctx, now); err == nil {
 				m.noteTry(nil)
 				m.reign.Store(&reign{lead.Term, time.Now()})
+				m.reigns.Add(1)
 				m.cfg.Log.Info("leading the group of signers", "term", lead.Term, "head", m.head.Ref())
 				return m.failed
 			}
