@@ -97,7 +97,7 @@ func (f *Forwarder) Send(ctx context.Context, caller netip.Prefix, transaction a
 		}
 		reasons = append(reasons, "one "+failed.summary)
 	}
-	return api.ErrNotLive.With("no sequencer took the transaction, so it can be sent again: %s", strings.Join(reasons, "; "))
+	return &api.Error{Code: api.ErrNotLive.Code, Message: "no sequencer took the transaction, so it can be sent again: " + strings.Join(reasons, "; ")}
 }
 
 // offer returns a URL's verdict, or a *failure.

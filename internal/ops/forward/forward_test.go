@@ -213,3 +213,11 @@ func TestTheLargestTransactionArrivesAndALargerOneIsNotSent(t *testing.T) {
 		t.Errorf("%d were sent", calls)
 	}
 }
+
+func TestOnlyOneWholeHTTPURLIsTaken(t *testing.T) {
+	for text, valid := range map[string]bool{"https://a/b": true, "http://[::1]:80": true, "a:80": false, "ws://a": false, "http://a:99999": false, "http://a/x http://b": false} {
+		if err := CheckURL(text); (err == nil) != valid {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}

@@ -12,6 +12,8 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -39,7 +41,10 @@ func CheckURL(text string) error {
 
 func hostOf(text string) string {
 	u, err := url.Parse(text)
-	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Hostname() == "" {
+	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Hostname() == "" || strings.Contains(text, " ") {
+		return ""
+	}
+	if _, err := strconv.ParseUint("0"+u.Port(), 10, 16); err != nil {
 		return ""
 	}
 	return u.Host

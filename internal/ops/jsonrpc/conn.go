@@ -57,6 +57,7 @@ type conn struct {
 	// farewellMu is held while the connection is dismissed.
 	farewellMu sync.Mutex
 	farewell   func(*conn, error) // tells the caller why; nil if it expects no message
+	acting     bool               // since farewell was set, an unrepeatable method has begun
 
 	mu    sync.Mutex
 	queue net.Buffers
@@ -140,7 +141,7 @@ func (c *conn) abort() {
 func (c *conn) onDismissal(farewell func(*conn, error)) {
 	c.farewellMu.Lock()
 	defer c.farewellMu.Unlock()
-	c.farewell = farewell
+	c.farewell, c.acting = farewell, false
 }
 
 // dismiss is abort after a last message, which reaches a caller that has read all the others.

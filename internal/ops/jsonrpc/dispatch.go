@@ -74,6 +74,9 @@ type request struct {
 // answer writes the reply to one message, or nothing if it needs none.
 func (s *Server) answer(ctx context.Context, out *bytes.Buffer, message jsontext.Value) (all outcome) {
 	err := s.answerAll(ctx, out, message, &all)
+	if err != nil && all.acted {
+		err = errMayHaveActed
+	}
 	if err != nil {
 		*out = bytes.Buffer{}
 		writeReply(out, nil, nil, err)
@@ -206,10 +209,14 @@ func (s *Server) answerOne(ctx context.Context, out *bytes.Buffer, message jsont
 		err = Yield(ctx)
 	}
 	if err == nil {
+		unrepeatable := slices.Contains(s.unrepeatable, call.Method)
+		if unrepeatable {
+			taskOf(ctx).conn.beginActing()
+		}
 		result, err = method(ctx, call.Params)
 		if errors.Is(err, api.ErrNotLive) {
 			all.notLive = true
-		} else if slices.Contains(s.unrepeatable, call.Method) {
+		} else if unrepeatable {
 			all.acted = true
 		}
 	}

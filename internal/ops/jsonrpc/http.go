@@ -240,6 +240,12 @@ func (s *Server) serveCall(w *response, call []byte) {
 // refuseRequest answers in place of a request that is on its way or at work. A connection that
 // is idle between two is closed without a word, as its client expects.
 func refuseRequest(c *conn, why error) {
+	if c.acting {
+		w := &response{conn: c, body: new(bytes.Buffer), last: true}
+		w.fail(http.StatusOK, errMayHaveActed) // which no balancer retries
+		w.write()
+		return
+	}
 	if why == errFull && c.server.late.putOff(c) {
 		return
 	}

@@ -15,3 +15,13 @@ func CallerOf(ctx context.Context) netip.Prefix { return taskOf(ctx).conn.caller
 func WasForwarded(ctx context.Context) bool { return taskOf(ctx).conn.forwarded }
 
 func isForwarded(r *http.Request) bool { return r.Header[api.ForwardedHeader] != nil }
+
+// errMayHaveActed replaces the refusal of a whole message once an unrepeatable method has begun. Any other says that nothing was done.
+var errMayHaveActed = api.ErrOutcomeUnknown.With("the node is too busy to finish the request, which may have taken effect")
+
+// beginActing comes before an unrepeatable method. If the caller has been refused already, the method's context has ended.
+func (c *conn) beginActing() {
+	c.farewellMu.Lock()
+	defer c.farewellMu.Unlock()
+	c.acting = true
+}
