@@ -15,7 +15,7 @@ import (
 	"github.com/tessel-network/tessel/client"
 )
 
-var errEmpty = errors.New("its body is empty, which is normal until a new node has its first signed block")
+var errEmpty = errors.New("its body is empty")
 
 // ref names an Ethereum block.
 type ref struct {
@@ -48,7 +48,7 @@ func fetchBlock(ctx context.Context, node *client.Client, at api.BlockID) (*bloc
 	}
 	b, err := decodeBlock(carrier.Transactions)
 	if err != nil {
-		return nil, fmt.Errorf("block %s does not carry an Ethereum block: %w", carrier.Header, err)
+		return nil, fmt.Errorf("block %s does not carry an Ethereum block (is the node this rollup's?): %w", carrier.Header, err)
 	}
 	b.carrier = carrier.Header
 	return b, nil

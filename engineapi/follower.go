@@ -49,7 +49,10 @@ type Follower struct {
 	caughtUp atomic.Bool
 }
 
-var errCatchingUp = api.ErrNotLive.With("the execution client has yet to catch up with a live node")
+var (
+	errCatchingUp = api.ErrNotLive.With("the execution client has yet to catch up with a live node")
+	errNoBlockYet = errors.New("waiting for the node's first block")
+)
 
 // position is what is known of the client.
 type position struct {
@@ -88,14 +91,14 @@ func (f *Follower) Run(ctx context.Context) {
 			f.Log.Info("following the node", "block", f.at.shared.number)
 		} else if step.err != nil && (!hadFailed || time.Since(warnedAt) >= logPeriod) {
 			warnedAt = time.Now()
-			f.Log.Warn("cannot follow the node; trying again", "error", step.err)
+			f.complain(step.err)
 		}
 		if step.err != nil {
 			f.at = nil
-		} else if step.node.State == api.Live && time.Since(step.began) <= readyFor {
+		} else if isProved(step.node) && time.Since(step.began) <= readyFor {
 			f.caughtUp.Store(true)
 		}
-		if errors.Is(step.err, errSilent) {
+		if errors.Is(step.err, errSilent) || step.node.State == api.Halted {
 			f.caughtUp.Store(false)
 		}
 		select {
@@ -105,6 +108,17 @@ func (f *Follower) Run(ctx context.Context) {
 		}
 	}
 }
+
+func (f *Follower) complain(err error) {
+	if err == errNoBlockYet {
+		f.Log.Info(err.Error())
+		return
+	}
+	f.Log.Warn("cannot follow the node; trying again", "error", err)
+}
+
+// isProved is false for a node that is live only by --allow-stale-start.
+func isProved(node api.Status) bool { return node.State == api.Live && !node.Unproved }
 
 // Ready fails unless the client was lately at the head of a node that is live and not stale. Any goroutine may call it.
 func (f *Follower) Ready() error {
@@ -157,6 +171,8 @@ func (f *Follower) step(ctx context.Context) (api.Status, error) {
 		return node, fmt.Errorf("asking the node for its status: %w", err)
 	case node.State == api.Halted || node.State == api.Unwinding:
 		return node, fmt.Errorf("the node is %s: %s", node.State, node.Reason)
+	case node.Head.Height == 0:
+		return node, errNoBlockYet
 	}
 	if f.at == nil || f.carryOn(ctx, node.Head) != nil {
 		if err := f.resume(ctx, node); err != nil {
@@ -189,8 +205,8 @@ func (f *Follower) resume(ctx context.Context, node api.Status) (err error) {
 	}
 	f.leftAt = at.head.number
 	if at.shared != at.head && at.carrier != node.Head {
-		if node.State != api.Live { // it may be on an old branch, as after losing its disk
-			return fmt.Errorf("the node is on another branch than the execution client, and is not live: %s", node.Reason)
+		if !isProved(node) { // it may be on an old branch, as after losing its disk
+			return errors.New("the node is on another branch than the execution client, and has not proved that it has caught up")
 		}
 		f.Log.Info("following a reorg", "from", at.head.number, "depth", at.head.number-at.shared.number)
 	}

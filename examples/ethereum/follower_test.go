@@ -246,7 +246,7 @@ func TestFollowingResumesAfterEachSideRestarts(t *testing.T) {
 func TestANodeThatIsBehindOrOnAnOldBranchNeverTakesGethBack(t *testing.T) {
 	p := newProvider(newRig(t, developmentGenesis()))
 	p.bootstrap = nil
-	lonely, err := p.startNode("lonely", node.Config{RPC: loopback + ":0"})
+	lonely, err := p.startNode("lonely", node.Config{RPC: loopback + ":0", AllowStaleStart: true})
 	p.check(err)
 	p.advance(3)
 	p.awaitTip()
@@ -272,6 +272,12 @@ func TestANodeThatIsBehindOrOnAnOldBranchNeverTakesGethBack(t *testing.T) {
 		})
 	}
 	p.check(lonely.SubmitBlock(t.Context(), lost))
+	p.await("the node to be live, though unproved", func() error {
+		if s := lonely.Status(); s.State != api.Live || s.Head != lost.Header.Ref() {
+			return errors.New(s.Reason)
+		}
+		return nil
+	})
 	p.awaitComplaint("on another branch")
 	p.check(p.isAt(rpc.LatestBlockNumber, p.engine().chain.CurrentBlock()))
 }
