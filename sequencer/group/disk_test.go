@@ -129,6 +129,18 @@ func TestHandoversToAMemberWhoseDiskHangsDoNotStopTheLeader(t *testing.T) {
 	}
 }
 
+func TestAHandoverToAnHeirThatStaysBehindIsRefusedBeforeItStopsTheChain(t *testing.T) {
+	testmark.Slow(t)
+	c, hung := hangingCluster(t)
+	leader, others := c.roles()
+	hung.Store(others[0])
+	c.commit(2 * batchEntries)
+	handOver := func() error { return leader.group().Handover(t.Context(), others[0].Address) }
+	c.eventually("it is refused", func() bool { return strings.Contains(fmt.Sprint(handOver()), "has not caught up") })
+	hung.Store(nil)
+	c.eventually("it succeeds", func() bool { return handOver() == nil })
+}
+
 func TestALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
 	c, hung := hangingCluster(t)
 	leader, others := c.roles()

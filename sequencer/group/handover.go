@@ -22,7 +22,11 @@ type succession struct {
 	predecessor atomic.Value // the one that has told this member
 }
 
-const standWord = "stand"
+const (
+	standWord = "stand"
+	// heirPatience lets four heirs be tried within callTimeout.
+	heirPatience = 5 * time.Second
+)
 
 // wordOf is where a message has room for one.
 func wordOf(m *raft.AppendEntriesRequest) *[]byte {
@@ -64,15 +68,13 @@ func (g *Group) passLead(ctx context.Context, name string, building bool) error 
 }
 
 func (g *Group) passLeadTo(ctx context.Context, heir Member, building bool) error {
-	theirs, err := g.call(ctx, heir, request{Op: opReport})
+	theirs, err := g.awaitHeir(ctx, heir, building)
 	if err != nil {
 		return err
-	} else if !g.isLevel(theirs.Report) {
-		return errors.New("it has not caught up")
 	}
 	g.leadership.deciding.Lock()
 	defer g.leadership.deciding.Unlock()
-	if !g.leadership.failedAt[heir.ID()].before(theirs.Report.Last) { // Raft would take no entry until it did
+	if !g.leadership.failedAt[heir.ID()].before(theirs.Last) { // Raft would take no entry until it did
 		return errors.New("it has saved nothing since the last handover to it failed")
 	}
 	if last := g.raft.LastIndex(); building { // so that on a fast chain the gap does not begin with most of an interval
@@ -86,6 +88,25 @@ func (g *Group) passLeadTo(ctx context.Context, heir Member, building bool) erro
 		g.leadership.failedAt[heir.ID()] = g.store.last()
 	}
 	return err
+}
+
+// awaitHeir returns an heir's report, unless it is behind. The chain stops for as long as the heir then needs to
+// catch up, so while blocks are being built it first gets some time to come within one entry.
+func (g *Group) awaitHeir(ctx context.Context, heir Member, building bool) (report, error) {
+	for began := time.Now(); ; {
+		last := g.store.last()
+		got, err := g.call(ctx, heir, request{Op: opReport})
+		lacks := last.Index - min(got.Report.Last.Index, last.Index)
+		switch {
+		case err != nil:
+			return report{}, err
+		case building && lacks > 1 && time.Since(began) < heirPatience && g.pause(retryPause):
+		case !g.isLevel(got.Report) || (building && lacks > batchEntries):
+			return report{}, fmt.Errorf("it has not caught up, and lacks %d entries", lacks)
+		default:
+			return got.Report, nil
+		}
+	}
 }
 
 // briefly waits for something, for up to Config.Timeout.

@@ -341,6 +341,9 @@ func (t *transport) ping(to Member, padding int) error {
 	if err := t.urgent.AppendEntries(id, address, m, new(raft.AppendEntriesResponse)); err != nil {
 		return err
 	}
+	if t.group.raft.State() != raft.Follower {
+		return errors.New("the first block may need the other connection")
+	}
 	m.Entries = []*raft.Log{{Data: make([]byte, padding)}}
 	return t.NetworkTransport.AppendEntries(id, address, m, new(raft.AppendEntriesResponse))
 }
