@@ -33,6 +33,7 @@ The script was not kept, and its author also wrote the follower. In no run was a
 | All but geth, with that change | 1,416; 1,416 | |
 | Mostly geth | 1,325; geth stuck at block 4 | Killed before it had saved any state, geth switched to snap sync, despite `--syncmode full`. Nothing in the Engine API ends that. The test had missed it, as no new block followed its crash |
 | The same seed, after one clean restart of geth | 1,196; 467 | geth ended at the tip. But presumably a reorg dropped a transaction while geth lost its pool, and this wallet never went back to fill the gap |
+| All five, with the first seed and all fixes | 1,312; all of them | |
 
 ## Costs
 

@@ -25,3 +25,8 @@ Shares also shrank without end, so a stream of new addresses was never forgotten
 ## Costs
 
 On two busy cores and loopback, a call through a node to the Ethereum example's inbox, which rejected it, took 2.5 ms at the median for 110 bytes, and 12 ms for 128 KiB.
+
+## A refusal that was not true
+
+The outside check found that a full port evicted callers with `-32005` after the sequencer had accepted their transactions, 4,876 times in 40 s.
+A connection now notes when such a method begins, and any refusal of the whole request after that is `-32006`.
