@@ -13,6 +13,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [tails.md](tails.md) | Why light chains had long tails: too few spare stripes under loss, and nodes whose uplinks fail |
 | [group-member.md](group-member.md) | A signer in a group: the high-water mark, hot standbys, passing the lead, and why the roll call went |
 | [replicated-journal.md](replicated-journal.md) | Raft among the signers: the transport, snapshots of 40 bytes, old disks, and what failover costs |
+| [group-speed.md](group-speed.md) | Where a group's lag, failover and handover go, and blocks in datagrams with parity |
 | [group-speed.md](group-speed.md) | Quicker commits and failovers among distant signers |
 | [signer-state.md](signer-state.md) | How a signer gets its state from a pruned node, while finality moves on |
 | [streaming.md](streaming.md) | Sending a block while it is built: segment sizes, signatures, and applying writes speculatively |

@@ -57,3 +57,9 @@ One by one, a lone signer took 84 ms a block, and that path has not changed. Two
 Before each block, a signer's node used to ask its pins for their tips. That cost a round trip in every block's lag and brought seven bugs (B867 to B869, B900, B902, B903, B975).
 It could not close [B866](bugs/B866-signing-beyond-a-cut.md): an answer says what a pin knew, and not that it has the new block. So it is deleted.
 A lone signer promises no rival only while no other has run and its journal is current. It now signs on for up to 10 s after a cut, until its node is `settling`.
+That is within the contract: with no other signer, what it signs beyond a cut is the chain.
+
+## Proofs of freshness
+
+Only the leader's node supplies challenges. A standby's node takes its own member for the signer at first, and after two intervals and 0.5 s asks all its peers, so nodes behind it go live too.
+Where the standbys' nodes have no path to the leader's, starting nodes get blocks and stay `syncing`. Passing digests and their paths through the group would cure that, and was not built.

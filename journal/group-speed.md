@@ -1,3 +1,61 @@
 # Making a group fast
 
-**Problem.** With members 20, 90 and 100 ms apart, at 1 MiB every 100 ms and 0.1% loss, the [first replicated journal](replicated-journal.md) missed all three of its targets.
+**Problem.** With members 20, 90 and 100 ms apart, at 1 MiB every 100 ms and 0.1% loss, the [first replicated journal](replicated-journal.md#against-the-targets) missed all three of its targets:
+2.06 s between blocks at a death against 1.6, 0.83 s in a handover against 0.5, and 68 and 194 ms of added lag against 38 and 108.
+
+**Choice.** Raft is not changed. Its timer is prompted, some round trips around an election are saved, and blocks can go in datagrams with parity.
+[The runbook](../docs/signers.md#what-it-costs) has the current figures.
+
+## Added lag
+
+The floor is a round trip, 8.4 ms on a link of 1 Gbit/s, and one save at the follower. TCP adds two things. Every second block loses a packet, which costs a round trip.
+And a median of 194 ms at 90 ms apart means that a block takes most of its interval to leave. That fits BBR pacing at the rate that it has seen, which is the chain's; its state was not inspected.
+
+| Option | |
+|---|---|
+| Several BBR connections | measured before: no gain at the median, as each is paced alike |
+| Many Cubic connections, with parity among them | by arithmetic about 100 for each member, so that every share fits a window that a loss has just cut. Not built |
+| The node's datagram transport | it learns a link's rate by sending, from 25 Mbit/s, and a standby has sent nothing when it takes over. Not built |
+| Publishing the segments before the commit | shows the order of a block that may never commit. `Stream` does that for those who accept it |
+| Sending the payload while the root is computed | would hide up to the 9 ms from `Propose` to the signing, for one more method between the packages. Not built |
+| **Datagrams at a rate that the operator gives, with 4 of parity for each 64** | chosen, as `BurstMbit`. In the same runs the median fell from 59 to 69 ms to 40 to 42, and from about 195 to 114 |
+
+A burst leaves before Raft saves the entry at the leader, so that fsync is out of the lag too. Raft's message still goes by TCP and only names the parcel, so order, acknowledgement and safety stay Raft's.
+A lost parcel fails the message. It is sent again, and after three more losses that member gets blocks by TCP for a minute. That is a circuit breaker and no congestion control, which is why bursts are off by default.
+
+The median is about 3 ms over the target near and 6 far. With the log in memory and no nodes it was 37 and 109, so most of the rest is the follower's save.
+The slowest block of 80 takes 20 to 90 ms more, and that was not traced. What a lone signer spends on its own journal was not subtracted.
+
+## Failover and handover
+
+When a near leader dies, the floor is the timeout of 300 ms, a flight of 50, and four round trips of 100: the pre-vote, the vote, the old leader's last entries, and the first block. That is 750 ms.
+A handover to the far member needs a flight, the vote and the first block: 250 ms.
+
+Each change was taken out alone, at `73797376`, with bursts, no nodes and the logs in memory, on two cores of a busy machine. Each cell is the range of three or four, in ms.
+
+| Without | A near leader is lost | Handover to the far member | Needless elections |
+|---|---|---|---|
+| nothing | 715 to 892 | 323 to 354 | 0 |
+| noticing silence after exactly one timeout, where Raft takes one to three | 1,016 to 2,092 | 327 to 359 | 3 |
+| yielding to the best candidate in the first round | 1,144 to 2,012 | 278 to 334 | 8 |
+| telling the heir to stand right behind the last entry, and skipping its first question to its predecessor | 770 to 834 | 409 to 424 | 0 |
+| claiming the lead with no barrier, once the journal has the whole log | 761 to 886 | 344 to 441 | 0 |
+| dropping a new leader's first, empty message | 721 to 804 | 326 to 414 | 0 |
+| beginning a handover just after a block | 740 to 791 | 329 to 384 | 0 |
+| a spare connection | 728 to 886 | 330 to 374 | 0 |
+
+The last four show only in the worst handover, and so few trials hardly prove them. Each saves a round trip or two in some handovers, or most of an interval.
+The first needs the second, as followers that notice together would split the vote, and the second does little without the first.
+
+**False elections are no likelier.** An election needs a majority that has not heard the leader for a timeout, and a leader that has had no majority for so long has always stepped down.
+A timeout of 250 ms had gained nothing, and would have made them likelier. One cost is new: an heir that freezes during a handover may still stand when it wakes, which costs an election.
+
+## What went wrong
+
+- Any end of Raft's pipeline counted as a failed burst, and a handover can end it while its owner still leads. Only a parcel that a member says is missing counts now.
+- A handover began if the heir lacked up to 32 entries. Over TCP a far heir that had just come back then used up Raft's whole wait, and the chain stood for 1.3 s, or 2.6. It now waits for the heir first, while blocks go on.
+- Four of these measurements at once, on four cores and one disk, gave handovers of 1.4 s and said nothing.
+
+## What is left
+
+Over TCP a far member catches up slowly at the peak, as Raft sends it four blocks and waits. Five members, links that lose packets in runs, and a member whose node fills its uplink were not measured.

@@ -82,7 +82,7 @@ A leader does refill a follower whose log has shrunk, also on an idle chain. The
 
 ## Against the targets
 
-`lab/bottleneck --failovers` runs the group alone at the peak, with members 20, 90 and 100 ms apart. [The runbook](../docs/signers.md#what-it-costs) has the table. It is a trial: no sequencer's state or node ran.
+At `560606e8`, `lab/bottleneck --failovers` ran the group alone at the peak, with members 20, 90 and 100 ms apart. It was a trial: no sequencer's state or node ran. [Making a group fast](group-speed.md) goes on from here.
 
 | Target | Measured | |
 |---|---|---|
