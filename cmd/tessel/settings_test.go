@@ -37,6 +37,8 @@ func TestASettingIsRefusedWithItsLineByTheNodeAndByConfigAlike(t *testing.T) {
 		`pin = ["/dnsaddr/example.org"]`:   "cannot pin",
 		`listen = "0.0.0.0:7340"`:          "write it like",
 		`advertise = "/ip4/0.0.0.0/tcp/1"`: "cannot advertise",
+		`forward = "http://a/x http://b"`:  "not a URL",
+		`forward = ["http://a:99999"]`:     "not a URL",
 		`max-peers = 3`:                    "at least 8",
 		`max-head-age = 60`:                "unit",
 		`hidden = true`:                    "pinned peer",
