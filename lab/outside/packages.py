@@ -398,7 +398,9 @@ class Socket:
             data = self.read(size if size < 126 else int.from_bytes(self.read(2 if size == 126 else 8), "big"))
             if kind == 0x88:
                 raise ConnectionError(data[2:].decode())
-            if kind != 0x8a:
+            if kind == 0x89:
+                self.socket.sendall(bytes([0x8a, 0x80 | len(data)]) + bytes(4) + data)
+            elif kind != 0x8a:
                 expect(kind & 0x7f == (not parts), "P32 a frame out of order", kind)
                 parts.append(data)
                 if kind & 0x80:
