@@ -68,7 +68,7 @@ func membersOf(machines ...*machine) (members []Member) {
 
 func (c *cluster) newMachine() *machine {
 	public, key, _ := ed25519.GenerateKey(nil)
-	m := &machine{Member: Member{public, fmt.Sprintf("%s%d:26000", c.subnet, len(c.machines)+1)}}
+	m := &machine{Member: Member{public, fmt.Sprintf("%s%d:%d", c.subnet, len(c.machines)+1, 26000+random.N(100))}} // two tests may draw one subnet
 	log := slog.New(slog.NewTextHandler(c.Output(), nil)).With("at", m.Address)
 	m.cfg = Config{Genesis: network.Genesis, Dir: "member", Key: key, Timeout: c.timeout, Log: log, FS: vfs.NewCrashableMem()}
 	m.cfg.wrap = func(to Member, conn net.Conn) net.Conn { return cuttable{conn, c, m.Address, to.Address} }

@@ -47,7 +47,11 @@ func TestOfCandidatesThatStandAtOnceOnlyTheBestGoesOnInTheFirstRound(t *testing.
 		t.Helper()
 		id, address := voter.server()
 		var reply raft.RequestPreVoteResponse
-		err := candidate.group().transport.RequestPreVote(id, address, &raft.RequestPreVoteRequest{RPCHeader: headerOf(candidate), Term: 1, LastLogIndex: log}, &reply)
+		var err error
+		c.eventually("the voter answers", func() bool {
+			err = candidate.group().transport.RequestPreVote(id, address, &raft.RequestPreVoteRequest{RPCHeader: headerOf(candidate), Term: 1, LastLogIndex: log}, &reply)
+			return err == nil || err.Error() == errOutranked.Error()
+		})
 		if granted := err == nil && reply.Granted; granted != want {
 			t.Errorf("granted is %t: %v", granted, err)
 		}
