@@ -18,13 +18,13 @@ And a median of 194 ms at 90 ms apart means that a block takes most of its inter
 | The node's datagram transport | it learns a link's rate by sending, from 25 Mbit/s, and a standby has sent nothing when it takes over. Not built |
 | Publishing the segments before the commit | shows the order of a block that may never commit. `Stream` does that for those who accept it |
 | Sending the payload while the root is computed | would hide up to the 9 ms from `Propose` to the signing, for one more method between the packages. Not built |
-| **Datagrams at a rate that the operator gives, with 4 of parity for each 64** | chosen, as `BurstMbit`. In the same runs the median fell from 59 to 69 ms to 40 to 42, and from about 195 to 114 |
+| **Datagrams at a rate that the operator gives, with 4 of parity for each 64** | chosen, as `BurstMbit`. It takes about a third off the median |
 
 A burst leaves before Raft saves the entry at the leader, so that fsync is out of the lag too. Raft's message still goes by TCP and only names the parcel, so order, acknowledgement and safety stay Raft's.
 A lost parcel fails the message. It is sent again, and after three more losses that member gets blocks by TCP for a minute. That is a circuit breaker and no congestion control, which is why bursts are off by default.
 
 The median is about 3 ms over the target near and 6 far. With the log in memory and no nodes it was 37 and 109, so most of the rest is the follower's save.
-The slowest block of 80 takes 20 to 90 ms more, and that was not traced. What a lone signer spends on its own journal was not subtracted.
+The slowest block of 80 takes 20 to 70 ms more, and that was not traced. So this target is missed. What a lone signer spends on its own journal was not subtracted.
 
 ## Failover and handover
 
@@ -54,8 +54,9 @@ A timeout of 250 ms had gained nothing, and would have made them likelier. One c
 
 - Any end of Raft's pipeline counted as a failed burst, and a handover can end it while its owner still leads. Only a parcel that a member says is missing counts now.
 - A handover began if the heir lacked up to 32 entries. Over TCP a far heir that had just come back then used up Raft's whole wait, and the chain stood for 1.3 s, or 2.6. It now waits for the heir first, while blocks go on.
+- One handover in 33 took 656 ms with bursts. The guess is that a ping had the connection for blocks, which a candidate's ping no longer takes. The next 34 took at most 345.
 - Four of these measurements at once, on four cores and one disk, gave handovers of 1.4 s and said nothing.
 
 ## What is left
 
-Over TCP a far member catches up slowly at the peak, as Raft sends it four blocks and waits. Five members, links that lose packets in runs, and a member whose node fills its uplink were not measured.
+Over TCP a far member catches up slowly at the peak, as Raft sends it four blocks and waits. With 72 test groups on four cores under the race detector, most elected nobody, so a member needs CPU of its own. Five members, links that lose packets in runs, and a member whose node fills its uplink were not measured.

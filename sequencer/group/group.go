@@ -65,7 +65,7 @@ type Config struct {
 	// over twice their longest round trip. Zero means DefaultTimeout.
 	Timeout time.Duration
 	// BurstMbit, if set on every member, has large blocks sent in UDP datagrams with parity, at that many Mbit/s and
-	// on the same port. A lost packet then costs no round trip, and no block waits for TCP's pacing, which about halves
+	// on the same port. A lost packet then costs no round trip, and no block waits for TCP's pacing, which takes a third off
 	// the lag that a group adds to full blocks. It is off because it does not slow down for other traffic: it
 	// only falls back to TCP when blocks are lost. Turn it on, at no more than the slowest link's rate, if the
 	// links between the members are yours to fill. See journal/group-speed.md.
