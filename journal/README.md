@@ -40,6 +40,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [handshake-storms.md](handshake-storms.md) | When every node dials one thin publisher |
 | [upkeep.md](upkeep.md) | Dials, statuses and peers on thin uplinks, behind NAT and without UDP |
 | [audit.md](audit.md) | A second check from outside: what it found, and why there is now only one |
+| [breaking-freshness-and-groups.md](breaking-freshness-and-groups.md) | What the outside check found in proofs, the head record, groups and forwarding, and where it was itself wrong |
 | [attack-catalogue.md](attack-catalogue.md) | Every attack that was considered, what it still gains, and the measured costs |
 | [attack-review.md](attack-review.md) | What reading the code as an attacker found, and what is not fixed |
 | [review-of-changed-tests.md](review-of-changed-tests.md) | A model's check that the tests and judges which changed after the release are as strict |
