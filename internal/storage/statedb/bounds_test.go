@@ -5,11 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
@@ -98,7 +100,7 @@ func TestMemoryAndDiskStayBoundedAndRootsTheSameAtAnyBudget(t *testing.T) {
 			_, diff := workload.Next(shape)
 			root = produce(t, s, diff)
 			s.Finalize(height - min(height, 5))
-			if stats := s.Stats(); stats.MemoryBytes > int64(memory) || height > 100 && stats.DiskBytes > 2*stats.LiveBytes {
+			if stats := s.Stats(); stats.MemoryBytes > int64(memory) || stats.HeapBytes > 6<<20 || height > 100 && stats.DiskBytes > 2*stats.LiveBytes {
 				t.Fatalf("with %d bytes of memory, at height %d: %+v", memory, height, stats)
 			}
 		}
@@ -212,4 +214,26 @@ func TestAWriteReadsAtMostOnceStraightAfterAnImportOrARestart(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUnwindingTwentyBlocksReadsNoBuckets(t *testing.T) {
+	l, bucketReads := defaultLimits, 0
+	l.minSweepBytes = 1 << 40
+	s, err := open(tinyOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && filepath.Ext(op.Path) == suffixes[extentLog] {
+			bucketReads++
+		}
+		return nil
+	})), 16<<20), l)
+	must(t, err)
+	workload := refchain.New(1, refchain.Reference)
+	for _, writes := range append([]int{10_000}, slices.Repeat([]int{30}, 25)...) {
+		_, diff := workload.Next(refchain.Shape{Writes: writes})
+		produce(t, s, diff)
+	}
+	bucketReads = 0
+	if must(t, s.Unwind(6)); bucketReads > 0 {
+		t.Errorf("it read %d", bucketReads)
+	}
+	must(t, s.Scrub(t.Context()))
 }

@@ -21,7 +21,7 @@
 //
 // Pages and the inner nodes above them are in memory, and are copied on write, so a version of the state is a
 // pointer. Views, branches, speculation and a checkpoint each hold their own. What does not fit in memory
-// is stored in the page log, and written through (node.go).
+// is stored in the page log, and written through (node.go). The store collects their garbage itself (heap.go).
 //
 // For each block above finality the undo log has a sorted table of the leaves that it replaced, and one of the
 // hashes that it replaced at every fifth level (history.go). Spans of 16, 256 and more blocks get a merged
@@ -31,7 +31,7 @@
 //
 // Everything is a pass (pass.go), which is cut into tasks (task.go). A task reads its buckets in one batch,
 // describes its hashing, and then does that in batches too (circuit.go). Given a window of final blocks it
-// visits each bucket once, and yields the root after every block.
+// visits each bucket once, and yields the root after every block. A long replay spills its windows to disk (spill.go).
 //
 // # How it is checked
 //

@@ -239,8 +239,12 @@ func (l *limits) indexBytes(n totals) int64 {
 	return l.fixedBytes(n) + int64(n.waiting)*int64(leafBytes)
 }
 
-// fixedBytes is the part of indexBytes that no sweep can lower. Buckets and pages are about two thirds full.
+// fixedBytes is the part of indexBytes that no sweep can lower.
 func (l *limits) fixedBytes(n totals) int64 {
+	if n.oldest[pageLog] == noAddress {
+		return n.memoryBytes - int64(n.waiting)*int64(leafBytes)
+	}
+	// Buckets and pages are about two thirds full.
 	return (n.extentBytes*int64(tileBytes+4)/int64(l.bucketBytes) + n.extentBytes*(5*nodeBytes/2)/int64(l.extentBytes)) * 3 / 2
 }
 

@@ -24,6 +24,7 @@ type reader struct {
 	keyed   []keyed
 	space   arena
 	values  valueReader
+	listed  []byte // room for a chunk
 }
 
 type part struct {

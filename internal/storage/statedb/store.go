@@ -24,7 +24,7 @@ type Store struct {
 	scrubbedBytes atomic.Int64
 }
 
-// Open opens or creates the state in a directory. It fails with ErrCorrupt only if neither copy of
+// Open opens or creates the state in a directory. It fails with ErrCorrupt only if no copy of
 // the manifest can be read. Any other damage that it meets is left for Damage to report.
 func Open(o Options) (*Store, error) {
 	s, err := open(o, defaultLimits)

@@ -196,7 +196,9 @@ func (v *View) Export(prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
 		c, e.siblings = half[side], append(e.siblings, half[1-side])
 	}
 	r.scanning = true
+	e.listing.entries = r.listed[:0]
 	e.leftmost(c)
+	r.listed = e.listing.entries
 	r.fill(&e.listing)
 	if err := r.finish(); err != nil {
 		return nil, v.store.versions.note(err)
@@ -205,7 +207,7 @@ func (v *View) Export(prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
 		return nil, fmt.Errorf("the keys under %s cannot be cut into chunks", prefix)
 	}
 	siblings := r.branchOf(&neighbour{siblings: e.siblings}).Siblings
-	return &proof.Chunk{Height: v.Block.Height, Prefix: e.prefix, Siblings: siblings, Entries: e.listing.entries}, nil
+	return &proof.Chunk{Height: v.Block.Height, Prefix: e.prefix, Siblings: siblings, Entries: append([]byte(nil), e.listing.entries...)}, nil
 }
 
 // halvesOf opens a subtree of many keys. After an error both are empty.

@@ -217,7 +217,7 @@ func (w *writer) rewound(v *version, to *View) (_ *version, err error) {
 		if readErr != nil {
 			return nil, readErr
 		}
-		if edits = append(edits, edit{leaf: *l, source: logged}); len(edits) == 4*w.limits.crowdEdits {
+		if edits = append(edits, edit{leaf: *l, source: logged}); len(edits) == w.limits.crowdEdits {
 			if undo(); err != nil {
 				return nil, err
 			}
