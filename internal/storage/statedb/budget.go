@@ -18,13 +18,13 @@ const (
 )
 
 // treeBytes are for the head's nodes and pages.
-func (b budget) treeBytes() int64 { return b.bytes / 8 * 6 }
+func (b budget) treeBytes() int64 { return b.bytes / 16 * 11 }
 
 // recentBytes are for those and its recent ancestors together.
-func (b budget) recentBytes() int64 { return b.bytes / 16 * 13 }
+func (b budget) recentBytes() int64 { return b.bytes / 16 * 12 }
 
-// versionBytes are for all versions.
-func (b budget) versionBytes() int64 { return b.bytes / 8 * 7 }
+// versionBytes are for all versions. The rest is for their garbage, the workers and three small caches.
+func (b budget) versionBytes() int64 { return b.bytes / 16 * 13 }
 
 func (b budget) cachedRecords() int { return max(int(b.bytes/64)/(b.tableLeaves*leafBytes), 64) }
 

@@ -177,9 +177,12 @@ func (t trees) load(n *node, depth uint8) (*node, error) {
 	if !n.stored {
 		return n, nil
 	}
-	record, err := t.recordOf(pointerIn(n.data))
-	if err != nil {
-		return nil, err
+	record := t.preloadedRecord(pointerIn(n.data))
+	if record == nil {
+		var err error
+		if record, err = t.pageRecord(pointerIn(n.data)); err != nil {
+			return nil, err
+		}
 	}
 	if record[0] == innerTag { // a page starts with the high byte of an address
 		loaded, _ := t.decode(record, depth)
@@ -193,24 +196,25 @@ func (t trees) load(n *node, depth uint8) (*node, error) {
 // preload reads, in one batch, the records of those of some nodes that are stored. If that fails, load will say why.
 func (t trees) preload(nodes []*node, space *arena) trees {
 	var wants []want
-	for _, n := range nodes {
-		if n.stored {
+	for i, n := range nodes {
+		if n.stored && (i == 0 || n != nodes[i-1]) {
 			wants = append(wants, want{at: pointerIn(n.data).At, size: int(pointerIn(n.data).Size)})
 		}
 	}
 	byAddress := func(a, b want) int { return cmp.Compare(a.at, b.at) }
-	if slices.SortFunc(wants, byAddress); len(wants) > 1 && t.readAll(pageLog, wants, space) == nil {
-		t.preloaded = wants
+	if slices.SortFunc(wants, byAddress); len(wants) > 0 && t.readAll(pageLog, wants, space) == nil {
+		t.preloaded = append(wants, t.preloaded...)
+		slices.SortFunc(t.preloaded, byAddress)
 	}
 	return t
 }
 
-func (t trees) recordOf(p pointer) ([]byte, error) {
+func (t trees) preloadedRecord(p pointer) []byte {
 	i, found := slices.BinarySearchFunc(t.preloaded, p.At, func(w want, at uint64) int { return cmp.Compare(w.at, at) })
 	if found && checksum(t.preloaded[i].data) == p.Sum {
-		return t.preloaded[i].data, nil
+		return t.preloaded[i].data
 	}
-	return t.pageRecord(p)
+	return nil
 }
 
 // appendBelow appends what hangs from the first levels of a subtree.

@@ -13,6 +13,7 @@ import (
 type rewriter struct {
 	circuit
 	pass    *pass
+	in      *trees
 	space   arena
 	values  valueReader
 	old     []oldGroup
@@ -50,8 +51,8 @@ type newGroup struct {
 	end      int   // the bytes of all groups up to this one, with their tiles
 }
 
-func (r *rewriter) rewrite(p *pass, n *node, at proof.Prefix, edits []edit) (*node, error) {
-	r.pass = p
+func (r *rewriter) rewrite(p *pass, in *trees, n *node, at proof.Prefix, edits []edit) (*node, error) {
+	r.pass, r.in = p, in
 	r.circuit.reset()
 	r.space.reset()
 	defer func() {
@@ -202,7 +203,7 @@ func (r *rewriter) cutPages(groups []newGroup, at proof.Prefix) *node {
 	if n == 0 {
 		return r.writePage(groups, at)
 	}
-	return r.hashedInner(r.pass.trees, r.cutPages(groups[:n], at.Child(0)), r.cutPages(groups[n:], at.Child(1)), at.Len)
+	return r.hashedInner(*r.in, r.cutPages(groups[:n], at.Child(0)), r.cutPages(groups[n:], at.Child(1)), at.Len)
 }
 
 func (c *circuit) hashedInner(t trees, left, right *node, depth uint8) *node {
@@ -246,7 +247,7 @@ func (r *rewriter) writePage(groups []newGroup, at proof.Prefix) *node {
 	}
 	r.page, r.out = p, out
 	p.setExtent(r.pass.logs[extentLog].append(out))
-	n := r.pass.newPageNode(p, nil)
+	n := r.in.newPageNode(p, nil)
 	n.hash, n.keys = r.hashOf(whole), whole.keys
 	return n
 }

@@ -40,7 +40,10 @@ func TestReadersAreRightBesideBlocksReorgsAndUpkeep(t *testing.T) {
 				}
 			})
 		}
-		head := genesis
+		head := genesis.grow(random, 20, 300, 0.2)
+		known.Store(head.Ref, head)
+		s.Finalize(head.Ref.Height)
+		must(t, resume(t, s, head))
 		for range 60 {
 			from := head
 			if random.IntN(5) == 0 {

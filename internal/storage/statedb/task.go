@@ -12,9 +12,11 @@ import (
 // hashing, and runs that.
 type worker struct {
 	circuit
-	pass  *pass
-	nodes trees
-	undo  *reverseDiff
+	pass *pass
+	// A part of the tree that is stored again at the end of the task is only passing through memory.
+	nodes, passing trees
+	stores         bool
+	undo           *reverseDiff
 
 	steps   []step
 	wants   []want
@@ -40,6 +42,7 @@ type step struct {
 	edits   []edit
 	buckets int // how many it touches
 	store   bool
+	in      *trees
 }
 
 type action uint8
@@ -87,10 +90,10 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 	w.space.reset()
 	w.entries = w.entries[:0]
 	defer w.letGo()
-	w.nodes = p.trees
+	w.nodes, w.passing, w.stores = p.trees, p.aside(), false
 	w.nodes.stock = new(stock)
 	w.warm(n, at.Len, edits)
-	if err := w.plan(n, at, edits); err != nil {
+	if err := w.plan(n, at, edits, &w.nodes); err != nil {
 		return outcome{}, err
 	}
 	w.logValues()
@@ -127,44 +130,71 @@ func emptied[T any](list []T) []T {
 func (w *worker) warm(top *node, depth uint8, edits []edit) {
 	const cacheLine = 64
 	var space [256]*node
-	nodes, sink := space[:min(len(edits), len(space))], int64(0)
+	var depths [len(space)]uint8
+	nodes := space[:min(len(edits), len(space))]
 	for i := range nodes {
-		nodes[i] = top
+		nodes[i], depths[i] = top, depth
 	}
-	for deeper := true; deeper; depth++ {
+	for deeper := true; deeper || w.loadAlong(nodes, depths[:]); {
 		deeper = false
 		for i, n := range nodes {
 			if n.isInner() {
 				left, right := n.child[0], n.child[1]
-				sink += int64(left.unit+right.unit) + int64(left.keys+right.keys)
-				nodes[i], deeper = n.child[edits[i].path.side(int(depth))], true
+				w.sink += int64(left.unit+right.unit) + int64(left.keys+right.keys)
+				nodes[i], deeper = n.child[edits[i].path.side(int(depths[i]))], true
+				depths[i]++
 			}
 		}
 	}
-	nodes = slices.Compact(nodes)
-	w.nodes = w.nodes.preload(nodes, &w.space)
-	for _, n := range nodes {
+	sink := byte(0)
+	for _, n := range slices.Compact(nodes) {
 		for at := 0; at < len(n.data); at += cacheLine {
-			sink += int64(n.data[at])
+			sink += n.data[at]
 		}
 	}
-	w.sink = sink
+	w.sink += int64(sink)
 }
 
+// loadAlong reads those of some nodes that are stored, and says whether any was an inner node.
+func (w *worker) loadAlong(nodes []*node, depths []uint8) (inner bool) {
+	w.passing = w.passing.preload(nodes, &w.space)
+	var stub, loaded *node
+	for i, n := range nodes {
+		if n.stored && n != stub {
+			stub, loaded = n, &nowhere
+			if record := w.passing.preloadedRecord(pointerIn(n.data)); record != nil && record[0] == innerTag {
+				loaded, _ = w.passing.decode(record, depths[i])
+				inner = true
+			}
+		}
+		if n == stub {
+			nodes[i] = loaded
+		}
+	}
+	return inner
+}
+
+// nowhere ends a path that has nothing more to warm.
+var nowhere node
+
 // plan lists the steps for a subtree, and the buckets that they need.
-func (w *worker) plan(n *node, at proof.Prefix, edits []edit) (err error) {
+func (w *worker) plan(n *node, at proof.Prefix, edits []edit, in *trees) (err error) {
 	p := w.pass
 	if len(edits) == 0 && !p.isDue(n) {
 		w.steps = append(w.steps, step{action: keepNode, node: n})
 		return nil
 	}
-	s := step{action: joinHalves, at: at, edits: edits, store: n.stored}
-	if s.node, err = w.nodes.load(n, at.Len); err != nil {
+	store := n.stored || p.storeCopies && !n.isInner()
+	if store {
+		in, w.stores = &w.passing, true
+	}
+	s := step{action: joinHalves, at: at, edits: edits, store: store, in: in}
+	if s.node, err = in.load(n, at.Len); err != nil {
 		return err
 	}
 	if s.node.isInner() {
 		for side, edits := range halves(edits, at) {
-			if err := w.plan(s.node.child[side], at.Child(side), edits); err != nil {
+			if err := w.plan(s.node.child[side], at.Child(side), edits, in); err != nil {
 				return err
 			}
 		}
@@ -177,7 +207,7 @@ func (w *worker) plan(n *node, at proof.Prefix, edits []edit) (err error) {
 
 func (w *worker) planPage(s *step) {
 	p, pg := w.pass, page(s.node.data)
-	s.action, s.store = addLeaves, s.store || p.storeCopies
+	s.action = addLeaves
 	if s.node.oldest[extentLog] < p.extentFloor {
 		s.action = rewritePage
 	} else if p.limits.overflows(pg.waiting(), s.edits) {
@@ -296,13 +326,17 @@ func (w *worker) build() (err error) {
 		case joinHalves:
 			left, right := w.built[len(w.built)-2], w.built[len(w.built)-1]
 			w.built = w.built[:len(w.built)-2]
-			b = built{w.nodes.newInner(left.node, right.node, s.at.Len), w.join(left.timeline, right.timeline)}
+			in := s.in
+			if w.stores {
+				in = &w.passing // storeAgain makes the one that stays
+			}
+			b = built{in.newInner(left.node, right.node, s.at.Len), w.join(left.timeline, right.timeline)}
 		case addLeaves:
-			b.node = w.withLeaves(s.node, s.edits)
+			b.node = w.withLeaves(s.in, s.node, s.edits)
 			added += int64(b.node.waiting - s.node.waiting)
 			b.timeline, groups = w.describePage(s.node.data, b.node.data, buckets[:s.buckets], groups)
 		case rewritePage:
-			if b.node, err = w.rewriter.rewrite(w.pass, s.node, s.at, s.edits); err != nil {
+			if b.node, err = w.rewriter.rewrite(w.pass, s.in, s.node, s.at, s.edits); err != nil {
 				return err
 			}
 			b.first = w.given(&b.node.hash, b.node.keys)
@@ -325,14 +359,16 @@ func (w *worker) build() (err error) {
 
 // storeAgain returns the new subtree, with those parts stored that were before.
 func (w *worker) storeAgain() *node {
-	if !slices.ContainsFunc(w.steps, func(s step) bool { return s.store }) {
+	if !w.stores {
 		return w.built[0].node
 	}
 	var stack []*node
 	for _, s := range w.steps {
 		if s.action == joinHalves {
 			rest := len(stack) - 2
-			s.node, stack = w.pass.withChildren(s.node, [2]*node(stack[rest:]), s.at.Len), stack[:rest]
+			n := s.in.newInner(stack[rest], stack[rest+1], s.at.Len)
+			n.hash = s.node.hash
+			s.node, stack = n, stack[:rest]
 		}
 		if s.store {
 			s.node = w.pass.store(s.node, s.at.Len)
@@ -343,7 +379,7 @@ func (w *worker) storeAgain() *node {
 }
 
 // withLeaves copies a page, with each key's last edit among its waiting leaves.
-func (w *worker) withLeaves(n *node, edits []edit) *node {
+func (w *worker) withLeaves(in *trees, n *node, edits []edit) *node {
 	old := page(n.data)
 	w.latest = w.latest[:0]
 	for i := range edits {
@@ -355,7 +391,7 @@ func (w *worker) withLeaves(n *node, edits []edit) *node {
 		old = slices.Clone(old)
 		old.setExtent(w.pass.logs[extentLog].end.Load())
 	}
-	return w.pass.newPageNode(old, w.latest)
+	return in.newPageNode(old, w.latest)
 }
 
 // describePage uses up the first of some groups. The new page, if there is one, is owed its buckets' hashes.

@@ -82,7 +82,7 @@ func (w *writer) suit(root totals) {
 	direct, count := w.pageCacheBytes > 0 && root.extentBytes > 2*w.pageCacheBytes, w.cores
 	if direct && count > 1 {
 		if count *= 2; w.rings == nil {
-			count *= 3
+			count += w.cores
 		}
 	}
 	w.direct.Store(direct)
