@@ -1,4 +1,157 @@
 # A state store whose writes wait for a sweep
 
-**The node does not use this store yet.** `internal/storage/statedb` stands beside `internal/storage/state`, and gives the same roots, proofs and chunks.
-Its package comment describes the design.
+**The node does not use this store yet.** `internal/storage/statedb` stands beside `internal/storage/state`, and gives the same roots, proofs and chunks, byte for byte.
+Its package comment describes the design. This page has the reasons, the figures, [what is missed](#what-is-missed) and [the steps of the switch](#the-switch).
+
+All figures are trials of the store alone, with `bench/statebench`, seed 1, on four cores of a virtual Zen 4 machine. Others kept its 32 cores at a load of 30 to 90, and shared its disk.
+Like runs differ by a third, so judge by the ratios and the counts. "Old" is package `state` at the same commit.
+
+## The problem
+
+On a state 19 times its memory, a full block of 4,000 writes cost a node 633 to 1,008 ms of CPU, of which the state was 86%, and wrote 43 to 55 MB.
+The old store appends each touched bucket to a log, and its cleaner then reads and moves about as much again.
+
+The roofline for that block is 152,000 SHA-256 compressions at 22 ns, a read for each write at 6 µs, and 1.6 MB of writing: about 28 ms.
+On this busy machine a batched direct read cost 14 µs, which makes it 60.
+
+## Options
+
+A write needs the hashes beside its path. For one read to be enough, every hash that has changed since its bucket was written must be in memory. So memory buys rarer rewriting,
+and the design is about how many bytes a pending write takes there. Only the last row was built; the others are arithmetic for 17 GB on 0.9.
+
+| Option | Reads a write | MB a block | Why not |
+|---|---|---|---|
+| Pages of 4 KiB, changed in place | 1 | 16, and a log for safety | no versions |
+| A second tier of patches on disk | 1.9 | 7 | reads are the largest cost |
+| Whole entries wait in memory | 1 | 25 or more | 190 bytes each |
+| Buckets of hashes, values in a log for good (the prototype) | 1 | 4 | a snapshot is a random read for each key, and dead values need a cleaner |
+| **Values in the buckets; 64-byte leaves wait, and their values are in a log** | 1.05 | 12 | chosen |
+
+## What was settled
+
+| Question | Answer |
+|---|---|
+| Readers, branches, speculation | Pages are copied on write, in memory only, so a version is still a pointer. Changing them in place might save a fifth of a warm block, but every reader and branch would need an overlay |
+| The sweep's values | A block's part of the value log is in path order. The values for a 128th of the state are read ahead together, at one read for each block |
+| Snapshots and scans | Extents are in path order, and so are the tables of history. Only waiting and replaced values, about one in twenty, are random reads, in batches |
+| 18,000 unfinal blocks, or days of them | The sweep does not wait for finality. History is all on disk: about 1.1 MB of tables and 0.65 of values for a full block, so 32 GB for half an hour at the peak. A read meets at most 30 tables for each factor of 16 in depth |
+| Proofs of the past | History has the old hashes of every fifth level. Below the lowest, up to 16 pages are hashed again |
+| Unwinding | The replaced leaves are applied as ordinary writes. The old bucket hashes of up to 64 blocks are in memory, so those need no buckets |
+| Ground keys, and values of 64 KiB | Groups, buckets and pages split by size, down to 64 bits. A page with 384 waiting leaves, or 160 KiB of waiting values, is rewritten at once. A leaf keeps 192 bits of its path |
+| Any `--memory` | The sweep is at most 4,096 bytes for each new leaf. Pages that then do not fit are written through |
+| No io_uring | The same direct reads, one at a time, on more threads. A state that fits the page cache uses neither |
+| Power cuts | Logs are only appended to. A checkpoint syncs them, and then replaces two small manifests in turn |
+| Damaged, stale or foreign files | A checksum is in the pointer, never in the record, so they chain from the manifest down |
+| Repair | `Salvage` turns what verifies into an unfinished import, in place, and `Import` and `FinishImport` supply the rest. A bad bit costs one bucket, and a lost value is found in saved diffs by its hash. Pages are kept twice, and the manifest four times (B58). Nothing is given up before `Commit` (B882) |
+| Replay | Final blocks are applied in windows, which spill to disk once that pays |
+| Full speed after catch-up | Opening and finishing an import load the tree. No leaves wait then, so the first blocks are the cheapest |
+
+The tree gets 11/16 of the store's budget, and the cold runs give the store about two thirds of the memory. Its fixed part is 0.9% of the keys and values, and extents are 1.15 times them.
+If n leaves fit, the sweep goes round once in 2n. A checkpoint writes the tree twice whenever the logs have grown by a sixth of the state. By that arithmetic:
+
+| | 17 GB on 0.9 | 300 GB on 16 | 1 TB on 32 |
+|---|---|---|---|
+| Tree; of which fixed, GB | 0.42; 0.15 | 7.5; 2.7 | 16.5 of the 18 wanted; 9 |
+| Waiting leaves; blocks in a round | 4.1M; 2,500 | 75M; 45,000 | 140M; 85,000 |
+| MB a block: sweep + values and history + pages | 7.9 + 1.7 + 2.5 = 12 | 7.6 + 2.0 + 2.5 = 12 | 13.5 + 2.0 + 5.2 = 21 |
+| Reads a write | 1.05 | 1.05 | 1.2 |
+| Loading the tree, at 400 MB/s | 1 s | 19 s | 41 s |
+| Full blocks to replay after a kill, at most | 340 | 6,000 | 11,000 |
+
+## Measurements
+
+The stores ran alternately. Wherever they ran the same blocks, the digests of all their roots were equal. A range is of two runs, or three for the new store's full blocks.
+
+**Cold** is about 9 GB of keys and values in a cgroup of 470 MB, which is half the size of the target. Runs were of 60 to 600 blocks, back to back.
+
+| Cold | Old | New |
+|---|---|---|
+| A full block: CPU, ms | 581 to 684 | 192 to 218 |
+| MB written; reads a write | 54 to 61; 2.6 to 2.8 | 11.3 to 12.7; 1.05 to 1.07 |
+| Without io_uring: CPU | | 301 |
+| 84% overwrites: CPU; MB; reads | 420; 37; 1.9 | 151; 7.6; 1.04 |
+| Ethereum's diffs, 957 writes: CPU; MB; reads | 70; 0.9; 0.78 | 52; 1.5; 1.04 |
+| Unwinding 20: s; CPU s | 5.7; 12.2 | 0.5 to 0.7; 1.0 to 1.7 |
+| A query at the head: plain; proof, CPU µs | 239; 525 | 148; 208 |
+| 900 blocks back, CPU ms (21 and 6 queries) | 10; 96 | 1.2; 2.4 |
+| Disk over keys and values | 1.7 to 1.8 | 1.4 to 1.75, rising between checkpoints |
+| Opening, s | 0.6 to 1.3 | 0.4 to 0.9 |
+
+A tenth or so of the old store's pages were not in memory. With all of them it had been measured at 455 ms, 32 MB and 1.2 reads.
+The Ethereum diffs are 50 blocks from nerolation/eth-bal-analysis, played again with sixteen variants of each key that occurs once. The old store's run of them was too short for cleaning or a checkpoint.
+Straight after its memory was cut to a 31st of the state, the new store took 437 ms and 39 MB; it was not run until that settled. With a budget of 20 MiB it took 509 ms, 43 MB and 3.7 reads.
+
+**Warm** is 3 GB in the page cache, with a budget of 640 MiB.
+
+| Warm | Old | New |
+|---|---|---|
+| A full block: CPU, ms; MB written | 94 to 127; 11.3 to 12.1 | 102 to 106; 8.4 to 8.6 |
+| 84% overwrites | 115; 9.4 | 86; 7.0 |
+| Ethereum's diffs | 32; 2.0 | 25; 1.3 |
+| Unwinding 20: s; CPU s | 0.65; 2.6 | 0.11; 0.27 |
+| A query at the head: plain; proof, CPU µs | 7; 57 | 14; 30 |
+| 900 blocks back | 638; 7,217 | 86; 822 |
+| Replay of 36M writes, every root checked: s; CPU s; GB written | 49 to 51; 165 to 178; 11.5 | 55 to 57; 131 to 132; 12.4 to 13.1 |
+| Export at the finalized block, CPU s a GB | 44 | 6.3 |
+| Import with `Chunk.Verify`, CPU s a GB | 19 | 12 |
+| The first 100 blocks after an import: CPU, ms | | 94 |
+
+## What each change gained
+
+Each is one run before and one after.
+
+| Change | Evidence | Gain |
+|---|---|---|
+| Four old versions in memory, not 32 (8500c4ab) | the collector traced them all | 143 to 134 ms, warm |
+| Huge pages | | 134 to 113 |
+| A task touches its nodes a level at a time before it starts | one miss after another in `plan` | 113 to 105 |
+| A heap of its own (e9c3249b) | near its limit, Go's collector and allocator were over half of a cold block | they are now about 6%; warm, it gains nothing over huge pages |
+| That heap marks in batches, and waits for as much garbage as there is room for | its first version took 20 ms a block | under 5 |
+| Spilled windows (4a3b6ba5) | each window in memory copies the whole tree, and owes a sweep | replay from 83 s, 198 of CPU and 27 GB to 55, 131 and 13 |
+| Tables are merged 64 KiB at a time, pinning only history (088d47ad) | merging fell behind, and kept the sweep's garbage on disk | 39 to 18 ms a block; peak disk from 18.4 to 15.3 GB; a proof 900 back from 156 to 2.7 ms |
+| Direct reads of the disk's own sector size | | 58 to 43 MB read a block; no CPU |
+| Pages are loaded sixteen at a time | | opening from 1.9 to 0.7 s |
+| Old bucket hashes in memory | unwinding 20 read 875 MB | 6.5 to 2.4 s of CPU, and to 1.7 in smaller passes |
+| Stored pages pass through Go's heap, and are read in batches | a budget of 20 MiB held 56 MB | 20 MB; 613 to 509 ms |
+| Without io_uring, three threads a core and not six, and a smaller share for the tree | their buffers took Go's heap to its limit | 505 to 301 ms |
+| Not kept: buckets of 5 KiB in extents of 64 | | 119 to 105 ms warm, for twice the fixed memory |
+
+`Chunk.Verify` now hashes in batches too, and takes 3.1 s a GB. Its gain was not measured apart.
+
+Three guesses were wrong. I thought that copied pages without pointers would cost Go's collector 1 ms a block. I thought that windows in memory would make spilling needless.
+And I expected about 75 ms a cold block, by counting hashes and reads. A block also moves some 100 MB through memory, which is what a busy machine is short of.
+
+## What is missed
+
+- **Cold CPU is a third of the old store's, where the target for the node is a fifth.** Of about 240 ms in one profile, reads took 72, hashing 26, writes 22, merging tables 18, copying pages 14, describing the hashing 14 and checksums 12.
+- **Warm CPU is hardly better**, where the target is two fifths. A write hashes about 70 pairs where 16 changed: all of its page and bucket, and each group with a waiting leaf. Hashes for the quarters of both, and smaller buckets where memory allows, are next.
+- **Writing is over 11 MB before the block itself is saved**, against 10. The second copy of the pages is 1.2 of that. Reads are 1.05 a write, since popular buckets are not cached. An import takes 12 s a GB, against 8, and mostly on one core.
+- **A restart after a kill is too slow on a large, busy chain.** At 25 to 90 ms a block, the replay in the table above takes up to 30 s at 17 GB, and 2.5 to 9 minutes at 300 GB, against 10 and 60 s. More checkpoints would cost 2.5 MB a block for the first halving.
+  A redo log of each pass's leaves, bucket hashes and swept pages would cost about 0.5, and replay with no reads. Build that before the switch.
+- **Collecting the heap stops the writer**, between blocks. By arithmetic that is a few tenths of a second in every 60 blocks at 300 GB.
+- **A view keeps its tree.** One that stays open while all pages change doubles the tree's memory, and it keeps the sweep's garbage on disk.
+- A proof of a height at which a subtree was far smaller reads all that the subtree now has. That matters only if finality stalls while a chain grows many times over.
+- If history is damaged, the state may be salvaged only at its head, which must then become final. A bad page in both copies costs its whole subtree.
+- It is 6,800 lines against 8,800, which is less of a saving than was hoped for.
+- Not run: 17 GB, the peak, a real node, keys that share more than 16 bits in a rewritten page, and any system but Linux on amd64.
+
+## Tests
+
+`twin_test.go` leads both stores and a map through seeded lives of reorgs, streaming, wrong roots and imports, with power cuts of the new one, and compares their proofs and chunks.
+`fault_test.go` cuts the power at every write, fails every write, and lets `faultfs.Vandal` at the files. Nine checks were each taken out of the code in turn, and a test failed every time.
+`-first-seed` and `-more-seeds` run others. Nobody but its author has reviewed the store.
+
+## The switch
+
+1. Add the redo log, and have someone else try the store against the promises.
+2. Move `Block`, `Blocks`, `Progress`, the errors, `Each`, `Above`, `Without` and `ReadInOrder` here from package `state`. Add `CheckCompatible`, `CheckChain` and `Reached` over the manifest, and a measure of a window's progress in place of `Work`.
+3. Have `storage.OnDisk` open this store. Give it two thirds of a container's memory, and set `PageCacheBytes` from what is left of the cgroup or the machine. `FoundDamage` becomes `Damage() != nil`, and the stages must act on it, since damage no longer fails every call.
+4. Delete `Plan`, `ApplySpilled` and `Resuming` from the stages. The applier gives `Apply` up to `WindowBytes` of final blocks.
+5. Replace remains, menders and grafts with `Salvage`: at `Oldest`, or else at the head. Commit it when nothing is missing or the first chunk is at hand, and keep the base as today. Then close B58 and B882.
+   For B61, a `Flush` amid an import costs seven or eight syncs in a row, which should overlap.
+6. Move the sequencer, `devseq`, the offline tools and the lab.
+7. Migrate `state/` 6: export the old store at its oldest height into an import in `incoming/`, which resumes after a cut. Check the root, promote it, and replay the saved blocks above.
+8. Delete package `state`, and rewrite `docs/state-on-disk.md`.
+
+For later work: a first block may have any height. Pairs in any order can go through `Produce` as final diffs, which spills. `--state-history N` is `Finalize(final - N)`, at 1.75 MB a full block.
+A long scan should hold back `Finalize` likewise, and open a view for each chunk, so that it keeps only history.
