@@ -139,7 +139,8 @@ And I expected about 75 ms a cold block, by counting hashes and reads. A block a
 
 `twin_test.go` leads both stores and a map through seeded lives of reorgs, streaming, wrong roots and imports, with power cuts of the new one, and compares their proofs and chunks.
 `fault_test.go` cuts the power at every write, fails every write, and lets `faultfs.Vandal` at the files. Nine checks were each taken out of the code in turn, and a test failed every time.
-`-first-seed` and `-more-seeds` run others. Nobody but its author has reviewed the store.
+`-first-seed` and `-more-seeds` run others. Of some 700 further lives one failed (seed 522033 of the harmed files): the scrub and the salvage passed over a damaged bucket
+whose keys all waited to be deleted, so the repair did not end the damage. No answer was wrong, and it is fixed. Nobody but its author has reviewed the store.
 
 ## The switch
 

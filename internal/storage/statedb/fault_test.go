@@ -189,7 +189,7 @@ func refusedAsCorrupt(t *testing.T, what string, err error) {
 }
 
 func TestHarmedFilesNeverGiveAWrongAnswerOrVerdictAndAreRepaired(t *testing.T) {
-	eachSeed(t, 12, func(t *testing.T, seed uint64) {
+	eachSeed(t, unraced(12), func(t *testing.T, seed uint64) {
 		random, fs, memory := seeded(seed), vfs.NewCrashableMem(), tinyMemories[seed%3]
 		vandal, s, head := faultfs.Vandal{Dirs: []string{"state"}}, openTiny(t, fs, memory), genesis
 		for range 6 {

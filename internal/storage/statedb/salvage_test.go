@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -107,4 +108,19 @@ func TestADamagedImportKeepsItsSoundChunks(t *testing.T) {
 	if lost := missing - len(head.chunk(proof.Prefix{}.Child(1)).Entries); lost <= 0 || lost > 1000 {
 		t.Errorf("one bit cost %d bytes", lost)
 	}
+}
+
+func TestDamageIsFoundInABucketWhoseKeysAllWaitToBeDeleted(t *testing.T) {
+	random, fs, l := seeded(1), vfs.NewMem(), tiny
+	l.minSweepBytes = 1 << 40
+	s, err := open(tinyOptions(fs, 1<<20), l)
+	must(t, err)
+	head := genesis.child(random, []chain.Write{{Key: keyOf(1), Value: randomBytes(random, l.extentBytes)}}).child(random, []chain.Write{{Key: keyOf(1)}})
+	must(t, resume(t, s, head))
+	flipBit(t, fs, random, ".extents")
+	if err := s.Scrub(t.Context()); !errors.Is(err, ErrCorrupt) {
+		t.Error("the scrub said", err)
+	}
+	_, err = repair(t, s, head.grow(random, 1, 20, 0), head.Ref.Height, false)
+	must(t, err)
 }

@@ -55,6 +55,13 @@ func (d *disk) checkPage(n *node, at proof.Prefix) error {
 	var all listing
 	r.list(&all, r.marked(n, at, nil), math.MaxInt, true)
 	r.fill(&all)
+	// Listing passes over a bucket whose keys all wait to be deleted, but the next write to it will not.
+	for i, b := range page(n.data).buckets() {
+		if b.keys == none {
+			_, err := r.readBucket(n.data, i, nil)
+			r.failed(err)
+		}
+	}
 	return r.finish()
 }
 

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +27,14 @@ func eachSeed(t *testing.T, count uint64, test func(t *testing.T, seed uint64)) 
 	for i := range testmark.Seeds(count) + *moreSeeds {
 		t.Run(fmt.Sprint(*firstSeed+i), func(t *testing.T) { test(t, *firstSeed+i) })
 	}
+}
+
+// unraced is a count of seeds for a test without goroutines, of which the race detector need run only one.
+func unraced(count uint64) uint64 {
+	if os.Getenv(testmark.Variable) == testmark.OnlySlow {
+		return 1
+	}
+	return count
 }
 
 // either is what both stores have.
@@ -228,7 +237,7 @@ func (w *twins) check(b *modelBlock) {
 }
 
 func TestBothStoresGiveTheSameAnswersThroughARandomLife(t *testing.T) {
-	eachSeed(t, 8, func(t *testing.T, seed uint64) {
+	eachSeed(t, unraced(8), func(t *testing.T, seed uint64) {
 		w := &twins{T: t, random: seeded(seed), fs: vfs.NewCrashableMem(), head: genesis}
 		var err error
 		w.old, err = state.Open(state.Options{FS: vfs.NewMem(), Dir: "state", Genesis: genesis.Ref, Workers: 1, Inline: true})
