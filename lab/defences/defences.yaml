@@ -1301,9 +1301,10 @@
   old: 's.far | s.wereClear[0] | s.wereClear[1]'
   new: 's.far'
   test: TestBugAFewDialledLiarsCannotInventASharedLinkBetweenBlocks
-- name: Delays that one peer does not see leave the uplink's estimate above what it carries
-  never: 'now < u.drained.passing.doubtedUntil'
-  test: TestBugLiarsThatFeignAQueueDoNotHaltTheSequencersUplink
+- name: A witness cannot claim less delay than its round trip shows
+  old: 'arrival-sent-l.peer.RTT'
+  new: '0'
+  test: TestDialledPeersThatDenyAQueueDoNotDiscreditTheOthers
 - name: A node that has waited for a full link for too long does not back off either
   always: 'r.now.After(r.sharing.doubtsUntil)'
   test: TestBugHeavyFeignedLossesKeepAFollowerBehindOnlyOnce

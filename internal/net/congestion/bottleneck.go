@@ -166,6 +166,9 @@ type PeerSet uint64
 // Add puts a peer in the set.
 func (s *PeerSet) Add(peer uint32) { *s |= 1 << (peer % 64) }
 
+// Remove takes a peer out.
+func (s *PeerSet) Remove(peer uint32) { *s &^= 1 << (peer % 64) }
+
 // Len counts them.
 func (s PeerSet) Len() int { return bits.OnesCount64(uint64(s)) }
 

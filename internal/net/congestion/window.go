@@ -14,6 +14,10 @@ const (
 	// A flow may keep ownQueue bytes in a queue, as Vegas does. So flows share a thin
 	// link evenly, and one beside Reno or BBR is slowed but not stopped.
 	ownQueue = 6 * PacketBytes
+	// QueuePortions of ownQueue are divided by a receiver among its senders, so one alone holds its own
+	// as well as several do. What a flow gains by that adds a delay of longestPortions at most.
+	QueuePortions   = 4
+	longestPortions = 100 * time.Millisecond
 	// A stream has a buffer of its own, and grows its window only while that is full.
 	// It also stands still for a round trip at each loss.
 	streamQueue = 128 << 10
@@ -40,9 +44,12 @@ const (
 	maxExcess = lossSample / Quorum
 	// After an overflow the window keeps overflowShare, and then grows by renoGrowth a
 	// round trip, which together take as much as Reno does (RFC 9438, section 4.3).
-	// That lasts for renoReviews, or until chance shows that Reno could not fill the path.
+	// On a long path that would take minutes, so it follows CUBIC's curve if that is higher.
+	// This lasts for renoReviews, or until chance shows that Reno could not fill the path.
 	overflowShare = 0.7
 	renoGrowth    = 0.53 * PacketBytes
+	cubicGrowth   = 0.4 * PacketBytes
+	cubicStep     = 0.1 // the most in one review
 	renoReviews   = 128
 
 	// An unused window halves in each idleHalfLife, as the path may have changed.
@@ -62,12 +69,13 @@ type Feedback struct {
 	Queue           time.Duration // its delay
 	RTT             time.Duration // of the empty path
 	Stream          bool          // they went through a tunnel
+	Portions        int           // of ownQueue that the flow may keep, beyond the first
 	Yield           bool          // the receiver is getting the tip
 }
 
 // Window gives history what one connection's path has to spare. It grows while
 // the path shows no queue and shrinks as soon as it shows one, so it yields to the
-// tip and to other programs. Where a queue is too short to show, it acts like Reno.
+// tip and to other programs. Where a queue is too short to show, it acts like CUBIC.
 // The zero value is ready.
 type Window struct {
 	bytes  float64
@@ -78,6 +86,9 @@ type Window struct {
 	reno   int       // reviews for which it still grows as Reno does
 	excess float64   // packets lost beyond a share of overflowLoss, as a cumulative sum
 	chance lossCount // where there was no queue
+
+	full   float64 // the window before it last shrank
+	fullAt time.Duration
 
 	// The rest is of the present review, which ends when something sent in it is reported.
 	since           time.Duration
@@ -147,12 +158,12 @@ func (w *Window) Add(now time.Duration, f Feedback) {
 	if f.Sent < w.since || now-w.since < minReview {
 		return
 	}
-	w.review()
+	w.review(now)
 	w.since, w.delivered, w.lost, w.held = now, 0, 0, false
 	w.queued, w.excess = lossCount{}, min(w.excess, maxExcess)
 }
 
-func (w *Window) review() {
+func (w *Window) review(now time.Duration) {
 	rtt, queue := max(w.latest.RTT, time.Millisecond), w.leastQueue
 	target := w.latest.target()
 	rate := w.bytes / (rtt + queue).Seconds()
@@ -161,7 +172,8 @@ func (w *Window) review() {
 	case w.latest.Stream:
 		target += Time(streamQueue, rate)
 	default:
-		target = max(target, Time(ownQueue, rate))
+		own := Time(ownQueue, rate)
+		target = max(target, own, min(own*time.Duration(1+w.latest.Portions), longestPortions))
 	}
 	w.reno = max(w.reno-1, 0)
 	if w.cut { // which shows only in the review after next
@@ -173,22 +185,29 @@ func (w *Window) review() {
 		if w.found {
 			w.reno = renoReviews
 		}
-		w.shrink(overflowShare)
+		w.shrink(now, overflowShare)
 	case queue > target && w.latest.Yield:
-		w.shrink(yieldShare)
+		w.shrink(now, yieldShare)
+		w.full = 0 // the next block will need the room too
 	case queue > target:
-		w.shrink(max(float64(rtt+target/2)/float64(rtt+queue), 0.5))
+		w.shrink(now, max(float64(rtt+target/2)/float64(rtt+queue), 0.5))
 	case queue > target/2:
 		w.found, w.growth = true, 0
 	case !w.held, w.excess > maxExcess/2:
 	case !w.found:
 		w.bytes *= 2
 	case w.reno > 0:
-		w.bytes += renoGrowth
+		w.bytes = max(w.bytes+renoGrowth, min(w.cubic(now+rtt), w.bytes*(1+cubicStep)))
 	default:
 		w.growth = min(w.growth+growthStep, maxGrowth)
 		w.bytes += max(w.bytes*w.growth, PacketBytes)
 	}
+}
+
+// cubic is the window that CUBIC would have at a time (RFC 9438, section 4.2).
+func (w *Window) cubic(at time.Duration) float64 {
+	t := (at - w.fullAt).Seconds() - math.Cbrt(w.full*(1-overflowShare)/cubicGrowth)
+	return w.full + cubicGrowth*t*t*t
 }
 
 // overflowed reports whether more was lost in this review than chance explains.
@@ -212,7 +231,8 @@ func (w *Window) addChance(f Feedback) {
 	}
 }
 
-func (w *Window) shrink(share float64) {
+func (w *Window) shrink(now time.Duration, share float64) {
+	w.full, w.fullAt = w.bytes, now
 	w.bytes = max(w.bytes*share, min(minWindow, MinRate*max(w.latest.RTT, time.Millisecond).Seconds()))
 	w.found, w.cut, w.growth = true, true, 0
 }

@@ -35,14 +35,19 @@ const (
 	// The others have these.
 	hasReport = 0x01
 	isPoll    = 0x02
+	// With a report, four more bits are n for a Spacing of n*n spacingUnits.
+	spacingShift = 2
+	spacingMask  = 0x0f
+	spacingUnit  = 4 * time.Millisecond
 
-	// A report's flags share a byte with nothing else.
+	// A report's flags share a byte with Portions.
 	overflowingFlag = 0x01
 	parityFlag      = 0x02
 	fragmentsFlag   = 0x04
 	gapsFlag        = 0x08
 	truncatedFlag   = 0x10
 	yieldFlag       = 0x20
+	portionsShift   = 6
 
 	// reportBytes are the flags, Largest, Covers, two delays and the grant's two numbers.
 	reportBytes    = 1 + 4 + 2 + 2*2 + 2*1
@@ -85,9 +90,16 @@ func scale(v float64) byte {
 
 func delayUnits(d time.Duration) uint16 { return uint16(min(d/delayUnit, math.MaxUint16)) }
 
+func spacingSteps(d time.Duration) byte {
+	return byte(min(math.Sqrt(float64(d/spacingUnit)), spacingMask))
+}
+
+func spacingOf(steps byte) time.Duration { return time.Duration(steps*steps) * spacingUnit }
+
 // round leaves the report with only what its encoding keeps, so that the simulator
 // knows no more than a node.
 func (r *Report) round() {
+	r.Spacing = spacingOf(spacingSteps(r.Spacing))
 	r.Queue = time.Duration(delayUnits(r.Queue)) * delayUnit
 	r.Downlink = time.Duration(delayUnits(r.Downlink)) * delayUnit
 	r.Grant = tokenbucket.Limit{Rate: scaled[scale(r.Grant.Rate)], Burst: scaled[scale(r.Grant.Burst)]}
@@ -103,7 +115,7 @@ func flag(set bool, bit byte) byte {
 func (r *Report) append(b []byte) []byte {
 	flags := flag(r.Overflowing, overflowingFlag) | flag(r.Parity, parityFlag) | flag(r.Truncated, truncatedFlag)
 	flags |= flag(r.HasFragments, fragmentsFlag) | flag(len(r.Gaps) > 0, gapsFlag) | flag(r.Yield, yieldFlag)
-	b = append(b, flags)
+	b = append(b, flags|r.Portions<<portionsShift)
 	b = binary.BigEndian.AppendUint32(b, r.Largest)
 	b = binary.BigEndian.AppendUint16(b, r.Covers)
 	b = binary.BigEndian.AppendUint16(b, delayUnits(r.Queue))
@@ -187,6 +199,9 @@ func (r *Run) appendPlain(b, content []byte) []byte {
 	} else {
 		kind |= flag(r.Report != nil, hasReport) | flag(r.Poll, isPoll)
 	}
+	if r.Report != nil {
+		kind |= spacingSteps(r.Report.Spacing) << spacingShift
+	}
 	b = binary.BigEndian.AppendUint32(b, uint32(kind)<<24|uint32(r.Sent))
 	if r.Report != nil {
 		b = r.Report.append(b)
@@ -231,6 +246,7 @@ func Parse(seq uint64, plain []byte) (r Run, content []byte, ok bool) {
 		if !ok {
 			return r, nil, false
 		}
+		r.Report.Spacing = spacingOf(kind >> spacingShift & spacingMask)
 		plain = plain[r.Report.size():]
 	}
 	if r.Class == Signal {
@@ -272,6 +288,7 @@ func parseReport(b []byte) (*Report, bool) {
 		Overflowing:  flags&overflowingFlag != 0,
 		Truncated:    flags&truncatedFlag != 0,
 		Yield:        flags&yieldFlag != 0,
+		Portions:     flags >> portionsShift,
 		Parity:       flags&parityFlag != 0,
 		HasFragments: flags&fragmentsFlag != 0,
 		Largest:      binary.BigEndian.Uint32(b[1:]),

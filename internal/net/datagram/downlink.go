@@ -12,8 +12,9 @@ import (
 type downlink struct {
 	congestion.Bottleneck
 	throughput congestion.Throughput // while there are no voters
-	parents    []*Link               // those with a share, which alone vote on the link's state
-	voters     int                   // as of the last review
+	order      congestion.Order
+	parents    []*Link // those with a share, which alone vote on the link's state
+	voters     int     // as of the last review
 
 	mostlyAllotted bool
 
@@ -21,14 +22,35 @@ type downlink struct {
 	heldAt    time.Duration     // when a parent last said that credit held it back
 	tipAt     time.Duration     // when a parent's piece last came
 	loss      lossRate
+	answerers answerers
 
 	sparedUntil time.Duration // the parents leave room for an urgent answer
+}
+
+// answerers are the peers whose history has come in this period of answerersPeriod, and in the last.
+type answerers struct {
+	current, previous congestion.PeerSet
+	since             time.Duration
+}
+
+func (a *answerers) add(now time.Duration, peer uint32) {
+	if now-a.since >= answerersPeriod {
+		*a = answerers{previous: a.current, since: now}
+	}
+	a.current.Add(peer)
+}
+
+func (a *answerers) count() int { return (a.current | a.previous).Len() }
+
+// portions divides the downlink's queue among them, so that one alone holds its own as well as several do.
+func (a *answerers) portions() uint8 {
+	return uint8(max(congestion.QueuePortions/max(a.count(), 1), 1) - 1)
 }
 
 func newDownlink(now time.Duration) downlink {
 	return downlink{
 		Bottleneck: congestion.NewBottleneck(now, downlinkGuess, downlinkTargetDelay),
-		heldAt:     now - heldDelay, tipAt: now - heldDelay, sparedUntil: now,
+		heldAt:     now - heldDelay, tipAt: now - heldDelay, sparedUntil: now, answerers: answerers{since: now},
 	}
 }
 
@@ -113,6 +135,14 @@ func (d *downlink) add(l *Link, r *Run, arrival, queue time.Duration, lost int) 
 	if l.in.share > 0 {
 		s.Votes, s.Lost, s.Held = l.in.votes(), lost, r.Held
 	}
+	evidence := congestion.EvidenceOf(queue, r.Class == History && !r.Tunnelled)
+	passage := congestion.Passage{Entered: arrival - queue, Queue: queue}
+	if !r.Tunnelled && !d.order.Follow(&l.in.trail, passage) {
+		// Nor does it raise the limit, so a false witness can only keep that as it is.
+		s.Votes, s.Lost, s.Held, evidence = false, 0, false, congestion.Unknown
+	} else if l.peer.Outbound {
+		d.order.Witness(passage)
+	}
 	if l.in.share > 0 && r.Class == Tip {
 		d.tipAt = arrival
 	}
@@ -122,13 +152,16 @@ func (d *downlink) add(l *Link, r *Run, arrival, queue time.Duration, lost int) 
 	s.Inferred = r.Tunnelled // a stream delivers in bunches
 	// Defence: history that nobody asked for says nothing of the downlink.
 	answer := r.Class == History && !l.peer.Unasked
+	if answer {
+		d.answerers.add(arrival, l.id)
+	}
 	// History backs off at a far shorter queue than the parents keep, so beside them it would get almost nothing.
 	if answer && l.peer.Urgent && !r.Tunnelled && d.busy(arrival) {
 		d.sparedUntil = arrival + urgentPause
 	}
 	s.Held = s.Held && arrival >= d.sparedUntil // or the estimate would rise until they filled the link again
 	if d.voters == 0 && (answer || (r.Class == Tip && l.in.share > 0 && d.mostlyAllotted)) {
-		d.throughput.Add(&d.Bottleneck, arrival, s.Bytes, congestion.EvidenceOf(queue, r.Class == History && !r.Tunnelled))
+		d.throughput.Add(&d.Bottleneck, arrival, s.Bytes, evidence)
 		s.Held = s.Held && !d.throughput.Full(arrival)
 	}
 	if d.Add(s, d.voters) && differ(d.announced, d.Limit(arrival)) {

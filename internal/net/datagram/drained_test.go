@@ -74,8 +74,8 @@ func TestAFewLiarsDoNotHideAThinUplink(t *testing.T) {
 		}
 	}
 	h.serve(slices.Concat(h.honest, h.liars), 40_000, time.Minute)
-	if until := h.node.up.drained.passing.commonUntil; until > 0 {
-		t.Errorf("the queue was put down to the peers until %v", until)
+	if up := h.node.Measured(h.now).Up; up > 1.5*rate {
+		t.Errorf("1.4 Mbit/s is taken for %.1f", up*8/1e6)
 	}
 }
 

@@ -108,7 +108,7 @@ func (l *Link) nextHistory(now time.Duration) (*message, time.Duration) {
 		return nil, never
 	}
 	limit := h.window.Limit(l.peer.RTT)
-	if float64(s.flying[History]) >= 2*h.window.Bytes()+limit.Rate*(reportDelay+tick).Seconds() {
+	if float64(s.flying[History]) >= 2*h.window.Bytes()+limit.Rate*(max(reportDelay, s.spacing)+tick).Seconds() {
 		h.window.Held()
 		return nil, never
 	}
@@ -164,14 +164,14 @@ func (h *historySender) finish(m *message) {
 	}
 }
 
-func (h *historySender) reported(now time.Duration, r *Report, t *tally, rtt time.Duration, yield bool) {
+func (h *historySender) reported(now time.Duration, r *Report, t *tally, rtt time.Duration, yield bool, portions uint8) {
 	if r.HasFragments && int16(r.Fragments-h.limit) > 0 {
 		h.limit = r.Fragments
 	}
 	if t.delivered+t.lost == 0 {
 		return
 	}
-	f := congestion.Feedback{Delivered: t.delivered, Lost: t.lost, Sent: now - rtt, Queue: r.Queue, RTT: rtt, Yield: yield}
+	f := congestion.Feedback{Delivered: t.delivered, Lost: t.lost, Sent: now - rtt, Queue: r.Queue, RTT: rtt, Yield: yield, Portions: int(portions)}
 	if t.newest.message != nil {
 		f.Sent, f.Stream = t.newest.at, t.newest.tunnelled
 	}

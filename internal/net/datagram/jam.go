@@ -20,18 +20,27 @@ type jam struct {
 }
 
 // add takes in the delay that a peer reports, without its own downlink's.
-func (j *jam) add(now time.Duration, peer uint32, queue time.Duration) {
+func (j *jam) add(now time.Duration, l *Link, queue time.Duration) {
 	if queue < clearQueue {
-		*j = jam{clearAt: now}
+		if !j.hiddenFrom(now, l) {
+			*j = jam{clearAt: now}
+		}
 		return
 	}
-	j.witnesses.Add(peer)
+	j.witnesses.Add(l.id)
 	j.queue, j.heardAt = min(queue, now-j.clearAt), now
 }
 
-// delay is how long a datagram now waits for the uplink, or zero if there is no jam.
+func (j *jam) seen(now time.Duration) bool {
+	return j.witnesses.Len() >= congestion.Quorum && now-j.heardAt <= 2*max(j.queue, leastJam)
+}
+
+// hiddenFrom reports that a link began in the queue, so that its peer takes that for a part of the path.
+func (j *jam) hiddenFrom(now time.Duration, l *Link) bool { return j.seen(now) && l.since > j.clearAt }
+
+// delay is how long a datagram now waits for the uplink, or zero if that is under leastJam.
 func (j *jam) delay(now time.Duration) time.Duration {
-	if j.witnesses.Len() < congestion.Quorum || j.queue < leastJam || now-j.heardAt > 2*j.queue {
+	if !j.seen(now) || j.queue < leastJam {
 		return 0
 	}
 	return j.queue

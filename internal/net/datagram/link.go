@@ -34,6 +34,7 @@ type Link struct {
 	carrier Carrier
 	peer    *machine.Peer
 	id      uint32
+	since   time.Duration
 	places  [slots]int32
 	touched bool
 	closed  bool
@@ -48,10 +49,12 @@ type Link struct {
 func (n *Node) NewLink(now time.Duration, c Carrier, peer *machine.Peer, udp bool) *Link {
 	n.links++
 	n.hasUDP = n.hasUDP || udp
-	return &Link{
-		node: n, carrier: c, peer: peer, id: n.links,
+	l := &Link{
+		node: n, carrier: c, peer: peer, id: n.links, since: now,
 		route: newRoute(now, udp), in: newReceiver(now), out: newSender(now),
 	}
+	n.bystanders.links = append(n.bystanders.links, l)
+	return l
 }
 
 // Close forgets the link. Its other methods must not be called afterwards.
@@ -60,6 +63,7 @@ func (l *Link) Close() {
 	l.closed = true
 	n.down.allot(l, 0)
 	n.backlog -= l.out.tipBytes
+	n.bystanders.remove(l)
 	n.tip.remove(l)
 	n.history.remove(l)
 	n.seniors.remove(l)

@@ -24,12 +24,14 @@ type receiver struct {
 	polledInTunnel bool
 
 	base            congestion.BaseDelay
+	trail           congestion.Trail
 	queue, downlink time.Duration // as in a Report
 	pieceAt         time.Duration // when a piece last came
 
 	unreported int // datagrams that need a report
 	reportAt   time.Duration
 	reportedAt time.Duration
+	spacing    time.Duration // as in that report
 	reports    tokenbucket.Bucket
 	unpaid     tokenbucket.Bucket // bytes of reports that no messages have paid for
 
@@ -97,7 +99,7 @@ func (l *Link) Receive(now, arrival time.Duration, r *Run, content []byte, out [
 		l.hearOvertaken(now, arrival, r)
 	}
 	if r.Report != nil {
-		l.reported(now, r)
+		l.reported(now, arrival, r)
 	}
 	return out
 }
@@ -213,7 +215,7 @@ func (l *Link) reportIfDue(now time.Duration) {
 	// they wait, so otherwise the answers alone could keep the uplink full.
 	jam := l.node.up.jam.delay(now)
 	// Defence: a liar cannot hold back the reports to another peer.
-	if at := in.reportedAt + min(jam, l.out.claimed); now < at {
+	if at := in.reportedAt + max(in.spacing, min(jam, l.out.claimed)); now < at {
 		in.reportAt, in.truncatedAt = onTick(at), max(in.truncatedAt, onTick(at))
 		return
 	}
@@ -237,7 +239,7 @@ func (l *Link) report(now time.Duration) *Report {
 	in.unreported, in.reportAt, in.reportedAt = 0, never, now
 	r := &Report{
 		Queue: in.queue, Downlink: in.downlink, Overflowing: d.Overflowing(now),
-		Grant: in.granted, Parity: l.wantsParity(),
+		Grant: in.granted, Parity: l.wantsParity(), Spacing: l.node.reportSpacing(),
 	}
 	in.gaps.describe(now, in.largest, r)
 	if len(in.gaps.open) > 0 {
@@ -249,9 +251,11 @@ func (l *Link) report(now time.Duration) *Report {
 	}
 	if in.history != nil {
 		r.Fragments, r.HasFragments = in.history.limit(), true
+		r.Portions = d.answerers.portions()
 		r.Yield = now-d.tipAt < heldDelay && !l.peer.Urgent
 	}
 	r.round()
+	in.spacing = r.Spacing
 	return r
 }
 

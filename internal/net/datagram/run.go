@@ -163,6 +163,10 @@ type Report struct {
 	Parity bool              // is wanted
 	// Yield says that the tip is arriving, and history should leave it the link.
 	Yield bool
+	// Spacing is the least time until the next report, unless that rides on a bundle.
+	Spacing time.Duration
+	// Portions is how many more than one of congestion.QueuePortions history may keep queued.
+	Portions uint8
 	// Fragments is the first number of history that may not be sent yet. It is absent
 	// until there has been some.
 	Fragments    uint16

@@ -39,9 +39,15 @@ type sender struct {
 
 	history *historySender // nil until there is some
 
+	trail     congestion.Trail
+	timedPoll timedPoll
+	guesses   bool // the peer has reported a datagram before it was sent
+
 	heard        uint64 // the datagram that brought the newest report
 	reported     uint64 // the largest that it named
 	reads        tokenbucket.Bucket
+	spacing      time.Duration // between the peer's reports
+	reportFrom   time.Duration // the earliest that its next one is due
 	queue        time.Duration // on the path, as last reported, up to a second
 	loss         float64       // the share of datagrams that have lately been lost, but for those that the peer blames on its downlink
 	claimed      time.Duration // the same without that bound
@@ -58,7 +64,7 @@ type sender struct {
 
 func newSender(now time.Duration) sender {
 	first := tokenbucket.Limit{Rate: downlinkGuess, Burst: downlinkGuess * downlinkTargetDelay.Seconds()}
-	return sender{grant: first.Scale(minShare), bundleAt: never, expireAt: never, pollAt: never, fullSince: never, refreshAt: never, activeAt: now - 2*activeFor, baseAt: now - baseInterval}
+	return sender{grant: first.Scale(minShare), reportFrom: now, bundleAt: never, expireAt: never, pollAt: never, fullSince: never, refreshAt: never, activeAt: now - 2*activeFor, baseAt: now - baseInterval}
 }
 
 // message is a bundle, a pushed message, or a fragment of history.
@@ -309,7 +315,7 @@ func (l *Link) nextTip(now time.Duration) (*message, time.Duration) {
 	s := &l.out
 	limit := s.tipLimit()
 	// Credit is renewed by time alone, so a peer that has fallen silent needs this bound.
-	mayFly := limit.Burst + maxTipBytes + 2*limit.Rate*(l.peer.RTT+heldDelay).Seconds()
+	mayFly := limit.Burst + maxTipBytes + 2*limit.Rate*(l.peer.RTT+max(heldDelay, s.spacing)).Seconds()
 	if float64(s.flying[Tip]) >= mayFly {
 		return nil, never
 	}
@@ -319,7 +325,7 @@ func (l *Link) nextTip(now time.Duration) (*message, time.Duration) {
 	}
 	wait := s.credit.Wait(now, limit, runBytes(m, limit))
 	if wait > 0 {
-		s.held = true
+		s.held = limit.Rate >= s.grant.Rate // or the receiver would take a narrow path for its own limit
 		s.promoteOldest()
 		return nil, now + wait
 	}
@@ -460,6 +466,9 @@ func (l *Link) launch(now time.Duration, m *message, pieces Pieces) bool {
 	} else {
 		f.buffered = r.Tunnelled && s.flying[Tip]+s.flying[History] > streamWindow
 		f.record = n.up.log(now, l, &r, f.buffered)
+	}
+	if r.inPieces() && !r.Tunnelled {
+		n.bystanders.sent(now, l, r.wireBytes())
 	}
 	s.flights.push(f)
 	if s.polls == 0 {

@@ -21,8 +21,7 @@ const (
 	sentLossMemory = 16
 	// A round trip of over longestPath has a queue in it.
 	longestPath = 400 * time.Millisecond
-	// A near peer's word is good for nearMemory, and the least round trip for nearestMemory.
-	nearMemory    = 3 * time.Second
+	// The least round trip is good for nearestMemory.
 	nearestMemory = 30 * time.Second
 	// Sparing the link takes away the queue that shows it. So the verdict stands for firstMemory,
 	// and memoryGrowth times as long whenever it has to be reached anew, up to longestMemory.
@@ -165,10 +164,4 @@ func (s *sharedUplink) queue(now time.Duration) time.Duration {
 
 func (s *sharedUplink) crosses(now time.Duration, l *Link) bool {
 	return now < s.fullUntil && l.peer.RTT > s.fullBeyond
-}
-
-// explains reports that a peer's delays and losses are the shared link's, and say nothing of the node's own.
-func (s *sharedUplink) explains(now time.Duration, l *Link) bool {
-	delayed := l.out.queue >= sharedQueue || l.peer.RTT > longestPath
-	return s.crosses(now, l) && delayed && now-s.nearAt < nearMemory && s.nearQueue < sharedQueue/2
 }

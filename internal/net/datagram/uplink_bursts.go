@@ -148,7 +148,7 @@ func (u *uplink) applyCeiling(now time.Duration) {
 	if c.bytes < minDisproof || c.rate >= disproofShare*u.Rate() {
 		return
 	}
-	rate := max(c.rate, c.proved[0], c.proved[1], u.floor(now))
+	rate := max(c.rate, c.proved[0], c.proved[1])
 	switch {
 	case c.witnesses.Len() >= congestion.Quorum && u.Trusts(c.witnesses):
 		u.Lower(rate)
