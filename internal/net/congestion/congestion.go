@@ -32,7 +32,7 @@ func Time(bytes, rate float64) time.Duration {
 const (
 	// The least delay is remembered for one to two epochs. Clocks that drift by 100
 	// parts in a million gain 3 ms in that time, which is under queueNoise.
-	baseEpoch = 15 * time.Second
+	BaseEpoch = 15 * time.Second
 	// An epoch also needs this many samples, so that one of them met no queue.
 	baseSamples = 32
 )
@@ -53,7 +53,7 @@ func (b *BaseDelay) Queue(now, delay time.Duration) time.Duration {
 	switch {
 	case b.samples == 0:
 		*b = BaseDelay{current: delay, previous: delay, since: now}
-	case b.samples == baseSamples && now-b.since >= baseEpoch:
+	case b.samples == baseSamples && now-b.since >= BaseEpoch:
 		*b = BaseDelay{current: delay, previous: b.current, since: now}
 	}
 	b.current = min(b.current, delay)

@@ -147,7 +147,7 @@ func TestTheBaseDelayFollowsAPathThatHasGrownLonger(t *testing.T) {
 	var queue time.Duration
 	for now := time.Duration(0); now < 40*time.Second; now += 100 * time.Millisecond {
 		queue = b.Queue(now, -time.Hour+30*time.Millisecond)
-		if now < baseEpoch && queue != 30*time.Millisecond {
+		if now < BaseEpoch && queue != 30*time.Millisecond {
 			t.Fatalf("at %v the queue is %v", now, queue)
 		}
 	}

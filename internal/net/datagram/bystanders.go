@@ -64,7 +64,7 @@ func (b *bystanders) draw(now time.Duration) (nearest *Link) {
 		l := b.links[b.turn]
 		s := &l.out
 		idle := s.flying[Tip]+s.flying[History] == 0 && (s.timedPoll.seq == 0 || now-s.timedPoll.at > maxReportWait)
-		if !idle || !l.mayWitness(now) {
+		if !idle || s.spacing > congestion.OvertakingMargin || !l.mayWitness(now) {
 			continue
 		}
 		if left--; nearest == nil || l.peer.RTT < nearest.peer.RTT {

@@ -65,6 +65,32 @@ func TestAFullLinkBehindAllParentsIsNotTakenForTheDownlink(t *testing.T) {
 	}
 }
 
+func TestAPeerThatHasOnlyMetAFullDownlinkDoesNotDiscreditTheParents(t *testing.T) {
+	const rate = 8e6 / 8
+	h := newHub(t, rate, 0, 0)
+	join := func() *end {
+		e, toPeer := h.connect(h.newNode(), h.node, true)
+		e.fate, toPeer.peer.Outbound = h.cross, true
+		return e
+	}
+	parent := join()
+	parent.far.Allot(1)
+	h.run(time.Second)
+	newcomer := join()
+	newcomer.streamDelay = 100 * time.Millisecond
+	h.busyUntil = h.now + 100*time.Millisecond
+	for i := range 1000 {
+		parent.send(Tip, 0, 1400)
+		if i > 100 && i%8 == 0 {
+			newcomer.send(Control, 0, 20)
+		}
+		h.run(congestion.Time(congestion.PacketBytes, rate))
+		if parent.far.in.trail.Elsewhere() {
+			t.Fatal("the downlink's queue was put down to the parent's path")
+		}
+	}
+}
+
 func TestDialledPeersThatDenyAQueueDoNotDiscreditTheOthers(t *testing.T) {
 	h := newHub(t, 2e6/8, 12, 0)
 	for _, e := range h.honest[:4] {

@@ -20,6 +20,7 @@ type downlink struct {
 
 	announced tokenbucket.Limit // the whole link's, when grants were last compared with it
 	heldAt    time.Duration     // when a parent last said that credit held it back
+	heardAt   time.Duration     // when any datagram last came
 	tipAt     time.Duration     // when a parent's piece last came
 	loss      lossRate
 	answerers answerers
@@ -50,7 +51,7 @@ func (a *answerers) portions() uint8 {
 func newDownlink(now time.Duration) downlink {
 	return downlink{
 		Bottleneck: congestion.NewBottleneck(now, downlinkGuess, downlinkTargetDelay),
-		heldAt:     now - heldDelay, tipAt: now - heldDelay, sparedUntil: now, answerers: answerers{since: now},
+		heldAt:     now - heldDelay, tipAt: now - heldDelay, sparedUntil: now, heardAt: now, answerers: answerers{since: now},
 	}
 }
 
@@ -136,17 +137,22 @@ func (d *downlink) add(l *Link, r *Run, arrival, queue time.Duration, lost int) 
 		s.Votes, s.Lost, s.Held = l.in.votes(), lost, r.Held
 	}
 	evidence := congestion.EvidenceOf(queue, r.Class == History && !r.Tunnelled)
+	// A peer that has only ever met a full downlink takes that queue for a part of its path.
+	if !r.inPieces() && arrival-d.heardAt > idleGap+congestion.Time(float64(s.Bytes), d.Rate()) {
+		l.in.witnessUntil = arrival + congestion.BaseEpoch
+	}
+	d.heardAt = arrival
 	passage := congestion.Passage{Entered: arrival - queue, Queue: queue}
 	if !r.Tunnelled && !d.order.Follow(&l.in.trail, passage) {
 		// Nor does it raise the limit, so a false witness can only keep that as it is.
 		s.Votes, s.Lost, s.Held, evidence = false, 0, false, congestion.Unknown
-	} else if l.peer.Outbound {
+	} else if l.peer.Outbound && arrival < l.in.witnessUntil {
 		d.order.Witness(passage)
 	}
 	if l.in.share > 0 && r.Class == Tip {
 		d.tipAt = arrival
 	}
-	if s.Held {
+	if r.Held && l.in.share > 0 {
 		d.heldAt = arrival
 	}
 	s.Inferred = r.Tunnelled // a stream delivers in bunches

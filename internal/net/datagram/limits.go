@@ -144,6 +144,8 @@ const (
 	// While an urgent answer arrives over a full downlink, with pauses of up to urgentPause, the parents get besideUrgent of their shares.
 	besideUrgent = 0.6
 	urgentPause  = 500 * time.Millisecond
+	// A datagram that comes after a silence of idleGap has not waited behind another.
+	idleGap = 2 * time.Millisecond
 	// A peer counts among those that send history for one to two answerersPeriods.
 	answerersPeriod = time.Second
 	// A peer counts as active for activeFor after its last piece, which spans two blocks.

@@ -24,6 +24,7 @@ type receiver struct {
 	polledInTunnel bool
 
 	base            congestion.BaseDelay
+	witnessUntil    time.Duration // base is known to be that of an idle downlink
 	trail           congestion.Trail
 	queue, downlink time.Duration // as in a Report
 	pieceAt         time.Duration // when a piece last came
@@ -49,7 +50,7 @@ type receiver struct {
 }
 
 func newReceiver(now time.Duration) receiver {
-	return receiver{reportAt: never, truncatedAt: never, reportedAt: now - minReportGap, heldAt: now - activeFor, pieceAt: now - gapMemory}
+	return receiver{witnessUntil: now, reportAt: never, truncatedAt: never, reportedAt: now - minReportGap, heldAt: now - activeFor, pieceAt: now - gapMemory}
 }
 
 // partial is a message of which some pieces have come.

@@ -15,6 +15,9 @@ const (
 	reportShare = 0.1
 	pollShare   = 0.01
 
+	// One peer in pollersPart is reckoned to poll the node as a bystander, even if none sends it pieces.
+	pollersPart = 4
+
 	pollBytes        = UDPBytes + signalOverhead
 	plainReportBytes = pollBytes + reportBytes
 )
@@ -22,7 +25,7 @@ const (
 // reportSpacing is the time between the reports to each peer that sends pieces, if all are to fit their share.
 // Peers are told of it, or they would only poll for the reports that are put off.
 func (n *Node) reportSpacing() time.Duration {
-	senders := len(n.down.parents) + n.down.answerers.count()
+	senders := max(len(n.down.parents)+n.down.answerers.count(), len(n.bystanders.links)/pollersPart)
 	return congestion.Time(float64(senders*plainReportBytes), reportShare*n.up.Rate()*(1-n.upDoubt()))
 }
 
