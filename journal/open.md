@@ -7,14 +7,13 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 | | What is left, and how to avoid it | State | Promise |
 |---|---|---|---|
-| [B38](bugs/B38-thin-uplinks.md) | Among hundreds of nodes whose uplinks have under three times the rate of a chain of small blocks, the slowest are about 6 s behind, and refuse queries for a moment now and then. Uplinks of over three times what the relay takes avoid it. | partly open | 5: P42 |
-| [B39](bugs/B39-sites.md) | A hundred nodes that start together behind one narrow link take minutes to reach the tip, and small sites lag now and then. If the sequencer shares such a link, a network that has fallen far behind may stay there for minutes or longer. Put fewer nodes behind the link, or widen it. | partly open | 5: P42 |
-| [B765](bugs/B765-thin-neighbours-of-the-sequencer.md) | If the sequencer shares a link with nodes on thin uplinks, and their uplinks together can nearly fill it, the whole network outside can fall behind for good. Give the sequencer a link of its own, or one well above the sum of those uplinks. | open | 5: P42 |
-| [B292](bugs/B292-false-leader-and-feigned-losses.md) | A near liar that claims to lead a site, with far ones that feign losses, can keep a node up to two minutes behind, about once an hour. It takes a third of the far peers that the node dialled, and most of its nearest. | partly open | 5: P42 |
-| [B40](bugs/B40-runs-of-large-blocks.md) | While a run of large blocks exceeds the links or nearly fills them, nodes are about 6 s behind and refuse some queries, and a few are 12 to 20 s behind. With large blocks, a downlink of 1.5 times the chain's rate is now and then 7 s behind. Size links for the runs, and not for the mean. | partly open | 5: P42 |
-| [B41](bugs/B41-no-udp.md) | A node without UDP whose uplink narrows to 0.3 Mbit/s or keeps cutting out is now and then 6 to 11 s behind, and one with 0.3 Mbit/s up is as late with full blocks, and slow to catch up. With large blocks and far or busy peers, or a downlink of about twice the chain, they are 6 to 18 s behind in each run of them, and on a chain of tens of Mbit/s they can stay behind for good. Allow UDP. | partly open | 5: P42 |
+| [B38](bugs/B38-thin-uplinks.md) | Among hundreds of nodes whose uplinks have under three times the rate of a chain of blocks of 10 to 50 KB, nearly all can be 10 to 40 s behind for minutes after a cold start. A hundred such nodes keep up. Uplinks of over three times what the relay takes avoid it. | partly open | 5: P42 |
+| [B39](bugs/B39-sites.md) | A hundred nodes that start together behind a link of 9 Mbit/s fill it with their upkeep alone, and do not reach the tip. Fifty do, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain. | partly open | 5: P42 |
+| [B765](bugs/B765-thin-neighbours-of-the-sequencer.md) | If the sequencer shares a link with nodes on thin uplinks, a node or two outside are now and then 10 s behind. Give the sequencer a link of its own. | partly open | 5: P42 |
+| [B40](bugs/B40-runs-of-large-blocks.md) | While a run of large blocks exceeds the links or nearly fills them, nodes are up to 6 s behind, and a few are 9 s behind and refuse some queries. Size links for the runs, and not for the mean. | partly open | 5: P42 |
+| [B41](bugs/B41-no-udp.md) | A node without UDP whose uplink narrows to 0.3 Mbit/s can stay 20 s behind, and one with 0.3 Mbit/s up is slow to catch up. With runs of large blocks and only far peers, one is 6 to 9 s behind in each run. A steady 1 Mbit/s up and a near peer avoid it. | partly open | 5: P42 |
 | [B782](bugs/B782-squeezed-uplink.md) | While other traffic leaves a node only about 60 kbit/s of its uplink, it can fall 6 to 23 s behind. Keep 0.5 Mbit/s free for it. | open | 5: P42 |
-| [B170](bugs/B170-leeches-on-thin-uplinks.md) | Where honest uplinks have under three times the chain's rate, hostile leeches can keep the others 5 to 12 s behind, and at times 45. Wider uplinks, above all the publisher's, should avoid it. | partly open | 5: P42 |
+| [B170](bugs/B170-leeches-on-thin-uplinks.md) | Where honest uplinks have under three times the chain's rate, hostile leeches delay a cold start by about a minute. The others then kept within 3 s in three runs, and in a fourth 15 of 40 were 6 to 11 s behind. | partly open | 5: P42 |
 | [B200](bugs/B200-thin-bootstraps.md) | If hundreds of nodes start at once and all their bootstraps are thin, some have no peer for up to a minute. Give them one bootstrap with a wide uplink. | partly open | 5: P41 |
 | [B140](bugs/B140-room-for-answers.md) | About 45 hostile peers that take an answer and then stop reading can hold a server's other peers to about 256 KiB a round trip, which beyond 300 ms is less than full blocks need. Have nearer suppliers, or several. | partly open | 5: P42, P83 |
 | [B141](bugs/B141-asked-crowd.md) | About 100 hostile peers that leave answers unfinished can keep a node from taking full blocks from a peer that dialled it, for minutes, or for hours if that peer sends under 0.7 Mbit/s. Pin a peer that can be dialled. | partly open | 5: P41, P55, P83 |
@@ -42,7 +41,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 - **Of 100 fresh random worlds, 19 broke promise 5** in their last minute, and one did not finish (`d759740e:results/worlds.md`). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](bugs/B39-sites.md#a-node-that-reaches-no-bootstrap).
 - Seen only in simulation, with no test yet: liars undo much of what [B766](bugs/B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.
 - One real run of three of [B561](bugs/B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.
-- Two real nodes on starved cores once fetched no block for about 35 s beside a live archive. They may have deferred to a mate at their site that was fetching a snapshot. It has not been repeated.
 - A liar's true but old first chunk of state seemed to delay a new node by 29 to 46 s (real). The runs were inconclusive.
 - The herd of 80 real nodes on shaped links was run once, short of processors, and 18 reached the tip only after the chain had stopped (`d759740e:results/promises.md`). That has no test.
 - Not run since the fixes: worlds 9018 and 610018, and the siege on a state that fills its share of memory.
@@ -180,6 +178,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The relay
 
+- What is left since the modes were deleted is in [one-relay.md](one-relay.md#what-is-left). Most lines below are older, and have not been measured again.
 - **The target on random worlds is missed** (`d759740e:results/worlds.md`): of 200, 101 were close and 35 failed, 27 of them with a shared bottleneck. That was before the fixes for thin networks, and before worlds were judged by `lab/steady` too.
 - **On thin networks and at sites, promise 5 can still break:** see [B38](bugs/B38-thin-uplinks.md), [B39](bugs/B39-sites.md), [B40](bugs/B40-runs-of-large-blocks.md), [B41](bugs/B41-no-udp.md) and [B170](bugs/B170-leeches-on-thin-uplinks.md).
 - A node without UDP on lossy paths can leave the relay and then fetch more slowly than the chain (world 9004 at `df930d4`). Later runs have not shown it, but nothing was changed for it.
@@ -216,13 +215,10 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 See [congestion-collapse.md](congestion-collapse.md).
 
-- **A site behind a bottleneck recovers only after it has fallen up to a minute behind**, and may fall behind again as its nodes return to the relay ([left-behind.md](left-behind.md)). Worlds 5100 and 9189 have a p99 of over 10 s, and in some runs end in such a relapse.
-  Worlds 9176 and 5179 end with 9 and 3 nodes not live. A node without UDP sees no losses, so it never confirms a jam, and its streams crowd out the others.
-- A node whose every path carries under a third of the chain's rate can fall half a minute behind. It returns to the relay only if it has UDP, and while its estimate of its downlink, which sinks to what arrives, has room for the stream.
+- A node whose every path carries under a third of the chain's rate can fall half a minute behind.
 - When most of its peers are seconds behind too, as at the start of `thin-all`, two in three of a node's requests are refused, because "following" is taken to cover the newest blocks. Each costs a round trip.
 - In `overload` the slow nodes use 0.60 to 0.65 of their link, down from 0.70 ([left-behind.md](left-behind.md#what-it-cost)), and 0.8 is wanted ([thin-links.md](thin-links.md#overload)). At full size the others' p99 is 423 ms, against a limit of 398.
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
-- Thirty nodes of 100 behind one link of 8 Mbit/s, with a block of 150 KB a second, need about two minutes to settle at the tip, and are up to 27 s behind until then (one seed).
 - Since `8a7a438`, slow nodes in a small `overload` (60 nodes, 40 s) use 0.3 to 0.6 of their link, where they used 0.73. The cause is the trial of more peers in `breadth.go`.
 - Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers a minute. No adversary does this yet.
 - On one and a half times the chain's rate a node can be 5 to 15 s behind in its first minute, and once more when it first has to leave the relay ([thin-links.md](thin-links.md)).

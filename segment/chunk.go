@@ -21,6 +21,8 @@ const (
 	ChunkOverheadBytes = manifestBytes + 1 + proofBytes
 	// MaxChunkBytes bounds what Chunk.Encode returns.
 	MaxChunkBytes = ChunkOverheadBytes + (maxPackedBytes+Needed-1)/Needed
+	// MaxSmallBytes bounds a segment that may travel whole. Its chunks would take over twice as much.
+	MaxSmallBytes = 10 << 10
 
 	depth = 6
 	// nodeBytes is how much of each hash below the root is kept. Forging a chunk
@@ -47,12 +49,26 @@ type Chunk struct {
 	whole *Segment // nil if the chunk was decoded by itself
 }
 
+// IsSmall reports whether the segment may travel in one message; see Segment.Whole.
+func (m *Manifest) IsSmall() bool { return m.Bytes() <= MaxSmallBytes }
+
+// Whole returns a small segment as one chunk, which needs no proof and rebuilds the segment by itself.
+func (s *Segment) Whole() *Chunk {
+	return &Chunk{Manifest: s.Manifest, stripe: Chunks, data: s.packed, whole: s}
+}
+
+// IsWhole reports whether the chunk is a whole segment. It is then on no stripe.
+func (c *Chunk) IsWhole() bool { return c.stripe == Chunks }
+
+// Len is the length of the chunk's encoding.
+func (c *Chunk) Len() int { return manifestBytes + 1 + len(c.proof) + len(c.data) }
+
 // Stripe is the chunk's place in its segment.
 func (c *Chunk) Stripe() int { return c.stripe }
 
 // Encode returns the manifest without its root, the stripe, the proof and the data.
 func (c *Chunk) Encode() []byte {
-	b := c.append(make([]byte, 0, c.ChunkBytes()))
+	b := c.append(make([]byte, 0, c.Len()))
 	b = append(b, byte(c.stripe))
 	b = append(b, c.proof...)
 	return append(b, c.data...)
@@ -64,6 +80,10 @@ func DecodeChunk(b []byte) (*Chunk, error) {
 	m, rest, err := decodeManifest(b)
 	if err != nil {
 		return nil, err
+	}
+	if m.IsSmall() && len(rest) == 1+m.Bytes() && rest[0] == Chunks {
+		encode(m, rest[1:]) // for the root
+		return &Chunk{Manifest: m, stripe: Chunks, data: rest[1:]}, nil
 	}
 	if len(b) != m.ChunkBytes() || rest[0] >= Chunks {
 		return nil, errors.New("a chunk has the wrong length, or names no stripe")
@@ -150,6 +170,20 @@ func Rebuild(m *Manifest, held *[Chunks]*Chunk) (*Segment, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+// Unpack is Rebuild for a chunk that is a whole segment.
+func (c *Chunk) Unpack() (s *Segment, err error) {
+	if c.whole != nil {
+		return c.whole, nil
+	}
+	coded := encode(&Manifest{packedBytes: c.packedBytes}, c.data)
+	coded.Manifest = c.Manifest // others may be reading it, and it has this root already
+	for i := range coded.chunks {
+		coded.chunks[i].Manifest = c.Manifest
+	}
+	coded.Content, err = unpack(coded.packed)
+	return coded, err
 }
 
 // commit fills in the chunks with their proofs, and returns their root. It reuses

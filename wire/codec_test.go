@@ -64,9 +64,7 @@ func TestTheFullestMessagesFitTheirLimits(t *testing.T) {
 	header, ref := v.block.Header, chain.Ref{Height: most, Hash: chain.Hash{1}}
 	body := chain.BodyOf(make([]byte, MaxAnswerBytes/MaxWants/2))
 	for _, m := range []Message{
-		&Status{Best: header, Certificate: v.certificate, Headers: Span{most, most}, Blocks: slices.Repeat([]Span{{most, most}}, MaxSpans), Slices: Slices{most, most, most, most}, Following: true, Lean: true, Archive: true, Poll: true},
-		&Watch{Off: true, Back: true, Wanted: Wanted{most, most}},
-		&Have{Blocks: slices.Repeat([]Span{{most, most}}, MaxSpans), Bytes: math.MaxUint32},
+		&Status{Best: header, Certificate: v.certificate, Headers: Span{most, most}, Blocks: slices.Repeat([]Span{{most, most}}, MaxSpans), Slices: Slices{most, most, most, most}, Following: true, Archive: true, Poll: true},
 		&Headers{ID: most, Headers: slices.Repeat([]*chain.Header{header}, MaxHeaders)},
 		&GetPayloads{ID: most, Wants: slices.Repeat([]Want{{Block: ref, Body: true, Diff: true}}, MaxWants)},
 		&Payloads{ID: most, Bodies: slices.Repeat([]*chain.Body{body}, MaxWants), Diffs: slices.Repeat([]*chain.Diff{chain.DiffOf(body.Bytes())}, MaxWants)},

@@ -8,7 +8,7 @@ import (
 
 // Kinds of the messages with which a starting node proves that a block is new.
 const (
-	KindNonces Kind = KindLead + 1 + iota
+	KindNonces Kind = KindSnapshot + 4 + iota // earlier versions used the three between
 	KindNoncePath
 )
 

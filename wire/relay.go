@@ -2,7 +2,9 @@ package wire
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -51,7 +53,7 @@ func (*WantHeader) Fields(*Codec) {}
 // Chunk carries one chunk of a segment.
 type Chunk struct{ Chunk *segment.Chunk }
 
-var chunkFormat = Format[*segment.Chunk]{(*segment.Chunk).ChunkBytes, (*segment.Chunk).Encode, segment.DecodeChunk}
+var chunkFormat = Format[*segment.Chunk]{(*segment.Chunk).Len, (*segment.Chunk).Encode, segment.DecodeChunk}
 
 // chunkSlackBytes is how much longer than its chunk a message may be. A chunk keeps its
 // message in memory, so it is copied out of any that unknown fields make longer than that.
@@ -63,7 +65,7 @@ func (m *Chunk) Fields(c *Codec) {
 	bytes := len(c.buf)
 	Required(c, 1, &m.Chunk, chunkFormat)
 	// Defence: a chunk does not keep its padding.
-	if c.Decoding() && m.Chunk != nil && bytes > m.Chunk.ChunkBytes()+chunkSlackBytes {
+	if c.Decoding() && m.Chunk != nil && bytes > m.Chunk.Len()+chunkSlackBytes {
 		m.Chunk, _ = segment.DecodeChunk(m.Chunk.Encode()) // it has been decoded once
 	}
 }
@@ -73,6 +75,7 @@ type Pull struct {
 	Segment segment.ID
 	Stripes segment.Set // any of these will do
 	Count   uint8       // how many
+	Whole   bool        // a small segment is to come in one message instead
 }
 
 func (*Pull) Kind() Kind { return KindPull }
@@ -81,6 +84,7 @@ func (m *Pull) Fields(c *Codec) {
 	segmentFields(c, 1, &m.Segment)
 	Uint(c, 3, &m.Stripes)
 	Uint(c, 4, &m.Count)
+	c.Bool(5, &m.Whole)
 }
 
 // Decline says that some of a Pull will not be sent. It is no offence.
@@ -148,6 +152,34 @@ type Offer struct {
 	Following  bool                  // it wants the chunks of new segments
 	ClockMs    int64                 // its clock, in Unix milliseconds
 	BaseMs     int64
+	// Depths is nil unless the sender is behind a full link that it shares.
+	Depths *Depths
+}
+
+// Depths says how often each stripe has been passed on since it crossed a shared link.
+type Depths [segment.Chunks]uint8
+
+// Unrouted is the least depth of a stripe that does not cross it, and is only rebuilt.
+const Unrouted = 7
+
+var depthsFormat = Format[*Depths]{
+	func(*Depths) int { return segment.Chunks / 2 },
+	func(d *Depths) (b []byte) {
+		for pair := range slices.Chunk(d[:], 2) {
+			b = append(b, pair[0]<<4|pair[1])
+		}
+		return b
+	},
+	func(b []byte) (*Depths, error) {
+		if len(b) != segment.Chunks/2 {
+			return nil, errors.New("an offer's depths have the wrong length")
+		}
+		d := new(Depths)
+		for i, pair := range b {
+			d[2*i], d[2*i+1] = pair>>4, pair&0xf
+		}
+		return d, nil
+	},
 }
 
 func (*Offer) Kind() Kind { return KindOffer }
@@ -167,6 +199,7 @@ func (m *Offer) Fields(c *Codec) {
 	c.Bool(8, &m.Following)
 	intField(c, 9, &m.ClockMs)
 	intField(c, 10, &m.BaseMs)
+	Optional(c, 11, &m.Depths, depthsFormat)
 	if c.Decoding() {
 		for i, b := range ready {
 			m.Ready[i] = Delay(b)
@@ -192,6 +225,10 @@ type Subscribe struct {
 	// Since, unless it is zero, asks that the stripes which this message adds begin with
 	// that segment, even if it has passed the peer already.
 	Since segment.ID
+	// Whole asks for no chunks of small segments. The sender's parents take turns to send those whole,
+	// and bit i of Turns gives this one the segments whose segment.ID.Turn is i.
+	Whole bool
+	Turns segment.Set
 }
 
 func (*Subscribe) Kind() Kind { return KindSubscribe }
@@ -201,6 +238,8 @@ func (m *Subscribe) Fields(c *Codec) {
 	Uint(c, 2, &m.Stripes)
 	c.Bool(3, &m.NoHeaders)
 	segmentFields(c, 4, &m.Since)
+	c.Bool(6, &m.Whole)
+	Uint(c, 7, &m.Turns)
 }
 
 // Grant lists all the stripes that the sender will push. It answers a Subscribe

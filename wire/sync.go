@@ -98,8 +98,6 @@ type Status struct {
 	Archive bool
 	// Poll asks for a Status in return.
 	Poll bool
-	// Lean says that the sender gets new blocks from the peers that it watches, and needs no news from others.
-	Lean bool
 }
 
 func (*Status) Kind() Kind { return KindStatus }
@@ -113,7 +111,6 @@ func (m *Status) Fields(c *Codec) {
 	c.Bool(6, &m.Archive)
 	c.Bool(7, &m.Poll)
 	Optional(c, 8, &m.Slices, slicesFormat)
-	c.Bool(9, &m.Lean)
 }
 
 // Slices is evenly spaced spans of one length: the heights from First to Last whose

@@ -16,6 +16,7 @@ func (c *Core) newProver(maxHeadAge time.Duration) *freshness.Prover {
 		MaxAge:     cmp.Or(maxHeadAge, time.Minute),
 		Certified:  func() chain.Ref { return c.Stages.Status().Certified },
 		Final:      func() chain.Ref { return c.Stages.Status().TopFinal },
+		Frugal:     func() bool { return c.strained() },
 		NeedsProof: c.Stages.NeedsProof,
 		Proved: func(h *chain.Header, final chain.Ref, drawn time.Time) {
 			c.Stages.Proved(stages.Proof{Header: h, Final: final, Drawn: drawn})

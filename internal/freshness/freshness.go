@@ -35,6 +35,8 @@ type Config struct {
 	Certified, Final func() chain.Ref
 	// NeedsProof reports whether to go on drawing nonces. Once false, it stays so.
 	NeedsProof func() bool
+	// Frugal, if not nil, reports that blocks are coming over links that have little room for anything else.
+	Frugal func() bool
 	// Proved is told that a header, whose signature has been checked, was signed after the time drawn.
 	Proved func(h *chain.Header, final chain.Ref, drawn time.Time)
 }
@@ -73,9 +75,9 @@ type Prover struct {
 	upstream upstream
 	others   tokenbucket.Bucket
 
-	started, drawAt, wakeAt time.Time
-	timer                   machine.Timer // nil unless it is set, for wakeAt
-	counters                Counters
+	started, drawnAt, drawAt, wakeAt time.Time
+	timer                            machine.Timer // nil unless it is set, for wakeAt
+	counters                         Counters
 }
 
 // link is a source of requests and, unless it is the node itself, somewhere to send them.
@@ -160,6 +162,12 @@ func (p *Prover) hops() uint8 {
 
 // draw replaces the node's nonce. A real node's Env has a cryptographic generator, with a new seed in each run.
 func (p *Prover) draw(now time.Time) {
+	// A node that has a proof lacks only blocks, which further nonces would hold up.
+	if p.counters.Proofs > 0 && now.Sub(p.drawnAt) < p.cfg.MaxAge/2 && p.frugal() {
+		p.drawAt = now.Add(leastRedraw)
+		return
+	}
+	p.drawnAt = now
 	var nonce chain.Hash
 	for word := range slices.Chunk(nonce[:], 8) {
 		binary.BigEndian.PutUint64(word, p.env.Rand().Uint64())

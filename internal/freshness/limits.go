@@ -38,6 +38,10 @@ const (
 	othersBurstSeconds = 3
 	usualAnswerBytes   = 1000
 
+	// These replace leastGap and othersPerSecond while blocks take nearly all of the links.
+	frugalGap             = 400 * time.Millisecond
+	frugalOthersPerSecond = 0.5
+
 	// What one peer is sent in answers, at most. Those that ask share the link's upkeep.
 	answerBytesPerSecond = 8 << 10
 	answerBurstBytes     = 20 << 10

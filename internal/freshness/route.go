@@ -80,8 +80,13 @@ func (p *Prover) Submitted(h *chain.Header) {
 
 func (p *Prover) nextTreeAt() time.Time { return p.madeAt.Add(p.gap()) }
 
+func (p *Prover) frugal() bool { return p.cfg.Frugal != nil && p.cfg.Frugal() }
+
 func (p *Prover) gap() time.Duration {
 	least := max(leastGap, p.env.Link().UpkeepTime(treeBytes))
+	if p.frugal() {
+		least = max(least, frugalGap)
+	}
 	// Defence: digests that keep changing do not push out a tree whose answer is slow.
 	return min(least<<(len(p.trees)/treesPerDoubling), maxGap)
 }
@@ -147,6 +152,9 @@ func (p *Prover) askOthers(now time.Time) {
 		return
 	}
 	rate := min(othersPerSecond, p.env.Link().Upkeep()/usualAnswerBytes)
+	if p.frugal() {
+		rate = min(rate, frugalOthersPerSecond)
+	}
 	limit := tokenbucket.Limit{Rate: rate, Burst: rate * othersBurstSeconds}
 	for {
 		var next *link

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -234,18 +233,6 @@ func TestFewThinPeersAreAskedForTheHeadersOfAFastChain(t *testing.T) {
 	}
 	if wide, thin := asked(100_000), asked(1000); wide != 6 || thin != 2 {
 		t.Errorf("%d are asked where uplinks are wide, and %d where they are thin", wide, thin)
-	}
-}
-
-func TestANodeCanTakeHeadersFromChosenPeersAlone(t *testing.T) {
-	n := newWorld(t).newNode()
-	peers := n.suppliers(20, 0)
-	n.TakeHeadersFrom([]*machine.Peer{peers[7].end.peer})
-	n.w.run(5 * time.Second)
-	for i, p := range peers {
-		if asked := !p.subscription.NoHeaders; asked != (i == 7) {
-			t.Errorf("peer %d is asked for headers: %v", i, asked)
-		}
 	}
 }
 

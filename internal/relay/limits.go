@@ -39,6 +39,25 @@ const (
 	gapMemory = 16
 )
 
+// The budget for moves and pulls.
+const (
+	// A move and a pull take about so many bytes, with the messages that follow from them.
+	graftBytes = 1200
+	pullBytes  = 250
+	// That of budgetBurst can be saved up, and maxOverdraft times as much be spent at once.
+	budgetBurst  = 2 * time.Second
+	maxOverdraft = 1.5
+
+	// Links are strained if the stream takes strainedShare of the uplink, or chunks jitter by strainedJitter.
+	strainedShare  = 1.0 / 3
+	strainedJitter = 100 * time.Millisecond
+	// A node then makes do with enoughPeers, of which enoughMates are on its side of any shared link.
+	enoughPeers = 14
+	enoughMates = 10
+	// Behind a full link it does so for sitePatience even if it is not being supplied.
+	sitePatience = 2 * time.Minute
+)
+
 // Spare stripes.
 const (
 	// A node takes sparesPerStraggler for each chunk that straggles in the mean segment, since
@@ -53,6 +72,14 @@ const (
 	spareTime       = 30 * time.Millisecond
 	cheapBlockBytes = 120 << 10
 	blockMemory     = 64
+)
+
+// Small segments.
+const (
+	// A node takes them whole once their chunks would take wholeShare of an uplink like its own.
+	wholeShare = 0.15
+	// A child may have turnsPerStripe for each stripe that it has been granted.
+	turnsPerStripe = 4
 )
 
 // The cost of a route.
@@ -84,11 +111,34 @@ const (
 	// time that the stream queues for the node's downlink.
 	sitePenalty     = 6
 	downlinkPenalty = 0.7
-	// The delay counts up to maxSiteDelay, and is remembered with a half-life of siteHalfLife.
-	maxSiteDelay = 500 * time.Millisecond
-	siteHalfLife = time.Minute
-	// A site is crowded from a delay of crowdedDelay.
+	// One that nobody imports pays unroutedPenalty times as much.
+	unroutedPenalty = 3
+	// The relay keeps a late block from being fetched for fetchPenalty times the queue.
+	fetchPenalty = 10
+	// The delay counts up to maxSiteDelay, and is remembered with a half-life of siteHalfLife, or of
+	// agreedHalfLife while near peers bear it out.
+	maxSiteDelay   = 500 * time.Millisecond
+	siteHalfLife   = time.Minute
+	agreedHalfLife = 3 * time.Minute
+	// The queue fades with queueHalfLife, and grows by queueGrowth in each tick in which it keeps the node late.
+	queueHalfLife = 4 * time.Second
+	queueGrowth   = 1.3
+	// Losing everything beyond chanceLoss counts as a queue of lossToll.
+	lossToll   = time.Second
+	chanceLoss = 0.1
+	// The link is judged by at least leastWitnesses far peers against the leastNear nearest.
+	leastWitnesses = 2
+	leastNear      = 3
+	// A site is crowded from a delay of crowdedDelay, and full from fullDelay.
 	crowdedDelay = 30 * time.Millisecond
+	fullDelay    = 2 * crowdedDelay
+	// A late node without UDP whose near peers say so assumes at least hearsayDelay.
+	hearsayDelay = 3 * fullDelay
+	// A node and its mates, counted up to maxMates, then begin about importsPerPlan between them.
+	importsPerPlan = 1.5
+	maxMates       = 40
+	// An importer gives way to another's child in mergeChance of its plans.
+	mergeChance = 0.2
 	// Round trips within a site differ by a quarter, plus roundTripNoise.
 	roundTripNoise = 2 * time.Millisecond
 )
@@ -104,6 +154,10 @@ const (
 	// moves its route's time by at least leastMissGain, however small the segment.
 	judgeAfter    = 300 * time.Millisecond
 	leastMissGain = 0.1
+	// Waits and thresholds grow with the jitter of chunks, which counts up to maxJitter.
+	maxJitter = 500 * time.Millisecond
+	// Offers lag behind a backlog, so overdueNoise of that is noise too.
+	overdueNoise = 0.3
 	// maxExcuse, on top of the downlink's time, is the most that all parents may be late together.
 	maxExcuse = 30 * time.Millisecond
 	// A parent that has improved keeps latenessKept of its lateness at each plan. One that
@@ -128,8 +182,9 @@ const (
 	maxQueueBlocks = 3
 	// ratePeriod spans a clump of blocks and the gap after it.
 	ratePeriod = 6 * time.Second
-	// packetOverhead is what packet headers add to a chunk.
-	packetOverhead = 0.04
+	// packetOverhead is what packet headers add to a chunk, which is at least packetHeaderBytes.
+	packetHeaderBytes = 64
+	packetOverhead    = 0.04
 )
 
 // Offers.
@@ -137,6 +192,10 @@ const (
 	// A stripe that is only rebuilt is offered rebuiltPenalty late. It is no spare for a neighbour
 	// that takes the same stripes as this node: when that lacks a chunk, so does this.
 	rebuiltPenalty = 40 * time.Millisecond
+	// That is at least rebuiltNoises times the noise, or the two could not be told apart.
+	rebuiltNoises = 3
+	// No stripe is offered more than maxSpread before the whole segment.
+	maxSpread      = 3 * time.Second
 	heartbeatEvery = 5000 * time.Millisecond
 	// offerBytes is about what one takes on a link, with its report.
 	offerBytes = 220
@@ -168,6 +227,8 @@ const (
 	earnedPerSupplied = 3
 	earnedByOutbound  = 2
 	stripesPerTier    = 2
+	// On a strained uplink it gets nothing once its score is below shunnedScore.
+	shunnedScore = -0.5
 	// Senior children divide seniorShare of all stripes among them, also in the first tier.
 	seniorShare = 1.0 / 3
 	// An honest child asks only for what it was offered. One that is refused more than
@@ -196,6 +257,8 @@ const (
 	// light chain as many as make publishedRate bytes a second.
 	publishedStripes = 200.0
 	publishedRate    = 2.0e6
+	// Subscribers wait behind the roots, so it grants no more than it serves in longestSubscriberWait.
+	longestSubscriberWait = 700 * time.Millisecond
 	// It takes as many inbound peers as a node with publisherSpareShare of its uplink.
 	publisherSpareShare = 1.0 / 8
 	// It announces a header to as many peers as its uplink serves in announceTime.
@@ -212,6 +275,9 @@ const (
 	ampleRoots          = 48
 	// A root without datagrams pays tcpRootPenalty, since each loss on its stream holds up a whole tree.
 	tcpRootPenalty = time.Second
+	// One that seems to have swallowed a stripe pays swallowPenalty for swallowMemory.
+	swallowPenalty = 2 * time.Second
+	swallowMemory  = time.Minute
 	// A root lets the publisher fill rootShare of its downlink, as each of those chunks has a tree waiting.
 	rootShare = 0.25
 	// One root moves in a tick, if another peer is better by rootGainShare.
@@ -220,9 +286,9 @@ const (
 
 // Repair.
 const (
-	// repairWindow segments, a full block's worth, are repaired at a time.
+	// repairWindow segments, a full block's worth, are repaired at a time, or more on a faster chain.
 	repairWindow = 4
-	// With over longBacklog of them wanted, which no steady chain causes, only the oldest is.
+	// With over longBacklog of them wanted, which no steady chain causes, stripes are spread over more parents.
 	longBacklog = 6 * repairWindow
 	// A segment is overdue by a margin of marginDeviations deviations above the mean, plus
 	// leastMargin, and at the latest longestWait after it was noticed.
@@ -230,11 +296,17 @@ const (
 	leastMargin      = 20 * time.Millisecond
 	maxMargin        = 600 * time.Millisecond
 	longestWait      = 1500 * time.Millisecond
+	// Its subscriptions have paused after pauseGaps of the mean time between its chunks, and pauseShare of all their time.
+	pauseGaps  = 3
+	pauseShare = 0.2
 	// A block that has made no progress for stallTimeout is left to be fetched.
 	stallTimeout = 2 * time.Second
 	// One that is not whole deliveryTimeout after its header is fetched as well. That leaves
 	// time to fetch it before the node would be three blocks behind.
 	deliveryTimeout = 4 * time.Second
+	// That is put off while chunks have come faster over intakeTime than blocks were signed over signingTime.
+	intakeTime  = 2 * time.Second
+	signingTime = 30 * time.Second
 	// For a block that would take the uplink no more than cheapFetch, that falls to leastPatience while
 	// the relay fails, and rises by patienceGain with each block that it delivers.
 	cheapFetch    = 100 * time.Millisecond
@@ -270,7 +342,10 @@ const (
 	// A claimed weight is looked for among the last claimDepth headers.
 	claimDepth = 16
 	// The window holds a block's segments for keepFor, and at most about 25 full blocks.
-	keepFor        = 8 * time.Second
-	maxAttempts    = 256
-	maxWindowBytes = 96 << 20
+	// Up to spareWindowBytes it holds them for longestKeep, for neighbours that are behind.
+	keepFor          = 8 * time.Second
+	longestKeep      = 20 * time.Second
+	spareWindowBytes = 32 << 20
+	maxAttempts      = 256
+	maxWindowBytes   = 96 << 20
 )

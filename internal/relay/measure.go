@@ -55,17 +55,23 @@ func (w *weights) add(bytes, limit float64, now time.Time) float64 {
 	return bytes / w.bytes
 }
 
-func (m *mesh) arrived(p *peer, pt *part, stripe int) {
+// arrived reports whether the chunk was owed by a subscription.
+func (m *mesh) arrived(p *peer, pt *part, stripe int) (owed bool) {
 	if p.parent.deals(stripe) && !pt.held.Has(stripe) {
 		m.setDealer(p)
 		pt.arrivals.dealt.stripes |= segment.Only(stripe)
 		pt.arrivals.dealt.age[stripe] = age(pt.manifest, m.env.Now())
+		if !m.dealt.stripes.Has(stripe) { // its tree cannot wait for a segment to be complete
+			m.dealt.stripes |= segment.Only(stripe)
+			m.dealt.age[stripe] = pt.arrivals.dealt.age[stripe]
+		}
 	}
-	if m.parents[stripe] == p && !pt.arrivals.came.Has(stripe) {
+	if owed = m.parents[stripe] == p && !pt.arrivals.came.Has(stripe); owed {
 		p.parent.heardAt = m.env.Now()
 		pt.arrivals.came |= segment.Only(stripe)
 		pt.arrivals.age[stripe] = age(pt.manifest, m.env.Now())
 	}
+	return owed
 }
 
 // forecast is the age at which a stripe would come by a new route. Until that is
@@ -105,8 +111,42 @@ func (m *mesh) drained(claim time.Duration) time.Duration {
 // expected is the age at which a slot's next chunk will come. A parent's bad news is
 // believed before it has been measured.
 func (m *mesh) expected(s *slot) time.Duration {
-	return max(s.arrival, m.claimed(s.route)-scale(m.queue(s.parent, 0), queueWait))
+	return max(s.arrival+s.overdue, m.claimed(s.route)-scale(m.queue(s.parent, 0), queueWait))
 }
+
+// watchBacklog notes how far the segments that are still wanted have overrun the means, which only complete ones move.
+// Otherwise the nodes that are furthest behind would make the best offers, and a loop would look like a route.
+func (m *mesh) watchBacklog() {
+	m.overdue = 0
+	for i := range m.slots {
+		m.slots[i].overdue = 0
+	}
+	now, unseen := m.env.Now(), segment.All
+	for _, pt := range m.repair.watched {
+		if pt.manifest == nil {
+			continue
+		}
+		waited := age(pt.manifest, now)
+		overdue := now.Sub(pt.noticedAt)
+		if m.whole != never {
+			overdue = min(overdue, waited-m.whole)
+		}
+		overdue -= m.repair.margin.value() + m.traffic.queueTime(m.env.Link().Down)
+		if overdue <= 0 {
+			continue
+		}
+		m.overdue = max(m.overdue, overdue)
+		for i := range m.slots {
+			if s := &m.slots[i]; m.owes(s, pt) && (unseen &^ pt.held).Has(s.stripe) {
+				unseen &^= segment.Only(s.stripe)
+				s.overdue = max(min(min(m.whole+overdue, waited)-s.arrival, now.Sub(s.since)-s.parent.RTT-m.jitter), 0)
+			}
+		}
+	}
+}
+
+// noise is the least difference between two times that means anything.
+func (m *mesh) noise() time.Duration { return m.jitter + scale(m.overdue, overdueNoise) }
 
 // owing yields the slots by which a segment should come: those that were granted
 // before it passed their parents.
@@ -114,11 +154,16 @@ func (m *mesh) owing(pt *part) func(func(*slot) bool) {
 	return func(yield func(*slot) bool) {
 		for i := range m.slots {
 			s := &m.slots[i]
-			if s.parent != nil && s.since.Before(pt.noticedAt) && !s.replayed(pt) && !yield(s) {
+			if m.owes(s, pt) && s.since.Before(pt.noticedAt) && !s.replayed(pt) && !yield(s) {
 				return
 			}
 		}
 	}
+}
+
+// owes reports whether a slot's parent is to send any of a segment.
+func (m *mesh) owes(s *slot, pt *part) bool {
+	return s.parent != nil && (!m.comesWhole(pt) || s.parent.parent.turns.Has(pt.id.Turn()))
 }
 
 // replayed reports that a segment had passed before the slot was granted, though this
@@ -144,6 +189,9 @@ func (m *mesh) due(pt *part) time.Duration {
 		return 0
 	}
 	slices.Sort(ages)
+	if m.comesWhole(pt) && m.whole != never {
+		return max(m.whole-pt.noticedAge(), 0) * 3 / 2
+	}
 	last := min(ages[min(len(ages), segment.Needed)-1], m.whole)
 	if len(delays) == 0 {
 		return max(last-ages[0], 0)
@@ -180,7 +228,7 @@ func (m *mesh) completed(pt *part) {
 		m.cancel(pt, func(p *peer) bool { return now.Sub(p.parent.heardAt) < quiet })
 	}
 	// Defence: a quicker stranger gets no parent blamed.
-	m.env.After(judgeAfter+m.headStart(pt), func() {
+	m.env.After(m.grace()+m.headStart(pt), func() {
 		m.repair.learn(pt)
 		m.countStragglers(pt)
 		m.measure(pt)
@@ -188,6 +236,9 @@ func (m *mesh) completed(pt *part) {
 		m.cancel(pt, everyPeer)
 	})
 }
+
+// grace is how long after the others a chunk may come and not count as withheld.
+func (m *mesh) grace() time.Duration { return max(judgeAfter, 4*m.jitter) }
 
 // headStart is how long before the parents' usual time a segment has been completed by
 // others. Anyone can send it unasked, and that makes no parent late.
@@ -208,7 +259,7 @@ func everyPeer(*peer) bool { return true }
 func (m *mesh) cancel(pt *part, which func(*peer) bool) {
 	a := &pt.arrivals
 	for _, s := range m.slots {
-		if s.parent != nil && !(a.came | a.cancelled).Has(s.stripe) && which(s.parent) {
+		if m.owes(&s, pt) && !(a.came | a.cancelled).Has(s.stripe) && which(s.parent) {
 			a.cancelled |= s.parent.parent.stripes &^ a.came
 			m.env.Send(s.parent.Peer, &wire.Done{Segment: pt.id})
 		}
@@ -218,7 +269,11 @@ func (m *mesh) cancel(pt *part, which func(*peer) bool) {
 func (m *mesh) measure(pt *part) {
 	weight := m.weights.add(wireBytes(pt.manifest), m.traffic.burstBytes+m.traffic.rate()*meanOver.Seconds(), m.env.Now())
 	complete := age(pt.manifest, pt.completeAt)
-	m.whole = follow(m.whole, complete, weight)
+	if m.comesWhole(pt) && complete < m.whole && m.whole != never {
+		m.whole = follow(m.whole, complete, weight/16) // chunks would have been whole only with the last of their routes
+	} else {
+		m.whole = follow(m.whole, complete, weight)
+	}
 	for _, p := range m.peers {
 		// Defence: turmoil does not keep honest parents out of use.
 		p.parent.forgive(m.whole)
@@ -228,12 +283,15 @@ func (m *mesh) measure(pt *part) {
 		s.measured += weight * (1 - s.measured)
 		sample := pt.arrivals.age[s.stripe]
 		gain := weight / (s.measured + forecastWeight*(1-s.measured))
+		if m.comesWhole(pt) {
+			gain = min(4*gain, 0.5) // each route is sampled seldom
+		}
 		switch {
 		case pt.arrivals.came.Has(s.stripe):
 		case pt.arrivals.cancelled.Has(s.stripe):
 			sample = complete + s.parent.RTT + leastGain
 		default:
-			sample, gain = complete+judgeAfter, max(gain, leastMissGain)
+			sample, gain = complete+m.grace(), max(gain, leastMissGain)
 		}
 		s.arrival = follow(s.arrival, sample, gain)
 	}
@@ -289,12 +347,16 @@ func (m *mesh) judgeParents(pt *part) {
 func (m *mesh) judgeSilence(pt *part, lacking segment.Set) {
 	now := m.env.Now()
 	for _, s := range m.slots {
-		if s.parent == nil || !lacking.Has(s.stripe) || s.replayed(pt) {
+		if !m.owes(&s, pt) || !lacking.Has(s.stripe) || s.replayed(pt) {
+			continue
+		}
+		// A parent that owns up to being late is not withholding, and its offer will cost it the stripe.
+		if pt.manifest != nil && age(pt.manifest, now) < m.claimed(s.route)+m.grace()+m.overdue/3 && s.parent.parent.proven() {
 			continue
 		}
 		p := &s.parent.parent
-		limit := judgeAfter + s.parent.RTT
-		if p.usefulAt.After(pt.repair.startedAt.Add(-judgeAfter)) {
+		limit := m.grace() + s.parent.RTT
+		if p.usefulAt.After(pt.repair.startedAt.Add(-m.grace())) {
 			limit = stallTimeout // it is probably working through a queue
 		}
 		if now.Sub(later(later(s.since, p.usefulAt), pt.noticedAt)) > limit {
@@ -316,7 +378,7 @@ func (m *mesh) compareParents() {
 			continue
 		}
 		claim := m.claimed(s.route)
-		miss := m.expected(s) - claim
+		miss := max(s.arrival-claim, -scale(m.queue(s.parent, 0), queueWait))
 		misses, claims = append(misses, miss), append(claims, claim)
 		byParent[s.parent] = append(byParent[s.parent], miss+m.drained(claim))
 	}

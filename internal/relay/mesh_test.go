@@ -207,7 +207,8 @@ func TestAParentThatOwesOnlyTheNewestBlockIsNotBlamedForAnOlderOne(t *testing.T)
 	n.settle(all...)
 	old := n.w.sign(large)
 	for _, p := range all[:4] {
-		p.ignoresPulls = true
+		p.ignoresPulls, p.offer.Spare = true, 0 // or it would be given stripes that the older block lacks
+		p.sendOffer()
 		p.relay(old)
 	}
 	n.link.DownBusy = true

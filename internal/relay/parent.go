@@ -42,13 +42,16 @@ type parent struct {
 	wholeThen time.Duration
 	// window is how many stripes it is trusted with. As in slow start, it is a little more
 	// than it has just delivered, and falls to that when chunks are withheld.
-	window    int
-	skimpedAt time.Time // when it last pushed only a few of its chunks
-	heardAt   time.Time // when a chunk that it owed last came
-	usefulAt  time.Time // when a chunk that was needed last came from it
+	window     int
+	skimpedAt  time.Time // when it last pushed only a few of its chunks
+	heardAt    time.Time // when a chunk that it owed last came
+	answeredAt time.Time // when it last answered a pull in time
+	usefulAt   time.Time // when a chunk that was needed last came from it
 
 	serial      uint32      // of the last Subscribe
 	stripes     segment.Set // in the last Subscribe
+	wholes      bool        // likewise
+	turns       segment.Set // likewise
 	grantSerial uint32
 	stale       bool // the last Subscribe is out of date
 	noHeaders   bool // as the last Subscribe said
@@ -83,7 +86,23 @@ func (p *parent) deals(stripe int) bool {
 }
 
 // rebuilds reports that it offers a stripe no sooner than it has the whole segment.
-func (p *parent) rebuilds(stripe int) bool { return p.offer.Ready[stripe] >= p.offer.Whole }
+func (p *parent) rebuilds(stripe int) bool {
+	if p.shares() {
+		return p.offer.Depths[stripe] >= wire.Unrouted
+	}
+	return p.offer.Ready[stripe] >= p.offer.Whole
+}
+
+// shares reports whether it claims to be behind a full link.
+func (p *parent) shares() bool { return p.offer != nil && p.offer.Depths != nil }
+
+// whole is the age at which it claims that it could have a whole segment here, or never.
+func (p *parent) whole() time.Duration {
+	if p.offer == nil || p.offer.Whole == wire.Never {
+		return never
+	}
+	return p.base + p.offer.Whole.Duration()
+}
 
 func (p *parent) proven() bool { return p.window > 0 }
 
@@ -109,11 +128,12 @@ func (p *parent) forgive(whole time.Duration) {
 
 // grow follows a segment of which all the owed chunks came.
 func (p *parent) grow(came int, now time.Time) {
-	p.window = came
 	// Defence: a parent that skimps is seldom given more.
 	if now.Sub(p.skimpedAt) > skimpingPause {
-		p.window += 1 + came/4
+		came += 1 + came/4
 	}
+	// It keeps the stripes that it has won since that segment passed.
+	p.window = max(came, min(p.window, p.stripes.Len()))
 }
 
 // shrink follows a segment of which only some of the owed chunks came.
@@ -125,9 +145,9 @@ func (p *parent) shrink(came, owed int, now time.Time) {
 	p.lateness = max(p.lateness, scale(judgeAfter, float64(owed-came)/float64(2*owed)))
 }
 
-// queue is how long a parent's uplink takes for a burst, with some more stripes.
+// queue is how long a parent's uplink holds chunks up at worst, with some more stripes. It is the parent's price.
 func (h *host) queue(p *peer, more int) time.Duration {
-	return min(h.traffic.burstTime(p.parent.load+more, p.parent.uplink()), clockStep)
+	return min(h.traffic.wait(p.parent.load+more, p.parent.uplink()), clockStep)
 }
 
 // crowding is the penalty for each stripe on one connection.
@@ -154,11 +174,15 @@ func (h *host) claimed(r route) time.Duration {
 }
 
 // distrust is what a peer's score, and offers that were far off, add to any time that it offers.
-func (h *host) distrust(p *peer) time.Duration {
+func (h *mesh) distrust(p *peer) time.Duration {
 	if p.Stalled {
 		return 2 * worstScorePenalty
 	}
 	// Defence: wild offers cost a parent its stripes.
 	misled := min(max(p.parent.lateness-wildLateness, 0), worstScorePenalty)
-	return misled + scale(worstScorePenalty, max(-h.judge.Score(p.Peer), 0))
+	worst := worstScorePenalty
+	if p.parent.usefulAt.IsZero() { // where honest parents take seconds, a fixed penalty would leave liars the cheapest
+		worst = max(worst, 4*h.traffic.wait(slotCount, h.env.Link().Up), 2*h.overdue)
+	}
+	return misled + scale(worst, max(-h.judge.Score(p.Peer), 0))
 }

@@ -26,6 +26,9 @@ type planner struct {
 
 	fullImport time.Duration                 // the penalty on a stripe from far away
 	arrival    [segment.Chunks]time.Duration // expected, of each stripe that has a slot
+
+	luck     float64 // from 0 to 1; see mesh.graftChance
+	rationed bool    // it has had its one stripe over a congested path
 }
 
 type candidate struct {
@@ -35,10 +38,9 @@ type candidate struct {
 
 func (m *mesh) plan() {
 	m.compareParents()
-	m.watchSite()
 	// Defence: parents that have yet to deliver get only the spare stripes.
 	p := &planner{mesh: m, held: make(map[*peer]int), trials: maxTrials, trialCost: -never}
-	p.fullImport = m.importPenalty()
+	p.fullImport, p.luck = m.importToll(), m.env.Rand().Float64()
 	for _, s := range m.slots {
 		if s.parent != nil {
 			p.arrival[s.stripe] = m.expected(&s)
@@ -68,7 +70,11 @@ func (m *mesh) plan() {
 	p.replaceFailed()
 	// Each further move must gain twice as much. Many small moves at once would swamp
 	// whoever made the best offer, but a broken route cannot wait.
-	for moves := 0; moves < movesPerPlan && p.improve(p.threshold()<<min(moves, 4)); moves++ {
+	least := max(p.threshold(), p.jitter)
+	if p.overdue > judgeAfter && p.jitter < strainedJitter {
+		least /= 4 // many routes have died at once, as when the publisher changes
+	}
+	for moves := 0; moves < movesPerPlan && p.mayMove() && p.improve(least<<min(moves, 4)+p.noise()-p.jitter); moves++ {
 	}
 	// Only the spare slots are risked on trials, unless there is no better use for the others.
 	if lacking := segment.Needed - p.proven(); lacking > 0 {
@@ -80,6 +86,9 @@ func (m *mesh) plan() {
 		p.replaceFailed()
 	}
 }
+
+// mayMove holds the moves that are only improvements to their budget, unless they are needed to relieve a shared link.
+func (p *planner) mayMove() bool { return p.affords(&p.moves) || p.site.queue > fullDelay }
 
 // proven counts the stripes that will come from parents that have delivered.
 func (p *planner) proven() (count int) {
@@ -120,7 +129,7 @@ func (p *planner) penalty(peer *peer, n, more int) time.Duration {
 	if wanted := len(p.repair.watched); wanted > longBacklog {
 		crowding += time.Duration(n*wanted) * crowdingPenalty
 	}
-	return scale(p.queue(peer, more), queuePenalty) + crowding
+	return scale(p.queue(peer, more), queuePenalty) + crowding + p.pathToll(peer)
 }
 
 func (p *planner) cost(s *slot) time.Duration {
@@ -131,6 +140,9 @@ func (p *planner) cost(s *slot) time.Duration {
 // it. None of them would be quicker for moving alone. A stripe that its parent only
 // rebuilds pays in full, or every node would leave the importing to the others.
 func (p *planner) imported(r route) time.Duration {
+	if p.site.full() && p.depth(r) == wire.Unrouted {
+		return unroutedPenalty * p.fullImport
+	}
 	if r.parent.parent.rebuilds(r.stripe) {
 		return p.fullImport
 	}
@@ -147,7 +159,7 @@ func (p *planner) survey(stripes segment.Set) {
 		if parent.offer == nil || parent.spare <= 0 || held >= p.limit(peer) || (!parent.proven() && p.trials <= 0) {
 			continue
 		}
-		if !p.maySupply(peer) {
+		if chance := p.graftChance(peer); chance < 1 && (p.rationed || p.luck > chance) {
 			continue
 		}
 		earliest := p.earliest(peer)
@@ -165,7 +177,11 @@ func (p *planner) survey(stripes segment.Set) {
 				continue
 			}
 			claim, penalty := earliest+ready.Duration(), p.imported(route{peer, stripe})
-			if p.parents[stripe] != nil && claim > p.arrival[stripe] {
+			if p.site.full() && parent.shares() {
+				if p.mayLoop(route{peer, stripe}, p.luck) {
+					continue
+				}
+			} else if p.parents[stripe] != nil && claim > p.arrival[stripe] {
 				penalty = p.fullImport // its copy is later than this node's, and may come from here
 			}
 			cost := max(base+ready.Duration()-p.drained(claim)+penalty, least) + extra
@@ -200,7 +216,7 @@ func (p *planner) bestFor(s *slot, free int) (stripe int, cost time.Duration) {
 	}
 	swap := p.best[free].cost
 	if s.parent != nil && p.children.Has(s.stripe) {
-		swap += childLoyalty + p.imported(s.route) // they would have to wait for the segment to be rebuilt
+		swap += max(childLoyalty, rebuiltNoises*p.noise()) + p.imported(s.route) // they would have to wait for the segment to be rebuilt
 	}
 	if swap < cost {
 		return free, swap
@@ -214,6 +230,9 @@ func (p *planner) move(s *slot, stripe int) {
 	p.count(r, 1)
 	p.graft(s, r)
 	var stale segment.Set
+	if p.graftChance(r.parent) < 1 {
+		p.rationed, stale = true, segment.All
+	}
 	for stripe, c := range p.best {
 		if c.parent == r.parent || (c.parent != nil && !c.parent.parent.proven() && p.trials <= 0) {
 			stale |= segment.Only(stripe)

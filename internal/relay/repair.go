@@ -13,8 +13,8 @@ import (
 
 // repair pulls the chunks that subscriptions have failed to bring.
 //
-// It works on the oldest few segments only, and only while the downlink has room, so
-// it can never feed on the load that it adds.
+// It works on the oldest few segments only, while the downlink has room and their subscriptions have
+// paused. It pays a toll and keeps to a budget, so it can never feed on the load that it adds.
 type repair struct {
 	*host
 	mesh   *mesh
@@ -22,6 +22,9 @@ type repair struct {
 
 	watched    []*part // incomplete and wanted, oldest first
 	margin     margin
+	tolledAt   time.Time // when a pull last went over a congested path
+	luck       float64   // the next waits for so many times its toll
+	intake     meter     // of useful chunks
 	progressAt time.Time // when a useful chunk last came
 
 	timer   machine.Timer
@@ -34,6 +37,9 @@ type repairState struct {
 	startedAt time.Time // zero until it is overdue
 	rounds    int       // times that pulls have gone unanswered
 	requests  []*request
+	surplus   int       // chunks that were asked for and not needed
+	firstAt   time.Time // when a parent first pushed a chunk
+	pausesAt  time.Time // see pausedAt
 }
 
 // request is all that one peer has been asked for of one segment.
@@ -42,6 +48,8 @@ type request struct {
 	stripes  segment.Set
 	open     int // chunks that have not come
 	answered int
+	asked    int // chunks that may yet be charged as waste
+	askedAt  time.Time
 	dueAt    time.Time
 	overdue  bool // or declined
 }
@@ -88,6 +96,9 @@ func (r *repair) watch(pt *part) {
 		return
 	}
 	pt.repair = repairState{watched: true}
+	if len(r.watched) == 0 {
+		r.luck = 2 * r.env.Rand().Float64()
+	}
 	pt.attempt.usefulAt = r.env.Now()
 	i, _ := slices.BinarySearchFunc(r.watched, pt, func(a, b *part) int { return cmp.Compare(a.order(), b.order()) })
 	r.watched = slices.Insert(r.watched, i, pt)
@@ -114,6 +125,9 @@ func (r *repair) stop(pt *part) {
 	if pt.complete() {
 		for _, next := range r.watched[i:] { // they may have been queued behind it; see giveUpStalled
 			next.attempt.usefulAt = later(next.attempt.usefulAt, pt.completeAt)
+			if len(pt.repair.requests) == 0 {
+				next.repair.pausesAt = later(next.repair.pausesAt, pt.repair.pausesAt)
+			}
 		}
 	}
 	if len(r.watched) >= repairWindow {
@@ -168,6 +182,11 @@ func (r *repair) settle(q *request, chunks int) {
 	r.mesh.allot(q.peer)
 }
 
+// answered reports that some peer has sent all that it was asked for, and so has room for more.
+func (s *repairState) answered() bool {
+	return slices.ContainsFunc(s.requests, func(q *request) bool { return q.answered > 0 && q.open == 0 && !q.overdue })
+}
+
 func (s *repairState) requestOf(p *peer) *request {
 	for _, q := range s.requests {
 		if q.peer == p {
@@ -177,23 +196,65 @@ func (s *repairState) requestOf(p *peer) *request {
 	return nil
 }
 
+// progressed takes in some bytes of a segment that were needed.
+func (r *repair) progressed(pt *part, bytes int) {
+	now := r.env.Now()
+	r.progressAt, pt.attempt.usefulAt = now, now
+	r.intake.add(now, float64(bytes), intakeTime)
+}
+
 func (r *repair) arrived(p *peer, pt *part, useful bool) {
 	now := r.env.Now()
 	if useful {
-		r.progressAt, pt.attempt.usefulAt = now, now
+		r.progressed(pt, pt.manifest.Bytes()/segment.Needed)
 	}
 	q := pt.repair.requestOf(p)
 	if q == nil || q.open == 0 {
+		if s := &pt.repair; useful {
+			s.firstAt = cmp.Or(s.firstAt, now)
+			took := min(now.Sub(s.firstAt), stallTimeout)
+			s.pausesAt = now.Add(scale(took, min(max(pauseGaps/float64(pt.held.Len()), pauseShare), 1)))
+		}
 		return
 	}
 	if useful {
 		q.answered++
+		if now.Before(q.dueAt) {
+			p.parent.answeredAt = now
+		}
 	}
 	r.settle(q, 1)
 	if q.open == 0 {
-		q.overdue = false
+		q.overdue = q.overdue && now.Sub(q.dueAt) > q.peer.RTT
 		r.reviewBy(now)
 	}
+}
+
+// wasted takes in a chunk that was not needed, which a subscription may have owed. Beyond the spare ones, those are put down to the pulls.
+func (r *repair) wasted(p *peer, pt *part, c *segment.Chunk, owed bool) {
+	s := &pt.repair
+	if q := s.requestOf(p); !owed && q != nil && q.asked > 0 {
+		q.asked, owed = q.asked-1, true
+	}
+	// Defence: chunks that nobody asked for do not use up the budget for pulls.
+	if !owed || len(s.requests) == 0 {
+		return
+	}
+	if s.surplus++; c.IsWhole() || s.surplus > len(r.mesh.slots)-segment.Needed {
+		r.asks.Spend(float64(c.Len()))
+	}
+}
+
+// pausedAt is when a segment will have gone without a chunk for long, by the pace at which it and older ones have come.
+// Until then it is probably in a queue, which a pull would only lengthen.
+func (r *repair) pausedAt(pt *part) (at time.Time) {
+	for _, older := range r.watched {
+		if older.order() > pt.order() {
+			break
+		}
+		at = later(at, older.repair.pausesAt)
+	}
+	return at
 }
 
 func (r *repair) declined(p *peer, pt *part) {
@@ -235,13 +296,15 @@ func (r *repair) review() {
 		switch {
 		case pt.repair.startedAt.IsZero() && dueAt.After(now):
 			next = dueAt
+		case r.pausedAt(pt).After(now) && !pt.repair.answered():
+			next = r.pausedAt(pt)
 		case busy && now.Sub(pt.noticedAt) < keepFor:
 		// Defence: a late chunk of a saved block causes no pulls.
 		case pt.attempt.header == nil && r.mayHaveChildOf(pt.attempt.parent):
 			// Without its header there is no telling whether the chain has this block already.
 			r.giveUp(pt.attempt)
 		// Defence: dripping chunks keeps a block from being fetched for seconds at most.
-		case !pt.repair.startedAt.IsZero() && now.Sub(pt.repair.startedAt) > keepFor: // it is being dripped along
+		case !pt.repair.startedAt.IsZero() && now.Sub(pt.repair.startedAt) > keepFor+r.mesh.fetchToll(): // it is being dripped along
 			r.giveUp(pt.attempt)
 		default:
 			next = r.pull(pt, now)
@@ -273,7 +336,7 @@ func (r *repair) oldest() (list []*part) {
 		if pt.manifest == nil {
 			count = &unseen
 		}
-		if *count < repairWindow {
+		if *count < max(repairWindow, r.traffic.segmentsPerRoundTrip()) {
 			*count++
 			list = append(list, pt)
 		}
@@ -289,172 +352,16 @@ func (r *repair) giveUpStalled(now time.Time) {
 		if pt.attempt.contentBytes > 0 {
 			progressAt = later(progressAt, pt.attempt.usefulAt)
 		}
-		if pt.repair.watched && now.Sub(later(progressAt, pt.attempt.usefulAt)) > stallTimeout {
+		if pt.repair.watched && now.Sub(later(progressAt, pt.attempt.usefulAt)) > stallTimeout+r.mesh.fetchToll() {
 			r.giveUp(pt.attempt)
 		}
 	}
 }
 
-// pull asks for what a segment lacks beyond its open requests, and returns when to
-// look again. The first round goes to the likeliest few peers. After that nobody is
-// known to have the segment, so ever more peers are asked for one chunk each, and
-// those that answer are asked for the rest.
-func (r *repair) pull(pt *part, now time.Time) (next time.Time) {
-	s := &pt.repair
-	if s.startedAt.IsZero() {
-		s.startedAt = now
-		r.counters.Repaired++
+// oldestLate is the oldest wanted segment, if the node's own downlink does not explain its wait.
+func (r *repair) oldestLate() *part {
+	if len(r.watched) == 0 || r.env.Now().Sub(r.watched[0].noticedAt) < maxSiteDelay+r.traffic.queueTime(r.env.Link().Down) {
+		return nil
 	}
-	lacking := segment.Needed - pt.held.Len()
-	free := segment.All &^ pt.held
-	expired := false
-	for _, q := range s.requests {
-		if q.open > 0 && !q.overdue && !now.Before(q.dueAt) {
-			q.overdue, expired = true, true
-		}
-		if q.open > 0 && !q.overdue && (s.rounds == 0 || q.answered > 0) {
-			lacking -= q.open
-			free &^= q.stripes
-		}
-	}
-	if expired {
-		s.rounds++
-	}
-	switch {
-	case len(r.watched) > longBacklog && pt != r.watched[0]:
-		lacking = 0 // new parents fill the gaps, and pulls would mostly come on top of that
-	case len(s.requests) == 0:
-		lacking = min(lacking, maxFirstPulled-1)
-	}
-	if lacking > 0 {
-		r.ask(pt, lacking+1, free, now)
-	}
-	next = now.Add(tickEvery)
-	for _, q := range s.requests {
-		if q.open > 0 && !q.overdue {
-			next = earlier(next, q.dueAt)
-		}
-	}
-	return next
-}
-
-type supplier struct {
-	peer  *peer
-	cost  time.Duration
-	limit int
-	count int
-}
-
-// suppliers lists the peers that may be asked, the likeliest first.
-func (r *repair) suppliers(pt *part) (list []supplier, probing int) {
-	var silent []*peer
-	for s := range r.mesh.owing(pt) {
-		if !pt.arrivals.came.Has(s.stripe) {
-			silent = append(silent, s.parent)
-		}
-	}
-	for _, p := range r.peers {
-		if !r.mesh.maySupply(p) {
-			continue
-		}
-		q := pt.repair.requestOf(p)
-		if q != nil && q.open > 0 && !q.overdue && q.answered == 0 {
-			probing++
-		}
-		if p.parent.offer == nil || (q != nil && (q.overdue || q.open > 0)) {
-			continue
-		}
-		s := supplier{peer: p, limit: 1, cost: p.RTT + r.distrust(p)}
-		switch {
-		case q != nil && q.answered > 0:
-			s.limit, s.cost = pullGrowth*q.answered, p.RTT/2
-		case pt.repair.rounds == 0:
-			s.limit = firstPull
-		}
-		if slices.Contains(silent, p) && (q == nil || q.answered == 0) {
-			s.cost += silencePenalty
-		}
-		list = append(list, s)
-	}
-	slices.SortStableFunc(list, func(a, b supplier) int { return cmp.Compare(a.cost, b.cost) })
-	return list, probing
-}
-
-func (r *repair) ask(pt *part, lacking int, free segment.Set, now time.Time) {
-	s := &pt.repair
-	list, probing := r.suppliers(pt)
-	probes := firstProbes<<min(max(s.rounds-1, 0), 4) - probing
-	var sure []supplier
-	var probed []*peer
-	for _, candidate := range list {
-		q := s.requestOf(candidate.peer)
-		switch {
-		case lacking <= 0:
-		case s.rounds == 0 || (q != nil && q.answered > 0):
-			candidate.count = min(candidate.limit, lacking)
-			if len(list) < firstProbes {
-				candidate.count = min(max(candidate.limit, (lacking+len(list)-1)/len(list)), lacking)
-			}
-			lacking -= candidate.count
-			sure = append(sure, candidate)
-		case probes > 0:
-			probes--
-			probed = append(probed, candidate.peer)
-		}
-	}
-	// The stripes are shared out so that no chunk comes twice. Those that parents still
-	// owe come last, as they may yet arrive.
-	var owed segment.Set
-	for s := range r.mesh.owing(pt) {
-		owed |= segment.Only(s.stripe)
-	}
-	r.probe(pt, probed, owed, now)
-	total := 0
-	for _, candidate := range sure {
-		total += candidate.count
-	}
-	if (free &^ owed).Len() >= total {
-		free &^= owed
-	}
-	if free.Len() < total {
-		free = segment.All &^ pt.held
-	}
-	stripes := slices.Collect(free.Stripes())
-	r.env.Rand().Shuffle(len(stripes), func(i, j int) { stripes[i], stripes[j] = stripes[j], stripes[i] })
-	for _, candidate := range sure {
-		share := len(stripes) * candidate.count / total
-		var set segment.Set
-		for _, stripe := range stripes[:share] {
-			set |= segment.Only(stripe)
-		}
-		stripes, total = stripes[share:], total-candidate.count
-		r.request(pt, candidate.peer, set, candidate.count, now)
-	}
-}
-
-// probe asks each of some peers for a chunk of its own. One that has the segment has any. If they had
-// the choice, then whenever a segment was late for all, each would send the first chunk that went round.
-func (r *repair) probe(pt *part, peers []*peer, owed segment.Set, now time.Time) {
-	if len(peers) == 0 {
-		return
-	}
-	lacking := segment.All &^ pt.held
-	stripes := slices.Collect(cmp.Or(lacking&^owed, lacking).Stripes())
-	start := r.env.Rand().IntN(len(stripes))
-	for i, p := range peers {
-		r.request(pt, p, segment.Only(stripes[(start+i)%len(stripes)]), 1, now)
-	}
-}
-
-func (r *repair) request(pt *part, p *peer, stripes segment.Set, count int, now time.Time) {
-	q := pt.repair.requestOf(p)
-	if q == nil {
-		q = &request{peer: p}
-		pt.repair.requests = append(pt.repair.requests, q)
-	}
-	q.stripes = stripes
-	q.dueAt = now.Add(p.RTT + r.transfer(pt) + r.margin.value())
-	r.counters.Pulled += uint64(count)
-	r.settle(q, -count)
-	r.env.Send(p.Peer, &wire.Pull{Segment: pt.id, Stripes: stripes, Count: uint8(count)})
+	return r.watched[0]
 }

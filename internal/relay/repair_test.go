@@ -48,8 +48,8 @@ func TestTheFirstRoundOfPullsAsksForLittleHoweverMuchIsLacking(t *testing.T) {
 	}
 }
 
-func TestInALongBacklogOnlyTheOldestSegmentIsPulled(t *testing.T) {
-	for segments, want := range map[int]int{4: 4, 40: 1} {
+func TestInALongBacklogOnlyTheOldestSegmentsArePulled(t *testing.T) {
+	for segments, want := range map[int]int{4: 4, 40: 4} {
 		n := newWorld(t).newNode()
 		all := n.suppliers(10, 20*ms)
 		n.settle(all...)

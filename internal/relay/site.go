@@ -1,33 +1,33 @@
 package relay
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
-
-	"github.com/tessel-network/tessel/wire"
 )
 
-// site is a node and its nearest peers, which may all be behind one narrow link. Each
-// copy of a stripe that crosses that link delays all the others, so no node is quicker for
-// taking a neighbour's copy, and all are if all do. A penalty on imports makes them.
+// site is what a node can tell of a narrow link that it shares with its nearest peers. The tolls
+// that follow from it are in toll.go.
 //
-// The link shows in two ways at once: far parents miss their offers, and even the quickest
-// node of the site is later than those outside. A thin downlink causes only the first, and
-// a penalty that is not needed only the second. To raise the penalty, attackers must be two
-// thirds of the node's far parents, and its honest near peers must be late too.
+// The link shows as congestion that far peers meet and near ones do not. A mild one shows only in
+// the routes: far parents miss their offers, and even the quickest node of the site is later than
+// those outside. To feign either, attackers must be three quarters of the node's far peers, or its
+// honest near peers must be late too.
 type site struct {
 	nearest time.Duration // the least round trip to any peer
-	// delay is the most that the shared link has lately held up the stripes from outside.
-	// It is remembered for long, since the penalty takes away the queue that shows it.
+	// common is the congestion that even the better paths meet, and so is probably the downlink's.
+	common time.Duration
+	// queue is the congestion at the shared link. It goes on rising while that keeps the node late.
+	queue time.Duration
+	// delay is the most that the link has lately held up the stripes from outside.
+	// It is remembered for long, since the toll takes away the queue that shows it.
 	delay     time.Duration
 	watchedAt time.Time
 
-	keptWithin time.Duration // see Relay.KeepToSite
-	imports    bool
+	mates  int  // peers that claim to be behind a full link
+	agreed bool // most near peers do, and some far ones do not
 }
-
-func (s *site) excludes(p *peer) bool { return s.keptWithin > 0 && p.RTT > s.keptWithin }
 
 // farness is 0 for a peer that is about as near as any, and rises to 1 for one that is clearly not.
 func (s *site) farness(p *peer) float64 {
@@ -35,29 +35,113 @@ func (s *site) farness(p *peer) float64 {
 	return min(max(float64(beyond)/float64(max(s.nearest/2, 1)), 0), 1)
 }
 
+func (s *site) isFar(p *peer) bool { return s.farness(p) == 1 }
+
 func (s *site) crowded() bool { return s.delay > crowdedDelay }
 
-// importPenalty is the penalty on a stripe from far away. Until a shared link has shown, the
-// queue for the node's own downlink stands in for it.
-func (m *mesh) importPenalty() time.Duration {
-	return max(scale(m.site.delay, sitePenalty), scale(m.traffic.queueTime(m.env.Link().Down), downlinkPenalty))
-}
+// full reports that the link has no room for more than the site must import.
+func (s *site) full() bool { return s.delay > fullDelay && (s.agreed || s.queue > crowdedDelay) }
 
 func (m *mesh) watchSite() {
 	s, now := &m.site, m.env.Now()
-	s.nearest = never
-	for _, p := range m.peers {
+	s.countMates(m.peers)
+	fade := func(d, halfLife time.Duration) time.Duration {
+		return scale(d, math.Exp2(-now.Sub(s.watchedAt).Seconds()/halfLife.Seconds()))
+	}
+	halfLife := siteHalfLife
+	if s.agreed {
+		halfLife = agreedHalfLife
+	} else if s.full() {
+		halfLife = queueHalfLife
+	}
+	seen := m.farCongestion()
+	// A node without UDP sees no loss, and few delays.
+	blind := !slices.ContainsFunc(m.peers, func(p *peer) bool { return !p.TCP })
+	if blind && s.agreed && (m.missed || m.repair.oldestLate() != nil) {
+		seen = max(seen, hearsayDelay)
+	}
+	s.queue = max(fade(s.queue, queueHalfLife), min(seen, maxSiteDelay))
+	s.delay = max(fade(s.delay, halfLife), s.queue, min(m.importDelay(), m.siteLag(), maxSiteDelay))
+	s.watchedAt = now
+}
+
+func (s *site) countMates(peers []*peer) {
+	s.nearest, s.mates = never, 0
+	for _, p := range peers {
 		s.nearest = min(s.nearest, max(p.RTT, time.Millisecond))
 	}
-	faded := scale(s.delay, math.Exp2(-now.Sub(s.watchedAt).Seconds()/siteHalfLife.Seconds()))
-	s.delay, s.watchedAt = max(faded, min(m.importDelay(), m.siteLag(), maxSiteDelay)), now
+	majority, outside := 0, 0
+	for _, p := range peers {
+		switch shares, far := p.parent.shares(), s.isFar(p); {
+		case shares && far:
+			s.mates++
+		case shares:
+			s.mates++
+			majority++
+		case far:
+			outside++
+		default:
+			majority--
+		}
+	}
+	s.mates, s.agreed = min(s.mates, maxMates), majority > 0 && outside >= leastWitnesses
+}
+
+// farCongestion is the congestion that far peers meet, and the nearest do not.
+func (m *mesh) farCongestion() time.Duration {
+	now := m.env.Now()
+	heard := slices.DeleteFunc(slices.Clone(m.peers), func(p *peer) bool { return now.Sub(p.heardAt) > heartbeatEvery || p.Queue == 0 })
+	slices.SortStableFunc(heard, func(a, b *peer) int { return cmp.Compare(a.RTT, b.RTT) })
+	m.site.common = m.congestionOf(heard, 0.25)
+	split := max(slices.IndexFunc(heard, m.site.isFar), leastNear)
+	if len(heard)-split < leastWitnesses || m.site.isFar(heard[0]) || !m.site.isFar(heard[split]) {
+		return 0
+	}
+	near, far := heard[:split], heard[split:]
+	seen := m.congestionOf(far, 0.25) - 2*m.congestionOf(near, 0.7)
+	// Near peers on thin uplinks can seem far, and outvote the others. But only those outside are on time.
+	outside := m.onTime(far)
+	if len(outside) < leastWitnesses || len(m.onTime(near)) > 0 {
+		return seen
+	}
+	seen = max(seen, m.congestionOf(outside, 0.5)-2*m.congestionOf(near, 0.25))
+	if seen > fullDelay {
+		return max(seen, scale(m.site.queue, queueGrowth))
+	}
+	return seen
+}
+
+// onTime lists the peers whose offers are well ahead of this node, if it is late.
+func (m *mesh) onTime(peers []*peer) []*peer {
+	pt := m.repair.oldestLate()
+	if pt == nil {
+		return nil
+	}
+	due := pt.noticedAge() + min(m.env.Now().Sub(pt.noticedAt)/2, time.Second)
+	return slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return p.parent.whole() > due })
+}
+
+// congestion is the queue on the way from a peer, with heavy loss counted as a long one.
+func congestion(p *peer) time.Duration { return p.Queue + scale(lossToll, max(p.Loss-chanceLoss, 0)) }
+
+// congestionOf is a quantile of the congestion that some peers' own uplinks do not explain.
+func (m *mesh) congestionOf(peers []*peer, quantile float64) time.Duration {
+	if len(peers) == 0 {
+		return 0
+	}
+	list := make([]time.Duration, len(peers))
+	for i, p := range peers {
+		list[i] = max(congestion(p)-m.queue(p, 0), 0)
+	}
+	slices.Sort(list)
+	return list[int(quantile*float64(len(list)))]
 }
 
 // importDelay is by how much at least two thirds of the far routes miss their offers.
 func (m *mesh) importDelay() time.Duration {
 	var misses []time.Duration
 	for _, s := range m.slots {
-		if s.parent != nil && s.measured > 0 && m.site.farness(s.parent) == 1 && m.claimed(s.route) != never {
+		if s.parent != nil && s.measured > 0 && m.site.isFar(s.parent) && m.claimed(s.route) != never {
 			misses = append(misses, s.arrival-m.claimed(s.route))
 		}
 	}
@@ -73,17 +157,16 @@ func (m *mesh) importDelay() time.Duration {
 func (m *mesh) siteLag() time.Duration {
 	var inside, outside []time.Duration
 	for _, p := range m.peers {
-		offer := p.parent.offer
-		switch {
-		case offer == nil || !offer.Following || offer.Whole == wire.Never:
+		switch whole := p.parent.whole(); {
+		case whole == never || !p.parent.offer.Following:
 		case m.site.farness(p) == 0:
-			inside = append(inside, p.parent.base+offer.Whole.Duration())
+			inside = append(inside, whole)
 		default:
-			outside = append(outside, p.parent.base+offer.Whole.Duration())
+			outside = append(outside, whole)
 		}
 	}
 	if len(inside) == 0 || len(outside) == 0 || m.whole == never {
 		return 0
 	}
-	return min(slices.Min(inside), m.whole) - median(outside)
+	return min(slices.Min(inside), m.whole+m.overdue) - median(outside)
 }

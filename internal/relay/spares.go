@@ -26,6 +26,7 @@ func (m *mesh) countStragglers(pt *part) {
 	if len(delays) > 0 {
 		onTime, _ := slices.BinarySearch(delays, median(delays)+leastMargin)
 		count -= onTime
+		m.jitter += (min(delays[len(delays)*5/6]-delays[len(delays)/6], 2*maxJitter)/2 - m.jitter) / 8
 	}
 	// One segment that went wrong altogether says no more than any other bad one.
 	m.stragglers += (float64(min(count, maxStragglers)) - m.stragglers) / stragglerMemory
@@ -33,6 +34,9 @@ func (m *mesh) countStragglers(pt *part) {
 
 // wantedSlots is at least slotCount.
 func (m *mesh) wantedSlots() float64 {
+	if m.site.full() {
+		return slotCount
+	}
 	useful := segment.Needed + sparesPerStraggler*m.stragglers
 	byTime := slotCount + spareTime.Seconds()*m.env.Link().Down/max(m.traffic.peakBytes, 1)
 	byBytes := cheapBlockBytes / max(m.traffic.blockBytes, 1)

@@ -36,6 +36,10 @@ type child struct {
 	senior  int         // how many chunks of each segment it may have, pushed or pulled, for being a senior peer
 	greedy  bool        // its last Subscribe asked for far more than was offered
 
+	swallowedAt time.Time   // see publisher.audit
+	wholes      bool        // as its last Subscribe said
+	turns       segment.Set // likewise
+
 	subscribeSerial uint32
 	grantSerial     uint32
 	pulls           int     // that wait
@@ -46,6 +50,7 @@ type pull struct {
 	peer    *peer
 	stripes segment.Set
 	count   int
+	whole   bool
 	until   time.Time
 }
 
@@ -199,13 +204,14 @@ func (u *uplink) quota() quota {
 	// leech does not, so the parent must stop granting.
 	longestQueue := scale(u.goingQueue, goingQueueFactor) + leastLongestQueue
 	up := u.env.Link().Up
-	byQueue := up * longestQueue.Seconds() / max(u.traffic.burstBytes, 1)
+	byQueue := u.traffic.stripesWithin(longestQueue, up)
 	byRate := max(up*maxUtilisation-upkeepPerPeer*float64(len(u.peers)), 0) / max(u.traffic.rate(), 1)
 	byBytes := maxBurstBytes / max(u.traffic.burstBytes, 1)
 	if u.publishing() {
 		// It has no parents, and its subscribers are the last resort if its roots fail.
 		rate := max(u.traffic.rate(), u.traffic.burstBytes/meanOver.Seconds(), 1)
 		byQueue = max(publishedStripes, publishedRate/rate)
+		byQueue = min(byQueue, u.traffic.stripesWithin(longestSubscriberWait, up))
 		// Defence: subscribers do not take all of a thin publisher from those that fetch.
 		byRate *= u.shareForChunks()
 	}
@@ -214,9 +220,6 @@ func (u *uplink) quota() quota {
 	if !u.publishing() {
 		// Defence: grants are kept within the uplink.
 		q.needed = int(min(byRate, maxNeededBytes/max(u.traffic.burstBytes, 1)))
-	}
-	if u.mesh.site.keptWithin > 0 {
-		q.prompt = q.needed // a child at the site may have no other parent
 	}
 	for _, p := range u.peers {
 		held := p.child.queued().Len()
@@ -276,7 +279,10 @@ func (u *uplink) spare(p *peer, q *quota) int {
 // exportable is the stripes that a peer may be granted. Through a full link that the node shares, those
 // are only the ones that it is the root of, each once: anything else is, or soon will be, on the other side.
 func (u *uplink) exportable(p *peer, link machine.Link) segment.Set {
-	if !u.crosses(p, link) {
+	if u.shuns(p, link) {
+		return 0
+	}
+	if !link.CrossesFullLink(p.Peer) {
 		return segment.All
 	}
 	if u.publishing() {
@@ -284,16 +290,18 @@ func (u *uplink) exportable(p *peer, link machine.Link) segment.Set {
 	}
 	stripes := u.mesh.dealt.stripes
 	for _, other := range u.peers {
-		if other != p && u.crosses(other, link) {
+		if other != p && link.CrossesFullLink(other.Peer) {
 			stripes &^= other.child.stripes
 		}
 	}
 	return stripes
 }
 
-// crosses reports that a peer is beyond a shared link that the node spares.
-func (u *uplink) crosses(p *peer, link machine.Link) bool {
-	return link.CrossesFullLink(p.Peer) || u.mesh.site.excludes(p)
+// shuns reports that a peer has often failed this node and never supplied it, and that the uplink is too thin to spare it anything.
+func (u *uplink) shuns(p *peer, link machine.Link) bool {
+	thin := slotCount*u.traffic.rate() > strainedShare*link.Up
+	// Defence: peers that only take get nothing of a thin uplink.
+	return thin && p.parent.usefulAt.IsZero() && !p.Senior && u.judge.Score(p.Peer) < shunnedScore
 }
 
 func (u *uplink) evict(p *peer) {
@@ -322,6 +330,15 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 	}
 	p.child.subscribeSerial = m.Serial
 	p.child.greedy = false
+	p.child.wholes, p.child.turns = m.Whole, m.Turns
+	u.regrant(p, m, since)
+	for pt := range since {
+		u.pushWhole(p, pt)
+	}
+	return true
+}
+
+func (u *uplink) regrant(p *peer, m *wire.Subscribe, since iter.Seq[*part]) {
 	asked := m.Stripes &^ p.child.stripes
 	if pruned := p.child.stripes &^ m.Stripes; pruned != 0 {
 		u.setStripes(p, p.child.stripes&^pruned)
@@ -330,7 +347,7 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 		u.recall(p, func(c *segment.Chunk) bool { return pruned.Has(c.Stripe()) })
 	}
 	if asked == 0 {
-		return true
+		return
 	}
 	u.setStripes(p, p.child.stripes|u.admit(p, asked))
 	// Defence: asking for far more than is offered gets a child nothing.
@@ -347,7 +364,6 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 	if p.child.stripes != m.Stripes || (p.offered.offer != nil && asked.Len() >= int(p.offered.offer.Spare)) {
 		p.offered.stale = true
 	}
-	return true
 }
 
 // backfill pushes the chunks of new stripes that passed before they were granted, so
@@ -356,7 +372,7 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 func (u *uplink) backfill(p *peer, pt *part, stripes segment.Set) {
 	for stripe := range (stripes & pt.held &^ pt.served[p] &^ pt.done[p]).Stripes() {
 		// Defence: moving between stripes gains no more of a past segment.
-		if pt.backfilled[p].Len() >= p.child.stripes.Len() {
+		if pt.backfilled[p].Len() >= p.child.stripes.Len() || p.child.takesWhole(pt) {
 			return
 		}
 		pt.served.add(p, segment.Only(stripe))
@@ -398,7 +414,7 @@ func (u *uplink) forward(pt *part, m *wire.Chunk, from *peer) {
 	stripe := m.Chunk.Stripe()
 	u.publisher.push(pt, m)
 	for i, p := range u.children[stripe] {
-		if p != from && !(p.child.dealt | pt.served[p] | pt.done[p]).Has(stripe) {
+		if p != from && !p.child.takesWhole(pt) && !(p.child.dealt | pt.served[p] | pt.done[p]).Has(stripe) {
 			u.push(p, m, priority(1+p.child.tierOf(stripe), pt, i))
 		}
 	}
@@ -423,13 +439,13 @@ func (h *host) push(p *peer, m *wire.Chunk, priority uint64) {
 func (u *uplink) takePull(p *peer, m *wire.Pull, pt *part) {
 	// A publisher is the last resort, so it spares a shared link only while its roots' chunks queue there.
 	link := u.env.Link()
-	spares := link.QueuesAtFullLink(p.Peer) || (!u.publishing() && u.crosses(p, link))
+	spares := link.QueuesAtFullLink(p.Peer) || (!u.publishing() && link.CrossesFullLink(p.Peer))
 	// Defence: few pulls wait for one neighbour.
-	if p.child.pulls >= maxWaitingPulls || spares {
+	if p.child.pulls >= maxWaitingPulls || spares || link.Jammed || u.shuns(p, link) {
 		u.env.Send(p.Peer, &wire.Decline{Segment: m.Segment})
 		return
 	}
-	q := &pull{peer: p, stripes: m.Stripes, count: int(m.Count), until: u.env.Now().Add(keepPull)}
+	q := &pull{peer: p, stripes: m.Stripes, count: int(m.Count), whole: m.Whole, until: u.env.Now().Add(keepPull)}
 	if pt != nil {
 		// A random start keeps several peers from all sending the same chunks.
 		start := u.env.Rand().IntN(segment.Chunks)
@@ -456,6 +472,14 @@ func (u *uplink) serve(q *pull, pt *part, stripe int) {
 	if q.count == 0 || !q.stripes.Has(stripe) || sent.Has(stripe) || p.gone {
 		return
 	}
+	chunk, stripes, cost := pt.chunks[stripe], segment.Only(stripe), 1
+	if q.whole && pt.manifest.IsSmall() {
+		if pt.whole == nil {
+			return
+		}
+		chunk, stripes, q.count = pt.whole.Whole(), segment.All, 1
+		cost += chunk.Len() / chunk.ChunkBytes()
+	}
 	// Anyone who connects can borrow, so that has a limit for all. Each may still have one chunk.
 	// Defence: a crowd's pulls do not bind a peer that has saved credit.
 	borrows := p.child.pullCredit < 1 && sent != 0
@@ -466,13 +490,13 @@ func (u *uplink) serve(q *pull, pt *part, stripe int) {
 		u.env.Send(p.Peer, &wire.Decline{Segment: pt.id})
 		return
 	}
-	p.child.pullCredit--
+	p.child.pullCredit -= float64(cost)
 	if borrows {
 		pt.lent++
 	}
-	pt.served.add(p, segment.Only(stripe))
+	pt.served.add(p, stripes)
 	q.count--
-	u.push(p, &wire.Chunk{Chunk: pt.chunks[stripe]}, priority(1+p.child.tier(sent.Len()), pt, sent.Len()))
+	u.push(p, &wire.Chunk{Chunk: chunk}, priority(1+p.child.tier(sent.Len()), pt, sent.Len()))
 }
 
 // takeDone stops the pushing of a segment, which may be nil. The peer may still pull it.

@@ -472,15 +472,3 @@ func TestANodeGrantsNoStripesThroughAFullLinkThatItShares(t *testing.T) {
 		t.Errorf("the near child has %d stripes, and the far one %d", kept, across)
 	}
 }
-
-func TestANodeThatKeepsToItsSiteTakesNoStripesFromAfar(t *testing.T) {
-	n, parents := relayOn(t, 100e6/8)
-	for i, p := range parents {
-		p.end.peer.RTT = time.Duration(4+100*(i%2)) * ms
-	}
-	n.KeepToSite(10*ms, false)
-	n.settle(parents...)
-	if near, far := stripesOf(parents[0], parents[2]), stripesOf(parents[1], parents[3]); near < segment.Needed || far > 0 {
-		t.Errorf("it takes %d stripes from near peers, and %d from far ones", near, far)
-	}
-}

@@ -26,6 +26,7 @@ type window struct {
 	byID     map[uint64]*attempt
 	dropped  recentSet[uint64, bool]
 	bytes    int
+	signed   meter // payloads, by their headers
 	sequence uint64
 	patience time.Duration // for a block that is cheap to fetch; see deadline
 }
@@ -70,6 +71,7 @@ type part struct {
 	completeAt time.Time        // when it had enough chunks
 	whole      *segment.Segment // nil until it is rebuilt
 
+	cameWhole  bool     // in one message
 	arrivals   arrivals // mesh
 	repair     repairState
 	served     served // uplink
@@ -79,6 +81,11 @@ type part struct {
 }
 
 func (pt *part) complete() bool { return !pt.completeAt.IsZero() }
+
+// noticedAge is how old its block was when it was noticed.
+func (pt *part) noticedAge() time.Duration {
+	return milliseconds(pt.noticedAt.UnixMilli() - int64(pt.attempt.timeMs))
+}
 
 // order puts older segments first.
 func (pt *part) order() uint64 {
@@ -127,16 +134,21 @@ func (w *window) takeChunk(p *peer, m *wire.Chunk) {
 			return
 		}
 	}
+	if c.IsWhole() {
+		w.takeWhole(p, pt, c)
+		return
+	}
 	// Defence: replayed chunks are passed on once, and earn nothing.
 	fresh := !pt.held.Has(c.Stripe())
 	useful := fresh && !pt.complete()
-	w.mesh.arrived(p, pt, c.Stripe())
+	owed := w.mesh.arrived(p, pt, c.Stripe())
 	if useful {
 		w.counters.Useful++
 		p.parent.useful(w.env.Now(), w.repair.hasBacklog())
 		w.judge.Served(p.Peer, c.ChunkBytes())
 	} else {
 		w.counters.Surplus++
+		w.repair.wasted(p, pt, c, owed)
 	}
 	if fresh {
 		pt.held |= segment.Only(c.Stripe())
@@ -145,7 +157,8 @@ func (w *window) takeChunk(p *peer, m *wire.Chunk) {
 	}
 	w.repair.arrived(p, pt, useful)
 	if useful && pt.held.Len() >= segment.Needed {
-		w.rebuild(pt)
+		chunks := *pt.chunks
+		w.rebuild(pt, func() (*segment.Segment, error) { return segment.Rebuild(pt.manifest, &chunks) })
 	}
 }
 
@@ -188,6 +201,9 @@ func (w *window) open(m *segment.Manifest) *part {
 	a.contentBytes += m.Bytes()
 	w.charge(a, 3*segment.Chunks*m.ChunkBytes()/2)
 	w.traffic.add(m, w.env.Link().Down)
+	if m.IsSmall() {
+		w.traffic.small.add(w.env.Now(), wireBytes(m), ratePeriod)
+	}
 	w.uplink.segmentPassed()
 	return pt
 }
@@ -270,6 +286,7 @@ func (w *window) expect(h *chain.Header) {
 		return
 	}
 	a.header, a.headerAt = h, w.env.Now()
+	w.signed.add(a.headerAt, float64(h.PayloadBytes()), signingTime)
 	if body, diff := w.chain.Needs(h); !body && !diff {
 		w.close(a)
 	}
@@ -294,8 +311,14 @@ func (w *window) deliver(h *chain.Header) bool {
 	}
 	// Chunks can be dripped at any pace, so only a deadline bounds the wait. On a full downlink a second copy would not help.
 	// Defence: a block that is dripped along is fetched as well.
-	overdue := a.state == collecting && w.env.Now().Sub(a.headerAt) > w.deadline(h) && !w.env.Link().DownBusy
+	overdue := a.state == collecting && w.env.Now().Sub(a.headerAt) > w.deadline(h)+w.mesh.fetchToll() && !w.env.Link().DownBusy && !w.keepsPace(1)
 	return a.state != closed && a.header.Hash() == h.Hash() && !overdue
+}
+
+// keepsPace reports that chunks come at over some share of the rate at which the chain grows on average.
+func (w *window) keepsPace(share float64) bool {
+	now := w.env.Now()
+	return w.repair.intake.rate(now, intakeTime) > share*w.signed.rate(now, signingTime)*(1-w.traffic.saved)
 }
 
 // deadline is how long after its header a block is fetched as well. Where the relay keeps failing, a node that
@@ -318,16 +341,15 @@ func (w *window) noteFetched(a *attempt) {
 }
 
 // rebuild decodes a segment, and then supplies the chunks that never came.
-func (w *window) rebuild(pt *part) {
+func (w *window) rebuild(pt *part, decode func() (*segment.Segment, error)) {
 	pt.completeAt = w.env.Now()
 	w.repair.stop(pt)
 	w.mesh.completed(pt)
 	w.mesh.missed = false
-	chunks := *pt.chunks
 	var whole *segment.Segment
 	var err error
 	job := machine.Job{Queue: machine.Compute, Cost: machine.Cost{CodedBytes: pt.manifest.Bytes()}}
-	job.Run = func() { whole, err = segment.Rebuild(pt.manifest, &chunks) }
+	job.Run = func() { whole, err = decode() }
 	w.env.Do(job, func() {
 		if err != nil {
 			w.inconsistent(pt.attempt, err)
@@ -346,6 +368,9 @@ func (w *window) holdWhole(pt *part, whole *segment.Segment) {
 	pt.whole, pt.held = whole, segment.All
 	for stripe := range pt.chunks {
 		pt.chunks[stripe] = whole.Chunk(stripe)
+	}
+	for _, p := range w.peers {
+		w.uplink.pushWhole(p, pt)
 	}
 	for stripe := range missing.Stripes() {
 		w.uplink.forward(pt, &wire.Chunk{Chunk: whole.Chunk(stripe)}, nil)
@@ -485,7 +510,7 @@ func (w *window) expire() {
 	for i := len(w.attempts) - 1; i >= 0; i-- {
 		a := w.attempts[i]
 		idle := now.Sub(a.activeAt)
-		if (idle > keepFor && a.state == closed) || idle > recentMs*time.Millisecond {
+		if (idle > keepFor && a.state == closed && (idle > longestKeep || w.bytes > spareWindowBytes)) || idle > recentMs*time.Millisecond {
 			w.drop(a)
 		}
 	}

@@ -1,7 +1,7 @@
 # B170. Liars that leech keep a whole thin network behind
 
-**Partly open.** Where honest uplinks have under three times the chain's rate and a quarter of the nodes leech, the others now keep up, but are 5 to 6 s behind at worst, and a few refuse queries now and then.
-If the liars also take up every invitation, that is 8 to 12 s, and in a third of the runs 25 to 45. Wider uplinks, above all the publisher's, should avoid it.
+**Partly open.** Where honest uplinks have under three times the chain's rate, hostile leeches delay a cold start by about a minute. The others then kept within 3 s in three runs, and in a fourth 15 of 40 were 6 to 11 s behind.
+The rest of this page is from before [the modes were deleted](../one-relay.md).
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # B292. A false leader and feigned losses keep a lean node behind for minutes
 
-**Partly open.** A near liar that claims to lead a site, with far ones that feign losses, can keep a node up to two minutes behind, about once an hour. It takes a third of the far peers that the node dialled, and most of its nearest.
-The node cannot tell that from a crowded site, whose link only clears if its followers wait about that long.
+**Fixed.** There is no leader any more, and a peer with a clear path pays no toll, whatever others feign (`TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWithAClearPath`).
+The rest of this page is from before [the modes were deleted](../one-relay.md).
 
 ## How it showed
 

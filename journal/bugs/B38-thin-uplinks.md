@@ -1,7 +1,7 @@
 # B38. With small blocks on thin uplinks, a network that had fallen behind stayed there
 
-**Partly open.** Such a network now reaches the tip and stays within a few seconds of it. But with some hundreds of nodes, clumps of blocks and uplinks of under three times the chain's rate, the slowest are about 6 s behind,
-and refuse queries for a moment now and then. Uplinks of over three times what the relay takes avoid it. See also [B170](B170-leeches-on-thin-uplinks.md) for liars, and [B200](B200-thin-bootstraps.md) for a cold start.
+**Partly open.** Among hundreds of nodes whose uplinks have under three times the rate of a chain of blocks of 10 to 50 KB, nearly all can be 10 to 40 s behind for minutes after a cold start. A hundred such nodes keep up. Uplinks of over three times what the relay takes avoid it.
+The rest of this page is from before [the modes were deleted](../one-relay.md).
 
 ## How it showed
 
@@ -23,7 +23,7 @@ The first form of the fix left four more causes, which traces of each block show
 
 ## Fix
 
-A node that stays late among thin uplinks turns *lean* ([the rules](../../docs/relay.md), [the messages](../../docs/protocol/sync.md#lean-nodes)). It leaves the relay, and asks for each block once, rarest first, when a supplier's uplink has room.
+A node that stays late among thin uplinks turns *lean* ([the rules](../../docs/relay.md), [the messages](../../docs/protocol/sync.md)). It leaves the relay, and asks for each block once, rarest first, when a supplier's uplink has room.
 The transport measures an uplink by its answers. [The threat model](../attack-catalogue.md) says what liars gain by that.
 
 - Wide uplinks count only if those peers supply as much as the others, and a node's first seconds of lateness count too. A late node most of whose peers are lean turns lean at once.

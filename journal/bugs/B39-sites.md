@@ -1,7 +1,7 @@
 # B39. Nodes that share one narrow link fell behind together, and stayed there
 
-**Partly open.** A hundred nodes that start together behind one link need about a minute and a half to reach the tip, and a few of them slip now and then later. With large blocks, a node of a small site is now and then over 6 s behind.
-If the sequencer shares a narrow link with other nodes and the whole network falls far behind, it can take minutes to recover, and recovery is not assured. Fewer nodes behind the link, or a wider link, avoids all three.
+**Partly open.** A hundred nodes that start together behind a link of 9 Mbit/s fill it with their upkeep alone, and do not reach the tip. Fifty do, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain.
+The rest of this page is from before [the modes were deleted](../one-relay.md).
 
 ## How it showed
 

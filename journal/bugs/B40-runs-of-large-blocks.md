@@ -1,6 +1,7 @@
 # B40. After a run of large blocks, a thin network never reached the tip again
 
-**Partly open.** While a run exceeds the links or nearly fills them, nodes are about 6 s behind and refuse queries for 1 to 7% of the time, and a few are 12 to 20 s behind. Links that carry the runs, and not only the mean, avoid it.
+**Partly open.** While a run of large blocks exceeds the links or nearly fills them, nodes are up to 6 s behind, and a few are 9 s behind and refuse some queries. Size links for the runs, and not for the mean.
+The rest of this page is from before [the modes were deleted](../one-relay.md).
 
 ## How it showed
 

@@ -1,8 +1,7 @@
 # B41. A node without UDP on a thin uplink fell behind for good
 
-**Partly open.** It now stays at the tip, and mostly also when a thin uplink narrows; in one run of twelve, one node then stayed 8 to 11 s behind although it was lean, which has not been traced. One whose uplink was wide, and then all but vanishes for a second in every three, can be 6 to 8 s behind for a moment.
-With full blocks and 0.3 Mbit/s up, it takes up to two minutes to reach the tip after a start, and is then up to 8 s behind now and then. A steady 1 Mbit/s up avoids both.
-With large blocks, a lean node whose peers are far or busy is 6 to 18 s behind in each run of them. If its streams carry less than a heavy chain, it falls behind for a minute, or for good. One on a downlink of under twice the chain's rate can be 6 to 10 s behind before it has turned lean and caught up. Allowing UDP avoids most of this.
+**Partly open.** A node without UDP whose uplink narrows to 0.3 Mbit/s can stay 20 s behind, and one with 0.3 Mbit/s up is slow to catch up. With runs of large blocks and only far peers, one is 6 to 9 s behind in each run. A steady 1 Mbit/s up and a near peer avoid it.
+The rest of this page is from before [the modes were deleted](../one-relay.md).
 
 ## How it showed
 

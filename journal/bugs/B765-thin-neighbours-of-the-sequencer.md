@@ -1,6 +1,7 @@
 # B765. Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that
 
-**Open.** The whole network outside then falls behind, and stays there. A link of its own for the sequencer avoids it. It is a case of what is left of [B39](B39-sites.md).
+**Partly open.** If the sequencer shares a link with nodes on thin uplinks, a node or two outside are now and then 10 s behind. Give the sequencer a link of its own.
+The rest of this page is from before [the modes were deleted](../one-relay.md).
 
 ## How it showed
 

@@ -132,7 +132,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B286](B286-misdated-header-after-a-loss.md) | A misdated header that was ruled out kept a damaged node refusing | fixed |
 | [B290](B290-feigned-shared-link.md) | Liars that feigned a shared link kept an honest node from answering | fixed |
 | [B291](B291-feigned-queue.md) | Liars that feigned a queue could halt the sequencer's uplink | fixed |
-| [B292](B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | **partly open** |
+| [B292](B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | fixed |
 | [B295](B295-lean-after-an-outage.md) | One short outage took every node without UDP out of the relay | fixed |
 | [B296](B296-seldom-on-time.md) | Feeders that were seldom on time kept a node without UDP out of the relay for good | fixed |
 | [B297](B297-false-launch.md) | One subnet could make a node that had just started drop the peer that supplied it | fixed |
@@ -268,7 +268,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B762](B762-given-up-for-queueing.md) | The whole network gave up blocks that were only queued at the publisher | fixed |
 | [B763](B763-probes-for-one-chunk.md) | When a segment was late for all, every neighbour answered a probe with the same chunk | fixed |
 | [B764](B764-own-links-taken-for-a-site.md) | Neighbours that were late on their own downlinks took themselves for a site | fixed |
-| [B765](B765-thin-neighbours-of-the-sequencer.md) | Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that | **open** |
+| [B765](B765-thin-neighbours-of-the-sequencer.md) | Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that | **partly open** |
 | [B766](B766-tiers-before-age.md) | On a full downlink a parent sent new chunks before the old ones that its child waited for | fixed |
 | [B767](B767-answers-starved-by-chunks.md) | Beside chunks that filled a downlink, the block that held up the head came at 0.1 Mbit/s | fixed |
 | [B768](B768-leaving-in-mid-run.md) | Nodes left the relay in the middle of a run of large blocks, and threw away seconds of chunks | fixed |

@@ -176,9 +176,6 @@ func (a *Adversary) join(c *contact) {
 	if c.victim && a.does(scenario.HoldBack) {
 		a.holdBack(c)
 	}
-	if c.victim && a.does(scenario.Watch) {
-		a.env.Send(c.Peer, &wire.Watch{})
-	}
 	for _, m := range c.early {
 		a.Received(c.Peer, m)
 	}

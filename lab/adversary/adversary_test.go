@@ -26,7 +26,7 @@ type evidence struct {
 	orphans  int    // announced after the reorg
 	ids      map[wire.PeerID]bool
 	bans     int
-	latest   time.Duration // the greatest age of a header on arrival
+	earliest time.Duration // the least age of a header on arrival
 }
 
 // witness wraps a node's propagation, which hears every admitted message.
@@ -50,7 +50,7 @@ func (w *witness) Received(p *machine.Peer, m wire.Message) {
 	w.kinds[m.Kind()]++
 	switch m := m.(type) {
 	case *wire.Announce:
-		w.latest = max(w.latest, w.env.Now().Sub(time.UnixMilli(int64(m.Header.TimeMs))))
+		w.earliest = min(w.earliest, w.env.Now().Sub(time.UnixMilli(int64(m.Header.TimeMs))))
 		if m.Header.Weight+2 < w.weight {
 			w.orphans++
 		}
@@ -80,7 +80,7 @@ events: [{do: reorg, at: 5s, depth: 2}]`, behaviours))
 	if err != nil {
 		t.Fatal(err)
 	}
-	plan, seen, honest := s.Plan(1), &evidence{ids: map[wire.PeerID]bool{}}, map[wire.PeerID]bool{}
+	plan, seen, honest := s.Plan(1), &evidence{earliest: time.Hour, ids: map[wire.PeerID]bool{}}, map[wire.PeerID]bool{}
 	for _, n := range plan.Nodes {
 		honest[n.ID()] = n.Honest()
 	}
@@ -111,10 +111,12 @@ func TestEachBehaviourShowsOnTheWireAndBreaksNoPromise(t *testing.T) {
 	testmark.Slow(t)
 	calm := attack(t, "relay")
 	for behaviours, shows := range map[string]func(e *evidence) bool{
-		"withhold":                func(e *evidence) bool { return e.kinds[wire.KindAnnounce]+e.kinds[wire.KindChunk] == 0 },
-		"announce-withhold":       func(e *evidence) bool { return e.kinds[wire.KindOffer] > 0 && e.kinds[wire.KindChunk] == 0 },
-		"skimp":                   func(e *evidence) bool { return e.kinds[wire.KindChunk] < calm.kinds[wire.KindChunk]*3/4 },
-		"delay":                   func(e *evidence) bool { return e.latest > calm.latest+500*time.Millisecond },
+		"withhold":          func(e *evidence) bool { return e.kinds[wire.KindAnnounce]+e.kinds[wire.KindChunk] == 0 },
+		"announce-withhold": func(e *evidence) bool { return e.kinds[wire.KindOffer] > 0 && e.kinds[wire.KindChunk] == 0 },
+		"skimp":             func(e *evidence) bool { return e.kinds[wire.KindChunk] < calm.kinds[wire.KindChunk]*3/4 },
+		"delay": func(e *evidence) bool {
+			return e.kinds[wire.KindAnnounce] > 0 && e.earliest > calm.earliest+800*time.Millisecond
+		},
 		"drip":                    func(e *evidence) bool { return e.kinds[wire.KindChunk] < calm.kinds[wire.KindChunk]*3/4 },
 		"corrupt":                 func(e *evidence) bool { return e.bans > 0 },
 		"replay":                  func(e *evidence) bool { return e.orphans > 100 },

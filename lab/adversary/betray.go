@@ -201,9 +201,6 @@ func (a *Adversary) falseStatus(m *wire.Status) wire.Message {
 		held := wire.Span{First: 1, Last: a.memory.orphan.Height}
 		lie = wire.Status{Best: a.memory.orphan, Headers: held, Blocks: []wire.Span{held}}
 	}
-	if a.does(scenario.FeignThin) {
-		lie.Lean = true
-	}
 	if a.does(scenario.FalseTip) {
 		lie.Headers = wire.Span{First: 1, Last: math.MaxInt64}
 		lie.Blocks, lie.Following, lie.Archive = []wire.Span{lie.Headers}, true, false

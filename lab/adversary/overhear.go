@@ -53,10 +53,6 @@ func (a *Adversary) overhear(c *contact, m wire.Message) {
 		if a.does(scenario.Leech) || a.does(scenario.Starve) {
 			a.pullFromAll(m.Chunk.ID)
 		}
-	case *wire.Have:
-		if c.victim && a.does(scenario.Watch) {
-			a.takeInvitation(c, m)
-		}
 	case *wire.Subscribe:
 		if c.victim && a.does(scenario.FalseCapacity) {
 			a.grant(c, m.Stripes)
@@ -87,20 +83,6 @@ func remember(latest *[]segment.ID, id segment.ID) bool {
 	}
 	*latest = append((*latest)[max(len(*latest)-rememberedSegments, 0):], id)
 	return true
-}
-
-// takeInvitation asks for the newest block that a victim offers, however often it has had that.
-func (a *Adversary) takeInvitation(c *contact, m *wire.Have) {
-	if m.Bytes == 0 || len(m.Blocks) == 0 {
-		return
-	}
-	for _, h := range slices.Backward(a.memory.headers) {
-		if m.Blocks[len(m.Blocks)-1].Has(h.Height) {
-			a.env.Send(c.Peer, &wire.GetPayloads{ID: madeUpRequest, Wants: []wire.Want{{Block: h.Ref(), Body: true, Diff: true}}, Insist: true})
-			return
-		}
-	}
-	a.env.Send(c.Peer, &wire.Watch{})
 }
 
 // pullFromAll asks every victim for all of a segment.

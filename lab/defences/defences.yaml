@@ -1192,95 +1192,36 @@
   always: '!s.suppliedAt.Before(s.withdrawnAt)'
   test: TestASlowDiskDoesNotExcuseAPeerThatWithholdsForEver
 
-# Lean nodes, and their suppliers.
-- name: An invitation is good for one small request
-  never: '!open || !small'
-  test: TestOnlyOneSmallRequestForEachInvitationEscapesRationing
-- name: Groups, and not identities, take turns at invitations
-  old: 'cmp.Or(byGroup,'
-  new: 'cmp.Or(0*byGroup,'
-  test: TestTheWatchersOfOneGroupShareOneTurn
-- name: Watchers that never ask cannot book the uplink
-  never: 'w.idle()'
-  test: TestWatchersThatNeverAskDoNotBookTheUplink
-- name: A watcher hears of new blocks however full the uplink is
-  never: 'w.toldVersion != version'
-  test: TestAWatcherHearsOfNewBlocksWhileTheUplinkIsFull
-- name: No claim keeps a node lean for good
-  never: 'l.lateness <= lateAge/2'
-  test: TestALeanNodeAmongThinUplinksTriesTheRelayWithoutGivingUpItsFeeders
-- name: Feeders that are always a little late do not keep a node lean for good
-  never: 'overstayed > overdueGrace'
-  test: TestFeedersThatKeepALeanNodeJustInsideItsProbationDoNotKeepItFromTheRelay
-- name: Feeders cannot keep the last blocks of a stopped chain from a lean node
-  never: 'r.firstMissing() != nil'
-  test: TestALeanNodeThatFollowsAFalseLeaderGetsTheLastBlocksOfAChainThatStops
-- name: Feeders that keep a lean node behind end its leanness
-  never: 'starved || l.probation.failed()'
-  test: TestFeedersThatKeepALeanNodeBehindFirstMakeItSearchAndThenEndItsLeanness
-- name: A lean node that is kept behind looks for other peers
-  never: 'l.probation.doubtful()'
-  test: TestFeedersThatKeepALeanNodeBehindFirstMakeItSearchAndThenEndItsLeanness
-- name: A lean node whose headers come late looks for other peers
-  never: 'now.Sub(l.promptAt) > promptMemory'
-  test: TestALeanNodeWhosePeersPlayTheChainLateLooksForOthers
-- name: What a feeder withholds is asked of another
-  never: 'took > limit || stalled'
-  test: TestWhatAFeederWithholdsIsSoonAskedOfAnother
-- name: Claims of wide uplinks count only if those peers also do the work
-  never: 'byWide < byThin'
-  test: TestWideUplinksThatSupplyNothingDoNotKeepALateNodeFromTurningLean
-- name: A claimed uplink counts for little more than those of the peers that supply
-  always: 'supplied == 0'
-  test: TestClaimsOfWideUplinksDoNotWinEveryPlaceAsAFeeder
-- name: A feeder that invites and does not supply is asked ever less
-  never: 'failures > 0'
-  test: TestFeedersThatInviteAndRefuseAreAskedEverLess
+# Thin and shared links.
+- name: Peers that only take get nothing of a thin uplink
+  never: 'u.judge.Score(p.Peer) < shunnedScore'
+  test: TestAPeerThatOnlyTakesGetsNothingOfAThinUplink
+- name: A child gets whole segments only in proportion to its stripes
+  never: 'place >= turnsPerStripe*c.stripes.Len()'
+  test: TestAChildGetsWholeSegmentsOnlyInProportionToItsStripes
+- name: A node that is kept behind looks for other peers, however thin its links
+  old: 'kept := now.Sub(r.repair.progressAt) > keepFor ||'
+  new: 'kept := false &&'
+  test: TestAThinNodeMakesDoWithItsPeersOnlyWhileTheySupplyItOnTime
+- name: A node whose headers come late looks for other peers, however thin its links
+  never: 'now.Sub(time.UnixMilli(int64(r.tip().TimeMs))) > keepFor'
+  test: TestAThinNodeMakesDoWithItsPeersOnlyWhileTheySupplyItOnTime
+- name: Chunks that nobody asked for do not use up the budget for pulls
+  never: '!owed'
+  test: TestChunksThatNobodyAskedForDoNotKeepANodeFromPulling
+- name: A full link keeps no peer from its turn for long
+  always: 'r.now.Sub(r.rotas[w].lateSince) < tollPatience'
+  test: TestATollKeepsNoPeerFromItsTurnForLong
+- name: A peer with a clear path pays no toll, whatever others feign
+  never: 's.clearance.time > clearTime'
+  test: TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWithAClearPath
 - name: Subscribers do not take all of a thin publisher from those that fetch
   old: 'u.shareForChunks()'
   new: '1'
   test: TestAThinPublisherLeavesRoomForThePeersThatFetch
-- name: Watchers that supply the node have more turns than those that only take
-  never: 'f.onlyTakes(s)'
-  test: TestAWatcherThatSuppliesHasMoreTurnsAndNewcomersStillHaveSome
-- name: Watchers that only take cannot keep a thin uplink busy
-  never: 'partners >= leastPartners'
-  test: TestWatchersThatOnlyTakeGetALittleOfALeanNodesThinUplink
-- name: Answers that drip do not keep a lean node from asking others
-  always: 'r.inflow.rate(r.now) > trickleCopies*chainRate'
-  test: TestFeedersThatDripDoNotFillALeanNodesLink
-- name: A peer that supplies a lean node in its turn becomes a feeder
-  never: 'i >= 0'
-  test: TestAPeerThatSuppliesInItsTurnBecomesAFeederAmongLiarsThatNeverInvite
-- name: Near peers that withhold are not taken for the node's site
-  never: 'f.sharing.withheld >= strangersDoubted'
-  test: TestNearPeersThatWithholdAreNotTakenForASite
 - name: A block that a peer once lacked is not taken to be lacking for good
   never: 'stuck || neglected'
   test: TestAPeerAtTheTipIsAskedForABlockThatItOnceLacked
-- name: A false leader keeps a node from far peers only briefly
-  never: 't.short > t.patience'
-  test: TestAFalseLeaderKeepsANodeFromFarPeersOnlyBriefly
-- name: Leads are passed on at a bounded rate
-  old: 'leadForwardGap-now'
-  new: '0*leadForwardGap-now'
-  test: TestLeadsArePassedOnAtABoundedRate
-- name: Claims of thin uplinks do not keep a late node in the relay for long
-  always: 'r.now.Sub(r.lean.onTimeAt) < largePatience'
-  test: TestANodeStaysInARelayOfLargeBlocksAmongThinUplinksButNotForEver
-- name: Claims to be at the tip take no node out of a relay that is delivering
-  always: '!r.config.Relay.Deliver(need.Header)'
-  test: TestPeersAtTheTipTakeNoNodeOutOfARelayThatIsLateButDelivering
-- name: A leader's word that the link is full is not enough
-  always: 'r.now.Sub(r.sharing.lossAt) < lossMemory'
-  test: TestANearLiarThatSaysTheLinkIsFullDoesNotKeepAFollowerBehind
-- name: Peers that feign loss make a node back off for an ever smaller share of the time
-  old: 'retryGrowth*b.barredFor'
-  new: '0*b.barredFor'
-  test: TestPeersThatFeignLossMakeANodeBackOffEverLess
-- name: A node does not back off from a peer that supplies it without loss
-  never: 's.peer.Loss < fullLinkLoss'
-  test: TestANodeThatBacksOffKeepsAFarPeerThatSuppliesItWithoutLoss
 - name: Peers that dialled a node cannot make it spare a shared link
   always: 'l.peer.Outbound'
   test: TestPeersThatDialledANodeCannotInventASharedLink
@@ -1294,9 +1235,6 @@
   old: 'sparedBurst.Seconds()}) <= 0'
   new: 'sparedBurst.Seconds()}) <= -1e9'
   test: TestBugAPeerOnABadPathWaitsForASharedLinkOnlyAtFirst
-- name: A watcher on a bad path waits for a shared link for a bounded share of the time
-  always: 'w.sparing.Bears(now)'
-  test: TestBugAWatcherOnABadPathWaitsForASharedLinkOnlyAtFirst
 - name: A few liars cannot invent a shared link between blocks, when only they report
   old: 's.far | s.wereClear[0] | s.wereClear[1]'
   new: 's.far'
@@ -1305,12 +1243,6 @@
   old: 'arrival-sent-l.peer.RTT'
   new: '0'
   test: TestDialledPeersThatDenyAQueueDoNotDiscreditTheOthers
-- name: A node that has waited for a full link for too long does not back off either
-  always: 'r.now.After(r.sharing.doubtsUntil)'
-  test: TestBugHeavyFeignedLossesKeepAFollowerBehindOnlyOnce
-- name: A follower waits for a full link only for so long
-  always: 'r.now.After(r.sharing.doubtsUntil)'
-  test: TestBugAFalseLeaderAndFeignedLossesKeepAFollowerBehindOnlyOnce
 
 # Freshness.
 - name: A digest travels no further than an honest one
@@ -1342,7 +1274,7 @@
   never: 'len(m.Path) >= t.shortest'
   test: TestAPathThatIsNoNewsIsNotChecked
 - name: A retired key proves nothing
-  never: 'p.retired(m.Header)'
+  never: 'p.cfg.Genesis.KeyRetired(m.Header.Height, p.cfg.Final().Height)'
   test: TestAKeyThatFinalityHasRetiredProvesNothing
 - name: A path must lead to its header's challenge
   never: 'ChallengeOf(RootOf(m.Digest, m.Path), m.Final) != m.Header.Challenge'

@@ -184,7 +184,6 @@ const (
 	Stall            Behaviour = "stall"
 	Backdate         Behaviour = "backdate"
 	Hoard            Behaviour = "hoard"
-	Watch            Behaviour = "watch"
 	FeignAway        Behaviour = "feign-away"
 	FeignThin        Behaviour = "feign-thin"
 	TokenBlocks      Behaviour = "token-blocks"
@@ -207,7 +206,7 @@ var AgainstProofs = []Behaviour{DropNonces, ChurnNonces, PadPaths, HoldPaths}
 var AgainstBlocks = []Behaviour{
 	RelayHonestly, Withhold, AnnounceWithhold, Skimp, Delay, Drip, Corrupt, Replay, FalseTip,
 	FalseCapacity, Foretell, OmitKeys, OrphanedBranch, PoisonAddresses, FillSlots, ChurnSlots, Leech, Flood, RotateIdentity,
-	WithholdLarge, SameStripes, Token, Revoke, Stall, Backdate, Hoard, Watch, Starve, HoldBack, FeignQueue,
+	WithholdLarge, SameStripes, Token, Revoke, Stall, Backdate, Hoard, Starve, HoldBack, FeignQueue,
 	FeignAway, FeignThin, TokenBlocks,
 }
 

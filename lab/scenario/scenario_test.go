@@ -111,7 +111,7 @@ func TestErasRepeat(t *testing.T) {
 
 func TestEveryShippedScenarioLoads(t *testing.T) {
 	paths, _ := filepath.Glob("../../scenarios/*.yaml")
-	attacks, _ := filepath.Glob("../../scenarios/attacks/*.yaml")
+	attacks, _ := filepath.Glob("../../scenarios/*/*.yaml")
 	if len(paths) == 0 || len(attacks) == 0 {
 		t.Fatal("no scenarios were found")
 	}

@@ -41,7 +41,7 @@ func TestBugNodesStayAtTheTipWhileTheirUplinksAreSqueezed(t *testing.T) {
 	staysAtTheTip(t, thin(t, "squeezed"))
 }
 
-// They turn lean at their start and never return, and a few far streams cannot carry a run.
+// A few far streams cannot carry a run.
 func TestBugNodesWithoutUDPStayAtTheTipInRunsOfLargeBlocks(t *testing.T) {
 	testmark.KnownBug(t, "B41")
 	t.Parallel()

@@ -172,12 +172,6 @@ func (m *Mesh) Cost(*chain.Header) (pushed, fetched float64) { return 0, 0 }
 // Follow does nothing: the router stays subscribed.
 func (m *Mesh) Follow(bool) {}
 
-// TakeHeadersFrom does nothing: headers come with their blocks.
-func (m *Mesh) TakeHeadersFrom([]*machine.Peer) {}
-
-// KeepToSite does nothing either.
-func (m *Mesh) KeepToSite(time.Duration, bool) {}
-
 // Deliver is always false: nothing is known of a block until all of it is here.
 func (m *Mesh) Deliver(*chain.Header) bool { return false }
 
@@ -194,3 +188,6 @@ func (m *Mesh) Close() error {
 
 // PublishSegment does nothing, as GossipSub carries only whole blocks.
 func (m *Mesh) PublishSegment(*segment.Segment) {}
+
+// Toll is always zero.
+func (m *Mesh) Toll(*machine.Peer) time.Duration { return 0 }

@@ -1,4 +1,4 @@
-about: The nodes of far-streams-large, with blocks so small that they turn lean. The chain needs about eight streams at once.
+about: The nodes of far-streams-large, with smaller and quicker blocks. The chain needs about eight streams at once.
 warmup: 30s
 blocks: 380
 chain:

@@ -159,6 +159,8 @@ const (
 	peerLossMemory = 32
 	peerLossTime   = 16 * time.Second
 	quietLossFade  = 0.2
+	// Its queue is a mean over peerQueueMemory runs, or over an outage.
+	peerQueueMemory = 8
 	// A peer that is silent for outage has not just been slow to repeat what was lost.
 	outage = 500 * time.Millisecond
 	// Once the tip has filled the uplink for longestBurst, history may take historyShare of it.

@@ -124,6 +124,7 @@ func (l *Link) hear(now, arrival time.Duration, r *Run) {
 		l.peer.Loss += (missing/sent - l.peer.Loss) * min(sent/float64(min(r.Seq+uint64(r.Datagrams()), peerLossMemory)), 1)
 	}
 	lost := in.gaps.expire(now) && direct
+	weight := min(max((arrival-in.heardAt).Seconds()/outage.Seconds(), 1.0/peerQueueMemory), 1)
 	in.heardAt = arrival
 	in.largest = r.Seq + uint64(r.Datagrams()) - 1
 	if in.tunnelled != r.Tunnelled {
@@ -133,6 +134,7 @@ func (l *Link) hear(now, arrival time.Duration, r *Run) {
 
 	least, _ := in.base.Least()
 	queue := in.base.Queue(now, r.Sent.before(arrival, least))
+	l.peer.Queue += time.Duration(weight * float64(min(queue, time.Second)-l.peer.Queue))
 	if r.Held {
 		in.heldAt = now
 	}
@@ -229,8 +231,12 @@ func (l *Link) reportIfDue(now time.Duration) {
 	r := Run{Class: Signal, Report: l.report(now), Tunnelled: !in.direct || in.polledInTunnel}
 	in.polledInTunnel = false
 	r.Poll = jam > 0 && l.out.claimed < leastJam // the answer bears the jam out, or ends it
+	sounds := l.node.soundsFor(now)
+	r.Poll = r.Poll || sounds
 	in.unpaid.Spend(float64(r.wireBytes()))
-	l.transmit(now, r)
+	if seq, _ := l.transmit(now, r); sounds && l.out.sounded.seq == 0 {
+		l.out.sounded = flight{seq: seq, at: now}
+	}
 }
 
 // report makes a report, which the caller sends.

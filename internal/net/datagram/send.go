@@ -36,6 +36,7 @@ type sender struct {
 	path     congestion.Path
 	held     bool // the next run of the tip has waited for credit
 	parity   bool
+	sounded  flight // see Node.soundsFor
 
 	history *historySender // nil until there is some
 

@@ -16,6 +16,10 @@ const (
 	overstatement = 3
 	// maxUnproved is as long as an answer may take meanwhile, so a true backlog has yielded blocks by then.
 	maxUnproved = 2 * maxExcuse
+	// Answers must be open for budgetAge of that rate.
+	budgetAge = 3 * time.Second
+	// Of the time in which it is not believed, one part in forgivenPart is taken off again.
+	forgivenPart = 10
 	// provingCopies of the chain's rate, in bytes that are kept, show that the node gains.
 	provingCopies = 1.5
 )
@@ -51,7 +55,7 @@ func (r *round) worksOffBacklog() bool {
 	_, chainRate := r.scheduler.forecast.rates()
 	rate := r.inflow.rate(r.now)
 	r.outrun.note(r.now, r.counters.BytesKept, chainRate)
-	seemsSo := chainRate > 0 && rate > outrunCopies*chainRate && float64(r.flowing(r.now)) > rate*lateAge.Seconds()
+	seemsSo := chainRate > 0 && rate > outrunCopies*chainRate && float64(r.flowing(r.now)) > rate*budgetAge.Seconds()
 	// Defence: junk does not pass for a backlog for long.
 	if seemsSo && r.outrun.unproved < maxUnproved {
 		r.outrun.at = r.now

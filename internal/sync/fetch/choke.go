@@ -16,6 +16,10 @@ const (
 	chokeSilence = 30 * time.Second
 	// maxChoke holds the largest answer at the slowest pace that a sender bears with.
 	maxChoke = 20 * time.Minute
+	// A node that it has helped stays away for firstStay, and stayGrowth times as long each time.
+	firstStay  = 16 * time.Minute
+	stayGrowth = 8
+	maxStay    = 2 * time.Hour
 	// widthTime evens out the bursts in which a stream delivers after a loss.
 	widthTime = 10 * time.Second
 )
@@ -25,7 +29,7 @@ const (
 // On a link that is no wider than the stream, no answer becomes whole while the node follows, and the
 // transport may never learn how thin it is. So this rule uses no estimate. A node leaves the relay if its
 // head has stood still for chokeTime, while chunks came and an answer did not. It waits for that answer
-// as long as its peer keeps sending. If the head then moves, it stays away for doubtfulStay, and longer
+// as long as its peer keeps sending. If the head then moves, it stays away for firstStay, and longer
 // each time, unless what it has received shows that the stream fits.
 //
 // Peers that drip can so keep a node out of the relay, but only if no other supplies its next block
@@ -57,7 +61,7 @@ func (r *round) reviewChoke() {
 	behind := r.status.Target.Height > head.Height && !r.chain.Busy()
 	if head != c.head || !behind || !c.behind {
 		if c.waiting {
-			c.stay = min(max(leanStayGrowth*c.stay, doubtfulStay), maxLeanStay)
+			c.stay = min(max(stayGrowth*c.stay, firstStay), maxStay)
 			c.until = r.now.Add(c.stay)
 		}
 		c.head, c.behind, c.movedAt, c.rest, c.waiting = head, behind, r.now, 0, false
@@ -73,7 +77,6 @@ func (r *round) reviewChoke() {
 	switch {
 	case !c.bars(r.now) && c.pushed && owed > chokeTime/2:
 		c.waiting, c.movedAt, c.heardAt, c.width = true, r.now, r.now, 0
-		r.follow(false)
 	// Defence: a block that is withheld or dripped keeps a node out of the relay ever more seldom.
 	case c.waiting && (r.now.Sub(c.heardAt) > chokeSilence || waited > maxChoke):
 		c.waiting, c.movedAt, c.rest = false, r.now, min(2*c.rest+chokeTime, maxHoldOff)

@@ -1,6 +1,9 @@
 package fetch
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// Following is judged over backlogTime. Fetching alone gets reliefTime, since the chunks
@@ -8,38 +11,34 @@ const (
 	reliefTime = 2 * backlogTime
 	// No more than maxCounted missing blocks are counted, so a long catch-up is left to the estimates.
 	maxCounted = 4 * longDownload
-	// Uplinks are thin unless one peer in widePeerShare could send the stream wideCopies times over.
-	widePeerShare = 4
-	wideCopies    = 3
+	// An uplink is thin unless it could send the stream wideCopies times over.
+	wideCopies = 3
 )
 
-// drift notices that following is what keeps a node behind, although its downlink seems to have room.
+// drift notices that following keeps a node behind its only supplier, although its downlink seems to have room.
 //
 // Chunks go before answers on every link, and those of a block that is not completed are
-// wasted. So a relay that is failing can also keep the backlog from being fetched. A node that
-// loses ground while it follows therefore leaves, and stays away for as long as it then gains.
-// Where the peers' uplinks are thin, they are what the two compete for, and it leaves at once.
+// wasted. With one supplier the relay has no paths to add up, so it can only keep the backlog from being
+// fetched. A node that loses ground while it follows therefore leaves, and stays away for as long as it
+// then gains. If its few peers claim thin uplinks, it leaves at once.
 //
-// Peers that withhold chunks, or claim thin uplinks, can so keep a node that is already
-// behind from following, but only for as long as its backlog is being supplied.
+// A supplier can so keep a node that is already behind from following, but only while it supplies the backlog.
 type drift struct {
-	away        bool
-	thinUplinks bool
-	lacking     int       // blocks, as of notedAt
-	notedAt     time.Time // zero while the node is not behind
+	away    bool
+	lacking int       // blocks, as of notedAt
+	notedAt time.Time // zero while the node is not behind
 }
 
 // reviewDrift reports whether the backlog needs the room that following takes. Old says
 // that the node is seconds behind.
 func (r *round) reviewDrift(old bool) bool {
 	d := &r.drift
-	if !old {
+	if !old || r.hasSeveralSuppliers() {
 		*d = drift{}
 		return false
 	}
 	// Defence: peers that supply nothing cannot make a node leave the relay.
 	supplied := r.now.Sub(r.search.progressAt) < backlogTime
-	d.thinUplinks = r.uplinksAreThin()
 	switch since := r.now.Sub(d.notedAt); {
 	case r.scheduler.following && since >= backlogTime:
 		lacking := r.countMissing()
@@ -53,7 +52,12 @@ func (r *round) reviewDrift(old bool) bool {
 		d.away = lacking < d.lacking
 		d.lacking, d.notedAt = lacking, r.now
 	}
-	return d.away || (d.thinUplinks && supplied)
+	return d.away || (supplied && len(r.suppliers) < firstPeers && r.uplinksAreThin())
+}
+
+func (r *round) hasSeveralSuppliers() bool {
+	supplies := func(s *supplier) bool { return r.peers.Supplied(s.peer) > 0 }
+	return slices.ContainsFunc(r.suppliers[slices.IndexFunc(r.suppliers, supplies)+1:], supplies)
 }
 
 func (r *round) countMissing() (count int) {
@@ -65,33 +69,32 @@ func (r *round) countMissing() (count int) {
 	return count
 }
 
-// uplinksAreThin goes by the better peers, since a few wide uplinks can carry many thin ones.
-// Their width is a claim or a first guess, so they must also have supplied as much as the others.
-func (r *round) uplinksAreThin() bool {
-	pushed, _ := r.scheduler.forecast.rates()
-	if pushed == 0 {
-		return false // in a node's first seconds, the relay takes its backlog for the chain's rate
-	}
+// hasThinUplink goes by a peer's claim. It is false until the chain's rate is known.
+func (f *Fetcher) hasThinUplink(s *supplier) bool {
+	pushed, _ := f.scheduler.forecast.rates()
 	// The forecast is too low while headers are being missed.
-	stream, wide := max(pushed, r.config.Relay.Rate()), 0
-	var byWide, byThin float64
+	return pushed > 0 && f.config.Relay.UplinkOf(s.peer) <= wideCopies*max(pushed, f.config.Relay.Rate())
+}
+
+// uplinksAreThin goes by the better peers, since a few wide uplinks can carry many thin ones.
+func (r *round) uplinksAreThin() bool {
+	return r.fewPeers(func(s *supplier) bool { return !r.hasThinUplink(s) })
+}
+
+// fewPeers reports that something holds for under a quarter of the peers.
+func (r *round) fewPeers(holds func(*supplier) bool) bool {
+	count := 0
 	for _, s := range r.suppliers {
-		if supplied := r.peers.Supplied(s.peer); r.config.Relay.UplinkOf(s.peer) > wideCopies*stream {
-			wide, byWide = wide+1, byWide+supplied
-		} else {
-			byThin += supplied
+		if holds(s) {
+			count++
 		}
 	}
-	// Defence: claims of wide uplinks count only if those peers also do the work.
-	return wide*widePeerShare < len(r.suppliers) || byWide < byThin
+	return 4*count < len(r.suppliers)
 }
 
 // heldByUplinks reports that answers are slow because of the peers' uplinks. The transport takes
 // those queues for a full downlink, and a budget that followed it would keep too few peers at work.
 func (r *round) heldByUplinks() bool {
-	if !r.drift.thinUplinks {
-		return false
-	}
 	_, chainRate := r.scheduler.forecast.rates()
-	return r.scheduler.downlink > wideCopies*chainRate
+	return r.scheduler.downlink > wideCopies*chainRate && r.uplinksAreThin()
 }

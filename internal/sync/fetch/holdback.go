@@ -33,9 +33,8 @@ func (r *round) shuns(s *supplier) bool {
 		return false
 	}
 	_, chainRate := r.scheduler.forecast.rates()
-	// Among thin uplinks the estimate sinks to what arrives, and a node that is short needs every peer.
-	tight := r.scheduler.downlink < tightCopies*chainRate && (r.suppliedWith(1) || !r.uplinksAreThin())
+	tight := r.scheduler.downlink < tightCopies*chainRate
 	return tight && slices.ContainsFunc(r.suppliers, func(other *supplier) bool {
-		return !heldBack(other) && r.now.Sub(other.suppliedAt) < backlogTime && (!r.lean.on || other.feeder.on)
+		return !heldBack(other) && r.now.Sub(other.suppliedAt) < backlogTime
 	})
 }

@@ -25,7 +25,7 @@ func TestAPeerThatHoldsABlockBackIsShunnedOnlyOnATightLinkThatAnotherSupplies(t 
 		prompt, slow := &supplier{peer: new(machine.Peer), suppliedAt: now}, &supplier{peer: new(machine.Peer)}
 		r := &round{Fetcher: &Fetcher{suppliers: []*supplier{prompt, slow}}, now: now}
 		r.scheduler.forecast = forecast{span: time.Minute, steps: []step{{length: time.Minute, pushed: 120 * chainRate, fetched: 60 * chainRate}}}
-		r.scheduler.downlink, r.lean.supply = 1.5*chainRate, chainRate
+		r.scheduler.downlink = 1.5 * chainRate
 		c.change(r, prompt, slow)
 		q := &request{supplier: slow, needs: make([]stages.Need, 1), sentAt: r.now.Add(-holdBackTime - time.Second)}
 		if q.noteHoldBack(r.now); r.shuns(slow) != c.shunned {

@@ -130,14 +130,9 @@ const (
 	// A thin link lengthens it, since one takes about statusBytes with its header.
 	statusGap   = 400 * time.Millisecond
 	statusBytes = 500
-	// Where nodes on thin uplinks fetch from each other, that gap delays a block at every hop.
-	// So peers that lack one of this node's blocks are told urgentStatusFactor times as often.
-	urgentStatusFactor = 3
 	// followerGap is the same for a peer at the tip, which has no use for news of
 	// a catch-up unless this node is its only honest peer.
 	followerGap = 8 * time.Second
-	// leanStatusGap is the same for a lean peer, which watches those whose news it needs.
-	leanStatusGap = 30 * time.Second
 	// verifyGap holds a peer that replays old signatures to 0.1% of a core.
 	verifyGap = 100 * time.Millisecond
 	// quietPoll is how long the best header may stand still before a few peers

@@ -27,9 +27,6 @@ const (
 	// waits pauseFactor times as long as it lasted, up to maxPause.
 	pauseFactor = 4
 	maxPause    = 30 * time.Second
-	// A node that leaves the download to its site's leaders waits sitePause instead, and as
-	// long before its first turn. A hundred such nodes then take about three more copies.
-	sitePause = 2 * time.Minute
 	// Later blocks are no gain once the very next one has been awaited for maxPassedBy.
 	maxPassedBy = 30 * time.Second
 	// A turn lapses if the download is not gaining, and there has been nothing to ask its peer for idleTurn.
@@ -236,15 +233,13 @@ func (r *round) turn(w work, d demand) *round {
 	passed := min(r.now.Sub(t.seenAt), planTick) // a longer gap was the node's own doing
 	t.seenAt = r.now
 	t.spendSlack(r.now, passed, d.late)
-	waitsForSite := w == blockWork && (r.site.deferring || r.backoff.on || r.followsLeader(r.now))
-	due := d.late && (!waitsForSite || r.now.Sub(t.lateSince) > sitePause)
-	needed := due && !t.gaining()
+	needed := d.late && !t.gaining()
 	t.chargeHolder(w, r.now, passed, needed)
 	if s := t.holder; s != nil && (s.gone || t.holderSlack <= 0 || r.now.Sub(t.askedAt) > idleTurn || (d.late && !d.claims(s))) {
-		t.end(r.now, waitsForSite)
+		t.end(r.now)
 	}
 	// Defence: while a download is not gaining, every peer gets a turn.
-	if t.holder == nil && due && t.slack <= 0 && !r.now.Before(t.nextAt) {
+	if t.holder == nil && d.late && t.slack <= 0 && !r.now.Before(t.nextAt) {
 		t.begin(r.nextInTurn(w, d), w, r.now)
 	}
 	if t.holder == nil || !needed || !t.holder.freeFor(w, r.now) || r.awaitsBudget(w) {
@@ -304,12 +299,9 @@ func (t *rota) begin(s *supplier, w work, now time.Time) {
 	t.turns++
 }
 
-func (t *rota) end(now time.Time, waitsForSite bool) {
+func (t *rota) end(now time.Time) {
 	if t.holder.heardAt.After(t.beganAt) {
 		pause := min(pauseFactor*now.Sub(t.beganAt), maxPause)
-		if waitsForSite {
-			pause = sitePause
-		}
 		t.nextAt = later(t.nextAt, now.Add(pause))
 	}
 	t.holder = nil
@@ -323,7 +315,7 @@ func (r *round) nextInTurn(w work, d demand) *supplier {
 	for _, s := range r.suppliers {
 		// One that is at work, or rests after a failure of its own, is not being passed over.
 		passedOver := s.freeFor(w, r.now) && (d.stuck || !s.worksOn(w))
-		if !passedOver || !d.claims(s) || s.places[w].waits(r.now) {
+		if !passedOver || !d.claims(s) || s.places[w].waits(r.now) || r.sparesTurn(s, w) {
 			continue
 		}
 		if longest == nil || s.places[w].since.Before(longest.places[w].since) {

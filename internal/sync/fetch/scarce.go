@@ -20,9 +20,6 @@ const (
 // of them at random. When a whole network is behind, its nodes would otherwise all ask the
 // publisher for the same block, and have nothing to give each other.
 func (r *round) spread(needs iter.Seq[stages.Need]) iter.Seq[stages.Need] {
-	if r.leads(r.now) {
-		return needs // its site waits for the oldest
-	}
 	return func(yield func(stages.Need) bool) {
 		var scarce []stages.Need
 		yieldScarce := func() bool {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/model"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
@@ -223,27 +222,6 @@ func TestARivalAtTheTipDoesNotHideThatTheDownloadIsLate(t *testing.T) {
 	w.refusers(liars, tip(blocks), n, wire.KindPayloads)
 	w.add(model.Start{Head: tip(blocks)}).dial(n)
 	t.Log(w.reach(tip(blocks), 3*time.Minute, n))
-}
-
-func TestALeanNodeWhosePeersRefuseSlowlyFindsTheHonestOneAndStaysAtTheTip(t *testing.T) {
-	testmark.Slow(t)
-	for _, honest := range []int{0, 11} {
-		w := newThinNetwork(t, 12)
-		w.turnLean()
-		for i, liar := range w.peers {
-			liar.tamper = func(m wire.Message, send sender) {
-				if answer, ok := m.(*wire.Payloads); ok && i != honest {
-					liar.After(900*time.Millisecond, func() { send(&wire.Refusal{ID: answer.ID, Why: wire.Busy}) })
-					return
-				}
-				send(m)
-			}
-		}
-		first, then := w.pass(2*time.Minute), w.pass(2*time.Minute)
-		if then > 3*time.Second {
-			t.Errorf("it was %v behind at first, and then still %v", first, then)
-		}
-	}
 }
 
 // Each liar's turn would last until its request was overdue, and the honest peer is the last in the queue.

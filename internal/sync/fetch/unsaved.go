@@ -97,8 +97,8 @@ func (r *request) excuse(now time.Time) {
 func (r *request) bringsBlocks() bool { return len(r.needs) > 0 && !r.cancelled }
 
 // mustFinish reports that r is not to be withdrawn. What has come of an answer is lost with it, so
-// the least that a peer can be asked for might otherwise never end. A lean node asks for no more than it needs now.
+// the least that a peer can be asked for might otherwise never end.
 func (r *request) mustFinish() bool {
 	least := len(r.needs) == 1 || r.bytes <= minRequestBytes
-	return r.lean != nil || (least && r == r.supplier.requests[0])
+	return least && r == r.supplier.requests[0]
 }

@@ -115,6 +115,7 @@ type node struct {
 	memory     int                                   // for unsaved blocks, from the next boot; zero is the default
 	upload     int                                   // the server's cap, from the next boot
 	chunkBytes int64                                 // that have come from each peer
+	toll       time.Duration                         // on every peer
 	relaying   bool
 	pruned     bool       // the fetcher has told the relay not to follow the tip
 	replayed   chain.Hash // a block that the relay is receiving in any case
@@ -153,7 +154,7 @@ func (n *node) boot() {
 			panic(err)
 		}
 		n.fetcher = fetch.New(n, n.stages, n, log, fetch.Config{Genesis: genesis, Archive: archive, Relay: n, MemoryBytes: n.memory})
-		n.server = serve.New(n, n.stages, n.fetcher, serve.Config{Archive: archive, UploadBytesPerSec: n.upload, Invited: n.fetcher.Invited})
+		n.server = serve.New(n, n.stages, n.fetcher, serve.Config{Archive: archive, UploadBytesPerSec: n.upload})
 		n.stages.Listen(stages.Listener{Changed: n.fetcher.Changed, Saved: func(h *chain.Header) { n.saved[h.Hash()] = true }})
 		return n
 	})
@@ -172,10 +173,6 @@ func (n *node) Cost(h *chain.Header) (pushed, fetched float64) {
 }
 
 func (n *node) Follow(on bool) { n.pruned = !on }
-
-func (n *node) TakeHeadersFrom([]*machine.Peer) {}
-
-func (n *node) KeepToSite(time.Duration, bool) {}
 
 func (n *node) Deliver(h *chain.Header) bool {
 	return n.relaying || h.Hash() == n.replayed || (n.delivers != nil && n.delivers(h))
@@ -287,3 +284,5 @@ func (n *node) Seek(a wire.Address) {
 func (n *node) Address(p *machine.Peer) (wire.Address, bool) {
 	return wire.Address{ID: p.ID, At: p.Remote}, true
 }
+
+func (n *node) Toll(*machine.Peer) time.Duration { return n.toll }

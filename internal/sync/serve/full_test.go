@@ -60,17 +60,6 @@ func TestACrowdIsSentEachBlockOnceButNobodyIsKeptFromItForLong(t *testing.T) {
 	}
 }
 
-func TestAnInvitedRequestIsNotRationed(t *testing.T) {
-	b, _ := askFullUplink(10)
-	guest := &machine.Peer{Group: 10}
-	b.config.Invited = func(p *machine.Peer, _ *wire.GetPayloads) bool { return p == guest }
-	b.ask(guest, topHeight, false)
-	b.run(time.Second)
-	if b.answers(guest) != 1 {
-		t.Error("it was not answered")
-	}
-}
-
 func TestARequestForNoPartsKeepsABlockFromNobody(t *testing.T) {
 	var s seeds
 	now := time.Now()

@@ -8,7 +8,7 @@ package serve
 
 // sparesSharedLink reports that the rules hold for a request.
 func (s *Server) sparesSharedLink(c *client, j *job) bool {
-	return j.wants > 0 && !j.invited && s.env.Link().QueuesAtFullLink(c.peer) && c.sparing.Bears(s.env.Now())
+	return j.wants > 0 && s.env.Link().QueuesAtFullLink(c.peer) && c.sparing.Bears(s.env.Now())
 }
 
 // sharedLinkFull reports that it is not the node's turn to send an answer across.

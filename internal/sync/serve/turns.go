@@ -291,7 +291,7 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 		s.seniority.charge(sent)
 	case j.owed:
 		c.arrears.bytes -= sent
-	case !j.recent && !j.invited:
+	case !j.recent:
 		s.passedOver(now, sent)
 	}
 	// Defence: a chunk of state is charged for its time.

@@ -103,12 +103,6 @@ func (r *Router) Cost(*chain.Header) (pushed, fetched float64) { return 0, 0 }
 // Follow does nothing: the router stays subscribed.
 func (r *Router) Follow(bool) {}
 
-// TakeHeadersFrom does nothing: headers come with their blocks.
-func (r *Router) TakeHeadersFrom([]*machine.Peer) {}
-
-// KeepToSite does nothing either.
-func (r *Router) KeepToSite(time.Duration, bool) {}
-
 // Deliver is always false: nothing is known of a block until all of it is here.
 func (r *Router) Deliver(*chain.Header) bool { return false }
 
@@ -327,3 +321,6 @@ func (r *Router) tendMesh() {
 
 // PublishSegment does nothing, as GossipSub carries only whole blocks.
 func (r *Router) PublishSegment(*segment.Segment) {}
+
+// Toll is always zero.
+func (r *Router) Toll(*machine.Peer) time.Duration { return 0 }

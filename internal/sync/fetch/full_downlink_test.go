@@ -6,7 +6,6 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/wire"
 )
 
 // largeBlocksOn has a node follow large blocks among thin uplinks, on a downlink of so many times the chain's rate.
@@ -49,29 +48,6 @@ func TestALateNodeLeavesARelayOfLargeBlocksThatNoLongerFitsItsLink(t *testing.T)
 	w.relays, w.n.relaying = false, true
 	if !w.until(15*time.Second, func() bool { return w.n.pruned }) {
 		t.Error("it is still in the relay")
-	}
-}
-
-func TestNeighboursThatAreLateOnTheirOwnFullDownlinksAreNoSite(t *testing.T) {
-	for _, full := range []bool{true, false} {
-		w := newThinNetwork(t, 8)
-		w.n.copies, w.n.peerUplink, w.relays = 1.15, 100e6/8, true
-		w.narrowTo(2.2)
-		w.n.estimate.DownBusy = full
-		w.moveAway(w.peers[3:])
-		w.pass(20 * time.Second)
-		for _, p := range w.peers[:3] {
-			p.tamper = func(m wire.Message, send sender) {
-				if status, ok := m.(*wire.Status); ok {
-					status.Following = false
-				}
-				send(m)
-			}
-		}
-		w.relays, w.n.relaying = false, true
-		if lean := w.until(12*time.Second, func() bool { return w.lean }); lean == full {
-			t.Errorf("its downlink is full: %v; it took itself for a site: %v", full, lean)
-		}
 	}
 }
 

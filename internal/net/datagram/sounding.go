@@ -1,0 +1,41 @@
+package datagram
+
+import "time"
+
+const (
+	// A node without UDP polls some peer every soundEvery. Its uplink is jammed for jamMemory once
+	// slowSoundings more have been answered over leastJam late than sooner. A loss or an outage holds up only one on each stream.
+	soundEvery    = 250 * time.Millisecond
+	slowSoundings = 16
+	jamMemory     = 5 * time.Minute
+)
+
+// sounding finds a full uplink at a node that has only TCP. Acknowledgements alone can fill it, and nobody reports on those.
+type sounding struct {
+	nextAt, jammedUntil time.Duration
+	slow                int
+}
+
+// soundsFor reports whether the next report is to carry a poll.
+func (n *Node) soundsFor(now time.Duration) bool {
+	if n.hasUDP || now < n.sounding.nextAt {
+		return false
+	}
+	n.sounding.nextAt = now + soundEvery
+	return true
+}
+
+func (l *Link) takeSounding(now time.Duration, reply *Run, reported uint64) {
+	s, poll := &l.node.sounding, l.out.sounded
+	if poll.seq == 0 || reported < poll.seq {
+		return
+	}
+	l.out.sounded = flight{}
+	least, _ := l.in.base.Least()
+	back := reply.Sent.before(now, least) - least // the reply may have waited behind chunks
+	if now-poll.at-l.peer.RTT-back < leastJam {
+		s.slow = max(s.slow-1, 0)
+	} else if s.slow = min(s.slow+1, slowSoundings); s.slow == slowSoundings {
+		s.jammedUntil = now + jamMemory
+	}
+}

@@ -1,0 +1,47 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
+)
+
+// affords reports whether the budget for moves, or for pulls, has anything left. Each is charged its messages,
+// and the chunks that come twice. So lateness adds only a fixed share to the load that may be its cause.
+func (h *host) affords(budget *tokenbucket.Bucket) bool {
+	rate := h.env.Link().Upkeep()
+	limit := tokenbucket.Limit{Rate: rate, Burst: rate * budgetBurst.Seconds()}
+	left := budget.Available(tokenbucket.At(h.env.Now()), limit)
+	budget.Forgive(limit.Scale(maxOverdraft))
+	return left > 0
+}
+
+// Strained reports that the node is being supplied, over links that have little room for anything else.
+// A search for better peers would then only take the room that the blocks need.
+func (r *Relay) Strained() bool {
+	now, clear := r.env.Now(), 0
+	for _, p := range r.peers {
+		if congestion(p) < fullDelay {
+			clear++
+		}
+	}
+	scarce := (r.mesh.site.crowded() && clear >= enoughMates) || r.mesh.jitter > strainedJitter || r.Rate() > strainedShare*r.env.Link().Up || r.env.Link().Jammed
+	if !scarce || len(r.peers) < enoughPeers {
+		return false
+	}
+	// Defence: a node that is kept behind looks for other peers, however thin its links.
+	kept := now.Sub(r.repair.progressAt) > keepFor || ((r.repair.oldestLate() != nil || r.mesh.missed) && !r.window.keepsPace(0.5))
+	if !r.mesh.following {
+		kept = !r.env.Link().Jammed || now.Sub(r.savedAt) > keepFor
+	}
+	if !kept || r.suppliedAt.IsZero() {
+		r.suppliedAt = now
+	}
+	// The dials of a large site can fill its link by themselves.
+	if r.mesh.site.agreed && r.mesh.site.full() && now.Sub(r.suppliedAt) < sitePatience {
+		kept = false
+	}
+	// Defence: a node whose headers come late looks for other peers, however thin its links.
+	delayed := now.Sub(time.UnixMilli(int64(r.tip().TimeMs))) > keepFor
+	return !kept && !delayed
+}

@@ -1,0 +1,93 @@
+package relay
+
+import (
+	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// This file lets a small segment travel in one message. Every chunk carries a signature and a proof,
+// so the chunks of a few KB take many times that. Where links are wide they are worth it, since
+// they measure every route and have spares. Where they are not, a node has its parents take turns.
+
+// reviewWholes decides whether the node takes small segments whole.
+func (m *mesh) reviewWholes() {
+	rate := m.traffic.small.rate(m.env.Now(), ratePeriod)
+	share, busy := slotCount*rate/m.env.Link().Up, 0
+	for _, s := range m.slots {
+		if s.parent != nil && s.parent.parent.proven() && 2*rate*float64(s.parent.parent.load) > s.parent.parent.uplink() {
+			busy++
+		}
+	}
+	// A node that sends little has only a guess at its own uplink, so it also goes by its parents'.
+	m.wholes = share > wholeShare || 3*busy > slotCount || (m.wholes && share > wholeShare/8)
+}
+
+// turnsOf gives each turn to the parent of the stripe with its number. The turns that are left go to the
+// parents of the higher stripes, so that a parent has about one for each of its stripes.
+func (m *mesh) turnsOf(p *peer) (turns segment.Set) {
+	if !m.wholes || m.parents == [segment.Chunks]*peer{} {
+		return 0
+	}
+	next := segment.Needed
+	for turn, parent := range m.parents[:segment.Needed] {
+		for ; parent == nil; next++ {
+			parent = m.parents[next%segment.Chunks]
+		}
+		if parent == p {
+			turns |= segment.Only(turn)
+		}
+	}
+	return turns
+}
+
+// comesWhole reports that the node expects a segment in one message.
+func (m *mesh) comesWhole(pt *part) bool {
+	if pt.manifest == nil {
+		h := pt.attempt.header
+		return m.wholes && h != nil && h.PayloadBytes() <= segment.MaxSmallBytes
+	}
+	return (m.wholes || pt.cameWhole) && pt.manifest.IsSmall()
+}
+
+func (c *child) takesWhole(pt *part) bool {
+	return c.wholes && pt.manifest != nil && pt.manifest.IsSmall()
+}
+
+// takeWhole is takeChunk for a whole segment.
+func (w *window) takeWhole(p *peer, pt *part, c *segment.Chunk) {
+	owed := false
+	for stripe := range p.parent.stripes.Stripes() {
+		owed = w.mesh.arrived(p, pt, stripe) || owed
+	}
+	if pt.complete() {
+		w.counters.Surplus++
+		w.repair.wasted(p, pt, c, owed)
+		return
+	}
+	w.counters.Useful++
+	p.parent.useful(w.env.Now(), false)
+	w.judge.Served(p.Peer, c.Len())
+	w.repair.progressed(pt, c.Bytes())
+	pt.cameWhole = w.mesh.wholes
+	pt.done.add(p, segment.All)
+	w.rebuild(pt, c.Unpack)
+}
+
+// pushWhole sends a small segment to a child whose turn it is, once.
+func (u *uplink) pushWhole(p *peer, pt *part) {
+	c, turn := &p.child, pt.id.Turn()
+	if pt.whole == nil || !c.takesWhole(pt) || !c.turns.Has(turn) || pt.served[p]|pt.done[p] == segment.All {
+		return
+	}
+	place := (c.turns & (segment.Only(turn) - 1)).Len()
+	// Defence: a child gets whole segments only in proportion to its stripes.
+	if place >= turnsPerStripe*c.stripes.Len() {
+		return
+	}
+	tier := 1 + c.tier(place)
+	if c.dealt.Has(turn) {
+		tier = 0
+	}
+	pt.served.add(p, segment.All)
+	u.push(p, &wire.Chunk{Chunk: pt.whole.Whole()}, priority(tier, pt, 0))
+}

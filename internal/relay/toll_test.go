@@ -1,0 +1,51 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// behindAFullLink has a node whose far peers all meet a queue. Its near ones import some stripes, and rebuild the rest.
+func behindAFullLink(t *testing.T, imported int) (n *node, far, near []*puppet) {
+	n = newWorld(t).newNode()
+	far, near = n.suppliers(12, 20*ms), n.suppliers(6, 300*ms)
+	n.settle(slices.Concat(far, near)...)
+	depths := new(wire.Depths)
+	for stripe := imported; stripe < segment.Chunks; stripe++ {
+		depths[stripe] = wire.Unrouted
+	}
+	for _, p := range far {
+		p.peer.RTT, p.peer.Queue = 60*ms, 400*ms
+	}
+	for _, p := range near {
+		p.peer.RTT, p.peer.Queue, p.offer.Depths = 2*ms, ms, depths
+	}
+	n.settle(slices.Concat(far, near)...)
+	n.settle(slices.Concat(far, near)...)
+	return n, far, near
+}
+
+func TestBehindAFullLinkANodeImportsOnlyWhatNoNeighbourDoes(t *testing.T) {
+	for imported, want := range map[int]int{64: 0, 25: 10} {
+		if _, far, _ := behindAFullLink(t, imported); stripesOf(far...) != want {
+			t.Errorf("it imports %d stripes beside their %d", stripesOf(far...), imported)
+		}
+	}
+}
+
+func TestOnlyPeersBeyondAFullLinkPayAToll(t *testing.T) {
+	n, far, near := behindAFullLink(t, 64)
+	if n.Toll(far[0].peer) < time.Second || n.Toll(near[0].peer) != 0 {
+		t.Errorf("a far peer pays %v, and a near one %v", n.Toll(far[0].peer), n.Toll(near[0].peer))
+	}
+	for _, p := range far[:6] {
+		p.peer.Queue = ms
+	}
+	if n.settle(slices.Concat(far, near)...); n.Toll(far[0].peer) != 0 {
+		t.Errorf("half of the far peers feign a queue, and the others pay %v", n.Toll(far[0].peer))
+	}
+}

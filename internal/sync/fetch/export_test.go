@@ -1,0 +1,3 @@
+package fetch
+
+func (f *Fetcher) SeemsToGain() bool { return f.outrun.believed(f.env.Now()) }

@@ -1,0 +1,84 @@
+package fetch
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+)
+
+const (
+	// Each tollBytes that are asked for across a full link cost a wait of about the relay's toll.
+	tollBytes = 8 << 10
+	// A path is clear after clearTime below clearLoss and clearQueue.
+	clearTime  = 6 * time.Second
+	clearLoss  = 0.3
+	clearQueue = 20 * time.Millisecond
+	// A download that has been late for tollPatience gives turns to peers beyond that link too.
+	tollPatience = time.Minute
+)
+
+// toll spaces out the requests that cross a full link which the node shares; see Relay.Toll.
+//
+// Its neighbours lack the same blocks. Each waits at random, and for longer as the queue grows, so
+// a few ask and the rest get the block from those. A peer whose own path is clear is never waited for.
+type toll struct {
+	since  time.Time // the wait began; zero while there is none
+	seenAt time.Time // when a block last had to wait
+	luck   float64
+}
+
+// spares reports that a peer is not to be asked for a block yet.
+func (r *round) spares(s *supplier, h *chain.Header) bool {
+	each, t := r.tollOn(s), &r.toll
+	if each == 0 || r.inTurn {
+		return false
+	}
+	if t.since.IsZero() || r.now.Sub(t.seenAt) > backlogTime {
+		t.since, t.luck = r.now, 2*r.env.Rand().Float64()
+	}
+	t.seenAt = r.now
+	return r.now.Sub(t.since) < seconds(each.Seconds()*t.luck*float64(max(h.PayloadBytes(), minRequestBytes))/tollBytes)
+}
+
+// payToll begins a new wait after a request that crosses the link.
+func (r *round) payToll(q *request) {
+	if r.tollOn(q.supplier) > 0 {
+		r.toll.since = time.Time{}
+	}
+}
+
+// sparesTurn reports that a peer beyond the link is passed over in a rota.
+func (r *round) sparesTurn(s *supplier, w work) bool {
+	// Defence: a full link keeps no peer from its turn for long.
+	return w == blockWork && r.tollOn(s) > 0 && r.now.Sub(r.rotas[w].lateSince) < tollPatience
+}
+
+// clearance is for how long a path has been clear, less twice the time for which it has not, up to twice clearTime.
+// Small packets slip through a full queue, and one mishap looks like heavy loss, so a glance is not enough.
+type clearance struct {
+	time   time.Duration
+	seenAt time.Time
+}
+
+func (c *clearance) note(now time.Time, p *machine.Peer) {
+	passed := min(now.Sub(c.seenAt), time.Second)
+	if p.Loss > clearLoss || p.Queue > clearQueue || (p.TCP && p.Queue == 0) { // an idle stream is not timed
+		passed *= -2
+	}
+	c.time, c.seenAt = min(max(c.time+passed, 0), 2*clearTime), now
+}
+
+func (r *round) tollOn(s *supplier) time.Duration {
+	each := r.config.Relay.Toll(s.peer)
+	if each == 0 {
+		s.clearance = clearance{}
+		return 0
+	}
+	s.clearance.note(r.now, s.peer)
+	// Defence: a peer with a clear path pays no toll, whatever others feign.
+	if s.clearance.time > clearTime {
+		return 0
+	}
+	return each
+}

@@ -1,0 +1,60 @@
+package fetch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// beyondAFullLink is a node whose relay puts a toll on all its peers. The first few lose datagrams.
+func beyondAFullLink(t *testing.T, losing int) (w *thinNetwork, requests *int) {
+	w, requests = newThinNetwork(t, 6), new(int)
+	w.interval, w.n.toll = time.Second, 3*time.Second
+	for _, p := range w.peers[:losing] {
+		p.heard = func(_ *machine.Peer, m wire.Message) {
+			if m.Kind() == wire.KindGetPayloads {
+				*requests++
+			}
+		}
+	}
+	var lose func()
+	lose = func() {
+		for _, p := range w.n.peers {
+			for _, other := range w.peers[:losing] {
+				if p.ID == other.host.Address().ID {
+					p.Loss = 0.5
+				}
+			}
+		}
+		w.n.After(time.Millisecond, lose)
+	}
+	w.n.host.Call(lose)
+	return w, requests
+}
+
+func TestFewRequestsCrossAFullSharedLink(t *testing.T) {
+	w, requests := beyondAFullLink(t, 6)
+	if w.pass(50 * time.Second); *requests == 0 || *requests > 8 {
+		t.Errorf("%d requests crossed it for 50 blocks", *requests)
+	}
+}
+
+func TestATollKeepsNoPeerFromItsTurnForLong(t *testing.T) {
+	w, _ := beyondAFullLink(t, 6)
+	if lag := w.pass(4 * time.Minute); lag > 80*time.Second {
+		t.Errorf("it was %v behind", lag)
+	}
+}
+
+func TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWithAClearPath(t *testing.T) {
+	w, _ := beyondAFullLink(t, 5)
+	for _, p := range w.peers[:5] {
+		withhold(p)
+	}
+	w.pass(30 * time.Second)
+	if lag := w.pass(3 * time.Minute); lag > 10*time.Second {
+		t.Errorf("it was %v behind", lag)
+	}
+}
