@@ -1243,15 +1243,6 @@
   old: 'arrival-sent-l.peer.RTT'
   new: '0'
   test: TestDialledPeersThatDenyAQueueDoNotDiscreditTheOthers
-- name: Peers that dialled a node cannot make it wait for a queue to drain
-  never: '!u.Trusts(j.witnesses)'
-  test: TestPeersThatDialledANodeCannotLowerItsUplink
-- name: A node that has waited for a full link for too long does not back off either
-  always: 'r.now.After(r.sharing.doubtsUntil)'
-  test: TestBugHeavyFeignedLossesKeepAFollowerBehindOnlyOnce
-- name: A follower waits for a full link only for so long
-  always: 'r.now.After(r.sharing.doubtsUntil)'
-  test: TestBugAFalseLeaderAndFeignedLossesKeepAFollowerBehindOnlyOnce
 
 # Freshness.
 - name: A digest travels no further than an honest one

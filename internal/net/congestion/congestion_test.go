@@ -159,16 +159,16 @@ func TestTheBaseDelayFollowsAPathThatHasGrownLonger(t *testing.T) {
 func TestAPathThatKeepsLosingIsNarrowedForAWhile(t *testing.T) {
 	var p Path
 	granted := tokenbucket.Limit{Rate: 8e6, Burst: 8e5}
-	p.Add(0, Feedback{Delivered: 60, Lost: 10}, 0, 0, granted)
+	p.Add(0, 60, 10, granted)
 	if p.Limit(granted) != granted {
 		t.Error("a run of chance losses narrowed it")
 	}
-	p.Add(0, Feedback{Delivered: 10, Lost: 60}, 0, 0, granted)
-	p.Add(0, Feedback{Delivered: 10, Lost: 60}, 0, 0, granted)
+	p.Add(0, 10, 60, granted)
+	p.Add(0, 10, 60, granted)
 	if got := p.Limit(granted); got != granted.Scale(0.25) {
 		t.Errorf("after two overflows it allows %+v", got)
 	}
-	p.Add(2*pathMemory, Feedback{Delivered: 1, Lost: 0}, 0, 0, granted)
+	p.Add(2*pathMemory, 1, 0, granted)
 	if p.Limit(granted) != granted {
 		t.Error("it stayed narrow")
 	}

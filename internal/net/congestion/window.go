@@ -89,7 +89,6 @@ type Window struct {
 
 	full   float64 // the window before it last shrank
 	fullAt time.Duration
-	peak   time.Duration // the longest queue, which fades
 
 	// The rest is of the present review, which ends when something sent in it is reported.
 	since           time.Duration
@@ -148,8 +147,7 @@ func (w *Window) Add(now time.Duration, f Feedback) {
 		w.leastQueue = f.Queue
 	}
 	w.latest = f
-	w.peak = max(w.peak, f.Queue)
-	if f.Queue < max(lossQueue, w.peak/2) {
+	if f.Queue < lossQueue {
 		w.addChance(f)
 	} else {
 		w.queued.add(f)
@@ -166,7 +164,6 @@ func (w *Window) Add(now time.Duration, f Feedback) {
 }
 
 func (w *Window) review(now time.Duration) {
-	w.peak -= w.peak / 64
 	rtt, queue := max(w.latest.RTT, time.Millisecond), w.leastQueue
 	target := w.latest.target()
 	rate := w.bytes / (rtt + queue).Seconds()

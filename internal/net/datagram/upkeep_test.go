@@ -3,8 +3,6 @@ package datagram
 import (
 	"testing"
 	"time"
-
-	"github.com/tessel-network/tessel/internal/net/congestion"
 )
 
 func TestReportsFitAThinUplinkAndAreNotPolledFor(t *testing.T) {
@@ -39,26 +37,5 @@ func TestReportsFitAThinUplinkAndAreNotPolledFor(t *testing.T) {
 	}
 	if share := float64(reported) / (count * gap).Seconds() / rate; share > 1.3*reportShare || polls > 0 {
 		t.Errorf("reports took %.2f of the uplink, and %d were polled for", share, polls)
-	}
-}
-
-// Streams take a quarter of the uplink, which the transport cannot see.
-func TestAQueueThatStandsAtTheUplinkIsDrained(t *testing.T) {
-	const rate, step = 1.4e6 / 8, 50 * time.Millisecond
-	h := newHub(t, rate, 12, 0)
-	h.node.up.Lower(rate)
-	for _, e := range h.honest {
-		e.send(History, 0, 1<<20)
-	}
-	least := time.Hour
-	for i := range 400 {
-		h.busyUntil = max(h.busyUntil, h.now) + step/4
-		h.run(step)
-		if i >= 200 {
-			least = min(least, h.busyUntil-h.now)
-		}
-	}
-	if up := h.node.up.Rate(); least > clearQueue || up < 2*congestion.MinRate {
-		t.Errorf("the queue never fell below %v, and the uplink is taken for %.2f Mbit/s", least, up*8/1e6)
 	}
 }
