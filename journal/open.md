@@ -162,12 +162,13 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The datagram transport
 
-- History is too meek beside a flow that keeps a queue: one sender gets 0.6 to 1.4 of 20 Mbit/s, which is below the chain's rate, and four get 2.4 to 5.8. An earlier transport for history had Reno's share.
-  A node that is behind, has one supplier and shares its link with a download may so not catch up. A receiver could divide one budget of queue among its senders.
+- History is still meek beside a flow that keeps a queue at its *sender's* uplink, or if the sender has no other peer. Behind a queue of 10 ms it takes more than Reno does ([whose-queue.md](whose-queue.md)).
+- Among Sybils that drip, a node with one honest peer on a long, narrow path can need over 100 s for a backlog that should take 30.
+- Nothing paces handshakes, probes of the MTU or streams, and they alone can fill an uplink of 500 kbit/s.
+- A node may replace a peer that it dialled although it is that peer's only supplier, which then loses its seniority. Among Sybils a node was 15 s behind soon after that, in one run of twelve.
 - History yields only after a round trip. Beside four senders on 50 Mbit/s a block took 429 ms instead of 226, and overflowed the queue each time (real).
 - With 20 ms of jitter history gets a third of a 10 Mbit/s path (simulated), and on a machine whose processes stall it got a third of a gigabit. Both look like a queue.
-- Where nearly all of a node's parents have thin uplinks, it takes their queues for its downlink's: a tenth of the estimates in world 2 were under 0.07 of the truth, before [each verdict was bounded](critical-paths.md). Where all its children
-  have thin downlinks, it may not find its own uplink's limit. The delay alone cannot say whose it is.
+- A dialled peer with false timestamps can hide the queue of a node's downlink, and so keep its estimate from falling ([whose-queue.md](whose-queue.md#what-a-liar-gains)).
 - A node that sends little keeps the guess of 25 Mbit/s, however thin its uplink. One with only TCP can be wrong by a factor of two or more either way.
 - A queue of 10 ms still overflows: about 4% of a block's packets at 8 and at 50 Mbit/s.
 - Two hostile children can raise the uplink's estimate until it overflows. No adversary in the lab lies in timestamps or reports; only unit tests do.
