@@ -65,7 +65,7 @@ func staysAtTheTip(t *testing.T, plan *scenario.Plan) {
 		t.Fatalf("the scenario asks too much: %v", err)
 	}
 	var options sim.Options
-	options.Network.Workers = 1
+	options.Network.Workers = max(1, len(plan.Nodes)/30-1) // the outcome is the same, and the largest would end long after the rest
 	run, err := sim.Run(t.Context(), plan, options)
 	if err != nil {
 		t.Fatal(err)
