@@ -76,6 +76,10 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The lab
 
+- `thin/crowded-site` fails in every run but is marked as failing sometimes. CI does not notice when a scenario with that mark gets worse, as `narrowing` and world 9171 have.
+- No test that must pass bounds how long a late node without UDP stays in a relay that fails it. That of junk which passes for a backlog checks only the node's belief.
+- Package `segment` has no test of a whole segment's encoding.
+- A lean node of `d759740e` among upgraded peers has not been measured. It gets no invitations, and may lag until it is upgraded.
 - The simulator's median for whole blocks is a fifth to a third below that of 100 real machines, though its p99 is within 7%. It takes all machines to be equally quick, and lets no datagram overtake another.
 - An attack on 4,000 simulated nodes can need more than 32 GB, and so can `tip-16000`.
 - In an hour's soak, descriptors rose from 40 to 49.
@@ -205,6 +209,10 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The relay under attack
 
+- Peers that feign a full link kept a node 67 s behind, when its one honest peer had a queue of 30 ms or an untimed TCP stream (simulated, with the toll set by hand). So [B292](bugs/B292-false-leader-and-feigned-losses.md) is fixed only for a clear path.
+- Depths in offers are believed, and no test lies about them. Liars can lengthen tolls, put off a search for peers for two minutes, or have a thin publisher blame an honest root ([the review](review-of-changed-tests.md#the-deletion-of-the-modes)).
+- A leech that has once sent a useful chunk is not shunned on a thin uplink.
+- A forged whole segment of 132 bytes takes 20 µs to decode, which is about four times what the limits on messages assume.
 - `betrayal-in-reorg` takes 15 s on 1,000 nodes, against its limit of 10, and under 8 on 128 ([backlog.md](backlog.md)). A third of what a slow node receives in a backlog is waste from moving routes.
   Offers are out of date in a backlog. The penalty that spreads stripes over parents only limits the harm of that, and has been priced only on 100 to 128 nodes.
 - A leech that asks only for what it is offered cannot be told from an honest child. `modest-leech` gives 655 ms against the 450 of `sybil-30`. About 100 ms of that is the price of granting a child's first stripes however long the queue is.

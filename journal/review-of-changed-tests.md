@@ -47,3 +47,31 @@ The other let a saved base vouch for the blocks below it, and `TestASavedBaseDoe
 - **CI** lists every test, the same 360 swarm seeds, and all 117 outside jobs with their arguments and seeds, two of them renamed. No older test has left the race detector, and sweeps have all their seeds.
   The bad signer's runs are now counted in steps and not in seconds.
 - **The release's tests** cover each kind of directory, stopped and killed, both exports, a rolling upgrade under load, and refusals that write nothing.
+
+## The deletion of the modes
+
+Another model, which wrote none of it, compared `bffeb3fe` with `47669dda` ([one-relay.md](one-relay.md)). It read the changed tests, most deleted ones and most new rules, and ran single simulated tests.
+The tests of feeders and invitations were judged by their names. It did not read `relay/pull.go` or `repair.go`, and ran no scenario, mutation or old binary.
+**It found no wrong answer, lost data, ban of an honest peer or unbounded memory. Promise 5 is less well held by tests than before.**
+
+Seven tests of a late node among liars or in a reorg were ported with the same limits. Four more had been deleted although their behaviour still matters, and are back in `fetch/late_liars_test.go`.
+They pass with their old limits on lag, copies and requests. They lack what needed invitations or a mode, such as a lower score for inviting and then refusing.
+Of 30 deleted defences, most guarded deleted messages or modes. Withholding, dripping, leeching and feigned losses or queues can still happen, and each still has a test.
+
+Weaker than before:
+
+- **`thin/crowded-site` now fails in every run, under a mark that means "sometimes".** The same mark lets `narrowing` and world 9171 get worse with CI green. No mark was loosened, and `bursts` and `sequencer-site-thin` need no longer fail.
+- **B292 is fixed only if the honest peer's path is clear.** In its test, an honest peer with a queue of 30 ms, or on an untimed TCP stream, leaves the node 67 s behind, and later 10 s. That test sets the toll by hand.
+  The deleted test of a false leader held a node without UDP to 7 s after the first minute. Where every path is tolled, the new limit is 80 s.
+- No test now requires a late node without UDP to leave a relay that fails it, and `TestBugANodeWithoutUDPStaysInAWorkingRelayWhileOneOldBlockIsSlowToCome` has lost its bound on the wait.
+- The test of junk reads a belief and no longer an outcome. That of a long backlog expects four segments to be pulled where it expected one, and that of a parent's blame has peers with no spare stripes.
+- `thin/watching-leeches`, a known failure, went with its message. A thin uplink shuns only leeches that have also lost score and never sent a useful chunk.
+
+What the new rules take from a peer:
+
+- **Depths are believed**, and each peer that states any counts as a mate, even a far one. Forty raise the cap on a toll to 10 s for each 8 KB. With a feigned full link, near liars can also put off the search for peers for two minutes.
+- Most of a thin publisher's peers can have an honest root blamed, and a dialled peer can hide a queue. The state of all these rules is bounded.
+- A whole segment is coded before its signature is checked. One of 132 bytes takes 20 µs to decode, against under 1 µs for a chunk.
+  No test of package `segment` encodes one. A trial did, at seven sizes: each came back the same, and every changed byte that it tried was noticed.
+
+By the code, both transports skip the kinds of `Watch`, `Have` and `Lead` without blame. The release ignores the new fields and bits, and is sent no whole segment. But a lean node of the release gets no invitations from upgraded peers.
