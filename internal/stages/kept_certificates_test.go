@@ -2,6 +2,7 @@ package stages_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
 )
@@ -44,5 +45,21 @@ func TestAStartComparesAKeptCertificateBeforeItAnswers(t *testing.T) {
 		}
 		n.serve()
 		n.wantMode(want)
+	}
+}
+
+// More come at once than the node looks up, on a still chain, where no commit records what it has applied.
+func TestAFloodOfCertificatesForAppliedHeightsWritesNoFile(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 100)
+	n := start(t, w, stages.Config{})
+	n.announce(tip)
+	n.certify(tip.at(90))
+	for height := range uint64(89) {
+		n.OfferCertificate(tip.at(height + 1).certificate())
+	}
+	n.pass(time.Second)
+	if names, _ := n.fs.List("blocks.certificates"); len(names) > 0 {
+		t.Fatal("it has written", names)
 	}
 }

@@ -86,16 +86,20 @@ func (t *Tracker) HoldsCommits() bool {
 	return full && !t.conflictIsLasting() && len(t.unfiled()) >= maxOvertaken
 }
 
+// built is the highest final block that the node has applied.
+func (t *Tracker) built() uint64 {
+	if t.head.HasState() {
+		return max(t.saver.Durable().Applied, t.head.Final().Height)
+	}
+	return t.saver.Durable().Applied
+}
+
 // keepUnlessBuiltOn keeps a certificate unless the node has applied its height, and has that in a run. It may be nil.
 func (t *Tracker) keepUnlessBuiltOn(c *chain.Certificate) {
-	built := t.saver.Durable().Applied
-	if t.head.HasState() {
-		built = max(built, t.head.Final().Height)
-	}
 	if c == nil {
 		return
 	}
-	if _, inRun := storage.RunAt(slices.Concat(t.earlier, t.runs), c.Block.Height); c.Block.Height > built || !inRun {
+	if _, inRun := storage.RunAt(slices.Concat(t.earlier, t.runs), c.Block.Height); c.Block.Height > t.built() || !inRun {
 		t.keep(c)
 	}
 }
@@ -191,7 +195,7 @@ func (t *Tracker) compareKept() {
 	if !ok {
 		return
 	}
-	job := comparison{stretch: blockstore.UncomparedStretch(height), runs: runs, applied: applied}
+	job := comparison{stretch: blockstore.UncomparedStretch(height), runs: runs, applied: applied, built: t.built()}
 	u.queue = slices.DeleteFunc(u.queue, func(c *chain.Certificate) bool {
 		if blockstore.UncomparedStretch(c.Block.Height) != job.stretch {
 			return false
@@ -237,7 +241,8 @@ type comparison struct {
 	stretch blockstore.Span
 	runs    []blockstore.Run
 	added   []*chain.Certificate
-	applied uint64
+	applied uint64 // as saved; files lose their certificates up to here
+	built   uint64 // no new certificate up to here needs a file
 
 	agreed    []chain.Ref
 	conflicts []conflict
@@ -265,7 +270,10 @@ func (j *comparison) run(store storage.Store) error {
 		}
 	}
 	if len(j.conflicts) == 0 { // or else both stay as evidence
-		list = slices.DeleteFunc(list, func(c *chain.Certificate) bool { return j.agrees(store, c) && c.Block.Height <= j.applied })
+		list = slices.DeleteFunc(list, func(c *chain.Certificate) bool {
+			height := c.Block.Height
+			return j.agrees(store, c) && (height <= j.applied || (height <= j.built && atHeight(before, height) < 0))
+		})
 	}
 	if slices.Equal(list, before) {
 		return nil
