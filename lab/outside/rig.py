@@ -414,9 +414,15 @@ class Node:
             linked = all(y.parent is x for line in (removed, added) for x, y in zip(line, line[1:]))
             if not linked or removed[-1] is not last or (added[-1] if added else removed[0].parent) is not b or added and added[0].parent is not removed[0].parent:
                 violation("notice-reorg", self.name, last, b, removed[0], removed[-1])
-        elif last and not (b.parent is last or b.height > last.height + 64 and b.ancestor(last.height) is last):
+        elif last and not (b.parent is last or b.height > last.height and b.ancestor(last.height) is last and (b.height > last.height + 64 or self.took_as_base(b))):
             violation("notice-head" + "-after-damage" * self.damaged, self.name, f"{n['type']} {b} followed {last}")
         return b
+
+    def took_as_base(self, b):
+        """Whether the node has fetched the state anew at that block, which it reports as one step. The log follows the notice."""
+        time.sleep(0.5)
+        with open(self.log, errors="replace") as log:
+            return f'"the state is complete" at="{b.height} ({b.hash[:4].hex()})" base={b.height}\n' in log.read()
 
     def watch(self):
         background(self.query)
