@@ -10,6 +10,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B38](bugs/B38-thin-uplinks.md) | Among hundreds of nodes whose uplinks have under three times the rate of a chain of blocks of 10 to 50 KB, nearly all can be 10 to 40 s behind for minutes after a cold start. A hundred such nodes keep up. Uplinks of over three times what the relay takes avoid it. | partly open | 5: P42 |
 | [B39](bugs/B39-sites.md) | A hundred nodes that start together behind a link of 9 Mbit/s fill it with their upkeep alone, and do not reach the tip. Fifty do, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain. | partly open | 5: P42 |
 | [B765](bugs/B765-thin-neighbours-of-the-sequencer.md) | If the sequencer shares a link with nodes on thin uplinks, a node or two outside are now and then 10 s behind. Give the sequencer a link of its own. | partly open | 5: P42 |
+| [B292](bugs/B292-false-leader-and-feigned-losses.md) | Peers that feign a full link can keep a node a minute behind, if its one honest peer has a queue of 30 ms or an untimed TCP stream (simulated, with the toll set by the test). | partly open | 5: P42 |
 | [B40](bugs/B40-runs-of-large-blocks.md) | While a run of large blocks exceeds the links or nearly fills them, nodes are up to 6 s behind, and a few are 9 s behind and refuse some queries. Size links for the runs, and not for the mean. | partly open | 5: P42 |
 | [B41](bugs/B41-no-udp.md) | A node without UDP whose uplink narrows to 0.3 Mbit/s can stay 20 s behind, and one with 0.3 Mbit/s up is slow to catch up. With runs of large blocks and only far peers, one is 6 to 9 s behind in each run. A steady 1 Mbit/s up and a near peer avoid it. | partly open | 5: P42 |
 | [B782](bugs/B782-squeezed-uplink.md) | While other traffic leaves a node only about 60 kbit/s of its uplink, it can fall 6 to 23 s behind. Keep 0.5 Mbit/s free for it. | open | 5: P42 |
@@ -209,7 +210,6 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The relay under attack
 
-- Peers that feign a full link kept a node 67 s behind, when its one honest peer had a queue of 30 ms or an untimed TCP stream (simulated, with the toll set by hand). So [B292](bugs/B292-false-leader-and-feigned-losses.md) is fixed only for a clear path.
 - Depths in offers are believed, and no test lies about them. Liars can lengthen tolls, put off a search for peers for two minutes, or have a thin publisher blame an honest root ([the review](review-of-changed-tests.md#the-deletion-of-the-modes)).
 - A leech that has once sent a useful chunk is not shunned on a thin uplink.
 - A forged whole segment of 132 bytes takes 20 µs to decode, which is about four times what the limits on messages assume.

@@ -1,6 +1,7 @@
 # B292. A false leader and feigned losses keep a lean node behind for minutes
 
-**Fixed.** There is no leader any more, and a peer with a clear path pays no toll, whatever others feign (`TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWithAClearPath`).
+**Partly open.** A node can still fall a minute behind if its one honest peer's path has a queue too, as it cannot tell that from a full link.
+There is no leader any more, and a peer with a clear path pays no toll, whatever others feign (`TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWithAClearPath`).
 The rest of this page is from before [the modes were deleted](../one-relay.md).
 
 ## How it showed

@@ -132,7 +132,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B286](B286-misdated-header-after-a-loss.md) | A misdated header that was ruled out kept a damaged node refusing | fixed |
 | [B290](B290-feigned-shared-link.md) | Liars that feigned a shared link kept an honest node from answering | fixed |
 | [B291](B291-feigned-queue.md) | Liars that feigned a queue could halt the sequencer's uplink | fixed |
-| [B292](B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | fixed |
+| [B292](B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | **partly open** |
 | [B295](B295-lean-after-an-outage.md) | One short outage took every node without UDP out of the relay | fixed |
 | [B296](B296-seldom-on-time.md) | Feeders that were seldom on time kept a node without UDP out of the relay for good | fixed |
 | [B297](B297-false-launch.md) | One subnet could make a node that had just started drop the peer that supplied it | fixed |

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -53,6 +54,28 @@ func TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWithAClearPath(t *testing.T
 	for _, p := range w.peers[:5] {
 		withhold(p)
 	}
+	w.pass(30 * time.Second)
+	if lag := w.pass(3 * time.Minute); lag > 10*time.Second {
+		t.Errorf("it was %v behind", lag)
+	}
+}
+
+func TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWhosePathQueues(t *testing.T) {
+	testmark.KnownBug(t, "B292")
+	w, _ := beyondAFullLink(t, 5)
+	for _, p := range w.peers[:5] {
+		withhold(p)
+	}
+	var queue func()
+	queue = func() {
+		for _, p := range w.n.peers {
+			if p.ID == w.peers[5].host.Address().ID {
+				p.Queue = 30 * time.Millisecond
+			}
+		}
+		w.n.After(time.Millisecond, queue)
+	}
+	w.n.host.Call(queue)
 	w.pass(30 * time.Second)
 	if lag := w.pass(3 * time.Minute); lag > 10*time.Second {
 		t.Errorf("it was %v behind", lag)
