@@ -41,7 +41,7 @@ var (
 	verbose = flag.Bool("v", false, "print the output of every job, and not only of those that fail")
 	record  = flag.Bool("record", false, "write what the jobs cost into "+costsFile)
 	timeout = flag.Duration("timeout", 30*time.Minute, "end a job that takes longer")
-	apart   = flag.Int("apart", runtime.NumCPU()/4, "how many `cores` CPU-bound jobs leave to those on the real clock")
+	apart   = flag.Int("apart", runtime.NumCPU()*3/8, "how many `cores` CPU-bound jobs leave to those on the real clock")
 	clock   = flag.Float64("clock", float64(runtime.NumCPU()), "how many `cores` the jobs on the real clock may reserve in all; lower it for a calmer run")
 )
 
