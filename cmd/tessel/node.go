@@ -59,6 +59,9 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources, stderr *logWriter)
 	return nil
 }
 
+// startGrace is how long a start may still take once the node has been told to stop.
+const startGrace = 500 * time.Millisecond
+
 // start returns neither a node nor an error if ctx ends first. Recovery after a
 // crash can take minutes, and is as safe to cut short as anything else, so it
 // is left to end with the process.
@@ -76,6 +79,11 @@ func start(ctx context.Context, cfg node.Config) (*node.Node, error) {
 	case r := <-started:
 		return r.Node, r.err
 	case <-ctx.Done():
+	}
+	select {
+	case r := <-started: // it may have answered calls already, and should then stop cleanly
+		return r.Node, r.err
+	case <-time.After(startGrace):
 		cfg.Log.Info("stopped while starting")
 		return nil, nil
 	}
