@@ -401,6 +401,8 @@ class Node:
                 last = None
                 for n in subscription(self.ip, {"topic": "heads"}):
                     if "subscription" in n and "result" in n:
+                        if not last:
+                            self.subscribed_at = os.path.getsize(self.log)
                         last = self.judge_notice(last, n["result"])
                     elif "error" in n:
                         break
@@ -420,9 +422,11 @@ class Node:
 
     def took_as_base(self, b):
         """Whether the node has fetched the state anew at that block, which it reports as one step. The log follows the notice."""
-        time.sleep(0.5)
         with open(self.log, errors="replace") as log:
-            return f'"the state is complete" at="{b.height} ({b.hash[:4].hex()})" base={b.height}\n' in log.read()
+            since = log.read().rfind("=== start", 0, self.subscribed_at)
+            time.sleep(0.5)
+            log.seek(0)
+            return f'"the state is complete" at="{b.height} ({b.hash[:4].hex()})" base={b.height}\n' in log.read()[since:]
 
     def watch(self):
         background(self.query)

@@ -19,7 +19,8 @@ import (
 // highest is kept too, whatever it has agreed with, until the node has applied the final block at its height.
 //
 // The files and the progress are written by different jobs, in either order. So the commit that
-// replaces a certificate lists it as overtaken, as does each later one until its file is durable.
+// replaces a certificate lists it as overtaken, as does each later one until its file is durable
+// or its height is applied.
 
 const (
 	// maxQueued bounds the certificates that wait for the disk, besides those of the progress.
