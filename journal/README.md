@@ -95,6 +95,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | **Instruments** | |
 | [simulator.md](simulator.md) | A simulator that is fast enough to design with |
 | [worlds.md](worlds.md) | Random networks, scored against what their links allow; and failures that the lab had hidden |
+| [judging-worlds.md](judging-worlds.md) | A stricter judge of random worlds, and how the release and the new relay fare under it |
+| [quick-ci.md](quick-ci.md) | Running the whole CI side by side, and what bounds its time |
 | [real-processes.md](real-processes.md) | Wide-area links and power cuts for real processes |
 | [swarm.md](swarm.md) | Thousands of small random scenarios, and the bugs that they found |
 
