@@ -155,7 +155,10 @@ func (g *Group) promote(m Member) {
 	g.changing.Lock()
 	defer g.changing.Unlock()
 	if id, address := m.server(); g.ownRoster().index(m.String()) >= 0 {
-		err := g.await(g.raft.AddVoter(id, address, 0, commitTimeout))
+		change := g.raft.AddVoter(id, address, 0, commitTimeout)
+		// Raft sends the change before it counts the new voter, and so can miss its answer. It counts the next.
+		g.raft.Barrier(commitTimeout)
+		err := g.await(change)
 		g.cfg.Log.Info("giving a new member its vote", "member", m, "error", err)
 	}
 }
