@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -210,7 +211,10 @@ func (n *network) stopsCleanly(t *testing.T) {
 		t.Errorf("it exited with %d", code)
 	}
 	for i, node := range n.Nodes {
-		if syscall.Kill(node.PID, 0) == nil {
+		// On a busy machine, another program may have taken the pid of a node that was killed earlier.
+		command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", node.PID))
+		reused := len(command) > 0 && !strings.Contains(string(command), node.Datadir)
+		if !reused && syscall.Kill(node.PID, 0) == nil {
 			t.Errorf("node %d is still running", i)
 		}
 	}
