@@ -41,4 +41,6 @@ Five worlds got over a tenth slower, for reasons that were not traced: 930006, 9
 | A node's CPU a block, ms | 212, 177, 179 | 197, 183, 182 |
 | The most resident, MB | 158, 145, 145 | 191, 189, 190 |
 
+With seeds 4611 to 4613, the first version (`35fe53b`) had a p99 of 425, 353 and 341 ms, and `400f5d59` had 327, 324 and 326.
+
 Proofs of freshness, the head's record and the new relay together cost no lag that this can see. The rise in memory has not been traced.

@@ -66,7 +66,7 @@ To fit in 15 minutes, `crowded-site` must be cured, and about 2,500 CPU seconds 
 
 ## What the first whole runs found
 
-Each of three whole runs failed in one or two jobs on the real clock, never the same. Each had a cause:
+Each of three whole runs, and half a fourth, failed in one or two jobs on the real clock, never the same. Each had a cause:
 
 | Job | Cause |
 |---|---|
@@ -75,5 +75,7 @@ Each of three whole runs failed in one or two jobs on the real clock, never the 
 | `unsigned-flood` | With over two old certificates at once, the node filed some whose heights it had applied |
 | `damage` | Its judge did not allow the one documented step to a state that was fetched anew. It now does, if that run's log shows the new base. A second model checked that change |
 | `TestNodesThatShareAnIdentitySaySo` | A signal just as a start ended stopped the node without closing it |
+| `TestEveryMemberCanBeReplaced` | By the logs and Raft's code, the leader missed a new voter's answer to its own promotion. An entry now follows that change. The race was not reproduced |
+| `TestADevnet` | A killed node's pid, which the test had seen to be free, was taken by another program |
 
 So more such rare failures are to be expected.
