@@ -24,6 +24,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
@@ -185,7 +186,7 @@ func (n *Node) openDisk(policies *core.Config, locked func() error) error {
 // not save is in the saved blocks, and the node repairs it once it runs again.
 func (n *Node) closeState(tree *storage.OnDisk) error {
 	err := tree.Close()
-	if errors.Is(err, state.ErrCorrupt) {
+	if errors.Is(err, statedb.ErrCorrupt) {
 		n.cfg.Log.Error("the state on disk is damaged, and has yet to be repaired; check the disk", "err", err)
 		return nil
 	}

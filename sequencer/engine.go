@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -137,7 +138,7 @@ func pairsOf(view *state.View) iter.Seq2[chain.Write, error] {
 					return
 				}
 			}
-			left = state.Without(left, chunk.Prefix)
+			left = statedb.Without(left, chunk.Prefix)
 		}
 	}
 }

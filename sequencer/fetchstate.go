@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -100,8 +101,8 @@ func (f stateFetch) addChunk(ctx context.Context) (*chain.Header, error) {
 }
 
 func (f stateFetch) finish(ctx context.Context, at *chain.Header) error {
-	err := f.store.FinishImport(ctx, state.Each(), at.Ref(), at.StateRoot, at.Ref())
-	if _, wrong := errors.AsType[*state.WrongRootError](err); wrong { // earlier chunks were of another branch
+	err := f.store.FinishImport(ctx, statedb.Each(), at.Ref(), at.StateRoot, at.Ref())
+	if _, wrong := errors.AsType[*statedb.WrongRootError](err); wrong { // earlier chunks were of another branch
 		return fmt.Errorf("%w: %v", errCannotResume, err)
 	}
 	return err
@@ -122,16 +123,16 @@ func (f stateFetch) provedChunk(ctx context.Context, prefix proof.Prefix) (*chai
 }
 
 // blocks yields the node's blocks between two heights. The root at the end shows whether they were the right ones.
-func (f stateFetch) blocks(ctx context.Context, first, last uint64) state.Blocks {
-	return state.ReadInOrder(int(last+1-first), 1, func(i int) (state.Block, error) {
+func (f stateFetch) blocks(ctx context.Context, first, last uint64) statedb.Blocks {
+	return statedb.ReadInOrder(int(last+1-first), 1, func(i int) (statedb.Block, error) {
 		height := first + uint64(i)
 		block, err := f.node.Block(ctx, api.AtHeight(height))
 		if err == nil {
 			err = block.Check()
 		}
 		if err != nil {
-			return state.Block{}, fmt.Errorf("block %d: %w", height, err)
+			return statedb.Block{}, fmt.Errorf("block %d: %w", height, err)
 		}
-		return state.BlockOf(block.Header, block.Diff), nil
+		return statedb.BlockOf(block.Header, block.Diff), nil
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
@@ -85,7 +86,7 @@ func (n *pruningSource) Block(_ context.Context, at api.BlockID) (*chain.Block, 
 func (n *pruningSource) StateChunk(_ context.Context, prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
 	n.grow(n.step)
 	n.chunks++
-	view, err := n.state.View(state.Latest)
+	view, err := n.state.View(statedb.Latest)
 	n.must(err)
 	defer view.Close()
 	header := n.blocks[len(n.blocks)-1].Header
@@ -109,11 +110,11 @@ func (n *pruningSource) fetchWhole(store *state.Store) {
 	}
 	n.grow(1)
 	next := n.blocks[len(n.blocks)-1]
-	n.must(errors.Join(store.Apply(n.t.Context(), state.Each(state.BlockOf(next.Header, next.Diff))), store.Scrub(n.t.Context())))
+	n.must(errors.Join(store.Apply(n.t.Context(), statedb.Each(statedb.BlockOf(next.Header, next.Diff))), store.Scrub(n.t.Context())))
 }
 
 func (n *pruningSource) entries(store *state.Store) []byte {
-	view, err := store.View(state.Latest)
+	view, err := store.View(statedb.Latest)
 	n.must(err)
 	defer view.Close()
 	chunk, err := view.Export(proof.Prefix{}, proof.MaxChunkBytes)
@@ -141,7 +142,7 @@ func (n *pruningSource) fetchPart(store *state.Store) {
 func (n *pruningSource) oldState(fs vfs.FS) *state.Store {
 	store := n.open(fs)
 	for _, b := range n.blocks[1:6] {
-		n.must(store.Apply(n.t.Context(), state.Each(state.BlockOf(b.Header, b.Diff))))
+		n.must(store.Apply(n.t.Context(), statedb.Each(statedb.BlockOf(b.Header, b.Diff))))
 	}
 	n.must(store.Flush())
 	return store

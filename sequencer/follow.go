@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 var errLostBranch = errors.New("the state cannot be unwound from a branch that has lost")
@@ -81,14 +82,14 @@ func (s *Sequencer) replay(ctx context.Context, r *route, final uint64) error {
 		}
 	}
 	s.carryOnFrom(at)
-	return s.state.Apply(ctx, func(yield func(state.Block, error) bool) {
+	return s.state.Apply(ctx, func(yield func(statedb.Block, error) bool) {
 		for at.Height < r.end() {
 			block, err := r.child(ctx, at)
 			if err == nil && s.head != nil {
 				err = block.Header.CheckParent(s.head)
 			}
 			if err != nil {
-				yield(state.Block{}, err)
+				yield(statedb.Block{}, err)
 				return
 			}
 			s.head, at = block.Header, block.Header.Ref()
@@ -98,7 +99,7 @@ func (s *Sequencer) replay(ctx context.Context, r *route, final uint64) error {
 			if s.cfg.Replayed != nil {
 				s.cfg.Replayed(block)
 			}
-			if !yield(state.BlockOf(block.Header, block.Diff), nil) {
+			if !yield(statedb.BlockOf(block.Header, block.Diff), nil) {
 				return
 			}
 		}
@@ -121,9 +122,9 @@ func (s *Sequencer) rejoin(ctx context.Context, r *route) (chain.Ref, error) {
 			return chain.Ref{}, err
 		}
 		_, err = s.unwindState(to.ref)
-		if errors.Is(err, state.ErrNotRetained) && height < top {
+		if errors.Is(err, statedb.ErrNotRetained) && height < top {
 			err = errLostBranch
-		} else if errors.Is(err, state.ErrNotRetained) {
+		} else if errors.Is(err, statedb.ErrNotRetained) {
 			err = fmt.Errorf("%w; the state has final blocks that the node's chain lacks, so let the node catch up, or else remove %s", err, s.cfg.Dir)
 		}
 		if !errors.Is(err, errNotAnAncestor) || height == 0 {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -108,7 +108,7 @@ func (s *Sequencer) takeBackLastBatch(path []journal.Signed) error {
 		_, err = s.unwindState(path[i].ParentRef())
 	}
 	switch {
-	case errors.Is(err, errNotAnAncestor), errors.Is(err, state.ErrNotRetained):
+	case errors.Is(err, errNotAnAncestor), errors.Is(err, statedb.ErrNotRetained):
 		return nil // the state lacks them, or they have been final and so had not failed
 	case err != nil:
 		return err

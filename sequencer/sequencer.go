@@ -68,6 +68,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/segment"
@@ -245,7 +246,7 @@ func (s *Sequencer) openDirs() (err error) {
 	if err != nil {
 		return fmt.Errorf("opening the sequencer's journal: %w", err)
 	}
-	if err := s.openState(); !errors.Is(err, state.ErrCorrupt) {
+	if err := s.openState(); !errors.Is(err, statedb.ErrCorrupt) {
 		return err
 	}
 	return s.resetState()

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/hugepages"
 	"github.com/tessel-network/tessel/node"
 )
@@ -51,7 +52,7 @@ func (c *partsCommand) Run() error {
 	err = withState(dir, defaultStateMB<<20, func(tree *state.Store) (err error) {
 		for i := 0; i < min(c.Rounds*len(splits), len(p.Roots)) && err == nil; i++ {
 			_, diff := p.Workload.Next(refchain.Full)
-			b := state.Block{Ref: chain.Ref{Height: p.Workload.Height}, Root: p.Roots[i], Diff: chain.DiffOf(diff.Bytes())}
+			b := statedb.Block{Ref: chain.Ref{Height: p.Workload.Height}, Root: p.Roots[i], Diff: chain.DiffOf(diff.Bytes())}
 			runtime.GC()
 			time.Sleep(c.Pause)
 			for pass, work := range passes(tree, b, splits[i%len(splits)]) {
@@ -75,7 +76,7 @@ func (c *partsCommand) Run() error {
 }
 
 // passes applies runs of a block's writes speculatively, and then the block.
-func passes(tree *state.Store, b state.Block, split []int) (work []func() error) {
+func passes(tree *state.Store, b statedb.Block, split []int) (work []func() error) {
 	var chunks [][]byte
 	from, to := 0, 0
 	for w := range b.Diff.Writes() {
@@ -91,7 +92,7 @@ func passes(tree *state.Store, b state.Block, split []int) (work []func() error)
 		part := chunks[taken:min(len(chunks), (share*to/runBytes+50)/100)]
 		work, taken = append(work, func() error { tree.Speculate(1, part...); return nil }), taken+len(part)
 	}
-	return append(work, func() error { return tree.Apply(context.Background(), state.Each(b)) })
+	return append(work, func() error { return tree.Apply(context.Background(), statedb.Each(b)) })
 }
 
 func ownCPU() time.Duration {

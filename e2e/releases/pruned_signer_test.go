@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/sequencer"
@@ -36,7 +37,7 @@ func TestASignerWithNoUsableStateOpensOnANodeThatLacksOldBlocks(t *testing.T) {
 			u.remove(t, "sequencer/state")
 			old, err := state.Open(state.Options{FS: vfs.Default, Dir: u.path("sequencer/state"), Genesis: u.Blocks[0].Header.Ref()})
 			check(t, err)
-			check(t, old.Apply(t.Context(), state.Each(state.BlockOf(u.Blocks[1].Header, u.Blocks[1].Diff))))
+			check(t, old.Apply(t.Context(), statedb.Each(statedb.BlockOf(u.Blocks[1].Header, u.Blocks[1].Diff))))
 			check(t, old.Close())
 		}},
 	} {

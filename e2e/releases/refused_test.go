@@ -13,7 +13,7 @@ import (
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/ops/offline"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/sequencer"
 )
@@ -35,7 +35,7 @@ func TestARefusedDataDirectoryIsNotWrittenTo(t *testing.T) {
 		_, nodeErr := node.Start(u.nodeConfig(dir))
 		_, toolErr := offline.Open(u.toolOptions(dir))
 		for _, err := range []error{nodeErr, toolErr} {
-			if !errors.Is(err, blockstore.ErrIncompatible) && !errors.Is(err, state.ErrFormat) && !errors.Is(err, state.ErrOtherChain) {
+			if !errors.Is(err, blockstore.ErrIncompatible) && !errors.Is(err, statedb.ErrFormat) && !errors.Is(err, statedb.ErrOtherChain) {
 				t.Errorf("opening %s gave %v", dir, err)
 			}
 		}

@@ -17,7 +17,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -40,7 +40,7 @@ func flush(n *node) {
 	if n.fatal != nil {
 		return
 	}
-	if err := n.state.Flush(); !n.damaged || !errors.Is(err, state.ErrCorrupt) { // the stages will find that for themselves
+	if err := n.state.Flush(); !n.damaged || !errors.Is(err, statedb.ErrCorrupt) { // the stages will find that for themselves
 		n.fatal = err
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -38,7 +39,7 @@ func (p planned) WindowBytes() int {
 	return p.OnDisk.WindowBytes()
 }
 
-func (p planned) ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(float64)) error {
+func (p planned) ApplySpilled(ctx context.Context, blocks statedb.Blocks, last uint64, progress func(float64)) error {
 	p.node.spills = append(p.node.spills, last-p.Head().Height)
 	return p.OnDisk.ApplySpilled(ctx, blocks, last, progress)
 }

@@ -59,7 +59,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // Stages takes blocks from arrival to the head.
@@ -243,7 +243,7 @@ func (s *Stages) handleError(err error) {
 		s.repairer.LoseHeaders(lostHeaders)
 	case errors.As(err, &lostPayload):
 		s.repairer.LosePayload(*lostPayload)
-	case errors.Is(err, state.ErrCorrupt), errors.Is(err, state.ErrNotRetained):
+	case errors.Is(err, statedb.ErrCorrupt), errors.Is(err, statedb.ErrNotRetained):
 		// The state forgets only what is final, so the second means lost certificates.
 		s.recovery.StateDamaged(err)
 	default:

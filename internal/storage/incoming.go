@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -44,12 +45,12 @@ func (d *OnDisk) KeepAside() error {
 		return nil
 	}
 	d.closed = true
-	if err := d.Store().Close(); err != nil && !errors.Is(err, state.ErrCorrupt) {
+	if err := d.Store().Close(); err != nil && !errors.Is(err, statedb.ErrCorrupt) {
 		return err
 	}
 	d.incoming = true
 	err := d.open()
-	if errors.Is(d.noteDamage(err), state.ErrCorrupt) {
+	if errors.Is(d.noteDamage(err), statedb.ErrCorrupt) {
 		d.report(incomingDamaged, err)
 		return d.reset()
 	}
@@ -67,7 +68,7 @@ func (d *OnDisk) DropIncoming() error {
 }
 
 // CheckIncoming reads all of the snapshot that a skip has left beside the state, if there is one.
-// It returns state.ErrCorrupt if that is damaged.
+// It returns statedb.ErrCorrupt if that is damaged.
 func (d *OnDisk) CheckIncoming(ctx context.Context) error {
 	if exists, err := d.hasIncoming(); !exists || d.incoming {
 		return err
@@ -129,7 +130,7 @@ func (d *OnDisk) SaveImport() error {
 }
 
 // FinishImport implements State.
-func (d *OnDisk) FinishImport(ctx context.Context, blocks state.Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error {
+func (d *OnDisk) FinishImport(ctx context.Context, blocks statedb.Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error {
 	if err := d.Store().FinishImport(ctx, d.makingRoom(blocks), end, root, base); err != nil || !d.incoming {
 		return d.noteDamage(err)
 	}
@@ -162,7 +163,7 @@ func (d *OnDisk) resumePromotion() error {
 		return err
 	}
 	store, err := state.Open(o)
-	if errors.Is(err, state.ErrCorrupt) {
+	if errors.Is(err, statedb.ErrCorrupt) {
 		d.report(incomingDamaged, err)
 		return nil // KeepAside sets it aside, or DropIncoming deletes it
 	} else if err != nil {

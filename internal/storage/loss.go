@@ -6,7 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // LostHeaders is the error for final headers that should be on disk and are not.
@@ -65,5 +65,5 @@ func IsDamage(err error) bool {
 	}
 	var headers *LostHeaders
 	var payload *LostPayload
-	return errors.As(err, &headers) || errors.As(err, &payload) || errors.Is(err, state.ErrCorrupt)
+	return errors.As(err, &headers) || errors.As(err, &payload) || errors.Is(err, statedb.ErrCorrupt)
 }

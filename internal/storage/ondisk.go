@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/outage"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -105,7 +106,7 @@ func openState(o state.Options) (*OnDisk, error) {
 		return d, err
 	}
 	err = d.open()
-	if !errors.Is(err, state.ErrCorrupt) {
+	if !errors.Is(err, statedb.ErrCorrupt) {
 		return d, err
 	}
 	d.report("the state on disk is damaged and will be built again; check the disk", err)
@@ -217,7 +218,7 @@ func (d *OnDisk) Work() (diffBytes, liveBytes int64) { return d.Store().Work() }
 func (d *OnDisk) Resuming() bool { return d.Store().Resuming() }
 
 // Importing implements State.
-func (d *OnDisk) Importing() (state.Progress, bool) { return d.Store().Importing() }
+func (d *OnDisk) Importing() (statedb.Progress, bool) { return d.Store().Importing() }
 
 // Plan implements State.
 func (d *OnDisk) Plan(goal uint64) state.Plan { return d.Store().Plan(goal) }
@@ -229,7 +230,7 @@ func (d *OnDisk) Finalize(height uint64) { d.Store().Finalize(height) }
 func (d *OnDisk) Unwind(height uint64) error { return d.Store().Unwind(height) }
 
 // Apply implements State.
-func (d *OnDisk) Apply(ctx context.Context, blocks state.Blocks) error {
+func (d *OnDisk) Apply(ctx context.Context, blocks statedb.Blocks) error {
 	return d.Store().Apply(ctx, blocks)
 }
 
@@ -240,14 +241,14 @@ func (d *OnDisk) Speculate(attempt uint64, writes ...[]byte) { d.Store().Specula
 const maxSpills = 3
 
 // ApplySpilled implements State. A spill that turns out damaged is written again from the blocks.
-func (d *OnDisk) ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(share float64)) error {
+func (d *OnDisk) ApplySpilled(ctx context.Context, blocks statedb.Blocks, last uint64, progress func(share float64)) error {
 	for spills := 1; ; spills++ {
 		err := d.Store().ApplySpilled(ctx, blocks, last, progress)
-		if !errors.Is(err, state.ErrSpillDamaged) || spills == maxSpills {
+		if !errors.Is(err, statedb.ErrSpillDamaged) || spills == maxSpills {
 			return err
 		}
 		d.report("a window of blocks will be sorted to disk again", err)
-		blocks = state.Above(d.Head().Height, blocks)
+		blocks = statedb.Above(d.Head().Height, blocks)
 	}
 }
 
@@ -314,7 +315,7 @@ func (d *OnDisk) view(at chain.Ref, read func(*state.View) error) error {
 	d.swap.RLock()
 	defer d.swap.RUnlock()
 	if d.closed {
-		return state.ErrNotRetained
+		return statedb.ErrNotRetained
 	}
 	v, err := d.View(at.Height)
 	if err != nil {
@@ -322,7 +323,7 @@ func (d *OnDisk) view(at chain.Ref, read func(*state.View) error) error {
 	}
 	defer v.Close()
 	if v.Block != at {
-		return state.ErrNotRetained
+		return statedb.ErrNotRetained
 	}
 	return read(v)
 }

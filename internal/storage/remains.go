@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -39,7 +40,7 @@ func (d *OnDisk) remainsPaths() []string {
 
 // noteDamage passes on an error from the store in use.
 func (d *OnDisk) noteDamage(err error) error {
-	d.snapshotDamaged = d.snapshotDamaged || errors.Is(err, state.ErrCorrupt)
+	d.snapshotDamaged = d.snapshotDamaged || errors.Is(err, statedb.ErrCorrupt)
 	return err
 }
 
@@ -105,8 +106,8 @@ func (d *OnDisk) KeepRemains() (bool, error) {
 }
 
 // makingRoom has any remains give way before each block of a roll forward, as they do in a replay.
-func (d *OnDisk) makingRoom(blocks state.Blocks) state.Blocks {
-	return func(yield func(state.Block, error) bool) {
+func (d *OnDisk) makingRoom(blocks statedb.Blocks) statedb.Blocks {
+	return func(yield func(statedb.Block, error) bool) {
 		kept := d.remainsBytes > 0
 		for b, err := range blocks {
 			if kept && err == nil {

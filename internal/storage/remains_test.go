@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -40,7 +41,7 @@ func TestRemainsAreReadWithLessFreeThanTheirSize(t *testing.T) {
 	if err := d.Import(chunk); err != nil {
 		t.Fatal(err)
 	}
-	if err := d.FinishImport(t.Context(), state.Each(), block, proof.Root(all), block); err != nil {
+	if err := d.FinishImport(t.Context(), statedb.Each(), block, proof.Root(all), block); err != nil {
 		t.Fatal(err)
 	}
 	if err := d.Reset(); err != nil || d.Remains() == nil {
@@ -58,16 +59,16 @@ func TestRemainsGiveWayWhenTheDiskRunsShortAmidARollForward(t *testing.T) {
 	chunk := &proof.Chunk{Height: 1, Entries: proof.AppendEntry(nil, []byte("key"), []byte("value"))}
 	root := proof.Root(map[string][]byte{"key": []byte("value")})
 	at := func(height uint64) chain.Ref { return chain.Ref{Height: height, Hash: chain.Hash{byte(height)}} }
-	if err := errors.Join(d.Import(chunk), d.FinishImport(t.Context(), state.Each(), at(1), root, at(1)), d.Reset()); err != nil || d.Remains() == nil {
+	if err := errors.Join(d.Import(chunk), d.FinishImport(t.Context(), statedb.Each(), at(1), root, at(1)), d.Reset()); err != nil || d.Remains() == nil {
 		t.Fatal("there are no remains:", err)
 	}
 	const shortFrom = 4
-	blocks := func(yield func(state.Block, error) bool) {
+	blocks := func(yield func(statedb.Block, error) bool) {
 		for height := uint64(2); height <= 6; height++ {
 			if height == shortFrom {
 				disk.freeBytes = 1
 			}
-			if !yield(state.Block{Ref: at(height), Diff: chain.NewDiff(nil)}, nil) {
+			if !yield(statedb.Block{Ref: at(height), Diff: chain.NewDiff(nil)}, nil) {
 				return
 			}
 			if _, err := disk.Stat("state/damaged"); (err == nil) != (height < shortFrom) {

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -70,7 +71,7 @@ type Store interface {
 type State interface {
 	Head() chain.Ref
 	Base() chain.Ref
-	Apply(ctx context.Context, blocks state.Blocks) error
+	Apply(ctx context.Context, blocks statedb.Blocks) error
 	Speculate(attempt uint64, writes ...[]byte)
 	// Branch starts a private line of blocks at the head's ancestor at a height.
 	Branch(height uint64) (Branch, error)
@@ -81,14 +82,14 @@ type State interface {
 	WindowBytes() int
 	Work() (diffBytes, liveBytes int64)
 	Plan(goal uint64) state.Plan
-	ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(share float64)) error
+	ApplySpilled(ctx context.Context, blocks statedb.Blocks, last uint64, progress func(share float64)) error
 	Resuming() bool
 	// WasAbsent reports that the state's directory was missing or empty when it was opened. It is only for reports.
 	WasAbsent() bool
 	// FoundDamage reports, without waiting, whether the state has met damage by itself since it was
 	// opened, as its scrub may at any time. It is only for reports.
 	FoundDamage() bool
-	// Reset empties a state that has failed with state.ErrCorrupt, and sets its
+	// Reset empties a state that has failed with statedb.ErrCorrupt, and sets its
 	// files aside.
 	Reset() error
 	// Remains is the state that was last set aside, until the next Reset or DropRemains.
@@ -103,11 +104,11 @@ type State interface {
 	KeepRemains() (bool, error)
 
 	// Read answers at a block, with nil for an absent key and with proofs if
-	// asked, or fails with state.ErrNotRetained. So does Export.
+	// asked, or fails with statedb.ErrNotRetained. So does Export.
 	Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error)
 	Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error)
 	// Ancestor names the block at a height on the chain of another. It fails with
-	// state.ErrNotRetained unless the state could be read at both.
+	// statedb.ErrNotRetained unless the state could be read at both.
 	Ancestor(of chain.Ref, height uint64) (chain.Ref, error)
 
 	// KeepAside leaves the state on disk as it is, and goes over to an incoming one,
@@ -120,14 +121,14 @@ type State interface {
 	Import(chunks ...*proof.Chunk) error
 	// SaveImport makes the chunks so far durable. It may be called beside any other method.
 	SaveImport() error
-	Importing() (state.Progress, bool)
-	FinishImport(ctx context.Context, blocks state.Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error
+	Importing() (statedb.Progress, bool)
+	FinishImport(ctx context.Context, blocks statedb.Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error
 }
 
 // Branch is a line of blocks that readers do not see until it is committed.
 // *state.Branch is the real one.
 type Branch interface {
-	Apply(ctx context.Context, blocks state.Blocks) error
+	Apply(ctx context.Context, blocks statedb.Blocks) error
 	Commit() error
 	Discard()
 }

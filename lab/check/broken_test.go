@@ -11,7 +11,7 @@ import (
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/report"
@@ -124,8 +124,8 @@ events: [` + c.event + "]"
 	}
 }
 
-func edited(blocks state.Blocks, edit func(*state.Block)) state.Blocks {
-	return func(yield func(state.Block, error) bool) {
+func edited(blocks statedb.Blocks, edit func(*statedb.Block)) statedb.Blocks {
+	return func(yield func(statedb.Block, error) bool) {
 		for b, err := range blocks {
 			if err == nil {
 				edit(&b)
@@ -139,12 +139,12 @@ func edited(blocks state.Blocks, edit func(*state.Block)) state.Blocks {
 
 type credulous struct{ storage.State }
 
-func (c credulous) Apply(ctx context.Context, blocks state.Blocks) error {
-	var last state.Block
-	err := c.State.Apply(ctx, edited(blocks, func(b *state.Block) { last = *b }))
-	if wrong, ok := errors.AsType[*state.WrongRootError](err); ok && wrong.Block == last.Ref {
+func (c credulous) Apply(ctx context.Context, blocks statedb.Blocks) error {
+	var last statedb.Block
+	err := c.State.Apply(ctx, edited(blocks, func(b *statedb.Block) { last = *b }))
+	if wrong, ok := errors.AsType[*statedb.WrongRootError](err); ok && wrong.Block == last.Ref {
 		last.Root = wrong.Computed
-		return c.State.Apply(ctx, state.Each(last))
+		return c.State.Apply(ctx, statedb.Each(last))
 	}
 	return err
 }
@@ -168,9 +168,9 @@ type cached struct {
 	values map[string][]byte
 }
 
-func (c *cached) Apply(ctx context.Context, blocks state.Blocks) error {
+func (c *cached) Apply(ctx context.Context, blocks statedb.Blocks) error {
 	var diffs []*chain.Diff
-	if err := c.State.Apply(ctx, edited(blocks, func(b *state.Block) { diffs = append(diffs, b.Diff) })); err != nil {
+	if err := c.State.Apply(ctx, edited(blocks, func(b *statedb.Block) { diffs = append(diffs, b.Diff) })); err != nil {
 		return err
 	}
 	c.mu.Lock()
@@ -226,7 +226,7 @@ type caching struct {
 	values  map[string][]byte
 }
 
-func (s caching) Apply(ctx context.Context, blocks state.Blocks) error {
+func (s caching) Apply(ctx context.Context, blocks statedb.Blocks) error {
 	for b, err := range blocks {
 		if err == nil && s.careful {
 			for w := range b.Diff.Writes() {

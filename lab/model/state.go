@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -64,7 +65,7 @@ func (s *State) Work() (diffBytes, liveBytes int64) { return 0, 0 }
 func (s *State) Plan(uint64) state.Plan { return state.Plan{} }
 
 // ApplySpilled is Apply.
-func (s *State) ApplySpilled(ctx context.Context, blocks state.Blocks, _ uint64, _ func(float64)) error {
+func (s *State) ApplySpilled(ctx context.Context, blocks statedb.Blocks, _ uint64, _ func(float64)) error {
 	return s.Apply(ctx, blocks)
 }
 
@@ -81,7 +82,7 @@ func (s *State) Reset() error {
 }
 
 // Apply moves the head over blocks, up to one with a wrong root.
-func (s *State) Apply(ctx context.Context, blocks state.Blocks) (err error) {
+func (s *State) Apply(ctx context.Context, blocks statedb.Blocks) (err error) {
 	s.head, err = s.replay(ctx, s.head, blocks)
 	s.flush()
 	return err
@@ -104,7 +105,7 @@ type branch struct {
 	head  *block
 }
 
-func (b *branch) Apply(ctx context.Context, blocks state.Blocks) (err error) {
+func (b *branch) Apply(ctx context.Context, blocks statedb.Blocks) (err error) {
 	b.head, err = b.state.replay(ctx, b.head, blocks)
 	return err
 }
@@ -132,7 +133,7 @@ func (s *State) flush() {
 	}
 }
 
-func (s *State) replay(ctx context.Context, at *block, blocks state.Blocks) (*block, error) {
+func (s *State) replay(ctx context.Context, at *block, blocks statedb.Blocks) (*block, error) {
 	for next, err := range blocks {
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return at, err
@@ -145,7 +146,7 @@ func (s *State) replay(ctx context.Context, at *block, blocks state.Blocks) (*bl
 		case b == nil || b.Header.Parent != at.Header.Hash() || next.Diff.Hash() != b.Header.DiffHash:
 			return at, fmt.Errorf("block %s is unsaved, or does not follow %s", next.Ref, at.Header.Ref())
 		case wrongRoot:
-			return at, &state.WrongRootError{Block: next.Ref, Signed: next.Root}
+			return at, &statedb.WrongRootError{Block: next.Ref, Signed: next.Root}
 		}
 		at = b
 	}
@@ -154,7 +155,7 @@ func (s *State) replay(ctx context.Context, at *block, blocks state.Blocks) (*bl
 
 func (s *State) retained(height uint64) (*block, error) {
 	if top := s.head.Header.Height; height > top || height < min(s.final, top) {
-		return nil, state.ErrNotRetained
+		return nil, statedb.ErrNotRetained
 	}
 	s.chain.mu.RLock()
 	defer s.chain.mu.RUnlock()
@@ -164,7 +165,7 @@ func (s *State) retained(height uint64) (*block, error) {
 // Read finds every key absent, at any block that the real state could read at.
 func (s *State) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error) {
 	if b, err := s.retained(at.Height); err != nil || b.Header.Hash() != at.Hash {
-		return nil, nil, state.ErrNotRetained
+		return nil, nil, statedb.ErrNotRetained
 	}
 	if prove {
 		proofs = make([][]byte, len(keys))
@@ -186,7 +187,7 @@ func (s *State) Ancestor(of chain.Ref, height uint64) (chain.Ref, error) {
 
 // Export always fails.
 func (s *State) Export(chain.Ref, proof.Prefix, int) (*proof.Chunk, error) {
-	return nil, state.ErrNotRetained
+	return nil, statedb.ErrNotRetained
 }
 
 // Remains is nil, as this state is never damaged.
@@ -214,9 +215,9 @@ func (s *State) Import(...*proof.Chunk) error { return errNoSnapshots }
 func (s *State) SaveImport() error { return nil }
 
 // Importing reports that no import is under way.
-func (s *State) Importing() (state.Progress, bool) { return state.Progress{}, false }
+func (s *State) Importing() (statedb.Progress, bool) { return statedb.Progress{}, false }
 
 // FinishImport always fails.
-func (s *State) FinishImport(context.Context, state.Blocks, chain.Ref, chain.Hash, chain.Ref) error {
+func (s *State) FinishImport(context.Context, statedb.Blocks, chain.Ref, chain.Hash, chain.Ref) error {
 	return errNoSnapshots
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/lab/scenario"
 )
@@ -57,10 +58,10 @@ func newRealDisk(n *node, held []*chain.Block, certificate *chain.Certificate) (
 	}
 	defer d.close()
 	batch := new(blockstore.Batch)
-	var blocks []state.Block
+	var blocks []statedb.Block
 	for _, b := range held[1:] {
 		batch.Puts = append(batch.Puts, blockstore.Put{Header: b.Header, Parts: blockstore.Whole, Body: b.Body, Diff: b.Diff})
-		blocks = append(blocks, state.BlockOf(b.Header, b.Diff))
+		blocks = append(blocks, statedb.BlockOf(b.Header, b.Diff))
 	}
 	if certificate != nil {
 		final := certificate.Block
@@ -69,7 +70,7 @@ func newRealDisk(n *node, held []*chain.Block, certificate *chain.Certificate) (
 		}
 		batch.Progress = &blockstore.Progress{Certificate: certificate, Final: []blockstore.Run{{Last: final.Height, Hash: final.Hash}}}
 	}
-	return d, errors.Join(cfg.Store.Commit(batch), cfg.State.Apply(context.Background(), state.Each(blocks...)))
+	return d, errors.Join(cfg.Store.Commit(batch), cfg.State.Apply(context.Background(), statedb.Each(blocks...)))
 }
 
 func (d *realDisk) open(cfg *core.Config) error {

@@ -12,7 +12,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/outage"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -107,7 +107,7 @@ func (d *Data) Check(ctx context.Context) (r Report, err error) {
 	}
 	r.Faults = stats.Damaged - d.repaired
 	r.Keys, err = d.checkState(ctx)
-	r.DamagedState = errors.Is(err, state.ErrCorrupt) || errors.Is(err, proof.ErrUnproved)
+	r.DamagedState = errors.Is(err, statedb.ErrCorrupt) || errors.Is(err, proof.ErrUnproved)
 	if r.DamagedState {
 		err = nil
 	} else if d.state.MendedAtOpen() != nil || d.stateIsMissing(p) {
@@ -117,7 +117,7 @@ func (d *Data) Check(ctx context.Context) (r Report, err error) {
 		return r, err
 	}
 	err = d.state.CheckIncoming(ctx)
-	r.incoming = errors.Is(err, state.ErrCorrupt)
+	r.incoming = errors.Is(err, statedb.ErrCorrupt)
 	if r.incoming {
 		err = nil
 	}
@@ -211,7 +211,7 @@ func (d *Data) checkState(ctx context.Context) (keys int, err error) {
 	if _, importing := d.state.Importing(); importing {
 		return 0, nil // it has no root yet, and the node checks the whole when it is complete
 	}
-	view, err := d.state.View(state.Latest)
+	view, err := d.state.View(statedb.Latest)
 	if err != nil {
 		return 0, err
 	}
@@ -309,7 +309,7 @@ func (d *Data) leaveVerdicts(verdicts []chain.Ref, damagedReached uint64) (pardo
 			if err == nil && own == block {
 				err = d.state.Unwind(block.Height - 1)
 			}
-			if errors.Is(err, state.ErrNotRetained) {
+			if errors.Is(err, statedb.ErrNotRetained) {
 				continue
 			} else if err != nil {
 				return nil, err

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 func wantSound(t *testing.T, d *Data) {
@@ -53,11 +53,11 @@ func TestAReadOnlyCheckFindsAnyLostFileAndWritesNothing(t *testing.T) {
 
 func TestAStateThatACrashLeftAtAnUnsavedBlockIsNotDamage(t *testing.T) {
 	d, head, _ := synced(t)
-	view, err := d.state.View(state.Latest)
+	view, err := d.state.View(statedb.Latest)
 	must(t, err)
-	unsaved := state.Block{Ref: chain.Ref{Height: head.Height + 1, Hash: chain.Hash{1}}, Root: view.Root, Diff: chain.NewDiff(nil)}
+	unsaved := statedb.Block{Ref: chain.Ref{Height: head.Height + 1, Hash: chain.Hash{1}}, Root: view.Root, Diff: chain.NewDiff(nil)}
 	view.Close()
-	must(t, d.state.Apply(t.Context(), func(yield func(state.Block, error) bool) { yield(unsaved, nil) }))
+	must(t, d.state.Apply(t.Context(), func(yield func(statedb.Block, error) bool) { yield(unsaved, nil) }))
 	wantSound(t, d)
 }
 

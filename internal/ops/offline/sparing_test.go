@@ -12,7 +12,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -95,7 +95,7 @@ func TestAnImportKeepsAFetchedStateWhoseBlocksAreLost(t *testing.T) {
 	must(t, err)
 	d := open(t, vfs.NewMem())
 	must(t, d.state.Import(chunk))
-	must(t, d.state.FinishImport(t.Context(), func(func(state.Block, error) bool) {}, view.Block, view.Root, view.Block))
+	must(t, d.state.FinishImport(t.Context(), func(func(statedb.Block, error) bool) {}, view.Block, view.Root, view.Block))
 	d = reopened(t, d, func() { must(t, d.FS.RemoveAll("blocks")) })
 	if _, err := d.Import(t.Context(), bytes.NewReader(file)); !errors.Is(err, errNeedsNode) {
 		t.Error(err)
@@ -118,7 +118,7 @@ func TestAnotherGenesisChangesNothingWhereTheBlocksAreLost(t *testing.T) {
 		t.Errorf("the record of the former head is %v", tip)
 	}
 	must(t, errors.Join(d.Close(), d.FS.RemoveAll("blocks"), d.FS.Remove("blocks.record0"), d.FS.Remove("blocks.record1")))
-	if _, err := Open(other); !errors.Is(err, state.ErrOtherChain) {
+	if _, err := Open(other); !errors.Is(err, statedb.ErrOtherChain) {
 		t.Fatal(err)
 	}
 }

@@ -32,6 +32,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 const (
@@ -296,7 +297,7 @@ func (a *Applier) Blame(err error) {
 
 // Verdict names the block that an error from applying Blocks shows to be invalid, and says why. If it shows none, why is nil.
 func Verdict(err error) (_ chain.Ref, why error) {
-	if wrong, ok := errors.AsType[*state.WrongRootError](err); ok {
+	if wrong, ok := errors.AsType[*statedb.WrongRootError](err); ok {
 		return wrong.Block, wrong
 	}
 	if invalid, ok := errors.AsType[*invalidBlock](err); ok {
@@ -307,7 +308,7 @@ func Verdict(err error) (_ chain.Ref, why error) {
 
 // Blocks prepares a path for the state. The blocks that it yields are checked,
 // and read from disk only as they are needed.
-func (a *Applier) Blocks(path []*node) (state.Blocks, machine.Cost) {
+func (a *Applier) Blocks(path []*node) (statedb.Blocks, machine.Cost) {
 	type item struct {
 		header  *chain.Header
 		cached  *chain.Block
@@ -322,17 +323,17 @@ func (a *Applier) Blocks(path []*node) (state.Blocks, machine.Cost) {
 			cost.ReadBytes += int(n.DiffLen)
 		}
 	}
-	return state.ReadInOrder(len(items), a.readers, func(i int) (state.Block, error) {
+	return statedb.ReadInOrder(len(items), a.readers, func(i int) (statedb.Block, error) {
 		diff, err := a.checkedDiff(items[i].header, items[i].cached, items[i].checked)
-		return state.BlockOf(items[i].header, diff), err
+		return statedb.BlockOf(items[i].header, diff), err
 	}), cost
 }
 
 // SavedBlocks is Blocks for saved headers that are not in the tree. It may be called in a job.
-func (a *Applier) SavedBlocks(line []blockstore.Entry) state.Blocks {
-	return state.ReadInOrder(len(line), a.readers, func(i int) (state.Block, error) {
+func (a *Applier) SavedBlocks(line []blockstore.Entry) statedb.Blocks {
+	return statedb.ReadInOrder(len(line), a.readers, func(i int) (statedb.Block, error) {
 		diff, err := a.checkedDiff(line[i].Header, nil, false)
-		return state.BlockOf(line[i].Header, diff), err
+		return statedb.BlockOf(line[i].Header, diff), err
 	})
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/storage"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // sideBranch is the work on a branch that leaves the state's chain. It is validated
@@ -115,7 +115,7 @@ func (a *Applier) validate(after *node, path []*node, wins bool) {
 }
 
 // advance runs in a job. It returns the branch unless that has ended.
-func (a *Applier) advance(branch storage.Branch, fork uint64, blocks state.Blocks, commit bool) (_ storage.Branch, err error) {
+func (a *Applier) advance(branch storage.Branch, fork uint64, blocks statedb.Blocks, commit bool) (_ storage.Branch, err error) {
 	if branch == nil {
 		branch, err = a.state.Branch(fork)
 		if err != nil {

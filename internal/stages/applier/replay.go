@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // Final blocks need no undo, and are applied in batches, which the state calls
@@ -82,7 +83,7 @@ func (a *Applier) replay(target *node) {
 	}
 	path, _ = takeBytes(path, int64(a.state.WindowBytes()))
 	a.beginBatch(path)
-	a.replayBatch(path, func(blocks state.Blocks) error { return a.state.Apply(a.loop.Context(), blocks) })
+	a.replayBatch(path, func(blocks statedb.Blocks) error { return a.state.Apply(a.loop.Context(), blocks) })
 }
 
 // maySpill reports whether a batch can be spilled now. That tells the next start that the
@@ -127,7 +128,7 @@ func (a *Applier) replaySpilled(path []*node) {
 	b.share = func() float64 { return float64(done.Load()) / shareUnits }
 	last := b.last.Height
 	a.loop.Log.Info("replaying a window of blocks from disk", "from", path[0].Height, "to", last)
-	a.replayBatch(path, func(blocks state.Blocks) error {
+	a.replayBatch(path, func(blocks statedb.Blocks) error {
 		return a.state.ApplySpilled(a.loop.Context(), blocks, last, func(share float64) {
 			done.Store(max(done.Load(), uint32(share*shareUnits)))
 		})
@@ -156,7 +157,7 @@ func (a *Applier) watchBatch(b *batch) {
 }
 
 // replayBatch applies a path, and has the state plan the next.
-func (a *Applier) replayBatch(path []*node, apply func(state.Blocks) error) {
+func (a *Applier) replayBatch(path []*node, apply func(statedb.Blocks) error) {
 	goal, last := a.saver.FinalRun().Last, path[len(path)-1].Height
 	bytesPerBlock := a.replayer.batch.diffBytes / int64(len(path))
 	blocks, cost := a.Blocks(path)

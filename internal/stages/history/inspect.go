@@ -10,7 +10,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // inspection reads a stretch of the head's chain from disk, from the top down,
@@ -71,7 +71,7 @@ func (d *deps) inspect(in *inspection, done func(valid bool)) {
 	cost := machine.Cost{ReadBytes: min(in.maxBytes, int(in.last-in.first+1)*blocktree.UsualBlockBytes)}
 	reorgs := d.head.Reorgs()
 	d.loop.Do(machine.Chore, cost, func() { err = in.run(d.store, d.state) }, func() {
-		if err != nil && !errors.Is(err, state.ErrNotRetained) { // finality or a reorg has overtaken it
+		if err != nil && !errors.Is(err, statedb.ErrNotRetained) { // finality or a reorg has overtaken it
 			d.loop.Log.Error("saved blocks could not be checked", "err", err)
 		}
 		done(err == nil && reorgs == d.head.Reorgs() && d.head.HasState())

@@ -11,7 +11,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // recheckHeights bounds the final headers that are in memory while a rule is applied to their blocks.
@@ -134,10 +134,10 @@ func (t *Terms) undoUnjudged(store storage.Store, st storage.State) error {
 		if err == nil {
 			err = st.Flush()
 		}
-		if errors.Is(err, state.ErrNotRetained) { // it is final, and the store has lost the record of that
+		if errors.Is(err, statedb.ErrNotRetained) { // it is final, and the store has lost the record of that
 			return cannotJudge(p, block.Height)
 		}
-		if errors.Is(err, state.ErrCorrupt) {
+		if errors.Is(err, statedb.ErrCorrupt) {
 			return nil // recovery cannot keep a state on such a block, and will meet it again
 		}
 		return err
@@ -164,7 +164,7 @@ func leaveRetired(st storage.State, retired []chain.Ref) error {
 	if err == nil {
 		err = st.Flush()
 	}
-	if errors.Is(err, state.ErrNotRetained) || errors.Is(err, state.ErrCorrupt) {
+	if errors.Is(err, statedb.ErrNotRetained) || errors.Is(err, statedb.ErrCorrupt) {
 		return nil // recovery will meet it again
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -181,8 +182,8 @@ func isValid(e blockstore.Entry) bool {
 	return e.Parts.Has(blockstore.Whole) && !e.Parts.Has(blockstore.Invalid)
 }
 
-func nothingImported(at *chain.Header) state.Progress {
-	return state.Progress{Missing: []proof.Prefix{{}}, Lowest: at.Height, Highest: at.Height}
+func nothingImported(at *chain.Header) statedb.Progress {
+	return statedb.Progress{Missing: []proof.Prefix{{}}, Lowest: at.Height, Highest: at.Height}
 }
 
 func (s *search) keepRemains(p *point) error {
@@ -216,7 +217,7 @@ func (s *search) onlyHeadIsReadable(remains *state.Remains) bool {
 
 // lowestBlock is the block from which an unfinished snapshot can be rolled forward, or nil if it
 // cannot or if that is below a height.
-func (s *search) lowestBlock(unfinished state.Progress, lowest uint64) *chain.Header {
+func (s *search) lowestBlock(unfinished statedb.Progress, lowest uint64) *chain.Header {
 	run := s.progress.Final[0]
 	if unfinished.Lowest < max(lowest, run.First) || unfinished.Highest > run.Last || s.prunedAbove(unfinished.Lowest) {
 		return nil

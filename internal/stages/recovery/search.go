@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // scanHeights is how many entries are read at once.
@@ -67,7 +68,7 @@ func (s *search) run() (p point, err error) {
 	case s.reset:
 		err = s.state.Reset()
 	case !s.mayMoveBase && s.state.Base().Height > s.progress.Applied:
-		return p, fmt.Errorf("the state was fetched at block %s, under a checkpoint of which this directory has no record: %w", s.state.Base(), state.ErrCorrupt)
+		return p, fmt.Errorf("the state was fetched at block %s, under a checkpoint of which this directory has no record: %w", s.state.Base(), statedb.ErrCorrupt)
 	case s.stepBack:
 		p, err = s.undoUnvouched()
 	}
@@ -117,7 +118,7 @@ func (s *search) undoUnvouched() (point, error) {
 	if at.Height > run.First {
 		// The steps of one block will meet any error that is in their way.
 		if fork, err := s.lastFinalAncestor(at); err == nil && fork < min(at.Height, run.Last) {
-			if err := s.state.Unwind(fork); !errors.Is(err, state.ErrNotRetained) {
+			if err := s.state.Unwind(fork); !errors.Is(err, statedb.ErrNotRetained) {
 				return point{}, err
 			}
 		}
@@ -129,7 +130,7 @@ func (s *search) undoLastBlock() (point, error) {
 	at := s.state.Head()
 	err := s.state.Unwind(at.Height - 1)
 	switch {
-	case !errors.Is(err, state.ErrNotRetained):
+	case !errors.Is(err, statedb.ErrNotRetained):
 		return point{}, err
 	case at.Height > s.progress.Final[0].Last:
 		return point{at: at, ahead: true}, nil
@@ -149,7 +150,7 @@ func (s *search) undoUnsaved() error {
 	entries, err := s.store.Entries(first, last)
 	for _, e := range entries {
 		if e.Parts.Has(blockstore.Final) && !e.Parts.Has(blockstore.Payload) {
-			if err := s.state.Unwind(e.Header.Height - 1); !errors.Is(err, state.ErrNotRetained) {
+			if err := s.state.Unwind(e.Header.Height - 1); !errors.Is(err, statedb.ErrNotRetained) {
 				return err
 			}
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/recovery"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -22,7 +22,7 @@ func TestASalvageWaitsForABlockAsLongAsItsWholeStateIsWorth(t *testing.T) {
 		p.History.SetBase(blocks[0].Header.Ref(), false)
 		p.Head.Unroot()
 		p.Head.Reroot(blocks[0].Header)
-		imported := state.Progress{Missing: []proof.Prefix{{}}, Lowest: 1, Highest: 9}
+		imported := statedb.Progress{Missing: []proof.Prefix{{}}, Lowest: 1, Highest: 9}
 		p.Snapshot.Begin(snapshot.Start{Rooted: true, Imported: imported, SalvageAt: blocks[0].Header, SalvageBytes: stateBytes})
 		for range 600 {
 			r.Heard()

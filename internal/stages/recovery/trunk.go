@@ -8,7 +8,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // The tree vouches for the state's block by holding its whole chain above finality. After a
@@ -36,7 +36,7 @@ func (s *search) checkTrunk() ([]blockstore.Entry, error) {
 		}
 	}
 	switch {
-	case errors.Is(err, state.ErrNotRetained): // the state is ahead of the saved certificates
+	case errors.Is(err, statedb.ErrNotRetained): // the state is ahead of the saved certificates
 		return nil, nil
 	case err != nil || !unread || sound <= run.Last:
 		return nil, err
@@ -49,7 +49,7 @@ func (s *search) lastFinalAncestor(at chain.Ref) (_ uint64, err error) {
 	run := s.progress.Final[0]
 	differs := func(height uint64) bool {
 		own, stateErr := s.state.Ancestor(at, height)
-		if errors.Is(stateErr, state.ErrNotRetained) { // it forgets only what is final
+		if errors.Is(stateErr, statedb.ErrNotRetained) { // it forgets only what is final
 			return false
 		}
 		final, storeErr := s.finalHeader(height)

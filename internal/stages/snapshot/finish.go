@@ -11,7 +11,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // pageHeaders is how many headers that have left memory are read back at once.
@@ -62,11 +62,11 @@ func (s *Syncer) Finish() {
 		return // a restart must find the gap or the start that goes with the new base
 	}
 	r, cost := s.newRoll(d.Lowest, top)
-	blocks := state.Blocks(r.blocks)
+	blocks := statedb.Blocks(r.blocks)
 	if d.refill != nil {
 		blocks = d.refill.narrow(blocks)
 	}
-	var progress state.Progress
+	var progress statedb.Progress
 	var importing bool
 	var err error
 	s.loop.DoState(cost, func() {
@@ -149,10 +149,10 @@ func invalidAbove(entries []blockstore.Entry, height uint64) (blocks []chain.Ref
 
 // blame deals with an error from rolling forward.
 func (s *Syncer) blame(r *roll, err error) {
-	var wrong *state.WrongRootError
+	var wrong *statedb.WrongRootError
 	if errors.As(err, &wrong) && s.download.inherited {
 		// Those chunks may have been checked under another checkpoint, or by another node.
-		err = fmt.Errorf("a snapshot that was begun earlier does not lead to the root of block %s: %w", wrong.Block, state.ErrCorrupt)
+		err = fmt.Errorf("a snapshot that was begun earlier does not lead to the root of block %s: %w", wrong.Block, statedb.ErrCorrupt)
 	}
 	if r.parent != nil { // the block must be in the tree, to be rejected or fetched again
 		s.head.Reroot(r.parent)
@@ -169,7 +169,7 @@ type roll struct {
 	syncer      *Syncer
 	run         blockstore.Run
 	first, last uint64 // that the root has passed
-	inTree      state.Blocks
+	inTree      statedb.Blocks
 
 	// If one that the root has passed is lost or invalid, these are it, with a few after it, and its parent.
 	failed []blockstore.Entry
@@ -183,12 +183,12 @@ func (s *Syncer) newRoll(lowest uint64, top *blocktree.Node) (*roll, machine.Cos
 	return &roll{syncer: s, run: s.saver.FinalRun(), first: lowest + 1, last: from.Height, inTree: inTree}, cost
 }
 
-func (r *roll) blocks(yield func(state.Block, error) bool) {
+func (r *roll) blocks(yield func(statedb.Block, error) bool) {
 	s := r.syncer
 	for first := r.first; first <= r.last; first += pageHeaders {
 		line, err := storage.ReadFinal(s.store, r.run, first, min(first+pageHeaders-1, r.last))
 		if err != nil {
-			yield(state.Block{}, err)
+			yield(statedb.Block{}, err)
 			return
 		}
 		for b, err := range s.applier.SavedBlocks(line) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -46,7 +46,7 @@ func (s *Syncer) leaveToDiffs(d *download, missing []proof.Prefix) {
 		d.refill.add(part)
 		chunks = append(chunks, &proof.Chunk{Prefix: part})
 	}
-	var progress state.Progress
+	var progress statedb.Progress
 	var err error
 	s.loop.DoState(machine.Cost{}, func() {
 		err = s.state.Import(chunks...)
@@ -54,7 +54,7 @@ func (s *Syncer) leaveToDiffs(d *download, missing []proof.Prefix) {
 	}, func() {
 		if s.loop.Succeeded(err) {
 			d.Progress = progress
-			d.salvage.lost = state.Without(d.salvage.lost, parts...)
+			d.salvage.lost = statedb.Without(d.salvage.lost, parts...)
 		}
 	})
 }
@@ -73,8 +73,8 @@ func (f *refill) needs(key []byte) bool {
 }
 
 // narrow leaves out of some blocks the writes that no part needs.
-func (f *refill) narrow(blocks state.Blocks) state.Blocks {
-	return func(yield func(state.Block, error) bool) {
+func (f *refill) narrow(blocks statedb.Blocks) statedb.Blocks {
+	return func(yield func(statedb.Block, error) bool) {
 		for b, err := range blocks {
 			if err == nil && b.Ref.Height <= f.soundAt {
 				var needed []chain.Write

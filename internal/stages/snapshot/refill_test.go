@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -28,11 +28,11 @@ func TestSoundPartsAreSparedOnlyTheWritesThatTheyReflect(t *testing.T) {
 			lost++
 		}
 	}
-	at := func(height uint64) state.Block {
-		return state.Block{Ref: chain.Ref{Height: height}, Diff: chain.NewDiff(writes)}
+	at := func(height uint64) statedb.Block {
+		return statedb.Block{Ref: chain.Ref{Height: height}, Diff: chain.NewDiff(writes)}
 	}
 	want := map[uint64]int{7: lost, 8: len(writes)}
-	for b := range f.narrow(state.Each(at(7), at(8))) {
+	for b := range f.narrow(statedb.Each(at(7), at(8))) {
 		got := 0
 		for range b.Diff.Writes() {
 			got++

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -70,11 +70,11 @@ func newSalvage(from Start, mayMoveBase bool, mostLost int) *salvage {
 	v.mostLost = cmp.Or(mostLost, maxLostParts)
 	v.proved = from.SalvageSnapshot == nil
 	if mayMoveBase {
-		v.queue = state.Without(v.queue, peersPart)
+		v.queue = statedb.Without(v.queue, peersPart)
 	}
 	if unfinished := from.SalvageSnapshot; unfinished != nil {
 		v.highest = unfinished.Highest
-		v.queue = state.Without(v.queue, unfinished.Missing...)
+		v.queue = statedb.Without(v.queue, unfinished.Missing...)
 	}
 	return v
 }
@@ -197,7 +197,7 @@ func (s *Syncer) copyChunks(d *download) {
 	cost := importCost(size)
 	cost.ReadBytes, cost.CodedBytes = size, size
 	var chunks, sound []*proof.Chunk
-	var progress state.Progress
+	var progress statedb.Progress
 	var err error
 	s.loop.DoState(cost, func() {
 		remains := s.state.Remains()

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -27,7 +27,7 @@ func salvageModel(bucketDepth uint8, oneIn int) cost {
 		lost[i] = proof.Prefix{Bits: random.Uint64(), Len: 64}.Truncate(bucketDepth).Bits
 	}
 	slices.Sort(lost)
-	v := newSalvage(Start{SalvageAt: new(chain.Header), SalvageBytes: 4 << 10 << bucketDepth, Imported: state.Progress{Missing: []proof.Prefix{{}}}}, false, 0)
+	v := newSalvage(Start{SalvageAt: new(chain.Header), SalvageBytes: 4 << 10 << bucketDepth, Imported: statedb.Progress{Missing: []proof.Prefix{{}}}}, false, 0)
 	c := cost{share: 1}
 	for len(v.untried)+len(v.queue)+len(v.unread) > 0 {
 		if c.mostOpen = max(c.mostOpen, len(v.lost)); v.waits() {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -50,7 +50,7 @@ func (p *sample) take(chunk *proof.Chunk, now time.Time) error {
 	if chunk.Height+slackBlocks < p.minHeight || !overlaps(p.missing, chunk.Prefix) {
 		return errChunkUnwanted
 	}
-	p.missing, p.Took = state.Without(p.missing, chunk.Prefix), now.Sub(p.began)
+	p.missing, p.Took = statedb.Without(p.missing, chunk.Prefix), now.Sub(p.began)
 	p.Bytes += len(chunk.Entries)
 	return nil
 }

@@ -27,7 +27,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -75,7 +75,7 @@ type Syncer struct {
 }
 
 type download struct {
-	state.Progress
+	statedb.Progress
 	floor      uint64      // see Floor
 	above      uint64      // see Start
 	judged     uint64      // see judgeHeaders
@@ -104,12 +104,12 @@ type Start struct {
 	// Rooted says that the tree's root is the lowest block that a chunk may be of, and
 	// that Imported is set. Otherwise the first chunk will choose the root.
 	Rooted   bool
-	Imported state.Progress
+	Imported statedb.Progress
 	// SalvageAt, if set, is a final block at which a damaged state of SalvageBytes can be read.
 	SalvageAt    *chain.Header
 	SalvageBytes int64
 	// SalvageSnapshot is set if that state was an unfinished snapshot. SalvageAt is then its lowest block.
-	SalvageSnapshot *state.Progress
+	SalvageSnapshot *statedb.Progress
 	// Replayable says that the node had checked every root up to SalvageAt, and could replay its
 	// own blocks. Those supply what the remains lack; see refill.go. It replays if nothing is sound.
 	Replayable bool
@@ -227,7 +227,7 @@ func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 			return 0, nil
 		}
 	}
-	return minHeight, state.Without(d.leftToPeers(), d.importing...)
+	return minHeight, statedb.Without(d.leftToPeers(), d.importing...)
 }
 
 // earlyChunk has come while the finality of its block was still on its way to disk.
@@ -329,7 +329,7 @@ func (s *Syncer) importChunk(h *chain.Header, chunk *proof.Chunk, done func(erro
 	}
 	d.anchored = true
 	d.importing = append(d.importing, chunk.Prefix)
-	var progress state.Progress
+	var progress statedb.Progress
 	var err error
 	s.loop.Do(machine.Apply, importCost(len(chunk.Entries)), func() {
 		if err = s.state.Import(chunk); err == nil {
@@ -340,7 +340,7 @@ func (s *Syncer) importChunk(h *chain.Header, chunk *proof.Chunk, done func(erro
 		if s.loop.Succeeded(err) {
 			d.Progress = progress
 			if d.salvage != nil {
-				d.salvage.lost = state.Without(d.salvage.lost, chunk.Prefix)
+				d.salvage.lost = statedb.Without(d.salvage.lost, chunk.Prefix)
 			}
 			s.saveSoon(d)
 			s.counters.BytesImported += uint64(len(chunk.Entries))

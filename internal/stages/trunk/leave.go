@@ -11,7 +11,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // errStale means that the head's chain no longer has a rival's fork, or that finality has passed it.
@@ -97,12 +97,12 @@ func (k *Keeper) switchTo(ctx context.Context, p *pursuit, from chain.Ref) error
 		return err
 	}
 	defer branch.Discard()
-	err = branch.Apply(ctx, func(yield func(state.Block, error) bool) {
+	err = branch.Apply(ctx, func(yield func(statedb.Block, error) bool) {
 		for index := range p.tops {
 			top, first := p.page(index)
 			line, err := storage.ReadLine(k.store, top, first)
 			if err != nil {
-				yield(state.Block{}, err)
+				yield(statedb.Block{}, err)
 				return
 			}
 			for b, err := range k.applier.SavedBlocks(line) {

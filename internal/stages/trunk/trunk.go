@@ -36,7 +36,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // retryTime is the wait after a read has failed, so that one which keeps failing takes little time.
@@ -146,7 +146,7 @@ func (k *Keeper) read(busy *bool, heights uint64, run func() error, then func())
 	var err error
 	k.loop.Do(machine.Read, machine.Cost{ReadBytes: int(heights) * chain.HeaderBytes}, func() { err = run() }, func() {
 		k.reads--
-		overtaken := errors.Is(err, state.ErrNotRetained) // by finality or a reorg
+		overtaken := errors.Is(err, statedb.ErrNotRetained) // by finality or a reorg
 		if overtaken || !k.loop.Succeeded(err) {
 			k.loop.After(retryTime, func() { *busy = false })
 			return

@@ -8,7 +8,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // Applied reads blocks that are, or once were, on the head's chain, for a reader
@@ -109,7 +109,7 @@ func (a Applied) Diff(h *chain.Header) (*chain.Diff, error) {
 // at the fork of a reorg for longer. It fails with ErrPruned, also if the state has left the block's branch.
 func (a Applied) Values(at chain.Ref, keys [][]byte) ([][]byte, error) {
 	values, _, err := a.state.Read(at, keys, false)
-	if errors.Is(err, state.ErrNotRetained) {
+	if errors.Is(err, statedb.ErrNotRetained) {
 		return nil, ErrPruned
 	}
 	if err != nil {

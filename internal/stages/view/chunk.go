@@ -7,7 +7,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -22,9 +22,9 @@ func (v *View) Chunk(prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
 		}
 		chunk, err := v.state.Export(p.Finalized.Ref(), prefix, proof.MaxChunkBytes)
 		switch {
-		case errors.Is(err, state.ErrCorrupt):
+		case errors.Is(err, statedb.ErrCorrupt):
 			v.damage.Store(&err)
-		case !errors.Is(err, state.ErrNotRetained):
+		case !errors.Is(err, statedb.ErrNotRetained):
 			return p.Finalized, chunk, err
 		case v.awaitNext(p, &deadline):
 			continue // finality has moved under the reader

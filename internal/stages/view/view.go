@@ -13,7 +13,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // Reasons for which a View refuses.
@@ -199,7 +199,7 @@ func (v *View) header(p *Picture, at Selector) (*chain.Header, error) {
 	default:
 		line, err = storage.ReadFinal(v.store, run, height, height)
 	}
-	if errors.Is(err, state.ErrNotRetained) { // finality or a reorg has overtaken the reader
+	if errors.Is(err, statedb.ErrNotRetained) { // finality or a reorg has overtaken the reader
 		if latest := v.latest.Load(); latest != p {
 			return v.header(latest, at)
 		}
@@ -317,10 +317,10 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 		switch {
 		case err == nil:
 			return Answer{h, v.age(p, h), v.isStale(p), values, proofs}, nil
-		case errors.Is(err, state.ErrCorrupt):
+		case errors.Is(err, statedb.ErrCorrupt):
 			v.damage.Store(&err)
 			return Answer{}, fmt.Errorf("%w: %v", ErrNotLive, err)
-		case !errors.Is(err, state.ErrNotRetained):
+		case !errors.Is(err, statedb.ErrNotRetained):
 			return Answer{}, err
 		case v.latest.Load() != p || (v.state.Head() != p.Head.Ref() && v.awaitNext(p, &deadline)):
 			// The block was replaced or finalized under the reader.

@@ -37,6 +37,12 @@ func (s *Store) WindowBytes() int {
 	return int(max(s.writer.budget.spareBytes(root)/2, s.writer.spillBytes(root)))
 }
 
+// Work is the bytes of diffs that have been applied, which rises while a call of Apply is under way,
+// and the size of the live data. It never waits.
+func (s *Store) Work() (diffBytes, liveBytes int64) {
+	return s.writer.workedBytes.Load(), s.versions.latest().extentBytes
+}
+
 // sealer completes a block whose root has just been computed. It is nil for blocks that have theirs.
 type sealer func(b *Block, root chain.Hash) error
 

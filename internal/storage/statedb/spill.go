@@ -215,6 +215,7 @@ func (p *spilledPass) read(records []spilledRecord, from, to int32) (blocks []in
 			at += size
 		}
 		p.sources = append(p.sources, data[start:end])
+		p.writer.workedBytes.Add(int64(end - start))
 	}
 	return blocks, p.ctx.Err()
 }

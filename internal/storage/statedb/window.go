@@ -35,7 +35,9 @@ func (w *writer) inWindows(ctx context.Context, l line, blocks Blocks, final uin
 		if err == nil && len(win.blocks) > 0 {
 			err = l.advance(func(v *version) (*version, error) { return next(v, &win) })
 		}
-		if win.spill != nil {
+		if win.spill == nil {
+			w.workedBytes.Add(int64(win.diffBytes))
+		} else {
 			err = cmp.Or(err, w.directory.removeSpill(win.spill))
 			if err == nil { // there was no room for two trees
 				err = l.advance(w.reloaded)

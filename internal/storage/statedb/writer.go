@@ -23,6 +23,7 @@ type writer struct {
 	pageCacheBytes int64
 	onMove         func(window bool) error // called without mu
 	prefetched     atomic.Pointer[prefetched]
+	workedBytes    atomic.Int64 // see Store.Work
 
 	mu          sync.Mutex
 	workers     *workers

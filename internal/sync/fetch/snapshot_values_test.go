@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/proof"
@@ -39,7 +40,7 @@ func newValueCutter(t *testing.T, largeValues, smallValues int) *valueCutter {
 	if err != nil {
 		t.Fatal(err)
 	}
-	view, err := store.View(state.Latest)
+	view, err := store.View(statedb.Latest)
 	if err != nil {
 		t.Fatal(err)
 	}
