@@ -19,7 +19,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
@@ -71,7 +71,7 @@ func TestAStateOfAnotherLaunchIsAWrongSetting(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
 	home := newPlace(t, writeGenesis(t, refchain.NewNetwork(1).Genesis))
-	other, err := state.Open(state.Options{FS: vfs.Default, Dir: filepath.Join(home.datadir, "state"), Genesis: chain.Ref{Hash: chain.Hash{1}}})
+	other, err := statedb.Open(statedb.Options{FS: vfs.Default, Dir: filepath.Join(home.datadir, "state"), Genesis: chain.Ref{Hash: chain.Hash{1}}})
 	check(t, err)
 	check(t, other.Import(&proof.Chunk{Height: 1}))
 	check(t, other.Close())

@@ -23,7 +23,6 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
 )
@@ -168,7 +167,7 @@ func (n *Node) openDisk(policies *core.Config, locked func() error) error {
 			return err
 		}
 	}
-	tree, err := storage.OpenState(state.Options{
+	tree, err := storage.OpenState(statedb.Options{
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, StateDir), Genesis: genesis,
 		MemoryBytes: cfg.stateBytes(), Workers: cfg.Cores, Log: cfg.Log,
 	})

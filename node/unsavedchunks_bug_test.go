@@ -9,13 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // chunkBugSavedShare is how much of a snapshot a power cut would leave.
 func chunkBugSavedShare(t *testing.T, cut vfs.FS, dir string) float64 {
-	s, err := state.Open(state.Options{FS: cut, Dir: dir, Genesis: keys.Genesis.Block().Header.Ref(), Inline: true})
+	s, err := statedb.Open(statedb.Options{FS: cut, Dir: dir, Genesis: keys.Genesis.Block().Header.Ref(), Inline: true})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
@@ -125,7 +124,7 @@ func (s *Sequencer) restoreEngine(ctx context.Context, tip *chain.Header) error 
 	return s.engine.Restore(ctx, tip, pairsOf(view))
 }
 
-func pairsOf(view *state.View) iter.Seq2[chain.Write, error] {
+func pairsOf(view *statedb.View) iter.Seq2[chain.Write, error] {
 	return func(yield func(chain.Write, error) bool) {
 		for left := []proof.Prefix{{}}; len(left) > 0; {
 			chunk, err := view.Export(left[0], restoreBytes)

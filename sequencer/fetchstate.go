@@ -7,7 +7,6 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -32,7 +31,7 @@ type stateSource interface {
 // Each chunk is of the block that is final when it is read, and those before it are at once rolled
 // forward to that block. So it holds one chunk at a time, and however long it takes, the node need only keep
 // the blocks that become final between two chunks.
-func fetchState(ctx context.Context, node stateSource, genesis *chain.Genesis, store *state.Store) (*chain.Header, error) {
+func fetchState(ctx context.Context, node stateSource, genesis *chain.Genesis, store *statedb.Store) (*chain.Header, error) {
 	f := stateFetch{node, genesis, store}
 	_, resume := store.Importing()
 	for attempt := 1; ; attempt++ {
@@ -51,7 +50,7 @@ func fetchState(ctx context.Context, node stateSource, genesis *chain.Genesis, s
 type stateFetch struct {
 	node    stateSource
 	genesis *chain.Genesis
-	store   *state.Store
+	store   *statedb.Store
 }
 
 func (f stateFetch) run(ctx context.Context, resume bool) (header *chain.Header, err error) {

@@ -15,7 +15,6 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
@@ -27,7 +26,7 @@ type pruningSource struct {
 	refchain.Network
 	t      *testing.T
 	random *rand.Rand
-	state  *state.Store
+	state  *statedb.Store
 	blocks []*chain.Block
 	step   int // blocks that become final before each chunk
 	chunks int // served so far
@@ -49,8 +48,8 @@ func (n *pruningSource) must(err error) {
 	}
 }
 
-func (n *pruningSource) open(fs vfs.FS) *state.Store {
-	store, err := state.Open(state.Options{FS: fs, Dir: "state", Genesis: n.Genesis.Block().Header.Ref(), Workers: 1, Inline: true})
+func (n *pruningSource) open(fs vfs.FS) *statedb.Store {
+	store, err := statedb.Open(statedb.Options{FS: fs, Dir: "state", Genesis: n.Genesis.Block().Header.Ref(), Workers: 1, Inline: true})
 	n.must(err)
 	return store
 }
@@ -98,7 +97,7 @@ func (n *pruningSource) StateChunk(_ context.Context, prefix proof.Prefix) (*cha
 }
 
 // fetchWhole fails unless a fetch leaves a store with every key of the node's, and able to follow it.
-func (n *pruningSource) fetchWhole(store *state.Store) {
+func (n *pruningSource) fetchWhole(store *statedb.Store) {
 	n.t.Helper()
 	header, err := fetchState(n.t.Context(), n, n.Genesis, store)
 	n.must(err)
@@ -113,7 +112,7 @@ func (n *pruningSource) fetchWhole(store *state.Store) {
 	n.must(errors.Join(store.Apply(n.t.Context(), statedb.Each(statedb.BlockOf(next.Header, next.Diff))), store.Scrub(n.t.Context())))
 }
 
-func (n *pruningSource) entries(store *state.Store) []byte {
+func (n *pruningSource) entries(store *statedb.Store) []byte {
 	view, err := store.View(statedb.Latest)
 	n.must(err)
 	defer view.Close()
@@ -123,7 +122,7 @@ func (n *pruningSource) entries(store *state.Store) []byte {
 }
 
 // fetchPart leaves a store with three chunks.
-func (n *pruningSource) fetchPart(store *state.Store) {
+func (n *pruningSource) fetchPart(store *statedb.Store) {
 	n.t.Helper()
 	last := n.chunks + 3
 	n.alter = func(h *chain.Header, _ *proof.Chunk) (*chain.Header, error) {
@@ -139,7 +138,7 @@ func (n *pruningSource) fetchPart(store *state.Store) {
 }
 
 // oldState is durably at block 5, with its undo.
-func (n *pruningSource) oldState(fs vfs.FS) *state.Store {
+func (n *pruningSource) oldState(fs vfs.FS) *statedb.Store {
 	store := n.open(fs)
 	for _, b := range n.blocks[1:6] {
 		n.must(store.Apply(n.t.Context(), statedb.Each(statedb.BlockOf(b.Header, b.Diff))))

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
@@ -18,7 +17,7 @@ var errLostBranch = errors.New("the state cannot be unwound from a branch that h
 func (s *Sequencer) follow(ctx context.Context, r *route, final uint64) error {
 	if _, interrupted := s.state.Importing(); !interrupted {
 		err := s.replay(ctx, r, final)
-		if errors.Is(err, errLostBranch) || s.state.FoundDamage() {
+		if errors.Is(err, errLostBranch) || s.state.Damage() != nil {
 			if s.member != nil {
 				s.member.forgetting.Lock() // so that no save meets a closed state
 				defer s.member.forgetting.Unlock()
@@ -49,7 +48,7 @@ func (s *Sequencer) follow(ctx context.Context, r *route, final uint64) error {
 func (s *Sequencer) resetState() (err error) {
 	s.cfg.Log.Warn("building the state again, since it is damaged or of a branch that has lost")
 	if s.cfg.Dir != "" {
-		err = state.Reset(s.cfg.FS, s.cfg.Dir)
+		err = statedb.Reset(s.cfg.FS, s.cfg.Dir)
 	}
 	s.state, s.sharedFinal = nil, 0
 	if err == nil {

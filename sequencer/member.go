@@ -11,7 +11,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -238,7 +238,7 @@ func (m *member) settle(ctx context.Context, tip *chain.Header) error {
 }
 
 // forget saves the state if it must, and then drops the final blocks. That can outlast many blocks, so none waits for it.
-func (m *member) forget(store *state.Store, final uint64) {
+func (m *member) forget(store *statedb.Store, final uint64) {
 	defer m.forgetting.Unlock()
 	if final > store.Durable().Height {
 		m.saveErr = store.Flush()

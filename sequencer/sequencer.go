@@ -67,7 +67,6 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/seal"
@@ -150,7 +149,7 @@ type Config struct {
 // Sequencer extends one chain. It and its open block are for one goroutine at a time.
 type Sequencer struct {
 	cfg     Config
-	state   *state.Store
+	state   *statedb.Store
 	journal *journal.Journal // with NoJournal it is in memory, and gets no blocks
 	source  stateSource      // nil if no state may be fetched
 	member  *member          // nil for a lone signer
@@ -218,7 +217,7 @@ func Open(ctx context.Context, cfg Config) (*Sequencer, error) {
 // checkDirs refuses directories of another chain or version, before either is written to.
 func (c *Config) checkDirs() (err error) {
 	if c.Dir != "" {
-		err = state.CheckCompatible(c.FS, c.Genesis.Block().Header.Hash(), c.Dir)
+		err = statedb.CheckCompatible(c.FS, c.Genesis.Block().Header.Hash(), c.Dir)
 	}
 	if c.Journal != "" {
 		err = errors.Join(err, journal.CheckChain(c.FS, c.Journal, c.Genesis))
@@ -257,7 +256,7 @@ func (s *Sequencer) openState() error {
 	if dir == "" {
 		fs, dir = vfs.NewMem(), "state"
 	}
-	store, err := state.Open(state.Options{FS: fs, Dir: dir, Genesis: s.cfg.Genesis.Block().Header.Ref()})
+	store, err := statedb.Open(statedb.Options{FS: fs, Dir: dir, Genesis: s.cfg.Genesis.Block().Header.Ref()})
 	if err == nil {
 		s.state = store
 	}

@@ -16,7 +16,6 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/hugepages"
 	"github.com/tessel-network/tessel/node"
@@ -49,7 +48,7 @@ func (c *partsCommand) Run() error {
 	debug.SetGCPercent(-1)
 	hugepages.Prefer(320 << 20)
 	wall, cpu := map[[2]int][]time.Duration{}, map[[2]int][]time.Duration{}
-	err = withState(dir, defaultStateMB<<20, func(tree *state.Store) (err error) {
+	err = withState(dir, defaultStateMB<<20, func(tree *statedb.Store) (err error) {
 		for i := 0; i < min(c.Rounds*len(splits), len(p.Roots)) && err == nil; i++ {
 			_, diff := p.Workload.Next(refchain.Full)
 			b := statedb.Block{Ref: chain.Ref{Height: p.Workload.Height}, Root: p.Roots[i], Diff: chain.DiffOf(diff.Bytes())}
@@ -76,7 +75,7 @@ func (c *partsCommand) Run() error {
 }
 
 // passes applies runs of a block's writes speculatively, and then the block.
-func passes(tree *state.Store, b statedb.Block, split []int) (work []func() error) {
+func passes(tree *statedb.Store, b statedb.Block, split []int) (work []func() error) {
 	var chunks [][]byte
 	from, to := 0, 0
 	for w := range b.Diff.Writes() {

@@ -16,7 +16,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -107,7 +107,7 @@ func readHeaders(store *blockstore.Store) ([]*chain.Header, error) {
 func (c *prepareCommand) addHistory(store *blockstore.Store) error {
 	const stateBytesPerBlock = 200 << 10 // of a window, with room to spare
 	batch := max(5000, c.History/24)
-	return withState(c.Dir, batch*stateBytesPerBlock, func(tree *state.Store) (err error) {
+	return withState(c.Dir, batch*stateBytesPerBlock, func(tree *statedb.Store) (err error) {
 		tree.Finalize(uint64(c.History))
 		for done := 0; done < c.History && err == nil; done += batch {
 			err = c.extend(store, tree, oldBlocks, min(batch, c.History-done), blockstore.Header)
@@ -120,7 +120,7 @@ func (c *prepareCommand) addHistory(store *blockstore.Store) error {
 func (c *prepareCommand) addFullBlocks(store *blockstore.Store) error {
 	// Only the last blocks are kept whole.
 	keptFrom := c.workload.Height + uint64(max(0, c.Full-keptBlocks)) + 1
-	err := withState(c.Dir, c.StateMB<<20, func(tree *state.Store) (err error) {
+	err := withState(c.Dir, c.StateMB<<20, func(tree *statedb.Store) (err error) {
 		for done := 0; done < c.Full && err == nil; done++ {
 			parts := blockstore.Whole
 			if c.workload.Height+1 < keptFrom {
@@ -148,8 +148,8 @@ func openBlocks(dir string) (*blockstore.Store, error) {
 	return blockstore.Open(blockstore.Options{FS: vfs.Default, Dir: filepath.Join(dir, node.BlocksDir), Genesis: network.Genesis.Block().Header.Hash()})
 }
 
-func withState(dir string, memoryBytes int, f func(*state.Store) error) error {
-	tree, err := state.Open(state.Options{FS: vfs.Default, Dir: filepath.Join(dir, node.StateDir),
+func withState(dir string, memoryBytes int, f func(*statedb.Store) error) error {
+	tree, err := statedb.Open(statedb.Options{FS: vfs.Default, Dir: filepath.Join(dir, node.StateDir),
 		Genesis: network.Genesis.Block().Header.Ref(), MemoryBytes: memoryBytes})
 	if err != nil {
 		return err
@@ -158,7 +158,7 @@ func withState(dir string, memoryBytes int, f func(*state.Store) error) error {
 }
 
 // extend signs, applies and saves so many blocks.
-func (c *prepareCommand) extend(store *blockstore.Store, tree *state.Store, shape refchain.Shape, n int, parts blockstore.Parts) error {
+func (c *prepareCommand) extend(store *blockstore.Store, tree *statedb.Store, shape refchain.Shape, n int, parts blockstore.Parts) error {
 	bodies, diffs := generate(&c.workload, shape, n)
 	var batch blockstore.Batch
 	err := tree.Produce(context.Background(), diffs, func(i int, root chain.Hash) (chain.Ref, error) {
@@ -195,7 +195,7 @@ func (c *prepareCommand) writePlan() error {
 		return err
 	}
 	_, diffs := generate(&c.workload, refchain.Full, futureBlocks)
-	err := withState(scratch, 4<<30, func(tree *state.Store) error {
+	err := withState(scratch, 4<<30, func(tree *statedb.Store) error {
 		tree.Finalize(c.workload.Height)
 		return tree.Produce(context.Background(), diffs, func(i int, root chain.Hash) (chain.Ref, error) {
 			p.Roots = append(p.Roots, root)

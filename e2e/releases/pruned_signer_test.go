@@ -16,7 +16,6 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
@@ -35,7 +34,7 @@ func TestASignerWithNoUsableStateOpensOnANodeThatLacksOldBlocks(t *testing.T) {
 		"with its Dir gone":   {"pruned", 61, func(t *testing.T, u unpacked) { u.remove(t, "sequencer/state") }},
 		"with an old Dir": {"pruned", 61, func(t *testing.T, u unpacked) {
 			u.remove(t, "sequencer/state")
-			old, err := state.Open(state.Options{FS: vfs.Default, Dir: u.path("sequencer/state"), Genesis: u.Blocks[0].Header.Ref()})
+			old, err := statedb.Open(statedb.Options{FS: vfs.Default, Dir: u.path("sequencer/state"), Genesis: u.Blocks[0].Header.Ref()})
 			check(t, err)
 			check(t, old.Apply(t.Context(), statedb.Each(statedb.BlockOf(u.Blocks[1].Header, u.Blocks[1].Diff))))
 			check(t, old.Close())

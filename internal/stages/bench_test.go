@@ -15,7 +15,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -44,7 +44,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer store.Close()
-	tree, err := storage.OpenState(state.Options{FS: vfs.Default, Dir: b.TempDir(), Genesis: genesis.Ref(), Workers: 1})
+	tree, err := storage.OpenState(statedb.Options{FS: vfs.Default, Dir: b.TempDir(), Genesis: genesis.Ref(), Workers: 1})
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -102,7 +102,7 @@ func BenchmarkScrub(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer store.Close()
-	tree, err := storage.OpenState(state.Options{FS: vfs.Default, Dir: b.TempDir(), Genesis: w.genesis.ref(), Workers: 1})
+	tree, err := storage.OpenState(statedb.Options{FS: vfs.Default, Dir: b.TempDir(), Genesis: w.genesis.ref(), Workers: 1})
 	if err != nil {
 		b.Fatal(err)
 	}

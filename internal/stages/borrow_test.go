@@ -10,7 +10,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -27,7 +27,7 @@ func TestAPowerCutAnywhereInASalvageThatBorrowsFilesLosesNothing(t *testing.T) {
 	finish := func(n *node) (fetched int) {
 		n.damaged = true
 		withNeitherRoomNorLinks(n)
-		importing := len(state.Reached(n.fs, "state")) == 0
+		importing := len(statedb.Reached(n.fs, "state")) == 0
 		n.mustBoot()
 		if err := n.state.DamageAtOpen(); importing && err != nil {
 			t.Errorf("a power cut is reported as damage: %v", err)
@@ -63,7 +63,7 @@ func TestAStateThatHasBorrowedFilesOwnsThemOnceItIsWhole(t *testing.T) {
 		n := newNode(t, first.world, c.fs, first.config)
 		n.promises = c.promises
 		withNeitherRoomNorLinks(n)
-		isOldState := slices.Contains(state.Reached(n.fs, "state"), tip.ref())
+		isOldState := slices.Contains(statedb.Reached(n.fs, "state"), tip.ref())
 		n.mendAlone(tip, 56)
 		if err := n.state.DamageAtOpen(); err != nil && !isOldState && i%3 != 1 {
 			t.Fatalf("cut %d is reported as damage: %v", i, err)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 func TestAStateThatIsEmptiedAtTheStartSaysWhichFileWasAtFault(t *testing.T) {
@@ -37,7 +37,7 @@ func TestAStateThatIsEmptiedAtTheStartSaysWhichFileWasAtFault(t *testing.T) {
 				t.Fatal(err)
 			}
 			var log bytes.Buffer
-			d, err := storage.OpenState(state.Options{FS: n.fs, Dir: "state", Genesis: w.genesis.ref(), Log: slog.New(slog.NewTextHandler(&log, nil))})
+			d, err := storage.OpenState(statedb.Options{FS: n.fs, Dir: "state", Genesis: w.genesis.ref(), Log: slog.New(slog.NewTextHandler(&log, nil))})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -51,7 +51,7 @@ func TestAStateThatIsEmptiedAtTheStartSaysWhichFileWasAtFault(t *testing.T) {
 
 // Only the race detector can fail this.
 func TestTheHeadAndTheWorkCanBeAskedForWhileTheStateIsEmptied(t *testing.T) {
-	d, err := storage.OpenState(state.Options{FS: vfs.NewMem(), Dir: "state", Inline: true})
+	d, err := storage.OpenState(statedb.Options{FS: vfs.NewMem(), Dir: "state", Inline: true})
 	if err != nil {
 		t.Fatal(err)
 	}

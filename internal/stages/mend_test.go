@@ -17,7 +17,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -49,7 +49,7 @@ func TestALostOrDamagedCheckpointFileIsReportedAndCostsNothing(t *testing.T) {
 			n.stop()
 			harm(path)
 			var log bytes.Buffer
-			d, err := storage.OpenState(state.Options{FS: n.fs, Dir: "state", Genesis: n.world.genesis.ref(), Log: slog.New(slog.NewTextHandler(&log, nil))})
+			d, err := storage.OpenState(statedb.Options{FS: n.fs, Dir: "state", Genesis: n.world.genesis.ref(), Log: slog.New(slog.NewTextHandler(&log, nil))})
 			if err = errors.Join(err, d.Close()); err != nil {
 				t.Fatal(err)
 			}

@@ -20,7 +20,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
@@ -33,7 +33,7 @@ func statusAfterStart(t *testing.T, fs vfs.FS, dir string, config stages.Config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	st, err := storage.OpenState(state.Options{FS: fs, Dir: dir + "/state", Genesis: genesis, MemoryBytes: 1 << 20, Workers: 1, Inline: true})
+	st, err := storage.OpenState(statedb.Options{FS: fs, Dir: dir + "/state", Genesis: genesis, MemoryBytes: 1 << 20, Workers: 1, Inline: true})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // promises are what a node has told the outside, and must keep across a crash.
@@ -110,7 +111,7 @@ func (n *node) open() (err error) {
 	if n.store, err = storage.OpenStore(blockstore.Options{FS: n.fs, Dir: "blocks", Genesis: genesis.Hash, SegmentBytes: 8 << 10}, "state"); err != nil {
 		return err
 	}
-	if n.state, err = storage.OpenState(state.Options{FS: sizedDisk{n.fs, n}, Dir: "state", Genesis: genesis, MemoryBytes: 1 << 20, Workers: 1, Inline: true}); err != nil {
+	if n.state, err = storage.OpenState(statedb.Options{FS: sizedDisk{n.fs, n}, Dir: "state", Genesis: genesis, MemoryBytes: 1 << 20, Workers: 1, Inline: true}); err != nil {
 		return err
 	}
 	n.beginRun()

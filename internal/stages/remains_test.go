@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -128,7 +128,7 @@ func TestAPowerCutAnywhereInTheRepairOfAnUnfinishedSnapshotEndsInTheRightState(t
 // leaveOnlyRemainsOf starts a node that has no state, but an unfinished snapshot that was set aside.
 func (n *node) leaveOnlyRemainsOf(chunks ...*proof.Chunk) {
 	n.loseState()
-	remains, err := state.Open(state.Options{FS: n.fs, Dir: "state/damaged", Genesis: n.world.genesis.ref(), Inline: true})
+	remains, err := statedb.Open(statedb.Options{FS: n.fs, Dir: "state/damaged", Genesis: n.world.genesis.ref(), Inline: true})
 	if err != nil {
 		n.t.Fatal(err)
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // The disk runs short after the last chunk, when the state has yet to go from block 70 to block 80.
@@ -17,7 +17,7 @@ func TestBugRollingForwardTakesTheRoomOfADamagedStateThatWasKept(t *testing.T) {
 	short, rolledBeside := false, false
 	n.fs = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if _, err := disk.Stat("state/damaged"); short && err == nil && strings.HasPrefix(op.Path, "state") {
-			rolledBeside = rolledBeside || len(state.Reached(disk, "state")) > 0
+			rolledBeside = rolledBeside || len(statedb.Reached(disk, "state")) > 0
 		}
 		return nil
 	}))
@@ -28,7 +28,7 @@ func TestBugRollingForwardTakesTheRoomOfADamagedStateThatWasKept(t *testing.T) {
 	n.certify(tip)
 	at, chunk := from.chunk(tip.Header.Height, missing[0])
 	n.OfferChunk(at, chunk, func(error) {
-		short, n.free = len(state.Reached(disk, "state")) == 0, func() int64 { return 1 << 10 }
+		short, n.free = len(statedb.Reached(disk, "state")) == 0, func() int64 { return 1 << 10 }
 	})
 	n.serve()
 	if !short || at != tip.ref() {

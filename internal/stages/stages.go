@@ -68,6 +68,7 @@ type Stages struct {
 
 	genesis  *chain.Header
 	terms    recovery.Terms
+	state    storage.State
 	loop     *loop.Loop
 	tree     *blocktree.Tree
 	head     *blocktree.Head
@@ -110,7 +111,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 			"checkpoint", progress.Checkpoint)
 	}
 
-	s := &Stages{genesis: genesis.Header, terms: terms, startedDamaged: startedDamaged}
+	s := &Stages{genesis: genesis.Header, terms: terms, state: st, startedDamaged: startedDamaged}
 	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
 	s.tree = blocktree.New(s.genesis)
 	s.head = blocktree.NewHead(s.loop, s.tree)
@@ -169,7 +170,7 @@ func (s *Stages) work() {
 
 	// The state has one job at a time, so these are in order of priority: nothing is
 	// built on a state that is damaged or not yet found.
-	if err := s.view.TakeDamage(); err != nil && s.head.HasState() {
+	if err := cmp.Or(s.view.TakeDamage(), s.state.Damage()); err != nil && s.head.HasState() {
 		s.handleError(err)
 	}
 	s.trunk.Leave()

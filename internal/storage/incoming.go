@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/proof"
@@ -29,7 +28,7 @@ const incomingDamaged = "an unfinished snapshot of the state is damaged, and its
 func (d *OnDisk) incomingPath() string { return d.options.FS.PathJoin(d.options.Dir, incomingDir) }
 
 // current is the options of the store in use.
-func (d *OnDisk) current() state.Options {
+func (d *OnDisk) current() statedb.Options {
 	o := d.options
 	if d.incoming {
 		o.Dir = d.incomingPath()
@@ -50,7 +49,7 @@ func (d *OnDisk) KeepAside() error {
 	}
 	d.incoming = true
 	err := d.open()
-	if errors.Is(d.noteDamage(err), statedb.ErrCorrupt) {
+	if errors.Is(err, statedb.ErrCorrupt) {
 		d.report(incomingDamaged, err)
 		return d.reset()
 	}
@@ -75,7 +74,7 @@ func (d *OnDisk) CheckIncoming(ctx context.Context) error {
 	}
 	o := d.options
 	o.Dir = d.incomingPath()
-	store, err := state.Open(o)
+	store, err := statedb.Open(o)
 	if err != nil {
 		return err
 	}
@@ -90,28 +89,14 @@ func (d *OnDisk) ResetIncoming() error {
 	if exists, err := d.hasIncoming(); !exists || d.incoming {
 		return err
 	}
-	files, dir := d.options.FS, d.incomingPath()
-	if err := state.SetSnapshotAside(files, dir, files.PathJoin(dir, remainsDir)); err != nil {
-		return err
-	}
-	return state.Reset(files, dir)
+	return statedb.Reset(d.options.FS, d.incomingPath())
 }
 
 // Import implements State. The last chunk is durable when it returns, so that a
 // restart after the base has been chosen can finish without any peer.
 func (d *OnDisk) Import(chunks ...*proof.Chunk) error {
-	if d.remainsBytes > 0 && d.remainsCrowd() { // open or kept, they give way to peers' chunks
-		if err := d.DropRemains(); err != nil {
-			return d.noteDamage(err)
-		}
-	}
-	return d.imported(d.Store().Import(chunks...))
-}
-
-// imported follows an import, with its error.
-func (d *OnDisk) imported(err error) error {
-	if err != nil {
-		return d.noteDamage(err)
+	if err := d.Store().Import(chunks...); err != nil {
+		return err
 	}
 	if p, _ := d.Importing(); len(p.Missing) > 0 {
 		return nil
@@ -131,13 +116,12 @@ func (d *OnDisk) SaveImport() error {
 
 // FinishImport implements State.
 func (d *OnDisk) FinishImport(ctx context.Context, blocks statedb.Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error {
-	if err := d.Store().FinishImport(ctx, d.makingRoom(blocks), end, root, base); err != nil || !d.incoming {
-		return d.noteDamage(err)
+	if err := d.Store().FinishImport(ctx, blocks, end, root, base); err != nil || !d.incoming {
+		return err
 	}
 	d.swap.Lock()
 	defer d.swap.Unlock()
 	d.closed = true
-	d.closeRemains()
 	if err := d.Store().Close(); err != nil {
 		return err
 	}
@@ -158,11 +142,7 @@ func (d *OnDisk) resumePromotion() error {
 	}
 	o := d.options
 	o.Dir = d.incomingPath()
-	var err error
-	if d.incomingMended, err = d.mendCheckpoint(o.Dir); err != nil {
-		return err
-	}
-	store, err := state.Open(o)
+	store, err := statedb.Open(o)
 	if errors.Is(err, statedb.ErrCorrupt) {
 		d.report(incomingDamaged, err)
 		return nil // KeepAside sets it aside, or DropIncoming deletes it
@@ -193,9 +173,6 @@ func (d *OnDisk) promote() error {
 		return err
 	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		if name == remainsDir {
-			continue
-		}
 		if err := durable.LinkOrCopy(files, files.PathJoin(d.incomingPath(), name), files.PathJoin(dir, name)); err != nil {
 			return err
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -44,7 +43,7 @@ func TestAKillAmidTheRemovalOfAPromotedSnapshotIsNotTakenForDamage(t *testing.T)
 	}
 	for file := 0; ; file++ {
 		disk := &killedAmidRemoval{FS: vfs.NewMem(), file: file}
-		d, err := OpenState(state.Options{FS: disk, Dir: "state", Inline: true})
+		d, err := OpenState(statedb.Options{FS: disk, Dir: "state", Inline: true})
 		if err := errors.Join(err, fetch(d, 1), d.KeepAside()); err != nil {
 			t.Fatal(err)
 		}
@@ -55,7 +54,7 @@ func TestAKillAmidTheRemovalOfAPromotedSnapshotIsNotTakenForDamage(t *testing.T)
 			return
 		}
 		var log bytes.Buffer
-		d, err = OpenState(state.Options{FS: disk.FS, Dir: "state", Inline: true, Log: slog.New(slog.NewTextHandler(&log, nil))})
+		d, err = OpenState(statedb.Options{FS: disk.FS, Dir: "state", Inline: true, Log: slog.New(slog.NewTextHandler(&log, nil))})
 		if err != nil || d.Head() != at(9) || log.Len() > 0 {
 			t.Fatalf("without file %d: %v, %s", file, err, &log)
 		}
@@ -72,7 +71,7 @@ type withoutLinks struct{ vfs.FS }
 func (withoutLinks) Link(string, string) error { return syscall.EPERM }
 
 func TestASnapshotIsPromotedOnADiskWithoutHardLinks(t *testing.T) {
-	d, err := OpenState(state.Options{FS: withoutLinks{vfs.NewMem()}, Dir: "state", Inline: true})
+	d, err := OpenState(statedb.Options{FS: withoutLinks{vfs.NewMem()}, Dir: "state", Inline: true})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -20,23 +20,15 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
-// releasedNote is a file in which release d759740e noted damage.
-const releasedNote = "damage-found"
-
-// OnDisk is the real State: a state.Store that can be emptied while in use.
+// OnDisk is the real State: a statedb.Store that can be emptied while in use.
 type OnDisk struct {
-	options state.Options
-	store   atomic.Pointer[state.Store] // replaced by Reset
-	damage  error                       // for which OpenState emptied the state
-	mended  error                       // see MendedAtOpen
-	absent  bool                        // see WasAbsent
-	logged  atomic.Bool                 // some damage has been
-	remains *state.Remains              // nil unless those in a remainsDir are open
-	// remainsBytes is the size of the state that they were, once they have been opened.
-	remainsBytes   int64
-	incomingMended error // see IncomingMendedAtOpen
-	// snapshotDamaged says that the next reset is for damage, and not because a snapshot is unwanted.
-	snapshotDamaged bool
+	options        statedb.Options
+	store          atomic.Pointer[statedb.Store] // replaced by Reset
+	damage         error                         // for which OpenState emptied the state
+	mended         error                         // see MendedAtOpen
+	absent         bool                          // see WasAbsent
+	logged         atomic.Bool                   // some damage has been
+	incomingMended error                         // see IncomingMendedAtOpen
 
 	// swap is held for reading while a view is open, so that its files stay open.
 	swap     sync.RWMutex
@@ -48,12 +40,12 @@ type OnDisk struct {
 // Opening either store writes to the directory, so this must come before both.
 func CheckChain(fs vfs.FS, blocksDir, stateDir string, genesis chain.Hash) error {
 	incoming := fs.PathJoin(stateDir, incomingDir)
-	err := cmp.Or(blockstore.CheckCompatible(fs, genesis, blocksDir), state.CheckCompatible(fs, genesis, stateDir), state.CheckCompatible(fs, genesis, incoming))
+	err := cmp.Or(blockstore.CheckCompatible(fs, genesis, blocksDir), statedb.CheckCompatible(fs, genesis, stateDir), statedb.CheckCompatible(fs, genesis, incoming))
 	if err != nil || blockstore.NamesItsChain(fs, blocksDir) {
 		return err
 	}
-	// The block store would become this chain's, so even a state that was set aside has a say.
-	return state.CheckChain(fs, genesis, stateDir, fs.PathJoin(stateDir, remainsDir), incoming, fs.PathJoin(incoming, remainsDir))
+	// The block store would become this chain's, so even the worse copy of a manifest has a say.
+	return statedb.CheckChain(fs, genesis, stateDir, incoming)
 }
 
 // OpenStore opens the block store of a state, and must have succeeded before OpenState is called.
@@ -71,7 +63,7 @@ func fileOfState(files vfs.FS, dir string) (path string, _ error) {
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		if state.IsOwnFile(name) || slices.Contains([]string{remainsDir, incomingDir}, name) {
+		if statedb.IsOwnFile(name) || name == incomingDir {
 			path = files.PathJoin(dir, name)
 		}
 	}
@@ -80,7 +72,7 @@ func fileOfState(files vfs.FS, dir string) (path string, _ error) {
 
 // OpenState opens the state. One that is corrupt is reported and emptied, and
 // the stages then build it again.
-func OpenState(o state.Options) (*OnDisk, error) {
+func OpenState(o statedb.Options) (*OnDisk, error) {
 	files := outage.Fence(o.FS, o.Dir)
 	o.FS = files
 	d, err := openState(o)
@@ -91,7 +83,7 @@ func OpenState(o state.Options) (*OnDisk, error) {
 	return d, err
 }
 
-func openState(o state.Options) (*OnDisk, error) {
+func openState(o statedb.Options) (*OnDisk, error) {
 	d := &OnDisk{options: o, closed: true}
 	if err := d.resumePromotion(); err != nil {
 		return d, err
@@ -99,18 +91,12 @@ func openState(o state.Options) (*OnDisk, error) {
 	names, err := o.FS.List(o.Dir)
 	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }) // of a new volume
 	d.absent = errors.Is(err, fs.ErrNotExist) || (err == nil && len(names) == 0)
-	if slices.Contains(names, releasedNote) {
-		_ = o.FS.Remove(o.FS.PathJoin(o.Dir, releasedNote)) // nothing reads it
-	}
-	if d.mended, err = d.mendCheckpoint(o.Dir); err != nil {
-		return d, err
-	}
 	err = d.open()
 	if !errors.Is(err, statedb.ErrCorrupt) {
 		return d, err
 	}
 	d.report("the state on disk is damaged and will be built again; check the disk", err)
-	d.damage, d.snapshotDamaged = err, true
+	d.damage = err
 	return d, d.reset()
 }
 
@@ -125,19 +111,13 @@ func (d *OnDisk) report(damage string, err error) {
 func (d *OnDisk) WasAbsent() bool { return d.absent }
 
 // FoundDamage implements State.
-func (d *OnDisk) FoundDamage() bool { return d.logged.Load() || d.Store().FoundDamage() }
+func (d *OnDisk) FoundDamage() bool { return d.logged.Load() || d.Damage() != nil }
 
-// mendCheckpoint is state.MendCheckpoint, and reports the damage.
-func (d *OnDisk) mendCheckpoint(dir string) (damage, err error) {
-	damage, err = state.MendCheckpoint(d.options.FS, dir)
-	if damage != nil {
-		d.report("a file of the state on disk was damaged, and has been written again from its copy; check the disk", damage)
-	}
-	return damage, err
-}
+// Damage implements State.
+func (d *OnDisk) Damage() error { return d.Store().Damage() }
 
 func (d *OnDisk) open() error {
-	store, err := state.Open(d.current())
+	store, err := statedb.Open(d.current())
 	if err != nil {
 		return err
 	}
@@ -154,7 +134,7 @@ func (d *OnDisk) DamageAtOpen() error { return d.damage }
 func (d *OnDisk) MendedAtOpen() error { return d.mended }
 
 // Store is the store in use, until the next Reset or snapshot.
-func (d *OnDisk) Store() *state.Store { return d.store.Load() }
+func (d *OnDisk) Store() *statedb.Store { return d.store.Load() }
 
 // Reset implements State.
 func (d *OnDisk) Reset() error {
@@ -167,12 +147,9 @@ func (d *OnDisk) Reset() error {
 func (d *OnDisk) reset() error {
 	if !d.closed {
 		d.closed = true
-		_ = d.noteDamage(d.Store().Close()) // whatever it could not write is in the saved blocks
+		_ = d.Store().Close() // whatever it could not write is in the saved blocks
 	}
-	if err := d.setAside(); err != nil {
-		return err
-	}
-	if err := state.Reset(d.options.FS, d.current().Dir); err != nil {
+	if err := statedb.Reset(d.options.FS, d.current().Dir); err != nil {
 		return err
 	}
 	return d.open()
@@ -182,7 +159,6 @@ func (d *OnDisk) reset() error {
 func (d *OnDisk) Close() error {
 	d.swap.Lock()
 	defer d.swap.Unlock()
-	d.closeRemains()
 	if d.closed {
 		return nil
 	}
@@ -215,13 +191,13 @@ func (d *OnDisk) WindowBytes() int { return d.Store().WindowBytes() }
 func (d *OnDisk) Work() (diffBytes, liveBytes int64) { return d.Store().Work() }
 
 // Resuming implements State.
-func (d *OnDisk) Resuming() bool { return d.Store().Resuming() }
+func (d *OnDisk) Resuming() bool { return false }
 
 // Importing implements State.
 func (d *OnDisk) Importing() (statedb.Progress, bool) { return d.Store().Importing() }
 
 // Plan implements State.
-func (d *OnDisk) Plan(goal uint64) state.Plan { return d.Store().Plan(goal) }
+func (d *OnDisk) Plan(uint64) state.Plan { return state.Plan{} }
 
 // Finalize implements State.
 func (d *OnDisk) Finalize(height uint64) { d.Store().Finalize(height) }
@@ -243,7 +219,7 @@ const maxSpills = 3
 // ApplySpilled implements State. A spill that turns out damaged is written again from the blocks.
 func (d *OnDisk) ApplySpilled(ctx context.Context, blocks statedb.Blocks, last uint64, progress func(share float64)) error {
 	for spills := 1; ; spills++ {
-		err := d.Store().ApplySpilled(ctx, blocks, last, progress)
+		err := d.Store().Apply(ctx, blocks)
 		if !errors.Is(err, statedb.ErrSpillDamaged) || spills == maxSpills {
 			return err
 		}
@@ -253,7 +229,7 @@ func (d *OnDisk) ApplySpilled(ctx context.Context, blocks statedb.Blocks, last u
 }
 
 // Stats reports the state's sizes.
-func (d *OnDisk) Stats() state.Stats { return d.Store().Stats() }
+func (d *OnDisk) Stats() statedb.Stats { return d.Store().Stats() }
 
 // Oldest is the lowest height that can be read or unwound to.
 func (d *OnDisk) Oldest() uint64 { return d.Store().Oldest() }
@@ -262,7 +238,7 @@ func (d *OnDisk) Oldest() uint64 { return d.Store().Oldest() }
 func (d *OnDisk) Flush() error { return d.Store().Flush() }
 
 // View opens the state at a height. It must be closed before any Reset.
-func (d *OnDisk) View(height uint64) (*state.View, error) { return d.Store().View(height) }
+func (d *OnDisk) View(height uint64) (*statedb.View, error) { return d.Store().View(height) }
 
 // Read implements State.
 func (d *OnDisk) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error) {
@@ -270,7 +246,7 @@ func (d *OnDisk) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [
 	if prove {
 		proofs = make([][]byte, len(keys))
 	}
-	err = d.view(at, func(v *state.View) (err error) {
+	err = d.view(at, func(v *statedb.View) (err error) {
 		for i := 0; i < len(keys) && err == nil; i++ {
 			if prove {
 				values[i], proofs[i], err = v.Prove(keys[i])
@@ -288,7 +264,7 @@ func (d *OnDisk) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [
 
 // Export implements State.
 func (d *OnDisk) Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (chunk *proof.Chunk, err error) {
-	err = d.view(at, func(v *state.View) (err error) {
+	err = d.view(at, func(v *statedb.View) (err error) {
 		chunk, err = v.Export(prefix, maxBytes)
 		return err
 	})
@@ -297,7 +273,7 @@ func (d *OnDisk) Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (chunk 
 
 // Ancestor implements State.
 func (d *OnDisk) Ancestor(of chain.Ref, height uint64) (block chain.Ref, err error) {
-	err = d.view(of, func(*state.View) error {
+	err = d.view(of, func(*statedb.View) error {
 		v, err := d.View(height)
 		if err == nil {
 			block = v.Block
@@ -308,10 +284,10 @@ func (d *OnDisk) Ancestor(of chain.Ref, height uint64) (block chain.Ref, err err
 	if err != nil {
 		return block, err
 	}
-	return block, d.view(of, func(*state.View) error { return nil }) // a reorg may have come between
+	return block, d.view(of, func(*statedb.View) error { return nil }) // a reorg may have come between
 }
 
-func (d *OnDisk) view(at chain.Ref, read func(*state.View) error) error {
+func (d *OnDisk) view(at chain.Ref, read func(*statedb.View) error) error {
 	d.swap.RLock()
 	defer d.swap.RUnlock()
 	if d.closed {

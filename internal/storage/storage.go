@@ -64,7 +64,7 @@ type Store interface {
 
 // State is the keys and values at one block, with the means to go back as far
 // as the last final one. OnDisk is the real one; methods without a comment are
-// those of state.Store.
+// those of statedb.Store.
 //
 // Read, Export, Ancestor, Head, Durable, FoundDamage, WindowBytes and Work are called by any
 // goroutine at any time, and the rest by one at a time.
@@ -89,6 +89,9 @@ type State interface {
 	// FoundDamage reports, without waiting, whether the state has met damage by itself since it was
 	// opened, as its scrub may at any time. It is only for reports.
 	FoundDamage() bool
+	// Damage returns, without waiting, the first statedb.ErrCorrupt since the state was opened or repaired.
+	// No call need have failed with it: the sound parts still answer, and the scrub runs by itself.
+	Damage() error
 	// Reset empties a state that has failed with statedb.ErrCorrupt, and sets its
 	// files aside.
 	Reset() error

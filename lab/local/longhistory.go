@@ -12,7 +12,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/lab/scenario"
 )
@@ -34,15 +34,15 @@ func isLong(p *scenario.Plan) bool {
 // storedRoots is a signer.Roots on the node's own state store, for states too
 // large for a tree in memory. After its first error it does nothing.
 type storedRoots struct {
-	*state.Store
-	options state.Options
+	*statedb.Store
+	options statedb.Options
 	err     error
 }
 
 func newStoredRoots(r *run) *storedRoots {
 	genesis := refchain.NewNetwork(r.plan.Seed).Genesis.Block().Header.Ref()
-	s := &storedRoots{options: state.Options{FS: vfs.Default, Dir: filepath.Join(r.Dir, "signer"), Genesis: genesis, MemoryBytes: signerStateBytes}}
-	s.Store, s.err = state.Open(s.options)
+	s := &storedRoots{options: statedb.Options{FS: vfs.Default, Dir: filepath.Join(r.Dir, "signer"), Genesis: genesis, MemoryBytes: signerStateBytes}}
+	s.Store, s.err = statedb.Open(s.options)
 	return s
 }
 
@@ -80,7 +80,7 @@ func (s *storedRoots) copyTo(dir string) error {
 	if err := errors.Join(err, faultfs.Share(s.options.Dir), faultfs.Copy(dir, s.options.Dir)); err != nil {
 		return err
 	}
-	s.Store, s.err = state.Open(s.options)
+	s.Store, s.err = statedb.Open(s.options)
 	return s.err
 }
 

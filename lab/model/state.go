@@ -55,6 +55,9 @@ func (s *State) WasAbsent() bool { return false }
 // FoundDamage is false, likewise.
 func (s *State) FoundDamage() bool { return false }
 
+// Damage is nil, likewise.
+func (s *State) Damage() error { return nil }
+
 // WindowBytes is how many bytes of final diffs one Apply should be given.
 func (s *State) WindowBytes() int { return windowBytes }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/lab/scenario"
@@ -80,7 +79,7 @@ func (d *realDisk) open(cfg *core.Config) error {
 		return err
 	}
 	d.closers = append(d.closers, store)
-	tree, err := storage.OpenState(state.Options{FS: fs, Dir: stateDir, Genesis: genesis, MemoryBytes: stateBytes, Workers: 1, Inline: true})
+	tree, err := storage.OpenState(statedb.Options{FS: fs, Dir: stateDir, Genesis: genesis, MemoryBytes: stateBytes, Workers: 1, Inline: true})
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // stride is how many heights are held in memory at once.
@@ -67,7 +67,7 @@ func Open(o Options) (*Data, error) {
 	if err := checkKeys(store, o.Genesis); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	tree, err := storage.OpenState(state.Options{FS: o.FS, Dir: o.StateDir, Genesis: genesis, Log: o.Log})
+	tree, err := storage.OpenState(statedb.Options{FS: o.FS, Dir: o.StateDir, Genesis: genesis, Log: o.Log})
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}

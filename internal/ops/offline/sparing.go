@@ -16,7 +16,7 @@ type sparingState struct{ *storage.OnDisk }
 // Reset fails unless the state holds nothing, or only a copy of remains.
 func (s sparingState) Reset() error {
 	if _, importing := s.Importing(); (importing && s.Remains() == nil) || (!importing && s.Head().Height > 0) {
-		return s.Store().Blame(errNeedsNode)
+		return errors.Join(errNeedsNode, s.Damage())
 	}
 	return s.OnDisk.Reset()
 }

@@ -28,7 +28,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -131,7 +131,7 @@ func New(t testing.TB, c Config) *Parts {
 	if c.Store != nil {
 		p.Store = c.Store(store)
 	}
-	p.State, err = storage.OpenState(state.Options{FS: fs, Dir: "state", Genesis: genesis.Ref(), MemoryBytes: 1 << 20, Workers: 1, Inline: true})
+	p.State, err = storage.OpenState(statedb.Options{FS: fs, Dir: "state", Genesis: genesis.Ref(), MemoryBytes: 1 << 20, Workers: 1, Inline: true})
 	p.must(err)
 	c.Window.SnapshotHeight = func() uint64 { return p.Snapshot.Height() }
 

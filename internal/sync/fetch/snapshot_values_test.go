@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/scenario"
@@ -18,7 +17,7 @@ import (
 // valueCutter cuts true chunks of a real state, and counts their bytes.
 type valueCutter struct {
 	t                    *testing.T
-	view                 *state.View
+	view                 *statedb.View
 	stateBytes, cutBytes int
 }
 
@@ -31,7 +30,7 @@ func newValueCutter(t *testing.T, largeValues, smallValues int) *valueCutter {
 		}
 	}
 	diff := chain.NewDiff(writes)
-	store, err := state.Open(state.Options{FS: vfs.NewMem(), Dir: "state", Workers: 1, Inline: true})
+	store, err := statedb.Open(statedb.Options{FS: vfs.NewMem(), Dir: "state", Workers: 1, Inline: true})
 	if err != nil {
 		t.Fatal(err)
 	}
