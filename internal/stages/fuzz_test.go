@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -101,16 +101,16 @@ func (p *play) act() {
 
 // FuzzEvents gives a node forks, invalid blocks, certificates and power cuts in
 // any order. It must give no wrong answer on the way, and end on the best chain.
-func FuzzEvents(f *testing.F) { fuzzEvents(f, 60, state.Plan{}, 0) }
+func FuzzEvents(f *testing.F) { fuzzEvents(f, 60, statedb.Plan{}, 0) }
 
 func FuzzEventsAmidSpilledWindows(f *testing.F) {
-	fuzzEvents(f, 20, state.Plan{SpillBytes: 1 << 30, SpillBlocks: 6, SpillFromBytes: 1}, 0)
+	fuzzEvents(f, 20, statedb.Plan{SpillBytes: 1 << 30, SpillBlocks: 6}, 0)
 }
 
 // Most forks and certificates are then below the headers that are in memory.
-func FuzzEventsOnATrunk(f *testing.F) { fuzzEvents(f, 36, state.Plan{}, 3) }
+func FuzzEventsOnATrunk(f *testing.F) { fuzzEvents(f, 36, statedb.Plan{}, 3) }
 
-func fuzzEvents(f *testing.F, seeds uint64, plan state.Plan, unfinal uint64) {
+func fuzzEvents(f *testing.F, seeds uint64, plan statedb.Plan, unfinal uint64) {
 	for seed := range byte(testmark.Seeds(seeds)) {
 		script := make([]byte, 500)
 		_, _ = rand.NewChaCha8([32]byte{seed}).Read(script)

@@ -17,7 +17,6 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
@@ -48,7 +47,7 @@ type node struct {
 	config   stages.Config
 	store    *blockstore.Store
 	state    *storage.OnDisk
-	plan     state.Plan   // in place of the state's own, which is far too small to spill
+	plan     statedb.Plan // in place of the state's own, which is far too small to spill
 	spills   []uint64     // the size of each spilled window
 	size     int64        // if set, in place of the state's own
 	free     func() int64 // if set, the bytes of disk that the state finds free

@@ -13,7 +13,6 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
@@ -25,7 +24,7 @@ type planned struct {
 	node *node
 }
 
-func (p planned) Plan(uint64) state.Plan { return p.node.plan }
+func (p planned) Plan(uint64) statedb.Plan { return p.node.plan }
 
 func (p planned) Work() (diffBytes, liveBytes int64) {
 	diffBytes, liveBytes = p.OnDisk.Work()
@@ -39,15 +38,19 @@ func (p planned) WindowBytes() int {
 	return p.OnDisk.WindowBytes()
 }
 
-func (p planned) ApplySpilled(ctx context.Context, blocks statedb.Blocks, last uint64, progress func(float64)) error {
-	p.node.spills = append(p.node.spills, last-p.Head().Height)
-	return p.OnDisk.ApplySpilled(ctx, blocks, last, progress)
+func (p planned) Apply(ctx context.Context, blocks statedb.Blocks) error {
+	from := p.Head().Height
+	err := p.OnDisk.Apply(ctx, blocks)
+	if count := p.Head().Height - from; p.node.plan.SpillBytes > 0 && count > 1 {
+		p.node.spills = append(p.node.spills, count)
+	}
+	return err
 }
 
 // spilling makes a node whose windows are more blocks than its usual headers.
 func spilling(t testing.TB, w *world, fs vfs.FS) *node {
 	n := newNode(t, w, fs, stages.Config{WindowHeaders: 12, MemoryBytes: 8 << 10, History: 6, Readers: 3})
-	n.plan = state.Plan{SpillBytes: 1 << 30, SpillBlocks: 30, SpillFromBytes: 200}
+	n.plan = statedb.Plan{SpillBytes: 1 << 30, SpillBlocks: 30}
 	return n
 }
 
@@ -163,7 +166,7 @@ func TestTheStatusMovesWithinAWindowInMemoryOrSpilled(t *testing.T) {
 }
 
 func TestTooLittleDiskIsGivenAsTheReason(t *testing.T) {
-	for want, plan := range map[string]state.Plan{"too small for the state": {LackingBytes: 5e9}, "for want of disk": {CrampedBytes: 5e9}} {
+	for want, plan := range map[string]statedb.Plan{"too small for the state": {LackingBytes: 5e9}, "for want of disk": {CrampedBytes: 5e9}} {
 		w := newWorld()
 		tip, n := w.grow(w.genesis, 100, everyTwoSeconds), spilling(t, w, vfs.NewCrashableMem())
 		n.plan = plan
@@ -194,7 +197,7 @@ func TestWhatCatchUpLeavesToPruneGoesWithinAFewSmallBlocks(t *testing.T) {
 	}
 }
 
-func TestTheLastFinalBlocksAndThoseAboveThemAreOneWindow(t *testing.T) {
+func TestTheLastFinalBlocksAreOneWindowAndThoseAboveThemAnother(t *testing.T) {
 	w := newWorld()
 	tip, n := w.grow(w.genesis, 60), start(t, w, stages.Config{})
 	n.OfferHeaders(tip.Header)
@@ -204,10 +207,49 @@ func TestTheLastFinalBlocksAndThoseAboveThemAreOneWindow(t *testing.T) {
 	n.stuck[machine.Apply] = false
 	n.pass(stages.GatherTime)
 	n.wantHead(tip)
-	if len(n.changes) != 2 || n.Finalized().Height != 20 { // the first job was stuck with what had come
+	if len(n.changes) != 3 || n.Finalized().Height != 20 { // the first job was stuck with what had come
 		t.Fatalf("the head moved %d times, and %d is final", len(n.changes), n.Finalized().Height)
 	}
 	rival := w.grow(tip.at(20), 41)
 	n.announce(rival)
 	n.wantHead(rival)
+}
+
+func TestAStartThatIsCutShortAmidSpilledWindowsStillRegainsTheFormerHead(t *testing.T) {
+	w := newWorld()
+	tip, n := w.grow(w.genesis, 150), start(t, w, stages.Config{})
+	catchUp(n, tip)
+	if n.state.Durable().Height > 0 {
+		t.Fatal("there is nothing to replay")
+	}
+	disk := n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	n.fs, n.plan = disk, statedb.Plan{SpillBytes: 1 << 30, SpillBlocks: 30}
+	if err := n.open(); err != nil {
+		t.Fatal(err)
+	}
+	for len(n.spills) < 3 && n.step() {
+	}
+	if n.recovered() || n.state.Durable().Height == 0 {
+		t.Fatalf("after windows of %v the state is durable at %s", n.spills, n.state.Durable())
+	}
+	n.cutPower()
+	n.wantHead(tip)
+}
+
+func TestAStateFromBeforeTheLastSpilledWindowsIsReplayedBeforeAHeadIsReported(t *testing.T) {
+	w := newWorld()
+	tip, n := w.grow(w.genesis, 200), spilling(t, w, vfs.NewCrashableMem())
+	n.config.History = 0
+	n.mustBoot()
+	serveUntil(n, tip, func(s stages.Status) bool { return s.Head.Height > 20 })
+	old := n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	serveUntil(n, tip, func(s stages.Status) bool { return s.Head.Height > 100 })
+	n.fs = n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	if err := n.fs.RemoveAll("state"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := vfs.Clone(old, n.fs, "state", "state"); err != nil {
+		t.Fatal(err)
+	}
+	n.mustBoot() // which checks that the head has not fallen
 }

@@ -35,15 +35,15 @@ func (n *node) stream(b *block, attempt uint64, segments [][]byte) {
 	}
 }
 
-// pushAlreadyApplied checks that a block becomes the head with no more writing.
+// pushAlreadyApplied checks that a block becomes the head with no more of its entries written.
 func (n *node) pushAlreadyApplied(b *block) {
 	n.t.Helper()
 	n.pass(0)
 	n.wantHead(b.parent)
-	before := n.state.Stats().WrittenBytes
+	before := n.state.Stats().ValueBytes
 	n.push(b)
 	n.wantHead(b)
-	if wrote := n.state.Stats().WrittenBytes - before; wrote > 0 {
+	if wrote := n.state.Stats().ValueBytes - before; wrote > 0 {
 		n.t.Fatalf("block %s wrote %d bytes that should have been applied early", b.ref(), wrote)
 	}
 }

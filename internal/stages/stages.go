@@ -259,7 +259,6 @@ func (s *Stages) markRecovered() {
 		if s.saver.Durable().Pardoned {
 			s.saver.SaveProgress()
 		}
-		s.applier.Recovered()
 		s.publish()
 		s.view.MarkRecovered()
 		s.loop.After(0, func() {}) // for the steps that have waited for this

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/outage"
 	"github.com/tessel-network/tessel/proof"
@@ -190,14 +189,11 @@ func (d *OnDisk) WindowBytes() int { return d.Store().WindowBytes() }
 // Work implements State.
 func (d *OnDisk) Work() (diffBytes, liveBytes int64) { return d.Store().Work() }
 
-// Resuming implements State.
-func (d *OnDisk) Resuming() bool { return false }
-
 // Importing implements State.
 func (d *OnDisk) Importing() (statedb.Progress, bool) { return d.Store().Importing() }
 
 // Plan implements State.
-func (d *OnDisk) Plan(uint64) state.Plan { return state.Plan{} }
+func (d *OnDisk) Plan(goal uint64) statedb.Plan { return d.Store().Plan(goal) }
 
 // Finalize implements State.
 func (d *OnDisk) Finalize(height uint64) { d.Store().Finalize(height) }
@@ -205,19 +201,14 @@ func (d *OnDisk) Finalize(height uint64) { d.Store().Finalize(height) }
 // Unwind implements State.
 func (d *OnDisk) Unwind(height uint64) error { return d.Store().Unwind(height) }
 
-// Apply implements State.
-func (d *OnDisk) Apply(ctx context.Context, blocks statedb.Blocks) error {
-	return d.Store().Apply(ctx, blocks)
-}
-
 // Speculate implements State.
 func (d *OnDisk) Speculate(attempt uint64, writes ...[]byte) { d.Store().Speculate(attempt, writes...) }
 
 // maxSpills of one window may be damaged before the disk is taken to have failed.
 const maxSpills = 3
 
-// ApplySpilled implements State. A spill that turns out damaged is written again from the blocks.
-func (d *OnDisk) ApplySpilled(ctx context.Context, blocks statedb.Blocks, last uint64, progress func(share float64)) error {
+// Apply implements State. A spill that turns out damaged is written again from the blocks.
+func (d *OnDisk) Apply(ctx context.Context, blocks statedb.Blocks) error {
 	for spills := 1; ; spills++ {
 		err := d.Store().Apply(ctx, blocks)
 		if !errors.Is(err, statedb.ErrSpillDamaged) || spills == maxSpills {

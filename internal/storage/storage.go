@@ -81,9 +81,7 @@ type State interface {
 	Flush() error
 	WindowBytes() int
 	Work() (diffBytes, liveBytes int64)
-	Plan(goal uint64) state.Plan
-	ApplySpilled(ctx context.Context, blocks statedb.Blocks, last uint64, progress func(share float64)) error
-	Resuming() bool
+	Plan(goal uint64) statedb.Plan
 	// WasAbsent reports that the state's directory was missing or empty when it was opened. It is only for reports.
 	WasAbsent() bool
 	// FoundDamage reports, without waiting, whether the state has met damage by itself since it was

@@ -65,15 +65,7 @@ func (s *State) WindowBytes() int { return windowBytes }
 func (s *State) Work() (diffBytes, liveBytes int64) { return 0, 0 }
 
 // Plan never asks for a window larger than memory.
-func (s *State) Plan(uint64) state.Plan { return state.Plan{} }
-
-// ApplySpilled is Apply.
-func (s *State) ApplySpilled(ctx context.Context, blocks statedb.Blocks, _ uint64, _ func(float64)) error {
-	return s.Apply(ctx, blocks)
-}
-
-// Resuming reports that the head may have fallen.
-func (s *State) Resuming() bool { return false }
+func (s *State) Plan(uint64) statedb.Plan { return statedb.Plan{} }
 
 // Finalize gives up reading and unwinding below a height.
 func (s *State) Finalize(height uint64) { s.final = max(s.final, height) }

@@ -3,6 +3,7 @@
 //
 //	applier.go    extend the chain above finality, or unwind a branch that it rules out
 //	replay.go     apply final blocks, thousands at once
+//	ceiling.go    spare a start the replay of all that is saved
 //	reorg.go      validate another branch out of the readers' sight, and switch to it
 //	forks.go      keep the state at the fork of a reorg, for those who must undo it
 //	speculate.go  begin on a block that is still being built, or arriving
@@ -31,7 +32,6 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
@@ -68,6 +68,7 @@ type Applier struct {
 	readers  int
 
 	replayer   replayer
+	ceiling    ceiling
 	unwinding  unwinding
 	side       sideBranch
 	speculator speculator
@@ -92,7 +93,7 @@ func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tr
 	return &Applier{
 		loop: l, store: store, state: st, tree: tree, head: head, saver: sv, window: w,
 		history: hist, headers: h, payloads: p, liveness: live, view: v, readers: readers,
-		replayer: replayer{regaining: sv.Durable().Regaining}, formerTip: sv.Durable().HighWater.Best(),
+		ceiling: ceiling{height: sv.Durable().Ceiling}, formerTip: sv.Durable().HighWater.Best(),
 	}
 }
 
@@ -111,6 +112,9 @@ func (a *Applier) Step() {
 	}
 	if at.Dead() {
 		a.unwind()
+		return
+	}
+	if !a.ceilingAllows(at) {
 		return
 	}
 	if at != head && (head.Dead() || at.Beats(head.Header)) {
@@ -136,7 +140,7 @@ func (a *Applier) Step() {
 		}
 	case fork != at:
 		a.switchTo(fork, target)
-	case final > at.Height+blocktree.TipBlocks && !a.head.HasTrunk() && !a.oneBatchReaches(target):
+	case final > at.Height+blocktree.TipBlocks && !a.head.HasTrunk():
 		a.replay(target)
 	default:
 		a.extend(target)
@@ -179,17 +183,9 @@ func (a *Applier) bestSaved() *node {
 	return best
 }
 
-// oneBatchReaches reports whether the remaining final blocks fit one batch with those above
-// finality. That writes needless undo records, but two batches would read the state twice.
-func (a *Applier) oneBatchReaches(target *node) bool {
-	at := a.head.Applied()
-	fits := target.Height-at.Height <= MaxBatch && target.BytesSince(at) <= int64(a.state.WindowBytes())
-	return fits && a.head.Recovered() && target.Height > a.saver.FinalRun().Last+blocktree.TipBlocks
-}
-
 // extend applies blocks above finality. Those in memory are applied while they
 // are being saved, so the tip waits for the slower of the two and not their sum.
-// A backlog goes as one batch, which costs a fraction of its blocks one by one.
+// A backlog goes as one batch, after which the head moves once.
 func (a *Applier) extend(target *node) {
 	at := a.head.Applied()
 	count := min(target.Height-at.Height, MaxBatch)
@@ -202,7 +198,7 @@ func (a *Applier) extend(target *node) {
 	path := takeWhile(forkchoice.Path(at, a.tree.Ancestor(target, at.Height+count)), a.isAtHand)
 	path, _ = takeBytes(path, int64(a.state.WindowBytes()))
 	if len(path) > blocktree.TipBlocks {
-		a.window.SetPlan(state.Plan{}, 0)
+		a.window.SetPlan(statedb.Plan{}, 0)
 		a.beginBatch(path)
 	}
 	blocks, cost := a.Blocks(path)

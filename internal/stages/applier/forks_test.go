@@ -7,7 +7,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -60,10 +60,9 @@ func TestAForkIsKeptForItsTimeAfterTheNodeIsLiveAndNoLonger(t *testing.T) {
 	}
 }
 
-// The state refuses to spill blocks for which it must keep undo, and that would stop the node.
-func TestFinalBlocksAreNotSpilledAboveAForkThatIsKept(t *testing.T) {
+func TestAPlanToSpillDoesNotCostAForkThatIsKept(t *testing.T) {
 	f := newForked(t)
-	f.Window.SetPlan(state.Plan{SpillBytes: 1 << 20, SpillBlocks: 100, SpillFromBytes: 1}, 1)
+	f.Window.SetPlan(statedb.Plan{SpillBytes: 1 << 20, SpillBlocks: 100}, 1)
 	f.advance(20, liveness.Live)
 	wantHead(t, f.Parts, f.tip.Header)
 	if !f.hasFork() {

@@ -171,7 +171,7 @@ func (r *Recovery) resumeFrom(p point) {
 		return
 	}
 	r.remains.kept, r.remains.keptFrom = p.kept, p.at.Height
-	r.window.Resume(p.plan, p.amidSpills)
+	r.window.Resume(p.plan)
 	if r.overtaken(p.recent) {
 		r.newFinality = r.saver.Barrier()
 		return

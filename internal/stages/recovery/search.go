@@ -10,7 +10,6 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
@@ -51,9 +50,9 @@ type point struct {
 	invalid   chain.Ref       // a final block that is marked so, and that the state has passed or the snapshot might
 	ahead     bool            // the state cannot go back, and finality has not reached it
 	// lacksFrom, if set, is the lowest block that the state has passed and the store never saved.
-	lacksFrom  uint64
-	amidSpills bool
-	plan       state.Plan // if amidSpills
+	lacksFrom uint64
+	// plan is set if the node was amid a long replay, and its head cannot have fallen.
+	plan *statedb.Plan
 	// kept is the block at which the remains of a damaged state are kept through a replay, or nil.
 	kept *chain.Header
 	// remainsHead, if set, is the only height at which the remains can be read, and is not final yet.
@@ -211,9 +210,8 @@ func (s *search) locate() (p point, err error) {
 		}
 		return p, err
 	}
-	p.amidSpills = s.state.Resuming() && !s.progress.Regaining && height+blocktree.TipBlocks < run.Last
-	if p.amidSpills {
-		p.plan = s.state.Plan(run.Last)
+	if ceiling := s.progress.Ceiling; ceiling > 0 && height >= ceiling && height+blocktree.TipBlocks < run.Last {
+		p.plan = new(s.state.Plan(run.Last))
 	}
 	p.root, err = s.finalHeader(height)
 	if err == nil && p.snapshot == nil {

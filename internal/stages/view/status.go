@@ -6,7 +6,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // Status is a consistent picture of the stages.
@@ -78,5 +78,5 @@ type Window struct {
 	Last, Bytes uint64
 	Share       float64
 	// Plan is what the state wants next, and how much disk it lacks.
-	Plan state.Plan
+	Plan statedb.Plan
 }

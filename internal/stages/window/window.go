@@ -16,7 +16,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/storage"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/units"
 )
 
@@ -50,7 +50,7 @@ type Window struct {
 	saver  *saver.Saver
 	config Config
 
-	plan       state.Plan
+	plan       statedb.Plan
 	planBlocks uint64 // about how many blocks the planned replay will take
 	resuming   bool
 }
@@ -64,10 +64,10 @@ func New(l *loop.Loop, st storage.State, tree *blocktree.Tree, head *blocktree.H
 }
 
 // Plan is what the state wants to replay next.
-func (w *Window) Plan() state.Plan { return w.plan }
+func (w *Window) Plan() statedb.Plan { return w.plan }
 
 // SetPlan takes up a plan, for blocks with diffs of about some size.
-func (w *Window) SetPlan(plan state.Plan, diffBytes int64) {
+func (w *Window) SetPlan(plan statedb.Plan, diffBytes int64) {
 	if plan.LackingBytes > 0 && w.plan.LackingBytes == 0 {
 		w.loop.Log.Warn("the disk will fill before the node has caught up", "lacking", units.Bytes(plan.LackingBytes))
 	}
@@ -75,14 +75,13 @@ func (w *Window) SetPlan(plan state.Plan, diffBytes int64) {
 	w.planBlocks = min(plan.SpillBlocks, uint64(plan.SpillBytes/max(diffBytes, 1)))
 }
 
-// Resume takes up the plan of a state that recovery has found, perhaps amid spilled replays.
-func (w *Window) Resume(plan state.Plan, amidSpills bool) {
-	w.resuming = amidSpills
-	w.SetPlan(plan, blocktree.UsualBlockBytes)
+// Resume takes up the plan of a state that recovery has found at the saved ceiling, and otherwise nil.
+func (w *Window) Resume(plan *statedb.Plan) {
+	w.resuming = plan != nil
+	w.SetPlan(*cmp.Or(plan, new(statedb.Plan)), blocktree.UsualBlockBytes)
 }
 
-// Resuming reports that the node is starting with a state whose last change was a spilled
-// batch. Each of those is durable, so the head has not fallen and the start need replay nothing.
+// Resuming reports that the node is starting amid a long replay. Its head has not fallen, so the start need replay nothing.
 func (w *Window) Resuming() bool { return w.resuming && !w.head.Recovered() }
 
 // BaseHeaders is Headers without the extra ones that a spilled batch needs.

@@ -56,9 +56,9 @@ type Progress struct {
 	HighWater HighWater
 	// Recorded is the sequence number that the head record had before this was saved. The store fills it in.
 	Recorded uint64 `json:",omitempty"`
-	// Regaining says that a start has spilled a window of replay before it had regained
-	// the former head. The state's last window is then not the last that was reported.
-	Regaining bool
+	// Ceiling, unless it is zero, is a final height that the head has not passed. A start that
+	// finds the state there need not replay the saved blocks to regain its former head.
+	Ceiling uint64 `json:",omitempty"`
 	// Payloads are promised to peers if they are above Start, named by Kept, and
 	// not in Gaps. Start is the first snapshot's base, if the node began with one.
 	Start uint64

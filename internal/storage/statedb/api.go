@@ -59,6 +59,7 @@ type Stats struct {
 	HeapBytes     int64 // those of all versions, with their garbage
 	WaitingLeaves int64
 	WrittenBytes  int64 // to the logs, since the state was empty
+	ValueBytes    int64 // of those, the entries that blocks wrote
 	Reads         int64 // since the store was opened
 	ScrubbedBytes int64 // likewise
 }

@@ -10,7 +10,13 @@ import (
 // Apply applies the blocks that follow the head and checks every root. On any
 // error the head is the last good block; at a *WrongRootError, its parent.
 func (s *Store) Apply(ctx context.Context, blocks Blocks) error {
-	return s.writer.apply(ctx, s.writer, blocks, nil)
+	before := s.versions.latest()
+	height, liveBytes := before.Block.Height, before.extentBytes
+	err := s.writer.apply(ctx, s.writer, blocks, nil)
+	if after := s.versions.latest(); after.Block.Height > height {
+		s.writer.growthBytes.Store((after.extentBytes - liveBytes) / int64(after.Block.Height-height))
+	}
+	return err
 }
 
 // Produce is Apply for a sequencer, which has diffs and needs their roots. It
@@ -29,12 +35,6 @@ func (s *Store) Produce(ctx context.Context, diffs []*chain.Diff, seal func(i in
 		b.Ref, b.Root = sealed, root
 		return err
 	})
-}
-
-// WindowBytes of final diffs are enough for one call of Apply to run at full speed.
-func (s *Store) WindowBytes() int {
-	root := s.versions.latest().totals
-	return int(max(s.writer.budget.spareBytes(root)/2, s.writer.spillBytes(root)))
 }
 
 // Work is the bytes of diffs that have been applied, which rises while a call of Apply is under way,

@@ -117,6 +117,7 @@ func (s *Store) Stats() Stats {
 		DiskBytes: int64(len(manifestNames)) * s.checkpointer.last.Load().fileBytes, UndoBytes: s.disk.logs[undoLog].diskBytes(),
 		LiveBytes: root.extentBytes, MemoryBytes: root.memoryBytes, WaitingLeaves: int64(root.waiting),
 		HeapBytes: s.writer.heap.bytes(), Reads: s.disk.reads.Load(), ScrubbedBytes: s.scrubbedBytes.Load(),
+		ValueBytes: int64(s.disk.logs[valueLog].end.Load()),
 	}
 	for _, l := range s.disk.logs {
 		stats.DiskBytes += l.diskBytes()

@@ -24,6 +24,7 @@ type writer struct {
 	onMove         func(window bool) error // called without mu
 	prefetched     atomic.Pointer[prefetched]
 	workedBytes    atomic.Int64 // see Store.Work
+	growthBytes    atomic.Int64 // of the extents, for each block of the last Apply
 
 	mu          sync.Mutex
 	workers     *workers
