@@ -27,7 +27,7 @@ type Genesis struct {
 // same chain id and keys.
 type Network struct {
 	ChainID uint64
-	// GenesisHash is the hash of block 0. In block 0 itself it is zero.
+	// GenesisHash is the hash of the first block. In that block itself it is zero.
 	GenesisHash Hash
 }
 
@@ -36,10 +36,16 @@ func (n Network) append(b []byte) []byte {
 	return append(b, n.GenesisHash[:]...)
 }
 
-// Block0 is the one field of the first block that does not follow from the rest of the genesis.
+// Block0 is the fields of the first block that do not follow from the rest of the genesis.
 type Block0 struct {
 	TimeMs uint64 `json:"time"`
+	// Height and StateRoot are set for a chain that has moved here. Its first block is then a checkpoint for every node.
+	Height    uint64 `json:"height,omitzero"`
+	StateRoot Hash   `json:"stateRoot,omitzero"`
 }
+
+// maxFirstHeight leaves room for heights and weights that JSON numbers can hold exactly.
+const maxFirstHeight = 1 << 52
 
 // Sequencer is the key that signs from a height until the next entry's.
 type Sequencer struct {
@@ -71,8 +77,12 @@ func (g *Genesis) Validate() error {
 		return errors.New("chainId is missing or zero")
 	case len(g.FinalityKey) != ed25519.PublicKeySize:
 		return errors.New("finalityKey must be a 32-byte Ed25519 public key")
-	case len(g.Sequencers) == 0 || g.Sequencers[0].FromHeight > 1:
-		return errors.New("sequencers must start with a key for height 1")
+	case g.Block0.Height > maxFirstHeight:
+		return fmt.Errorf("block0.height must be at most %d", uint64(maxFirstHeight))
+	case g.Block0.Height == 0 && g.Block0.StateRoot != Hash{}:
+		return errors.New("a first block with a state must have a height of 1 or more, since height 0 stands for the empty state")
+	case len(g.Sequencers) == 0 || g.Sequencers[0].FromHeight > g.Block0.Height+1:
+		return fmt.Errorf("sequencers must start with a key for height %d", g.Block0.Height+1)
 	}
 	for i, s := range g.Sequencers {
 		if len(s.PublicKey) != ed25519.PublicKeySize {
@@ -85,19 +95,53 @@ func (g *Genesis) Validate() error {
 	return nil
 }
 
-// Block builds block 0: empty, unsigned and weightless. In place of a parent
+// Block builds the first block: empty, unsigned, and as heavy as it is high. In place of a parent
 // it commits to the founding keys, so its hash identifies the network, and
 // stays the same when a later sequencer key is appended.
 func (g *Genesis) Block() *Block {
+	return g.emptyBlock(g.Block0.Height, sha256.Sum256(slices.Concat(g.Sequencers[0].PublicKey, g.FinalityKey)), g.Block0.StateRoot)
+}
+
+// Origin is the block of height 0, whose state is empty: where a node stands that has nothing yet. For a chain that
+// begins there it is Block. For a moved chain it is a placeholder, which no block follows and no node sends.
+func (g *Genesis) Origin() *Block {
+	if !g.Moved() {
+		return g.Block()
+	}
+	return g.emptyBlock(0, g.Network().GenesisHash, Hash{})
+}
+
+// Moved reports whether the chain begins above height 0, with a state that it has brought along.
+func (g *Genesis) Moved() bool { return g.Block0.Height > 0 }
+
+// First names the first block.
+func (g *Genesis) First() Ref { return Ref{g.Block0.Height, g.Network().GenesisHash} }
+
+// Checkpoint returns the one that binds a node: its operator's, or else a moved chain's first block.
+func (g *Genesis) Checkpoint(given Ref) (Ref, error) {
+	switch first := g.First(); {
+	case !g.Moved() || given.Height > first.Height:
+		return given, nil
+	case given == Ref{} || given == first:
+		return first, nil
+	default:
+		return Ref{}, fmt.Errorf("the checkpoint %s is not of this chain, which begins with block %s", given, first)
+	}
+}
+
+func (g *Genesis) emptyBlock(height uint64, parent, root Hash) *Block {
 	diff := NewDiff(nil)
 	body := NewBody(nil, diff)
 	fields := Fields{
-		Network:  Network{ChainID: g.ChainID},
-		Parent:   sha256.Sum256(slices.Concat(g.Sequencers[0].PublicKey, g.FinalityKey)),
-		TimeMs:   g.Block0.TimeMs,
-		BodyHash: body.hash,
-		BodyLen:  uint32(len(body.raw)),
-		DiffHash: diff.hash,
+		Network:   Network{ChainID: g.ChainID},
+		Height:    height,
+		Parent:    parent,
+		TimeMs:    g.Block0.TimeMs,
+		Weight:    height,
+		BodyHash:  body.hash,
+		BodyLen:   uint32(len(body.raw)),
+		DiffHash:  diff.hash,
+		StateRoot: root,
 	}
 	return &Block{fields.unsigned(), body, diff}
 }
@@ -142,9 +186,13 @@ func (g *Genesis) KeysHash() Hash {
 }
 
 // VerifyHeader returns ErrMismatch unless the sequencer of the header's height
-// signed it for this network. Block 0 is not signed and never passes.
+// signed it for this network. Block 0 is not signed and never passes. A moved chain's
+// first block passes by its hash, since it is saved and sent as any checkpoint is.
 func (g *Genesis) VerifyHeader(h *Header) error {
-	if h.Network != g.Network() || h.Height == 0 || !signedBy(&g.sequencerAt(h.Height).PublicKey, h.hash, h.signature[:], &h.signer) {
+	if g.Moved() && h.Ref() == g.First() && h.signature == [ed25519.SignatureSize]byte{} {
+		return nil
+	}
+	if h.Network != g.Network() || h.Height <= g.Block0.Height || !signedBy(&g.sequencerAt(h.Height).PublicKey, h.hash, h.signature[:], &h.signer) {
 		return fmt.Errorf("header %s is forged, or is signed with a key that this genesis does not list for its height: %w", h.Ref(), ErrMismatch)
 	}
 	return nil
@@ -154,9 +202,9 @@ func (g *Genesis) VerifyHeader(h *Header) error {
 const MaxFinalHeight uint64 = 1<<64 - 2
 
 // VerifyCertificate returns ErrMismatch unless the finality key signed it for
-// this network, and its height is at most MaxFinalHeight.
+// this network, and its height is from the first block's to MaxFinalHeight.
 func (g *Genesis) VerifyCertificate(c *Certificate) error {
-	if c.Block.Height > MaxFinalHeight {
+	if c.Block.Height < g.Block0.Height || c.Block.Height > MaxFinalHeight {
 		return fmt.Errorf("certificate for %s names a height that cannot be final: %w", c.Block, ErrMismatch)
 	}
 	// Defence: a certificate of an earlier launch is refused.

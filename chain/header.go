@@ -133,11 +133,14 @@ func (h *Header) Signature() []byte { return h.signature[:] }
 // the height and the parent's hash.
 func (h *Header) Child() Fields {
 	child := Fields{Network: h.Network, Height: h.Height + 1, Parent: h.hash}
-	if h.Height == 0 {
+	if h.IsFirst() {
 		child.GenesisHash = h.hash
 	}
 	return child
 }
+
+// IsFirst reports whether this is a chain's first block, which nobody signs and which has no parent.
+func (h *Header) IsFirst() bool { return h.Height == 0 || h.GenesisHash == Hash{} }
 
 // PayloadBytes is the length of body and diff together.
 func (h *Header) PayloadBytes() int { return int(h.BodyLen) + int(h.DiffLen) }

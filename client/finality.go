@@ -43,7 +43,7 @@ func withFinality[R any](ctx context.Context, v Verifier, at api.BlockID, read f
 // checkFinal fails unless a block is final by the caller's word, or hashes link it to the node's certificate.
 // It fails with api.ErrUnknown if the node may only be behind that certificate.
 func (v Verifier) checkFinal(ctx context.Context, block chain.Ref) error {
-	if block == v.Checkpoint || block == v.Genesis.Block().Header.Ref() {
+	if block == v.Checkpoint || block == v.Genesis.First() {
 		return nil
 	}
 	certificate, err := v.Client.Certificate(ctx)

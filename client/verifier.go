@@ -74,7 +74,7 @@ func (v Verifier) checkHeader(h *chain.Header, at api.BlockID) error {
 	if (at.Height != nil && *at.Height != h.Height) || (at.Hash != nil && *at.Hash != h.Hash()) {
 		return fmt.Errorf("%w: asked for block %s and got %s", ErrUnverified, at, h.Ref())
 	}
-	if h.Height == 0 && h.Hash() == v.Genesis.Block().Header.Hash() {
+	if h.Ref() == v.Genesis.First() {
 		return nil
 	}
 	if err := v.Genesis.VerifyHeader(h); err != nil {
@@ -89,7 +89,7 @@ func (v Verifier) checkHeader(h *chain.Header, at api.BlockID) error {
 // checkKeyInUse fails for a block of any other key than the last that the genesis lists.
 func (v Verifier) checkKeyInUse(h *chain.Header) error {
 	last := v.Genesis.Sequencers[len(v.Genesis.Sequencers)-1].FromHeight
-	if h.Height > 0 && !v.Genesis.SequencerKey(h.Height).Equal(v.Genesis.SequencerKey(last)) {
+	if !h.IsFirst() && !v.Genesis.SequencerKey(h.Height).Equal(v.Genesis.SequencerKey(last)) {
 		return fmt.Errorf("%w: block %s is signed with a key that the genesis retires by height %d; "+
 			"for a block below that, ask by hash, or use the genesis file from before that rotation", ErrUnverified, h.Ref(), last)
 	}
@@ -122,9 +122,9 @@ func (v Verifier) signedValues(ctx context.Context, at api.BlockID, keys [][]byt
 	if err != nil {
 		return Proved{}, err
 	}
-	if header.Height == 0 && at.Height == nil && at.Hash == nil {
-		// Anyone can answer for it, and every key is absent there.
-		return Proved{}, fmt.Errorf("%w: it is for block 0, which nobody signed; if the chain has no other yet, ask for that block by its height", ErrUnverified)
+	if header.IsFirst() && at.Height == nil && at.Hash == nil {
+		// Anyone can answer for it, however far the chain has come.
+		return Proved{}, fmt.Errorf("%w: it is for block %d, which nobody signed; if the chain has no other yet, ask for that block by its height", ErrUnverified, header.Height)
 	}
 	if age := time.Since(time.UnixMilli(int64(header.TimeMs))); v.MaxAge > 0 && age > v.MaxAge {
 		return Proved{}, api.ErrTooOld.With("block %s is %s old", header.Ref(), age.Round(time.Millisecond))

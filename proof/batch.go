@@ -17,6 +17,12 @@ type batcher struct {
 
 type innerJob struct{ out, left, right int32 }
 
+// EntriesHash is SubtreeHash for so many keys and values, encoded as in a Chunk.
+func EntriesHash(entries []byte, count, depth int) chain.Hash {
+	var b batcher
+	return b.subtreeHash(b.leavesOf(entries, count), depth)
+}
+
 func (b *batcher) leavesOf(entries []byte, count int) []Leaf {
 	leaves, i := make([]Leaf, count), 0
 	for w := range chain.WritesOf(entries) {

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"syscall"
 	"text/tabwriter"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -77,16 +76,10 @@ func (d *dataDir) use(may access, f func(*offline.Data) error) error {
 			return err
 		}
 	}
-	const reportEvery = 5 * time.Second
-	reported := time.Now()
+	report := newReporter()
 	o.ReadOnly = may == reads
 	o.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
-	o.Progress = func(step string, done, total uint64) {
-		if time.Since(reported) >= reportEvery {
-			reported = time.Now()
-			fmt.Fprintf(os.Stderr, "%s: %.1f%%\n", step, 100*float64(done)/float64(total))
-		}
-	}
+	o.Progress = func(step string, done, total uint64) { report("%s: %.1f%%", step, 100*float64(done)/float64(total)) }
 	return withData(o, f)
 }
 
@@ -238,27 +231,24 @@ func (c *dbExportCommand) Run(ctx context.Context, out io.Writer) error {
 
 type dbImportCommand struct {
 	dataDir
-	File string `arg:"" type:"path" help:"A file written by 'tessel db export'."`
+	File string `arg:"" type:"path" help:"A file written by 'tessel db export', or - for standard input. A pipe is first copied to the data directory's disk."`
 }
 
 func (c *dbImportCommand) Run(ctx context.Context, out io.Writer) error {
-	f, err := os.Open(c.File)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
 	genesis, err := readGenesis(c.Genesis)
 	if err != nil {
 		return settingsError{err}
 	}
 	// First, or a mistaken --genesis would leave a new directory that belongs to the wrong chain.
-	if err := offline.CheckExport(f, genesis); err != nil {
-		return fmt.Errorf("importing %s: %w", c.File, err)
+	f, err := openForSeeking(ctx, c.File, c.Datadir, func(start io.ReaderAt) error { return offline.CheckExport(start, genesis) })
+	if err != nil {
+		return fmt.Errorf("importing %s: %w", nameOfInput(c.File), err)
 	}
+	defer f.Close()
 	return c.use(creates, func(data *offline.Data) error {
 		head, err := data.Import(ctx, f)
 		if err != nil {
-			return fmt.Errorf("importing %s stopped at block %d: %w", c.File, head.Height, err)
+			return fmt.Errorf("importing %s stopped at block %d: %w", nameOfInput(c.File), head.Height, err)
 		}
 		fmt.Fprintf(out, "The head is block %s.\n", head)
 		return nil

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/statefile"
+	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
 )
 
@@ -44,20 +47,30 @@ type genesisCommand struct {
 	ChainID   uint64   `required:"" name:"chain-id" placeholder:"N" help:"A number, from 1 up, that names the chain."`
 	Sequencer []string `required:"" placeholder:"[HEIGHT:]KEY" help:"The key that signs blocks. Repeat it with heights to plan rotations."`
 	Finality  string   `required:"" placeholder:"KEY" help:"The key that signs finality."`
+	Height    uint64   `placeholder:"N" help:"For a chain that moves here: the height of its last block, which becomes the first one here."`
+	State     string   `placeholder:"FILE" help:"Its state after that block, from 'tessel snapshot build'."`
 }
 
 func (*genesisCommand) Help() string {
 	return "It prints the file. A KEY is a public key in 0x hex, or a file from `tessel keygen`. The secret keys need never be on this machine."
 }
 
-func (c *genesisCommand) Run(out io.Writer) (err error) {
-	genesis := chain.Genesis{ChainID: c.ChainID, Block0: chain.Block0{TimeMs: uint64(time.Now().UnixMilli())}}
+func (c *genesisCommand) Run(ctx context.Context, out io.Writer) (err error) {
+	genesis := chain.Genesis{ChainID: c.ChainID, Block0: chain.Block0{TimeMs: uint64(time.Now().UnixMilli()), Height: c.Height}}
+	if (c.Height == 0) != (c.State == "") {
+		return settingsError{errors.New("--state and --height go together, and the height must be 1 or more, since 0 stands for the empty state")}
+	}
+	if c.State != "" {
+		if genesis.Block0.StateRoot, err = rootOf(ctx, c.State); err != nil {
+			return err
+		}
+	}
 	genesis.FinalityKey, err = publicKey(c.Finality)
 	if err != nil {
 		return fmt.Errorf("--finality: %w", err)
 	}
 	for _, text := range c.Sequencer {
-		sequencer := chain.Sequencer{FromHeight: 1}
+		sequencer := chain.Sequencer{FromHeight: c.Height + 1}
 		height, key, _ := strings.Cut(text, ":")
 		if from, err := strconv.ParseUint(height, 10, 64); err == nil && key != "" {
 			sequencer.FromHeight, text = from, key
@@ -72,6 +85,20 @@ func (c *genesisCommand) Run(out io.Writer) (err error) {
 		return err
 	}
 	return printJSON(out, &genesis)
+}
+
+// rootOf returns the root of a state file whose first chunk bears it out.
+func rootOf(ctx context.Context, path string) (chain.Hash, error) {
+	file, err := statefile.Open(ctx, path, nil)
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	defer file.Close()
+	chunk, err := file.ChunkAt(proof.Prefix{})
+	if err == nil && chunk.Verify(file.Root) != nil {
+		err = file.Damaged(chunk.Prefix)
+	}
+	return file.Root, err
 }
 
 func publicKey(text string) (key chain.Bytes, err error) {

@@ -31,7 +31,9 @@ type commands struct {
 	DB dbCommand `cmd:"" name:"db" group:"Look after a stopped node" help:"Measure, check, unwind, export or import a data directory."`
 
 	Keygen  keygenCommand  `cmd:"" group:"Launch a network" help:"Make a signing key."`
-	Genesis genesisCommand `cmd:"" group:"Launch a network" help:"Write the genesis file of a new chain."`
+	Genesis genesisCommand `cmd:"" group:"Launch a network" help:"Write the genesis file of a new chain, or of one that moves here."`
+
+	Snapshot snapshotCommand `cmd:"" group:"Move a state in or out" help:"Build a state file from keys and values, or save a node's state as one."`
 
 	Group        groupCommand        `cmd:"" group:"Look after a group of signers" help:"Show a group, pass on its lead, or add or remove a member."`
 	DevnetSigner devnetSignerCommand `cmd:"" hidden:"" help:"Run one signer of a devnet."`

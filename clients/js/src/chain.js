@@ -38,9 +38,11 @@ export class Genesis {
 
     const diffHash = sha256()
     const body = Buffer.concat([diffHash, uint(4, 0)])
+    const height = uint(8, json.block0.height ?? 0) // and the weight
+    const root = json.block0.stateRoot ? fromHex(json.block0.stateRoot) : ZERO_HASH
     this.block0 = parseHeader(Buffer.concat([
-      HEADER_TAG, uint(8, this.chainId), ZERO_HASH, uint(8, 0), sha256(this.sequencers[0].key, this.finalityKey),
-      uint(8, json.block0.time), uint(8, 0), sha256(body), uint(4, body.length), diffHash, uint(4, 0), ZERO_HASH, ZERO_HASH
+      HEADER_TAG, uint(8, this.chainId), ZERO_HASH, height, sha256(this.sequencers[0].key, this.finalityKey),
+      uint(8, json.block0.time), height, sha256(body), uint(4, body.length), diffHash, uint(4, 0), root, ZERO_HASH
     ]))
   }
 

@@ -1,4 +1,4 @@
-// Follows the best chain of signed headers that links back to block 0.
+// Follows the best chain of signed headers that links back to the first block.
 // It keeps them all in memory, and does not wait for their blocks to prove valid.
 import { EventEmitter } from 'node:events'
 import { check, toHex } from './bytes.js'
@@ -32,10 +32,10 @@ export class Follower extends EventEmitter {
 
   header (hash) { return this.#linked.get(toHex(hash)) }
 
-  // The headers from height 1 up to the tip.
+  // The headers from above the first block up to the tip.
   chain (tip = this.head) {
     const headers = []
-    for (let h = tip; h.height > 0n; h = this.header(h.parent)) headers.push(h)
+    for (let h = tip; h.height > this.genesis.block0.height; h = this.header(h.parent)) headers.push(h)
     return headers.reverse()
   }
 
@@ -47,7 +47,8 @@ export class Follower extends EventEmitter {
     const hear = (signed, certificate) => {
       turn = turn.then(async () => {
         if (certificate?.length) this.#finalize(this.genesis.verifyCertificate(certificate))
-        if (signed?.length) await this.#link(peer, this.genesis.verifyHeader(signed))
+        // A moved chain's first block is sent as any checkpoint is, though nobody signs it.
+        if (signed?.length && !signed.subarray(0, 246).equals(this.genesis.block0.raw)) await this.#link(peer, this.genesis.verifyHeader(signed))
       }).catch(error => {
         if (!error.refusal) return peer.fail(error)
         clearTimeout(again)
@@ -64,7 +65,8 @@ export class Follower extends EventEmitter {
     const missing = [tip]
     for (let count = 16; !this.header(missing.at(-1).parent); count = Math.min(2 * count, 2048)) {
       const lowest = missing.at(-1)
-      const first = lowest.height > count ? lowest.height - BigInt(count) : 1n
+      const floor = this.genesis.block0.height
+      const first = lowest.height - floor > count ? lowest.height - BigInt(count) : floor + 1n
       const below = await headersBelow(peer, lowest, first)
       // An answer from another branch is no fault. The next announcement tries again.
       if (!below.at(-1)?.hash.equals(lowest.parent)) return

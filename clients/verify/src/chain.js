@@ -10,12 +10,15 @@ const CERTIFIED_BYTES = 96
 
 export const isCount = value => Number.isSafeInteger(value) && value >= 0
 
+const isBlock0 = ({ time, height = 0, stateRoot, ...unknown }) =>
+  isCount(time) && isCount(height) && (stateRoot === undefined || isHex(stateRoot, 32)) && Object.keys(unknown).length === 0
+
 function checkGenesis (genesis) {
   const { chainId, block0, sequencers, finalityKey } = genesis ?? {}
   const isSequencer = (s, i) => isCount(s?.fromHeight) && isHex(s.publicKey, 32) && (i === 0 || s.fromHeight > sequencers[i - 1].fromHeight)
   const valid = {
     chainId: isCount(chainId),
-    block0: isCount(block0?.time) && Object.keys(block0).length === 1,
+    block0: isBlock0(block0 ?? {}),
     sequencers: Array.isArray(sequencers) && sequencers.length > 0 && sequencers.every(isSequencer),
     finalityKey: isHex(finalityKey, 32)
   }
@@ -28,9 +31,10 @@ async function hashOfBlock0 ({ chainId, block0, sequencers, finalityKey }) {
   const diffHash = await sha256()
   const body = concat(diffHash, uint(4, 0))
   const founders = await sha256(fromHex(sequencers[0].publicKey), fromHex(finalityKey))
+  const height = uint(8, block0.height ?? 0) // and the weight
   return sha256(
-    ascii(HEADER_TAG), uint(8, chainId), ZERO_HASH, uint(8, 0), founders, uint(8, block0.time), uint(8, 0),
-    await sha256(body), uint(4, body.length), diffHash, uint(4, 0), ZERO_HASH, ZERO_HASH
+    ascii(HEADER_TAG), uint(8, chainId), ZERO_HASH, height, founders, uint(8, block0.time), height,
+    await sha256(body), uint(4, body.length), diffHash, uint(4, 0), block0.stateRoot ? fromHex(block0.stateRoot) : ZERO_HASH, ZERO_HASH
   )
 }
 
@@ -57,7 +61,7 @@ export async function openChain (genesis) {
       const header = { hash: toHex(hash), height: r.number(), parent: r.hash(), time: r.number(), weight: r.bigint() }
       r.bytes(PAYLOAD_FIELD_BYTES)
       const signer = sequencerAt(header.height)
-      check(signer && await isSignedBy(signer.key, hash, signature), `block ${header.height} is not signed with the genesis's key for that height`)
+      check(signer && header.height > (genesis.block0.height ?? 0) && await isSignedBy(signer.key, hash, signature), `block ${header.height} is not signed with the genesis's key for that height`)
       return { ...header, stateRoot: r.hash() }
     },
 

@@ -3,7 +3,7 @@ export type Hex = `0x${string}`
 /** A chain's genesis file, parsed. All that is believed follows from it, so ship it with your page. */
 export interface Genesis {
   chainId: number
-  block0: { time: number }
+  block0: { time: number, height?: number, stateRoot?: string }
   sequencers: ReadonlyArray<{ fromHeight: number, publicKey: string }>
   finalityKey: string
 }

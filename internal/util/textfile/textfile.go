@@ -2,11 +2,18 @@
 package textfile
 
 import (
+	"bufio"
+	"io"
 	"os"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
+
+// NewReader is Read for a stream.
+func NewReader(saved io.Reader) io.Reader {
+	return transform.NewReader(bufio.NewReaderSize(saved, 1<<20), unicode.BOMOverride(transform.Nop))
+}
 
 // Read returns a file as plain UTF-8, even if it was saved with a byte-order mark or as UTF-16, as on Windows.
 func Read(path string) ([]byte, error) {

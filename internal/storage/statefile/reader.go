@@ -1,0 +1,152 @@
+package statefile
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sort"
+
+	"github.com/tessel-network/tessel/internal/util/redact"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// maxIndexBytes is enough for tens of terabytes.
+const maxIndexBytes = 1 << 29
+
+// Reader reads a file that nobody vouches for. It is for one goroutine at a time.
+type Reader struct {
+	Head
+	// Name is the path, or the URL without its secrets.
+	Name string
+
+	in    *stream
+	index []mark // nil if the stream can only go forward
+}
+
+// Open reads the head of the file at a path, which may be a pipe's, or at an HTTP URL. Unless it can only be
+// read in order, it also makes sure that the file is not cut short. Reading ends with ctx. Client may be nil.
+func Open(ctx context.Context, location string, client *http.Client) (_ *Reader, err error) {
+	r := &Reader{Name: location}
+	if IsURL(location) {
+		r.Name = redact.URL(location)
+	}
+	if r.in, err = openStream(ctx, location, client); err != nil {
+		return nil, r.explain(err)
+	}
+	if err = r.readHead(); err == nil && r.in.canSeek() {
+		err = r.readIndex()
+	}
+	if err != nil {
+		r.Close()
+		return nil, r.explain(err)
+	}
+	return r, nil
+}
+
+// Close releases the file or the connection.
+func (r *Reader) Close() { r.in.close() }
+
+var errCut = errors.New("it is cut short; copy or download it again")
+
+func damaged(what any) error {
+	return fmt.Errorf("it is damaged (%v); copy or download it again", what)
+}
+
+func (r *Reader) explain(err error) error {
+	if err == io.EOF || err == io.ErrUnexpectedEOF {
+		err = errCut
+	}
+	return fmt.Errorf("the state file %s: %w", r.Name, err)
+}
+
+func (r *Reader) readHead() error {
+	const versionAt = len(magic) - 1
+	var found [len(magic)]byte
+	switch n, err := io.ReadFull(r.in, found[:]); {
+	case string(found[:min(n, versionAt)]) != magic[:min(n, versionAt)]:
+		return errors.New("it was not written by `tessel snapshot build` or `tessel snapshot save`")
+	case err != nil:
+		return err
+	case found[versionAt] != magic[versionAt]:
+		return fmt.Errorf("it has format %d, and this version reads format %d", found[versionAt], magic[versionAt])
+	}
+	if _, err := io.ReadFull(r.in, r.Root[:]); err != nil {
+		return err
+	}
+	record, err := r.readRecord()
+	if err != nil {
+		return err
+	}
+	if r.Block, err = decodeBlock(record); err != nil {
+		return damaged(err)
+	}
+	if r.Block != nil && r.Block.Header.StateRoot != r.Root {
+		return damaged("its block has another root")
+	}
+	return nil
+}
+
+func (r *Reader) readRecord() ([]byte, error) {
+	var length uint32
+	if err := binary.Read(r.in, binary.BigEndian, &length); err != nil {
+		return nil, err
+	}
+	if length > maxRecord {
+		return nil, damaged(fmt.Sprintf("a record at byte %d is too long", r.in.offset))
+	}
+	record := make([]byte, length)
+	_, err := io.ReadFull(r.in, record)
+	return record, err
+}
+
+func (r *Reader) readIndex() error {
+	firstChunk, end := r.in.offset, r.in.size-tailBytes
+	var tail struct {
+		Index int64
+		Magic [len(magic)]byte
+	}
+	r.in.seek(max(end, firstChunk))
+	if err := binary.Read(r.in, binary.BigEndian, &tail); err != nil {
+		return err
+	}
+	if string(tail.Magic[:]) != magic {
+		return errCut
+	}
+	if tail.Index < firstChunk || tail.Index >= end || end-tail.Index > maxIndexBytes {
+		return damaged("its index is not where it says")
+	}
+	r.in.seek(tail.Index)
+	r.index = make([]mark, (end-tail.Index)/markBytes)
+	err := binary.Read(r.in, binary.BigEndian, r.index)
+	r.in.seek(firstChunk)
+	return err
+}
+
+// ChunkAt returns the chunk in which a subtree begins. The caller must verify it. Reading is
+// quickest in path order, and no other order is possible from a pipe.
+func (r *Reader) ChunkAt(p proof.Prefix) (*proof.Chunk, error) {
+	if i := sort.Search(len(r.index), func(i int) bool { return r.index[i].Bits > p.Bits }); i > 0 {
+		r.in.seek(int64(min(r.index[i-1].Offset, uint64(r.in.size))))
+	}
+	for first := p.First(); ; {
+		record, err := r.readRecord()
+		if err != nil {
+			return nil, r.explain(err)
+		}
+		c, err := proof.DecodeChunk(record)
+		if err != nil || c.Prefix.Bits > p.Bits {
+			return nil, r.Damaged(p)
+		}
+		if c.Prefix.Holds(&first) {
+			return c, nil
+		}
+	}
+}
+
+// Damaged is the error for a part that is missing, or that fails to verify.
+func (r *Reader) Damaged(p proof.Prefix) error {
+	return r.explain(damaged(fmt.Sprintf("the keys under %s are not those of its root", p)))
+}

@@ -1,0 +1,131 @@
+package statefile
+
+import (
+	"bytes"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestAHarmedFileGivesAnErrorOrTheRightState(t *testing.T) {
+	want := someState(12)
+	path, file := mustBuild(t, strings.Join(linesOf(want), ""), BuildOptions{chunkBytes: 100})
+	read := func(file []byte) (map[string][]byte, error) {
+		if err := os.WriteFile(path, file, 0o644); err != nil {
+			t.Fatal(err)
+		}
+		return readFrom(t, path, 0)
+	}
+	for at := range file {
+		if _, err := read(file[:at]); err == nil || !strings.Contains(err.Error(), "cut short") {
+			t.Fatalf("cut at %d: %v", at, err)
+		}
+		harmed := slices.Clone(file)
+		harmed[at] ^= 0x81
+		if got, err := read(harmed); err == nil && !maps.EqualFunc(got, want, bytes.Equal) {
+			t.Fatalf("with byte %d changed it holds another state", at)
+		}
+	}
+	if _, err := read([]byte(linesOf(want)[0])); err == nil || !strings.Contains(err.Error(), "not written by `tessel snapshot build`") {
+		t.Fatal(err)
+	}
+	file[len(magic)-1]++
+	if _, err := read(file); err == nil || !strings.Contains(err.Error(), "it has format 2") {
+		t.Fatal(err)
+	}
+}
+
+// breaking sends only so much of an answer.
+type breaking struct {
+	http.ResponseWriter
+	left int
+	then func()
+}
+
+func (w *breaking) Write(b []byte) (int, error) {
+	n, err := w.ResponseWriter.Write(b[:min(len(b), w.left)])
+	if w.left -= n; w.left == 0 {
+		w.ResponseWriter.(http.Flusher).Flush()
+		w.then()
+		panic(http.ErrAbortHandler)
+	}
+	return n, err
+}
+
+func TestADownloadCarriesOnWhereItWas(t *testing.T) {
+	usual := patience
+	defer func() { patience = usual }()
+	patience.pause = time.Millisecond
+	want := someState(400)
+	_, file := mustBuild(t, strings.Join(linesOf(want), ""), tight)
+	whole := func(w http.ResponseWriter, r *http.Request) {
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(file))
+	}
+	var requests atomic.Int64
+	for name, serve := range map[string]http.HandlerFunc{
+		"broken connections": func(w http.ResponseWriter, r *http.Request) { whole(&breaking{w, 1000, func() {}}, r) },
+		"a busy server": func(w http.ResponseWriter, r *http.Request) {
+			if requests.Load()%2 == 0 {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			whole(w, r)
+		},
+		"no ranges": func(w http.ResponseWriter, r *http.Request) {
+			r.Header.Del("Range")
+			whole(&breaking{w, 5000 * int(requests.Load()), func() {}}, r)
+		},
+		"a stall": func(w http.ResponseWriter, r *http.Request) {
+			if requests.Load() == 4 {
+				w = &breaking{w, 1000, func() { <-r.Context().Done() }}
+			}
+			whole(w, r)
+		},
+	} {
+		requests.Store(0)
+		if patience.stall = usual.stall; name == "a stall" {
+			patience.stall = 2 * time.Second
+		}
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			requests.Add(1)
+			serve(w, r)
+		}))
+		got, err := readFrom(t, server.URL, 0)
+		server.Close()
+		if err != nil || !maps.EqualFunc(got, want, bytes.Equal) {
+			t.Errorf("%s: %d keys, %v", name, len(got), err)
+		}
+	}
+}
+
+func TestAResumedReadPassesOverWhatCameBefore(t *testing.T) {
+	path, file := mustBuild(t, strings.Join(linesOf(someState(400)), ""), tight)
+	clear(file[100 : len(file)/3])
+	if err := os.WriteFile(path, file, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, path) }))
+	defer server.Close()
+	for _, location := range []string{path, server.URL} {
+		if got, err := readFrom(t, location, 3<<62); err != nil || len(got) < 50 || len(got) > 150 {
+			t.Errorf("%s: %d keys, %v", location, len(got), err)
+		}
+	}
+}
+
+func TestAnErrorLeavesOutTheSecretsOfAURL(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	signed := strings.Replace(server.URL, "//", "//user:secret@", 1) + "/state?token=secret"
+	_, refused := Open(t.Context(), signed, nil)
+	server.Close()
+	_, absent := Open(t.Context(), signed, nil)
+	if refused == nil || absent == nil || !strings.Contains(refused.Error(), "404") || strings.Contains(refused.Error()+absent.Error(), "secret") {
+		t.Fatal(refused, absent)
+	}
+}

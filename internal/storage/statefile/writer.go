@@ -1,0 +1,87 @@
+package statefile
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// syncBytes is how much is written between two syncs. One sync of a whole large
+// file would hold up those of a node on the same disk.
+const syncBytes = 32 << 20
+
+// Writer makes a file. Nothing has the file's name until Commit.
+type Writer struct {
+	path           string
+	draft          *os.File
+	size, unsynced int64
+	index          []mark
+}
+
+// Create begins a file. It fails if one of that name exists.
+func Create(path string, head Head) (*Writer, error) {
+	if _, err := os.Lstat(path); err == nil {
+		return nil, fmt.Errorf("%s exists, and was left alone", path)
+	}
+	draft, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
+	if err != nil {
+		return nil, fmt.Errorf("cannot write %s: %w", path, err)
+	}
+	w := &Writer{path: path, draft: draft}
+	if err := w.write(appendRecord(append([]byte(magic), head.Root[:]...), encodeBlock(head.Block))); err != nil {
+		w.Close()
+		return nil, err
+	}
+	return w, nil
+}
+
+// Add appends the chunk that follows the last in path order.
+func (w *Writer) Add(c *proof.Chunk) error {
+	w.index = append(w.index, mark{c.Prefix.Bits, uint64(w.size)})
+	record := c.Encode()
+	if err := w.write(binary.BigEndian.AppendUint32(nil, uint32(len(record)))); err != nil {
+		return err
+	}
+	return w.write(record)
+}
+
+// Size is how much has been written.
+func (w *Writer) Size() int64 { return w.size }
+
+func (w *Writer) write(b []byte) error {
+	_, err := w.draft.Write(b)
+	w.size, w.unsynced = w.size+int64(len(b)), w.unsynced+int64(len(b))
+	if err == nil && w.unsynced >= syncBytes {
+		w.unsynced, err = 0, w.draft.Sync()
+	}
+	return err
+}
+
+// Commit ends the file, once its chunks cover every path, and durably gives it its name.
+func (w *Writer) Commit() error {
+	end, _ := binary.Append(appendRecord(nil, nil), binary.BigEndian, w.index)
+	end = binary.BigEndian.AppendUint64(end, uint64(w.size+lengthBytes))
+	if err := w.write(append(end, magic...)); err != nil {
+		return err
+	}
+	if err := errors.Join(w.draft.Chmod(0o644), w.draft.Sync()); err != nil {
+		return err
+	}
+	if err := os.Rename(w.draft.Name(), w.path); err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, filepath.Dir(w.path))
+}
+
+// Close removes a file that was not committed.
+func (w *Writer) Close() {
+	_ = w.draft.Close() // all that counts has been synced
+	_ = os.Remove(w.draft.Name())
+}
