@@ -167,7 +167,7 @@ func (n *Node) openDisk(policies *core.Config, locked func() error) error {
 			return err
 		}
 	}
-	tree, err := storage.OpenState(statedb.Options{
+	tree, err := storage.OpenStateContext(n.ctx, statedb.Options{
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, StateDir), Genesis: genesis,
 		MemoryBytes: cfg.stateBytes(), Workers: cfg.Cores, Log: cfg.Log,
 	})

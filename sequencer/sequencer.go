@@ -67,6 +67,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/migrate"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/seal"
@@ -201,7 +202,7 @@ func Open(ctx context.Context, cfg Config) (*Sequencer, error) {
 	if cfg.Replayed == nil || cfg.Engine != nil || cfg.Group != nil {
 		s.source, _ = cfg.Node.(stateSource)
 	}
-	if err := s.openDirs(); err != nil {
+	if err := s.openDirs(ctx); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	if cfg.Group != nil {
@@ -217,7 +218,8 @@ func Open(ctx context.Context, cfg Config) (*Sequencer, error) {
 // checkDirs refuses directories of another chain or version, before either is written to.
 func (c *Config) checkDirs() (err error) {
 	if c.Dir != "" {
-		err = statedb.CheckCompatible(c.FS, c.Genesis.Block().Header.Hash(), c.Dir)
+		genesis := c.Genesis.Block().Header.Hash()
+		err = errors.Join(migrate.CheckCompatible(c.FS, genesis, c.Dir), statedb.CheckCompatible(c.FS, genesis, c.Dir))
 	}
 	if c.Journal != "" {
 		err = errors.Join(err, journal.CheckChain(c.FS, c.Journal, c.Genesis))
@@ -225,7 +227,7 @@ func (c *Config) checkDirs() (err error) {
 	return err
 }
 
-func (s *Sequencer) openDirs() (err error) {
+func (s *Sequencer) openDirs(ctx context.Context) (err error) {
 	if err := s.cfg.checkDirs(); err != nil {
 		return err
 	}
@@ -244,6 +246,14 @@ func (s *Sequencer) openDirs() (err error) {
 	}
 	if err != nil {
 		return fmt.Errorf("opening the sequencer's journal: %w", err)
+	}
+	if s.cfg.Dir != "" {
+		o := statedb.Options{FS: s.cfg.FS, Dir: s.cfg.Dir, Genesis: s.cfg.Genesis.Block().Header.Ref(), Log: s.cfg.Log}
+		if damage, err := migrate.Run(ctx, o); err != nil {
+			return err
+		} else if damage != nil && len(statedb.Reached(o.FS, o.Dir)) == 0 { // it has holes
+			return s.resetState()
+		}
 	}
 	if err := s.openState(); !errors.Is(err, statedb.ErrCorrupt) {
 		return err

@@ -15,6 +15,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/migrate"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/outage"
 	"github.com/tessel-network/tessel/internal/util/textfile"
@@ -50,7 +51,7 @@ var exits = []struct {
 	{[]error{syscall.EADDRINUSE, blockstore.ErrLocked}, exitInUse, ""},
 	{[]error{syscall.EADDRNOTAVAIL}, exitInUse, "This machine has no such address, or not yet."},
 	{[]error{fs.ErrPermission}, exitSettings, "Check which user runs this, and who owns the files."},
-	{[]error{node.ErrConfig, blockstore.ErrIncompatible, statedb.ErrFormat, statedb.ErrOtherChain}, exitSettings, ""},
+	{[]error{node.ErrConfig, blockstore.ErrIncompatible, statedb.ErrFormat, statedb.ErrOtherChain, migrate.ErrPending}, exitSettings, ""},
 }
 
 func classify(err error) (code int, advice string) {

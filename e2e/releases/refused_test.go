@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/tessel-network/tessel/client"
@@ -91,11 +92,11 @@ func (u unpacked) remove(t *testing.T, pattern string) {
 }
 
 // expectUnchanged returns a function that fails if any name, content or time of modification under a directory has changed since.
-func expectUnchanged(t *testing.T, dir string) func() {
+func expectUnchanged(t *testing.T, dir string, except ...string) func() {
 	count := map[string]int{}
 	add := func(n int) {
 		check(t, filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
-			if err == nil {
+			if err == nil && !slices.Contains(except, info.Name()) {
 				content, _ := os.ReadFile(path) // a directory has none
 				count[fmt.Sprintf("%s at %s with hash %.4x", path, info.ModTime(), sha256.Sum256(content))] += n
 			}

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/ops/offline"
+	"github.com/tessel-network/tessel/internal/storage/migrate"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/proof"
@@ -32,7 +33,7 @@ func TestReleasedDirectoriesOpenWholeWithNoPeer(t *testing.T) {
 		eachEnding(t, dir, func(t *testing.T, u unpacked) {
 			was := u.Statuses[dir]
 			blocks := u.Blocks[:was.Head.Height+1]
-			u.checkSound(t, dir)
+			u.checkAwaitsMigration(t, dir)
 			for range 2 { // the second start reads what the first has written
 				n := u.start(t, dir)
 				checkPosition(t, n.Status(), was)
@@ -192,6 +193,17 @@ func (u unpacked) checkSound(t *testing.T, dir string) {
 	check(t, errors.Join(err, data.Close()))
 	if !report.Sound() || report.Blocks == 0 {
 		t.Fatalf("the check of the database found %+v", report)
+	}
+}
+
+// checkAwaitsMigration is `tessel db check` before the first start.
+func (u unpacked) checkAwaitsMigration(t *testing.T, dir string) {
+	t.Helper()
+	defer expectUnchanged(t, u.path(dir), "LOCK")() // which every tool takes
+	o := u.toolOptions(dir)
+	o.ReadOnly = true
+	if _, err := offline.Open(o); !errors.Is(err, migrate.ErrPending) {
+		t.Fatalf("a tool that only reads gave %v", err)
 	}
 }
 

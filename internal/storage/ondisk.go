@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/migrate"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/outage"
 	"github.com/tessel-network/tessel/proof"
@@ -39,7 +40,8 @@ type OnDisk struct {
 // Opening either store writes to the directory, so this must come before both.
 func CheckChain(fs vfs.FS, blocksDir, stateDir string, genesis chain.Hash) error {
 	incoming := fs.PathJoin(stateDir, incomingDir)
-	err := cmp.Or(blockstore.CheckCompatible(fs, genesis, blocksDir), statedb.CheckCompatible(fs, genesis, stateDir), statedb.CheckCompatible(fs, genesis, incoming))
+	err := cmp.Or(blockstore.CheckCompatible(fs, genesis, blocksDir), migrate.CheckCompatible(fs, genesis, stateDir),
+		statedb.CheckCompatible(fs, genesis, stateDir), statedb.CheckCompatible(fs, genesis, incoming))
 	if err != nil || blockstore.NamesItsChain(fs, blocksDir) {
 		return err
 	}
@@ -62,7 +64,7 @@ func fileOfState(files vfs.FS, dir string) (path string, _ error) {
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		if statedb.IsOwnFile(name) || name == incomingDir {
+		if statedb.IsOwnFile(name) || migrate.IsOwnFile(name) || name == incomingDir {
 			path = files.PathJoin(dir, name)
 		}
 	}
@@ -71,10 +73,20 @@ func fileOfState(files vfs.FS, dir string) (path string, _ error) {
 
 // OpenState opens the state. One that is corrupt is reported and emptied, and
 // the stages then build it again.
-func OpenState(o statedb.Options) (*OnDisk, error) {
+func OpenState(o statedb.Options) (*OnDisk, error) { return OpenStateContext(context.Background(), o) }
+
+// OpenStateContext is OpenState with a way to interrupt a migration from an earlier format.
+func OpenStateContext(ctx context.Context, o statedb.Options) (*OnDisk, error) {
 	files := outage.Fence(o.FS, o.Dir)
 	o.FS = files
+	damage, err := migrate.Run(ctx, o)
+	if err != nil {
+		return nil, err
+	}
 	d, err := openState(o)
+	if damage != nil {
+		d.logged.Store(true)
+	}
 	if err == nil && files.Met() != nil { // what was found may be incomplete
 		_ = d.Close() // nothing has been applied
 		return d, files.Met()

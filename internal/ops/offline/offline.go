@@ -3,6 +3,7 @@
 package offline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/migrate"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
@@ -57,14 +59,16 @@ func Open(o Options) (*Data, error) {
 	if err := storage.CheckChain(o.FS, o.BlocksDir, o.StateDir, genesis.Hash); err != nil {
 		return nil, err
 	}
+	var pending error
 	if o.ReadOnly {
+		pending = migrate.Pending(o.FS, o.StateDir)
 		o.FS = newOverlay(o.FS, append([]string{o.BlocksDir, o.StateDir}, blockstore.PathsBeside(o.BlocksDir)...)...)
 	}
 	store, err := storage.OpenStore(blockstore.Options{FS: o.FS, Dir: o.BlocksDir, Genesis: genesis.Hash, Log: o.Log}, o.StateDir)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkKeys(store, o.Genesis); err != nil {
+	if err := cmp.Or(checkKeys(store, o.Genesis), pending); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	tree, err := storage.OpenState(statedb.Options{FS: o.FS, Dir: o.StateDir, Genesis: genesis, Log: o.Log})

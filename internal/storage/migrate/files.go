@@ -1,0 +1,191 @@
+package migrate
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/storage/migrate/internal/state6"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/internal/util/durable"
+)
+
+// These are inside a state's directory.
+const (
+	incomingDir  = "incoming"   // a snapshot that is to replace the state, in either format
+	workPrefix   = "migrating-" // with the source's id: the new state, while the old files are the truth
+	committedDir = "migrated"   // the new state once it is the truth, until its files have moved up
+	keptDir      = "damaged-format-6"
+)
+
+// leftovers are the old store's other names. Nothing in them is needed.
+var leftovers = []string{"window.spill", "spilling", "damage-found", "discarded"}
+
+// IsOwnFile reports whether a name in a state's directory shows that there is a state to migrate.
+func IsOwnFile(name string) bool {
+	return state6.IsOwnFile(name) || name == state6.DamagedDir || name == committedDir
+}
+
+type directory struct {
+	fs   vfs.FS
+	path string
+}
+
+func (d directory) join(name string) string   { return d.fs.PathJoin(d.path, name) }
+func (d directory) sub(name string) directory { return directory{d.fs, d.join(name)} }
+func (d directory) sync() error               { return durable.SyncDir(d.fs, d.path) }
+
+func (d directory) exists() bool {
+	_, err := d.fs.Stat(d.path)
+	return err == nil
+}
+
+// list is in order, and empty if there is no such directory.
+func (d directory) list() ([]string, error) {
+	names, err := d.fs.List(d.path)
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil, nil
+	}
+	slices.Sort(names)
+	return names, err
+}
+
+func (d directory) has(wanted func(name string) bool) (bool, error) {
+	names, err := d.list()
+	return slices.ContainsFunc(names, wanted), err
+}
+
+// isOld reports that a directory has files of the old format, and no state of the new.
+func (d directory) isOld() (bool, error) {
+	isNew := func(name string) bool { return statedb.IsOwnFile(name) && !slices.Contains(leftovers, name) }
+	if found, err := d.has(isNew); found || err != nil {
+		return false, err
+	}
+	for _, dir := range []directory{d, d.sub(state6.DamagedDir), d.sub(incomingDir)} {
+		if found, err := dir.has(state6.IsOwnFile); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
+}
+
+// workDir names the directory for a source, and frees the room of any other, and of the leftovers.
+func (d directory) workDir(id uint64) (directory, error) {
+	ours := fmt.Sprintf("%s%016x", workPrefix, id)
+	names, err := d.list()
+	for _, name := range names {
+		if err == nil && (strings.HasPrefix(name, workPrefix) && name != ours || slices.Contains(leftovers, name)) {
+			err = d.fs.RemoveAll(d.join(name))
+		}
+	}
+	return d.sub(ours), err
+}
+
+// checkRoom fails unless a directory, which need not exist yet, can grow to a size.
+func (d directory) checkRoom(bytes int64) error {
+	names, err := d.list()
+	for _, name := range names {
+		if info, err := d.fs.Stat(d.join(name)); err == nil {
+			bytes -= info.Size()
+		}
+	}
+	if usage, unknown := d.fs.GetDiskUsage(d.fs.PathDir(d.path)); unknown == nil && int64(min(usage.AvailBytes, math.MaxInt64)) < bytes {
+		return fmt.Errorf("it needs %d MB of free disk, and there are %d MB; nothing is lost, so free some space and start again: %w",
+			megabytes(bytes), usage.AvailBytes/1e6, syscall.ENOSPC)
+	}
+	return err
+}
+
+// commit replaces the old files with a closed state. If they are to be kept, their new directory says so.
+func (d directory) commit(work directory, keepOld bool) error {
+	if keepOld {
+		if err := durable.MakeDir(d.fs, d.join(keptDir)); err != nil {
+			return err
+		}
+	}
+	if err := d.sync(); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(work.path, d.join(committedDir)); err != nil {
+		return err
+	}
+	return d.finishCommit()
+}
+
+// finishCommit does nothing unless there has been a commit. It can be cut off anywhere, and run again.
+func (d directory) finishCommit() error {
+	names, err := d.list()
+	if !slices.Contains(names, committedDir) {
+		return err
+	}
+	if err := d.sync(); err != nil { // the rename may be in view without being durable
+		return err
+	}
+	if err := d.sub(committedDir).copyNames(d, statedb.IsOwnFile); err != nil {
+		return err
+	}
+	incoming, kept := d.sub(incomingDir), d.sub(keptDir)
+	old := map[directory]directory{d: kept, d.sub(state6.DamagedDir): kept.sub(state6.DamagedDir)}
+	if isOld, err := incoming.isOld(); err != nil {
+		return err
+	} else if isOld {
+		old[incoming] = kept.sub(incomingDir)
+	}
+	for from, to := range old {
+		if err := d.discard(from, to, slices.Contains(names, keptDir)); err != nil {
+			return err
+		}
+	}
+	if err := d.sync(); err != nil {
+		return err
+	}
+	if err := d.fs.RemoveAll(d.join(committedDir)); err != nil {
+		return err
+	}
+	return d.sync()
+}
+
+// discard removes the old files of d, or all of a directory in it.
+func (d directory) discard(from, kept directory, keep bool) error {
+	if keep {
+		if err := from.copyNames(kept, state6.IsOwnFile); err != nil {
+			return err
+		}
+	}
+	if from != d {
+		return d.fs.RemoveAll(from.path)
+	}
+	names, err := d.list()
+	for _, name := range names {
+		if err == nil && state6.IsOwnFile(strings.TrimSuffix(strings.TrimSuffix(name, ".new"), ".tmp")) { // with their drafts
+			err = d.fs.Remove(d.join(name))
+		}
+	}
+	return err
+}
+
+// copyNames durably gives some files their names in another directory, and may take those in this one away.
+func (d directory) copyNames(to directory, wanted func(name string) bool) error {
+	names, err := d.list()
+	if names = slices.DeleteFunc(names, func(name string) bool { return !wanted(name) }); len(names) == 0 {
+		return err
+	}
+	if err := durable.MakeDir(d.fs, to.path); err != nil {
+		return err
+	}
+	for _, name := range names {
+		// A link comes first, as not every file system makes a rename between directories atomic. There may be no room for a copy.
+		if err := d.fs.Link(d.join(name), to.join(name)); err != nil && !errors.Is(err, os.ErrExist) {
+			if err := d.fs.Rename(d.join(name), to.join(name)); err != nil {
+				return err
+			}
+		}
+	}
+	return errors.Join(to.sync(), durable.SyncDir(d.fs, d.fs.PathDir(to.path)))
+}
