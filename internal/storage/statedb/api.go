@@ -75,10 +75,10 @@ type limits struct {
 	// with more than crowdEdits of different blocks.
 	taskEdits, crowdEdits int
 	taskBytes             int64
-	// residentLevels of inner nodes are never stored.
+	// residentLevels of inner nodes are never stored. What hangs from them are the shards.
 	residentLevels uint8
 	// These leave a small state in peace.
-	minFileBytes, minSweepBytes, minCheckpointBytes int64
+	minFileBytes, minSweepBytes, minCheckpointBytes, minRedoBytes int64
 	// The sweep rewrites between so many bytes for each leaf that begins to wait. With fewer, a write would
 	// hash too many groups of its bucket. With more, it is cheaper to keep some pages on disk.
 	minSweepPerLeaf, maxSweepPerLeaf int64
@@ -89,6 +89,6 @@ type limits struct {
 var defaultLimits = limits{
 	groupEntries: 4, groupBytes: 2 << 10, bucketBytes: 10 << 10, extentBytes: 160 << 10, waitingLeaves: 384,
 	taskEdits: 96, crowdEdits: 1 << 13, taskBytes: 1 << 20, residentLevels: 2 * recordLevels,
-	minFileBytes: 8 << 20, minSweepBytes: 1 << 20, minCheckpointBytes: 64 << 20, tableLeaves: 64,
+	minFileBytes: 8 << 20, minSweepBytes: 1 << 20, minCheckpointBytes: 64 << 20, minRedoBytes: 4 << 20, tableLeaves: 64,
 	minSweepPerLeaf: 1280, maxSweepPerLeaf: 4096,
 }

@@ -27,6 +27,7 @@ func (s *Store) Fork(height uint64) (*Branch, error) {
 	}
 	v := *from
 	v.copyLimit = v.copiedBytes + s.writer.budget.branchBytes(v.totals)
+	v.forkRedo = v.redo.bytes()
 	b := &Branch{writer: s.writer, last: &v, head: v.Block, ancestor: min(height, v.Block.Height), pin: pin}
 	if height >= v.Block.Height {
 		return b, nil

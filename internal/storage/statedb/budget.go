@@ -30,6 +30,9 @@ func (b budget) cachedRecords() int { return max(int(b.bytes/64)/(b.tableLeaves*
 
 func (b budget) hintBytes() int { return int(b.bytes / 48) }
 
+// redoBytes make a checkpoint due. A full block adds 0.45 MB, so they also bound what a restart has to replay.
+func (b budget) redoBytes() int64 { return min(max(b.bytes/32, b.minRedoBytes), 32<<20) }
+
 func (b budget) prefetchBytes() int { return int(min(b.bytes/16, 1<<30)) }
 
 // branchBytes of copied pages stay in memory for a branch. It never needs more than a whole tree of its own.

@@ -9,14 +9,17 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/proof"
 )
 
-// checkpointer knows what is durable. A checkpoint stores the head's whole tree, syncs the logs, and writes a manifest.
+// checkpointer knows what is durable. A checkpoint saves what has changed in the head's tree (savedtree.go), syncs
+// the logs, and writes a manifest.
 //
 // Invariants: a manifest names only what is durable. No file is removed that either copy needs.
 type checkpointer struct {
 	*disk
 	directory
+	budget    budget
 	genesis   chain.Ref
 	versions  *versions
 	summaries *summaries
@@ -34,12 +37,15 @@ type checkpoint struct {
 	made      floors // the ends of its version
 	written   uint64 // to all logs
 	blocks    int64
+	redoBytes int64
 	fileBytes int64
 }
 
 const (
 	// A checkpoint is due once the logs have grown by this part of the state. Until then the sweep's garbage stays on disk.
 	checkpointShare = 6
+	// It is due after at most so many times minCheckpointBytes, unless it would be of the whole tree.
+	maxCheckpointFactor = 16
 	// blockWeight is what even an empty block counts for, since it must be kept, and replayed after a crash.
 	blockWeight = 256 << 10
 )
@@ -56,7 +62,13 @@ func (c *checkpointer) overdue() int64 {
 	last := c.last.Load()
 	head, blocks := c.versions.progress()
 	work := max(int64(sum(c.ends())-last.written), (blocks-last.blocks)*blockWeight)
-	return work / max(head.extentBytes/checkpointShare, c.limits.minCheckpointBytes)
+	due := max(head.extentBytes/checkpointShare, c.limits.minCheckpointBytes)
+	if head.redo == nil || !head.redo.logged {
+		return work / due
+	}
+	// The work of unrecorded passes is no reason for the writer to wait.
+	soon := min(work/(maxCheckpointFactor*c.limits.minCheckpointBytes), 1)
+	return max(work/due, soon, (head.redo.total-last.redoBytes)/c.budget.redoBytes())
 }
 
 func (c *checkpointer) flush() error {
@@ -71,8 +83,8 @@ func (c *checkpointer) flush() error {
 	defer c.versions.release(pin)
 	v, err = c.forget(v, final)
 	_ = c.versions.note(err) // the head is sound without its history
-	if last := c.last.Load(); c.oneCopy.Swap(false) || v.position != last.position || v.ends != last.made {
-		err = c.save(v, pin, blocks)
+	if last, oneCopy := c.last.Load(), c.oneCopy.Swap(false); oneCopy || v.position != last.position || v.ends != last.made || v.redo.bytes() != last.redoBytes {
+		err = c.save(v, pin, blocks, oneCopy)
 	} else {
 		err = c.restoreNames()
 	}
@@ -89,10 +101,15 @@ func (c *checkpointer) flush() error {
 	return errors.Join(errs...)
 }
 
-func (c *checkpointer) save(v *version, pin *pin, blocks int64) (err error) {
-	next := &checkpoint{position: v.position, sequence: c.last.Load().sequence + 1, needs: v.floors(), made: v.ends, blocks: blocks}
+func (c *checkpointer) save(v *version, pin *pin, blocks int64, afresh bool) (err error) {
+	next := &checkpoint{position: v.position, sequence: c.last.Load().sequence + 1, needs: v.floors(), made: v.ends, blocks: blocks, redoBytes: v.redo.bytes()}
 	m := &manifest{Format: format, Sequence: next.sequence, Genesis: c.genesis.Hash, position: v.position, Summaries: c.summaries.above(v.History.Oldest)}
-	m.tree = c.storeTree(v.root, pin)
+	saver := c.newTreeSaver(v, afresh)
+	if m.tree = c.storeTree(v.root, pin, saver); v.redo != nil {
+		v.redo.saved, v.redo.parent, v.redo.pieces = saver.saved, nil, nil
+	}
+	floor := min(next.needs[pageLog], saver.saved.floor())
+	next.needs[pageLog], next.needs[mirrorLog] = floor, floor
 	m.Ends = c.ends()
 	for i, l := range c.logs {
 		if m.Files[i], err = l.sync(m.Ends[i]); err != nil {
@@ -115,19 +132,19 @@ func (c *checkpointer) save(v *version, pin *pin, blocks int64) (err error) {
 	return c.disk.flush()
 }
 
-// storeTree lets go of each part as soon as it is stored, since the head is copying pages meanwhile. It releases
+// storeTree lets go of each shard as soon as it is saved, since the head is copying pages meanwhile. It releases
 // the pin: only a checkpoint removes files.
-func (c *checkpointer) storeTree(root *node, pin *pin) (encoded []byte) {
+func (c *checkpointer) storeTree(root *node, pin *pin, saver *treeSaver) (encoded []byte) {
 	c.storing.Lock()
 	defer c.storing.Unlock()
 	defer c.versions.release(pin)
-	for rest, depths := []*node{root}, []uint8{0}; len(rest) > 0; {
+	for rest, places := []*node{root}, []proof.Prefix{{}}; len(rest) > 0; {
 		last := len(rest) - 1
-		n, depth := rest[last], depths[last]
-		if rest, depths = slices.Clone(rest[:last]), depths[:last]; n.isInner() && depth < c.limits.residentLevels {
-			encoded, rest, depths = appendInner(encoded, n), append(rest, n.child[1], n.child[0]), append(depths, depth+1, depth+1)
+		n, at := rest[last], places[last]
+		if rest, places = slices.Clone(rest[:last]), places[:last]; n.isInner() && at.Len < c.limits.residentLevels {
+			encoded, rest, places = appendInner(encoded, n), append(rest, n.child[1], n.child[0]), append(places, at.Child(1), at.Child(0))
 		} else {
-			encoded = c.encode(encoded, n, depth, depth)
+			encoded = saver.save(encoded, shard{n, at})
 		}
 		c.versions.movePin(pin, rest...)
 	}
@@ -210,6 +227,7 @@ func (c *checkpointer) recover(t trees) (*version, error) {
 		root, _ = t.decode(m.tree, 0)
 	}
 	v = v.withRoot(root)
+	v.redo = &redo{saved: c.savedAs(root)}
 	c.last.Store(&checkpoint{
 		position: v.position, sequence: m.Sequence, needs: v.floors(), made: v.ends, written: sum(m.Ends), fileBytes: int64(len(m.file)),
 	})

@@ -40,7 +40,7 @@ type run struct{ unit, length uint32 }
 
 const (
 	longRun = 255
-	// A slab is far larger than any page.
+	// A page has at most 64 empty buckets for each full one, and few full ones fit an extent, so it is under 100 KiB.
 	minSlabBits, maxSlabBits = 11, 16
 )
 
@@ -91,6 +91,9 @@ func (s *stock) fill(h *heap, least, most uint32) {
 
 // take uses the shortest run that will do. Later slabs are used only when the earlier have none, and so they empty.
 func (h *heap) take(least, most uint32) run {
+	if least > 1<<h.slabBits {
+		panic("a page is larger than a slab")
+	}
 	for {
 		list := nextBit(h.filled[:], int(min(least, longRun)), 0)
 		if list > longRun {
@@ -140,10 +143,7 @@ func (h *heap) sweepNext() {
 		h.addFree(run{uint32(i * units), uint32(units)})
 		return
 	}
-	marked := h.slabs[h.swept].marked
-	for end := 0; end < 64*len(marked); {
-		start := nextBit(marked, end, ^uint64(0))
-		end = nextBit(marked, start, 0)
+	for start, end := range h.slabs[h.swept].freeRuns {
 		h.addFree(run{uint32(h.swept*units + start), uint32(end - start)})
 	}
 	h.swept++
@@ -182,6 +182,9 @@ func (h *heap) collect(roots []*node) {
 		}
 	}
 	h.liveBytes.Store(h.liveUnits * nodeBytes)
+	if poisonFreed {
+		h.poison()
+	}
 
 	wanted := h.liveUnits + spare
 	for i, s := range h.slabs {
@@ -189,6 +192,26 @@ func (h *heap) collect(roots []*node) {
 			h.slabs[i] = slab{}
 		}
 		wanted -= int64(64 * len(s.marked))
+	}
+}
+
+// poisonFreed is for tests, as the race detector cannot see a node being read after it has been freed.
+var poisonFreed bool
+
+func (h *heap) poison() {
+	for _, s := range h.slabs {
+		for start, end := range s.freeRuns {
+			clear(s.bytes[int64(start)*nodeBytes : int64(end)*nodeBytes])
+		}
+	}
+}
+
+func (s slab) freeRuns(yield func(start, end int) bool) {
+	for start, end := 0, 0; end < 64*len(s.marked); {
+		start = nextBit(s.marked, end, ^uint64(0))
+		if end = nextBit(s.marked, start, 0); !yield(start, end) {
+			return
+		}
 	}
 }
 

@@ -107,6 +107,13 @@ func (t trees) newPageNode(old page, leaves []leaf) *node {
 	return n
 }
 
+// queued copies a page that needs nothing of the extent log, so that it joins the sweep's queue at the back.
+func (d *disk) queued(p page) page {
+	p = slices.Clone(p)
+	p.setExtent(d.logs[extentLog].end.Load())
+	return p
+}
+
 func (t trees) emptyNode(depth uint8) *node {
 	p := newPage(nil, 0, 1)
 	p.buckets()[0].depth = depth
@@ -177,20 +184,27 @@ func (t trees) load(n *node, depth uint8) (*node, error) {
 	if !n.stored {
 		return n, nil
 	}
-	record := t.preloadedRecord(pointerIn(n.data))
-	if record == nil {
-		var err error
-		if record, err = t.pageRecord(pointerIn(n.data)); err != nil {
-			return nil, err
-		}
+	record, err := t.recordOf(n)
+	if err != nil {
+		return nil, err
 	}
-	if record[0] == innerTag { // a page starts with the high byte of an address
+	switch record[0] { // a page starts with the high byte of an address
+	case deltaTag:
+		return t.replay(n, depth, record)
+	case innerTag:
 		loaded, _ := t.decode(record, depth)
 		return loaded, nil
 	}
 	loaded := t.newPageNode(record, nil)
 	loaded.hash, loaded.keys = n.hash, n.keys
 	return loaded, nil
+}
+
+func (t trees) recordOf(stored *node) ([]byte, error) {
+	if record := t.preloadedRecord(pointerIn(stored.data)); record != nil {
+		return record, nil
+	}
+	return t.pageRecord(pointerIn(stored.data))
 }
 
 // preload reads, in one batch, the records of those of some nodes that are stored. If that fails, load will say why.

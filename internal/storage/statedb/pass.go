@@ -25,13 +25,14 @@ type pass struct {
 	prefetched             *prefetched // may be nil
 	storeCopies            bool        // changed pages leave memory
 	hints                  hints
-	keepUndo               bool
+	keepUndo, keepRedo     bool
 
 	// What it has done.
 	addedLeaves, overflowBytes, copiedBytes atomic.Int64
 
 	replaced reverseDiff // each task fills in its share of the leaves and hints
 	mu       sync.Mutex
+	pieces   []piece
 	err      error
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"runtime"
 	"sync/atomic"
 
@@ -45,7 +44,7 @@ func open(o Options, l limits) (*Store, error) {
 	}
 	d.logs[pageLog].mirror = d.logs[mirrorLog]
 	s := &Store{disk: d, versions: &versions{pins: map[*pin]struct{}{}}, summaries: &summaries{disk: d, known: map[spanID]undo{}}}
-	s.checkpointer = &checkpointer{disk: d, directory: directory{o.FS, o.Dir}, genesis: o.Genesis, versions: s.versions, summaries: s.summaries}
+	s.checkpointer = &checkpointer{disk: d, budget: b, directory: directory{o.FS, o.Dir}, genesis: o.Genesis, versions: s.versions, summaries: s.summaries}
 	t := trees{disk: d, heap: newHeap(b.bytes)}
 	head, err := s.checkpointer.recover(t)
 	if err != nil {
@@ -61,10 +60,8 @@ func open(o Options, l limits) (*Store, error) {
 			o.Log.Info("io_uring is not available, so a state that is larger than memory will take more CPU", "error", err)
 		}
 	}
-	if head.Importing == nil {
-		if head, err = s.writer.loaded(head, math.MaxInt64); err != nil && !errors.Is(s.versions.note(err), ErrCorrupt) {
-			return nil, errors.Join(err, d.close())
-		}
+	if head, err = s.writer.opened(head); err != nil && !errors.Is(s.versions.note(err), ErrCorrupt) {
+		return nil, errors.Join(err, d.close())
 	}
 	s.versions.head = head
 	s.writer.suit(head.totals)
@@ -106,6 +103,10 @@ func (s *Store) Oldest() uint64 {
 // Finalize gives up reading and unwinding below a height, which may be above the head. Blocks up to
 // it then need no history, and are applied in windows.
 func (s *Store) Finalize(height uint64) { s.versions.finalize(height) }
+
+// Hold keeps Finalize from giving up a height until it is released. Unlike a View it keeps only history, and no memory.
+// It returns ErrNotRetained if finality has passed the height. An import or a salvage still replaces the state.
+func (s *Store) Hold(height uint64) (release func(), err error) { return s.versions.hold(height) }
 
 // Damage returns, without waiting for the disk, the first ErrCorrupt since the store was opened or repaired.
 func (s *Store) Damage() error { return s.versions.firstDamage() }

@@ -152,3 +152,17 @@ func TestABitThatFlipsInMemoryIsNotBlamedOnABlock(t *testing.T) {
 		t.Errorf("%d bytes were given up", missing)
 	}
 }
+
+func TestAHeldHeightOutlastsFinality(t *testing.T) {
+	s, head := openTiny(t, vfs.NewMem(), 1<<20), genesis.grow(seeded(1), 12, 100, 0.2)
+	must(t, resume(t, s, head.at(4)))
+	release, err := s.Hold(3)
+	must(t, err)
+	s.Finalize(10)
+	must(t, errors.Join(resume(t, s, head), s.Flush(), compare(t, s, head.at(3))))
+	release()
+	release()
+	if _, err := s.Hold(9); !errors.Is(err, ErrNotRetained) || s.Oldest() != 10 {
+		t.Errorf("the oldest height is %d, and a hold below it gave: %v", s.Oldest(), err)
+	}
+}

@@ -110,6 +110,9 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 	if len(w.marks) > 0 {
 		p.addMarks(w.marks...)
 	}
+	if p.keepRedo {
+		w.recordRedo()
+	}
 	return outcome{digests: w.digestsOf(w.built[0].timeline), node: w.storeAgain()}, nil
 }
 
@@ -387,9 +390,8 @@ func (w *worker) withLeaves(in *trees, n *node, edits []edit) *node {
 			w.latest = append(w.latest, edits[i].leaf)
 		}
 	}
-	if n.oldest[extentLog] == noAddress { // it joins the sweep's queue at the back
-		old = slices.Clone(old)
-		old.setExtent(w.pass.logs[extentLog].end.Load())
+	if n.oldest[extentLog] == noAddress {
+		old = in.queued(old)
 	}
 	return in.newPageNode(old, w.latest)
 }

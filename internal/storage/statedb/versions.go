@@ -17,6 +17,7 @@ type version struct {
 	root *node
 	totals
 	hints recentHints
+	redo  *redo // nil if nothing of its tree is known to be saved
 	// ends are those of the logs when it was made. Nothing that is derived from it is written below them.
 	ends floors
 	// copiedBytes of nodes and pages have been made on the way to it. So an ancestor that is kept
@@ -24,6 +25,8 @@ type version struct {
 	copiedBytes int64
 	// copyLimit is where a branch's copies no longer fit in memory. It is zero on the head's line.
 	copyLimit int64
+	// forkRedo is the total of a branch's redo when it began. No checkpoint lets go of what it adds.
+	forkRedo int64
 }
 
 // position is what a manifest records of a version, beside its tree.
@@ -76,7 +79,9 @@ type versions struct {
 	mu     sync.Mutex
 	head   *version
 	recent []*version
-	final  uint64
+	final  uint64 // the lower of asked and every hold
+	asked  uint64
+	holds  []uint64
 	blocks int64 // that the head has moved by, since the store was opened
 	pins   map[*pin]struct{}
 	failed error // after which nothing changes
@@ -115,7 +120,25 @@ func (vs *versions) publish(next *version, isSwitch bool, memoryBytes int64) {
 func (vs *versions) finalize(height uint64) {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
-	vs.final = max(vs.final, height)
+	vs.asked = max(vs.asked, height)
+	vs.final = slices.Min(append(vs.holds, vs.asked))
+}
+
+func (vs *versions) hold(height uint64) (release func(), err error) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	// Above the head, final may already have let a window begin, which keeps no history.
+	if lowest, head := max(vs.final, vs.head.History.Oldest), vs.head; height < lowest || height > head.Block.Height || head.Importing != nil {
+		return nil, fmt.Errorf("%w: %d is outside %d to %d", ErrNotRetained, height, lowest, head.Block.Height)
+	}
+	vs.holds = append(vs.holds, height)
+	return sync.OnceFunc(func() {
+		vs.mu.Lock()
+		i := slices.Index(vs.holds, height)
+		vs.holds = slices.Delete(vs.holds, i, i+1)
+		vs.mu.Unlock()
+		vs.finalize(0)
+	}), nil
 }
 
 // retain pins the version at a height, or else the head, from which history leads there.

@@ -2,6 +2,7 @@ package statedb
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -120,6 +121,8 @@ func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*v
 		p.extentFloor = oldest + uint64(sweepBytes)
 	}
 	p.pageFloor = w.budget.pageFloor(v.totals, w.logs[pageLog].end.Load(), len(edits))
+	p.keepRedo = int64(len(edits)*writeBytes)+sweepBytes/int64(w.limits.bucketBytes)*int64(2*tileBytes) < 2*w.budget.redoBytes() &&
+		(v.copyLimit == 0 || v.redo.bytes()-v.forkRedo < 4*w.budget.redoBytes())
 	end := w.logs[extentLog].end.Load()
 	o, err := p.run(v.root, proof.Prefix{}, edits)
 	if err != nil {
@@ -141,6 +144,7 @@ func (w *writer) conclude(v *version, p *pass, root *node, sweptBytes int64) (*v
 		return nil, err
 	}
 	next := v.withRoot(root)
+	next.redo = v.redo.then(p)
 	next.ends, next.copiedBytes = w.ends(), v.copiedBytes+p.copiedBytes.Load()
 	next.SweepDebt += w.budget.sweepDebt(next.totals, p, int64(next.ends[valueLog]-v.ends[valueLog])) - sweptBytes
 	return next, nil
@@ -156,6 +160,23 @@ func (w *writer) loaded(v *version, bytes int64) (*version, error) {
 		return v, err
 	}
 	return v.withRoot(root), err
+}
+
+// opened loads the version of a manifest. After ErrCorrupt it returns as much of it as could be read.
+func (w *writer) opened(v *version) (*version, error) {
+	if v.root.oldest[pageLog] == noAddress {
+		return v, nil
+	}
+	goroutines := w.cores
+	if goroutines > 1 {
+		goroutines *= 2
+	}
+	root, err := w.replayed(v.root, w.budget.treeBytes()/8*9, goroutines)
+	if v = v.withRoot(root); v.Importing != nil || err != nil && !errors.Is(err, ErrCorrupt) {
+		return v, err
+	}
+	v, loadErr := w.loaded(v, math.MaxInt64)
+	return v, cmp.Or(loadErr, err)
 }
 
 // tidy does a step of the sweep between two blocks, and says whether more is due. If the next block

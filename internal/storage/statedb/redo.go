@@ -1,0 +1,128 @@
+package statedb
+
+import (
+	"encoding/binary"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// redo is what one pass did to the pages, kept in memory until a checkpoint writes it to the page log as
+// deltas (checkpointer.go). Loading a delta repeats those changes without reading a bucket (replay.go).
+//
+// Invariant: versions that share a redo have the same pages, in memory or stored. Once a version has
+// it, only the checkpointer uses any field but total and logged.
+type redo struct {
+	parent *redo // nil if the pass was too large to record, and once saved is set
+	pieces []piece
+	total  int64 // the bytes of this and all that came before
+	logged bool
+	saved  *savedTree // nil unless a checkpoint was of this pass's version
+}
+
+// piece is some changes within one shard: a subtree at residentLevels, which has its own chain of deltas.
+//
+//	a write  its bucket's count of keys, 1 byte; the bucket's hash; the leaf
+//	a page   pageChange; its prefix, 9 bytes; its size, 4 bytes; the page
+type piece struct {
+	shard   proof.Prefix
+	changes []byte
+}
+
+const (
+	pageChange      = byte(many) + 1
+	pageChangeBytes = 1 + 9 + 4
+	writeBytes      = 1 + len(chain.Hash{}) + leafBytes
+
+	// redoOverheadBytes is about the memory for a redo, or a piece, beside its changes.
+	redoOverheadBytes = 64
+)
+
+func (r *redo) bytes() int64 {
+	if r == nil {
+		return 0
+	}
+	return r.total
+}
+
+// then returns the redo of a pass over r's version.
+func (r *redo) then(p *pass) *redo {
+	next := &redo{total: r.bytes() + redoOverheadBytes}
+	if p.keepRedo {
+		next.parent, next.pieces, next.logged = r, p.pieces, true
+		for _, each := range p.pieces {
+			next.total += int64(redoOverheadBytes + len(each.changes))
+		}
+	}
+	return next
+}
+
+// sinceSaved finds the latest checkpoint of an ancestor, and each shard's changes since, the last first.
+func (r *redo) sinceSaved() (*savedTree, map[proof.Prefix][][]byte) {
+	changes := map[proof.Prefix][][]byte{}
+	for ; r != nil; r = r.parent {
+		if r.saved != nil {
+			return r.saved, changes
+		}
+		for i := range r.pieces {
+			each := &r.pieces[len(r.pieces)-1-i]
+			changes[each.shard] = append(changes[each.shard], each.changes)
+		}
+	}
+	return &savedTree{}, nil
+}
+
+// recordRedo describes a task's new pages, once they have their hashes.
+func (w *worker) recordRedo() {
+	levels, changes := w.pass.limits.residentLevels, w.rewriter.out[:0]
+	var pieces []piece
+	for i := range w.steps {
+		s, start := &w.steps[i], len(changes)
+		switch {
+		case s.at.Len < levels:
+			continue
+		case s.action == addLeaves:
+			changes = appendWrites(changes, s)
+		case s.action == rewritePage:
+			changes = appendPages(changes, s.node, s.at)
+		}
+		if len(changes) == start {
+			continue
+		}
+		if shard, last := s.at.Truncate(levels), len(pieces)-1; last >= 0 && pieces[last].shard == shard {
+			pieces[last].changes = changes[start-len(pieces[last].changes):]
+		} else {
+			pieces = append(pieces, piece{shard, changes[start:]})
+		}
+	}
+	w.rewriter.out, changes = changes, append([]byte(nil), changes...)
+	for i := range pieces {
+		size := len(pieces[i].changes)
+		pieces[i].changes, changes = changes[:size], changes[size:]
+	}
+	w.pass.mu.Lock()
+	defer w.pass.mu.Unlock()
+	w.pass.pieces = append(w.pass.pieces, pieces...)
+}
+
+func appendWrites(b []byte, s *step) []byte {
+	tiles, first := page(s.node.data).buckets(), s.at.Bits
+	for i := range s.edits {
+		if e := &s.edits[i]; isLast(s.edits, i) {
+			var skipped int
+			skipped, first = tileAlong(tiles, first, e.path.bits())
+			tiles = tiles[skipped:]
+			b = append(append(b, byte(tiles[0].keys)), tiles[0].hash[:]...)
+			b = append(append(append(b, e.path[:]...), e.hash[:]...), e.place[:]...)
+		}
+	}
+	return b
+}
+
+func appendPages(b []byte, n *node, at proof.Prefix) []byte {
+	if n.isInner() {
+		return appendPages(appendPages(b, n.child[0], at.Child(0)), n.child[1], at.Child(1))
+	}
+	b = append(binary.BigEndian.AppendUint64(append(b, pageChange), at.Bits), at.Len)
+	return append(binary.BigEndian.AppendUint32(b, uint32(len(n.data))), n.data...)
+}

@@ -1,0 +1,129 @@
+package statedb
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/proof"
+)
+
+func TestABusyChainIsAlwaysNearlyDurableAndOpensWithoutReadingBuckets(t *testing.T) {
+	l, fs, workload := defaultLimits, vfs.NewCrashableMem(), refchain.New(1, refchain.Reference)
+	l.residentLevels, l.minRedoBytes, l.minFileBytes, l.minSweepBytes = 4, 32<<10, 32<<10, 64<<10
+	const memory = 1 << 20
+	s, err := open(tinyOptions(fs, memory), l)
+	must(t, err)
+	roots := []chain.Hash{{}}
+	grow := func(writes int) {
+		_, diff := workload.Next(refchain.Shape{Writes: writes})
+		roots = append(roots, produce(t, s, diff))
+		s.Finalize(s.Head().Height - 1)
+	}
+	for range 20 {
+		grow(4000)
+	}
+	must(t, s.Flush())
+	pages := s.disk.logs[pageLog]
+	before := pages.end.Load()
+	const blocks, writes = 400, 50
+	for range blocks {
+		grow(writes)
+		if lag := s.Head().Height - s.Durable().Height; lag > 8 || pages.diskBytes() > 4*memory {
+			t.Fatalf("%d blocks are not durable, and the page log has %d bytes", lag, pages.diskBytes())
+		}
+	}
+	if each := (pages.end.Load() - before) / (blocks * writes); each > 250 {
+		t.Errorf("a write added %d bytes to the page log", each)
+	}
+	for _, memory := range []int{1, memory / 4, memory} {
+		var bucketReads atomic.Int64
+		o := tinyOptions(errorfs.Wrap(fs.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && filepath.Ext(op.Path) == suffixes[extentLog] {
+				bucketReads.Add(1)
+			}
+			return nil
+		})), memory)
+		o.Workers = 3
+		again, err := open(o, l)
+		must(t, err)
+		if root := again.versions.latest().root; again.Head() != s.Durable() || root.hash != roots[again.Head().Height] ||
+			bucketReads.Load() > 0 || root.memoryBytes > int64(max(memory, 16<<10)) {
+			t.Errorf("with %d bytes it opened at %s, after %d reads of buckets: %+v", memory, again.Head(), bucketReads.Load(), again.Stats())
+		}
+		must(t, errors.Join(again.Scrub(t.Context()), again.Close()))
+	}
+}
+
+// chainedState ends with a checkpoint that has a delta for the shard of one key. It returns where that is.
+func chainedState(t *testing.T) (*vfs.MemFS, *modelBlock, proof.Prefix, *segment, pointer) {
+	random, fs := seeded(1), vfs.NewCrashableMem()
+	s, head := openTiny(t, fs, 1<<20), genesis.grow(random, 5, modelKeys, 0)
+	must(t, errors.Join(resume(t, s, head), s.Flush()))
+	for _, value := range []string{"first", "second"} {
+		head = head.child(random, []chain.Write{{Key: keyOf(1), Value: []byte(value)}})
+		must(t, errors.Join(resume(t, s, head), s.Flush()))
+	}
+	at := proof.Prefix{Bits: pathOf(keyOf(1)).bits(), Len: proof.MaxPrefixBits}.Truncate(tiny.residentLevels)
+	p := s.versions.latest().redo.saved.shards[at].pointer
+	record, err := s.disk.pageRecord(p)
+	if must(t, err); record[0] != deltaTag {
+		t.Fatal("the shard was written whole")
+	}
+	p = pointerIn(record[1:]) // the one in the middle of the chain
+	file, err := s.disk.logs[pageLog].find(p.At)
+	must(t, errors.Join(err, s.Close()))
+	return fs, head, at, file, p
+}
+
+func TestALostDeltaCostsNothingInOneCopyAndItsShardInBoth(t *testing.T) {
+	for _, logs := range [][]int{{pageLog}, {mirrorLog}, {pageLog, mirrorLog}} {
+		fs, head, at, file, p := chainedState(t)
+		for _, log := range logs {
+			f, err := fs.OpenReadWrite(fs.PathJoin("state", fileName(file.start, suffixes[log])), vfs.WriteCategoryUnspecified)
+			must(t, err)
+			_, err = f.WriteAt(make([]byte, p.Size), int64(p.At-file.start))
+			must(t, errors.Join(err, f.Sync(), f.Close()))
+		}
+		s := openTiny(t, fs, 1<<20)
+		var want []proof.Prefix
+		if err := errors.Join(s.Damage(), compare(t, s, head)); len(logs) == 1 {
+			must(t, err)
+		} else if want = append(want, at); !errors.Is(s.Damage(), ErrCorrupt) {
+			t.Fatal("the damage is", s.Damage())
+		}
+		salvage, err := s.Salvage(t.Context(), head.Ref.Height, head.after(0))
+		if must(t, err); !slices.Equal(salvage.Missing, want) {
+			t.Errorf("%v is missing, not %v", salvage.Missing, want)
+		}
+		must(t, errors.Join(salvage.Commit(), finishImport(t, s, head, false), compare(t, s, head)))
+	}
+}
+
+func TestADeltaThatCouldNotBeReadAtFirstIsKept(t *testing.T) {
+	fs, head, _, file, p := chainedState(t)
+	failing := true
+	s := openTiny(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing && op.Kind == errorfs.OpFileReadAt && op.Offset == int64(p.At-file.start) {
+			return syscall.EIO
+		}
+		return nil
+	})), 1<<20)
+	if err := compare(t, s, head, keyOf(1)); !errors.Is(err, ErrCorrupt) {
+		t.Fatal("a key of that shard gave", err)
+	}
+	head = head.child(seeded(2), nil)
+	must(t, errors.Join(resume(t, s, head), s.Flush()))
+	failing = false
+	must(t, errors.Join(compare(t, s, head), s.Close()))
+	s = openTiny(t, fs, 1<<20)
+	must(t, errors.Join(s.Damage(), compare(t, s, head)))
+}

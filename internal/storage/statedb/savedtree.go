@@ -1,0 +1,125 @@
+package statedb
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tessel-network/tessel/proof"
+)
+
+// savedTree says where a checkpoint's shards are in the page log. Each is a whole copy under a chain of deltas.
+type savedTree struct {
+	shards map[proof.Prefix]savedShard
+	logEnd uint64 // of the page log, once they had been written
+	credit int64  // bytes of whole copies that are due
+}
+
+type savedShard struct {
+	pointer
+	floor uint64 // the lowest address that it needs
+}
+
+const (
+	// A byte of whole copies is written for so many other bytes of the page log. So that log is at most three
+	// trees long, and opening reads two. With 1 it would be two and 1.5, for a third more writing.
+	deltasPerCopy = 2
+	// deltaWeight is what the smallest delta counts for, since it takes a read.
+	deltaWeight = 4 << 10
+)
+
+// shard is a subtree that a manifest points to.
+type shard struct {
+	*node
+	at proof.Prefix
+}
+
+func shardsOf(list []shard, n *node, at proof.Prefix, levels uint8) []shard {
+	if !n.isInner() || at.Len == levels {
+		return append(list, shard{n, at})
+	}
+	return shardsOf(shardsOf(list, n.child[0], at.Child(0), levels), n.child[1], at.Child(1), levels)
+}
+
+// savedAs notes where the shards of a tree that has just been opened are.
+func (d *disk) savedAs(root *node) *savedTree {
+	saved := &savedTree{shards: map[proof.Prefix]savedShard{}, logEnd: d.logs[pageLog].end.Load()}
+	for _, s := range shardsOf(nil, root, proof.Prefix{}, d.limits.residentLevels) {
+		if s.stored {
+			saved.add(s)
+		}
+	}
+	return saved
+}
+
+func (t *savedTree) add(s shard) { t.shards[s.at] = savedShard{pointerIn(s.data), s.oldest[pageLog]} }
+
+func (t *savedTree) floor() uint64 {
+	floor := uint64(noAddress)
+	for _, s := range t.shards {
+		floor = min(floor, s.floor)
+	}
+	return floor
+}
+
+// treeSaver writes a version's shards for a checkpoint.
+type treeSaver struct {
+	*disk
+	changes map[proof.Prefix][][]byte
+	bases   map[proof.Prefix]savedShard // of the shards that need only a delta
+	saved   *savedTree
+	record  []byte
+}
+
+// newTreeSaver chooses the shards to be written whole: those for which that is cheaper or the only way, and the
+// oldest few of the rest. With afresh set it chooses all.
+func (d *disk) newTreeSaver(v *version, afresh bool) *treeSaver {
+	last, changes := v.redo.sinceSaved()
+	t := &treeSaver{disk: d, changes: changes, bases: map[proof.Prefix]savedShard{}, saved: &savedTree{shards: map[proof.Prefix]savedShard{}}}
+	pages := d.logs[pageLog]
+	end := pages.end.Load()
+	var chained []shard
+	grown := int64(end - last.logEnd)
+	for _, s := range shardsOf(nil, v.root, proof.Prefix{}, d.limits.residentLevels) {
+		size := int64(0)
+		for _, each := range changes[s.at] {
+			size += int64(len(each))
+		}
+		// An ancestor's checkpoint need not be the last, and then its files may be gone.
+		base, ok := last.shards[s.at]
+		if ok && !afresh && !s.stored && s.at.Len == d.limits.residentLevels && size < s.memoryBytes && base.floor >= end-uint64(pages.diskBytes()) {
+			chained, t.bases[s.at] = append(chained, s), base
+			grown += max(size, min(size, 1)*min(deltaWeight, s.memoryBytes/4))
+		}
+	}
+	slices.SortStableFunc(chained, func(a, b shard) int { return cmp.Compare(t.bases[a.at].floor, t.bases[b.at].floor) })
+	credit := last.credit + grown/deltasPerCopy
+	for ; len(chained) > 0 && credit >= chained[0].memoryBytes; chained = chained[1:] {
+		credit -= chained[0].memoryBytes
+		delete(t.bases, chained[0].at)
+	}
+	if len(chained) > 0 {
+		t.saved.credit = credit
+	}
+	return t
+}
+
+// save appends what stands for a shard.
+func (t *treeSaver) save(b []byte, s shard) []byte {
+	if base, ok := t.bases[s.at]; ok {
+		if changes := t.changes[s.at]; len(changes) > 0 {
+			t.record = append(append(t.record[:0], deltaTag), make([]byte, pointerBytes)...)
+			base.put(t.record[1:])
+			for _, each := range slices.Backward(changes) {
+				t.record = append(t.record, each...)
+			}
+			base.pointer = t.logs[pageLog].appendRecord(t.record)
+		}
+		s.node = &node{data: make([]byte, pointerBytes), marked: s.marked, totals: s.totals, hash: s.hash}
+		s.stored, s.oldest[pageLog] = true, base.floor
+		base.put(s.data)
+	}
+	s.node = t.aside().store(s.node, s.at.Len)
+	t.saved.add(s)
+	t.saved.logEnd = t.logs[pageLog].end.Load()
+	return t.encode(b, s.node, s.at.Len, s.at.Len)
+}
