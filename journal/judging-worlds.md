@@ -43,4 +43,4 @@ Five worlds got over a tenth slower, for reasons that were not traced: 930006, 9
 
 With seeds 4611 to 4613, the first version (`35fe53b`) had a p99 of 425, 353 and 341 ms, and `400f5d59` had 327, 324 and 326.
 
-Proofs of freshness, the head's record and the new relay together cost no lag that this can see. The rise in memory has not been traced.
+Proofs of freshness, the head's record and the new relay together cost no lag that this can see. The rise in memory is the relay's: it now keeps up to 32 MiB of older segments for neighbours that are behind (`spareWindowBytes`). On six real nodes the live heap was 22 to 31 MB against 11, and the collector lets that triple.

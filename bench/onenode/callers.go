@@ -50,7 +50,7 @@ func (c *callersCommand) under(names string) error {
 		return err
 	}
 	// The first block lets the load begin, and the last lets it end.
-	loads, err := c.startLoads(names, time.Duration(c.Blocks+1)*interval)
+	loads, err := c.startLoads(names, time.Duration(c.Blocks+1)*c.Interval)
 	if err := errors.Join(err, c.publish(1)); err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ func (c *codingCommand) Run() error {
 	}
 	defer alone.Close()
 	timed := func(times *[]time.Duration, f func()) {
-		time.Sleep(interval / 10)
+		time.Sleep(referenceInterval / 10)
 		start := time.Now()
 		f()
 		*times = append(*times, time.Since(start))

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// bitTime gives every node 100 Mbit/s each way.
-	bitTime     = 10 * time.Nanosecond
 	headerBytes = 20 + 8
 	// queueTime is what a link holds before it drops.
 	queueTime = 250 * time.Millisecond
@@ -30,6 +28,7 @@ type links struct {
 
 // link is one node's.
 type link struct {
+	mbit    int          // each way
 	in, out atomic.Int64 // bytes
 
 	mu       sync.Mutex
@@ -57,12 +56,12 @@ func (q *packets) Pop() any {
 }
 
 // pass takes a packet through one way of a link, unless its queue is full.
-func (p *packet) pass(free *time.Time, bytes *atomic.Int64) bool {
+func (p *packet) pass(free *time.Time, mbit int, bytes *atomic.Int64) bool {
 	wait, size := max(0, free.Sub(p.at)), len(p.data)+headerBytes
 	if wait > queueTime {
 		return false
 	}
-	p.at = p.at.Add(wait + time.Duration(8*size)*bitTime)
+	p.at = p.at.Add(wait + time.Duration(8*size)*time.Microsecond/time.Duration(mbit))
 	*free = p.at
 	bytes.Add(int64(size))
 	return true
@@ -79,7 +78,7 @@ func (l *links) send(p packet) {
 	}
 	from.mu.Lock()
 	p.at = time.Now()
-	passed := p.pass(&from.up, &from.out)
+	passed := p.pass(&from.up, from.mbit, &from.out)
 	from.mu.Unlock()
 	p.at = p.at.Add(shortestDelay + time.Duration(min(apart, -apart))*60*time.Millisecond/128)
 	if passed {
@@ -98,7 +97,7 @@ func (l *link) next(sleep func(time.Duration)) (p packet, ok bool) {
 	}
 	if wait <= 0 {
 		p = heap.Pop(&l.coming).(packet)
-		ok = p.pass(&l.down, &l.in)
+		ok = p.pass(&l.down, l.mbit, &l.in)
 		wait = time.Until(p.at)
 	}
 	l.mu.Unlock()

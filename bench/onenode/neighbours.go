@@ -22,7 +22,8 @@ import (
 	"github.com/tessel-network/tessel/seal"
 )
 
-const interval = 2 * time.Second
+// referenceInterval is that of the prepared blocks.
+const referenceInterval = 2 * time.Second
 
 var loopback = netip.MustParsePrefix("127.0.0.0/8")
 
@@ -31,27 +32,33 @@ var loopback = netip.MustParsePrefix("127.0.0.0/8")
 // on a machine.
 type neighbours struct {
 	plan
-	links   *links
-	shared  *model.Chain
-	headers []*chain.Header
-	nodes   []*node.Node // the first is the sequencer's
+	interval time.Duration
+	elapsed  time.Duration // of the chain, since the run began
+	prepared int           // headers, when it began
+	final    int           // headers, at the last certificate
+	links    *links
+	shared   *model.Chain
+	headers  []*chain.Header
+	nodes    []*node.Node // the first is the sequencer's
 }
 
 // startNeighbours carries on the chain in a data directory that is not in use.
 // They run until the process ends.
-func startNeighbours(dir string, count int, bursts bool) (*neighbours, error) {
+func (c *runCommand) startNeighbours(dir string) (*neighbours, error) {
+	count := c.Neighbours
 	// Each node has a /16 of its own, and this run its own place in them.
 	place := byte(1 + rand.IntN(250))
 	address := func(i int) netip.Addr { return netip.AddrFrom4([4]byte{127, byte(1 + i), place, 1}) }
 	n := &neighbours{links: &links{watched: address(count), of: map[netip.Addr]*link{}}}
 	for i := range count + 1 {
-		n.links.of[address(i)] = new(link)
+		n.links.of[address(i)] = &link{mbit: c.Mbit}
 	}
 	n.shared = model.NewChain(network.Genesis)
 	if err := n.load(dir); err != nil {
 		return nil, err
 	}
-	go n.links.feedWatched(bursts)
+	n.prepared = len(n.headers)
+	go n.links.feedWatched(c.Bursts)
 	start := model.Start{Head: n.head(), Certificate: finalBelow(n.headers), History: finalityLag}
 	for i := range count {
 		started, err := node.Start(seams.With(node.Config{
@@ -128,7 +135,7 @@ func (n *neighbours) head() *chain.Header { return n.headers[len(n.headers)-1] }
 // with a whole block, or at once after a streamed one, since the next begins then.
 func (n *neighbours) publish(at time.Time, streamed bool) error {
 	if len(n.Roots) == 0 {
-		return fmt.Errorf("a run has at most %d blocks", futureBlocks)
+		return errors.New("the run needs more blocks; prepare it with a larger --future")
 	}
 	publish := n.publishWhole
 	if streamed {
@@ -136,27 +143,49 @@ func (n *neighbours) publish(at time.Time, streamed bool) error {
 	}
 	err := publish(at)
 	if err == nil {
-		err = n.nodes[0].SubmitCertificate(context.Background(), finalBelow(n.headers))
+		err = n.certify()
 	}
 	if err != nil {
 		return errors.Join(err, n.nodes[0].Close()) // which says why it stopped
 	}
 	if !streamed {
-		time.Sleep(time.Until(at.Add(interval * 3 / 4)))
+		time.Sleep(time.Until(at.Add(min(n.interval*3/4, n.interval-sealTime))))
 	}
 	return nil
 }
 
+// sealTime is enough to make and seal a full block.
+const sealTime = 100 * time.Millisecond
+
+// certify keeps finality as long behind as it was in the prepared chain, whatever the interval.
+func (n *neighbours) certify() error {
+	n.elapsed += n.interval
+	upTo := min(n.prepared+int(n.elapsed/referenceInterval), len(n.headers))
+	if upTo == n.final {
+		return nil
+	}
+	n.final = upTo
+	return n.nodes[0].SubmitCertificate(context.Background(), finalBelow(n.headers[:upTo]))
+}
+
 func (n *neighbours) publishWhole(at time.Time) error {
-	draft := seal.Draft{Parent: n.head(), StateRoot: n.Roots[0], Challenge: n.nodes[0].Status().Challenge}
-	draft.Body, draft.Diff = n.Workload.Next(refchain.Full)
-	b, err := seal.Sequencer{Key: network.SequencerKey, Now: func() time.Time { return at }}.Seal(draft)
+	b, err := n.seal(at)
 	if err != nil {
 		return err
 	}
-	n.add(b.Block)
 	time.Sleep(time.Until(at))
 	return b.SubmitTo(context.Background(), n.nodes[0])
+}
+
+// seal makes the next block the head, and does not publish it.
+func (n *neighbours) seal(at time.Time) (*seal.Sealed, error) {
+	draft := seal.Draft{Parent: n.head(), StateRoot: n.Roots[0], Challenge: n.nodes[0].Status().Challenge}
+	draft.Body, draft.Diff = n.Workload.Next(refchain.Full)
+	b, err := seal.Sequencer{Key: network.SequencerKey, Now: func() time.Time { return at }}.Seal(draft)
+	if err == nil {
+		n.add(b.Block)
+	}
+	return b, err
 }
 
 // add makes a block the head.

@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,9 +27,9 @@ const (
 	keptBlocks  = 1000
 	// defaultStateMB is the state's share of the default budget.
 	defaultStateMB = 640
-	// futureBlocks is more than any run takes.
-	futureBlocks = 500
-	planFile     = "plan.json"
+	// A run may follow a losing branch of reorgBlocks, after forkAfter of its blocks.
+	forkAfter, reorgBlocks = 20, 20
+	planFile               = "plan.json"
 )
 
 var network = refchain.NewNetwork(1)
@@ -41,12 +42,14 @@ var oldBlocks = refchain.Shape{Writes: refchain.History.Writes, Bursty: true}
 type plan struct {
 	Workload refchain.Workload
 	Roots    []chain.Hash // of the blocks that follow
+	Losing   []chain.Hash // the roots of that branch
 }
 
 type prepareCommand struct {
 	Dir     string `arg:"" help:"If it has been prepared before, it only gets more full blocks."`
 	History int    `default:"90000" help:"Blocks of the reference history."`
 	Full    int    `default:"1000" help:"Full blocks after those, which bring the state's upkeep to its steady pace."`
+	Future  int    `default:"500" help:"The most blocks that a run may take."`
 
 	StateMB int `name:"state-mb" default:"640" help:"The state's memory during the full blocks, which decides the pages that a node finds in its checkpoint."`
 
@@ -164,7 +167,7 @@ func (c *prepareCommand) extend(store *blockstore.Store, tree *statedb.Store, sh
 	err := tree.Produce(context.Background(), diffs, func(i int, root chain.Hash) (chain.Ref, error) {
 		parent := c.headers[len(c.headers)-1]
 		fields := seal.Draft{Parent: parent, Body: bodies[i], Diff: diffs[i], StateRoot: root, Uncoded: true}.Fields()
-		fields.TimeMs = parent.TimeMs + uint64(interval.Milliseconds())
+		fields.TimeMs = parent.TimeMs + uint64(referenceInterval.Milliseconds())
 		h := fields.Sign(network.SequencerKey)
 		c.headers, batch.Puts = append(c.headers, h), append(batch.Puts, blockstore.Put{Header: h, Parts: parts, Body: bodies[i], Diff: diffs[i]})
 		if final := len(c.headers) - 1 - finalityLag; final > 0 {
@@ -194,17 +197,39 @@ func (c *prepareCommand) writePlan() error {
 	if err := copyDir(filepath.Join(scratch, node.StateDir), filepath.Join(c.Dir, node.StateDir)); err != nil {
 		return err
 	}
-	_, diffs := generate(&c.workload, refchain.Full, futureBlocks)
-	err := withState(scratch, 4<<30, func(tree *statedb.Store) error {
-		tree.Finalize(c.workload.Height)
-		return tree.Produce(context.Background(), diffs, func(i int, root chain.Hash) (chain.Ref, error) {
-			p.Roots = append(p.Roots, root)
-			return chain.Ref{Height: p.Workload.Height + uint64(i) + 1}, nil
-		})
+	err := withState(scratch, 4<<30, func(tree *statedb.Store) (err error) {
+		if p.Roots, err = rootsOf(tree, &c.workload, forkAfter); err != nil {
+			return err
+		}
+		losing := c.workload.Fork(1)
+		if p.Losing, err = rootsOf(tree, &losing, reorgBlocks); err != nil {
+			return err
+		}
+		err = tree.Unwind(c.workload.Height)
+		tree.Finalize(math.MaxUint64)
+		for len(p.Roots) < c.Future && err == nil {
+			var roots []chain.Hash
+			roots, err = rootsOf(tree, &c.workload, min(c.Future-len(p.Roots), keptBlocks))
+			p.Roots = append(p.Roots, roots...)
+		}
+		return err
 	})
 	encoded, jsonErr := json.Marshal(p)
 	return errors.Join(err, jsonErr, os.WriteFile(filepath.Join(c.Dir, planFile), encoded, 0o644))
 }
+
+// rootsOf applies a workload's next full blocks.
+func rootsOf(tree *statedb.Store, w *refchain.Workload, n int) (roots []chain.Hash, _ error) {
+	first := w.Height + 1
+	_, diffs := generate(w, refchain.Full, n)
+	err := tree.Produce(context.Background(), diffs, func(i int, root chain.Hash) (chain.Ref, error) {
+		roots = append(roots, root)
+		return chain.Ref{Height: first + uint64(i), Hash: root}, nil
+	})
+	return roots, err
+}
+
+var stateLogs = []string{".extents", ".values", ".history"}
 
 // copyDir links the state's segments, which no later run writes to, and copies the rest.
 func copyDir(to, from string) error {
@@ -215,7 +240,7 @@ func copyDir(to, from string) error {
 			return err
 		case entry.IsDir():
 			return os.MkdirAll(target, 0o755)
-		case suffix == ".tree" || suffix == ".undo":
+		case slices.Contains(stateLogs, suffix):
 			return os.Link(source, target)
 		}
 		return vfs.Copy(vfs.Default, source, target)

@@ -18,6 +18,7 @@ const feedPeriod = 10 * time.Millisecond
 // needs a state, whose reads would fill the page cache for the watched node.
 type attempt struct {
 	node     seal.Node
+	interval time.Duration
 	fields   segment.Fields // of the next segment
 	cutter   *segment.Cutter
 	steps    []refchain.Step
@@ -27,7 +28,7 @@ type attempt struct {
 
 func (n *neighbours) begin(steps []refchain.Step, signing time.Time) *attempt {
 	fields := segment.Fields{ID: segment.ID{Attempt: rand.Uint64()}, Parent: n.head().Ref()}
-	return &attempt{node: n.nodes[0], fields: fields, cutter: segment.NewCutter(segment.DefaultPace, time.Now(), signing), steps: steps}
+	return &attempt{node: n.nodes[0], interval: n.interval, fields: fields, cutter: segment.NewCutter(segment.DefaultPace, time.Now(), signing), steps: steps}
 }
 
 // publishStreamed streams the next block through the interval before a time, and
@@ -35,7 +36,7 @@ func (n *neighbours) begin(steps []refchain.Step, signing time.Time) *attempt {
 func (n *neighbours) publishStreamed(at time.Time) error {
 	if (n.Workload.Height+1)%refchain.AbandonEvery == 0 {
 		rival := n.Workload.Fork(1)
-		if err := n.begin(rival.NextSteps(refchain.Full), at).feed(at.Add(-interval/2), at); err != nil {
+		if err := n.begin(rival.NextSteps(refchain.Full), at).feed(at.Add(-n.interval/2), at); err != nil {
 			return err
 		}
 	}
@@ -54,7 +55,7 @@ func (n *neighbours) publishStreamed(at time.Time) error {
 // feed publishes what is learnt until some time, of a block that is to be signed at another.
 func (a *attempt) feed(until, signing time.Time) error {
 	for ; time.Until(until) >= feedPeriod; time.Sleep(feedPeriod) {
-		elapsed := 1 - float64(time.Until(signing))/float64(interval)
+		elapsed := 1 - float64(time.Until(signing))/float64(a.interval)
 		if err := a.appendUpTo(elapsed * (1 - refchain.LateShare)); err != nil {
 			return err
 		}

@@ -48,7 +48,7 @@ type subscribeCommand struct {
 // Run times each notification from when the node says that its block became the head.
 func (c *subscribeCommand) Run() error {
 	debug.SetGCPercent(400) // collections would show up as the node's latency
-	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(c.Last-c.First+4*settlingBlocks)*interval)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(c.Last-c.First+4*settlingBlocks)*referenceInterval)
 	defer cancel()
 	node, workload := client.New(c.URL), refchain.New(1, refchain.Reference)
 	workload.Keys = c.Keys

@@ -16,23 +16,25 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/bench/diskuse"
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
-	"github.com/tessel-network/tessel/internal/dev/refchain"
 )
 
 type runCommand struct {
-	Dir        string   `arg:"" help:"What prepare made. It is not changed."`
-	Command    []string `arg:"" passthrough:"" help:"What starts tessel, such as: taskset -c 0-3 ./tessel"`
-	Memory     string   `default:"1GiB" help:"The node's --memory, which also bounds its subscribers."`
-	Neighbours int      `default:"55"`
-	Warmup     int      `default:"20" help:"Blocks in which the nodes connect and learn their routes."`
-	Idle       int      `default:"60" help:"Blocks without queries. Fewer than 50 may miss the state's checkpoint."`
-	Streamed   int      `help:"Streamed blocks without queries, after those."`
-	Loaded     int      `default:"30" help:"Blocks with queries."`
-	Rate       int      `default:"30000" help:"Queries a second."`
+	Dir        string        `arg:"" help:"What prepare made. It is not changed."`
+	Command    []string      `arg:"" passthrough:"" help:"What starts tessel, such as: taskset -c 0-3 ./tessel"`
+	Memory     string        `default:"1GiB" help:"The node's --memory, which also bounds its subscribers."`
+	Neighbours int           `default:"55"`
+	Mbit       int           `default:"100" help:"Every node's link, each way."`
+	Interval   time.Duration `default:"2s" help:"Between blocks."`
+	Warmup     int           `default:"20" help:"Blocks in which the nodes connect and learn their routes."`
+	Reorg      bool          `help:"Begin with a reorg of 20 blocks."`
+	Idle       int           `default:"60" help:"Blocks without queries. Fewer than 50 may miss the state's checkpoint."`
+	Streamed   int           `help:"Streamed blocks without queries, after those."`
+	Loaded     int           `default:"30" help:"Blocks with queries."`
+	Kinds      int           `help:"Blocks with plain queries, and as many with proofs, after those."`
+	Rate       int           `default:"30000" help:"Queries a second."`
+	Restart    bool          `help:"End by killing the node, and timing its return."`
 
 	// Cold stands in for a state larger than memory, and is off because it needs a memory limit.
 	// Turn it on to measure the disk. It is no gain. See journal/cold-state.md.
@@ -49,12 +51,14 @@ type runCommand struct {
 	admin       *client.Client
 	adminSocket string
 	rpc         string
+	dataDir     string
 	pid         int
+	kill        func()
 	next        time.Time // of the next block
 	streaming   bool
 }
 
-func (c *runCommand) Run() error { return c.withNode(c.idleThenLoaded) }
+func (c *runCommand) Run() error { return c.withNode(c.phases) }
 
 // withNode starts the neighbours and the node, warms them up, and measures.
 func (c *runCommand) withNode(measure func() error) error {
@@ -69,7 +73,7 @@ func (c *runCommand) withNode(measure func() error) error {
 		return err
 	}
 	unix.Sync() // or the copy would hold up the node's first fsyncs
-	c.others, err = startNeighbours(dir, c.Neighbours, c.Bursts)
+	c.others, err = c.startNeighbours(dir)
 	if err != nil {
 		return err
 	}
@@ -78,44 +82,26 @@ func (c *runCommand) withNode(measure func() error) error {
 			return err
 		}
 	}
-	stop, err := c.startNode(dir)
-	if err != nil {
+	c.dataDir = dir
+	if err := c.startNode(); err != nil {
 		return err
 	}
-	defer stop()
+	defer func() { c.kill() }()
 	if err := c.awaitNode(); err != nil {
 		return err
 	}
-	c.next = time.Now().Add(2 * interval).Truncate(interval).Add(c.Offset)
-	if err := c.publish(c.Warmup); err != nil {
+	c.next = time.Now().Add(2 * referenceInterval).Truncate(referenceInterval).Add(c.Offset)
+	if err := c.warmUp(); err != nil {
 		return err
 	}
 	return measure()
 }
 
-func (c *runCommand) idleThenLoaded() error {
-	if err := c.phase("idle", c.Idle); err != nil {
-		return err
-	}
-	if err := c.streamedPhase(); err != nil || c.Loaded == 0 {
-		return err
-	}
-	load, err := c.startLoad("ask", c.rpc, "--rate", fmt.Sprint(c.Rate), "--keys", fmt.Sprint(c.others.Workload.Keys),
-		"--for", (time.Duration(c.Loaded) * interval).String())
-	if err != nil {
-		return err
-	}
-	return errors.Join(c.phase("loaded", c.Loaded), load.Wait())
-}
-
-func (c *runCommand) streamedPhase() error {
-	if c.Streamed == 0 {
-		return nil
-	}
-	c.streaming = true
-	defer func() { c.streaming = false }()
-	c.next = c.next.Add(interval) // the last block's interval is nearly over
-	return c.phase("streamed", c.Streamed)
+// warmUp is at the reference pace, since routes take time to learn.
+func (c *runCommand) warmUp() error {
+	c.others.interval = referenceInterval
+	defer func() { c.others.interval = c.Interval }()
+	return c.publish(c.Warmup)
 }
 
 // awaitNode waits for the node to open its data directory.
@@ -127,16 +113,6 @@ func (c *runCommand) awaitNode() (err error) {
 		}
 	}
 	return err
-}
-
-// profile runs beside a phase.
-func (c *runCommand) profile(name string, blocks int) {
-	if c.Profile != "" {
-		url := fmt.Sprintf("http://node/debug/pprof/profile?seconds=%.0f", float64(blocks-1)*interval.Seconds())
-		if err := child("curl", "-s", "--unix-socket", c.adminSocket, "-o", c.Profile+name, url).Run(); err != nil {
-			fmt.Println("no profile:", err)
-		}
-	}
 }
 
 // startLoad runs one of this program's hidden commands. In this process a load would
@@ -158,68 +134,31 @@ func child(name string, args ...string) *exec.Cmd {
 	return cmd
 }
 
-func (c *runCommand) startNode(dir string) (stop func(), _ error) {
+func (c *runCommand) startNode() error {
+	dir := c.dataDir
 	genesisFile, rpc := filepath.Join(dir, "genesis.json"), fmt.Sprintf("%s:7341", c.others.links.watched)
 	genesis, err := json.Marshal(network.Genesis)
 	if err := errors.Join(err, os.WriteFile(genesisFile, genesis, 0o644)); err != nil {
-		return nil, err
+		return err
 	}
 	cmd := child(c.Command[0], append(c.Command[1:], "node", "--genesis", genesisFile, "--datadir", dir, "--rpc", rpc,
 		"--listen", listenAt(c.others.links.watched), "--allow-net", loopback.String(),
 		"--bootstrap", strings.Join(c.others.bootstraps(), ","), "--memory", c.Memory, "--log-level", "warn")...)
 	if err := cmd.Start(); err != nil {
-		return nil, err
+		return err
 	}
 	c.adminSocket = filepath.Join(dir, "admin.sock")
 	c.admin = client.NewAdmin(c.adminSocket)
 	c.rpc, c.node, c.pid = rpc, client.New(rpc), cmd.Process.Pid
-	return func() { _, _ = cmd.Process.Kill(), cmd.Wait() }, nil
+	c.kill = func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
+	return nil
 }
 
 func (c *runCommand) publish(blocks int) (err error) {
 	for i := 0; i < blocks && err == nil; i++ {
-		err, c.next = c.others.publish(c.next, c.streaming), c.next.Add(interval)
+		err, c.next = c.others.publish(c.next, c.streaming), c.next.Add(c.others.interval)
 	}
 	return err
-}
-
-// phase prints times as median/p99/worst, in milliseconds.
-func (c *runCommand) phase(name string, blocks int) error {
-	if blocks == 0 {
-		return nil
-	}
-	go c.profile(name, blocks)
-	from := c.others.Workload.Height
-	cpuBefore, diskBefore := c.cpu(), diskuse.Of(c.pid)
-	link := c.others.links.of[c.others.links.watched]
-	inBefore, outBefore := link.in.Load(), link.out.Load()
-	err := c.publish(blocks)
-	if c.streaming {
-		time.Sleep(interval / 2) // for the last block to arrive
-	}
-	cpu, disk := c.cpu()-cpuBefore, diskuse.Of(c.pid)
-	in, out := link.in.Load(), link.out.Load()
-	var r api.Report
-	if err := errors.Join(err, c.node.Call(context.Background(), "tessel_report", map[string]bool{"history": true}, &r)); err != nil {
-		return err
-	}
-	var saving, applying, lag []time.Duration
-	ms := func(v float64) time.Duration { return time.Duration(v * float64(time.Millisecond)) }
-	for _, b := range r.History.Blocks {
-		if complete, relayed := b.Steps["complete"]; relayed && b.Height > from {
-			saving = append(saving, ms(b.Steps["saved"]-complete))
-			applying = append(applying, ms(b.Steps["answerable"]-complete))
-			lag = append(lag, ms(b.Steps["answerable"]))
-		}
-	}
-	copies := func(bytes int64) float64 { return float64(bytes) / float64(blocks*chain.MaxPayloadBytes) }
-	fmt.Printf("%s blocks=%d/%d peers=%d copies_in=%.2f copies_out=%.2f save=%s save_and_root=%s lag=%s cpu_ms_per_block=%.1f peak_rss_mb=%d\n",
-		name, len(lag), blocks, r.Status.Peers.Inbound+r.Status.Peers.Outbound, copies(in-inBefore), copies(out-outBefore),
-		quantiles(saving), quantiles(applying), quantiles(lag), cpu.Seconds()*1000/float64(blocks), c.peakResidentBytes()/1e6)
-	if c.Cold {
-		fmt.Println(" ", disk.Since(diskBefore, blocks, blocks*refchain.Full.Writes))
-	}
-	return nil
 }
 
 // cpu is all that the node has used, or zero if it has gone.
