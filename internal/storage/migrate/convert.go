@@ -14,8 +14,6 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
-const progressInterval = 5 * time.Second
-
 // converter fills a new store from an old one, from wherever an earlier run has left it.
 // Its methods note damage to the old files, and return ErrCorrupt only for the new.
 type converter struct {
@@ -225,7 +223,7 @@ func (c *converter) noteWrongRoot(err error) error {
 func shareBefore(p proof.Prefix) float64 { return float64(p.Bits) / math.MaxUint64 }
 
 func (c *converter) report(step string, share float64) {
-	if time.Since(c.reported) >= progressInterval {
+	if time.Since(c.reported) >= c.reportEvery {
 		c.reported = time.Now()
 		c.options.Log.Info("migrating the state", "step", step, "percent", int(100*share))
 	}

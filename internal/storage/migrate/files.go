@@ -78,13 +78,19 @@ func (d directory) isOld() (bool, error) {
 // workDir names the directory for a source, and frees the room of any other, and of the leftovers.
 func (d directory) workDir(id uint64) (directory, error) {
 	ours := fmt.Sprintf("%s%016x", workPrefix, id)
+	return d.sub(ours), d.remove(func(name string) bool {
+		return strings.HasPrefix(name, workPrefix) && name != ours || slices.Contains(leftovers, name)
+	})
+}
+
+func (d directory) remove(unwanted func(name string) bool) error {
 	names, err := d.list()
 	for _, name := range names {
-		if err == nil && (strings.HasPrefix(name, workPrefix) && name != ours || slices.Contains(leftovers, name)) {
+		if err == nil && unwanted(name) {
 			err = d.fs.RemoveAll(d.join(name))
 		}
 	}
-	return d.sub(ours), err
+	return err
 }
 
 // checkRoom fails unless a directory, which need not exist yet, can grow to a size.
@@ -130,17 +136,25 @@ func (d directory) finishCommit() error {
 	if err := d.sub(committedDir).copyNames(d, statedb.IsOwnFile); err != nil {
 		return err
 	}
-	incoming, kept := d.sub(incomingDir), d.sub(keptDir)
-	old := map[directory]directory{d: kept, d.sub(state6.DamagedDir): kept.sub(state6.DamagedDir)}
-	if isOld, err := incoming.isOld(); err != nil {
+	oldDirs := []string{state6.DamagedDir}
+	if old, err := d.sub(incomingDir).isOld(); err != nil {
 		return err
-	} else if isOld {
-		old[incoming] = kept.sub(incomingDir)
+	} else if old {
+		oldDirs = append(oldDirs, incomingDir)
 	}
-	for from, to := range old {
-		if err := d.discard(from, to, slices.Contains(names, keptDir)); err != nil {
-			return err
+	for _, dir := range append(oldDirs, "") {
+		if slices.Contains(names, keptDir) {
+			if err := d.sub(dir).copyNames(d.sub(keptDir).sub(dir), state6.IsOwnFile); err != nil {
+				return err
+			}
 		}
+	}
+	err = d.remove(func(name string) bool {
+		original := strings.TrimSuffix(strings.TrimSuffix(name, ".new"), ".tmp") // of a draft
+		return state6.IsOwnFile(original) || slices.Contains(oldDirs, name) || strings.HasPrefix(name, workPrefix)
+	})
+	if err != nil {
+		return err
 	}
 	if err := d.sync(); err != nil {
 		return err
@@ -149,25 +163,6 @@ func (d directory) finishCommit() error {
 		return err
 	}
 	return d.sync()
-}
-
-// discard removes the old files of d, or all of a directory in it.
-func (d directory) discard(from, kept directory, keep bool) error {
-	if keep {
-		if err := from.copyNames(kept, state6.IsOwnFile); err != nil {
-			return err
-		}
-	}
-	if from != d {
-		return d.fs.RemoveAll(from.path)
-	}
-	names, err := d.list()
-	for _, name := range names {
-		if err == nil && state6.IsOwnFile(strings.TrimSuffix(strings.TrimSuffix(name, ".new"), ".tmp")) { // with their drafts
-			err = d.fs.Remove(d.join(name))
-		}
-	}
-	return err
 }
 
 // copyNames durably gives some files their names in another directory, and may take those in this one away.

@@ -45,15 +45,19 @@ type limits struct {
 	importBytes  int // of entries are imported at a time
 	importsASave int
 	sortBytes    int // of diffs are sorted at a time
+	reportEvery  time.Duration
 }
 
-var defaultLimits = limits{importBytes: 4 << 20, importsASave: 64, sortBytes: 16 << 20}
+var defaultLimits = limits{importBytes: 4 << 20, importsASave: 64, sortBytes: 16 << 20, reportEvery: 5 * time.Second}
 
 func run(ctx context.Context, o statedb.Options, l limits) (damage, err error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	top := directory{o.FS, o.Dir}
 	if err := CheckCompatible(o.FS, o.Genesis.Hash, o.Dir); err != nil {
 		return nil, err
+	}
+	if err := errors.Join(top.finishCommit(), top.sub(incomingDir).finishCommit()); err != nil {
+		return nil, fmt.Errorf("migrating the state in %s: %w", o.Dir, err)
 	}
 	for _, dir := range []directory{top.sub(incomingDir), top} {
 		if damage, err = migrate(ctx, o, l, dir, dir != top); err != nil {
@@ -67,9 +71,6 @@ func run(ctx context.Context, o statedb.Options, l limits) (damage, err error) {
 }
 
 func migrate(ctx context.Context, o statedb.Options, l limits, dir directory, isIncoming bool) (damage, err error) {
-	if err := dir.finishCommit(); err != nil {
-		return nil, err
-	}
 	if old, err := dir.isOld(); !old {
 		return nil, err
 	}

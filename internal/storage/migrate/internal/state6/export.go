@@ -3,17 +3,12 @@ package state6
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"sort"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/proof"
 )
-
-// ErrUndoLost is added to the damage of a part that can still be read at the head.
-var ErrUndoLost = errors.New("its past is lost")
 
 // Part is all entries under a prefix, as in a proof.Chunk, or else the damage for which they are lost.
 type Part struct {
@@ -38,9 +33,6 @@ func (s *State) Export(ctx context.Context, height uint64, prefixes []proof.Pref
 		if err == nil && v.mark.precedes(l.undo) {
 			if err = indexLost; err == nil {
 				b, err = s.rewind(b, l, v.mark, func(link, entry) error { return nil })
-			}
-			if isDamage(err) {
-				err = fmt.Errorf("%w; %w", err, ErrUndoLost)
 			}
 		}
 		var parts []Part

@@ -2,6 +2,8 @@ package state6
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -33,6 +35,16 @@ var unchanged = mark{from: math.MaxUint64, to: math.MaxUint64}
 // precedes reports whether a record is of a later block than the mark's.
 func (m mark) precedes(l link) bool {
 	return l != 0 && (l.offset() >= m.to || l.offset() >= m.from && l.place() > m.place)
+}
+
+// ErrUndoLost is added to damage that leaves the head readable.
+var ErrUndoLost = errors.New("the state's past is lost")
+
+func undoError(err error) error {
+	if isDamage(err) {
+		return fmt.Errorf("%w; %w", err, ErrUndoLost)
+	}
+	return err
 }
 
 // Version is the state at one block.
@@ -72,7 +84,7 @@ func (s *State) ancestor(x undoIndex, height uint64) (undoIndex, error) {
 		at := x.back[i]
 		record, err := s.undo.read(at.offset(), at.sizeHint())
 		if err != nil {
-			return x, err
+			return x, undoError(err)
 		}
 		x = decodeUndoIndex(record)
 		if x.mark = (mark{from: at.offset(), to: at.offset()}); len(record) > undoIndexBytes {
@@ -108,7 +120,7 @@ func (s *State) rewind(b bucket, l leaf, to mark, undone func(link, entry) error
 	for at := l.undo; to.precedes(at); {
 		record, err := s.undo.read(at.offset(), undoHintBytes)
 		if err != nil {
-			return nil, err
+			return nil, undoError(err)
 		}
 		for _, before := range b.overwritten(record[8:], l.position) {
 			i, found := b.find(&before.path)
