@@ -150,7 +150,7 @@ func (c *dbCheckCommand) Run(ctx context.Context, out io.Writer) error {
 	return c.use(may, func(data *offline.Data) error {
 		r, err := data.Check(ctx)
 		if err == nil && c.Repair && (!r.Sound() || r.Invalid > 0) {
-			err = data.Repair(r)
+			err = data.Repair(ctx, r)
 		}
 		if err == nil && c.JSON {
 			err = printJSON(out, r)

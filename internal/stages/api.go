@@ -95,8 +95,8 @@ func (s *Stages) MissingState() (minHeight uint64, prefixes []proof.Prefix) {
 	return s.snapshot.Missing()
 }
 
-// AwaitsRemains reports that a damaged state will be copied if a certificate comes soon enough.
-func (s *Stages) AwaitsRemains() bool { return s.recovery.AwaitsRemains() }
+// AwaitsFinalHead reports that a damaged state will be repaired if a certificate comes soon enough.
+func (s *Stages) AwaitsFinalHead() bool { return s.recovery.AwaitsFinalHead() }
 
 // Needs says which parts of a block's payload would be kept if they were offered now.
 func (s *Stages) Needs(h *chain.Header) (body, diff bool) {

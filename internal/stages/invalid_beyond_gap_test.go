@@ -16,7 +16,7 @@ import (
 func TestBugASalvageThatIsResumedDoesNotPassAnInvalidBlockBeyondAGap(t *testing.T) {
 	testmark.Slow(t)
 	first, tip := archive(t, 150)
-	first.remove(slices.Max(repairBugFiles(first, "state", ".undo")))
+	first.remove(slices.Max(repairBugFiles(first, "state", ".history")))
 	var cuts []cut
 	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
 	first.mendAlone(tip, 60)

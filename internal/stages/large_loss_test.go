@@ -41,7 +41,7 @@ func (w *world) growLarge(count int) *block {
 }
 
 // replayedAfterLosing has a node with all its blocks lose every file of its tree.
-// Under the smallest budgets it can mend 128 to 256 MiB. This returns how many blocks it then applies.
+// This returns how many blocks it then applies.
 func replayedAfterLosing(t *testing.T, megabytes int) uint64 {
 	defer debug.SetGCPercent(debug.SetGCPercent(10)) // the disk is in memory
 	w := newWorld()
@@ -52,18 +52,9 @@ func replayedAfterLosing(t *testing.T, megabytes int) uint64 {
 		n.certify(b)
 	}
 	n.stop()
-	for _, path := range repairBugFiles(n, "state", ".tree") {
-		n.remove(path)
-	}
+	n.removeAll(".extents", ".values")
 	n.mendAlone(tip, tip.Header.Height)
 	return n.Status().Counters.BlocksApplied
-}
-
-func TestAnArchiveMendsALossThatTakesManyRounds(t *testing.T) {
-	testmark.Long(t)
-	if applied := replayedAfterLosing(t, 60); applied > 0 {
-		t.Errorf("it replayed %d blocks", applied)
-	}
 }
 
 func TestBugAnArchiveMendsALossOfMoreThanItsMemory(t *testing.T) {

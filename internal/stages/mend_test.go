@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -37,15 +36,24 @@ func (n *node) remove(path string) {
 	n.damaged = true
 }
 
-func TestALostOrDamagedCheckpointFileIsReportedAndCostsNothing(t *testing.T) {
+// removeAll deletes the state's files of some kinds.
+func (n *node) removeAll(suffixes ...string) {
+	for _, suffix := range suffixes {
+		for _, path := range repairBugFiles(n, "state", suffix) {
+			n.remove(path)
+		}
+	}
+}
+
+func TestALostOrDamagedManifestIsReportedAndCostsNothing(t *testing.T) {
 	t.Parallel()
 	n, _, tip := pruned(t, 30)
 	for name, harm := range map[string]func(path string){
-		"lost":      n.remove,
-		"header":    func(path string) { n.flip(path, func(int) int { return 30 }) },
-		"last page": func(path string) { n.flip(path, func(size int) int { return size - 1 }) },
+		"lost":     n.remove,
+		"header":   func(path string) { n.flip(path, func(int) int { return 30 }) },
+		"checksum": func(path string) { n.flip(path, func(size int) int { return size - 1 }) },
 	} {
-		for _, path := range []string{"state/checkpoint", "state/checkpoint.spare"} {
+		for _, path := range []string{"state/manifest", "state/manifest.spare"} {
 			n.stop()
 			harm(path)
 			var log bytes.Buffer
@@ -53,7 +61,7 @@ func TestALostOrDamagedCheckpointFileIsReportedAndCostsNothing(t *testing.T) {
 			if err = errors.Join(err, d.Close()); err != nil {
 				t.Fatal(err)
 			}
-			if d.Head() != tip.ref() || !strings.Contains(log.String(), "level=ERROR") || !strings.Contains(log.String(), path+" ") {
+			if d.Head() != tip.ref() || !strings.Contains(log.String(), "level=ERROR") || !strings.Contains(log.String(), path+" ") && !strings.Contains(log.String(), path+":") {
 				t.Fatalf("%s, %s: the state is at %s, and the log says %q", path, name, d.Head(), log.String())
 			}
 			n.mustBoot()
@@ -62,48 +70,17 @@ func TestALostOrDamagedCheckpointFileIsReportedAndCostsNothing(t *testing.T) {
 	}
 }
 
-func TestACheckpointFileThatIsLostInUseDoesNotPreventASalvage(t *testing.T) {
+func TestAManifestThatIsLostInUseDoesNotPreventASalvage(t *testing.T) {
 	t.Parallel()
 	n, from, tip := pruned(t, 30)
 	keys := n.spoilValues(tip, 1)
-	n.remove("state/checkpoint")
+	n.remove("state/manifest")
 	n.wantRefused(keys)
 	n.certify(tip.at(35))
 	if fetched := n.supply(from, tip, 20*time.Second); fetched > stateBytes(tip)/8 {
 		t.Errorf("it fetched %d bytes of %d", fetched, stateBytes(tip))
 	}
 	n.wantState(tip)
-}
-
-type withoutLinks struct{ vfs.FS }
-
-func (withoutLinks) Link(string, string) error { return syscall.EPERM }
-
-func TestAStateIsSalvagedWithoutHardLinksThroughAnyPowerCut(t *testing.T) {
-	testmark.Slow(t)
-	t.Parallel()
-	first, from, tip := pruned(t, 20)
-	first.stop()
-	keys := first.spoilValues(tip, 1)
-	var cuts []cut
-	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
-	finish := func(n *node) (fetched int) {
-		n.fs, n.damaged = withoutLinks{n.fs}, true
-		n.mustBoot()
-		_, _ = n.View().State(stages.Selector{}, keys, false) // which may find the damage
-		fetched = n.supply(from, tip, 40*time.Second)
-		n.wantState(tip)
-		return fetched
-	}
-	if fetched := finish(first); fetched > stateBytes(tip)/4 {
-		t.Fatalf("it fetched %d bytes of %d", fetched, stateBytes(tip))
-	}
-	for i, c := range cuts {
-		// A cut that keeps some of what was not synced may keep only one half of a rename.
-		if fetched := finish(newNode(t, first.world, c.fs, first.config)); fetched > stateBytes(tip)/4 && i%3 != 1 {
-			t.Fatalf("after cut %d it fetched %d bytes of %d", i, fetched, stateBytes(tip))
-		}
-	}
 }
 
 func TestASnapshotThatIsFoundDamagedAtAStartKeepsItsSoundParts(t *testing.T) {
@@ -125,7 +102,7 @@ func TestASnapshotThatIsFoundDamagedAtAStartKeepsItsSoundParts(t *testing.T) {
 		first.serveChunk(from)
 	}
 	first.stop()
-	first.cutShort(slices.Max(repairBugFiles(first, "state/incoming", ".tree")))
+	first.cutShort(slices.Max(repairBugFiles(first, "state/incoming", ".values")))
 
 	var cuts []cut
 	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
@@ -208,10 +185,13 @@ func TestANodeWithAllItsBlocksMendsItsStateWithoutReplayingThem(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
 	for name, harm := range map[string]func(n *node, tip *block){
-		"a value":             func(n *node, tip *block) { n.spoilValues(tip, 1) },
-		"the older tree file": func(n *node, _ *block) { n.remove(repairBugFiles(n, "state", ".tree")[0]) },
-		"the newer tree file": func(n *node, _ *block) { n.remove(slices.Max(repairBugFiles(n, "state", ".tree"))) },
-		"the undo":            func(n *node, _ *block) { n.remove(slices.Max(repairBugFiles(n, "state", ".undo"))) },
+		"a value":                  func(n *node, tip *block) { n.spoilValues(tip, 1) },
+		"the older extents":        func(n *node, _ *block) { n.remove(repairBugFiles(n, "state", ".extents")[0]) },
+		"the newer extents":        func(n *node, _ *block) { n.remove(slices.Max(repairBugFiles(n, "state", ".extents"))) },
+		"the older values":         func(n *node, _ *block) { n.remove(repairBugFiles(n, "state", ".values")[0]) },
+		"the newer values":         func(n *node, _ *block) { n.remove(slices.Max(repairBugFiles(n, "state", ".values"))) },
+		"both copies of the pages": func(n *node, _ *block) { n.removeAll(".pages", ".mirror") },
+		"the undo":                 func(n *node, _ *block) { n.remove(slices.Max(repairBugFiles(n, "state", ".history"))) },
 	} {
 		for _, checkpoint := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, "/", checkpoint), func(t *testing.T) {
@@ -261,18 +241,19 @@ func TestAnArchiveKeepsWhatIsSoundThoughADiffThatItNeedsIsDamagedToo(t *testing.
 	}
 }
 
-// Nobody has checked the roots below the base of that state, and a copy would not either.
+// Nobody has checked the roots below the base of that state, and a salvage would not either.
 func TestAnArchiveIsNotMendedFromAStateThatWasFetched(t *testing.T) {
 	t.Parallel()
 	n, tip := archive(t, 10)
 	other := start(t, n.world, stages.Config{Checkpoint: tip.at(10).ref(), AllowStaleStart: true})
-	other.certify(tip.at(50))
+	other.certify(tip.at(55))
 	other.supply(source(t, n.world, tip), tip, 20*time.Second)
 	other.stop()
 	n.loseState()
-	if _, err := vfs.Clone(other.fs, n.fs, "state", "state/damaged"); err != nil {
+	if _, err := vfs.Clone(other.fs, n.fs, "state", "state"); err != nil {
 		t.Fatal(err)
 	}
+	n.spoilValues(tip, 1)
 	n.mendAlone(tip, 55)
 	if applied := n.Status().Counters.BlocksApplied; applied < 60 {
 		t.Errorf("it applied only %d blocks", applied)
@@ -290,7 +271,7 @@ func TestAnArchiveIsNotMendedPastABlockThatHasSinceBeenFoundInvalid(t *testing.T
 		t.Fatal(err)
 	}
 	n.fs = n.snapshotOfDisk()
-	n.remove(repairBugFiles(n, "state", ".tree")[0])
+	n.remove(repairBugFiles(n, "state", ".values")[0])
 	n.mustBoot()
 	n.announce(tip)
 	if status := n.Status(); status.Head.Height >= 45 {
@@ -306,7 +287,7 @@ func TestAPrunedNodeWithoutACheckpointMendsALostFileFromTheDiffsThatItHas(t *tes
 	n.push(tip.at(88).after(80)...)
 	n.certify(tip.at(84))
 	n.stop()
-	n.remove(slices.Max(repairBugFiles(n, "state", ".tree")))
+	n.remove(slices.Max(repairBugFiles(n, "state", ".values")))
 	n.firstBlock = 85
 	n.mendAlone(tip, 95)
 }
@@ -314,7 +295,7 @@ func TestAPrunedNodeWithoutACheckpointMendsALostFileFromTheDiffsThatItHas(t *tes
 // stateDiskBytes counts each file of the state once, however many names it has.
 func stateDiskBytes(fs *vfs.MemFS) (total int64) {
 	files := map[*byte]bool{}
-	for _, dir := range []string{"state", "state/damaged"} {
+	for _, dir := range []string{"state", "state/incoming"} {
 		names, _ := fs.List(dir)
 		for _, name := range names {
 			if data, _ := fs.UnsafeGetFileDataBuffer(dir + "/" + name); len(data) > 0 && !files[&data[0]] {
@@ -326,76 +307,41 @@ func stateDiskBytes(fs *vfs.MemFS) (total int64) {
 	return total
 }
 
-// salvageOnAFullDisk damages one value of a state, on a disk with little more free than a salvage keeps in reserve.
-func salvageOnAFullDisk(t *testing.T, wrap func(vfs.FS) vfs.FS) {
+func TestBugAStateIsSalvagedWithNeitherRoomForACopyNorHardLinks(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
 	n, from, tip := pruned(t, 1000)
 	keys, fs := n.spoilValues(tip, 1), n.fs.(*vfs.MemFS)
-	capacity := stateDiskBytes(fs) + n.state.Stats().LiveBytes*5/4
+	capacity := stateDiskBytes(fs) + n.state.Stats().LiveBytes/4
 	n.stop()
-	n.fs, n.free = wrap(fs), func() int64 { return capacity - stateDiskBytes(fs) }
+	n.noLinks, n.free = true, func() int64 { return capacity - stateDiskBytes(fs) }
 	n.mustBoot()
 	n.wantRefused(keys)
 	n.certify(tip.at(35))
-	if fetched := n.supply(from, tip, time.Minute); fetched > 64<<10 {
+	if fetched := n.supply(from, tip, time.Minute); fetched > 64<<10 || n.free() < 0 {
+		t.Errorf("it fetched %d bytes of %d, and has %d free", fetched, stateBytes(tip), n.free())
+	}
+	n.wantState(tip)
+}
+
+func TestBugAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets(t *testing.T) {
+	n, from, tip := pruned(t, 30)
+	n.stop()
+	n.remove("state/manifest")
+	n.remove("state/manifest.spare")
+	n.mustBoot()
+	if fetched := n.supply(from, tip, time.Minute); fetched > stateBytes(tip)/2 {
 		t.Errorf("it fetched %d bytes of %d", fetched, stateBytes(tip))
 	}
 	n.wantState(tip)
 }
 
-func TestAStateIsSalvagedWithoutRoomForACopy(t *testing.T) {
-	testmark.Slow(t)
-	t.Parallel()
-	salvageOnAFullDisk(t, func(fs vfs.FS) vfs.FS { return fs })
-}
-
-func TestBugAStateIsSalvagedWithNeitherRoomForACopyNorHardLinks(t *testing.T) {
-	testmark.Slow(t)
-	t.Parallel()
-	salvageOnAFullDisk(t, func(fs vfs.FS) vfs.FS { return withoutLinks{fs} })
-}
-
-func TestAPowerCutAnywhereInASalvageThatSharesFilesLosesNothing(t *testing.T) {
-	testmark.Slow(t)
-	t.Parallel()
-	first, from, tip := pruned(t, 30)
-	first.stop()
-	keys := first.spoilValues(tip, 1)
-	var cuts []cut
-	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
-	finish := func(n *node) {
-		n.damaged, n.free = true, littleRoom
-		n.mustBoot()
-		_, _ = n.View().State(stages.Selector{}, keys, false) // which may find the damage
-		n.certify(tip.at(35))
-		if fetched := n.supply(from, tip, 20*time.Second); fetched > stateBytes(tip)/4 {
-			t.Fatalf("it fetched %d bytes of %d", fetched, stateBytes(tip))
-		}
-		n.wantState(tip)
-	}
-	finish(first)
-	for _, c := range cuts {
-		finish(newNode(t, first.world, c.fs, first.config))
-	}
-}
-
-func TestBugAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets(t *testing.T) {
-	testmark.KnownBug(t, "B58")
-	n, from, tip := pruned(t, 30)
-	n.stop()
-	n.remove("state/checkpoint")
-	n.remove("state/checkpoint.spare")
-	n.mustBoot()
-	if fetched := n.supply(from, tip, time.Minute); fetched > stateBytes(tip)/2 {
-		t.Errorf("it fetched %d bytes of %d", fetched, stateBytes(tip))
-	}
-}
-
 // The block was applied without the rule, and cannot be read when the rule comes.
-func TestRemainsDoNotVouchForABlockThatANewRuleCouldNotJudge(t *testing.T) {
+func TestADamagedStateDoesNotVouchForABlockThatANewRuleCouldNotJudge(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
 	n, tip := archive(t, 150)
-	n.remove(slices.Max(repairBugFiles(n, "state", ".undo")))
+	n.remove(slices.Max(repairBugFiles(n, "state", ".history")))
 	n.spoil("blocks", tip.at(53).Diff.Bytes()[100:200])
 	n.config.Rule, n.config.RuleName = notAtHeight(53), "new"
 	n.mustBoot()

@@ -150,18 +150,41 @@ func TestAStartUnderNewTermsDoesNotPassOverABlockThatItCannotRead(t *testing.T) 
 	n.wantHead(tip)
 }
 
-// The state's logs fail while its checkpoint can be read, so that looks like bad sectors.
+// The state's logs fail while its manifest can be read, so that looks like bad sectors.
 func TestBugAFetchedStateWhoseLogsAloneCouldNotBeReadIsUsedAgainWithoutPeers(t *testing.T) {
-	testmark.KnownBug(t, "B882")
 	s := stories(t)["snapshot"]
 	s.config.AllowStaleStart = true
 	first := start(t, s.world, s.config)
 	s.tell(first, 0)
 	first.pass(time.Second)
 	held, base := heldBy(first, s.end), first.Status().Base
-	fs := afterKill(first.fs.(*vfs.MemFS))
-	throughOutage(t, s, fs, &readOutage{files: ".tree", reads: math.MaxInt64})
-	wantNothingLost(t, s, afterKill(fs), held, base)
+	for _, files := range []string{".values", ".history", "state/0"} { // the last is all its logs
+		fs, o := afterKill(first.fs.(*vfs.MemFS)), &readOutage{files: files, reads: math.MaxInt64}
+		if throughOutage(t, s, fs, o); o.seen.Load() == 0 {
+			t.Errorf("nothing was read of %q", files)
+		}
+		wantNothingLost(t, s, afterKill(fs), held, base)
+	}
+}
+
+func TestAStateWhoseLogsCanBeReadAgainIsUsedWithoutPeersOrARestart(t *testing.T) {
+	n, _, tip := pruned(t, 100)
+	n.stop()
+	o := &readOutage{files: ".extents", reads: math.MaxInt64}
+	n.fs, n.damaged = o.over(n.fs), true
+	n.mustBoot()
+	for key := range tip.state {
+		_, _ = n.View().State(stages.Selector{}, [][]byte{[]byte(key)}, false) // which finds the damage
+	}
+	base := n.store.Progress().Base
+	n.certify(tip.at(35))
+	n.wantMode(stages.Syncing)
+	o.reads = 0
+	n.pass(time.Minute)
+	n.wantState(tip)
+	if n.Status().Base != base {
+		t.Errorf("the base has moved from %s to %s", base, n.Status().Base)
+	}
 }
 
 // throughOutage starts a node, lets it scrub and answer, and stops it. It may fail, but only as on a failing disk.

@@ -27,34 +27,18 @@ func TestAPowerCutAnywhereWhileAnArchiveBuildsLostPartsFromItsBlocksCausesNoRepl
 				first.config.Checkpoint = tip.at(10).ref()
 			}
 			var cuts []cut
+			withNeitherRoomNorLinks(first)
 			cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
 			first.mendAlone(tip, 55)
 			for i, c := range cuts {
 				n := newNode(t, first.world, c.fs, first.config)
 				n.promises = c.promises
+				withNeitherRoomNorLinks(n)
 				n.mendAlone(tip, 56)
 				if c := n.Status().Counters; c.BlocksApplied > 20 || c.BlocksInvalid > 0 {
 					t.Fatalf("after cut %d: %+v", i, c)
 				}
 			}
 		})
-	}
-}
-
-func TestAnArchiveThatLosesItsRemainsWhileItBuildsLostPartsKeepsItsBase(t *testing.T) {
-	testmark.Slow(t)
-	t.Parallel()
-	first, tip := unmendable(t)
-	var cuts []cut
-	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
-	first.mendAlone(tip, 55)
-	tip = first.world.grow(tip, 20, everyTwoSeconds) // so that it does not wait for chunks of its former head
-	for _, c := range cuts {
-		if err := c.fs.RemoveAll("state/damaged"); err != nil {
-			t.Fatal(err)
-		}
-		n := newNode(t, first.world, c.fs, first.config)
-		n.promises = c.promises
-		n.mendAlone(tip, 75)
 	}
 }

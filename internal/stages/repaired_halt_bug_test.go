@@ -29,7 +29,7 @@ func TestBugARepairDoesNotEndATrueHaltOfANodeThatWillFetchItsState(t *testing.T)
 		t.Fatal(err)
 	}
 	report, err := data.Check(t.Context())
-	if err := errors.Join(err, data.Repair(report), data.Close()); err != nil {
+	if err := errors.Join(err, data.Repair(t.Context(), report), data.Close()); err != nil {
 		t.Fatal(err)
 	}
 

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
@@ -58,7 +57,7 @@ func TestABaseOfZeroDoesNotCoverALostBlockThatANewRuleCouldNotJudge(t *testing.T
 func TestASalvageThatIsResumedDoesNotPassALostOrInvalidBlock(t *testing.T) {
 	testmark.Long(t)
 	first, tip := archive(t, 150)
-	first.remove(slices.Max(repairBugFiles(first, "state", ".undo")))
+	first.remove(slices.Max(repairBugFiles(first, "state", ".history")))
 	var cuts []cut
 	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
 	first.mendAlone(tip, 60)
@@ -133,30 +132,4 @@ func TestAFetchedSnapshotIsRolledForwardUnderARaisedCheckpoint(t *testing.T) {
 		t.Errorf("it fetched %d bytes again", fetched)
 	}
 	n.wantState(tip)
-}
-
-// A node without a checkpoint keeps the damaged state while peers supply what it has lost.
-func TestChunksTakeTheRoomOfADamagedStateThatWasKept(t *testing.T) {
-	t.Parallel()
-	n, from, tip := prunedFromGenesis(t, func(_ *world, head *block) *block { return head })
-	keys := n.spoilValues(tip, 1)
-	n.mustBoot()
-	_, _ = n.View().State(stages.Selector{}, keys, false) // which may find the damage
-	n.serve()
-	minHeight, missing := n.MissingState()
-	if _, err := n.fs.Stat("state/damaged"); err != nil || len(missing) == 0 {
-		t.Fatalf("it is %s: %v", n.Status().Reason, err)
-	}
-	n.free = func() int64 { return 1 << 10 }
-	at, chunk := from.chunk(minHeight, missing[0])
-	existed := true
-	n.OfferChunk(at, chunk, func(error) { _, err := n.fs.Stat("state/damaged"); existed = err == nil })
-	n.pass(time.Second)
-	if existed {
-		t.Error("a chunk was imported while the damaged state had the last of the room")
-	}
-	n.free = nil
-	n.supply(from, tip, 20*time.Second)
-	n.wantState(tip)
-	n.wantBaseZero()
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -84,7 +85,7 @@ func (n *node) wantState(tip *block) {
 			n.t.Fatalf("%s is wrong: %v", key, err)
 		}
 	}
-	if _, err := n.fs.Stat("state/damaged"); err == nil {
+	if _, err := n.fs.Stat("state/incoming"); err == nil {
 		n.t.Fatal("the damaged state still takes up the disk")
 	}
 }
@@ -116,7 +117,7 @@ func TestOnlyTheDamagedPartsOfAStateAreFetchedAgain(t *testing.T) {
 
 func TestAStateThatHasLostAFileKeepsWhatWasInTheOthers(t *testing.T) {
 	t.Parallel()
-	for _, suffix := range []string{".tree", ".undo"} {
+	for _, suffix := range []string{".values", ".history", ".pages", ".mirror"} {
 		n, from, tip := pruned(t, 100)
 		n.stop()
 		n.mustBoot() // which begins new files
@@ -139,16 +140,14 @@ func TestAStateThatHasLostAFileKeepsWhatWasInTheOthers(t *testing.T) {
 	}
 }
 
-func TestADamagedCheckpointFileCostsOnlyThePagesThatItHasLost(t *testing.T) {
+func TestDamageToBothCopiesOfThePagesCostsOnlyThoseThatAreLost(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
 	for _, harm := range []string{"a flipped bit", "a zeroed stretch", "a zeroed end"} {
 		n, from, tip := pruned(t, 300)
 		n.stop()
-		if err := n.fs.Remove("state/checkpoint.spare"); err != nil {
-			t.Fatal(err)
-		}
-		data, _ := n.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer("state/checkpoint")
+		n.removeAll(".mirror")
+		data, _ := n.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer(slices.Max(repairBugFiles(n, "state", ".pages")))
 		switch harm {
 		case "a flipped bit":
 			data[len(data)/2] ^= 1
@@ -178,7 +177,11 @@ func TestAPowerCutAnywhereInASalvageLosesNothing(t *testing.T) {
 	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
 	finish := func(n *node) {
 		n.damaged, n.sound = true, func(*block) bool { return true }
+		withNeitherRoomNorLinks(n)
 		n.mustBoot()
+		if err := n.state.DamageAtOpen(); err != nil {
+			t.Errorf("a power cut is reported as damage: %v", err)
+		}
 		_, _ = n.View().State(stages.Selector{}, keys, false) // which may find the damage
 		n.OfferCertificate(tip.at(35).certificate())
 		n.OfferHeaders(tip.Header)
@@ -193,6 +196,8 @@ func TestAPowerCutAnywhereInASalvageLosesNothing(t *testing.T) {
 		n := newNode(t, first.world, c.fs, first.config)
 		n.promises = c.promises
 		finish(n)
+		n.cutPower()
+		n.wantState(tip)
 	}
 }
 
@@ -202,7 +207,7 @@ func TestADamagedNodeThatHasAlsoBeenAwayTooLongStillReachesTheTip(t *testing.T) 
 	n.stop()
 	names, _ := n.fs.List("state")
 	for _, name := range names {
-		if strings.HasSuffix(name, ".undo") { // so every key can still be read
+		if strings.HasSuffix(name, ".history") { // so every key can still be read
 			_ = n.fs.Remove("state/" + name)
 		}
 	}
@@ -220,7 +225,7 @@ func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: 100, TotalBytes: 1 << 30}, nil
 }
 
-func TestADiskWithNoRoomForTwoStatesGivesUpTheDamagedOne(t *testing.T) {
+func TestADiskWithNoRoomForTwoStatesStillKeepsWhatIsSound(t *testing.T) {
 	n, from, tip := pruned(t, 10)
 	n.stop()
 	keys := n.spoilValues(tip, 1)
@@ -228,10 +233,9 @@ func TestADiskWithNoRoomForTwoStatesGivesUpTheDamagedOne(t *testing.T) {
 	n.mustBoot()
 	n.wantRefused(keys)
 	n.certify(tip.at(35))
-	if _, err := n.fs.Stat("state/damaged"); err == nil || n.Status().Counters.StateBytesSalvaged > 0 {
-		t.Fatal("the damaged state was kept")
+	if fetched := n.supply(from, tip, 20*time.Second); fetched > stateBytes(tip)/4 {
+		t.Errorf("it fetched %d bytes of %d", fetched, stateBytes(tip))
 	}
-	n.supply(from, tip, 20*time.Second)
 	n.wantState(tip)
 }
 
@@ -254,22 +258,18 @@ func TestHarmedStatesAreMended(t *testing.T) {
 	})
 }
 
-// TestHarmedStatesShareTheirFilesOnASmallDisk is either of those, with no room for a copy.
-func TestHarmedStatesShareTheirFilesOnASmallDisk(t *testing.T) {
+// TestHarmedStatesAreRepairedOnASmallDisk is either of those, with little room and no hard links.
+func TestHarmedStatesAreRepairedOnASmallDisk(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
-	harmStates(t, littleRoom, func(r *rand.Rand, final chain.Ref) stages.Config {
+	harmStates(t, withNeitherRoomNorLinks, func(r *rand.Rand, final chain.Ref) stages.Config {
 		return stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(2) * r.Uint64N(12), Checkpoint: []chain.Ref{{}, final}[r.IntN(2)]}
 	})
 }
 
-func littleRoom() int64 { return 50 << 20 }
+func withNeitherRoomNorLinks(n *node) { n.free, n.noLinks = func() int64 { return 50 << 20 }, true }
 
-func harmStates(t *testing.T, free func() int64, configure func(r *rand.Rand, final chain.Ref) stages.Config) {
-	harmStatesOn(t, func(n *node) { n.free = free }, configure)
-}
-
-func harmStatesOn(t *testing.T, setDisk func(*node), configure func(r *rand.Rand, final chain.Ref) stages.Config) {
+func harmStates(t *testing.T, setDisk func(*node), configure func(r *rand.Rand, final chain.Ref) stages.Config) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -281,7 +281,9 @@ func harmStatesOn(t *testing.T, setDisk func(*node), configure func(r *rand.Rand
 			config := configure(r, p.final.ref())
 			config.MemoryBytes, config.ScrubBytesPerSecond, config.AllowStaleStart = 8<<10, 1<<20, true
 			p.node = start(t, w, config)
-			setDisk(p.node)
+			if setDisk != nil {
+				setDisk(p.node)
+			}
 			o := &ordeal{play: p, r: r, excused: map[*block]bool{}}
 			o.vandal.Dirs, o.sound = [][]string{{"state"}, {"state"}, {"blocks", "state"}}[r.IntN(3)], o.isSound
 			defer func() {
@@ -299,7 +301,7 @@ func harmStatesOn(t *testing.T, setDisk func(*node), configure func(r *rand.Rand
 				default:
 					o.act()
 				}
-				salvaged = max(salvaged, o.Status().Counters.StateBytesSalvaged)
+				salvaged = max(salvaged, o.Status().Counters.StatesSalvaged)
 			}
 			o.firstBlock, o.firstHeader = 0, 0
 			o.restart(func() {})
@@ -310,19 +312,19 @@ func harmStatesOn(t *testing.T, setDisk func(*node), configure func(r *rand.Rand
 			}
 			o.probe(1)
 			o.wantState(o.best())
-			t.Log("salvaged bytes:", salvaged)
+			t.Log("most salvages in one run:", salvaged)
 		})
 	}
 }
 
-// flipBit harms one bit of a running node's state, or of the remains of an earlier one.
+// flipBit harms one bit of a running node's state, or of a snapshot that it has set aside.
 func (o *ordeal) flipBit() {
 	flush(o.node)
 	var paths []string
-	for _, dir := range []string{"state", "state/damaged"} {
+	for _, dir := range []string{"state", "state/incoming"} {
 		names, _ := o.fs.List(dir)
 		for _, name := range slices.Sorted(slices.Values(names)) {
-			if strings.HasSuffix(name, ".tree") || strings.HasSuffix(name, ".undo") || name == "checkpoint" {
+			if statedb.IsOwnFile(name) {
 				paths = append(paths, dir+"/"+name)
 			}
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
@@ -23,7 +22,7 @@ func prunedAndLarge(t *testing.T) (n, from *node, tip *block) {
 	w.ballast = 1
 	tip = w.grow(tip, 21, everyTwoSeconds)
 	from = source(t, w, tip)
-	n = start(t, w, stages.Config{Checkpoint: tip.at(10).ref(), AllowStaleStart: true, Readers: 2, LostParts: 256})
+	n = start(t, w, stages.Config{Checkpoint: tip.at(10).ref(), AllowStaleStart: true, Readers: 2})
 	n.certify(tip.at(20))
 	n.supply(from, tip, 5*time.Minute)
 	n.certify(tip.at(30))
@@ -63,12 +62,12 @@ func (n *node) awaitPeers(tip *block) {
 	n.certify(tip.at(35))
 }
 
-func TestManyLostPartsAreFetchedWhileTheSalvageGoesOn(t *testing.T) {
+func TestScatteredLossesCostOnlyThemselves(t *testing.T) {
 	testmark.Long(t)
 	first, from, tip := prunedAndLarge(t)
-	first.riddle("state", ".tree")
+	first.riddle("state", ".extents")
 	first.awaitPeers(tip)
-	if _, missing := first.MissingState(); len(missing) > 300 || first.Status().Reason != fetchesLostParts {
+	if _, missing := first.MissingState(); len(missing) < 100 || first.Status().Reason != fetchesLostParts {
 		t.Fatalf("it wants %d parts, and is %s", len(missing), first.Status().Reason)
 	}
 	restarted := func() *node {
@@ -90,19 +89,10 @@ func TestManyLostPartsAreFetchedWhileTheSalvageGoesOn(t *testing.T) {
 		n.wantState(tip)
 	}
 	t.Run("after a restart", func(t *testing.T) { finish(t, restarted()) })
-	t.Run("on a disk that fills meanwhile", func(t *testing.T) {
+	t.Run("on a small disk", func(t *testing.T) {
 		n := restarted()
-		n.free = func() int64 { return 1 << 20 }
-		minHeight, missing := n.MissingState()
-		at, chunk := from.chunk(minHeight, missing[0])
-		existed := false
-		n.OfferChunk(at, chunk, func(error) { _, err := n.fs.Stat("state/damaged"); existed = err == nil })
-		n.pass(time.Second)
-		if existed {
-			t.Error("a chunk was imported while the damaged state had the last of the room")
-		}
-		n.supply(from, tip, 5*time.Minute)
-		n.wantState(tip)
+		withNeitherRoomNorLinks(n)
+		finish(t, n)
 	})
 	t.Run("with a power cut in the middle", func(t *testing.T) {
 		n := restarted()
@@ -113,55 +103,16 @@ func TestManyLostPartsAreFetchedWhileTheSalvageGoesOn(t *testing.T) {
 	finish(t, first)
 }
 
-func TestManyLostPartsAreFetchedIntoAStateThatSharesItsFiles(t *testing.T) {
-	testmark.Long(t)
-	n, from, tip := prunedAndLarge(t)
-	n.riddle("state", ".tree")
-	n.free = littleRoom
-	n.awaitPeers(tip)
-	if fetched := n.supply(from, tip, 5*time.Minute); fetched > stateBytes(tip)*2/3 {
-		t.Errorf("it fetched %d bytes of %d", fetched, stateBytes(tip))
-	}
-	n.wantState(tip)
-}
-
 // It asks no peer for chunks, so it must not wait for any.
 func TestAnArchiveThatCannotMendManyPartsBuildsThemFromItsBlocks(t *testing.T) {
 	testmark.Long(t)
 	n, tip := archive(t, 2500)
-	n.config.LostParts = 256
-	n.riddle("state", ".tree")
+	n.riddle("state", ".extents")
 	for b := tip.at(40); b.Header.Height > 20; b = b.parent {
 		n.spoil("blocks", b.Diff.Bytes()[100:200])
 	}
 	n.mendAlone(tip, 55)
 	if applied := n.Status().Counters.BlocksApplied; applied > 10 {
 		t.Errorf("it applied %d blocks", applied)
-	}
-}
-
-// On a small disk their chunks would leave no room to go on with the salvage.
-func TestPeersAreNotAskedDuringASalvageThatLosesFewerParts(t *testing.T) {
-	testmark.Long(t)
-	n, _, tip := prunedAndLarge(t)
-	n.config.LostParts = 0
-	n.riddle("state", ".tree")
-	n.awaitPeers(tip)
-	if _, err := n.fs.Stat("state/damaged"); err == nil {
-		t.Errorf("the damaged state is still there, and the node is %s", n.Status().Reason)
-	}
-}
-
-// TestHarmedStatesAreFetchedAsTheyAreSalvaged is the ordeal for any node on any disk, if a few lost parts count as many.
-func TestHarmedStatesAreFetchedAsTheyAreSalvaged(t *testing.T) {
-	testmark.Slow(t)
-	t.Parallel()
-	for name, free := range map[string]func() int64{"room": nil, "no room": littleRoom} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			harmStates(t, free, func(r *rand.Rand, final chain.Ref) stages.Config {
-				return stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(2) * r.Uint64N(12), Checkpoint: []chain.Ref{{}, final, final}[r.IntN(3)], LostParts: 1 + r.IntN(3)}
-			})
-		})
 	}
 }

@@ -21,7 +21,7 @@ func TestARepairDoesNotTakeSkippedBlocksForALoss(t *testing.T) {
 		t.Fatal(err)
 	}
 	report, err := data.Check(t.Context())
-	if err := errors.Join(err, data.Repair(report), data.Close()); err != nil {
+	if err := errors.Join(err, data.Repair(t.Context(), report), data.Close()); err != nil {
 		t.Fatal(err)
 	}
 	if n.mustBoot(); !report.Sound() || n.Status().HeldByLoss || n.Status().Counters.Damaged > 0 {

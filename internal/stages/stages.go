@@ -132,7 +132,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.applier = applier.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.headers, s.payloads, s.liveness, s.view, config.Readers)
 	s.applier.KeepForksFor(config.ForkTime)
 	s.snapshot = snapshot.New(s.loop, store, st, s.tree, s.head, s.saver, s.finality, s.history, s.view, s.applier,
-		snapshot.Config{Genesis: s.genesis, Parallel: config.Readers > 0, LostParts: config.LostParts})
+		snapshot.Config{Genesis: s.genesis})
 	s.trunk = trunk.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.headers, s.liveness, s.view, s.applier)
 	s.recovery = recovery.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.repairer, s.headers, s.view, s.applier, s.snapshot, s.genesis)
 	s.Reader = reader.New(env, s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.payloads, s.view, s.snapshot)
@@ -170,7 +170,7 @@ func (s *Stages) work() {
 
 	// The state has one job at a time, so these are in order of priority: nothing is
 	// built on a state that is damaged or not yet found.
-	if err := cmp.Or(s.view.TakeDamage(), s.state.Damage()); err != nil && s.head.HasState() {
+	if err := cmp.Or(s.view.TakeDamage(), s.state.Damage()); err != nil && s.recovery.UsesState() {
 		s.handleError(err)
 	}
 	s.trunk.Leave()
@@ -206,7 +206,7 @@ func (s *Stages) work() {
 		s.markRecovered()
 	}
 	if !s.recovery.Corrupt() {
-		s.snapshot.Salvage() // last, as it would always keep the others waiting for the state
+		s.snapshot.Salvage() // last, as it keeps the others waiting for the state
 	}
 	s.publish()
 }

@@ -24,7 +24,7 @@ func TestBugADamagedStateBelowTheCheckpointDoesNotMakeANodeWaitForAFreshBlock(t 
 	n.certify(tip.at(81))
 	n.pass(time.Second)
 	n.stop()
-	n.remove(repairBugFiles(n, "state", ".tree")[0])
+	n.remove(repairBugFiles(n, "state", ".values")[0])
 	n.mustBoot()
 	n.certify(tip.at(85))
 	n.supply(from, tip, time.Minute)

@@ -27,7 +27,7 @@ func (s *Stages) publish() {
 	heaviest := s.headers.Heaviest()
 	activity := liveness.Activity{
 		Snapshot:           s.snapshot.Describe(),
-		Remains:            s.recovery.DescribeRemains(),
+		Repair:             s.recovery.DescribeRepair(),
 		AwaitedCertificate: s.recovery.AwaitedCertificate(),
 		BelowApplied:       s.head.Height() < s.history.Applied(),
 		Unjudged:           s.repairer.Unjudged() && s.head.Height() == s.history.Base().Height,
@@ -132,7 +132,7 @@ func (s *Stages) counters() view.Counters {
 		BlocksApplied:      applied.Blocks,
 		WritesApplied:      applied.Writes,
 		StateBytesImported: fetched.BytesImported,
-		StateBytesSalvaged: fetched.BytesSalvaged,
+		StatesSalvaged:     fetched.Salvages,
 		Reorgs:             s.head.Reorgs(),
 		BlocksUnwound:      s.head.BlocksUnwound(),
 		BlocksInvalid:      s.headers.Rejected(),

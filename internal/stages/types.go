@@ -52,8 +52,6 @@ type Config struct {
 	// UnfinalHeaders bounds the blocks from the finalized one to the head whose headers
 	// stay in memory. The older ones are read from disk. Default 65,536.
 	UnfinalHeaders uint64
-	// LostParts bounds the parts of a damaged state that wait to be fetched. Default 65,536.
-	LostParts int
 	// ForkTime is for how long, while the node is live, the state at the fork of a reorg stays
 	// readable although finality has passed it. It is given up sooner if the node falls far behind.
 	ForkTime time.Duration

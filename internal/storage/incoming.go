@@ -1,10 +1,12 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,10 +22,10 @@ import (
 // until the directory is gone.
 const incomingDir = "incoming"
 
-// discardedDir is the name under which incomingDir is deleted, as a part of it would look damaged.
+// discardedDir is the name under which incomingDir is deleted or filled, as a part of it would look damaged.
 const discardedDir = "discarded"
 
-const incomingDamaged = "an unfinished snapshot of the state is damaged, and its sound parts will be copied if it is needed; check the disk"
+const incomingDamaged = "an unfinished snapshot of the state is damaged, and will be repaired if it is needed; check the disk"
 
 func (d *OnDisk) incomingPath() string { return d.options.FS.PathJoin(d.options.Dir, incomingDir) }
 
@@ -36,13 +38,15 @@ func (d *OnDisk) current() statedb.Options {
 	return o
 }
 
-// KeepAside implements State. An empty state is not worth keeping, and stays in use.
+// KeepAside implements State. An empty state is not worth keeping, and stays in use unless a snapshot has been set aside.
 func (d *OnDisk) KeepAside() error {
 	d.swap.Lock()
 	defer d.swap.Unlock()
-	if d.incoming || d.Head().Height == 0 {
+	_, importing := d.Importing()
+	if d.incoming || importing || (d.Head().Height == 0 && d.aside.Load() == nil) {
 		return nil
 	}
+	d.aside.Store(nil)
 	d.closed = true
 	if err := d.Store().Close(); err != nil && !errors.Is(err, statedb.ErrCorrupt) {
 		return err
@@ -56,10 +60,85 @@ func (d *OnDisk) KeepAside() error {
 	return err
 }
 
+// aside describes the incoming state while it is not in use.
+type aside struct {
+	statedb.Progress
+	diskBytes int64
+}
+
+func asideOf(store *statedb.Store) *aside {
+	if p, importing := store.Importing(); importing {
+		return &aside{p, store.Stats().DiskBytes}
+	}
+	return nil
+}
+
+// Aside implements State.
+func (d *OnDisk) Aside() (statedb.Progress, bool) {
+	if a := d.aside.Load(); a != nil {
+		return a.Progress, true
+	}
+	return statedb.Progress{}, false
+}
+
+// SetAside implements State. A crash may leave the import in both places.
+func (d *OnDisk) SetAside() error {
+	if err := d.CommitSalvage(); err != nil {
+		return err
+	}
+	d.swap.Lock()
+	defer d.swap.Unlock()
+	kept := asideOf(d.Store())
+	d.closed = true
+	if err := d.Store().Close(); err != nil {
+		return err
+	}
+	if !d.incoming {
+		files := d.options.FS
+		err := cmp.Or(d.removeIncoming(), d.removeDiscarded(), durable.MakeDir(files, d.discardedPath()))
+		if err == nil {
+			err = d.linkFiles(d.options.Dir, d.discardedPath())
+		}
+		if err == nil {
+			err = cmp.Or(files.Rename(d.discardedPath(), d.incomingPath()), durable.SyncDir(files, d.options.Dir))
+		} else if errors.Is(err, syscall.ENOSPC) { // without hard links there is no room for it
+			kept, err = nil, d.removeDiscarded()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	d.incoming = false
+	d.aside.Store(kept)
+	return d.reset()
+}
+
+// A snapshot stays aside only while asideReserveBytes, or its size if that is less, and one part in
+// asideReserveShare of it are free. Replay sizes its windows to what is free, but grows in larger steps.
+const (
+	asideReserveBytes = 1 << 30
+	asideReserveShare = 4
+)
+
+// makeRoom deletes a snapshot that is not in use, if the disk is short of room.
+func (d *OnDisk) makeRoom() error {
+	a := d.aside.Load()
+	if a == nil {
+		return nil
+	}
+	usage, err := d.options.FS.GetDiskUsage(d.options.Dir)
+	if err != nil || usage.AvailBytes >= uint64(max(min(asideReserveBytes, a.diskBytes), a.diskBytes/asideReserveShare)) {
+		return nil
+	}
+	return d.DropIncoming()
+}
+
 // DropIncoming implements State.
 func (d *OnDisk) DropIncoming() error {
 	d.swap.RLock()
 	defer d.swap.RUnlock()
+	d.dropping.Lock()
+	defer d.dropping.Unlock()
 	if d.incoming {
 		return nil
 	}
@@ -78,23 +157,39 @@ func (d *OnDisk) CheckIncoming(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(store.Scrub(ctx), store.Close())
+	return errors.Join(store.Damage(), store.Scrub(ctx), store.Close())
 }
 
-// IncomingMendedAtOpen is MendedAtOpen for that snapshot.
+// IncomingMendedAtOpen is the damage to that snapshot that a second copy has made up for, or nil.
 func (d *OnDisk) IncomingMendedAtOpen() error { return d.incomingMended }
 
-// ResetIncoming empties that snapshot once it has been found damaged. Its sound parts will be copied if it is needed.
-func (d *OnDisk) ResetIncoming() error {
+// SalvageIncoming gives up the damaged parts of that snapshot.
+func (d *OnDisk) SalvageIncoming(ctx context.Context) error {
 	if exists, err := d.hasIncoming(); !exists || d.incoming {
 		return err
 	}
-	return statedb.Reset(d.options.FS, d.incomingPath())
+	o := d.options
+	o.Dir = d.incomingPath()
+	store, err := statedb.Open(o)
+	if errors.Is(err, statedb.ErrCorrupt) {
+		return d.removeIncoming()
+	} else if err != nil {
+		return err
+	}
+	salvage, err := store.Salvage(ctx, 0, statedb.Each())
+	if err == nil {
+		err = salvage.Commit()
+	}
+	d.aside.Store(asideOf(store))
+	return errors.Join(err, store.Close())
 }
 
 // Import implements State. The last chunk is durable when it returns, so that a
 // restart after the base has been chosen can finish without any peer.
 func (d *OnDisk) Import(chunks ...*proof.Chunk) error {
+	if err := d.CommitSalvage(); err != nil {
+		return err
+	}
 	if err := d.Store().Import(chunks...); err != nil {
 		return err
 	}
@@ -116,6 +211,9 @@ func (d *OnDisk) SaveImport() error {
 
 // FinishImport implements State.
 func (d *OnDisk) FinishImport(ctx context.Context, blocks statedb.Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error {
+	if err := d.CommitSalvage(); err != nil {
+		return err
+	}
 	if err := d.Store().FinishImport(ctx, blocks, end, root, base); err != nil || !d.incoming {
 		return err
 	}
@@ -145,10 +243,15 @@ func (d *OnDisk) resumePromotion() error {
 	store, err := statedb.Open(o)
 	if errors.Is(err, statedb.ErrCorrupt) {
 		d.report(incomingDamaged, err)
-		return nil // KeepAside sets it aside, or DropIncoming deletes it
+		return nil // KeepAside empties it, or DropIncoming deletes it
 	} else if err != nil {
 		return err
 	}
+	if err := store.Damage(); err != nil {
+		d.report(incomingDamaged, err)
+	}
+	d.incomingMended = store.Mended()
+	d.aside.Store(asideOf(store))
 	complete := store.Head().Height > 0
 	if err := store.Close(); err != nil || !complete {
 		return err
@@ -168,19 +271,31 @@ func (d *OnDisk) promote() error {
 			err = errors.Join(err, files.Remove(path))
 		}
 	}
-	names, listErr := files.List(d.incomingPath())
-	if err = errors.Join(err, listErr); err != nil {
+	if err != nil {
 		return err
 	}
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		if err := durable.LinkOrCopy(files, files.PathJoin(d.incomingPath(), name), files.PathJoin(dir, name)); err != nil {
-			return err
-		}
-	}
-	if err := durable.SyncDir(files, dir); err != nil {
+	if err := d.linkFiles(d.incomingPath(), dir); err != nil {
 		return err
 	}
 	return d.removeIncoming()
+}
+
+// linkFiles durably gives the files of a closed state second names in another directory.
+func (d *OnDisk) linkFiles(from, to string) error {
+	files := d.options.FS
+	names, err := files.List(from)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if !statedb.IsOwnFile(name) {
+			continue
+		}
+		if err := durable.LinkOrCopy(files, files.PathJoin(from, name), files.PathJoin(to, name)); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDir(files, to)
 }
 
 func isDir(files vfs.FS, path string) bool {
@@ -198,6 +313,7 @@ func (d *OnDisk) hasIncoming() (bool, error) {
 
 // removeIncoming deletes the directory. A crash leaves all of it or none.
 func (d *OnDisk) removeIncoming() error {
+	d.aside.Store(nil)
 	if exists, err := d.hasIncoming(); !exists {
 		return err
 	}

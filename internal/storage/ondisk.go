@@ -25,13 +25,15 @@ type OnDisk struct {
 	options        statedb.Options
 	store          atomic.Pointer[statedb.Store] // replaced by Reset
 	damage         error                         // for which OpenState emptied the state
-	mended         error                         // see MendedAtOpen
 	absent         bool                          // see WasAbsent
 	logged         atomic.Bool                   // some damage has been
 	incomingMended error                         // see IncomingMendedAtOpen
+	salvage        *statedb.Salvage              // of the store in use, until it is committed
+	aside          atomic.Pointer[aside]
 
 	// swap is held for reading while a view is open, so that its files stay open.
 	swap     sync.RWMutex
+	dropping sync.Mutex // held by DropIncoming
 	closed   bool
 	incoming bool // the store in use is the one in incomingDir
 }
@@ -122,7 +124,9 @@ func (d *OnDisk) report(damage string, err error) {
 func (d *OnDisk) WasAbsent() bool { return d.absent }
 
 // FoundDamage implements State.
-func (d *OnDisk) FoundDamage() bool { return d.logged.Load() || d.Damage() != nil }
+func (d *OnDisk) FoundDamage() bool {
+	return d.logged.Load() || d.Damage() != nil || d.Store().Mended() != nil
+}
 
 // Damage implements State.
 func (d *OnDisk) Damage() error { return d.Store().Damage() }
@@ -133,16 +137,13 @@ func (d *OnDisk) open() error {
 		return err
 	}
 	d.store.Store(store)
-	d.closed = false
+	d.closed, d.salvage = false, nil
 	return nil
 }
 
 // DamageAtOpen is why OpenState emptied the state, or nil if it did not or if
 // the state has been Reset since.
 func (d *OnDisk) DamageAtOpen() error { return d.damage }
-
-// MendedAtOpen is the damage that OpenState has mended without any loss, or nil.
-func (d *OnDisk) MendedAtOpen() error { return d.mended }
 
 // Store is the store in use, until the next Reset or snapshot.
 func (d *OnDisk) Store() *statedb.Store { return d.store.Load() }
@@ -221,6 +222,9 @@ const maxSpills = 3
 
 // Apply implements State. A spill that turns out damaged is written again from the blocks.
 func (d *OnDisk) Apply(ctx context.Context, blocks statedb.Blocks) error {
+	if err := d.makeRoom(); err != nil {
+		return err
+	}
 	for spills := 1; ; spills++ {
 		err := d.Store().Apply(ctx, blocks)
 		if !errors.Is(err, statedb.ErrSpillDamaged) || spills == maxSpills {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -90,19 +89,13 @@ type State interface {
 	// Damage returns, without waiting, the first statedb.ErrCorrupt since the state was opened or repaired.
 	// No call need have failed with it: the sound parts still answer, and the scrub runs by itself.
 	Damage() error
-	// Reset empties a state that has failed with statedb.ErrCorrupt, and sets its
-	// files aside.
+	// Reset empties the state.
 	Reset() error
-	// Remains is the state that was last set aside, until the next Reset or DropRemains.
-	// It is nil if there is none, or if the disk has no room to copy more of it.
-	Remains() *state.Remains
-	// ImportRemains is Import for chunks that have come from them. It needs no room for a copy.
-	ImportRemains(chunks ...*proof.Chunk) error
-	// DropRemains deletes them, once whatever has been imported is durable.
-	DropRemains() error
-	// KeepRemains frees their memory, and reports whether they are still on disk. It
-	// deletes them if the disk is short of room.
-	KeepRemains() (bool, error)
+	CheckHistory(height uint64) error
+	// Salvage is statedb's, and says how far the import would have come. The next Import, Refill,
+	// FinishImport or SetAside commits it. Until then the state is as it was.
+	Salvage(ctx context.Context, height uint64, saved statedb.Blocks) (statedb.Progress, error)
+	Refill() error
 
 	// Read answers at a block, with nil for an absent key and with proofs if
 	// asked, or fails with statedb.ErrNotRetained. So does Export.
@@ -116,6 +109,10 @@ type State interface {
 	// which is empty or a part of a snapshot. FinishImport replaces the old one with
 	// that, and until then a restart finds the old one.
 	KeepAside() error
+	// SetAside makes an unfinished import the incoming state, and goes over to an empty one.
+	SetAside() error
+	// Aside reports, without waiting, on an incoming state that is not in use. Apply deletes that if it needs the room.
+	Aside() (statedb.Progress, bool)
 	// DropIncoming deletes an incoming state that is not in use. It may be called
 	// beside any other method.
 	DropIncoming() error
@@ -127,7 +124,7 @@ type State interface {
 }
 
 // Branch is a line of blocks that readers do not see until it is committed.
-// *state.Branch is the real one.
+// *statedb.Branch is the real one.
 type Branch interface {
 	Apply(ctx context.Context, blocks statedb.Blocks) error
 	Commit() error

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -185,17 +184,22 @@ func (s *State) Export(chain.Ref, proof.Prefix, int) (*proof.Chunk, error) {
 	return nil, statedb.ErrNotRetained
 }
 
-// Remains is nil, as this state is never damaged.
-func (s *State) Remains() *state.Remains { return nil }
+// CheckHistory finds nothing, as this state is never damaged.
+func (s *State) CheckHistory(uint64) error { return nil }
 
-// ImportRemains always fails.
-func (s *State) ImportRemains(...*proof.Chunk) error { return errNoSnapshots }
+// Salvage always fails.
+func (s *State) Salvage(context.Context, uint64, statedb.Blocks) (statedb.Progress, error) {
+	return statedb.Progress{}, errNoSnapshots
+}
 
-// KeepRemains has nothing to keep.
-func (s *State) KeepRemains() (bool, error) { return false, nil }
+// Refill always fails.
+func (s *State) Refill() error { return errNoSnapshots }
 
-// DropRemains does nothing.
-func (s *State) DropRemains() error { return nil }
+// SetAside always fails.
+func (s *State) SetAside() error { return errNoSnapshots }
+
+// Aside reports that there is no incoming state.
+func (s *State) Aside() (statedb.Progress, bool) { return statedb.Progress{}, false }
 
 // KeepAside does nothing, as no snapshot will come.
 func (s *State) KeepAside() error { return nil }

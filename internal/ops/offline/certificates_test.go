@@ -32,6 +32,6 @@ func TestCheckFindsDamageToKeptCertificatesAndRepairEndsIt(t *testing.T) {
 		if err != nil || r.Sound() != sound {
 			t.Fatalf("check %d: %+v, %v", i, r, err)
 		}
-		must(t, d.Repair(r))
+		must(t, d.Repair(t.Context(), r))
 	}
 }

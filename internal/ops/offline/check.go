@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/stages/recovery"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/outage"
@@ -110,7 +111,7 @@ func (d *Data) Check(ctx context.Context) (r Report, err error) {
 	r.DamagedState = errors.Is(err, statedb.ErrCorrupt) || errors.Is(err, proof.ErrUnproved)
 	if r.DamagedState {
 		err = nil
-	} else if d.state.MendedAtOpen() != nil || d.stateIsMissing(p) {
+	} else if d.state.Store().Mended() != nil || d.stateIsMissing(p) {
 		r.DamagedState, r.mended = true, true
 	}
 	if err != nil {
@@ -205,7 +206,7 @@ func (d *Data) checkEntry(p blockstore.Progress, applied uint64, e blockstore.En
 
 // checkState hashes the whole state, and counts its keys.
 func (d *Data) checkState(ctx context.Context) (keys int, err error) {
-	if err := errors.Join(d.state.DamageAtOpen(), d.state.Store().Scrub(ctx)); err != nil {
+	if err := errors.Join(d.state.DamageAtOpen(), d.state.Damage(), d.state.Store().Scrub(ctx)); err != nil {
 		return 0, err
 	}
 	if _, importing := d.state.Importing(); importing {
@@ -242,27 +243,22 @@ func (d *Data) checkState(ctx context.Context) (keys int, err error) {
 }
 
 // Repair has the node fix what a check has found, when it next runs. It will
-// fetch damaged blocks again, and build a damaged state from its sound parts,
-// its own blocks and, if it has pruned them, its peers. It will also judge again the
+// fetch damaged blocks again. A damaged state is cut down to its sound parts now, and the node
+// builds the rest from its own blocks or, if it has pruned them, from its peers. It will also judge again the
 // blocks that it has found invalid, in case damage was the cause.
-func (d *Data) Repair(r Report) error {
+func (d *Data) Repair(ctx context.Context, r Report) error {
 	if r.incoming {
-		if err := d.state.ResetIncoming(); err != nil {
+		if err := d.state.SalvageIncoming(ctx); err != nil {
 			return err
 		}
 	}
-	reached := d.state.Head().Height
 	if r.DamagedState && !r.mended {
-		if err := d.state.Reset(); err != nil {
+		if err := d.repairState(ctx); err != nil {
 			return err
 		}
-	} else {
-		reached = 0
 	}
-	if remains := d.state.Remains(); remains != nil {
-		_, head := remains.Heights()
-		reached = max(reached, head)
-	}
+	imported, _ := d.state.Importing()
+	reached := imported.Highest
 	if d.willFetchState() {
 		reached = math.MaxUint64
 	}
@@ -283,6 +279,15 @@ func (d *Data) Repair(r Report) error {
 		p.Halt = "" // the node halts again if it reaches the same verdict
 	}
 	return d.store.Commit(&blockstore.Batch{Pardons: pardons, Progress: &p})
+}
+
+// repairState keeps what verifies. A state that is sound in itself, but is not the one that its block names, is emptied.
+func (d *Data) repairState(ctx context.Context) error {
+	if d.state.Damage() == nil {
+		return d.state.Reset()
+	}
+	d.Progress("sound parts", 0, 1)
+	return recovery.SalvageOffline(ctx, d.store, d.state, d.Genesis.Block().Header, d.progress())
 }
 
 // willFetchState reports whether the node has a checkpoint, and no state from which to apply

@@ -29,7 +29,7 @@ func TestACheckFindsDamageInTheSnapshotOfASkipAndARepairKeepsTheState(t *testing
 	names, err := fs.List("state/incoming")
 	must(t, err)
 	for _, name := range names {
-		if data, _ := fs.UnsafeGetFileDataBuffer("state/incoming/" + name); strings.HasSuffix(name, ".tree") {
+		if data, _ := fs.UnsafeGetFileDataBuffer("state/incoming/" + name); strings.HasSuffix(name, ".extents") {
 			for w := range chunk.Writes() {
 				copy(data, bytes.ReplaceAll(data, w.Value, make([]byte, len(w.Value))))
 			}
@@ -40,7 +40,7 @@ func TestACheckFindsDamageInTheSnapshotOfASkipAndARepairKeepsTheState(t *testing
 	if err != nil || !report.DamagedState {
 		t.Fatalf("%+v: %v", report, err)
 	}
-	must(t, d.Repair(report))
+	must(t, d.Repair(t.Context(), report))
 	wantSound(t, d)
 	if d.state.Head() != head {
 		t.Fatal("the sound state has gone from", head, "to", d.state.Head())

@@ -42,7 +42,7 @@ func TestDamageStaysALossOnceItsRecordHasBeenDropped(t *testing.T) {
 	for name, find := range map[string]func(*testing.T, *Data, chain.Ref){
 		"a repair": func(t *testing.T, d *Data, _ chain.Ref) {
 			r, err := d.Check(t.Context())
-			must(t, errors.Join(err, d.Repair(r)))
+			must(t, errors.Join(err, d.Repair(t.Context(), r)))
 		},
 		"a saved gap": func(t *testing.T, d *Data, block chain.Ref) {
 			_, _ = d.store.Diff(block) // which drops it

@@ -32,7 +32,7 @@ func wantOneRepairEnough(t *testing.T, keptFrom uint64) {
 	if err != nil || !report.Heights.Has(7) {
 		t.Fatalf("the first check: %+v: %v", report, err)
 	}
-	must(t, d.Repair(report))
+	must(t, d.Repair(t.Context(), report))
 	wantImport(t, d, file, 50, "")
 	must(t, d.Close())
 	wantSound(t, open(t, fs))

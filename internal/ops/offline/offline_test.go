@@ -135,13 +135,13 @@ func TestCheckFindsDamageAndRepairHasItFetchedAgain(t *testing.T) {
 		t.Fatalf("%+v, %v", report, err)
 	}
 	report.DamagedState = false // first the blocks alone, which nothing else would read
-	must(t, d.Repair(report))
+	must(t, d.Repair(t.Context(), report))
 	wantImport(t, d, file, 50, "")
 	report, _ = d.Check(t.Context())
 	if report.DamagedBlocks > 0 {
 		t.Fatalf("%+v", report)
 	}
-	must(t, d.Repair(report))
+	must(t, d.Repair(t.Context(), report))
 	wantImport(t, d, file, 50, "")
 	report, _ = d.Check(t.Context())
 	if !report.Sound() || report.Keys != 50 {
@@ -161,7 +161,7 @@ func ruined(t *testing.T, d *Data) *Data {
 	d = open(t, fs)
 	report, err := d.Check(t.Context())
 	must(t, err)
-	must(t, d.Repair(report))
+	must(t, d.Repair(t.Context(), report))
 	return d
 }
 
@@ -211,14 +211,14 @@ func TestRepairHasAVerdictReachedAgain(t *testing.T) {
 	wantImport(t, d, file, 44, "it is invalid")
 	report, err := d.Check(t.Context())
 	must(t, err)
-	must(t, d.Repair(report))
+	must(t, d.Repair(t.Context(), report))
 	wantImport(t, d, file, head.Height, "")
 }
 
 func TestCheckReportsAStateThatCouldNotBeOpened(t *testing.T) {
 	d, _, _ := synced(t)
 	must(t, d.Close())
-	must(t, d.FS.Remove("state/checkpoint"))
+	must(t, d.FS.Remove("state/manifest"))
 	if report, err := open(t, d.FS).Check(t.Context()); err != nil || !report.DamagedState {
 		t.Fatalf("%+v, %v", report, err)
 	}
@@ -227,11 +227,11 @@ func TestCheckReportsAStateThatCouldNotBeOpened(t *testing.T) {
 func TestARepairKeepsAStateThatHasLostOnlyItsCheckpoint(t *testing.T) {
 	d, head, _ := synced(t)
 	must(t, d.Close())
-	must(t, d.FS.Remove("state/checkpoint"))
+	must(t, d.FS.Remove("state/manifest"))
 	d = open(t, d.FS)
 	report, err := d.Check(t.Context())
 	must(t, err)
-	must(t, d.Repair(report))
+	must(t, d.Repair(t.Context(), report))
 	if d.state.Head() != head {
 		t.Fatalf("the state is at %s", d.state.Head())
 	}
@@ -243,7 +243,7 @@ func TestAnExportIsWholeAfterTheStateHasLostItsUndo(t *testing.T) {
 	must(t, d.Close())
 	names, _ := d.FS.List("state")
 	for _, name := range names {
-		if strings.HasSuffix(name, ".undo") {
+		if strings.HasSuffix(name, ".history") {
 			must(t, d.FS.Remove("state/"+name))
 		}
 	}
@@ -351,7 +351,7 @@ func TestRepairEndsOnlyAHaltThatRestsOnAVerdict(t *testing.T) {
 		}
 		report, err := d.Check(t.Context())
 		must(t, err)
-		must(t, d.Repair(report))
+		must(t, d.Repair(t.Context(), report))
 		if s := statusAtStart(t, d); (s.Mode == stages.Halted) != contradicted {
 			t.Fatalf("after the repair the node is %s: %s", s.Mode, s.Reason)
 		}
@@ -372,7 +372,7 @@ func TestRepairLeavesNoStateBeyondABlockThatIsToBeJudgedAgain(t *testing.T) {
 		report, err := d.Check(t.Context())
 		must(t, err)
 		report.DamagedState = damaged
-		must(t, d.Repair(report))
+		must(t, d.Repair(t.Context(), report))
 		entries, err = d.store.Entries(45, 45)
 		must(t, err)
 		if kept := entries[0].Parts.Has(blockstore.Invalid); kept != damaged || d.state.Durable().Height >= 45 || (!kept && d.progress().Checked.Height >= 45) {

@@ -48,7 +48,7 @@ func TestNoToolAppliesABlockThatARepairHasLeftToTheRule(t *testing.T) {
 	must(t, r.settle(t.Context()))
 	report, err := d.Check(t.Context())
 	must(t, err)
-	must(t, d.Repair(report))
+	must(t, d.Repair(t.Context(), report))
 
 	if _, last, err := d.Export(t.Context(), io.Discard, 0, 0); err == nil {
 		t.Error("it has exported the blocks up to", last)

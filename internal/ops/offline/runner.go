@@ -33,7 +33,7 @@ func (r *runner) work(ctx context.Context) error {
 func (r *runner) settle(ctx context.Context) error {
 	defer context.AfterFunc(ctx, r.Stop)()
 	r.env.pass(timeout)
-	for r.AwaitsRemains() && ctx.Err() == nil { // no certificate will come, and the wait is bounded
+	for r.AwaitsFinalHead() && ctx.Err() == nil { // no certificate will come, and the wait is bounded
 		r.env.pass(timeout)
 	}
 	return cmp.Or(r.failed, ctx.Err())

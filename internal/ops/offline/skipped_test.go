@@ -62,7 +62,7 @@ func TestDamageBelowTheBaseIsFoundBesideSkippedBlocksAndStillCountedAfterARepair
 	if err != nil || r.Sound() || r.DamagedBlocks != 1 || !r.Heights.Has(25) || r.Skipped != 10 {
 		t.Fatalf("%+v: %v", r, err)
 	}
-	must(t, d.Repair(r))
+	must(t, d.Repair(t.Context(), r))
 	if r, err = reopened(t, d, func() {}).Check(t.Context()); err != nil || r.DamagedBlocks+r.Skipped != 11 {
 		t.Fatalf("after the repair, %+v: %v", r, err)
 	}

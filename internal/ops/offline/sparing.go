@@ -13,15 +13,15 @@ var errNeedsNode = errors.New("the state on disk is damaged, or does not fit the
 // checkpoint, so they would give up much that the node can use. They may add to it, and give up nothing.
 type sparingState struct{ *storage.OnDisk }
 
-// Reset fails unless the state holds nothing, or only a copy of remains.
+// Reset fails unless the state holds nothing.
 func (s sparingState) Reset() error {
-	if _, importing := s.Importing(); (importing && s.Remains() == nil) || (!importing && s.Head().Height > 0) {
-		return errors.Join(errNeedsNode, s.Damage())
+	if _, importing := s.Importing(); importing || s.Head().Height > 0 {
+		return errNeedsNode
 	}
 	return s.OnDisk.Reset()
 }
 
-// DropRemains leaves them for the node's next start.
-func (s sparingState) DropRemains() error { return nil }
+func (s sparingState) SetAside() error { return errNeedsNode }
 
-func (s sparingState) KeepRemains() (bool, error) { return true, nil }
+// DropIncoming leaves it for the node's next start.
+func (s sparingState) DropIncoming() error { return nil }

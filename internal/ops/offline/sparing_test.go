@@ -58,7 +58,7 @@ func TestCheckFindsALostStateDirectoryAndADamagedRecord(t *testing.T) {
 				if err != nil || report.Sound() {
 					t.Errorf("%+v, %v", report, err)
 				}
-				must(t, errors.Join(d.Repair(report), d.Close()))
+				must(t, errors.Join(d.Repair(t.Context(), report), d.Close()))
 			}
 			wantSound(t, open(t, d.FS))
 		})
@@ -74,15 +74,15 @@ func TestAnImportDoesNotBlameItsFileIfTheNodeAwaitsAState(t *testing.T) {
 	}
 }
 
-func TestAToolKeepsTheRemainsThatANodeCouldCopy(t *testing.T) {
-	d, _, _ := synced(t)
+func TestAToolKeepsADamagedStateThatANodeCouldRepair(t *testing.T) {
+	d, head, _ := synced(t)
 	withCheckpoint(t, d)
-	d = reopened(t, d, func() { removeAll(t, d.FS, "state", ".undo") })
-	if _, _, err := d.Export(t.Context(), new(bytes.Buffer), 0, 0); !errors.Is(err, errAwaitsState) {
+	d = reopened(t, d, func() { removeAll(t, d.FS, "state", ".history") })
+	if _, _, err := d.Export(t.Context(), new(bytes.Buffer), 0, 0); !errors.Is(err, errNeedsNode) {
 		t.Error(err)
 	}
-	if reopened(t, d, func() {}).state.Remains() == nil {
-		t.Error("the remains are gone")
+	if at := reopened(t, d, func() {}).state.Head(); at != head {
+		t.Errorf("the state is at %s", at)
 	}
 }
 
@@ -124,7 +124,7 @@ func TestAnotherGenesisChangesNothingWhereTheBlocksAreLost(t *testing.T) {
 }
 
 func TestAFileThatAStartCannotOpenIsNoLoss(t *testing.T) {
-	for _, suffix := range []string{"checkpoint.spare", ".log", ".page"} {
+	for _, suffix := range []string{"manifest.spare", ".log", ".page"} {
 		for nth := range 4 {
 			d, _, _ := synced(t)
 			must(t, d.Close())
@@ -151,23 +151,25 @@ func TestAFileThatAStartCannotOpenIsNoLoss(t *testing.T) {
 	}
 }
 
-// repairedWithoutBlocks has only the remains of its state, and its head record.
+// repairedWithoutBlocks has only a damaged state, and its head record.
 func repairedWithoutBlocks(t *testing.T, d *Data) {
-	d = reopened(t, d, func() { removeAll(t, d.FS, "state", ".undo") })
+	d = reopened(t, d, func() { removeAll(t, d.FS, "state", ".history") })
 	must(t, errors.Join(d.Close(), d.FS.RemoveAll("blocks")))
 }
 
-func TestNoImportDeletesRemainsWhoseBlocksAreLost(t *testing.T) {
-	d, _, _ := synced(t)
+func TestNoImportDeletesADamagedStateWhoseBlocksAreLost(t *testing.T) {
+	d, head, _ := synced(t)
 	file := export(t, d, 1, 5)
 	repairedWithoutBlocks(t, d)
 	for range 2 {
 		d = open(t, d.FS)
-		wantImport(t, d, file, 5, "")
+		if _, err := d.Import(t.Context(), bytes.NewReader(file)); !errors.Is(err, errNeedsNode) && !errors.Is(err, errAwaitsState) {
+			t.Error(err)
+		}
 		must(t, d.Close())
 	}
-	if open(t, d.FS).state.Remains() == nil {
-		t.Error("the remains are gone")
+	if at := open(t, d.FS).state.Head(); at != head {
+		t.Errorf("the state is at %s", at)
 	}
 }
 
@@ -201,7 +203,7 @@ func TestAReadOnlyOpenSeesAMissingStateAndACopyOfTheRecordThatIsLeftAlone(t *tes
 
 func TestAnotherGenesisChangesNothingInADamagedDirectory(t *testing.T) {
 	for name, harm := range map[string]func(*testing.T, *Data){
-		"only remains": repairedWithoutBlocks,
+		"only a damaged state": repairedWithoutBlocks,
 		"an empty FORMAT": func(t *testing.T, d *Data) {
 			must(t, d.Close())
 			removeAll(t, d.FS, "blocks", "")

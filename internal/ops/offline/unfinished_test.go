@@ -26,7 +26,7 @@ func TestACheckFindsDamageInAnUnfinishedSnapshot(t *testing.T) {
 	names, err := fs.List("state")
 	must(t, err)
 	for _, name := range names {
-		if data, _ := fs.UnsafeGetFileDataBuffer("state/" + name); strings.HasSuffix(name, ".tree") {
+		if data, _ := fs.UnsafeGetFileDataBuffer("state/" + name); strings.HasSuffix(name, ".extents") {
 			for w := range chunk.Writes() {
 				copy(data, bytes.ReplaceAll(data, w.Value, make([]byte, len(w.Value))))
 			}
@@ -37,7 +37,7 @@ func TestACheckFindsDamageInAnUnfinishedSnapshot(t *testing.T) {
 	if err != nil || !report.DamagedState {
 		t.Fatalf("%+v: %v", report, err)
 	}
-	must(t, d.Repair(report))
+	must(t, d.Repair(t.Context(), report))
 	wantSound(t, d)
 }
 

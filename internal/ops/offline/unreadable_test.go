@@ -14,7 +14,7 @@ import (
 
 // The command's exit code depends on it.
 func TestAToolThatFailsOnABadSectorOfTheStateNamesTheDisksError(t *testing.T) {
-	for _, name := range []string{"checkpoint", ".undo"} {
+	for _, name := range []string{"manifest", ".history"} {
 		d, _, _ := synced(t)
 		must(t, d.Close())
 		o := d.Options
@@ -46,7 +46,7 @@ func TestAnImportThatMeetsABadSectorOfTheStateNamesTheDisksError(t *testing.T) {
 	must(t, d.Close())
 	var failing atomic.Bool
 	d = open(t, errorfs.Wrap(d.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".tree") {
+		if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".extents") {
 			return syscall.EIO
 		}
 		return nil

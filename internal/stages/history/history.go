@@ -127,9 +127,9 @@ func (h *History) HasChecked(final *blocktree.Node) bool {
 	return head != nil && head.Attached() && head.Height >= final.Height && h.tree.Ancestor(head, final.Height) == final
 }
 
-// HasCheckedFromStart is HasChecked for a node whose base is block 0, and that has skipped no header.
-func (h *History) HasCheckedFromStart(final *blocktree.Node) bool {
-	return h.base.Height == 0 && h.finality.Runs()[0].First == 0 && h.HasChecked(final)
+// HasCheckedFromBase is HasChecked for a block from the base up, in a node that has skipped no header since.
+func (h *History) HasCheckedFromBase(final *blocktree.Node) bool {
+	return h.finality.Runs()[0].First <= h.base.Height && h.base.Height <= final.Height && h.HasChecked(final)
 }
 
 // ForgetChecked lowers CheckedHeight to Applied.

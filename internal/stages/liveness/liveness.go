@@ -41,8 +41,8 @@ type Activity struct {
 	// AwaitedCertificate is the height that finality must reach before the state that is
 	// on disk can be used, or zero.
 	AwaitedCertificate uint64
-	// Remains says what a damaged state is being kept for, if one is. The node has no whole state then.
-	Remains string
+	// Repair says what a damaged state is being kept for, if one is. The node has no whole state then.
+	Repair string
 	// BelowApplied says that the head is below a final block that it had reached before,
 	// and Refetching that its next block is one that the node had pruned.
 	BelowApplied, Refetching bool
@@ -128,8 +128,8 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 		return Syncing, fmt.Sprintf("waiting for a peer that has the header of block %s; if none does, check --checkpoint", m.finality.Lost().Tip)
 	case !hasState && a.AwaitedCertificate > 0:
 		return Syncing, fmt.Sprintf("the state is ahead of the saved blocks, and waits for a certificate at height %d or above; if it is not this node's, delete it", a.AwaitedCertificate)
-	case a.Remains != "":
-		return Syncing, a.Remains
+	case a.Repair != "":
+		return Syncing, a.Repair
 	case hasState && m.head.Recovered() && a.Refetching:
 		return Syncing, "building its state again from old blocks, which it must fetch; with a --checkpoint it would fetch the state instead"
 	case !hasState || !m.head.Recovered() || m.head.Rebuilding() || a.BelowApplied:

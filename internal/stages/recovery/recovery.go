@@ -47,9 +47,9 @@ type Recovery struct {
 	snapshot *snapshot.Syncer
 	genesis  *chain.Header
 
-	unvouched bool // the state is at a block that the store cannot vouch for
-	outlived  bool // the state has passed final blocks that the store lacks
-	corrupt   bool
+	unvouched bool    // the state is at a block that the store cannot vouch for
+	outlived  bool    // the state has passed final blocks that the store lacks
+	verdict   verdict // on the state, until a search has acted on it
 	// awaited is the height of a state that is ahead of the saved certificates, and
 	// cannot go back. It is kept, and waits until finality has reached it again.
 	awaited uint64
@@ -58,10 +58,20 @@ type Recovery struct {
 	skippedFrom *uint64
 	skipTimer   skipTimer
 	pace        pace
-	remains     remainsPlan
+	repair      repair
 	newFinality saver.Barrier // what the last search had not seen
 	cleanedUp   bool          // any import that a skip has left behind is gone
 }
+
+// verdict is why a state has been given up.
+type verdict uint8
+
+const (
+	sound   verdict = iota
+	damaged         // what verifies is kept; see damage.go
+	unfit           // it is of no use to these blocks, and is emptied
+	futile          // it is a snapshot that only a checkpoint would let the node finish
+)
 
 // New makes a Recovery. Call Resume once the saved headers are in the tree.
 func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window,
@@ -87,35 +97,43 @@ func (r *Recovery) Step() {
 		r.snapshot.GiveUp()
 		r.history.ForgetChecked()
 		r.head.Unroot()
-		r.corrupt, r.remains.futile = true, true
+		r.verdict, r.cleanedUp = futile, false
 	}
-	r.tendRemains()
+	r.retryReads()
 	if r.due() {
 		run, done := r.attempt()
 		r.loop.DoState(machine.Cost{}, run, done)
 	}
 }
 
-// StateDamaged gives up a state that has failed a check. The next Step empties it.
+// StateDamaged gives up a state that has failed a check. The next Step has it repaired, if the fault
+// is the disk's. If the state is sound in itself, or a salvage has failed, it is emptied.
 func (r *Recovery) StateDamaged(err error) {
 	r.repairer.Report(err)
-	r.remains.futile = r.remains.futile && !r.head.HasState() // these will be other remains
+	r.verdict = damaged
+	if r.state.Damage() == nil || r.snapshot.SalvageFailed() {
+		r.verdict = unfit
+	}
+	r.repair.waited = r.repair.waited && !r.head.HasState()
 	r.head.LoseState()
 	r.saver.SaveProgress() // with the last block that was checked
-	r.corrupt = true
-	r.remains.waited = false
 }
 
-// Corrupt reports that the state has been given up, and is yet to be emptied.
-func (r *Recovery) Corrupt() bool { return r.corrupt }
+// Corrupt reports that the state has been given up, and nothing has been done about it yet.
+func (r *Recovery) Corrupt() bool { return r.verdict != sound }
+
+// UsesState reports that the node is building on the state as it is, so that damage to it is news.
+func (r *Recovery) UsesState() bool {
+	return !r.Corrupt() && (r.head.HasState() || (r.head.Importing() && !r.snapshot.Salvaging()))
+}
 
 // AwaitedCertificate is the height that finality must reach before the state can be used, or zero.
 func (r *Recovery) AwaitedCertificate() uint64 { return r.awaited }
 
 func (r *Recovery) due() bool {
 	run := r.saver.FinalRun()
-	lost := r.corrupt || (!r.head.HasState() && !r.snapshot.Active())
-	finalityIsSaved := run.First == r.finality.Runs()[0].First && run.Last >= max(r.awaited, r.remains.awaited) && r.saver.Passed(r.newFinality)
+	lost := r.Corrupt() || (!r.head.HasState() && !r.snapshot.Active())
+	finalityIsSaved := run.First == r.finality.Runs()[0].First && run.Last >= max(r.awaited, r.repair.awaited) && r.saver.Passed(r.newFinality)
 	return lost && finalityIsSaved && !r.loop.StateBusy() && !r.finality.Unreadable()
 }
 
@@ -123,14 +141,14 @@ func (r *Recovery) due() bool {
 func (r *Recovery) attempt() (run, done func()) {
 	s := search{
 		store: r.store, state: r.state, genesis: r.genesis, progress: r.saver.Durable(),
-		reset: r.corrupt, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
+		verdict: r.verdict, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
 		mayMoveBase: r.history.MayMoveBase(), checkedHeight: r.history.CheckedHeight(), applied: r.history.Applied(),
-		futile: r.remains.futile, waited: r.remains.waited,
+		waited: r.repair.waited,
 		unread: r.headers.HasUnread(), depth: r.window.Unfinal(),
 	}
-	r.remains.stopWaiting()
-	r.remains.kept = nil
-	r.corrupt, r.unvouched = false, false
+	r.repair.stopWaiting()
+	r.repair.aside = nil
+	r.verdict, r.unvouched = sound, false
 	r.head.Unroot()
 	r.snapshot.Abandon()
 	r.applier.DropBranch()
@@ -162,15 +180,15 @@ func (r *Recovery) resumeFrom(p point) {
 		r.awaited = p.at.Height
 		return
 	}
-	if p.remainsHead > 0 {
-		r.awaitRemains(p)
+	if p.awaitsHead > 0 {
+		r.awaitFinalHead(p.awaitsHead)
 		return
 	}
 	if p.snapshot == nil && p.invalid.Height > 0 { // the state had left that block only in memory
 		r.unvouched = true
 		return
 	}
-	r.remains.kept, r.remains.keptFrom = p.kept, p.at.Height
+	r.repair.aside = p.aside
 	r.window.Resume(p.plan)
 	if r.overtaken(p.recent) {
 		r.newFinality = r.saver.Barrier()
@@ -186,6 +204,10 @@ func (r *Recovery) resumeFrom(p point) {
 	}
 	if p.snapshot != nil {
 		r.awaited = 0
+		if p.vouched {
+			r.history.NoteApplied(p.root.Height)
+			r.saver.SaveProgress()
+		}
 		r.snapshot.Begin(*p.snapshot)
 		if p.invalid.Height > 0 {
 			r.finality.HaltOnInvalid(p.invalid)
@@ -210,8 +232,8 @@ func (r *Recovery) resumeFrom(p point) {
 	case r.history.Base().Height < first: // the state is older than the store's headers
 		r.history.SetBase(p.root.Ref(), r.finality.HasEarlier())
 	}
-	if p.kept != nil {
-		r.loop.Log.Warn(r.DescribeRemains(), "from", p.at.Height+1)
+	if why := r.DescribeRepair(); why != "" {
+		r.loop.Log.Warn(why, "from", p.at.Height+1)
 	} else if p.refetches {
 		r.loop.Log.Warn("the state will be built again from blocks that were pruned and must be fetched; with a --checkpoint the node would fetch the state instead", "from", p.at.Height+1)
 	}

@@ -24,12 +24,11 @@ type search struct {
 	genesis  *chain.Header
 	progress blockstore.Progress
 
-	reset         bool    // before searching, empty the state
+	verdict       verdict // act on this before searching
 	stepBack      bool    // before searching, undo the state's last block, or all that finality has ruled out
 	skippedFrom   *uint64 // before searching, set the state aside; see Recovery.skippedFrom
 	needsSnapshot bool    // a snapshot has been begun, so replay is no longer an option
-	futile        bool    // a snapshot from the remains has been given up
-	waited        bool    // for finality to reach the remains
+	waited        bool    // for finality to reach a damaged state
 
 	mayMoveBase   bool // see history.History for both
 	checkedHeight uint64
@@ -44,7 +43,6 @@ type point struct {
 	at        chain.Ref       // the state's block
 	base      chain.Ref       // the state's own record of its base
 	refetches bool            // replay needs blocks that have been pruned
-	fromStart bool            // there is no state, and the node could replay its own blocks from block 1
 	root      *chain.Header   // the highest final block at or below that; nil for a new snapshot
 	snapshot  *snapshot.Start // if replay cannot go on from there
 	invalid   chain.Ref       // a final block that is marked so, and that the state has passed or the snapshot might
@@ -53,18 +51,31 @@ type point struct {
 	lacksFrom uint64
 	// plan is set if the node was amid a long replay, and its head cannot have fallen.
 	plan *statedb.Plan
-	// kept is the block at which the remains of a damaged state are kept through a replay, or nil.
-	kept *chain.Header
-	// remainsHead, if set, is the only height at which the remains can be read, and is not final yet.
-	remainsHead  uint64
-	remainsBytes int64
+	// aside is the block of a snapshot that has been set aside for a replay, or nil.
+	aside *chain.Header
+	// awaitsHead, if set, is the only height at which a damaged state can be read, and is not final yet.
+	awaitsHead uint64
+	vouched    bool // a damaged state shows that the roots up to root have been checked
 	// recent is the headers up to the state's block, if the tree may lack them; see trunk.go.
 	recent []blockstore.Entry
 }
 
 func (s *search) run() (p point, err error) {
+	_, importing := s.state.Importing()
 	switch {
-	case s.reset:
+	case s.verdict == damaged && importing: // locate resumes it
+	case s.verdict == damaged && s.skippedFrom == nil:
+		var found bool
+		if p, found, err = s.planSalvage(); found && p.snapshot != nil {
+			p.invalid, err = s.firstInvalid(s.progress.Final[0].Last)
+		}
+		if found || err != nil {
+			return p, err
+		}
+		p, err = point{}, s.state.Reset()
+	case s.verdict == futile:
+		err = s.state.SetAside()
+	case s.verdict != sound:
 		err = s.state.Reset()
 	case !s.mayMoveBase && s.state.Base().Height > s.progress.Applied:
 		return p, fmt.Errorf("the state was fetched at block %s, under a checkpoint of which this directory has no record: %w", s.state.Base(), statedb.ErrCorrupt)
@@ -93,8 +104,8 @@ func (s *search) run() (p point, err error) {
 	if p.snapshot != nil && s.skippedFrom != nil {
 		p.snapshot.Above = *s.skippedFrom
 	}
-	if err := s.useRemains(&p); err != nil {
-		return p, err
+	if p.snapshot == nil {
+		p.aside = s.asideAbove(p.at.Height)
 	}
 	passed := s.progress.Final[0].Last
 	if p.snapshot == nil {
@@ -158,12 +169,8 @@ func (s *search) undoUnsaved() error {
 }
 
 // clearForSnapshot sets the state aside, and drops an import that could not be
-// finished without the block above a height. The remains of a damaged state would
-// need it too.
+// finished without the block above a height.
 func (s *search) clearForSnapshot(height uint64) error {
-	if err := s.state.DropRemains(); err != nil {
-		return err
-	}
 	if err := s.state.KeepAside(); err != nil {
 		return err
 	}
@@ -180,7 +187,7 @@ func (s *search) locate() (p point, err error) {
 	p.at, p.base = s.state.Head(), s.state.Base()
 	height := min(p.at.Height, run.Last)
 	belowStart := height < max(run.First, s.progress.Base.Height)
-	cannotReplay := s.needsSnapshot || s.skippedFrom != nil || belowStart || s.prunedAbove(height) || s.remainsAbove(height) != nil
+	cannotReplay := s.needsSnapshot || s.skippedFrom != nil || belowStart || s.prunedAbove(height) || s.asideAbove(height) != nil
 	switch {
 	case cannotReplay && s.maySnapshot():
 		p.snapshot = &snapshot.Start{}
@@ -191,7 +198,6 @@ func (s *search) locate() (p point, err error) {
 		return point{at: p.base, ahead: true}, nil
 	default:
 		p.refetches = cannotReplay
-		p.fromStart = !cannotReplay && p.at.Height == 0
 	}
 	imported, importing := s.state.Importing()
 	if importing && imported.Lowest < run.First { // it began before a skip
@@ -202,7 +208,10 @@ func (s *search) locate() (p point, err error) {
 		}
 	}
 	if importing {
-		p.snapshot = &snapshot.Start{Rooted: true, Imported: imported}
+		p.snapshot = &snapshot.Start{
+			Rooted: true, Imported: imported, Damaged: s.state.Damage() != nil,
+			Replayable: s.isArchive() && imported.Highest <= s.checkedHeight,
+		}
 		height = min(imported.Lowest, run.Last)
 	} else if p.snapshot != nil {
 		if run.First == s.progress.Checkpoint.Height {
@@ -247,12 +256,12 @@ func (s *search) firstWithout(above, height uint64, willDo func(blockstore.Entry
 }
 
 // maySnapshot reports whether the node may move its base, or else whether it has lost its
-// state and can hope to get it back, from peers or from the remains, at a block that it checked.
+// state and can hope to get it back from peers, at a block that it checked.
 func (s *search) maySnapshot() bool {
 	if s.mayMoveBase || s.state.Head().Height > 0 {
 		return s.mayMoveBase
 	}
-	return s.progress.Final[0].Last <= s.checkedHeight || (!s.futile && s.salvageBlock(s.state.Remains(), 0) != nil)
+	return s.progress.Final[0].Last <= s.checkedHeight
 }
 
 func (s *search) finalHeader(height uint64) (*chain.Header, error) {

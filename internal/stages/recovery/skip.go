@@ -169,8 +169,7 @@ func (r *Recovery) patience(whole uint64) (wait time.Duration, blocks uint64) {
 	}
 	wait = skipTimeout << min(doublings, maxDoublings)
 	if r.head.Importing() || r.pastCheckpoint() {
-		_, stateBytes := r.state.Work()
-		wait = max(wait, min(patienceFor(max(stateBytes, r.snapshot.SalvageBytes())), skipTimeout<<maxDoublings))
+		wait = max(wait, min(r.patienceForState(), skipTimeout<<maxDoublings))
 	}
 	switch {
 	case r.head.Importing() && r.snapshot.Height() > whole+nearBlocks:

@@ -7,15 +7,23 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/recovery"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
-// A skip deletes the remains, so what is at stake is all of them, and not the little that has been copied.
+type sized struct {
+	storage.State
+	bytes int64
+}
+
+func (s sized) Work() (diffBytes, liveBytes int64) { return 0, s.bytes }
+
+// A skip gives up the whole state, and not only the little that has been fetched.
 func TestASalvageWaitsForABlockAsLongAsItsWholeStateIsWorth(t *testing.T) {
 	for stateBytes, waits := range map[int64]bool{1 << 20: false, 300 << 30: true} {
 		p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 9)
-		r := recovery.New(p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.History, p.Repairer,
+		r := recovery.New(p.Loop, p.Store, sized{p.State, stateBytes}, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.History, p.Repairer,
 			p.Headers, p.View, p.Applier, p.Snapshot, stagetest.Genesis.Header)
 		p.Headers.Offer(blocks.Headers()...)
 		p.Finalize(blocks[8])
@@ -23,7 +31,7 @@ func TestASalvageWaitsForABlockAsLongAsItsWholeStateIsWorth(t *testing.T) {
 		p.Head.Unroot()
 		p.Head.Reroot(blocks[0].Header)
 		imported := statedb.Progress{Missing: []proof.Prefix{{}}, Lowest: 1, Highest: 9}
-		p.Snapshot.Begin(snapshot.Start{Rooted: true, Imported: imported, SalvageAt: blocks[0].Header, SalvageBytes: stateBytes})
+		p.Snapshot.Begin(snapshot.Start{Rooted: true, Imported: imported, Damaged: true})
 		for range 600 {
 			r.Heard()
 			r.WatchNextBlock()

@@ -42,7 +42,7 @@ func (s *Syncer) Height() uint64 {
 }
 
 func (s *Syncer) wouldBeNewBase(n *blocktree.Node) bool {
-	return s.movesBase() && s.history.Base() != n.Ref() && !s.history.HasCheckedFromStart(n)
+	return s.movesBase() && s.history.Base() != n.Ref() && !s.history.HasCheckedFromBase(n)
 }
 
 // seekPayload asks for the payload of the first chunk's block at once. By the time of the last chunk

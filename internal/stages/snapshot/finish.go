@@ -36,7 +36,7 @@ func (s *Syncer) Advance(blocks uint64) {
 // awaitsOnlyBlocks reports whether every chunk is imported.
 func (s *Syncer) awaitsOnlyBlocks() bool {
 	d := s.download
-	return d != nil && len(d.Missing) == 0 && len(d.importing) == 0 && d.salvage == nil
+	return d != nil && len(d.Missing) == 0 && len(d.importing) == 0 && !d.unchecked
 }
 
 // complete reports whether every chunk is imported, and the diffs that roll them forward are saved.
@@ -62,20 +62,14 @@ func (s *Syncer) Finish() {
 		return // a restart must find the gap or the start that goes with the new base
 	}
 	r, cost := s.newRoll(d.Lowest, top)
-	blocks := statedb.Blocks(r.blocks)
-	if d.refill != nil {
-		blocks = d.refill.narrow(blocks)
-	}
 	var progress statedb.Progress
 	var importing bool
 	var err error
 	s.loop.DoState(cost, func() {
-		err = s.state.FinishImport(s.loop.Context(), blocks, end.Ref(), end.StateRoot, base)
+		err = s.state.FinishImport(s.loop.Context(), r.blocks, end.Ref(), end.StateRoot, base)
 		progress, importing = s.state.Importing()
-		if err == nil {
-			err = s.state.DropRemains()
-		}
 	}, func() {
+		d.salvaging = false
 		if importing {
 			if progress.Highest > d.Highest {
 				d.wait = baseWait{}

@@ -43,10 +43,7 @@ var errChunkUnwanted = errors.New("the chunk is not wanted, or its block is not 
 
 // Config is a Syncer's settings.
 type Config struct {
-	Genesis  *chain.Header
-	Parallel bool // a damaged state may be read by several goroutines
-	// LostParts of it are gathered before peers are asked for any. Zero is the default.
-	LostParts int
+	Genesis *chain.Header
 }
 
 // Syncer owns the snapshot that is being fetched.
@@ -76,22 +73,23 @@ type Syncer struct {
 
 type download struct {
 	statedb.Progress
-	floor      uint64      // see Floor
-	above      uint64      // see Start
-	judged     uint64      // see judgeHeaders
-	vouchedFor []chain.Ref // the highest invalid blocks that it has found up to the checkpoint, lowest first
-	wait       baseWait
-	inherited  bool           // some chunks were checked before this download began
-	anchored   bool           // a peer has supplied a chunk near the certificate
-	replayable bool           // see Start
-	salvage    *salvage       // nil once the remains have had their turn
-	refill     *refill        // nil unless the saved diffs are to supply some parts
-	importing  []proof.Prefix // verified, and on their way into the state
-	unsaved    unsaved
+	floor         uint64      // see Floor
+	above         uint64      // see Start
+	judged        uint64      // see judgeHeaders
+	vouchedFor    []chain.Ref // the highest invalid blocks that it has found up to the checkpoint, lowest first
+	wait          baseWait
+	inherited     bool // some chunks were checked before this download began
+	anchored      bool // a peer has supplied a chunk near the certificate
+	replayable    bool // see Start
+	salvaging     bool // it is of a damaged state, which has not been given up yet; see salvage.go
+	unchecked     bool // which of its parts are sound is not known yet
+	salvageFailed bool
+	importing     []proof.Prefix // verified, and on their way into the state
+	unsaved       unsaved
 }
 
 // Counters count since the start.
-type Counters struct{ BytesImported, BytesSalvaged uint64 }
+type Counters struct{ BytesImported, Salvages uint64 }
 
 // New makes a Syncer with no snapshot.
 func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver,
@@ -105,13 +103,10 @@ type Start struct {
 	// that Imported is set. Otherwise the first chunk will choose the root.
 	Rooted   bool
 	Imported statedb.Progress
-	// SalvageAt, if set, is a final block at which a damaged state of SalvageBytes can be read.
-	SalvageAt    *chain.Header
-	SalvageBytes int64
-	// SalvageSnapshot is set if that state was an unfinished snapshot. SalvageAt is then its lowest block.
-	SalvageSnapshot *statedb.Progress
-	// Replayable says that the node had checked every root up to SalvageAt, and could replay its
-	// own blocks. Those supply what the remains lack; see refill.go. It replays if nothing is sound.
+	// Damaged says that the state, whole or imported, is to be salvaged at Imported.Highest first.
+	Damaged bool
+	// Replayable says that the node had checked every root up to Imported.Highest, and could replay
+	// its own blocks. Those supply what is missing.
 	Replayable bool
 	// Above is a height whose next block nobody has sent. A first chunk up to there is of no use.
 	Above uint64
@@ -122,13 +117,10 @@ func (s *Syncer) Begin(from Start) {
 	d := &download{Progress: from.Imported, floor: s.tree.Root().Height, above: from.Above}
 	// If the node has had a state, what is imported below the checkpoint may all have been salvaged from it.
 	maybeSalvaged := s.history.CheckedHeight() > 0 && from.Imported.Highest < s.finality.Checkpoint().Height
-	d.anchored = from.Rooted && from.SalvageAt == nil && !maybeSalvaged
-	d.inherited = (from.Rooted && d.share() > 0) || from.SalvageSnapshot != nil
-	d.replayable = from.Replayable
+	d.anchored = from.Rooted && !from.Damaged && !maybeSalvaged
+	d.inherited = from.Damaged || (from.Rooted && d.share() > 0)
+	d.replayable, d.salvaging, d.unchecked = from.Replayable, from.Damaged, from.Damaged
 	s.download = d
-	if from.SalvageAt != nil {
-		d.salvage = newSalvage(from, s.movesBase(), s.config.LostParts)
-	}
 	if from.Rooted {
 		s.head.BeginImport()
 	} else {
@@ -154,10 +146,8 @@ func (s *Syncer) Futile() bool {
 	// Defence: a node without a checkpoint never passes over a root that it has not checked.
 	case d == nil || len(d.importing) > 0 || s.movesBase():
 		return false
-	case d.salvage != nil && (!d.salvage.waits() || s.mayRefill()):
+	case d.unchecked || (d.replayable && len(d.Missing) > 0):
 		return false
-	case d.replayable:
-		return len(d.Missing) > 0
 	case len(d.Missing) > 0:
 		return s.saver.FinalRun().Last > s.history.CheckedHeight()
 	}
@@ -177,7 +167,9 @@ func (s *Syncer) Unfinished() bool { return s.unfinished }
 func (s *Syncer) Counters() Counters { return s.counters }
 
 // Fetched reports whether every chunk of an active snapshot has come.
-func (s *Syncer) Fetched() bool { return s.download != nil && len(s.download.Missing) == 0 }
+func (s *Syncer) Fetched() bool {
+	return s.download != nil && !s.download.unchecked && len(s.download.Missing) == 0
+}
 
 // Floor is the lowest block that a chunk of an active snapshot may be of.
 func (s *Syncer) Floor() uint64 { return s.download.floor }
@@ -185,7 +177,12 @@ func (s *Syncer) Floor() uint64 { return s.download.floor }
 // Share is how much of an active snapshot has been imported, from 0 to 1.
 func (s *Syncer) Share() float64 { return s.download.share() }
 
-func (d *download) share() float64 { return shareWithout(d.Missing) }
+func (d *download) share() float64 {
+	if d.unchecked {
+		return 0
+	}
+	return shareWithout(d.Missing)
+}
 
 // Describe says, for an operator, what the snapshot is doing. It is empty if there is none.
 func (s *Syncer) Describe() string {
@@ -194,18 +191,16 @@ func (s *Syncer) Describe() string {
 	switch {
 	case d == nil:
 		return ""
+	case d.unchecked:
+		return "looking for the sound parts of the damaged state"
 	case d.wait.began && !d.wait.passedOver && s.complete():
 		return s.describeWait()
 	case len(d.Missing) == 0:
 		return "rolling the fetched state forward"
-	case d.salvage != nil && d.salvage.mending != nil:
-		return "working out the lost parts of the damaged state from its older records and the saved blocks"
-	case d.salvage != nil && d.salvage.waits() && !d.replayable:
-		return "fetching the lost parts of the damaged state"
-	case d.salvage != nil:
-		return "copying the sound parts of the damaged state"
 	case len(missing) == 0 && !d.anchored:
 		return "linking the checkpoint to the latest certificate"
+	case d.salvaging:
+		return "fetching the lost parts of the damaged state"
 	}
 	return "fetching the state"
 }
@@ -217,7 +212,7 @@ func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 		return s.sample.minHeight, s.sample.missing
 	}
 	d := s.download
-	if d == nil || d.replayable || s.loop.Stopped() || s.finality.Halted() {
+	if d == nil || d.unchecked || d.replayable || s.loop.Stopped() || s.finality.Halted() {
 		return 0, nil
 	}
 	minHeight = d.floor
@@ -227,7 +222,7 @@ func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 			return 0, nil
 		}
 	}
-	return minHeight, statedb.Without(d.leftToPeers(), d.importing...)
+	return minHeight, statedb.Without(d.Missing, d.importing...)
 }
 
 // earlyChunk has come while the finality of its block was still on its way to disk.
@@ -338,10 +333,7 @@ func (s *Syncer) importChunk(h *chain.Header, chunk *proof.Chunk, done func(erro
 	}, func() {
 		d.importing = d.importing[1:]
 		if s.loop.Succeeded(err) {
-			d.Progress = progress
-			if d.salvage != nil {
-				d.salvage.lost = statedb.Without(d.salvage.lost, chunk.Prefix)
-			}
+			d.Progress, d.salvaging = progress, false
 			s.saveSoon(d)
 			s.counters.BytesImported += uint64(len(chunk.Entries))
 		}

@@ -63,7 +63,7 @@ type Status struct {
 type Counters struct {
 	HeadersSaved, PayloadBytesSaved, Commits         uint64
 	BlocksApplied, WritesApplied, StateBytesImported uint64
-	StateBytesSalvaged                               uint64 // copied from a damaged state, and so not fetched
+	StatesSalvaged                                   uint64 // damaged ones whose sound parts were kept
 	Reorgs, BlocksUnwound, BlocksInvalid, Damaged    uint64
 	// InvalidAtStart is the blocks above finality that an earlier start had found invalid.
 	InvalidAtStart uint64

@@ -191,7 +191,8 @@ func (c *checkpointer) recover(t trees) (*version, error) {
 		return nil, err
 	}
 	if damage != nil {
-		c.log.Warn("the state's manifest is damaged, and is being written again from another copy", "error", damage)
+		c.mended.Store(new(damage))
+		c.log.Error("the state's manifest is damaged, and is being written again from another copy; check the disk", "err", damage)
 	}
 	if !same {
 		if err := c.writeManifests(m); err != nil {

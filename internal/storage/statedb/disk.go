@@ -31,6 +31,7 @@ type disk struct {
 	log *slog.Logger
 	// oneCopy says that only one copy of some pages is sound, since the last checkpoint.
 	oneCopy atomic.Bool
+	mended  atomic.Pointer[error] // see Store.Mended
 
 	closing sync.RWMutex
 	closed  bool
@@ -102,8 +103,9 @@ func (d *disk) pageRecord(p pointer) ([]byte, error) {
 }
 
 func (d *disk) lostCopy(damage error) {
+	d.mended.CompareAndSwap(nil, &damage)
 	if !d.oneCopy.Swap(true) {
-		d.log.Warn("one copy of the state's pages is damaged, and will be written again from the other", "error", damage)
+		d.log.Error("one copy of the state's pages is damaged, and will be written again from the other; check the disk", "err", damage)
 	}
 }
 

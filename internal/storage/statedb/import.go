@@ -13,6 +13,8 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
+var errNoImport = errors.New("no snapshot is being imported")
+
 // Importing reports on an unfinished import, which survives a restart.
 func (s *Store) Importing() (Progress, bool) {
 	p := s.versions.latest().Importing
@@ -84,10 +86,10 @@ func (w *writer) withEntries(v *version, sources [][]byte, progress *Progress, s
 func (s *Store) RollImport(ctx context.Context, blocks Blocks, height uint64) error {
 	p, ok := s.Importing()
 	if !ok {
-		return errors.New("no snapshot is being imported")
+		return errNoImport
 	}
 	w := s.writer
-	err := w.inWindows(ctx, w, state.Above(p.Lowest, blocks), height, false, func(v *version, win *window) (*version, error) {
+	err := w.inWindows(ctx, w, w.tip().Refill.narrow(state.Above(p.Lowest, blocks)), height, false, func(v *version, win *window) (*version, error) {
 		last := win.blocks[len(win.blocks)-1].Ref
 		if last.Height > height {
 			return nil, fmt.Errorf("block %s was given to a snapshot that ends at height %d", last, height)
@@ -123,7 +125,7 @@ func (s *Store) FinishImport(ctx context.Context, blocks Blocks, end chain.Ref, 
 			return nil, err
 		}
 		done := *v
-		done.Block, done.Base, done.Importing, done.History = end, base, nil, noHistory(end.Height)
+		done.position = position{Block: end, Base: base, History: noHistory(end.Height), SweepDebt: v.SweepDebt}
 		return &done, nil
 	}, true)
 	return cmp.Or(err, s.Flush())

@@ -13,8 +13,8 @@ import (
 )
 
 // Salvage is what is sound in a damaged state, as an unfinished import. Once it is committed, Import and
-// FinishImport supply the rest as for any snapshot: with chunks from peers, or with empty chunks at
-// height 0 and all the blocks. Sound extents stay where they are, so it needs room only for the pages.
+// FinishImport supply the rest as for any snapshot: with chunks from peers, or with Refill
+// and all the blocks. Sound extents stay where they are, so it needs room only for the pages.
 //
 // Until Commit nothing has been given up. So a caller that cannot supply the rest yet can discard it, and
 // read errors that pass cost nothing.
@@ -22,8 +22,8 @@ type Salvage struct {
 	store *Store
 	next  *version // nil once it has ended
 	pin   *pin
-	// Missing is in path order.
-	Missing []proof.Prefix
+	// Progress is what Importing will report.
+	Progress
 }
 
 const (
@@ -63,8 +63,9 @@ func (s *Store) Salvage(ctx context.Context, height uint64, saved Blocks) (*Salv
 		}
 		if result.next, err = sv.findLost(v, saved); err == nil {
 			s.versions.movePin(pin, result.next.root)
-			result.Missing = tidyPrefixes(sv.holes)
-			result.next.Importing.Missing = slices.Clone(result.Missing)
+			result.next.Importing.Missing = tidyPrefixes(sv.holes)
+			result.Progress = *result.next.Importing
+			result.Missing = slices.Clone(result.Missing)
 		}
 		return err
 	})
@@ -73,6 +74,22 @@ func (s *Store) Salvage(ctx context.Context, height uint64, saved Blocks) (*Salv
 		return nil, err
 	}
 	return result, nil
+}
+
+// CheckHistory reads the way back from the head to a height. If that is damaged, a Salvage there loses more than one at the head.
+func (s *Store) CheckHistory(height uint64) error {
+	s.disk.cache.clear()
+	v, err := s.View(height)
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	for _, err := range s.disk.merge(v.past.leaves(), 0, math.MaxUint64) {
+		if err != nil {
+			return s.versions.note(err)
+		}
+	}
+	return nil
 }
 
 // Commit durably replaces the store's state with the salvage, and ends it.
@@ -190,6 +207,9 @@ func (s *salvager) bucket(b part) ([]byte, error) {
 
 // findLost adds the lost values that some blocks have, and makes holes of the others.
 func (s *salvager) findLost(v *version, saved Blocks) (*version, error) {
+	if len(s.lost) == 0 {
+		return v, nil
+	}
 	for b, err := range saved {
 		if err := s.ctx.Err(); err != nil {
 			return nil, err

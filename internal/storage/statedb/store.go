@@ -111,6 +111,14 @@ func (s *Store) Hold(height uint64) (release func(), err error) { return s.versi
 // Damage returns, without waiting for the disk, the first ErrCorrupt since the store was opened or repaired.
 func (s *Store) Damage() error { return s.versions.firstDamage() }
 
+// Mended returns, without waiting, the first damage since the store was opened that a second copy has made up for.
+func (s *Store) Mended() error {
+	if damage := s.disk.mended.Load(); damage != nil {
+		return *damage
+	}
+	return nil
+}
+
 // Stats reports the store's sizes.
 func (s *Store) Stats() Stats {
 	root := s.versions.latest().totals

@@ -33,6 +33,7 @@ type version struct {
 type position struct {
 	Block, Base chain.Ref
 	Importing   *Progress
+	Refill      *refill `json:",omitempty"` // of the import
 	History     history
 	SweepDebt   int64 // bytes of the extent log
 }

@@ -50,8 +50,7 @@ func TestARestartAfterASalvageDoesNotLetAPeerPutTheBaseBelowTheCheckpoint(t *tes
 	}
 }
 
-// On a small disk the remains are deleted before the copy has been finished.
-func TestAnArchiveThatLosesItsRemainsAndThePowerKeepsItsBase(t *testing.T) {
+func TestAnArchiveThatLosesThePowerAmidARepairKeepsItsBase(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
 	for _, checkpoint := range []uint64{10, 70} {
@@ -65,9 +64,6 @@ func TestAnArchiveThatLosesItsRemainsAndThePowerKeepsItsBase(t *testing.T) {
 		for i, c := range cuts {
 			t.Run(fmt.Sprint(checkpoint, "/", i), func(t *testing.T) {
 				n := newNode(t, first.world, c.fs, first.config)
-				if err := n.fs.RemoveAll("state/damaged"); err != nil {
-					t.Fatal(err)
-				}
 				n.promises = c.promises
 				n.mendAlone(tip, 76)
 			})
@@ -91,19 +87,20 @@ func TestAStaleOrForeignStateVouchesForNoWrongRoot(t *testing.T) {
 	others := map[string]*node{"behind": source(t, w, good.at(35)), "beside": source(t, w, w.grow(good.at(40), 25)), "above": fetched}
 	for _, name := range slices.Sorted(maps.Keys(others)) {
 		others[name].stop()
-		for _, dir := range []string{"state", "state/damaged"} {
-			for seed := range testmark.Seeds(6) {
-				t.Run(fmt.Sprint(name, "/", dir, "/", seed), func(t *testing.T) {
+		for _, lost := range []string{"", ".values", ".history", ".pages"} {
+			for seed := range testmark.Seeds(3) {
+				t.Run(fmt.Sprint(name, "/", lost, "/", seed), func(t *testing.T) {
 					n := start(t, w, stages.Config{AllowStaleStart: true})
 					n.push(good.after(0)...)
 					n.certify(good.at(30))
 					n.stop()
 					n.saveUnchecked(tip.after(44))
 					n.loseState()
-					if _, err := vfs.Clone(others[name].fs, n.fs, "state", dir); err != nil {
+					if _, err := vfs.Clone(others[name].fs, n.fs, "state", "state"); err != nil {
 						t.Fatal(err)
 					}
-					if files := repairBugFiles(n, dir, []string{".tree", ".undo", ".none"}[seed/2]); len(files) > 0 {
+					if lost != "" {
+						files := repairBugFiles(n, "state", lost)
 						n.remove(files[rand.New(rand.NewPCG(seed, 1)).IntN(len(files))])
 					}
 					n.mustBoot()
@@ -153,7 +150,7 @@ func TestASalvageThatIsResumedDoesNotVouchForABlockThatANewRuleCouldNotJudge(t *
 	testmark.Slow(t)
 	t.Parallel()
 	first, tip := archive(t, 150)
-	first.remove(slices.Max(repairBugFiles(first, "state", ".undo")))
+	first.remove(slices.Max(repairBugFiles(first, "state", ".history")))
 	var cuts []cut
 	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
 	first.mendAlone(tip, 60)

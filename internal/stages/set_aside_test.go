@@ -22,7 +22,7 @@ func TestAStateThatHasLostItsUndoIsFetchedIfFinalityDoesNotCome(t *testing.T) {
 	t.Parallel()
 	n, from, tip := pruned(t, 10)
 	n.stop()
-	for _, path := range repairBugFiles(n, "state", ".undo") {
+	for _, path := range repairBugFiles(n, "state", ".history") {
 		if err := n.fs.Remove(path); err != nil {
 			t.Fatal(err)
 		}
@@ -36,9 +36,9 @@ func TestAStateThatHasLostItsUndoIsFetchedIfFinalityDoesNotCome(t *testing.T) {
 	n.wantState(tip)
 }
 
-// replayingBesideItsRemains is a pruned node without a checkpoint, whose damaged state
+// replayingBesideItsSalvage is a pruned node without a checkpoint, whose damaged state
 // finality has passed. Its peer has the blocks from a height on.
-func replayingBesideItsRemains(t *testing.T, firstBlock uint64) (n, from *node, tip *block) {
+func replayingBesideItsSalvage(t *testing.T, firstBlock uint64) (n, from *node, tip *block) {
 	n, from, tip = prunedFromGenesis(t, goesOn)
 	keys := n.spoilValues(tip, 1)
 	n.damaged, n.firstBlock = true, firstBlock
@@ -55,7 +55,7 @@ func TestACheckpointFinishesARepairFromWhatAReplayHasKept(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
 	for _, firstBlock := range []uint64{0, 60} { // so that replay gets some way, or nowhere
-		n, from, tip := replayingBesideItsRemains(t, firstBlock)
+		n, from, tip := replayingBesideItsSalvage(t, firstBlock)
 		n.stop()
 		n.mustBoot()
 		n.supply(from, tip, time.Minute)
@@ -77,14 +77,55 @@ func TestACheckpointFinishesARepairFromWhatAReplayHasKept(t *testing.T) {
 
 func TestADamagedStateIsDeletedOnceReplayHasPassedIt(t *testing.T) {
 	t.Parallel()
-	n, from, tip := replayingBesideItsRemains(t, 0)
-	if _, err := n.fs.Stat("state/damaged"); err != nil {
+	n, from, tip := replayingBesideItsSalvage(t, 0)
+	if _, err := n.fs.Stat("state/incoming"); err != nil {
 		t.Fatal(err)
 	}
 	clear(n.withheld)
 	n.supply(from, tip, time.Minute)
 	n.wantState(tip)
 	n.wantBaseZero()
+}
+
+func TestAReplayTakesTheRoomOfASnapshotThatWasSetAside(t *testing.T) {
+	t.Parallel()
+	n, from, tip := replayingBesideItsSalvage(t, 0)
+	n.free = func() int64 { return 1 << 10 }
+	clear(n.withheld)
+	n.withheld[tip.at(40).ref()] = true
+	n.supply(from, tip, 20*time.Second)
+	n.wantHead(tip.at(39))
+	if _, err := n.fs.Stat("state/incoming"); err == nil || strings.Contains(n.Status().Reason, "from the damaged state") {
+		t.Errorf("blocks were applied while the snapshot had the last of the room: %s", n.Status().Reason)
+	}
+}
+
+func TestAPowerCutAnywhereWhileASalvageIsSetAsideLeavesItForACheckpoint(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	first, from, tip := prunedFromGenesis(t, goesOn)
+	keys := first.spoilValues(tip, 1)
+	var cuts []cut
+	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+	finish := func(n *node) (fetched int) {
+		n.damaged, n.firstBlock = true, 60
+		n.mustBoot()
+		n.certify(tip.at(90))
+		_, _ = n.View().State(stages.Selector{}, keys, false) // which may find the damage
+		return n.supply(from, tip, 20*time.Second)
+	}
+	finish(first)
+	if _, kept := first.state.Aside(); !kept {
+		t.Fatal("nothing was set aside")
+	}
+	for i, c := range cuts {
+		n := newNode(t, first.world, c.fs, first.config)
+		n.config.Checkpoint = tip.at(80).ref()
+		if fetched := finish(n); fetched > stateBytes(tip)/8 {
+			t.Fatalf("after cut %d it fetched %d bytes of %d", i, fetched, stateBytes(tip))
+		}
+		n.wantState(tip)
+	}
 }
 
 func TestAPowerCutAnywhereInTheRepairOfAnUnfinishedSnapshotEndsInTheRightState(t *testing.T) {
@@ -117,7 +158,7 @@ func TestAPowerCutAnywhereInTheRepairOfAnUnfinishedSnapshotEndsInTheRightState(t
 		n.wantState(tip)
 	}
 	finish(first)
-	if first.Status().Counters.StateBytesSalvaged == 0 {
+	if first.Status().Counters.StatesSalvaged == 0 {
 		t.Error("nothing was salvaged")
 	}
 	for _, c := range cuts {
@@ -125,52 +166,53 @@ func TestAPowerCutAnywhereInTheRepairOfAnUnfinishedSnapshotEndsInTheRightState(t
 	}
 }
 
-// leaveOnlyRemainsOf starts a node that has no state, but an unfinished snapshot that was set aside.
-func (n *node) leaveOnlyRemainsOf(chunks ...*proof.Chunk) {
+// leaveADamagedSnapshotOf starts a node that has no state, but an unfinished snapshot. That has lost a value.
+func (n *node) leaveADamagedSnapshotOf(chunks ...*proof.Chunk) {
 	n.loseState()
-	remains, err := statedb.Open(statedb.Options{FS: n.fs, Dir: "state/damaged", Genesis: n.world.genesis.ref(), Inline: true})
+	store, err := statedb.Open(statedb.Options{FS: n.fs, Dir: "state", Genesis: n.world.genesis.ref(), Inline: true})
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	if err := errors.Join(remains.Import(chunks...), remains.Close()); err != nil {
+	if err := errors.Join(store.Import(chunks...), store.Close()); err != nil {
 		n.t.Fatal(err)
 	}
+	n.cutShort(slices.Max(repairBugFiles(n, "state", ".values")))
 	n.damaged, n.firstBlock = true, 60
 	n.mustBoot()
 }
 
 // Only its last root can show that an unfinished snapshot is wrong.
-func TestAnUnfinishedSnapshotThatLeadsToAWrongRootIsCopiedOnlyOnce(t *testing.T) {
+func TestAnUnfinishedSnapshotThatLeadsToAWrongRootIsSalvagedOnlyOnce(t *testing.T) {
 	t.Parallel()
 	n, from, tip := prunedFromGenesis(t, func(_ *world, head *block) *block { return head })
 	other := newWorld()
 	other.rng, other.ballast = seeded(99), 5
 	_, wrong := source(t, other, other.grow(other.genesis, 20)).chunk(20, proof.Prefix{Len: 1})
 	wrong.Height = 70
-	n.leaveOnlyRemainsOf(wrong)
+	n.leaveADamagedSnapshotOf(wrong)
 	n.supply(from, tip, 20*time.Second)
-	if c := n.Status().Counters; c.BlocksInvalid > 0 || c.StateBytesSalvaged != uint64(len(wrong.Entries)) {
-		t.Errorf("it copied %d bytes of %d, and blamed %d blocks", c.StateBytesSalvaged, len(wrong.Entries), c.BlocksInvalid)
+	if c := n.Status().Counters; c.BlocksInvalid > 0 || c.StatesSalvaged != 1 {
+		t.Errorf("it salvaged %d times, and blamed %d blocks", c.StatesSalvaged, c.BlocksInvalid)
 	}
 	n.wantState(tip)
 	n.wantBaseZero()
 }
 
-// The peer's chunks are older than some that were copied, and have to be rolled forward to those.
-func TestACopiedSnapshotEndsAtItsNewestPartAndStillLacksWhatItLacked(t *testing.T) {
+// The peer's chunks are older than some that were kept, and have to be rolled forward to those.
+func TestASalvagedSnapshotEndsAtItsNewestPartAndStillLacksWhatItLacked(t *testing.T) {
 	t.Parallel()
 	n, from, tip := prunedFromGenesis(t, func(_ *world, head *block) *block { return head })
 	left, right := proof.Prefix{}.Child(0), proof.Prefix{}.Child(1)
 	_, older := from.chunk(69, right.Child(0))
 	_, newer := from.chunk(70, left)
-	n.leaveOnlyRemainsOf(older, newer)
+	n.leaveADamagedSnapshotOf(older, newer)
 	n.announce(tip)
-	if _, missing := n.MissingState(); !slices.Equal(missing, []proof.Prefix{right.Child(1)}) {
+	if _, missing := n.MissingState(); len(missing) != 2 || !slices.Contains(missing, right.Child(1)) {
 		t.Fatal("it asks for", missing)
 	}
 	at, rest := from.chunk(69, right.Child(1))
 	n.OfferChunk(at, rest, func(error) {})
-	if fetched := n.supply(from, tip, 20*time.Second); fetched > len(rest.Entries) {
+	if fetched := n.supply(from, tip, 20*time.Second); fetched > len(rest.Entries)+16<<10 {
 		t.Errorf("it fetched %d bytes, and lacked %d", fetched, len(rest.Entries))
 	}
 	n.wantState(tip)

@@ -1,0 +1,201 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+)
+
+// A damaged state is repaired in one way: what verifies is kept, as an unfinished snapshot at a final
+// block, and the rest is fetched or built from the saved blocks. This file chooses that block.
+//
+// A state that has lost its history can be read only at its head. The node then waits for that
+// to become final, for about as long as a download would take.
+//
+// A pruned node without a checkpoint may have to replay instead. It sets the snapshot aside until
+// replay has passed it, so that a checkpoint which is given meanwhile finishes the repair from it.
+
+const (
+	// downloadBytesPerSecond is a guess at how fast a state would be fetched again: 100 Mbit/s.
+	downloadBytesPerSecond = 12_500_000
+	// A chain and a state within these are replayed in moments, and so not worth any wait.
+	quickReplayBlocks = 1000
+	quickReplayBytes  = 1 << 20
+)
+
+// patienceFor is how long to wait before giving up a state of so many bytes: between once and twice
+// the time to fetch it again, so that it seldom changes as a snapshot grows.
+func patienceFor(stateBytes int64) time.Duration {
+	wait := skipTimeout
+	for int64(wait/time.Second) < stateBytes/downloadBytesPerSecond {
+		wait *= 2
+	}
+	return wait
+}
+
+// repair is what Recovery is doing about a damaged state.
+type repair struct {
+	awaited uint64 // the height that finality must reach, or zero
+	waited  bool
+	timer   machine.Timer // ends that wait, or has the state read again
+	aside   *chain.Header // see point
+}
+
+func (k *repair) stopWaiting() {
+	if k.timer != nil {
+		k.timer.Stop()
+	}
+	k.awaited, k.timer = 0, nil
+}
+
+func (r *Recovery) patienceForState() time.Duration {
+	_, bytes := r.state.Work()
+	return patienceFor(bytes)
+}
+
+// awaitFinalHead holds up the next search until finality has reached a damaged state, or for long enough.
+func (r *Recovery) awaitFinalHead(height uint64) {
+	k, wait := &r.repair, r.patienceForState()
+	k.awaited, k.waited, r.verdict = height, true, damaged
+	k.timer = r.loop.After(wait, func() { k.awaited, k.timer = 0, nil })
+	r.loop.Log.Warn("the damaged state can be read only at its head, and will be repaired once that is final", "height", height, "wait_at_most", wait)
+}
+
+// AwaitsFinalHead reports that the wait of awaitFinalHead is under way.
+func (r *Recovery) AwaitsFinalHead() bool { return r.repair.awaited > 0 && !r.loop.Stopped() }
+
+// retryReads has the state read again now and then, while no peer supplies what read errors have hidden.
+func (r *Recovery) retryReads() {
+	k := &r.repair
+	if k.timer != nil || !r.snapshot.Salvaging() || r.loop.StateBusy() || !errors.Is(r.state.Damage(), syscall.EIO) {
+		return
+	}
+	k.timer = r.loop.After(r.patienceForState(), func() {
+		if k.timer = nil; !r.loop.StateBusy() {
+			r.snapshot.SalvageAgain()
+		}
+	})
+}
+
+// DescribeRepair tells an operator what a damaged state is waiting for. It is empty if nothing.
+func (r *Recovery) DescribeRepair() string {
+	k := &r.repair
+	if k.awaited > 0 {
+		return fmt.Sprintf("waiting for a certificate at height %d, at which the damaged state can be read", k.awaited)
+	}
+	if _, kept := r.state.Aside(); kept && k.aside != nil && r.head.Height() < k.aside.Height {
+		return fmt.Sprintf("building its state again from old blocks, which it must fetch; with --checkpoint %d:%s it would finish at once from the damaged state", k.aside.Height, k.aside.Hash())
+	}
+	return ""
+}
+
+// planSalvage has a snapshot begin with the sound parts of a damaged state, or wait until it can. If it finds neither, nothing can be kept.
+func (s *search) planSalvage() (p point, found bool, err error) {
+	head := s.state.Head().Height
+	at, whole, err := s.salvageBlock()
+	if err != nil {
+		return p, false, err
+	}
+	if _, bytes := s.state.Work(); !whole && !s.waited && head > s.progress.Final[0].Last {
+		if quick := s.isArchive() && head <= quickReplayBlocks && bytes <= quickReplayBytes; !quick {
+			return point{awaitsHead: head}, true, nil
+		}
+	}
+	if at == nil || at.Height < s.progress.Base.Height || s.prunedAbove(at.Height) {
+		return p, false, nil
+	}
+	if p.vouched, err = s.stateVouchesFor(at.Height); err != nil {
+		return p, false, err
+	}
+	checked := p.vouched || at.Height <= s.checkedHeight
+	if !checked && (s.isArchive() || !s.mayMoveBase) {
+		return p, false, nil
+	}
+	p.root = at
+	p.snapshot = &snapshot.Start{Rooted: true, Damaged: true, Replayable: s.isArchive(), Imported: statedb.Progress{Lowest: at.Height, Highest: at.Height}}
+	return p, true, nil
+}
+
+// salvageBlock is the highest final block that the state can be read at, or nil. If the way back to it is
+// not whole, parts of the state are lost with it that would be sound at the head.
+func (s *search) salvageBlock() (_ *chain.Header, whole bool, err error) {
+	head, run := s.state.Head(), s.progress.Final[0]
+	if head.Height < max(run.First, 1) {
+		return nil, true, nil
+	}
+	height, err := s.lastFinalAncestor(head)
+	var own chain.Ref
+	if err == nil {
+		own, err = s.state.Ancestor(head, height)
+	}
+	if errors.Is(err, statedb.ErrCorrupt) || errors.Is(err, statedb.ErrNotRetained) {
+		return nil, errors.Is(err, statedb.ErrNotRetained), nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	h, err := s.finalHeader(height)
+	if err != nil || height == 0 || h.Ref() != own {
+		return nil, true, err
+	}
+	if err = s.state.CheckHistory(height); errors.Is(err, statedb.ErrCorrupt) {
+		return h, false, nil
+	}
+	return h, true, err
+}
+
+// stateVouchesFor reports that every root from the node's base up to a final height has been checked, as the state shows.
+// The store's own record of that may lag. A sound state is trusted as far.
+func (s *search) stateVouchesFor(height uint64) (bool, error) {
+	if s.state.Base().Height > s.progress.Base.Height {
+		return false, nil
+	}
+	lacking, err := s.firstWithout(max(s.applied, s.progress.Applied), height, func(e blockstore.Entry) bool {
+		return e.Parts.Has(blockstore.Whole) && !e.Parts.Has(blockstore.Invalid)
+	})
+	return lacking == 0, err
+}
+
+// isArchive reports that the node could replay its own blocks from block 1, and has not given that up.
+func (s *search) isArchive() bool {
+	p := s.progress
+	return p.Base.Height == 0 && p.Final[0].First == 0 && p.Kept.From <= 1 && !s.needsSnapshot && s.skippedFrom == nil
+}
+
+// asideAbove is the block of a snapshot that was set aside, if a replay from a height needs pruned blocks to get there.
+func (s *search) asideAbove(height uint64) *chain.Header {
+	aside, kept := s.state.Aside()
+	if !kept || height+1 >= s.progress.Kept.From || aside.Lowest <= height || aside.Highest > s.progress.Final[0].Last {
+		return nil
+	}
+	h, _ := s.finalHeader(aside.Highest) // if it is lost, peers have it all
+	return h
+}
+
+// SalvageOffline is the first step of a repair, for a node that is not running: the state that it leaves is sound,
+// and the node finishes it. One that cannot be read at a final block is kept at its head, which must then become final.
+func SalvageOffline(ctx context.Context, store storage.Store, st *storage.OnDisk, genesis *chain.Header, p blockstore.Progress) error {
+	s := search{store: store, state: st, genesis: genesis, progress: p}
+	height := st.Head().Height
+	if imported, importing := st.Importing(); importing {
+		height = imported.Highest
+	} else if at, whole, err := s.salvageBlock(); err != nil {
+		return err
+	} else if at != nil && whole {
+		height = at.Height
+	} else if whole {
+		return st.Reset()
+	}
+	if _, err := st.Salvage(ctx, height, storage.DiffsDownFrom(store, p.Final[0], height, p.Kept.From)); err != nil {
+		return err
+	}
+	return st.CommitSalvage()
+}

@@ -1,0 +1,61 @@
+package storage
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+)
+
+// CheckHistory implements State.
+func (d *OnDisk) CheckHistory(height uint64) error { return d.Store().CheckHistory(height) }
+
+// Salvage implements State.
+func (d *OnDisk) Salvage(ctx context.Context, height uint64, saved statedb.Blocks) (_ statedb.Progress, err error) {
+	if d.salvage != nil {
+		d.salvage.Discard()
+	}
+	if d.salvage, err = d.Store().Salvage(ctx, height, saved); err != nil {
+		return statedb.Progress{}, err
+	}
+	return d.salvage.Progress, nil
+}
+
+// CommitSalvage gives up the damaged state for what Salvage has kept of it, if that is still to be done.
+func (d *OnDisk) CommitSalvage() error {
+	salvage := d.salvage
+	if salvage == nil {
+		return nil
+	}
+	d.salvage = nil
+	return salvage.Commit()
+}
+
+// Refill implements State.
+func (d *OnDisk) Refill() error {
+	if err := d.CommitSalvage(); err != nil {
+		return err
+	}
+	return d.Store().Refill()
+}
+
+// savedDiffsPage is how many headers DiffsDownFrom reads at once.
+const savedDiffsPage = 256
+
+// DiffsDownFrom yields the final blocks from one height down to another, for State.Salvage. It passes
+// over those that cannot be read, since each is only a place to look.
+func DiffsDownFrom(store Store, run blockstore.Run, highest, lowest uint64) statedb.Blocks {
+	return func(yield func(statedb.Block, error) bool) {
+		lowest := max(lowest, run.First, 1)
+		for last := min(highest, run.Last); last >= lowest; last -= min(last, savedDiffsPage) {
+			line, _ := ReadFinal(store, run, last-min(last-lowest, savedDiffsPage-1), last)
+			for _, e := range slices.Backward(line) {
+				b, err := ReadBlock(store, e.Header, blockstore.Diff)
+				if err == nil && !yield(statedb.BlockOf(e.Header, b.Diff), nil) {
+					return
+				}
+			}
+		}
+	}
+}
