@@ -21,7 +21,7 @@ func wantSound(t *testing.T, d *Data) {
 }
 
 func TestAReadOnlyCheckFindsAnyLostFileAndWritesNothing(t *testing.T) {
-	for _, lost := range []string{".log", ".page", "MANIFEST", "FORMAT", ".extents", "manifest"} {
+	for _, lost := range []string{".log", ".page", "MANIFEST", "FORMAT", ".values", ".history", ".pages", ".mirror", "manifest"} {
 		d, _, _ := synced(t)
 		must(t, d.Close())
 		for _, dir := range []string{"blocks", "state"} {

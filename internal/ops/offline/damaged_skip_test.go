@@ -2,6 +2,7 @@ package offline
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,7 +30,7 @@ func TestACheckFindsDamageInTheSnapshotOfASkipAndARepairKeepsTheState(t *testing
 	names, err := fs.List("state/incoming")
 	must(t, err)
 	for _, name := range names {
-		if data, _ := fs.UnsafeGetFileDataBuffer("state/incoming/" + name); strings.HasSuffix(name, ".extents") {
+		if data, _ := fs.UnsafeGetFileDataBuffer("state/incoming/" + name); strings.HasSuffix(name, ".values") {
 			for w := range chunk.Writes() {
 				copy(data, bytes.ReplaceAll(data, w.Value, make([]byte, len(w.Value))))
 			}
@@ -45,7 +46,7 @@ func TestACheckFindsDamageInTheSnapshotOfASkipAndARepairKeepsTheState(t *testing
 	if d.state.Head() != head {
 		t.Fatal("the sound state has gone from", head, "to", d.state.Head())
 	}
-	if _, err := fs.Stat("state/incoming/damaged"); err != nil {
-		t.Fatal("the snapshot's sound parts are gone:", err)
+	if kept, ok := d.state.Aside(); !ok || slices.Contains(kept.Missing, proof.Prefix{}) {
+		t.Fatal("the snapshot's sound parts are gone:", kept)
 	}
 }

@@ -92,12 +92,12 @@ func checkKeys(store storage.Store, genesis *chain.Genesis) error {
 // Close makes every change durable, and releases the lock.
 func (d *Data) Close() error { return errors.Join(d.state.Close(), d.store.Close()) }
 
-// StateDamage is why the state could not be opened, and so has been emptied or made anew, or nil.
+// StateDamage is the loss that opening the state has shown, or nil.
 func (d *Data) StateDamage() error {
 	if d.stateIsMissing(d.progress()) {
 		return fmt.Errorf("%s is missing or empty", d.StateDir)
 	}
-	return d.state.DamageAtOpen()
+	return cmp.Or(d.state.DamageAtOpen(), d.state.Damage())
 }
 
 // progress is the store's, with the first run that a new node has not saved yet.
@@ -250,12 +250,12 @@ func (d *Data) run(ctx context.Context) (*runner, error) {
 	}
 	r := &runner{}
 	var err error
-	r.Stages, err = stages.New(&r.env, d.store, sparingState{d.state}, slog.New(slog.DiscardHandler), stages.Config{
+	r.Stages, err = stages.New(&r.env, d.store, sparingState{d.state, d.progress()}, slog.New(slog.DiscardHandler), stages.Config{
 		Genesis: d.Genesis, Checkpoint: p.Checkpoint, Slice: p.Kept.Slice, UnfinalHeaders: uint64(d.windowHeaders), WindowHeaders: d.windowHeaders,
 	})
 	if err != nil {
 		return nil, err
 	}
-	r.Listen(stages.Listener{Fatal: func(err error) { r.failed = err }})
+	r.Listen(stages.Listener{Fatal: func(err error) { r.failed = errors.Join(err, d.state.Damage()) }})
 	return r, r.settle(ctx)
 }

@@ -237,18 +237,24 @@ func TestARepairKeepsAStateThatHasLostOnlyItsCheckpoint(t *testing.T) {
 	}
 }
 
-// A node would wait for its head to become final, so as to copy the state. A tool has nobody to wait for.
+// A node would wait for its head to become final, so as to keep the state. A tool has nobody to wait for.
 func TestAnExportIsWholeAfterTheStateHasLostItsUndo(t *testing.T) {
-	d, head, _ := syncedTo(t, 1010)
-	must(t, d.Close())
-	names, _ := d.FS.List("state")
-	for _, name := range names {
-		if strings.HasSuffix(name, ".history") {
-			must(t, d.FS.Remove("state/"+name))
+	for _, repaired := range []bool{false, true} {
+		d, head, _ := syncedTo(t, 1010)
+		must(t, d.Close())
+		names, _ := d.FS.List("state")
+		for _, name := range names {
+			if strings.HasSuffix(name, ".history") {
+				must(t, d.FS.Remove("state/"+name))
+			}
 		}
-	}
-	if _, last, err := open(t, d.FS).Export(t.Context(), new(bytes.Buffer), 0, 0); err != nil || last != head.Height {
-		t.Fatal(last, err)
+		if d = open(t, d.FS); repaired {
+			report, err := d.Check(t.Context())
+			must(t, errors.Join(err, d.Repair(t.Context(), report)))
+		}
+		if _, last, err := d.Export(t.Context(), new(bytes.Buffer), 0, 0); err != nil || last != head.Height {
+			t.Fatal(last, err)
+		}
 	}
 }
 
@@ -369,9 +375,11 @@ func TestRepairLeavesNoStateBeyondABlockThatIsToBeJudgedAgain(t *testing.T) {
 		entries, err := d.store.Entries(45, 45)
 		must(t, err)
 		must(t, d.store.Commit(&blockstore.Batch{Puts: []blockstore.Put{{Header: entries[0].Header, Parts: blockstore.Invalid}}}))
+		if damaged { // so that it cannot go back
+			d = reopened(t, d, func() { removeAll(t, d.FS, "state", ".history") })
+		}
 		report, err := d.Check(t.Context())
 		must(t, err)
-		report.DamagedState = damaged
 		must(t, d.Repair(t.Context(), report))
 		entries, err = d.store.Entries(45, 45)
 		must(t, err)

@@ -26,7 +26,7 @@ func TestACheckFindsDamageInAnUnfinishedSnapshot(t *testing.T) {
 	names, err := fs.List("state")
 	must(t, err)
 	for _, name := range names {
-		if data, _ := fs.UnsafeGetFileDataBuffer("state/" + name); strings.HasSuffix(name, ".extents") {
+		if data, _ := fs.UnsafeGetFileDataBuffer("state/" + name); strings.HasSuffix(name, ".values") {
 			for w := range chunk.Writes() {
 				copy(data, bytes.ReplaceAll(data, w.Value, make([]byte, len(w.Value))))
 			}

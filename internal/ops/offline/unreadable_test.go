@@ -3,6 +3,7 @@ package offline
 import (
 	"bytes"
 	"errors"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -14,14 +15,14 @@ import (
 
 // The command's exit code depends on it.
 func TestAToolThatFailsOnABadSectorOfTheStateNamesTheDisksError(t *testing.T) {
-	for _, name := range []string{"manifest", ".history"} {
+	for _, name := range []string{"manifest|pages|mirror", "history", "values"} {
 		d, _, _ := synced(t)
 		must(t, d.Close())
 		o := d.Options
 		o.ReadOnly = true
 		o.FS = errorfs.Wrap(d.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			reads := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt
-			if reads && strings.HasPrefix(op.Path, "state/") && strings.Contains(op.Path, name) {
+			if reads && strings.HasPrefix(op.Path, "state/") && regexp.MustCompile(name).MatchString(op.Path) {
 				return syscall.EIO
 			}
 			return nil
@@ -46,7 +47,7 @@ func TestAnImportThatMeetsABadSectorOfTheStateNamesTheDisksError(t *testing.T) {
 	must(t, d.Close())
 	var failing atomic.Bool
 	d = open(t, errorfs.Wrap(d.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".extents") {
+		if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".values") {
 			return syscall.EIO
 		}
 		return nil

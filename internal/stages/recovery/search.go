@@ -95,7 +95,7 @@ func (s *search) run() (p point, err error) {
 	if err != nil {
 		return p, err
 	}
-	if p, err = s.locate(); err != nil || p.ahead {
+	if p, err = s.locate(); err != nil || p.ahead || p.awaitsHead > 0 {
 		return p, err
 	}
 	if p.snapshot == nil {
@@ -206,6 +206,15 @@ func (s *search) locate() (p point, err error) {
 		if err := s.state.Reset(); err != nil {
 			return p, err
 		}
+	}
+	if importing && run.Last < imported.Highest && imported.Highest <= s.checkedHeight { // see SalvageOffline
+		if !s.waited {
+			return point{awaitsHead: imported.Highest}, nil
+		}
+		if err := s.state.Reset(); err != nil {
+			return p, err
+		}
+		return s.locate()
 	}
 	if importing {
 		p.snapshot = &snapshot.Start{
