@@ -244,9 +244,9 @@ func (r *reader) openPage(n *node, at proof.Prefix, replaced []leaf) cell {
 	return f.result().first
 }
 
-// readBucket checks a bucket's bytes, and first reads them if they are nil.
+// readBucket checks a bucket's bytes, and first reads them if there are none.
 func (r *reader) readBucket(pg page, index int, data []byte) (bucket, error) {
-	if data == nil {
+	if len(data) == 0 {
 		wants := [1]want{pg.wantBucket(index)}
 		if err := r.readAll(extentLog, wants[:], &r.space); err != nil {
 			return bucket{}, err
