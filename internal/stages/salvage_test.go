@@ -45,6 +45,9 @@ func (n *node) supply(from *node, tip *block, d time.Duration) (fetchedBytes int
 		minHeight, missing := n.MissingState()
 		for _, prefix := range missing {
 			at, chunk := from.chunk(minHeight, prefix)
+			if chunk == nil {
+				n.t.Fatalf("the peer has no chunk for %s at %d: %v\n%s", prefix, minHeight, from.fatal, &from.log)
+			}
 			fetchedBytes += len(chunk.Entries)
 			n.OfferChunk(at, chunk, func(err error) {
 				if errors.Is(err, chain.ErrMismatch) {

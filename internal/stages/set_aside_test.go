@@ -42,7 +42,7 @@ func replayingBesideItsSalvage(t *testing.T, firstBlock uint64) (n, from *node, 
 	n, from, tip = prunedFromGenesis(t, goesOn)
 	keys := n.spoilValues(tip, 1)
 	n.damaged, n.firstBlock = true, firstBlock
-	n.withheld[tip.at(20).ref()] = true
+	n.withheld[tip.at(20).ref()], n.withheld[tip.at(40).ref()] = true, true
 	n.mustBoot()
 	n.certify(tip.at(90))
 	_, _ = n.View().State(stages.Selector{}, keys, false) // which may find the damage
@@ -91,8 +91,7 @@ func TestAReplayTakesTheRoomOfASnapshotThatWasSetAside(t *testing.T) {
 	t.Parallel()
 	n, from, tip := replayingBesideItsSalvage(t, 0)
 	n.free = func() int64 { return 1 << 10 }
-	clear(n.withheld)
-	n.withheld[tip.at(40).ref()] = true
+	delete(n.withheld, tip.at(20).ref())
 	n.supply(from, tip, 20*time.Second)
 	n.wantHead(tip.at(39))
 	if _, err := n.fs.Stat("state/incoming"); err == nil || strings.Contains(n.Status().Reason, "from the damaged state") {
@@ -145,7 +144,6 @@ func TestAPowerCutAnywhereInTheRepairOfAnUnfinishedSnapshotEndsInTheRightState(t
 		value, path := tip.at(15).state[key], proof.PathOf([]byte(key))
 		if path[0] < 0x40 && len(value) > 100 && !bytes.Equal(value, tip.at(25).state[key]) {
 			first.spoil("state", value)
-			break
 		}
 	}
 	var cuts []cut
@@ -166,8 +164,8 @@ func TestAPowerCutAnywhereInTheRepairOfAnUnfinishedSnapshotEndsInTheRightState(t
 	}
 }
 
-// leaveADamagedSnapshotOf starts a node that has no state, but an unfinished snapshot. That has lost a value.
-func (n *node) leaveADamagedSnapshotOf(chunks ...*proof.Chunk) {
+// leaveADamagedSnapshotOf starts a node that has no state, but an unfinished snapshot. Its last file of some kind is cut short.
+func (n *node) leaveADamagedSnapshotOf(kind string, chunks ...*proof.Chunk) {
 	n.loseState()
 	store, err := statedb.Open(statedb.Options{FS: n.fs, Dir: "state", Genesis: n.world.genesis.ref(), Inline: true})
 	if err != nil {
@@ -176,7 +174,7 @@ func (n *node) leaveADamagedSnapshotOf(chunks ...*proof.Chunk) {
 	if err := errors.Join(store.Import(chunks...), store.Close()); err != nil {
 		n.t.Fatal(err)
 	}
-	n.cutShort(slices.Max(repairBugFiles(n, "state", ".values")))
+	n.cutShort(slices.Max(repairBugFiles(n, "state", kind)))
 	n.damaged, n.firstBlock = true, 60
 	n.mustBoot()
 }
@@ -189,7 +187,7 @@ func TestAnUnfinishedSnapshotThatLeadsToAWrongRootIsSalvagedOnlyOnce(t *testing.
 	other.rng, other.ballast = seeded(99), 5
 	_, wrong := source(t, other, other.grow(other.genesis, 20)).chunk(20, proof.Prefix{Len: 1})
 	wrong.Height = 70
-	n.leaveADamagedSnapshotOf(wrong)
+	n.leaveADamagedSnapshotOf(".values", wrong)
 	n.supply(from, tip, 20*time.Second)
 	if c := n.Status().Counters; c.BlocksInvalid > 0 || c.StatesSalvaged != 1 {
 		t.Errorf("it salvaged %d times, and blamed %d blocks", c.StatesSalvaged, c.BlocksInvalid)
@@ -205,7 +203,7 @@ func TestASalvagedSnapshotEndsAtItsNewestPartAndStillLacksWhatItLacked(t *testin
 	left, right := proof.Prefix{}.Child(0), proof.Prefix{}.Child(1)
 	_, older := from.chunk(69, right.Child(0))
 	_, newer := from.chunk(70, left)
-	n.leaveADamagedSnapshotOf(older, newer)
+	n.leaveADamagedSnapshotOf(".extents", older, newer)
 	n.announce(tip)
 	if _, missing := n.MissingState(); len(missing) != 2 || !slices.Contains(missing, right.Child(1)) {
 		t.Fatal("it asks for", missing)

@@ -136,6 +136,7 @@ func TestCheckFindsDamageAndRepairHasItFetchedAgain(t *testing.T) {
 	}
 	report.DamagedState = false // first the blocks alone, which nothing else would read
 	must(t, d.Repair(t.Context(), report))
+	d = reopened(t, d, func() {}) // which forgets the damage to the state
 	wantImport(t, d, file, 50, "")
 	report, _ = d.Check(t.Context())
 	if report.DamagedBlocks > 0 {
