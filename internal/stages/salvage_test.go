@@ -88,7 +88,7 @@ func (n *node) wantState(tip *block) {
 			n.t.Fatalf("%s is wrong: %v", key, err)
 		}
 	}
-	if _, err := n.fs.Stat("state/incoming"); err == nil {
+	if _, kept := n.state.Aside(); kept {
 		n.t.Fatal("the damaged state still takes up the disk")
 	}
 }

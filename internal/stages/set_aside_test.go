@@ -85,6 +85,9 @@ func TestADamagedStateIsDeletedOnceReplayHasPassedIt(t *testing.T) {
 	n.supply(from, tip, time.Minute)
 	n.wantState(tip)
 	n.wantBaseZero()
+	if _, err := n.fs.Stat("state/incoming"); err == nil {
+		t.Error("it still takes up the disk")
+	}
 }
 
 func TestAReplayTakesTheRoomOfASnapshotThatWasSetAside(t *testing.T) {

@@ -1,6 +1,7 @@
 package statedb
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,6 +24,7 @@ type checkpointer struct {
 	genesis   chain.Ref
 	versions  *versions
 	summaries *summaries
+	overlap   bool // syncs run side by side
 
 	mu      sync.Mutex // held throughout a checkpoint
 	storing sync.Mutex
@@ -111,25 +113,29 @@ func (c *checkpointer) save(v *version, pin *pin, blocks int64, afresh bool) (er
 	floor := min(next.needs[pageLog], saver.saved.floor())
 	next.needs[pageLog], next.needs[mirrorLog] = floor, floor
 	m.Ends = c.ends()
-	for i, l := range c.logs {
-		if m.Files[i], err = l.sync(m.Ends[i]); err != nil {
-			return err
-		}
-		m.Files[i] = slices.DeleteFunc(m.Files[i], func(s span) bool { return s.End <= next.needs[i] })
-	}
-	if err := errors.Join(c.restoreNames(), durable.SyncDir(c.fs, c.dir)); err != nil {
+	if err := c.disk.flush(); err != nil {
 		return err
+	}
+	for i, l := range c.logs {
+		m.Files[i] = l.spans(next.needs[i], m.Ends[i])
 	}
 	if err := m.encode(); err != nil {
 		return err
 	}
-	if err := c.writeManifests(m); err != nil {
+	c.logs[pageLog].append(m.file)
+	if err := cmp.Or(c.disk.flush(), c.restoreNames()); err != nil {
 		return err
 	}
-	c.logs[pageLog].append(m.file)
+	syncs := []func() error{func() error { return durable.SyncDir(c.fs, c.dir) }}
+	for _, l := range c.logs {
+		syncs = append(syncs, l.syncs()...)
+	}
+	if err := c.writeManifests(m, c.overlap, syncs...); err != nil {
+		return err
+	}
 	next.written, next.fileBytes = sum(m.Ends)+2*uint64(len(m.file)), int64(len(m.file))
 	c.last.Store(next)
-	return c.disk.flush()
+	return nil
 }
 
 // storeTree lets go of each shard as soon as it is saved, since the head is copying pages meanwhile. It releases
@@ -190,12 +196,12 @@ func (c *checkpointer) recover(t trees) (*version, error) {
 	if err != nil {
 		return nil, err
 	}
-	if damage != nil {
+	if damage != nil && len(m.tree) > 0 { // a new state may have been cut short between its two copies
 		c.mended.Store(new(damage))
 		c.log.Error("the state's manifest is damaged, and is being written again from another copy; check the disk", "err", damage)
 	}
 	if !same {
-		if err := c.writeManifests(m); err != nil {
+		if err := c.writeManifests(m, c.overlap); err != nil {
 			return nil, err
 		}
 	}

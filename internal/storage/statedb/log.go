@@ -268,25 +268,27 @@ func (l *log) flush() error {
 	return l.err
 }
 
-// sync makes the log durable up to an address, and says which files have that.
-func (l *log) sync(end uint64) (spans []span, err error) {
-	if err := l.flush(); err != nil {
-		return nil, err
-	}
+// spans says which files have the bytes between two addresses, which have been flushed.
+func (l *log) spans(floor, end uint64) (spans []span) {
 	for _, s := range *l.segments.Load() {
-		upTo := min(s.end.Load(), end)
-		if upTo <= s.start {
-			continue
+		if upTo := min(s.end.Load(), end); upTo > max(s.start, floor) {
+			spans = append(spans, span{s.start, upTo})
 		}
-		if s.synced < upTo {
-			if err := s.file.SyncData(); err != nil {
-				return nil, err
-			}
-			s.synced = upTo
-		}
-		spans = append(spans, span{s.start, upTo})
 	}
-	return spans, nil
+	return spans
+}
+
+// syncs lists the calls that make durable all that has been flushed. They may run side by side.
+func (l *log) syncs() (calls []func() error) {
+	for _, s := range *l.segments.Load() {
+		if end := s.end.Load(); s.synced < end {
+			calls = append(calls, func() error {
+				s.synced = end // after a failure nothing more is written
+				return s.file.SyncData()
+			})
+		}
+	}
+	return calls
 }
 
 // dropBelow removes the files that end at or below an address, except the last.

@@ -9,10 +9,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
@@ -20,9 +22,9 @@ import (
 )
 
 const (
-	format    = 7
-	draftName = "manifest.new"
-	magic     = "Tessel state manifest\n"
+	format      = 7
+	draftSuffix = ".new"
+	magic       = "Tessel state manifest\n"
 )
 
 var manifestNames = [...]string{"manifest", "manifest.spare"}
@@ -69,7 +71,7 @@ func Reset(fs vfs.FS, dir string) error {
 	if err := m.encode(); err != nil {
 		return err
 	}
-	return d.writeManifests(m)
+	return d.writeManifests(m, false)
 }
 
 // encode sets file.
@@ -99,15 +101,44 @@ func decodeManifest(data []byte, path string) (*manifest, error) {
 	return m, nil
 }
 
-// writeManifests replaces one copy and then the other, so that one is always whole.
-func (d directory) writeManifests(m *manifest) error {
+// maxOverlap bounds the threads that wait for syncs.
+const maxOverlap = 16
+
+// writeManifests replaces both copies, once their drafts and whatever else they need have been synced. A crash
+// leaves each whole. With overlap it takes as long as two syncs.
+func (d directory) writeManifests(m *manifest, overlap bool, syncs ...func() error) error {
+	write := func(f vfs.File) error {
+		if _, err := f.WriteAt(m.file, 0); err != nil {
+			return err
+		}
+		return f.Sync()
+	}
 	for _, name := range manifestNames {
-		err := durable.Replace(d.fs, d.path(draftName), d.path(name), func(f vfs.File) error {
-			if _, err := f.WriteAt(m.file, 0); err != nil {
+		syncs = append(syncs, func() error {
+			f, err := d.fs.Create(d.path(name+draftSuffix), vfs.WriteCategoryUnspecified)
+			if err != nil {
 				return err
 			}
-			return f.Sync()
+			return errors.Join(write(f), f.Close())
 		})
+	}
+	var all errgroup.Group
+	all.SetLimit(maxOverlap)
+	for _, sync := range syncs {
+		if overlap {
+			all.Go(sync)
+		} else if err := sync(); err != nil {
+			return err
+		}
+	}
+	if err := all.Wait(); err != nil {
+		return err
+	}
+	for _, name := range manifestNames {
+		err := d.fs.Rename(d.path(name+draftSuffix), d.path(name))
+		if errors.Is(err, os.ErrNotExist) { // something has deleted the draft
+			err = durable.Replace(d.fs, d.path(name+draftSuffix), d.path(name), write)
+		}
 		if err != nil {
 			return err
 		}
@@ -129,12 +160,47 @@ func (d directory) loggedManifest(genesis chain.Hash, names []string) *manifest 
 		if suffix := filepath.Ext(name); suffix != suffixes[pageLog] && suffix != suffixes[mirrorLog] {
 			continue
 		}
-		data, _ := d.readFile(name) // what came before an error may have it
-		for at := len(data); at > 0; {
-			at = max(bytes.LastIndex(data[:at], []byte(magic)), 0)
-			if m, err := decodeManifest(data[at:], name); err == nil && m.Genesis == genesis {
+		if m := d.lastManifestIn(name, genesis); m != nil {
+			return m
+		}
+	}
+	return nil
+}
+
+const (
+	// searchBytes of a log are read at a time, since a file may have gigabytes.
+	searchBytes = 1 << 20
+	// maxManifestBytes is far above any real one. It bounds what a damaged size can make the search read.
+	maxManifestBytes = 256 << 20
+)
+
+func (d directory) lastManifestIn(name string, genesis chain.Hash) *manifest {
+	f, err := d.fs.Open(d.path(name))
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil
+	}
+	read := func(at, size int64) []byte {
+		data := make([]byte, min(size, info.Size()-at))
+		n, _ := f.ReadAt(data, at) // what came before an error may have it
+		return data[:n]
+	}
+	const headerBytes = len(magic) + 4
+	for start := info.Size() / searchBytes * searchBytes; start >= 0; start -= searchBytes {
+		for data := read(start, int64(searchBytes+headerBytes)); len(data) >= headerBytes; {
+			at := bytes.LastIndex(data[:len(data)-4], []byte(magic))
+			if at < 0 {
+				break
+			}
+			size := min(binary.BigEndian.Uint32(data[at+len(magic):]), maxManifestBytes)
+			if m, err := decodeManifest(read(start+int64(at), int64(size)), name); err == nil && m.Genesis == genesis {
 				return m
 			}
+			data = data[:at+headerBytes-1]
 		}
 	}
 	return nil

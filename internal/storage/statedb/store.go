@@ -44,7 +44,7 @@ func open(o Options, l limits) (*Store, error) {
 	}
 	d.logs[pageLog].mirror = d.logs[mirrorLog]
 	s := &Store{disk: d, versions: &versions{pins: map[*pin]struct{}{}}, summaries: &summaries{disk: d, known: map[spanID]undo{}}}
-	s.checkpointer = &checkpointer{disk: d, budget: b, directory: directory{o.FS, o.Dir}, genesis: o.Genesis, versions: s.versions, summaries: s.summaries}
+	s.checkpointer = &checkpointer{disk: d, budget: b, directory: directory{o.FS, o.Dir}, genesis: o.Genesis, versions: s.versions, summaries: s.summaries, overlap: !o.Inline}
 	t := trees{disk: d, heap: newHeap(b.bytes)}
 	head, err := s.checkpointer.recover(t)
 	if err != nil {
