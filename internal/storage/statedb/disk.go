@@ -3,6 +3,7 @@ package statedb
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -14,6 +15,10 @@ const (
 	// Two reads become one if at most gapBytes lie between them, up to maxReadBytes.
 	gapBytes     = 4096
 	maxReadBytes = 512 << 10
+
+	// So many batches of so many reads keep a disk busy. With more, threads wait in the system's
+	// queue and fight over its locks, and a read takes three times the CPU.
+	ringCount, ringReads = 2, 96
 )
 
 var errClosed = errors.New("the state is closed")
@@ -24,9 +29,10 @@ type disk struct {
 	limits limits
 	cache  recordCache
 	// direct says that the state is too large for the page cache, which would only cost CPU.
-	direct atomic.Bool
-	rings  chan *ring // nil without io_uring
-	reads  atomic.Int64
+	direct     atomic.Bool
+	rings      chan *ring // nil without io_uring; set before direct first is
+	ringsTried bool
+	reads      atomic.Int64
 
 	log *slog.Logger
 	// oneCopy says that only one copy of some pages is sound, since the last checkpoint.
@@ -186,9 +192,11 @@ func (d *disk) readTogether(kind int, wants []want, space *arena, direct bool) e
 	space.reads = reads
 	d.reads.Add(int64(len(reads)))
 	if direct && d.rings != nil && len(reads) > 1 {
-		r := <-d.rings
-		r.readAll(reads)
-		d.rings <- r
+		for batch := range slices.Chunk(reads, ringReads) {
+			r := <-d.rings
+			r.readAll(batch)
+			d.rings <- r
+		}
 	}
 	for i := range reads {
 		if !reads[i].done {
@@ -259,15 +267,20 @@ func (c recordCache) clear() {
 	}
 }
 
-func (d *disk) openRings(count int) error {
-	rings := make(chan *ring, count)
-	for range count {
+// openRings is called before each use of direct reads, by one goroutine at a time.
+func (d *disk) openRings() {
+	if d.ringsTried {
+		return
+	}
+	d.ringsTried = true
+	rings := make(chan *ring, ringCount)
+	for range ringCount {
 		r, err := newRing()
 		if err != nil {
-			return err
+			d.log.Info("io_uring is not available, so a state that is larger than memory will take more CPU", "error", err)
+			return
 		}
 		rings <- r
 		d.rings = rings
 	}
-	return nil
 }

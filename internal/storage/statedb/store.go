@@ -55,16 +55,14 @@ func open(o Options, l limits) (*Store, error) {
 		trees: t, directory: s.checkpointer.directory, budget: b, versions: s.versions, workers: newWorkers(),
 		cores: o.Workers, pageCacheBytes: o.PageCacheBytes, onMove: s.upkeep.headMoved,
 	}
-	if o.PageCacheBytes > 0 && !o.NoRing {
-		if err := d.openRings(2*o.Workers + 1); err != nil {
-			o.Log.Info("io_uring is not available, so a state that is larger than memory will take more CPU", "error", err)
-		}
+	if o.NoRing {
+		d.ringsTried = true
 	}
+	s.writer.suit(head.totals)
 	if head, err = s.writer.opened(head); err != nil && !errors.Is(s.versions.note(err), ErrCorrupt) {
 		return nil, errors.Join(err, d.close())
 	}
 	s.versions.head = head
-	s.writer.suit(head.totals)
 	s.upkeep.start()
 	return s, nil
 }

@@ -99,23 +99,19 @@ func (r *ring) close() {
 	unix.Close(int(r.fd))
 }
 
-// readAll marks the reads that succeed as done. The caller repeats the others, to learn why.
-func (r *ring) readAll(reads []read) {
+// readAll marks those of up to ringEntries reads that succeed as done. The caller repeats the others, to learn why.
+func (r *ring) readAll(batch []read) {
 	const readOperation = 22
-	for len(reads) > 0 {
-		batch := reads[:min(len(reads), ringEntries)]
-		reads = reads[len(batch):]
-		tail := r.sqTail.Load()
-		for i := range batch {
-			rd := &batch[i]
-			r.submissions[(tail+uint32(i))%ringEntries] = submission{
-				operation: readOperation, fd: int32(rd.file.Fd()), offset: uint64(rd.offset), tag: uint64(i),
-				address: uint64(uintptr(unsafe.Pointer(&rd.into[0]))), size: uint32(len(rd.into)),
-			}
+	tail := r.sqTail.Load()
+	for i := range batch {
+		rd := &batch[i]
+		r.submissions[(tail+uint32(i))%ringEntries] = submission{
+			operation: readOperation, fd: int32(rd.file.Fd()), offset: uint64(rd.offset), tag: uint64(i),
+			address: uint64(uintptr(unsafe.Pointer(&rd.into[0]))), size: uint32(len(rd.into)),
 		}
-		r.sqTail.Add(uint32(len(batch)))
-		r.await(batch)
 	}
+	r.sqTail.Add(uint32(len(batch)))
+	r.await(batch)
 }
 
 // await returns only once the kernel has let go of every buffer.

@@ -83,9 +83,12 @@ const workerBytes = 16 << 20
 // suit chooses how to read a state of some size. A worker that waits for the disk leaves its core to another.
 func (w *writer) suit(root totals) {
 	direct, count := w.pageCacheBytes > 0 && root.extentBytes > 2*w.pageCacheBytes, w.cores
+	if direct {
+		w.openRings()
+	}
 	if direct && count > 1 {
-		if count *= 2; w.rings == nil {
-			count += w.cores
+		if count += ringCount; w.rings == nil {
+			count = 3 * w.cores
 		}
 	}
 	w.direct.Store(direct)
