@@ -28,6 +28,8 @@ func (b budget) versionBytes() int64 { return b.bytes / 16 * 13 }
 
 func (b budget) cachedRecords() int { return max(int(b.bytes/64)/(b.tableLeaves*leafBytes), 64) }
 
+func (b budget) siblingBytes() int { return int(min(b.bytes/80, 32<<20)) }
+
 func (b budget) hintBytes() int { return int(b.bytes / 48) }
 
 // redoBytes make a checkpoint due. A full block adds 0.45 MB, so they also bound what a restart has to replay.

@@ -25,9 +25,10 @@ var errClosed = errors.New("the state is closed")
 
 // disk is the logs, and the ways to read them.
 type disk struct {
-	logs   [logCount]*log
-	limits limits
-	cache  recordCache
+	logs     [logCount]*log
+	limits   limits
+	cache    recordCache
+	siblings *siblingCache
 	// direct says that the state is too large for the page cache, which would only cost CPU.
 	direct     atomic.Bool
 	rings      chan *ring // nil without io_uring; set before direct first is

@@ -63,6 +63,9 @@ type touchedBucket struct {
 	edits   []edit
 	touched int   // groups
 	known   *tile // what the edits make of it, if they undo recent blocks
+	again   *leaf // the waiting leaf that its only edit replaces
+	cached  bool  // the siblings of that are known
+	after   cell
 }
 
 // touchedGroup is a group whose hash on disk is out of date.
@@ -106,6 +109,11 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 	w.run()
 	for _, o := range w.owed {
 		*o.to = w.hashOf(o.cell)
+	}
+	for i := range w.buckets {
+		if b := &w.buckets[i]; b.again != nil && b.edits[0].size() > 0 {
+			p.siblings.remember(&w.circuit, b.after, b.page.buckets()[b.index].depth, &b.again.path)
+		}
 	}
 	if len(w.marks) > 0 {
 		p.addMarks(w.marks...)
@@ -232,13 +240,26 @@ func (w *worker) planPage(s *step) {
 			b.edits, edits = cutEdits(edits, last)
 			wanted := pg.wantBucket(i)
 			if b.known = p.hints.before(proof.Prefix{Bits: first, Len: tiles[i].depth}); b.known != nil {
-				wanted, b.waiting, b.edits = want{}, nil, nil
+				wanted = want{}
+			} else if w.tryCache(&b, &tiles[i]) {
+				wanted = want{}
 			}
 			w.buckets, w.wants = append(w.buckets, b), append(w.wants, wanted)
 			s.buckets++
 		}
 		first = last + 1
 	}
+}
+
+// tryCache describes a bucket without reading it, if its only edit is of a busy key.
+func (w *worker) tryCache(b *touchedBucket, before *tile) bool {
+	if p := w.pass; len(b.edits) == 1 && p.keepUndo {
+		if i, waits := findLeaf(b.waiting, &b.edits[0].path); waits {
+			b.again = &b.waiting[i]
+			b.after, b.cached = p.siblings.describe(&w.circuit, before, &b.edits[0].leaf)
+		}
+	}
+	return b.cached
 }
 
 // overflows says whether a page would have too much waiting, so that it cannot wait for the sweep.
@@ -287,6 +308,9 @@ func (w *worker) readBuckets() (err error) {
 	}
 	for i := range w.buckets {
 		b := &w.buckets[i]
+		if b.known != nil || b.cached {
+			continue
+		}
 		if b.bucket, err = w.pass.openBucket(b.page, b.index, w.wants[i].data); err != nil {
 			return err
 		}
@@ -406,10 +430,10 @@ func (w *worker) describePage(old, next page, buckets []touchedBucket, groups []
 		}
 		b := &buckets[0]
 		t := w.describeBucket(b, &tiles[i], groups[:b.touched])
-		buckets, groups = buckets[1:], groups[b.touched:]
+		buckets, groups, b.after = buckets[1:], groups[b.touched:], w.last(t)
 		if next != nil {
-			changed, last := &next.buckets()[i], w.last(t)
-			changed.keys, w.owed = last.keys, append(w.owed, owed{&changed.hash, last})
+			changed := &next.buckets()[i]
+			changed.keys, w.owed = b.after.keys, append(w.owed, owed{&changed.hash, b.after})
 		}
 		f.add(t, tiles[i].depth)
 	}
@@ -427,6 +451,10 @@ func (w *worker) describeBucket(b *touchedBucket, before *tile, groups []touched
 		if w.pass.keepUndo {
 			w.undo.hints = append(w.undo.hints, hint{bits: b.edits[i].path.bits(), bucket: *before})
 		}
+	}
+	if b.cached {
+		w.undo.leaves = append(w.undo.leaves, *b.again)
+		return timeline{first: b.after}
 	}
 	f := w.newFold()
 	for i := range b.groups {
