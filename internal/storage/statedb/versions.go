@@ -73,6 +73,9 @@ func (v *version) oldestGiven(final uint64) uint64 {
 // maxRecent ancestors of the head stay in memory, if there is room. Reading them, or unwinding to them, costs nothing.
 const maxRecent = 4
 
+// maxRecentGarbage, or an eighth of the state, may stay on disk for their sake.
+const maxRecentGarbage = 64 << 20
+
 // versions knows the head, and what others still need of the logs. Its lock is never held during I/O.
 //
 // Invariants: the final height never falls. recent has the head's last ancestors, in order.
@@ -113,7 +116,8 @@ func (vs *versions) publish(next *version, isSwitch bool, memoryBytes int64) {
 	}
 	vs.recent = slices.DeleteFunc(vs.recent, func(v *version) bool {
 		return v.Block.Height+maxRecent < next.Block.Height || v.Block.Height < next.History.Oldest ||
-			next.memoryBytes+next.copiedBytes-v.copiedBytes > memoryBytes
+			next.memoryBytes+next.copiedBytes-v.copiedBytes > memoryBytes ||
+			int64(next.ends[extentLog]-v.ends[extentLog]) > max(next.extentBytes/8, maxRecentGarbage)
 	})
 	vs.head, vs.blocks = next, vs.blocks+max(int64(next.Block.Height-old.Block.Height), 0)
 }

@@ -150,6 +150,7 @@ func (w *writer) conclude(v *version, p *pass, root *node, sweptBytes int64) (*v
 	next.redo = v.redo.then(p)
 	next.ends, next.copiedBytes = w.ends(), v.copiedBytes+p.copiedBytes.Load()
 	next.SweepDebt += w.budget.sweepDebt(next.totals, p, int64(next.ends[valueLog]-v.ends[valueLog])) - sweptBytes
+	next.SweepDebt = min(next.SweepDebt, next.extentBytes+w.limits.minSweepBytes) // after one round nothing waits
 	return next, nil
 }
 
