@@ -10,8 +10,10 @@ import (
 // processor always has many independent hashes to work on.
 type circuit struct {
 	batch   batchhash.Batch
-	gates   []gate
-	due     [8*len(path{}) + 1][]uint32 // the gates to hash, by level
+	gates   uint32                              // in use
+	hashes  [][32]byte                          // by gate
+	halves  [][2]cell                           // likewise, if it is a pair
+	due     [8*len(path{}) + 1][]batchhash.Pair // by level
 	levels  int
 	moments []moment
 	stack   []stacked
@@ -24,26 +26,26 @@ type cell struct {
 	level uint8 // 0 if its hash was given
 }
 
-type gate struct {
-	hash chain.Hash
-	half [2]cell
-}
-
 func (c *circuit) reset() {
-	c.gates, c.moments, c.stack = append(c.gates[:0], gate{}), c.moments[:0], c.stack[:0]
+	c.gates, c.moments, c.stack = 0, c.moments[:0], c.stack[:0]
+	c.newGate() // the empty subtree's, whose hash stays zero
 	for ; c.levels > 0; c.levels-- {
 		c.due[c.levels-1] = c.due[c.levels-1][:0]
 	}
 }
 
 // newGate returns a gate with anything in it.
-func (c *circuit) newGate() (uint32, *gate) {
-	i := len(c.gates)
-	if i == cap(c.gates) {
-		c.gates = append(c.gates, gate{})
+func (c *circuit) newGate() uint32 {
+	if int(c.gates) == len(c.hashes) {
+		c.grow()
 	}
-	c.gates = c.gates[:i+1]
-	return uint32(i), &c.gates[i]
+	c.gates++
+	return c.gates - 1
+}
+
+func (c *circuit) grow() {
+	more := len(c.hashes)/2 + 64
+	c.hashes, c.halves = append(c.hashes, make([][32]byte, more)...), append(c.halves, make([][2]cell, more)...)
 }
 
 // given is a subtree whose hash is known.
@@ -51,8 +53,8 @@ func (c *circuit) given(hash *chain.Hash, keys count) cell {
 	if keys == none {
 		return cell{}
 	}
-	i, g := c.newGate()
-	g.hash = *hash
+	i := c.newGate()
+	c.hashes[i] = *hash
 	return cell{gate: i, keys: keys}
 }
 
@@ -64,30 +66,24 @@ func (c *circuit) pair(left, right cell) cell {
 		}
 		return right
 	}
-	i, g := c.newGate()
-	g.half[0], g.half[1] = left, right
-	level := max(left.level, right.level)
-	c.due[level] = append(c.due[level], i)
+	i, level := c.newGate(), max(left.level, right.level)
+	c.halves[i][0], c.halves[i][1] = left, right
+	c.due[level] = append(c.due[level], batchhash.Pair{Digest: i, Left: left.gate, Right: right.gate})
 	c.levels = max(c.levels, int(level)+1)
 	return cell{i, many, level + 1}
 }
 
 // run does the hashing that has been described.
 func (c *circuit) run() {
-	gates := c.gates
 	for level, due := range c.due[:c.levels] {
-		for _, i := range due {
-			g := &gates[i]
-			c.batch.AddPair((*[32]byte)(&g.hash), proof.InnerDomain, (*[32]byte)(&gates[g.half[0].gate].hash), (*[32]byte)(&gates[g.half[1].gate].hash))
-		}
-		c.batch.Flush()
+		c.batch.SumPairs(c.hashes, proof.InnerDomain, due)
 		c.due[level] = due[:0]
 	}
 	c.levels = 0
 }
 
 // hashOf is valid after run.
-func (c *circuit) hashOf(x cell) chain.Hash { return c.gates[x.gate].hash }
+func (c *circuit) hashOf(x cell) chain.Hash { return c.hashes[x.gate] }
 
 // timeline is a subtree through a window of blocks: what it is at first, and after each later
 // block that writes to it. In a window of one block it is just a cell.
@@ -182,7 +178,26 @@ func (f fold) add(t timeline, depth uint8) {
 	f.stack = append(f.stack[:n], stacked{t, depth})
 }
 
-func (f fold) addTile(t *tile) { f.add(timeline{first: f.given(&t.hash, t.keys)}, t.depth) }
+// addTiles is add for a run of subtrees that do not change. Most of the tiles that a write meets are such.
+func (f fold) addTiles(tiles []tile) {
+	c, stack := f.circuit, f.stack
+	for i := range tiles {
+		x, depth, n := c.given(&tiles[i].hash, tiles[i].keys), tiles[i].depth, len(stack)
+		for ; n > f.bottom && stack[n-1].depth == depth && stack[n-1].from == stack[n-1].to; n, depth = n-1, depth-1 {
+			x = c.pair(stack[n-1].first, x)
+		}
+		if stack = stack[:n]; n == cap(stack) || n > f.bottom && stack[n-1].depth == depth {
+			f.stack = stack
+			f.add(timeline{first: x}, depth)
+			stack = f.stack
+			continue
+		}
+		stack = stack[:n+1]
+		top := &stack[n]
+		top.first, top.from, top.to, top.depth = x, 0, 0, depth
+	}
+	f.stack = stack
+}
 
 func (f fold) result() timeline {
 	t := f.stack[f.bottom].timeline

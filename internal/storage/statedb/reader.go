@@ -91,13 +91,13 @@ func (r *reader) finish() error {
 func (r *reader) add(hash *chain.Hash, keys count, p part) cell {
 	c := r.given(hash, keys)
 	if keys != none {
-		r.gates[c.gate].half[0].gate = uint32(len(r.parts))
+		r.halves[c.gate][0].gate = uint32(len(r.parts))
 		r.parts = append(r.parts, p)
 	}
 	return c
 }
 
-func (r *reader) partOf(c cell) *part { return &r.parts[r.gates[c.gate].half[0].gate] }
+func (r *reader) partOf(c cell) *part { return &r.parts[r.halves[c.gate][0].gate] }
 
 func (r *reader) root(n *node) cell {
 	top := pathAt(markIndex(proof.Prefix{}))
@@ -197,7 +197,7 @@ func (r *reader) unmarked(n *node, at proof.Prefix) cell {
 	if r.failed(other.finish()) {
 		return cell{}
 	}
-	return r.add(&other.gates[c.gate].hash, c.keys, part{kind: pastNode, node: n, at: at})
+	return r.add((*chain.Hash)(&other.hashes[c.gate]), c.keys, part{kind: pastNode, node: n, at: at})
 }
 
 // bucketsOf lists a page's buckets, each with its waiting leaves.
@@ -317,7 +317,7 @@ func (r *reader) list(out *listing, c cell, maxBytes int, deep bool) bool {
 	switch {
 	case c.keys == none:
 	case c.level > 0:
-		half := r.gates[c.gate].half
+		half := r.halves[c.gate]
 		return r.list(out, half[0], maxBytes, deep) && r.list(out, half[1], maxBytes, deep)
 	default:
 		p := r.partOf(c)

@@ -158,9 +158,7 @@ func (r *replayer) page(t trees, old page, at proof.Prefix, changes []redone) (*
 		i, _ := tileAlong(tiles, at.Bits, c.bits)
 		tiles[i].keys, tiles[i].hash = count(c.bytes[0]), chain.Hash(c.bytes[1:])
 	}
-	for i := range tiles {
-		f.addTile(&tiles[i])
-	}
+	f.addTiles(tiles)
 	return r.owe(n, f.result().first)
 }
 

@@ -32,29 +32,46 @@ func removeAll(t *testing.T, fs vfs.FS, paths ...string) {
 	}
 }
 
+// bytesOfBucketsIn is what a block has under the prefixes of the buckets in one file.
+func bytesOfBucketsIn(t *testing.T, fs *vfs.MemFS, name string, b *modelBlock) (size int) {
+	s := openTiny(t, fs.CrashClone(vfs.CrashCloneCfg{}), 1<<20)
+	for _, each := range shardsOf(nil, s.versions.latest().root, proof.Prefix{}, proof.MaxPrefixBits) {
+		for i, bucket := range bucketsOf(nil, each.node, each.at) {
+			w := page(each.data).wantBucket(i)
+			if file, _ := s.disk.logs[extentLog].find(w.at); w.size > 0 && file.name == name {
+				size += len(b.chunk(bucket.at).Entries)
+			}
+		}
+	}
+	if size == 0 || size > len(b.chunk(proof.Prefix{}).Entries)/5 {
+		t.Fatalf("the file stands for %d bytes", size)
+	}
+	return size
+}
+
 func TestARepairGivesUpOnlyWhatIsLost(t *testing.T) {
 	sound, head := closedState(t)
 	extents := filesOf(t, sound, ".extents")
 	for name, c := range map[string]struct {
 		lost      []string
 		height    uint64
-		mostBytes int
+		wantBytes int
 	}{
-		"one manifest":             {[]string{"state/manifest"}, 30, 0},
-		"both manifests":           {[]string{"state/manifest", "state/manifest.spare"}, 30, 0},
-		"all pages":                {filesOf(t, sound, ".pages"), 30, 0},
-		"all pages and manifests":  {append(filesOf(t, sound, ".pages"), "state/manifest", "state/manifest.spare"), 30, 0},
-		"the mirror":               {filesOf(t, sound, ".mirror"), 30, 0},
-		"all history":              {filesOf(t, sound, ".history"), 35, 0},
-		"all values":               {filesOf(t, sound, ".values"), 35, 0},
-		"1,000 bytes or so of all": {extents[len(extents)-5:][:1], 30, 1000},
+		"one manifest":            {[]string{"state/manifest"}, 30, 0},
+		"both manifests":          {[]string{"state/manifest", "state/manifest.spare"}, 30, 0},
+		"all pages":               {filesOf(t, sound, ".pages"), 30, 0},
+		"all pages and manifests": {append(filesOf(t, sound, ".pages"), "state/manifest", "state/manifest.spare"), 30, 0},
+		"the mirror":              {filesOf(t, sound, ".mirror"), 30, 0},
+		"all history":             {filesOf(t, sound, ".history"), 35, 0},
+		"all values":              {filesOf(t, sound, ".values"), 35, 0},
+		"one file of extents":     {extents[len(extents)-5:][:1], 30, bytesOfBucketsIn(t, sound, extents[len(extents)-5], head.at(30))},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fs := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: seeded(1)})
 			removeAll(t, fs, c.lost...)
 			s := openTiny(t, fs, 1<<20)
 			missing, err := repair(t, s, head, c.height, false)
-			if must(t, errors.Join(err, s.Close())); missing > c.mostBytes || (missing == 0) != (c.mostBytes == 0) {
+			if must(t, errors.Join(err, s.Close())); missing != c.wantBytes {
 				t.Errorf("%d bytes were missing", missing)
 			}
 			s = openTiny(t, fs, 1<<20)

@@ -89,7 +89,7 @@ func (c *siblingCache) remember(from *circuit, bucket cell, depth uint8, p *path
 			s.sum = ^s.checksum()
 			return
 		}
-		half, side := from.gates[x.gate].half, p.side(int(depth+s.levels))
+		half, side := from.halves[x.gate], p.side(int(depth+s.levels))
 		if x, s.keys[s.levels] = half[side], half[1-side].keys; s.keys[s.levels] != none {
 			hashes[0], hashes = from.hashOf(half[1-side]), hashes[1:]
 		}

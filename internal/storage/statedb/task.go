@@ -435,13 +435,11 @@ func (w *worker) withLeaves(in *trees, n *node, edits []edit) *node {
 
 // describePage uses up the first of some groups. The new page, if there is one, is owed its buckets' hashes.
 func (w *worker) describePage(old, next page, buckets []touchedBucket, groups []touchedGroup) (timeline, []touchedGroup) {
-	f, tiles := w.newFold(), old.buckets()
-	for i := range tiles {
-		if len(buckets) == 0 || buckets[0].index != i {
-			f.addTile(&tiles[i])
-			continue
-		}
-		b := &buckets[0]
+	f, tiles, done := w.newFold(), old.buckets(), 0
+	for len(buckets) > 0 {
+		b, i := &buckets[0], buckets[0].index
+		f.addTiles(tiles[done:i])
+		done = i + 1
 		t := w.describeBucket(b, &tiles[i], groups[:b.touched])
 		buckets, groups, b.after = buckets[1:], groups[b.touched:], w.last(t)
 		if next != nil {
@@ -450,6 +448,7 @@ func (w *worker) describePage(old, next page, buckets []touchedBucket, groups []
 		}
 		f.add(t, tiles[i].depth)
 	}
+	f.addTiles(tiles[done:])
 	return f.result(), groups
 }
 
@@ -469,15 +468,14 @@ func (w *worker) describeBucket(b *touchedBucket, before *tile, groups []touched
 		w.undo.leaves = append(w.undo.leaves, *b.again)
 		return timeline{first: b.after}
 	}
-	f := w.newFold()
-	for i := range b.groups {
-		if t := &b.groups[i]; len(groups) == 0 || groups[0].index != i {
-			f.addTile(t)
-		} else {
-			f.add(w.describeGroup(&groups[0], t.depth, start), t.depth)
-			groups = groups[1:]
-		}
+	f, done := w.newFold(), 0
+	for i := range groups {
+		g, depth := &groups[i], b.groups[groups[i].index].depth
+		f.addTiles(b.groups[done:g.index])
+		f.add(w.describeGroup(g, depth, start), depth)
+		done = g.index + 1
 	}
+	f.addTiles(b.groups[done:])
 	if start == 0 {
 		return f.result()
 	}

@@ -171,7 +171,7 @@ func (r *reader) nearest(c cell, p *path, side int, through bool, siblings []cel
 		}
 		return &neighbour{key, value, siblings}
 	}
-	half, near := r.gates[c.gate].half, 1-side
+	half, near := r.halves[c.gate], 1-side
 	if through {
 		near = p.side(len(siblings))
 	}
@@ -215,7 +215,7 @@ func (r *reader) halvesOf(c cell) [2]cell {
 	if c = r.open(c); c.keys != many {
 		return [2]cell{}
 	}
-	return r.gates[c.gate].half
+	return r.halves[c.gate]
 }
 
 type exporter struct {

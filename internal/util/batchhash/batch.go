@@ -61,6 +61,25 @@ func (b *Batch) AddPair(digest *[32]byte, domain byte, left, right *[32]byte) {
 	q.push(digest, 2)
 }
 
+// Pair names three places in a list of hashes.
+type Pair struct{ Digest, Left, Right uint32 }
+
+// SumPairs is AddPair for many, and then Flush. No pair's digest may be another's half. It copies less.
+func (b *Batch) SumPairs(hashes [][32]byte, domain byte, pairs []Pair) {
+	for ; sixteenAtOnce && len(pairs) >= lanes; pairs = pairs[lanes:] {
+		highest := uint32(0)
+		for _, p := range pairs[:lanes] {
+			highest = max(highest, p.Digest, p.Left, p.Right)
+		}
+		_ = hashes[highest]
+		sumSixteenPairs(&hashes[0], (*[lanes]Pair)(pairs), uint32(domain))
+	}
+	for _, p := range pairs {
+		b.AddPair(&hashes[p.Digest], domain, &hashes[p.Left], &hashes[p.Right])
+	}
+	b.Flush()
+}
+
 // Flush writes every digest that is still owed.
 func (b *Batch) Flush() {
 	for i := range b.byBlocks {

@@ -9,8 +9,8 @@ import (
 
 var (
 	sideBySide = cpuid.CPU.Supports(cpuid.SHA, cpuid.SSSE3)
-	// Processors from before VBMI slow their whole core down for 512-bit work.
-	sixteenAtOnce = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI
+	// Processors from before VBMI2 slow their whole core down for 512-bit work.
+	sixteenAtOnce = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2
 )
 
 // sumLanes hashes at least the first n messages, each padded to so many blocks.
@@ -29,3 +29,6 @@ func sumSixteen(digests *[lanes][32]byte, messages *[lanes][maxBlocks * 64]byte,
 
 //go:noescape
 func sumTwo(digests *[2][32]byte, messages *[2][maxBlocks * 64]byte, blocks int)
+
+//go:noescape
+func sumSixteenPairs(hashes *[32]byte, pairs *[lanes]Pair, domain uint32)

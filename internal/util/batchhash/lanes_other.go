@@ -2,8 +2,12 @@
 
 package batchhash
 
-const sideBySide = false
+const sideBySide, sixteenAtOnce = false, false
 
 func sumLanes(*[lanes][32]byte, *[lanes][maxBlocks * 64]byte, int, int) {
 	panic("batchhash: nothing is queued on this architecture")
+}
+
+func sumSixteenPairs(*[32]byte, *[lanes]Pair, uint32) {
+	panic("batchhash: this architecture has no AVX-512")
 }

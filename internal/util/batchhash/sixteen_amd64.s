@@ -57,26 +57,24 @@
 #define START(i, x)  VPBROADCASTD initial<>+(i*4)(SB), x
 #define EACH(DO)     DO(0, Z0); DO(1, Z1); DO(2, Z2); DO(3, Z3); DO(4, Z4); DO(5, Z5); DO(6, Z6); DO(7, Z7)
 
-// func sumSixteen(digests *[16][32]byte, messages *[16][192]byte, blocks int)
-TEXT ·sumSixteen(SB), NOSPLIT, $0-24
-	MOVQ            digests+0(FP), DI
-	MOVQ            messages+8(FP), SI
-	MOVQ            blocks+16(FP), CX
-	VMOVDQU32       zipLow<>(SB), LOW
-	VMOVDQU32       zipHigh<>(SB), HIGH
-	VBROADCASTI32X4 byteSwap<>(SB), SWAP
-	EACH(START)
-
-block:
-	EACH(SAVE)
-	LOAD(0, Z16); LOAD(1, Z17); LOAD(2, Z18); LOAD(3, Z19)
-	LOAD(4, Z20); LOAD(5, Z21); LOAD(6, Z22); LOAD(7, Z23)
-	LOAD(8, Z24); LOAD(9, Z25); LOAD(10, Z26); LOAD(11, Z27)
-	LOAD(12, Z28); LOAD(13, Z29); LOAD(14, Z30); LOAD(15, Z31)
-	ZIP(Z16, Z24); ZIP(Z17, Z25); ZIP(Z18, Z26); ZIP(Z19, Z27); ZIP(Z20, Z28); ZIP(Z21, Z29); ZIP(Z22, Z30); ZIP(Z23, Z31)
-	ZIP(Z16, Z20); ZIP(Z17, Z21); ZIP(Z18, Z22); ZIP(Z19, Z23); ZIP(Z24, Z28); ZIP(Z25, Z29); ZIP(Z26, Z30); ZIP(Z27, Z31)
-	ZIP(Z16, Z18); ZIP(Z17, Z19); ZIP(Z20, Z22); ZIP(Z21, Z23); ZIP(Z24, Z26); ZIP(Z25, Z27); ZIP(Z28, Z30); ZIP(Z29, Z31)
+#define TRANSPOSE_WORDS \
+	ZIP(Z16, Z24); ZIP(Z17, Z25); ZIP(Z18, Z26); ZIP(Z19, Z27); ZIP(Z20, Z28); ZIP(Z21, Z29); ZIP(Z22, Z30); ZIP(Z23, Z31); \
+	ZIP(Z16, Z20); ZIP(Z17, Z21); ZIP(Z18, Z22); ZIP(Z19, Z23); ZIP(Z24, Z28); ZIP(Z25, Z29); ZIP(Z26, Z30); ZIP(Z27, Z31); \
+	ZIP(Z16, Z18); ZIP(Z17, Z19); ZIP(Z20, Z22); ZIP(Z21, Z23); ZIP(Z24, Z26); ZIP(Z25, Z27); ZIP(Z28, Z30); ZIP(Z29, Z31); \
 	ZIP(Z16, Z17); ZIP(Z18, Z19); ZIP(Z20, Z21); ZIP(Z22, Z23); ZIP(Z24, Z25); ZIP(Z26, Z27); ZIP(Z28, Z29); ZIP(Z30, Z31)
+
+#define TRANSPOSE_DIGESTS \
+	ZIP(Z0, Z4); ZIP(Z1, Z5); ZIP(Z2, Z6); ZIP(Z3, Z7); \
+	ZIP(Z0, Z2); ZIP(Z1, Z3); ZIP(Z4, Z6); ZIP(Z5, Z7); \
+	ZIP(Z0, Z1); ZIP(Z2, Z3); ZIP(Z4, Z5); ZIP(Z6, Z7)
+
+#define CONSTANTS \
+	VMOVDQU32       zipLow<>(SB), LOW;   \
+	VMOVDQU32       zipHigh<>(SB), HIGH; \
+	VBROADCASTI32X4 byteSwap<>(SB), SWAP
+
+// compress does the 64 rounds of one block. It uses R8 and DX.
+TEXT compress<>(SB), NOSPLIT, $0
 	LEAQ ·rounds(SB), R8
 	MOVQ $3, DX
 
@@ -117,15 +115,88 @@ sixteen:
 	ROUND(Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z29, 52)
 	ROUND(Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z30, 56)
 	ROUND(Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z31, 60)
+	RET
+
+// func sumSixteen(digests *[16][32]byte, messages *[16][192]byte, blocks int)
+TEXT ·sumSixteen(SB), NOSPLIT, $0-24
+	MOVQ            digests+0(FP), DI
+	MOVQ            messages+8(FP), SI
+	MOVQ            blocks+16(FP), CX
+	CONSTANTS
+	EACH(START)
+
+block:
+	EACH(SAVE)
+	LOAD(0, Z16); LOAD(1, Z17); LOAD(2, Z18); LOAD(3, Z19)
+	LOAD(4, Z20); LOAD(5, Z21); LOAD(6, Z22); LOAD(7, Z23)
+	LOAD(8, Z24); LOAD(9, Z25); LOAD(10, Z26); LOAD(11, Z27)
+	LOAD(12, Z28); LOAD(13, Z29); LOAD(14, Z30); LOAD(15, Z31)
+	TRANSPOSE_WORDS
+	CALL compress<>(SB)
 	EACH(CARRY)
 	ADDQ $64, SI
 	DECQ CX
 	JNZ  block
 
-	ZIP(Z0, Z4); ZIP(Z1, Z5); ZIP(Z2, Z6); ZIP(Z3, Z7)
-	ZIP(Z0, Z2); ZIP(Z1, Z3); ZIP(Z4, Z6); ZIP(Z5, Z7)
-	ZIP(Z0, Z1); ZIP(Z2, Z3); ZIP(Z4, Z5); ZIP(Z6, Z7)
+	TRANSPOSE_DIGESTS
 	EACH(FINISH)
+	VZEROUPPER
+	RET
+
+// AT leaves in AX the offset of the hash that one of a Pair's three fields names.
+#define AT(lane, field) MOVL (lane*12+field*4)(SI), AX; SHLQ $5, AX
+
+#define GATHER(lane, low, w) \
+	AT(lane, 1); VMOVDQU32 (BX)(AX*1), low;            \
+	AT(lane, 2); VINSERTI64X4 $1, (BX)(AX*1), w, w; \
+	VPSHUFB SWAP, w, w
+
+// SHIFT moves a word of the message along by the domain's byte.
+#define SHIFT(before, w) VPSHRDD $8, before, w, w
+#define ZERO(w)          VPXORD w, w, w
+
+#define SCATTER(i, low, x) \
+	VPSHUFB SWAP, x, x;                     \
+	AT((2*i), 0); VMOVDQU low, (BX)(AX*1); \
+	AT((2*i+1), 0); VEXTRACTI64X4 $1, x, (BX)(AX*1)
+
+// func sumSixteenPairs(hashes *[32]byte, pairs *[16]Pair, domain uint32)
+TEXT ·sumSixteenPairs(SB), 0, $576-20
+	MOVQ hashes+0(FP), BX
+	MOVQ pairs+8(FP), SI
+	LEAQ 63(SP), DI
+	ANDQ $-64, DI
+	CONSTANTS
+	EACH(START)
+	EACH(SAVE)
+	GATHER(0, Y16, Z16); GATHER(1, Y17, Z17); GATHER(2, Y18, Z18); GATHER(3, Y19, Z19)
+	GATHER(4, Y20, Z20); GATHER(5, Y21, Z21); GATHER(6, Y22, Z22); GATHER(7, Y23, Z23)
+	GATHER(8, Y24, Z24); GATHER(9, Y25, Z25); GATHER(10, Y26, Z26); GATHER(11, Y27, Z27)
+	GATHER(12, Y28, Z28); GATHER(13, Y29, Z29); GATHER(14, Y30, Z30); GATHER(15, Y31, Z31)
+	TRANSPOSE_WORDS
+	VPSLLD       $24, Z31, Z15 // the last byte begins the second block
+	MOVL         domain+16(FP), AX
+	VPBROADCASTD AX, Z11
+	SHIFT(Z30, Z31); SHIFT(Z29, Z30); SHIFT(Z28, Z29); SHIFT(Z27, Z28)
+	SHIFT(Z26, Z27); SHIFT(Z25, Z26); SHIFT(Z24, Z25); SHIFT(Z23, Z24)
+	SHIFT(Z22, Z23); SHIFT(Z21, Z22); SHIFT(Z20, Z21); SHIFT(Z19, Z20)
+	SHIFT(Z18, Z19); SHIFT(Z17, Z18); SHIFT(Z16, Z17); SHIFT(Z11, Z16)
+	CALL compress<>(SB)
+	EACH(CARRY)
+	EACH(SAVE)
+
+	MOVL         $0x800000, AX
+	VPBROADCASTD AX, Z16
+	VPORD        Z15, Z16, Z16
+	ZERO(Z17); ZERO(Z18); ZERO(Z19); ZERO(Z20); ZERO(Z21); ZERO(Z22); ZERO(Z23)
+	ZERO(Z24); ZERO(Z25); ZERO(Z26); ZERO(Z27); ZERO(Z28); ZERO(Z29); ZERO(Z30)
+	MOVL         $(65*8), AX
+	VPBROADCASTD AX, Z31
+	CALL         compress<>(SB)
+	EACH(CARRY)
+	TRANSPOSE_DIGESTS
+	SCATTER(0, Y0, Z0); SCATTER(1, Y1, Z1); SCATTER(2, Y2, Z2); SCATTER(3, Y3, Z3)
+	SCATTER(4, Y4, Z4); SCATTER(5, Y5, Z5); SCATTER(6, Y6, Z6); SCATTER(7, Y7, Z7)
 	VZEROUPPER
 	RET
 
