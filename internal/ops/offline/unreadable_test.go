@@ -47,7 +47,7 @@ func TestAnImportThatMeetsABadSectorOfTheStateNamesTheDisksError(t *testing.T) {
 	must(t, d.Close())
 	var failing atomic.Bool
 	d = open(t, errorfs.Wrap(d.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".values") {
+		if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, "state/0") {
 			return syscall.EIO
 		}
 		return nil

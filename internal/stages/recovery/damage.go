@@ -184,18 +184,41 @@ func (s *search) asideAbove(height uint64) *chain.Header {
 // and the node finishes it. One that cannot be read at a final block is kept at its head, which must then become final.
 func SalvageOffline(ctx context.Context, store storage.Store, st *storage.OnDisk, genesis *chain.Header, p blockstore.Progress) error {
 	s := search{store: store, state: st, genesis: genesis, progress: p}
-	height := st.Head().Height
-	if imported, importing := st.Importing(); importing {
-		height = imported.Highest
-	} else if at, whole, err := s.salvageBlock(); err != nil {
-		return err
-	} else if at != nil && whole {
-		height = at.Height
-	} else if whole {
-		return st.Reset()
+	imported, importing := st.Importing()
+	height := imported.Highest
+	if !importing {
+		at, whole, err := s.salvageBlock()
+		switch {
+		case err != nil:
+			return err
+		case whole && at == nil:
+			return st.Reset()
+		case whole:
+			height = at.Height
+		default:
+			height = st.Head().Height
+		}
+		if err := s.recordChecked(height); err != nil {
+			return err
+		}
 	}
 	if _, err := st.Salvage(ctx, height, storage.DiffsDownFrom(store, p.Final[0], height, p.Kept.From)); err != nil {
 		return err
 	}
 	return st.CommitSalvage()
+}
+
+// recordChecked saves that the state has checked the roots up to a height, which it will no longer show as an import.
+func (s *search) recordChecked(height uint64) error {
+	p := s.progress
+	final := min(height, p.Final[0].Last)
+	if vouches, err := s.stateVouchesFor(final); !vouches || err != nil {
+		return err
+	}
+	if head := s.state.Head(); height == head.Height {
+		p.Checked = head
+	} else {
+		p.Applied = max(p.Applied, height)
+	}
+	return s.store.Commit(&blockstore.Batch{Progress: &p})
 }
