@@ -28,7 +28,7 @@ def db_after_crash(net, args):
     net.finalize(90)
     node.until(20, lambda s: s["finalized"]["height"] == 90)
     node.stop()
-    for pattern in (None, "state/*.tree", "state/checkpoint", "blocks/*.log", "blocks/MANIFEST"):
+    for pattern in (None, "state/*.extents", "state/*.values", "state/manifest", "blocks/*.log", "blocks/MANIFEST"):
         twin = copy_of(node, f"twin{len(net.nodes)}")
         if pattern and glob.glob(f"{twin.dir}/{pattern}"):
             spoil(largest(twin, pattern), "flips")
@@ -64,7 +64,7 @@ def state_files(net, args):
     at(node, tip)
     node.stop(signal.SIGTERM)
     keys = [k for k, _ in model.entries(tip.tree)]
-    for pattern, how in itertools.product(["checkpoint", "checkpoint.spare", "*.tree", "*.undo"], ["delete", "truncate", "flips"] * 2):
+    for pattern, how in itertools.product(["manifest", "manifest.spare", "*.extents", "*.values", "*.history", "*.pages", "*.mirror"], ["delete", "truncate", "flips"]):
         twin, what = copy_of(node, f"twin{len(net.nodes)}"), f"{how} {pattern}"
         spoil(path := largest(twin, "state/" + pattern), how)
         twin.start().until(30, bool)
@@ -76,7 +76,7 @@ def state_files(net, args):
             time.sleep(0.5)
         expect(all(answers) and twin.status()["base"]["height"] == 0, "P79 did not mend its state alone", what, twin.brief())
         twin.stop(signal.SIGTERM)
-        if "checkpoint" in pattern or how != "flips":  # a flipped bit may be in a record that is no longer needed
+        if "manifest" in pattern or how != "flips":  # a flipped bit may be in a record that is no longer needed
             expect(os.path.basename(path) in (log := twin.news()), "P13 the file was not named", what, log[-600:])
             expect(not (result := twin.db("check"))[0], "P13 P79 still damaged", what, result)
         twin.wipe()
@@ -90,8 +90,8 @@ def named_losses(net, args):
     node = Node(net, "n0", history="all").start()
     node.expect_tip("first")
     node.stop(signal.SIGTERM)
-    cases = itertools.product(["blocks/FORMAT", "blocks/MANIFEST", "blocks/*.log", "state/checkpoint", *RECORDS], ["deleted", "halved"])
-    for pattern, how in [*cases, ("state/*.tree", "deleted")]:
+    cases = itertools.product(["blocks/FORMAT", "blocks/MANIFEST", "blocks/*.log", "state/manifest", *RECORDS], ["deleted", "halved"])
+    for pattern, how in [*cases, ("state/*.values", "deleted"), ("state/*.pages", "deleted")]:
         twin = copy_of(node, f"twin{len(net.nodes)}")
         path = newest_log(twin) if pattern.endswith(".log") else largest(twin, pattern)
         os.remove(path) if how == "deleted" else os.truncate(path, os.path.getsize(path) // 2)
@@ -124,7 +124,7 @@ def spills(net, args):
 
 @scenario
 def both_checkpoints(net, args):
-    """A pruned node loses state/checkpoint and its spare. It must recover, and not by fetching its sound state again. This is a part of B58 (P13, P18)."""
+    """A pruned node loses state/manifest and its spare. It must recover, and not by fetching its sound state again (P13, P18)."""
     history(net, lambda: {b"k%d" % random.randrange(1 << 30): random.randbytes(500) for _ in range(400)}, 100)
     history(net, tick, 100)
     net.finalize()
@@ -132,7 +132,7 @@ def both_checkpoints(net, args):
     node = Node(net, "n0", checkpoint=net.final).start()
     node.expect_tip("first")
     node.stop(signal.SIGTERM)
-    shell(f"rm {node.dir}/state/checkpoint {node.dir}/state/checkpoint.spare")
+    shell(f"rm {node.dir}/state/manifest {node.dir}/state/manifest.spare")
     if node.start().expect_tip("P18 without either"):
         answer(node, net.keys[:500])
         expect(received(node) < 5e6, "P13 a sound state of 20 MB was fetched again", received(node))
@@ -148,7 +148,7 @@ def unmendable(net, args):
         for n in (node, peer):
             n.caught_up(live=False)
     node.stop(signal.SIGTERM)
-    for path in glob.glob(node.dir + "/state/*.tree"):
+    for path in glob.glob(node.dir + "/state/*.extents"):
         spoil(path, "flips")
     os.truncate(path, os.path.getsize(path) // 2)
     history(net, tick, 50)
@@ -187,7 +187,7 @@ def lose_a_file_below_a_header(net, copied):
     expect(node.start().caught_up(40), "P25 a sound node refuses for a header alone", node.brief())
     node.stop(signal.SIGTERM)
     node = copy_of(node, "copy") if copied else node
-    os.remove(node.dir + "/state/checkpoint")
+    os.remove(node.dir + "/state/manifest")
     expect(node.start().caught_up(45), "P25 P26 refuses at the tip for a header that nobody supplies", node.brief())
 
 
@@ -611,7 +611,7 @@ def hears_reorg(net, node, old, damage):
     time.sleep(1)
     assert heard and at(node, old, live=False)
     if damage:
-        for path in glob.glob(node.dir + "/state/*.tree") + glob.glob(node.dir + "/state/*.undo") * (damage == "empty"):
+        for path in [p for kind in ["extents", "values"] + ["history", "pages", "mirror"] * (damage == "empty") for p in glob.glob(f"{node.dir}/state/*.{kind}")]:
             spoil(path, damage)
         with contextlib.suppress(Refused):
             node.judge_all(old)

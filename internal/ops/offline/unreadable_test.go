@@ -5,7 +5,6 @@ import (
 	"errors"
 	"regexp"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -45,14 +44,12 @@ func TestAnImportThatMeetsABadSectorOfTheStateNamesTheDisksError(t *testing.T) {
 	d := open(t, vfs.NewMem())
 	wantImport(t, d, export(t, from, 1, 60), 60, "")
 	must(t, d.Close())
-	var failing atomic.Bool
 	d = open(t, errorfs.Wrap(d.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, "state/0") {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, "state/0") {
 			return syscall.EIO
 		}
 		return nil
 	})))
-	failing.Store(true)
 	if _, err := d.Import(t.Context(), bytes.NewReader(file)); !errors.Is(err, syscall.EIO) || !errors.Is(err, errNeedsNode) {
 		t.Fatal(err)
 	}
