@@ -19,7 +19,7 @@ const (
 )
 
 // withFinality reads at a block, and if that is api.Finalized, checks that what was read is final. It reads first and
-// asks for the certificate afterwards: a node keeps no state below finality, so in the other order a fast chain would always be ahead.
+// asks for the certificate afterwards: a node need keep no state below finality, so in the other order a fast chain would always be ahead.
 func withFinality[R any](ctx context.Context, v Verifier, at api.BlockID, read func(context.Context, api.BlockID) (R, error), headerOf func(R) *chain.Header) (none R, _ error) {
 	for try := 1; ; try++ {
 		result, err := read(ctx, at)

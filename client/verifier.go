@@ -116,7 +116,7 @@ func (v Verifier) signedValues(ctx context.Context, at api.BlockID, keys [][]byt
 	if err == nil {
 		err = v.checkHeader(header, at)
 	}
-	if err == nil && at.Height != nil { // no node has the state below finality
+	if err == nil && at.Height != nil { // a height does not say which branch, and a retired key may have signed any
 		err = v.checkKeyInUse(header)
 	}
 	if err != nil {

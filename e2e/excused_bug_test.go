@@ -122,7 +122,7 @@ func TestBugSIGTERMAfterTheScrubHasFoundDamageExitsWithZero(t *testing.T) {
 	excusedGrow(t, keys, home, keys.Genesis.Block().Header, "value of block ", 1)
 	awaitStatus(t, home.Client, "the block", liveAt(1))
 	node.stop(syscall.SIGTERM)
-	trees, _ := filepath.Glob(filepath.Join(home.datadir, "state", "*.tree"))
+	trees, _ := filepath.Glob(filepath.Join(home.datadir, "state", "*"))
 	for _, path := range trees {
 		data, err := os.ReadFile(path)
 		check(t, err)

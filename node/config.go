@@ -113,6 +113,10 @@ type Config struct {
 	Checkpoint *chain.Ref
 	// History is how many recent blocks to keep, or AllHistory.
 	History uint64
+	// StateHistory is how many blocks below the finalized one the state can be read and proved at. It is
+	// off because each takes disk: see docs/storage.md. Turn it on for callers that read the past.
+	// See journal/swept-state.md.
+	StateHistory uint64
 	// MaxHeadAge is the age at which the head counts as stale.
 	MaxHeadAge time.Duration
 	// AllowStaleStart lets the node go live on a chain that has stopped. Its answers are stale until it has a proof.

@@ -169,7 +169,7 @@ func (n *Node) openDisk(policies *core.Config, locked func() error) error {
 	}
 	tree, err := storage.OpenStateContext(n.ctx, statedb.Options{
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, StateDir), Genesis: genesis,
-		MemoryBytes: cfg.stateBytes(), Workers: cfg.Cores, Log: cfg.Log,
+		MemoryBytes: cfg.stateBytes(), PageCacheBytes: cfg.pageCacheBytes(systemBytes()), Workers: cfg.Cores, Log: cfg.Log,
 	})
 	if err != nil {
 		return err

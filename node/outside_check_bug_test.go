@@ -235,7 +235,7 @@ func TestBugStoppingAfterTheScrubFoundDamageIsAFailure(t *testing.T) {
 	n := run(t, cfg)
 	newOutsideChain(t, n).growTo(30)
 	n.Close()
-	tree, size := outsideLargest(t, cfg.DataDir, StateDir, "*.tree")
+	tree, size := outsideLargest(t, cfg.DataDir, StateDir, "*.values")
 	if err := os.WriteFile(tree, make([]byte, size), 0o644); err != nil {
 		t.Fatal(err)
 	}

@@ -15,13 +15,15 @@ import (
 	"github.com/tessel-network/tessel/internal/util/textfile"
 )
 
-// The state gets five eighths of the memory budget, as its pages save a read for each
-// write and a larger window makes replay faster. The blocks on their way to it get an
-// eighth. Connections may hold another, which they reach only under attack. The rest
-// is for garbage that awaits collection.
-func (c *Config) stateBytes() int   { return c.MemoryBytes / 8 * 5 }
-func (c *Config) payloadBytes() int { return c.MemoryBytes / 8 }
-func (c *Config) peerBytes() int    { return c.MemoryBytes / 8 }
+// The blocks on their way to the state get an eighth of the memory budget, up to maxShareBytes. Connections may hold
+// as much, which they reach only under attack. An eighth is for garbage that awaits collection. The
+// state gets the rest, as the more writes can wait in memory, the less it rewrites on disk.
+func (c *Config) stateBytes() int   { return c.MemoryBytes/8*7 - c.payloadBytes() - c.peerBytes() }
+func (c *Config) payloadBytes() int { return min(c.MemoryBytes/8, maxShareBytes) }
+func (c *Config) peerBytes() int    { return min(c.MemoryBytes/8, maxShareBytes) }
+
+// maxShareBytes is some 500 full blocks.
+const maxShareBytes = 512 << 20
 
 const (
 	// bytesPerWindowHeader allows for four windows of rivals and one of the chain, at about 0.7 KiB a header.
@@ -46,7 +48,7 @@ func (c *Config) policies() (core.Config, error) {
 		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet, MaxPeers: c.MaxPeers},
 		Stages: stages.Config{Genesis: c.Genesis, MaxHeadAge: c.MaxHeadAge, AllowStaleStart: c.AllowStaleStart,
 			Rule: c.Rule, RuleName: c.RuleName, MemoryBytes: c.payloadBytes(), WindowHeaders: c.windowHeaders(), Readers: 2 * c.Cores, ReaderTimeout: readerTimeout,
-			ScrubBytesPerSecond: stages.ScrubBytesPerSecond, ForkTime: stages.ForkTime},
+			ScrubBytesPerSecond: stages.ScrubBytesPerSecond, ForkTime: stages.ForkTime, StateHistory: c.StateHistory},
 		UploadBytesPerSecond: c.UploadBytesPerSecond,
 		Cores:                c.Cores,
 		Log:                  c.Log,

@@ -84,6 +84,20 @@ func (c *Config) fitMemory(allowed uint64) (heapBytes int64) {
 	return int64(min(c.MemoryBytes+heapMarginBytes, int(allowed)/5*4))
 }
 
+// systemBytes is the memory of the container, or else of the machine. It is zero if there is no way to know.
+func systemBytes() uint64 {
+	bytes, _ := memlimit.FromSystem()
+	if allowed, err := memlimit.FromCgroup(); err == nil && allowed > 0 {
+		bytes = min(allowed, cmp.Or(bytes, allowed))
+	}
+	return bytes
+}
+
+// pageCacheBytes is what a system of some size has left to cache the state's files, or zero if its size is unknown.
+func (c *Config) pageCacheBytes(system uint64) int64 {
+	return max(int64(system)-int64(c.MemoryBytes), int64(system)/8)
+}
+
 // heapRoom sets how far the heap may grow, by whether the node is live.
 type heapRoom struct{ live bool }
 

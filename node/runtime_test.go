@@ -29,3 +29,13 @@ func TestAFullTreeOfHeadersFitsInASmallBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestThePageCacheIsWhatTheBudgetLeavesOfTheSystem(t *testing.T) {
+	const mib = 1 << 20
+	cfg := Config{MemoryBytes: 1024 * mib}
+	for system, want := range map[uint64]int64{0: 0, 800: 100, 1536: 512, 16384: 15360} {
+		if got := cfg.pageCacheBytes(system * mib); got != want*mib {
+			t.Errorf("a system of %d MiB leaves %d", system, got/mib)
+		}
+	}
+}

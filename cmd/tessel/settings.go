@@ -53,9 +53,10 @@ type settings struct {
 	Genesis string `group:"Chain" type:"path" placeholder:"FILE" help:"The chain's genesis file. Required."`
 	Datadir string `group:"Chain" type:"path" default:"${datadir}" placeholder:"DIR" help:"Where to keep blocks, state and the node's identity (default ${default})."`
 	// Off by default: see node.Config.Checkpoint and journal/returning-nodes.md.
-	Checkpoint checkpoint    `group:"Chain" placeholder:"HEIGHT:HASH" help:"A block known to be final. A new node fetches the state there instead of replaying from genesis."`
-	History    history       `group:"Chain" default:"${history}" placeholder:"all|BLOCKS" help:"How many recent blocks to keep; all makes an archive (default ${default}, a day)."`
-	MaxHeadAge time.Duration `group:"Chain" default:"${max_head_age}" help:"The age at which the head counts as stale."`
+	Checkpoint   checkpoint    `group:"Chain" placeholder:"HEIGHT:HASH" help:"A block known to be final. A new node fetches the state there instead of replaying from genesis."`
+	History      history       `group:"Chain" default:"${history}" placeholder:"all|BLOCKS" help:"How many recent blocks to keep; all makes an archive (default ${default}, a day)."`
+	StateHistory uint64        `group:"Chain" placeholder:"BLOCKS" help:"Also answer reads and proofs at so many blocks below the finalized one. A full block takes about 1.8 MB of disk."`
+	MaxHeadAge   time.Duration `group:"Chain" default:"${max_head_age}" help:"The age at which the head counts as stale."`
 	// Off by default: see node.Config.AllowStaleStart and journal/liveness.md.
 	AllowStaleStart bool     `group:"Chain" help:"Answer queries without waiting for a fresh block, for a chain that has stopped."`
 	Memory          byteSize `group:"Chain" default:"${memory}" placeholder:"SIZE" help:"Budget for caches and for catching up (default ${default})."`
@@ -127,6 +128,7 @@ func (s *settings) nodeConfig() (node.Config, error) {
 		DataDir:              s.Datadir,
 		Checkpoint:           s.Checkpoint.block,
 		History:              uint64(s.History),
+		StateHistory:         s.StateHistory,
 		MaxHeadAge:           s.MaxHeadAge,
 		AllowStaleStart:      s.AllowStaleStart,
 		MemoryBytes:          int(s.Memory),

@@ -29,7 +29,7 @@ func (n *node) startsCutShort() (cuts []*vfs.MemFS) {
 
 func TestAStartThatIsCutShortDoesNotLoseTheRecordOfTheFormerHead(t *testing.T) {
 	t.Parallel()
-	for _, lost := range []string{"blocks/FORMAT", "state/checkpoint", "state/checkpoint.spare"} {
+	for _, lost := range []string{"blocks/FORMAT", "state/manifest", "state/manifest.spare"} {
 		n, tip, _ := stopped(t, 3, 8)
 		n.cutPowerAndLose(lost)
 		for i, disk := range n.startsCutShort() {

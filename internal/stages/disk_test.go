@@ -18,9 +18,9 @@ import (
 
 func TestAStateThatIsEmptiedAtTheStartSaysWhichFileWasAtFault(t *testing.T) {
 	for name, damage := range map[string]func(vfs.FS) error{
-		"lost": func(fs vfs.FS) error { return fs.Remove("state/checkpoint") },
+		"lost": func(fs vfs.FS) error { return fs.Remove("state/manifest") },
 		"corrupt": func(fs vfs.FS) error {
-			file, err := fs.OpenReadWrite("state/checkpoint", vfs.WriteCategoryUnspecified)
+			file, err := fs.OpenReadWrite("state/manifest", vfs.WriteCategoryUnspecified)
 			if err != nil {
 				return err
 			}
@@ -33,16 +33,17 @@ func TestAStateThatIsEmptiedAtTheStartSaysWhichFileWasAtFault(t *testing.T) {
 			n := start(t, w, stages.Config{})
 			n.push(w.grow(w.genesis, 3).after(0)...)
 			n.stop()
-			if err := errors.Join(damage(n.fs), n.fs.Remove("state/checkpoint.spare")); err != nil {
+			if err := errors.Join(damage(n.fs), n.fs.Remove("state/manifest.spare")); err != nil {
 				t.Fatal(err)
 			}
+			n.lose(append(n.filesEndingIn("state", ".pages"), n.filesEndingIn("state", ".mirror")...)...) // which have copies of it
 			var log bytes.Buffer
 			d, err := storage.OpenState(statedb.Options{FS: n.fs, Dir: "state", Genesis: w.genesis.ref(), Log: slog.New(slog.NewTextHandler(&log, nil))})
 			if err != nil {
 				t.Fatal(err)
 			}
 			defer d.Close()
-			if d.Head() != w.genesis.ref() || !strings.Contains(log.String(), "level=ERROR") || !strings.Contains(log.String(), "state/checkpoint") {
+			if d.Head() != w.genesis.ref() || !strings.Contains(log.String(), "level=ERROR") || !strings.Contains(log.String(), "state/manifest") {
 				t.Fatalf("the state is at %s, and the log says %q", d.Head(), log.String())
 			}
 		})

@@ -7,7 +7,7 @@ import (
 )
 
 func TestDamageThatAStartFindsIsCounted(t *testing.T) {
-	for _, lost := range [][2]string{{"state", ".tree"}, {"state", "checkpoint"}, {"blocks", "MANIFEST"}} {
+	for _, lost := range [][2]string{{"state", ".values"}, {"state", ".pages"}, {"state", "manifest"}, {"blocks", "MANIFEST"}} {
 		_, n, _ := following(t, 12)
 		n.stop()
 		for _, path := range n.filesEndingIn(lost[0], lost[1]) {

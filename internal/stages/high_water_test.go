@@ -334,9 +334,9 @@ func TestAfterAnyOneLossAStaleStartAnswersOnceItHasRegainedItsHead(t *testing.T)
 			n.cutPowerAndLose(expand(headRecord)[0])
 			n.putBack(older, expand(headRecord)[0])
 		},
-		"a file of the store":           func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("blocks/FORMAT") },
-		"a file of the state":           func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("state/checkpoint") },
-		"both checkpoints of the state": func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("state/checkpoint", "state/checkpoint.spare") },
+		"a file of the store":         func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("blocks/FORMAT") },
+		"a file of the state":         func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("state/manifest") },
+		"both manifests of the state": func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("state/manifest", "state/manifest.spare") },
 		"what only a replay reads of the state": func(n *node, tip *block, _ vfs.FS) {
 			n.cutPowerAndLose()
 			for _, value := range tip.at(3).state {

@@ -288,7 +288,7 @@ func TestHarmedNodesAmidReorgsComeBackWithoutANewBlock(t *testing.T) {
 				n.fs = c.fs
 				logs := n.filesEndingIn("blocks", ".log")
 				slices.Sort(logs)
-				losses := append(logs, "blocks", "blocks", "state", "blocks/FORMAT", "blocks/MANIFEST", "state/checkpoint", expand(headRecord)[step%2])
+				losses := append(logs, "blocks", "blocks", "state", "blocks/FORMAT", "blocks/MANIFEST", "state/manifest", expand(headRecord)[step%2])
 				n.cutPowerAndLose(losses[rng.IntN(len(losses))])
 				n.mustBoot()
 				n.mustNotAnswerBelow(n.world.blocks[c.head.Ref()])

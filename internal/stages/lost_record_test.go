@@ -56,7 +56,7 @@ func TestANodeWithNoRecordNeedsOnlyAProofEvenIfItsBlockComesLate(t *testing.T) {
 		for delay, stale := range map[time.Duration]bool{0: false, 4 * time.Second: true} {
 			n, tip, _ := stopped(t, 3, 8)
 			n.config.AllowStaleStart, n.config.MaxHeadAge = staleStart, 3*time.Second
-			n.cutPowerAndLose(headRecord, "state/checkpoint")
+			n.cutPowerAndLose(headRecord, "state/manifest")
 			n.mustBoot()
 			n.signer.dropsNonces = true
 			next := n.world.grow(tip, 1)
@@ -94,9 +94,9 @@ var olderRecords = map[string]func(n *node, older *vfs.MemFS){
 	"the blocks are as old":          olderBlocksAnd(func(*node, vfs.FS) {}),
 	"and have lost their manifest":   olderBlocksAnd(func(n *node, _ vfs.FS) { n.lose("blocks/MANIFEST", "blocks/FORMAT") }),
 	"and a log has lost its name":    olderBlocksAnd(func(n *node, _ vfs.FS) { _ = n.fs.Rename(n.newestLog(), "blocks/#12") }),
-	"and the state must be emptied":  olderBlocksAnd(func(n *node, _ vfs.FS) { n.lose(n.filesEndingIn("state", ".tree")...) }),
-	"and the state can be repaired":  olderBlocksAnd(func(n *node, _ vfs.FS) { n.lose("state/checkpoint") }),
-	"and so is one checkpoint":       olderBlocksAnd(func(n *node, older vfs.FS) { n.putBack(older, "state/checkpoint") }),
+	"and the state must be emptied":  olderBlocksAnd(func(n *node, _ vfs.FS) { n.lose(n.logsOfState()...) }),
+	"and the state can be repaired":  olderBlocksAnd(func(n *node, _ vfs.FS) { n.lose("state/manifest") }),
+	"and so is one manifest":         olderBlocksAnd(func(n *node, older vfs.FS) { n.putBack(older, "state/manifest") }),
 }
 
 func olderBlocksAnd(harm func(n *node, older vfs.FS)) func(*node, *vfs.MemFS) {
@@ -286,7 +286,7 @@ func TestACopyFromBeforeADeepReorgTakesNoAnswerBack(t *testing.T) {
 	n.pour(long.after(0))
 	flush(n)
 	n.moveToACopy() // which may be from before a reorg to the rival
-	n.cutPowerAndLose("state/checkpoint")
+	n.cutPowerAndLose("state/manifest")
 	n.withheld[rival.ref()] = true
 	n.config.AllowStaleStart = false
 	n.mustBoot()
@@ -317,4 +317,13 @@ func TestAClockThatIsBehindTakesNoAnswerBackIfOnlyALiarIsHeard(t *testing.T) {
 		n.pass(b.sinceEpoch() - n.now.Sub(epoch))
 		n.announceFinal(b)
 	}
+}
+
+// logsOfState lists all of its files but the manifests.
+func (n *node) logsOfState() []string {
+	logs := slices.DeleteFunc(n.filesEndingIn("state", ""), func(path string) bool { return strings.Contains(path, "manifest") })
+	if len(logs) == 0 {
+		n.t.Fatal("the state has no logs")
+	}
+	return logs
 }

@@ -17,14 +17,14 @@ type mixedDisk func(t *testing.T) (n *node, recorded, former *block)
 
 var mixedDisks = map[string]mixedDisk{
 	"the state is on a shorter branch that is heavier": onAShorterBranch(func(n *node, _ vfs.FS) { n.lose(n.newestLog()) }),
-	"and the blocks and the spare checkpoint are older": onAShorterBranch(func(n *node, older vfs.FS) {
+	"and the blocks and the spare manifest are older": onAShorterBranch(func(n *node, older vfs.FS) {
 		n.lose("blocks")
 		n.putBack(older, "blocks")
-		n.putBack(older, "state/checkpoint.spare")
+		n.putBack(older, "state/manifest.spare")
 	}),
 	"and it must be emptied": onAShorterBranch(func(n *node, older vfs.FS) {
-		n.lose(append(n.filesEndingIn("state", ".tree"), "blocks")...)
-		n.putBack(older, "state/checkpoint.spare")
+		n.lose(append(n.logsOfState(), "blocks")...)
+		n.putBack(older, "state/manifest.spare")
 	}),
 	"the state is final": func(t *testing.T) (*node, *block, *block) {
 		n, tip, older := stopped(t, 20, 24)

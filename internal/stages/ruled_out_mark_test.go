@@ -79,7 +79,7 @@ func TestACopyIsTheNodesOwnFromItsFirstAnswer(t *testing.T) {
 			t.Fatal(n.Status().Reason)
 		}
 	}
-	n.cutPowerAndLose("state/checkpoint")
+	n.cutPowerAndLose("state/manifest")
 	n.mustBoot()
 	n.wantHead(tip)
 	n.wantMode(stages.Live)

@@ -128,9 +128,10 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.liveness = liveness.New(s.loop, s.tree, s.head, s.saver, s.finality, s.headers,
 		liveness.Config{Genesis: config.Genesis, MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart})
 	s.view = view.NewWriter(view.Config{Store: store, State: st, Genesis: genesis, Start: s.loop.Start, Now: env.Now, MaxHeadAge: config.MaxHeadAge, Timeout: config.ReaderTimeout,
-		Check: s.payloads.Check})
+		Check: s.payloads.Check, StateHistory: config.StateHistory})
 	s.applier = applier.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.headers, s.payloads, s.liveness, s.view, config.Readers)
 	s.applier.KeepForksFor(config.ForkTime)
+	s.applier.KeepHistory(config.StateHistory)
 	s.snapshot = snapshot.New(s.loop, store, st, s.tree, s.head, s.saver, s.finality, s.history, s.view, s.applier,
 		snapshot.Config{Genesis: s.genesis})
 	s.trunk = trunk.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.headers, s.liveness, s.view, s.applier)

@@ -25,6 +25,8 @@ type Config struct {
 	Checkpoint chain.Ref
 	// History is how many recent blocks are kept whole. Zero keeps all.
 	History uint64
+	// StateHistory is how many blocks below the finalized one the state can still be read at.
+	StateHistory uint64
 	// Slice is the older history that is kept as well; see SliceFor.
 	Slice      blockstore.Slice
 	MaxHeadAge time.Duration // default 60 s

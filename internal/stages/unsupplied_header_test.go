@@ -14,7 +14,7 @@ func TestAHeaderThatNobodySuppliesKeepsNoDamagedNodeRefusingOnAStoppedChain(t *t
 	n.withheld[invalid.ref()] = true
 	n.announce(invalid)
 	n.wantMode(stages.Live)
-	n.cutPowerAndLose("state/checkpoint")
+	n.cutPowerAndLose("state/manifest")
 	n.mustBoot()
 	n.announce(tip)
 	n.pass(time.Hour)
@@ -23,12 +23,12 @@ func TestAHeaderThatNobodySuppliesKeepsNoDamagedNodeRefusingOnAStoppedChain(t *t
 
 // The node needs no stale start for that, and follows every new block meanwhile.
 func TestAHeaderThatNobodySuppliesKeepsNoDamagedNodeRefusingOnARunningChain(t *testing.T) {
-	runningBesideAHeavyHeader(t, "state/checkpoint").wantMode(stages.Live)
+	runningBesideAHeavyHeader(t, "state/manifest").wantMode(stages.Live)
 }
 
 // Finality is stalled here.
 func TestAHeaderThatNobodySuppliesKeepsNoNodeRefusingThatHasLostItsRecord(t *testing.T) {
-	runningBesideAHeavyHeader(t, "state/checkpoint", headRecord).wantMode(stages.Live)
+	runningBesideAHeavyHeader(t, "state/manifest", headRecord).wantMode(stages.Live)
 }
 
 func TestAHeaderThatNobodySuppliesHoldsNoSoundNodeBackOnARunningChain(t *testing.T) {

@@ -44,7 +44,7 @@ func TestAYoungNodeThatLosesAllButItsStateIsNoNewOne(t *testing.T) {
 	t.Parallel()
 	for name, harm := range map[string]func(n *node){
 		"nothing is left of the store":  func(n *node) { n.lose("blocks") },
-		"the state has only its spare":  func(n *node) { n.lose("blocks", "state/checkpoint") },
+		"the state has only its spare":  func(n *node) { n.lose("blocks", "state/manifest") },
 		"the newest log is left, empty": func(n *node) { n.empty(n.newestLog()) },
 	} {
 		t.Run(name, func(t *testing.T) {

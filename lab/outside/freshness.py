@@ -30,7 +30,7 @@ def lose_the_last_blocks(node, logs):
 
 
 def lose_index(node):
-    shell(f"cd {node.dir} && rm -f state/checkpoint* blocks/MANIFEST blocks/*.page")
+    shell(f"cd {node.dir} && rm -f state/manifest* state/*.pages state/*.mirror blocks/MANIFEST blocks/*.page")
 
 
 def lose_records(node, files, older=None):
@@ -90,7 +90,7 @@ def late_block(net, args):
     stopped_at_100(net, node)
     prompt, late = twins = [copy_of(node, name) for name in ("prompt", "late")]
     for twin in twins:
-        lose_records(twin, [*RECORDS, "state/checkpoint"])
+        lose_records(twin, [*RECORDS, "state/manifest"])
         expect(twin.start(**only(net.source)).until(30, lambda s: awaits_proof(s) and s["peers"]["outbound"]), "rig: not waiting", twin.brief())
     time.sleep(2)  # for the nonces to reach the signer's node
     late.process.send_signal(signal.SIGSTOP)

@@ -54,6 +54,9 @@ def background(work, *args):
     return thread
 
 
+ENTRIES = "state/*.[ev]*"  # the files that hold keys and values: N.extents and N.values
+
+
 def spoil(path, how, rand=random):
     """Damages a file: "delete", "empty", "truncate", "lengthen", "flip" (one bit), "flips" (40) or "zero" (4 KiB)."""
     size = os.path.getsize(path)

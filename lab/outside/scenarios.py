@@ -2,7 +2,7 @@
 import contextlib, glob, itertools, json, os, random, re, shutil, signal, subprocess, time, urllib.request
 
 import model
-from rig import GONE, Node, Refused, background, counts, hexed, say, spoil, subscription, violation, violations
+from rig import ENTRIES, GONE, Node, Refused, background, counts, hexed, say, spoil, subscription, violation, violations
 
 SCENARIOS = {}
 
@@ -133,7 +133,7 @@ def damage(net, args):
             with contextlib.suppress(FileNotFoundError):
                 spoil(path, how)
         elif os.path.exists(node.dir + ".old"):
-            path = os.path.join(node.dir, kind := random.choice(["state", "blocks", "state/checkpoint", "blocks/MANIFEST"]))
+            path = os.path.join(node.dir, kind := random.choice(["state", "blocks", "state/manifest", "blocks/MANIFEST"]))
             with contextlib.suppress(FileNotFoundError):
                 shutil.rmtree(path) if "/" not in kind else None
                 os.replace(os.path.join(node.dir + ".old", kind), path)
@@ -385,7 +385,7 @@ def stale_tail(net, args):
             net.add({k: random.randbytes(3) for k in random.sample(keys, 2000)})
             node.expect_tip("writing")
     for _ in range(6):  # each kill leaves records behind the checkpoint's end, which the restart must not take for its own
-        saved = lambda: [os.path.getmtime(p) for p in glob.glob(node.dir + "/state/checkpoint")]
+        saved = lambda: [os.path.getmtime(p) for p in glob.glob(node.dir + "/state/manifest")]
         before = saved()
         while saved() == before:
             write(1)
@@ -393,7 +393,7 @@ def stale_tail(net, args):
         node.stop()
         node.start().expect_tip("after the kill")
     node.stop(signal.SIGTERM)
-    newest = max(glob.glob(node.dir + "/state/*.tree"))
+    newest = max(glob.glob(f"{node.dir}/{ENTRIES}"), key=os.path.getmtime)
     os.remove(newest)
     net.run(dict, 2)
     wrong, held = None, [k for k, _ in model.entries(net.tip.tree)]
@@ -515,7 +515,7 @@ def repair(net, args):
     make = mixed()
     history(net, make, 200)
     net.run(tick, 0.2)
-    patterns = ["state/checkpoint", "state/*.tree", "blocks/*.log", "blocks/*.page", "blocks/MANIFEST"]
+    patterns = ["state/manifest", ENTRIES, "state/*.pages", "blocks/*.log", "blocks/*.page", "blocks/MANIFEST"]
     for pattern, how in itertools.product(patterns, ["flips", "truncate", "delete"]):
         node = Node(net, f"n{len(net.nodes)}", history="all", checkpoint=net.final if how == "truncate" else None).start()
         what, base = f"{how} {pattern}, {node.flags}", node.expect_tip("fresh")["base"]["height"]
@@ -657,7 +657,7 @@ def flipped_server(net, args):
     net.finalize()
     server = Node(net, "server", allow_stale_start=True).start()
     address = server.expect_tip("server")["addresses"][0]
-    spoil(max(glob.glob(server.dir + "/state/*.tree"), key=os.path.getsize), "flips")
+    spoil(max(glob.glob(f"{server.dir}/{ENTRIES}"), key=os.path.getsize), "flips")
     node = Node(net, "n0", checkpoint=net.final, allow_stale_start=True, bootstrap=address, pin=address, hidden=True).start()
     node.expect_tip("from a peer that can mend itself", 30)
     if found := re.search(".*banned.*", node.news() + open(node.log).read()):
@@ -754,7 +754,7 @@ def scrub_stop(net, args):
     node = Node(net, "n0", allow_stale_start=True).start()
     node.expect_tip("first")
     node.stop(signal.SIGTERM)
-    spoil(max(glob.glob(node.dir + "/state/*.tree"), key=os.path.getsize), "flips")
+    spoil(max(glob.glob(f"{node.dir}/{ENTRIES}"), key=os.path.getsize), "flips")
     node.start()
     if not node.until(60, lambda s: "damaged" in node.news()):
         violation("P13 unreported")
@@ -859,7 +859,7 @@ def damaged_pruned(net, args):
         for n in (node, peer):
             n.caught_up(live=False)
     node.stop(signal.SIGTERM)
-    os.truncate(tree := max(glob.glob(node.dir + "/state/*.tree")), os.path.getsize(tree) - 1)
+    os.truncate(tree := max(glob.glob(f"{node.dir}/{ENTRIES}"), key=os.path.getmtime), os.path.getsize(tree) - 1)
     history(net, tick, 100)
     net.run(tick, 0.2)
     if not node.start(**only(peer)).caught_up(60):

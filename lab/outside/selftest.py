@@ -158,7 +158,7 @@ DOCTORINGS = [
     ("P58 dial outside --allow-net", lambda e: e["e"] == "end", lambda e: e.update(forbidden=1)),
     ("P12 valid block called invalid", lambda e: e["e"] == "memory" and e["node"] == "n1",
      lambda e: e.update(e="log", line=f'msg="the sequencer signed an invalid block" block=1:{ref(lambda b: b.height == 1)["hash"][2:10]} reason=x')),
-    ("P39 P41 at the best tip of a still chain", lambda e: e["e"] == "reach" and e["still"] and e["node"] == "source", lambda e: waiting(e, RECORDS[0], "state/checkpoint")),
+    ("P39 P41 at the best tip of a still chain", lambda e: e["e"] == "reach" and e["still"] and e["node"] == "source", lambda e: waiting(e, RECORDS[0], "state/manifest")),
     ("P40 P72 live below its former head after damage", lambda e: steady(e) and e["after"]["finalized"]["height"] > 200, lambda e: damaged(e, both(e, head=ref(lambda b: b.height == 100)))),
     ("P57 submission refused", lambda e: e["e"] == "submitted" and not e["reply"] and sound.block(e["hash"]).height < 100, lambda e: e.update(reply="rejected")),
     ("P57 ruled-out block accepted", lambda e: e["e"] == "submitted" and "ruled out" in e["reply"], lambda e: e.update(reply="")),

@@ -248,10 +248,11 @@ func (d *Data) run(ctx context.Context) (*runner, error) {
 	if p.Pardoned {
 		return nil, errors.New("a repair has left blocks to be judged again by the node's own rule, which this tool lacks; start the node once first")
 	}
-	r := &runner{}
+	r, final := &runner{}, min(p.Applied, d.state.Head().Height)
 	var err error
 	r.Stages, err = stages.New(&r.env, d.store, sparingState{d.state, d.progress()}, slog.New(slog.DiscardHandler), stages.Config{
 		Genesis: d.Genesis, Checkpoint: p.Checkpoint, Slice: p.Kept.Slice, UnfinalHeaders: uint64(d.windowHeaders), WindowHeaders: d.windowHeaders,
+		StateHistory: final - min(final, d.state.Oldest()), // a tool does not know the node's setting, so it keeps as much as it finds
 	})
 	if err != nil {
 		return nil, err

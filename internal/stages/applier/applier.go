@@ -53,19 +53,20 @@ type node = blocktree.Node
 // state leaves the head's chain only for a branch that has been validated and wins,
 // or because finality has ruled it out.
 type Applier struct {
-	loop     *loop.Loop
-	store    storage.Store
-	state    storage.State
-	tree     *blocktree.Tree
-	head     *blocktree.Head
-	saver    *saver.Saver
-	window   *window.Window
-	history  *history.History
-	headers  *headers.Stage
-	payloads *payloads.Stage
-	liveness *liveness.Monitor
-	view     *view.Writer
-	readers  int
+	loop         *loop.Loop
+	store        storage.Store
+	state        storage.State
+	tree         *blocktree.Tree
+	head         *blocktree.Head
+	saver        *saver.Saver
+	window       *window.Window
+	history      *history.History
+	headers      *headers.Stage
+	payloads     *payloads.Stage
+	liveness     *liveness.Monitor
+	view         *view.Writer
+	readers      int
+	stateHistory uint64
 
 	replayer   replayer
 	ceiling    ceiling
@@ -205,13 +206,20 @@ func (a *Applier) extend(target *node) {
 	a.move(path, a.forgettable(), cost, func() error { return a.state.Apply(a.loop.Context(), blocks) }, func() {})
 }
 
+// KeepHistory has the state stay readable for so many blocks below finality.
+func (a *Applier) KeepHistory(blocks uint64) { a.stateHistory = blocks }
+
+// oldestWanted is the lowest height at which the state must answer while another is final.
+func (a *Applier) oldestWanted(final uint64) uint64 { return final - min(final, a.stateHistory) }
+
 // forgettable is the height below which the state need not answer. A job can
 // start before this turn's finality is published, and readers still go by the last.
 func (a *Applier) forgettable() uint64 {
+	final := a.head.Final().Height
 	if p := a.view.Latest(); p != nil {
-		return min(p.Finalized.Height, a.head.Final().Height)
+		final = min(final, p.Finalized.Height)
 	}
-	return a.head.Final().Height
+	return a.oldestWanted(final)
 }
 
 // isSaved reports whether a block can be applied now, and is durable.

@@ -109,7 +109,7 @@ func (a *Applier) replayBatch(path []*node) {
 	}
 	blocks, cost := a.Blocks(path)
 	var plan statedb.Plan
-	a.move(path, last, cost, func() error {
+	a.move(path, min(last, a.oldestWanted(goal)), cost, func() error {
 		err := a.state.Apply(a.loop.Context(), blocks)
 		if last+blocktree.TipBlocks < goal {
 			plan = a.state.Plan(goal)

@@ -44,15 +44,16 @@ type Answer struct {
 // that have passed every check. It is safe for concurrent use, and its methods
 // may block on the disk.
 type View struct {
-	store      storage.Store
-	state      storage.State
-	genesis    *chain.Block
-	start      time.Time
-	now        func() time.Time
-	maxHeadAge time.Duration
-	recovered  chan struct{}
-	timeout    func() <-chan time.Time
-	check      func(*chain.Block) error
+	store        storage.Store
+	state        storage.State
+	genesis      *chain.Block
+	start        time.Time
+	now          func() time.Time
+	maxHeadAge   time.Duration
+	stateHistory uint64
+	recovered    chan struct{}
+	timeout      func() <-chan time.Time
+	check        func(*chain.Block) error
 
 	latest atomic.Pointer[Picture]
 	damage atomic.Pointer[error] // found by a reader, for the stages to repair
@@ -332,8 +333,8 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 	}
 }
 
-// withState finds a block from the finalized one to the head. If there is none, it
-// tells a block that finality has passed from one that may yet come.
+// withState finds a block from the oldest whose state is kept to the head. If there is
+// none, it tells a block that finality has passed from one that may yet come.
 func (v *View) withState(p *Picture, at Selector) (*chain.Header, error) {
 	if h := p.recentAt(at); h != nil {
 		return h, nil
@@ -346,10 +347,14 @@ func (v *View) withState(p *Picture, at Selector) (*chain.Header, error) {
 		}
 		height = &h.Height
 	}
-	if *height < p.Finalized.Height {
-		return nil, fmt.Errorf("%w: state is kept from the finalized block, %d", ErrPruned, p.Finalized.Height)
+	if oldest := p.Finalized.Height - min(p.Finalized.Height, v.stateHistory); *height < oldest {
+		from := "the finalized block,"
+		if v.stateHistory > 0 {
+			from = "block"
+		}
+		return nil, fmt.Errorf("%w: state is kept from %s %d", ErrPruned, from, oldest)
 	}
-	if !p.inTrunk(*height) {
+	if *height > p.Finalized.Height && !p.inTrunk(*height) {
 		return nil, ErrUnknown
 	}
 	h, err := v.header(p, Selector{Height: height})

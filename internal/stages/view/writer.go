@@ -34,6 +34,8 @@ type Config struct {
 	Start      time.Time
 	Now        func() time.Time
 	MaxHeadAge time.Duration
+	// StateHistory is how many blocks below the finalized one queries are answered at.
+	StateHistory uint64
 	// Timeout starts the timer until which a reader may wait for the next picture. If
 	// it is nil, none waits.
 	Timeout func() <-chan time.Time
@@ -52,7 +54,7 @@ type Writer struct {
 func NewWriter(c Config) *Writer {
 	return &Writer{view: &View{
 		store: c.Store, state: c.State, genesis: c.Genesis, start: c.Start, now: c.Now, maxHeadAge: c.MaxHeadAge, timeout: c.Timeout,
-		check: c.Check, recovered: make(chan struct{}),
+		check: c.Check, stateHistory: c.StateHistory, recovered: make(chan struct{}),
 	}}
 }
 

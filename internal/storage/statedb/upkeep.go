@@ -55,7 +55,11 @@ func repeat[T any](ctx context.Context, u *upkeep, wake <-chan T, job func(conte
 		case <-wake:
 		}
 		err := u.store.versions.note(job(ctx))
-		if err != nil && ctx.Err() == nil && !failing {
+		switch {
+		case err == nil || ctx.Err() != nil || failing:
+		case errors.Is(err, ErrCorrupt):
+			u.store.disk.log.Error("the state on disk is damaged; check the disk", "err", err)
+		default:
 			u.store.disk.log.Warn("upkeep of the state failed", "error", err)
 		}
 		failing = err != nil || failing && u.store.Damage() != nil
