@@ -18,10 +18,13 @@ const (
 )
 
 // treeBytes are for the head's nodes and pages.
-func (b budget) treeBytes() int64 { return b.bytes / 16 * 11 }
+func (b budget) treeBytes() int64 { return b.bytes / 4 * 3 }
+
+// mostTreeBytes leave the sweep time to catch up, before any pages are stored.
+func (b budget) mostTreeBytes() int64 { return b.versionBytes() }
 
 // recentBytes are for those and its recent ancestors together.
-func (b budget) recentBytes() int64 { return b.bytes / 16 * 12 }
+func (b budget) recentBytes() int64 { return b.treeBytes() + b.bytes/128 }
 
 // versionBytes are for all versions. The rest is for their garbage, the workers and three small caches.
 func (b budget) versionBytes() int64 { return b.bytes / 16 * 13 }

@@ -27,7 +27,12 @@ type heap struct {
 	// filled has a bit for each list that is not empty.
 	filled [longRun/64 + 1]uint64
 
-	liveUnits, newUnits int64 // at the last collection, and since
+	// collecting is held throughout a collection, which takes the runs in taken for live.
+	collecting sync.Mutex
+	marking    bool
+	taken      []run
+
+	liveUnits, newUnits int64 // when the last collection began, and since
 	liveBytes           atomic.Int64
 }
 
@@ -74,7 +79,7 @@ func (t trees) newNode(dataBytes int) *node {
 	return n
 }
 
-// stock is room for a few inner nodes, so that a task need not take the heap's lock for each. A collection voids it.
+// stock is room for a few inner nodes, so that a task need not take the heap's lock for each. The start of a collection voids it.
 type stock struct {
 	unit  uint32
 	bytes []byte
@@ -107,7 +112,9 @@ func (h *heap) take(least, most uint32) run {
 		}
 		if length := min(r.length, most); length >= least {
 			h.addFree(run{r.unit + length, r.length - length})
-			h.newUnits += int64(length)
+			if h.newUnits += int64(length); h.marking {
+				h.taken = append(h.taken, run{r.unit, length})
+			}
 			return run{r.unit, length}
 		}
 	}
@@ -149,23 +156,68 @@ func (h *heap) sweepNext() {
 	h.swept++
 }
 
-// isDue allows from an eighth of the live bytes to all of them again in garbage, as far as there is room.
-func (h *heap) isDue(roomBytes int64) bool {
-	return h.newUnits > min(max(roomBytes/nodeBytes-h.liveUnits, h.liveUnits/8), h.liveUnits)
-}
-
-// collect frees all but some trees. Nothing may be allocated meanwhile.
-func (h *heap) collect(roots []*node) {
+// overdue counts how many times the allowed garbage has been made. That is from an eighth of the live bytes to all of them, as far as there is room.
+func (h *heap) overdue(roomBytes int64) int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	return h.newUnits / (1 + min(max(roomBytes/nodeBytes-h.liveUnits, h.liveUnits/8), h.liveUnits))
+}
+
+func (h *heap) awaitCollection() {
+	h.collecting.Lock()
+	defer h.collecting.Unlock()
+}
+
+// collect frees all but some trees.
+func (h *heap) collect(roots []*node) { h.beginCollection(roots)() }
+
+// beginCollection is called between passes. The rest of the work may run beside later ones: a tree never changes,
+// so whatever they can reach is in one of these trees or has been made since.
+func (h *heap) beginCollection(roots []*node) (finish func()) {
+	h.collecting.Lock()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	m, spare := marks{h.slabBits, make([][]uint64, len(h.slabs))}, h.newUnits+h.newUnits/2
+	h.marking, h.newUnits = true, 0
+	return func() {
+		defer h.collecting.Unlock()
+		h.keepOnly(&m, m.markTrees(roots), spare)
+	}
+}
+
+// keepOnly also gives back the empty slabs beyond some spare units.
+func (h *heap) keepOnly(m *marks, liveUnits, spare int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	m.bySlab = append(m.bySlab, make([][]uint64, len(h.slabs)-len(m.bySlab))...)
+	for _, r := range h.taken {
+		m.mark(r.unit, r.length)
+	}
 	for i := range h.free {
 		h.free[i] = h.free[i][:0]
 	}
-	for _, s := range h.slabs {
-		clear(s.marked)
+	h.filled, h.swept, h.liveUnits, h.marking, h.taken = [len(h.filled)]uint64{}, 0, liveUnits, false, h.taken[:0]
+	h.liveBytes.Store(liveUnits * nodeBytes)
+	wanted := liveUnits + spare
+	for i, s := range h.slabs {
+		if clear(s.marked); wanted < 0 && m.bySlab[i] == nil {
+			h.slabs[i] = slab{}
+		}
+		copy(s.marked, m.bySlab[i])
+		wanted -= int64(64 * len(s.marked))
 	}
-	spare := h.newUnits + h.newUnits/2
-	h.filled, h.swept, h.liveUnits, h.newUnits = [len(h.filled)]uint64{}, 0, 0, 0
+	if poisonFreed {
+		h.poison()
+	}
+}
+
+// marks has a bit for each unit in use. A slab with none has no words.
+type marks struct {
+	slabBits int
+	bySlab   [][]uint64
+}
+
+func (m *marks) markTrees(roots []*node) (liveUnits int64) {
 	for stack := slices.Clone(roots); len(stack) > 0; {
 		// It loads from many nodes before it looks at any, so that the waits for memory overlap.
 		var batch [128]*node
@@ -176,23 +228,14 @@ func (h *heap) collect(roots []*node) {
 			units[i] = n.unit
 		}
 		for i, n := range batch[:count] {
-			if h.mark(units[i], unitsFor(len(n.data))) && n.isInner() {
-				stack = append(stack, n.child[0], n.child[1])
+			if length := unitsFor(len(n.data)); m.mark(units[i], length) {
+				if liveUnits += int64(length); n.isInner() {
+					stack = append(stack, n.child[0], n.child[1])
+				}
 			}
 		}
 	}
-	h.liveBytes.Store(h.liveUnits * nodeBytes)
-	if poisonFreed {
-		h.poison()
-	}
-
-	wanted := h.liveUnits + spare
-	for i, s := range h.slabs {
-		if wanted < 0 && nextBit(s.marked, 0, 0) == 64*len(s.marked) {
-			h.slabs[i] = slab{}
-		}
-		wanted -= int64(64 * len(s.marked))
-	}
+	return liveUnits
 }
 
 // poisonFreed is for tests, as the race detector cannot see a node being read after it has been freed.
@@ -216,12 +259,15 @@ func (s slab) freeRuns(yield func(start, end int) bool) {
 }
 
 // mark says whether a node had not been marked yet.
-func (h *heap) mark(unit, length uint32) bool {
-	marked, at := h.slabs[unit>>h.slabBits].marked, unit&(1<<h.slabBits-1)
+func (m *marks) mark(unit, length uint32) bool {
+	marked, at := m.bySlab[unit>>m.slabBits], unit&(1<<m.slabBits-1)
+	if marked == nil {
+		marked = make([]uint64, 1<<m.slabBits/64)
+		m.bySlab[unit>>m.slabBits] = marked
+	}
 	if marked[at/64]>>(at%64)&1 == 1 {
 		return false
 	}
-	h.liveUnits += int64(length)
 	for end := at + length; at < end; at = at&^63 + 64 {
 		marked[at/64] |= (1<<(end-at) - 1) << (at % 64)
 	}

@@ -188,7 +188,7 @@ func (p *spilledPass) blocksBetween(n *node, at proof.Prefix, all []spilledRecor
 	if err != nil {
 		return o, err
 	}
-	p.writer.collect(append(p.held, p.from.root, n)...)
+	p.writer.collect(false, append(p.held, p.from.root, n)...)
 	return p.run(n, at, p.workers.prepare(p.sources, func(_, write int) int32 { return blocks[write] }))
 }
 

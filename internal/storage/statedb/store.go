@@ -53,7 +53,7 @@ func open(o Options, l limits) (*Store, error) {
 	s.upkeep = &upkeep{store: s, inline: o.Inline}
 	s.writer = &writer{
 		trees: t, directory: s.checkpointer.directory, budget: b, versions: s.versions, workers: newWorkers(),
-		cores: o.Workers, pageCacheBytes: o.PageCacheBytes, onMove: s.upkeep.headMoved,
+		cores: o.Workers, inline: o.Inline, pageCacheBytes: o.PageCacheBytes, onMove: s.upkeep.headMoved,
 	}
 	if o.NoRing {
 		d.ringsTried = true
@@ -75,6 +75,7 @@ func (s *Store) Close() error {
 		return err
 	}
 	s.versions.fail(errClosed)
+	s.writer.heap.awaitCollection()
 	return errors.Join(err, s.disk.close())
 }
 

@@ -21,6 +21,7 @@ type writer struct {
 	budget         budget
 	versions       *versions
 	cores          int
+	inline         bool
 	pageCacheBytes int64
 	onMove         func(window bool) error // called without mu
 	prefetched     atomic.Pointer[prefetched]
@@ -103,23 +104,30 @@ func (w *writer) newPass(v *version, height uint64, sources [][]byte) *pass {
 	}
 }
 
-// sweepStep is the most that one pass at the tip sweeps: what about four full blocks make due.
-func (l *limits) sweepStep() int64 { return 32 * l.minSweepBytes }
+// sweepStep is the most that is swept at a time between blocks. One that arrives meanwhile waits a few milliseconds.
+func (l *limits) sweepStep() int64 { return 4 * l.minSweepBytes }
 
-// collect may free any tree that is not published, pinned, the speculation's or among some to keep.
-func (w *writer) collect(keep ...*node) {
-	if w.heap.isDue(w.budget.versionBytes()) {
-		roots := append(w.versions.roots(), keep...)
-		if w.speculation != nil {
-			roots = append(roots, w.speculation.next.root)
-		}
-		w.heap.collect(roots)
+// collect may free any tree that is not published, pinned, the speculation's or among some to keep. With
+// beside set it waits only if that has fallen behind.
+func (w *writer) collect(beside bool, keep ...*node) {
+	overdue := w.heap.overdue(w.budget.versionBytes())
+	if overdue == 0 {
+		return
+	}
+	roots := append(w.versions.roots(), keep...)
+	if w.speculation != nil {
+		roots = append(roots, w.speculation.next.root)
+	}
+	if finish := w.heap.beginCollection(roots); beside && overdue == 1 && !w.inline {
+		go finish()
+	} else {
+		finish()
 	}
 }
 
 // derive runs a pass, and sweeps so many bytes of the extent log in it. It first collects, keeping v.
 func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*version, []digest, error) {
-	w.collect(v.root)
+	w.collect(p.keepUndo || len(edits) == 0, v.root)
 	if oldest := v.oldest[extentLog]; sweepBytes > 0 && oldest != noAddress {
 		p.extentFloor = oldest + uint64(sweepBytes)
 	}
@@ -140,8 +148,8 @@ func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*v
 
 // conclude returns the version that a pass has made, within the budget.
 func (w *writer) conclude(v *version, p *pass, root *node, sweptBytes int64) (*version, error) {
-	if limit := w.budget.treeBytes(); root.memoryBytes > limit+limit/8 {
-		root = w.shrink(root, 0, limit+limit/10)
+	if limit := w.budget.mostTreeBytes(); root.memoryBytes > limit {
+		root = w.shrink(root, 0, limit-limit/50)
 	}
 	if err := w.flush(); err != nil {
 		return nil, err
@@ -175,7 +183,7 @@ func (w *writer) opened(v *version) (*version, error) {
 	if goroutines > 1 {
 		goroutines *= 2
 	}
-	root, err := w.replayed(v.root, w.budget.treeBytes()/8*9, goroutines)
+	root, err := w.replayed(v.root, w.budget.mostTreeBytes(), goroutines)
 	if v = v.withRoot(root); v.Importing != nil || err != nil && !errors.Is(err, ErrCorrupt) {
 		return v, err
 	}
@@ -202,7 +210,7 @@ func (w *writer) tidy() (more bool, err error) {
 			if w.speculation != nil {
 				height++
 			}
-			if v, _, err = w.derive(v, w.newPass(v, height, nil), nil, min(v.SweepDebt, w.limits.sweepStep()/2)); err != nil {
+			if v, _, err = w.derive(v, w.newPass(v, height, nil), nil, min(v.SweepDebt, w.limits.sweepStep())); err != nil {
 				return err
 			}
 		}
@@ -211,7 +219,7 @@ func (w *writer) tidy() (more bool, err error) {
 		} else if v != head {
 			w.publish(v, final, false)
 		}
-		w.collect(v.root)
+		w.collect(true, v.root)
 		return nil
 	})
 	return more, err
@@ -265,5 +273,5 @@ func (w *writer) rewound(v *version, to *View) (_ *version, err error) {
 
 // overdue is what a pass must sweep itself, because there has been no time between blocks.
 func (w *writer) overdue(v *version) int64 {
-	return max(v.SweepDebt-w.limits.sweepStep()-v.root.extentBytes/prefetchShare, 0)
+	return max(v.SweepDebt-8*w.limits.sweepStep()-v.root.extentBytes/prefetchShare, 0)
 }
