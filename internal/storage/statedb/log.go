@@ -34,8 +34,7 @@ const (
 var suffixes = [logCount]string{".extents", ".values", ".pages", ".history", ".mirror"}
 
 const (
-	// Writes end at multiples of appendBufferBytes where they can, so that the system caches them in large pieces.
-	appendBufferBytes = 256 << 10
+	appendBufferBytes = 64 << 10
 	writebackBytes    = 2 << 20
 	// A log has about filesPerLog files, so that all can stay open at any size of state.
 	filesPerLog  = 64
@@ -208,12 +207,13 @@ func (l *log) append(data []byte) uint64 {
 		l.startFile(at)
 	}
 	l.end.Add(uint64(len(data)))
-	for next := at; l.err == nil && len(data) > 0; {
-		room := int(appendBufferBytes - (next-l.active.start)%appendBufferBytes)
-		n := min(room, len(data))
-		if l.buffer, data, next = append(l.buffer, data[:n]...), data[n:], next+uint64(n); n == room {
-			l.writeBuffer()
-		}
+	if len(l.buffer)+len(data) > appendBufferBytes {
+		l.writeBuffer()
+	}
+	if len(data) > appendBufferBytes {
+		l.write(data)
+	} else {
+		l.buffer = append(l.buffer, data...)
 	}
 	return at
 }
