@@ -39,7 +39,7 @@ At first it stayed where goroutines block on it, beside two tables of debt by ho
 A score was computed in `reputation`, but the peer set decided what it cost. The thresholds, the comparison between peers and the suspects are now beside the record, with every constant in one file.
 The simulator's reports are equal before (3162d6a) and after for five scenarios with hostile peers, four of them scaled down.
 
-`state.Store` had 79 methods and three locks. It now has 23, all but one public, and joins ten types that [its package comment](../internal/storage/state/doc.go) lists.
+`state.Store` had 79 methods and three locks. It now has 23, all but one public, and joins ten types that its package comment lists.
 They stay in one package, since they share the unexported versions, pages and logs, and exporting those would have hidden less.
 
 ## Spare code

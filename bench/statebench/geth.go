@@ -14,7 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/triedb"
 	"github.com/ethereum/go-ethereum/triedb/pathdb"
 
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // gethCommand uses the path scheme on Pebble, as a default node does. It leaves
@@ -58,7 +58,7 @@ func (c *gethCommand) Run() error {
 	return errors.Join(db.Close(), kv.Close())
 }
 
-func applyToTrie(db *triedb.Database, parent common.Hash, b state.Block) (common.Hash, error) {
+func applyToTrie(db *triedb.Database, parent common.Hash, b statedb.Block) (common.Hash, error) {
 	t, err := trie.New(trie.StateTrieID(parent), db)
 	if err != nil {
 		return parent, err

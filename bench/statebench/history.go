@@ -11,7 +11,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 // A history file has, for each block, its state root, the length of its diff
@@ -77,11 +77,11 @@ func generate(w *refchain.Workload, shape refchain.Shape, n int) []*chain.Diff {
 
 // readHistory yields a file's first blocks, hashed and checked as a node would, and
 // adds up their writes.
-func readHistory(path string, blocks uint64, writes *int) state.Blocks {
-	return func(yield func(state.Block, error) bool) {
+func readHistory(path string, blocks uint64, writes *int) statedb.Blocks {
+	return func(yield func(statedb.Block, error) bool) {
 		file, err := os.Open(path)
 		if err != nil {
-			yield(state.Block{}, err)
+			yield(statedb.Block{}, err)
 			return
 		}
 		defer file.Close()
@@ -96,7 +96,7 @@ func readHistory(path string, blocks uint64, writes *int) state.Blocks {
 			if err == nil {
 				_, err = io.ReadFull(in, raw)
 			}
-			b := state.Block{Ref: chain.Ref{Height: height}, Root: chain.Hash(head[:]), Diff: chain.DiffOf(raw)}
+			b := statedb.Block{Ref: chain.Ref{Height: height}, Root: chain.Hash(head[:]), Diff: chain.DiffOf(raw)}
 			*writes += b.Diff.Len()
 			if !yield(b, err) || err != nil {
 				return

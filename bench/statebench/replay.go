@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
 type replayCommand struct {
@@ -42,7 +42,7 @@ func (c *replayCommand) Run() error {
 	for {
 		select {
 		case <-time.After(50 * time.Millisecond):
-			peakDisk = max(peakDisk, s.stats().DiskBytes)
+			peakDisk = max(peakDisk, s.Stats().DiskBytes)
 		case err := <-done:
 			summary("replay")
 			report("replay", "peak_disk_mb", peakDisk/megabyte, "writes_per_s", int(float64(writes)/time.Since(start.at).Seconds()))
@@ -52,12 +52,12 @@ func (c *replayCommand) Run() error {
 }
 
 // replay sizes windows as a node does whose download is always ahead.
-func (c *replayCommand) replay(s store, blocks state.Blocks, summary func(string)) (err error) {
+func (c *replayCommand) replay(s *statedb.Store, blocks statedb.Blocks, summary func(string)) (err error) {
 	next, stop := iter.Pull2(blocks)
 	defer stop()
 	readBlocks, readBytes := int64(0), int64(0)
-	upTo := func(last uint64, bytes int64) state.Blocks {
-		return func(yield func(state.Block, error) bool) {
+	upTo := func(last uint64, bytes int64) statedb.Blocks {
+		return func(yield func(statedb.Block, error) bool) {
 			for end := readBytes + bytes; uint64(readBlocks) < last && readBytes < end; {
 				b, err, ok := next()
 				if !ok {
@@ -71,18 +71,14 @@ func (c *replayCommand) replay(s store, blocks state.Blocks, summary func(string
 			}
 		}
 	}
-	patched, spills := s.(patchedStore)
-	if !spills {
-		err = s.Apply(context.Background(), upTo(c.Blocks, 1<<60))
-	}
 	for head := s.Head().Height; err == nil && head < c.Blocks; head = s.Head().Height {
-		plan := patched.Plan(c.Blocks)
+		plan := s.Plan(c.Blocks)
 		if plan.SpillBytes == 0 || c.NoSpill {
 			err = s.Apply(context.Background(), upTo(c.Blocks, int64(s.WindowBytes())))
 			continue
 		}
 		last := min(head+plan.SpillBlocks, c.Blocks)
-		err = patched.ApplySpilled(context.Background(), upTo(last, plan.SpillBytes), last, func(float64) {})
+		err = s.Apply(context.Background(), upTo(last, plan.SpillBytes))
 		if c.Windows {
 			summary("window")
 		}

@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -30,7 +30,7 @@ func (c *exportCommand) Run() error {
 		return err
 	}
 	defer closeStore()
-	v, root, err := s.view(s.Oldest())
+	v, err := s.View(s.Oldest())
 	if err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func (c *exportCommand) Run() error {
 		return err
 	}
 	start, errs := used(), make([]error, 1<<streamBits+1)
-	_, errs[1<<streamBits] = file.Write(root[:])
+	_, errs[1<<streamBits] = file.Write(v.Root[:])
 	var streams sync.WaitGroup
 	for i := range 1 << streamBits {
 		streams.Go(func() { errs[i] = export(v, proof.Prefix{Bits: uint64(i) << (64 - streamBits), Len: streamBits}, file) })
@@ -50,7 +50,7 @@ func (c *exportCommand) Run() error {
 	return errors.Join(append(errs, file.Close())...)
 }
 
-func export(v view, prefix proof.Prefix, file *os.File) error {
+func export(v *statedb.View, prefix proof.Prefix, file *os.File) error {
 	for missing := []proof.Prefix{prefix}; len(missing) > 0; {
 		chunk, err := v.Export(missing[0], proof.MaxChunkBytes)
 		if err != nil {
@@ -111,7 +111,7 @@ func (c *importCommand) Run() error {
 	if len(errs) > 0 {
 		err = <-errs
 	} else if err == io.EOF {
-		err = s.FinishImport(context.Background(), state.Each(), base, root, base)
+		err = s.FinishImport(context.Background(), statedb.Each(), base, root, base)
 	}
 	report("import", slices.Concat([]any{"chunk_mb", bytes / megabyte}, start.since(), sizes(s))...)
 	return errors.Join(err, closeStore())

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-network/tessel/bench/diskuse"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -30,7 +31,7 @@ type tipCommand struct {
 	Recording  string        `help:"Take the writes from a gzipped file that has a line {diff: [{key, value}]} for each block."`
 	Kill       bool          `help:"End without closing the store, and say how many blocks a restart must replay."`
 
-	store     store
+	store     *statedb.Store
 	workload  refchain.Workload
 	recording *recording
 }
@@ -102,7 +103,7 @@ func (c *tipCommand) blocks(name string, n int, interval time.Duration) error {
 		if err != nil {
 			return err
 		}
-		times, writes, peakDisk = append(times, time.Since(ready)), writes+diff.Len(), max(peakDisk, c.store.stats().DiskBytes)
+		times, writes, peakDisk = append(times, time.Since(ready)), writes+diff.Len(), max(peakDisk, c.store.Stats().DiskBytes)
 		c.store.Finalize(block.Height - min(block.Height, c.Lag))
 		time.Sleep(interval - time.Since(before))
 	}
@@ -150,12 +151,12 @@ type answer struct {
 }
 
 func (c *tipCommand) query(height uint64, a *answer, prove bool) error {
-	v, root, err := c.store.view(height)
+	v, err := c.store.View(height)
 	if err != nil {
 		return err
 	}
 	defer v.Close()
-	if a.root = root; prove {
+	if a.root = v.Root; prove {
 		a.value, a.proof, err = v.Prove(a.key)
 	} else {
 		a.value, err = v.Get(a.key)

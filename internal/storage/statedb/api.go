@@ -1,33 +1,46 @@
 package statedb
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
-)
-
-// These are package state's, so that a caller can use either store.
-type (
-	Block          = state.Block
-	Blocks         = state.Blocks
-	Progress       = state.Progress
-	WrongRootError = state.WrongRootError
 )
 
 // Latest is the height that stands for the head.
-const Latest = state.Latest
+const Latest = ^uint64(0)
 
-// These are package state's too. After ErrCorrupt the sound parts of the state still answer; see Salvage.
 var (
-	ErrCorrupt      = state.ErrCorrupt
-	ErrFormat       = state.ErrFormat
-	ErrOtherChain   = state.ErrOtherChain
-	ErrSpillDamaged = state.ErrSpillDamaged
-	ErrNotRetained  = state.ErrNotRetained
+	// ErrCorrupt means that a file or record is lost, damaged, or not the one
+	// that was written. No valid chain causes it on a sound disk. The sound
+	// parts of the state still answer; see Salvage.
+	ErrCorrupt = errors.New("the state on disk is corrupt")
+	// ErrFormat means that the files are sound, but another version of Tessel wrote them.
+	ErrFormat = errors.New("the state was written in a format that this version cannot read; run the version that wrote it, or remove its directory to have it built again")
+	// ErrOtherChain means that the files are sound, but were written under another genesis.
+	ErrOtherChain = errors.New("the state is of another chain, or of another launch of this one; check --genesis, or remove its directory to have it built again")
+	// ErrSpillDamaged is not an ErrCorrupt, since the state is unharmed. The same blocks may be applied again.
+	ErrSpillDamaged = errors.New("the file " + spillName + " did not read back as it was written; the state is unharmed, but check the disk")
+	// ErrNotRetained means a height outside Oldest to Head.
+	ErrNotRetained = errors.New("no state is retained at that height")
 )
+
+// WrongRootError says that a block's diff does not lead to its header's root.
+// Everything that went into Computed has been hashed again, from the entries up.
+type WrongRootError struct {
+	Block            chain.Ref
+	Signed, Computed chain.Hash
+}
+
+func (e *WrongRootError) Error() string {
+	return fmt.Sprintf("block %s has state root %s, but its diff leads to %s", e.Block, e.Signed, e.Computed)
+}
+
+// Unwrap makes a wrong root a chain.ErrInvalid.
+func (e *WrongRootError) Unwrap() error { return chain.ErrInvalid }
 
 // Options configure a Store.
 type Options struct {

@@ -88,12 +88,29 @@ func (w *writer) write(d draft, sources ...[]byte) (draft, error) {
 	return draft{next, d.replaced.then(p.sortedUndo())}, nil
 }
 
+// partsOf cuts a diff into one or more runs of at most so many writes.
+func partsOf(diff *chain.Diff, writes int) (parts [][]byte) {
+	rest, size, n := diff.Bytes(), 0, 0
+	if diff.Len() > writes {
+		for w := range diff.Writes() {
+			if n == writes {
+				parts, rest, size, n = append(parts, rest[:size]), rest[size:], 0, 0
+			}
+			size, n = size+w.EncodedBytes(), n+1
+		}
+	}
+	return append(parts, rest)
+}
+
 // applyBlock applies a block above finality.
 func (w *writer) applyBlock(v *version, b *Block, seal sealer) (_ *version, err error) {
 	d, ok := w.finishSpeculation(v, b.Diff)
 	if !ok || seal == nil && d.next.root.hash != b.Root {
-		if d, err = w.write(draft{next: v}, b.Diff.Bytes()); err != nil {
-			return nil, err
+		d = draft{next: v}
+		for _, part := range partsOf(b.Diff, w.budget.passWrites()) {
+			if d, err = w.write(d, part); err != nil {
+				return nil, err
+			}
 		}
 	}
 	next := d.next

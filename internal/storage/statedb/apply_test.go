@@ -64,7 +64,7 @@ func TestASpillThatIsDeletedWhileItIsOpenCostsNothing(t *testing.T) {
 
 func TestASpeculatedWriteIsNotAppliedAgain(t *testing.T) {
 	random := seeded(5)
-	head := genesis.grow(random, 1, modelKeys, 0)
+	head := genesis.grow(random, 1, 60, 0)
 	stray, all := chain.Write{Key: []byte("stray"), Value: []byte("value")}.Append(nil), head.Diff.Bytes()
 	for name, c := range map[string]struct {
 		speculate func(*Store)
@@ -77,7 +77,7 @@ func TestASpeculatedWriteIsNotAppliedAgain(t *testing.T) {
 		"after an abandoned attempt":      {func(s *Store) { s.Speculate(1, stray); s.Speculate(2, all) }, true},
 		"with a key that the block lacks": {func(s *Store) { s.Speculate(1, stray, all) }, false},
 	} {
-		s := openTiny(t, vfs.NewMem(), 16<<20)
+		s := openReal(t, Options{Inline: true}, defaultLimits)
 		c.speculate(s)
 		_, err := s.writer.tidy() // the sweep does not waste it
 		before := s.disk.ends()[valueLog]

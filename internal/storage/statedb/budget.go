@@ -33,6 +33,9 @@ func (b budget) cachedRecords() int { return max(int(b.bytes/64)/(b.tableLeaves*
 
 func (b budget) siblingBytes() int { return int(min(b.bytes/80, 32<<20)) }
 
+// passWrites of a block above finality are applied at once. A full block has 4,000 writes, but a valid one may have 150,000.
+func (b budget) passWrites() int { return max(int(b.bytes/8/windowBytesPerWrite), 2*b.crowdEdits) }
+
 func (b budget) hintBytes() int { return int(b.bytes / 48) }
 
 // redoBytes make a checkpoint due. A full block adds 0.45 MB, so they also bound what a restart has to replay.

@@ -1,5 +1,4 @@
-// Package statedb keeps the authenticated state on disk. It is to replace package state, and has the
-// same roots, proofs and chunks. The node does not use it yet; journal/swept-state.md has the steps.
+// Package statedb keeps the authenticated state on disk. journal/swept-state.md has the reasons for its design.
 //
 // One goroutine at a time changes a Store. View, Head, Oldest, Durable, Damage and Stats may be called by any
 // number at once, and never wait for it. Nothing that changes the state syncs: saved diffs are its write-ahead

@@ -7,13 +7,37 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/proof"
 )
 
 var errNoImport = errors.New("no snapshot is being imported")
+
+// Progress is how far the import of a snapshot has come.
+type Progress struct {
+	Missing         []proof.Prefix // in path order; empty once all is here
+	Lowest, Highest uint64         // the heights of the chunks so far, as far as they have been rolled forward
+}
+
+// Without returns what is left of disjoint prefixes in path order, when some parts are taken
+// away. It changes none of them. After a salvage there may be tens of thousands.
+func Without(prefixes []proof.Prefix, parts ...proof.Prefix) []proof.Prefix {
+	if len(parts) > 0 {
+		prefixes = slices.Clone(prefixes)
+	}
+	for _, part := range parts {
+		first := sort.Search(len(prefixes), func(i int) bool { return prefixes[i].Covers(part) || prefixes[i].Bits >= part.Bits })
+		var rest []proof.Prefix
+		end := first
+		for ; end < len(prefixes) && (prefixes[end].Covers(part) || part.Covers(prefixes[end])); end++ {
+			rest = append(rest, prefixes[end].Without(part)...)
+		}
+		prefixes = slices.Replace(prefixes, first, end, rest...)
+	}
+	return prefixes
+}
 
 // Importing reports on an unfinished import, which survives a restart.
 func (s *Store) Importing() (Progress, bool) {
@@ -46,7 +70,7 @@ func (s *Store) importChunks(chunks []*proof.Chunk, afresh bool) error {
 			sources[i], parts[i] = c.Entries, c.Prefix
 			progress.Lowest, progress.Highest = min(progress.Lowest, c.Height), max(progress.Highest, c.Height)
 		}
-		progress.Missing = state.Without(progress.Missing, parts...)
+		progress.Missing = Without(progress.Missing, parts...)
 		next, err := s.writer.withEntries(v, sources, &progress, 0)
 		if err != nil {
 			return nil, err
@@ -89,7 +113,7 @@ func (s *Store) RollImport(ctx context.Context, blocks Blocks, height uint64) er
 		return errNoImport
 	}
 	w := s.writer
-	err := w.inWindows(ctx, w, w.tip().Refill.narrow(state.Above(p.Lowest, blocks)), height, false, func(v *version, win *window) (*version, error) {
+	err := w.inWindows(ctx, w, w.tip().Refill.narrow(Above(p.Lowest, blocks)), height, false, func(v *version, win *window) (*version, error) {
 		last := win.blocks[len(win.blocks)-1].Ref
 		if last.Height > height {
 			return nil, fmt.Errorf("block %s was given to a snapshot that ends at height %d", last, height)

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
@@ -216,7 +215,8 @@ func (d directory) readFile(name string) ([]byte, error) {
 }
 
 // chooseManifest returns the better copy, and what was wrong with the other. Of two sound ones that differ,
-// one may be stale or another node's, so it prefers the one that misses fewer files, and then the later.
+// one may be stale or another node's, so it takes the later only if that has files and misses none. Otherwise it
+// takes the one that keeps more files, since those that it does not list are removed.
 func (d directory) chooseManifest(genesis chain.Hash, names []string) (best *manifest, same bool, damage, err error) {
 	var sound []*manifest
 	var errs []error
@@ -250,7 +250,11 @@ func (d directory) chooseManifest(genesis chain.Hash, names []string) (best *man
 		}
 		return n
 	}
-	best = slices.MinFunc(sound, func(a, b *manifest) int { return cmp.Or(lost(a)-lost(b), cmp.Compare(b.Sequence, a.Sequence)) })
+	kept := func(m *manifest) int { return len(m.fileNames()) - lost(m) }
+	slices.SortStableFunc(sound, func(a, b *manifest) int { return cmp.Compare(b.Sequence, a.Sequence) })
+	if best = sound[0]; lost(best) > 0 || kept(best) == 0 {
+		best = slices.MinFunc(sound, func(a, b *manifest) int { return cmp.Or(kept(b)-kept(a), lost(a)-lost(b)) })
+	}
 	return best, len(errs) == 0 && bytes.Equal(sound[0].file, sound[1].file), errors.Join(errs...), nil
 }
 
@@ -274,7 +278,7 @@ func (d directory) list() ([]string, error) {
 	switch {
 	case err != nil || slices.ContainsFunc(names, IsOwnFile):
 		return names, err
-	case slices.ContainsFunc(names, state.IsOwnFile):
+	case slices.Contains(names, "checkpoint"): // of format 6 or earlier; see package migrate
 		return nil, fmt.Errorf("%s: %w", d.dir, ErrFormat)
 	}
 	return names, Reset(d.fs, d.dir)

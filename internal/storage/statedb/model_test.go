@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -114,7 +113,7 @@ func (b *modelBlock) after(height uint64) Blocks {
 		blocks = append(blocks, b.Block)
 	}
 	slices.Reverse(blocks)
-	return state.Each(blocks...)
+	return Each(blocks...)
 }
 
 // chunk is what an honest peer would send, less the siblings.
@@ -203,7 +202,7 @@ func exportAll(t testing.TB, v *View, maxBytes int) (chunks []*proof.Chunk, err 
 			return nil, err
 		}
 		must(t, c.Verify(v.Root))
-		chunks, missing = append(chunks, c), state.Without(missing, c.Prefix)
+		chunks, missing = append(chunks, c), Without(missing, c.Prefix)
 	}
 	return chunks, nil
 }

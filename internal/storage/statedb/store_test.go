@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -132,7 +131,7 @@ func TestAStateOfAnotherChainOrFormatIsRefusedAndLeftAlone(t *testing.T) {
 	}
 
 	o.Dir = "old"
-	must(t, state.Reset(fs, o.Dir))
+	must(t, errors.Join(fs.MkdirAll(o.Dir, 0o755), vfs.Copy(fs, "state/manifest", "old/checkpoint")))
 	if _, err := Open(o); !errors.Is(err, ErrFormat) {
 		t.Error(err)
 	}
