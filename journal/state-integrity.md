@@ -5,7 +5,7 @@ Every figure here is from the real store on real files, on a machine that others
 
 ## The problem
 
-A check of real processes from outside broke the store in four ways. Each is now a test in `internal/storage/state/hostile_test.go` that fails on 8d8d867.
+A check of real processes from outside broke the store in four ways. Each is now a test in `internal/storage/statedb/hostile_test.go` that fails on 8d8d867.
 
 | What happened | The wrong assumption |
 |---|---|

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"net"
+	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/ops/monitor"
+	"github.com/tessel-network/tessel/internal/storage/migrate"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -133,6 +135,10 @@ func (c *doctorCommand) whyDown(asked link, failure error) []api.Finding {
 	findings := []api.Finding{down}
 	if f := monitor.DiskSpace(monitor.MeasureDisk(vfs.Default, c.datadir(), node.BlocksDir, node.StateDir)); f != nil {
 		findings = append(findings, *f)
+	}
+	if err := migrate.Pending(vfs.Default, filepath.Join(c.datadir(), node.StateDir)); errors.Is(err, migrate.ErrPending) {
+		findings = append(findings, api.Finding{Code: "old-format", Severity: api.Warning, Summary: "The state is in the format of release d759740e.",
+			Advice: "The next start migrates it, which takes time and disk, and cannot be undone. See docs/upgrading.md."})
 	}
 	for _, port := range c.takenPorts() {
 		findings = append(findings, problem("port-in-use", fmt.Sprintf("Another program has %s.", port),

@@ -98,7 +98,7 @@ func migrate(ctx context.Context, o statedb.Options, l limits, dir directory, is
 	o.Dir = work.path
 	damage, err = convert(ctx, o, l, from)
 	if errors.Is(err, syscall.ENOSPC) {
-		return nil, fmt.Errorf("it needs about %d MB beside the old files; nothing is lost, so free some space and start again: %w", megabytes(needed), err)
+		return nil, fmt.Errorf("it needs at least %d MB beside the old files; nothing is lost, so free some space and start again: %w", megabytes(needed), err)
 	} else if err != nil {
 		return nil, err
 	}

@@ -107,7 +107,7 @@ func TestTooLittleDiskIsAnErrorThatSaysHowMuchIsNeeded(t *testing.T) {
 			return nil
 		})
 		for _, fs := range []vfs.FS{sized{readOnly(t, disk), 1000}, full} {
-			if _, err := Run(t.Context(), options(fs)); !errors.Is(err, syscall.ENOSPC) || !regexp.MustCompile(`needs (about )?[1-9]\d* MB`).MatchString(err.Error()) {
+			if _, err := Run(t.Context(), options(fs)); !errors.Is(err, syscall.ENOSPC) || !regexp.MustCompile(`needs (at least )?[1-9]\d* MB`).MatchString(err.Error()) {
 				t.Fatal(err)
 			}
 		}

@@ -48,6 +48,8 @@ const (
 	checkpointShare = 6
 	// It is due after at most so many times minCheckpointBytes, unless it would be of the whole tree.
 	maxCheckpointFactor = 16
+	// It is due once they have grown by this part of the free disk, since only a checkpoint gives any back.
+	crampedShare = 8
 	// blockWeight is what even an empty block counts for, since it must be kept, and replayed after a crash.
 	blockWeight = 256 << 10
 )
@@ -65,6 +67,11 @@ func (c *checkpointer) overdue() int64 {
 	head, blocks := c.versions.progress()
 	work := max(int64(sum(c.ends())-last.written), (blocks-last.blocks)*blockWeight)
 	due := max(head.extentBytes/checkpointShare, c.limits.minCheckpointBytes)
+	if work >= c.limits.minFileBytes {
+		if usage, err := c.fs.GetDiskUsage(c.dir); err == nil {
+			due = min(due, max(int64(usage.AvailBytes/crampedShare), c.limits.minFileBytes))
+		}
+	}
 	if head.redo == nil || !head.redo.logged {
 		return work / due
 	}
