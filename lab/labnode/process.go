@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -144,6 +145,12 @@ func (p *process) config() node.Config {
 }
 
 func (p *process) listen(at netip.AddrPort) (_ net.PacketConn, err error) {
+	if net := &p.plan.Network; net.Regions[p.self.Region].Bottleneck > 0 {
+		name := filepath.Join(filepath.Dir(p.GroupFile), fmt.Sprint("site-", p.self.Region))
+		if p.network.site, err = netem.OpenSite(name, net.Regions[p.self.Region].Bottleneck.Mbit(), net.Queue); err != nil {
+			return nil, err
+		}
+	}
 	p.conn, err = netem.Listen(netem.Config{
 		Addr: at, Carrier: p.Layout.carrier(p.Index), CarrierMTU: p.Layout.CarrierMTU,
 		Network: &p.network, Seed: p.Seed<<32 + uint64(p.Index),

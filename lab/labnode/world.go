@@ -39,6 +39,7 @@ type network struct {
 	plan   *scenario.Plan
 	self   *scenario.Node
 	layout Layout
+	site   *netem.Site // nil if its region has no bottleneck
 	view   atomic.Pointer[view]
 }
 
@@ -72,6 +73,9 @@ func (n *network) Path(to netip.AddrPort) (netem.Path, bool) {
 		Carrier: n.layout.carrier(b.Index), SameClock: n.layout.HostOf(a.Index) == n.layout.HostOf(b.Index),
 		Delay: net.RTT(a.Region, b.Region) / 2, Jitter: net.Jitter + a.Link.Jitter + b.Link.Jitter,
 		Loss: net.Loss + a.Link.Loss + b.Link.Loss, Reorder: net.Reorder, ReorderDelay: scenario.ReorderDelay,
+	}
+	if a.Region != b.Region {
+		p.Site = n.site
 	}
 	for _, r := range v.Rules {
 		if !r.From[a.Index] || !r.To[b.Index] {

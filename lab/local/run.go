@@ -132,6 +132,9 @@ func newRun(plan *scenario.Plan, opts Options) (*run, error) {
 	case slices.ContainsFunc(plan.Events, func(e scenario.Event) bool { return e.Progress > 0 }):
 		return nil, errors.New("hosts cannot agree on a point of sync progress: give that event a time")
 	}
+	if len(opts.Hosts) > 1 && opts.Bare == "" && plan.Network.HasBottleneck() {
+		return nil, errors.New("a region's bottleneck can be emulated only on one host: shape it from outside, and run with --bare")
+	}
 	if opts.Journal != "" && slices.ContainsFunc(plan.Events, func(e scenario.Event) bool { return !ofChain(&e) }) {
 		return nil, errors.New("a host that keeps a journal cannot also replay events for its nodes")
 	}

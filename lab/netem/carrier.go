@@ -28,13 +28,14 @@ type packet struct {
 	from netip.AddrPort
 	buf  *[MTU - HeaderBytes]byte
 	len  int
+	site *Site // that it has yet to enter
 }
 
 var buffers = sync.Pool{New: func() any { return new([MTU - HeaderBytes]byte) }}
 
 func newPacket(at int64, from netip.AddrPort, payload []byte) packet {
 	buf := buffers.Get().(*[MTU - HeaderBytes]byte)
-	return packet{at, from, buf, copy(buf[:], payload)}
+	return packet{at: at, from: from, buf: buf, len: copy(buf[:], payload)}
 }
 
 func (p packet) free() { buffers.Put(p.buf) }

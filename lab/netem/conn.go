@@ -112,6 +112,13 @@ func (c *Conn) send(b []byte, to netip.AddrPort) {
 		c.flows[to] = f
 	}
 	f.path, f.lastSent = path, now
+	if site := path.Site; site != nil {
+		left, ok := site.pass(site.out, now, size)
+		if !ok {
+			return
+		}
+		at = max(at, left)
+	}
 	at, ok = f.travel(at, size, link.Queue, c.rng)
 	if ok {
 		c.carry(f, newPacket(at, c.cfg.Addr, b))
@@ -166,7 +173,8 @@ func (c *Conn) readCarrier() {
 		}
 		c.receiving.Lock()
 		splitBundle(buf[:n], time.Now().UnixNano(), senders, func(p packet) {
-			if len(c.coming.packets) >= maxInFlight || !c.admits(p) {
+			back, _ := c.cfg.Network.Path(p.from)
+			if p.site = back.Site; len(c.coming.packets) >= maxInFlight || !c.admits(p) {
 				p.free()
 			} else if c.coming.add(p) {
 				c.wakeReader()
@@ -227,16 +235,22 @@ func (c *Conn) next() (packet, time.Duration, error) {
 			return packet{}, 0, os.ErrDeadlineExceeded
 		}
 	}
-	for link := c.cfg.Network.Link(); len(c.coming.packets) > 0; c.coming.packets = c.coming.packets[1:] {
+	for link := c.cfg.Network.Link(); len(c.coming.packets) > 0; {
 		p, ok := c.coming.packets[0], false
 		if p.at > now {
 			until = min(until, p.at)
 			break
 		}
-		p.at, ok = c.downlink.pass(p.at, p.len+HeaderBytes, link.DownMbit, link.Queue)
-		if ok {
+		c.coming.packets = c.coming.packets[1:]
+		if site := p.site; site != nil {
+			if p.at, ok = site.pass(site.in, p.at, p.len+HeaderBytes); ok {
+				p.site = nil
+				c.coming.add(p)
+			}
+		} else if p.at, ok = c.downlink.pass(p.at, p.len+HeaderBytes, link.DownMbit, link.Queue); ok {
 			c.queued = append(c.queued, p)
-		} else {
+		}
+		if !ok {
 			p.free()
 		}
 	}
@@ -246,7 +260,10 @@ func (c *Conn) next() (packet, time.Duration, error) {
 			c.queued = c.queued[1:]
 			return p, 0, nil
 		}
-		until = p.at // nothing that is still coming can leave before it
+		// Nothing that is still coming can leave before it, but a site must take its packets on time.
+		if len(c.coming.packets) == 0 || c.coming.packets[0].site == nil || p.at < until {
+			until = p.at
+		}
 	}
 	return packet{}, time.Duration(until - now), nil
 }

@@ -51,6 +51,7 @@ type Path struct {
 	Delay  time.Duration // one way
 	Jitter time.Duration // a uniform extra delay, which keeps packets in order
 	Mbit   float64       // a bottleneck of this path alone; zero is none
+	Site   *Site         // this node's, if the other is outside it
 
 	Loss        float64 // share of packets lost singly
 	BurstLoss   float64 // share of packets lost in bursts

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 )
@@ -71,19 +73,20 @@ func TestOnlyReorderingChangesTheOrder(t *testing.T) {
 
 type testNetwork struct {
 	link  Link
-	paths map[netip.AddrPort]Path
+	paths *sync.Map // of Path, by address
 }
 
 func (n *testNetwork) Link() Link { return n.link }
 
 func (n *testNetwork) Path(to netip.AddrPort) (Path, bool) {
-	p, ok := n.paths[to]
+	found, _ := n.paths.Load(to)
+	p, ok := found.(Path)
 	return p, ok
 }
 
 func pair(t *testing.T, path Path, links ...Link) (a, b *Conn) {
 	var conns []*Conn
-	paths := make(map[netip.AddrPort]Path)
+	paths := new(sync.Map)
 	for i, link := range links {
 		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 9, 9, byte(1 + i)}), 9)
 		c, err := Listen(Config{Addr: addr, Carrier: netip.MustParseAddrPort("127.0.0.1:0"), CarrierMTU: MaxCarrierMTU, Network: &testNetwork{link, paths}})
@@ -93,7 +96,8 @@ func pair(t *testing.T, path Path, links ...Link) (a, b *Conn) {
 		t.Cleanup(func() { c.Close() })
 		c.SetReadDeadline(time.Now().Add(time.Minute))
 		path.Carrier = c.carrier.LocalAddr().(*net.UDPAddr).AddrPort()
-		paths[addr], conns = path, append(conns, c)
+		paths.Store(addr, path)
+		conns = append(conns, c)
 	}
 	return conns[0], conns[1]
 }
@@ -118,6 +122,45 @@ func TestPacketsArriveInOrderAndNoSoonerThanPathAndDownlinkAllow(t *testing.T) {
 		in, _ := b.Bytes()
 		if _, out := a.Bytes(); in != 40*1250 || out != in {
 			t.Fatalf("counted %d bytes out and %d in", out, in)
+		}
+	}
+}
+
+func TestNodesOfASiteShareItsLinkEachWay(t *testing.T) {
+	for _, inwards := range []bool{true, false} {
+		name, buf := filepath.Join(t.TempDir(), "site"), make([]byte, 1250-HeaderBytes)
+		var senders, receivers []*Conn
+		for range 2 {
+			site, err := OpenSite(name, 10, time.Second)
+			if err != nil {
+				t.Fatal(err)
+			}
+			inside, outside := pair(t, Path{SameClock: true}, Link{}, Link{})
+			out, _ := inside.cfg.Network.Path(outside.cfg.Addr)
+			out.Site = site
+			inside.cfg.Network.(*testNetwork).paths.Store(outside.cfg.Addr, out)
+			if inwards {
+				inside, outside = outside, inside
+			}
+			senders, receivers = append(senders, inside), append(receivers, outside)
+		}
+		start := time.Now()
+		for i := range 100 {
+			senders[i%2].WriteTo(buf, receivers[i%2].LocalAddr())
+		}
+		var reading sync.WaitGroup
+		for _, c := range receivers {
+			reading.Go(func() {
+				for range 50 {
+					if _, _, err := c.ReadFrom(make([]byte, MTU)); err != nil {
+						t.Error(err)
+						return
+					}
+				}
+			})
+		}
+		if reading.Wait(); time.Since(start) < 100*time.Millisecond {
+			t.Errorf("inwards %v: 100 packets of 1 ms passed in %v", inwards, time.Since(start))
 		}
 	}
 }
