@@ -17,7 +17,7 @@ type storeFlags struct {
 	MemoryMB    int    `default:"192" help:"The state's memory budget."`
 	PageCacheMB int64  `help:"What the store may expect of the page cache. Zero is any amount."`
 	HugeMB      int    `help:"So much of the heap is on huge pages, as in a node."`
-	NoRing      bool   `help:"Keep the store from using io_uring."`
+	Unbatched   bool   `help:"Read as on a system without asynchronous I/O."`
 	// Cold is no gain, and is off because a small state fits in memory. Turn it on to estimate a
 	// large one. See journal/cold-state.md.
 	Cold bool `help:"Keep dropping the state's files from the page cache, as if it were far larger than memory."`
@@ -30,7 +30,7 @@ func (f *storeFlags) open() (*statedb.Store, func() error, error) {
 		debug.SetMemoryLimit(int64(f.MemoryMB+64) << 20 * 3 / 2)
 	}
 	hugepages.Prefer(f.HugeMB << 20)
-	s, err := statedb.Open(statedb.Options{FS: vfs.Default, Dir: f.Dir, MemoryBytes: f.MemoryMB << 20, PageCacheBytes: f.PageCacheMB << 20, NoRing: f.NoRing})
+	s, err := statedb.Open(statedb.Options{FS: vfs.Default, Dir: f.Dir, MemoryBytes: f.MemoryMB << 20, PageCacheBytes: f.PageCacheMB << 20, Unbatched: f.Unbatched})
 	stop := make(chan struct{})
 	if f.Cold && err == nil {
 		dropCache(f.Dir)

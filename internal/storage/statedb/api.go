@@ -58,9 +58,9 @@ type Options struct {
 	// goroutines, and is repeatable. It gains no speed, and is off because a block would wait
 	// for checkpoints. Turn it on in simulations and tests. See journal/simulator.md.
 	Inline bool
-	// NoRing reads as on a system that forbids io_uring. It gains nothing, so it is off. Turn it on
+	// Unbatched reads as on a system without asynchronous I/O. It gains nothing, so it is off. Turn it on
 	// to measure such a system. See journal/swept-state.md.
-	NoRing bool
+	Unbatched bool
 }
 
 // Stats are a store's sizes.

@@ -197,8 +197,8 @@ func TestAWriteReadsAtMostOnceStraightAfterAnImportOrARestart(t *testing.T) {
 	_, diff := workload.Next(refchain.Shape{Writes: 20})
 	want := produce(t, source, diff)
 
-	for _, o := range []Options{{}, {PageCacheBytes: 1}, {PageCacheBytes: 1, NoRing: true}} {
-		t.Run(fmt.Sprint(o.PageCacheBytes, o.NoRing), func(t *testing.T) {
+	for _, o := range []Options{{}, {PageCacheBytes: 1}, {PageCacheBytes: 1, Unbatched: true}} {
+		t.Run(fmt.Sprint(o.PageCacheBytes, o.Unbatched), func(t *testing.T) {
 			o.FS, o.Dir, o.Inline = vfs.Default, t.TempDir(), true
 			for range 2 {
 				s, err := Open(o)

@@ -18,7 +18,7 @@ const (
 
 	// So many batches of so many reads keep a disk busy. With more, threads wait in the system's
 	// queue and fight over its locks, and a read takes three times the CPU.
-	ringCount, ringReads = 2, 96
+	queueCount, queueReads = 2, 96
 )
 
 var errClosed = errors.New("the state is closed")
@@ -30,10 +30,10 @@ type disk struct {
 	cache    recordCache
 	siblings *siblingCache
 	// direct says that the state is too large for the page cache, which would only cost CPU.
-	direct     atomic.Bool
-	rings      chan *ring // nil without io_uring; set before direct first is
-	ringsTried bool
-	reads      atomic.Int64
+	direct      atomic.Bool
+	queues      chan *queue // nil without asynchronous I/O; set before direct first is
+	queuesTried bool
+	reads       atomic.Int64
 
 	log *slog.Logger
 	// oneCopy says that only one copy of some pages is sound, since the last checkpoint.
@@ -70,8 +70,8 @@ func (d *disk) close() (err error) {
 			err = errors.Join(err, s.close())
 		}
 	}
-	for len(d.rings) > 0 {
-		(<-d.rings).close()
+	for len(d.queues) > 0 {
+		(<-d.queues).close()
 	}
 	return err
 }
@@ -192,11 +192,11 @@ func (d *disk) readTogether(kind int, wants []want, space *arena, direct bool) e
 	}
 	space.reads = reads
 	d.reads.Add(int64(len(reads)))
-	if direct && d.rings != nil && len(reads) > 1 {
-		for batch := range slices.Chunk(reads, ringReads) {
-			r := <-d.rings
-			r.readAll(batch)
-			d.rings <- r
+	if direct && d.queues != nil && len(reads) > 1 {
+		for batch := range slices.Chunk(reads, queueReads) {
+			q := <-d.queues
+			q.readAll(batch)
+			d.queues <- q
 		}
 	}
 	for i := range reads {
@@ -268,20 +268,20 @@ func (c recordCache) clear() {
 	}
 }
 
-// openRings is called before each use of direct reads, by one goroutine at a time.
-func (d *disk) openRings() {
-	if d.ringsTried {
+// openQueues is called before each use of direct reads, by one goroutine at a time.
+func (d *disk) openQueues() {
+	if d.queuesTried {
 		return
 	}
-	d.ringsTried = true
-	rings := make(chan *ring, ringCount)
-	for range ringCount {
-		r, err := newRing()
+	d.queuesTried = true
+	queues := make(chan *queue, queueCount)
+	for range queueCount {
+		q, err := newQueue()
 		if err != nil {
-			d.log.Info("io_uring is not available, so a state that is larger than memory will take more CPU", "error", err)
+			d.log.Info("asynchronous I/O is not available, so a state that is larger than memory will take more CPU", "error", err)
 			return
 		}
-		rings <- r
-		d.rings = rings
+		queues <- q
+		d.queues = queues
 	}
 }

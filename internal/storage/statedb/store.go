@@ -55,8 +55,8 @@ func open(o Options, l limits) (*Store, error) {
 		trees: t, directory: s.checkpointer.directory, budget: b, versions: s.versions, workers: newWorkers(),
 		cores: o.Workers, inline: o.Inline, pageCacheBytes: o.PageCacheBytes, onMove: s.upkeep.headMoved,
 	}
-	if o.NoRing {
-		d.ringsTried = true
+	if o.Unbatched {
+		d.queuesTried = true
 	}
 	s.writer.suit(head.totals)
 	if head, err = s.writer.opened(head); err != nil && !errors.Is(s.versions.note(err), ErrCorrupt) {

@@ -12,10 +12,10 @@ func startWriteback(vfs.File, int64, int64) {}
 
 func openDirect(vfs.FS, string) (vfs.File, int) { return nil, 0 }
 
-type ring struct{}
+type queue struct{}
 
-func newRing() (*ring, error) { return nil, errors.ErrUnsupported }
+func newQueue() (*queue, error) { return nil, errors.ErrUnsupported }
 
-func (*ring) close() {}
+func (*queue) close() {}
 
-func (*ring) readAll([]read) {}
+func (*queue) readAll([]read) {}

@@ -85,10 +85,10 @@ const workerBytes = 16 << 20
 func (w *writer) suit(root totals) {
 	direct, count := w.pageCacheBytes > 0 && root.extentBytes > 2*w.pageCacheBytes, w.cores
 	if direct {
-		w.openRings()
+		w.openQueues()
 	}
 	if direct && count > 1 {
-		if count += ringCount; w.rings == nil {
+		if count += queueCount; w.queues == nil {
 			count = 3 * w.cores
 		}
 	}
