@@ -109,7 +109,7 @@ func (c *tipCommand) blocks(name string, n int, interval time.Duration) error {
 	}
 	end := used()
 	report(name+" "+diskuse.Of(os.Getpid()).Since(disk, n, writes), slices.Concat([]any{"blocks", n}, quantiles(times, time.Millisecond, "ms"), []any{
-		"cpu_ms_per_block", (end.cpu - start.cpu - making).Seconds() * 1000 / float64(n), "writes_per_block", writes / n,
+		"cpu_ms_per_block", (end.cpu - start.cpu - making).Seconds() * 1000 / float64(n), "making_ms_per_block", making.Seconds() * 1000 / float64(n), "writes_per_block", writes / n,
 		"peak_rss_mb", int(end.peakMB), "peak_disk_mb", peakDisk / megabyte, "roots", fmt.Sprintf("%.4x", roots.Sum(nil)),
 	}, sizes(c.store))...)
 	return nil
