@@ -1,7 +1,7 @@
 # A state store whose writes wait for a sweep
 
-**The node does not use this store yet.** `internal/storage/statedb` stands beside `internal/storage/state`, and gives the same roots, proofs and chunks, byte for byte.
-Its package comment describes the design. This page has the reasons, the figures, [what is missed](#what-is-missed) and [the steps of the switch](#the-switch).
+`internal/storage/statedb` replaced package `state`, and gives the same roots, proofs and chunks, byte for byte.
+Its package comment describes the design. This page has the reasons, the figures, [what is missed](#what-is-missed) and [what the switch changed in the node](#the-switch).
 
 All figures are trials of the store alone, with `bench/statebench`, seed 1, on four cores of a virtual Zen 4 machine. Others kept its 32 cores at a load of 30 to 90, and shared its disk.
 Like runs differ by a third, so judge by the ratios and the counts. "Old" is package `state` at the same commit.
@@ -144,15 +144,16 @@ whose keys all waited to be deleted, so the repair did not end the damage. No an
 
 ## The switch
 
-1. Add the redo log, and have someone else try the store against the promises.
-2. Move `Block`, `Blocks`, `Progress`, the errors, `Each`, `Above`, `Without` and `ReadInOrder` here from package `state`. Add `CheckCompatible`, `CheckChain` and `Reached` over the manifest, and a measure of a window's progress in place of `Work`.
-3. Have `storage.OnDisk` open this store. Give it two thirds of a container's memory, and set `PageCacheBytes` from what is left of the cgroup or the machine. `FoundDamage` becomes `Damage() != nil`, and the stages must act on it, since damage no longer fails every call.
-4. Delete `Plan`, `ApplySpilled` and `Resuming` from the stages. The applier gives `Apply` up to `WindowBytes` of final blocks.
-5. Replace remains, menders and grafts with `Salvage`: at `Oldest`, or else at the head. Commit it when nothing is missing or the first chunk is at hand, and keep the base as today. Then close B58 and B882.
-   For B61, a `Flush` amid an import costs seven or eight syncs in a row, which should overlap.
-6. Move the sequencer, `devseq`, the offline tools and the lab.
-7. Migrate `state/` 6: export the old store at its oldest height into an import in `incoming/`, which resumes after a cut. Check the root, promote it, and replay the saved blocks above.
-8. Delete package `state`, and rewrite `docs/state-on-disk.md`.
+The plan was to delete `Plan`, `ApplySpilled` and `Resuming` from the stages, and to give `Apply` whatever `WindowBytes` asked for. Only `ApplySpilled` could simply go.
 
-For later work: a first block may have any height. Pairs in any order can go through `Produce` as final diffs, which spills. `--state-history N` is `Finalize(final - N)`, at 1.75 MB a full block.
-A long scan should hold back `Finalize` likewise, and open a view for each chunk, so that it keeps only history.
+| Question | Answer |
+|---|---|
+| How large a batch | `WindowBytes` asked the file system for its free space, and the stages call it on their loop, which must not wait for a disk. It also left no room for the download, which runs three batches ahead. So `WindowBytes` is about memory alone, and a smaller `Plan` stays, made in the job after each batch |
+| A restart amid a long replay | A start replays all that is saved before it reports a head, which at 300 GB would be hours. The old store kept a marker file, and the progress a flag that overruled it ([B10](bugs/B10-cut-in-recovery.md)). One saved height, `Progress.Ceiling`, replaces both. It also holds when `state/` comes back from an older copy, whose marker would have been believed |
+| Blocks above finality | The old store applied them in windows, so the applier put the last final blocks in the same one. They now go one by one, so that rule is deleted, and a batch is cut to 16 MiB so that the head moves. Catching up with the last 900 costs what they cost at the tip |
+| Damage | No longer fails every call, so the stages ask for it after each event |
+| Memory | The shares of blocks and peers stop at 512 MiB each, and the state gets the rest of seven eighths. The store's heap is slabs of Go's, so the soft limit counts it. In a container the state has about half, and not the two thirds of the trials above: the rest is the margin that peers and callers may take |
+| `--state-history N` | `Finalize(final - N)`, and a wider range in the view. A tool does not know N, so it keeps the depth that it finds |
+| Fault tests | Many named `state/checkpoint` or `*.tree`, and went on passing while they harmed nothing. They were found by searching for the old names |
+
+A spilled window needs room for a second copy of the state, where the old store's needed a part. On a disk of twice the final state, the last third of a replay from genesis therefore goes in windows in memory. That has not been timed.

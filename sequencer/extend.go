@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/seal"
 )
 
@@ -137,6 +138,9 @@ func (s *Sequencer) produce(ctx context.Context, status api.Status, b batch) ([]
 		s.head = sealed[len(sealed)-1].Header
 	}
 	s.engine.built(sealed)
+	if errors.Is(err, statedb.ErrCorrupt) && s.member == nil { // a member replaces its state when it next follows
+		err = fmt.Errorf("%w; close the sequencer and remove %s, which Open builds again", err, s.cfg.Dir)
+	}
 	return sealed, err
 }
 

@@ -13,6 +13,7 @@ The file `state/spilling` tells a start that the last window was durable before 
 ## Fix
 
 Before a start spills its first window it saves `Regaining` in the progress, and it clears that once it has its head back. A start that finds it set ignores the file, and replays everything.
+The marker and the flag have since become one saved height, [the ceiling](../swept-state.md#the-switch), which a start sets only once it has its head back.
 Not spilling during a recovery would have been simpler, but a damaged state of an archive is replayed then, and would take many times as long.
 
 ## Tests

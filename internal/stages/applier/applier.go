@@ -36,10 +36,10 @@ import (
 )
 
 const (
-	// MaxBatch bounds the blocks above finality that are applied between two moves
-	// of the head, as the state's window bounds their bytes. A reorg may have to
-	// wait for them, but only in a node that is that far behind.
-	MaxBatch = 4096
+	// MaxBatch and maxBatchBytes of diffs bound the blocks above finality that are applied between two
+	// moves of the head. A reorg may have to wait for them, but only in a node that is that far behind.
+	MaxBatch      = 4096
+	maxBatchBytes = 16 << 20
 	// usualWriteBytes is for the cost of a block whose body has not been seen.
 	usualWriteBytes = 128
 )
@@ -197,7 +197,7 @@ func (a *Applier) extend(target *node) {
 		return
 	}
 	path := takeWhile(forkchoice.Path(at, a.tree.Ancestor(target, at.Height+count)), a.isAtHand)
-	path, _ = takeBytes(path, int64(a.state.WindowBytes()))
+	path, _ = takeBytes(path, int64(min(a.state.WindowBytes(), maxBatchBytes)))
 	if len(path) > blocktree.TipBlocks {
 		a.window.SetPlan(statedb.Plan{}, 0)
 		a.beginBatch(path)
