@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -177,6 +178,9 @@ func (n *Node) openDisk(policies *core.Config, locked func() error) error {
 	n.closers = append(n.closers, func() error { return n.closeState(tree) }, n.closeStages)
 	policies.Store = patientStore{timedStore{store, n.timeline}, n.ctx.Done(), &n.live}
 	policies.State = tree
+	if cfg.ownsRuntime && os.Getenv("GOGC") == "" {
+		go n.keepHeapRoom(tree)
+	}
 	policies.Peers.Store = file{fs, cfg.DataDir, peersFile}
 	return nil
 }
@@ -211,14 +215,10 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 		n.core.Stages.Listen(stages.Listener{Changed: n.feed.StatusChanged, Head: n.headChanged, Fatal: n.fail})
 		n.core.Stages.Listen(stages.Listener{Changed: n.wakeWaiters})
 		if n.cfg.ownsRuntime {
-			threads, room := newSpareThreads(), new(heapRoom)
+			threads := newSpareThreads()
 			n.core.Stages.Listen(stages.Listener{
-				Head: func(stages.HeadChange) { collector.headMoved() },
-				Changed: func() {
-					status := n.core.Stages.Status()
-					threads.adjust(status)
-					room.adjust(status)
-				},
+				Head:    func(stages.HeadChange) { collector.headMoved() },
+				Changed: func() { threads.adjust(n.core.Stages.Status()) },
 			})
 		}
 		return n.core

@@ -6,20 +6,21 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/util/hugepages"
 )
 
 const (
 	// gcPercent is half of Go's default, for a node that is catching up. Its heap
-	// is large, and mostly blocks and pages with no pointers in them, so
+	// is large, and mostly blocks with no pointers in them, so
 	// collecting twice as often costs next to nothing.
 	gcPercent = 50
-	// liveGCPercent is twice the default. Each collection reads all of the tree's
-	// pages, and a quietCollector collects early.
+	// liveGCPercent is twice the default, since a quietCollector collects early.
 	liveGCPercent = 200
 )
 
@@ -98,22 +99,38 @@ func (c *Config) pageCacheBytes(system uint64) int64 {
 	return max(int64(system)-int64(c.MemoryBytes), int64(system)/8)
 }
 
-// heapRoom sets how far the heap may grow, by whether the node is live.
-type heapRoom struct{ live bool }
+// roomInterval is how often keepHeapRoom looks at the heap.
+const roomInterval = time.Second
 
-func (r *heapRoom) adjust(status stages.Status) {
-	live := status.Mode == stages.Live
-	if live == r.live {
-		return
+// leastRoomBytes of garbage are allowed, which is that of a few full blocks.
+const leastRoomBytes = 64 << 20
+
+// keepHeapRoom sets how far the heap may grow, until the node stops.
+func (n *Node) keepHeapRoom(state *storage.OnDisk) {
+	ticker := time.NewTicker(roomInterval)
+	defer ticker.Stop()
+	for percent := gcPercent; ; {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		next := gcPercentFor(n.live.Load(), int64(readHeap().live), state.Stats().HeapBytes)
+		if 8*max(next-percent, percent-next) > percent { // a change stops the world
+			percent = next
+			debug.SetGCPercent(percent)
+		}
 	}
-	r.live = live
-	switch {
-	case os.Getenv("GOGC") != "":
-	case live:
-		debug.SetGCPercent(liveGCPercent)
-	default:
-		debug.SetGCPercent(gcPercent)
+}
+
+// gcPercentFor leaves the state's own heap out of Go's, since it takes the collector no time and makes no garbage.
+func gcPercentFor(live bool, heapBytes, stateBytes int64) int {
+	percent := int64(gcPercent)
+	if live {
+		percent = liveGCPercent
 	}
+	room := max((heapBytes-stateBytes)*percent/100, leastRoomBytes)
+	return int(min(100*room/(heapBytes+1)+1, percent))
 }
 
 // farBehindBlocks is the backlog from which replay keeps every core busy for more than a moment.
