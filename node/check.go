@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -42,6 +43,9 @@ func (c *Config) Check() error {
 	if c.Genesis != nil {
 		if err := c.Genesis.Validate(); err != nil {
 			return fmt.Errorf("malformed genesis: %w", err)
+		}
+		if _, err := c.Genesis.Checkpoint(*cmp.Or(c.Checkpoint, new(chain.Ref))); err != nil {
+			return settingError{"checkpoint", err}
 		}
 	}
 	if _, err := p2p.ParseListen(c.Listen); err != nil && c.Listen != "" {

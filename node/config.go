@@ -111,6 +111,11 @@ type Config struct {
 	// old blocks. See journal/returning-nodes.md and journal/catch-up.md; the estimates are in
 	// results/catch-up.md.
 	Checkpoint *chain.Ref
+	// Snapshot is the path or the HTTP URL of a state file, which a node that has no state loads in place of fetching one. It is
+	// checked as a peer's chunks are, so its block must be a moved chain's first, or at or above the Checkpoint. AllowNet applies.
+	// It spares the peers, and starts the first node of a moved chain. It is empty because only the operator knows of
+	// a file. Set it if you have a recent one. See journal/moving-a-chain.md.
+	Snapshot string
 	// History is how many recent blocks to keep, or AllHistory.
 	History uint64
 	// StateHistory is how many blocks below the finalized one the state can be read and proved at. It is

@@ -115,6 +115,14 @@ func (n *Node) open() error {
 	if err != nil {
 		return err
 	}
+	seed, err := n.openSeed(policies.State, policies.Stages.Checkpoint)
+	if err != nil {
+		return err
+	}
+	if seed != nil {
+		n.onClose(seed.Close)
+		policies.Stages.Seed = seed.header.Height
+	}
 	n.network, err = p2p.Listen(p2p.Config{
 		Key: cfg.Key, Listen: listen, Advertise: policies.Peers.Advertise, Allow: cfg.AllowNet,
 		NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP, NoDatagrams: cfg.NoDatagrams, PortMapping: cfg.PortMapping,
@@ -132,6 +140,9 @@ func (n *Node) open() error {
 		return err
 	}
 	n.followNames(names)
+	if seed != nil {
+		n.load(seed)
+	}
 	// Answer no call until recovery has ended: the head may be lower than one that was reported before a crash.
 	select {
 	case <-n.core.Stages.View().Recovered():
@@ -148,7 +159,7 @@ func (n *Node) open() error {
 // directory is this chain's. Locked is called before anything that may take long.
 func (n *Node) openDisk(policies *core.Config, locked func() error) error {
 	cfg, fs := &n.cfg, seams.Of(&n.cfg).FS
-	genesis := cfg.Genesis.Block().Header.Ref()
+	genesis := cfg.Genesis.Origin().Header.Ref()
 	if err := durable.MakeDir(fs, cfg.DataDir); err != nil {
 		return configError{fmt.Errorf("cannot use %s as the data directory: %w", cfg.DataDir, err)}
 	}

@@ -40,6 +40,18 @@ func AppendEntry(entries, key, value []byte) []byte {
 // Writes yields the entries, and stops at the first that is malformed.
 func (c *Chunk) Writes() iter.Seq[chain.Write] { return chain.WritesOf(c.Entries) }
 
+// Own is Writes without the one key that may lie outside the prefix, and so come in other chunks too.
+func (c *Chunk) Own() iter.Seq[chain.Write] {
+	if len(c.Siblings) < int(c.Prefix.Len) {
+		for w := range c.Writes() {
+			if path := PathOf(w.Key); !c.Prefix.Holds(&path) {
+				return chain.WritesOf(nil)
+			}
+		}
+	}
+	return c.Writes()
+}
+
 // Verify returns ErrUnproved unless the chunk is exactly the state under its
 // prefix in the tree with this root.
 func (c *Chunk) Verify(root chain.Hash) error {

@@ -3,6 +3,7 @@ package proof
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 
 	"github.com/tessel-network/tessel/chain"
 )
@@ -39,6 +40,12 @@ func (p Prefix) Holds(path *chain.Hash) bool {
 func (p Prefix) First() (path chain.Hash) {
 	binary.BigEndian.PutUint64(path[:], p.Bits)
 	return path
+}
+
+// Next is the largest subtree that begins where p ends. There is none after the last.
+func (p Prefix) Next() (_ Prefix, exists bool) {
+	first := p.Bits + 1<<(MaxPrefixBits-p.Len)
+	return Prefix{first, uint8(MaxPrefixBits - bits.TrailingZeros64(first))}, first != 0
 }
 
 // Without returns, in path order, the subtrees that make up the rest of p when

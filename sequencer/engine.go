@@ -24,7 +24,8 @@ import (
 // A leader whose engine holds up one Lead for 8 to 10 s loses the lead.
 type Engine interface {
 	// Head is the block that Apply, Rewind or Restore last left the engine at, or an earlier one if it has
-	// lost data. It is the zero Ref at first. It is asked in every Lead, so it shows that the engine is up.
+	// lost data. It is the zero Ref at first, or Genesis.First if the engine has a moved chain's state.
+	// It is asked in every Lead, so it shows that the engine is up.
 	Head(context.Context) (chain.Ref, error)
 	// Apply makes a child of the head the head. It is called for every block, including the engine's own.
 	// Executed says that the engine has built this one and has not been rewound since, so it need not execute it again.
@@ -33,7 +34,7 @@ type Engine interface {
 	// An engine that lacks that state, as below a Restore, empties itself and returns an error.
 	Rewind(ctx context.Context, to chain.Ref) error
 	// Restore replaces all that the engine has with the state after a block: every key, once, in no order.
-	// It is called if the blocks that lead there are pruned. An engine that cannot do that returns an error.
+	// It is called if the blocks that lead there are pruned, or lie before a moved chain's first. An engine that cannot do that returns an error.
 	Restore(ctx context.Context, head *chain.Header, state iter.Seq2[chain.Write, error]) error
 }
 
@@ -84,7 +85,7 @@ func (s *Sequencer) replayToEngine(ctx context.Context, tip *chain.Header) error
 		return err
 	}
 	if head == (chain.Ref{}) {
-		head.Hash = s.cfg.Genesis.Network().GenesisHash
+		head = s.cfg.Genesis.Origin().Header.Ref()
 	}
 	if head.Height > tip.Height && s.journal.Header(head) == nil && !s.isOwn(head) && !s.cfg.AllowRivals {
 		return fmt.Errorf("%w: the engine is at block %s already", ErrNodeBehind, head) // which may be final
@@ -132,8 +133,8 @@ func pairsOf(view *statedb.View) iter.Seq2[chain.Write, error] {
 				yield(chain.Write{}, err)
 				return
 			}
-			for w := range chunk.Writes() {
-				if path := proof.PathOf(w.Key); chunk.Prefix.Holds(&path) && !yield(w, nil) {
+			for w := range chunk.Own() {
+				if !yield(w, nil) {
 					return
 				}
 			}

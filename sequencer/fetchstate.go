@@ -115,7 +115,7 @@ func (f stateFetch) provedChunk(ctx context.Context, prefix proof.Prefix) (*chai
 	if chunk.Height != header.Height || !prefix.Covers(chunk.Prefix) {
 		return nil, nil, fmt.Errorf("asked for %s, the node gave %s of height %d with block %s", prefix, chunk.Prefix, chunk.Height, header.Ref())
 	}
-	if header.Ref() != f.genesis.Block().Header.Ref() { // which nobody signs
+	if header.Ref() != f.genesis.First() { // which nobody signs
 		err = f.genesis.VerifyHeader(header)
 	}
 	return header, chunk, errors.Join(err, chunk.Verify(header.StateRoot))

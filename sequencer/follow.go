@@ -15,6 +15,10 @@ var errLostBranch = errors.New("the state cannot be unwound from a branch that h
 // follow brings the state to the end of a route, of which the node has finalized a height.
 // The state is derived data, so one that cannot be brought there is replaced.
 func (s *Sequencer) follow(ctx context.Context, r *route, final uint64) error {
+	source, first := s.source, s.cfg.Genesis.First()
+	if source == nil && s.cfg.Genesis.Moved() && final == first.Height { // that state passes over no block
+		source, _ = s.cfg.Node.(stateSource)
+	}
 	if _, interrupted := s.state.Importing(); !interrupted {
 		err := s.replay(ctx, r, final)
 		if errors.Is(err, errLostBranch) || s.state.Damage() != nil {
@@ -27,18 +31,18 @@ func (s *Sequencer) follow(ctx context.Context, r *route, final uint64) error {
 				err = s.replay(ctx, r, final)
 			}
 		}
-		if !errors.Is(err, api.ErrPruned) || s.source == nil {
+		if !errors.Is(err, api.ErrPruned) || source == nil {
 			return err
 		}
 	}
-	if s.source == nil {
+	if source == nil {
 		return fmt.Errorf("%s holds part of a fetched state, and these settings fetch none; remove it", s.cfg.Dir)
 	}
-	s.cfg.Log.Info("fetching the state, since the node has pruned the blocks that lead to it")
-	if _, err := fetchState(ctx, s.source, s.cfg.Genesis, s.state); err != nil {
+	s.cfg.Log.Info("fetching the state, since the node lacks the blocks that lead to it")
+	if _, err := fetchState(ctx, source, s.cfg.Genesis, s.state); err != nil {
 		return err
 	}
-	if fetched := s.state.Head(); fetched.Height > r.end() {
+	if fetched := s.state.Head(); fetched.Height > r.end() || (s.source == nil && fetched != first) {
 		return fmt.Errorf("%w: block %s became final while the state was fetched", ErrNodeBehind, fetched)
 	}
 	return s.replay(ctx, r, final)

@@ -181,6 +181,9 @@ func (s *Sequencer) planStart(ctx context.Context, status api.Status, last *chai
 
 // nodeHeader returns a header that was on the chain of the node's head a moment ago.
 func (s *Sequencer) nodeHeader(ctx context.Context, block chain.Ref) (*chain.Header, error) {
+	if block.Height < s.cfg.Genesis.Block0.Height {
+		return nil, fmt.Errorf("%w: it does not have the chain's first state yet; wait for it, or start it with --snapshot", ErrNodeBehind)
+	}
 	h, err := s.cfg.Node.Header(ctx, api.AtHeight(block.Height))
 	if errors.Is(err, api.ErrUnknown) || (err == nil && h.Ref() != block) {
 		return nil, fmt.Errorf("%w: block %s is not on its chain, or is being replaced", ErrNodeBehind, block)

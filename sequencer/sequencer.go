@@ -218,7 +218,7 @@ func Open(ctx context.Context, cfg Config) (*Sequencer, error) {
 // checkDirs refuses directories of another chain or version, before either is written to.
 func (c *Config) checkDirs() (err error) {
 	if c.Dir != "" {
-		genesis := c.Genesis.Block().Header.Hash()
+		genesis := c.Genesis.Origin().Header.Hash()
 		err = errors.Join(migrate.CheckCompatible(c.FS, genesis, c.Dir), statedb.CheckCompatible(c.FS, genesis, c.Dir))
 	}
 	if c.Journal != "" {
@@ -248,7 +248,7 @@ func (s *Sequencer) openDirs(ctx context.Context) (err error) {
 		return fmt.Errorf("opening the sequencer's journal: %w", err)
 	}
 	if s.cfg.Dir != "" {
-		o := statedb.Options{FS: s.cfg.FS, Dir: s.cfg.Dir, Genesis: s.cfg.Genesis.Block().Header.Ref(), Log: s.cfg.Log}
+		o := statedb.Options{FS: s.cfg.FS, Dir: s.cfg.Dir, Genesis: s.cfg.Genesis.Origin().Header.Ref(), Log: s.cfg.Log}
 		if damage, err := migrate.Run(ctx, o); err != nil {
 			return err
 		} else if damage != nil && len(statedb.Reached(o.FS, o.Dir)) == 0 { // it has holes
@@ -266,7 +266,7 @@ func (s *Sequencer) openState() error {
 	if dir == "" {
 		fs, dir = vfs.NewMem(), "state"
 	}
-	store, err := statedb.Open(statedb.Options{FS: fs, Dir: dir, Genesis: s.cfg.Genesis.Block().Header.Ref()})
+	store, err := statedb.Open(statedb.Options{FS: fs, Dir: dir, Genesis: s.cfg.Genesis.Origin().Header.Ref()})
 	if err == nil {
 		s.state = store
 	}

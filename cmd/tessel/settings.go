@@ -53,7 +53,9 @@ type settings struct {
 	Genesis string `group:"Chain" type:"path" placeholder:"FILE" help:"The chain's genesis file. Required."`
 	Datadir string `group:"Chain" type:"path" default:"${datadir}" placeholder:"DIR" help:"Where to keep blocks, state and the node's identity (default ${default})."`
 	// Off by default: see node.Config.Checkpoint and journal/returning-nodes.md.
-	Checkpoint   checkpoint    `group:"Chain" placeholder:"HEIGHT:HASH" help:"A block known to be final. A new node fetches the state there instead of replaying from genesis."`
+	Checkpoint checkpoint `group:"Chain" placeholder:"HEIGHT:HASH" help:"A block known to be final. A new node fetches the state there instead of replaying from genesis."`
+	// Off by default: see node.Config.Snapshot and journal/moving-a-chain.md.
+	Snapshot     string        `group:"Chain" placeholder:"FILE|URL" help:"A state file to load if the node has no state. It is checked against the genesis or the checkpoint."`
 	History      history       `group:"Chain" default:"${history}" placeholder:"all|BLOCKS" help:"How many recent blocks to keep; all makes an archive (default ${default}, a day)."`
 	StateHistory uint64        `group:"Chain" placeholder:"BLOCKS" help:"Also answer reads and proofs at so many blocks below the finalized one. A full block takes about 1.8 MB of disk."`
 	MaxHeadAge   time.Duration `group:"Chain" default:"${max_head_age}" help:"The age at which the head counts as stale."`
@@ -127,6 +129,7 @@ func (s *settings) nodeConfig() (node.Config, error) {
 		Genesis:              genesis,
 		DataDir:              s.Datadir,
 		Checkpoint:           s.Checkpoint.block,
+		Snapshot:             s.Snapshot,
 		History:              uint64(s.History),
 		StateHistory:         s.StateHistory,
 		MaxHeadAge:           s.MaxHeadAge,

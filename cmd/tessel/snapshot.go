@@ -5,15 +5,26 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/ops/offline"
 	"github.com/tessel-network/tessel/internal/storage/statefile"
 	"github.com/tessel-network/tessel/internal/util/units"
+	"github.com/tessel-network/tessel/internal/util/unixsock"
+	"github.com/tessel-network/tessel/node"
+	"github.com/tessel-network/tessel/proof"
 )
 
 type snapshotCommand struct {
 	Build snapshotBuildCommand `cmd:"" help:"Make a state file from a list of keys and values."`
+	Save  snapshotSaveCommand  `cmd:"" help:"Write the finalized state of a running or a stopped node to a file."`
 }
 
 // leastBuildMemory leaves room for the program and its buffers.
@@ -52,8 +63,53 @@ func (c *snapshotBuildCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return fmt.Errorf("no state file was made from %s: %w", nameOfInput(c.From), err)
 	}
-	_, err = fmt.Fprintf(out, "Wrote %s keys to %s (%s).\nThe state root is %s.\n", units.Count(built.Keys), c.Out, units.Bytes(built.Bytes), built.Root)
+	return printSummary(out, c.Out, built)
+}
+
+func printSummary(out io.Writer, path string, s statefile.Summary) error {
+	_, err := fmt.Fprintf(out, "Wrote %s keys to %s (%s).\nThe state root is %s.\n", units.Count(s.Keys), path, units.Bytes(s.Bytes), s.Root)
 	return err
+}
+
+type snapshotSaveCommand struct {
+	settingsFile
+	File        string `arg:"" type:"path" help:"The file to create."`
+	Datadir     string `type:"path" default:"${datadir}" placeholder:"DIR" help:"The node's data directory (default ${default})."`
+	AdminSocket string `type:"path" placeholder:"PATH" help:"Its admin socket, if that is not DATADIR/admin.sock."`
+}
+
+func (c *snapshotSaveCommand) Run(ctx context.Context, out io.Writer) error {
+	save := func(at *chain.Header, read func(proof.Prefix) (*proof.Chunk, error)) error {
+		report := newReporter()
+		saved, err := statefile.Save(ctx, c.File, at, read, func(share float64) { report("saving: %.1f%%", 100*share) })
+		if err == nil {
+			err = printSummary(out, c.File, saved)
+		}
+		if err == nil {
+			_, err = fmt.Fprintf(out, "Start a node from it with: --snapshot %s --checkpoint %d:%s\n", c.File, at.Height, at.Hash())
+		}
+		return err
+	}
+	socket := adminSocket(c.AdminSocket, c.Datadir)
+	conn, err := unixsock.Dial(ctx, socket)
+	if err != nil {
+		blocks, state := filepath.Join(c.Datadir, node.BlocksDir), filepath.Join(c.Datadir, node.StateDir)
+		return offline.WithFinalState(offline.Options{FS: vfs.Default, BlocksDir: blocks, StateDir: state}, save)
+	}
+	conn.Close()
+	running := client.NewAdmin(socket)
+	defer running.Close()
+	at, _, err := running.HeldStateChunk(ctx, api.Finalized, proof.Prefix{Len: proof.MaxPrefixBits})
+	if err != nil {
+		return err
+	}
+	if at.Height == 0 {
+		return offline.ErrNoFinalState
+	}
+	return save(at, func(p proof.Prefix) (*proof.Chunk, error) {
+		_, chunk, err := running.HeldStateChunk(ctx, api.AtHash(at.Hash()), p)
+		return chunk, err
+	})
 }
 
 // newReporter returns a Printf for progress, which passes on a line every few seconds.

@@ -67,6 +67,7 @@ type Stages struct {
 	*reader.Reader
 
 	genesis  *chain.Header
+	first    *chain.Block // nil unless the chain has moved here; see moved.go
 	terms    recovery.Terms
 	state    storage.State
 	loop     *loop.Loop
@@ -95,7 +96,11 @@ type Stages struct {
 func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logger, config Config) (*Stages, error) {
 	config.MaxHeadAge = cmp.Or(config.MaxHeadAge, time.Minute)
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 64<<20)
-	genesis := config.Genesis.Block()
+	genesis := config.Genesis.Origin()
+	var err error
+	if config.Checkpoint, err = checkpointOf(config, store.Progress()); err != nil {
+		return nil, err
+	}
 	terms := recovery.Terms{Genesis: config.Genesis, Rule: config.Rule, Checkpoint: config.Checkpoint,
 		RuleName: cmp.Or(config.RuleName, fmt.Sprintf("%T", config.Rule))}
 	startedDamaged := reportMissingState(store.Progress(), st, log)
@@ -112,6 +117,9 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	}
 
 	s := &Stages{genesis: genesis.Header, terms: terms, state: st, startedDamaged: startedDamaged}
+	if config.Genesis.Moved() {
+		s.first = config.Genesis.Block()
+	}
 	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
 	s.tree = blocktree.New(s.genesis)
 	s.head = blocktree.NewHead(s.loop, s.tree)
@@ -127,13 +135,14 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.repairer.JudgeWith(s.payloads.Check)
 	s.liveness = liveness.New(s.loop, s.tree, s.head, s.saver, s.finality, s.headers,
 		liveness.Config{Genesis: config.Genesis, MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart})
-	s.view = view.NewWriter(view.Config{Store: store, State: st, Genesis: genesis, Start: s.loop.Start, Now: env.Now, MaxHeadAge: config.MaxHeadAge, Timeout: config.ReaderTimeout,
+	s.view = view.NewWriter(view.Config{Store: store, State: st, Genesis: genesis, First: s.first, Start: s.loop.Start, Now: env.Now, MaxHeadAge: config.MaxHeadAge, Timeout: config.ReaderTimeout,
 		Check: s.payloads.Check, StateHistory: config.StateHistory})
+	s.history.KeepAbove(s.view.LowestHeld)
 	s.applier = applier.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.headers, s.payloads, s.liveness, s.view, config.Readers)
 	s.applier.KeepForksFor(config.ForkTime)
 	s.applier.KeepHistory(config.StateHistory)
 	s.snapshot = snapshot.New(s.loop, store, st, s.tree, s.head, s.saver, s.finality, s.history, s.view, s.applier,
-		snapshot.Config{Genesis: s.genesis})
+		snapshot.Config{Genesis: s.genesis, Seed: config.Seed})
 	s.trunk = trunk.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.headers, s.liveness, s.view, s.applier)
 	s.recovery = recovery.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.repairer, s.headers, s.view, s.applier, s.snapshot, s.genesis)
 	s.Reader = reader.New(env, s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.payloads, s.view, s.snapshot)
@@ -189,6 +198,7 @@ func (s *Stages) work() {
 	s.recovery.WatchNextBlock()
 	s.headers.SeekNext(s.recovery.NextBlockOverdue())
 	s.repairer.Step()
+	s.supplyFirstBlock()
 	s.snapshot.CheckEarly()
 	s.liveness.Step()
 

@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/payloads"
+	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/wire"
@@ -22,7 +23,10 @@ type Config struct {
 	// Checkpoint is a block that the operator knows to be final, or zero. A node
 	// with no state starts from a snapshot at or above it. So does one whose state
 	// is below it, if no peer sends the next block.
+	// On a moved chain, zero stands for its first block.
 	Checkpoint chain.Ref
+	// Seed, unless zero, is the height of a block whose state the caller will offer; see MissingOfSeed.
+	Seed uint64
 	// History is how many recent blocks are kept whole. Zero keeps all.
 	History uint64
 	// StateHistory is how many blocks below the finalized one the state can still be read at.
@@ -102,6 +106,9 @@ var (
 	ErrNotLive = view.ErrNotLive
 	ErrUnknown = view.ErrUnknown
 	ErrPruned  = view.ErrPruned
+
+	ErrSeedUnwanted = snapshot.ErrSeedUnwanted
+	ErrOtherBlock   = snapshot.ErrOtherBlock
 )
 
 // HaltRestsOnVerdict reports whether a saved halt is for a final block that was judged invalid.

@@ -278,6 +278,9 @@ func (d *OnDisk) Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (chunk 
 	return chunk, err
 }
 
+// Hold implements State.
+func (d *OnDisk) Hold(height uint64) (func(), error) { return d.Store().Hold(height) }
+
 // Ancestor implements State.
 func (d *OnDisk) Ancestor(of chain.Ref, height uint64) (block chain.Ref, err error) {
 	err = d.view(of, func(*statedb.View) error {

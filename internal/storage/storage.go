@@ -65,7 +65,7 @@ type Store interface {
 // as the last final one. OnDisk is the real one; methods without a comment are
 // those of statedb.Store.
 //
-// Read, Export, Ancestor, Head, Durable, FoundDamage, WindowBytes and Work are called by any
+// Read, Export, Ancestor, Hold, Head, Durable, FoundDamage, WindowBytes and Work are called by any
 // goroutine at any time, and the rest by one at a time.
 type State interface {
 	Head() chain.Ref
@@ -76,6 +76,7 @@ type State interface {
 	Branch(height uint64) (Branch, error)
 	Unwind(height uint64) error
 	Finalize(height uint64)
+	Hold(height uint64) (release func(), err error)
 	Durable() chain.Ref
 	Flush() error
 	WindowBytes() int

@@ -69,6 +69,9 @@ func (s *State) Plan(uint64) statedb.Plan { return statedb.Plan{} }
 // Finalize gives up reading and unwinding below a height.
 func (s *State) Finalize(height uint64) { s.final = max(s.final, height) }
 
+// Hold fails, since no simulated node is scanned.
+func (s *State) Hold(uint64) (func(), error) { return nil, errors.ErrUnsupported }
+
 // Reset empties the state.
 func (s *State) Reset() error {
 	s.head, s.durable, s.final = s.chain.genesis, s.chain.genesis, 0

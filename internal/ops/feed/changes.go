@@ -53,11 +53,11 @@ func (f *Feed) Changes(ctx context.Context, selected api.Filter, final chain.Ref
 	}
 	unnamed := final == chain.Ref{}
 	if unnamed {
-		genesis, err := f.chain.Header(stages.Selector{Height: &final.Height})
-		if err != nil {
+		if genesis, err := f.chain.Header(stages.Selector{Height: &final.Height}); err == nil {
+			final = genesis.Ref()
+		} else if !errors.Is(err, stages.ErrPruned) { // as on a chain that begins higher
 			return nil, Refusal(err)
 		}
-		final = genesis.Ref()
 	}
 	at, err := f.resumePoint(ctx, final, after)
 	if err != nil {

@@ -50,19 +50,23 @@ func hostOf(text string) string {
 	return u.Host
 }
 
-func newClient(allow []netip.Prefix) *http.Client {
+// DialerWithin dials only addresses in some ranges, or any if there are none.
+func DialerWithin(allow []netip.Prefix) *net.Dialer {
 	// Control sees each address that a name resolves to, before any packet is sent there.
-	dialer := &net.Dialer{Timeout: dialTimeout, Control: func(_, address string, _ syscall.RawConn) error {
+	return &net.Dialer{Timeout: dialTimeout, Control: func(_, address string, _ syscall.RawConn) error {
 		to, err := netip.ParseAddrPort(address)
 		if len(allow) > 0 && !slices.ContainsFunc(allow, func(p netip.Prefix) bool { return p.Contains(to.Addr().Unmap()) }) {
 			return errors.New("it is outside --allow-net")
 		}
 		return err
 	}}
+}
+
+func newClient(allow []netip.Prefix) *http.Client {
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
-			DialContext: dialer.DialContext, TLSHandshakeTimeout: dialTimeout, MaxResponseHeaderBytes: maxReplyBytes,
+			DialContext: DialerWithin(allow).DialContext, TLSHandshakeTimeout: dialTimeout, MaxResponseHeaderBytes: maxReplyBytes,
 			MaxConnsPerHost: maxUnderWay, MaxIdleConns: maxUnderWay, MaxIdleConnsPerHost: maxUnderWay, IdleConnTimeout: idleTimeout,
 		},
 	}

@@ -176,7 +176,7 @@ func fewPeers(e evidence) (f *api.Finding) {
 			"Let it make outbound UDP and TCP connections to any port. With few, it is easier to surround.")
 	case e.Peers.OtherNetwork > 0 && e.Peers.Joins == 0:
 		f = finding(api.Problem, "wrong-genesis",
-			fmt.Sprintf("Every node that answered is on another chain. This node's block 0 is %s.", e.Genesis.Hash().Short()),
+			fmt.Sprintf("Every node that answered is on another chain. This node's first block is %s.", e.Genesis.Hash().Short()),
 			"Check that --genesis and --bootstrap are for the same network.")
 	case e.Contacts == 0 && known == 0:
 		f = finding(api.Problem, "no-bootstrap", "The node has no peers, and knows of nobody to ask.",

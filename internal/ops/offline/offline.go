@@ -51,11 +51,12 @@ type Data struct {
 }
 
 // Open opens or creates a node's data, recovering it as the node would.
-func Open(o Options) (*Data, error) {
+func Open(o Options) (*Data, error) { return openChain(o, o.Genesis.Origin().Header.Ref()) }
+
+func openChain(o Options, genesis chain.Ref) (*Data, error) {
 	if o.Progress == nil {
 		o.Progress = func(string, uint64, uint64) {}
 	}
-	genesis := o.Genesis.Block().Header.Ref()
 	if err := storage.CheckChain(o.FS, o.BlocksDir, o.StateDir, genesis.Hash); err != nil {
 		return nil, err
 	}
@@ -81,6 +82,9 @@ func Open(o Options) (*Data, error) {
 // checkKeys fails if the genesis disowns saved blocks. Only the node drops them, so that
 // the wrong file given to a tool costs nothing.
 func checkKeys(store storage.Store, genesis *chain.Genesis) error {
+	if genesis == nil {
+		return nil
+	}
 	retired, err := storage.Retired(store, genesis)
 	if len(retired) > 0 {
 		return fmt.Errorf("%w: block %s is signed with a key that the genesis does not list for its height; "+
@@ -104,7 +108,7 @@ func (d *Data) StateDamage() error {
 func (d *Data) progress() blockstore.Progress {
 	p := d.store.Progress()
 	if len(p.Final) == 0 {
-		p.Final = []blockstore.Run{{Hash: d.Genesis.Block().Header.Hash()}}
+		p.Final = []blockstore.Run{{Hash: d.Genesis.Origin().Header.Hash()}}
 	}
 	return p
 }
@@ -228,7 +232,7 @@ func tipHeight(p blockstore.Progress) uint64 {
 
 func (d *Data) finalHeader(height uint64) (*chain.Header, error) {
 	if height == 0 {
-		return d.Genesis.Block().Header, nil
+		return d.Genesis.Origin().Header, nil
 	}
 	entries, err := d.store.Entries(height, height)
 	if err != nil {

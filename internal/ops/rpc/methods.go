@@ -20,6 +20,7 @@ func (s *Server) publicMethods() jsonrpc.Methods {
 		"tessel_getHeader":       jsonrpc.Typed(s.getHeader),
 		"tessel_getBlock":        jsonrpc.Typed(s.getBlock),
 		"tessel_getState":        jsonrpc.Typed(s.getState),
+		"tessel_scanState":       jsonrpc.Typed(s.scanState),
 		"tessel_getCertificate":  jsonrpc.Typed(s.getCertificate),
 		"tessel_sendTransaction": jsonrpc.Typed(s.sendTransaction),
 		"tessel_subscribe":       jsonrpc.Typed(s.subscribe),

@@ -34,6 +34,7 @@ type Chain interface {
 	Header(stages.Selector) (*chain.Header, error)
 	Block(stages.Selector) (*chain.Block, error)
 	State(at stages.Selector, keys [][]byte, prove bool) (stages.Answer, error)
+	Held(at stages.Selector, prefix proof.Prefix, maxBytes int) (*chain.Header, *proof.Chunk, error)
 	Chunk(proof.Prefix) (*chain.Header, *proof.Chunk, error)
 }
 

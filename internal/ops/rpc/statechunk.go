@@ -4,8 +4,10 @@ import (
 	"context"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/ops/feed"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
+	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -20,9 +22,20 @@ func (s *Server) getStateChunk(ctx context.Context, q api.ChunkQuery) (api.State
 	if err := jsonrpc.Hold(ctx, (1+heldPerByte)*proof.MaxChunkBytes); err != nil { // encoding copies it
 		return api.StateChunk{}, err
 	}
-	header, chunk, err := s.node.Chain.Chunk(prefix)
+	header, chunk, err := s.chunk(q.Block, prefix)
 	if err != nil {
 		return api.StateChunk{}, feed.Refusal(err)
 	}
 	return api.StateChunk{Header: api.HeaderOf(header), Chunk: chunk.Encode()}, nil
+}
+
+func (s *Server) chunk(at *api.BlockID, prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
+	if at == nil {
+		return s.node.Chain.Chunk(prefix)
+	}
+	header, chunk, err := s.node.Chain.Held(stages.Selector(*at), prefix, proof.MaxChunkBytes)
+	if err == nil && header.Height > s.node.Chain.Status().Finalized.Height {
+		err = api.ErrUnknown.With("block %s is not final", header.Ref())
+	}
+	return header, chunk, err
 }

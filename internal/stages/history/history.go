@@ -59,6 +59,7 @@ type History struct {
 	deps
 	blocks   uint64
 	repairer *Repairer
+	held     func() uint64 // see KeepAbove
 
 	base    chain.Ref
 	under   chain.Ref // the checkpoint when the base was set
@@ -174,14 +175,20 @@ func (h *History) SeekBelowBase() {
 // MayEndAt has a block's payload fetched and judged, and reports whether a snapshot may make it the base.
 func (h *History) MayEndAt(end *chain.Header) bool { return h.repairer.judgeComingBase(end) }
 
+// KeepAbove has Prune ask, each time, above which height readers need the blocks.
+func (h *History) KeepAbove(held func() uint64) { h.held = held }
+
 // Prune narrows what is promised to peers to Config.Blocks. The saver deletes it later.
 // The gap of a skip stays, since the node keeps every header from its start, and its slice.
 func (h *History) Prune() {
-	head := h.head.Height()
+	head, final := h.head.Height(), h.head.Final().Height
+	if h.held != nil {
+		final = min(final, h.held())
+	}
 	if h.blocks == 0 || head <= h.blocks {
 		return
 	}
-	h.kept.From = max(h.kept.From, min(head-h.blocks+1, h.head.Final().Height))
+	h.kept.From = max(h.kept.From, min(head-h.blocks+1, final))
 }
 
 // keeps reports whether the payload at a height up to the head should be on disk.

@@ -95,7 +95,7 @@ func (m *Monitor) missingProof() string {
 		}
 		return fmt.Sprintf("waiting for block %s to be final here, as it is for the signer", p.Final)
 	}
-	switch arrived := m.atStart != nil && head.Beats(m.atStart); {
+	switch arrived := m.atStart != nil && !head.IsFirst() && head.Beats(m.atStart); {
 	case arrived && head.Challenge == chain.Challenge{}:
 		return waiting + ": the last block that arrived carries no challenge, so if the chain is running, the signer must be upgraded or no peer passes the nonce on"
 	case arrived:

@@ -42,7 +42,7 @@ func (t *Terms) markBelowRetired(store storage.Store, w blockstore.HighWater, re
 // savedParent is nil if the header has been lost.
 func (t *Terms) savedParent(store storage.Store, h *chain.Header) (*chain.Header, error) {
 	if h.Height == 1 {
-		return t.Genesis.Block().Header, nil
+		return t.Genesis.Origin().Header, nil
 	}
 	entries, err := store.Entries(h.Height-1, h.Height-1)
 	for _, e := range entries {

@@ -44,6 +44,7 @@ var errChunkUnwanted = errors.New("the chunk is not wanted, or its block is not 
 // Config is a Syncer's settings.
 type Config struct {
 	Genesis *chain.Header
+	Seed    uint64 // the height of a seed's block, or zero; see seed.go
 }
 
 // Syncer owns the snapshot that is being fetched.
@@ -197,6 +198,8 @@ func (s *Syncer) Describe() string {
 		return s.describeWait()
 	case len(d.Missing) == 0:
 		return "rolling the fetched state forward"
+	case s.config.Seed > 0:
+		return s.describeSeed()
 	case len(missing) == 0 && !d.anchored:
 		return "linking the checkpoint to the latest certificate"
 	case d.salvaging:
@@ -212,7 +215,7 @@ func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 		return s.sample.minHeight, s.sample.missing
 	}
 	d := s.download
-	if d == nil || d.unchecked || d.replayable || s.loop.Stopped() || s.finality.Halted() {
+	if d == nil || d.unchecked || d.replayable || s.config.Seed > 0 || s.loop.Stopped() || s.finality.Halted() {
 		return 0, nil
 	}
 	minHeight = d.floor
@@ -281,8 +284,10 @@ func (s *Syncer) check(at chain.Ref, chunk *proof.Chunk, finish func(error)) {
 		if h == nil && run.First <= at.Height && at.Height <= run.Last {
 			h, diskErr = storage.ReadFinalHeader(s.store, s.config.Genesis, run, at.Height)
 		}
-		if h == nil || h.Ref() != at {
+		if h == nil {
 			err = errChunkUnwanted
+		} else if h.Ref() != at {
+			err = ErrOtherBlock
 		} else if chunk.Height != at.Height || chunk.Verify(h.StateRoot) != nil {
 			err = fmt.Errorf("state under %s at block %s: %w", chunk.Prefix, at, chain.ErrMismatch)
 		}
@@ -304,6 +309,9 @@ func (s *Syncer) check(at chain.Ref, chunk *proof.Chunk, finish func(error)) {
 }
 
 func (s *Syncer) wants(chunk *proof.Chunk) bool {
+	if s.config.Seed > 0 {
+		return s.wantsOfSeed(chunk)
+	}
 	minHeight, missing := s.Missing()
 	if d := s.download; len(missing) > 0 && !d.anchored {
 		// Defence: a peer cannot put the base below the checkpoint.

@@ -47,6 +47,7 @@ type View struct {
 	store        storage.Store
 	state        storage.State
 	genesis      *chain.Block
+	first        *chain.Block
 	start        time.Time
 	now          func() time.Time
 	maxHeadAge   time.Duration
@@ -55,6 +56,7 @@ type View struct {
 	timeout      func() <-chan time.Time
 	check        func(*chain.Block) error
 
+	holds  holds
 	latest atomic.Pointer[Picture]
 	damage atomic.Pointer[error] // found by a reader, for the stages to repair
 }
@@ -137,7 +139,7 @@ func (v *View) Header(at Selector) (*chain.Header, error) {
 // checkHeader refuses a header up to the base that breaks a rule, by itself or against its parent if the node has that.
 // It also refuses the lowest that has been linked in a gap, whose parent has yet to come.
 func (v *View) checkHeader(p *Picture, h *chain.Header) error {
-	if h.Height == 0 || h.Height > p.Base.Height {
+	if h.IsFirst() || h.Height > p.Base.Height {
 		return nil
 	}
 	why := h.CheckLimits()
@@ -169,6 +171,14 @@ func (v *View) header(p *Picture, at Selector) (*chain.Header, error) {
 		// A client that is told of a reorg needs the removed blocks to undo them.
 		if i := slices.IndexFunc(p.left, func(h *chain.Header) bool { return h.Hash() == *at.Hash }); i >= 0 && p.left[i].Height > p.Finalized.Height {
 			return p.left[i], nil
+		}
+	}
+	if v.first != nil {
+		switch first := v.first.Header; {
+		case at.Height != nil && *at.Height < first.Height:
+			return nil, fmt.Errorf("%w: the chain begins at block %d", ErrPruned, first.Height)
+		case at.Height != nil && *at.Height == first.Height, at.Hash != nil && *at.Hash == first.Hash():
+			return first, nil
 		}
 	}
 	var height uint64
@@ -226,6 +236,8 @@ func (v *View) Block(at Selector) (*chain.Block, error) {
 			return nil, err
 		case h.Height == 0:
 			return v.genesis, nil
+		case v.first != nil && h.Hash() == v.first.Header.Hash():
+			return v.first, nil
 		case h.Height <= p.Start || !p.Kept.Keeps(h.Height):
 			return nil, ErrPruned
 		}
@@ -308,11 +320,11 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 			return Answer{}, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
 		}
 		h, err := v.withState(p, at)
+		if err == nil {
+			err = p.checkJudged(h)
+		}
 		if err != nil {
 			return Answer{}, err
-		}
-		if p.BaseUnjudged && h.Height == p.Base.Height {
-			return Answer{}, fmt.Errorf("%w: the payload of the base, %s, has yet to be checked; ask at a later block", ErrUnknown, p.Base)
 		}
 		values, proofs, err := v.state.Read(h.Ref(), keys, prove)
 		switch {
@@ -331,6 +343,14 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 			return Answer{}, ErrPruned
 		}
 	}
+}
+
+// checkJudged refuses a block whose state may not be answered from yet.
+func (p *Picture) checkJudged(h *chain.Header) error {
+	if p.BaseUnjudged && h.Height == p.Base.Height {
+		return fmt.Errorf("%w: the payload of the base, %s, has yet to be checked; ask at a later block", ErrUnknown, p.Base)
+	}
+	return nil
 }
 
 // withState finds a block from the oldest whose state is kept to the head. If there is

@@ -30,7 +30,8 @@ type Picture struct {
 type Config struct {
 	Store      storage.Store
 	State      storage.State
-	Genesis    *chain.Block
+	Genesis    *chain.Block // at height 0
+	First      *chain.Block // nil unless the chain begins higher
 	Start      time.Time
 	Now        func() time.Time
 	MaxHeadAge time.Duration
@@ -53,7 +54,7 @@ type Writer struct {
 // NewWriter makes a View, which must not be used before the first Publish.
 func NewWriter(c Config) *Writer {
 	return &Writer{view: &View{
-		store: c.Store, state: c.State, genesis: c.Genesis, start: c.Start, now: c.Now, maxHeadAge: c.MaxHeadAge, timeout: c.Timeout,
+		store: c.Store, state: c.State, genesis: c.Genesis, first: c.First, start: c.Start, now: c.Now, maxHeadAge: c.MaxHeadAge, timeout: c.Timeout,
 		check: c.Check, stateHistory: c.StateHistory, recovered: make(chan struct{}),
 	}}
 }

@@ -7,7 +7,6 @@ package statefile
 
 import (
 	"encoding/binary"
-	"errors"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/proof"
@@ -17,18 +16,18 @@ import (
 const magic = "tessel/snapshot\x01"
 
 const (
-	lengthBytes = 4                       // before the block, and before each chunk
+	lengthBytes = 4                       // before the header, and before each chunk
 	markBytes   = 8 + 8                   // in the index
 	tailBytes   = 8 + int64(len(magic))   // where the index begins
 	rootOffset  = int64(len(magic))       // in the head
-	maxRecord   = 2 * proof.MaxChunkBytes // a block or a chunk, with room for what precedes its payload
+	maxRecord   = 2 * proof.MaxChunkBytes // a chunk, with room for what precedes its entries
 )
 
 // Head says which state a file claims to hold.
 type Head struct {
 	Root chain.Hash
-	// Block is the one that the state was saved at. It is nil if the file was built from pairs.
-	Block *chain.Block
+	// Header is that of the block that the state was saved at. It is nil if the file was built from pairs.
+	Header *chain.Header
 }
 
 // mark is an entry of the index: the lowest path of a chunk, and where its length stands.
@@ -36,26 +35,4 @@ type mark struct{ Bits, Offset uint64 }
 
 func appendRecord(to, record []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(to, uint32(len(record))), record...)
-}
-
-func encodeBlock(b *chain.Block) []byte {
-	if b == nil {
-		return nil
-	}
-	return append(append(b.Header.Encode(), b.Body.Bytes()...), b.Diff.Bytes()...)
-}
-
-func decodeBlock(raw []byte) (*chain.Block, error) {
-	if len(raw) == 0 {
-		return nil, nil
-	}
-	h, err := chain.DecodeHeader(raw[:min(len(raw), chain.HeaderBytes)])
-	if err != nil {
-		return nil, err
-	}
-	payload := raw[chain.HeaderBytes:]
-	if len(payload) != h.PayloadBytes() {
-		return nil, errors.New("its block has the wrong length")
-	}
-	return &chain.Block{Header: h, Body: chain.BodyOf(payload[:h.BodyLen]), Diff: chain.DiffOf(payload[h.BodyLen:])}, nil
 }

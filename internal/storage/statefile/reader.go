@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sort"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/redact"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -77,13 +78,13 @@ func (r *Reader) readHead() error {
 		return err
 	}
 	record, err := r.readRecord()
-	if err != nil {
+	if err != nil || len(record) == 0 {
 		return err
 	}
-	if r.Block, err = decodeBlock(record); err != nil {
+	if r.Header, err = chain.DecodeHeader(record); err != nil {
 		return damaged(err)
 	}
-	if r.Block != nil && r.Block.Header.StateRoot != r.Root {
+	if r.Header.StateRoot != r.Root {
 		return damaged("its block has another root")
 	}
 	return nil

@@ -35,7 +35,11 @@ func Create(path string, head Head) (*Writer, error) {
 		return nil, fmt.Errorf("cannot write %s: %w", path, err)
 	}
 	w := &Writer{path: path, draft: draft}
-	if err := w.write(appendRecord(append([]byte(magic), head.Root[:]...), encodeBlock(head.Block))); err != nil {
+	var header []byte
+	if head.Header != nil {
+		header = head.Header.Encode()
+	}
+	if err := w.write(appendRecord(append([]byte(magic), head.Root[:]...), header)); err != nil {
 		w.Close()
 		return nil, err
 	}

@@ -1,0 +1,137 @@
+package view
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/liveness"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/proof"
+)
+
+const (
+	// holdTime is for how long a block's state outlasts finality after it was last read by Held.
+	holdTime = 2 * time.Minute
+	// A hold ends after maxHoldTime in any case. It keeps all that later blocks replace, so without
+	// that limit any caller could fill the disk.
+	maxHoldTime = 24 * time.Hour
+)
+
+// holds are the blocks whose states are being read from end to end. Their later blocks are kept too, and
+// for as long again as the reading took, so that the reader can catch up.
+type holds struct {
+	mu     sync.Mutex
+	blocks map[chain.Hash]*hold
+}
+
+type hold struct {
+	header      *chain.Header
+	began, used time.Time
+	release     func() // of the state; nil once that has been called
+}
+
+// renew returns a block whose state is still held, or nil.
+func (hs *holds) renew(block chain.Hash, now time.Time) *chain.Header {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	h := hs.blocks[block]
+	if h == nil || h.release == nil {
+		return nil
+	}
+	h.used = now
+	return h.header
+}
+
+func (hs *holds) add(h *hold) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	if old := hs.blocks[h.header.Hash()]; old != nil && old.release != nil {
+		old.release()
+		h.began = old.began
+	}
+	if hs.blocks == nil {
+		hs.blocks = map[chain.Hash]*hold{}
+	}
+	hs.blocks[h.header.Hash()] = h
+}
+
+// LowestHeld ends the holds that are over, and returns the height above which the rest need the blocks.
+func (w *Writer) LowestHeld() uint64 {
+	hs, now, lowest := &w.view.holds, w.view.now(), uint64(math.MaxUint64)
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	for hash, h := range hs.blocks {
+		idle := now.Sub(h.used)
+		if h.release != nil && (idle > holdTime || now.Sub(h.began) > maxHoldTime) {
+			h.release()
+			h.release = nil
+		}
+		if idle > holdTime+h.used.Sub(h.began) {
+			delete(hs.blocks, hash)
+		} else {
+			lowest = min(lowest, h.header.Height)
+		}
+	}
+	return lowest
+}
+
+// Held is Chunk for any block that has a state, with at most about so many bytes. That state then outlasts finality
+// for as long as the caller keeps asking by the block's hash. It fails with ErrPruned after a longer pause, and
+// after a reorg has removed the block. Unless the block is final, the caller must see to it that the node is live.
+func (v *View) Held(at Selector, prefix proof.Prefix, maxBytes int) (*chain.Header, *proof.Chunk, error) {
+	h, err := v.hold(at)
+	if err != nil {
+		return nil, nil, err
+	}
+	chunk, err := v.state.Export(h.Ref(), prefix, maxBytes)
+	return h, chunk, v.refusalOf(h, err)
+}
+
+func (v *View) hold(at Selector) (*chain.Header, error) {
+	var deadline <-chan time.Time
+	for {
+		var h *chain.Header
+		if at.Hash != nil {
+			h = v.holds.renew(*at.Hash, v.now())
+		}
+		p := v.latest.Load()
+		if p.Mode == liveness.Halted || !p.HasState {
+			return nil, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
+		}
+		if h != nil {
+			return h, nil
+		}
+		h, err := v.withState(p, at)
+		if err == nil {
+			err = p.checkJudged(h)
+		}
+		if err != nil {
+			return nil, err
+		}
+		release, err := v.state.Hold(h.Height)
+		switch {
+		case err == nil:
+			v.holds.add(&hold{h, v.now(), v.now(), release})
+			return h, nil
+		case !errors.Is(err, statedb.ErrNotRetained) || at.Height != nil || at.Hash != nil:
+			return nil, v.refusalOf(h, err)
+		case !v.awaitNext(p, &deadline): // or else finality has only moved under the reader
+			return nil, fmt.Errorf("%w: it has yet to catch up with finality", ErrNotLive)
+		}
+	}
+}
+
+func (v *View) refusalOf(h *chain.Header, err error) error {
+	switch {
+	case errors.Is(err, statedb.ErrCorrupt):
+		v.damage.Store(&err)
+		return fmt.Errorf("%w: %v", ErrNotLive, err)
+	case errors.Is(err, statedb.ErrNotRetained):
+		return fmt.Errorf("%w: the state at block %s", ErrPruned, h.Ref())
+	}
+	return err
+}

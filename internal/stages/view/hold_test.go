@@ -1,0 +1,37 @@
+package view
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+func TestAHoldEndsWhenItsReaderStopsOrHasHadADay(t *testing.T) {
+	for _, reading := range []time.Duration{0, time.Hour, 2 * maxHoldTime} {
+		start := time.Unix(0, 0)
+		now, released := start, 0
+		w := NewWriter(Config{Now: func() time.Time { return now }})
+		h := &chain.Header{Fields: chain.Fields{Height: 7}}
+		w.view.holds.add(&hold{h, now, now, func() { released++ }})
+		for now.Sub(start) < reading {
+			now = now.Add(holdTime)
+			if w.LowestHeld(); w.view.holds.renew(h.Hash(), now) == nil {
+				break
+			}
+		}
+		read := now.Sub(start)
+		if read != min(reading, maxHoldTime+holdTime) {
+			t.Fatalf("a reading of %s ended after %s", reading, read)
+		}
+		now = now.Add(holdTime + 1)
+		if lowest := w.LowestHeld(); released != 1 || (lowest == 7) != (reading > 0) {
+			t.Fatalf("after a pause the state was released %d times, and blocks are kept above %d", released, lowest)
+		}
+		now = now.Add(read)
+		if lowest := w.LowestHeld(); released != 1 || lowest != math.MaxUint64 {
+			t.Fatalf("blocks are still kept above %d", lowest)
+		}
+	}
+}
