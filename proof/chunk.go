@@ -55,6 +55,12 @@ func (c *Chunk) Own() iter.Seq[chain.Write] {
 // Verify returns ErrUnproved unless the chunk is exactly the state under its
 // prefix in the tree with this root.
 func (c *Chunk) Verify(root chain.Hash) error {
+	return c.VerifyWith(root, func(leaves []Leaf) chain.Hash { return new(batcher).subtreeHash(leaves, len(c.Siblings)) })
+}
+
+// VerifyWith is Verify for a store that keeps the hashes inside the chunk. It gives subtreeHash the entries'
+// leaves, once they are known to be in order and to belong, and that must return their SubtreeHash at the depth of the last sibling.
+func (c *Chunk) VerifyWith(root chain.Hash, subtreeHash func([]Leaf) chain.Hash) error {
 	fail := func(why string) error { return fmt.Errorf("chunk %s: %s: %w", c.Prefix, why, ErrUnproved) }
 	if !c.Prefix.Valid() || len(c.Siblings) > int(c.Prefix.Len) {
 		return fail("malformed prefix")
@@ -80,7 +86,7 @@ func (c *Chunk) Verify(root chain.Hash) error {
 			return fail("entries out of order")
 		}
 	}
-	hash, path := b.subtreeHash(leaves, len(c.Siblings)), c.Prefix.First()
+	hash, path := subtreeHash(leaves), c.Prefix.First()
 	for depth := len(c.Siblings) - 1; depth >= 0; depth-- {
 		if Bit(&path, depth) == 0 {
 			hash = InnerHash(hash, c.Siblings[depth])

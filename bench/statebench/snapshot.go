@@ -96,11 +96,11 @@ func (c *importCommand) Run() error {
 		turns <- struct{}{}
 		chunks.Go(func() {
 			defer func() { <-turns }()
-			err := chunk.Verify(root)
+			verified, err := statedb.Verify(chunk, root)
 			importing.Lock()
 			defer importing.Unlock()
 			if err == nil {
-				err = s.Import(chunk)
+				err = s.ImportVerified(verified)
 			}
 			if err != nil && len(errs) == 0 {
 				errs <- err

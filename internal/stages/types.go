@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/payloads"
+	"github.com/tessel-network/tessel/internal/stages/recovery"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -113,3 +114,6 @@ var (
 
 // HaltRestsOnVerdict reports whether a saved halt is for a final block that was judged invalid.
 func HaltRestsOnVerdict(reason string) bool { return finality.RestsOnVerdict(reason) }
+
+// SalvageOffline cuts the damaged state of a node that is not running down to its sound parts. The node finishes the repair.
+var SalvageOffline = recovery.SalvageOffline

@@ -13,7 +13,6 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
-	"github.com/tessel-network/tessel/proof"
 )
 
 // incomingDir is inside the state's directory. It holds a snapshot that is to
@@ -186,11 +185,11 @@ func (d *OnDisk) SalvageIncoming(ctx context.Context) error {
 
 // Import implements State. The last chunk is durable when it returns, so that a
 // restart after the base has been chosen can finish without any peer.
-func (d *OnDisk) Import(chunks ...*proof.Chunk) error {
+func (d *OnDisk) Import(chunk *statedb.Verified) error {
 	if err := d.CommitSalvage(); err != nil {
 		return err
 	}
-	if err := d.Store().Import(chunks...); err != nil {
+	if err := d.Store().ImportVerified(chunk); err != nil {
 		return err
 	}
 	if p, _ := d.Importing(); len(p.Missing) > 0 {

@@ -39,7 +39,7 @@ func TestAKillAmidTheRemovalOfAPromotedSnapshotIsNotTakenForDamage(t *testing.T)
 	fetch := func(d *OnDisk, height uint64) error {
 		chunk := &proof.Chunk{Height: height, Entries: proof.AppendEntry(nil, []byte("key"), []byte("value"))}
 		root := proof.Root(map[string][]byte{"key": []byte("value")})
-		return errors.Join(d.Import(chunk), d.FinishImport(t.Context(), statedb.Each(), at(height), root, at(height)))
+		return errors.Join(d.Import(&statedb.Verified{Chunk: chunk}), d.FinishImport(t.Context(), statedb.Each(), at(height), root, at(height)))
 	}
 	for file := 0; ; file++ {
 		disk := &killedAmidRemoval{FS: vfs.NewMem(), file: file}
@@ -80,8 +80,8 @@ func TestASnapshotIsPromotedOnADiskWithoutHardLinks(t *testing.T) {
 	root := proof.Root(map[string][]byte{"key": []byte("value")})
 	first := chain.Ref{Height: 1, Hash: chain.Hash{1}}
 	old := &proof.Chunk{Height: first.Height, Entries: chunk.Entries}
-	err = errors.Join(d.Import(old), d.FinishImport(t.Context(), statedb.Each(), first, root, first), d.KeepAside(),
-		d.Import(chunk), d.FinishImport(t.Context(), statedb.Each(), at, root, at))
+	err = errors.Join(d.Import(&statedb.Verified{Chunk: old}), d.FinishImport(t.Context(), statedb.Each(), first, root, first), d.KeepAside(),
+		d.Import(&statedb.Verified{Chunk: chunk}), d.FinishImport(t.Context(), statedb.Each(), at, root, at))
 	if err != nil || d.Head() != at {
 		t.Fatal(err)
 	}

@@ -117,7 +117,8 @@ type State interface {
 	// DropIncoming deletes an incoming state that is not in use. It may be called
 	// beside any other method.
 	DropIncoming() error
-	Import(chunks ...*proof.Chunk) error
+	// Import is statedb's ImportVerified.
+	Import(chunk *statedb.Verified) error
 	// SaveImport makes the chunks so far durable. It may be called beside any other method.
 	SaveImport() error
 	Importing() (statedb.Progress, bool)

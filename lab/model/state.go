@@ -211,7 +211,7 @@ func (s *State) KeepAside() error { return nil }
 func (s *State) DropIncoming() error { return nil }
 
 // Import always fails.
-func (s *State) Import(...*proof.Chunk) error { return errNoSnapshots }
+func (s *State) Import(*statedb.Verified) error { return errNoSnapshots }
 
 // SaveImport has nothing to save.
 func (s *State) SaveImport() error { return nil }

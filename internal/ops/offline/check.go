@@ -11,7 +11,6 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/stages/recovery"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/outage"
@@ -287,7 +286,7 @@ func (d *Data) repairState(ctx context.Context) error {
 		return d.state.Reset()
 	}
 	d.Progress("sound parts", 0, 1)
-	return recovery.SalvageOffline(ctx, d.store, d.state, d.Genesis.Block().Header, d.progress())
+	return stages.SalvageOffline(ctx, d.store, d.state, d.Genesis.Block().Header, d.progress())
 }
 
 // willFetchState reports whether the node has a checkpoint, and no state from which to apply

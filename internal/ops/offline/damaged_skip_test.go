@@ -21,7 +21,7 @@ func TestACheckFindsDamageInTheSnapshotOfASkipAndARepairKeepsTheState(t *testing
 	view.Close()
 	head := d.state.Head()
 	must(t, d.state.KeepAside())
-	must(t, d.state.Import(chunk))
+	must(t, d.state.Store().Import(chunk))
 	must(t, d.Close())
 	d = open(t, fs)
 	wantSound(t, d)

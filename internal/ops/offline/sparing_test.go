@@ -94,7 +94,7 @@ func TestAnImportKeepsAFetchedStateWhoseBlocksAreLost(t *testing.T) {
 	chunk, err := view.Export(proof.Prefix{}, proof.MaxChunkBytes)
 	must(t, err)
 	d := open(t, vfs.NewMem())
-	must(t, d.state.Import(chunk))
+	must(t, d.state.Store().Import(chunk))
 	must(t, d.state.FinishImport(t.Context(), func(func(statedb.Block, error) bool) {}, view.Block, view.Root, view.Block))
 	d = reopened(t, d, func() { must(t, d.FS.RemoveAll("blocks")) })
 	if _, err := d.Import(t.Context(), bytes.NewReader(file)); !errors.Is(err, errNeedsNode) {

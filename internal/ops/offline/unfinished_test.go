@@ -21,7 +21,7 @@ func TestACheckFindsDamageInAnUnfinishedSnapshot(t *testing.T) {
 	must(t, err)
 	fs := vfs.NewMem()
 	d := open(t, fs)
-	must(t, d.state.Import(chunk))
+	must(t, d.state.Store().Import(chunk))
 	must(t, d.Close())
 	names, err := fs.List("state")
 	must(t, err)

@@ -101,7 +101,7 @@ func amidSnapshot(t *testing.T, last uint64) *Data {
 		batch.Puts = append(batch.Puts, blockstore.Put{Header: e.Header, Parts: blockstore.Header | blockstore.Final})
 	}
 	d := open(t, vfs.NewMem())
-	must(t, errors.Join(d.store.Commit(&batch), d.state.Import(chunk)))
+	must(t, errors.Join(d.store.Commit(&batch), d.state.Store().Import(chunk)))
 	return d
 }
 

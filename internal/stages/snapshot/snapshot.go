@@ -279,6 +279,7 @@ func (s *Syncer) check(at chain.Ref, chunk *proof.Chunk, finish func(error)) {
 	if n := s.tree.Get(at); n != nil && n.Notes.Final() && at.Height <= run.Last {
 		h = n.Header
 	}
+	var verified *statedb.Verified
 	var diskErr, err error
 	s.loop.Do(machine.Compute, machine.Cost{CodedBytes: len(chunk.Entries)}, func() {
 		if h == nil && run.First <= at.Height && at.Height <= run.Last {
@@ -288,7 +289,7 @@ func (s *Syncer) check(at chain.Ref, chunk *proof.Chunk, finish func(error)) {
 			err = errChunkUnwanted
 		} else if h.Ref() != at {
 			err = ErrOtherBlock
-		} else if chunk.Height != at.Height || chunk.Verify(h.StateRoot) != nil {
+		} else if verified, err = statedb.Verify(chunk, h.StateRoot); err != nil || chunk.Height != at.Height {
 			err = fmt.Errorf("state under %s at block %s: %w", chunk.Prefix, at, chain.ErrMismatch)
 		}
 	}, func() {
@@ -304,7 +305,7 @@ func (s *Syncer) check(at chain.Ref, chunk *proof.Chunk, finish func(error)) {
 			finish(err)
 			return
 		}
-		s.importChunk(h, chunk, finish)
+		s.importChunk(h, verified, finish)
 	})
 }
 
@@ -322,7 +323,7 @@ func (s *Syncer) wants(chunk *proof.Chunk) bool {
 	return chunk.Height >= minHeight && overlaps(missing, chunk.Prefix)
 }
 
-func (s *Syncer) importChunk(h *chain.Header, chunk *proof.Chunk, done func(error)) {
+func (s *Syncer) importChunk(h *chain.Header, chunk *statedb.Verified, done func(error)) {
 	d := s.download
 	if !s.head.Importing() {
 		s.head.Reroot(h)

@@ -50,14 +50,20 @@ func (s *Store) Importing() (Progress, bool) {
 
 // Import adds chunks that have passed Verify at final heights, in any order. The first replaces
 // whatever state there was; until FinishImport there are no views. They are durable after a Flush.
-func (s *Store) Import(chunks ...*proof.Chunk) error { return s.importChunks(chunks, false) }
+func (s *Store) Import(chunks ...*proof.Chunk) error { return s.importChunks(chunks, nil, false) }
+
+// ImportVerified is Import at a fraction of the cost.
+func (s *Store) ImportVerified(c *Verified) error {
+	return s.importChunks([]*proof.Chunk{c.Chunk}, c, false)
+}
 
 // BeginImport is Import for a first chunk, which replaces an unfinished import too.
 func (s *Store) BeginImport(first *proof.Chunk) error {
-	return s.importChunks([]*proof.Chunk{first}, true)
+	return s.importChunks([]*proof.Chunk{first}, nil, true)
 }
 
-func (s *Store) importChunks(chunks []*proof.Chunk, afresh bool) error {
+// importChunks may be given the layout of its only chunk.
+func (s *Store) importChunks(chunks []*proof.Chunk, laid *Verified, afresh bool) error {
 	if len(chunks) == 0 {
 		return nil
 	}
@@ -71,7 +77,10 @@ func (s *Store) importChunks(chunks []*proof.Chunk, afresh bool) error {
 			progress.Lowest, progress.Highest = min(progress.Lowest, c.Height), max(progress.Highest, c.Height)
 		}
 		progress.Missing = Without(progress.Missing, parts...)
-		next, err := s.writer.withEntries(v, sources, &progress, 0)
+		next, err := s.writer.withPages(v, laid, &progress)
+		if next == nil && err == nil {
+			next, err = s.writer.withEntries(v, sources, &progress, 0)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -150,14 +150,15 @@ type page []byte
 const pageHeaderBytes = 20
 
 func newPage(space []byte, height uint64, buckets int) page {
-	p := append(space[:0], make([]byte, pageHeaderBytes+buckets*(tileBytes+4))...)
-	binary.BigEndian.PutUint64(p[8:], height)
+	p := page(append(space[:0], make([]byte, pageHeaderBytes+buckets*(tileBytes+4))...))
+	p.setHeight(height)
 	binary.BigEndian.PutUint32(p[16:], uint32(buckets))
 	return p
 }
 
 func (p page) extent() uint64      { return binary.BigEndian.Uint64(p) }
 func (p page) setExtent(at uint64) { binary.BigEndian.PutUint64(p, at) }
+func (p page) setHeight(h uint64)  { binary.BigEndian.PutUint64(p[8:], h) }
 func (p page) height() uint64      { return binary.BigEndian.Uint64(p[8:]) }
 func (p page) bucketCount() int    { return int(binary.BigEndian.Uint32(p[16:])) }
 func (p page) fixedBytes() int     { return pageHeaderBytes + p.bucketCount()*(tileBytes+4) }

@@ -13,6 +13,7 @@ import (
 type rewriter struct {
 	circuit
 	pass    *pass
+	limits  *limits
 	in      *trees
 	space   arena
 	values  valueReader
@@ -53,7 +54,7 @@ type newGroup struct {
 
 // rewrite reads the extent if it is nil.
 func (r *rewriter) rewrite(p *pass, in *trees, n *node, at proof.Prefix, edits []edit, extent []byte) (*node, error) {
-	r.pass, r.in = p, in
+	r.pass, r.limits, r.in = p, &p.limits, in
 	r.circuit.reset()
 	r.space.reset()
 	defer func() {
@@ -158,7 +159,7 @@ func (r *rewriter) mergeGroup(g *oldGroup, leaves []leaf, raws [][]byte) {
 }
 
 func (r *rewriter) cutGroups(items []item, at proof.Prefix, pageDepth uint8) {
-	limits, size := &r.pass.limits, 0
+	limits, size := r.limits, 0
 	tooMany := len(items) > limits.groupEntries && at.Len < proof.MaxPrefixBits
 	for i := 0; i < len(items) && !tooMany; i++ {
 		size += len(items[i].raw)
@@ -203,7 +204,7 @@ func halve(groups []newGroup, at proof.Prefix, limit int) int {
 }
 
 func (r *rewriter) cutPages(groups []newGroup, at proof.Prefix) *node {
-	n := halve(groups, at, r.pass.limits.extentBytes)
+	n := halve(groups, at, r.limits.extentBytes)
 	if n == 0 {
 		return r.writePage(groups, at)
 	}
@@ -224,7 +225,7 @@ type newBucket struct {
 }
 
 func (r *rewriter) cutBuckets(list []newBucket, groups []newGroup, at proof.Prefix) ([]newBucket, cell) {
-	if n := halve(groups, at, r.pass.limits.bucketBytes); n > 0 {
+	if n := halve(groups, at, r.limits.bucketBytes); n > 0 {
 		list, left := r.cutBuckets(list, groups[:n], at.Child(0))
 		list, right := r.cutBuckets(list, groups[n:], at.Child(1))
 		return list, r.pair(left, right)
@@ -238,22 +239,28 @@ func (r *rewriter) cutBuckets(list []newBucket, groups []newGroup, at proof.Pref
 }
 
 func (r *rewriter) writePage(groups []newGroup, at proof.Prefix) *node {
+	var whole cell
+	r.page, r.out, whole = r.encodePage(r.page, r.out[:0], groups, at, r.pass.height)
+	r.page.setExtent(r.pass.logs[extentLog].append(r.out))
+	n := r.in.newPageNode(r.page, nil)
+	n.hash, n.keys = r.hashOf(whole), whole.keys
+	return n
+}
+
+// encodePage makes a page in some space, and appends its extent. The cell has been hashed.
+func (r *rewriter) encodePage(space page, out []byte, groups []newGroup, at proof.Prefix, height uint64) (page, []byte, cell) {
 	buckets, whole := r.cutBuckets(make([]newBucket, 0, 32), groups, at)
 	r.run()
-	p, out := newPage(r.page, r.pass.height, len(buckets)), r.out[:0]
+	p, extent := newPage(space, height, len(buckets)), len(out)
 	for i, b := range buckets {
 		start := len(out)
 		if b.cell.keys != none {
 			out = r.appendBucket(out, b.groups)
 		}
-		p.buckets()[i] = r.tileOf(b.cell, b.depth, len(out))
+		p.buckets()[i] = r.tileOf(b.cell, b.depth, len(out)-extent)
 		binary.BigEndian.PutUint32(p.sumOf(i), checksum(out[start:]))
 	}
-	r.page, r.out = p, out
-	p.setExtent(r.pass.logs[extentLog].append(out))
-	n := r.in.newPageNode(p, nil)
-	n.hash, n.keys = r.hashOf(whole), whole.keys
-	return n
+	return p, out, whole
 }
 
 func (r *rewriter) appendBucket(out []byte, groups []newGroup) []byte {

@@ -1,0 +1,140 @@
+package statedb
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// Verified is a chunk that has been proved, and laid out as the store keeps it by the same hashing.
+// So any number of cores do that work, once, and an import only has to write it down.
+type Verified struct {
+	*proof.Chunk
+	pages   []laidPage // in path order; none if the chunk is too small to have pages of its own
+	extents []byte
+}
+
+// laidPage is a page whose extent has yet to get its address.
+type laidPage struct {
+	page
+	at   proof.Prefix
+	hash chain.Hash
+	keys count
+}
+
+var layouts = sync.Pool{New: func() any { return new(rewriter) }}
+
+// Verify is Chunk.Verify for a chunk that is to be imported.
+func Verify(c *proof.Chunk, root chain.Hash) (*Verified, error) {
+	return verify(c, root, &defaultLimits)
+}
+
+func verify(c *proof.Chunk, root chain.Hash, l *limits) (*Verified, error) {
+	v := &Verified{Chunk: c}
+	if len(c.Entries) < l.extentBytes/4 || len(c.Siblings) != int(c.Prefix.Len) {
+		return v, c.Verify(root)
+	}
+	return v, c.VerifyWith(root, func(leaves []proof.Leaf) chain.Hash {
+		r := layouts.Get().(*rewriter)
+		defer layouts.Put(r)
+		return r.layOut(v, leaves, l)
+	})
+}
+
+// layOut fills in a chunk's pages and extents, and returns the hash of its subtree.
+func (r *rewriter) layOut(v *Verified, leaves []proof.Leaf, l *limits) chain.Hash {
+	r.limits, r.groups = l, r.groups[:0]
+	r.circuit.reset()
+	defer func() {
+		r.pieces, r.items, r.keyed = emptied(r.pieces), emptied(r.items), emptied(r.keyed[:cap(r.keyed)])
+	}()
+	rest := v.Entries
+	for i := range leaves {
+		_, _, size := splitEntry(rest)
+		first := timeline{first: r.given(&leaves[i].Hash, one)}
+		r.items, rest = append(r.items, item{keyed{(*path)(leaves[i].Path[:]), first}, rest[:size]}), rest[size:]
+	}
+	r.cutGroups(r.items, v.Prefix, v.Prefix.Len)
+	r.run()
+	size := r.groups[len(r.groups)-1].end
+	v.extents = make([]byte, 0, size+size/1024) // with room for the buckets' headers
+	whole := r.layPages(v, r.groups, v.Prefix)
+	r.run()
+	return r.hashOf(whole)
+}
+
+func (r *rewriter) layPages(v *Verified, groups []newGroup, at proof.Prefix) cell {
+	if n := halve(groups, at, r.limits.extentBytes); n > 0 {
+		return r.pair(r.layPages(v, groups[:n], at.Child(0)), r.layPages(v, groups[n:], at.Child(1)))
+	}
+	p, extents, whole := r.encodePage(nil, v.extents, groups, at, 0)
+	v.pages, v.extents = append(v.pages, laidPage{p, at, r.hashOf(whole), whole.keys}), extents
+	return r.given(&v.pages[len(v.pages)-1].hash, whole.keys)
+}
+
+// withPages returns a version with a chunk's pages, or nil if there are none or it has something there already.
+func (w *writer) withPages(v *version, c *Verified, progress *Progress) (*version, error) {
+	if c == nil || len(c.pages) == 0 {
+		return nil, nil
+	}
+	w.collect(false, v.root)
+	r := w.newReader(nil)
+	defer r.release()
+	root, err := (&splicer{w.trees, &r.circuit, c, progress.Highest}).splice(v.root, proof.Prefix{})
+	if root == nil || err != nil {
+		return nil, err
+	}
+	next, err := w.conclude(v, w.newPass(v, progress.Highest, nil), root, 0)
+	if err == nil {
+		next.Importing = progress
+	}
+	return next, err
+}
+
+type splicer struct {
+	trees
+	*circuit
+	chunk  *Verified
+	height uint64
+}
+
+// splice puts the chunk in place of an empty page in a subtree, or of a part of one. It returns nil if there is none.
+func (s *splicer) splice(n *node, at proof.Prefix) (*node, error) {
+	n, err := s.load(n, at.Len)
+	switch {
+	case err != nil:
+		return nil, err
+	case (at == s.chunk.Prefix || !n.isInner()) && (n.isInner() || n.extentBytes > 0 || n.waiting > 0):
+		return nil, nil
+	case at == s.chunk.Prefix:
+		address, pages := s.logs[extentLog].append(s.chunk.extents), s.chunk.pages
+		return s.subtreeOf(&pages, &address, at), nil
+	}
+	child := n.child
+	if !n.isInner() {
+		child = [2]*node{s.emptyNode(at.Len + 1), s.emptyNode(at.Len + 1)}
+	}
+	first := pathAt(s.chunk.Prefix.Bits)
+	side := first.side(int(at.Len))
+	if child[side], err = s.splice(child[side], at.Child(side)); child[side] == nil {
+		return nil, err
+	}
+	return s.hashedInner(s.trees, child[0], child[1], at.Len), nil
+}
+
+// subtreeOf uses up the first of some pages, whose extents begin at an address.
+func (s *splicer) subtreeOf(pages *[]laidPage, address *uint64, at proof.Prefix) *node {
+	laid := (*pages)[0]
+	if laid.at != at {
+		return s.hashedInner(s.trees, s.subtreeOf(pages, address, at.Child(0)), s.subtreeOf(pages, address, at.Child(1)), at.Len)
+	}
+	p := slices.Clone(laid.page)
+	p.setExtent(*address)
+	p.setHeight(s.height)
+	*pages, *address = (*pages)[1:], *address+uint64(p.wantExtent().size)
+	n := s.newPageNode(p, nil)
+	n.hash, n.keys = laid.hash, laid.keys
+	return n
+}
