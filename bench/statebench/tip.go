@@ -29,6 +29,7 @@ type tipCommand struct {
 	Unwind     uint64        `default:"20" help:"Blocks to unwind at the end."`
 	Overwrites bool          `help:"Make 13% of writes create, 84% overwrite and 3% delete."`
 	Recording  string        `help:"Take the writes from a gzipped file that has a line {diff: [{key, value}]} for each block."`
+	Parts      int           `default:"1" help:"Speculate on all but the last of so many parts of each block, as a node does while it arrives, and time only the last."`
 	Kill       bool          `help:"End without closing the store, and say how many blocks a restart must replay."`
 
 	store     *statedb.Store
@@ -83,6 +84,17 @@ func (c *tipCommand) nextDiff(height uint64) *chain.Diff {
 	return diff
 }
 
+func (c *tipCommand) stream(diff *chain.Diff) {
+	var part []byte
+	given := 1
+	for w := range diff.Writes() {
+		if part = w.Append(part); given < c.Parts && len(part) >= len(diff.Bytes())/c.Parts {
+			c.store.Speculate(0, part)
+			part, given = nil, given+1
+		}
+	}
+}
+
 // blocks times Produce, which does what Apply does but for comparing two hashes. The CPU time includes
 // the background work and leaves out making the diffs. Both stores must report the same digest of all the roots.
 func (c *tipCommand) blocks(name string, n int, interval time.Duration) error {
@@ -95,6 +107,7 @@ func (c *tipCommand) blocks(name string, n int, interval time.Duration) error {
 		before, block := time.Now(), chain.Ref{Height: c.store.Head().Height + 1}
 		var diff *chain.Diff
 		making += threadTime(func() { diff = c.nextDiff(block.Height) })
+		c.stream(diff)
 		ready := time.Now()
 		err := c.store.Produce(context.Background(), []*chain.Diff{diff}, func(_ int, root chain.Hash) (chain.Ref, error) {
 			roots.Write(root[:])

@@ -17,11 +17,14 @@ const (
 	maxWindowBlocks                          = 1 << 13
 )
 
-// treeBytes are for the head's nodes and pages.
-func (b budget) treeBytes() int64 { return b.bytes / 4 * 3 }
+// treeBytes are what the sweep keeps the head's nodes and pages at.
+func (b budget) treeBytes() int64 { return b.bytes/4*3 - min(b.bytes/16, 16<<20) }
 
 // mostTreeBytes leave the sweep time to catch up, before any pages are stored.
 func (b budget) mostTreeBytes() int64 { return b.versionBytes() }
+
+// loadedBytes are above what the sweep aims at, or some pages that had once been stored would stay so.
+func (b budget) loadedBytes() int64 { return (b.treeBytes() + b.mostTreeBytes()) / 2 }
 
 // recentBytes are for those and its recent ancestors together.
 func (b budget) recentBytes() int64 { return b.treeBytes() + b.bytes/128 }

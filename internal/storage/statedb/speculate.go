@@ -2,6 +2,7 @@ package statedb
 
 import (
 	"bytes"
+	"unsafe"
 
 	"github.com/tessel-network/tessel/chain"
 )
@@ -34,7 +35,7 @@ func (s *Store) Speculate(attempt uint64, writes ...[]byte) {
 		}
 		for _, run := range writes {
 			for write := range chain.WritesOf(run) {
-				sp.values[string(write.Key)] = write.Value
+				sp.values[unsafe.String(unsafe.SliceData(write.Key), len(write.Key))] = write.Value
 			}
 		}
 		if sp.draft, err = w.write(sp.draft, writes...); err == nil {

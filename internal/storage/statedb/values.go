@@ -72,16 +72,18 @@ func (p *prefetched) find(address uint64, size int) []byte {
 }
 
 // prefetchOverheadBytes is the memory for an entry beside its bytes.
-const prefetchOverheadBytes = 64
+const prefetchOverheadBytes = 48
 
-// prefetch stops at an error, or when it has used some memory. The sweep reads what is left out.
-func (d *disk) prefetch(root *node, extentFloor uint64, memoryBytes int) *prefetched {
-	end, size := d.logs[valueLog].end.Load(), 0
+// prefetch is for the extents below an address, and as many of some more bytes of them as fit its memory. It
+// stops at an error, or if not even the former fit. The sweep reads what is left out.
+func (d *disk) prefetch(root *node, needed uint64, moreBytes int64, memoryBytes int) *prefetched {
+	end, size, extentFloor := d.logs[valueLog].end.Load(), 0, uint64(0)
 	var places []uint64 // how far each is from the log's end, and its size
+	isFull := func() bool { return size+len(places)*prefetchOverheadBytes > memoryBytes }
 	var collect func(*node)
 	collect = func(n *node) {
 		switch {
-		case n.stored || n.oldest[extentLog] >= extentFloor || size+len(places)*prefetchOverheadBytes > memoryBytes:
+		case n.stored || n.oldest[extentLog] >= extentFloor || isFull():
 		case n.isInner():
 			collect(n.child[0])
 			collect(n.child[1])
@@ -93,7 +95,12 @@ func (d *disk) prefetch(root *node, extentFloor uint64, memoryBytes int) *prefet
 			}
 		}
 	}
-	collect(root)
+	for ; ; moreBytes = moreBytes / 3 * 2 {
+		places, size, extentFloor = places[:0], 0, needed+uint64(moreBytes)
+		if collect(root); !isFull() || moreBytes < d.limits.minSweepBytes {
+			break
+		}
+	}
 	slices.Sort(places)
 	slices.Reverse(places)
 	p := &prefetched{extentFloor, make(map[uint64]uint32, len(places)), make([]byte, 0, size)}

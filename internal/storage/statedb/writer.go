@@ -167,7 +167,7 @@ const growStep = 4 << 20
 
 // loaded returns a version with up to so much more of its tree in memory, as far as the budget goes.
 func (w *writer) loaded(v *version, bytes int64) (*version, error) {
-	root, err := w.grow(v.root, 0, min(w.budget.treeBytes()-v.root.memoryBytes, bytes), w.cores > 1 && bytes > growStep)
+	root, err := w.grow(v.root, 0, min(w.budget.loadedBytes()-v.root.memoryBytes, bytes), w.cores > 1 && bytes > growStep)
 	if root == v.root {
 		return v, err
 	}
@@ -225,16 +225,16 @@ func (w *writer) tidy() (more bool, err error) {
 	return more, err
 }
 
-// prefetchShare of the state has its waiting values read at a time. That takes so many reads for each block.
-const prefetchShare = 128
+// prefetchShare of the state has its waiting values read at a time. That takes so many reads for each pass, and a block may be several.
+const prefetchShare = 48
 
 // lookAhead reads the values that the next steps of the sweep will need. It holds no lock.
 func (w *writer) lookAhead() {
 	v, pin := w.versions.retainHead()
 	defer w.versions.release(pin)
-	oldest := v.root.oldest[extentLog]
-	if p := w.prefetched.Load(); v.SweepDebt >= w.limits.minSweepBytes && oldest != noAddress && (p == nil || p.extentFloor < oldest+uint64(v.SweepDebt)) {
-		w.prefetched.Store(w.prefetch(v.root, oldest+uint64(v.SweepDebt+v.root.extentBytes/prefetchShare), w.budget.prefetchBytes()))
+	oldest, soon := v.oldest[extentLog], min(v.SweepDebt, 8*w.limits.sweepStep())
+	if p := w.prefetched.Load(); soon >= w.limits.minSweepBytes && oldest != noAddress && (p == nil || p.extentFloor < oldest+uint64(soon)) {
+		w.prefetched.Store(w.prefetch(v.root, oldest+uint64(soon), v.extentBytes/prefetchShare, w.budget.prefetchBytes()))
 	}
 }
 
@@ -273,5 +273,5 @@ func (w *writer) rewound(v *version, to *View) (_ *version, err error) {
 
 // overdue is what a pass must sweep itself, because there has been no time between blocks.
 func (w *writer) overdue(v *version) int64 {
-	return max(v.SweepDebt-8*w.limits.sweepStep()-v.root.extentBytes/prefetchShare, 0)
+	return max(v.SweepDebt-8*w.limits.sweepStep()-v.root.extentBytes/128, 0)
 }
