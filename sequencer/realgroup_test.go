@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"bytes"
 	"context"
 	"crypto"
 	"crypto/ed25519"
@@ -12,6 +13,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,6 +25,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/storage/statefile"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/seal"
@@ -89,6 +93,9 @@ func (r *twoSites) startGroup(atHome, elsewhere node.Config) *realGroup {
 		cfg := map[byte]node.Config{home: atHome, away: elsewhere}[site]
 		cfg.Submit = "127.0.0.1:0"
 		m := &realMember{node: r.start(site, cfg), engine: newMapEngine(r.T)}
+		if r.genesis.Moved() {
+			m.engine.chain[0] = chain.Ref{}
+		}
 		m.client = client.New(m.node.SubmitURL())
 		r.Cleanup(m.client.Close)
 		g.members = append(g.members, m)
@@ -201,6 +208,21 @@ func (g *realGroup) wantNothingLost() {
 			})
 		}
 		g.until("a node to be live", func() bool { return m.node.Status().State == api.Live })
+	}
+}
+
+func TestAGroupStartsAMovedChainThatOneNodeHasLoaded(t *testing.T) {
+	testmark.Slow(t)
+	r, file := newTwoSites(t), filepath.Join(t.TempDir(), "state")
+	built, err := statefile.Build(t.Context(), strings.NewReader(`{"key": "0x01", "value": "0x02"}`), file, statefile.BuildOptions{})
+	r.must(err)
+	r.genesis = &chain.Genesis{ChainID: 1, Block0: chain.Block0{Height: 9_000_000, StateRoot: built.Root}, Sequencers: r.genesis.Sequencers, FinalityKey: r.genesis.FinalityKey}
+	pins := r.start(home, node.Config{Snapshot: file}).Addresses()[:1]
+	g := r.startGroup(node.Config{Pinned: pins}, node.Config{Pinned: pins})
+	g.handTo(1)
+	g.wantNothingLost()
+	if head, values, err := g.members[2].node.Get(api.Latest, []byte{1}); err != nil || head.Height <= 9_000_001 || !bytes.Equal(values[0], []byte{2}) {
+		t.Fatal(head, values, err)
 	}
 }
 

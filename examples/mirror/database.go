@@ -34,9 +34,22 @@ func open(path string) (database, error) {
 	return database{db}, nil
 }
 
-func (db database) start(genesis chain.Hash) error {
-	_, err := db.Exec(`insert into blocks values (0, ?)`, genesis[:])
-	return err
+// start copies all pages of a scan, or nothing.
+func (db database) start(read func(cursor *chain.Bytes) (api.ScanPage, error)) error {
+	tx, err := db.Begin()
+	if err != nil {
+		return err
+	}
+	t := &transaction{tx: tx}
+	var page api.ScanPage
+	for more := true; more && t.err == nil; more = page.Cursor != nil {
+		page, t.err = read(page.Cursor)
+		for _, e := range page.Entries {
+			t.exec(`insert into state values (?, ?)`, []byte(e.Key), []byte(e.Value))
+		}
+	}
+	t.exec(`insert into blocks values (?, ?)`, page.Height, page.Hash[:])
+	return t.end()
 }
 
 // applied lists the blocks from the final one to the newest.
@@ -80,10 +93,7 @@ func (db database) commit(event api.ChangeEvent) error {
 	}
 	t.exec(`delete from blocks where height < ?`, event.Finalized.Height)
 	t.exec(`delete from overwritten where height <= ?`, event.Finalized.Height)
-	if t.err != nil {
-		return errors.Join(t.err, tx.Rollback())
-	}
-	return tx.Commit()
+	return t.end()
 }
 
 // transaction does nothing more after its first error.
@@ -96,6 +106,13 @@ func (t *transaction) exec(statement string, args ...any) {
 	if t.err == nil {
 		_, t.err = t.tx.Exec(statement, args...)
 	}
+}
+
+func (t *transaction) end() error {
+	if t.err != nil {
+		return errors.Join(t.err, t.tx.Rollback())
+	}
+	return t.tx.Commit()
 }
 
 func (t *transaction) write(changes []api.Write) {

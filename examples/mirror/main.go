@@ -1,6 +1,6 @@
 // Command mirror keeps a copy of a chain's state in SQLite, through reorgs, failures of
-// nodes, and its own restarts. It starts from block 0, so the nodes must retain every
-// block that it has yet to apply. With a devnet running, and in this directory:
+// nodes, and its own restarts. It starts from a scan of the finalized state, so any node will do.
+// After that, the nodes must retain every block that it has yet to apply. With a devnet running, and in this directory:
 //
 //	go run . -db mirror.db 127.0.0.1:7401
 //	sqlite3 mirror.db 'select hex(key), hex(value) from state limit 3'
@@ -24,7 +24,10 @@ import (
 	"github.com/tessel-network/tessel/client"
 )
 
-const retryPause = 200 * time.Millisecond
+const (
+	retryPause  = 200 * time.Millisecond
+	pageEntries = 10_000
+)
 
 func main() {
 	path := flag.String("db", "mirror.db", "the database, which is made if it is missing")
@@ -51,7 +54,7 @@ func mirror(ctx context.Context, path string, follower *client.Follower, committ
 		return err
 	}
 	defer func() { err = errors.Join(err, db.Close()) }()
-	follower.Applied, err = appliedOrGenesis(ctx, db, follower)
+	follower.Applied, err = appliedOrCopied(ctx, db, follower)
 	if err != nil {
 		return err
 	}
@@ -69,26 +72,26 @@ func mirror(ctx context.Context, path string, follower *client.Follower, committ
 	}
 }
 
-func appliedOrGenesis(ctx context.Context, db database, follower *client.Follower) ([]chain.Ref, error) {
-	applied, err := db.applied()
-	if err != nil || len(applied) > 0 {
-		return applied, err
-	}
-	genesis, err := askForGenesis(ctx, follower)
-	if err != nil {
-		return nil, err
-	}
-	return []chain.Ref{genesis.Ref()}, db.start(genesis.Hash())
-}
-
-// askForGenesis tries the follower's nodes in turn, as the follower will, until one answers or ctx ends.
-func askForGenesis(ctx context.Context, follower *client.Follower) (*chain.Header, error) {
+// appliedOrCopied gives a new mirror the finalized state. It tries the follower's nodes in turn, as
+// the follower will, until one has given all of it or ctx ends.
+func appliedOrCopied(ctx context.Context, db database, follower *client.Follower) ([]chain.Ref, error) {
 	for turn := 0; ; turn++ {
-		attempt, cancel := context.WithTimeout(ctx, cmp.Or(follower.Silence, client.DefaultSilence))
-		genesis, err := follower.Nodes[turn%len(follower.Nodes)].Header(attempt, api.AtHeight(0))
-		cancel()
+		applied, err := db.applied()
+		if err != nil || len(applied) > 0 {
+			return applied, err
+		}
+		var nodeErr error
+		err = db.start(func(cursor *chain.Bytes) (page api.ScanPage, _ error) {
+			attempt, cancel := context.WithTimeout(ctx, cmp.Or(follower.Silence, client.DefaultSilence))
+			defer cancel()
+			page, nodeErr = follower.Nodes[turn%len(follower.Nodes)].ScanState(attempt, api.ScanQuery{Cursor: cursor, Limit: pageEntries})
+			return page, nodeErr
+		})
 		if err == nil {
-			return genesis, nil
+			continue
+		}
+		if nodeErr == nil {
+			return nil, err
 		}
 		if follower.Retrying != nil && ctx.Err() == nil {
 			follower.Retrying(err)

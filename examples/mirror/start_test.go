@@ -18,7 +18,7 @@ import (
 	"github.com/tessel-network/tessel/client"
 )
 
-func TestANewMirrorTriesEveryNodeUntilOneGivesBlockZero(t *testing.T) {
+func TestANewMirrorTriesEveryNodeUntilOneGivesAWholeState(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	down := httptest.NewServer(nil)
@@ -28,16 +28,36 @@ func TestANewMirrorTriesEveryNodeUntilOneGivesBlockZero(t *testing.T) {
 		<-r.Context().Done()
 	}))
 	defer silent.Close()
-	genesis := (&chain.Genesis{ChainID: 1, Sequencers: make([]chain.Sequencer, 1)}).Block().Header
-	var calls atomic.Int32
+	final := chain.Ref{Height: 9_000_000, Hash: chain.Hash{1}}
+	pages := []api.ScanPage{
+		{Height: 5, Entries: []api.Entry{{Key: chain.Bytes("lost"), Value: chain.Bytes{1}}}, Cursor: &chain.Bytes{1}},
+		{}, // which fails
+		{Height: final.Height, Hash: final.Hash, Entries: []api.Entry{{Key: chain.Bytes("a"), Value: chain.Bytes{1}}}, Cursor: &chain.Bytes{1}},
+		{Height: final.Height, Hash: final.Hash, Entries: []api.Entry{{Key: chain.Bytes("b"), Value: chain.Bytes{2}}}},
+	}
+	var failed atomic.Bool
+	pageFor := func(second bool) int {
+		switch {
+		case second && failed.Swap(true):
+			return 3
+		case second:
+			return 1
+		case failed.Load():
+			return 2
+		}
+		return 0
+	}
 	starting := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var call struct{ ID json.RawMessage }
+		var call struct {
+			ID     json.RawMessage
+			Params api.ScanQuery
+		}
 		if json.NewDecoder(r.Body).Decode(&call) != nil { // it is the subscription
 			cancel()
-		} else if calls.Add(1) == 1 {
+		} else if page := pages[pageFor(call.Params.Cursor != nil)]; page.Height == 0 {
 			w.WriteHeader(http.StatusBadGateway)
 		} else {
-			_ = json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": api.HeaderOf(genesis)})
+			_ = json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": page})
 		}
 	}))
 	defer starting.Close()
@@ -48,7 +68,16 @@ func TestANewMirrorTriesEveryNodeUntilOneGivesBlockZero(t *testing.T) {
 		Silence: 200 * time.Millisecond,
 	}
 	err := mirror(ctx, path, follower, func(api.ChangeEvent) {})
-	if !errors.Is(err, context.Canceled) || !slices.Equal(follower.Applied, []chain.Ref{genesis.Ref()}) {
+	if !errors.Is(err, context.Canceled) || !slices.Equal(follower.Applied, []chain.Ref{final}) {
 		t.Fatalf("it ended with %v, at %v", err, follower.Applied)
+	}
+	db, err := open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	var keys string
+	if err := db.QueryRow(`select group_concat(key) from state`).Scan(&keys); err != nil || keys != "a,b" {
+		t.Fatalf("it has %q: %v", keys, err)
 	}
 }

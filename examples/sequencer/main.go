@@ -31,6 +31,7 @@ var (
 	// sequencer.Config.Stream and journal/streaming.md.
 	stream  = flag.Bool("stream", false, "publish transactions while their block is being built")
 	journal = flag.String("journal", "sequencer-journal", "a directory that keeps signed blocks, so that none is lost or gets a rival; the last certificate is kept beside it, in DIR-finality")
+	state   = flag.String("state", "", "a directory for the state; without one it is in memory, and is built again at every start")
 	// This lets a chain go on that has one node; there is no gain to measure. It is off because
 	// such a node cannot know of another signer's blocks. Turn it on only while no other signer
 	// can have run. See journal/bugs/B722-signing-on-an-isolated-node.md.
@@ -64,7 +65,7 @@ func run(ctx context.Context) error {
 		return err
 	}
 	node := client.New(*submit)
-	s, err := sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: blockKey, Node: node, Stream: *stream, Journal: *journal,
+	s, err := sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: blockKey, Node: node, Stream: *stream, Journal: *journal, Dir: *state,
 		AllowIsolated: *allowIsolated, AllowRivals: *allowRivals})
 	if err != nil {
 		return err
