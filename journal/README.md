@@ -81,6 +81,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [rpc.md](rpc.md) | Our own JSON-RPC envelope, and a way in for blocks that skips JSON |
 | [callers.md](callers.md) | Charging callers for the time that they take, and why wall time misled us |
 | [changes.md](changes.md) | A stream of changes that subscribers pull, with undo and resuming |
+| [moving-a-chain.md](moving-a-chain.md) | A genesis at any height, state files, and scans that outlast finality |
 | [transactions.md](transactions.md) | Passing transactions on to the sequencer |
 | [fleet.md](fleet.md) | Nodes behind a balancer: whom a call is from, refusals that can be retried, and too many connections |
 | [changing-addresses.md](changing-addresses.md) | Why every third change of a NAT's port stalled a node |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
@@ -14,6 +15,9 @@ import (
 // fetchAttempts bounds how often one call begins again. The first may resume a fetch that
 // is days old. After that, only a node that keeps very few blocks can outrun it.
 const fetchAttempts = 3
+
+// fetchSavePeriod is how much of a fetch a power cut may lose.
+const fetchSavePeriod = time.Second
 
 // errCannotResume means that the node's final state does not follow from the chunks so far.
 var errCannotResume = errors.New("the node cannot continue the part of the state that has been fetched")
@@ -32,7 +36,7 @@ type stateSource interface {
 // forward to that block. So it holds one chunk at a time, and however long it takes, the node need only keep
 // the blocks that become final between two chunks.
 func fetchState(ctx context.Context, node stateSource, genesis *chain.Genesis, store *statedb.Store) (*chain.Header, error) {
-	f := stateFetch{node, genesis, store}
+	f := &stateFetch{node: node, genesis: genesis, store: store}
 	_, resume := store.Importing()
 	for attempt := 1; ; attempt++ {
 		header, err := f.run(ctx, resume && attempt == 1)
@@ -51,9 +55,10 @@ type stateFetch struct {
 	node    stateSource
 	genesis *chain.Genesis
 	store   *statedb.Store
+	saved   time.Time // when the chunks so far were last made durable
 }
 
-func (f stateFetch) run(ctx context.Context, resume bool) (header *chain.Header, err error) {
+func (f *stateFetch) run(ctx context.Context, resume bool) (header *chain.Header, err error) {
 	if resume {
 		header, err = f.addChunk(ctx)
 	} else {
@@ -68,16 +73,16 @@ func (f stateFetch) run(ctx context.Context, resume bool) (header *chain.Header,
 }
 
 // begin leaves the store as it is unless the first chunk is proved.
-func (f stateFetch) begin(ctx context.Context) (*chain.Header, error) {
+func (f *stateFetch) begin(ctx context.Context) (*chain.Header, error) {
 	header, chunk, err := f.provedChunk(ctx, proof.Prefix{})
 	if err != nil {
 		return nil, err
 	}
-	return header, f.store.BeginImport(chunk)
+	return header, f.store.BeginImport(chunk.Chunk)
 }
 
 // addChunk imports the next chunk, and returns the block that all are then at.
-func (f stateFetch) addChunk(ctx context.Context) (*chain.Header, error) {
+func (f *stateFetch) addChunk(ctx context.Context) (*chain.Header, error) {
 	p, _ := f.store.Importing()
 	var next proof.Prefix // after a crash that followed the last chunk, any will do to learn the block
 	if len(p.Missing) > 0 {
@@ -90,16 +95,18 @@ func (f stateFetch) addChunk(ctx context.Context) (*chain.Header, error) {
 	if header.Height < p.Highest {
 		return nil, fmt.Errorf("%w: its finality has gone back from height %d to %d", errCannotResume, p.Highest, header.Height)
 	}
-	err = f.store.RollImport(ctx, f.blocks(ctx, p.Lowest+1, header.Height), header.Height)
+	if header.Height > p.Lowest || time.Since(f.saved) > fetchSavePeriod { // rolling saves too
+		err, f.saved = f.store.RollImport(ctx, f.blocks(ctx, p.Lowest+1, header.Height), header.Height), time.Now()
+	}
 	if errors.Is(err, api.ErrPruned) {
 		return nil, fmt.Errorf("%w: %w", errCannotResume, err)
 	} else if err != nil {
 		return nil, err
 	}
-	return header, f.store.Import(chunk)
+	return header, f.store.ImportVerified(chunk)
 }
 
-func (f stateFetch) finish(ctx context.Context, at *chain.Header) error {
+func (f *stateFetch) finish(ctx context.Context, at *chain.Header) error {
 	err := f.store.FinishImport(ctx, statedb.Each(), at.Ref(), at.StateRoot, at.Ref())
 	if _, wrong := errors.AsType[*statedb.WrongRootError](err); wrong { // earlier chunks were of another branch
 		return fmt.Errorf("%w: %v", errCannotResume, err)
@@ -107,7 +114,7 @@ func (f stateFetch) finish(ctx context.Context, at *chain.Header) error {
 	return err
 }
 
-func (f stateFetch) provedChunk(ctx context.Context, prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
+func (f *stateFetch) provedChunk(ctx context.Context, prefix proof.Prefix) (*chain.Header, *statedb.Verified, error) {
 	header, chunk, err := f.node.StateChunk(ctx, prefix)
 	if err != nil {
 		return nil, nil, err
@@ -118,11 +125,12 @@ func (f stateFetch) provedChunk(ctx context.Context, prefix proof.Prefix) (*chai
 	if header.Ref() != f.genesis.First() { // which nobody signs
 		err = f.genesis.VerifyHeader(header)
 	}
-	return header, chunk, errors.Join(err, chunk.Verify(header.StateRoot))
+	verified, unproved := statedb.Verify(chunk, header.StateRoot)
+	return header, verified, errors.Join(err, unproved)
 }
 
 // blocks yields the node's blocks between two heights. The root at the end shows whether they were the right ones.
-func (f stateFetch) blocks(ctx context.Context, first, last uint64) statedb.Blocks {
+func (f *stateFetch) blocks(ctx context.Context, first, last uint64) statedb.Blocks {
 	return statedb.ReadInOrder(int(last+1-first), 1, func(i int) (statedb.Block, error) {
 		height := first + uint64(i)
 		block, err := f.node.Block(ctx, api.AtHeight(height))

@@ -105,11 +105,16 @@ func frame(m Message) chain.Bytes { return Append(binary.AppendUvarint(nil, uint
 func TestThePublishedVectorsHold(t *testing.T) {
 	v := newVectorChain()
 	b, network := v.block, v.genesis.Block().Header.Hash()
+	moved := &chain.Genesis{ChainID: 7, Sequencers: v.genesis.Sequencers, FinalityKey: v.genesis.FinalityKey,
+		Block0: chain.Block0{TimeMs: v.genesis.Block0.TimeMs, Height: 9_000_000, StateRoot: b.Header.StateRoot}}
+	child := moved.Block().Header.Child()
+	child.Weight, child.StateRoot = 9_000_001, b.Header.StateRoot
 	got, err := json.MarshalIndent(map[string]any{
 		"sequencerSeed": chain.Bytes(v.sequencer.Seed()),
 		"finalitySeed":  chain.Bytes(v.finality.Seed()),
 		"genesis":       v.genesis,
 		"block0":        describe(v.genesis.Block()),
+		"moved":         map[string]any{"genesis": moved, "hash": moved.First().Hash, "nextHeader": chain.Bytes(child.Sign(v.sequencer).Encode())},
 		"block1":        describe(b),
 		"segments":      describeSegments(v.segments),
 		"certificate":   chain.Bytes(v.certificate.Encode()),

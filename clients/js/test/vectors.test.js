@@ -5,8 +5,9 @@ import { EventEmitter } from 'node:events'
 import { readFileSync } from 'node:fs'
 import { test } from 'node:test'
 import { setImmediate as settled } from 'node:timers/promises'
+import { openChain } from '../../verify/src/chain.js'
 import { ZERO_HASH, fromHex, sha256, toHex, uint } from '../src/bytes.js'
-import { Genesis, verifyPayload } from '../src/chain.js'
+import { Genesis, verifyLink, verifyPayload } from '../src/chain.js'
 import { Follower } from '../src/follower.js'
 import { join, pack, rootOf, verifyChunk } from '../src/segments.js'
 import { State } from '../src/state.js'
@@ -36,6 +37,19 @@ function resigned (changes, seed = vectors.sequencerSeed) {
 test('block 0 follows from the genesis', () => {
   assert.equal(toHex(genesis.block0.raw), vectors.block0.raw)
   assert.equal(toHex(genesis.block0.hash), vectors.block0.hash)
+})
+
+test('a moved chain begins at its first block', async () => {
+  const { genesis: file, hash, nextHeader } = vectors.moved
+  const next = fromHex(nextHeader)
+  const moved = new Genesis(file)
+  assert.equal(toHex(moved.block0.hash), hash)
+  verifyLink(moved.block0, moved.verifyHeader(next))
+
+  const verify = async genesis => (await openChain(genesis)).verifyHeader(next.subarray(0, 246), next.subarray(246))
+  assert.equal((await verify(file)).parent, hash)
+  await assert.rejects(verify({ ...file, block0: { ...file.block0, height: 1 } }), /not signed for this chain/)
+  await assert.rejects(verify({ ...file, block0: { ...file.block0, more: 1 } }), /later version/)
 })
 
 test('block 1 has the published hash, contents and roots', () => {

@@ -144,7 +144,9 @@ func TestBadPairsAreNamed(t *testing.T) {
 	for text, want := range map[string]string{
 		"\n":                 "there are no pairs",
 		good + "key,value\n": `line 2: expected {"key"`,
-		twoPages + "oops\n" + twoPages + "again\n": "line 2001: ",
+		twoPages + "oops\n" + twoPages + "again\n":             "line 2001: ",
+		"[\n" + good + "]":                                     "JSON array",
+		strings.ReplaceAll(good+good, "\n", "\r"):              "carriage return",
 		good + good[:20]:                                       "line 2: expected",
 		`{"key": "0x01"}`:                                      "the key or the value is missing",
 		`{"key": "0x01", "value": null}`:                       "the key or the value is missing",

@@ -40,7 +40,7 @@ func pagesOf(in io.Reader) iter.Seq2[page, error] {
 				yield(page{}, err)
 				return
 			case end == 0:
-				yield(page{}, fmt.Errorf("line %d is longer than any pair can be; each line must be one %s", line, lineForm))
+				yield(page{}, fmt.Errorf("line %d is longer than any pair can be; each line must be one %s%s", line, lineForm, adviceFor(text)))
 				return
 			}
 			if !yield(page{line, text[:end]}, nil) {
@@ -103,6 +103,17 @@ func parseUsualPair(line []byte, w *chain.Write) bool {
 	return field("{", `"key":`, &w.Key) && field(",", `"value":`, &w.Value) && string(line) == "}"
 }
 
+// adviceFor names the cause if a bad line is a whole file of another form.
+func adviceFor(line []byte) string {
+	switch {
+	case bytes.HasPrefix(line, []byte("[")):
+		return "; to turn a JSON array into lines, use jq -c '.[]'"
+	case bytes.Contains(line, []byte("}\r")):
+		return "; these lines end in a carriage return alone, and need a line feed"
+	}
+	return ""
+}
+
 func parseAnyPair(line []byte, w *chain.Write) error {
 	var pair struct {
 		Key   *string `json:"key"`
@@ -113,7 +124,7 @@ func parseAnyPair(line []byte, w *chain.Write) error {
 		err = errors.New("the key or the value is missing")
 	}
 	if err != nil {
-		return fmt.Errorf("expected %s and found %.60q: %w", lineForm, line, err)
+		return fmt.Errorf("expected %s and found %.60q: %w%s", lineForm, line, err, adviceFor(line))
 	}
 	if err := (*chain.Bytes)(&w.Key).UnmarshalText([]byte(*pair.Key)); err != nil {
 		return fmt.Errorf("the key %.60q: %w", *pair.Key, err)

@@ -19,6 +19,7 @@ func Save(ctx context.Context, path string, at *chain.Header, read func(proof.Pr
 		return Summary{}, err
 	}
 	defer out.Close()
+	out.syncBytes = saveSyncBytes
 	checks := func(yield func(job[*proof.Chunk], error) bool) {
 		for next, more := (proof.Prefix{}), true; more; {
 			c, err := read(next)

@@ -13,15 +13,18 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
-// syncBytes is how much is written between two syncs. One sync of a whole large
-// file would hold up those of a node on the same disk.
-const syncBytes = 32 << 20
+// So much is written between two syncs. A long sync holds up those of a node on the same disk.
+const (
+	buildSyncBytes = 64 << 20
+	saveSyncBytes  = 2 << 20
+)
 
 // Writer makes a file. Nothing has the file's name until Commit.
 type Writer struct {
 	path           string
 	draft          *os.File
 	size, unsynced int64
+	syncBytes      int64
 	index          []mark
 }
 
@@ -34,7 +37,7 @@ func Create(path string, head Head) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot write %s: %w", path, err)
 	}
-	w := &Writer{path: path, draft: draft}
+	w := &Writer{path: path, draft: draft, syncBytes: buildSyncBytes}
 	var header []byte
 	if head.Header != nil {
 		header = head.Header.Encode()
@@ -62,7 +65,7 @@ func (w *Writer) Size() int64 { return w.size }
 func (w *Writer) write(b []byte) error {
 	_, err := w.draft.Write(b)
 	w.size, w.unsynced = w.size+int64(len(b)), w.unsynced+int64(len(b))
-	if err == nil && w.unsynced >= syncBytes {
+	if err == nil && w.unsynced >= w.syncBytes {
 		w.unsynced, err = 0, w.draft.Sync()
 	}
 	return err
