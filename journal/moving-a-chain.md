@@ -29,7 +29,7 @@ So the builder deals pairs onto 1,024 piles by path, and sorts and hashes each i
 ## Scans
 
 An open view doubles the tree's memory as pages change, so a scan holds only history (`Store.Hold`), and opens a view for each step. The cursor is a block and a path, so the node keeps one entry for each held block, however many callers there are.
-A hold costs about 1.75 MB for each full block that passes, and any caller can keep one. So it ends after a day, which is 75 GB at the worst. It should also end when the disk runs short, and does not yet.
+A hold costs about 1.75 MB for each full block that passes, and any caller can keep one. So it ends after a day, which is 75 GB at the worst. It also ends once less than 1 GiB is free.
 
 ## Tried and dropped
 

@@ -54,6 +54,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## Limits by design
 
+- A genesis with a state begins at height 1 or above, since [height 0 stands for the empty state](moving-a-chain.md#a-first-block-at-any-height).
 - No one genesis file serves a verifying client on both sides of a key rotation. It refuses, and is never wrong: change files when the chain reaches the rotation ([B101](bugs/B101-retired-key-fools-clients.md)).
 - A lone signer with a new journal cannot know of blocks that none of its node's peers shows it, and may sign rivals of them. To fail over, run a group of signers ([why](bugs/B02-sequencer-signs-rivals.md)).
 - While the chain is stopped, a node that has lost both copies of its head record waits for its operator. An older directory that is started with `--allow-stale-start` answers from its old head, as stale ([why](head-record.md#the-two-cases-that-have-no-other-fix)).
@@ -153,6 +154,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - A worker waits for the disk, so on a cold state three workers bound the rate of queries. Only 5,000 a second have been tried, on a fast disk.
 - Batches of whole blocks from one address can hold its memory between them until they time out.
 - The PROXY protocol is not spoken, so callers behind a balancer of TCP that hides their addresses share one. See [fleet.md](fleet.md).
+- Any caller can keep a scan going, and so have a node keep a day of history: 75 GB at full blocks, or all but 1 GiB of its disk. No setting lowers that.
 - A search for an unknown hash goes through the whole index. It is charged, but has been measured only on 31,000 blocks.
 
 ## The libp2p host

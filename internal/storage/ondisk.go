@@ -281,6 +281,15 @@ func (d *OnDisk) Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (chunk 
 // Hold implements State.
 func (d *OnDisk) Hold(height uint64) (func(), error) { return d.Store().Hold(height) }
 
+// crampedBytes take the history of a few minutes of full blocks.
+const crampedBytes = 1 << 30
+
+// Cramped implements State.
+func (d *OnDisk) Cramped() bool {
+	usage, err := d.options.FS.GetDiskUsage(d.options.Dir)
+	return err == nil && usage.AvailBytes < crampedBytes
+}
+
 // Ancestor implements State.
 func (d *OnDisk) Ancestor(of chain.Ref, height uint64) (block chain.Ref, err error) {
 	err = d.view(of, func(*statedb.View) error {

@@ -65,7 +65,7 @@ type Store interface {
 // as the last final one. OnDisk is the real one; methods without a comment are
 // those of statedb.Store.
 //
-// Read, Export, Ancestor, Hold, Head, Durable, FoundDamage, WindowBytes and Work are called by any
+// Read, Export, Ancestor, Hold, Cramped, Head, Durable, FoundDamage, WindowBytes and Work are called by any
 // goroutine at any time, and the rest by one at a time.
 type State interface {
 	Head() chain.Ref
@@ -82,6 +82,8 @@ type State interface {
 	WindowBytes() int
 	Work() (diffBytes, liveBytes int64)
 	Plan(goal uint64) statedb.Plan
+	// Cramped reports that the disk has no room to spare for history that only a reader wants.
+	Cramped() bool
 	// WasAbsent reports that the state's directory was missing or empty when it was opened. It is only for reports.
 	WasAbsent() bool
 	// FoundDamage reports, without waiting, whether the state has met damage by itself since it was

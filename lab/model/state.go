@@ -72,6 +72,9 @@ func (s *State) Finalize(height uint64) { s.final = max(s.final, height) }
 // Hold fails, since no simulated node is scanned.
 func (s *State) Hold(uint64) (func(), error) { return nil, errors.ErrUnsupported }
 
+// Cramped is false, as there is no disk.
+func (s *State) Cramped() bool { return false }
+
 // Reset empties the state.
 func (s *State) Reset() error {
 	s.head, s.durable, s.final = s.chain.genesis, s.chain.genesis, 0

@@ -3,11 +3,15 @@ package rpc_test
 import (
 	"bytes"
 	"errors"
+	"sync/atomic"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -106,4 +110,27 @@ func TestAScanIsRefusedRatherThanMixed(t *testing.T) {
 	r.check(r.Call(t.Context(), "dev_reorg", params{"depth": 2}, nil))
 	r.step(1)
 	r.expect(api.ErrPruned, "tessel_scanState", params{"cursor": page.Cursor})
+}
+
+// fillingDisk has as much free as it is told.
+type fillingDisk struct {
+	vfs.FS
+	free atomic.Uint64
+}
+
+func (d *fillingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.free.Load(), TotalBytes: 1 << 40}, nil
+}
+
+func TestAScanDoesNotFillTheDisk(t *testing.T) {
+	disk := &fillingDisk{FS: vfs.NewMem()}
+	disk.free.Store(1 << 40)
+	r := start(t, func(c *node.Config) { seams.Of(c).FS = disk })
+	r.step(8)
+	page, err := r.ScanState(t.Context(), api.ScanQuery{Limit: 1})
+	r.check(err)
+	r.step(1)
+	disk.free.Store(900 << 20)
+	r.expect(api.ErrPruned, "tessel_scanState", params{"cursor": page.Cursor})
+	r.expectRoot(r.scan(api.ScanQuery{Limit: 8}, func() {}))
 }

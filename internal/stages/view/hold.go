@@ -16,8 +16,8 @@ import (
 const (
 	// holdTime is for how long a block's state outlasts finality after it was last read by Held.
 	holdTime = 2 * time.Minute
-	// A hold ends after maxHoldTime in any case. It keeps all that later blocks replace, so without
-	// that limit any caller could fill the disk.
+	// A hold keeps all that later blocks replace, and any caller can have one. So it ends
+	// after maxHoldTime, or once the disk is cramped.
 	maxHoldTime = 24 * time.Hour
 )
 
@@ -57,6 +57,15 @@ func (hs *holds) add(h *hold) {
 		hs.blocks = map[chain.Hash]*hold{}
 	}
 	hs.blocks[h.header.Hash()] = h
+}
+
+func (hs *holds) drop(block chain.Hash) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	if h := hs.blocks[block]; h != nil && h.release != nil {
+		h.release()
+	}
+	delete(hs.blocks, block)
 }
 
 // LowestHeld ends the holds that are over, and returns the height above which the rest need the blocks.
@@ -102,7 +111,10 @@ func (v *View) hold(at Selector) (*chain.Header, error) {
 		if p.Mode == liveness.Halted || !p.HasState {
 			return nil, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
 		}
-		if h != nil {
+		if h != nil && h.Height < p.Finalized.Height && v.state.Cramped() {
+			v.holds.drop(h.Hash())
+			return nil, fmt.Errorf("%w: the node has too little disk left to keep the state at block %s", ErrPruned, h.Ref())
+		} else if h != nil {
 			return h, nil
 		}
 		h, err := v.withState(p, at)
