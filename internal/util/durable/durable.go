@@ -44,7 +44,17 @@ func Replace(fs vfs.FS, draft, path string, write func(vfs.File) error) error {
 
 // Restore is for a file that has lost its name while it was open. It durably puts a copy of
 // its first size bytes at the path, and returns the copy, open for writing on at its end.
+// As in Replace, a draft that is deleted meanwhile is written again.
 func Restore(fs vfs.FS, path string, nameless io.ReaderAt, size int64) (vfs.File, error) {
+	for try := 1; ; try++ {
+		f, err := restoreOnce(fs, path, nameless, size)
+		if !errors.Is(err, os.ErrNotExist) || try == replaceTries {
+			return f, err
+		}
+	}
+}
+
+func restoreOnce(fs vfs.FS, path string, nameless io.ReaderAt, size int64) (vfs.File, error) {
 	draft := path + ".tmp"
 	f, err := fs.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
