@@ -97,6 +97,35 @@ func TestAReleasedSequencerCarriesOnFromItsDirAndJournal(t *testing.T) {
 	})
 }
 
+func TestAPrunedReleasedNodeThatHasLostItsUndoKeepsItsStateUntilThatIsFinal(t *testing.T) {
+	u := unpack(t, Stopped)
+	u.remove(t, "pruned/state/*.undo")
+	n, head := u.start(t, "pruned"), u.Statuses["pruned"].Head
+	if final := n.Status().Finalized; final.Height > u.Statuses["pruned"].Finalized.Height {
+		t.Fatalf("it takes %s for final", final)
+	}
+	own := client.New(n.SubmitURL())
+	defer own.Close()
+	check(t, own.ForceCertificate(t.Context(), chain.SignCertificate(u.Genesis.Network(), head, u.FinalityKey)))
+	checkState(t, n, u.Blocks[:head.Height+1], head.Height)
+}
+
+func TestAReleasedSequencerBuildsADamagedDirAgain(t *testing.T) {
+	for _, lost := range []string{"*.tree", "*.undo", "checkpoint*"} {
+		u := unpack(t, Stopped)
+		u.remove(t, "sequencer/state/"+lost)
+		own := client.New(u.start(t, "archive").SubmitURL())
+		s, err := sequencer.Open(t.Context(), u.sequencerConfig(struct{ sequencer.Node }{own}))
+		check(t, err)
+		if last := u.Blocks[len(u.Blocks)-1].Header; s.Head().Ref() != last.Ref() {
+			t.Errorf("without %s the sequencer is at %s, and its journal ended at %s", lost, s.Head().Ref(), last.Ref())
+		}
+		check(t, s.Unwind(u.Blocks[u.Statuses["archive"].Finalized.Height].Header))
+		check(t, s.Close())
+		own.Close()
+	}
+}
+
 func TestEarlierExportsImport(t *testing.T) {
 	for _, name := range []string{Prerelease, Stopped} {
 		t.Run(name, func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -128,4 +129,45 @@ func TestAReleasedDirectoryThatWasWaitingAfterALossWaitsForTheSame(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestADamagedReleasedStateIsMigratedAndRepairedWithNoPeer(t *testing.T) {
+	testmark.Slow(t)
+	for _, c := range []struct{ name, lost string }{
+		{"archive", ".tree"}, {"archive", ".undo"}, {"archive", "checkpoint"}, {"archive", "a record"}, {"pruned", "checkpoint.spare"},
+	} {
+		t.Run(c.name+" without "+c.lost, func(t *testing.T) {
+			disk, dir := vfs.NewMem(), "x/"+c.name
+			f, err := releases.Unpack(releases.Stopped, disk, "x")
+			names, listErr := disk.List(dir + "/state")
+			err = errors.Join(err, listErr)
+			for _, name := range names {
+				if path := dir + "/state/" + name; strings.Contains(name, c.lost) {
+					err = errors.Join(err, disk.Remove(path))
+				} else if c.lost == "a record" && strings.HasSuffix(name, ".tree") {
+					err = errors.Join(err, spoilEnd(disk, path))
+				}
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			got := statusAfterStart(t, disk, dir, stages.Config{Genesis: f.Genesis, AllowStaleStart: true})
+			if got.Mode != stages.Live || got.Head.Ref() != f.Statuses[c.name].Head || (got.Counters.Damaged == 0) != (c.name == "pruned") {
+				t.Fatalf("it is %s (%s) at %s, with %d reports of damage", got.Mode, got.Reason, got.Head.Ref(), got.Counters.Damaged)
+			}
+		})
+	}
+}
+
+// spoilEnd harms a log's newest record.
+func spoilEnd(fs vfs.FS, path string) error {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		_, err = file.WriteAt([]byte("spoilt"), info.Size()-6)
+	}
+	return errors.Join(err, file.Close())
 }
