@@ -76,6 +76,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [checked-finality.md](checked-finality.md) | Refusing a mistaken certificate, verifying finality in clients, and resuming without `finalized` |
 | [backlog.md](backlog.md) | The 900 blocks above finality as one window, with undo for each |
 | [swept-state.md](swept-state.md) | The store that is to replace the state's, what it gains and misses, and the steps of the switch |
+| [state-migration.md](state-migration.md) | Converting the first release's state with no peer and no blocks, and deleting its store |
 | [spilled-replay.md](spilled-replay.md) | Replaying a state that is fifty times its memory |
 | **The outside** | |
 | [rpc.md](rpc.md) | Our own JSON-RPC envelope, and a way in for blocks that skips JSON |

@@ -137,7 +137,9 @@ And I expected about 75 ms a cold block, by counting hashes and reads. A block a
 
 ## Tests
 
-`twin_test.go` leads both stores and a map through seeded lives of reorgs, streaming, wrong roots and imports, with power cuts of the new one, and compares their proofs and chunks.
+Until the old store was deleted, one test led both stores and a map through seeded lives of reorgs, streaming, wrong roots and imports, with power cuts of the new one, and compares their proofs and chunks.
+It last ran at 16eb3653 ("Test the migration on the release's files, through power cuts and damage"), on 400 fresh seeds (9910001 to 9910200, and 9920001 to 9920200), and all agreed. It is now `life_test.go`, which takes the same bytes from a plain tree.
+The old store's other tests were ported, and [found three bugs](state-migration.md#what-the-old-stores-tests-found).
 `fault_test.go` cuts the power at every write, fails every write, and lets `faultfs.Vandal` at the files. Nine checks were each taken out of the code in turn, and a test failed every time.
 `-first-seed` and `-more-seeds` run others. Of some 700 further lives one failed (seed 522033 of the harmed files): the scrub and the salvage passed over a damaged bucket
 whose keys all waited to be deleted, so the repair did not end the damage. No answer was wrong, and it is fixed. Nobody but its author has reviewed the store.

@@ -110,6 +110,9 @@ func (s *Sequencer) takeBackLastBatch(path []journal.Signed) error {
 	switch {
 	case errors.Is(err, errNotAnAncestor), errors.Is(err, statedb.ErrNotRetained):
 		return nil // the state lacks them, or they have been final and so had not failed
+	case errors.Is(err, statedb.ErrCorrupt):
+		_ = s.state.Close() // what it fails to save is not wanted
+		return s.resetState()
 	case err != nil:
 		return err
 	}
