@@ -127,3 +127,16 @@ func TestADeltaThatCouldNotBeReadAtFirstIsKept(t *testing.T) {
 	s = openTiny(t, fs, 1<<20)
 	must(t, errors.Join(s.Damage(), compare(t, s, head)))
 }
+
+func TestABranchIsSavedThoughTheCheckpointThatItBeganAtIsGone(t *testing.T) {
+	fs, fork, _, _, _ := chainedState(t)
+	random, s := seeded(2), openTiny(t, fs, 1<<20)
+	branch, err := s.Fork(fork.Ref.Height)
+	must(t, err)
+	s.disk.oneCopy.Store(true) // so that all shards are written whole
+	must(t, errors.Join(resume(t, s, fork.child(random, nil)), s.Flush()))
+	rival := fork.grow(random, 1, 5, 0)
+	must(t, errors.Join(branch.Apply(t.Context(), rival.after(fork.Ref.Height)), branch.Commit(), s.Close()))
+	s = openTiny(t, fs, 1<<20)
+	must(t, errors.Join(s.Damage(), compare(t, s, rival)))
+}

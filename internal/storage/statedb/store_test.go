@@ -2,6 +2,7 @@ package statedb
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -164,4 +165,16 @@ func TestAHeldHeightOutlastsFinality(t *testing.T) {
 	if _, err := s.Hold(9); !errors.Is(err, ErrNotRetained) || s.Oldest() != 10 {
 		t.Errorf("the oldest height is %d, and a hold below it gave: %v", s.Oldest(), err)
 	}
+}
+
+func TestThePastIsReadFromTheVeryFirstExtent(t *testing.T) {
+	random, l := seeded(1), tiny
+	l.extentBytes, l.minSweepBytes = 1<<20, 1<<40
+	s, err := open(tinyOptions(vfs.NewMem(), 1<<20), l)
+	must(t, err)
+	first := genesis.grow(random, 1, modelKeys, 0)
+	byPath := func(a, b []byte) int { return pathOf(a).compare(pathOf(b)) }
+	ends := []chain.Write{{Key: slices.MinFunc(allKeys(), byPath), Value: []byte{1}}, {Key: slices.MaxFunc(allKeys(), byPath), Value: []byte{1}}}
+	must(t, resume(t, s, first.child(random, ends).grow(random, maxRecent, 0, 0)))
+	must(t, compare(t, s, first))
 }
