@@ -15,7 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/migrate/internal/state6"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/proof"
 )
 
 func mustRun(t *testing.T, o statedb.Options) {
@@ -175,4 +177,21 @@ func TestProgressIsLoggedForEveryStep(t *testing.T) {
 			}
 		}
 	}, "life0")
+}
+
+// If they came apart, a power cut between them would leave their prefix looking whole.
+func TestBucketsBelowTheLongestPrefixAreOnePart(t *testing.T) {
+	eachFixture(t, func(t *testing.T, f *fixture) {
+		old, err := state6.Open(diskOf(t, f.files), "state")
+		must(t, err)
+		defer old.Close()
+		var parts []state6.Part
+		must(t, old.Export(t.Context(), old.Head.Height, []proof.Prefix{{Bits: 0xd7f64bf67ac7fcf7, Len: proof.MaxPrefixBits}}, func(p state6.Part) error {
+			parts = append(parts, p)
+			return p.Damage
+		}))
+		if len(parts) != 1 || chain.DiffOf(parts[0].Entries).Len() != 2 {
+			t.Fatalf("the two keys came in %d parts", len(parts))
+		}
+	}, "twins")
 }
