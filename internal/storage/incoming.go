@@ -156,7 +156,7 @@ func (d *OnDisk) CheckIncoming(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(store.Damage(), store.Scrub(ctx), store.Close())
+	return errors.Join(store.Damage(), store.Scrub(ctx), store.CompareCopies(ctx), store.Close())
 }
 
 // IncomingMendedAtOpen is the damage to that snapshot that a second copy has made up for, or nil.

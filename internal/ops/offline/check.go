@@ -205,7 +205,7 @@ func (d *Data) checkEntry(p blockstore.Progress, applied uint64, e blockstore.En
 
 // checkState hashes the whole state, and counts its keys.
 func (d *Data) checkState(ctx context.Context) (keys int, err error) {
-	if err := errors.Join(d.state.DamageAtOpen(), d.state.Damage(), d.state.Store().Scrub(ctx)); err != nil {
+	if err := errors.Join(d.state.DamageAtOpen(), d.state.Damage(), d.state.Store().Scrub(ctx), d.state.Store().CompareCopies(ctx)); err != nil {
 		return 0, err
 	}
 	if _, importing := d.state.Importing(); importing {

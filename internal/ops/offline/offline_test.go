@@ -225,7 +225,24 @@ func TestCheckReportsAStateThatCouldNotBeOpened(t *testing.T) {
 	}
 }
 
-func TestARepairKeepsAStateThatHasLostOnlyItsCheckpoint(t *testing.T) {
+func TestACheckFindsDamageToTheCopyOfThePagesThatNothingElseReads(t *testing.T) {
+	d, head, file := synced(t)
+	d = reopened(t, d, func() {
+		data, err := d.FS.(*vfs.MemFS).UnsafeGetFileDataBuffer("state/0000000000000000.mirror")
+		must(t, err)
+		clear(data)
+	})
+	report, err := d.Check(t.Context())
+	if err != nil || !report.DamagedState {
+		t.Fatalf("%+v, %v", report, err)
+	}
+	must(t, d.Repair(t.Context(), report))
+	d = reopened(t, d, func() {})
+	wantSound(t, d)
+	wantImport(t, d, file, head.Height, "")
+}
+
+func TestARepairKeepsAStateThatHasLostOnlyItsManifest(t *testing.T) {
 	d, head, _ := synced(t)
 	must(t, d.Close())
 	must(t, d.FS.Remove("state/manifest"))

@@ -1,8 +1,11 @@
 package statedb
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"fmt"
+	"io"
 	"math"
 
 	"github.com/tessel-network/tessel/proof"
@@ -106,4 +109,46 @@ func (d *disk) checkValues(leaves []leaf) error {
 	r := d.newReader(nil)
 	defer r.release()
 	return r.values.read(d, &r.circuit, &r.space, nil, leaves, make([][]byte, len(leaves)))
+}
+
+// CompareCopies reads both copies of the pages, from the oldest that the last checkpoint needs. Other reads use only one, so
+// they do not show that the state is one fault away from a loss. A salvage writes both again.
+func (s *Store) CompareCopies(ctx context.Context) error {
+	s.checkpointer.mu.Lock()
+	defer s.checkpointer.mu.Unlock()
+	end := s.disk.logs[pageLog].end.Load()
+	if err := s.disk.flush(); err != nil {
+		return err
+	}
+	for at := s.checkpointer.last.Load().needs[pageLog]; at < end; {
+		size := min(end-at, maxReadBytes)
+		pages, err := s.disk.logs[pageLog].readUpTo(at, size)
+		mirror, mirrorErr := s.disk.logs[mirrorLog].readUpTo(at, size)
+		if err = cmp.Or(err, mirrorErr, ctx.Err()); err != nil {
+			return s.versions.note(err)
+		}
+		size = uint64(min(len(pages), len(mirror)))
+		if !bytes.Equal(pages[:size], mirror[:size]) {
+			one, _ := s.disk.logs[pageLog].find(at)
+			other, _ := s.disk.logs[mirrorLog].find(at)
+			return s.versions.note(fmt.Errorf("%w: %s differs from %s", ErrCorrupt, one.name, other.name))
+		}
+		at += size
+	}
+	return nil
+}
+
+// readUpTo reads from an address, but not beyond the end of its file.
+func (l *log) readUpTo(at, size uint64) ([]byte, error) {
+	s, err := l.find(at)
+	if err != nil {
+		return nil, err
+	}
+	if end := s.end.Load(); at < end {
+		size = min(size, end-at)
+	} else {
+		return nil, readError(s.name, io.ErrUnexpectedEOF)
+	}
+	r := read{segment: s, file: s.file, offset: int64(at - s.start), need: int(size), into: make([]byte, size)}
+	return r.into, r.do()
 }
