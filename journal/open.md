@@ -20,8 +20,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B141](bugs/B141-asked-crowd.md) | About 100 hostile peers that leave answers unfinished can keep a node from taking full blocks from a peer that dialled it, for minutes, or for hours if that peer sends under 0.7 Mbit/s. Pin a peer that can be dialled. | partly open | 5: P41, P55, P83 |
 | [B310](bugs/B310-appointments-with-a-stranger.md) | Liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it, and with no bound if they are over 4,095. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
 | [B237](bugs/B237-restarted-publisher.md) | Where nine nodes in ten are hostile, the others often run 2 s late, and now and then one loses its only honest peer, is up to 10 s behind, and refuses queries for a moment. Pinning honest peers should avoid it. | partly open | 5: P41 |
-| [B58](bugs/B58-repairs-of-the-state.md) | A repair fetches or replays the whole state if both copies of its checkpoint file are lost. It fetches or replays sound parts too if the disk has no room for what it mends, if `blocks/` is lost as well, or if a pruned node without a `--checkpoint` loses a part that it cannot mend. No answer is wrong meanwhile. Restoring a backup avoids the wait. | partly open | 2: P13 |
-| [B882](bugs/B882-unreadable-logs-of-the-state.md) | If the state's logs fail reads for a while, and its other files do not, the node takes that for bad sectors and repairs the state. With a `--checkpoint` it then needs a peer, and deletes its old files although they are sound. | open | 2: P13 |
 | [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
 | [B240](bugs/B240-drippers-on-a-thin-link.md) | A node with only 1.5 times the chain's rate, among many peers that hold answers back, can now and then stay seconds behind and refuse queries for two minutes after its start. A wider link shortens that. | partly open | 5: P42 |
 | [B970](bugs/B970-slow-refusals-of-a-clump.md) | If dozens of blocks are signed at once and none follows, a dozen peers that refuse slowly can keep a node whose honest peer is an archive from them for over a minute. Later blocks end that. | open | 5: P42 |
@@ -133,11 +131,8 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - A cold state writes 40 to 45 MB for a full block, four times what it did, to save reads ([cold-state.md](cold-state.md)). It counts as cold from ten times `--memory`, whatever the page cache holds.
 - After an import or a long window, pages come back into memory only as writes touch them. Replay of a large state also keeps fewer pages than it did, and its estimate for the full size was not run again.
 - A node with all its blocks [mends](state-salvage.md#mending) a damaged bucket from its diffs, back to the last write of its oldest key. That is often all of them, though a peer could have supplied it at once.
-- Salvage holds an index of the damaged state's saved pages, a tenth of their size or less, whatever `--memory` is.
-- Salvage reads the whole state, and copies it if there is room. It has been run on 150 MB at most. A mending holds up to 128 MiB, whatever `--memory` is.
-- If the damage is in one of the few undo records that lead back to the final block, or that belong to the top pages of the tree, the state is salvaged only if its head becomes final in time.
-- The loss of both checkpoint files still costs the whole state ([B58](bugs/B58-repairs-of-the-state.md)).
-- A node that is damaged and has also been away for longer than peers keep blocks copies its state first, and only then finds that it cannot use it.
+- A salvage reads the whole state, and is not resumed: a restart before its first lost part has come begins it again, once the damage is met. It has been run on 0.8 GB at most. [The rest of its limits](one-repair.md#what-is-missed).
+- A node that is damaged and has also been away for longer than peers keep blocks salvages its state first, and only then finds that it cannot use it.
 - Undoing 20 ordinary blocks takes about twice as long as it did, and the median block at the tip perhaps 4 ms more ([figures](state-integrity.md#what-it-costs)). Undo takes 1.5 MB a full block, not 0.8.
 - A task of the state is reckoned from its writes, and [nothing but the seeded test](bugs/B67-state-memory-budget.md) holds it to that. The test does not count a window's diffs, which are the model's.
 - Reading the past takes time in proportion to the blocks since. If finality stalls for a day, so does a proof or a chunk at the finalized block. Skip links in the undo lists would bound it. A query for many keys can then be over its 2 s (`-32005`), as one for 24 proofs was in a stall of 75,000 blocks. One key is answered however long it takes.

@@ -1,5 +1,7 @@
 # Keeping what is sound of a damaged state
 
+This is how the earlier store was repaired. [one-repair.md](one-repair.md) has what replaced it. The rules about [the base](#the-base) still hold.
+
 ## The problem
 
 One flipped bit emptied the whole state, and a node that had pruned its blocks then downloaded all of it again: 300 GB at full size. The block store already repaired only what was lost.

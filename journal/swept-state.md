@@ -125,7 +125,7 @@ And I expected about 75 ms a cold block, by counting hashes and reads. A block a
 
 - **Cold CPU is a third of the old store's, where the target for the node is a fifth.** Of about 240 ms in one profile, reads took 72, hashing 26, writes 22, merging tables 18, copying pages 14, describing the hashing 14 and checksums 12.
 - **Warm CPU is hardly better**, where the target is two fifths. A write hashes about 70 pairs where 16 changed: all of its page and bucket, and each group with a waiting leaf. Hashes for the quarters of both, and smaller buckets where memory allows, are next.
-- **Writing is over 11 MB before the block itself is saved**, against 10. The second copy of the pages is 1.2 of that. Reads are 1.05 a write, since popular buckets are not cached. An import takes 12 s a GB, against 8, and mostly on one core.
+- **Writing is over 11 MB before the block itself is saved**, against 10. The second copy of the pages is 1.2 of that. Reads are 1.05 a write, since popular buckets are not cached.
 - **A restart after a kill is too slow on a large, busy chain.** At 25 to 90 ms a block, the replay in the table above takes up to 30 s at 17 GB, and 2.5 to 9 minutes at 300 GB, against 10 and 60 s. More checkpoints would cost 2.5 MB a block for the first halving.
   A redo log of each pass's leaves, bucket hashes and swept pages would cost about 0.5, and replay with no reads. Build that before the switch.
 - **Collecting the heap stops the writer**, between blocks. By arithmetic that is a few tenths of a second in every 60 blocks at 300 GB.

@@ -7,9 +7,8 @@ import (
 
 const (
 	// reservedDescriptors are kept from callers. A state of 300 GB holds about 480 files
-	// open, and there can be three: the one in use, a snapshot that is coming in, and the
-	// remains of a damaged one. Peers can hold 1,024 connections and 512 handshakes. That
-	// leaves 1,000 for the block store's 64, dials, listeners and an embedder's own.
+	// open, and one that is read past the page cache has each twice. Peers can hold 1,024
+	// connections and 512 handshakes. That leaves over 1,000 for the block store's 64, dials, listeners and an embedder's own.
 	reservedDescriptors = 4096
 	// Under a limit too low for that, callers still get one in leastCallerShare.
 	leastCallerShare = 8

@@ -20,6 +20,8 @@ const (
 	// is large, and mostly blocks with no pointers in them, so
 	// collecting twice as often costs next to nothing.
 	gcPercent = 50
+	// smallHeapGCPercent gives such a node leastRoomBytes while its heap is small, as it is during a snapshot.
+	smallHeapGCPercent = 400
 	// liveGCPercent is twice the default, since a quietCollector collects early.
 	liveGCPercent = 200
 )
@@ -125,12 +127,12 @@ func (n *Node) keepHeapRoom(state *storage.OnDisk) {
 
 // gcPercentFor leaves the state's own heap out of Go's, since it takes the collector no time and makes no garbage.
 func gcPercentFor(live bool, heapBytes, stateBytes int64) int {
-	percent := int64(gcPercent)
+	percent, most := int64(gcPercent), int64(smallHeapGCPercent)
 	if live {
-		percent = liveGCPercent
+		percent, most = liveGCPercent, liveGCPercent
 	}
 	room := max((heapBytes-stateBytes)*percent/100, leastRoomBytes)
-	return int(min(100*room/(heapBytes+1)+1, percent))
+	return int(min(100*room/(heapBytes+1)+1, most))
 }
 
 // farBehindBlocks is the backlog from which replay keeps every core busy for more than a moment.

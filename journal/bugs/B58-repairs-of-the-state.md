@@ -1,7 +1,9 @@
 # B58. Repairs of the state discarded what was sound
 
-**Partly open.** No answer is wrong and nothing is lost, but a repair still fetches or replays the whole state if both `checkpoint` and `checkpoint.spare` are lost (`stages.TestBugAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets`).
-[What was tried and what is left](#what-is-left) has that, and two limits of the other fixes. To avoid a long repair, restore the data directory from a backup.
+**Fixed**, by a new store and [one way to repair it](../one-repair.md). The manifest is kept four times, so `TestBugAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets` and the outside check's `both-checkpoints` pass.
+A repair is in place, so it needs neither room for a copy nor hard links. [The manual](../../docs/state-on-disk.md#where-more-is-lost) lists what still costs more than was damaged.
+
+The rest of this page is about the earlier store, whose code and many of whose tests are gone.
 
 ## How it showed
 

@@ -22,6 +22,8 @@ The snapshot has its chunks saved 200 ms after the first has come (`snapshot/sav
 Once blocks have waited 500 ms for the disk, the fetcher adds up the bytes that are unsaved and those that are asked for (`fetch/unsaved.go`). It withdraws the latest requests beyond 1.8 s' worth,
 at the pace of the last quarter second in which answers were awaited, and asks for no more until a commit has made room. Their peers are not blamed, if they also supply. After a second, which includes the wait for an earlier commit, downloads pause in any case.
 
+A checkpoint of the present store took up to eight syncs in a row. They now overlap, and it takes as long as two. That is the state's half of this bug; what is open is about blocks.
+
 ## What no rule can do
 
 - A commit cannot be hurried. If one takes over 2 s, what it holds is unsaved for that long. So the bound is on bytes, and such a disk only lowers the rate.

@@ -1,6 +1,6 @@
 # B882. A fetched state whose logs alone could not be read for a while needs a peer to come back
 
-**Open.**
+**Fixed.**
 
 ## How it showed
 
@@ -15,7 +15,10 @@ That looks exactly like bad sectors, so the state is set aside and repaired. Wit
 
 ## Fix
 
-None yet. To take a whole file that fails for an outage would stop, until an operator came, every node with a file that is unreadable for good, so that was left out.
+A salvage is now made in memory, and nothing on disk is given up until a peer has supplied the first lost part, or nothing is missing ([one-repair.md](../one-repair.md)). A restart finds the state as it was.
+While no peer supplies, a node that met `EIO` reads the state again, as often as it would take to fetch. If a peer does supply first, the parts that could not be read are fetched, as for bad sectors.
+
+The rest of this page is about the earlier store. To take a whole file that fails for an outage would stop, until an operator came, every node with a file that is unreadable for good, so that was left out.
 
 ### An attempt that was left out
 
@@ -30,11 +33,11 @@ To avoid both, the scrub would have to run beside the repair, and recovery would
 
 ## Tests
 
-`TestBugAFetchedStateWhoseLogsAloneCouldNotBeReadIsUsedAgainWithoutPeers` is expected to fail.
+`TestBugAFetchedStateWhoseLogsAloneCouldNotBeReadIsUsedAgainWithoutPeers` failed, and passes for the values, the history and all logs together. `TestAStateWhoseLogsCanBeReadAgainIsUsedWithoutPeersOrARestart` holds the second reading.
 
 ## Cost
 
-None.
+A restart before the first part has come forgets the damage, until a read or the scrub meets it again. The state is then checked once more.
 
 ## Review
 

@@ -62,7 +62,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B55](B55-wedged-links.md) | Links wedged | fixed |
 | [B56](B56-stalled-finality.md) | After a long stall of finality, a missed reorg was never followed | fixed |
 | [B57](B57-no-undo.md) | `changes` sent no `undo` in ordinary reorgs | fixed |
-| [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | **partly open** |
+| [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | fixed |
 | [B59](B59-repairs-of-blocks.md) | Repairs of the blocks discarded what was sound | fixed |
 | [B60](B60-tail-not-synced.md) | A loss in the newest log after a power cut was not reported | fixed |
 | [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | **partly open** |
@@ -311,7 +311,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B876](B876-liar-prolongs-one-supplier.md) | One liar kept a node from a slow honest peer, by being its one supplier | fixed |
 | [B880](B880-read-errors-that-pass.md) | Read errors that passed made a node forget sound blocks for good | fixed |
 | [B881](B881-start-that-can-read-nothing.md) | A start that could read nothing took the directory for new, and lost it | fixed |
-| [B882](B882-unreadable-logs-of-the-state.md) | A fetched state whose logs alone could not be read for a while needs a peer to come back | **open** |
+| [B882](B882-unreadable-logs-of-the-state.md) | A fetched state whose logs alone could not be read for a while needs a peer to come back | fixed |
 | [B890](B890-second-client-drops-an-honest-node.md) | The JavaScript client dropped a node that announced a header before it had the ancestors | fixed |
 | [B891](B891-doctor-asks-another-node.md) | `tessel doctor` called a dead node healthy if another had its RPC port | fixed |
 | [B892](B892-new-volume-for-the-state.md) | The loss of a state that had its own volume was not reported | fixed |

@@ -286,7 +286,7 @@ func (d *Data) repairState(ctx context.Context) error {
 		return d.state.Reset()
 	}
 	d.Progress("sound parts", 0, 1)
-	return stages.SalvageOffline(ctx, d.store, d.state, d.Genesis.Block().Header, d.progress())
+	return stages.SalvageOffline(ctx, d.store, d.state, d.Genesis.Origin().Header, d.progress())
 }
 
 // willFetchState reports whether the node has a checkpoint, and no state from which to apply

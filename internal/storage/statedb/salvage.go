@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -38,10 +40,11 @@ const (
 //
 // A value that is lost while its hash is known is looked for in saved, which may be any blocks in any order.
 func (s *Store) Salvage(ctx context.Context, height uint64, saved Blocks) (*Salvage, error) {
+	suspects := s.findSuspects(ctx)
 	head, pin := s.versions.retainHead()
 	result := &Salvage{store: s, pin: pin}
 	err := s.writer.locked(func(_ *version, final uint64) error {
-		sv := salvager{writer: s.writer, ctx: ctx, height: height, lost: map[chain.Hash]proof.Prefix{}}
+		sv := salvager{writer: s.writer, ctx: ctx, height: height, suspects: suspects, lost: map[chain.Hash]proof.Prefix{}}
 		s.disk.cache.clear()
 		if head.Importing != nil {
 			sv.height = head.Importing.Highest
@@ -114,13 +117,55 @@ func (v *Salvage) Discard() {
 	}
 }
 
+// suspects says, for each 65,536th of the state, whether it has failed a check.
+type suspects [1 << 16]bool
+
+func (s *suspects) under(at proof.Prefix) []bool {
+	return s[at.Bits>>48 : lastOf(at.Bits, at.Len)>>48+1]
+}
+
+// findSuspects checks the head's shards side by side. That is nearly all the work of a salvage.
+func (s *Store) findSuspects(ctx context.Context) *suspects {
+	head, pin := s.versions.retainHead()
+	shards := shardsOf(nil, head.root, proof.Prefix{}, s.disk.limits.residentLevels)
+	s.versions.release(pin)
+	found := new(suspects)
+	var all errgroup.Group
+	all.SetLimit(s.writer.cores)
+	for _, shard := range shards {
+		check := func() error {
+			for next, last := shard.at.Bits, lastOf(shard.at.Bits, shard.at.Len); ctx.Err() == nil; {
+				at, err := s.scrubPageAt(next)
+				if at.Len < shard.at.Len {
+					at = shard.at
+				}
+				for i, marks := 0, found.under(at); err != nil && i < len(marks); i++ {
+					marks[i] = true
+				}
+				if next = lastOf(at.Bits, at.Len) + 1; next-1 == last {
+					break
+				}
+			}
+			return nil
+		}
+		if s.writer.cores == 1 {
+			_ = check()
+		} else {
+			all.Go(check)
+		}
+	}
+	_ = all.Wait() // the walk meets each error again
+	return found
+}
+
 type salvager struct {
 	*writer
-	ctx    context.Context
-	height uint64
-	past   past
-	holes  []proof.Prefix
-	lost   map[chain.Hash]proof.Prefix // by the hashes of their leaves
+	ctx      context.Context
+	height   uint64
+	past     past
+	suspects *suspects
+	holes    []proof.Prefix
+	lost     map[chain.Hash]proof.Prefix // by the hashes of their leaves
 }
 
 // walk returns what is sound in a subtree. All but its top is stored, as the head's tree is still in memory.
@@ -158,7 +203,10 @@ func (s *salvager) page(n *node, at proof.Prefix) (*node, error) {
 	}
 	p := &pass{trees: s.aside(), workers: s.workers, height: max(s.height, page(n.data).height())}
 	var edits []edit
-	switch err := cmp.Or(s.checkPage(n, at), s.checkValues(replaced)); {
+	if slices.Contains(s.suspects.under(at), true) {
+		err = s.checkPage(n, at)
+	}
+	switch err := cmp.Or(err, s.checkValues(replaced)); {
 	case err == nil:
 		for _, l := range replaced {
 			edits = append(edits, edit{leaf: l, source: logged})

@@ -24,7 +24,11 @@ type laidPage struct {
 	keys count
 }
 
-var layouts = sync.Pool{New: func() any { return new(rewriter) }}
+var (
+	layouts = sync.Pool{New: func() any { return new(rewriter) }}
+	// spareExtents are those of chunks that have been imported.
+	spareExtents = sync.Pool{New: func() any { return new([]byte) }}
+)
 
 // Verify is Chunk.Verify for a chunk that is to be imported.
 func Verify(c *proof.Chunk, root chain.Hash) (*Verified, error) {
@@ -59,7 +63,7 @@ func (r *rewriter) layOut(v *Verified, leaves []proof.Leaf, l *limits) chain.Has
 	r.cutGroups(r.items, v.Prefix, v.Prefix.Len)
 	r.run()
 	size := r.groups[len(r.groups)-1].end
-	v.extents = make([]byte, 0, size+size/1024) // with room for the buckets' headers
+	v.extents = slices.Grow((*spareExtents.Get().(*[]byte))[:0], size+size/1024) // with room for the buckets' headers
 	whole := r.layPages(v, r.groups, v.Prefix)
 	r.run()
 	return r.hashOf(whole)
@@ -86,6 +90,8 @@ func (w *writer) withPages(v *version, c *Verified, progress *Progress) (*versio
 	if root == nil || err != nil {
 		return nil, err
 	}
+	spareExtents.Put(new(c.extents))
+	c.pages, c.extents = nil, nil
 	next, err := w.conclude(v, w.newPass(v, progress.Highest, nil), root, 0)
 	if err == nil {
 		next.Importing = progress
