@@ -43,30 +43,40 @@ func verify(c *proof.Chunk, root chain.Hash, l *limits) (*Verified, error) {
 	return v, c.VerifyWith(root, func(leaves []proof.Leaf) chain.Hash {
 		r := layouts.Get().(*rewriter)
 		defer layouts.Put(r)
-		return r.layOut(v, leaves, l)
+		r.limits = l
+		v.extents = slices.Grow((*spareExtents.Get().(*[]byte))[:0], len(c.Entries)+len(leaves)*tileBytes/2)
+		whole := r.layOut(v, leaves, c.Entries, c.Prefix)
+		r.pieces, r.items, r.keyed = emptied(r.pieces), emptied(r.items), emptied(r.keyed[:cap(r.keyed)])
+		return whole.hash
 	})
 }
 
-// layOut fills in a chunk's pages and extents, and returns the hash of its subtree.
-func (r *rewriter) layOut(v *Verified, leaves []proof.Leaf, l *limits) chain.Hash {
-	r.limits, r.groups = l, r.groups[:0]
-	r.circuit.reset()
-	defer func() {
-		r.pieces, r.items, r.keyed = emptied(r.pieces), emptied(r.items), emptied(r.keyed[:cap(r.keyed)])
-	}()
-	rest := v.Entries
-	for i := range leaves {
-		_, _, size := splitEntry(rest)
-		first := timeline{first: r.given(&leaves[i].Hash, one)}
-		r.items, rest = append(r.items, item{keyed{(*path)(leaves[i].Path[:]), first}, rest[:size]}), rest[size:]
+// layOut appends the pages and extents for a subtree of a chunk. It takes about a page at a time, which keeps its scratch memory small.
+func (r *rewriter) layOut(v *Verified, leaves []proof.Leaf, entries []byte, at proof.Prefix) digest {
+	if len(entries) > r.limits.extentBytes && len(leaves) > 1 && at.Len < proof.MaxPrefixBits {
+		n, size := 0, 0
+		for ; n < len(leaves) && proof.Bit(&leaves[n].Path, int(at.Len)) == 0; n++ {
+			_, _, each := splitEntry(entries[size:])
+			size += each
+		}
+		left, right := r.layOut(v, leaves[:n], entries[:size], at.Child(0)), r.layOut(v, leaves[n:], entries[size:], at.Child(1))
+		return r.digestOf(r.pair(r.given(&left.hash, left.keys), r.given(&right.hash, right.keys)))
 	}
-	r.cutGroups(r.items, v.Prefix, v.Prefix.Len)
+	r.circuit.reset()
+	r.groups, r.pieces, r.items = r.groups[:0], emptied(r.pieces), emptied(r.items)
+	for i := range leaves {
+		_, _, size := splitEntry(entries)
+		first := timeline{first: r.given(&leaves[i].Hash, one)}
+		r.items, entries = append(r.items, item{keyed{(*path)(leaves[i].Path[:]), first}, entries[:size]}), entries[size:]
+	}
+	r.cutGroups(r.items, at, at.Len)
 	r.run()
-	size := r.groups[len(r.groups)-1].end
-	v.extents = slices.Grow((*spareExtents.Get().(*[]byte))[:0], size+size/1024) // with room for the buckets' headers
-	whole := r.layPages(v, r.groups, v.Prefix)
-	r.run()
-	return r.hashOf(whole)
+	return r.digestOf(r.layPages(v, r.groups, at))
+}
+
+func (c *circuit) digestOf(x cell) digest {
+	c.run()
+	return digest{hash: c.hashOf(x), keys: x.keys}
 }
 
 func (r *rewriter) layPages(v *Verified, groups []newGroup, at proof.Prefix) cell {
