@@ -102,7 +102,7 @@ func TestASnapshotThatIsFoundDamagedAtAStartKeepsItsSoundParts(t *testing.T) {
 		first.serveChunk(from)
 	}
 	first.stop()
-	first.cutShort(slices.Max(repairBugFiles(first, "state/incoming", ".values")))
+	first.cutShort(slices.Max(repairBugFiles(first, "state/incoming", ".extents")))
 
 	var cuts []cut
 	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
