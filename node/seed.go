@@ -54,7 +54,9 @@ func (n *Node) openSeed(st storage.State, checkpoint chain.Ref) (*seed, error) {
 		return nil, nil
 	}
 	if cfg.Snapshot == "" {
-		if cfg.Genesis.Moved() && cfg.Genesis.Block0.StateRoot == (chain.Hash{}) {
+		if cfg.Genesis.Block0.StateRoot != (chain.Hash{}) {
+			cfg.Log.Info("the state will be fetched from peers; the first node of this chain needs --snapshot and the state file instead")
+		} else if cfg.Genesis.Moved() {
 			return &seed{noKeys{}, cfg.Genesis.Block().Header}, nil
 		}
 		return nil, nil
