@@ -81,7 +81,7 @@ type draft struct {
 func (w *writer) write(d draft, sources ...[]byte) (draft, error) {
 	p, edits := w.newPass(d.next, d.next.Block.Height+1, sources), w.workers.prepare(sources, nil)
 	p.recordUndo(len(edits))
-	next, _, err := w.derive(d.next, p, edits, w.overdue(d.next))
+	next, _, err := w.derive(d.next, p, edits, w.overdue(d.next, len(edits)))
 	if err != nil {
 		return draft{}, err
 	}

@@ -31,6 +31,12 @@
 // Everything is a pass (pass.go), which is cut into tasks (task.go). A task reads its buckets in one batch,
 // describes its hashing, and then does that in batches too (circuit.go). Given a window of final blocks it
 // visits each bucket once, and yields the root after every block. A long replay spills its windows to disk (spill.go).
+// A key that is written again and again has its siblings remembered, and then needs no read (siblings.go).
+//
+// # How it is saved
+//
+// A pass also lists its changes to the pages (redo.go). A checkpoint writes those as one delta for each 256th of the tree, and
+// writes the oldest few of these shards whole (savedtree.go). Open applies the deltas, and reads no bucket (replay.go).
 //
 // # How it is checked
 //

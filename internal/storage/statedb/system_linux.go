@@ -41,7 +41,7 @@ type queue struct {
 
 type request struct {
 	tag, _                uint64
-	operation, _          uint16 // zero is a read
+	_, _                  uint16 // the operation, of which zero is a read
 	fd                    uint32
 	address, size, offset uint64
 	_                     [2]uint64

@@ -81,14 +81,14 @@ func (w *writer) locked(do func(head *version, final uint64) error) error {
 // workerBytes of the budget pay for a worker beyond the first two.
 const workerBytes = 16 << 20
 
-// suit chooses how to read a state of some size. A worker that waits for the disk leaves its core to another.
+// suit chooses how to read a state of some size. Without batches, workers mostly wait for the disk, so there are more than cores.
 func (w *writer) suit(root totals) {
 	direct, count := w.pageCacheBytes > 0 && root.extentBytes > 2*w.pageCacheBytes, w.cores
 	if direct {
 		w.openQueues()
 	}
 	if direct && count > 1 {
-		if count += queueCount; w.queues == nil {
+		if count = max(count, 2*queueCount); w.queues == nil {
 			count = 3 * w.cores
 		}
 	}
@@ -271,7 +271,9 @@ func (w *writer) rewound(v *version, to *View) (_ *version, err error) {
 	return v, nil
 }
 
-// overdue is what a pass must sweep itself, because there has been no time between blocks.
-func (w *writer) overdue(v *version) int64 {
-	return max(v.SweepDebt-8*w.limits.sweepStep()-v.root.extentBytes/128, 0)
+// overdue is what a pass of some writes must sweep itself, because there has been no time between blocks. That
+// is about twice what it can make due, so the debt that a large window leaves does not hold up the next block.
+func (w *writer) overdue(v *version, writes int) int64 {
+	late := max(v.SweepDebt-8*w.limits.sweepStep()-v.root.extentBytes/128, 0)
+	return min(late, max(2*int64(writes)*w.limits.maxSweepPerLeaf, late/64))
 }
