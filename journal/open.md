@@ -138,6 +138,8 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - Reading the past takes time in proportion to the blocks since. If finality stalls for a day, so does a proof or a chunk at the finalized block. Skip links in the undo lists would bound it. A query for many keys can then be over its 2 s (`-32005`), as one for 24 proofs was in a stall of 75,000 blocks. One key is answered however long it takes.
 - A write reads its bucket, which may be one value of 64 KiB. In a state of such values, a block of 100,000 deletions of absent keys reads gigabytes.
 - Over a megabyte of entries whose paths share 64 bits cannot be cut into snapshot chunks. Finding such keys takes about 2^64 hashes.
+- While the state is many times what it was at a retained height, as in a chain's first blocks, the first proof or chunk at that height reads all of it ([why](swept-state.md#what-is-missed)).
+- Blocks above finality are applied one by one, so the last 900 of a catch-up cost what they do at the tip. A replay from genesis [slows down](swept-state.md#the-switch) once the disk has no room for a second copy of the state.
 - The scrub's progress is in `Stats`, but not in the metrics.
 
 ## The RPC

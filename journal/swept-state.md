@@ -130,7 +130,7 @@ And I expected about 75 ms a cold block, by counting hashes and reads. A block a
   A redo log of each pass's leaves, bucket hashes and swept pages would cost about 0.5, and replay with no reads. Build that before the switch.
 - **Collecting the heap stops the writer**, between blocks. By arithmetic that is a few tenths of a second in every 60 blocks at 300 GB.
 - **A view keeps its tree.** One that stays open while all pages change doubles the tree's memory, and it keeps the sweep's garbage on disk.
-- A proof of a height at which a subtree was far smaller reads all that the subtree now has. That matters only if finality stalls while a chain grows many times over.
+- The first proof or chunk of a height at which a subtree was far smaller reads all that the subtree now has. That was thought to matter only in a stall of finality, but every new chain begins so: 50 proofs at block 1 of a state of 4 MB took 1.1 s, and the outside check ran into the limit on a request. Those hashes are now cached (`rehashed.go`). Logging a page's leaves when it splits would end the cause.
 - If history is damaged, the state may be salvaged only at its head, which must then become final. A bad page in both copies costs its whole subtree.
 - It is 6,800 lines against 8,800, which is less of a saving than was hoped for.
 - Not run: 17 GB, the peak, a real node, keys that share more than 16 bits in a rewritten page, and any system but Linux on amd64.

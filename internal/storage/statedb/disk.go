@@ -28,6 +28,7 @@ type disk struct {
 	logs     [logCount]*log
 	limits   limits
 	cache    recordCache
+	rehashed rehashedCache
 	siblings *siblingCache
 	// direct says that the state is too large for the page cache, which would only cost CPU.
 	direct      atomic.Bool

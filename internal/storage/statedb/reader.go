@@ -15,7 +15,8 @@ type reader struct {
 	circuit
 	*disk
 	past     past
-	scanning bool // a page's buckets will all be wanted
+	rootHash chain.Hash // at that height, once root has found it in the past
+	scanning bool       // a page's buckets will all be wanted
 	err      error
 
 	parts   []part
@@ -58,7 +59,7 @@ var readers = sync.Pool{New: func() any { return new(reader) }}
 
 func (d *disk) newReader(p past) *reader {
 	r := readers.Get().(*reader)
-	r.disk, r.past, r.scanning, r.err = d, p, false, nil
+	r.disk, r.past, r.rootHash, r.scanning, r.err = d, p, chain.Hash{}, false, nil
 	r.circuit.reset()
 	r.space.reset()
 	return r
@@ -103,6 +104,9 @@ func (r *reader) root(n *node) cell {
 	top := pathAt(markIndex(proof.Prefix{}))
 	for _, u := range r.past {
 		if mark, err := r.lookUp(u.Marks, &top); r.failed(err) || mark != nil {
+			if mark != nil {
+				r.rootHash = mark.hash
+			}
 			return r.marked(n, proof.Prefix{}, mark)
 		}
 	}
@@ -191,13 +195,18 @@ func (r *reader) unmarked(n *node, at proof.Prefix) cell {
 	if r.err != nil {
 		return cell{}
 	}
-	other := r.newReader(r.past)
-	defer other.release()
-	c := other.openPast(n, at, 0)
-	if r.failed(other.finish()) {
-		return cell{}
+	known := r.rehashed.find(r.rootHash, at)
+	if known == nil {
+		other := r.newReader(r.past)
+		defer other.release()
+		c := other.openPast(n, at, 0)
+		if r.failed(other.finish()) {
+			return cell{}
+		}
+		known = &rehashed{root: r.rootHash, at: at, hash: other.hashes[c.gate], keys: c.keys}
+		r.rehashed.keep(known)
 	}
-	return r.add((*chain.Hash)(&other.hashes[c.gate]), c.keys, part{kind: pastNode, node: n, at: at})
+	return r.add(&known.hash, known.keys, part{kind: pastNode, node: n, at: at})
 }
 
 // bucketsOf lists a page's buckets, each with its waiting leaves.
