@@ -54,6 +54,7 @@ func TestAChainThatMovesWithNoKeysNeedsNoFile(t *testing.T) {
 	cfg.Genesis = movedGenesis(chain.Hash{})
 	first := run(t, cfg)
 	await(t, "the first block", func() bool { return first.head().Ref() == cfg.Genesis.First() })
+	await(t, "its payload, which no peer has", func() bool { return first.core.Stages.View().Status().Counters.PayloadBytesSaved > 0 })
 	head := extend(t, first)
 	first.Close()
 	if again := run(t, cfg); head.Height != 101 || again.head().Hash() != head.Hash() {
