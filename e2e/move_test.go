@@ -163,12 +163,16 @@ func TestAChainMovesHereAndItsStateGoesInAndOut(t *testing.T) {
 	advice := regexp.MustCompile(`--snapshot \S+ --checkpoint \S+`)
 	ofRunning := strings.Fields(advice.FindString(piped(t, nil, "snapshot", "save", "--datadir", first.datadir, in("running"))))
 	ofStopped := strings.Fields(advice.FindString(piped(t, nil, "snapshot", "save", "--datadir", archive.datadir, in("stopped"))))
-	for _, args := range [][]string{ofRunning, ofStopped[:2]} {
+	step()
+	step() // so that the peer's state is of a later block
+	for i, advised := range [][]string{ofRunning, ofStopped} {
+		args := advised[:4-2*i]
 		p := newPlace(t, in("genesis"))
 		node := launch(t, append(p.args("--bootstrap", address), args...)...)
-		base := expectTheState(p).Base
-		if !strings.HasPrefix(ofRunning[3], fmt.Sprint(base.Height, ":")) && !strings.HasPrefix(ofStopped[3], fmt.Sprint(base.Height, ":")) {
-			t.Fatalf("with %s the base is block %s", args, base)
+		expectTheState(p)
+		saved, _, _ := strings.Cut(advised[3], ":")
+		if log, _ := os.ReadFile(node.log); !bytes.Contains(log, []byte(`"fetching the state" at="`+saved)) {
+			t.Fatalf("with %s it did not take the state of block %s", args, saved)
 		}
 		node.stop(syscall.SIGKILL)
 		launch(t, p.args("--bootstrap", address)...)
