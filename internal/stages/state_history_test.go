@@ -73,3 +73,20 @@ func TestStateHistoryGrowsFromWhereItIsTurnedOnAndShrinksAtOnce(t *testing.T) {
 	n.mustBoot()
 	n.wantStateFrom(72, tip)
 }
+
+// Peers may have pruned the blocks that would lead back up.
+func TestStateHistoryIsNotUnwoundAfterTheBlocksAreLost(t *testing.T) {
+	w := newWorld()
+	tip, n := w.grow(w.genesis, 30), start(t, w, stages.Config{StateHistory: 25, AllowStaleStart: true})
+	n.push(tip.after(0)...)
+	n.certify(tip)
+	n.push(w.grow(tip, 1))
+	n.stop()
+	n.lose("blocks")
+	n.damaged, n.firstBlock = true, 28
+	n.mustBoot()
+	next := w.grow(tip, 2)
+	n.certify(tip)
+	n.announce(next)
+	n.wantHead(next)
+}

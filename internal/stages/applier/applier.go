@@ -209,6 +209,9 @@ func (a *Applier) extend(target *node) {
 // KeepHistory has the state stay readable for so many blocks below finality.
 func (a *Applier) KeepHistory(blocks uint64) { a.stateHistory = blocks }
 
+// KeepsHistory reports whether it does for any.
+func (a *Applier) KeepsHistory() bool { return a.stateHistory > 0 }
+
 // oldestWanted is the lowest height at which the state must answer while another is final.
 func (a *Applier) oldestWanted(final uint64) uint64 { return final - min(final, a.stateHistory) }
 

@@ -144,7 +144,7 @@ func (r *Recovery) attempt() (run, done func()) {
 		verdict: r.verdict, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
 		mayMoveBase: r.history.MayMoveBase(), checkedHeight: r.history.CheckedHeight(), applied: r.history.Applied(),
 		waited: r.repair.waited,
-		unread: r.headers.HasUnread(), depth: r.window.Unfinal(),
+		unread: r.headers.HasUnread(), depth: r.window.Unfinal(), keepsHistory: r.applier.KeepsHistory(),
 	}
 	r.repair.stopWaiting()
 	r.repair.aside = nil

@@ -34,6 +34,8 @@ type search struct {
 	checkedHeight uint64
 	applied       uint64 // as progress.Applied, but with what has not been saved yet
 
+	keepsHistory bool // see settled
+
 	unread bool   // the tree may lack saved headers; see trunk.go
 	depth  uint64 // how far below the head the root may be
 }
@@ -136,8 +138,20 @@ func (s *search) undoUnvouched() (point, error) {
 	return s.undoLastBlock()
 }
 
+// settled is a height up to which the head's blocks were once saved and final, if the state keeps history. It could
+// undo those, but is kept as one without history would be: peers may have pruned the blocks that lead back.
+func (s *search) settled() uint64 {
+	if w := s.progress.HighWater; s.keepsHistory && w.Head != nil {
+		return min(w.Final, w.Head.Height)
+	}
+	return 0
+}
+
 func (s *search) undoLastBlock() (point, error) {
 	at := s.state.Head()
+	if s.progress.Final[0].Last < at.Height && at.Height <= s.settled() {
+		return point{at: at, ahead: true}, nil
+	}
 	err := s.state.Unwind(at.Height - 1)
 	switch {
 	case !errors.Is(err, statedb.ErrNotRetained):
@@ -153,7 +167,7 @@ func (s *search) undoLastBlock() (point, error) {
 // If the state cannot go back that far, the block had been saved, and its loss is damage.
 func (s *search) undoUnsaved() error {
 	at := s.state.Head().Height
-	first, last := max(s.progress.Applied, at-min(at, applier.MaxBatch))+1, min(at, s.progress.Final[0].Last)
+	first, last := max(s.progress.Applied, s.settled(), at-min(at, applier.MaxBatch))+1, min(at, s.progress.Final[0].Last)
 	if first > last {
 		return nil
 	}
