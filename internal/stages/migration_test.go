@@ -47,7 +47,7 @@ func statusAfterStart(t *testing.T, fs vfs.FS, dir string, config stages.Config)
 }
 
 func TestAReleasedDirectoryKeepsItsHeadCertificateAndHaltThroughAnyPowerCutInItsMigration(t *testing.T) {
-	testmark.Slow(t)
+	testmark.Long(t)
 	for _, fixture := range []string{releases.Stopped, releases.Killed} {
 		for _, name := range []string{"archive", "pruned", "checkpoint", "halted"} {
 			for _, lost := range []string{"nothing", "blocks", "blocks.tail"} {
@@ -77,26 +77,27 @@ func wantMigrated(t *testing.T, fixture, name, lost string) {
 			t.Fatalf("%s it is %s (%s) at %s, with %s certified and %d reports of damage", when, got.Mode, got.Reason, got.Head.Ref(), got.Certified, got.Counters.Damaged)
 		}
 	}
-	var cuts []*vfs.MemFS
-	rng := rand.New(rand.NewPCG(1, 2))
-	check("at the first start", errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if isDurableWrite(op) {
-			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{}), disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rng}))
-		}
-		return nil
-	})), lost)
-	if names, _ := disk.List(dir); slices.Contains(names, "blocks.tail") || slices.Contains(names, "blocks.stamp0") {
-		t.Errorf("it has left %v", names)
-	}
-	for i, cut := range cuts {
+	cuts, rng := 0, rand.New(rand.NewPCG(1, 2))
+	checkCut := func(cut *vfs.MemFS) { // at once, as all of them would take gigabytes
+		cuts++
 		if lost == "nothing" {
 			bare := cut.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rng})
 			if err := bare.RemoveAll(dir + "/blocks"); err != nil {
 				t.Fatal(err)
 			}
-			check(fmt.Sprint("without its blocks after cut ", i), bare, "blocks")
+			check(fmt.Sprint("without its blocks after cut ", cuts), bare, "blocks")
 		}
-		check(fmt.Sprint("after cut ", i), cut, lost)
+		check(fmt.Sprint("after cut ", cuts), cut, lost)
+	}
+	check("at the first start", errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isDurableWrite(op) {
+			checkCut(disk.CrashClone(vfs.CrashCloneCfg{}))
+			checkCut(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rng}))
+		}
+		return nil
+	})), lost)
+	if names, _ := disk.List(dir); slices.Contains(names, "blocks.tail") || slices.Contains(names, "blocks.stamp0") {
+		t.Errorf("it has left %v", names)
 	}
 }
 
