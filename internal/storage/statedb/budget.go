@@ -18,7 +18,7 @@ const (
 )
 
 // treeBytes are what the sweep keeps the head's nodes and pages at.
-func (b budget) treeBytes() int64 { return b.bytes/4*3 - min(b.bytes/16, 16<<20) }
+func (b budget) treeBytes() int64 { return b.bytes / 4 * 3 }
 
 // mostTreeBytes leave the sweep time to catch up, before any pages are stored.
 func (b budget) mostTreeBytes() int64 { return b.versionBytes() }

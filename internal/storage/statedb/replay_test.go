@@ -140,3 +140,34 @@ func TestABranchIsSavedThoughTheCheckpointThatItBeganAtIsGone(t *testing.T) {
 	s = openTiny(t, fs, 1<<20)
 	must(t, errors.Join(s.Damage(), compare(t, s, rival)))
 }
+
+func TestAPowerCutAtEveryWriteAmidDeltasLeavesAWholeState(t *testing.T) {
+	fs, start, _, _, _ := chainedState(t)
+	random, l := seeded(*firstSeed), tiny
+	l.minRedoBytes, l.minFileBytes = 1, 1000
+	head, durable, deltas := start.grow(random, 14, 12, 0.2), start.Ref.Height, 0
+	s, err := open(tinyOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			again := openTiny(t, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(3) * 50, RNG: random}), 1<<20)
+			if again.Head().Height < durable {
+				t.Fatalf("came back at %s, but %d was durable", again.Head(), durable)
+			}
+			must(t, errors.Join(again.Damage(), compare(t, again, head.at(again.Head().Height), someKeys(random, 5)...)))
+		}
+		return nil
+	})), 128<<10), l)
+	must(t, err)
+	oldest := s.checkpointer.last.Load().needs[pageLog]
+	for height := start.Ref.Height + 1; height <= head.Ref.Height; height++ {
+		must(t, errors.Join(resume(t, s, head.at(height)), s.Flush()))
+		durable = height
+		for _, shard := range s.versions.latest().redo.saved.shards {
+			if record, _ := s.disk.pageRecord(shard.pointer); record[0] == deltaTag {
+				deltas++
+			}
+		}
+	}
+	if _, err := s.disk.logs[pageLog].find(oldest); deltas < 20 || err == nil {
+		t.Errorf("%d shards were deltas, and the oldest file gave: %v", deltas, err)
+	}
+}

@@ -52,8 +52,7 @@ type newGroup struct {
 	end      int   // the bytes of all groups up to this one, with their tiles
 }
 
-// rewrite reads the extent if it is nil.
-func (r *rewriter) rewrite(p *pass, in *trees, n *node, at proof.Prefix, edits []edit, extent []byte) (*node, error) {
+func (r *rewriter) rewrite(p *pass, in *trees, n *node, at proof.Prefix, edits []edit) (*node, error) {
 	r.pass, r.limits, r.in = p, &p.limits, in
 	r.circuit.reset()
 	r.space.reset()
@@ -63,7 +62,7 @@ func (r *rewriter) rewrite(p *pass, in *trees, n *node, at proof.Prefix, edits [
 	if err := r.gatherLeaves(page(n.data).waiting(), edits); err != nil {
 		return nil, err
 	}
-	if err := r.readGroups(n.data, at, extent); err != nil {
+	if err := r.readGroups(n.data, at); err != nil {
 		return nil, err
 	}
 	r.groups = r.groups[:0]
@@ -111,19 +110,16 @@ func (r *rewriter) gatherLeaves(waiting []leaf, edits []edit) error {
 }
 
 // readGroups lists the groups of an extent, and hashes the entries of those that have leaves.
-func (r *rewriter) readGroups(p page, at proof.Prefix, extent []byte) error {
-	if extent == nil {
-		wants := [1]want{p.wantExtent()}
-		if err := r.pass.readAll(extentLog, wants[:], &r.space); err != nil {
-			return err
-		}
-		extent = wants[0].data
+func (r *rewriter) readGroups(p page, at proof.Prefix) error {
+	extent := [1]want{p.wantExtent()}
+	if err := r.pass.readAll(extentLog, extent[:], &r.space); err != nil {
+		return err
 	}
 	r.old, r.entries = r.old[:0], r.entries[:0]
 	tiles, first, leaves := p.buckets(), at.Bits, r.leaves
 	for i := range tiles {
 		start, end := bounds(tiles, i)
-		b, err := r.pass.openBucket(p, i, extent[start:end])
+		b, err := r.pass.openBucket(p, i, extent[0].data[start:end])
 		if err != nil {
 			return err
 		}

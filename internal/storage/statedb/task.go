@@ -42,7 +42,6 @@ type step struct {
 	edits   []edit
 	buckets int // how many it touches
 	store   bool
-	extent  []byte // if it has been read with the buckets
 	in      *trees
 }
 
@@ -304,20 +303,8 @@ func (p *pass) bytesOf(e *edit) []byte { return p.sources[e.source][e.offset:][:
 
 // readBuckets also finds the touched groups, and hashes their entries.
 func (w *worker) readBuckets() (err error) {
-	// The extents that the sweep has come to are at most taskBytes. From the page cache they are best read one by one.
-	isSwept := func(s *step) bool { return s.action == rewritePage && s.node.oldest[extentLog] < w.pass.extentFloor }
-	for i := 0; i < len(w.steps) && w.pass.direct.Load(); i++ {
-		if s := &w.steps[i]; isSwept(s) {
-			w.wants = append(w.wants, page(s.node.data).wantExtent())
-		}
-	}
 	if err := w.pass.readAll(extentLog, w.wants, &w.space); err != nil {
 		return err
-	}
-	for i, extents := 0, w.wants[len(w.buckets):]; len(extents) > 0; i++ {
-		if s := &w.steps[i]; isSwept(s) {
-			s.extent, extents = extents[0].data, extents[1:]
-		}
 	}
 	for i := range w.buckets {
 		b := &w.buckets[i]
@@ -376,7 +363,7 @@ func (w *worker) build() (err error) {
 			added += int64(b.node.waiting - s.node.waiting)
 			b.timeline, groups = w.describePage(s.node.data, b.node.data, buckets[:s.buckets], groups)
 		case rewritePage:
-			if b.node, err = w.rewriter.rewrite(w.pass, s.in, s.node, s.at, s.edits, s.extent); err != nil {
+			if b.node, err = w.rewriter.rewrite(w.pass, s.in, s.node, s.at, s.edits); err != nil {
 				return err
 			}
 			b.first = w.given(&b.node.hash, b.node.keys)

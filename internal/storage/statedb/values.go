@@ -74,9 +74,9 @@ func (p *prefetched) find(address uint64, size int) []byte {
 // prefetchOverheadBytes is the memory for an entry beside its bytes.
 const prefetchOverheadBytes = 48
 
-// prefetch is for the extents below an address, and as many of some more bytes of them as fit its memory. It
-// stops at an error, or if not even the former fit. The sweep reads what is left out.
-func (d *disk) prefetch(root *node, needed uint64, moreBytes int64, memoryBytes int) *prefetched {
+// planPrefetch is for the extents below an address, and as many of some more bytes of them as fit its memory.
+// The reading needs no tree. It stops at an error, and the sweep reads what is left out.
+func (d *disk) planPrefetch(root *node, needed uint64, moreBytes int64, memoryBytes int) (read func() *prefetched) {
 	end, size, extentFloor := d.logs[valueLog].end.Load(), 0, uint64(0)
 	var places []uint64 // how far each is from the log's end, and its size
 	isFull := func() bool { return size+len(places)*prefetchOverheadBytes > memoryBytes }
@@ -101,6 +101,10 @@ func (d *disk) prefetch(root *node, needed uint64, moreBytes int64, memoryBytes 
 			break
 		}
 	}
+	return func() *prefetched { return d.prefetch(places, end, size, extentFloor) }
+}
+
+func (d *disk) prefetch(places []uint64, end uint64, size int, extentFloor uint64) *prefetched {
 	slices.Sort(places)
 	slices.Reverse(places)
 	p := &prefetched{extentFloor, make(map[uint64]uint32, len(places)), make([]byte, 0, size)}

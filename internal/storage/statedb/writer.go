@@ -234,7 +234,9 @@ func (w *writer) lookAhead() {
 	defer w.versions.release(pin)
 	oldest, soon := v.oldest[extentLog], min(v.SweepDebt, 8*w.limits.sweepStep())
 	if p := w.prefetched.Load(); soon >= w.limits.minSweepBytes && oldest != noAddress && (p == nil || p.extentFloor < oldest+uint64(soon)) {
-		w.prefetched.Store(w.prefetch(v.root, oldest+uint64(soon), v.extentBytes/prefetchShare, w.budget.prefetchBytes()))
+		read := w.planPrefetch(v.root, oldest+uint64(soon), v.extentBytes/prefetchShare, w.budget.prefetchBytes())
+		w.versions.movePin(pin) // the head would copy many pages meanwhile
+		w.prefetched.Store(read())
 	}
 }
 
