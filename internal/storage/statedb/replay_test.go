@@ -13,10 +13,12 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
 func TestABusyChainIsAlwaysNearlyDurableAndOpensWithoutReadingBuckets(t *testing.T) {
+	testmark.Long(t)
 	l, fs, workload := defaultLimits, vfs.NewCrashableMem(), refchain.New(1, refchain.Reference)
 	l.residentLevels, l.minRedoBytes, l.minFileBytes, l.minSweepBytes = 4, 32<<10, 32<<10, 64<<10
 	const memory = 1 << 20
@@ -142,6 +144,7 @@ func TestABranchIsSavedThoughTheCheckpointThatItBeganAtIsGone(t *testing.T) {
 }
 
 func TestAPowerCutAtEveryWriteAmidDeltasLeavesAWholeState(t *testing.T) {
+	testmark.Long(t)
 	fs, start, _, _, _ := chainedState(t)
 	random, l := seeded(*firstSeed), tiny
 	l.minRedoBytes, l.minFileBytes = 1, 1000
