@@ -22,7 +22,7 @@ Each had its own rules about room. The first step of all of them gave the old st
 | A snapshot that a node without a checkpoint cannot finish | It moves to `incoming/`, where a skip's snapshot waits too | A directory of its own needed its own rules for room and deletion |
 | The tools | `db check` reads through an overlay, and writes nothing. `--repair` salvages and commits. The other tools refuse a damaged state | |
 
-Menders, grafts, borrowing and `damaged/` are gone. In the stages, 745 lines about remains became 330.
+Menders, grafts, borrowing and `damaged/` are gone. In the stages, 750 lines about remains became 290.
 
 With a real node on 0.69 GB, 40 bits were flipped and a file of 8.4 MB was deleted. It fetched 8.4 MB in 42 parts, and had its state 3.9 s after its start (one run, three cores of a busy machine).
 
