@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"math/bits"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -44,7 +46,7 @@ func (s *Store) Salvage(ctx context.Context, height uint64, saved Blocks) (*Salv
 	head, pin := s.versions.retainHead()
 	result := &Salvage{store: s, pin: pin}
 	err := s.writer.locked(func(_ *version, final uint64) error {
-		sv := salvager{writer: s.writer, ctx: ctx, height: height, suspects: suspects, lost: map[chain.Hash]proof.Prefix{}}
+		sv := salvager{writer: s.writer, ctx: ctx, height: height, suspects: suspects, lost: map[chain.Hash]lostKey{}}
 		s.disk.cache.clear()
 		if head.Importing != nil {
 			sv.height = head.Importing.Highest
@@ -165,7 +167,12 @@ type salvager struct {
 	past     past
 	suspects *suspects
 	holes    []proof.Prefix
-	lost     map[chain.Hash]proof.Prefix // by the hashes of their leaves
+	lost     map[chain.Hash]lostKey // by the hashes of their leaves
+}
+
+type lostKey struct {
+	bits   uint64 // of its path
+	bucket proof.Prefix
 }
 
 // walk returns what is sound in a subtree. All but its top is stored, as the head's tree is still in memory.
@@ -244,7 +251,7 @@ func (s *salvager) bucket(b part) ([]byte, error) {
 	for i, l := range slices.Backward(all.leaves) {
 		raw, err := r.entryOf(&l)
 		if errors.Is(err, ErrCorrupt) && int64(len(s.lost)) < s.budget.bytes/lostKeyBytes {
-			raw, s.lost[l.hash] = nil, proof.Prefix{Bits: l.path.bits(), Len: proof.MaxPrefixBits}
+			raw, s.lost[l.hash] = nil, lostKey{l.path.bits(), b.at}
 		} else if err != nil {
 			return nil, err
 		}
@@ -267,7 +274,7 @@ func (s *salvager) findLost(v *version, saved Blocks) (*version, error) {
 		}
 		var found []byte
 		for write := range b.Diff.Writes() {
-			if hash := proof.LeafOf(write.Key, write.Value).Hash; s.lost[hash].Len > 0 {
+			if hash := proof.LeafOf(write.Key, write.Value).Hash; s.isLost(hash) {
 				found = write.Append(found)
 				delete(s.lost, hash)
 			}
@@ -276,10 +283,22 @@ func (s *salvager) findLost(v *version, saved Blocks) (*version, error) {
 			return nil, err
 		}
 	}
+	// Each hole is a request to a peer, so the keys of one bucket share the smallest that covers them.
+	holes := map[proof.Prefix]proof.Prefix{}
 	for _, key := range s.lost {
-		s.holes = append(s.holes, key)
+		hole := proof.Prefix{Bits: key.bits, Len: proof.MaxPrefixBits}
+		if other, ok := holes[key.bucket]; ok {
+			hole = other.Truncate(min(other.Len, uint8(bits.LeadingZeros64(other.Bits^key.bits))))
+		}
+		holes[key.bucket] = hole
 	}
+	s.holes = slices.AppendSeq(s.holes, maps.Values(holes))
 	return v, nil
+}
+
+func (s *salvager) isLost(leaf chain.Hash) bool {
+	_, lost := s.lost[leaf]
+	return lost
 }
 
 // appendPrefix adds to disjoint prefixes in path order, and joins siblings.
