@@ -32,6 +32,7 @@ With a real node on 0.69 GB, 40 bits were flipped and a file of 8.4 MB was delet
 - A pruned node without a checkpoint still replays if finality passes its head before peers supply. It need not always: a later chunk is also right for the earlier block if no saved diff has written under its prefix since, and by arithmetic seven buckets in eight are untouched after 1,000 full blocks on 300 GB.
 - A node with all its blocks that has also lost a block which no peer has waits for it. With a checkpoint it then skips, and fetches the whole state.
 - A running node reads only one copy of the pages. `db check` compares the two.
+- Values that wait for the sweep are scattered over the whole state. If a file of them is lost and `--history` no longer has their blocks, each bucket of them is a request: by arithmetic up to a million at 300 GB. The list of parts is then copied for each, and saved with each checkpoint.
 - The old code had a model of scattered losses in 256 GiB. This has only its bound of 65,536 parts, and has not been run beyond it.
 
 ## Taking a snapshot
@@ -59,4 +60,6 @@ A checkpoint used to take up to eight syncs in a row. All but the last now overl
 ## What the switch found
 
 - Exporting or proving a past block of a sound state gave `ErrCorrupt`, if a page's extent was at address 0 and the page was reached before the scan began. A want of no bytes got an empty slice, which was taken for an empty bucket.
+- On 300 fresh seeds of `TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired` (from 5,100,001), two repairs were too slow, since each lost value was a request of its own. Those of a bucket are now asked for together.
+  In seed 5100297 a snapshot waited for ever, for old headers that only the comparison of a kept certificate had missed. That loss is now reported once there is a state.
 - The manifest's copy in the page log was never synced, so a power cut after a clean stop left an older one there.

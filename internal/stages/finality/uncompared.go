@@ -227,7 +227,8 @@ func (t *Tracker) compareKept() {
 		for _, run := range runs { // also if a header was lost, as no peer need have it
 			u.owed = u.owed.Without(max(run.First, job.stretch.First), min(run.Last, job.stretch.Last))
 		}
-		if !t.loop.Succeeded(cmp.Or(err, job.unread)) {
+		// A snapshot would wait for a header that is reported lost now, though it may not need it.
+		if (err == nil && storage.IsDamage(job.unread) && t.head.Importing()) || !t.loop.Succeeded(cmp.Or(err, job.unread)) {
 			u.retryAt, u.from = t.saver.Counters().Commits+1, job.stretch.Last+1
 			return
 		}
