@@ -113,9 +113,9 @@ func (c *checkpointer) flush() error {
 func (c *checkpointer) save(v *version, pin *pin, blocks int64, afresh bool) (err error) {
 	next := &checkpoint{position: v.position, sequence: c.last.Load().sequence + 1, needs: v.floors(), made: v.ends, blocks: blocks, redoBytes: v.redo.bytes()}
 	m := &manifest{Format: format, Sequence: next.sequence, Genesis: c.genesis.Hash, position: v.position, Summaries: c.summaries.above(v.History.Oldest)}
-	saver := c.newTreeSaver(v, afresh)
-	if m.tree = c.storeTree(v.root, pin, saver); v.redo != nil {
-		v.redo.saved, v.redo.parent, v.redo.pieces = saver.saved, nil, nil
+	saver, own := c.newTreeSaver(v, afresh), v.ownRedo()
+	if m.tree = c.storeTree(v.root, pin, saver); own != nil {
+		own.saved, own.parent, own.pieces = saver.saved, nil, nil
 	}
 	floor := min(next.needs[pageLog], saver.saved.floor())
 	next.needs[pageLog], next.needs[mirrorLog] = floor, floor
@@ -241,7 +241,7 @@ func (c *checkpointer) recover(t trees) (*version, error) {
 		root, _ = t.decode(m.tree, 0)
 	}
 	v = v.withRoot(root)
-	v.redo = &redo{saved: c.savedAs(root)}
+	v.redo = &redo{saved: c.savedAs(root), root: root.hash}
 	c.last.Store(&checkpoint{
 		position: v.position, sequence: m.Sequence, needs: v.floors(), made: v.ends, written: sum(m.Ends), fileBytes: int64(len(m.file)),
 	})

@@ -10,13 +10,14 @@ import (
 // redo is what one pass did to the pages, kept in memory until a checkpoint writes it to the page log as
 // deltas (checkpointer.go). Loading a delta repeats those changes without reading a bucket (replay.go).
 //
-// Invariant: versions that share a redo have the same pages, in memory or stored. Once a version has
-// it, only the checkpointer uses any field but total and logged.
+// Invariants: versions that share a redo and its root have the same pages, in memory or stored. Once a version
+// has it, only the checkpointer uses parent, pieces and saved.
 type redo struct {
 	parent *redo // nil if the pass was too large to record, and once saved is set
 	pieces []piece
 	total  int64 // the bytes of this and all that came before
 	logged bool
+	root   chain.Hash // that it leads to
 	saved  *savedTree // nil unless a checkpoint was of this pass's version
 }
 
@@ -45,11 +46,19 @@ func (r *redo) bytes() int64 {
 	return r.total
 }
 
-// then returns the redo of a pass over r's version.
-func (r *redo) then(p *pass) *redo {
-	next := &redo{total: r.bytes() + redoOverheadBytes}
+// ownRedo is nil if a version's keys were changed other than by a pass.
+func (v *version) ownRedo() *redo {
+	if v.redo == nil || v.redo.root != v.root.hash {
+		return nil
+	}
+	return v.redo
+}
+
+// redoOf describes a pass that has made a tree of a version's.
+func redoOf(p *pass, from *version, root *node) *redo {
+	next := &redo{total: from.redo.bytes() + redoOverheadBytes, root: root.hash}
 	if p.keepRedo {
-		next.parent, next.pieces, next.logged = r, p.pieces, true
+		next.parent, next.pieces, next.logged = from.ownRedo(), p.pieces, true
 		for _, each := range p.pieces {
 			next.total += int64(redoOverheadBytes + len(each.changes))
 		}

@@ -73,7 +73,7 @@ type treeSaver struct {
 // newTreeSaver chooses the shards to be written whole: those for which that is cheaper or the only way, and the
 // oldest few of the rest. With afresh set it chooses all.
 func (d *disk) newTreeSaver(v *version, afresh bool) *treeSaver {
-	last, changes := v.redo.sinceSaved()
+	last, changes := v.ownRedo().sinceSaved()
 	t := &treeSaver{disk: d, changes: changes, bases: map[proof.Prefix]savedShard{}, saved: &savedTree{shards: map[proof.Prefix]savedShard{}}}
 	pages := d.logs[pageLog]
 	end := pages.end.Load()

@@ -155,7 +155,7 @@ func (w *writer) conclude(v *version, p *pass, root *node, sweptBytes int64) (*v
 		return nil, err
 	}
 	next := v.withRoot(root)
-	next.redo = v.redo.then(p)
+	next.redo = redoOf(p, v, root)
 	next.ends, next.copiedBytes = w.ends(), v.copiedBytes+p.copiedBytes.Load()
 	next.SweepDebt += w.budget.sweepDebt(next.totals, p, int64(next.ends[valueLog]-v.ends[valueLog])) - sweptBytes
 	next.SweepDebt = min(next.SweepDebt, next.extentBytes+w.limits.minSweepBytes) // after one round nothing waits
@@ -174,6 +174,9 @@ func (w *writer) loaded(v *version, bytes int64) (*version, error) {
 	return v.withRoot(root), err
 }
 
+// maxReplaying shards take about an eighth of the tree's memory beside it.
+const maxReplaying = 8
+
 // opened loads the version of a manifest. After ErrCorrupt it returns as much of it as could be read.
 func (w *writer) opened(v *version) (*version, error) {
 	if v.root.oldest[pageLog] == noAddress {
@@ -181,7 +184,7 @@ func (w *writer) opened(v *version) (*version, error) {
 	}
 	goroutines := w.cores
 	if goroutines > 1 {
-		goroutines *= 2
+		goroutines = min(2*goroutines, maxReplaying)
 	}
 	root, err := w.replayed(v.root, w.budget.mostTreeBytes(), goroutines)
 	if v = v.withRoot(root); v.Importing != nil || err != nil && !errors.Is(err, ErrCorrupt) {
