@@ -35,3 +35,4 @@ A hold costs about 1.75 MB for each full block that passes, and any caller can k
 
 The sequencer read one chunk ahead while it imported another. That asks again for a chunk after an interruption, and needs a node to keep twice as many blocks, so two tests of the fetch failed and it was taken out unmeasured.
 What stayed is saving once a second in place of after every chunk, and hashing each chunk once.
+Together they took it from 41 s a GB to 29, in runs of 0.7 and 6.5 GB on a busy machine; they were not measured apart.

@@ -153,6 +153,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - Batches of whole blocks from one address can hold its memory between them until they time out.
 - The PROXY protocol is not spoken, so callers behind a balancer of TCP that hides their addresses share one. See [fleet.md](fleet.md).
 - Any caller can keep a scan going, and so have a node keep a day of history: 75 GB at full blocks, or all but 1 GiB of its disk. No setting lowers that.
+- A sequencer copies its first state, and `snapshot save` a running node's, one chunk at a time as JSON: [about 30 s a GB](../results/moving.md), where a node loads a file in 6. What a save adds to lag has been measured only on a busy machine.
 - A search for an unknown hash goes through the whole index. It is charged, but has been measured only on 31,000 blocks.
 
 ## The libp2p host
