@@ -61,5 +61,5 @@ A checkpoint used to take up to eight syncs in a row. All but the last now overl
 
 - Exporting or proving a past block of a sound state gave `ErrCorrupt`, if a page's extent was at address 0 and the page was reached before the scan began. A want of no bytes got an empty slice, which was taken for an empty bucket.
 - On 300 fresh seeds of `TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired` (from 5,100,001), two repairs were too slow, since each lost value was a request of its own. Those of a bucket are now asked for together.
-  In seed 5100297 a snapshot waited for ever, for old headers that only the comparison of a kept certificate had missed. That loss is now reported once there is a state.
+  In seed 5100297, and later in 5100529, a snapshot waited for ever, for old headers that only the comparison of a kept certificate had missed. That loss is now reported once there is a state.
 - The manifest's copy in the page log was never synced, so a power cut after a clean stop left an older one there.

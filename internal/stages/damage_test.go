@@ -355,7 +355,12 @@ func (o *ordeal) heal(d time.Duration) {
 
 func TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired(t *testing.T) {
 	t.Parallel()
+	// In these a snapshot waited for old headers that it did not need.
+	all := []uint64{5100297, 5100529}
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		all = append(all, seed)
+	}
+	for _, seed := range all {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w, r := newWorld(), seeded(seed)

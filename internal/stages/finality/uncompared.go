@@ -228,7 +228,7 @@ func (t *Tracker) compareKept() {
 			u.owed = u.owed.Without(max(run.First, job.stretch.First), min(run.Last, job.stretch.Last))
 		}
 		// A snapshot would wait for a header that is reported lost now, though it may not need it.
-		if (err == nil && storage.IsDamage(job.unread) && t.head.Importing()) || !t.loop.Succeeded(cmp.Or(err, job.unread)) {
+		if (err == nil && storage.IsDamage(job.unread) && !t.head.HasState()) || !t.loop.Succeeded(cmp.Or(err, job.unread)) {
 			u.retryAt, u.from = t.saver.Counters().Commits+1, job.stretch.Last+1
 			return
 		}
