@@ -34,8 +34,8 @@ const (
 var suffixes = [logCount]string{".extents", ".values", ".pages", ".history", ".mirror"}
 
 const (
-	appendBufferBytes = 64 << 10
-	writebackBytes    = 2 << 20
+	appendBufferBytes                 = 64 << 10
+	writebackBytes, maxWritebackBytes = 2 << 20, 16 << 20
 	// A log has about filesPerLog files, so that all can stay open at any size of state.
 	filesPerLog  = 64
 	maxFileBytes = 4 << 30
@@ -74,6 +74,8 @@ type segment struct {
 	synced uint64        // only the checkpointer uses it
 	name   string
 	file   vfs.File // nil if it is lost
+
+	writingBack sync.Mutex
 
 	openDirect  sync.Once
 	direct      vfs.File // bypasses the page cache; may be nil
@@ -254,11 +256,26 @@ func (l *log) write(data []byte) {
 	if _, l.err = s.file.WriteAt(data, int64(s.end.Load()-s.start)); l.err != nil {
 		return
 	}
-	// Without this a checkpoint would sync gigabytes at once, and hold up the saving of blocks.
-	if ready := (s.end.Add(uint64(len(data))) - l.started) &^ (writebackBytes - 1); ready > 0 {
-		startWriteback(s.file, int64(l.started-s.start), int64(ready))
-		l.started += ready
+	l.writeBack(s, (s.end.Add(uint64(len(data)))-l.started)&^(writebackBytes-1))
+}
+
+// writeBack has the system begin to write some more bytes. Without this a checkpoint would sync gigabytes at once,
+// and hold up the saving of blocks. Even beginning waits on a busy disk, which a block does only if that is far behind.
+func (l *log) writeBack(s *segment, size uint64) {
+	switch {
+	case size == 0 || s.file.Fd() == vfs.InvalidFd:
+		return
+	case size >= min(l.fileBytes()/2, maxWritebackBytes):
+		s.writingBack.Lock()
+	case !s.writingBack.TryLock():
+		return
 	}
+	offset := l.started - s.start
+	l.started += size
+	go func() {
+		defer s.writingBack.Unlock()
+		startWriteback(s.file, int64(offset), int64(size))
+	}()
 }
 
 func (l *log) flush() error {
@@ -347,6 +364,8 @@ func (l *log) diskBytes() int64 {
 }
 
 func (s *segment) close() (err error) {
+	s.writingBack.Lock()
+	defer s.writingBack.Unlock()
 	for _, file := range []vfs.File{s.file, s.direct} {
 		if file != nil {
 			err = errors.Join(err, file.Close())
