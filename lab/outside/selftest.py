@@ -214,7 +214,7 @@ DOCTORINGS = [
     ("P24 answer without a proof", lambda e: answer(e) and last(e), lambda e: e["result"].update(stale=False) or restarted(e, allow_stale_start=True)),
     ("P72 a certificate was taken back", lambda e: steady(e) and last(e), lambda e: both(e, certified=low()) or [damaged(e, None), restarted(e)]),
     ("P8 an announced head was lost at a restart", lambda e: steady(e) and last(e), lambda e: both(e, head=low()) or restarted(e)),
-    ("P32 final block undone", lambda e: id(e) in resumed and e.get("result", {}).get("height", 0) > 2 and e["follower"] == 6, lambda e: e["result"].update(low(), type="undo")),
+    ("P32 final block undone", lambda e: id(e) in resumed and "result" in e and e["result"]["finalized"]["height"] > 2 and e["follower"] == 6, lambda e: e["result"].update(low(), type="undo")),
     ("P30 shape", steady, lambda e: e["after"].update(misfit=shapes.misfit(e["after"] | {"addresses": ["a"], "peers": {"inbound": 0, "outbound": "0"}}, "status"))),
     ("P30 code of a wrong call", answer, lambda e: e.update(due=-32602)),
     ("P30 not yet, or no longer", lambda e: answer(e) and last(e), lambda e: e["params"].update(block="latest") or refused(e, -32004)),
