@@ -83,9 +83,9 @@ def nft(script):
 class Disk:
     """An ext4 image that can fail, and then loses all that it was not told to sync."""
 
-    def __init__(self, path):
+    def __init__(self, path, size="2G"):
         self.path = path
-        shell(f"mkdir -p {path} && truncate -s 2G {path}.img && mkfs.ext4 -q {path}.img && mount -o loop,discard {path}.img {path}")
+        shell(f"mkdir -p {path} && truncate -s {size} {path}.img && mkfs.ext4 -q {path}.img && mount -o loop,discard {path}.img {path}")
 
     def fail(self):
         with contextlib.ExitStack() as stack:
@@ -515,8 +515,8 @@ class Net:
         if runner := getattr(self, "runner", None):
             runner.join()
 
-    def disk(self, path):
-        self.disks.append(Disk(path))
+    def disk(self, path, size="2G"):
+        self.disks.append(Disk(path, size))
         return self.disks[-1]
 
     def launch(self, name, *command):
