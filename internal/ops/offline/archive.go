@@ -65,7 +65,7 @@ func (d *Data) Export(ctx context.Context, w io.Writer, first, last uint64) (uin
 		p.First = max(d.store.Progress().Kept.From, aboveSkipped(saved, p.Last))
 	}
 	if p.First > p.Last && !r.HasState() {
-		return 0, 0, awaitsState(r.Status())
+		return 0, 0, d.awaitsState(r.Status())
 	}
 	if p.First > p.Last || p.Last > r.Head().Height {
 		return 0, 0, fmt.Errorf("there are no blocks from %d to %d: the head is block %d", p.First, p.Last, r.Head().Height)
@@ -143,7 +143,7 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (chain.Ref, error) 
 		fed = fed && err == nil
 	}
 	if err = errors.Join(err, r.settle(ctx)); err == nil {
-		err = shortfall(r, a.First, tip)
+		err = d.shortfall(r, a.First, tip)
 	}
 	if err == nil && r.Status().Counters.PayloadBytesSaved == 0 {
 		if _, pruned := r.View().Block(stages.Selector{Height: &a.Last}); errors.Is(pruned, stages.ErrPruned) {
@@ -169,12 +169,16 @@ func unfilled(gaps blockstore.Spans, first, last uint64) error {
 
 var errAwaitsState = errors.New("this node has no state that it can use yet")
 
-func awaitsState(status stages.Status) error {
-	return fmt.Errorf("%w (%s); start the node, or import the whole chain into an empty --datadir", errAwaitsState, status.Reason)
+func (d *Data) awaitsState(status stages.Status) error {
+	advice := "start the node, or import the whole chain into an empty --datadir"
+	if d.Genesis.Moved() {
+		advice = "start the node first, with --snapshot if it is to have the state from a file"
+	}
+	return fmt.Errorf("%w (%s); %s", errAwaitsState, status.Reason, advice)
 }
 
 // shortfall says why an import has not reached the file's last block.
-func shortfall(r *runner, first uint64, tip *chain.Header) error {
+func (d *Data) shortfall(r *runner, first uint64, tip *chain.Header) error {
 	status := r.Status()
 	switch {
 	case status.Mode == stages.Halted:
@@ -182,7 +186,7 @@ func shortfall(r *runner, first uint64, tip *chain.Header) error {
 	case !tip.Beats(status.Head):
 		return nil
 	case !r.HasState():
-		return awaitsState(status)
+		return d.awaitsState(status)
 	case first > status.Head.Height+1:
 		return fmt.Errorf("the file starts at block %d, and the head is only block %d: import the blocks between first", first, status.Head.Height)
 	}
