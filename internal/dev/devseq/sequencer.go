@@ -14,7 +14,6 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
-	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
 )
@@ -59,7 +58,7 @@ type Sequencer struct {
 
 // Open carries on from the chain that the node has.
 func Open(ctx context.Context, cfg Config, node Node) (*Sequencer, error) {
-	if err := statedb.Reset(cfg.FS, cfg.Dir); err != nil {
+	if err := cfg.FS.RemoveAll(cfg.Dir); err != nil {
 		return nil, err
 	}
 	status, err := node.Status(ctx)
