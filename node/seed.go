@@ -44,10 +44,10 @@ func (noKeys) ChunkAt(proof.Prefix) (*proof.Chunk, error) { return new(proof.Chu
 func (noKeys) Damaged(proof.Prefix) error                 { return chain.ErrMismatch }
 func (noKeys) Close()                                     {}
 
-// openSeed returns nil unless the node lacks a state, and has one to load.
+// openSeed returns nil unless the node lacks a sound state, and has one to load.
 func (n *Node) openSeed(st storage.State, checkpoint chain.Ref) (*seed, error) {
 	cfg := &n.cfg
-	if _, importing := st.Importing(); !importing && st.Head().Height > 0 {
+	if _, importing := st.Importing(); !importing && st.Head().Height > 0 && st.Damage() == nil {
 		if cfg.Snapshot != "" {
 			cfg.Log.Info("ignoring --snapshot, since the node has a state")
 		}

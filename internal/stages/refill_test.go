@@ -42,3 +42,30 @@ func TestAPowerCutAnywhereWhileAnArchiveBuildsLostPartsFromItsBlocksCausesNoRepl
 		})
 	}
 }
+
+func TestAStateFileSuppliesTheLostPartsOfANodeWithAllTheBlocksSince(t *testing.T) {
+	t.Parallel()
+	for seed, serves := range map[uint64]bool{20: true, 25: true, 15: false} { // its base is 20
+		n, from, tip := pruned(t, 100)
+		n.stop()
+		n.removeAll(".extents")
+		n.config.Seed = seed
+		n.mustBoot()
+		n.serve()
+		missing, err := n.MissingOfSeed(tip.at(seed).Header)
+		if (err == nil) != serves || serves && len(missing) == 0 {
+			t.Fatalf("of a file of block %d it wants %v: %v", seed, missing, err)
+		}
+		for ; len(missing) > 0; missing, _ = n.MissingOfSeed(tip.at(seed).Header) {
+			at, chunk := from.chunk(seed, missing[0])
+			n.OfferChunk(at, chunk, func(error) {})
+			n.serve()
+		}
+		if serves {
+			n.wantState(tip)
+			if base := n.Status().Base; base != tip.at(20).ref() {
+				t.Errorf("the base is %s", base)
+			}
+		}
+	}
+}

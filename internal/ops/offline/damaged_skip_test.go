@@ -12,6 +12,11 @@ import (
 )
 
 func TestACheckFindsDamageInTheSnapshotOfASkipAndARepairKeepsTheState(t *testing.T) {
+	t.Run("one value", func(t *testing.T) { repairSnapshotOfSkip(t, false) })
+	t.Run("every value", func(t *testing.T) { repairSnapshotOfSkip(t, true) })
+}
+
+func repairSnapshotOfSkip(t *testing.T, everyValue bool) {
 	d, _, _ := synced(t)
 	fs := d.FS.(*vfs.MemFS)
 	view, err := d.state.View(40)
@@ -33,6 +38,9 @@ func TestACheckFindsDamageInTheSnapshotOfASkipAndARepairKeepsTheState(t *testing
 		if data, _ := fs.UnsafeGetFileDataBuffer("state/incoming/" + name); strings.HasSuffix(name, ".values") {
 			for w := range chunk.Writes() {
 				copy(data, bytes.ReplaceAll(data, w.Value, make([]byte, len(w.Value))))
+				if !everyValue {
+					break
+				}
 			}
 		}
 	}
@@ -46,7 +54,7 @@ func TestACheckFindsDamageInTheSnapshotOfASkipAndARepairKeepsTheState(t *testing
 	if d.state.Head() != head {
 		t.Fatal("the sound state has gone from", head, "to", d.state.Head())
 	}
-	if kept, ok := d.state.Aside(); !ok || slices.Contains(kept.Missing, proof.Prefix{}) {
+	if kept, ok := d.state.Aside(); !ok || (!everyValue && slices.Contains(kept.Missing, proof.Prefix{})) {
 		t.Fatal("the snapshot's sound parts are gone:", kept)
 	}
 }

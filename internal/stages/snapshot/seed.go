@@ -29,12 +29,21 @@ func (s *Syncer) MissingOfSeed() ([]proof.Prefix, error) {
 		return nil, ErrSeedUnwanted
 	case d == nil || d.unchecked || s.sample != nil || s.finality.Halted():
 		return nil, nil
-	case d.replayable || height < max(s.finality.Checkpoint().Height, s.saver.FinalRun().First, d.floor, d.above+1):
+	case d.replayable || height < max(s.finality.Checkpoint().Height, s.saver.FinalRun().First, s.lowestSeed(), d.above+1):
 		return nil, ErrSeedUnwanted
 	case height > s.saver.FinalRun().Last:
 		return nil, nil
 	}
 	return statedb.Without(d.Missing, d.importing...), nil
+}
+
+// lowestSeed is the snapshot's floor, unless the node has had a state there. Its saved blocks can then roll older parts forward.
+func (s *Syncer) lowestSeed() uint64 {
+	floor := s.download.floor
+	if floor > s.history.CheckedHeight() {
+		return floor
+	}
+	return min(floor, max(s.history.Base().Height, max(s.history.Kept().From, 1)-1))
 }
 
 func (s *Syncer) wantsOfSeed(chunk *proof.Chunk) bool {
