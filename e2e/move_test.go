@@ -159,6 +159,16 @@ func TestAChainMovesHereAndItsStateGoesInAndOut(t *testing.T) {
 		t.Fatal(said)
 	}
 
+	// With no peer, it repairs its state from the first one and its own blocks.
+	lost, err := filepath.Glob(filepath.Join(archive.datadir, "state", "*.extents"))
+	check(t, err)
+	for _, path := range []string{lost[0], filepath.Join(archive.datadir, "peers"), filepath.Join(archive.datadir, "node.key")} {
+		check(t, os.RemoveAll(path))
+	}
+	stopped = launch(t, archive.args("--snapshot", in("state"), "--history", "all")...)
+	awaitStatus(t, archive.Client, "the repair", func(status api.Status) bool { return status.Head == s.Head().Ref() && status.Base == genesis.First() })
+	stopped.stop(syscall.SIGTERM)
+
 	// A saved state starts a node, with its own checkpoint or with only the genesis.
 	advice := regexp.MustCompile(`--snapshot \S+ --checkpoint \S+`)
 	ofRunning := strings.Fields(advice.FindString(piped(t, nil, "snapshot", "save", "--datadir", first.datadir, in("running"))))

@@ -52,7 +52,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## Limits by design
 
-- A moved chain's archive repairs a damaged state only from a peer, even with `--snapshot`. With none, move `state/` away: it then loads the first state file and replays its own blocks.
+- A moved chain's archive with no peer repairs its state from `--snapshot` only if the start finds the damage, or after `db check --repair`.
 - A genesis with a state begins at height 1 or above, since [height 0 stands for the empty state](moving-a-chain.md#a-first-block-at-any-height).
 - No one genesis file serves a verifying client on both sides of a key rotation. It refuses, and is never wrong: change files when the chain reaches the rotation ([B101](bugs/B101-retired-key-fools-clients.md)).
 - A lone signer with a new journal cannot know of blocks that none of its node's peers shows it, and may sign rivals of them. To fail over, run a group of signers ([why](bugs/B02-sequencer-signs-rivals.md)).

@@ -46,13 +46,25 @@ func (noKeys) Close()                                     {}
 
 // openSeed returns nil unless the node lacks a sound state, and has one to load.
 func (n *Node) openSeed(st storage.State, checkpoint chain.Ref) (*seed, error) {
-	cfg := &n.cfg
-	if _, importing := st.Importing(); !importing && st.Head().Height > 0 && st.Damage() == nil {
-		if cfg.Snapshot != "" {
-			cfg.Log.Info("ignoring --snapshot, since the node has a state")
+	_, importing := st.Importing()
+	switch {
+	case importing || st.Head().Height == 0:
+		return n.openStateFile(checkpoint)
+	case n.cfg.Snapshot == "":
+	case st.Damage() == nil:
+		n.cfg.Log.Info("ignoring --snapshot, since the node has a state")
+	default:
+		s, err := n.openStateFile(checkpoint)
+		if err == nil {
+			return s, nil
 		}
-		return nil, nil
+		n.cfg.Log.Warn("the damaged state will be repaired without --snapshot", "err", err) // the file may be long gone
 	}
+	return nil, nil
+}
+
+func (n *Node) openStateFile(checkpoint chain.Ref) (*seed, error) {
+	cfg := &n.cfg
 	if cfg.Snapshot == "" {
 		if cfg.Genesis.Block0.StateRoot != (chain.Hash{}) {
 			cfg.Log.Info("the state will be fetched from peers; the first node of this chain needs --snapshot and the state file instead")
