@@ -40,7 +40,7 @@ With a real node on 0.69 GB, 40 bits were flipped and a file of 8.4 MB was delet
 A chunk was hashed by `Chunk.Verify`, and again by the store, under its lock and on one core. `statedb.Verify` now lays the chunk out in groups, buckets and pages, and takes the root from those hashes. The import only appends the extents and hangs the pages in the tree.
 A small chunk, or one whose place is not empty, goes the old way.
 
-The figures are CPU seconds for a GB of chunks, on three cores of a machine at a load of 70 to 130, with runs alternating. The store alone is `statebench import` of 0.89 GB. The node is `tessel node` with one peer on loopback, from its start until it had 0.69 GB.
+The figures are CPU seconds for a GB of chunks, on three cores of a machine at a load of 55 to 130, with runs alternating. The store alone is `statebench import` of 0.89 GB. The node is `tessel node` with one peer on loopback, from its start until it had 0.69 GB.
 
 | | The store alone | The node |
 |---|---|---|
@@ -48,12 +48,12 @@ The figures are CPU seconds for a GB of chunks, on three cores of a machine at a
 | The swept store | 7.8 to 8.6 | 13 to 15 |
 | Hashing once | 4.9 to 5.4 | 16 to 19 |
 | And 64 MiB of room for garbage while the node is not live, and reused extents | | 10.4 to 11.5 |
-| And laying out a page at a time | | 7.9 to 8.9 |
+| And laying out a page at a time | | 7.9 to 10.7 |
 
 Hashing once made the node slower at first, which the store's benchmark could not show. A node that takes a snapshot has a heap of some 20 MB, so at `GOGC=50` it collected after every other chunk.
 That emptied the pool of scratch memory, 5 MB for each goroutine, which then made more garbage. The collector was over half of the CPU. With room it ran 123 times, and 76 once the scratch was that of one page.
 
-Of what is left, proving is about three tenths, writing under a tenth, and the network most of the rest. The serving node took 5.8 to 7.8.
+Of what is left, proving is about three tenths, writing under a tenth, and the network most of the rest. So the limit of 8 is missed in four runs of five. The serving node took 5.8 to 8.9.
 
 A checkpoint used to take up to eight syncs in a row. All but the last now overlap ([B61](bugs/B61-unsaved-chunks.md)).
 

@@ -133,6 +133,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - After an import or a long window, pages come back into memory only as writes touch them. Replay of a large state also keeps fewer pages than it did, and its estimate for the full size was not run again.
 - A node with all its blocks [mends](state-salvage.md#mending) a damaged bucket from its diffs, back to the last write of its oldest key. That is often all of them, though a peer could have supplied it at once.
 - A node tells peers that it has its base's payload while that is its finalized block, but `getBlock` refuses that block if it is the node's start. `TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired` fails for it on about one seed in forty, such as 5100139, with either store.
+- Taking a snapshot costs a node [a little more CPU](one-repair.md#taking-a-snapshot) than the limit of 8 s a GB, on a busy machine. It has not been measured on a quiet one, or cold.
 - A salvage reads the whole state, and is not resumed: a restart before its first lost part has come begins it again, once the damage is met. It has been run on 0.8 GB at most. [The rest of its limits](one-repair.md#what-is-missed).
 - A node that is damaged and has also been away for longer than peers keep blocks salvages its state first, and only then finds that it cannot use it.
 - Undoing 20 ordinary blocks takes about twice as long as it did, and the median block at the tip perhaps 4 ms more ([figures](state-integrity.md#what-it-costs)). Undo takes 1.5 MB a full block, not 0.8.
