@@ -210,7 +210,7 @@ class Victim(rig.Node):
                     counts[f"refusals {e.code}"] += 1
                     steady = s["state"] == t["state"] == "live" and s["head"] == t["head"] and (life, epoch) == (self.life, self.epoch) and not self.damaged and not self.disk_fails
                     final = t["finalized"]["height"]
-                    owed = type(at) is int and at >= min(final, max(final - kept, lowest or final, t["base"]["height"]))
+                    owed = type(at) is int and at >= min(final, max(t["certified"]["height"] - kept, lowest or final, t["base"]["height"]))
                     if steady and (e.code not in (NOT_LIVE, UNKNOWN, PRUNED, -32005) or owed and e.code in (UNKNOWN, PRUNED)):
                         violation("P26 refused", self.name, at, e, f"history {kept}, has answered at {lowest}", t)
                     time.sleep(0.05)

@@ -84,6 +84,9 @@ func (d *disk) record(kind int, p pointer) ([]byte, error) {
 	if d.closed {
 		return nil, errClosed
 	}
+	if kind == undoLog && p == (pointer{}) { // which would pass for an empty record, whose checksum is zero
+		return nil, errHistoryLost
+	}
 	s, err := d.logs[kind].find(p.At)
 	if err != nil {
 		return nil, err

@@ -1,5 +1,9 @@
 package statedb
 
+import "fmt"
+
+var errHistoryLost = fmt.Errorf("%w: its history was lost before it was migrated", ErrCorrupt)
+
 // LoseHistory is for a state that was imported at a block above finality, because the history of its source was damaged.
 // It durably lowers Oldest to the final height, so that the head is not taken for final. Whatever needs
 // the blocks between then fails with ErrCorrupt, as after any loss of history.
