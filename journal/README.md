@@ -76,7 +76,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [block-in-parts.md](block-in-parts.md) | Applying most of a block while the rest arrives, and queries that need not wait |
 | [checked-finality.md](checked-finality.md) | Refusing a mistaken certificate, verifying finality in clients, and resuming without `finalized` |
 | [backlog.md](backlog.md) | The 900 blocks above finality as one window, with undo for each |
-| [swept-state.md](swept-state.md) | The store that is to replace the state's, what it gains and misses, and the steps of the switch |
+| [swept-state.md](swept-state.md) | The state's store: its design, what each change gained, a cost model, and what the switch changed |
+| [state-checkpoints.md](state-checkpoints.md) | Restarting a large state on a busy chain, with checkpoints as deltas |
 | [state-migration.md](state-migration.md) | Converting the first release's state with no peer and no blocks, and deleting its store |
 | [spilled-replay.md](spilled-replay.md) | Replaying a state that is fifty times its memory |
 | **The outside** | |

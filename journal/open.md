@@ -129,16 +129,13 @@ The rest of this page lists limits and missed goals. Its figures are from before
 ## The state
 
 - A full block takes 211 to 252 ms of CPU on 3 GB of state, against a limit of 150, and about three quarters of that is the state (`d759740e:results/one-node.md`).
-- A cold state writes 40 to 45 MB for a full block, four times what it did, to save reads ([cold-state.md](cold-state.md)). It counts as cold from ten times `--memory`, whatever the page cache holds.
-- After an import or a long window, pages come back into memory only as writes touch them. Replay of a large state also keeps fewer pages than it did, and its estimate for the full size was not run again.
+- The store alone takes more CPU than the node's limits leave it, and cold it writes 10 to 16 MB for a full block, against 10 for the node ([why](swept-state.md#what-is-missed)).
+- A restart at 300 GB is within its limit only by [a model](swept-state.md#the-cost-model), and with a disk that reads about 400 MB/s. One amid a replay loses up to a sixth of the state in work.
 - A node with all its blocks [mends](state-salvage.md#mending) a damaged bucket from its diffs, back to the last write of its oldest key. That is often all of them, though a peer could have supplied it at once.
 - A node tells peers that it has its base's payload while that is its finalized block, but `getBlock` refuses that block if it is the node's start. `TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired` fails for it on about one seed in forty, such as 5100139, with either store.
 - Taking a snapshot costs a node [a little more CPU](one-repair.md#taking-a-snapshot) than the limit of 8 s a GB, on a busy machine. It has not been measured on a quiet one, or cold.
 - A salvage reads the whole state, and is not resumed: a restart before its first lost part has come begins it again, once the damage is met. It has been run on 0.8 GB at most. [The rest of its limits](one-repair.md#what-is-missed).
 - A node that is damaged and has also been away for longer than peers keep blocks salvages its state first, and only then finds that it cannot use it.
-- Undoing 20 ordinary blocks takes about twice as long as it did, and the median block at the tip perhaps 4 ms more ([figures](state-integrity.md#what-it-costs)). Undo takes 1.5 MB a full block, not 0.8.
-- A task of the state is reckoned from its writes, and [nothing but the seeded test](bugs/B67-state-memory-budget.md) holds it to that. The test does not count a window's diffs, which are the model's.
-- Reading the past takes time in proportion to the blocks since. If finality stalls for a day, so does a proof or a chunk at the finalized block. Skip links in the undo lists would bound it. A query for many keys can then be over its 2 s (`-32005`), as one for 24 proofs was in a stall of 75,000 blocks. One key is answered however long it takes.
 - A write reads its bucket, which may be one value of 64 KiB. In a state of such values, a block of 100,000 deletions of absent keys reads gigabytes.
 - Over a megabyte of entries whose paths share 64 bits cannot be cut into snapshot chunks. Finding such keys takes about 2^64 hashes.
 - While the state is many times what it was at a retained height, as in a chain's first blocks, the first proof or chunk at that height reads all of it ([why](swept-state.md#what-is-missed)).

@@ -1,9 +1,9 @@
 # A state store whose writes wait for a sweep
 
 `internal/storage/statedb` replaced package `state`, and gives the same roots, proofs and chunks, byte for byte.
-Its package comment describes the design. This page has the reasons, the figures, [what is missed](#what-is-missed) and [what the switch changed in the node](#the-switch).
+Its package comment describes the design. This page has the reasons, the figures, [the second round of speed work](#the-second-round), [a cost model](#the-cost-model), [what is missed](#what-is-missed) and [what the switch changed in the node](#the-switch).
 
-All figures are trials of the store alone, with `bench/statebench`, seed 1, on four cores of a virtual Zen 4 machine. Others kept its 32 cores at a load of 30 to 90, and shared its disk.
+All figures are trials of the store alone, with `bench/statebench`, seed 1, on four cores of a virtual machine: a Zen 4 up to the second round. Others kept its 32 cores at a load of 30 to 90, and shared its disk.
 Like runs differ by a third, so judge by the ratios and the counts. "Old" is package `state` at the same commit.
 
 ## The problem
@@ -39,27 +39,16 @@ and the design is about how many bytes a pending write takes there. Only the las
 | Unwinding | The replaced leaves are applied as ordinary writes. The old bucket hashes of up to 64 blocks are in memory, so those need no buckets |
 | Ground keys, and values of 64 KiB | Groups, buckets and pages split by size, down to 64 bits. A page with 384 waiting leaves, or 160 KiB of waiting values, is rewritten at once. A leaf keeps 192 bits of its path |
 | Any `--memory` | The sweep is at most 4,096 bytes for each new leaf. Pages that then do not fit are written through |
-| No io_uring | The same direct reads, one at a time, on more threads. A state that fits the page cache uses neither |
-| Power cuts | Logs are only appended to. A checkpoint syncs them, and then replaces two small manifests in turn |
+| No io_uring | Linux's older asynchronous I/O is used in its place. Without that too, the same direct reads go one at a time, on more threads. A state that fits the page cache uses neither |
+| Power cuts | Logs are only appended to. [A checkpoint](state-checkpoints.md) syncs them, and then replaces two small manifests |
 | Damaged, stale or foreign files | A checksum is in the pointer, never in the record, so they chain from the manifest down |
 | Repair | `Salvage` turns what verifies into an unfinished import, in place, and `Import` and `FinishImport` supply the rest. A bad bit costs one bucket, and a lost value is found in saved diffs by its hash. Pages are kept twice, and the manifest four times (B58). Nothing is given up before `Commit` (B882) |
 | Replay | Final blocks are applied in windows, which spill to disk once that pays |
 | Full speed after catch-up | Opening and finishing an import load the tree. No leaves wait then, so the first blocks are the cheapest |
 
-The tree gets 11/16 of the store's budget, and the cold runs give the store about two thirds of the memory. Its fixed part is 0.9% of the keys and values, and extents are 1.15 times them.
-If n leaves fit, the sweep goes round once in 2n. A checkpoint writes the tree twice whenever the logs have grown by a sixth of the state. By that arithmetic:
-
-| | 17 GB on 0.9 | 300 GB on 16 | 1 TB on 32 |
-|---|---|---|---|
-| Tree; of which fixed, GB | 0.42; 0.15 | 7.5; 2.7 | 16.5 of the 18 wanted; 9 |
-| Waiting leaves; blocks in a round | 4.1M; 2,500 | 75M; 45,000 | 140M; 85,000 |
-| MB a block: sweep + values and history + pages | 7.9 + 1.7 + 2.5 = 12 | 7.6 + 2.0 + 2.5 = 12 | 13.5 + 2.0 + 5.2 = 21 |
-| Reads a write | 1.05 | 1.05 | 1.2 |
-| Loading the tree, at 400 MB/s | 1 s | 19 s | 41 s |
-| Full blocks to replay after a kill, at most | 340 | 6,000 | 11,000 |
-
 ## Measurements
 
+These are of the first version, beside the old store. [Today's](../docs/state-on-disk.md#what-it-costs) were made in the same way.
 The stores ran alternately. Wherever they ran the same blocks, the digests of all their roots were equal. A range is of two runs, or three for the new store's full blocks.
 
 **Cold** is about 9 GB of keys and values in a cgroup of 470 MB, which is half the size of the target. Runs were of 60 to 600 blocks, back to back.
@@ -121,19 +110,89 @@ Each is one run before and one after.
 Three guesses were wrong. I thought that copied pages without pointers would cost Go's collector 1 ms a block. I thought that windows in memory would make spilling needless.
 And I expected about 75 ms a cold block, by counting hashes and reads. A block also moves some 100 MB through memory, which is what a busy machine is short of.
 
+## The second round
+
+The machine was a Zen 5, at a load of 20 to 145 on its 32 cores, with a disk that others kept busy. Like runs differed by a third, and `making_ms_per_block` (the same work in every run, but for helping Go's collector) from 1.9 to 4.6.
+So the smaller changes were also switched on and off every block or three within one run. Even that tells nothing apart below about 5%.
+
+**The roofline here.** A batched read costs 5 µs of CPU and 11 of the disk's time, whether it is of 1 KiB or 8. A pair of hashes costs 30 ns. So 3,800 reads, the 66,000 pairs that must change and the leaves come to
+**23 ms of CPU and 42 of waiting**. This design hashes four times that and writes 10 MB at about 1 ms each, which makes its own floor 42 ms. The rest is waiting for memory: a block touches 40 MB that it has read, and copies 12.
+
+| Change | Evidence | Gain alone |
+|---|---|---|
+| Two batches of reads in flight, not eight | threads slept for the block layer's tags, and spun on its locks. In C, a read took 14 µs with eight and 5.5 with two, at the same rate | 16% of a cold block; one batch is a third slower |
+| As many workers as cores, not twice | fewer threads to wake | 6 to 10% cold |
+| Linux's asynchronous I/O in place of io_uring | in C, 4.2 to 6.8 µs a read against 6.2 to 6.8 | none, but Docker's default filter allows it, and it is less code |
+| Siblings of busy keys are remembered, in an 80th of the budget | 15% of writes replace a waiting leaf | reads a write from 1.07 to 0.99; CPU within the noise |
+| [Checkpoints as deltas](state-checkpoints.md) | | about 1.1 MB a block |
+| The tree gets 3/4 of the budget, not 11/16, and old versions only what is left | | a sixth more leaves by arithmetic, so 1.3 MB a block |
+| Pages that fit are all loaded again | loading stopped just where the sweep aims, so some stayed stored for good | reads a write from 1.18 to 1.03, where it happened |
+| Values are read ahead for a 48th of the state, not a 128th | each part of a block is a run of its own in the value log | by arithmetic, 0.12 reads a write at six parts |
+| Reading ahead no longer holds the tree | unbatched it took a second, and the heap grew until Go's collector took a third of the CPU | heap from 360 to 260 MB; unbatched, 458 to 245 ms |
+| Pairs are hashed where they lie | they were copied twice | 36 to 30 ns a pair; 1 to 5% of a block |
+| The heap is marked beside the writer | a tree never changes, so that needs no barrier | no pause, where 300 GB would have had tenths of a second |
+| The sweep goes 4 MB at a time, not 16 | a block waits for the step under way | not measured apart |
+| A block sweeps at most about twice its own debt | the first block after a replay swept all that the last window owed | that block took 4.2 to 5.7 s |
+| The debt is at most one round, and old versions may not keep much garbage | unwinding 200 blocks of a 1 GB state left 4.1 GB | not measured again |
+| Writeback is begun on another goroutine | it waited up to 136 ms, 4 times in 600 blocks | not measured again |
+
+Together, in three alternate runs on one state of 8.4 GB at 5dce9143: **128 to 141 ms against 158 to 190, 10.8 to 11.1 MB against 12.2 to 13.0, and 0.95 reads a write against 1.06**. Warm, 72 ms against 75 to 77.
+In two more alternate runs, d1fe5413 took 124 to 127 ms and 9.3 to 10.1 MB, against 164 to 169 and 11.5 for 5dce9143, whose heap was then near the limit.
+
+| Tried, and not kept | Result |
+|---|---|
+| Writes that end at multiples of 256 KiB ("Read the sweep's extents in batches, and never owe it more than one round") | no cheaper cold, and dearer warm |
+| The sweep's extents read in one batch (the same commit) | nothing, for larger buffers |
+| The IEEE checksum, which has wider instructions | 1.2 against 1.6 µs a bucket. Leaving the checksum out altogether gained nothing either: the cost is the first touch of the bytes |
+| Touching a bucket before its checksum; tasks of 48 or 192 writes | nothing |
+| Buckets of 5 KiB, in extents of 160 or 80, warm | 66 and 73 ms against 79, but the machine was a quarter faster by `making_ms_per_block`. They take a third to a half more memory. Worth a run on a quiet machine |
+
+I had taken the 70 pairs that a write hashes, where 16 change, for the main cost. Hashing is a tenth of a cold block, and describing it as much again. Hashes for the quarters of pages and buckets would save
+2 to 4 ms, and take memory from the leaves, so I did not build them. Of 130 ms in the last profile: reads 24, waking threads 12, hashing 13, describing it 13, copying pages and nodes 16,
+writes 11, checksums 7, the rest of the sweep 8, merging tables 4, both collectors 4, and checkpoints 3.
+
+## The cost model
+
+Three sizes at one ratio of state to memory, three runs each, each ended without closing. The two smaller are at d8203213, and the largest at d1fe5413.
+
+| Keys and values, GB; the store's budget, MB | 2.0; 75 | 4.0; 150 | 7.9; 300 |
+|---|---|---|---|
+| Tree, MB; waiting leaves | 56; 0.61M | 111; 1.21M | 212 to 223; 2.2 to 2.4M |
+| A full block: CPU, ms | 113 to 122 | 114 to 123 | 135 to 158, and 124 to 127 some minutes later |
+| MB written; reads a write | 8.5 to 9.2; 0.99 to 1.02 | 9.1 to 9.8; 0.97 to 0.98 | 9.0 to 9.5; 0.95 |
+| Opening: s; CPU s; MB read | 0.55; 1.0 to 1.1; 151 to 160 | 0.7 to 0.85; 1.4 to 1.7; 309 to 318 | 0.9 to 1.1; 1.8 to 2.5; 431 to 469 |
+| Blocks lost by the kill | 9 to 10 | 6 to 11 | 5 to 6 |
+| Disk, GB; of which history's tables | 4.1; 0.6 | 7.4; 1.0 | 12.3; 1.1 |
+
+So a block's cost follows the ratio and hardly the size. With K bytes of keys and values and a budget B:
+
+- Extents are E = 1.15 K. The tree is 3/4 B, of which 0.9% of E is fixed. That swings between 0.6 and 1.1%, since evenly spread keys make all pages split at about the same time.
+- The rest holds n leaves of 64 bytes. A full block adds 3,400, so the sweep writes 3,400 E / 2n, but at most 14 MB. Values, history and pages add about 3 MB.
+- CPU is about 105 ms, 2.5 for each MB swept, and by my estimate 1 for each doubling of K.
+- Opening reads 2.2 times the tree, and takes 10 s of CPU for each GB of it, on up to eight cores. Up to a checkpoint's worth of blocks follows, at 85 ms each.
+
+| By that arithmetic | 17 GB on 0.9 | The same, as a container divides it | 300 GB on 16 | The same, as a container divides it | 1 TB on 64 |
+|---|---|---|---|---|---|
+| Budget; tree; of which fixed, GB | 0.6; 0.45; 0.18 | 0.45; 0.34; 0.18 | 10.7; 8.0; 3.1 | 8.3; 6.2; 3.1 | 36; 27; 10.4 |
+| A full block: MB; CPU, ms | 11; 125 | 16; 140 | 11; 130 | 15; 140 | 11; 130 |
+| Opening at 500 MB/s; then replay at most, s | 2; 3.6 | 1.5; 2.7 | 35; 6.4 | 27; 6.4 | 120; 6.4 |
+| Disk over K | 1.5 | 1.5 | 1.4 | 1.4 | 1.4 |
+
+At 1 TB the tree needs at least 19 GB, so on 32 a third of the pages would be written through. The largest state that was run is 9.8 GB; all beyond is extrapolated.
+
 ## What is missed
 
-- **Cold CPU is a third of the old store's, where the target for the node is a fifth.** Of about 240 ms in one profile, reads took 72, hashing 26, writes 22, merging tables 18, copying pages 14, describing the hashing 14 and checksums 12.
-- **Warm CPU is hardly better**, where the target is two fifths. A write hashes about 70 pairs where 16 changed: all of its page and bucket, and each group with a waiting leaf. Hashes for the quarters of both, and smaller buckets where memory allows, are next.
-- **Writing is over 11 MB before the block itself is saved**, against 10. The second copy of the pages is 1.2 of that. Reads are 1.05 a write, since popular buckets are not cached.
-- **A restart after a kill is too slow on a large, busy chain.** At 25 to 90 ms a block, the replay in the table above takes up to 30 s at 17 GB, and 2.5 to 9 minutes at 300 GB, against 10 and 60 s. More checkpoints would cost 2.5 MB a block for the first halving.
-  A redo log of each pass's leaves, bucket hashes and swept pages would cost about 0.5, and replay with no reads. Build that before the switch.
-- **Collecting the heap stops the writer**, between blocks. By arithmetic that is a few tenths of a second in every 60 blocks at 300 GB.
+- **CPU is above the 90 ms cold and 45 warm that the node's limits leave the store**, on a machine that was never quiet. No one part is left that is over a quarter; see the profile above.
+- **Writing is about 10 MB before the block itself is saved**, against 10 with it, and only if the store has two thirds of the memory. A container gives it half. Three quarters of it is the sweep, which only more memory, or
+  leaves of under 64 bytes, would lower. Packing the history's tables would save 0.4 MB, and nodes of 96 bytes 0.5.
+- **A cold block takes 70 to 90 ms on this disk**, which does about 90,000 reads a second for all its users. That leaves the peak little room. A part of 670 writes took 30 to 37 ms at p99, against 20 for the node.
+- **A block that is applied in parts costs more**: about 3 ms for each part, and cold 48 reads.
+- The sweep reads ahead one value at a time if reads cannot be batched, and then falls behind at the peak.
 - **A view keeps its tree.** One that stays open while all pages change doubles the tree's memory, and it keeps the sweep's garbage on disk.
 - The first proof or chunk of a height at which a subtree was far smaller reads all that the subtree now has. That was thought to matter only in a stall of finality, but every new chain begins so: 50 proofs at block 1 of a state of 4 MB took 1.1 s, and the outside check ran into the limit on a request. Those hashes are now cached (`rehashed.go`). Logging a page's leaves when it splits would end the cause.
 - If history is damaged, the state may be salvaged only at its head, which must then become final. A bad page in both copies costs its whole subtree.
-- It is 6,800 lines against 8,800, which is less of a saving than was hoped for.
-- Not run: 17 GB, the peak, a real node, keys that share more than 16 bits in a rewritten page, and any system but Linux on amd64.
+- Its first version was 6,800 lines against 8,800, which is less of a saving than was hoped for.
+- Not run with the store alone: 17 GB, eight cores, a quiet machine, a container's seccomp filter, keys that share more than 16 bits in a rewritten page, and any system but Linux on amd64.
 
 ## Tests
 
