@@ -147,9 +147,17 @@ func (n *node) waitFor(b *block, dripper *puppet) (waited time.Duration) {
 	return waited
 }
 
+func TestANodeThatHasJustStartedDoesNotWaitForACheapBlockThatHasStalled(t *testing.T) {
+	n := newWorld(t).newNode()
+	if waited := n.waitFor(n.w.sign(tiny), n.stranger()); waited > 500*ms {
+		t.Errorf("it waited for %v", waited)
+	}
+}
+
 func TestARelayThatHasFailedIsWaitedForLessUntilItDeliversAgain(t *testing.T) {
 	n := newWorld(t).newNode()
 	p := n.stranger()
+	n.w.run(10 * time.Second) // it has not just started
 	first, second := n.waitFor(n.w.sign(tiny), p), n.waitFor(n.w.sign(tiny), p)
 	n.settle(n.suppliers(10, 20*ms)...)
 	if third := n.waitFor(n.w.sign(tiny), p); first < 4*time.Second || second > 2500*ms || third < 4*time.Second {

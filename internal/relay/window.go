@@ -29,6 +29,7 @@ type window struct {
 	signed   meter // payloads, by their headers
 	sequence uint64
 	patience time.Duration // for a block that is cheap to fetch; see deadline
+	idleAt   time.Time     // when the node last had no peer, or did not follow
 }
 
 // attempt is the segments of one block, which may not be sealed yet, or ever.
@@ -93,7 +94,7 @@ func (pt *part) order() uint64 {
 }
 
 func newWindow(h *host, m *mesh, r *repair, u *uplink) *window {
-	w := &window{host: h, mesh: m, repair: r, uplink: u, byID: make(map[uint64]*attempt), patience: deliveryTimeout}
+	w := &window{host: h, mesh: m, repair: r, uplink: u, byID: make(map[uint64]*attempt), patience: deliveryTimeout, idleAt: h.env.Now()}
 	w.dropped.limit = rememberedAttempts
 	r.giveUp = w.abandon
 	return w
@@ -312,7 +313,19 @@ func (w *window) deliver(h *chain.Header) bool {
 	// Chunks can be dripped at any pace, so only a deadline bounds the wait. On a full downlink a second copy would not help.
 	// Defence: a block that is dripped along is fetched as well.
 	overdue := a.state == collecting && w.env.Now().Sub(a.headerAt) > w.deadline(h)+w.mesh.fetchToll() && !w.env.Link().DownBusy && !w.keepsPace(1)
-	return a.state != closed && a.header.Hash() == h.Hash() && !overdue
+	return a.state != closed && a.header.Hash() == h.Hash() && !overdue && !w.stallsAtStart(a)
+}
+
+// stallsAtStart reports that a node which has only begun to follow is getting nothing of a block that is cheap to fetch.
+// Its parents trust it with little yet, and may have just started too, or have fetched that block themselves.
+func (w *window) stallsAtStart(a *attempt) bool {
+	now := w.env.Now()
+	return a.state == collecting && now.Sub(w.idleAt) < startTime && now.Sub(a.usefulAt) > startStall+w.mesh.fetchToll() &&
+		w.isCheap(a.header) && !w.env.Link().DownBusy
+}
+
+func (w *window) isCheap(h *chain.Header) bool {
+	return float64(h.PayloadBytes()) <= w.env.Link().SureUp()*cheapFetch.Seconds()
 }
 
 // keepsPace reports that chunks come at over some share of the rate at which the chain grows on average.
@@ -325,7 +338,7 @@ func (w *window) keepsPace(share float64) bool {
 // waited for deliveryTimeout each time would have no time left for any other mishap. So a block that it fails
 // to deliver shortens the wait, and each that it delivers gives some back. On thin links copies would only slow it further.
 func (w *window) deadline(h *chain.Header) time.Duration {
-	if float64(h.PayloadBytes()) > w.env.Link().SureUp()*cheapFetch.Seconds() {
+	if !w.isCheap(h) {
 		return deliveryTimeout
 	}
 	return w.patience
@@ -482,7 +495,20 @@ func (w *window) Saved(h *chain.Header) {
 	if a != nil && h.Segments > 0 && a.parent == parentOf(h) && (a.header == nil || a.header.Hash() == h.Hash()) {
 		a.header = h
 		w.noteFetched(a)
+		if len(a.parts) > 0 && w.stallsAtStart(a) {
+			w.trustDeliverers(a.parts[0])
+		}
 		w.close(a)
+	}
+}
+
+// trustDeliverers widens the windows of the parents that pushed all their chunks of a block which was fetched early.
+// It is too soon to blame the others. If none were judged, a node with too few stripes would never get more.
+func (w *window) trustDeliverers(pt *part) {
+	for _, p := range w.peers {
+		if own := p.parent.stripes; !pt.complete() && own != 0 && own&^pt.arrivals.came == 0 {
+			p.parent.grow(own.Len(), w.env.Now())
+		}
 	}
 }
 
@@ -507,6 +533,9 @@ func (w *window) takePull(p *peer, m *wire.Pull) {
 // sealed stays for as long as its header would be news.
 func (w *window) expire() {
 	now := w.env.Now()
+	if len(w.peers) == 0 || !w.mesh.following {
+		w.idleAt = now
+	}
 	for i := len(w.attempts) - 1; i >= 0; i-- {
 		a := w.attempts[i]
 		idle := now.Sub(a.activeAt)

@@ -1220,7 +1220,7 @@
   new: '1'
   test: TestAThinPublisherLeavesRoomForThePeersThatFetch
 - name: A block that a peer once lacked is not taken to be lacking for good
-  never: 'stuck || neglected'
+  never: 's.following && i > 0'
   test: TestAPeerAtTheTipIsAskedForABlockThatItOnceLacked
 - name: Peers that dialled a node cannot make it spare a shared link
   always: 'l.peer.Outbound'

@@ -141,6 +141,8 @@ const (
 	quietPeers = 3
 	// followingSlack is how far behind its best header a node still follows.
 	followingSlack = 3
+	// blocksInFlight is how far below its highest block such a node may still be waiting for one.
+	blocksInFlight = 64
 
 	// A new certificate goes to certificateFanout peers, and then to one more in
 	// each certificateGap until all have had one. That is about 1.5 KB a block.

@@ -207,10 +207,6 @@ func (r *round) demandForBlocks() demand {
 		old := signedAfter(r.chain.Best(), next.Header) > backlogTime || r.bestChainIsLate()
 		// Defence: a block that no peer is free to be asked for is late.
 		neglected := r.frontier.since.IsZero() && r.now.Sub(r.frontier.seenAt) > backlogTime
-		// Defence: a block that a peer once lacked is not taken to be lacking for good.
-		if stuck || neglected {
-			r.pollHoles(height)
-		}
 		return demand{late: stuck || old || neglected, stuck: stuck, claims: claims}
 	}
 	r.frontier = frontier{}

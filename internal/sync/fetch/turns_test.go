@@ -250,7 +250,7 @@ func TestAPeerThatHasAnsweredIsAskedForHeadersThatStrangersWithhold(t *testing.T
 	}
 }
 
-// Its only status had a hole, since a block had overtaken the one before. New headers keep coming.
+// Its status has a hole, since a block had overtaken the one before. New headers keep coming.
 func TestAPeerAtTheTipIsAskedForABlockThatItOnceLacked(t *testing.T) {
 	w := newThinNetwork(t, 1)
 	w.n.peerUplink = 100e6 / 8
@@ -260,20 +260,14 @@ func TestAPeerAtTheTipIsAskedForABlockThatItOnceLacked(t *testing.T) {
 		blocks := []wire.Span{{First: 1, Last: hole - 1}, {First: hole + 1, Last: hole + 1}}
 		peer.Env.Send(peer.peers[0], &wire.Status{Headers: wire.Span{First: 1, Last: hole + 1}, Blocks: blocks, Following: true})
 	})
-	// The node's own leaving of the tip polls once, and is answered while the hole is still there.
-	lacks := true
 	peer.tamper = func(m wire.Message, send sender) {
-		if status, ok := m.(*wire.Status); ok && lacks {
+		if status, ok := m.(*wire.Status); ok {
 			status.Blocks = []wire.Span{{First: 1, Last: hole - 1}, {First: hole + 1, Last: hole + 1}}
 		}
 		send(m)
 	}
 	w.run(200 * time.Millisecond)
-	if w.pass(10 * time.Second); w.n.stages.Head().Height >= hole {
-		t.Fatal("it asked for what was not claimed")
-	}
-	lacks = false
-	if !w.until(20*time.Second, func() bool { return w.n.stages.Head().Height > hole }) {
+	if !w.until(2*time.Second, func() bool { return w.n.stages.Head().Height > hole }) {
 		t.Errorf("it is stuck at %d", w.n.stages.Head().Height)
 	}
 }
