@@ -22,6 +22,10 @@ const (
 	// maxTrials slots may have a parent that has yet to deliver. That is fewer than the
 	// spare ones, so liars cannot delay a segment.
 	maxTrials = 2
+	// A stripe that comes from below is passed up for leastReversal, in which the nodes above find other
+	// routes, and at random for up to reversalSpread more. Spare stripes hide a few breaks, but not all at once.
+	leastReversal  = 1500 * time.Millisecond
+	reversalSpread = 4 * time.Second
 	// movesPerPlan bounds how much is bet on claims at once.
 	movesPerPlan = 10
 	// A move must gain leastGain, plus leastGainShare of the downlink's time for a burst.
@@ -93,8 +97,8 @@ const (
 	queuePenalty = 0.4
 	// crowdingPenalty for each stripe from one parent spreads the risk over many.
 	crowdingPenalty = 2 * time.Millisecond
-	// streamWindowBytes is about what a TCP connection carries in a round trip, after a pause.
-	streamWindowBytes = 40 << 10
+	// streamWindowBytes is about what a TCP connection carries in a round trip, after a pause or under loss.
+	streamWindowBytes = 12 << 10
 	// worstScorePenalty is the penalty on a peer with the lowest score.
 	worstScorePenalty = 400 * time.Millisecond
 	// revocationPenalty is the lateness that a parent gets for each stripe that it takes back.

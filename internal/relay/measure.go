@@ -148,10 +148,13 @@ func (m *mesh) watchBacklog() {
 // noise is the least difference between two times that means anything.
 func (m *mesh) noise() time.Duration { return m.jitter + scale(m.overdue, overdueNoise) }
 
-// owing yields the slots by which a segment should come: those that were granted
-// before it passed their parents.
+// owing yields the slots by which a segment should come: those that were granted, or
+// given its turn, before it passed their parents.
 func (m *mesh) owing(pt *part) func(func(*slot) bool) {
 	return func(yield func(*slot) bool) {
+		if m.comesWhole(pt) && m.turnedAt[pt.id.Turn()].After(pt.noticedAt) {
+			return
+		}
 		for i := range m.slots {
 			s := &m.slots[i]
 			if m.owes(s, pt) && s.since.Before(pt.noticedAt) && !s.replayed(pt) && !yield(s) {
@@ -267,6 +270,10 @@ func (m *mesh) cancel(pt *part, which func(*peer) bool) {
 }
 
 func (m *mesh) measure(pt *part) {
+	// Routes are chosen for the largest segments, of which one that came whole says little.
+	if m.comesWhole(pt) && m.traffic.burstBytes > 2*wireBytes(pt.manifest) && m.whole != never {
+		return
+	}
 	weight := m.weights.add(wireBytes(pt.manifest), m.traffic.burstBytes+m.traffic.rate()*meanOver.Seconds(), m.env.Now())
 	complete := age(pt.manifest, pt.completeAt)
 	if m.comesWhole(pt) && complete < m.whole && m.whole != never {

@@ -150,13 +150,13 @@ func (h *host) queue(p *peer, more int) time.Duration {
 	return min(h.traffic.wait(p.parent.load+more, p.parent.uplink()), clockStep)
 }
 
-// crowding is the penalty for each stripe on one connection.
-func (h *host) crowding(p *peer) time.Duration {
+// crowding is the penalty for the n-th stripe on one connection. A stream is priced as a link that carries one window in a round trip.
+func (h *host) crowding(p *peer, n int) time.Duration {
+	penalty := time.Duration(n) * crowdingPenalty
 	if p.TCP {
-		// A stream must open its congestion window anew for every burst.
-		return crowdingPenalty + scale(p.RTT, h.traffic.burstBytes/streamWindowBytes)
+		penalty += min(h.traffic.wait(n, streamWindowBytes/max(p.RTT, time.Millisecond).Seconds()), clockStep)
 	}
-	return crowdingPenalty
+	return penalty
 }
 
 // earliest is the age at which a chunk would come from a parent, if its offer were zero.

@@ -123,7 +123,7 @@ func (p *planner) limit(peer *peer) int {
 
 // penalty is for the n-th stripe from a parent, which would then have some more.
 func (p *planner) penalty(peer *peer, n, more int) time.Duration {
-	crowding := time.Duration(n) * p.crowding(peer)
+	crowding := p.crowding(peer, n)
 	// In a backlog a parent must send every wanted segment of each stripe. Those that are
 	// furthest behind have yet to measure that, so their offers are the best of all.
 	if wanted := len(p.repair.watched); wanted > longBacklog {

@@ -199,11 +199,20 @@ func (q *quota) capacity(tier int) int {
 	return q.prompt
 }
 
+// relayRate is the part of the uplink that may be offered and granted. A node without UDP that overfills
+// its own would hold up the acknowledgements of its own parents. A publisher has no parents.
+func (u *uplink) relayRate() float64 {
+	if u.publishing() {
+		return u.env.Link().Up
+	}
+	return u.env.Link().SureUp()
+}
+
 func (u *uplink) quota() quota {
 	// An honest child leaves a parent whose queue is far longer than the going one. A
 	// leech does not, so the parent must stop granting.
 	longestQueue := scale(u.goingQueue, goingQueueFactor) + leastLongestQueue
-	up := u.env.Link().Up
+	up := u.relayRate()
 	byQueue := u.traffic.stripesWithin(longestQueue, up)
 	byRate := max(up*maxUtilisation-upkeepPerPeer*float64(len(u.peers)), 0) / max(u.traffic.rate(), 1)
 	byBytes := maxBurstBytes / max(u.traffic.burstBytes, 1)
@@ -413,6 +422,7 @@ func (u *uplink) sendGrant(p *peer) {
 func (u *uplink) forward(pt *part, m *wire.Chunk, from *peer) {
 	stripe := m.Chunk.Stripe()
 	u.publisher.push(pt, m)
+	u.mesh.pushUp(pt, m, from)
 	for i, p := range u.children[stripe] {
 		if p != from && !p.child.takesWhole(pt) && !(p.child.dealt | pt.served[p] | pt.done[p]).Has(stripe) {
 			u.push(p, m, priority(1+p.child.tierOf(stripe), pt, i))

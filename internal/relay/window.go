@@ -142,6 +142,9 @@ func (w *window) takeChunk(p *peer, m *wire.Chunk) {
 	// Defence: replayed chunks are passed on once, and earn nothing.
 	fresh := !pt.held.Has(c.Stripe())
 	useful := fresh && !pt.complete()
+	if fresh && w.mesh.fromBelow(p, pt, c.Stripe()) {
+		w.mesh.reverse(c.Stripe())
+	}
 	owed := w.mesh.arrived(p, pt, c.Stripe())
 	if useful {
 		w.counters.Useful++
