@@ -95,6 +95,10 @@ const (
 	// queueWait. A child also pays queuePenalty, for making the other children wait.
 	queueWait    = 0.15
 	queuePenalty = 0.4
+	// Beyond longQueue it pays overloadPenalty as well, since such a queue holds up every node below it. Otherwise
+	// the small blocks between two runs would lead the trees through near, thin uplinks.
+	longQueue       = 200 * time.Millisecond
+	overloadPenalty = 1.6
 	// crowdingPenalty for each stripe from one parent spreads the risk over many.
 	crowdingPenalty = 2 * time.Millisecond
 	// streamWindowBytes is about what a TCP connection carries in a round trip, after a pause or under loss.

@@ -129,7 +129,8 @@ func (p *planner) penalty(peer *peer, n, more int) time.Duration {
 	if wanted := len(p.repair.watched); wanted > longBacklog {
 		crowding += time.Duration(n*wanted) * crowdingPenalty
 	}
-	return scale(p.queue(peer, more), queuePenalty) + crowding + p.pathToll(peer)
+	queue := p.queue(peer, more)
+	return scale(queue, queuePenalty) + scale(max(queue-longQueue, 0), overloadPenalty) + crowding + p.pathToll(peer)
 }
 
 func (p *planner) cost(s *slot) time.Duration {

@@ -48,9 +48,10 @@ func (m *mesh) pushUp(pt *part, c *wire.Chunk, from *peer) {
 		r.to = nil
 		return
 	}
+	link := m.env.Link()
 	needless := p.Stalled || !p.parent.offer.Following || (p.child.stripes | p.child.dealt | pt.served[p] | pt.done[p]).Has(stripe)
 	// Defence: chunks from below are passed up only by an uplink that has room.
-	if needless || m.env.Link().UpBacklog > tickEvery {
+	if needless || link.UpBacklog > tickEvery || link.CrossesFullLink(p.Peer) {
 		return
 	}
 	pt.served.add(p, segment.Only(stripe))

@@ -1197,7 +1197,7 @@
   never: 'u.judge.Score(p.Peer) < shunnedScore'
   test: TestAPeerThatOnlyTakesGetsNothingOfAThinUplink
 - name: Chunks from below are passed up only by an uplink that has room
-  never: 'm.env.Link().UpBacklog > tickEvery'
+  never: 'link.UpBacklog > tickEvery'
   test: TestAChunkFromAChildGoesUpToTheParentForAWhile
 - name: A child gets whole segments only in proportion to its stripes
   never: 'place >= turnsPerStripe*c.stripes.Len()'
