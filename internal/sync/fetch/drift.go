@@ -56,7 +56,12 @@ func (r *round) reviewDrift(old bool) bool {
 }
 
 func (r *round) hasSeveralSuppliers() bool {
-	supplies := func(s *supplier) bool { return r.peers.Supplied(s.peer) > 0 }
+	most := 0.0
+	for _, s := range r.suppliers {
+		most = max(most, r.peers.Supplied(s.peer))
+	}
+	// A header or a chunk does not make a peer a supplier.
+	supplies := func(s *supplier) bool { return r.peers.Supplied(s.peer) > most/10 }
 	return slices.ContainsFunc(r.suppliers[slices.IndexFunc(r.suppliers, supplies)+1:], supplies)
 }
 
