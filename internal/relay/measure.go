@@ -77,9 +77,8 @@ func (m *mesh) arrived(p *peer, pt *part, stripe int) (owed bool) {
 // forecast is the age at which a stripe would come by a new route. Until that is
 // measured, it is believed to be no earlier than the node's other routes.
 func (m *mesh) forecast(r route) time.Duration {
-	claim := m.claimed(r)
 	// Defence: a wild offer is not passed on before it has been measured.
-	return min(max(claim+m.correction(r.parent)-m.drained(claim), m.firstArrival()), m.whole+longestWait)
+	return min(max(m.claimed(r)+m.correction(r.parent), m.firstArrival()), m.whole+longestWait)
 }
 
 // firstArrival is that of the earliest route that has been measured, or very low if no segment has.
@@ -100,12 +99,6 @@ func (m *mesh) firstArrival() time.Duration {
 // its queue, but no more: a chunk cannot come before its parent has it.
 func (m *mesh) correction(p *peer) time.Duration {
 	return max(m.shared+p.parent.lateness, -scale(m.queue(p, 0), queueWait))
-}
-
-// drained is the part of the shared delay that a stripe escapes by coming later than the
-// others. Behind a queue, a chunk comes at the later of two times, and not at their sum.
-func (m *mesh) drained(claim time.Duration) time.Duration {
-	return max(min(claim-m.usualClaim, m.shared), 0)
 }
 
 // expected is the age at which a slot's next chunk will come. A parent's bad news is
@@ -377,23 +370,21 @@ func (m *mesh) judgeSilence(pt *part, lacking segment.Set) {
 // against the other parents on the same segments, so it holds in a backlog too. But
 // only so much is excused, or parents that were all late together would look punctual.
 func (m *mesh) compareParents() {
-	var misses, claims []time.Duration
+	var misses []time.Duration
 	byParent := make(map[*peer][]time.Duration)
 	for i := range m.slots {
 		s := &m.slots[i]
 		if s.parent == nil || m.expected(s) >= never/2 || !s.since.Before(m.weights.at) {
 			continue
 		}
-		claim := m.claimed(s.route)
-		miss := max(s.arrival-claim, -scale(m.queue(s.parent, 0), queueWait))
-		misses, claims = append(misses, miss), append(claims, claim)
-		byParent[s.parent] = append(byParent[s.parent], miss+m.drained(claim))
+		miss := max(s.arrival-m.claimed(s.route), -scale(m.queue(s.parent, 0), queueWait))
+		misses = append(misses, miss)
+		byParent[s.parent] = append(byParent[s.parent], miss)
 	}
 	if len(misses) == 0 {
 		return
 	}
 	m.shared = min(median(misses), m.traffic.queueTime(m.env.Link().Down)+maxExcuse)
-	m.usualClaim = median(claims)
 	for p, own := range byParent {
 		var lateness time.Duration
 		for _, miss := range own {

@@ -71,9 +71,6 @@ func (m *mesh) plan() {
 	// Each further move must gain twice as much. Many small moves at once would swamp
 	// whoever made the best offer, but a broken route cannot wait.
 	least := max(p.threshold(), p.jitter)
-	if p.overdue > judgeAfter && p.jitter < strainedJitter {
-		least /= 4 // many routes have died at once, as when the publisher changes
-	}
 	for moves := 0; moves < movesPerPlan && p.mayMove() && p.improve(least<<min(moves, 4)+p.noise()-p.jitter); moves++ {
 	}
 	// Only the spare slots are risked on trials, unless there is no better use for the others.
@@ -185,7 +182,7 @@ func (p *planner) survey(stripes segment.Set) {
 			} else if p.parents[stripe] != nil && claim > p.arrival[stripe] {
 				penalty = p.fullImport // its copy is later than this node's, and may come from here
 			}
-			cost := max(base+ready.Duration()-p.drained(claim)+penalty, least) + extra
+			cost := max(base+ready.Duration()+penalty, least) + extra
 			if cost < p.best[stripe].cost {
 				p.best[stripe] = candidate{peer, cost}
 			}

@@ -1151,8 +1151,8 @@
   never: 'chosen >= leastChosenRoots'
   test: TestThePeersThatStillFollowDoNotInheritEveryRoot
 - name: A wild offer is not passed on before it has been measured
-  old: 'return min(max(claim+m.correction(r.parent)-m.drained(claim), m.firstArrival())'
-  new: 'return min(claim+m.correction(r.parent)-m.drained(claim)'
+  old: 'return min(max(m.claimed(r)+m.correction(r.parent), m.firstArrival())'
+  new: 'return min(m.claimed(r)+m.correction(r.parent)'
   test: TestANodeDoesNotRepeatAWildOfferForARouteThatItHasYetToMeasure
 - name: Wild offers cost a parent its stripes
   old: 'misled :='
