@@ -20,8 +20,8 @@ Reading found one more, which was not run: `tessel-engine` followed a node that 
 
 None of the three stalls lost a block. Each came of waiting rightly for something that could not come, and the second showed once in about 25 rounds of random faults.
 
-One delay is still open. When neighbours restart together, a node often has its proof within a second, and the header too, but does not fetch the block for 2 to 3 s, though its peer has it.
-`prompt-proof` passes, since it counts the node's own blocks. The cause was not traced.
+One delay was found too. When neighbours restarted together, a node often had its proof within a second, and the header too, but did not fetch the block for 2 to 3 s. It has [since been cured](following.md#a-restart).
+`prompt-proof` passed, since it counts the node's own blocks.
 
 ## The check's own faults
 

@@ -1,5 +1,7 @@
 # When following keeps a node behind
 
+This rule has been [replaced](following.md).
+
 **Decision.** A node leaves the relay if it loses ground while it follows, or as soon as it is behind among peers with thin uplinks (`drift.go`).
 Among such peers it also tells of new blocks sooner, keeps twelve at work, and does not count "busy" against one that supplies it.
 

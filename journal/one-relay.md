@@ -70,5 +70,5 @@ Depths took `01` from 9.4 s to 1.0. `thin/few-listeners` fails unless small segm
 
 - `stalls/05-squeezed-uplink` and `12-tiny-blocks` still fail. The publisher deals chunks even of a tiny segment. `02`, `04`, `06`, `07` and `10` are near or over their limits on p99.
 - After a change of publisher, all trees are built anew, and a rack's pulls overflow its link for a second.
-- The fetcher still leaves the relay for [four reasons](../docs/relay.md). `choke.go` and `drift.go` are the two that should go next.
+- When a node leaves the relay is now [a policy of its own](following.md).
 - No adversary lies about depths yet, and the new rules have met no attack that was written against them.

@@ -10,7 +10,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B38](bugs/B38-thin-uplinks.md) | Among hundreds of nodes whose uplinks have under three times the rate of a chain of blocks of 10 to 50 KB, nearly all can be 10 to 40 s behind for minutes after a cold start. A hundred such nodes keep up. Uplinks of over three times what the relay takes avoid it. | partly open | 5: P42 |
 | [B39](bugs/B39-sites.md) | A hundred nodes that start together behind a link of 9 Mbit/s fill it with their upkeep alone, and do not reach the tip. Fifty do, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain. | partly open | 5: P42 |
 | [B765](bugs/B765-thin-neighbours-of-the-sequencer.md) | If the sequencer shares a link with nodes on thin uplinks, a node or two outside are now and then 10 s behind. Give the sequencer a link of its own. | partly open | 5: P42 |
-| [B292](bugs/B292-false-leader-and-feigned-losses.md) | Peers that feign a full link can keep a node a minute behind, if its one honest peer has a queue of 30 ms or an untimed TCP stream (simulated, with the toll set by the test). | partly open | 5: P42 |
+| [B292](bugs/B292-false-leader-and-feigned-losses.md) | Peers that feign a full link can keep a node a minute behind, if its one honest peer is reached over TCP (simulated, with the toll set by the test). | partly open | 5: P42 |
 | [B40](bugs/B40-runs-of-large-blocks.md) | While a run of large blocks exceeds the links or nearly fills them, nodes are up to 6 s behind, and a few are 9 s behind and refuse some queries. Size links for the runs, and not for the mean. | partly open | 5: P42 |
 | [B41](bugs/B41-no-udp.md) | A node without UDP whose uplink narrows to 0.3 Mbit/s can stay 20 s behind, and one with 0.3 Mbit/s up is slow to catch up. With runs of large blocks and only far peers, one is 6 to 9 s behind in each run. A steady 1 Mbit/s up and a near peer avoid it. | partly open | 5: P42 |
 | [B782](bugs/B782-squeezed-uplink.md) | While other traffic leaves a node only about 60 kbit/s of its uplink, it can fall 6 to 23 s behind. Keep 0.5 Mbit/s free for it. | open | 5: P42 |
@@ -24,7 +24,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B882](bugs/B882-unreadable-logs-of-the-state.md) | If the state's logs fail reads for a while, and its other files do not, the node takes that for bad sectors and repairs the state. With a `--checkpoint` it then needs a peer, and deletes its old files although they are sound. | open | 2: P13 |
 | [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
 | [B240](bugs/B240-drippers-on-a-thin-link.md) | A node with only 1.5 times the chain's rate, among many peers that hold answers back, can now and then stay seconds behind and refuse queries for two minutes after its start. A wider link shortens that. | partly open | 5: P42 |
-| [B970](bugs/B970-slow-refusals-of-a-clump.md) | If dozens of blocks are signed at once and none follows, a dozen peers that refuse slowly can keep a node whose honest peer is an archive from them for over a minute. Later blocks end that. | open | 5: P42 |
 | [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 128 kbit/s or less, dials and second copies can keep a node with several peers behind for as long as the chain runs. Fewer peers or a wider link avoid it. | partly open | 5: P41, P42 |
 | [B513](bugs/B513-node-hangs-up-on-a-slow-link.md) | A subscriber that reads less than about 32 kbit/s can be cut off amid a large event, and a `client.Follower` is then sent that event again for ever. It misses no block and is told nothing wrong. A filter that keeps events small, or a wider link, avoids it. | partly open | P32, P63 |
 | [B542](bugs/B542-slow-subscribers-close-each-other.md) | When subscribers' events exceed the node's memory for callers, those that need over a second for one can be closed amid it again and again: if their links are under about 70 kbit/s, or while hostile slow readers hold the places of those who may finish. Narrower filters, or a node that strangers cannot call, avoid it. | partly open | P63, P84 |
@@ -38,7 +37,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 ## Not yet settled
 
-- When real neighbours in a line restart together, a node often waits [2 to 3 s for a block that its peer has](breaking-freshness-and-groups.md). No test fails for that.
 - **Of 100 fresh random worlds, 19 broke promise 5** in their last minute, and one did not finish (`d759740e:results/worlds.md`). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](bugs/B39-sites.md#a-node-that-reaches-no-bootstrap).
 - Seen only in simulation, with no test yet: liars undo much of what [B766](bugs/B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.
 - One real run of three of [B561](bugs/B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.
@@ -168,7 +166,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 ## The datagram transport
 
 - History is still meek beside a flow that keeps a queue at its *sender's* uplink, or if the sender has no other peer. Behind a queue of 10 ms it takes more than Reno does ([whose-queue.md](whose-queue.md)).
-- Among Sybils that drip, a node with one honest peer on a long, narrow path can need over 100 s for a backlog that should take 30.
+- Among 24 Sybils, a node with one honest peer on a long, narrow path needs about 30 s for a backlog that takes 23 without them, and 47 s on one seed of ten ([following.md](following.md)).
 - Nothing paces handshakes, probes of the MTU or streams, and they alone can fill an uplink of 500 kbit/s.
 - A node may replace a peer that it dialled although it is that peer's only supplier, which then loses its seniority. Among Sybils a node was 15 s behind soon after that, in one run of twelve.
 - History yields only after a round trip. Beside four senders on 50 Mbit/s a block took 429 ms instead of 226, and overflowed the queue each time (real).
@@ -229,7 +227,6 @@ See [congestion-collapse.md](congestion-collapse.md).
 - When most of its peers are seconds behind too, as at the start of `thin-all`, two in three of a node's requests are refused, because "following" is taken to cover the newest blocks. Each costs a round trip.
 - In `overload` the slow nodes use 0.60 to 0.65 of their link, down from 0.70 ([left-behind.md](left-behind.md#what-it-cost)), and 0.8 is wanted ([thin-links.md](thin-links.md#overload)). At full size the others' p99 is 423 ms, against a limit of 398.
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
-- Since `8a7a438`, slow nodes in a small `overload` (60 nodes, 40 s) use 0.3 to 0.6 of their link, where they used 0.73. The cause is the trial of more peers in `breadth.go`.
 - Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers a minute. No adversary does this yet.
 - On one and a half times the chain's rate a node can be 5 to 15 s behind in its first minute, and once more when it first has to leave the relay ([thin-links.md](thin-links.md)).
   Peers that send whole answers long after a `Cancel` can prolong that, by one answer each.

@@ -1,6 +1,6 @@
 # B240. Drippers can keep a thin node behind for two minutes after its start
 
-**Partly open.** In about one run of a hundred, a node whose link has only 1.5 times the chain's rate, and half of whose peers hold each answer back for seconds, can still be 6 to 18 s behind 100 s after its start, and refuses queries while it is.
+**Partly open.** In about one run of fifteen, a node whose link has only 1.5 times the chain's rate, and half of whose peers hold each answer back for seconds, can still be 6 to 18 s behind 100 s after its start, and refuses queries while it is.
 In the runs that were traced it was gaining, and reached the tip within 150 s. It gives no wrong answer. A wider link, which leaves more room for waste, shortens it.
 
 ## How it showed
@@ -33,6 +33,9 @@ A third rule went by the silence before the first byte. A peer that sent nothing
 Of 114 seeds, 2 then missed the limit where 4 had, and 13 were over 6 s behind after 40 s where 25 had been. With five minutes it was 2 and 16. It was not kept, since it cures too little for a rule that honest peers on thin uplinks would meet too.
 
 In the two runs that still failed, little was wasted. One node was lean, and its oldest block waited behind newer ones. The other had been at the tip for 50 s, and fell behind for a moment, probably by trying the relay.
+
+**Since the modes were deleted**, most of the loss is in the first 30 s. The transport takes the link for 25 to 50 Mbit/s, chunks starve the answers, and each timeout asks one more peer, until six copies of a block share the link.
+Three rules [were added](../following.md#b240). Of fresh seeds, 7 of 42 missed the limit before them and 2 of 28 do now, by up to 6 s. What is left is the wrong estimate itself.
 
 ## Tests
 

@@ -1,6 +1,7 @@
 # B292. A false leader and feigned losses keep a lean node behind for minutes
 
-**Partly open.** A node can still fall a minute behind if its one honest peer's path has a queue too, as it cannot tell that from a full link.
+**Partly open.** A node can still fall a minute behind if its one honest peer is reached over TCP. An idle stream is not timed, so the node cannot tell it from one across a full link (`TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWithoutUDP`).
+A queue on the honest peer's path no longer has that effect, if it is under about a quarter of the one that the liars feign (`TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWhosePathQueues`).
 There is no leader any more, and a peer with a clear path pays no toll, whatever others feign (`TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWithAClearPath`).
 The rest of this page is from before [the modes were deleted](../one-relay.md).
 

@@ -1,6 +1,6 @@
 # B970. Peers that refuse slowly keep a node from a clump of blocks for over a minute
 
-**Open.** It takes many blocks that were signed at once, and no later one. No wrong answer was seen.
+It took many blocks that were signed at once, and no later one. No wrong answer was seen.
 
 ## How it showed
 
@@ -20,18 +20,21 @@ A node with an honest peer and an ample link is to reach the tip (promise 5, P42
 
 ## Cause
 
-From reading the code, and not traced. The liars were asked for blocks about once in 0.8 s throughout, so they seem to pass one request among themselves. A stranger that has rested can rank above an archive.
-Turns should end that, but `demandForBlocks` calls a download late only if its next block was signed 5 s before the best, or has been awaited for 5 s.
-The first is never so in a clump, and the second begins anew with each block that is saved. So a block now and then keeps the download from counting as late.
+A refusal multiplied a peer's cost, which for a tiny block nearby is a few milliseconds, while an archive pays a whole second more. So a liar that had rested always looked cheaper, though each try took 0.8 s.
 
 ## Fix
 
-None has been tried. A download could also be late once the best header itself has been awaited for 5 s.
+A peer now pays twice the time that its last refusal took, for each failure in a row (`cost` in `fetch/plan.go`). The simulated node needs 8.8 s where it needed 43, which is one try for each liar, and 13.1 s if they dial again. Real processes were not run again.
+
+Tried, and dropped:
+
+- Calling a download late once the best header had been awaited for 5 s. Alone it gave 36 s, and beside the fix nothing.
+- Passing over all inbound strangers after one slow refusal. That gave 0.6 s, but honest neighbours at a site refuse after 0.6 s too. In `thin/small-site` a node was then 55 s late on two seeds of three.
 
 ## Tests
 
-`fetch.TestBugSlowRefusalsKeepANodeFromAClumpOfBlocks` is expected to fail: its simulated node needs 43 s. `TestAClumpOfBlocksIsFetchedAtOnceFromAnArchive` is its control.
+`fetch.TestSlowRefusalsDoNotKeepANodeFromAClumpOfBlocks` fails without the fix. `TestAClumpOfBlocksIsFetchedAtOnceFromAnArchive` is its control.
 
 ## Cost
 
-None.
+An honest peer that took long to refuse is asked after others, until it next supplies a block.

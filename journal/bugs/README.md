@@ -371,4 +371,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | fixed |
 | [B982](B982-gap-after-a-clock-was-put-back.md) | A block in a gap passes for new, if the sequencer's clock was put back after it | fixed |
 | [B995](B995-epilogue-and-slow-disks.md) | The swarm failed a waiting node for a lag that it allows a live one | fixed |
-| [B970](B970-slow-refusals-of-a-clump.md) | Peers that refuse slowly keep a node from a clump of blocks for over a minute | **open** |
+| [B970](B970-slow-refusals-of-a-clump.md) | Peers that refuse slowly keep a node from a clump of blocks for over a minute | fixed |

@@ -9,7 +9,7 @@
   test: TestOneSlowHonestPeerIsEnough
 - name: A claimed height is never a target (CVE-2025-24371)
   old: 'last := uint64(0)'
-  new: 'last := uint64(0); f.chain.OfferHeaders(&chain.Header{Fields: chain.Fields{Height: m.Headers.Last, Weight: m.Headers.Last}})'
+  new: 'last := uint64(0); g.chain.OfferHeaders(&chain.Header{Fields: chain.Fields{Height: m.Headers.Last, Weight: m.Headers.Last}})'
   test: TestOneSlowHonestPeerIsEnough
 - name: A certificate's signature is checked
   never: 'c != nil && genesis.VerifyCertificate(c) != nil'
@@ -19,7 +19,7 @@
   new: 'wait := 0*gap -'
   test: TestAFloodOfClaimsCausesFewSignatureChecks
 - name: A crowd's claims share one rate of signature checks
-  never: 'f.claims.Available(tokenbucket.At(f.env.Now()), claimRate) < 1'
+  never: 'g.claims.Available(tokenbucket.At(g.env.Now()), claimRate) < 1'
   test: TestACrowdsClaimsShareOneRateOfSignatureChecks
 - name: Bytes that miss their hash are refused, and spoil nothing (CVE-2024-52921)
   never: '(body != nil && body.Hash() != h.BodyHash) || (diff != nil && diff.Hash() != h.DiffHash)'
@@ -1177,13 +1177,23 @@
   old: 'r.repair.tick()'
   test: TestSilentParentsLoseTheirStripesBeforeABacklogIsComplete
 - name: A backlog that nobody supplies does not keep a node from the tip
-  never: 'now.Sub(s.neededAt) > backlogTime'
+  never: 'now.Sub(p.neededAt) > backlogTime'
   test: TestABacklogThatNobodySuppliesDoesNotKeepANodeFromTheTip
-- name: Peers that supply nothing cannot make a node leave the relay
-  always: 'r.now.Sub(r.search.progressAt) < backlogTime'
-  test: TestPeersThatClaimThinUplinksAndSupplyNothingDoNotKeepANodeFromTheTip
+- name: Chunks that are dripped do not pass for other suppliers
+  old: 'most > soleShare*all'
+  new: 'most > 0 && most == all'
+  test: TestOneHonestPeerOnALongNarrowPathIsEnoughAmongSybils
+- name: A peer that refuses slowly pays for the time that it took
+  old: 'float64(s.strikes) *'
+  new: '0 *'
+  test: TestSlowRefusalsDoNotKeepANodeFromAClumpOfBlocks
+- name: A short queue on an honest peer's path does not pass for the long one that liars feign
+  old: 'toll/tollPerQueue'
+  new: '0'
+  test: TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWhosePathQueues
 - name: A block that is withheld or dripped keeps a node out of the relay ever more seldom
-  never: 'r.now.Sub(c.heardAt) > chokeSilence'
+  old: 'chokeTime+l.patience'
+  new: 'chokeTime'
   test: TestAPeerThatSendsOnlyChunksKeepsANodeOutOfTheRelayEverMoreSeldom
 - name: Being busy excuses only a peer that also supplies
   always: 'now.Sub(s.suppliedAt) < busyExcuse'

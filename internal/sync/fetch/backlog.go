@@ -52,7 +52,7 @@ func (o *outrun) note(now time.Time, kept uint64, chainRate float64) {
 // No block may then be whole for half a minute, though the node gains on the chain with every byte.
 // Looking for another cause would throw those bytes away.
 func (r *round) worksOffBacklog() bool {
-	_, chainRate := r.scheduler.forecast.rates()
+	chainRate := r.follow.ChainRate()
 	rate := r.inflow.rate(r.now)
 	r.outrun.note(r.now, r.counters.BytesKept, chainRate)
 	seemsSo := chainRate > 0 && rate > outrunCopies*chainRate && float64(r.flowing(r.now)) > rate*budgetAge.Seconds()
@@ -71,3 +71,34 @@ func (r *round) worthACopy(waiting []stages.Need) []stages.Need {
 	}
 	return slices.DeleteFunc(waiting, func(need stages.Need) bool { return r.asked[need.Header.Hash()].latest.flows(r.now) })
 }
+
+// dropCopies withdraws the copies of a block that are least far along, if several flow over a tight link. They were
+// asked for while the first seemed to be withheld, and would now share the link so evenly that none ended.
+func (f *Fetcher) dropCopies(now time.Time) {
+	if !f.tight {
+		return
+	}
+	for _, q := range f.requests {
+		// Junk looks like progress too, so the peer whose turn it is keeps its request.
+		if !q.isArriving(now) || q.supplier == f.rotas[blockWork].holder {
+			continue
+		}
+		ahead := 0
+		for _, other := range f.requests {
+			if other != q && other.isArriving(now) && other.supplier.progress() > q.supplier.progress() && other.wants(q.needs[0]) {
+				ahead++
+			}
+		}
+		if ahead >= maxCopies {
+			f.cancel(q)
+		}
+	}
+}
+
+// isArriving reports that q is for one block, and that its peer is sending it.
+func (q *request) isArriving(now time.Time) bool {
+	return len(q.needs) == 1 && !q.cancelled && q == q.supplier.requests[0] && q.flows(now)
+}
+
+// progress is the bytes that have come of the answer that is arriving.
+func (s *supplier) progress() int64 { return s.arrived - s.whole }

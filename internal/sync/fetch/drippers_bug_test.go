@@ -10,7 +10,7 @@ import (
 )
 
 // A case of TestOneAndAHalfTimesTheChainsRateKeepsANodeAtTheTip, on more seeds. About one in
-// a hundred fails, and any change of policy draws them anew.
+// fifteen fails, and any change of policy draws them anew.
 func TestBugDrippersKeepAThinNodeBehindForOverAMinuteAndAHalf(t *testing.T) {
 	testmark.KnownRace(t, "B240")
 	s, err := scenario.Parse([]byte(`

@@ -16,36 +16,36 @@ type finality struct {
 	burst  int // peers that the next round goes to
 }
 
-func (f *Fetcher) takeCertificate(s *supplier, c *chain.Certificate) {
+func (g *gossip) takeCertificate(s *supplier, c *chain.Certificate) {
 	s.certified = max(s.certified, c.Block.Height)
 	// A lower certificate is checked too unless the block that it names is
 	// known: it may be the proof that the finality key has contradicted itself.
-	if have := f.chain.Certificate(); have != nil && (c.Block == have.Block ||
-		(c.Block.Height < have.Block.Height && c.Block.Height < f.chain.Status().Finalized.Height && f.chain.Header(c.Block) != nil)) {
+	if have := g.chain.Certificate(); have != nil && (c.Block == have.Block ||
+		(c.Block.Height < have.Block.Height && c.Block.Height < g.chain.Status().Finalized.Height && g.chain.Header(c.Block) != nil)) {
 		return
 	}
 	s.unverifiedCertificate = c
-	f.verifyClaims(s)
+	g.verifyClaims(s)
 }
 
-func (f *Fetcher) noteCertificate() {
-	if c := f.chain.Certificate(); c != f.finality.latest {
-		f.finality.latest, f.finality.burst = c, certificateFanout
-		f.finality.alarm.within(time.Duration(f.env.Rand().Int64N(int64(certificateGap / 4))))
+func (g *gossip) noteCertificate() {
+	if c := g.chain.Certificate(); c != g.finality.latest {
+		g.finality.latest, g.finality.burst = c, certificateFanout
+		g.finality.alarm.within(time.Duration(g.env.Rand().Int64N(int64(certificateGap / 4))))
 	}
 }
 
 // spreadCertificate sends the certificate to peers that are not known to have
 // it, drawn at random. It goes on until there are none.
-func (f *Fetcher) spreadCertificate() {
-	c := f.finality.latest
-	for range max(f.finality.burst, 1) {
+func (g *gossip) spreadCertificate() {
+	c := g.finality.latest
+	for range max(g.finality.burst, 1) {
 		var drawn *supplier
 		behind := 0
-		for _, s := range f.suppliers {
+		for _, s := range g.suppliers {
 			if s.certified < c.Block.Height {
 				behind++
-				if f.env.Rand().IntN(behind) == 0 {
+				if g.env.Rand().IntN(behind) == 0 {
 					drawn = s
 				}
 			}
@@ -54,8 +54,8 @@ func (f *Fetcher) spreadCertificate() {
 			return
 		}
 		drawn.certified = c.Block.Height
-		f.env.Send(drawn.peer, &wire.Finality{Certificate: c})
+		g.env.Send(drawn.peer, &wire.Finality{Certificate: c})
 	}
-	f.finality.burst = 0
-	f.finality.alarm.within(certificateGap)
+	g.finality.burst = 0
+	g.finality.alarm.within(certificateGap)
 }

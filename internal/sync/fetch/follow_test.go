@@ -164,15 +164,6 @@ func missBlocks(t *testing.T, peerUplink float64) (w *world, n, supplier *node) 
 	return w, n, supplier
 }
 
-func TestABacklogComesFirstOnlyWhereThePeersUplinksAreThin(t *testing.T) {
-	for uplink, leaves := range map[float64]bool{10e6 / 8: true, 100e6 / 8: false} {
-		w, n, supplier := missBlocks(t, uplink)
-		if stops, _ := watchFollowing(w, n, supplier, time.Minute); (stops > 0) != leaves {
-			t.Errorf("with a peer on %.0f bytes a second it left the tip %d times", uplink, stops)
-		}
-	}
-}
-
 func TestPeersThatClaimThinUplinksAndSupplyNothingDoNotKeepANodeFromTheTip(t *testing.T) {
 	w, n, supplier := missBlocks(t, 10e6/8)
 	supplier.tamper = func(m wire.Message, send sender) {

@@ -9,8 +9,6 @@ const (
 	// A peer holds a block back if it sends nothing of it for holdBackTime. That is remembered for holdBackMemory.
 	holdBackTime   = 2 * time.Second
 	holdBackMemory = 2 * time.Minute
-	// A downlink of under tightCopies times the chain's rate has no room for the waste that this brings.
-	tightCopies = 3
 )
 
 // noteHoldBack looks at the oldest request to a peer.
@@ -32,9 +30,7 @@ func (r *round) shuns(s *supplier) bool {
 	if r.inTurn || !heldBack(s) {
 		return false
 	}
-	_, chainRate := r.scheduler.forecast.rates()
-	tight := r.scheduler.downlink < tightCopies*chainRate
-	return tight && slices.ContainsFunc(r.suppliers, func(other *supplier) bool {
+	return r.tight && slices.ContainsFunc(r.suppliers, func(other *supplier) bool {
 		return !heldBack(other) && r.now.Sub(other.suppliedAt) < backlogTime
 	})
 }

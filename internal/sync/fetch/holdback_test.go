@@ -9,13 +9,12 @@ import (
 )
 
 func TestAPeerThatHoldsABlockBackIsShunnedOnlyOnATightLinkThatAnotherSupplies(t *testing.T) {
-	const chainRate = 80_000
 	for name, c := range map[string]struct {
 		change  func(r *round, prompt, slow *supplier)
 		shunned bool
 	}{
 		"a tight link":          {func(*round, *supplier, *supplier) {}, true},
-		"a wide link":           {func(r *round, _, _ *supplier) { r.scheduler.downlink = tightCopies * chainRate }, false},
+		"a wide link":           {func(r *round, _, _ *supplier) { r.tight = false }, false},
 		"its turn":              {func(r *round, _, _ *supplier) { r.inTurn = true }, false},
 		"the other has stopped": {func(r *round, _, _ *supplier) { r.now = r.now.Add(backlogTime) }, false},
 		"the other is as bad":   {func(r *round, prompt, _ *supplier) { prompt.heldBackAt = r.now }, false},
@@ -23,9 +22,7 @@ func TestAPeerThatHoldsABlockBackIsShunnedOnlyOnATightLinkThatAnotherSupplies(t 
 	} {
 		now := time.UnixMilli(0)
 		prompt, slow := &supplier{peer: new(machine.Peer), suppliedAt: now}, &supplier{peer: new(machine.Peer)}
-		r := &round{Fetcher: &Fetcher{suppliers: []*supplier{prompt, slow}}, now: now}
-		r.scheduler.forecast = forecast{span: time.Minute, steps: []step{{length: time.Minute, pushed: 120 * chainRate, fetched: 60 * chainRate}}}
-		r.scheduler.downlink = 1.5 * chainRate
+		r := &round{Fetcher: &Fetcher{host: host{suppliers: []*supplier{prompt, slow}}, tight: true}, now: now}
 		c.change(r, prompt, slow)
 		q := &request{supplier: slow, needs: make([]stages.Need, 1), sentAt: r.now.Add(-holdBackTime - time.Second)}
 		if q.noteHoldBack(r.now); r.shuns(slow) != c.shunned {

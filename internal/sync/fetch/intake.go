@@ -17,6 +17,7 @@ import (
 // The belief is never below what is arriving, nor below thinnestLink.
 type intake struct {
 	meter
+	total    int64 // bytes since the start
 	link     machine.Link
 	believed float64 // in bytes a second
 	fastest  float64 // the best pace of a long answer since nothing was missing
@@ -76,4 +77,13 @@ func (in *intake) addsUp() int {
 // inUse reports whether the link is too busy for slow answers to be left out of account.
 func (in *intake) inUse() bool {
 	return in.link.DownBusy || in.rate(in.seenAt) > max(in.believed/idleShare, thinnestLink/2)
+}
+
+// outpacedBy reports that an idle peer has just delivered at twice the pace of all others
+// together. They are then not filling the link, whatever they hold of the budget.
+func (in *intake) outpacedBy(s *supplier, now time.Time) bool {
+	if len(s.requests) > 0 || !s.proven() || s.strikes > 0 || now.Sub(s.repliedAt) > budgetTime {
+		return false
+	}
+	return s.rate() > 2*(in.rate(now)-s.inflow.rate(now))
 }

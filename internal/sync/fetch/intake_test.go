@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/sync/follow"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -22,7 +23,7 @@ func (t *tap) Arrived(*machine.Peer, wire.Stream) int64 { return t.now.UnixMilli
 
 func TestJunkBeyondWhatWasAskedForExcusesNoRequest(t *testing.T) {
 	link := &tap{now: time.UnixMilli(0)}
-	f, s := &Fetcher{env: link}, &supplier{peer: &machine.Peer{}}
+	f, s := &Fetcher{host: host{env: link}}, &supplier{peer: &machine.Peer{}}
 	f.open(&request{supplier: s, bytes: 256 << 10})
 	for range 15 {
 		link.now = link.now.Add(planTick)
@@ -37,7 +38,7 @@ func TestJunkBeyondWhatWasAskedForExcusesNoRequest(t *testing.T) {
 func inBacklog(estimate float64) (*round, *request) {
 	const linkBytesPerSec = 125_000
 	began := time.Unix(1e9, 0)
-	r := &round{Fetcher: &Fetcher{}, now: began}
+	r := &round{Fetcher: &Fetcher{follow: new(follow.Policy)}, now: began}
 	for ; r.now.Sub(began) < time.Minute; r.now = r.now.Add(planTick) {
 		r.inflow.add(r.now, int(linkBytesPerSec*planTick.Seconds()))
 		r.inflow.observe(r.now, machine.Link{Down: estimate})

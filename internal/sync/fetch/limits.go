@@ -35,6 +35,12 @@ const (
 	// maxBudgetBytes bounds the memory that answers can take before they are saved.
 	maxBudgetBytes = 64 << 20
 
+	// A link is full if the download takes fullShare of it, and idle if under one part in idleShare.
+	fullShare = 0.7
+	idleShare = 8
+	// A peer that sends soleShare of all that is needed is as good as the only supplier.
+	soleShare = 0.7
+
 	// awaitedFactor allows for answers that are longer than was guessed.
 	awaitedFactor = 2
 
@@ -85,14 +91,15 @@ const (
 	crawlTime   = 15 * time.Second
 	crawlTrials = 4
 	trialGap    = 3 * time.Second
-	noticeable  = 1.1  // times the intake is more than noise
-	trialShare  = 0.25 // of the link, above which slow answers are left alone
+	noticeable  = 1.1 // times the intake is more than noise
 	trialMemory = 5 * time.Minute
 	// Trials that add nothing cost a thin link about 4 s, so the next wait for failedTrialGap.
 	failedTrialGap = time.Minute
 	// maxFanout bounds the peers that are asked at once for the most urgent thing
 	// after a run of timeouts. It finds one honest peer in 60 in a few rounds.
 	maxFanout = 16
+	// A download is late once a block has been lacking for backlogTime, which is before the node would refuse queries.
+	backlogTime = 5 * time.Second
 	// silence is how long an overdue request keeps further work from its peer.
 	silence = time.Minute
 

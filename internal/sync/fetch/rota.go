@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/sync/follow"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -114,7 +115,7 @@ func worthOfBytes(bytes int) time.Duration { return seconds(float64(bytes) / gai
 func (f *Fetcher) worthOfBlock(need stages.Need) time.Duration {
 	h, worth := need.Header, worthOfBytes(needBytes(need))
 	if parent := f.chain.Header(chain.Ref{Height: h.Height - 1, Hash: h.Parent}); parent != nil {
-		worth = max(worth, seconds(signedAfter(h, parent).Seconds()/gainingPace))
+		worth = max(worth, seconds(follow.SignedAfter(h, parent).Seconds()/gainingPace))
 	}
 	return worth
 }
@@ -204,7 +205,7 @@ func (r *round) demandForBlocks() demand {
 			r.rotas[blockWork].slack = 0
 		}
 		// Defence: a rival at the tip does not hide that the download is late.
-		old := signedAfter(r.chain.Best(), next.Header) > backlogTime || r.bestChainIsLate()
+		old := follow.SignedAfter(r.chain.Best(), next.Header) > backlogTime || r.bestChainIsLate()
 		// Defence: a block that no peer is free to be asked for is late.
 		neglected := r.frontier.since.IsZero() && r.now.Sub(r.frontier.seenAt) > backlogTime
 		return demand{late: stuck || old || neglected, stuck: stuck, claims: claims}
@@ -217,7 +218,7 @@ func (r *round) demandForBlocks() demand {
 func (r *round) bestChainIsLate() bool {
 	best := r.chain.Best()
 	for next := range r.chain.MissingPayloadsOf(best.Ref()) {
-		return signedAfter(best, next.Header) > backlogTime
+		return follow.SignedAfter(best, next.Header) > backlogTime
 	}
 	return false
 }
@@ -251,8 +252,7 @@ func (r *round) awaitsBudget(w work) bool {
 	if t.askedAt.After(t.beganAt) || r.now.Sub(t.beganAt) > maxOverdue || r.flowing(r.now) == 0 {
 		return false
 	}
-	usual := round{Fetcher: r.Fetcher, now: r.now, status: r.status}
-	usual.available()
+	usual := r.newBudget(r.now)
 	return !usual.hasRoom(usual.all)
 }
 
@@ -360,7 +360,7 @@ func (r *round) askNextBlocks(stuck bool) {
 	for need := range needs {
 		h, bytes := need.Header, q.bytes+needBytes(need)
 		_, asked := r.asked[h.Hash()]
-		onItsWay := asked || (signedAfter(best, h) < relayedBacklogTime && r.config.Relay.Deliver(h))
+		onItsWay := asked || (follow.SignedAfter(best, h) < follow.RelayedBacklogTime && r.config.Relay.Deliver(h))
 		suits := s.nextBlock(h.Height) == h.Height && (forced || !onItsWay) && !s.asked(need) && !s.justLacked(h, r.now)
 		forced = false
 		if len(q.needs) > 0 && (!suits || bytes > s.requestBytes() || len(q.needs) == wire.MaxWants) {

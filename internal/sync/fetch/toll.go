@@ -10,10 +10,12 @@ import (
 const (
 	// Each tollBytes that are asked for across a full link cost a wait of about the relay's toll.
 	tollBytes = 8 << 10
-	// A path is clear after clearTime below clearLoss and clearQueue.
-	clearTime  = 6 * time.Second
-	clearLoss  = 0.3
-	clearQueue = 20 * time.Millisecond
+	// A path is clear after clearTime below clearLoss, and below clearQueue or one part in tollPerQueue of
+	// the toll. That is about a quarter of the queue which other peers have shown at the link.
+	clearTime    = 6 * time.Second
+	clearLoss    = 0.3
+	clearQueue   = 20 * time.Millisecond
+	tollPerQueue = 24
 	// A download that has been late for tollPatience gives turns to peers beyond that link too.
 	tollPatience = time.Minute
 )
@@ -61,9 +63,10 @@ type clearance struct {
 	seenAt time.Time
 }
 
-func (c *clearance) note(now time.Time, p *machine.Peer) {
+func (c *clearance) note(now time.Time, p *machine.Peer, toll time.Duration) {
 	passed := min(now.Sub(c.seenAt), time.Second)
-	if p.Loss > clearLoss || p.Queue > clearQueue || (p.TCP && p.Queue == 0) { // an idle stream is not timed
+	// Defence: a short queue on an honest peer's path does not pass for the long one that liars feign.
+	if p.Loss > clearLoss || p.Queue > max(clearQueue, toll/tollPerQueue) || (p.TCP && p.Queue == 0) { // an idle stream is not timed
 		passed *= -2
 	}
 	c.time, c.seenAt = min(max(c.time+passed, 0), 2*clearTime), now
@@ -75,7 +78,7 @@ func (r *round) tollOn(s *supplier) time.Duration {
 		s.clearance = clearance{}
 		return 0
 	}
-	s.clearance.note(r.now, s.peer)
+	s.clearance.note(r.now, s.peer, each)
 	// Defence: a peer with a clear path pays no toll, whatever others feign.
 	if s.clearance.time > clearTime {
 		return 0

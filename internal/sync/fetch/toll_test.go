@@ -61,7 +61,16 @@ func TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWithAClearPath(t *testing.T
 }
 
 func TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWhosePathQueues(t *testing.T) {
+	amongFeigners(t, func(honest *machine.Peer) { honest.Queue = 30 * time.Millisecond })
+}
+
+func TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWithoutUDP(t *testing.T) {
 	testmark.KnownBug(t, "B292")
+	amongFeigners(t, func(honest *machine.Peer) { honest.TCP, honest.Queue = true, 0 })
+}
+
+// amongFeigners has five liars feign a full link, and keeps the one honest peer's path as a test says.
+func amongFeigners(t *testing.T, path func(honest *machine.Peer)) {
 	w, _ := beyondAFullLink(t, 5)
 	for _, p := range w.peers[:5] {
 		withhold(p)
@@ -70,7 +79,7 @@ func TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWhosePathQueues(t *testing.
 	queue = func() {
 		for _, p := range w.n.peers {
 			if p.ID == w.peers[5].host.Address().ID {
-				p.Queue = 30 * time.Millisecond
+				path(p)
 			}
 		}
 		w.n.After(time.Millisecond, queue)

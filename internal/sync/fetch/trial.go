@@ -59,7 +59,7 @@ func (r *round) startTrials() {
 			}
 			r.open(q)
 			want := wire.Want{Block: need.Header.Ref(), Body: need.Body, Diff: need.Diff}
-			r.env.Send(s.peer, &wire.GetPayloads{ID: q.id, Wants: []wire.Want{want}, Insist: r.insisting(r.now)})
+			r.env.Send(s.peer, &wire.GetPayloads{ID: q.id, Wants: []wire.Want{want}, Insist: r.search.insisting(r.now)})
 			room--
 		}
 	}
@@ -82,7 +82,7 @@ func (r *round) intakeWithoutTrials() float64 {
 func (r *round) crawling() bool {
 	// Rounds of trials that overlapped would share the link, and all lose.
 	trying := slices.ContainsFunc(r.requests, func(q *request) bool { return q.toBeat > 0 })
-	if trying || r.fills(trialShare) || r.now.Before(r.nextTrial) {
+	if trying || r.tight || r.now.Before(r.nextTrial) {
 		return false
 	}
 	return slices.ContainsFunc(r.requests, func(q *request) bool { return !q.cancelled && q.flows(r.now) && r.now.Sub(q.sentAt) > crawlTime })

@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
 // lagBehindAClump returns how long a node takes to get 30 small blocks that were signed at once.
 // Its honest peer is an archive. The liars claim the blocks, and refuse just before they would be late.
-func lagBehindAClump(t *testing.T, liars int) time.Duration {
+// They may then dial again, which clears their failures.
+func lagBehindAClump(t *testing.T, liars int, redial bool) time.Duration {
 	w := newWorld(t, 2+liars)
 	fork := tip(w.grow(nil, 2, 1))
 	rival := tip(w.grow(fork, 1, 1))
@@ -30,6 +30,10 @@ func lagBehindAClump(t *testing.T, liars int) time.Duration {
 		liar.tamper = func(m wire.Message, send sender) {
 			if answer, ok := m.(*wire.Payloads); ok {
 				liar.After(800*time.Millisecond, func() { send(&wire.Refusal{ID: answer.ID, Why: wire.Busy}) })
+				if redial {
+					liar.After(900*time.Millisecond, func() { liar.Close(liar.peers[len(liar.peers)-1]) })
+					liar.After(time.Second, func() { liar.Seek(n.host.Address()) })
+				}
 				return
 			}
 			send(m)
@@ -45,18 +49,25 @@ func lagBehindAClump(t *testing.T, liars int) time.Duration {
 	for _, liar := range hostile {
 		liar.publish(blocks, n)
 	}
-	return w.reach(tip(blocks), 20*time.Minute, n)
+	lag := w.reach(tip(blocks), 20*time.Minute, n)
+	t.Log(lag)
+	return lag
 }
 
 func TestAClumpOfBlocksIsFetchedAtOnceFromAnArchive(t *testing.T) {
-	if lag := lagBehindAClump(t, 0); lag > 2*time.Second {
+	if lag := lagBehindAClump(t, 0, false); lag > 2*time.Second {
 		t.Errorf("it was behind its peer for %v", lag)
 	}
 }
 
-func TestBugSlowRefusalsKeepANodeFromAClumpOfBlocks(t *testing.T) {
-	testmark.KnownBug(t, "B970")
-	if lag := lagBehindAClump(t, 12); lag > 20*time.Second {
+func TestSlowRefusalsDoNotKeepANodeFromAClumpOfBlocks(t *testing.T) {
+	if lag := lagBehindAClump(t, 12, false); lag > 20*time.Second {
+		t.Errorf("it was behind its peer for %v", lag)
+	}
+}
+
+func TestSlowRefusalsFromPeersThatDialAgainDoNotKeepANodeFromAClumpOfBlocks(t *testing.T) {
+	if lag := lagBehindAClump(t, 12, true); lag > 20*time.Second {
 		t.Errorf("it was behind its peer for %v", lag)
 	}
 }

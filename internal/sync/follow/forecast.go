@@ -1,4 +1,4 @@
-package fetch
+package follow
 
 import (
 	"time"
@@ -51,7 +51,7 @@ func (f *forecast) add(h *chain.Header, relay Relay) {
 	}
 	pushed, fetched := relay.Cost(h)
 	f.largest = max(fetched, largestFade*f.largest)
-	gap := min(signedAfter(h, previous), forecastSpan)
+	gap := min(SignedAfter(h, previous), forecastSpan)
 	last := &f.steps[len(f.steps)-1]
 	*last = step{last.length + gap, last.pushed + pushed, last.fetched + fetched, max(last.largest, fetched)}
 	f.span += gap
@@ -61,8 +61,8 @@ func (f *forecast) add(h *chain.Header, relay Relay) {
 	}
 }
 
-// signedAfter is how much later than another a header was signed, or zero.
-func signedAfter(h, other *chain.Header) time.Duration {
+// SignedAfter is how much later than another a header was signed, or zero.
+func SignedAfter(h, other *chain.Header) time.Duration {
 	return time.Duration(min(h.TimeMs-min(other.TimeMs, h.TimeMs), 1<<40)) * time.Millisecond
 }
 
@@ -87,6 +87,9 @@ type projection struct {
 	spare  float64 // bytes a second, on average
 	share  float64 // of the downlink, likewise
 }
+
+// hasRuns reports that the link carries the mean rate, but that runs of large blocks queue at it.
+func (p projection) hasRuns() bool { return !p.smooth && p.spare > 0 }
 
 // presses reports that answers would often have to wait for the stream.
 func (p projection) presses() bool { return !p.fits || p.share > smallShare }

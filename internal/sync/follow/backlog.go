@@ -1,0 +1,131 @@
+package follow
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+const (
+	// A node is behind by backlogTime, or by shortBacklogTime if the stream takes much of its
+	// link. That is before it would refuse queries. Once it has left, it is behind by half of that.
+	backlogTime      = 5 * time.Second
+	shortBacklogTime = backlogTime / 2
+	// While the relay is delivering its oldest block, it waits for RelayedBacklogTime. New
+	// trees over thin links are that deep, and they only improve if the nodes stay in them.
+	RelayedBacklogTime = 15 * time.Second
+	// Where all uplinks are thin a whole block takes long at each hop, so it waits for thinBacklogTime.
+	thinBacklogTime = time.Minute
+	// The chunks of a segment of largeSegmentBytes take about 1.5 times its size.
+	largeSegmentBytes = 32 << 10
+	// leastBacklogBytes lets the thinnest link have a clump of full blocks on its way.
+	leastBacklogBytes = 5 * chain.MaxPayloadBytes
+	// longBacklog blocks are more than the relay ever holds.
+	longBacklog = 256
+
+	// Fetching alone is judged over trialTime, since the chunks that are under way must drain first, and
+	// far peers must get up to speed. It must bring gainingCopies times as much as it is compared with.
+	trialTime     = 10 * time.Second
+	gainingCopies = 1.25
+)
+
+// backlog describes the blocks that hold up the head. Gaps in old history do not count.
+type backlog struct {
+	old   bool // the node lacks a block that is seconds old
+	large bool // or more than its link carries in seconds
+	long  bool // or hundreds, or a state
+	// stale is the bytes that it lacks of blocks which are too old for the relay to bring.
+	stale float64
+}
+
+func (p *Policy) backlog(status stages.Status, outlook projection) (b backlog) {
+	_, state := p.chain.MissingState()
+	b.long = len(state) > 0 || status.Target.Height > status.Head.Height+longBacklog
+
+	maxAge, maxBytes := backlogTime, max(p.downlink.rate*backlogTime.Seconds(), leastBacklogBytes)
+	switch {
+	case !p.following:
+		// Answers yield to chunks, so once the node follows they get only what the stream leaves.
+		maxAge, maxBytes = shortBacklogTime/2, outlook.spare*shortBacklogTime.Seconds()
+	case outlook.presses():
+		maxAge = shortBacklogTime
+	}
+	// A heavier chain is not the local chain's best until its headers are linked.
+	newest := p.chain.Best()
+	if h := p.forecast.newest; h != nil && h.TimeMs > newest.TimeMs && h.Ref() == status.Target {
+		newest = h
+	}
+	// A run of large blocks may queue at a downlink that carries their mean rate. Leaving would
+	// throw away seconds of chunks, in order to fetch nearly as many bytes over the same link.
+	inRun := p.following && outlook.hasRuns()
+	patience := RelayedBacklogTime
+	if p.network.thin {
+		patience = thinBacklogTime
+	}
+	bytes, count := 0.0, 0
+	for need := range p.chain.MissingPayloads() {
+		h := need.Header
+		if h.Height <= min(status.Head.Height, status.Finalized.Height) || count > longBacklog {
+			break
+		}
+		age := SignedAfter(newest, h)
+		relayed := age < patience && p.relaysWell(h)
+		if count == 0 && outlook.fits && relayed {
+			break
+		}
+		if count++; inRun && relayed {
+			continue
+		}
+		bytes += float64(h.PayloadBytes())
+		if age > patience {
+			b.stale += float64(h.PayloadBytes())
+		}
+		if inRun {
+			b.old = b.old || age > patience || bytes > outlook.spare*backlogTime.Seconds()
+		} else {
+			b.old = b.old || age > maxAge
+		}
+	}
+	b.large = bytes > maxBytes
+	return b
+}
+
+// relaysWell reports that a block is coming through the relay, in segments so large that fetching it would save few bytes.
+func (p *Policy) relaysWell(h *chain.Header) bool {
+	return p.following && h.PayloadBytes() >= int(h.Segments)*largeSegmentBytes && p.relay.Deliver(h)
+}
+
+// catchUp is a trial of fetching alone, for a backlog that is slow to come although the downlink seems to have room.
+//
+// Chunks go before answers on every link, so they can starve a backlog on a narrow path, where no estimate shows
+// it. With one supplier the relay has no paths to add up. The node stays away for as long as it gains on the chain, or
+// gets more than it did while it followed. Each trial that fails doubles the wait for the next.
+type catchUp struct {
+	on       bool
+	since    time.Time // it was last judged, or the node fell behind
+	answered int64     // Download.Answered at that time
+	saved    uint64    // and the bytes of blocks that had been saved
+	toBeat   float64   // bytes a second
+	rest     time.Duration
+}
+
+func (p *Policy) catchesUp(now time.Time, b backlog, d Download, saved uint64) bool {
+	c := &p.catchUp
+	switch since := now.Sub(c.since); {
+	case !b.old || c.since.IsZero():
+		*c = catchUp{}
+	case !c.on && since >= c.rest && b.stale > d.Intake*trialTime.Seconds() && d.HasSoleSupplier():
+		c.on, c.toBeat = true, gainingCopies*min(float64(saved-c.saved)/since.Seconds(), p.ChainRate())
+	case c.on && since >= trialTime:
+		if c.on = float64(d.Answered-c.answered) > c.toBeat*since.Seconds(); !c.on {
+			c.rest = min(2*c.rest+trialTime, thinMemory)
+		}
+	default:
+		return c.on
+	}
+	if b.old {
+		c.since, c.answered, c.saved = now, d.Answered, saved
+	}
+	return c.on
+}
