@@ -52,7 +52,11 @@ A link is *tight* if the node only fetches, and has under three times the chain'
 | No peer is drawn at random, tried or added for width | 7 |
 | **Both** | 0, and 2 of the fresh seeds 401 to 428 |
 
-Keeping one copy gained nothing. Calling a link tight while the node follows made `thin/no-udp-runs` fail on 30 nodes in place of 6.
+Keeping one copy gained nothing. A jammed uplink makes no link tight: `thin/no-udp` was then 6.1 s behind, and is at most 4.2 on three seeds. Calling a link tight while the node follows made `thin/no-udp-runs` fail on 30 nodes in place of 6.
+
+## Deep reorgs
+
+`betrayal-in-reorg --nodes 120 --warmup 40s --blocks 20` recovers in 7.3, 7.2 and 7.8 s, against a goal of 8 on 1,000 nodes. In `herd-outage-48` the bystanders take 6.2 s, against a goal of 6 on real processes. Nothing was changed for either.
 
 ## What each rule is worth
 

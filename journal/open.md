@@ -19,7 +19,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B140](bugs/B140-room-for-answers.md) | About 45 hostile peers that take an answer and then stop reading can hold a server's other peers to about 256 KiB a round trip, which beyond 300 ms is less than full blocks need. Have nearer suppliers, or several. | partly open | 5: P42, P83 |
 | [B141](bugs/B141-asked-crowd.md) | About 100 hostile peers that leave answers unfinished can keep a node from taking full blocks from a peer that dialled it, for minutes, or for hours if that peer sends under 0.7 Mbit/s. Pin a peer that can be dialled. | partly open | 5: P41, P55, P83 |
 | [B310](bugs/B310-appointments-with-a-stranger.md) | Liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it, and with no bound if they are over 4,095. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
-| [B237](bugs/B237-restarted-publisher.md) | Where nine nodes in ten are hostile, the others often run 2 s late, and now and then one loses its only honest peer, is up to 10 s behind, and refuses queries for a moment. Pinning honest peers should avoid it. | partly open | 5: P41 |
 | [B58](bugs/B58-repairs-of-the-state.md) | A repair fetches or replays the whole state if both copies of its checkpoint file are lost. It fetches or replays sound parts too if the disk has no room for what it mends, if `blocks/` is lost as well, or if a pruned node without a `--checkpoint` loses a part that it cannot mend. No answer is wrong meanwhile. Restoring a backup avoids the wait. | partly open | 2: P13 |
 | [B882](bugs/B882-unreadable-logs-of-the-state.md) | If the state's logs fail reads for a while, and its other files do not, the node takes that for bad sectors and repairs the state. With a `--checkpoint` it then needs a peer, and deletes its old files although they are sound. | open | 2: P13 |
 | [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |

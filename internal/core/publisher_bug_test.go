@@ -7,9 +7,8 @@ import (
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
-// About one seed in three shows it, and any change of policy draws them anew.
 func TestBugAmongNineTenthsSybilsNodesSlipFromTheTipAfterThePublisherRestarts(t *testing.T) {
-	testmark.KnownRace(t, "B237")
+	testmark.Long(t)
 	text, err := os.ReadFile("../../scenarios/attacks/restarted-publisher.yaml")
 	if err != nil {
 		t.Fatal(err)

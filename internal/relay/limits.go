@@ -320,7 +320,7 @@ const (
 	cheapFetch    = 100 * time.Millisecond
 	leastPatience = 2 * time.Second
 	patienceGain  = 250 * time.Millisecond
-	// For startTime after a node begins to follow, such a block is also fetched once none of it has come for startStall.
+	// For startTime after a node begins to follow, and while the relay fails, such a block is also fetched once none of it has come for startStall.
 	startTime  = 10 * time.Second
 	startStall = 150 * time.Millisecond
 	// A peer is first asked for firstPull chunks, and then for pullGrowth times what it sent.

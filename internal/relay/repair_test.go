@@ -160,7 +160,7 @@ func TestARelayThatHasFailedIsWaitedForLessUntilItDeliversAgain(t *testing.T) {
 	n.w.run(10 * time.Second) // it has not just started
 	first, second := n.waitFor(n.w.sign(tiny), p), n.waitFor(n.w.sign(tiny), p)
 	n.settle(n.suppliers(10, 20*ms)...)
-	if third := n.waitFor(n.w.sign(tiny), p); first < 4*time.Second || second > 2500*ms || third < 4*time.Second {
+	if third := n.waitFor(n.w.sign(tiny), p); first < 4*time.Second || second > 500*ms || third < 4*time.Second {
 		t.Errorf("it waited for %v, %v and %v", first, second, third)
 	}
 }

@@ -316,15 +316,16 @@ func (w *window) deliver(h *chain.Header) bool {
 	// Chunks can be dripped at any pace, so only a deadline bounds the wait. On a full downlink a second copy would not help.
 	// Defence: a block that is dripped along is fetched as well.
 	overdue := a.state == collecting && w.env.Now().Sub(a.headerAt) > w.deadline(h)+w.mesh.fetchToll() && !w.env.Link().DownBusy && !w.keepsPace(1)
-	return a.state != closed && a.header.Hash() == h.Hash() && !overdue && !w.stallsAtStart(a)
+	return a.state != closed && a.header.Hash() == h.Hash() && !overdue && !w.stallsUnproven(a)
 }
 
-// stallsAtStart reports that a node which has only begun to follow is getting nothing of a block that is cheap to fetch.
-// Its parents trust it with little yet, and may have just started too, or have fetched that block themselves.
-func (w *window) stallsAtStart(a *attempt) bool {
+// stallsUnproven reports that nothing is coming of a block that is cheap to fetch, from a relay that has yet to prove itself.
+// Either it has failed since it last delivered, or the node has only begun to follow. Its parents then trust it with
+// little, and may have just started too, or have fetched that block themselves.
+func (w *window) stallsUnproven(a *attempt) bool {
 	now := w.env.Now()
-	return a.state == collecting && now.Sub(w.idleAt) < startTime && now.Sub(a.usefulAt) > startStall+w.mesh.fetchToll() &&
-		w.isCheap(a.header) && !w.env.Link().DownBusy
+	unproven := now.Sub(w.idleAt) < startTime || w.patience == leastPatience
+	return unproven && a.state == collecting && now.Sub(a.usefulAt) > startStall+w.mesh.fetchToll() && w.isCheap(a.header) && !w.env.Link().DownBusy
 }
 
 func (w *window) isCheap(h *chain.Header) bool {
@@ -498,7 +499,7 @@ func (w *window) Saved(h *chain.Header) {
 	if a != nil && h.Segments > 0 && a.parent == parentOf(h) && (a.header == nil || a.header.Hash() == h.Hash()) {
 		a.header = h
 		w.noteFetched(a)
-		if len(a.parts) > 0 && w.stallsAtStart(a) {
+		if len(a.parts) > 0 && w.stallsUnproven(a) {
 			w.trustDeliverers(a.parts[0])
 		}
 		w.close(a)

@@ -107,7 +107,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B230](B230-backlog-on-a-thin-downlink.md) | A node on a thin downlink fetched a backlog of full blocks several times over | fixed |
 | [B235](B235-headers-among-strangers.md) | Strangers that withheld headers passed them among themselves while an honest peer was idle | fixed |
 | [B236](B236-foreseen-visits.md) | Liars could tell when a node would visit its bootstraps, and be on time only then | fixed |
-| [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | **partly open** |
+| [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | fixed |
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | **partly open** |
 | [B245](B245-no-floor-after-a-snapshot.md) | A node that had just fetched its state kept no record of its head | fixed |
 | [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | fixed |

@@ -140,7 +140,8 @@ func (p *Policy) HeldByUplinks() bool {
 }
 
 // IsTight reports that the node only fetches, over a downlink that has little room for waste.
-func (p *Policy) IsTight() bool { return !p.following && !p.hasWideDownlink() }
+// A jammed uplink also lowers the estimate of that, but there the node needs many peers, since each stream is slow.
+func (p *Policy) IsTight() bool { return !p.following && !p.hasWideDownlink() && !p.env.Link().Jammed }
 
 func (p *Policy) hasWideDownlink() bool { return p.downlink.rate >= wideCopies*p.ChainRate() }
 
