@@ -23,13 +23,13 @@ The guess was that a refusal is undone only by the next poll. It was wrong: the 
 Among 24 Sybils the node got 350 KB/s of a path that carries 1,400. It kept following, and each block's chunks overflowed the path's queue, which cut the window for history. `drift.go` would have left, but took any peer that had dripped a chunk for a second supplier.
 Before that, the node spent 7 s asking near strangers for headers.
 
-Now a node tries fetching alone if one peer sends 70% of what it needs, and its backlog is over 15 s old and would take over 10 s. After a timeout, strangers that dialled the node are asked last.
+Now a node tries fetching alone if one peer sends 70% of what it needs, and the blocks that are over 5 s old would take over 10 s. After a timeout, strangers that dialled the node are asked last.
 
 | Seconds to the tip | Before | After |
 |---|---|---|
-| No Sybils | 27 | 23; 24 |
-| `narrow-path-sybils-at-the-node` | 54; over 100; 67 | 29; 30; 31; 47; 30 |
-| `narrow-path-sybils-at-the-peer` | not run | 30; 27; 26; 31; 30 |
+| No Sybils | 27 | 30; 28 |
+| `narrow-path-sybils-at-the-node` | 54; over 100; 67 | 30; 29; 34; 33; 30 |
+| `narrow-path-sybils-at-the-peer` | not run | 35; 26; 27; 27; 32 |
 
 The trial must beat the chain's rate, or what the node saved while it followed. On a path that is slower than the chain, the head then reaches 27 to 31 of a possible 32 in twelve takes.
 

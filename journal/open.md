@@ -165,7 +165,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 ## The datagram transport
 
 - History is still meek beside a flow that keeps a queue at its *sender's* uplink, or if the sender has no other peer. Behind a queue of 10 ms it takes more than Reno does ([whose-queue.md](whose-queue.md)).
-- Among 24 Sybils, a node with one honest peer on a long, narrow path needs about 30 s for a backlog that takes 23 without them, and 47 s on one seed of ten ([following.md](following.md)).
+- Among 24 Sybils that drip, a node that has caught up over a long, narrow path stays up to 5 s behind, and once 6.6, since it waits for the relay before it fetches ([following.md](following.md)).
 - Nothing paces handshakes, probes of the MTU or streams, and they alone can fill an uplink of 500 kbit/s.
 - A node may replace a peer that it dialled although it is that peer's only supplier, which then loses its seniority. Among Sybils a node was 15 s behind soon after that, in one run of twelve.
 - History yields only after a round trip. Beside four senders on 50 Mbit/s a block took 429 ms instead of 226, and overflowed the queue each time (real).

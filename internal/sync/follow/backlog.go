@@ -35,7 +35,7 @@ type backlog struct {
 	old   bool // the node lacks a block that is seconds old
 	large bool // or more than its link carries in seconds
 	long  bool // or hundreds, or a state
-	// stale is the bytes that it lacks of blocks which are too old for the relay to bring.
+	// stale is the bytes that it lacks of blocks which are seconds old, and which the relay is not bringing.
 	stale float64
 }
 
@@ -78,7 +78,7 @@ func (p *Policy) backlog(status stages.Status, outlook projection) (b backlog) {
 			continue
 		}
 		bytes += float64(h.PayloadBytes())
-		if age > patience {
+		if age > backlogTime && !relayed {
 			b.stale += float64(h.PayloadBytes())
 		}
 		if inRun {
