@@ -29,11 +29,13 @@ Now a node tries fetching alone if one peer sends 70% of what it needs, and the 
 |---|---|---|
 | No Sybils | 27 | 30; 28 |
 | `narrow-path-sybils-at-the-node` | 54; over 100; 67 | 30; 29; 34; 33; 30 |
-| `narrow-path-sybils-at-the-peer` | not run | 35; 26; 27; 27; 32 |
+| `narrow-path-sybils-at-the-peer` | not run | 35; 27; 27; 36; 31 |
 
 The trial must beat the chain's rate, or what the node saved while it followed. On a path that is slower than the chain, the head then reaches 27 to 31 of a possible 32 in twelve takes.
 
 **What failed:** the same trial with any number of suppliers. In `thin/leeches` the whole network left, and 39 of 40 nodes never came back, on three seeds. Excusing networks that claim thin uplinks did not help, since leeches claim wide ones.
+Even one supplier is not enough to go by in a cold start, so a node with several peers also waits until it knows the chain's rate, and that the supplier's uplink is not thin.
+`thin/leeches` still fails on three of the seeds 1 to 6, and on two of them with no trials at all.
 
 ## A link that is thinner than its estimate
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
@@ -115,7 +116,7 @@ func (p *Policy) catchesUp(now time.Time, b backlog, d Download, saved uint64) b
 	switch since := now.Sub(c.since); {
 	case !b.old || c.since.IsZero():
 		*c = catchUp{}
-	case !c.on && since >= c.rest && b.stale > d.Intake*trialTime.Seconds() && d.HasSoleSupplier():
+	case !c.on && since >= c.rest && b.stale > d.Intake*trialTime.Seconds() && p.mayLeaveFor(d.SoleSupplier()):
 		c.on, c.toBeat = true, gainingCopies*min(float64(saved-c.saved)/since.Seconds(), p.ChainRate())
 	case c.on && since >= trialTime:
 		if c.on = float64(d.Answered-c.answered) > c.toBeat*since.Seconds(); !c.on {
@@ -128,4 +129,10 @@ func (p *Policy) catchesUp(now time.Time, b backlog, d Download, saved uint64) b
 		c.since, c.answered, c.saved = now, d.Answered, saved
 	}
 	return c.on
+}
+
+// mayLeaveFor is false of a supplier whose uplink may be thin, if the node has other peers. Those are then probably as late,
+// and each that left would be one parent less for the rest.
+func (p *Policy) mayLeaveFor(supplier *machine.Peer) bool {
+	return supplier != nil && (p.network.peers < leastNetwork || (p.ChainRate() > 0 && !p.HasThinUplink(supplier)))
 }

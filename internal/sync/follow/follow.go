@@ -71,8 +71,8 @@ type Download struct {
 	Intake     float64   // bytes a second of answers
 	Answered   int64     // bytes of answers since the start, whole or not
 	SuppliedAt time.Time // when needed data last came, or none was missing
-	// HasSoleSupplier reports that one peer is sending blocks, and has lately sent most of all that was needed, chunks included.
-	HasSoleSupplier func() bool
+	// SoleSupplier returns the peer that is sending blocks, and has lately sent most of all that was needed, chunks included, or nil.
+	SoleSupplier func() *machine.Peer
 	// Peers yields each peer, and whether it claims to be at the tip.
 	Peers iter.Seq2[*machine.Peer, bool]
 }
