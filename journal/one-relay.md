@@ -29,7 +29,7 @@ Cells are p99 in seconds, and "never" has missing pairs. Scenarios of `thin/` ar
 | `sybil-30`, 150 nodes | 0.346 | | 0.348 |
 
 `fast-day` with 300 nodes, on a build from shortly before, has a p99 of 147 ms when ordinary, 502 in the first 3 s of the peak and 228 in the rest, with 1.22 copies. Those meet their limits.
-**It misses both after the failover**: 1,922 ms (limit 700), and then 1,380 (300). With 82 nodes, the failover's p99 fell from 2.3 s to 0.6.
+It missed both after the failover, [until stripes could enter a tree anywhere](new-publisher.md): 1,922 ms (limit 700), and then 1,380 (300). With 82 nodes, the failover's p99 fell from 2.3 s to 0.6.
 Three unseen worlds, 920000 to 920002, had a p99 of 357, 306 and 206 ms, against 330, 352 and 206 with the modes. After a betrayal, 120 nodes recovered in 7.3 s, against 6.5.
 
 We did not try to put the defences into the prototype that has 16 lanes. Its price, toll and restraint in pulling carried over, and the subscriptions already were standing orders.
@@ -69,6 +69,5 @@ Depths took `01` from 9.4 s to 1.0. `thin/few-listeners` fails unless small segm
 | `thin/narrowing` ([B41](bugs/B41-no-udp.md)) | 0.5 s | 3 nodes of 60 are 20 s behind | They seem to notice too late that their uplinks are jammed |
 
 - `stalls/05-squeezed-uplink` and `12-tiny-blocks` still fail. The publisher deals chunks even of a tiny segment. `02`, `04`, `06`, `07` and `10` are near or over their limits on p99.
-- After a change of publisher, all trees are built anew, and a rack's pulls overflow its link for a second.
 - When a node leaves the relay is now [a policy of its own](following.md).
 - No adversary lies about depths yet, and the new rules have met no attack that was written against them.
