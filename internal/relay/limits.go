@@ -259,7 +259,8 @@ const (
 // The publisher.
 const (
 	// It sends a burst to as many roots as its uplink serves in publishTime, and to leastRoots at least.
-	publishTime = 60 * time.Millisecond
+	// A spare stripe that leaves so late still comes before a lost chunk has been repeated on a long path.
+	publishTime = 180 * time.Millisecond
 	leastRoots  = 38
 	// With its subscribers it sends publishedStripes, which is under 7 copies, or on a
 	// light chain as many as make publishedRate bytes a second.
@@ -277,10 +278,11 @@ const (
 	// believed up to believedUplink bytes a second. So false claims win few more roots.
 	rootFanOut     = 6
 	believedUplink = 100e6 / 8
-	// A root's cost includes rootDistancePenalty of its round trip. With under ampleRoots every
-	// node needs nearly every stripe, so none may take a detour, and all of the round trip counts.
+	// A root's cost includes rootDistancePenalty of its round trip. Unless ampleRoots are served in ampleTime, every
+	// node needs nearly every early stripe, so none may take a detour, and all of the round trip counts.
 	rootDistancePenalty = 0.1
 	ampleRoots          = 48
+	ampleTime           = 60 * time.Millisecond
 	// A root without datagrams pays tcpRootPenalty, since each loss on its stream holds up a whole tree.
 	tcpRootPenalty = time.Second
 	// One that seems to have swallowed a stripe pays swallowPenalty for swallowMemory.
