@@ -99,6 +99,8 @@ const (
 	// the small blocks between two runs would lead the trees through near, thin uplinks.
 	longQueue       = 200 * time.Millisecond
 	overloadPenalty = 1.6
+	// That stops at hopelessQueue. Where all queues are longer, it would only magnify the errors in the estimates.
+	hopelessQueue = time.Second
 	// crowdingPenalty for each stripe from one parent spreads the risk over many.
 	crowdingPenalty = 2 * time.Millisecond
 	// streamWindowBytes is about what a TCP connection carries in a round trip, after a pause or under loss.

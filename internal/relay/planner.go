@@ -127,7 +127,7 @@ func (p *planner) penalty(peer *peer, n, more int) time.Duration {
 		crowding += time.Duration(n*wanted) * crowdingPenalty
 	}
 	queue := p.queue(peer, more)
-	return scale(queue, queuePenalty) + scale(max(queue-longQueue, 0), overloadPenalty) + crowding + p.pathToll(peer)
+	return scale(queue, queuePenalty) + scale(max(min(queue, hopelessQueue)-longQueue, 0), overloadPenalty) + crowding + p.pathToll(peer)
 }
 
 func (p *planner) cost(s *slot) time.Duration {
