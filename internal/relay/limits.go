@@ -338,6 +338,8 @@ const (
 	maxFirstPulled = 8
 	// firstProbes peers are asked for one chunk after the first round, and twice as many after each later one.
 	firstProbes = 8
+	// silencePenalty counts against asking a parent that still owes chunks of the segment.
+	silencePenalty = 60 * time.Millisecond
 )
 
 // What peers can make a node hold or compute.

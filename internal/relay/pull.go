@@ -77,6 +77,12 @@ type supplier struct {
 // suppliers lists the peers that may be asked, the likeliest first.
 func (r *repair) suppliers(pt *part) (list []supplier, probing int) {
 	waited := max(r.env.Now().Sub(later(later(pt.repair.startedAt, r.tolledAt), later(r.pausedAt(pt), pt.attempt.usefulAt))), 0)
+	var silent []*peer
+	for s := range r.mesh.owing(pt) {
+		if !pt.arrivals.came.Has(s.stripe) {
+			silent = append(silent, s.parent)
+		}
+	}
 	for _, p := range r.peers {
 		q := pt.repair.requestOf(p)
 		if q != nil && q.open > 0 && !q.overdue && q.answered == 0 {
@@ -100,6 +106,9 @@ func (r *repair) suppliers(pt *part) (list []supplier, probing int) {
 		}
 		if s.tolled {
 			s.limit = min(s.limit, firstPull)
+		}
+		if slices.Contains(silent, p) && (q == nil || q.answered == 0) {
+			s.cost += silencePenalty
 		}
 		list = append(list, s)
 	}
