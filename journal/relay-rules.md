@@ -90,7 +90,7 @@ Lags are in ms and recovery in s, as geometric means. † marks a single run. "N
 | No forecast is before the earliest measured route | `measure.go` | `backdate` p99 347 → 2,000; `backdate` copies 1.22 → 1.95 | Pays, test |
 | No forecast is long after the whole segment | `measure.go` | `w9` copies 2.49 → 2.78† | Bound |
 | A correction cancels at most the guess at a queue | `measure.go` | Noise (`delay`, `backdate2`) | Group |
-| A later stripe escapes the shared queue | `measure.go` | Noise (`w5000`, `w5091`) | Unproven |
+| A later stripe escapes the shared queue | `measure.go` | Noise (`w5000`, `w5091`) | **Deleted** [later](late-nodes.md) |
 | A parent's later offer is believed before it is measured | `measure.go` | `stall` p99 370 → 527; `w14` p99 276 → 298†; but `stall` copies 1.26 → 1.23 | Pays, test |
 | A delay that most chunks met postpones repair | `measure.go` | `bursty` copies 1.42 → 1.51; `crash` p99 455 → 542† | Pays |
 | A segment is due no later than the mean whole segment | `measure.go` | Noise (`crash`, `cross`) | Group |
@@ -192,7 +192,7 @@ Lags are in ms and recovery in s, as geometric means. † marks a single run. "N
 | Segments of which nothing came have their own places | `repair.go` | Noise (`foretell`, `backlog`) | Bound |
 | An attempt behind one that progresses has not stalled | `repair.go` | `reorg` recovery 4.3 → 5.0 | Pays |
 | Proven parents are asked first | `repair.go` | Noise (`onoff`, `sybil`) | **Deleted** |
-| Parents that owe chunks are asked last | `repair.go` | Noise (`onoff`, `crash`) | Unproven |
+| Parents that owe chunks are asked last | `repair.go` | Noise (`onoff`, `crash`) | [Test](late-nodes.md#what-did-not-pay) |
 | They are asked last of all if they have sent none | `repair.go` | Noise (`onoff`, `crash`) | **Deleted** |
 | Peers that offer the whole segment early are asked first | `repair.go` | Noise (`onoff`, `crash`) | **Deleted** |
 | Peers with a queue or lateness are asked later | `repair.go` | Noise (`onoff`, `crash`) | **Deleted** |
