@@ -21,6 +21,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [signer-state.md](signer-state.md) | How a signer gets its state from a pruned node, while finality moves on |
 | [streaming.md](streaming.md) | Sending a block while it is built: segment sizes, signatures, and applying writes speculatively |
 | [following.md](following.md) | When a node leaves the relay, why a restart was slow, and what each rule of the fetcher is worth |
+| [upkeep.md](upkeep.md) | A budget for upkeep that shrinks with the queue, tiny blocks from a thin publisher, and who imports at a crowded site |
 | [whose-queue.md](whose-queue.md) | Telling a node's own full link from somebody else's, history on long paths, and a budget for reports |
 | [datagram.md](datagram.md) | One datagram transport: who shares out a downlink, how links are measured, and how history stays fair |
 | [reordering.md](reordering.md) | Why real machines were slower than the simulator: reordered datagrams were taken for lost |

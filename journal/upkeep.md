@@ -1,75 +1,56 @@
-# Upkeep on thin uplinks
+# A budget for upkeep, and who imports at a crowded site
 
-**Decision.** Each chore of a node may take a twentieth of its link: dials, offers, statuses and spare stripes. Inbound slots follow the uplink downwards too.
-A node backs off from listeners that keep refusing it, and peers over TCP have some slots of their own.
+**Decision.** The share of the link that chores may take shrinks smoothly with the queue at the node's uplink or its site's link. It slows things and closes no connection.
+Behind a link that overflows, the widest uplink fetches the backlog and the rest wait. A thin publisher deals small segments whole.
 
-All figures are simulated, and each is from a single run. The worlds named here were therefore used for tuning.
+Figures are simulated unless marked, and from one run of seed 1 unless they say otherwise. These scenarios were used for tuning, and move by a factor of two between neighbouring builds.
 
 ## The problem
 
-Of the worlds from seed 9000, two broke promise 5 and 13 more had nodes that never went live. We printed, every ten seconds and for each kind of node, its peers, dials, estimates and bytes by kind of message.
-In worlds 9097 and 9186 three nodes in four are behind NAT, and most uplinks have 1.1 to 1.3 Mbit/s. The few listeners were full of upkeep, and dropped 100 to 500 packets a second.
-Upkeep grows when blocks are late, so that state kept itself going.
+We counted what was offered to the full link, by kind of packet, at `04fc5a52`. Repeats count, so the sums exceed the links. Rates are kbit/s.
 
-| Seen | The wrong assumption | Now |
+| Scenario, and its link | In all | The largest |
+|---|---:|---|
+| `thin/crowded-site` at 40 to 50 s, 8,800 inwards | 22,900 | blocks 7,400; tunnels 6,500; chunks 3,100; handshakes 1,500; probes of the MTU 670 |
+| `stalls/12-tiny-blocks` at 6 to 12 s, the publisher's 500 up | 2,200 | answers to handshakes 950; streams 440; chunks 390 |
+| `thin/narrowing` at 50 to 60 s, 310 up, the mean of six nodes | 350 | acknowledgements 128; answers to handshakes 81, all from the three that listen; reports 36 |
+
+So [our earlier guess](one-relay.md#what-is-left) about the site was wrong: upkeep is not the largest part. Every flow keeps 128 kbit/s however much it loses, a hundred nodes fetched the same blocks,
+and a block spread inside the site sooner than it crossed the link. The link was full, and brought less than one copy.
+
+## The rules
+
+| Rule | Where | What it gained |
 |---|---|---|
-| A handshake cost a listener 10 KB, mostly QUIC's probes of the MTU † | That the connection's packet size matters. The bulk is in datagrams, which find their own | No probes: 2.9 KB for a listener, and 5.3 for a dialler in place of 10.6 |
-| A publisher on 1 Mbit/s kept 124 peers, and had no room for its roots † | That any node can afford 96 inbound peers | One for each 6 KB a second, and at least 12. A publisher counts an eighth of its uplink. Offers take at most a twentieth |
-| Nodes had no peer for a minute | That a bootstrap answers. A starved node came as a feeler, and a full bootstrap refuses those before it names any address | A node that is alone comes as a visitor, and tries every 15 s, not 30 |
-| Bootstraps sent 200 to 300 kbit/s of addresses | That a node with few peers lacks addresses. It lacked listeners with room | With a book that could fill the slots, the wait doubles. They fell to under 100 |
-| A starved node dialled each listener again after 2 to 4 s | That only a failure is a reason to wait | Each answer doubles the wait, up to 16 s, or a minute for a node with three suppliers |
-| Nodes behind NAT had about five peers, and used under half of their uplinks | That a punch can share the budget of dials. The search for peers took every token, and an introduction cannot wait | Punches have a budget of their own. **This seems the largest gain**: with it and the two changes for TCP below, 9186 went from 82 nodes not live at the end to 21 |
-| A node with one peer made a dial in ten seconds | That a limit can fall freely. The first burst of 64 was being repaid at one a second | The debt is forgiven |
-| Listeners sent 330 kbit/s of headers and 100 of statuses | That headers are small beside blocks. These blocks have 6 KB, five times a second | Two thin peers are asked for headers, not six, and statuses slow down. 130 and 45 kbit/s |
-| Nodes took 48 stripes from parents that could not send 35 | That chunks straggle only by chance | Spare stripes take at most a twentieth of the link |
-| In 9140 a node without UDP, on 1 Mbit/s, believed in 25 and kept 80 peers | That a full uplink shows. TCP repeats what is dropped, and the node sent too few chunks to see a queue | Its upkeep is sized for 1.5 Mbit/s, or twice what it has delivered in a second. It keeps about 40 |
-| In 9037 nodes behind NAT and without UDP had five peers, each good for under 1 Mbit/s over lossy TCP | That all callers are alike. The others can punch holes | A third as many slots again for peers over TCP. The fewest that such a node had rose to 15 |
-| Nodes of 9186 stayed in the relay because all their peers were behind | That the stream is the cheaper way. Its chunks take over three times the size of these blocks | Not if it takes twice their size and half of the uplink. In two takes 33 nodes were not live at the end, in place of 84 and 97 |
+| Crowding is what the luckiest peer that is sent pieces meets, with losses counted as a queue, and at most the least round trip. Upkeep is divided by 1 + crowding / 50 ms | `datagram/crowding.go`, `machine.Link.Room` | With the next, the publisher of `12` answers 30 kbit/s of handshakes after 10 s, in place of 950 |
+| A crowded uplink turns handshakes away | `p2p/gate.go` | Without it no block of `12` was applied in 30 s, in an early build |
+| A supplied node waits a minute before it dials a listener again; few requests for addresses on a thin link; no ping before the relay's heartbeat is due | `peerset` | In `narrowing`, answers to handshakes fell from 35 kbit/s a node to none, and the worst lag from 17 s to 8.4. Slower reports under crowding took that to 5.4 |
+| Once a node has eight peers it dials twice a second, and twice as fast every 8 s | `peerset/dialer.go` | A fixed two a second took `crowded-site` from 170 blocks behind at 70 s to 4, in one early run |
+| Only the first probe of the MTU is padded | `datagram/route.go` | Probes fell from 3% of the site's load to under 2% |
+| A thin publisher sends a small segment whole to two roots and one random peer, and the header to three | `relay/small.go` | `12`, with the uplink narrowed after the start, takes 310 kbit/s and stays at the tip. Chunks took 1,200 |
+| Behind a link that overflows, the toll on blocks is multiplied by the node's rank by uplink | `relay/toll.go` | See below |
+| A path that has lost much is not clear for a minute, and one that only looked clear puts the untried ones in doubt | `fetch/toll.go` | Without it, blocks took 11 Mbit/s at 40 s, and with it 3 |
 
-† These figures are from the messages of `852b4b6` and `8dc588c`, and were not measured again.
-
-## What it gave
-
-Each cell has p99 in ms, and the nodes that were not live at the end. Other work on the relay and the download landed between the columns, so not every difference is from this.
-
-| World | At `87208ef`, not live | With the two changes marked † | At `df930d4` |
-|---|---|---|---|
-| 9097 | 268, **promise broken** | 3,704; 15, **promise broken** | 2,816; none |
-| 9186 | 86, **promise broken** | ∞; 116, **promise broken** | ∞; 34, all of which had been live |
-| 9078 | 335 | not run | 375; none |
-| 9123 | 237 | 263; none | 241; none |
-| 9128 | 372 | 746; none | 825; none |
-| 9159 | 88 | 19,258; none | 16,655; none |
-| 9171 | 260 | not run | ∞; 266 |
-| 9037 | none | 426; 1 | 352; none |
-| 9140 | 2 | 4,606; 1 | 5,464; none |
-| 9041 | 5 | 3,968; 2 | 5,072; 3 |
-| 9004 | 1 | 5,704; 1 | 15,520; 4 |
-| 9079 | 2 | 4,907; 3 | 5,094; 1 |
-| 9122 | 1 | 3,327; none | 2,011; none |
-| 9075 | 4 | 562; none | 521; none |
-| 9141 | 1 | 599; none | 645; none |
-
-It costs nothing that we could find elsewhere. On 20 light worlds that had not failed, p99 changed by between −7% and +4% from `1f214d2` to `059d52b`, and 18 were close in place of 17.
-On 300 nodes and 30 blocks, `tip-4000`, `tip-home`, `sybil-nat`, `sybil-restart` and `betrayal-in-reorg` kept within their limits. `one-honest-peer` took 269 s of its 313.
-
-## What an attacker gains
-
-- The slots for TCP go to whoever comes first, and are never evicted. An attacker that takes them all leaves the node as it was without them.
-- Peers that deliver a little can lengthen the wait before an honest listener is dialled *again* to a minute. First dials, and addresses that failed, are not slowed.
-- A node without UDP that has sent little searches at 1.5 dials a second once its first burst is spent, so it leaves an eclipse more slowly. No scenario measures that.
-
-## Cross traffic that takes a whole uplink
-
-In worlds 9122 and 9075 an uplink steps down while cross traffic that was drawn for its former rate goes on, which leaves it a twentieth.
-The rules of feasibility bound each downlink, but only the sum of the uplinks, so these worlds count. The generator was left as it is.
+**Idle paths look clear.** Small packets slip through a full queue, and a queue that never drains passes for part of the path. So a node that waited its turn soon saw no queue,
+and each of its far peers soon passed for one that need pay no toll. Ranks did nothing until both were closed.
 
 ## What failed
 
-- **Counting peers over TCP as further capacity**, without keeping them from eviction. Each caller over UDP then displaced them, and 9037 still left a node behind.
-- **Waiting longer before a pull** in world 9171, cut to 100 nodes, where queues hold 870 ms and 38% of the chunks that arrive are surplus. With limits about three times as long it was still 37%.
+These were switches in a scratch build, on a copy of `crowded-site` with half of its nodes, link and rate of blocks, unless another is named.
 
-## Wrong guesses
+- **Dropping far peers that lose much**, three in ten a second. The site stayed 60 to 75 blocks behind, since new dials took their places. It would also let liars thin out a node's peers.
+- **Longer tolls alone**, or restarting the wait whenever a neighbour supplies a block. Requests went round them, by paths that looked clear.
+- **Half a dial a second** reached the tip after 90 s, but left nodes with six peers for the first 15.
+- **Ranks on pulls too.** `10-site-outbound`, where the rest of the network passes for a site, went from 1.7 to 3.8 s at p99 on three seeds to 3.0 s, 12.8 and never.
+- **Trusting a peer that claims to be behind a full link to be on the same side.** Nodes outside claim that too, once most of their peers are inside.
+- **Calling a path lossy from 15%.** One mishap on a new connection reads as that much, and kept a node from its only honest peer.
+- **Crowding by the luckiest third of all peers.** Liars that had dialled a sequencer feigned it, and the network halted for a minute. And idle peers, which see no loss, hid it in `12`.
+- **Ranks on new imports of stripes.** `crowded-site` stayed 50 to 70 blocks behind for good: a new parent also sends the segments that were missed, and that is how most of a backlog crosses.
+- **Slowing the uplink's pace under crowding.** In `12` it held back the blocks, and left the handshakes their room.
+- **Putting one peer's chunks in one datagram** was not built. It would save 60 bytes of a chunk's 370.
 
-- **That handshakes broke the promise.** Making them cheap, and keeping fewer peers, started the worlds with thin publishers. The nodes that stood still in 9097 had never been given an address.
-- **That backing off would be enough.** It changed little until punches had their own budget.
+## On real sockets
+
+`lab/bottleneck --upload`, one run each on a busy machine. An uplink of 50 Mbit/s, then 8, then 50, showed under 1 ms of crowding at the end of each 10 s.
+One of 2 Mbit/s with 600 ms of queue, beside four Reno flows, showed 184 ms. Turning handshakes away was tested only at the gate and in the simulator.
+

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"github.com/tessel-network/tessel/internal/machine"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -10,8 +11,8 @@ import (
 )
 
 // newProver gets the stages their proof of freshness.
-func (c *Core) newProver(maxHeadAge time.Duration) *freshness.Prover {
-	return freshness.New(c.Env, c.Peers, freshness.Config{
+func (c *Core) newProver(env machine.Env, maxHeadAge time.Duration) *freshness.Prover {
+	return freshness.New(env, c.Peers, freshness.Config{
 		Genesis:    c.Genesis,
 		MaxAge:     cmp.Or(maxHeadAge, time.Minute),
 		Certified:  func() chain.Ref { return c.Stages.Status().Certified },

@@ -45,3 +45,11 @@ func (r *Relay) Strained() bool {
 	delayed := now.Sub(time.UnixMilli(int64(r.tip().TimeMs))) > keepFor
 	return !kept && !delayed
 }
+
+// SiteQueue is the congestion at a link that the node shares with its nearest peers, or zero.
+func (r *Relay) SiteQueue() time.Duration {
+	if r.mesh.siteOverflows() {
+		return r.mesh.site.delay - crowdedDelay
+	}
+	return max(r.mesh.site.queue-crowdedDelay, 0)
+}

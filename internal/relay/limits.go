@@ -82,6 +82,13 @@ const (
 const (
 	// A node takes them whole once their chunks would take wholeShare of an uplink like its own.
 	wholeShare = 0.15
+	// A publisher deals them whole, to wholeRoots peers, once they are smallChainShare of
+	// the chain and the roots' chunks would take dealtWholeShare of its uplink.
+	wholeRoots      = 2
+	smallChainShare = 0.75
+	dealtWholeShare = 0.5
+	// It does so for thinMemory, since so few bytes say little of an uplink, and its estimate wanders upwards.
+	thinMemory = 10 * time.Minute
 	// A child may have turnsPerStripe for each stripe that it has been granted.
 	turnsPerStripe = 4
 )
@@ -136,6 +143,7 @@ const (
 	// Losing everything beyond chanceLoss counts as a queue of lossToll.
 	lossToll   = time.Second
 	chanceLoss = 0.1
+	heavyLoss  = 3 * chanceLoss
 	// The link is judged by at least leastWitnesses far peers against the leastNear nearest.
 	leastWitnesses = 2
 	leastNear      = 3
@@ -147,8 +155,13 @@ const (
 	// A node and its mates, counted up to maxMates, then begin about importsPerPlan between them.
 	importsPerPlan = 1.5
 	maxMates       = 40
+	// Waits are multiplied by the number of mates with wider uplinks, from firstRank up to lastRank.
+	firstRank = 0.01
+	lastRank  = 8
 	// An importer gives way to another's child in mergeChance of its plans.
 	mergeChance = 0.2
+	// The upkeep that queues at thin uplinks adds up to mateRoundTrip.
+	mateRoundTrip = 30 * time.Millisecond
 	// Round trips within a site differ by a quarter, plus roundTripNoise.
 	roundTripNoise = 2 * time.Millisecond
 )
@@ -277,6 +290,8 @@ const (
 	publisherSpareShare = 1.0 / 8
 	// It announces a header to as many peers as its uplink serves in announceTime.
 	announceTime = 2 * time.Millisecond
+	// That is at least headerSuppliers, or down to half as many if they would take over announceShare of it.
+	announceShare = 0.1
 	// With fewer than leastChosenRoots outbound peers, inbound ones are roots too.
 	leastChosenRoots = 8
 	// A root is expected to pass a stripe to rootFanOut children, on an uplink that is

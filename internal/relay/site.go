@@ -26,6 +26,8 @@ type site struct {
 	watchedAt time.Time
 
 	mates  int  // peers that claim to be behind a full link
+	wider  int  // those that claim a wider uplink than the node has, and so should import before it
+	losing bool // some far peer has lately lost much, or the node could not tell
 	agreed bool // most near peers do, and some far ones do not
 }
 
@@ -37,14 +39,38 @@ func (s *site) farness(p *peer) float64 {
 
 func (s *site) isFar(p *peer) bool { return s.farness(p) == 1 }
 
+// isMate reports that a peer is on the node's side of the link, by its word. A thin uplink can make it seem far.
+func (s *site) isMate(p *peer) bool {
+	return s.agreed && p.parent.shares() && p.RTT < s.nearest+mateRoundTrip && p.Loss < chanceLoss
+}
+
 func (s *site) crowded() bool { return s.delay > crowdedDelay }
 
 // full reports that the link has no room for more than the site must import.
 func (s *site) full() bool { return s.delay > fullDelay && (s.agreed || s.queue > crowdedDelay) }
 
+// siteOverflows reports that the node is late behind a link that has lately lost much, as its near peers bear out. Idle paths
+// look clear, so a node that waits its turn soon sees no queue, however full the rest of its site keeps the link.
+func (m *mesh) siteOverflows() bool {
+	return m.site.agreed && m.site.full() && m.site.losing && m.isLate()
+}
+
+func (m *mesh) lostHeavily(p *peer) bool { return m.env.Now().Sub(p.lossyAt) < siteHalfLife }
+
+func (m *mesh) isLate() bool { return m.missed || m.repair.oldestLate() != nil }
+
 func (m *mesh) watchSite() {
 	s, now := &m.site, m.env.Now()
 	s.countMates(m.peers)
+	for _, p := range m.peers {
+		if p.Loss > heavyLoss {
+			p.lossyAt = now
+		}
+	}
+	// A node without UDP sees no loss, and few delays.
+	blind := !slices.ContainsFunc(m.peers, func(p *peer) bool { return !p.TCP })
+	s.losing = blind || slices.ContainsFunc(m.peers, func(p *peer) bool { return s.isFar(p) && m.lostHeavily(p) })
+	s.countWider(m.peers, m.env.Link().SureUp(), blind)
 	fade := func(d, halfLife time.Duration) time.Duration {
 		return scale(d, math.Exp2(-now.Sub(s.watchedAt).Seconds()/halfLife.Seconds()))
 	}
@@ -55,9 +81,7 @@ func (m *mesh) watchSite() {
 		halfLife = queueHalfLife
 	}
 	seen := m.farCongestion()
-	// A node without UDP sees no loss, and few delays.
-	blind := !slices.ContainsFunc(m.peers, func(p *peer) bool { return !p.TCP })
-	if blind && s.agreed && (m.missed || m.repair.oldestLate() != nil) {
+	if blind && s.agreed && m.isLate() {
 		seen = max(seen, hearsayDelay)
 	}
 	s.queue = max(fade(s.queue, queueHalfLife), min(seen, maxSiteDelay))
@@ -87,6 +111,16 @@ func (s *site) countMates(peers []*peer) {
 	s.mates, s.agreed = min(s.mates, maxMates), majority > 0 && outside >= leastWitnesses
 }
 
+// countWider ranks the node among its mates. One without UDP comes last, since its streams would not yield at the link.
+func (s *site) countWider(peers []*peer, up float64, blind bool) {
+	s.wider = 0
+	for _, p := range peers {
+		if s.isMate(p) && (blind || (!p.TCP && p.parent.uplink() > up)) {
+			s.wider++
+		}
+	}
+}
+
 // farCongestion is the congestion that far peers meet, and the nearest do not.
 func (m *mesh) farCongestion() time.Duration {
 	now := m.env.Now()
@@ -98,6 +132,9 @@ func (m *mesh) farCongestion() time.Duration {
 		return 0
 	}
 	near, far := heard[:split], heard[split:]
+	if others := slices.DeleteFunc(slices.Clone(far), m.site.isMate); len(others) >= leastWitnesses {
+		far = others
+	}
 	seen := m.congestionOf(far, 0.25) - 2*m.congestionOf(near, 0.7)
 	// Near peers on thin uplinks can seem far, and outvote the others. But only those outside are on time.
 	outside := m.onTime(far)

@@ -91,3 +91,57 @@ func (u *uplink) pushWhole(p *peer, pt *part) {
 	pt.served.add(p, segment.All)
 	u.push(p, &wire.Chunk{Chunk: pt.whole.Whole()}, priority(tier, pt, 0))
 }
+
+// reviewWholes decides whether the publisher deals small segments whole, which it does
+// if they are nearly all of the chain and their chunks would crowd its uplink.
+func (pb *publisher) reviewWholes() {
+	rate := pb.traffic.small.rate(pb.env.Now(), ratePeriod)
+	if leastRoots*rate > dealtWholeShare*pb.env.Link().Up {
+		pb.thinAt = pb.env.Now()
+	}
+	pb.wholes = rate > smallChainShare*pb.traffic.rate() && pb.env.Now().Sub(pb.thinAt) < thinMemory
+}
+
+// hasPlaceFor reports whether a peer may be a root. Each costs a whole segment, so there are then only wholeRoots.
+func (pb *publisher) hasPlaceFor(p *peer) bool {
+	if !pb.wholes || p.child.dealt != 0 {
+		return true
+	}
+	roots := 0
+	for _, other := range pb.peers {
+		if other.child.dealt != 0 {
+			roots++
+		}
+	}
+	return roots < wholeRoots
+}
+
+// dealsWhole reports that a root gets a segment in one message, which is less than its chunks.
+func (pb *publisher) dealsWhole(root *peer, pt *part) bool {
+	m := pt.manifest
+	return pb.wholes && m.IsSmall() && m.Bytes() < root.child.dealt.Len()*m.ChunkBytes()
+}
+
+// pushWhole sends a segment to the roots that are dealt it whole. So few may all be hostile,
+// so one more copy goes to a peer that is drawn anew each time.
+func (pb *publisher) pushWhole(pt *part, s *segment.Segment) {
+	if !pb.wholes || !s.IsSmall() {
+		return
+	}
+	var to, others []*peer
+	for _, p := range pb.peers {
+		if pb.dealsWhole(p, pt) {
+			to = append(to, p)
+		} else if p.Outbound && canBeRoot(p) {
+			others = append(others, p)
+		}
+	}
+	// Defence: the few roots of a thin publisher cannot keep a small segment from the network.
+	if len(others) > 0 {
+		to = append(to, others[pb.env.Rand().IntN(len(others))])
+	}
+	for i, p := range to {
+		pt.served.add(p, segment.All)
+		pb.host.push(p, &wire.Chunk{Chunk: s.Whole()}, priority(0, pt, i))
+	}
+}

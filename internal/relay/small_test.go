@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tessel-network/tessel/segment"
@@ -59,5 +60,37 @@ func TestANodeThatTakesSegmentsWholeCanMoveItsOnlyStripe(t *testing.T) {
 	offerOne(n.suppliers(1, 900*ms)[0])
 	if next := offerOne(n.suppliers(1, 0)[0]); !next.subscription.Whole {
 		t.Errorf("the better parent was last asked for %+v", next.subscription)
+	}
+}
+
+func TestAThinPublisherSendsASmallBlockInThreeMessagesAndToEveryPeerInTime(t *testing.T) {
+	const blocks = 100
+	w := newWorld(t)
+	n := w.newNode()
+	n.link.Up = 500e3 / 8
+	var peers []*puppet
+	for range 12 {
+		p := n.chosen()
+		p.offerAll(50 * ms)
+		peers = append(peers, p)
+	}
+	for range 2 {
+		forget(peers...)
+		for range blocks {
+			n.publish(w.sign(1900))
+			w.run(250 * ms)
+		}
+	}
+	chunks := heardOf[*wire.Chunk](peers...)
+	if len(chunks) != 3*blocks || slices.ContainsFunc(chunks, func(m *wire.Chunk) bool { return !m.Chunk.IsWhole() }) {
+		t.Errorf("it sent %d messages for %d blocks", len(chunks), blocks)
+	}
+	if headers := len(heardOf[*wire.Announce](peers...)); headers != 3*blocks {
+		t.Errorf("it announced them %d times", headers)
+	}
+	for i, p := range peers {
+		if len(heardOf[*wire.Chunk](p)) == 0 {
+			t.Errorf("peer %d got none", i)
+		}
 	}
 }

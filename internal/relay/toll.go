@@ -40,6 +40,21 @@ func (s *site) waitFor(delay time.Duration) time.Duration {
 	return min(sitePenalty*max(delay-crowdedDelay, 0), time.Duration(s.mates)*tickEvery)
 }
 
+// blockToll is the mean wait before a few KB of a block are fetched from a peer.
+//
+// Blocks spread within a site sooner than they cross a link that overflows, so with equal waits all would keep
+// fetching the same one. There the widest uplink waits least, since it also passes the block on soonest.
+func (m *mesh) blockToll(p *peer) time.Duration {
+	s := &m.site
+	switch overflows := m.siteOverflows(); {
+	case overflows && (s.isFar(p) || m.lostHeavily(p)):
+		return scale(s.waitFor(s.delay), min(max(float64(s.wider), firstRank), lastRank))
+	case s.isFar(p):
+		return s.waitFor(s.queue)
+	}
+	return 0
+}
+
 // pullToll is the mean wait before a pull from a peer.
 func (m *mesh) pullToll(p *peer) time.Duration {
 	return 2*m.pathToll(p) + scale(m.site.waitFor(m.site.delay), m.site.farness(p))

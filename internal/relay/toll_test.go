@@ -49,3 +49,23 @@ func TestOnlyPeersBeyondAFullLinkPayAToll(t *testing.T) {
 		t.Errorf("half of the far peers feign a queue, and the others pay %v", n.Toll(far[0].peer))
 	}
 }
+
+func TestBehindALinkThatOverflowsTheWidestUplinkWaitsLeast(t *testing.T) {
+	var tolls []time.Duration
+	for wider := range 3 {
+		n, far, near := behindAFullLink(t, 64)
+		for _, p := range far {
+			p.peer.Loss = 0.5
+		}
+		for _, p := range near[:wider] {
+			p.offer.UploadKbps *= 2
+		}
+		n.settle(slices.Concat(far, near)...)
+		near[0].announce(n.w.sign(40_000)) // which does not come
+		n.w.run(3 * time.Second)
+		tolls = append(tolls, n.Toll(far[0].peer))
+	}
+	if tolls[0] == 0 || tolls[0] > 100*ms || tolls[1] < time.Second || tolls[2] < 2*time.Second {
+		t.Errorf("with no, one and two wider neighbours it pays %v", tolls)
+	}
+}

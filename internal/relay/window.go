@@ -403,6 +403,7 @@ func (w *window) publish(s *segment.Segment) {
 	pt.completeAt = w.env.Now()
 	w.repair.stop(pt)
 	w.uplink.publisher.publish(s.Manifest)
+	w.uplink.publisher.pushWhole(pt, s)
 	w.holdWhole(pt, s)
 }
 

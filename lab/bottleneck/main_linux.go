@@ -221,6 +221,9 @@ func measure(o options, l *link, hub *host, parents []end) {
 		estimate = link.Up
 	}
 	fmt.Printf("%d Mbit/s, taken for %.1f; %d packets dropped", l.mbit.Load(), estimate*8/1e6, l.dropped.Load())
+	if link.Crowding > 0 {
+		fmt.Printf("; crowded by %d ms", link.Crowding.Milliseconds())
+	}
 	if len(took) > 0 {
 		fmt.Printf("; blocks %v ms, p50 %d", took, slices.Sorted(slices.Values(took))[len(took)/2])
 	}

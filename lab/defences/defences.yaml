@@ -643,6 +643,24 @@
 - name: Peers that dialled a node cannot by themselves lower its estimates
   always: 'w.chosen.Len() >= int(float64(b.ChosenVoters)*witnessShare)'
   test: TestPeersThatDialledANodeCannotLowerItsUplink
+- name: Peers that dialled a node cannot by themselves shrink its upkeep
+  never: 'len(dialled) > 0'
+  test: TestPeersThatDialledANodeCannotShrinkItsUpkeep
+- name: One peer whose pieces come promptly shows that the uplink is not crowded
+  old: 'now-s.activeAt < 2*activeFor'
+  new: 'p.loss > 0'
+  test: TestOnePeerWhosePiecesComePromptlyKeepsTheUpkeepWhole
+- name: The uplink's queue is no longer than any peer's round trip
+  old: 'l.peer.RTT+p.queue'
+  new: 'never'
+  test: TestOneIdlePeerWithAShortRoundTripKeepsTheUpkeepWhole
+- name: A node that has dialled few of its peers believes no queue that one of them does not meet
+  always: '!b.Vouched'
+  test: TestBugLiarsThatFeignAQueueDoNotHaltTheSequencersUplink
+- name: Peers that feign a full link slow a starved node's search only for a while
+  old: 'dl.tip.staleFor(now).Seconds()/crowdingPatience.Seconds()'
+  new: '0'
+  test: TestAFullLinkSlowsTheSearchOnlyForAWhileAndTakesNoPeer
 - name: History that nobody asked for says nothing of the downlink
   always: '!l.peer.Unasked'
   test: TestHistoryThatNobodyAskedForSaysNothingOfTheDownlink
@@ -1150,6 +1168,9 @@
 - name: Roots do not pass to the few peers that claim to follow
   never: 'chosen >= leastChosenRoots'
   test: TestThePeersThatStillFollowDoNotInheritEveryRoot
+- name: The few roots of a thin publisher cannot keep a small segment from the network
+  never: 'len(others) > 0'
+  test: TestAThinPublisherSendsASmallBlockInThreeMessagesAndToEveryPeerInTime
 - name: A wild offer is not passed on before it has been measured
   old: 'return min(max(m.claimed(r)+m.correction(r.parent), m.firstArrival())'
   new: 'return min(m.claimed(r)+m.correction(r.parent)'
@@ -1188,8 +1209,8 @@
   new: '0 *'
   test: TestSlowRefusalsDoNotKeepANodeFromAClumpOfBlocks
 - name: A short queue on an honest peer's path does not pass for the long one that liars feign
-  old: 'toll/tollPerQueue'
-  new: '0'
+  old: 'min(toll, longToll)'
+  new: '0*toll'
   test: TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWhosePathQueues
 - name: A block that is withheld or dripped keeps a node out of the relay ever more seldom
   old: 'chokeTime+l.patience'

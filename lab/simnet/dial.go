@@ -24,6 +24,7 @@ const (
 
 var (
 	errTimeout   = errors.New("no answer")
+	errRefused   = errors.New("too many handshakes")
 	errWrongPeer = errors.New("another node has that address")
 )
 
@@ -122,6 +123,10 @@ func (p *process) answer(dialler *conn) bool {
 	}
 	c := p.newConn(from.host, machine.Peer{ID: from.id, Remote: remote, TCP: dialler.peer.TCP, Punched: punched})
 	c.far = dialler
+	if limit := p.transport.HandshakeLimit(p.host.now); limit.Rate > 0 && !p.handshakes.Take(p.host.now, limit) {
+		c.signal(refusal)
+		return true
+	}
 	c.signal(welcome)
 	return true
 }

@@ -2,6 +2,7 @@ package simnet
 
 import (
 	"fmt"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"math/bits"
 	"math/rand/v2"
 	"net/netip"
@@ -36,6 +37,7 @@ type process struct {
 
 	transport  *datagram.Node
 	deliveries []datagram.Delivery
+	handshakes tokenbucket.Bucket // that it has answered
 
 	queues  [machine.Queues]jobQueue
 	working []*job // jobs in progress, in all queues

@@ -18,6 +18,7 @@ const (
 	hello // the three steps of a handshake
 	welcome
 	finished
+	refusal     // of a hello
 	goodbye     // a close, or the reset with which a node answers a stranger's packet
 	dialRequest // the two messages of AutoNAT
 	dialResponse
@@ -25,7 +26,7 @@ const (
 
 // signalBytes are the sizes of the trains that carry no stream. The last two of a
 // handshake stand also for opening the streams. A test in package p2p holds a node to them.
-var signalBytes = [...]int64{hello: 2600, welcome: 2900, finished: 2700, goodbye: 70, dialRequest: 250, dialResponse: 200}
+var signalBytes = [...]int64{hello: 2600, welcome: 2900, finished: 2700, refusal: 100, goodbye: 70, dialRequest: 250, dialResponse: 200}
 
 // train is a run of packets on their way. A train of data turns round at its
 // destination, and comes back as the acks for it.
@@ -234,6 +235,9 @@ func (t *train) land(h *Host) {
 		c.acknowledged(t)
 	case t.kind == welcome:
 		c.welcomed(t.from)
+		h.settle()
+	case t.kind == refusal:
+		c.fail(errRefused)
 		h.settle()
 	case t.kind == dialRequest:
 		c.dialBack(t.dialBack)

@@ -130,6 +130,8 @@ type vote struct {
 type Bottleneck struct {
 	// ChosenVoters is how many of the voters this node dialled. The owner keeps it up to date.
 	ChosenVoters int
+	// Vouched says that some peer's runs have lately met no queue. The owner keeps it up to date.
+	Vouched bool
 	// Uplink says that the link is the way out. The owner sets it before the first sample.
 	Uplink bool
 
@@ -196,6 +198,13 @@ func (w *Witnesses) Add(peer uint32, chosen bool) {
 func (b *Bottleneck) Trusts(w Witnesses) bool {
 	// Defence: peers that dialled a node cannot by themselves lower its estimates.
 	return w.chosen.Len() >= int(float64(b.ChosenVoters)*witnessShare)
+}
+
+// TrustsDelays is Trusts for those that report a queue. With next to no chosen voters any witnesses
+// would do, so then nobody must contradict them. One that hides a real queue cannot hide its overflow.
+func (b *Bottleneck) TrustsDelays(w Witnesses) bool {
+	// Defence: a node that has dialled few of its peers believes no queue that one of them does not meet.
+	return b.Trusts(w) && (b.ChosenVoters >= Quorum || !b.Vouched)
 }
 
 type round struct {
@@ -440,7 +449,7 @@ func (b *Bottleneck) watchGrowth(voters int) {
 			return
 		}
 		// The end of a burst may be left to a few peers, whose own paths are narrow.
-		if !b.witnesses.IsShare(voters) || !b.Trusts(b.witnesses) {
+		if !b.witnesses.IsShare(voters) || !b.TrustsDelays(b.witnesses) {
 			return
 		}
 		b.settle(b.damped(bytes / span.Seconds()))

@@ -69,7 +69,7 @@ func (u *uplink) lowerToDrained(now time.Duration, l *Link, queue time.Duration)
 		return
 	}
 	d.delayed.Add(l.id, l.peer.Outbound)
-	witnessed := d.delayed.Len() >= congestion.Quorum && u.Trusts(d.delayed)
+	witnessed := d.delayed.Len() >= congestion.Quorum && u.TrustsDelays(d.delayed)
 	if rate := d.rate(); witnessed && rate > 0 && u.Rate() > drainedSlack*rate {
 		d.loweredBy |= d.delayed.PeerSet
 		d.former, d.delayed = max(d.former, u.Rate()), congestion.Witnesses{}

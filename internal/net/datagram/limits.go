@@ -112,8 +112,6 @@ const (
 	// come, which is what a path does whose MTU has shrunk.
 	deadRun = 100
 
-	// Small datagrams are tried only after largeProbes, so that chance seldom decides.
-	largeProbes = 3
 	// The wait between probes doubles from firstProbeGap to maxProbeGap.
 	firstProbeGap = 250 * time.Millisecond
 	maxProbeGap   = 5 * time.Minute

@@ -13,6 +13,8 @@ type route struct {
 	// suspect says that the direct way has long been silent, and the tunnel has been polled.
 	// If that is silent too, the fault is the peer's or an access link's, and no route helps.
 	suspect bool
+	// lostSmall says that the path has carried reports and no pieces, so that a probe must be as long as those.
+	lostSmall bool
 
 	probe      uint64 // the latest poll that has tried it
 	probeBytes int
@@ -32,32 +34,50 @@ func (r *route) direct() bool { return r.datagram != 0 }
 func (r *route) size() int { return max(r.datagram, smallDatagram) }
 
 // probe tries the direct way, ever more rarely. It sets no timer, so an idle link is silent.
+//
+// If a large probe fails, or the uplink is crowded, the next are not padded, since QUIC has shown that the path carries
+// small datagrams. Those cost next to nothing, and get through a full queue, where a tunnel would only add
+// its stream's repeats. Large ones are then tried again when there is a use for them.
 func (l *Link) probe(now time.Duration) {
 	r := &l.route
-	if !r.udp || r.direct() || now < r.probeAt {
+	if !r.udp || now < r.probeAt || r.datagram == largeDatagram || (r.direct() && !l.out.hasLarge()) {
 		return
+	}
+	r.probeBytes = smallDatagram
+	if r.direct() || (r.probes == 0 && l.node.crowding.queue == 0) {
+		r.probeBytes = largeDatagram
+	}
+	poll := Run{Class: Signal, Poll: true}
+	if r.probeBytes == largeDatagram || r.lostSmall {
+		poll.Padding = r.probeBytes - signalOverhead
 	}
 	r.probeAt = now + 2*l.peer.RTT + min(firstProbeGap<<min(r.probes, 16), maxProbeGap)
 	r.probes++
-	r.probeBytes = largeDatagram
-	if r.probes%(largeProbes+1) == 0 {
-		r.probeBytes = smallDatagram
+	r.probe, _ = l.transmit(now, poll)
+}
+
+// hasLarge reports that the next message would take fewer datagrams if they were large.
+func (s *sender) hasLarge() bool {
+	if s.history != nil && s.history.bytes > fragmentBytes {
+		return true
 	}
-	r.probe, _ = l.transmit(now, Run{Class: Signal, Poll: true, Padding: r.probeBytes - signalOverhead})
+	return s.tip.len() > 0 && (*s.tip.front()).Count > cut(int((*s.tip.front()).Bytes), largeDatagram).Count
 }
 
 // confirm hears a report that came directly, and so proves the way back as well.
-func (r *route) confirm(a *acks) {
+func (r *route) confirm(now time.Duration, a *acks) {
 	r.suspect = false
 	if r.probe != 0 && a.arrived(r.probe, 1) != 0 {
-		r.datagram, r.probe, r.probes = r.probeBytes, 0, 0
+		r.datagram, r.probe, r.probes, r.probeAt = r.probeBytes, 0, 0, now
 	}
 }
 
 // fallBack gives up the direct way, and with it all that is under way.
 func (l *Link) fallBack(now time.Duration) {
 	l.node.counted.Fallbacks++
+	lostSmall := l.out.lostInARow >= deadRun && l.route.datagram == smallDatagram
 	l.route = newRoute(now, true)
+	l.route.lostSmall = lostSmall
 	l.out.lostInARow, l.out.path = 0, congestion.Path{}
 	for l.out.flights.len() > 0 {
 		l.land(l.out.flights.pop(), 0)

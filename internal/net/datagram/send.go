@@ -52,6 +52,7 @@ type sender struct {
 	queue        time.Duration // on the path, as last reported, up to a second
 	loss         float64       // the share of datagrams that have lately been lost, but for those that the peer blames on its downlink
 	claimed      time.Duration // the same without that bound
+	passage      passage
 	delayedSince time.Duration // every report has shown a queue; zero if the last did not
 	pollAt       time.Duration
 	polls        int // since the last report

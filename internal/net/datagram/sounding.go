@@ -1,6 +1,9 @@
 package datagram
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A node without UDP polls some peer every soundEvery. Its uplink is jammed for jamMemory once
@@ -14,6 +17,16 @@ const (
 type sounding struct {
 	nextAt, jammedUntil time.Duration
 	slow                int
+	delays              [4]time.Duration // of the latest answers
+	heardAt             time.Duration
+}
+
+// queue is the least delay of the latest answers, so one that is prompt outweighs all others.
+func (s *sounding) queue(now time.Duration) time.Duration {
+	if now-s.heardAt > crowdingMemory {
+		return 0
+	}
+	return max(slices.Min(s.delays[:])-usualQueue, 0)
 }
 
 // soundsFor reports whether the next report is to carry a poll.
@@ -33,7 +46,9 @@ func (l *Link) takeSounding(now time.Duration, reply *Run, reported uint64) {
 	l.out.sounded = flight{}
 	least, _ := l.in.base.Least()
 	back := reply.Sent.before(now, least) - least // the reply may have waited behind chunks
-	if now-poll.at-l.peer.RTT-back < leastJam {
+	copy(s.delays[1:], s.delays[:])
+	s.delays[0], s.heardAt = now-poll.at-l.peer.RTT-back, now
+	if s.delays[0] < leastJam {
 		s.slow = max(s.slow-1, 0)
 	} else if s.slow = min(s.slow+1, slowSoundings); s.slow == slowSoundings {
 		s.jammedUntil = now + jamMemory

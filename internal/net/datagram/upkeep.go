@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"github.com/tessel-network/tessel/internal/machine"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
@@ -18,6 +19,9 @@ const (
 	// One peer in pollersPart is reckoned to poll the node as a bystander, even if none sends it pieces.
 	pollersPart = 4
 
+	// Reports shrink with the rest of the upkeep, but only to leastReportRoom, since they also end the queue.
+	leastReportRoom = 0.25
+
 	pollBytes        = UDPBytes + signalOverhead
 	plainReportBytes = pollBytes + reportBytes
 )
@@ -26,7 +30,8 @@ const (
 // Peers are told of it, or they would only poll for the reports that are put off.
 func (n *Node) reportSpacing() time.Duration {
 	senders := max(len(n.down.parents)+n.down.answerers.count(), len(n.bystanders.links)/pollersPart)
-	return congestion.Time(float64(senders*plainReportBytes), reportShare*n.up.Rate()*(1-n.upDoubt()))
+	room := max(machine.Link{Crowding: n.crowding.queue}.Room(), leastReportRoom)
+	return congestion.Time(float64(senders*plainReportBytes), reportShare*room*n.up.Rate()*(1-n.upDoubt()))
 }
 
 // mayPoll reports whether some polls fit their share, and if so charges for them.

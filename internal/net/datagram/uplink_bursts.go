@@ -150,7 +150,7 @@ func (u *uplink) applyCeiling(now time.Duration) {
 	}
 	rate := max(c.rate, c.proved[0], c.proved[1])
 	switch {
-	case c.witnesses.Len() >= congestion.Quorum && u.Trusts(c.witnesses):
+	case c.witnesses.Len() >= congestion.Quorum && u.TrustsDelays(c.witnesses):
 		u.Lower(rate)
 	case u.active.voters() < congestion.Quorum:
 		u.Lower(max(rate, u.Rate()/maxDisproof))

@@ -20,9 +20,10 @@ import (
 // transport is what the connections' datagrams share. It belongs to the turn.
 type transport struct {
 	*datagram.Node
-	encoder datagram.Encoder
-	sealed  []byte
-	alarm   machine.Timer
+	encoder  datagram.Encoder
+	sealed   []byte
+	alarm    machine.Timer
+	crowding time.Duration // as the gate was last told. The policies ask for it at every tick.
 }
 
 func transportTime() time.Duration { return time.Since(clockZero) }
@@ -176,7 +177,12 @@ func (n *Network) Allot(p *machine.Peer, share float64) {
 
 // Link implements machine.Env.
 func (n *Network) Link() machine.Link {
-	link := n.transport.Measured(transportTime())
+	now := transportTime()
+	link := n.transport.Measured(now)
+	if link.Crowding != n.transport.crowding {
+		n.transport.crowding = link.Crowding
+		n.gate.setRoom(n.transport.HandshakeLimit(now))
+	}
 	link.BulkHeld, link.BulkLimit = n.memory.answerBytes()
 	return link
 }

@@ -60,6 +60,8 @@ type gate struct {
 	sources   map[netip.Prefix]*source
 	providers map[netip.Prefix]int // reserved places that each holds
 	sweptAt   time.Time
+	answered  tokenbucket.Bucket
+	room      tokenbucket.Limit // of the uplink, or zero; see datagram.Node.HandshakeLimit
 }
 
 type source struct {
@@ -80,11 +82,17 @@ func newGate() *gate {
 	}
 }
 
+func (g *gate) setRoom(room tokenbucket.Limit) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.room = room
+}
+
 // mustVerify reports whether a QUIC client has to prove its address first.
 func (g *gate) mustVerify(taken *places) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return taken.open >= openHandshakes || !g.unverified.Allow(1)
+	return taken.open >= openHandshakes || g.room.Rate > 0 || !g.unverified.Allow(1)
 }
 
 // enter admits a handshake, counting it in taken until leave is first called.
@@ -105,6 +113,9 @@ func (g *gate) enter(from netip.Addr, verified bool, taken *places) (leave func(
 		if s == nil {
 			return nil, false
 		}
+	}
+	if g.room.Rate > 0 && !g.answered.Allow(now, g.room) {
+		return nil, false
 	}
 	count := func(change int) {
 		s.handshakes += change

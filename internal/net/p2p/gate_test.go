@@ -13,6 +13,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 )
 
 // stall begins a handshake from an address, and returns once the victim has
@@ -181,6 +182,31 @@ func TestTheGateRemembersBoundedlyAndForgets(t *testing.T) {
 		call(0)
 		if most > maxSources || len(g.sources) != 1 {
 			t.Errorf("it knew %d sources, and a minute later %d", most, len(g.sources))
+		}
+	})
+}
+
+func TestACrowdedUplinkAnswersFewHandshakesAndNoneFromAnUnprovedAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, taken, next := newGate(), places{}, 0
+		answered := func() (count int) {
+			for range 100 {
+				next++
+				if leave, ok := g.enter(nthIPv4(next), true, &taken); ok {
+					leave()
+					count++
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+			return count
+		}
+		g.setRoom(tokenbucket.Limit{Rate: 1, Burst: 2})
+		if count := answered(); count < 10 || count > 12 || !g.mustVerify(&taken) {
+			t.Errorf("it answered %d in ten seconds; addresses must be proved: %v", count, g.mustVerify(&taken))
+		}
+		g.setRoom(tokenbucket.Limit{})
+		if count := answered(); count != 100 {
+			t.Errorf("with room again it answered %d", count)
 		}
 	})
 }

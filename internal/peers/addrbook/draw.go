@@ -31,8 +31,8 @@ type Query struct {
 	Now time.Time
 	// MaxRetryWait caps the wait before an address that failed is drawn again.
 	MaxRetryWait time.Duration
-	// MaxRevisitWait caps it for one that keeps answering.
-	MaxRevisitWait time.Duration
+	// MinRevisitWait and MaxRevisitWait bound it for one that has answered. The first does not follow a look.
+	MinRevisitWait, MaxRevisitWait time.Duration
 	// IgnoreLooks counts those waits from the last dial that was more than a look. See Book.Looked.
 	IgnoreLooks bool
 	// Accept rules out addresses, such as those already connected.
@@ -51,6 +51,9 @@ func (b *Book) Draw(q Query) (best wire.Address, ok bool) {
 			since = q.Now.Sub(time.Unix(int64(e.sought), 0))
 		}
 		wait := max(min(firstRetry<<e.failures, q.MaxRetryWait), min(firstRetry<<e.answers, q.MaxRevisitWait))
+		if e.answers > 0 && !e.looked {
+			wait = max(wait, q.MinRevisitWait)
+		}
 		if since >= 0 && since < wait {
 			return 0
 		}

@@ -12,6 +12,8 @@ import (
 const (
 	// askEvery keeps a full book fresh, for about 3 KB each time.
 	askEvery = time.Minute
+	// A node whose slots are not full asks oftener, but leaves seven eighths of its upkeep to dials.
+	askBytes = 8 * 3000
 	// launch is how long after its start a node shares addresses in turn.
 	launch = time.Minute
 )
@@ -39,7 +41,7 @@ func (d *discovery) tick(now time.Time) {
 	sources, wait := d.table.holders(wire.ForRandom), askEvery
 	if len(sources) < d.slots.random {
 		sources = d.table.peers
-		wait = min(max(now.Sub(d.started)/8, time.Second), askEvery)
+		wait = min(max(now.Sub(d.started)/8, time.Second, d.env.Link().UpkeepTime(askBytes)), askEvery)
 	}
 	if len(sources) > 0 {
 		d.ask(d.pick(sources))

@@ -66,7 +66,7 @@ func (r *randomSlots) fill(now time.Time) {
 }
 
 func (r *randomSlots) dialOne(now time.Time) bool {
-	d := &dial{purpose: wire.ForRandom, askForAddresses: r.known() < enoughAddresses}
+	d := &dial{purpose: wire.ForRandom, askForAddresses: r.wantsAddresses()}
 	// Defence: anchors are dialled first after a restart.
 	for len(r.anchors) > 0 {
 		d.to, r.anchors = r.anchors[0], r.anchors[1:]
@@ -92,6 +92,13 @@ func (r *randomSlots) dialOne(now time.Time) bool {
 		d.to, ok = r.dialer.drawForSlot(now, d.affine, anyAddress)
 	}
 	return ok && r.dialer.start(now, d)
+}
+
+// wantsAddresses reports whether the next dial asks for some, which makes it cost half as much again. Once the book
+// can fill the slots, that is done only as often as the link has room for dials at the full rate.
+func (r *randomSlots) wantsAddresses() bool {
+	room := r.env.Link().Upkeep() / (dialsPerSecond * dialBytes)
+	return r.known() < enoughAddresses && (room >= 1 || !r.table.canReplace() || r.env.Rand().Float64() < room)
 }
 
 // survey lists the network group of each slot that is taken, and counts the affine ones.

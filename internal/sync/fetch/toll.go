@@ -16,8 +16,17 @@ const (
 	clearLoss    = 0.3
 	clearQueue   = 20 * time.Millisecond
 	tollPerQueue = 24
-	// A download that has been late for tollPatience gives turns to peers beyond that link too.
-	tollPatience = time.Minute
+	// Beyond longToll the node is meant to leave the link to others, so both bounds shrink, down to chanceLoss and clearQueue.
+	longToll   = 3 * time.Second
+	chanceLoss = 0.1
+	// An idle path soon shows no loss, so one that has counts lossWeight times, for up to lossMemory.
+	lossWeight = 16
+	lossMemory = time.Minute
+	// One that looked clear and was not puts the others in doubt for doubtTolls times the toll, also up to lossMemory.
+	doubtTolls = 4
+	// A download that has been late for tollPatience, and patienceTolls times the toll, gives turns to peers beyond that link too.
+	tollPatience  = time.Minute
+	patienceTolls = 2
 )
 
 // toll spaces out the requests that cross a full link which the node shares; see Relay.Toll.
@@ -28,6 +37,8 @@ type toll struct {
 	since  time.Time // the wait began; zero while there is none
 	seenAt time.Time // when a block last had to wait
 	luck   float64
+	// doubtUntil is set when a path that looked clear is used, and is not. Until then only those count as clear that have lately delivered.
+	doubtUntil time.Time
 }
 
 // spares reports that a peer is not to be asked for a block yet.
@@ -53,7 +64,7 @@ func (r *round) payToll(q *request) {
 // sparesTurn reports that a peer beyond the link is passed over in a rota.
 func (r *round) sparesTurn(s *supplier, w work) bool {
 	// Defence: a full link keeps no peer from its turn for long.
-	return w == blockWork && r.tollOn(s) > 0 && r.now.Sub(r.rotas[w].lateSince) < tollPatience
+	return w == blockWork && r.tollOn(s) > 0 && r.now.Sub(r.rotas[w].lateSince) < tollPatience+patienceTolls*r.tollOn(s)
 }
 
 // clearance is for how long a path has been clear, less twice the time for which it has not, up to twice clearTime.
@@ -64,12 +75,16 @@ type clearance struct {
 }
 
 func (c *clearance) note(now time.Time, p *machine.Peer, toll time.Duration) {
-	passed := min(now.Sub(c.seenAt), time.Second)
+	passed, least := min(now.Sub(c.seenAt), time.Second), min(c.time, 0)
+	slack := min(float64(longToll)/float64(toll), 1)
+	switch {
+	case p.Loss > max(slack*clearLoss, chanceLoss):
+		passed, least = -lossWeight*passed, -lossMemory
 	// Defence: a short queue on an honest peer's path does not pass for the long one that liars feign.
-	if p.Loss > clearLoss || p.Queue > max(clearQueue, toll/tollPerQueue) || (p.TCP && p.Queue == 0) { // an idle stream is not timed
+	case p.Queue > max(clearQueue, time.Duration(slack*float64(min(toll, longToll)))/tollPerQueue), p.TCP && p.Queue == 0: // an idle stream is not timed
 		passed *= -2
 	}
-	c.time, c.seenAt = min(max(c.time+passed, 0), 2*clearTime), now
+	c.time, c.seenAt = min(max(c.time+passed, least), 2*clearTime), now
 }
 
 func (r *round) tollOn(s *supplier) time.Duration {
@@ -78,9 +93,15 @@ func (r *round) tollOn(s *supplier) time.Duration {
 		s.clearance = clearance{}
 		return 0
 	}
+	wasClear := s.clearance.time > clearTime
 	s.clearance.note(r.now, s.peer, each)
+	// Every idle path across a full link looks clear, and a site that tried them all would keep it full.
+	if wasClear && s.clearance.time <= clearTime && len(s.requests) > 0 {
+		r.toll.doubtUntil = r.now.Add(min(doubtTolls*each, lossMemory))
+	}
+	doubted := r.now.Before(r.toll.doubtUntil) && r.now.Sub(s.suppliedAt) >= lossMemory
 	// Defence: a peer with a clear path pays no toll, whatever others feign.
-	if s.clearance.time > clearTime {
+	if s.clearance.time > clearTime && !doubted {
 		return 0
 	}
 	return each

@@ -1,0 +1,114 @@
+package datagram
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// losing has a node push to six peers that it has dialled, and twelve that have dialled it. So many of each lose half.
+// The rest are sent only small messages, unless they are to vouch for the uplink.
+func losing(t *testing.T, dialled, others int, vouch bool) (w *world, node *Node, ends []*end) {
+	w = newWorld(t)
+	node = w.newNode()
+	for i := range 18 {
+		e, back := w.connect(node, w.newNode(), true)
+		e.peer.Outbound, e.peer.RTT = i < 6, 400*time.Millisecond
+		back.Allot(1)
+		ends = append(ends, e)
+	}
+	w.run(time.Second)
+	losers := slices.Concat(ends[:dialled], ends[6:6+others])
+	for _, e := range losers {
+		e.fate = func(r *Run) []time.Duration {
+			if r.Class == Tip && w.rand.IntN(2) == 0 {
+				return nil
+			}
+			return arrives
+		}
+	}
+	if vouch {
+		losers = ends
+	}
+	for _, e := range ends {
+		e.send(Control, 0, 30)
+	}
+	pushToAll(w, node, losers, 0, 10)
+	return w, node, ends
+}
+
+func pushToAll(w *world, node *Node, ends []*end, from, to uint64) {
+	for number := from; number < to; number++ {
+		for _, e := range ends {
+			e.send(Tip, number, chunkBytes)
+		}
+		w.run(crowdingEvery)
+		node.Measured(w.now)
+	}
+}
+
+func TestAnUplinkThatOverflowsShrinksTheUpkeepUntilItIsClear(t *testing.T) {
+	w, node, ends := losing(t, 6, 12, false)
+	if room, limit := node.Measured(w.now).Room(), node.HandshakeLimit(w.now); room > 0.3 || limit.Rate == 0 {
+		t.Errorf("it keeps %.2f of its upkeep, and answers %+v handshakes", room, limit)
+	}
+	for _, e := range ends {
+		e.fate = func(*Run) []time.Duration { return arrives }
+	}
+	pushToAll(w, node, ends, 10, 100)
+	if room, limit := node.Measured(w.now).Room(), node.HandshakeLimit(w.now); room != 1 || limit.Rate != 0 {
+		t.Errorf("afterwards it keeps %.2f of its upkeep, and answers %+v handshakes", room, limit)
+	}
+}
+
+func TestPeersThatDialledANodeCannotShrinkItsUpkeep(t *testing.T) {
+	w, node, _ := losing(t, 0, 12, false)
+	if crowding := node.Measured(w.now).Crowding; crowding != 0 {
+		t.Errorf("it takes its uplink for crowded by %v", crowding)
+	}
+}
+
+func TestOnePeerWhosePiecesComePromptlyKeepsTheUpkeepWhole(t *testing.T) {
+	w, node, ends := losing(t, 6, 11, true)
+	pushToAll(w, node, ends, 10, 70)
+	if crowding := node.Measured(w.now).Crowding; crowding != 0 {
+		t.Errorf("it takes its uplink for crowded by %v", crowding)
+	}
+}
+
+func TestOneIdlePeerWithAShortRoundTripKeepsTheUpkeepWhole(t *testing.T) {
+	w, node, ends := losing(t, 6, 11, false)
+	near := ends[17]
+	near.peer.RTT = 2 * oneWay
+	for number := uint64(10); number < 70; number++ {
+		near.send(Control, number, 30)
+		pushToAll(w, node, ends[:17], number, number+1)
+	}
+	if crowding := node.Measured(w.now).Crowding; crowding != 0 {
+		t.Errorf("it takes its uplink for crowded by %v", crowding)
+	}
+}
+
+func TestALinkThatLosesOnlyLargePacketsLeavesItsTunnelAndLaterTakesThem(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.connect(w.newNode(), w.newNode(), true)
+	b.Allot(1)
+	a.fate = func(r *Run) []time.Duration {
+		if r.DatagramBytes() > 300 {
+			return nil
+		}
+		return arrives
+	}
+	for number := range uint64(10) {
+		a.send(Control, number, 30)
+		w.run(500 * time.Millisecond)
+	}
+	if !a.Direct() || a.bytes > 2*largeDatagram {
+		t.Errorf("direct: %v, after %d bytes", a.Direct(), a.bytes)
+	}
+	a.fate = func(*Run) []time.Duration { return arrives }
+	a.send(Tip, 0, chunkBytes)
+	if w.run(time.Second); a.route.size() != largeDatagram {
+		t.Errorf("it sends datagrams of %d bytes", a.route.size())
+	}
+}

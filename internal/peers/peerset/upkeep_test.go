@@ -1,0 +1,64 @@
+package peerset
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+func TestAFullLinkSlowsTheSearchOnlyForAWhileAndTakesNoPeer(t *testing.T) {
+	r := newRig(t)
+	r.link.Up, r.link.Down = 1e6/8, 1e6/8
+	r.boot(Config{}, r.crowd(600, 600, far)[0])
+	r.run(time.Minute)
+	dialsIn := func(d time.Duration) int {
+		r.dialled = nil
+		r.run(d)
+		return len(r.dialled)
+	}
+	random := r.inSlot(wire.ForRandom)
+	r.link.Crowding, r.halted = time.Second, true
+	if dials := dialsIn(30 * time.Second); dials == 0 || dials > 10 {
+		t.Errorf("it dialled %d times in half a minute", dials)
+	}
+	r.run(crowdingPatience)
+	if rate := r.dialer.rateLimit(r.now).Rate; rate < leastDialsPerSecond {
+		t.Errorf("starved, it still dials only %.2f times a second", rate)
+	}
+	if kept := among(r.inSlot(wire.ForRandom), random); kept != RandomSlots {
+		t.Errorf("it has kept %d of its random peers", kept)
+	}
+}
+
+func TestANodeThatHasItsFirstPeersDialsSlowlyAtFirst(t *testing.T) {
+	r := newRig(t)
+	r.boot(Config{}, r.crowd(600, 600, far)[0])
+	r.run(10 * time.Second)
+	if dials, random := len(r.dialled), len(r.inSlot(wire.ForRandom)); dials > 60 || random < RandomSlots {
+		t.Errorf("it dialled %d times, and has %d random peers", dials, random)
+	}
+}
+
+func TestASuppliedNodeDialsAFullListenerOnceAMinute(t *testing.T) {
+	r := newRig(t)
+	listeners := r.crowd(20, 20, far)
+	suppliers := listeners[:2*enoughSuppliers]
+	for _, x := range listeners[len(suppliers):] {
+		x.full = true
+	}
+	r.boot(Config{}, suppliers[0])
+	supply := func() {
+		for _, x := range suppliers {
+			if r.has(x) {
+				r.Served(x.peer, 1<<10)
+			}
+		}
+	}
+	r.each(20*time.Second, supply)
+	r.dialled = nil
+	r.each(2*time.Minute, supply)
+	if full := len(listeners) - len(suppliers); len(r.dialled) < full || len(r.dialled) > 3*full {
+		t.Errorf("%d dials to %d listeners in two minutes", len(r.dialled), full)
+	}
+}
