@@ -19,7 +19,7 @@ const (
 	chanceLoss = 0.05
 	// A peer that has been sent vouchingPieces has shown how they fare.
 	vouchingPieces = 16
-	// If they have waited under promptQueue, it vouches for the uplink; see congestion.Bottleneck.TrustsDelays.
+	// If none has lately waited promptQueue, it vouches for the uplink; see congestion.Bottleneck.TrustsDelays.
 	promptQueue = 10 * time.Millisecond
 
 	// When crowding has halved the upkeep, answers to handshakes may take handshakeShare of the uplink.
@@ -37,8 +37,14 @@ type crowding struct {
 // passage is how the datagrams for one peer fare on their way out.
 type passage struct {
 	queue  time.Duration // as last reported, without the peer's own downlink's
+	peak   time.Duration // the longest of those, which halves in about five reports
 	pieces int           // whose fate is known, up to vouchingPieces
 	loss   float64       // the share of the latest that were lost. Small datagrams slip through a full queue, so they do not count.
+}
+
+func (p *passage) reported(queue time.Duration) {
+	p.queue = min(max(queue, 0), time.Second)
+	p.peak = max(p.queue, p.peak-p.peak/8)
 }
 
 func (p *passage) settle(pieces, lost int) {
@@ -66,6 +72,7 @@ func (n *Node) reviewCrowding(now time.Duration) {
 func (n *Node) reportedQueue(now time.Duration) time.Duration {
 	var all, dialled []time.Duration
 	bound, busy, trusted := never, never, false
+	n.up.Vouched = false
 	for _, l := range n.bystanders.links {
 		s, p := &l.out, &l.out.passage
 		if !l.route.direct() || now-s.reportFrom > crowdingMemory {
@@ -80,9 +87,10 @@ func (n *Node) reportedQueue(now time.Duration) time.Duration {
 		// Defence: one peer whose pieces come promptly shows that the uplink is not crowded.
 		if p.pieces == vouchingPieces && now-s.activeAt < 2*activeFor {
 			busy, trusted = min(busy, p.delay(p.loss)), trusted || l.peer.Outbound
+			// History backs off before it meets much of a queue.
+			n.up.Vouched = n.up.Vouched || (max(p.peak, p.delay(p.loss)) < promptQueue && s.flying[History] == 0)
 		}
 	}
-	n.up.Vouched = busy < promptQueue
 	switch {
 	case len(all) < congestion.Quorum:
 		return 0
