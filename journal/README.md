@@ -8,6 +8,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | **New blocks** | |
 | [relay-stream.md](relay-stream.md) | The relay as a stream of segments with one mode: why its times are measured, and what each rule is worth |
 | [one-relay.md](one-relay.md) | Prices, tolls and budgets in place of lean, the site leader and backoff: what each gains, and what got worse |
+| [new-publisher.md](new-publisher.md) | How a standby's blocks use the old trees, and what of that was not needed |
+| [late-nodes.md](late-nodes.md) | Where the latest nodes of random worlds lose their time, what cured some, and what did not |
 | [relay-rules.md](relay-rules.md) | Every rule of the relay and the transport, switched off: which pay, which were deleted, and why most must stay |
 | [relay-worlds.md](relay-worlds.md) | Why the relay failed on random worlds: shared bottlenecks, thin publishers and thin uplinks, and how little its constants matter |
 | [critical-paths.md](critical-paths.md) | Where the slowest deliveries of large blocks lose their time: probes that overflow, downlinks that are underestimated, far roots and false spares |
@@ -18,6 +20,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [group-speed.md](group-speed.md) | Quicker commits and failovers among distant signers |
 | [signer-state.md](signer-state.md) | How a signer gets its state from a pruned node, while finality moves on |
 | [streaming.md](streaming.md) | Sending a block while it is built: segment sizes, signatures, and applying writes speculatively |
+| [following.md](following.md) | When a node leaves the relay, why a restart was slow, and what each rule of the fetcher is worth |
+| [upkeep.md](upkeep.md) | A budget for upkeep that shrinks with the queue, tiny blocks from a thin publisher, and who imports at a crowded site |
 | [whose-queue.md](whose-queue.md) | Telling a node's own full link from somebody else's, history on long paths, and a budget for reports |
 | [datagram.md](datagram.md) | One datagram transport: who shares out a downlink, how links are measured, and how history stays fair |
 | [reordering.md](reordering.md) | Why real machines were slower than the simulator: reordered datagrams were taken for lost |

@@ -22,6 +22,10 @@ const (
 	// maxTrials slots may have a parent that has yet to deliver. That is fewer than the
 	// spare ones, so liars cannot delay a segment.
 	maxTrials = 2
+	// A stripe that comes from below is passed up for leastReversal, in which the nodes above find other
+	// routes, and at random for up to reversalSpread more. Spare stripes hide a few breaks, but not all at once.
+	leastReversal  = 1500 * time.Millisecond
+	reversalSpread = 4 * time.Second
 	// movesPerPlan bounds how much is bet on claims at once.
 	movesPerPlan = 10
 	// A move must gain leastGain, plus leastGainShare of the downlink's time for a burst.
@@ -78,6 +82,13 @@ const (
 const (
 	// A node takes them whole once their chunks would take wholeShare of an uplink like its own.
 	wholeShare = 0.15
+	// A publisher deals them whole, to wholeRoots peers, once they are smallChainShare of
+	// the chain and the roots' chunks would take dealtWholeShare of its uplink.
+	wholeRoots      = 2
+	smallChainShare = 0.75
+	dealtWholeShare = 0.5
+	// It does so for thinMemory, since so few bytes say little of an uplink, and its estimate wanders upwards.
+	thinMemory = 10 * time.Minute
 	// A child may have turnsPerStripe for each stripe that it has been granted.
 	turnsPerStripe = 4
 )
@@ -91,10 +102,16 @@ const (
 	// queueWait. A child also pays queuePenalty, for making the other children wait.
 	queueWait    = 0.15
 	queuePenalty = 0.4
+	// Beyond longQueue it pays overloadPenalty as well, since such a queue holds up every node below it. Otherwise
+	// the small blocks between two runs would lead the trees through near, thin uplinks.
+	longQueue       = 200 * time.Millisecond
+	overloadPenalty = 1.6
+	// That stops at hopelessQueue. Where all queues are longer, it would only magnify the errors in the estimates.
+	hopelessQueue = time.Second
 	// crowdingPenalty for each stripe from one parent spreads the risk over many.
 	crowdingPenalty = 2 * time.Millisecond
-	// streamWindowBytes is about what a TCP connection carries in a round trip, after a pause.
-	streamWindowBytes = 40 << 10
+	// streamWindowBytes is about what a TCP connection carries in a round trip, after a pause or under loss.
+	streamWindowBytes = 12 << 10
 	// worstScorePenalty is the penalty on a peer with the lowest score.
 	worstScorePenalty = 400 * time.Millisecond
 	// revocationPenalty is the lateness that a parent gets for each stripe that it takes back.
@@ -126,6 +143,7 @@ const (
 	// Losing everything beyond chanceLoss counts as a queue of lossToll.
 	lossToll   = time.Second
 	chanceLoss = 0.1
+	heavyLoss  = 3 * chanceLoss
 	// The link is judged by at least leastWitnesses far peers against the leastNear nearest.
 	leastWitnesses = 2
 	leastNear      = 3
@@ -137,8 +155,13 @@ const (
 	// A node and its mates, counted up to maxMates, then begin about importsPerPlan between them.
 	importsPerPlan = 1.5
 	maxMates       = 40
+	// Waits are multiplied by the number of mates with wider uplinks, from firstRank up to lastRank.
+	firstRank = 0.01
+	lastRank  = 8
 	// An importer gives way to another's child in mergeChance of its plans.
 	mergeChance = 0.2
+	// The upkeep that queues at thin uplinks adds up to mateRoundTrip.
+	mateRoundTrip = 30 * time.Millisecond
 	// Round trips within a site differ by a quarter, plus roundTripNoise.
 	roundTripNoise = 2 * time.Millisecond
 )
@@ -251,7 +274,8 @@ const (
 // The publisher.
 const (
 	// It sends a burst to as many roots as its uplink serves in publishTime, and to leastRoots at least.
-	publishTime = 60 * time.Millisecond
+	// A spare stripe that leaves so late still comes before a lost chunk has been repeated on a long path.
+	publishTime = 180 * time.Millisecond
 	leastRoots  = 38
 	// With its subscribers it sends publishedStripes, which is under 7 copies, or on a
 	// light chain as many as make publishedRate bytes a second.
@@ -263,16 +287,19 @@ const (
 	publisherSpareShare = 1.0 / 8
 	// It announces a header to as many peers as its uplink serves in announceTime.
 	announceTime = 2 * time.Millisecond
+	// That is at least headerSuppliers, or down to half as many if they would take over announceShare of it.
+	announceShare = 0.1
 	// With fewer than leastChosenRoots outbound peers, inbound ones are roots too.
 	leastChosenRoots = 8
 	// A root is expected to pass a stripe to rootFanOut children, on an uplink that is
 	// believed up to believedUplink bytes a second. So false claims win few more roots.
 	rootFanOut     = 6
 	believedUplink = 100e6 / 8
-	// A root's cost includes rootDistancePenalty of its round trip. With under ampleRoots every
-	// node needs nearly every stripe, so none may take a detour, and all of the round trip counts.
+	// A root's cost includes rootDistancePenalty of its round trip. Unless ampleRoots are served in ampleTime, every
+	// node needs nearly every early stripe, so none may take a detour, and all of the round trip counts.
 	rootDistancePenalty = 0.1
 	ampleRoots          = 48
+	ampleTime           = 60 * time.Millisecond
 	// A root without datagrams pays tcpRootPenalty, since each loss on its stream holds up a whole tree.
 	tcpRootPenalty = time.Second
 	// One that seems to have swallowed a stripe pays swallowPenalty for swallowMemory.
@@ -312,6 +339,9 @@ const (
 	cheapFetch    = 100 * time.Millisecond
 	leastPatience = 2 * time.Second
 	patienceGain  = 250 * time.Millisecond
+	// For startTime after a node begins to follow, and while the relay fails, such a block is also fetched once none of it has come for startStall.
+	startTime  = 10 * time.Second
+	startStall = 150 * time.Millisecond
 	// A peer is first asked for firstPull chunks, and then for pullGrowth times what it sent.
 	firstPull  = 4
 	pullGrowth = 8

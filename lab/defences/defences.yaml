@@ -9,7 +9,7 @@
   test: TestOneSlowHonestPeerIsEnough
 - name: A claimed height is never a target (CVE-2025-24371)
   old: 'last := uint64(0)'
-  new: 'last := uint64(0); f.chain.OfferHeaders(&chain.Header{Fields: chain.Fields{Height: m.Headers.Last, Weight: m.Headers.Last}})'
+  new: 'last := uint64(0); g.chain.OfferHeaders(&chain.Header{Fields: chain.Fields{Height: m.Headers.Last, Weight: m.Headers.Last}})'
   test: TestOneSlowHonestPeerIsEnough
 - name: A certificate's signature is checked
   never: 'c != nil && genesis.VerifyCertificate(c) != nil'
@@ -19,7 +19,7 @@
   new: 'wait := 0*gap -'
   test: TestAFloodOfClaimsCausesFewSignatureChecks
 - name: A crowd's claims share one rate of signature checks
-  never: 'f.claims.Available(tokenbucket.At(f.env.Now()), claimRate) < 1'
+  never: 'g.claims.Available(tokenbucket.At(g.env.Now()), claimRate) < 1'
   test: TestACrowdsClaimsShareOneRateOfSignatureChecks
 - name: Bytes that miss their hash are refused, and spoil nothing (CVE-2024-52921)
   never: '(body != nil && body.Hash() != h.BodyHash) || (diff != nil && diff.Hash() != h.DiffHash)'
@@ -643,6 +643,24 @@
 - name: Peers that dialled a node cannot by themselves lower its estimates
   always: 'w.chosen.Len() >= int(float64(b.ChosenVoters)*witnessShare)'
   test: TestPeersThatDialledANodeCannotLowerItsUplink
+- name: Peers that dialled a node cannot by themselves shrink its upkeep
+  never: 'len(dialled) > 0'
+  test: TestPeersThatDialledANodeCannotShrinkItsUpkeep
+- name: One peer whose pieces come promptly shows that the uplink is not crowded
+  old: 'now-s.activeAt < 2*activeFor'
+  new: 'p.loss > 0'
+  test: TestOnePeerWhosePiecesComePromptlyKeepsTheUpkeepWhole
+- name: The uplink's queue is no longer than any peer's round trip
+  old: 'l.peer.RTT+p.queue'
+  new: 'never'
+  test: TestOneIdlePeerWithAShortRoundTripKeepsTheUpkeepWhole
+- name: A node that has dialled few of its peers believes no queue that one of them does not meet
+  always: '!b.Vouched'
+  test: TestBugLiarsThatFeignAQueueDoNotHaltTheSequencersUplink
+- name: Peers that feign a full link slow a starved node's search only for a while
+  old: 'dl.tip.staleFor(now).Seconds()/crowdingPatience.Seconds()'
+  new: '0'
+  test: TestAFullLinkSlowsTheSearchOnlyForAWhileAndTakesNoPeer
 - name: History that nobody asked for says nothing of the downlink
   always: '!l.peer.Unasked'
   test: TestHistoryThatNobodyAskedForSaysNothingOfTheDownlink
@@ -1150,9 +1168,12 @@
 - name: Roots do not pass to the few peers that claim to follow
   never: 'chosen >= leastChosenRoots'
   test: TestThePeersThatStillFollowDoNotInheritEveryRoot
+- name: The few roots of a thin publisher cannot keep a small segment from the network
+  never: 'len(others) > 0'
+  test: TestAThinPublisherSendsASmallBlockInThreeMessagesAndToEveryPeerInTime
 - name: A wild offer is not passed on before it has been measured
-  old: 'return min(max(claim+m.correction(r.parent)-m.drained(claim), m.firstArrival())'
-  new: 'return min(claim+m.correction(r.parent)-m.drained(claim)'
+  old: 'return min(max(m.claimed(r)+m.correction(r.parent), m.firstArrival())'
+  new: 'return min(m.claimed(r)+m.correction(r.parent)'
   test: TestANodeDoesNotRepeatAWildOfferForARouteThatItHasYetToMeasure
 - name: Wild offers cost a parent its stripes
   old: 'misled :='
@@ -1177,13 +1198,23 @@
   old: 'r.repair.tick()'
   test: TestSilentParentsLoseTheirStripesBeforeABacklogIsComplete
 - name: A backlog that nobody supplies does not keep a node from the tip
-  never: 'now.Sub(s.neededAt) > backlogTime'
+  never: 'now.Sub(p.neededAt) > backlogTime'
   test: TestABacklogThatNobodySuppliesDoesNotKeepANodeFromTheTip
-- name: Peers that supply nothing cannot make a node leave the relay
-  always: 'r.now.Sub(r.search.progressAt) < backlogTime'
-  test: TestPeersThatClaimThinUplinksAndSupplyNothingDoNotKeepANodeFromTheTip
+- name: Chunks that are dripped do not pass for other suppliers
+  old: 'most > soleShare*all'
+  new: 'most > 0 && most == all'
+  test: TestOneHonestPeerOnALongNarrowPathIsEnoughAmongSybils
+- name: A peer that refuses slowly pays for the time that it took
+  old: 'float64(s.strikes) *'
+  new: '0 *'
+  test: TestSlowRefusalsDoNotKeepANodeFromAClumpOfBlocks
+- name: A short queue on an honest peer's path does not pass for the long one that liars feign
+  old: 'min(toll, longToll)'
+  new: '0*toll'
+  test: TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWhosePathQueues
 - name: A block that is withheld or dripped keeps a node out of the relay ever more seldom
-  never: 'r.now.Sub(c.heardAt) > chokeSilence'
+  old: 'chokeTime+l.patience'
+  new: 'chokeTime'
   test: TestAPeerThatSendsOnlyChunksKeepsANodeOutOfTheRelayEverMoreSeldom
 - name: Being busy excuses only a peer that also supplies
   always: 'now.Sub(s.suppliedAt) < busyExcuse'
@@ -1196,6 +1227,9 @@
 - name: Peers that only take get nothing of a thin uplink
   never: 'u.judge.Score(p.Peer) < shunnedScore'
   test: TestAPeerThatOnlyTakesGetsNothingOfAThinUplink
+- name: Chunks from below are passed up only by an uplink that has room
+  never: 'link.UpBacklog > tickEvery'
+  test: TestAChunkFromAChildGoesUpToTheParentForAWhile
 - name: A child gets whole segments only in proportion to its stripes
   never: 'place >= turnsPerStripe*c.stripes.Len()'
   test: TestAChildGetsWholeSegmentsOnlyInProportionToItsStripes
@@ -1220,7 +1254,7 @@
   new: '1'
   test: TestAThinPublisherLeavesRoomForThePeersThatFetch
 - name: A block that a peer once lacked is not taken to be lacking for good
-  never: 'stuck || neglected'
+  never: 's.following && i > 0'
   test: TestAPeerAtTheTipIsAskedForABlockThatItOnceLacked
 - name: Peers that dialled a node cannot make it spare a shared link
   always: 'l.peer.Outbound'
