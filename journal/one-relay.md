@@ -62,6 +62,8 @@ Depths took `01` from 9.4 s to 1.0. `thin/few-listeners` fails unless small segm
 
 ## What is left
 
+[A budget for upkeep](upkeep.md) has since helped `crowded-site`, `narrowing` and `12-tiny-blocks`.
+
 | Worse than with the modes | Then | Now | Cause |
 |---|---|---|---|
 | `thin/crowded-site` ([B39](bugs/B39-sites.md)) | at the tip in 90 s | never | The offers, handshakes and reports of 100 nodes take 7 of the link's 8.8 Mbit/s. Nodes behind a full link should keep few far peers |

@@ -8,11 +8,11 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | | What is left, and how to avoid it | State | Promise |
 |---|---|---|---|
 | [B38](bugs/B38-thin-uplinks.md) | Among hundreds of nodes whose uplinks have under three times the rate of a chain of blocks of 10 to 50 KB, nearly all can be 10 to 40 s behind for minutes after a cold start. A hundred such nodes keep up. Uplinks of over three times what the relay takes avoid it. | partly open | 5: P42 |
-| [B39](bugs/B39-sites.md) | A hundred nodes that start together behind a link of 9 Mbit/s fill it with their upkeep alone, and do not reach the tip. Fifty do, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain. | partly open | 5: P42 |
+| [B39](bugs/B39-sites.md) | A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain. | partly open | 5: P42 |
 | [B765](bugs/B765-thin-neighbours-of-the-sequencer.md) | If the sequencer shares a link with nodes on thin uplinks, a node or two outside are now and then 10 s behind. Give the sequencer a link of its own. | partly open | 5: P42 |
 | [B292](bugs/B292-false-leader-and-feigned-losses.md) | Peers that feign a full link can keep a node a minute behind, if its one honest peer is reached over TCP (simulated, with the toll set by the test). | partly open | 5: P42 |
 | [B40](bugs/B40-runs-of-large-blocks.md) | While a run of large blocks exceeds the links or nearly fills them, nodes are up to 6 s behind, and a few are 9 s behind and refuse some queries. Size links for the runs, and not for the mean. | partly open | 5: P42 |
-| [B41](bugs/B41-no-udp.md) | A node without UDP whose uplink narrows to 0.3 Mbit/s can stay 20 s behind, and one with 0.3 Mbit/s up is slow to catch up. With runs of large blocks and only far peers, one is 6 to 9 s behind in each run. A steady 1 Mbit/s up and a near peer avoid it. | partly open | 5: P42 |
+| [B41](bugs/B41-no-udp.md) | A node without UDP whose uplink narrows to 0.3 Mbit/s is sometimes 8 s behind for a while. With runs of large blocks and only far peers, one is 6 to 9 s behind in each run. A steady 1 Mbit/s up and a near peer avoid it. | partly open | 5: P42 |
 | [B782](bugs/B782-squeezed-uplink.md) | While other traffic leaves a node only about 60 kbit/s of its uplink, it can fall 6 to 23 s behind. Keep 0.5 Mbit/s free for it. | open | 5: P42 |
 | [B170](bugs/B170-leeches-on-thin-uplinks.md) | Where honest uplinks have under three times the chain's rate, hostile leeches delay a cold start by about a minute. The others then kept within 3 s in three runs, and in a fourth 15 of 40 were 6 to 11 s behind. | partly open | 5: P42 |
 | [B200](bugs/B200-thin-bootstraps.md) | If hundreds of nodes start at once and all their bootstraps are thin, some have no peer for up to a minute. Give them one bootstrap with a wide uplink. | partly open | 5: P41 |

@@ -20,6 +20,8 @@ and a block spread inside the site sooner than it crossed the link. The link was
 
 ## The rules
 
+Gains are between successive builds, some of which changed several rules.
+
 | Rule | Where | What it gained |
 |---|---|---|
 | Crowding is what the luckiest peer that is sent pieces meets, with losses counted as a queue, and at most the least round trip. Upkeep is divided by 1 + crowding / 50 ms | `datagram/crowding.go`, `machine.Link.Room` | With the next, the publisher of `12` answers 30 kbit/s of handshakes after 10 s, in place of 950 |
@@ -30,9 +32,27 @@ and a block spread inside the site sooner than it crossed the link. The link was
 | A thin publisher sends a small segment whole to two roots and one random peer, and the header to three | `relay/small.go` | `12`, with the uplink narrowed after the start, takes 310 kbit/s and stays at the tip. Chunks took 1,200 |
 | Behind a link that overflows, the toll on blocks is multiplied by the node's rank by uplink | `relay/toll.go` | See below |
 | A path that has lost much is not clear for a minute, and one that only looked clear puts the untried ones in doubt | `fetch/toll.go` | Without it, blocks took 11 Mbit/s at 40 s, and with it 3 |
+| The longer the toll, the less loss and queue a clear path may have | `fetch/toll.go` | Without it, paths that lost a quarter brought 8 requests a second, and the site was 165 blocks behind at 80 s. With it, 3 |
 
 **Idle paths look clear.** Small packets slip through a full queue, and a queue that never drains passes for part of the path. So a node that waited its turn soon saw no queue,
 and each of its far peers soon passed for one that need pay no toll. Ranks did nothing until both were closed.
+
+**A hole that was there before.** Where a node had dialled under three of the peers that it sends to, inbound liars could lower its uplink's estimate by themselves ([B291](bugs/B291-feigned-queue.md)).
+That halted two seeds of ten in that bug's scenario. Such a node now believes no queue that one busy peer does not meet, and none of eight seeds halted. Liars that feign losses are not covered.
+
+## Results
+
+| | Before | After |
+|---|---|---|
+| `thin/crowded-site`: at the tip after | never | 80 s in one build, which passed; 110 s in the one that shipped, which fails by 27 s of lag |
+| `stalls/12-tiny-blocks`: p99, limit 0.53 s | no node ever live | 0.35, 2.6 and 1.4 s on seeds 21 to 23 |
+| `thin/narrowing`: worst lag, limit 6 s | 19.5 s | 2.2; and 3.2, 3.9, 2.7 and 8.0 on seeds 21 to 24 |
+| `stalls/05-squeezed-uplink`: p99, limit 0.58 s | 4.8 s | 4.3 and 3.9 on seeds 21 and 22 |
+| `stalls/10-site-outbound`: p99, limit 0.89 s | 1.9, 1.7, 3.8 s | 1.6, 3.7, 7.8, 2.8, in a build from shortly before |
+| The reference network, 200 nodes, 20 blocks: p99; copies | 336 ms; 1.20 | 337; 1.20 |
+| `sybil-30`, 150 nodes, 20 blocks: p99 | | 334 ms |
+
+Seeds from 21 up were not looked at while tuning. The relay and the fetcher changed too between the two columns. `no-udp` and `tcp-only-after-a-blip` met their limits on two and three such seeds.
 
 ## What failed
 
@@ -54,3 +74,13 @@ These were switches in a scratch build, on a copy of `crowded-site` with half of
 `lab/bottleneck --upload`, one run each on a busy machine. An uplink of 50 Mbit/s, then 8, then 50, showed under 1 ms of crowding at the end of each 10 s.
 One of 2 Mbit/s with 600 ms of queue, beside four Reno flows, showed 184 ms. Turning handshakes away was tested only at the gate and in the simulator.
 
+
+## What is left
+
+- **The site's first 30 s.** Nodes need 10 to 20 s to notice the link, and by then have asked for more than it carries in as long again. Nothing withdraws those requests, and no flow goes below 128 kbit/s.
+  Afterwards the relay still imports about three copies. A receiver that could tell a sender of history to pause would be the next thing to try.
+- **The first 5 s of a thin publisher**, in which it takes its uplink for 25 Mbit/s. The blocks that are lost then take 20 s to fetch from it.
+- **`05` and [B782](bugs/B782-squeezed-uplink.md).** In 60 kbit/s, the acknowledgements of a node without UDP and with 60 peers do not fit. It would have to close connections.
+- **[B200](bugs/B200-thin-bootstraps.md) and [B380](bugs/B380-upkeep-on-a-slow-downlink.md)** fail as before. Crowding is not measured on a node's own downlink.
+- **It is one rate, and not one account.** Each chore has its own twentieth. `Relay.Strained`, `Link.Jammed` and the lull of dials are still modes, and the publisher's whole segments are one more.
+- Only `feign-queue` has been run against crowding. No adversary lies about its rank.

@@ -1,7 +1,7 @@
 # B39. Nodes that share one narrow link fell behind together, and stayed there
 
-**Partly open.** A hundred nodes that start together behind a link of 9 Mbit/s fill it with their upkeep alone, and do not reach the tip. Fifty do, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain.
-The rest of this page is from before [the modes were deleted](../one-relay.md).
+**Partly open.** A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain.
+[The budget for upkeep](../upkeep.md) has the latest figures. The rest of this page is from before [the modes were deleted](../one-relay.md).
 
 ## How it showed
 

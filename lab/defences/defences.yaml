@@ -656,7 +656,7 @@
   test: TestOneIdlePeerWithAShortRoundTripKeepsTheUpkeepWhole
 - name: A node that has dialled few of its peers believes no queue that one of them does not meet
   always: '!b.Vouched'
-  test: TestBugLiarsThatFeignAQueueDoNotHaltTheSequencersUplink
+  test: TestANodeThatHasDialledNobodyBelievesNoQueueThatOnePeerDoesNotMeet
 - name: Peers that feign a full link slow a starved node's search only for a while
   old: 'dl.tip.staleFor(now).Seconds()/crowdingPatience.Seconds()'
   new: '0'

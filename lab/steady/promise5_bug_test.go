@@ -16,7 +16,7 @@ import (
 func TestBugNodesReachTheTipAndStayThere(t *testing.T) {
 	testmark.Long(t)
 	// In these a node or two fail in one run of three to fifteen, and any change of policy draws that anew.
-	// In crowded-site the whole site has failed in every run.
+	// In crowded-site the whole site fails if it reaches the tip too late.
 	sometimes := map[string]string{"bursts": "B40", "sequencer-site-thin": "B765", "leeches": "B170", "narrowing": "B41", "no-udp-large": "B41", "small-site": "B39", "crowded-site": "B39", "runs-on-own-links": "B40", "runs-fill-downlinks": "B40", "too-thin-for-chunks": "B40"}
 	for _, name := range []string{"uplinks-40", "uplinks", "quick", "large-site", "small-site", "crowded-site", "sequencer-site", "bursts", "few-listeners", "no-udp", "narrowing", "no-udp-large", "leeches", "cold-backlog", "thin-publisher-runs", "runs-on-own-links", "runs-fill-downlinks", "too-thin-for-chunks", "sequencer-site-thin"} {
 		t.Run(name, func(t *testing.T) {

@@ -4,21 +4,23 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/net/congestion"
 )
 
-// losing has a node push to six peers that it has dialled, and twelve that have dialled it. So many of each lose half.
+// losing has a node push to three peers that it has dialled, and fifteen that have dialled it. So many of each lose half.
 // The rest are sent only small messages, unless they are to vouch for the uplink.
 func losing(t *testing.T, dialled, others int, vouch bool) (w *world, node *Node, ends []*end) {
 	w = newWorld(t)
 	node = w.newNode()
 	for i := range 18 {
 		e, back := w.connect(node, w.newNode(), true)
-		e.peer.Outbound, e.peer.RTT = i < 6, 400*time.Millisecond
+		e.peer.Outbound, e.peer.RTT = i < 3, 400*time.Millisecond
 		back.Allot(1)
 		ends = append(ends, e)
 	}
 	w.run(time.Second)
-	losers := slices.Concat(ends[:dialled], ends[6:6+others])
+	losers := slices.Concat(ends[:dialled], ends[3:3+others])
 	for _, e := range losers {
 		e.fate = func(r *Run) []time.Duration {
 			if r.Class == Tip && w.rand.IntN(2) == 0 {
@@ -48,7 +50,7 @@ func pushToAll(w *world, node *Node, ends []*end, from, to uint64) {
 }
 
 func TestAnUplinkThatOverflowsShrinksTheUpkeepUntilItIsClear(t *testing.T) {
-	w, node, ends := losing(t, 6, 12, false)
+	w, node, ends := losing(t, 3, 15, false)
 	if room, limit := node.Measured(w.now).Room(), node.HandshakeLimit(w.now); room > 0.3 || limit.Rate == 0 {
 		t.Errorf("it keeps %.2f of its upkeep, and answers %+v handshakes", room, limit)
 	}
@@ -62,14 +64,14 @@ func TestAnUplinkThatOverflowsShrinksTheUpkeepUntilItIsClear(t *testing.T) {
 }
 
 func TestPeersThatDialledANodeCannotShrinkItsUpkeep(t *testing.T) {
-	w, node, _ := losing(t, 0, 12, false)
+	w, node, _ := losing(t, 0, 15, false)
 	if crowding := node.Measured(w.now).Crowding; crowding != 0 {
 		t.Errorf("it takes its uplink for crowded by %v", crowding)
 	}
 }
 
 func TestOnePeerWhosePiecesComePromptlyKeepsTheUpkeepWhole(t *testing.T) {
-	w, node, ends := losing(t, 6, 11, true)
+	w, node, ends := losing(t, 3, 14, true)
 	pushToAll(w, node, ends, 10, 70)
 	if crowding := node.Measured(w.now).Crowding; crowding != 0 {
 		t.Errorf("it takes its uplink for crowded by %v", crowding)
@@ -77,7 +79,7 @@ func TestOnePeerWhosePiecesComePromptlyKeepsTheUpkeepWhole(t *testing.T) {
 }
 
 func TestOneIdlePeerWithAShortRoundTripKeepsTheUpkeepWhole(t *testing.T) {
-	w, node, ends := losing(t, 6, 11, false)
+	w, node, ends := losing(t, 3, 14, false)
 	near := ends[17]
 	near.peer.RTT = 2 * oneWay
 	for number := uint64(10); number < 70; number++ {
@@ -86,6 +88,27 @@ func TestOneIdlePeerWithAShortRoundTripKeepsTheUpkeepWhole(t *testing.T) {
 	}
 	if crowding := node.Measured(w.now).Crowding; crowding != 0 {
 		t.Errorf("it takes its uplink for crowded by %v", crowding)
+	}
+}
+
+func TestANodeThatHasDialledNobodyBelievesNoQueueThatOnePeerDoesNotMeet(t *testing.T) {
+	const liars, step = 6, 10 * time.Millisecond
+	for _, vouched := range []bool{false, true} {
+		w := newWorld(t)
+		node := w.newNode()
+		if vouched {
+			e, back := w.connect(node, w.newNode(), true)
+			back.Allot(1)
+			w.run(time.Second)
+			pushToAll(w, node, []*end{e}, 0, 10)
+		}
+		for i := range 100 {
+			queue := time.Duration(i) * step / 2
+			node.up.Add(congestion.Sample{Peer: uint32(2 + i%liars), Left: w.now + time.Duration(i)*step, Queue: queue, Votes: true, Bytes: 3000, Packets: 2}, liars)
+		}
+		if lowered := node.up.Rate() < uplinkGuess/2; lowered == vouched {
+			t.Errorf("with a prompt peer: %v, the uplink is taken for %.1f Mbit/s", vouched, node.up.Rate()*8/1e6)
+		}
 	}
 }
 
