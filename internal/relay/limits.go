@@ -171,6 +171,9 @@ const (
 	// Times are means over the bytes of about meanOver. An early sample counts earlyWeight times.
 	meanOver    = 3000 * time.Millisecond
 	earlyWeight = 2.0
+	// Unless long queues or a backlog explain it, the second segment in a row that is leastShift off the mean counts for shiftWeight.
+	leastShift  = 60 * time.Millisecond
+	shiftWeight = 0.4
 	// The forecast for a new route counts for forecastWeight of those bytes.
 	forecastWeight = 0.3
 	// A chunk that has not come judgeAfter after its segment was complete is missing, and

@@ -269,6 +269,12 @@ func (m *mesh) measure(pt *part) {
 	}
 	weight := m.weights.add(wireBytes(pt.manifest), m.traffic.burstBytes+m.traffic.rate()*meanOver.Seconds(), m.env.Now())
 	complete := age(pt.manifest, pt.completeAt)
+	// When every time has changed, as with a new publisher, the nodes with the stalest means would make the best offers.
+	strayed := (complete-m.whole).Abs() >= leastShift && m.goingQueue() <= longQueue && len(m.repair.watched) <= longBacklog
+	if strayed && m.strayed {
+		weight = max(weight, shiftWeight)
+	}
+	m.strayed = strayed
 	if m.comesWhole(pt) && complete < m.whole && m.whole != never {
 		m.whole = follow(m.whole, complete, weight/16) // chunks would have been whole only with the last of their routes
 	} else {

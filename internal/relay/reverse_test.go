@@ -69,3 +69,28 @@ func TestWhatANewPublisherDealsGoesUpToTheParentsOfTheOldTrees(t *testing.T) {
 		}
 	}
 }
+
+func TestOffersSoonFollowWhenEverySegmentComesLater(t *testing.T) {
+	n := newWorld(t).newNode()
+	parents := n.suppliers(12, 20*ms)
+	n.settle(parents...)
+	pass := func(blocks int) {
+		for range blocks {
+			b := n.w.sign(large / 8)
+			for _, p := range parents {
+				p.relay(b)
+			}
+			n.w.run(100 * ms)
+		}
+	}
+	pass(60)
+	for _, p := range parents {
+		p.ready = 220 * ms
+	}
+	pass(15)
+	offers := heardOf[*wire.Offer](parents[0])
+	last := offers[len(offers)-1]
+	if whole := time.Duration(last.BaseMs)*ms + last.Whole.Duration(); whole < 190*ms {
+		t.Errorf("it offers segments at %v", whole)
+	}
+}
