@@ -34,10 +34,32 @@ Figures for several cases are geometric means. Without the upper end of 1 s, `th
 Two rules were deleted: that a later stripe escapes the shared queue, and that the least gain falls when many routes die at once. A third, that parents which owe chunks are asked last, had shown no gain either, and was put back:
 without it a test of withholding failed on four seeds of eight, against one. The price by replay stays too. It now also prices streams, and without it `02` took 669 ms in place of 565.
 
+## Results
+
+These are whole runs, with the budget for upkeep, at "Take out the quick following of a shift in every time". Cells are p99 in ms, and in brackets the nodes that were late.
+
+| | Limit | Before | After |
+|---|---:|---:|---:|
+| World 930006 | 830 | 701 (1) | 545 |
+| 930015 | 742 | 635 (1) | 687 (1) |
+| 930020 | 534 | 198 (2) | 178 (2) |
+| 930024 | 852 | 1,104 (2) | 1,173 (2) |
+| 930025 | 798 | 460 (3) | 456 (4) |
+| 930029 | 826 | 1,135 | 686 |
+| `02-runs-on-thin-uplinks` | 932 | about 1,100 | 563 |
+| `04-no-udp` | 898 | 1,000 to 1,200 | 1,264 |
+| `06-false-site` | 728 | 1,900 | 792 |
+| `07-thin-publisher` | 3,064 | 4,900 | 3,795 (6) |
+| `10-site-outbound` | 890 | 3,200 | 1,303 |
+| The reference network, 200 nodes | 370 | 337 | 337 |
+
+**So four of the six worlds still fail**, and only `02` meets its limit. The other 24 worlds were not run again at their full size, and no fresh one was.
+On 150 nodes, `sybil-30`, `backdate`, `swallow` and `stream-4000` stayed within 3%, and `modest-leech` and `on-off` got faster. That was before the last three changes.
+
 ## What is left
 
-
 - **False sites.** With the site's delay forced to zero, five small cases went from 1,764 ms to 1,340, and from 14 late nodes to 6. Far parents on full uplinks, and far TCP streams, look like a shared link.
+  In one take of three of `thin/bursts`, a whole region took itself for a site and fell behind for good. The relay before these changes did not, and nor did three takes with the budget for upkeep. Its p99 is now 5.7 to 6.0 s, where it was 5.5 to 5.7.
 - **A node without UDP whose uplink is thin, or suddenly narrows,** still sends offers and headers to 40 to 60 peers by its first guess, and its acknowledgements wait behind them.
 - **A cold start among thin uplinks** (`06`, world 9171). For 8 s most nodes have too few peers to get 32 stripes. The backlog of 7 s then takes 30 to 40 s to drain. Once it has, `06` is at 460 ms, within its limit.
 - **Wide uplinks behind NAT are used far less than they could be** in `02` and `07`, since few thin nodes are connected to them. Peers are chosen by distance, and not by uplink.

@@ -14,10 +14,13 @@ Everyone else pulled: in a quarter-scale `fast-day` a node asked for 400 chunks 
 
 | p99, ms | Limit | Before | After |
 |---|---:|---:|---:|
-| `fast-day`, the first 4 s from the standby | 700 | 1,922 | 514 |
-| The rest of the peak | 300 | 1,380 | 307 |
-| `fast-failover-crash`, the first 5 s | 600 | | 686 |
-| After those | 280 | | 282 |
+| `fast-day`, the first 4 s from the standby | 700 | 1,922 | 471 |
+| The rest of the peak | 300 | 1,380 | 289 |
+| `fast-failover-crash`, the first 5 s | 600 | | 526 |
+| After those | 280 | | 227 |
+
+`fast-day` was cut to 400 blocks, and ran at "Record the new publisher's design, and where late nodes lose their time". It met its other limits too: 149 ms when ordinary, 520 and 248 at the peak, and 1.21 copies.
+**The margin is thin.** The build before, from which the figures of `fast-failover-crash` are, gave 719 and 343 ms, and one before that 514 and 307. `fast-home` had 211 ms, against a limit of 400. None has run since upkeep got its budget.
 
 ## Options
 
@@ -49,6 +52,9 @@ Every mean was too early, so the nodes with the stalest made the best offers. No
 | Means over 3 s | 253; 598; 264 |
 | **The second stray segment counts for 0.4** | 228; 221; 227 |
 | The first counts for 0.3 | 225; 230; 230 |
+
+The rule was taken out once, when that run of `fast-day` gave 719 ms, and put back when a pair of runs gave 471 and 289 ms with it, and 500 and 276 without.
+Without it the whole `fast-failover-crash` missed both limits twice, with 686 and 282 ms, and 630 and 298.
 
 On nine other small cases that moved the geometric mean of p99 from 348 to 350 ms. Counting a chunk that went up as missing from its parent, so that the slot moves sooner, made no clear difference.
 

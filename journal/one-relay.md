@@ -70,6 +70,6 @@ Depths took `01` from 9.4 s to 1.0. `thin/few-listeners` fails unless small segm
 | World 9171 ([B38](bugs/B38-thin-uplinks.md)) | the slowest 6 s behind | all 10 s behind on average | Not traced. Chunks of 43 KB blocks take 1.9 copies of the 2.7 that uplinks carry, where lean took 1.5. Fewer chunks for such segments need a new format |
 | `thin/narrowing` ([B41](bugs/B41-no-udp.md)) | 0.5 s | 3 nodes of 60 are 20 s behind | They seem to notice too late that their uplinks are jammed |
 
-- `stalls/05-squeezed-uplink` and `12-tiny-blocks` still fail. The publisher deals chunks even of a tiny segment. `02`, `04`, `06`, `07` and `10` are near or over their limits on p99.
+- `stalls/05-squeezed-uplink` and `12-tiny-blocks` still fail. The publisher deals chunks even of a tiny segment. `04`, `06`, `07` and `10` are [over their limits](late-nodes.md#results) on p99.
 - When a node leaves the relay is now [a policy of its own](following.md).
 - No adversary lies about depths yet, and the new rules have met no attack that was written against them.

@@ -184,6 +184,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - On `tip-48` the largest node is 190 MB resident, where `d759740e` took 145 ([real](judging-worlds.md#the-same-on-real-processes)). The cause has not been traced.
 - What is left since the modes were deleted is in [one-relay.md](one-relay.md#what-is-left). Most lines below are older, and have not been measured again.
 - **The target on random worlds is missed** (`d759740e:results/worlds.md`): of 200, 101 were close and 35 failed, 27 of them with a shared bottleneck. That was before the fixes for thin networks, and before worlds were judged by `lab/steady` too.
+- Four of the six worlds that failed among seeds 930000 to 930029 still do, mostly by one to four late nodes ([late-nodes.md](late-nodes.md#what-is-left)). `fast-day` meets its limits after the failover [only narrowly](new-publisher.md#result).
 - **On thin networks and at sites, promise 5 can still break:** see [B38](bugs/B38-thin-uplinks.md), [B39](bugs/B39-sites.md), [B40](bugs/B40-runs-of-large-blocks.md), [B41](bugs/B41-no-udp.md) and [B170](bugs/B170-leeches-on-thin-uplinks.md).
 - A node without UDP on lossy paths can leave the relay and then fetch more slowly than the chain (world 9004 at `df930d4`). Later runs have not shown it, but nothing was changed for it.
 - A node whose uplink falls to under 0.1 Mbit/s keeps the parents that it has, but cannot replace those that fail meanwhile (world 9181).
