@@ -34,6 +34,7 @@ func TestAFullLinkSlowsTheSearchOnlyForAWhileAndTakesNoPeer(t *testing.T) {
 func TestANodeThatHasItsFirstPeersDialsSlowlyAtFirst(t *testing.T) {
 	r := newRig(t)
 	r.boot(Config{}, r.crowd(600, 600, far)[0])
+	r.halted = true // so that it searches
 	r.run(10 * time.Second)
 	if dials, random := len(r.dialled), len(r.inSlot(wire.ForRandom)); dials > 60 || random < RandomSlots {
 		t.Errorf("it dialled %d times, and has %d random peers", dials, random)
