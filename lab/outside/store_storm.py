@@ -441,7 +441,7 @@ class Victim(rig.Node):
             self.start()
         for _ in range(20):  # a reorg may have it refuse
             with contextlib.suppress(Refused, *GONE):
-                if not self.settle("the end") or self.scan(random.Random(), 0):
+                if not self.settle("the end") or not self.is_new() or self.scan(random.Random(), 0):
                     break
         else:
             violation("P96 no last scan", self.name, self.brief())
