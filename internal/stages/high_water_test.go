@@ -337,6 +337,10 @@ func TestAfterAnyOneLossAStaleStartAnswersOnceItHasRegainedItsHead(t *testing.T)
 		"a file of the store":         func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("blocks/FORMAT") },
 		"a file of the state":         func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("state/manifest") },
 		"both manifests of the state": func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("state/manifest", "state/manifest.spare") },
+		"every copy of its manifest": func(n *node, _ *block, _ vfs.FS) {
+			n.cutPowerAndLose("state/manifest", "state/manifest.spare")
+			n.removeAll(".pages", ".mirror")
+		},
 		"what only a replay reads of the state": func(n *node, tip *block, _ vfs.FS) {
 			n.cutPowerAndLose()
 			for _, value := range tip.at(3).state {

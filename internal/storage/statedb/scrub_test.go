@@ -8,8 +8,42 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
+
+// Garbage may be damaged unnoticed, so what counts as in use is whatever a read of a retained height needs.
+func TestAScrubFindsDamageToAnyRecordInUse(t *testing.T) {
+	testmark.Long(t)
+	const stride = 59
+	sound, head, l := vfs.NewCrashableMem(), genesis.grow(seeded(1), 4, 50, 0.1), tiny
+	l.minSweepBytes = 1 << 40 // so that values still wait
+	s, err := open(tinyOptions(sound, 1<<20), l)
+	must(t, err)
+	s.Finalize(2)
+	must(t, errors.Join(resume(t, s, head), s.Close()))
+	for _, kind := range []string{".extents", ".values", ".history"} {
+		found := 0
+		for _, path := range filesOf(t, sound, kind) {
+			data, err := sound.UnsafeGetFileDataBuffer(path)
+			must(t, err)
+			for at := 0; at < len(data); at += stride {
+				fs := sound.CrashClone(vfs.CrashCloneCfg{})
+				harmed, _ := fs.UnsafeGetFileDataBuffer(path)
+				harmed[at] ^= 1
+				s := openTiny(t, fs, 1<<20)
+				if err := s.Scrub(t.Context()); errors.Is(err, ErrCorrupt) {
+					found++
+				} else if err = errors.Join(err, compare(t, s, head), compare(t, s, head.at(3)), compare(t, s, head.at(2))); err != nil {
+					t.Fatalf("the scrub passed over byte %d of %s: %v", at, path, err)
+				}
+			}
+		}
+		if found < 10 {
+			t.Errorf("it found only %d of the flips in %s files", found, kind)
+		}
+	}
+}
 
 func TestARunningStoreScrubsAtItsRateAndFindsDamageThatNobodyReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -178,3 +178,23 @@ func TestThePastIsReadFromTheVeryFirstExtent(t *testing.T) {
 	must(t, resume(t, s, first.child(random, ends).grow(random, maxRecent, 0, 0)))
 	must(t, compare(t, s, first))
 }
+
+// The sweep hashes the nodes above its pages again, after which they would fit the wrong hash.
+func TestABitThatFlipsInMemoryIsNotSweptIntoTheRoot(t *testing.T) {
+	head, noticed := genesis.grow(seeded(1), 3, modelKeys, 0), 0
+	for side := range 2 {
+		s := openTiny(t, vfs.NewMem(), 1<<20)
+		must(t, resume(t, s, head))
+		v := s.versions.latest()
+		v.root.child[side].hash[0] ^= 1
+		v.SweepDebt = tiny.minSweepBytes
+		if _, err := s.writer.tidy(); errors.Is(err, ErrCorrupt) {
+			noticed++
+		} else if root := s.versions.latest().root.hash; err != nil || root != head.Root {
+			t.Errorf("the root has gone from %s to %s: %v", head.Root, root, err)
+		}
+	}
+	if noticed == 0 {
+		t.Error("no changed hash was ever used")
+	}
+}

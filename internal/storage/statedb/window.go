@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // window is blocks that are applied together. Any block above finality is a window by itself.
@@ -136,6 +137,7 @@ func (w *writer) applyWindow(ctx context.Context, v *version, win *window, seal 
 	if err != nil {
 		return nil, err
 	}
+	parentRoot := v.root.hash
 	for i := range win.blocks {
 		if int(nextBlock(roots)) == i {
 			roots = roots[1:]
@@ -150,8 +152,13 @@ func (w *writer) applyWindow(ctx context.Context, v *version, win *window, seal 
 			if next, _, b.Diff, err = w.passWindow(ctx, v, win, i); err != nil {
 				return nil, err
 			}
+			// That pass has hashed the tree's top again, so a hash that is wrong in memory may now fit those above it.
+			if next.root.hash != parentRoot {
+				return nil, wrongHash(proof.Prefix{})
+			}
 			return next, w.blame(next, b, root)
 		}
+		parentRoot = root
 	}
 	return next, nil
 }

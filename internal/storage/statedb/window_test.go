@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // openSpilling returns a store for which a chain is final, and calls a function before each read of a spill.
@@ -66,5 +67,50 @@ func TestASpillThatIsDamagedOrCancelledCostsOnlyItsOwnWork(t *testing.T) {
 		}
 		harming = false
 		must(t, errors.Join(s.Damage(), resume(t, s, head), compare(t, s, head)))
+	}
+}
+
+// All the writes go to one key, so the hashes beside its path are used as they are.
+func TestABitThatFlipsInMemoryIsNotBlamedOnASpilledOrRolledForwardBlock(t *testing.T) {
+	random := seeded(1)
+	first := genesis.grow(random, 3, modelKeys, 0)
+	head, path := first, pathOf(keyOf(1))
+	for range 40 {
+		head = head.child(random, []chain.Write{{Key: keyOf(1), Value: randomBytes(random, 2000)}})
+	}
+	for _, imported := range []bool{false, true} {
+		noticed, spills := 0, 0
+		for depth := range 8 {
+			s, _ := openSpilling(t, head, tinyMemories[1], func(vfs.FS) { spills++ })
+			apply := func() error { return resume(t, s, head) }
+			if imported {
+				must(t, s.Import(first.chunk(proof.Prefix{})))
+				apply = func() error {
+					return s.FinishImport(t.Context(), head.after(first.Ref.Height), head.Ref, head.Root, head.Ref)
+				}
+			} else {
+				must(t, resume(t, s, first))
+			}
+			n := s.versions.latest().root
+			for above := 0; above < depth && n.isInner(); above++ {
+				n = n.child[path.side(above)]
+			}
+			if !n.isInner() {
+				break
+			}
+			n.child[1-path.side(depth)].hash[0] ^= 1
+			spills = 0
+			s.writer.limits.minSweepBytes = 1 << 40 // a sweep would mend it
+			if err := apply(); errors.Is(err, ErrCorrupt) && !errors.Is(err, chain.ErrInvalid) {
+				if imported || spills > 0 {
+					noticed++
+				}
+			} else if err != nil {
+				t.Errorf("imported %v, depth %d: %v", imported, depth, err)
+			}
+		}
+		if noticed == 0 {
+			t.Errorf("imported %v: no changed hash was ever used", imported)
+		}
 	}
 }

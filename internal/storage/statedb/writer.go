@@ -213,8 +213,12 @@ func (w *writer) tidy() (more bool, err error) {
 			if w.speculation != nil {
 				height++
 			}
+			root := v.root.hash
 			if v, _, err = w.derive(v, w.newPass(v, height, nil), nil, min(v.SweepDebt, w.limits.sweepStep())); err != nil {
 				return err
+			}
+			if v.root.hash != root { // a hash has changed in memory, and those above it now fit it
+				return wrongHash(proof.Prefix{})
 			}
 		}
 		if more = v.SweepDebt >= w.limits.minSweepBytes; w.speculation != nil {
