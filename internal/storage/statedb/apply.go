@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // Apply applies the blocks that follow the head and checks every root. On any
@@ -129,10 +130,20 @@ func (w *writer) applyBlock(v *version, b *Block, seal sealer) (_ *version, err 
 	return next, nil
 }
 
-// blame returns a WrongRootError only if all that a block's writes met hashes up to its parent's root.
-func (d *disk) blame(parent *version, b *Block, computed chain.Hash) error {
+// blame returns a WrongRootError only if a block leads to that root by itself, and all that its writes met hashes up to its
+// parent's root. The pass that computed it may also have met other hashes, for a sweep or for later blocks.
+func (w *writer) blame(parent *version, b *Block, computed chain.Hash) error {
+	sources := [][]byte{b.Diff.Bytes()}
+	w.collect(false, parent.root)
+	alone, err := w.newPass(parent, b.Ref.Height, sources).run(parent.root, proof.Prefix{}, w.workers.prepare(sources, nil))
+	if err != nil {
+		return err
+	}
+	if alone.node.hash != computed {
+		return wrongHash(proof.Prefix{})
+	}
 	for write := range b.Diff.Writes() {
-		r, p := d.newReader(nil), pathOf(write.Key)
+		r, p := w.newReader(nil), pathOf(write.Key)
 		c := r.root(parent.root)
 		for depth := 0; c.keys == many; depth++ {
 			c = r.halvesOf(c)[p.side(depth)]

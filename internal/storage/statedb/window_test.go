@@ -114,3 +114,29 @@ func TestABitThatFlipsInMemoryIsNotBlamedOnASpilledOrRolledForwardBlock(t *testi
 		}
 	}
 }
+
+// A window hashes again above all that any of its blocks writes, so an earlier block can meet a hash that only a later one is near.
+func TestABitThatFlipsInMemoryIsNotBlamedOnAnEarlierBlockOfAWindow(t *testing.T) {
+	random, noticed := seeded(1), 0
+	first := genesis.grow(random, 3, modelKeys, 0)
+	head := first.grow(random, 4, 3, 0)
+	for range 24 {
+		s := openTiny(t, vfs.NewMem(), 16<<20)
+		s.Finalize(head.Ref.Height)
+		must(t, resume(t, s, first))
+		s.writer.limits.minSweepBytes = 1 << 40 // a sweep would mend it
+		n := s.versions.latest().root
+		for depth := 1 + random.IntN(5); depth > 0 && n.isInner(); depth-- {
+			n = n.child[random.IntN(2)]
+		}
+		n.hash[0] ^= 1
+		if err := resume(t, s, head); errors.Is(err, ErrCorrupt) && !errors.Is(err, chain.ErrInvalid) {
+			noticed++
+		} else if err != nil {
+			t.Error(err)
+		}
+	}
+	if noticed == 0 {
+		t.Error("no changed hash was ever used")
+	}
+}
