@@ -128,7 +128,9 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - A full block takes 211 to 252 ms of CPU on 3 GB of state, against a limit of 150, and about three quarters of that is the state (`d759740e:results/one-node.md`).
 - The store alone takes more CPU than the node's limits leave it, and cold it writes 10 to 16 MB for a full block, against 10 for the node ([why](swept-state.md#what-is-missed)).
 - A restart at 300 GB is within its limit only by [a model](swept-state.md#the-cost-model), and with a disk that reads about 400 MB/s. One amid a replay loses up to a sixth of the state in work.
-- A node with all its blocks [mends](state-salvage.md#mending) a damaged bucket from its diffs, back to the last write of its oldest key. That is often all of them, though a peer could have supplied it at once.
+- A node with all its blocks reads every one of them to build a lost bucket, though a peer could have supplied it at once.
+- Two cases of [B58](bugs/B58-repairs-of-the-state.md) remain, against P13, with no test that fails for them. Sound parts are given up [if `blocks/` is lost as well](../docs/state-on-disk.md#where-more-is-lost), and by a pruned node without a `--checkpoint` whose head finality passes before peers supply. That node can no longer mend a lost bucket from its recent diffs.
+- The store has no fuzz target, and [three more of the old store's tests](review-of-changed-tests.md#the-new-store-and-the-new-relay) have no successor.
 - A node tells peers that it has its base's payload while that is its finalized block, but `getBlock` refuses that block if it is the node's start. `TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired` fails for it on about one seed in forty, such as 5100139, with either store.
 - Taking a snapshot costs a node [a little more CPU](one-repair.md#taking-a-snapshot) than the limit of 8 s a GB, on a busy machine. It has not been measured on a quiet one, or cold.
 - A salvage reads the whole state, and is not resumed: a restart before its first lost part has come begins it again, once the damage is met. It has been run on 0.8 GB at most. [The rest of its limits](one-repair.md#what-is-missed).

@@ -75,3 +75,33 @@ What the new rules take from a peer:
   No test of package `segment` encodes one. A trial did, at seven sizes: each came back the same, and every changed byte that it tried was noticed.
 
 By the code, both transports skip the kinds of `Watch`, `Have` and `Lead` without blame. The release ignores the new fields and bits, and is sent no whole segment. But a lean node of the release gets no invitations from upgraded peers.
+
+## The new store and the new relay
+
+This is a model's review, of the changes since `04fc5a52`, none of which it wrote. It read the diffs of the changed tests, judges and marks, and compared the names and marks of all tests.
+Most of the old store's deleted tests were judged by their names. It ran single tests, and neither `lab/outside` nor a scenario.
+
+**One dropped test had guarded against a wrong verdict, which the new store gave.** The old test flipped a bit of a hash in memory, and then applied blocks in a window, in a spill and after an import. Its successor applied only one block.
+A spill, the sweep, and a window for its later blocks all hash inner nodes again, after which the wrong hash fitted those above it. A valid block was then called invalid, and the sweep gave the head a wrong root.
+Those passes now compare the root with the one that they began with, and a block is applied by itself before it is blamed. The three new tests `TestABitThatFlipsInMemory…` in `statedb` failed before that.
+
+| Change | Verdict |
+|---|---|
+| Names of files in fault tests | As strict. No test names a file of the old store except to migrate it, and `repairBugFiles` now fails if it finds none |
+| Losing both manifests | Had become harmless in `high_water_test.go`. A case that loses every copy is added |
+| The scrub finds damage to any record in use | Had been dropped. Restored, by flipping every 59th byte. It fails if the scrub skips the history |
+| Copying, sharing and borrowing files, rounds of mending, the cleaner, epochs | Gone with their mechanisms. Power cuts in a repair, small disks and disks without links are held by tests that are as strict or stricter |
+| Hostile chains, disk and memory limits, the twin stores | Ported with the same seeds and limits. A plain model stands in for the old store |
+| B882, B970, B237, and B292 with a queue | Closed by their original cases and limits. B292 over TCP was known, and now has a marked test. No test that passed has gained a mark |
+| B58 | Its test passes because the manifest has two more copies. Two of the four cases that were open [remain](open.md#the-state) |
+| The race detector | Lost the power cuts in a migration, which run the state inline. The tests of `migrate` that cut the power are not under it either |
+| P79, "from block 1" | Excludes only moved chains, which did not exist |
+| P94 to P96 | The code keeps them, by reading. P95 left out the certificate that proves a file above the checkpoint, and that a damaged node carries on without a bad file. It now says so |
+
+Weaker than before:
+
+- No fuzz target drives the store. Nothing models scattered losses in 256 GiB, bounds what a spill loads for one busy key, or exhausts a log's offsets.
+- The ordeals of harmed states run in three variants, and not six. The outside check's `state-files` harms each kind of file in each way once, and not twice.
+- The test of a pruned node that mends a lost file from its diffs now loses values. It could not mend lost buckets.
+- `db import` meets its bad sector as it opens, and no longer midway. Before a migration, `db check` refuses a released directory, which it used to call sound; the changelog says so.
+- A node's leaving of the relay for a backlog beside thin peers went with its rule, and has no test of its own. B240 fails in one run of fifteen, where its page had said one of a hundred, and its mark allows either.
