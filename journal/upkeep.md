@@ -26,8 +26,8 @@ Gains are between successive builds, some of which changed several rules.
 |---|---|---|
 | Crowding is what the luckiest peer that is sent pieces meets, with losses counted as a queue, and at most the least round trip. Upkeep is divided by 1 + crowding / 50 ms | `datagram/crowding.go`, `machine.Link.Room` | With the next, the publisher of `12` answers 30 kbit/s of handshakes after 10 s, in place of 950 |
 | A crowded uplink turns handshakes away | `p2p/gate.go` | Without it no block of `12` was applied in 30 s, in an early build |
-| A supplied node waits a minute before it dials a listener again; few requests for addresses on a thin link; no ping before the relay's heartbeat is due | `peerset` | In `narrowing`, answers to handshakes fell from 35 kbit/s a node to none, and the worst lag from 17 s to 8.4. Slower reports under crowding took that to 5.4 |
-| Once a node has eight peers it dials twice a second, and twice as fast every 8 s | `peerset/dialer.go` | A fixed two a second took `crowded-site` from 170 blocks behind at 70 s to 4, in one early run |
+| A supplied node waits a minute before it dials a listener again; few requests for addresses on a thin link | `peerset` | In `narrowing`, answers to handshakes fell from 35 kbit/s a node to none, and the worst lag from 17 s to 8.4. Slower reports under crowding took that to 5.4 |
+| Once a node has eight peers it dials twice a second, and twice as fast every 8 s. Random slots are exempt: with them, two nodes of 600 lacked one for 40 s | `peerset/dialer.go` | A fixed two a second took `crowded-site` from 170 blocks behind at 70 s to 4, in one early run |
 | Only the first probe of the MTU is padded | `datagram/route.go` | Probes fell from 3% of the site's load to under 2% |
 | A thin publisher sends a small segment whole to two roots and one random peer, and the header to three | `relay/small.go` | `12`, with the uplink narrowed after the start, takes 310 kbit/s and stays at the tip. Chunks took 1,200 |
 | Behind a link that overflows, the toll on blocks is multiplied by the node's rank by uplink | `relay/toll.go` | See below |
@@ -67,6 +67,7 @@ These were switches in a scratch build, on a copy of `crowded-site` with half of
 - **Crowding by the luckiest third of all peers.** Liars that had dialled a sequencer feigned it, and the network halted for a minute. And idle peers, which see no loss, hid it in `12`.
 - **Ranks on new imports of stripes.** `crowded-site` stayed 50 to 70 blocks behind for good: a new parent also sends the segments that were missed, and that is how most of a backlog crosses.
 - **Slowing the uplink's pace under crowding.** In `12` it held back the blocks, and left the handshakes their room.
+- **No ping before the relay's heartbeat is due.** It is in the figures above, and was taken out since a dead peer then stayed for over 11 s. Random slots were exempted from the slow start at the same time.
 - **Putting one peer's chunks in one datagram** was not built. It would save 60 bytes of a chunk's 370.
 
 ## On real sockets

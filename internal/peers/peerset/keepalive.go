@@ -10,8 +10,6 @@ import (
 const (
 	// pongTimeout, plus four round trips, is how long a silent peer has.
 	pongTimeout = 3 * time.Second
-	// leastQuiet outlasts the relay's heartbeat, so that an idle connection does not cost pings as well.
-	leastQuiet = 7 * time.Second
 	// measureEvery is how often an old connection is pinged even if it is busy.
 	measureEvery = 90 * time.Second
 	// slowestBytesPerMinute is the least that the protocol asks a peer to take.
@@ -81,7 +79,7 @@ func (k *keepalive) joining(now time.Time, c *conn) {
 // check pings the peers that have let two blocks pass in silence, and drops those
 // that do not answer. A node that was itself paused forgives them.
 func (k *keepalive) check(now time.Time, paused bool) {
-	quiet, timeout := max(k.tip.staleAfter(), leastQuiet), pongTimeout
+	quiet, timeout := k.tip.staleAfter(), pongTimeout
 	if k.tip.stale(now) {
 		quiet, timeout = starvedTimeout/3, starvedTimeout/2
 	}

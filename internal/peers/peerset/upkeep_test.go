@@ -23,7 +23,7 @@ func TestAFullLinkSlowsTheSearchOnlyForAWhileAndTakesNoPeer(t *testing.T) {
 		t.Errorf("it dialled %d times in half a minute", dials)
 	}
 	r.run(crowdingPatience)
-	if rate := r.dialer.rateLimit(r.now).Rate; rate < leastDialsPerSecond {
+	if rate := r.dialer.rateLimit(r.now, wire.ForFeeler).Rate; rate < leastDialsPerSecond {
 		t.Errorf("starved, it still dials only %.2f times a second", rate)
 	}
 	if kept := among(r.inSlot(wire.ForRandom), random); kept != RandomSlots {
