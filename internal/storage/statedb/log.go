@@ -270,11 +270,11 @@ func (l *log) writeBack(s *segment, size uint64) {
 	case !s.writingBack.TryLock():
 		return
 	}
-	offset := l.started - s.start
+	fd, offset := s.file.Fd(), l.started-s.start
 	l.started += size
 	go func() {
 		defer s.writingBack.Unlock()
-		startWriteback(s.file, int64(offset), int64(size))
+		startWriteback(fd, int64(offset), int64(size))
 	}()
 }
 

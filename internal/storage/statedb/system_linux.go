@@ -9,8 +9,8 @@ import (
 )
 
 // startWriteback is only a hint. The next sync reports any failure.
-func startWriteback(file vfs.File, offset, size int64) {
-	_ = unix.SyncFileRange(int(file.Fd()), offset, size, unix.SYNC_FILE_RANGE_WRITE)
+func startWriteback(fd uintptr, offset, size int64) {
+	_ = unix.SyncFileRange(int(fd), offset, size, unix.SYNC_FILE_RANGE_WRITE)
 }
 
 // openDirect returns nil if the file cannot be read past the page cache. Reads must be of whole sectors.

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func startWriteback(vfs.File, int64, int64) {}
+func startWriteback(uintptr, int64, int64) {}
 
 func openDirect(vfs.FS, string) (vfs.File, int) { return nil, 0 }
 
