@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -78,7 +79,7 @@ const (
 func New(env machine.Env, cfg Config, honest func(machine.Env) machine.Machine) (*Adversary, error) {
 	a := &Adversary{
 		env: env, cfg: cfg, node: &cfg.Roster.plan.Nodes[cfg.Index],
-		byID: make(map[wire.PeerID]*contact),
+		byID: make(map[wire.PeerID]*contact), memory: memory{stripes: make(map[segment.ID]segment.Set)},
 	}
 	inner := honest(filter{env, a})
 	var ok bool

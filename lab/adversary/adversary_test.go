@@ -122,6 +122,8 @@ func TestEachBehaviourShowsOnTheWireAndBreaksNoPromise(t *testing.T) {
 		"replay":                  func(e *evidence) bool { return e.orphans > 100 },
 		"false-tip":               func(e *evidence) bool { return e.falseTip },
 		"false-capacity":          func(e *evidence) bool { return e.boasts > 50 },
+		"feign-publisher":         func(e *evidence) bool { return e.kinds[wire.KindChunk] > 2*calm.kinds[wire.KindChunk] },
+		"push-up":                 func(e *evidence) bool { return e.kinds[wire.KindChunk] > calm.kinds[wire.KindChunk]*11/10 },
 		"leech":                   func(e *evidence) bool { return e.greed > 0 },
 		"orphaned-branch":         func(e *evidence) bool { return e.orphans > 20 },
 		"poison-addresses":        func(e *evidence) bool { return e.misled > calm.misled },

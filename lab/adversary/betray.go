@@ -189,6 +189,7 @@ func (a *Adversary) falseOffer(m *wire.Offer) *wire.Offer {
 	if a.does(scenario.Backdate) {
 		lie.BaseMs -= cmp.Or(a.attack.Delay, defaultBackdate).Milliseconds()
 	}
+	a.pose(&lie)
 	return &lie
 }
 

@@ -26,8 +26,9 @@ type memory struct {
 	headers  []*chain.Header // of the chain as it was announced, oldest first
 	orphan   *chain.Header   // the tip that the latest reorg abandoned
 	chunk    *wire.Chunk
-	segments []segment.ID // the latest that it has seen
-	flooded  uint64       // messages
+	segments []segment.ID               // the latest that it has seen
+	stripes  map[segment.ID]segment.Set // of those, for pushUnasked
+	flooded  uint64                     // messages
 }
 
 func (a *Adversary) servesOrphan() bool {
@@ -46,6 +47,7 @@ func (a *Adversary) overhear(c *contact, m wire.Message) {
 		}
 	case *wire.Chunk:
 		a.memory.chunk = m
+		a.pushUnasked(c, m)
 		if !remember(&a.memory.segments, m.Chunk.ID) {
 			return
 		}

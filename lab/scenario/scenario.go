@@ -190,6 +190,10 @@ const (
 	Starve           Behaviour = "starve"
 	HoldBack         Behaviour = "hold-back"
 	FeignQueue       Behaviour = "feign-queue"
+	FeignImports     Behaviour = "feign-imports"
+	DenySite         Behaviour = "deny-site"
+	FeignPublisher   Behaviour = "feign-publisher"
+	PushUp           Behaviour = "push-up"
 	DropNonces       Behaviour = "drop-nonces"
 	ChurnNonces      Behaviour = "churn-nonces"
 	PadPaths         Behaviour = "pad-paths"
@@ -197,7 +201,10 @@ const (
 )
 
 // Behaviours lists them all.
-var Behaviours = slices.Concat(AgainstBlocks, AgainstProofs)
+var Behaviours = slices.Concat(AgainstBlocks, AgainstProofs, Poses)
+
+// Poses are those that claim a false place in a site or a tree.
+var Poses = []Behaviour{FeignImports, DenySite, FeignPublisher, PushUp}
 
 // AgainstProofs are those that deliver blocks, and try to keep a starting node from its proof of freshness.
 var AgainstProofs = []Behaviour{DropNonces, ChurnNonces, PadPaths, HoldPaths}
