@@ -36,6 +36,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [relay-publisher.md](relay-publisher.md) | What the sequencer's node sends first, and when it sends more |
 | [relay-rumours.md](relay-rumours.md) | Why whole runs were slow under attack: routes to stripes that did not exist |
 | [relay-attacks.md](relay-attacks.md) | What adversaries that adapt did to the relay of segments, and the rules that answer them |
+| [lying-to-the-relay.md](lying-to-the-relay.md) | False depths, queues and publishers against the one relay, and eight real nodes under faults: what held honest nodes back |
 | [relay-under-attack.md](relay-under-attack.md) | Why only delivered chunks, and never claims, earn a peer standing |
 | [chunks-in-datagrams.md](chunks-in-datagrams.md) | Chunks in datagrams of their own: less lag and less CPU, without flooding thin links |
 | [history-in-datagrams.md](history-in-datagrams.md) | Filling a long path that loses packets, on any kernel, without taking what is others' |

@@ -61,4 +61,4 @@ On nine other small cases that moved the geometric mean of p99 from 348 to 350 m
 ## What a liar gains
 
 A child that has a chunk first can make a node send it to one parent, which is then not blamed for withholding it. That is at most one more copy of the stream, and stops while a quarter of a second is queued at the uplink.
-No adversary of the lab does this yet.
+[The lab's `push-up`](lying-to-the-relay.md) does this, and made no block clearly later.

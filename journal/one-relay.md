@@ -72,4 +72,4 @@ Depths took `01` from 9.4 s to 1.0. `thin/few-listeners` fails unless small segm
 
 - `stalls/05-squeezed-uplink` and `12-tiny-blocks` still fail. The publisher deals chunks even of a tiny segment. `04`, `06`, `07` and `10` are [over their limits](late-nodes.md#results) on p99.
 - When a node leaves the relay is now [a policy of its own](following.md).
-- No adversary lies about depths yet, and the new rules have met no attack that was written against them.
+- [Four attacks](lying-to-the-relay.md) on the new rules hold honest nodes back.

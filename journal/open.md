@@ -22,6 +22,10 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
 | [B240](bugs/B240-drippers-on-a-thin-link.md) | A node with only 1.5 times the chain's rate, among many peers that hold answers back, can now and then stay seconds behind and refuse queries for two minutes after its start. A wider link shortens that. | partly open | 5: P42 |
 | [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 128 kbit/s or less, dials and second copies can keep a node with several peers behind for as long as the chain runs. Fewer peers or a wider link avoid it. | partly open | 5: P41, P42 |
+| [B996](bugs/B996-roots-that-pass-nothing-on.md) | A few wide liars that become the roots of a thin publisher can keep a thin network 6 to 13 s behind, which the release did not allow. Give the publisher forty times the chain's rate. | open | 5: P42 |
+| [B997](bugs/B997-liars-within-a-site.md) | If half of a site's nodes withhold, and claim to import every stripe, the others are up to 13 s behind. Share a narrow link only with nodes that you trust. | open | 5: P42 |
+| [B998](bugs/B998-feigned-crowding.md) | Liars that surround a node and feign a queue slow its dials, so that it can take 45 s to find an honest peer again. | open | 5: P42 |
+| [B999](bugs/B999-feigned-choke.md) | After 25 s without a block, liars that repeat a chunk can keep nodes out of the relay for 16 minutes, at about twice the lag. | open | 5: P42 |
 | [B513](bugs/B513-node-hangs-up-on-a-slow-link.md) | A subscriber that reads less than about 32 kbit/s can be cut off amid a large event, and a `client.Follower` is then sent that event again for ever. It misses no block and is told nothing wrong. A filter that keeps events small, or a wider link, avoids it. | partly open | P32, P63 |
 | [B542](bugs/B542-slow-subscribers-close-each-other.md) | When subscribers' events exceed the node's memory for callers, those that need over a second for one can be closed amid it again and again: if their links are under about 70 kbit/s, or while hostile slow readers hold the places of those who may finish. Narrower filters, or a node that strangers cannot call, avoid it. | partly open | P63, P84 |
 | [B967](bugs/B967-small-containers.md) | In a container of under 288 MiB, a crowd of hostile peers and callers can take a node past the limit, so that it is killed. Give it more. | partly open | P50, P54 |
@@ -175,7 +179,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - A dialled peer with false timestamps can hide the queue of a node's downlink, and so keep its estimate from falling ([whose-queue.md](whose-queue.md#what-a-liar-gains)).
 - A node that sends little keeps the guess of 25 Mbit/s, however thin its uplink. One with only TCP can be wrong by a factor of two or more either way.
 - A queue of 10 ms still overflows: about 4% of a block's packets at 8 and at 50 Mbit/s.
-- Two hostile children can raise the uplink's estimate until it overflows. No adversary in the lab lies in timestamps or reports; only unit tests do.
+- Two hostile children can raise the uplink's estimate until it overflows. No adversary in the lab hides a queue; only unit tests do, and [one trial](lying-to-the-relay.md).
 - Arrival times are taken when the socket is read, not by the kernel. No real policer, Wi-Fi link or drifting clock was tried.
 - A lost control message on a quiet link is repeated only after about a second. Small chunks for one peer do not share a datagram.
 - With its congestion control it has 172 constants in 4,500 lines, which is far more than was meant ([each rule's worth](relay-rules.md)). The uplink's three kinds of evidence are the first place to simplify.
@@ -206,12 +210,13 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - A peer has the peer set's one score, but the relay also keeps its lateness, window and earned stripes.
 - New trees are random, and take 30 to 45 s to become good on thin links.
 - `tip-crash` gives about 550 ms, against a limit of 600, and single runs differ by 100. In the block after the crash a node receives nearly twice what it needs, since pulls and parents all answer at once.
+- Among eight real nodes the first block after a failover is about 4 s late, where the simulator has 0.5, and a small site takes 20 to 36 s to come back from a power cut ([lying-to-the-relay.md](lying-to-the-relay.md#on-real-processes)).
 - In a network of three or four nodes the first block after a start takes over 2 s, since strangers may pull little, and copies are 1.4 to 1.8, since the publisher deals more stripes than its peers subscribe to.
 - Nodes use about a tenth more CPU for a block than the first version, and more still when it is streamed (real, 1 GB of state).
 
 ## The relay under attack
 
-- Depths in offers are believed, and no test lies about them. Liars can lengthen tolls, put off a search for peers for two minutes, or have a thin publisher blame an honest root ([the review](review-of-changed-tests.md#the-deletion-of-the-modes)).
+- Depths in offers are believed ([what that and other lies gain](lying-to-the-relay.md)). Liars can lengthen tolls, put off a search for peers for two minutes, or have a thin publisher blame an honest root ([the review](review-of-changed-tests.md#the-deletion-of-the-modes)).
 - A leech that has once sent a useful chunk is not shunned on a thin uplink.
 - A forged whole segment of 132 bytes takes 20 µs to decode, which is about four times what the limits on messages assume.
 - `betrayal-in-reorg` takes 15 s on 1,000 nodes, against its limit of 10, and under 8 on 128 ([backlog.md](backlog.md)). A third of what a slow node receives in a backlog is waste from moving routes.
