@@ -105,3 +105,5 @@ Weaker than before:
 - The test of a pruned node that mends a lost file from its diffs now loses values. It could not mend lost buckets.
 - `db import` meets its bad sector as it opens, and no longer midway. Before a migration, `db check` refuses a released directory, which it used to call sound; the changelog says so.
 - A node's leaving of the relay for a backlog beside thin peers went with its rule, and has no test of its own. B240 fails in one run of fifteen, where its page had said one of a hundred, and its mark allows either.
+
+The marks of B996 to B999 are on new tests. By its cause, [B998](bugs/B998-feigned-crowding.md) came with the upkeep's budget, and so is a regression of this change.
