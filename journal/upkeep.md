@@ -44,7 +44,7 @@ That halted two seeds of ten in that bug's scenario. Such a node now believes no
 
 | | Before | After |
 |---|---|---|
-| `thin/crowded-site`: at the tip after | never | 80 s in one build, which passed; 110 s in the one that shipped, which fails by 27 s of lag |
+| `thin/crowded-site`: at the tip after | never | 80 and 110 s in two builds. Seed 1 passed in three of the last four, with a worst lag of 3.1 s in the last, and failed by 27 s in one |
 | `stalls/12-tiny-blocks`: p99, limit 0.53 s | no node ever live | 0.35, 2.6 and 1.4 s on seeds 21 to 23 |
 | `thin/narrowing`: worst lag, limit 6 s | 19.5 s | 2.2; and 3.2, 3.9, 2.7 and 8.0 on seeds 21 to 24 |
 | `stalls/05-squeezed-uplink`: p99, limit 0.58 s | 4.8 s | 4.3 and 3.9 on seeds 21 and 22 |
