@@ -361,6 +361,9 @@ class Trial:
         for n in self.nodes:
             while not ((s := self.look(n)) and not goal.beats(self.net.block(s["head"])) and descends(self.net.block(s["finalized"]), final) and (not wholly or s["state"] == "live")):
                 self.expect(time.monotonic() < began + (20 if len(self.nodes) == 1 and not self.stalled else 90), "P39 P41 P67 not at the best tip", n, goal, "final", self.final)
+                for other in self.nodes:  # the only holder of a block may have been ended by its trap since it was looked at
+                    if other is not n and not other.up():
+                        self.revive(other)
                 if any(o.misread for o in self.nodes) and time.monotonic() > again:  # the only copy of a block may be lost
                     again = time.monotonic() + 10
                     for b in self.blocks[1:]:

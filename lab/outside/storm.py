@@ -206,6 +206,7 @@ class Node:
         self.record("cut", how=how)
         nft("\n".join(f"add element ip storm {name} {{ {value} }}" for name, value in elements))
         yield
+        self.record("mending")  # packets pass before nft has returned
         nft("\n".join(f"delete element ip storm {name} {{ {value} }}" for name, value in elements))
         self.record("mend")
 

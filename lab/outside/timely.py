@@ -55,6 +55,9 @@ class Judge(judge.Judge):
             life = self.life(e)
             life.cut, life.disturbed, life.deaf_since = e["how"], float("inf"), e["how"] in ("both ways", "inbound") and e["t"]
 
+    def on_mending(self, e):
+        self.life(e).deaf_since = None
+
     def on_mend(self, e):
         life = self.life(e)
         life.cut, life.disturbed, life.deaf_since = None, e["t"], None
