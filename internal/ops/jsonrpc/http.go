@@ -129,7 +129,12 @@ func (w *response) refuse(err error) bool {
 		return false
 	}
 	w.fail(status, err)
-	return w.send()
+	// Such a connection is the likeliest to be displaced, which must not come between the two steps.
+	c := w.conn
+	c.farewellMu.Lock()
+	defer c.farewellMu.Unlock()
+	c.farewell = nil
+	return w.write()
 }
 
 func (w *response) fail(status int, err error) {
