@@ -240,7 +240,7 @@ class Trial:
         n, stopped = self.rand.choice(self.nodes[1:]), self.rand.random() < 0.4
         stopped and self.stop(n)
         with contextlib.suppress(FileNotFoundError, IndexError):
-            paths = [p for p in sorted(glob.glob(n.dir + "/*/*")) if re.search(r"\.(log|tree|undo|page)$", p) and os.path.getsize(p) > 1100]
+            paths = [p for p in sorted(glob.glob(n.dir + "/*/*")) if re.search(r"\.(log|page|extents|values|history|pages|mirror)$", p) and os.path.getsize(p) > 1100]
             n.misread = True
             spoil(path := self.rand.choice(paths), how := self.rand.choice(["flip", "flips", "flips", "zero", "truncate"]), self.rand)
             self.tell("harm", n.name, how, path[len(n.dir):])
