@@ -29,11 +29,6 @@ const (
 // tipHeapBytes is about the heap of a node at the tip on a few gigabytes of state.
 const tipHeapBytes = 320 << 20
 
-// spareBytes of a container's memory, or half of it if that is less, stay out of the
-// budget. With less to spare, the collector took a third of the processor once the
-// state had filled its share.
-const spareBytes = 400 << 20
-
 // marginBytes is what the process may take beyond its budget. A container must have room for that
 // too, since peers and callers have their least budgets however small it is.
 const marginBytes = 256 << 20
@@ -82,7 +77,7 @@ func (c *Config) fitMemory(allowed uint64) (heapBytes int64) {
 	if allowed == 0 || allowed > math.MaxInt {
 		allowed = math.MaxInt
 	}
-	c.MemoryBytes = min(cmp.Or(c.MemoryBytes, DefaultMemoryBytes), int(allowed)/3*2, max(int(allowed)-spareBytes, int(allowed)/2))
+	c.MemoryBytes = min(cmp.Or(c.MemoryBytes, DefaultMemoryBytes), int(allowed)/3*2)
 	c.MemoryBytes = min(c.MemoryBytes, max(int(allowed)-marginBytes, leastFittedBytes))
 	return int64(min(c.MemoryBytes+heapMarginBytes, int(allowed)/5*4))
 }

@@ -8,8 +8,8 @@ import (
 func TestTheBudgetAndTheHeapFitInAContainer(t *testing.T) {
 	const mib = 1 << 20
 	for _, c := range []struct{ asked, allowed, budget, heap int }{
-		{0, 0, 1024, 1232}, {300, 0, 300, 508}, {0, 16000, 1024, 1232}, {0, 1500, 1000, 1200}, {0, 900, 500, 708}, {250, 400, 144, 320},
-		{0, 512, 256, 409}, {0, 200, 32, 160}, {0, 40, 20, 32},
+		{0, 0, 1024, 1232}, {300, 0, 300, 508}, {0, 16000, 1024, 1232}, {0, 1500, 1000, 1200}, {0, 900, 600, 720}, {250, 400, 144, 320},
+		{0, 512, 256, 409}, {0, 200, 32, 160}, {0, 40, 26, 32},
 	} {
 		cfg := Config{MemoryBytes: c.asked * mib}
 		if heap := cfg.fitMemory(uint64(c.allowed * mib)); cfg.MemoryBytes/mib != c.budget || int(heap/mib) != c.heap {
