@@ -308,6 +308,12 @@ const (
 	// One that seems to have swallowed a stripe pays swallowPenalty for swallowMemory.
 	swallowPenalty = 2 * time.Second
 	swallowMemory  = time.Minute
+	// Peers are starved if too few stripes reach them, and most take over starvedAfter for a segment. Each swallowed
+	// stripe is then a strike in each tick. At maxStrikes a root pays convictionPenalty for convictionMemory.
+	starvedAfter      = time.Second
+	maxStrikes        = 128
+	convictionPenalty = time.Minute
+	convictionMemory  = 10 * time.Minute
 	// A root lets the publisher fill rootShare of its downlink, as each of those chunks has a tree waiting.
 	rootShare = 0.25
 	// One root moves in a tick, if another peer is better by rootGainShare.

@@ -37,6 +37,8 @@ type child struct {
 	greedy  bool        // its last Subscribe asked for far more than was offered
 
 	swallowedAt time.Time   // see publisher.audit
+	strikes     int         // see publisher.convict
+	convictedAt time.Time   // likewise
 	wholes      bool        // as its last Subscribe said
 	turns       segment.Set // likewise
 

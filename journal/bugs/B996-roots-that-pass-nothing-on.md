@@ -1,7 +1,7 @@
 # B996. A thin publisher keeps roots that pass nothing on
 
-**Open.** A few hostile peers with wide uplinks can keep every honest node 6 to 13 s behind for as long as they like, if the publisher has about ten times the chain's rate and the honest uplinks are thin too.
-Give the publisher 10 Mbit/s up for such a chain, or about forty times its rate. The release did not have this.
+**Fixed.** A few hostile peers with wide uplinks could keep every honest node 6 to 13 s behind for as long as they liked, if the publisher had about ten times the chain's rate and the honest uplinks were thin too.
+The release did not have this. They now cost about 3 s at worst, as they did there.
 
 ## How it showed
 
@@ -20,12 +20,30 @@ Six liars are honest towards the publisher, and send the others offers and heade
 ## Cause
 
 `rootCost` prefers wide uplinks, and on seed 2 the liars held about 21 of the 38 roots throughout. So fewer than 32 stripes reach honest nodes, and they pull and fetch from the publisher, over the uplink that also feeds the liars.
-`audit` does not drop those roots. It looks for a stripe that is rebuilt much more often than the usual one, which by reading cannot work once most are. That was not confirmed, nor which change since the release is to blame.
+
+A trace of `audit` on seeds 1 and 2 showed that it does blame the liars, within 15 s, and that their stripes move. But in the turmoil some stripes of honest roots are rebuilt too, and one such stripe for one tick costs a root the same 2 s for a minute.
+Soon every root paid that, and the liars won their stripes back by their uplinks. Which change since the release is to blame was not established.
+
+Two guesses were wrong: that `audit` is blind once most stripes are swallowed, and that pulled stripes are offered too early to count as rebuilt. All 16 honest nodes reported nearly every swallowed stripe.
 
 ## Fix
 
-None tried. Honest peers that must ask the publisher itself for a whole block are evidence against all its roots together.
+`convict` keeps a record for each root. In each tick a swallowed stripe adds a strike, and one that is passed on takes one off. At 128 the root is the last choice for ten minutes.
+Strikes are added only while fewer than 32 of the early stripes get through, and most peers take over a second for a segment.
+
+| p99, s, simulated | Before | After |
+|---|---|---|
+| Seeds 1 to 4, on which the limit was chosen | See above | 2.6; 2.9; 2.1; 2.5 |
+| Seeds 5 to 8 | 3.9; 2.8; 8.5; 2.8 | 3.0; 1.9; 2.6; 2.8 |
+| Their p50 | 3.0; 0.5; 2.1; 1.9 | 0.4; 0.7; 0.4; 0.4 |
+| For 200 s, seeds 1 and 5 | See above | 2.4; 2.8 |
+
+A run in which no root reaches the limit is unchanged. Without the condition on lateness, honest roots reached up to 590 strikes. With it the most was 121, in ten runs without liars:
+the same network on three seeds, and stalls 01 and 06 to 10. That was in the cold start of `07-thin-publisher`, whose lags are the same as before on four seeds. So the margin is small, and some honest networks will cross it.
+Limits of 60 and 200 gave the attack a p99 of up to 3.0 and 3.4 s.
+
+The record goes with the connection. Liars that reconnect, or that pass on half of their stripes, were not tried.
 
 ## Tests
 
-`TestBugAThinPublisherDropsRootsThatPassNothingOn` in `lab/steady` is expected to fail. It passes if the six relay honestly.
+`TestAThinPublisherDropsRootsThatPassNothingOn` in `lab/steady`.

@@ -372,7 +372,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B982](B982-gap-after-a-clock-was-put-back.md) | A block in a gap passes for new, if the sequencer's clock was put back after it | fixed |
 | [B995](B995-epilogue-and-slow-disks.md) | The swarm failed a waiting node for a lag that it allows a live one | fixed |
 | [B970](B970-slow-refusals-of-a-clump.md) | Peers that refuse slowly keep a node from a clump of blocks for over a minute | fixed |
-| [B996](B996-roots-that-pass-nothing-on.md) | A thin publisher keeps roots that pass nothing on | open |
+| [B996](B996-roots-that-pass-nothing-on.md) | A thin publisher keeps roots that pass nothing on | fixed |
 | [B997](B997-liars-within-a-site.md) | Liars within a site keep its honest nodes seconds behind | open |
 | [B998](B998-feigned-crowding.md) | Liars that feign a queue slow the search for an honest peer | open |
 | [B999](B999-feigned-choke.md) | A repeated chunk keeps nodes out of the relay for 16 minutes | open |

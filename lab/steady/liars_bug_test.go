@@ -33,8 +33,8 @@ func underAttack(t *testing.T, name string, watch func(at time.Duration, victims
 	return report.New(run, s)
 }
 
-func TestBugAThinPublisherDropsRootsThatPassNothingOn(t *testing.T) {
-	testmark.KnownBug(t, "B996")
+func TestAThinPublisherDropsRootsThatPassNothingOn(t *testing.T) {
+	testmark.Long(t)
 	if err := underAttack(t, "thin-roots", nil).Err(); err != nil {
 		t.Error(err)
 	}
