@@ -186,7 +186,6 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The relay
 
-- On `tip-48` the largest node is 190 MB resident, where `d759740e` took 145 ([real](judging-worlds.md#the-same-on-real-processes)). The cause has not been traced.
 - What is left since the modes were deleted is in [one-relay.md](one-relay.md#what-is-left). Most lines below are older, and have not been measured again.
 - **The target on random worlds is missed** (`d759740e:results/worlds.md`): of 200, 101 were close and 35 failed, 27 of them with a shared bottleneck. That was before the fixes for thin networks, and before worlds were judged by `lab/steady` too.
 - Four of the six worlds that failed among seeds 930000 to 930029 still do, mostly by one to four late nodes ([late-nodes.md](late-nodes.md#what-is-left)). `fast-day` meets its limits after the failover [only narrowly](new-publisher.md#result).
@@ -239,7 +238,7 @@ See [congestion-collapse.md](congestion-collapse.md).
 
 ## Operations
 
-- The whole CI takes 19 minutes on 32 cores, where 15 were wanted ([quick-ci.md](quick-ci.md)).
+- The whole CI takes 15 to 16 minutes on 32 cores with a warm build cache, where 15 were wanted ([quick-ci.md](quick-ci.md)).
 - The simulator charges two fsyncs for a commit, and the store now makes three.
 - A peer's rest still grows to 8 s for refusing blocks that nobody has, and the block that it does have waits for that. A withheld *chain* of over eight blocks can still take each turn by chance.
 - Replayed fragments of a heavier branch rest a peer from loose gaps for up to 8 s. Headers that it does have wait for that, if no certificate leads to them: up to 9 s (simulated). A stream of certificates for blocks that nobody has still rests it from all work, and held up a block for 15 s (simulated). See [B942](bugs/B942-fragments-rest-the-only-peer.md).

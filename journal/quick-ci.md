@@ -79,3 +79,6 @@ Each of three whole runs, and half a fourth, failed in one or two jobs on the re
 | `TestADevnet` | A killed node's pid, which the test had seen to be free, was taken by another program |
 
 So more such rare failures are to be expected.
+
+With the new state store and `crowded-site` cured, a whole run takes about 23,500 CPU seconds. The first two took 16 and 15 minutes, with a warm build cache and other work beside them.
+The second failed in three races of the outside check's own rig, and in one of the RPC port: a connection that was displaced just as it was being refused got no answer at all. That showed in 3 of 1,440 runs of its test before the fix, and in none after.

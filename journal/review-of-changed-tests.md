@@ -107,3 +107,6 @@ Weaker than before:
 - A node's leaving of the relay for a backlog beside thin peers went with its rule, and has no test of its own. B240 fails in one run of fifteen, where its page had said one of a hundred, and its mark allows either.
 
 The marks of B996 to B999 are on new tests. By its cause, [B998](bugs/B998-feigned-crowding.md) came with the upkeep's budget, and so is a regression of this change.
+
+Three later changes to the outside check's rig (`26800c2e`) were read by another model than their author. None moves a limit or a seed: the spoilt file now holds live data, a node's deafness ends when the firewall begins to open,
+and a peer that its own trap has ended is restarted. `shuffled.py` had stopped harming the state's files, whose names had changed, and does so again.

@@ -180,10 +180,29 @@ So a block's cost follows the ratio and hardly the size. With K bytes of keys an
 
 At 1 TB the tree needs at least 19 GB, so on 32 a third of the pages would be written through. The largest state that was run is 9.8 GB; all beyond is extrapolated.
 
+## In a real node
+
+[results/one-node.md](../results/one-node.md) has the figures. The first cold runs, at `5dce9143`, were a surprise: CPU and writing had halved, but from the last byte to an answer took 54 to 68 ms at the median, where the old store took 4 to 17.
+The store had 294 MB of a container of 890, and its tree did not fit. Pages were then read before their buckets, one wait after another, and written through.
+
+| Quiet machine, three alternating runs each | CPU a block, ms | MB | Reads a write | Last byte to answerable, median ms |
+|---|---|---|---|---|
+| 17 GB in 890 MB, of which the store has 294 (`8f27c9ac`) | 254 to 262 | 28.9 | 1.50 | 11 |
+| **The same with 371, by dropping the 400 MiB that a container kept spare** | 202 to 234 | 18.6 | 1.00 | 7 to 8 |
+| 8 GB, the store has 275 MB (`4dc90b36`) | 246 to 263 | 11.1 | 0.99 | 9 |
+| The same state just after its share was cut to 131 MB | 634 to 690 | 72 | 6.2 | 22 to 41 |
+| That with four more workers, so that all cores hash while some wait for the disk. Not kept | 639 to 674 | 72 | 6.2 | 20 to 28 |
+
+The spare memory had been for Go's collector, which no longer traces the tree. The first row was far quicker than the first runs, on another machine and with no reorg before it; which of those mattered is not known.
+So there is a cliff where the tree stops fitting, and at this scale the node's fixed margins decide on which side it is. The short runs also include the first minute's scan of old blocks.
+
+In a profile of a warm node on a busy machine, about 55 ms of a block were not the store's: the socket and the relay 20, decoding 7, the scheduler 10, and checking old blocks 6. A plain query took 69 µs, and one with a proof 96, against goals of 60 and 80.
+Two fifths of a plain query are system calls, and a fifth is Go's scheduler, so nothing was changed there.
+
 ## What is missed
 
 - **CPU is above the 90 ms cold and 45 warm that the node's limits leave the store**, on a machine that was never quiet. No one part is left that is over a quarter; see the profile above.
-- **Writing is about 10 MB before the block itself is saved**, against 10 with it, and only if the store has two thirds of the memory. A container gives it half. Three quarters of it is the sweep, which only more memory, or
+- **Writing is about 10 MB before the block itself is saved**, against 10 with it, and only if the store has two thirds of the memory. A container gives it half at most. Three quarters of it is the sweep, which only more memory, or
   leaves of under 64 bytes, would lower. Packing the history's tables would save 0.4 MB, and nodes of 96 bytes 0.5.
 - **A cold block takes 70 to 90 ms on this disk**, which does about 90,000 reads a second for all its users. That leaves the peak little room. A part of 670 writes took 30 to 37 ms at p99, against 20 for the node.
 - **A block that is applied in parts costs more**: about 3 ms for each part, and cold 48 reads.
