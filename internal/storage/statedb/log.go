@@ -256,16 +256,30 @@ func (l *log) write(data []byte) {
 	if _, l.err = s.file.WriteAt(data, int64(s.end.Load()-s.start)); l.err != nil {
 		return
 	}
-	l.writeBack(s, (s.end.Add(uint64(len(data)))-l.started)&^(writebackBytes-1))
+	// A block's own writes can wait for upkeep, or they would be ahead of its fsync on the disk.
+	if s.end.Add(uint64(len(data)))-l.started >= maxWritebackBytes {
+		l.writeBack()
+	}
+}
+
+// catchUp begins to write back what has gathered.
+func (l *log) catchUp() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err == nil && l.active != nil {
+		l.writeBack()
+	}
 }
 
 // writeBack has the system begin to write some more bytes. Without this a checkpoint would sync gigabytes at once,
 // and hold up the saving of blocks. Even beginning waits on a busy disk, which a block does only if that is far behind.
-func (l *log) writeBack(s *segment, size uint64) {
+func (l *log) writeBack() {
+	s := l.active
+	size := (s.end.Load() - l.started) &^ (writebackBytes - 1)
 	switch {
 	case size == 0 || s.file.Fd() == vfs.InvalidFd:
 		return
-	case size >= min(l.fileBytes()/2, maxWritebackBytes):
+	case size >= maxWritebackBytes:
 		s.writingBack.Lock()
 	case !s.writingBack.TryLock():
 		return

@@ -11,12 +11,17 @@ import (
 // of a busy chain reads everything far sooner.
 const scrubInterval = 500 * time.Millisecond
 
+// upkeepDelay after a block leaves the cores and the disk to relaying and saving it, here and
+// in other nodes on this machine. The next block ends it, so that a fast chain starves nothing.
+const upkeepDelay = 500 * time.Millisecond
+
 // upkeep says when the sweep, the summaries, checkpoints and the scrub run.
 type upkeep struct {
 	store  *Store
 	inline bool
 
 	wake    []chan struct{}
+	delay   *time.Timer // nil if it is inline
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 }
@@ -35,6 +40,8 @@ func (u *upkeep) start() {
 		u.wake = append(u.wake, wake)
 		u.running.Go(func() { repeat(ctx, u, wake, job) })
 	}
+	u.delay = time.AfterFunc(upkeepDelay, u.wakeAll)
+	u.delay.Stop()
 	u.running.Go(func() {
 		ticker, next := time.NewTicker(scrubInterval), uint64(0)
 		defer ticker.Stop()
@@ -85,11 +92,8 @@ func (u *upkeep) headMoved(window bool) error {
 	if window {
 		return nil
 	}
-	for _, wake := range u.wake {
-		select {
-		case wake <- struct{}{}:
-		default:
-		}
+	if !u.inline && u.delay.Reset(upkeepDelay) {
+		u.wakeAll()
 	}
 	if u.inline {
 		for _, job := range u.jobs() {
@@ -101,10 +105,22 @@ func (u *upkeep) headMoved(window bool) error {
 	return nil
 }
 
+func (u *upkeep) wakeAll() {
+	for _, wake := range u.wake {
+		select {
+		case wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
 func (u *upkeep) sweep(ctx context.Context) (err error) {
 	for more := true; more && err == nil && ctx.Err() == nil; {
 		u.store.writer.lookAhead()
 		more, err = u.store.writer.tidy()
+		for _, l := range u.store.disk.logs {
+			l.catchUp()
+		}
 	}
 	return err
 }
