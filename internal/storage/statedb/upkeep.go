@@ -92,7 +92,8 @@ func (u *upkeep) headMoved(window bool) error {
 	if window {
 		return nil
 	}
-	if !u.inline && u.delay.Reset(upkeepDelay) {
+	// What is swept in a block that has been begun is lost with it, so a chain that streams is swept at once.
+	if late := u.store.writer.tidiedDraft.Swap(false); !u.inline && (u.delay.Reset(upkeepDelay) || late) {
 		u.wakeAll()
 	}
 	if u.inline {

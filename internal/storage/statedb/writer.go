@@ -25,6 +25,7 @@ type writer struct {
 	pageCacheBytes int64
 	onMove         func(window bool) error // called without mu
 	prefetched     atomic.Pointer[prefetched]
+	tidiedDraft    atomic.Bool  // upkeep has come after the next block had been begun
 	workedBytes    atomic.Int64 // see Store.Work
 	growthBytes    atomic.Int64 // of the extents, for each block of the last Apply
 
@@ -201,6 +202,7 @@ func (w *writer) tidy() (more bool, err error) {
 		v := head
 		if w.speculation != nil {
 			v = w.speculation.next
+			w.tidiedDraft.Store(true)
 		}
 		if v.Importing != nil {
 			return nil
