@@ -196,6 +196,11 @@ The store had 294 MB of a container of 890, and its tree did not fit. Pages were
 The spare memory had been for Go's collector, which no longer traces the tree. The first row was far quicker than the first runs, on another machine and with no reorg before it; which of those mattered is not known.
 So there is a cliff where the tree stops fitting, and at this scale the node's fixed margins decide on which side it is. The short runs also include the first minute's scan of old blocks.
 
+**The switch had also cost tip lag.** On real `tip-48` (`--blocks 25 --warmup 30s`, seeds 4701 to 4703, one quiet machine, short of CPU), p99 was 608, 524 and 616 ms, against 332, 325 and 490 for `d759740e`.
+The old store began its upkeep half a second after a block. The new one swept at once, and wrote back from within a block's passes, ahead of that block's fsync on a disk that 48 nodes share.
+With both put off, p99 was 332, 328 and 339, against 352, 332 and 317. Which of the two gained most was not measured. A node still takes a tenth more CPU there, and 250 MB resident against 145.
+The delay alone let a sequencer's abandoned attempts take the sweep's work with them, so that the disk filled; a chain that streams is therefore swept at once.
+
 In a profile of a warm node on a busy machine, about 55 ms of a block were not the store's: the socket and the relay 20, decoding 7, the scheduler 10, and checking old blocks 6. A plain query took 69 µs, and one with a proof 96, against goals of 60 and 80.
 Two fifths of a plain query are system calls, and a fifth is Go's scheduler, so nothing was changed there.
 
