@@ -82,3 +82,5 @@ So more such rare failures are to be expected.
 
 With the new state store and `crowded-site` cured, a whole run takes about 23,500 CPU seconds. The first two took 16 and 15 minutes, with a warm build cache and other work beside them.
 The second failed in three races of the outside check's own rig, and in one of the RPC port: a connection that was displaced just as it was being refused got no answer at all. That showed in 3 of 1,440 runs of its test before the fix, and in none after.
+The third passed, in 14 min 23 s. In the fourth, `TestNothingKeepsAConnectionThatHasEnded` waited a minute in vain. Of 37 connections that were still held after 12 s, 34 went within 3 s once Go was made to drop its stopped timers.
+The test now does that, with the same limit. Nobody else has checked this change, and the other three were not traced.

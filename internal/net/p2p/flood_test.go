@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 	"weak"
@@ -277,8 +278,22 @@ func TestNothingKeepsAConnectionThatHasEnded(t *testing.T) {
 				c.account.close(errOverBudget)
 			}
 		})
-		victim.await("it to be collected", func() bool { runtime.GC(); return frames.Value() == nil })
+		victim.await("it to be collected", func() bool { dropStoppedTimers(); runtime.GC(); return frames.Value() == nil })
 	})
+}
+
+// dropStoppedTimers has Go forget them, and what they point to. It does so only once they are a quarter of a thread's timers.
+func dropStoppedTimers() {
+	var threads sync.WaitGroup
+	for range 4 * runtime.GOMAXPROCS(0) {
+		threads.Go(func() {
+			for range 200 {
+				time.AfterFunc(time.Hour, func() {}).Stop()
+				runtime.Gosched()
+			}
+		})
+	}
+	threads.Wait()
 }
 
 func TestChurnLeavesNothingBehind(t *testing.T) {
