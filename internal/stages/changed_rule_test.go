@@ -10,7 +10,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/stages/recovery"
+	"github.com/tessel-network/tessel/internal/stages/finality"
 )
 
 type notAtHeight uint64
@@ -22,16 +22,23 @@ func (r notAtHeight) Check(b *chain.Block) error {
 	return nil
 }
 
+// markUnder is a start with a rule that ends once it has marked the blocks, and before the state has left them.
+func (n *node) markUnder(rule chain.Rule, name string) {
+	plan, err := finality.Inspect(n.store, n.state, finality.Config{Genesis: n.config.Genesis, Rule: rule, RuleName: name, Log: slog.New(slog.DiscardHandler)})
+	if err == nil {
+		err = plan.Apply()
+	}
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
 func TestABlockThatIsStillAppliedIsNotPardonedUnlessItMeetsTheNewRule(t *testing.T) {
 	_, n, tip := following(t, 10)
 	n.pass(time.Minute)
 	n.stop()
 	n.mustBoot()
-	// A start that ends once it has marked the block, and before the state has left it.
-	first := recovery.Terms{Genesis: n.config.Genesis, Rule: notAtHeight(8), RuleName: "first"}
-	if err := first.Recheck(n.store, n.state, slog.New(slog.DiscardHandler)); err != nil {
-		t.Fatal(err)
-	}
+	n.markUnder(notAtHeight(8), "first")
 	n.config.Rule, n.config.RuleName = notAtHeight(8), "second"
 	n.promises = promises{saved: n.saved} // a new rule may lower the head
 	n.cutPower()
@@ -69,10 +76,7 @@ func TestADamagedBlockThatIsStillAppliedIsLeftWhenItIsPardoned(t *testing.T) {
 	n.pass(time.Minute)
 	n.stop()
 	n.mustBoot()
-	first := recovery.Terms{Genesis: n.config.Genesis, Rule: notAtHeight(8), RuleName: "first"}
-	if err := first.Recheck(n.store, n.state, slog.New(slog.DiscardHandler)); err != nil {
-		t.Fatal(err)
-	}
+	n.markUnder(notAtHeight(8), "first")
 	n.fs = n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
 	n.spoil("blocks", tip.at(8).Body.Bytes())
 	n.config.Rule, n.config.RuleName = notAtHeight(8), "second"

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -85,10 +85,10 @@ func TestACertificateForARivalBacksNoBlockOfAFormerCheckpoint(t *testing.T) {
 	rival := w.grow(tip.at(5), 15, heavier(1))
 	for _, height := range []uint64{10, 20} {
 		n := skippedFromCheckpoints(t, w, tip, 0, rival)
-		before := n.store.Progress().Unbacked
+		before := storage.Unconfirmed(n.store.Progress().Earlier)
 		n.certify(tip.at(height))
 		n.wantMode(stages.Halted)
-		if after := n.store.Progress().Unbacked; len(before) == 0 || !slices.Equal(before, after) {
+		if after := storage.Unconfirmed(n.store.Progress().Earlier); len(before) == 0 || !slices.Equal(before, after) {
 			t.Fatalf("the unbacked heights were %v, and are %v", before, after)
 		}
 	}
@@ -173,8 +173,7 @@ func TestAWrongCheckpointOfAnUnfinishedSkipIsForgottenWithItsSnapshot(t *testing
 }
 
 // The certificate for block 20 has been applied and overtaken before that block is made the checkpoint.
-func TestBugACheckpointAtACertifiedBlockLeavesItsRunUnbacked(t *testing.T) {
-	testmark.KnownBug(t, "B986")
+func TestABlockStaysCertifiedWhenItIsMadeTheCheckpoint(t *testing.T) {
 	w := newWorld()
 	tip := w.grow(w.genesis, 90, everyTwoSeconds)
 	n := start(t, w, stages.Config{})
@@ -226,7 +225,6 @@ func TestAPrunedNodeWithoutItsStateForgetsACheckpointThatIsLeftOutBeforeASkip(t 
 	wantLiveWithoutTheFlag(t, false)
 }
 
-func TestBugAPrunedNodeWithoutItsStateKeepsTheCheckpointOfAnUnfinishedSkip(t *testing.T) {
-	testmark.KnownBug(t, "B963")
+func TestAPrunedNodeWithoutItsStateForgetsTheCheckpointOfAnUnfinishedSkip(t *testing.T) {
 	wantLiveWithoutTheFlag(t, true)
 }

@@ -2,20 +2,11 @@ package stages
 
 import (
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/proof"
 )
 
 // To the stages, a chain that has moved here is an ordinary one of which nobody has the blocks below a
 // checkpoint. That is its first block, which the node gives itself. Height 0 is chain.Genesis.Origin.
-
-// checkpointOf leaves none in place of the first block if the state was fetched under a later one, which is then kept.
-func checkpointOf(config Config, saved blockstore.Progress) (chain.Ref, error) {
-	if config.Checkpoint == (chain.Ref{}) && saved.Base.Height > 0 && saved.FetchedUnder.Height > config.Genesis.Block0.Height {
-		return chain.Ref{}, nil
-	}
-	return config.Genesis.Checkpoint(config.Checkpoint)
-}
 
 // supplyFirstBlock offers what the node would otherwise ask its peers for.
 func (s *Stages) supplyFirstBlock() {

@@ -36,7 +36,6 @@ package stages
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -68,7 +67,6 @@ type Stages struct {
 
 	genesis  *chain.Header
 	first    *chain.Block // nil unless the chain has moved here; see moved.go
-	terms    recovery.Terms
 	state    storage.State
 	loop     *loop.Loop
 	tree     *blocktree.Tree
@@ -97,33 +95,25 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	config.MaxHeadAge = cmp.Or(config.MaxHeadAge, time.Minute)
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 64<<20)
 	genesis := config.Genesis.Origin()
-	var err error
-	if config.Checkpoint, err = checkpointOf(config, store.Progress()); err != nil {
-		return nil, err
-	}
-	terms := recovery.Terms{Genesis: config.Genesis, Rule: config.Rule, Checkpoint: config.Checkpoint,
-		RuleName: cmp.Or(config.RuleName, fmt.Sprintf("%T", config.Rule))}
 	startedDamaged := reportMissingState(store.Progress(), st, log)
-	if err := terms.Recheck(store, st, log); err != nil {
-		return nil, err
+	plan, err := finality.Inspect(store, st, finality.Config{
+		Genesis: config.Genesis, Checkpoint: config.Checkpoint, Rule: config.Rule, RuleName: config.RuleName, Slice: config.Slice, Log: log,
+	})
+	if err == nil {
+		err = plan.Apply()
 	}
-	progress, unsaved, err := recovery.ReadProgress(store, st, genesis.Header.Hash(), config.Checkpoint, config.Slice)
 	if err != nil {
 		return nil, err
 	}
-	if progress.Checkpoint != config.Checkpoint {
-		log.Warn("no checkpoint is given, so the node keeps the one under which its state was fetched; to check every block instead, start it on an empty directory",
-			"checkpoint", progress.Checkpoint)
-	}
 
-	s := &Stages{genesis: genesis.Header, terms: terms, state: st, startedDamaged: startedDamaged}
+	s := &Stages{genesis: genesis.Header, state: st, startedDamaged: startedDamaged}
 	if config.Genesis.Moved() {
 		s.first = config.Genesis.Block()
 	}
 	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
 	s.tree = blocktree.New(s.genesis)
 	s.head = blocktree.NewHead(s.loop, s.tree)
-	s.saver = saver.New(s.loop, store, s.tree, progress, config.MemoryBytes)
+	s.saver = saver.New(s.loop, store, s.tree, plan.Progress, config.MemoryBytes)
 	s.window = window.New(s.loop, st, s.tree, s.head, s.saver,
 		window.Config{Bytes: config.WindowBytes, Headers: config.WindowHeaders, Unfinal: config.UnfinalHeaders,
 			SnapshotHeight: func() uint64 { return s.snapshot.Height() }})
@@ -147,9 +137,6 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.recovery = recovery.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.repairer, s.headers, s.view, s.applier, s.snapshot, s.genesis)
 	s.Reader = reader.New(env, s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.payloads, s.view, s.snapshot)
 
-	if unsaved {
-		s.saver.SaveProgress()
-	}
 	if err := s.resume(); err != nil {
 		s.loop.Stop()
 		return nil, err
@@ -224,14 +211,11 @@ func (s *Stages) work() {
 
 // progress gathers what is saved besides the blocks.
 func (s *Stages) progress() blockstore.Progress {
-	saved := s.saver.Durable()
-	p := blockstore.Progress{Scrubbed: s.scrubber.Position(), UnruledFrom: saved.UnruledFrom, UnruledGaps: saved.UnruledGaps, Rule: saved.Rule, RetiredUpTo: saved.RetiredUpTo}
-	p.Pardoned = saved.Pardoned && !s.head.Recovered()
+	p := blockstore.Progress{Scrubbed: s.scrubber.Position()}
 	s.finality.Record(&p)
 	s.history.Record(&p)
 	p.HighWater = s.liveness.HighWater()
 	s.applier.Record(&p)
-	s.terms.Record(&p, s.finality.Confirmed())
 	return p
 }
 

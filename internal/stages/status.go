@@ -41,7 +41,7 @@ func (s *Stages) publish() {
 	p.HeldByLoss, p.Unproved = s.liveness.HeldByLoss(), s.liveness.NeedsProof()
 	p.Failed = s.loop.Err() != nil
 	p.Counters = s.counters()
-	p.Gaps, p.Unconfirmed = s.repairer.Gaps(), storage.Unconfirmed(durable)
+	p.Gaps, p.Unconfirmed = s.repairer.Gaps(), storage.Unconfirmed(durable.Earlier)
 	p.Base, p.BaseUnjudged = s.history.Base(), s.repairer.Unjudged()
 	p.Finalized = s.head.Final()
 	if !p.HasState {

@@ -112,8 +112,8 @@ var (
 	ErrOtherBlock   = snapshot.ErrOtherBlock
 )
 
-// HaltRestsOnVerdict reports whether a saved halt is for a final block that was judged invalid.
-func HaltRestsOnVerdict(reason string) bool { return finality.RestsOnVerdict(reason) }
+// HaltOf and Pardon are the rules of halting, for a node that is not running.
+var HaltOf, Pardon = finality.HaltOf, finality.Pardon
 
 // SalvageOffline cuts the damaged state of a node that is not running down to its sound parts. The node finishes the repair.
 var SalvageOffline = recovery.SalvageOffline

@@ -99,7 +99,7 @@ func TestALowerVerdictOutlastsARuleThatPassesTheHighest(t *testing.T) {
 	n.config.Rule, n.config.RuleName = notAtHeight(60), "second"
 	n.mustBoot()
 	n.fillGap(tip)
-	if highest := n.store.Progress().InvalidInGap; highest.Height != 60 {
+	if highest := n.store.Progress().Verdicts.Highest(); highest.Height != 60 {
 		t.Fatal("the highest verdict is on", highest)
 	}
 	n.config.Rule, n.config.RuleName = notAtHeight(1000), "third"
@@ -122,7 +122,7 @@ func TestEveryInvalidHeaderThatASnapshotPassesKeepsItsVerdict(t *testing.T) {
 	n.announce(tip)
 	n.wantMode(stages.Live)
 	n.cutPower()
-	if p := n.store.Progress(); p.InvalidInGap != higher.ref() || !slices.Contains(p.InvalidBelow, lower.ref()) {
-		t.Fatalf("the saved verdicts are on %s and %v", p.InvalidInGap, p.InvalidBelow)
+	if p := n.store.Progress(); p.Verdicts.Highest() != higher.ref() || !slices.Contains(p.Verdicts, lower.ref()) {
+		t.Fatalf("the saved verdicts are on %s and %v", p.Verdicts.Highest(), p.Verdicts)
 	}
 }

@@ -82,7 +82,7 @@ func anchorAbove(store Store, run blockstore.Run, height uint64) (chain.Ref, err
 		}
 		height = last
 	}
-	return chain.Ref{Height: run.Last, Hash: run.Hash}, nil
+	return run.End(), nil
 }
 
 // lineTo picks from entries a tip and its ancestors down to a height, or fails
@@ -141,7 +141,7 @@ func ReadLine(store Store, tip chain.Ref, first uint64) ([]blockstore.Entry, err
 // RunAt finds the run that holds a height.
 func RunAt(runs []blockstore.Run, height uint64) (blockstore.Run, bool) {
 	for _, r := range runs {
-		if r.First <= height && height <= r.Last {
+		if r.Has(height) {
 			return r, true
 		}
 	}
@@ -160,13 +160,9 @@ func LinkedRuns(p blockstore.Progress) []blockstore.Run {
 
 // Unconfirmed lists the heights of the earlier runs whose blocks may be of another chain than the head's, since
 // only a replaced checkpoint has vouched for them. They are not served until the headers above have linked them.
-func Unconfirmed(p blockstore.Progress) (heights blockstore.Spans) {
-	for _, run := range p.Earlier {
-		for _, span := range p.Unbacked {
-			if span.First <= run.Last && run.Last <= span.Last {
-				heights = heights.With(max(span.First, run.First), run.Last)
-			}
-		}
+func Unconfirmed(earlier []blockstore.Run) (heights blockstore.Spans) {
+	for _, run := range earlier {
+		heights = heights.With(max(run.Certified+1, run.First), run.Last)
 	}
 	return heights
 }

@@ -25,7 +25,7 @@ func Retired(store Store, genesis *chain.Genesis) ([]chain.Ref, error) {
 		return nil, err
 	}
 	retired, err := retiredUpTo(store, genesis, runs, math.MaxUint64)
-	earlier := blockstore.Progress{Keys: p.Keys[:min(len(p.Keys), len(genesis.Sequencers))]}
+	earlier := blockstore.Terms{Keys: p.Keys[:min(len(p.Keys), len(genesis.Sequencers))]}
 	if len(retired) > 0 && earlier.HasKeysOf(genesis) {
 		return nil, fmt.Errorf("%w: the genesis lacks the rotation at height %d, under which block %s was saved; "+
 			"use the newer --genesis, or to take the rotation back, list the earlier key again from that height",

@@ -127,6 +127,22 @@ type State interface {
 	FinishImport(ctx context.Context, blocks statedb.Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error
 }
 
+// Leave takes a state below a block, durably, if it has applied that one. It fails
+// with statedb.ErrNotRetained if the block is too old to tell, or to undo.
+func Leave(st State, block chain.Ref) (err error) {
+	own := st.Head()
+	if block.Height < own.Height {
+		own, err = st.Ancestor(own, block.Height)
+	}
+	if err != nil || own != block {
+		return err
+	}
+	if err := st.Unwind(block.Height - 1); err != nil {
+		return err
+	}
+	return st.Flush()
+}
+
 // Branch is a line of blocks that readers do not see until it is committed.
 // *statedb.Branch is the real one.
 type Branch interface {

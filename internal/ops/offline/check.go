@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/outage"
@@ -273,9 +274,8 @@ func (d *Data) Repair(ctx context.Context, r Report) error {
 	if slices.ContainsFunc(pardons, func(b chain.Ref) bool { return b.Height <= p.Checked.Height }) {
 		p.Checked = chain.Ref{}
 	}
-	p.Pardoned = p.Pardoned || (len(pardons) > 0 && p.Rule != "")
-	if len(pardons) > 0 && stages.HaltRestsOnVerdict(p.Halt) {
-		p.Halt = "" // the node halts again if it reaches the same verdict
+	if len(pardons) > 0 {
+		stages.Pardon(&p)
 	}
 	return d.store.Commit(&blockstore.Batch{Pardons: pardons, Progress: &p})
 }
@@ -304,22 +304,14 @@ func (d *Data) willFetchState() bool {
 // cannot go back, and so keeps the verdicts up to there.
 func (d *Data) leaveVerdicts(verdicts []chain.Ref, damagedReached uint64) (pardons []chain.Ref, _ error) {
 	for _, block := range verdicts {
-		head := d.state.Head()
 		if block.Height <= damagedReached {
 			continue
 		}
-		if block.Height <= head.Height {
-			own, err := d.state.Ancestor(head, block.Height)
-			if err == nil && own == block {
-				err = d.state.Unwind(block.Height - 1)
-			}
-			if errors.Is(err, statedb.ErrNotRetained) {
-				continue
-			} else if err != nil {
-				return nil, err
-			}
+		if err := storage.Leave(d.state, block); err == nil {
+			pardons = append(pardons, block)
+		} else if !errors.Is(err, statedb.ErrNotRetained) {
+			return nil, err
 		}
-		pardons = append(pardons, block)
 	}
 	if len(pardons) == 0 {
 		return nil, nil

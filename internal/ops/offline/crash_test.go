@@ -64,7 +64,7 @@ func TestAStateThatACrashLeftAtAnUnsavedBlockIsNotDamage(t *testing.T) {
 func TestACheckpointWhoseHeaderHasYetToComeIsNotDamage(t *testing.T) {
 	d, checkpoint := open(t, vfs.NewMem()), chain.Ref{Height: 70, Hash: chain.Hash{1}}
 	run := blockstore.Run{First: 70, Last: 70, Hash: checkpoint.Hash}
-	must(t, d.store.Commit(&blockstore.Batch{Progress: &blockstore.Progress{Checkpoint: checkpoint, Final: []blockstore.Run{run}}}))
+	must(t, d.store.Commit(&blockstore.Batch{Progress: &blockstore.Progress{Terms: blockstore.Terms{Checkpoint: checkpoint}, Final: []blockstore.Run{run}}}))
 	wantSound(t, d)
 }
 
@@ -80,7 +80,7 @@ func TestACheckpointWhoseHeaderComesAfterThoseAboveItIsNotDamage(t *testing.T) {
 			must(t, err)
 			run.Hash, batch.Puts = h.Hash(), append(batch.Puts, blockstore.Put{Header: h, Parts: blockstore.Header | blockstore.Final})
 		}
-		batch.Progress = &blockstore.Progress{Checkpoint: checkpoint.Ref(), Final: []blockstore.Run{run}}
+		batch.Progress = &blockstore.Progress{Terms: blockstore.Terms{Checkpoint: checkpoint.Ref()}, Final: []blockstore.Run{run}}
 		d := open(t, vfs.NewMem())
 		must(t, d.store.Commit(&batch))
 		if report, err := d.Check(t.Context()); err != nil || (report.DamagedBlocks > 0) != wantDamaged {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
@@ -36,8 +37,8 @@ func (d *Data) finalState() (*chain.Header, error) {
 	if err := d.state.DamageAtOpen(); err != nil {
 		return nil, err
 	}
-	if p.Halt != "" {
-		return nil, fmt.Errorf("the node has halted: %s", p.Halt)
+	if halt := stages.HaltOf(p.Evidence, p.Terms); halt.Halted() {
+		return nil, fmt.Errorf("the node has halted: %s", halt)
 	}
 	if _, importing := d.state.Importing(); importing || len(p.Final) == 0 {
 		return nil, ErrNoFinalState

@@ -96,7 +96,7 @@ func amidSnapshot(t *testing.T, last uint64) *Data {
 	entries, err := from.store.Entries(10, last)
 	must(t, err)
 	run := blockstore.Run{First: 10, Last: last, Hash: entries[len(entries)-1].Header.Hash()}
-	batch := blockstore.Batch{Progress: &blockstore.Progress{Checkpoint: from.state.Head(), Final: []blockstore.Run{run}}}
+	batch := blockstore.Batch{Progress: &blockstore.Progress{Terms: blockstore.Terms{Checkpoint: from.state.Head()}, Final: []blockstore.Run{run}}}
 	for _, e := range entries {
 		batch.Puts = append(batch.Puts, blockstore.Put{Header: e.Header, Parts: blockstore.Header | blockstore.Final})
 	}

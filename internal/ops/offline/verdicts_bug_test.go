@@ -16,7 +16,7 @@ func TestBugCheckCallsACheckpointDamagedWhoseHeaderHasYetToCome(t *testing.T) {
 	d := open(t, vfs.NewMem())
 	checkpoint := entries[0].Header.Ref()
 	must(t, d.store.Commit(&blockstore.Batch{Progress: &blockstore.Progress{
-		Checkpoint: checkpoint, Final: []blockstore.Run{{First: 30, Last: 30, Hash: checkpoint.Hash}},
+		Terms: blockstore.Terms{Checkpoint: checkpoint}, Final: []blockstore.Run{{First: 30, Last: 30, Hash: checkpoint.Hash}},
 	}}))
 	r, err := d.run(t.Context())
 	must(t, err)

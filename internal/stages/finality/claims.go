@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -15,6 +17,9 @@ import (
 // the run has there. An old certificate that a peer sends is compared at once if that is cheap, or else kept (uncompared.go). The
 // claims that the node starts with, its checkpoint and its saved certificates, are tried
 // until they have been compared, and no query is answered before.
+
+// maxLookups bounds the disk reads that old certificates, sent again, can cause at once.
+const maxLookups = 2
 
 // claim is a block that a certificate or, if that is nil, the operator says is final.
 type claim struct {
@@ -29,6 +34,104 @@ type openClaim struct {
 	retryAt uint64 // the count of commits at which a header that was lost may be back
 }
 
+// Offer takes a certificate whose signature the caller has checked, and reports
+// whether it is the highest yet.
+func (t *Tracker) Offer(c *chain.Certificate) bool { return t.offer(c, t.lookups < maxLookups) }
+
+func (t *Tracker) offer(c *chain.Certificate, mayRead bool) bool {
+	if t.loop.Stopped() || t.evidence.Finding.Permanent() || names(t.certificate, c.Block) {
+		return false
+	}
+	runs := len(t.runs)
+	if inside := t.take(c); inside {
+		keepUnless := func(compared bool) {
+			if !compared {
+				t.keep(c)
+			}
+		}
+		keepUnless(mayRead && t.lookUp(claim{c.Block, c}, keepUnless))
+	}
+	t.compareKept()
+	if t.certificate != c && runs == len(t.runs) && !t.Halted() {
+		return false
+	}
+	t.saver.SaveProgress()
+	if t.head.Node().Dead() || t.Halted() || c.Block.Height > t.head.Height()+blocktree.TipBlocks {
+		t.saver.Hurry()
+	}
+	t.loop.React()
+	return t.certificate == c
+}
+
+// names reports whether a certificate, which may be nil, is for a block.
+func names(c *chain.Certificate, block chain.Ref) bool { return c != nil && c.Block == block }
+
+// take is finalize for a certificate. Of that and the highest so far, the lower is kept and the other is the highest.
+func (t *Tracker) take(c *chain.Certificate) (inside bool) {
+	inside = t.finalize(claim{c.Block, c})
+	own := t.certificate
+	if own != nil && own.Block.Height == c.Block.Height && own.Block != c.Block { // no run need hold that height
+		t.conflict(c, own.Block.Hash, false)
+	}
+	if own == nil || own.Block.Height < c.Block.Height {
+		t.certificate, c = c, own
+		t.saver.SaveProgress()
+	}
+	if c != t.certificate {
+		t.keepUnlessBuiltOn(c)
+	}
+	return inside
+}
+
+// finalize takes a block as final. It reports whether that is inside a run, and
+// can be compared only by reading the disk.
+func (t *Tracker) finalize(c claim) (inside bool) {
+	block, runs := c.block, t.runs
+	if final, ok := t.knownFor(c); ok {
+		t.compare(c, final)
+		return false
+	}
+	if _, inside := storage.RunAt(t.allRuns(), block.Height); inside {
+		return true
+	}
+	i := sort.Search(len(runs), func(i int) bool { return block.Height <= runs[i].Last })
+	switch top := runs[len(runs)-1]; {
+	case i == 0: // it is below the starting point, or in a gap
+		t.keep(c.certificate)
+		return false
+	case c.certificate == nil: // the checkpoint is implied by nothing
+	case i < len(runs) && len(runs) >= maxRuns/2:
+		t.keep(c.certificate) // a higher certificate implies it, unless the two conflict
+		return false
+	case i == len(runs) && len(runs) >= maxRuns && top.Empty() && top.Last != t.terms.Checkpoint.Height:
+		i--
+		runs = runs[:i] // likewise the one that it replaces
+	}
+	run := blockstore.Run{First: block.Height + 1, Last: block.Height, Parent: block.Hash, Hash: block.Hash}
+	if c.certificate != nil {
+		run.Certified = block.Height
+	}
+	t.runs = slices.Insert(runs, i, run)
+	t.saver.SaveProgress()
+	t.tree.Exclude(block)
+	t.Link()
+	return false
+}
+
+// resumeClaims takes the checkpoint and the certificates of the progress again.
+func (t *Tracker) resumeClaims() {
+	saved := []*chain.Certificate{t.certificate, t.evidence.Conflict}
+	if checkpoint := (claim{block: t.terms.Checkpoint}); checkpoint.block != (chain.Ref{}) {
+		t.finalize(checkpoint)
+		t.open = append(t.open, &openClaim{claim: checkpoint})
+	}
+	for _, c := range saved {
+		if c != nil && t.take(c) {
+			t.open = append(t.open, &openClaim{claim: claim{c.Block, c}})
+		}
+	}
+}
+
 // Submission is what has become of a certificate from the node's own signer.
 type Submission struct {
 	*chain.Certificate
@@ -40,7 +143,7 @@ type Submission struct {
 func (t *Tracker) Submit(c *chain.Certificate) *Submission {
 	s := &Submission{Certificate: c}
 	t.offer(c, false)
-	if t.loop.Stopped() || t.conflict != nil {
+	if t.loop.Stopped() || t.evidence.Finding.Permanent() {
 		return s
 	}
 	s.Reading = true
@@ -56,7 +159,7 @@ func (t *Tracker) Submit(c *chain.Certificate) *Submission {
 func (t *Tracker) Unchecked() string {
 	switch {
 	case t.AboveCheckpoint():
-		return fmt.Sprintf("linking its headers, which begin at block %d, down to the checkpoint %s; that needs a peer that has those between", t.runs[0].First, t.checkpoint)
+		return fmt.Sprintf("linking its headers, which begin at block %d, down to the checkpoint %s; that needs a peer that has those between", t.runs[0].First, t.terms.Checkpoint)
 	case len(t.open) > 0:
 		return fmt.Sprintf("checking that the final block %s is on its chain", t.open[0].block)
 	case t.owesComparison():
@@ -67,23 +170,20 @@ func (t *Tracker) Unchecked() string {
 
 // Confirmed is the checkpoint if it has been found in the first run, and otherwise zero.
 func (t *Tracker) Confirmed() chain.Ref {
-	if t.Halted() || t.AboveCheckpoint() || len(t.open) > 0 || t.checkpoint.Height > t.runs[0].Last {
+	if t.Halted() || t.AboveCheckpoint() || len(t.open) > 0 || t.terms.Checkpoint.Height > t.runs[0].Last {
 		return chain.Ref{}
 	}
-	return t.checkpoint
+	return t.terms.Checkpoint
 }
 
 // AboveCheckpoint reports that the first run has yet to be extended down to the checkpoint.
 func (t *Tracker) AboveCheckpoint() bool {
-	return t.checkpoint.Height > 0 && t.checkpoint.Height < t.runs[0].First
+	return t.terms.Checkpoint.Height > 0 && t.terms.Checkpoint.Height < t.runs[0].First
 }
 
 // Check compares the open claims whose heights are in a saved run.
 func (t *Tracker) Check() {
 	t.open = slices.DeleteFunc(t.open, func(o *openClaim) bool {
-		if _, kept := storage.RunAt(t.earlier, o.block.Height); kept && o.certificate == t.openConflict {
-			return false
-		}
 		skipped := o.certificate != nil && o.block.Height < t.runs[0].First
 		if skipped {
 			t.keep(o.certificate)
@@ -184,35 +284,34 @@ func (t *Tracker) KnownAt(height uint64) (_ chain.Hash, ok bool) {
 	return chain.Hash{}, false
 }
 
-// compareWithCertificate halts if the highest certificate names another block at the same height. No run need hold that height.
-func (t *Tracker) compareWithCertificate(c *chain.Certificate) {
-	if own := t.certificate; own != nil && own.Block.Height == c.Block.Height && own.Block != c.Block {
-		t.compare(claim{c.Block, c}, own.Block.Hash)
-		t.haltOnTwo(c.Block.Height)
+// compare is given the block that a run has at the height of a claim.
+func (t *Tracker) compare(c claim, hash chain.Hash) {
+	final := chain.Ref{Height: c.block.Height, Hash: hash}
+	switch {
+	case c.certificate == nil && c.block != final:
+		t.contradict(blockstore.CheckpointConflicts, c.block, hash, true)
+	case c.certificate == nil:
+	case c.block != final:
+		runs := t.runsThrough(final)
+		t.conflict(c.certificate, hash, len(runs) == 1 && restsOn(t.terms.Checkpoint, *runs[0], final.Height))
+	default:
+		for _, run := range t.runsThrough(final) {
+			t.certify(run, final.Height)
+		}
+		if names(t.evidence.Conflict, final) && !t.Halted() { // only a former checkpoint stood against it
+			t.evidence.Conflict = nil
+		}
 	}
 }
 
-func (t *Tracker) compare(c claim, final chain.Hash) {
-	if c.block.Hash == final {
-		if c.certificate != nil {
-			t.noteCertified(c.block)
-		}
-		return
+// conflict records that a certificate contradicts a final block. The highest such is saved with the
+// finding, so that a start under another checkpoint compares it before any answer.
+func (t *Tracker) conflict(c *chain.Certificate, rival chain.Hash, onCheckpoint bool) {
+	former := t.evidence.Conflict
+	if former == nil || (!t.evidence.Finding.Permanent() && (!onCheckpoint || former.Block.Height < c.Block.Height)) {
+		t.keep(former)
+		t.evidence.Conflict = c
+		t.saveEvidence()
 	}
-	claimant := "the checkpoint"
-	if c.certificate != nil {
-		claimant = "a certificate"
-		if t.conflict == nil || (!t.conflictIsLasting() && (c.block.Height == 0 || c.block.Height > t.conflict.Block.Height)) {
-			t.conflict = c.certificate // the highest, as a start begins a run with it. The others are kept
-		}
-		t.saver.SaveProgress()
-		t.saver.Hurry()
-	}
-	t.haltWith(fmt.Sprintf("%s makes block %s final, but %s is already final at that height; check --checkpoint and --genesis, and the parent chain",
-		claimant, c.block, final.Short()))
-	if c.certificate == nil || t.onlyCheckpointNames(chain.Ref{Height: c.block.Height, Hash: final}) {
-		t.dispute(c.block.Height)
-	} else {
-		t.haltOnTwo(c.block.Height)
-	}
+	t.contradict(blockstore.CertificateConflicts, c.Block, rival, onCheckpoint)
 }

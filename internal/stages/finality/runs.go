@@ -9,8 +9,26 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
+// maxRuns bounds the runs that grow. One more waits above them, empty, for the highest
+// certificate. Leaving any other out loses nothing for long, as the highest implies it.
+const maxRuns = 16
+
 // Runs lists the runs of final headers, lowest first, saved or not. The slice must not be changed.
 func (t *Tracker) Runs() []blockstore.Run { return t.runs }
+
+func (t *Tracker) allRuns() []blockstore.Run { return slices.Concat(t.earlier, t.runs) }
+
+// runsThrough lists the runs that have a final block, or name it as their parent.
+func (t *Tracker) runsThrough(final chain.Ref) (through []*blockstore.Run) {
+	for _, runs := range [][]blockstore.Run{t.earlier, t.runs} {
+		for i, r := range runs {
+			if r.End() == final || r.Below() == final || (r.Has(final.Height) && final.Height < r.Last) {
+				through = append(through, &runs[i])
+			}
+		}
+	}
+	return through
+}
 
 // Growing is Runs without those that wait, until there is room, to be linked.
 func (t *Tracker) Growing() []blockstore.Run {
@@ -28,14 +46,11 @@ func (t *Tracker) Growing() []blockstore.Run {
 
 func (t *Tracker) grows(index int) bool {
 	// Defence: replayed certificates cannot begin runs without bound.
-	return index < maxRuns || t.runs[index].Last == t.checkpoint.Height
+	return index < maxRuns || t.runs[index].Last == t.terms.Checkpoint.Height
 }
 
 // Top is the highest block that is known to be final.
-func (t *Tracker) Top() chain.Ref {
-	run := t.runs[len(t.runs)-1]
-	return chain.Ref{Height: run.Last, Hash: run.Hash}
-}
+func (t *Tracker) Top() chain.Ref { return t.runs[len(t.runs)-1].End() }
 
 // Settled reports whether the tree has no use for a new header at a height.
 func (t *Tracker) Settled(height uint64) bool {
@@ -45,9 +60,7 @@ func (t *Tracker) Settled(height uint64) bool {
 
 // Awaits reports whether a block is the next that some run needs.
 func (t *Tracker) Awaits(block chain.Ref) bool {
-	return slices.ContainsFunc(t.Growing()[1:], func(r blockstore.Run) bool {
-		return r.First-1 == block.Height && r.Parent == block.Hash
-	})
+	return slices.ContainsFunc(t.Growing()[1:], func(r blockstore.Run) bool { return r.Below() == block })
 }
 
 // Excludes reports whether a header contradicts the end of a run.
@@ -97,18 +110,23 @@ func (t *Tracker) linkRuns() {
 		switch {
 		case run.First-1 > below.Last:
 		case run.Parent != below.Hash:
-			t.haltOnContradiction(*below, *run)
+			t.conflictBetween(*below, *run)
 		case i+1 < len(t.runs) && t.runs[i+1].First-1 == run.Last:
 			// The run above contradicts this one. Joined, it would be built on, and a wrong checkpoint could not be taken back.
 		default:
-			if t.endsAtCheckpoint(*run) || t.endsAtCheckpoint(*below) { // the other is final without it, and with that so is the run below
-				t.back(below.Last)
-			}
+			t.certify(run, below.Certified)
+			t.certify(below, run.Certified)
 			below.Last, below.Hash = run.Last, run.Hash
 			t.runs = slices.Delete(t.runs, i, i+1)
 			t.saver.SaveProgress()
 		}
 	}
+}
+
+// conflictBetween records that a run has come down to the one below, and does not follow it.
+func (t *Tracker) conflictBetween(below, above blockstore.Run) {
+	onCheckpoint := restsOn(t.terms.Checkpoint, below, below.Last) || restsOn(t.terms.Checkpoint, above, below.Last)
+	t.contradict(blockstore.ChainsConflict, below.End(), above.Parent, onCheckpoint)
 }
 
 // descend adds the header below a run to it, if that has arrived, and discards its rivals.
@@ -183,6 +201,7 @@ func (t *Tracker) DescendOver(line []blockstore.Entry, rivals []chain.Ref) {
 func (t *Tracker) SkipTo(index int) {
 	t.earlier = slices.Concat(t.earlier, t.runs[:index])
 	t.runs = t.runs[index:]
+	t.head.DoubtFormer(storage.Unconfirmed(t.earlier))
 	t.lost = nil
 	t.saver.SaveProgress()
 	t.saver.Hurry()
@@ -211,9 +230,9 @@ func (t *Tracker) ExtendDown(lowest *chain.Header, last uint64) bool {
 		return false
 	}
 	run.First, run.Parent = lowest.Height, lowest.Parent
-	if n := len(t.earlier); n > 0 && run.First-1 == t.earlier[n-1].Last && run.Parent == t.earlier[n-1].Hash {
+	if n := len(t.earlier); n > 0 && run.Below() == t.earlier[n-1].End() {
 		below := t.earlier[n-1]
-		run.First, run.Parent = below.First, below.Parent
+		run.First, run.Parent, run.Certified = below.First, below.Parent, max(below.Certified, run.Certified)
 		t.earlier = t.earlier[:len(t.earlier)-1]
 	}
 	t.runs[0] = run
@@ -229,6 +248,6 @@ func (t *Tracker) compareWithEarlier() {
 	}
 	below, run := t.earlier[len(t.earlier)-1], t.runs[0]
 	if run.First-1 == below.Last && run.Parent != (chain.Hash{}) && run.Parent != below.Hash {
-		t.haltOnContradiction(below, run)
+		t.conflictBetween(below, run)
 	}
 }

@@ -32,8 +32,7 @@ const (
 )
 
 type uncompared struct {
-	queue   []*chain.Certificate
-	filing  []*chain.Certificate // taken from the queue by a job, and not yet known to be durable
+	queue   []*chain.Certificate // on their way to their files, and in no saved progress
 	heights blockstore.Spans     // covers those on disk
 	unbuilt blockstore.Spans     // the stretches of those that have been compared, and stay until their heights are applied
 	owed    blockstore.Spans     // those of them that the start found, until it has checked all that it must
@@ -44,47 +43,19 @@ type uncompared struct {
 
 // keep has a certificate compared later. It may be nil.
 func (t *Tracker) keep(c *chain.Certificate) {
-	u := &t.uncompared
-	if c == nil || has(u.queue, c) {
-		return
-	}
-	if len(u.queue) < maxQueued || has(t.inProgress(), c) {
+	same := func(other *chain.Certificate) bool { return names(other, c.Block) }
+	switch u, saved := &t.uncompared, t.saver.Latest(); {
+	case c == nil || slices.ContainsFunc(t.evidence.Overtaken, same):
+	case same(saved.Certificate) || same(saved.Conflict):
+		t.evidence.Overtaken = append(slices.Clip(t.evidence.Overtaken), c)
+	case len(u.queue) < maxQueued && !slices.ContainsFunc(u.queue, same):
 		u.queue = append(u.queue, c)
 	}
 }
 
-// has reports whether a list, in which any may be nil, has a certificate for the same block as another.
-func has(list []*chain.Certificate, c *chain.Certificate) bool {
-	return slices.ContainsFunc(list, func(other *chain.Certificate) bool { return other != nil && other.Block == c.Block })
-}
-
-// inProgress lists the certificates that the progress has on disk, or is about to. Some may be nil.
-func (t *Tracker) inProgress() []*chain.Certificate {
-	p := t.saver.Latest()
-	return append(slices.Clip(p.Overtaken), p.Certificate, p.Conflict)
-}
-
-// unfiled lists those of inProgress that are on their way to their files, but for some.
-func (t *Tracker) unfiled(except ...*chain.Certificate) (list []*chain.Certificate) {
-	u := &t.uncompared
-	if len(u.queue)+len(u.filing) == 0 {
-		return nil
-	}
-	for _, c := range t.inProgress() {
-		if c == nil || has(except, c) || has(list, c) {
-			continue
-		}
-		if has(u.queue, c) || has(u.filing, c) {
-			list = append(list, c)
-		}
-	}
-	return list
-}
-
 // HoldsCommits reports that the next commit must wait, as it would list too many overtaken certificates.
 func (t *Tracker) HoldsCommits() bool {
-	full := len(t.saver.Latest().Overtaken) >= maxOvertaken
-	return full && !t.conflictIsLasting() && len(t.unfiled()) >= maxOvertaken
+	return len(t.evidence.Overtaken) > maxOvertaken && !t.evidence.Finding.Permanent()
 }
 
 // built is the highest final block that the node has applied.
@@ -100,40 +71,19 @@ func (t *Tracker) keepUnlessBuiltOn(c *chain.Certificate) {
 	if c == nil {
 		return
 	}
-	if _, inRun := storage.RunAt(slices.Concat(t.earlier, t.runs), c.Block.Height); c.Block.Height > t.built() || !inRun {
+	if _, inRun := storage.RunAt(t.allRuns(), c.Block.Height); c.Block.Height > t.built() || !inRun {
 		t.keep(c)
 	}
 }
 
-// mayHave reports whether a certificate for a height may be kept, and yet to be compared.
-func (u *uncompared) mayHave(height uint64) bool {
-	return u.heights.Has(height) || atHeight(u.queue, height) >= 0
-}
-
-// resumeUncompared finds those of earlier starts, of which one may be what the saved conflict contradicts.
+// resumeUncompared finds those of earlier starts.
 func (t *Tracker) resumeUncompared() {
-	if t.certifiedTwice > 0 {
-		t.conflict = cmp.Or(t.conflict, t.openConflict)
-		t.haltOnTwo(t.certifiedTwice)
+	heights, err := t.store.UncomparedHeights()
+	t.loop.Succeeded(err)
+	for _, c := range t.saver.Durable().Overtaken {
+		heights = heights.With(c.Block.Height, c.Block.Height)
 	}
-	u := &t.uncompared
-	var err error
-	u.heights, err = t.store.UncomparedHeights()
-	overtaken := t.saver.Durable().Overtaken
-	for _, c := range overtaken {
-		u.heights = u.heights.With(c.Block.Height, c.Block.Height)
-	}
-	u.owed = u.heights.Without(t.saver.Durable().Final[0].Last+1, math.MaxUint64)
-	if !t.loop.Succeeded(err) || t.openConflict == nil {
-		return
-	}
-	c := t.openConflict
-	kept, err := t.store.Uncompared(c.Block.Height)
-	kept = slices.Concat(kept, overtaken)
-	if i := atHeight(kept, c.Block.Height); t.loop.Succeeded(err) && i >= 0 && kept[i].Block != c.Block {
-		t.compare(claim{c.Block, c}, kept[i].Block.Hash)
-		t.haltOnTwo(c.Block.Height)
-	}
+	t.uncompared.heights, t.uncompared.owed = heights, heights.Without(t.saver.FinalRun().Last+1, math.MaxUint64)
 }
 
 // firstIn is the lowest of some heights that is in a run, and not below another.
@@ -188,40 +138,42 @@ func (t *Tracker) compareKept() {
 			u.unbuilt, u.heights = u.unbuilt.Without(stretch.First, stretch.Last), u.heights.With(stretch.First, stretch.Last)
 		}
 	}
-	if u.busy || len(u.queue)+len(u.heights) == 0 || t.conflictIsLasting() {
+	if u.busy || len(t.evidence.Overtaken)+len(u.queue)+len(u.heights) == 0 || t.evidence.Finding.Permanent() {
 		return
 	}
 	runs := slices.Concat(t.saver.Durable().Earlier, t.saver.Durable().Final)
-	height, ok := u.next(runs, t.unfiled(t.certificate), t.saver.Counters().Commits)
+	height, ok := u.next(runs, t.evidence.Overtaken, t.saver.Counters().Commits)
 	if !ok {
 		return
 	}
 	job := comparison{stretch: blockstore.UncomparedStretch(height), runs: runs, applied: applied, built: t.built()}
-	u.queue = slices.DeleteFunc(u.queue, func(c *chain.Certificate) bool {
+	take := func(c *chain.Certificate) bool {
 		if blockstore.UncomparedStretch(c.Block.Height) != job.stretch {
 			return false
 		}
 		job.added = append(job.added, c)
 		u.heights = u.heights.With(c.Block.Height, c.Block.Height)
 		return true
-	})
-	u.busy, u.filing = true, job.added
+	}
+	for _, c := range t.evidence.Overtaken {
+		take(c)
+	}
+	u.busy, u.queue = true, slices.DeleteFunc(u.queue, take)
 	var err error
 	t.loop.Do(machine.Chore, machine.Cost{ReadBytes: chain.HeaderBytes}, func() { err = job.run(t.store) }, func() {
 		u.busy = false
 		if err == nil { // or else the node stops
-			u.filing = nil
+			filed := func(c *chain.Certificate) bool { return slices.Contains(job.added, c) }
+			t.evidence.Overtaken = slices.DeleteFunc(slices.Clone(t.evidence.Overtaken), filed)
 		}
-		for _, block := range job.agreed {
-			t.noteCertified(block)
-		}
-		for _, c := range job.conflicts {
-			t.compare(claim{c.Block, c.Certificate}, c.final)
+		for _, c := range job.compared {
 			if c.twice {
-				t.haltOnTwo(c.Block.Height)
+				t.conflict(c.Certificate, c.final, false)
+			} else {
+				t.compare(claim{c.Block, c.Certificate}, c.final)
 			}
 		}
-		if slices.ContainsFunc(job.agreed, func(block chain.Ref) bool { return block.Height > applied }) {
+		if slices.ContainsFunc(job.compared, func(c outcome) bool { return c.Block.Height > applied }) {
 			u.unbuilt = u.unbuilt.With(job.stretch.First, job.stretch.Last)
 		}
 		for _, run := range runs { // also if a header was lost, as no peer need have it
@@ -246,13 +198,12 @@ type comparison struct {
 	applied uint64 // as saved; files lose their certificates up to here
 	built   uint64 // no new certificate up to here needs a file
 
-	agreed    []chain.Ref
-	conflicts []conflict
-	unread    error // why a header in a run could not be read
+	compared []outcome
+	unread   error // why a header in a run could not be read
 }
 
-// conflict is a certificate that names another block than final.
-type conflict struct {
+// outcome is a certificate, and the block that is final at its height without it.
+type outcome struct {
 	*chain.Certificate
 	final chain.Hash
 	twice bool // final is what another certificate names
@@ -268,10 +219,10 @@ func (j *comparison) run(store storage.Store) error {
 		if i := atHeight(list, c.Block.Height); i < 0 {
 			list = append(list, c)
 		} else if list[i].Block != c.Block {
-			j.conflicts = append(j.conflicts, conflict{c, list[i].Block.Hash, true})
+			j.compared = append(j.compared, outcome{c, list[i].Block.Hash, true})
 		}
 	}
-	if len(j.conflicts) == 0 { // or else both stay as evidence
+	if len(j.compared) == 0 { // or else both stay as evidence
 		list = slices.DeleteFunc(list, func(c *chain.Certificate) bool {
 			height := c.Block.Height
 			return j.agrees(store, c) && (height <= j.applied || (height <= j.built && atHeight(before, height) < 0))
@@ -292,10 +243,8 @@ func (j *comparison) agrees(store storage.Store, c *chain.Certificate) bool {
 	final, err := readFinal(store, run, c.Block.Height)
 	if final.Height != c.Block.Height {
 		j.unread = err
-	} else if final != c.Block {
-		j.conflicts = append(j.conflicts, conflict{c, final.Hash, false})
 	} else {
-		j.agreed = append(j.agreed, final)
+		j.compared = append(j.compared, outcome{c, final.Hash, false})
 	}
 	return final == c.Block
 }

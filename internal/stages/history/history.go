@@ -220,7 +220,7 @@ func (h *History) Promised(top uint64) blockstore.Spans {
 	if base := h.repairer.base.held; base.Height == h.start && base == h.head.Final().Ref() {
 		spans = spans.With(base.Height, min(base.Height, top)) // a peer that takes this node's state has no other way to answer
 	}
-	for _, gap := range slices.Concat(h.repairer.gaps, storage.Unconfirmed(h.saver.Durable())) {
+	for _, gap := range slices.Concat(h.repairer.gaps, storage.Unconfirmed(h.saver.Durable().Earlier)) {
 		spans = spans.Without(gap.First, gap.Last)
 	}
 	old := 0

@@ -214,7 +214,6 @@ func (r *Recovery) skipTo(target int, whole uint64, why string) {
 	}
 	r.view.Freeze()
 	r.head.LoseState()
-	r.head.DoubtFormer(r.finality.Unbacked())
 	r.head.Unroot()
 	r.snapshot.Abandon()
 	r.finality.SkipTo(target)

@@ -114,10 +114,9 @@ func (s *Syncer) judgeHeaders(base uint64) bool {
 			if block.Height > s.finality.Checkpoint().Height {
 				s.finality.HaltOnInvalid(block)
 			} else {
-				d.vouchedFor = append(d.vouchedFor, block)
+				d.vouchedFor = d.vouchedFor.With(block)
 			}
 		}
-		d.vouchedFor = d.vouchedFor[max(0, len(d.vouchedFor)-1-blockstore.MaxInvalidBelow):] // no more can be saved
 	})
 	return false
 }

@@ -74,10 +74,10 @@ type Syncer struct {
 
 type download struct {
 	statedb.Progress
-	floor         uint64      // see Floor
-	above         uint64      // see Start
-	judged        uint64      // see judgeHeaders
-	vouchedFor    []chain.Ref // the highest invalid blocks that it has found up to the checkpoint, lowest first
+	floor         uint64              // see Floor
+	above         uint64              // see Start
+	judged        uint64              // see judgeHeaders
+	vouchedFor    blockstore.Verdicts // the invalid blocks that it has found up to the checkpoint
 	wait          baseWait
 	inherited     bool // some chunks were checked before this download began
 	anchored      bool // a peer has supplied a chunk near the certificate

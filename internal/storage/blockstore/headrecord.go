@@ -24,9 +24,9 @@ type headRecord struct {
 	Offset  uint32
 
 	HighWater             HighWater
-	Certificate, Conflict []byte     `json:",omitempty"`
-	HaltedUnder           *chain.Ref `json:",omitempty"` // see Progress.haltedUnder
-	InvalidInGap          chain.Ref  `json:",omitzero"`
+	Certificate, Conflict []byte    `json:",omitempty"`
+	Finding               Finding   `json:",omitzero"` // if it has halted the node
+	Verdict               chain.Ref `json:",omitzero"` // the highest
 
 	sequence uint64 // of the copy that it was read from; zero if it was not
 }
@@ -45,11 +45,14 @@ func (s *Store) writeRecord() error {
 }
 
 func (p Progress) record(salt uint32, end place) *headRecord {
-	return &headRecord{
+	r := &headRecord{
 		Salt: salt, Segment: end.segment, Offset: end.offset, HighWater: p.HighWater,
-		Certificate: encodeCertificate(p.Certificate), Conflict: encodeCertificate(p.Conflict),
-		HaltedUnder: p.haltedUnder(), InvalidInGap: p.InvalidInGap,
+		Certificate: encodeCertificate(p.Certificate), Conflict: encodeCertificate(p.Conflict), Verdict: p.Verdicts.Highest(),
 	}
+	if p.Finding.HoldsUnder(p.Terms) {
+		r.Finding = p.Finding
+	}
+	return r
 }
 
 // loadRecord returns nil if neither copy is whole.
@@ -157,12 +160,13 @@ func (p *Progress) takeRecord(r *headRecord, highWater, halts bool) error {
 		p.HighWater = r.HighWater
 	}
 	if halts {
-		p.Conflict = cmp.Or(p.Conflict, conflict)
-		if r.HaltedUnder != nil && (p.haltedUnder() == nil || *p.haltedUnder() != *r.HaltedUnder) {
-			p.LostHalt = r.HaltedUnder
-		}
-		if r.InvalidInGap.Height > p.InvalidInGap.Height {
-			p.InvalidInGap, p.InvalidBelow = AddVerdict(p.InvalidInGap, p.InvalidBelow, r.InvalidInGap)
+		p.Conflict, p.Verdicts = cmp.Or(p.Conflict, conflict), p.Verdicts.With(r.Verdict)
+		switch {
+		case r.Finding.Cause == "" || r.Finding == p.Finding || p.Finding.Permanent():
+		case r.Finding.Permanent():
+			p.Finding = r.Finding
+		default: // other terms would need the blocks that led to it
+			p.Finding = Finding{Cause: EvidenceLost}
 		}
 	}
 	return errors.Join(err, conflictErr)

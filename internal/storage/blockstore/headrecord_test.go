@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -121,8 +122,10 @@ func TestTheLargestRecordFits(t *testing.T) {
 	last := chain.Ref{Height: math.MaxUint64}
 	certificate := chain.SignCertificate(chain.Network{}, last, key)
 	mark := HighWater{h, last.Height, slices.Repeat([]*chain.Header{h}, MaxPending), true, last.Height, last.Height}
-	must(t, open(t, disk).Commit(&Batch{Progress: &Progress{HighWater: mark, Certificate: certificate, Conflict: certificate, LostHalt: &last, InvalidInGap: last}}))
-	if p := open(t, without(t, disk, "data/blocks")).Progress(); !p.HighWater.Equal(mark) || p.Conflict == nil || p.LostHalt == nil || p.InvalidInGap != last {
+	finding := Finding{CertificateConflicts, last, chain.Hash{1}, Terms{}.ID(), strings.Repeat("x", 250)}
+	evidence := Evidence{Conflict: certificate, Verdicts: Verdicts{last}, Finding: finding}
+	must(t, open(t, disk).Commit(&Batch{Progress: &Progress{HighWater: mark, Certificate: certificate, Evidence: evidence}}))
+	if p := open(t, without(t, disk, "data/blocks")).Progress(); !p.HighWater.Equal(mark) || p.Conflict == nil || !p.Finding.Permanent() || p.Verdicts.Highest() != last {
 		t.Fatalf("%+v", p)
 	}
 }

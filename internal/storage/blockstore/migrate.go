@@ -1,11 +1,16 @@
 package blockstore
 
 import (
+	"cmp"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"math"
 	"slices"
+	"strings"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/durable"
@@ -19,13 +24,75 @@ func releasedPaths(dir string) []string {
 	return []string{beside(dir, ".tail"), beside(dir, ".stamp0"), beside(dir, ".stamp1")}
 }
 
-// releasedProgress is the fields of that release's progress that HighWater has replaced.
+// releasedProgress is the fields of that release's progress that have been replaced.
 type releasedProgress struct {
-	Tip                      chain.Bytes `json:",omitempty"` // the best block whose chain was saved
-	PriorTip                 chain.Ref   `json:",omitzero"`  // what a crash may have left in the tail
-	Doubt                    uint8       `json:",omitempty"`
-	Accepted, AcceptedWeight uint64      `json:",omitempty"`
-	LostStates               []chain.Ref `json:",omitempty"` // blocks that may have beaten the Tip before a loss
+	Tip                      chain.Bytes // the best block whose chain was saved
+	PriorTip                 chain.Ref   // what a crash may have left in the tail
+	Doubt                    uint8
+	Accepted, AcceptedWeight uint64
+	LostStates               []chain.Ref // blocks that may have beaten the Tip before a loss
+
+	Halt           string     // a message, which stood until the terms changed
+	LostHalt       *chain.Ref // set if only the tail knew of a halt
+	CertifiedTwice uint64     // a height at which two certificates conflict
+	InvalidInGap   chain.Ref  // the highest verdict
+	InvalidBelow   []chain.Ref
+	Backed         uint64 // a height up to which the checkpoint's chain is final without it
+	Unbacked       Spans  // where a run ends in one, only a former checkpoint made it final
+	UnruledFrom    uint64 // the highest number if no block was spared the rule
+	UnruledGaps    Spans
+}
+
+// takeReleased fills in what that release's progress says in other ways.
+func (p *Progress) takeReleased(data []byte) (err error) {
+	if err := json.Unmarshal(data, &p.released); err != nil {
+		return err
+	}
+	old := p.released
+	p.Finding, p.Verdicts = old.finding(p.Terms), Verdicts(old.InvalidBelow).With(old.InvalidInGap)
+	if p.Unruled = old.UnruledGaps; p.Rule != "" && old.UnruledFrom < math.MaxUint64 {
+		p.Unruled = p.Unruled.With(old.UnruledFrom, math.MaxUint64)
+	}
+	for _, runs := range [][]Run{p.Earlier, p.Final} {
+		for i, run := range runs {
+			runs[i].Certified = p.releasedCertified(run)
+		}
+	}
+	if len(old.Tip) > 0 || old.Accepted > 0 {
+		p.HighWater = HighWater{MinHeight: old.Accepted, MaxWeight: old.AcceptedWeight}
+		p.HighWater.Head, err = decodeHeader(old.Tip)
+	}
+	return err
+}
+
+func (old releasedProgress) finding(terms Terms) Finding {
+	switch {
+	case old.LostHalt != nil:
+		return Finding{Cause: EvidenceLost}
+	case old.CertifiedTwice > 0:
+		text := fmt.Sprintf("two certificates make different blocks final at height %d; check --genesis, and the parent chain", old.CertifiedTwice)
+		return Finding{Cause: ChainsConflict, Text: cmp.Or(old.Halt, text)}
+	case strings.Contains(old.Halt, "is final, but is invalid"):
+		return Finding{Cause: InvalidBlock, Under: terms.ID(), Text: old.Halt}
+	case old.Halt != "":
+		return Finding{Cause: ChainsConflict, Under: terms.ID(), Text: old.Halt}
+	}
+	return Finding{}
+}
+
+// releasedCertified is Run.Certified. The release took the end of a run to be certified unless it was, or had been, the checkpoint.
+func (p *Progress) releasedCertified(run Run) uint64 {
+	old, height := p.released, run.Last
+	if p.Certificate != nil && p.Certificate.Block == run.End() {
+		return height
+	}
+	if run.End() == p.Checkpoint {
+		height = min(height, old.Backed)
+	}
+	if old.Unbacked.Has(height) {
+		height = old.Unbacked[old.Unbacked.from(height)].First - 1
+	}
+	return height
 }
 
 // The bits of releasedProgress.Doubt that still matter.
@@ -40,7 +107,8 @@ const (
 // releasedTail is what a tail file says.
 type releasedTail struct {
 	headRecord
-	doubt uint8
+	doubt       uint8
+	haltedUnder *chain.Ref // nil unless the node had halted, and then its checkpoint
 }
 
 // loadTail returns nil if the file is missing or damaged. It is two sectors, each a list
@@ -70,12 +138,12 @@ func (s *Store) loadTail() (*releasedTail, error) {
 	if len(numbers) != numberBytes {
 		return nil, nil
 	}
-	t := &releasedTail{doubt: numbers[12], headRecord: headRecord{
+	t := &releasedTail{doubt: numbers[12], haltedUnder: decodeRef(fields[6]), headRecord: headRecord{
 		Salt: be.Uint32(numbers), Segment: segment(be.Uint32(numbers[4:])), Offset: be.Uint32(numbers[8:]),
-		Certificate: fields[4], Conflict: fields[5], HaltedUnder: decodeRef(fields[6]),
+		Certificate: fields[4], Conflict: fields[5],
 	}}
 	if block := decodeRef(fields[7]); block != nil {
-		t.InvalidInGap = *block
+		t.Verdict = *block
 	}
 	t.HighWater.Head, err = decodeHeader(fields[1])
 	return t, err
@@ -99,6 +167,9 @@ func (s *Store) migrate(t *releasedTail, v survey) (Progress, error) {
 	if own {
 		newer = !v.goesBeyond(s.ownEnd(r))
 		older = older || (!newer && !sameTip && tailTip != old.PriorTip)
+	}
+	if under := t.haltedUnder; under != nil && !p.Finding.Permanent() && (p.Finding.Cause == "" || *under != p.Checkpoint) {
+		r.Finding = Finding{Cause: EvidenceLost}
 	}
 	err := p.takeRecord(r, newer && (!sameTip || s.FoundDamage()), newer || !own)
 

@@ -85,7 +85,7 @@ func TestEverythingCommittedSurvivesAPowerCutAndALostIndex(t *testing.T) {
 	s := open(t, fs)
 	rival, invalid := put(501, 1, 10), put(501, 2, 10)
 	invalid.Parts = Header | Invalid
-	progress := Progress{Final: []Run{{0, 501, chain.Hash{1}, chain.Hash{2}}}, Certificate: chain.SignCertificate(chain.Network{}, chain.Ref{Height: 501}, key)}
+	progress := Progress{Final: []Run{{0, 501, chain.Hash{1}, chain.Hash{2}, 500}}, Certificate: chain.SignCertificate(chain.Network{}, chain.Ref{Height: 501}, key)}
 	must(t, s.Commit(&Batch{Puts: []Put{rival, invalid}}), s.Commit(&Batch{Discards: []chain.Ref{rival.Header.Ref()}, Progress: &progress}))
 	puts := fill(t, s, 120, 2500, keepAll) // more pages than are cached
 	for _, lose := range []string{"", pageName(0), manifestName} {

@@ -1,11 +1,12 @@
-package recovery_test
+package finality_test
 
 import (
-	"errors"
+	"log/slog"
 	"testing"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/recovery"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -13,11 +14,14 @@ import (
 // restart reads the progress as a start with a checkpoint does, saves it, and returns where the node begins.
 func restart(t *testing.T, p *stagetest.Parts, checkpoint *chain.Header) blockstore.Run {
 	t.Helper()
-	progress, _, err := recovery.ReadProgress(p.Store, p.State, stagetest.Genesis.Header.Hash(), checkpoint.Ref(), blockstore.Slice{})
-	if err := errors.Join(err, p.Store.Commit(&blockstore.Batch{Progress: &progress})); err != nil {
+	plan, err := finality.Inspect(p.Store, p.State, finality.Config{Genesis: refchain.NewNetwork(1).Genesis, Checkpoint: checkpoint.Ref(), Log: slog.New(slog.DiscardHandler)})
+	if err == nil {
+		err = plan.Apply()
+	}
+	if err != nil {
 		t.Fatal(err)
 	}
-	return progress.Final[0]
+	return p.Store.Progress().Final[0]
 }
 
 func TestAMistypedCheckpointCanBeReplacedWhileNothingIsBuiltOnIt(t *testing.T) {

@@ -1,4 +1,4 @@
-package recovery
+package finality
 
 import (
 	"math"
@@ -9,9 +9,27 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
+// fitKeys plans to delete the saved blocks whose key the genesis has retired.
+func (p *Plan) fitKeys() error {
+	retired, err := storage.Retired(p.store, p.config.Genesis)
+	if err != nil {
+		return err
+	}
+	if len(retired) > 0 {
+		p.config.Log.Warn("saved blocks are signed with a key that the genesis has retired, and are dropped", "count", len(retired), "first", retired[0])
+		p.RetiredUpTo = max(p.RetiredUpTo, retired[len(retired)-1].Height)
+	}
+	if slices.Contains(retired, p.Checked) {
+		p.Checked = chain.Ref{}
+	}
+	p.Keys, p.batch.Discards = p.config.Genesis.Sequencers, retired
+	p.HighWater, err = p.markBelowRetired(p.HighWater, retired)
+	return err
+}
+
 // markBelowRetired takes each block of a high-water mark back below the retired ones
 // on its chain, which could never be regained. Those must still be in the store.
-func (t *Terms) markBelowRetired(store storage.Store, w blockstore.HighWater, retired []chain.Ref) (_ blockstore.HighWater, err error) {
+func (p *Plan) markBelowRetired(w blockstore.HighWater, retired []chain.Ref) (_ blockstore.HighWater, err error) {
 	isRetired, lowest := map[chain.Ref]bool{}, uint64(math.MaxUint64)
 	for _, block := range retired {
 		isRetired[block], lowest = true, min(lowest, block.Height)
@@ -20,9 +38,9 @@ func (t *Terms) markBelowRetired(store storage.Store, w blockstore.HighWater, re
 		if h == nil || h.Height == 0 {
 			return nil
 		}
-		kept, drop := h, t.Genesis.VerifyHeader(h) != nil // the store may have lost it
+		kept, drop := h, p.config.Genesis.VerifyHeader(h) != nil // the store may have lost it
 		for h != nil && err == nil && (drop || h.Height > lowest) {
-			if h, err = t.savedParent(store, h); drop {
+			if h, err = p.savedParent(h); drop {
 				kept = h
 			}
 			drop = h != nil && isRetired[h.Ref()]
@@ -40,11 +58,11 @@ func (t *Terms) markBelowRetired(store storage.Store, w blockstore.HighWater, re
 }
 
 // savedParent is nil if the header has been lost.
-func (t *Terms) savedParent(store storage.Store, h *chain.Header) (*chain.Header, error) {
+func (p *Plan) savedParent(h *chain.Header) (*chain.Header, error) {
 	if h.Height == 1 {
-		return t.Genesis.Origin().Header, nil
+		return p.config.Genesis.Origin().Header, nil
 	}
-	entries, err := store.Entries(h.Height-1, h.Height-1)
+	entries, err := p.store.Entries(h.Height-1, h.Height-1)
 	for _, e := range entries {
 		if e.Header.Hash() == h.Parent {
 			return e.Header, nil

@@ -1,0 +1,107 @@
+package finality
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+)
+
+// Config is the terms of one start.
+type Config struct {
+	Genesis    *chain.Genesis
+	Checkpoint chain.Ref  // as it is given; may be zero
+	Rule       chain.Rule // may be nil
+	RuleName   string     // tells the rule from those of earlier starts; default the name of its type
+	Slice      blockstore.Slice
+	Log        *slog.Logger
+}
+
+// Plan is what must change for a directory to be used under a Config. Usually that is nothing.
+type Plan struct {
+	blockstore.Progress // as the node will start with it
+
+	config Config
+	store  storage.Store
+	state  storage.State
+
+	batch     blockstore.Batch // marks to add and remove, and the blocks of retired keys
+	unjudged  []chain.Ref      // damaged blocks that the state must leave, to meet the rule when they have come again
+	forgotten *forgottenRun    // or nil
+	urgent    bool             // the saved progress would vouch wrongly for what is built next
+}
+
+// Inspect compares a directory with the terms of a start, before anything else reads it. It writes
+// nothing, and fails if the node has applied a final block that those terms do not allow.
+func Inspect(store storage.Store, st storage.State, config Config) (*Plan, error) {
+	saved := store.Progress()
+	var err error
+	if config.Checkpoint, err = givenCheckpoint(config, saved); err != nil {
+		return nil, err
+	}
+	config.RuleName = cmp.Or(config.RuleName, fmt.Sprintf("%T", config.Rule))
+	p := &Plan{Progress: saved, config: config, store: store, state: st}
+	p.Final = slices.Clone(p.Final)
+	if p.Kept.From <= 1 {
+		p.Kept.Slice = config.Slice // once anything is pruned, it is too late to choose another
+	}
+	for _, fit := range []func() error{p.fitKeys, p.fitRule, p.fitCheckpoint} {
+		if err := fit(); err != nil {
+			return nil, err
+		}
+	}
+	p.noteUnruled()
+	if p.Checkpoint != config.Checkpoint {
+		config.Log.Warn("no checkpoint is given, so the node keeps the one under which its state was fetched; to check every block instead, start it on an empty directory",
+			"checkpoint", p.Checkpoint)
+	}
+	rejudged := (len(saved.Keys) > 0 && !saved.HasKeysOf(config.Genesis)) || (saved.Rule != "" && p.Rule != saved.Rule)
+	if err := store.Unread(); rejudged && err != nil { // such a block would never be judged by these terms
+		return nil, fmt.Errorf("the saved blocks must be judged by the new keys or rule, but %w", err)
+	}
+	p.urgent = p.urgent || rejudged || p.Checked != saved.Checked || !p.HighWater.Equal(saved.HighWater) ||
+		!slices.Equal(p.Unruled, saved.Unruled) || !slices.Equal(p.Gaps, saved.Gaps)
+	return p, nil
+}
+
+// Apply carries the plan out. One commit takes the directory from the old terms to the new. All that comes before
+// only gives up work, and is harmless under either, so a crash leaves the next start free to choose.
+//
+// A power cut may keep a later block and lose the progress that came with it. So a change that
+// matters to such a block is saved here, and any other waits for the node's first commit.
+func (p *Plan) Apply() error {
+	if err := p.unwindState(); err != nil {
+		return err
+	}
+	if err := p.forget(); err != nil {
+		return err
+	}
+	if b := p.batch; p.urgent || len(b.Puts)+len(b.Discards)+len(b.Pardons) > 0 {
+		b.Progress = &p.Progress
+		if err := p.store.Commit(&b); err != nil {
+			return err
+		}
+	}
+	return p.markStart()
+}
+
+// unwindState takes the state on disk off blocks that the progress is about to vouch for wrongly, and off
+// those that are about to be deleted. Found on one of those after a crash, it would seem to have outlived a loss.
+// Recovery will meet a damaged state again, and deals with one that is on a block which is marked invalid.
+func (p *Plan) unwindState() error {
+	for _, block := range slices.Concat(p.unjudged, p.batch.Discards) {
+		switch err := storage.Leave(p.state, block); {
+		case errors.Is(err, statedb.ErrNotRetained) && slices.Contains(p.unjudged, block): // it is final, and the store has lost the record of that
+			return p.cannotJudge(block.Height)
+		case err != nil && !errors.Is(err, statedb.ErrNotRetained) && !errors.Is(err, statedb.ErrCorrupt):
+			return err
+		}
+	}
+	return nil
+}
