@@ -355,8 +355,9 @@ func (o *ordeal) heal(d time.Duration) {
 
 func TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired(t *testing.T) {
 	t.Parallel()
-	// In these a snapshot waited for old headers that it did not need.
-	all := []uint64{5100297, 5100529}
+	// In the first two a snapshot waited for old headers that it did not need.
+	// In the last the node ends at its first base, which it offers to peers.
+	all := []uint64{5100297, 5100529, 5100139}
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		all = append(all, seed)
 	}

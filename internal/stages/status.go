@@ -22,6 +22,7 @@ func (s *Stages) publish() {
 		Final:    storage.LinkedRuns(durable),
 		Unlinked: durable.Final[1:],
 		Start:    s.history.Start(),
+		HeldBase: s.history.HeldBase(),
 		Kept:     s.history.Kept(),
 	}
 	heaviest := s.headers.Heaviest()

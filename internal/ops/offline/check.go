@@ -66,7 +66,7 @@ func (d *Data) Check(ctx context.Context) (r Report, err error) {
 		d.Progress("blocks", first, top)
 		last = first + min(stride-1, top-first)
 		entries, err := d.store.Entries(first, last)
-		if err = errors.Join(err, ctx.Err()); err != nil {
+		if err = errors.Join(err, d.store.CheckHeadless(first, last), ctx.Err()); err != nil {
 			return r, err
 		}
 		errs := inParallel(entries, func(e blockstore.Entry) error { return d.checkEntry(p, applied, e) })

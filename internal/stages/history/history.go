@@ -206,6 +206,15 @@ func (h *History) restored() bool {
 	return h.head.HasState() && h.head.Recovered() && !h.finality.Halted() && h.head.Height() >= h.applied
 }
 
+// HeldBase is the block at Start if the node serves that too, and otherwise zero. It does while that
+// is the finalized block, since a peer that takes this node's state has no other way to answer.
+func (h *History) HeldBase() chain.Ref {
+	if base := h.repairer.base.held; base.Height == h.start && base == h.head.Final().Ref() {
+		return base
+	}
+	return chain.Ref{}
+}
+
 // Promised lists the whole blocks up to a height: all of the node's slice, and its recent blocks, or the
 // highest of those if they are in so many spans that a status would have none left for the download.
 func (h *History) Promised(top uint64) blockstore.Spans {
@@ -217,8 +226,8 @@ func (h *History) Promised(top uint64) blockstore.Spans {
 		}
 	}
 	spans = spans.With(max(h.kept.From, h.start+1), top)
-	if base := h.repairer.base.held; base.Height == h.start && base == h.head.Final().Ref() {
-		spans = spans.With(base.Height, min(base.Height, top)) // a peer that takes this node's state has no other way to answer
+	if base := h.HeldBase(); base.Height > 0 {
+		spans = spans.With(base.Height, min(base.Height, top))
 	}
 	for _, gap := range slices.Concat(h.repairer.gaps, storage.Unconfirmed(h.saver.Durable().Earlier)) {
 		spans = spans.Without(gap.First, gap.Last)

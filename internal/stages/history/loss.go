@@ -54,6 +54,9 @@ func (r *Repairer) LoseHeaders(lost *storage.LostHeaders) {
 // applied, and otherwise as a gap.
 func (r *Repairer) LosePayload(lost storage.LostPayload) {
 	h := lost.Header
+	if h.Ref() == r.base.held {
+		r.base.held = chain.Ref{} // so judgeBase reads it again, and wants what is gone
+	}
 	n := r.tree.Get(h.Ref())
 	switch {
 	case n == nil && h.Height > r.tree.Root().Height:

@@ -238,7 +238,7 @@ func (v *View) Block(at Selector) (*chain.Block, error) {
 			return v.genesis, nil
 		case v.first != nil && h.Hash() == v.first.Header.Hash():
 			return v.first, nil
-		case h.Height <= p.Start || !p.Kept.Keeps(h.Height):
+		case h.Ref() != p.HeldBase && (h.Height <= p.Start || !p.Kept.Keeps(h.Height)):
 			return nil, ErrPruned
 		}
 		b, err := storage.ReadBlock(v.store, h, blockstore.Payload)

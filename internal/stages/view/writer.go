@@ -17,6 +17,7 @@ type Picture struct {
 	Final    []blockstore.Run
 	Unlinked []blockstore.Run // the final runs above a gap
 	Start    uint64
+	HeldBase chain.Ref // see history.History.HeldBase
 	Kept     blockstore.Retention
 
 	Unconfirmed blockstore.Spans // heights in Final that are not served; see storage.Unconfirmed

@@ -427,18 +427,13 @@ func (s *Store) report(err error) {
 // Marked lists the heights from one to another at which a block has all of some marks, lowest first.
 // It reads only the index.
 func (s *Store) Marked(first, last uint64, marks Parts) (heights []uint64, err error) {
-	for _, number := range s.index.between(first, last) {
-		slots, err := s.index.slots(number, first, last)
-		if err != nil {
-			return nil, err
+	err = s.eachSlot(first, last, func(height uint64, slot slot) error {
+		if slot.marks.Has(marks) {
+			heights = append(heights, height)
 		}
-		for _, slot := range slots {
-			if slot.marks.Has(marks) {
-				heights = append(heights, number*pageHeights+uint64(slot.offset))
-			}
-		}
-	}
-	return heights, nil
+		return nil
+	})
+	return heights, err
 }
 
 // Entries lists the saved headers from one height to another, both included,
@@ -483,18 +478,40 @@ func (h Headless) Of(block chain.Hash) Parts { return h[idOf(block)] }
 // Headless lists those from one height to another. Call it after Entries, which finds the damaged headers.
 func (s *Store) Headless(first, last uint64) (Headless, error) {
 	found := Headless{}
-	for _, number := range s.index.between(first, last) {
-		slots, err := s.index.slots(number, first, last)
-		if err != nil {
-			return nil, err
+	return found, s.eachSlot(first, last, func(_ uint64, slot slot) error {
+		if parts := slot.parts(); !parts.Has(Header) && parts&Payload != 0 {
+			found[slot.id] = parts & Payload
 		}
-		for _, slot := range slots {
-			if parts := slot.parts(); !parts.Has(Header) && parts&Payload != 0 {
-				found[slot.id] = parts & Payload
+		return nil
+	})
+}
+
+// CheckHeadless reads those payloads, which no reader could name. A damaged one is reported and dropped, as by any read.
+func (s *Store) CheckHeadless(first, last uint64) error {
+	return s.eachSlot(first, last, func(height uint64, slot slot) error {
+		if slot.parts().Has(Header) {
+			return nil
+		}
+		for _, k := range []kind{kindBody, kindDiff} {
+			if _, err := s.read(height, slot.id, k); err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDamaged) {
+				return err
 			}
 		}
+		return nil
+	})
+}
+
+func (s *Store) eachSlot(first, last uint64, visit func(height uint64, slot slot) error) error {
+	for _, number := range s.index.between(first, last) {
+		slots, err := s.index.slots(number, first, last)
+		for i := 0; i < len(slots) && err == nil; i++ {
+			err = visit(number*pageHeights+uint64(slots[i].offset), slots[i])
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return found, nil
+	return nil
 }
 
 // neighbours counts the first slots whose headers are worth reading at once.

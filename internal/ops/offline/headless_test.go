@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // wantOneRepairEnough damages the header and the diff of block 7, on a node that keeps whole blocks from a height up.
@@ -38,8 +37,7 @@ func wantOneRepairEnough(t *testing.T, keptFrom uint64) {
 	wantSound(t, open(t, fs))
 }
 
-func TestBugARepairLeavesAnOldPayloadWhoseHeaderWasDamagedToo(t *testing.T) {
-	testmark.KnownBug(t, "B957")
+func TestOneRepairDropsAnOldPayloadWhoseHeaderWasDamagedToo(t *testing.T) {
 	wantOneRepairEnough(t, 30)
 }
 
