@@ -31,9 +31,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B931](bugs/B931-headers-beside-a-crowd.md) | With hundreds of thousands of headers above finality, as in a stall of days with a rival branch, a crowd of hostile peers and callers can take a node over `--memory` + 256 MiB. Half a million signed rival blocks can do so with no crowd. Leave it 256 MiB more in such a stall. | open | P50, P54 |
 | [B976](bugs/B976-uploads-outrun-a-starved-collector.md) | Large uploads wait for the garbage collector, but only for a second at a time. If a node with a small `--memory` has many more threads than cores that it can use, a hostile crowd may still take it past its bound, though no run has since they wait. Set `GOMAXPROCS` to the cores that it really has, or keep strangers from its RPC. | partly open | P50, P54 |
 | [B977](bugs/B977-waiting-uploads-evict-each-other.md) | While a process holds more live memory than Go's limit, as a program that embeds a node may, large queries to its public RPC port are up to 4 s late, and a steady flow of them close each other. Set `GOMEMLIMIT` well above what the program holds, or send them to `--submit` if the callers are trusted. | open | P59, P84 |
-| [B957](bugs/B957-damage-behind-a-lost-header.md) | If a pruned node has both the header and the payload of an old block damaged, `tessel db check` can list that block again after a repair, and after an import that succeeded. A second `check --repair`, once the node has run, ends it. | open | P19 |
-| [B986](bugs/B986-checkpoint-at-a-certified-block.md) | After a skip, a node may refuse its old blocks if its last finalized block had been given as `--checkpoint` while it was far behind. A peer that has the skipped headers ends that. | open | P17 |
-| [B963](bugs/B963-checkpoint-left-out-after-an-unfinished-skip.md) | A pruned node that began at block 0, has lost its state, and runs for 30 s with a `--checkpoint` on a branch that has lost, keeps that one when the flag is left out, and halts. A right checkpoint ends that. | open | P69 |
 
 ## Not yet settled
 
@@ -134,7 +131,6 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - A node with all its blocks reads every one of them to build a lost bucket, though a peer could have supplied it at once.
 - Two cases of [B58](bugs/B58-repairs-of-the-state.md) remain, against P13, with no test that fails for them. Sound parts are given up [if `blocks/` is lost as well](../docs/state-on-disk.md#where-more-is-lost), and by a pruned node without a `--checkpoint` whose head finality passes before peers supply. That node can no longer mend a lost bucket from its recent diffs.
 - The store has no fuzz target, and [three more of the old store's tests](review-of-changed-tests.md#the-new-store-and-the-new-relay) have no successor.
-- A node tells peers that it has its base's payload while that is its finalized block, but `getBlock` refuses that block if it is the node's start. `TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired` fails for it on about one seed in forty, such as 5100139, with either store.
 - Taking a snapshot costs a node [a little more CPU](one-repair.md#taking-a-snapshot) than the limit of 8 s a GB, on a busy machine. It has not been measured on a quiet one, or cold.
 - A salvage reads the whole state, and is not resumed: a restart before its first lost part has come begins it again, once the damage is met. It has been run on 0.8 GB at most. [The rest of its limits](one-repair.md#what-is-missed).
 - A node that is damaged and has also been away for longer than peers keep blocks salvages its state first, and only then finds that it cannot use it.

@@ -220,6 +220,22 @@ func TestANodeSeeksThePayloadOfItsCheckpointForPeersThatTakeItsState(t *testing.
 	}
 }
 
+func TestTheBaseThatIsOfferedToPeersIsServedAndIsFetchedAgainIfItIsDamaged(t *testing.T) {
+	w := newWorld()
+	base := w.grow(w.genesis, 75)
+	n := start(t, w, stages.Config{Checkpoint: base.ref()})
+	n.sync(source(t, w, base), base, time.Minute)
+	n.wantHeld(wire.Span{First: 75, Last: 75})
+	n.wantBlocks(base, 75, 75)
+	n.spoil("blocks", base.Body.Bytes())
+	if _, err := n.View().Block(stages.Selector{}); err == nil {
+		t.Fatal("a damaged block is served")
+	}
+	n.announce(base)
+	n.certify(base)
+	n.wantBlocks(base, 75, 75)
+}
+
 func TestAWithheldPayloadThatComesAfterAPowerCutWithdrawsNoBase(t *testing.T) {
 	const most = 20
 	for steps := range most + 1 {

@@ -101,25 +101,30 @@ func wantMigrated(t *testing.T, fixture, name, lost string) {
 	}
 }
 
-// The release's own tests wrote these directories. Each is stopped(t, 3, 8) with block 2 final, which then lost
-// its blocks, was given the first four again and was stopped. Two also lost their tail, and one of those was unwound to 6.
-func TestAReleasedDirectoryThatWasWaitingAfterALossWaitsForTheSame(t *testing.T) {
-	files, err := zip.OpenReader("testdata/d759740e-waiting.zip")
+// releasedDisk has one of the directories in an archive of testdata.
+func releasedDisk(t *testing.T, archive, name string) vfs.FS {
+	files, err := zip.OpenReader("testdata/d759740e-" + archive + ".zip")
 	if err != nil {
 		t.Fatal(err)
 	}
-	dir := t.TempDir()
+	dir, disk := t.TempDir(), vfs.NewCrashableMem()
 	if err := errors.Join(os.CopyFS(dir, files), files.Close()); err != nil {
 		t.Fatal(err)
 	}
+	if _, err := vfs.Clone(vfs.Default, disk, filepath.Join(dir, name), "", vfs.CloneSync); err != nil {
+		t.Fatal(err)
+	}
+	return disk
+}
+
+// The release's own tests wrote these directories. Each is stopped(t, 3, 8) with block 2 final, which then lost
+// its blocks, was given the first four again and was stopped. Two also lost their tail, and one of those was unwound to 6.
+func TestAReleasedDirectoryThatWasWaitingAfterALossWaitsForTheSame(t *testing.T) {
 	for name, firstAnswer := range map[string]uint64{"unwound": 6, "regaining": 8, "unknown": 9} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld()
 			tip := w.grow(w.grow(w.genesis, 8, signedAt(-time.Second)), 1)
-			first := newNode(t, w, vfs.NewCrashableMem(), stages.Config{AllowStaleStart: true})
-			if _, err := vfs.Clone(vfs.Default, first.fs, filepath.Join(dir, name), "", vfs.CloneSync); err != nil {
-				t.Fatal(err)
-			}
+			first := newNode(t, w, releasedDisk(t, "waiting", name), stages.Config{AllowStaleStart: true})
 			for _, disk := range first.startsCutShort() {
 				n := newNode(t, w, disk, first.config)
 				n.mustBoot()

@@ -158,7 +158,7 @@ func (s *Stages) CertificateSaved(c *Submission) (bool, error) {
 	case names(durable.Conflict), names(durable.Certificate):
 		return true, nil
 	case names(taken.Conflict), names(taken.Certificate):
-	case taken.Conflict != nil && s.finality.Halted():
+	case s.finality.Halted() && (taken.Conflict != nil || !c.Compared):
 		return false, fmt.Errorf("the node has halted: %s", s.finality.HaltReason())
 	case !c.Compared || !reaches(taken.Final, height):
 		return false, fmt.Errorf("the certificate for block %s is not confirmed: the node has a higher one, and lacks the headers to compare them; "+

@@ -127,14 +127,19 @@ type State interface {
 	FinishImport(ctx context.Context, blocks statedb.Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error
 }
 
-// Leave takes a state below a block, durably, if it has applied that one. It fails
-// with statedb.ErrNotRetained if the block is too old to tell, or to undo.
-func Leave(st State, block chain.Ref) (err error) {
+// HasApplied reports whether a block is a state's head or an ancestor of that. It fails
+// with statedb.ErrNotRetained if the block is too old to tell.
+func HasApplied(st State, block chain.Ref) (_ bool, err error) {
 	own := st.Head()
 	if block.Height < own.Height {
 		own, err = st.Ancestor(own, block.Height)
 	}
-	if err != nil || own != block {
+	return err == nil && own == block, err
+}
+
+// Leave takes a state below a block, durably, if it has applied that one. It fails as HasApplied and Unwind do.
+func Leave(st State, block chain.Ref) error {
+	if applied, err := HasApplied(st, block); !applied {
 		return err
 	}
 	if err := st.Unwind(block.Height - 1); err != nil {

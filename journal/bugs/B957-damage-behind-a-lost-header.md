@@ -1,7 +1,5 @@
 # B957. On a pruned node, one repair leaves damage that lay behind a damaged header
 
-**Open.** A second `tessel db check --repair` ends it. No wrong answer was seen, and nothing that the node must keep is lost.
-
 ## How it showed
 
 Found by a tester of the fix of [B951](B951-import-on-a-node-that-is-behind.md), on real processes. A node with `--history 64` was at block 200. Its older blocks were still in a log, of which 16 KiB were zeroed.
@@ -16,11 +14,12 @@ The repairer fetches the header, and reads back only the payloads that the node 
 
 ## Fix
 
-None has been tried. The check could read the payloads that `Store.Headless` lists, or the repairer every payload that is saved.
+The check also reads each payload that has no header (`Store.CheckHeadless`). So one repair drops every damaged record.
+A running node still reads no payload that it need not keep. The first check reports such a record, if pruning has not taken it.
 
 ## Tests
 
-`offline.TestBugARepairLeavesAnOldPayloadWhoseHeaderWasDamagedToo` is expected to fail. `TestARepairMendsAKeptPayloadWhoseHeaderWasDamagedToo` is its control.
+`offline.TestOneRepairDropsAnOldPayloadWhoseHeaderWasDamagedToo` is the marked test, renamed and without its mark.
 
 ## Cost
 

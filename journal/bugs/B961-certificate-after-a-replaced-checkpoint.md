@@ -17,7 +17,7 @@ A certificate that has agreed with a run takes the heights of that run, up to it
 The heights above it stay unbacked, as do those of every other run. A certificate for a height in a gap changes nothing. The blocks are served once the change is saved.
 
 A kill just after an old certificate has been compared may lose that change. The blocks are then refused until it comes again, or the skipped headers do.
-[B986](B986-checkpoint-at-a-certified-block.md) is another way to the same refusal, and is open.
+[B986](B986-checkpoint-at-a-certified-block.md) was another way to the same refusal.
 
 ## Tests
 

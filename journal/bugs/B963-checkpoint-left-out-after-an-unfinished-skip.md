@@ -1,7 +1,5 @@
 # B963. A pruned node without its state keeps the checkpoint of an unfinished skip when the flag is left out
 
-**Open.** It takes a lost state and a checkpoint on a branch that has lost. A right checkpoint ends the halt.
-
 ## How it showed
 
 Found by a tester who reviewed [B962](B962-unfinished-skip-without-a-state.md), whose page foresees it, on real processes, in 3 runs of 3. A node with `--history 10` had replayed 800 blocks from block 0, and had pruned its first logs.
@@ -17,12 +15,12 @@ The checkpoint then counts as unchanged, and the fix of B962 is not reached.
 
 ## Fix
 
-None has been tried. `keptCheckpoint` could give none if the base is block 0, there is no state or snapshot, and the first run lies above `Applied`.
+A start undoes an unfinished skip whenever something was built before it, unless a snapshot stands in place of the state. Whether the old state or block 1 is still on disk no longer matters. See [derived-finality.md](../derived-finality.md).
 
 ## Tests
 
-`TestBugAPrunedNodeWithoutItsStateKeepsTheCheckpointOfAnUnfinishedSkip` is expected to fail. `TestAPrunedNodeWithoutItsStateForgetsACheckpointThatIsLeftOutBeforeASkip` is its control.
+`TestAPrunedNodeWithoutItsStateForgetsTheCheckpointOfAnUnfinishedSkip` is the marked test, renamed and without its mark.
 
 ## Cost
 
-None.
+Such a node waits its 30 s again if it restarts between the skip and the first chunk, as one with a state does.

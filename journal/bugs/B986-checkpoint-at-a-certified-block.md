@@ -1,7 +1,5 @@
 # B986. A checkpoint at a block that was certified long before leaves the blocks below it unbacked
 
-**Open.** The blocks stay on disk, and are served once their certificate comes again, or the skipped headers do.
-
 ## How it showed
 
 Found by reading, in the work on [B961](B961-certificate-after-a-replaced-checkpoint.md), and shown only in a test. A node had applied block 20 with its certificate, and then got one for block 80, which it could not link.
@@ -13,12 +11,12 @@ A certificate is deleted once its block is applied and a higher one has come. On
 
 ## Fix
 
-None has been tried. A start could set `Backed` to the end of the run, if that is the new checkpoint and is not in `Unbacked`.
-But a checkpoint that an older version replaced has left no record, so its run would pass for certified. `Backed` also decides whether a halt is for good.
+Each run saves the height up to which a certificate makes it final (`Run.Certified`), in place of `Backed` and `Unbacked`. See [derived-finality.md](../derived-finality.md).
+A directory in which release `d759740e` has already lost that fact stays as it is.
 
 ## Tests
 
-`TestBugACheckpointAtACertifiedBlockLeavesItsRunUnbacked` is expected to fail.
+`TestABlockStaysCertifiedWhenItIsMadeTheCheckpoint` is the marked test, renamed and without its mark.
 
 ## Cost
 

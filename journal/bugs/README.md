@@ -347,12 +347,12 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B960](B960-wrong-chain-served-after-a-skip.md) | After a skip, blocks that only a wrong checkpoint had made final were served by height | fixed |
 | [B961](B961-certificate-after-a-replaced-checkpoint.md) | A certificate that comes after its checkpoint was replaced does not back the blocks | fixed |
 | [B962](B962-unfinished-skip-without-a-state.md) | A node without its state keeps the wrong checkpoint of an unfinished skip, and later halts on it | fixed |
-| [B986](B986-checkpoint-at-a-certified-block.md) | A checkpoint at a block that was certified long before leaves the blocks below it unbacked | **open** |
-| [B963](B963-checkpoint-left-out-after-an-unfinished-skip.md) | A pruned node without its state keeps the checkpoint of an unfinished skip when the flag is left out | **open** |
+| [B986](B986-checkpoint-at-a-certified-block.md) | A checkpoint at a block that was certified long before leaves the blocks below it unbacked | fixed |
+| [B963](B963-checkpoint-left-out-after-an-unfinished-skip.md) | A pruned node without its state keeps the checkpoint of an unfinished skip when the flag is left out | fixed |
 | [B946](B946-reorg-untold-after-a-skip.md) | After a skip, a `heads` subscriber is not told that its last blocks have gone | fixed |
 | [B955](B955-damaged-tail-of-a-young-node.md) | A young node overlooks the loss of its log if `blocks.tail` is damaged too | fixed |
 | [B956](B956-plain-check-of-a-young-node.md) | A plain `db check` overlooks the lost store of a young node | fixed |
-| [B957](B957-damage-behind-a-lost-header.md) | On a pruned node, one repair leaves damage that lay behind a damaged header | **open** |
+| [B957](B957-damage-behind-a-lost-header.md) | On a pruned node, one repair leaves damage that lay behind a damaged header | fixed |
 | [B947](B947-confirmed-by-its-height.md) | In a very long stall of finality, a submitted block could be confirmed before it was saved, or refused though it was | fixed |
 | [B948](B948-handed-over-by-a-failed-open.md) | A block that a failed `Open` had handed over was never passed to `Replayed` | fixed |
 | [B949](B949-late-answer-for-a-finalized-height.md) | A query that waited for a finalized height was not woken by the certificate | fixed |

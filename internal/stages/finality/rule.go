@@ -89,19 +89,19 @@ func (p *Plan) applyRule(first uint64, replaced bool) error {
 			if !gone && !marked && p.Applied < h.Height && h.Height <= p.Checked.Height {
 				judged[h.Hash()] = h.Parent
 			}
-			inState := spared && h.Height <= applied
+			unjudged := gone && spared && p.mayHaveApplied(h.Ref())
 			switch {
 			case err != nil, marked && broken != nil:
 			case marked:
 				p.batch.Pardons = append(p.batch.Pardons, h.Ref())
-			case gone && inState && final:
+			case unjudged && final:
 				err = p.vouchFor(first, h.Height)
-			case gone && inState && e.Parts.Has(blockstore.Whole): // recovery undoes any other
+			case unjudged && e.Parts.Has(blockstore.Whole): // recovery undoes any other
 				if p.vouchFor(first, h.Height) != nil {
 					p.unjudged = append(p.unjudged, h.Ref())
 				}
 			case broken == nil:
-			case final && h.Height <= applied:
+			case final && p.mayHaveApplied(h.Ref()):
 				err = fmt.Errorf("%w: block %s is final and was applied without this node's rule, which it breaks: %v", blockstore.ErrIncompatible, h.Ref(), broken)
 			default:
 				p.config.Log.Warn("the sequencer signed an invalid block", "block", h.Ref(), "reason", broken)
@@ -117,6 +117,15 @@ func (p *Plan) applyRule(first uint64, replaced bool) error {
 		p.Checked = chain.Ref{}
 	}
 	return nil
+}
+
+// mayHaveApplied is false for a block above Applied of which the state is known to have a rival, or none.
+func (p *Plan) mayHaveApplied(block chain.Ref) bool {
+	if block.Height <= p.Applied {
+		return true
+	}
+	applied, err := storage.HasApplied(p.state, block)
+	return applied || err != nil
 }
 
 // vouchFor has the checkpoint stand for a block that was applied and is gone, or fails if it is below that.
