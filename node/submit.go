@@ -22,50 +22,26 @@ func (n *Node) SubmitBlock(ctx context.Context, b *chain.Block) error {
 	if err := b.Check(); err != nil {
 		return err
 	}
-	for {
-		fate, err := n.submitOnce(ctx, b)
-		if err != nil {
-			return err
-		}
-		if fate != stages.Passed {
-			return n.confirm(b.Header, fate)
-		}
-	}
-}
-
-// submitOnce hands a block to the policies, and waits while it is being saved.
-func (n *Node) submitOnce(ctx context.Context, b *chain.Block) (fate stages.Fate, _ error) {
-	var belowTree bool
-	err := n.until(ctx, func() (bool, error) {
+	var receipt stages.Receipt
+	err := n.until(ctx, func() (_ bool, err error) {
 		if n.core.Stages.Busy() {
 			return false, nil
 		}
-		belowTree = n.core.Stages.BelowTree(b.Header.Height)
-		return true, n.core.SubmitBlock(b)
+		receipt, err = n.core.SubmitBlock(b)
+		return true, err
 	})
 	if err != nil {
-		return fate, err
+		return err
 	}
-	err = n.until(ctx, func() (bool, error) {
-		fate = n.core.Stages.FateOf(b.Header, belowTree)
-		return fate != stages.Saving, nil
+	var fate stages.Fate
+	err = n.until(ctx, func() (_ bool, err error) {
+		fate, err = receipt.Fate()
+		return fate != stages.Saving, err
 	})
-	return fate, err
-}
-
-// confirm fails unless a block's fate means that it is saved.
-func (n *Node) confirm(h *chain.Header, fate stages.Fate) error {
-	switch fate {
-	case stages.Saved:
-		return nil
-	case stages.Settled:
-		return n.checkFinal(h.Ref())
-	case stages.RuledOut:
-		return fmt.Errorf("block %s is %w", h.Ref(), stages.ErrRuledOut)
-	case stages.Dead:
-		return fmt.Errorf("%w: %s is invalid, or follows a block that is", chain.ErrInvalid, h.Ref())
+	if err == nil && fate == stages.Settled {
+		return n.checkFinal(b.Header.Ref())
 	}
-	return fmt.Errorf("the node has no room for block %s, which is far from its head; submit it again once the node has caught up", h.Ref())
+	return err
 }
 
 // checkFinal fails unless a block is on the final chain, and is saved or has been pruned.

@@ -52,7 +52,7 @@ nodes:
 			late++
 			b := a.blocks[late]
 			for _, liar := range liars {
-				liar.host.Call(func() { _ = liar.core.SubmitBlock(b) })
+				liar.host.Call(func() { _, _ = liar.core.SubmitBlock(b) })
 			}
 		}
 		a.produce(arenaInterval, honest)

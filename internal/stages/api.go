@@ -71,23 +71,17 @@ func (s *Stages) Replaying() bool {
 
 // MissingHeaders lists the gaps that there is room to fill, most urgent first.
 // The slice must not be changed.
-func (s *Stages) MissingHeaders() []Gap { return s.trunk.WithGaps(s.headers.Missing(), nil) }
+func (s *Stages) MissingHeaders() []Gap { return s.headers.Missing() }
 
 // MissingHeadersOf is the part of MissingHeaders that a peer with a best header should have.
-func (s *Stages) MissingHeadersOf(tip chain.Ref) []Gap {
-	return s.trunk.WithGaps(s.headers.MissingOf(tip), &tip)
-}
+func (s *Stages) MissingHeadersOf(tip chain.Ref) []Gap { return s.headers.MissingOf(tip) }
 
 // MissingPayloads yields the bodies and diffs to ask for, most urgent first.
 // The stages must not be offered anything until it has returned.
-func (s *Stages) MissingPayloads() iter.Seq[Need] {
-	return s.trunk.WithNeeds(s.payloads.Missing(), nil)
-}
+func (s *Stages) MissingPayloads() iter.Seq[Need] { return s.payloads.Missing() }
 
 // MissingPayloadsOf is the part of MissingPayloads that a peer with a best header should have.
-func (s *Stages) MissingPayloadsOf(tip chain.Ref) iter.Seq[Need] {
-	return s.trunk.WithNeeds(s.payloads.MissingOf(tip), &tip)
-}
+func (s *Stages) MissingPayloadsOf(tip chain.Ref) iter.Seq[Need] { return s.payloads.MissingOf(tip) }
 
 // MissingState lists the parts of a snapshot to ask for, and the lowest height at
 // which a chunk will do.
@@ -99,12 +93,7 @@ func (s *Stages) MissingState() (minHeight uint64, prefixes []proof.Prefix) {
 func (s *Stages) AwaitsFinalHead() bool { return s.recovery.AwaitsFinalHead() }
 
 // Needs says which parts of a block's payload would be kept if they were offered now.
-func (s *Stages) Needs(h *chain.Header) (body, diff bool) {
-	if parts := s.trunk.WantedParts(h.Ref()); parts != 0 {
-		return parts.Has(blockstore.Body), parts.Has(blockstore.Diff)
-	}
-	return s.payloads.Needs(h)
-}
+func (s *Stages) Needs(h *chain.Header) (body, diff bool) { return s.payloads.Needs(h) }
 
 // Busy reports that saving has fallen behind, so that no more should be asked
 // for. What is offered is still taken.
@@ -120,26 +109,14 @@ func (s *Stages) OfferCertificate(c *chain.Certificate) bool { return s.finality
 
 // OfferHeaders takes headers in any order, whether or not they attach. It says how
 // many were new and kept.
-func (s *Stages) OfferHeaders(headers ...*chain.Header) int {
-	taken, news := s.trunk.Offer(headers)
-	kept := s.headers.Offer(headers...)
-	if news {
-		s.loop.React()
-	}
-	return max(kept, taken)
-}
+func (s *Stages) OfferHeaders(headers ...*chain.Header) int { return s.headers.Offer(headers...) }
 
 // OfferPayload takes a header's body or diff, or both, and says how many bytes were
 // new and kept. Its only error wraps chain.ErrMismatch, and blames whoever supplied them.
 func (s *Stages) OfferPayload(h *chain.Header, body *chain.Body, diff *chain.Diff) (int, error) {
 	kept, ok, err := s.payloads.Offer(h, body, diff)
-	if err != nil {
+	if !ok {
 		return 0, err
-	}
-	if bytes, wanted := s.trunk.OfferPayload(h, body, diff); wanted {
-		kept.Bytes += bytes
-	} else if !ok {
-		return 0, nil
 	}
 	if kept.Node != nil {
 		s.liveness.DataArrived(kept.Node)

@@ -25,22 +25,28 @@ func (n *node) inMemory(blocks []*block) (count int) {
 }
 
 // watchMemory fails the test if the node, until it is next started, ever has more than so many headers in memory.
-func (n *node) watchMemory(most int) {
+func (n *node) watchMemory(most int) { n.watchMemoryOf(most, func(chain.Ref) bool { return true }) }
+
+func (n *node) watchMemoryOf(most int, counts func(chain.Ref) bool) {
 	events := 0
 	n.Listen(stages.Listener{Changed: func() {
-		if events++; events%32 != 0 { // counting takes time
-			return
-		}
-		held := 0
-		for ref := range n.world.blocks {
-			if n.Header(ref) != nil {
-				held++
-			}
-		}
-		if held > most {
-			n.t.Fatalf("%d headers are in memory", held)
+		if events++; events%32 == 0 { // counting takes time
+			n.wantInMemory(most, counts)
 		}
 	}})
+}
+
+func (n *node) wantInMemory(most int, counts func(chain.Ref) bool) {
+	n.t.Helper()
+	held := 0
+	for ref := range n.world.blocks {
+		if counts(ref) && n.Header(ref) != nil {
+			held++
+		}
+	}
+	if held > most {
+		n.t.Fatalf("%d headers are in memory", held)
+	}
 }
 
 func headersOf(blocks []*block) (headers []*chain.Header) {

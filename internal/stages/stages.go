@@ -24,7 +24,6 @@
 //	view       what other goroutines see
 //	applier    the last stage
 //	snapshot   fetching the state
-//	trunk      the head's chain below the tree, in a long stall of finality
 //	recovery   finding the state after a crash or damage
 //	reader     reading for peers
 //
@@ -53,7 +52,6 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/recovery"
 	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
-	"github.com/tessel-network/tessel/internal/stages/trunk"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -83,7 +81,6 @@ type Stages struct {
 	view     *view.Writer
 	applier  *applier.Applier
 	snapshot *snapshot.Syncer
-	trunk    *trunk.Keeper
 	recovery *recovery.Recovery
 
 	startedDamaged bool // only for reports
@@ -111,7 +108,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 		s.first = config.Genesis.Block()
 	}
 	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
-	s.tree = blocktree.New(s.genesis)
+	s.tree = blocktree.New(s.genesis, window.Config{Headers: config.WindowHeaders}.PageHeights())
 	s.head = blocktree.NewHead(s.loop, s.tree)
 	s.saver = saver.New(s.loop, store, s.tree, plan.Progress, config.MemoryBytes)
 	s.window = window.New(s.loop, st, s.tree, s.head, s.saver,
@@ -120,7 +117,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.finality = finality.New(s.loop, store, s.tree, s.head, s.saver, s.window, s.genesis.Hash())
 	s.history, s.repairer, s.scrubber = history.New(s.loop, store, st, s.tree, s.head, s.saver, s.finality,
 		history.Config{Blocks: config.History, ScrubBytesPerSecond: config.ScrubBytesPerSecond})
-	s.headers = headers.New(s.loop, store, s.tree, s.head, s.saver, s.window, s.finality, s.repairer)
+	s.headers = headers.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.repairer)
 	s.payloads = payloads.New(s.loop, s.tree, s.head, s.saver, s.window, s.finality, s.repairer, s.headers, config.Rule)
 	s.repairer.JudgeWith(s.payloads.Check)
 	s.liveness = liveness.New(s.loop, s.tree, s.head, s.saver, s.finality, s.headers,
@@ -133,7 +130,6 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.applier.KeepHistory(config.StateHistory)
 	s.snapshot = snapshot.New(s.loop, store, st, s.tree, s.head, s.saver, s.finality, s.history, s.view, s.applier,
 		snapshot.Config{Genesis: s.genesis, Seed: config.Seed})
-	s.trunk = trunk.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.headers, s.liveness, s.view, s.applier)
 	s.recovery = recovery.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.repairer, s.headers, s.view, s.applier, s.snapshot, s.genesis)
 	s.Reader = reader.New(env, s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.payloads, s.view, s.snapshot)
 
@@ -170,7 +166,6 @@ func (s *Stages) work() {
 	if err := cmp.Or(s.view.TakeDamage(), s.state.Damage()); err != nil && s.recovery.UsesState() {
 		s.handleError(err)
 	}
-	s.trunk.Leave()
 	s.recovery.Step()
 	s.snapshot.Advance(s.window.BaseHeaders() / 2)
 	s.snapshot.Finish()
@@ -178,16 +173,15 @@ func (s *Stages) work() {
 
 	// These follow from where the head now is.
 	s.head.EndRebuild(s.finality.Top().Height)
-	s.trunk.Step()
 	s.finality.Load()
 	s.finality.Check()
-	s.headers.Load()
 	s.recovery.WatchNextBlock()
 	s.headers.SeekNext(s.recovery.NextBlockOverdue())
 	s.repairer.Step()
 	s.supplyFirstBlock()
 	s.snapshot.CheckEarly()
 	s.liveness.Step()
+	s.headers.Step() // once all have said which pages they need
 
 	// One commit saves what this event, and all of the above, have changed.
 	if !s.finality.HoldsCommits() && s.saver.Due() {
@@ -199,7 +193,7 @@ func (s *Stages) work() {
 	s.scrubber.Step()
 	s.saver.Compact(s.replayFloor)
 	s.payloads.WatchStall()
-	reading := s.finality.Reading() || s.headers.Loading() || s.trunk.Reading() || s.repairer.JudgingBase()
+	reading := s.finality.Reading() || s.tree.Unfolding() || s.repairer.JudgingBase()
 	if !s.loop.StateBusy() && !reading && !s.saver.Awaited() {
 		s.markRecovered()
 	}

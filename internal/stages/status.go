@@ -1,6 +1,7 @@
 package stages
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 
@@ -33,8 +34,6 @@ func (s *Stages) publish() {
 		BelowApplied:       s.head.Height() < s.history.Applied(),
 		Unjudged:           s.repairer.Unjudged() && s.head.Height() == s.history.Base().Height,
 		Refetching:         s.head.Height()+1 < s.history.Kept().From,
-		TrunkRuledOut:      s.trunk.RuledOut(),
-		Trunk:              s.trunk.Refusal(),
 		Spilling:           s.applier.Spilling(),
 		DiskAdvice:         s.window.DiskAdvice(),
 	}
@@ -52,7 +51,7 @@ func (s *Stages) publish() {
 		p.Base = s.genesis.Ref()
 	}
 	p.Head = p.Recent[len(p.Recent)-1]
-	p.Heaviest, p.TopFinal = s.liveness.BestKnown(s.trunk.Heaviest(heaviest)), s.finality.Top()
+	p.Heaviest, p.TopFinal = s.liveness.BestKnown(heaviest), s.finality.Top()
 	p.Target = heaviest.Ref()
 	if p.TopFinal.Height > p.Target.Height {
 		p.Target = p.TopFinal
@@ -115,7 +114,7 @@ func (s *Stages) reportStages(status *Status) {
 func (s *Stages) chainBytesAt(height uint64) uint64 {
 	best, root := s.tree.Best(), s.tree.Root()
 	if height < best.Height {
-		return s.tree.BestAt(max(height, root.Height)).ChainBytes()
+		return cmp.Or(s.tree.BestAt(max(height, root.Height)), best).ChainBytes()
 	}
 	like := s.finality.Evicted()
 	if like.Blocks == 0 {

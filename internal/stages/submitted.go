@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -16,117 +17,98 @@ import (
 // ErrRuledOut means that a block can never be on the final chain.
 var ErrRuledOut = errors.New("ruled out by finality")
 
-// Fate is what has become of a block that was offered.
+// Receipt follows a block from this node's signer until it is saved.
+type Receipt struct {
+	// News says that the node did not hold the block, so that it should be published.
+	News bool
+
+	stages *Stages
+	header *chain.Header
+	node   *blocktree.Node // nil if the tree did not take it. Its notes outlast its place there
+}
+
+// Submit is OfferBlock for this node's signer. It fails if the block is known to be ruled out or invalid.
+func (s *Stages) Submit(b *chain.Block) (Receipt, error) {
+	h := b.Header
+	r := Receipt{stages: s, header: h}
+	if s.RulesOut(h) {
+		return r, ruledOut(h)
+	}
+	if n := s.tree.Get(h.Ref()); n != nil && n.Dead() {
+		return r, invalid(h)
+	}
+	body, diff := s.Needs(h)
+	r.News = body || diff
+	s.headers.Submit(h)
+	_, err := s.OfferBlock(b)
+	r.node = s.tree.Get(h.Ref())
+	return r, err
+}
+
+// Fate is what has become of a block that was submitted.
 type Fate uint8
 
 const (
-	// Dropped means that the block was not kept, since there was no room for it.
-	Dropped Fate = iota
 	// Saving means that some of it is not durable yet.
-	Saving
+	Saving Fate = iota
 	// Saved means that all of it is, whether or not it has since proved invalid.
 	Saved
-	// Dead means that it was not kept, since it is invalid or follows an invalid block.
-	Dead
-	// RuledOut means that finality excludes it.
-	RuledOut
 	// Settled means that its height is final and has left memory. The View can read which block has it.
 	Settled
-	// Passed means that its height has since left memory without being final, so that nothing
-	// says whether it was kept. It must be submitted again, and then goes below the tree.
-	Passed
+	// Refused comes with an error.
+	Refused
 )
 
-// BelowTree reports whether a height is not final but has left memory.
-func (s *Stages) BelowTree(height uint64) bool { return s.trunk.Spans(height) }
-
-// FateOf says what has become of a block that was offered. The caller says whether SubmitBelowTree
-// took it. The height cannot tell that, for the tree's root may have moved either way since.
-func (s *Stages) FateOf(h *chain.Header, belowTree bool) Fate {
-	n := s.tree.Get(h.Ref())
-	spanned := s.trunk.Spans(h.Height)
-	unsettled := spanned || !s.finality.Settled(h.Height)
-	switch {
+// Fate says what has become of the block.
+func (r Receipt) Fate() (Fate, error) {
+	s, h, n := r.stages, r.header, r.node
+	switch settled := s.tree.Get(h.Ref()) == nil && s.finality.Settled(h.Height); {
 	case s.RulesOut(h):
-		return RuledOut
-	case belowTree && unsettled:
-		if s.saver.SavingOutsideTree() {
-			return Saving
-		}
-		return Saved
-	case spanned:
-		return Passed
-	case n == nil && s.finality.Settled(h.Height):
-		if s.saver.SavingOutsideTree() {
-			return Saving // it may be among the repairs
-		}
-		return Settled
+		return Refused, ruledOut(h)
+	case settled && s.saver.SavingOutsideTree(): // it may be among the repairs
+		return Saving, nil
+	case settled:
+		return Settled, nil
 	case n == nil:
-		return Dropped
 	case n.Notes.Saved().Has(blockstore.Whole):
-		return Saved
+		return Saved, nil
 	case n.Notes.Held().Has(blockstore.Whole):
-		return Saving
+		return Saving, nil
 	case n.Dead():
-		return Dead
+		return Refused, invalid(h)
 	}
-	return Dropped
+	return Refused, fmt.Errorf("the node has no room for block %s, which is far from its head; submit it again once the node has caught up", h.Ref())
 }
 
-// SubmitBelowTree is OfferBlock for a block from this node's signer, if its height is not final but
-// has left memory. It reports whether that is so. The node cannot tell at once whether it has such a block.
-func (s *Stages) SubmitBelowTree(b *chain.Block) (bool, error) {
-	if !s.trunk.Spans(b.Header.Height) {
-		return false, nil
-	}
-	if _, err := s.OfferBlock(b); err != nil {
-		return true, err
-	}
-	s.trunk.Save(b)
-	s.OfferHeaders(b.Header)
-	s.loop.React()
-	return true, nil
+func ruledOut(h *chain.Header) error { return fmt.Errorf("block %s is %w", h.Ref(), ErrRuledOut) }
+
+func invalid(h *chain.Header) error {
+	return fmt.Errorf("%w: %s is invalid, or follows a block that is", chain.ErrInvalid, h.Ref())
 }
 
-// Rejects reports whether a block is known to be invalid, or to follow one that is or that has lost.
-func (s *Stages) Rejects(block chain.Ref) bool {
-	n := s.tree.Get(block)
-	return n != nil && n.Dead()
-}
-
-// HoldsAttempt reports whether the block that an attempt on a parent has led to is saved or being saved.
-func (s *Stages) HoldsAttempt(parent chain.Ref, attempt uint64) bool {
+// WantsSegment reports whether a segment from this node's signer could be of a block that is new, and not ruled out.
+func (s *Stages) WantsSegment(parent chain.Ref, attempt uint64) bool {
+	if h := s.Header(parent); (h != nil && s.RulesOut(h)) || parent.Height < s.head.Final().Height || s.hasFinalRival(parent) {
+		return false
+	}
 	for n := range s.tree.At(parent.Height + 1) {
 		if n.Parent == parent.Hash && n.Attempt == attempt && n.Segments > 0 && n.Notes.Held().Has(blockstore.Payload) {
-			return true
+			return false
 		}
 	}
-	return false
+	return true
 }
 
 // RulesOut reports whether the headers in memory show that finality excludes a block.
 func (s *Stages) RulesOut(h *chain.Header) bool {
-	for {
+	for below := s.tree.Get(h.ParentRef()); ; h, below = below.Header, below.Previous() {
 		if s.finality.Excludes(h) || s.hasFinalRival(h.Ref()) || s.hasFinalRival(h.ParentRef()) {
 			return true
 		}
-		parent := s.tree.Get(h.ParentRef())
-		if parent != nil && parent.Attached() && s.trunk.RuledOut() {
-			return true
-		}
-		if parent == nil || !parent.Dead() {
+		if below == nil || !below.Dead() {
 			return false
 		}
-		h = parent.Header
 	}
-}
-
-// RulesOutChildren reports whether no new child of a block can be on the final chain.
-func (s *Stages) RulesOutChildren(parent chain.Ref) bool {
-	if h := s.Header(parent); h != nil && s.RulesOut(h) {
-		return true
-	}
-	return parent.Height < s.head.Final().Height || s.hasFinalRival(parent)
 }
 
 func (s *Stages) hasFinalRival(block chain.Ref) bool {

@@ -23,56 +23,43 @@ func (n *node) hasOnDisk(b *block) bool {
 	return false
 }
 
-// The commit that is under way moves the head, and so the root, while the rival waits for the next.
-func TestABlockThatTheRootPassesIsNotCalledSavedBeforeItIs(t *testing.T) {
+// The commit that is under way moves the head, and so has pages folded, while the rival waits for the next.
+func TestABlockAtAnyDepthIsNotCalledSavedBeforeItIs(t *testing.T) {
 	t.Parallel()
 	n, tip := onTrunk(t)
-	next := n.world.grow(tip, 1)
-	rival := n.world.grow(tip.at(400-trunkUnfinal), 1)
-	if n.BelowTree(rival.Header.Height) {
-		t.Fatal("the rival is below the tree already")
-	}
-	for _, b := range []*block{next, rival} {
-		if _, err := n.OfferBlock(b.Block); err != nil {
-			t.Fatal(err)
+	for _, depth := range []uint64{1, trunkUnfinal, trunkUnfinal + trunkWindow, 300} {
+		rival := n.world.grow(tip.at(tip.Header.Height-depth-1), 1)
+		tip = n.world.grow(tip, 1)
+		receipt := n.submitBlocks(tip, rival)
+		for stepped := true; stepped; stepped = n.step() {
+			n.stuck[machine.Save] = n.saved[tip.ref()]
+			if fate, _ := receipt.Fate(); fate != stages.Saving || n.hasOnDisk(rival) {
+				t.Fatalf("the fate of a block that is not on disk is %v, or it was saved first", fate)
+			}
 		}
-	}
-	for !n.BelowTree(rival.Header.Height) {
-		n.stuck[machine.Save] = n.hasOnDisk(rival) || n.saved[next.ref()]
-		if !n.step() {
-			t.Fatal("the root has not moved")
+		n.wantHead(tip)
+		n.stuck[machine.Save] = false
+		tip = n.world.grow(tip, 2*trunkWindow)
+		n.pour(tip.after(n.Head().Height))
+		if fate, _ := receipt.Fate(); fate != stages.Saved || !n.hasOnDisk(rival) {
+			t.Fatalf("in the end its fate is %v", fate)
 		}
-	}
-	if n.hasOnDisk(rival) {
-		t.Fatal("the rival was saved first")
-	}
-	if fate := n.FateOf(rival.Header, false); fate != stages.Passed {
-		t.Fatalf("the fate of a block that is not on disk is %v", fate)
-	}
-	n.submitBelowTree(rival)
-	if fate := n.FateOf(rival.Header, true); fate != stages.Saving {
-		t.Fatalf("once it is submitted again, its fate is %v", fate)
-	}
-	n.stuck[machine.Save] = false
-	n.pass(time.Second)
-	if fate := n.FateOf(rival.Header, true); fate != stages.Saved || !n.hasOnDisk(rival) {
-		t.Fatalf("in the end its fate is %v", fate)
 	}
 }
 
-func TestABlockThatWasTakenBelowTheTreeIsConfirmedThoughAReorgLowersTheRoot(t *testing.T) {
+func TestABlockAtAFoldedHeightIsConfirmedThoughAReorgLowersTheHead(t *testing.T) {
 	t.Parallel()
 	n, tip := onTrunk(t)
 	winner := n.world.grow(tip.at(40), 2, heavier(1000))
 	top := n.world.grow(winner, 2)
 	n.gather(winner)
 	n.stuck[machine.Save] = true
-	n.submitBelowTree(top)
+	receipt := n.submitBlocks(top)
 	n.stuck[machine.Apply] = false
 	for stuck := true; ; stuck = false {
 		n.stuck[machine.Save] = stuck
 		for stepped := true; stepped; stepped = n.step() {
-			fate := n.FateOf(top.Header, true)
+			fate, _ := receipt.Fate()
 			if fate != stages.Saving && (fate != stages.Saved || !n.hasOnDisk(top)) {
 				t.Fatalf("its fate is %v", fate)
 			}
@@ -82,8 +69,8 @@ func TestABlockThatWasTakenBelowTheTreeIsConfirmedThoughAReorgLowersTheRoot(t *t
 		}
 	}
 	n.pass(time.Second)
-	if fate := n.FateOf(top.Header, true); fate != stages.Saved || n.BelowTree(top.Header.Height) {
-		t.Fatalf("its fate is %v, or the root has not gone down", fate)
+	if fate, _ := receipt.Fate(); fate != stages.Saved || n.Head().Height >= top.Header.Height {
+		t.Fatalf("its fate is %v, or the head has not gone down", fate)
 	}
 	if _, err := n.OfferBlock(top.at(43).Block); err != nil {
 		t.Fatal(err)

@@ -18,7 +18,7 @@ func (n *node) holedRival(tip *block) (winner, top *block) {
 func (n *node) submitSlowly(blocks ...*block) {
 	n.t.Helper()
 	for _, b := range blocks {
-		n.submitBelowTree(b)
+		n.submitBlocks(b)
 		n.pass(time.Millisecond)
 	}
 }
@@ -45,7 +45,7 @@ func TestBlocksAboveAHoleDoNotDelayTheWholePartOfARival(t *testing.T) {
 					n.cutPower()
 				}
 				n.pass(15 * time.Second)
-				n.submitBelowTree(winner.at(331))
+				n.submitBlocks(winner.at(331))
 				n.pass(time.Second)
 				n.wantHead(winner)
 			})
@@ -57,17 +57,19 @@ func TestAWholeRivalIsFoundAmongMoreFragmentsThanAreRemembered(t *testing.T) {
 	testmark.Long(t)
 	t.Parallel()
 	n, tip := onTrunk(t)
+	n.cutPower() // they all wait in memory for one commit
 	var fragments []*block
 	for i := range uint64(1100) {
 		fragments = append(fragments, n.world.grow(n.world.grow(tip.at(20+i%25), 1), 1, heavier(2000)))
 	}
 	rival := n.heavyChild(tip)
-	n.submitBelowTree(fragments[16:]...)
+	n.submitBlocks(fragments[16:]...)
 	n.pass(time.Second)
-	n.submitBelowTree(rival)
-	n.submitBelowTree(fragments[:16]...)
+	n.wantInMemory(trunkMemory, isFoldable)
+	n.submitBlocks(rival)
+	n.submitBlocks(fragments[:16]...)
 	n.pass(time.Second)
-	n.submitBelowTree(rival.at(51))
+	n.submitBlocks(rival.at(51))
 	n.pass(time.Second)
 	n.wantHead(rival)
 }
@@ -77,17 +79,12 @@ func TestARivalThatEndsInTheTreeDoesNotWaitOutTheTurnOfAWithheldOne(t *testing.T
 	t.Parallel()
 	n, tip := onTrunk(t)
 	for i := range uint64(3) {
-		n.submitBelowTree(n.world.grow(n.world.grow(tip.at(100+i), 1), 1, heavier(2000)))
+		n.submitBlocks(n.world.grow(n.world.grow(tip.at(100+i), 1), 1, heavier(2000)))
 	}
 	rival := n.world.grow(n.world.grow(tip.at(350), 45), 1, heavier(1000))
-	var inTree []*block
-	for _, b := range rival.after(350) {
-		if taken, _ := n.SubmitBelowTree(b.Block); !taken {
-			inTree = append(inTree, b)
-		}
-	}
+	n.submitBlocks(rival.at(380).after(350)...)
 	n.pass(10 * time.Minute)
-	n.pour(inTree)
+	n.pour(rival.after(380))
 	n.pass(11 * time.Second)
 	n.wantHead(rival)
 }

@@ -161,6 +161,9 @@ func TestADeepReorgOnADamagedTrunkTakesNoAnswersBack(t *testing.T) {
 			t.Fatalf("it answers at block %d", s.Head.Height)
 		}
 	}
+	if h, err := n.View().Header(stages.Selector{Height: new(uint64(20))}); err == nil && h.Ref() != tip.at(20).ref() { // the reorg need not have read it
+		t.Fatalf("block 20 is said to be %s", h.Ref())
+	}
 	n.firstHeader, n.firstBlock = 0, 0
 	for range 3 {
 		n.announce(rival)
@@ -193,7 +196,7 @@ func TestASignersBlockOnATrunkThatIsRuledOutIsRuledOut(t *testing.T) {
 	final := n.world.grow(tip.at(20), 5)
 	n.OfferCertificate(final.certificate())
 	n.pass(time.Second)
-	if !n.RulesOut(n.world.grow(tip, 1).Header) || !n.RulesOutChildren(tip.ref()) || n.RulesOut(n.world.grow(final, 1).Header) {
+	if !n.RulesOut(n.world.grow(tip, 1).Header) || n.WantsSegment(tip.ref(), 1) || n.RulesOut(n.world.grow(final, 1).Header) {
 		t.Fatal("the wrong chain is ruled out")
 	}
 }

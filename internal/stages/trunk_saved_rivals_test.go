@@ -5,16 +5,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
-func (n *node) submitBelowTree(blocks ...*block) {
+// submitBlocks hands over blocks as the node's signer does, and returns the receipt of the last.
+func (n *node) submitBlocks(blocks ...*block) (receipt stages.Receipt) {
 	n.t.Helper()
 	for _, b := range blocks {
-		if taken, err := n.SubmitBelowTree(b.Block); !taken || err != nil {
-			n.t.Fatalf("block %s: %v, %v", b.ref(), taken, err)
+		var err error
+		if receipt, err = n.Submit(b.Block); err == nil {
+			_, err = receipt.Fate()
+		}
+		if err != nil {
+			n.t.Fatal(err)
 		}
 	}
+	return receipt
 }
 
 // heavyChild signs a rival of one block at 51, and a child of it that outweighs the trunk.
@@ -26,14 +33,14 @@ func TestARestartForgetsNoSavedRivalOfTheTrunk(t *testing.T) {
 	t.Parallel()
 	n, tip := onTrunk(t)
 	rival := n.heavyChild(tip)
-	n.submitBelowTree(rival)
+	n.submitBlocks(rival)
 	n.pass(time.Second)
 	n.cutPower()
 	n.pass(time.Second)
 	if heaviest := n.Status().Heaviest; heaviest.Ref() != rival.ref() {
 		t.Errorf("the heaviest header is said to be %s", heaviest.Ref())
 	}
-	n.submitBelowTree(rival.at(51))
+	n.submitBlocks(rival.at(51))
 	n.pass(time.Second)
 	n.wantChain(rival, 10)
 }
@@ -48,7 +55,7 @@ func TestASavedRivalOfTheTrunkWinsOnceTheHeadThatBeatItIsRuledOut(t *testing.T) 
 	n.wantHead(lost)
 	first := n.world.grow(tip.at(70), 1)
 	rival := n.world.grow(first, 1, heavier(1000))
-	n.submitBelowTree(first, rival)
+	n.submitBlocks(first, rival)
 	n.pass(time.Second)
 	n.OfferCertificate(tip.at(65).certificate())
 	n.pass(time.Minute)
@@ -66,7 +73,7 @@ func TestASavedRivalIsNotForgottenWhenTheTrunkGrowsPastIt(t *testing.T) {
 		n.pour([]*block{b})
 	}
 	n.pass(time.Minute)
-	n.submitBelowTree(rival.at(391))
+	n.submitBlocks(rival.at(391))
 	n.pass(time.Second)
 	n.wantChain(rival, 10)
 }
@@ -76,12 +83,12 @@ func TestAWholeRivalOfTheTrunkSoonHasItsTurnBesideWithheldOnes(t *testing.T) {
 	t.Parallel()
 	n, tip := onTrunk(t)
 	for i := range uint64(3) {
-		n.submitBelowTree(n.world.grow(n.world.grow(tip.at(100+i), 1), 1, heavier(2000)))
+		n.submitBlocks(n.world.grow(n.world.grow(tip.at(100+i), 1), 1, heavier(2000)))
 	}
 	rival := n.heavyChild(tip)
-	n.submitBelowTree(rival)
+	n.submitBlocks(rival)
 	n.pass(time.Hour)
-	n.submitBelowTree(n.world.grow(tip.at(200), 1), rival.at(51))
+	n.submitBlocks(n.world.grow(tip.at(200), 1), rival.at(51))
 	n.pass(45 * time.Second)
 	n.wantHead(rival)
 }
@@ -95,7 +102,7 @@ func TestAParentThatIsSubmittedAtAnyStepOfAPursuitIsFound(t *testing.T) {
 				t.Parallel()
 				n, tip := onTrunk(t)
 				rival := n.heavyChild(tip)
-				n.submitBelowTree(rival)
+				n.submitBlocks(rival)
 				if headerIsKnown {
 					n.pass(time.Second)
 					n.OfferHeaders(rival.at(51).Header)
@@ -103,7 +110,7 @@ func TestAParentThatIsSubmittedAtAnyStepOfAPursuitIsFound(t *testing.T) {
 				for range steps {
 					n.step()
 				}
-				n.submitBelowTree(rival.at(51))
+				n.submitBlocks(rival.at(51))
 				n.pass(time.Second)
 				n.wantHead(rival)
 			})

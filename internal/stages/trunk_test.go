@@ -15,9 +15,11 @@ import (
 
 const (
 	trunkWindow, trunkUnfinal = 16, 20
-	// trunkMemory is the head's chain, one that it has left, and the windows of others.
-	trunkMemory = 2*trunkUnfinal + 7*trunkWindow
+	// trunkMemory is the tree's limit and the pages that are in use. It leaves out the last header of each page, which always stays.
+	trunkMemory = trunkUnfinal + 5*trunkWindow
 )
+
+func isFoldable(block chain.Ref) bool { return block.Height%(trunkWindow/2) != 0 }
 
 // onTrunk is a node at block 400, with 10 final and about 20 headers in memory.
 func onTrunk(t *testing.T) (n *node, tip *block) { return onTrunkKeeping(t, 5) }
@@ -29,7 +31,7 @@ func onTrunkKeeping(t *testing.T, history uint64) (n *node, tip *block) {
 	n = start(t, w, stages.Config{WindowHeaders: trunkWindow, UnfinalHeaders: trunkUnfinal, History: history, AllowStaleStart: true})
 	n.push(tip.at(10).after(0)...)
 	n.certify(tip.at(10))
-	n.watchMemory(trunkMemory)
+	n.watchMemoryOf(trunkMemory, isFoldable)
 	n.pour(tip.after(10))
 	n.wantHead(tip)
 	return n, tip
@@ -50,7 +52,7 @@ func (n *node) pour(blocks []*block) {
 func (n *node) cutPowerOnTrunk() {
 	n.t.Helper()
 	n.cutPower()
-	n.watchMemory(trunkMemory)
+	n.watchMemoryOf(trunkMemory, isFoldable)
 }
 
 // wantChain reads a chain from its finalized block up, as clients and peers do.
@@ -295,12 +297,9 @@ func TestASignerCanSubmitARivalOfTheTrunk(t *testing.T) {
 	n, tip := onTrunk(t)
 	rival := n.world.grow(tip.at(100), 301)
 	for _, b := range rival.after(100) {
-		taken, err := n.SubmitBelowTree(b.Block)
-		if !taken {
-			_, err = n.OfferBlock(b.Block)
-		}
+		receipt := n.submitBlocks(b)
 		n.pass(time.Second)
-		if fate := n.FateOf(b.Header, taken); err != nil || (fate != stages.Saved && b != rival) {
+		if fate, err := receipt.Fate(); fate != stages.Saved {
 			t.Fatalf("block %s: %v, %v", b.ref(), fate, err)
 		}
 	}

@@ -56,8 +56,8 @@ type Config struct {
 	// during catch-up. Default enough for WindowBytes of ordinary blocks, and at
 	// least 65,536. Those of windows that the state spills to disk come on top.
 	WindowHeaders int
-	// UnfinalHeaders bounds the blocks from the finalized one to the head whose headers
-	// stay in memory. The older ones are read from disk. Default 65,536.
+	// UnfinalHeaders is how many more headers stay in memory, for the blocks from the finalized
+	// one to the head. Any beyond the two are read from disk when they are needed. Default 32,768.
 	UnfinalHeaders uint64
 	// ForkTime is for how long, while the node is live, the state at the fork of a reorg stays
 	// readable although finality has passed it. It is given up sooner if the node falls far behind.

@@ -83,7 +83,7 @@ func blockCalls(b signer.Signed) []call {
 	var calls []call
 	header := call{
 		cost: machine.Cost{CodedBytes: b.Header.PayloadBytes() / 2, Signatures: 1},
-		do:   func(c *core.Core) { _ = c.SubmitBlock(b.Block) },
+		do:   func(c *core.Core) { _, _ = c.SubmitBlock(b.Block) },
 	}
 	for _, part := range b.Segments {
 		next := segmentCall(part)

@@ -78,6 +78,7 @@ type Applier struct {
 	forkHeight, forkUntil uint64
 	forks                 forks
 	counters              Counters
+	stalled               bool          // finality is far below the head
 	formerTip             *chain.Header // the best of the high-water mark at the start; may be nil
 }
 
@@ -119,16 +120,19 @@ func (a *Applier) Step() {
 		return
 	}
 	if at != head && (head.Dead() || at.Beats(head.Header)) {
+		listedFrom := a.head.Recent()[0].Height
 		if a.liveness.HoldsHeadBack() || !a.head.Follow() {
 			return
 		}
 		a.payloads.TrimCache()
+		a.noteLeft(head, listedFrom)
 	}
 	final := a.saver.FinalRun().Last
 	if a.head.Finalize(final) {
 		a.history.NoteApplied(a.head.Final().Height)
 	}
-	a.head.Slide(a.window.Unfinal())
+	a.head.TrimRecent(a.window.Unfinal())
+	a.warnOfStall()
 	a.history.NoteHead()
 	a.history.Prune()
 
@@ -141,11 +145,29 @@ func (a *Applier) Step() {
 		}
 	case fork != at:
 		a.switchTo(fork, target)
-	case final > at.Height+blocktree.TipBlocks && !a.head.HasTrunk():
+	case final > at.Height+blocktree.TipBlocks:
 		a.replay(target)
 	default:
 		a.extend(target)
 	}
+}
+
+// noteLeft tells readers of the blocks that a reorg from a former head has removed, if they cannot tell from Head.Recent, before and after.
+func (a *Applier) noteLeft(former *node, listedFrom uint64) {
+	if fork := a.tree.Fork(former, a.head.Node()); fork.Height < max(listedFrom, a.head.Recent()[0].Height) {
+		for n := former; n != fork; n = n.Previous() {
+			a.view.NoteLeft(n.Ref(), n.Previous().Ref())
+		}
+	}
+}
+
+func (a *Applier) warnOfStall() {
+	stalled := a.head.Height()-min(a.head.Height(), a.saver.FinalRun().Last) > a.window.Unfinal()
+	if stalled && !a.stalled {
+		a.loop.Log.Warn("finality is far below the head, and the disk fills with what is needed to undo the blocks between; check that certificates are being signed",
+			"final", a.head.Final().Height)
+	}
+	a.stalled = stalled
 }
 
 // target is the block to make for: the best that is ready. But an idle state ends the recovery, so until the
@@ -193,10 +215,10 @@ func (a *Applier) extend(target *node) {
 	if count <= blocktree.TipBlocks {
 		count = 1
 	}
-	if !a.isAtHand(a.tree.Ancestor(target, at.Height+1)) {
+	path := a.next(at, target, at.Height+count, a.isAtHand)
+	if len(path) == 0 {
 		return
 	}
-	path := takeWhile(forkchoice.Path(at, a.tree.Ancestor(target, at.Height+count)), a.isAtHand)
 	path, _ = takeBytes(path, int64(min(a.state.WindowBytes(), maxBatchBytes)))
 	if len(path) > blocktree.TipBlocks {
 		a.window.SetPlan(statedb.Plan{}, 0)
@@ -233,6 +255,14 @@ func (a *Applier) isAtHand(n *node) bool {
 	return isSaved(n) || (!n.Notes.Checking() && a.payloads.Cached(n) != nil)
 }
 
+// next lists the blocks after one on a tip's chain, up to a height, as far as they are in memory and pass a test.
+func (a *Applier) next(after, tip *node, last uint64, ok func(*node) bool) []*node {
+	if first := a.tree.Ancestor(tip, after.Height+1); first != nil && !ok(first) {
+		return nil // which spares a walk at each event while the first is being saved
+	}
+	return takeWhile(a.tree.Stretch(after, tip, last), ok)
+}
+
 // takeWhile is the leading part of a path whose blocks pass a test.
 func takeWhile(path []*node, ok func(*node) bool) []*node {
 	if i := slices.IndexFunc(path, func(n *node) bool { return !ok(n) }); i >= 0 {
@@ -255,6 +285,7 @@ func takeBytes(path []*node, diffBytes int64) (_ []*node, bytes int64) {
 // move runs a job that takes the state along a path, having told it what it may forget.
 // Whether or not that succeeds, it then calls done.
 func (a *Applier) move(path []*node, final uint64, cost machine.Cost, job func() error, done func()) {
+	a.tree.Pin(path[0].Height, path[len(path)-1].Height)
 	a.forks.giveUpFarBelow(a.tree.Root())
 	final = a.forks.lowest(final)
 	a.counters.Began = a.loop.Now()
@@ -377,6 +408,10 @@ func (a *Applier) unwind() {
 	for to.Dead() {
 		to = to.Previous()
 	}
+	if !a.tree.Need(to.Height + 1) {
+		return
+	}
+	a.tree.Pin(to.Height, to.Height)
 	if a.unwinding.to != to {
 		a.unwinding = unwinding{to, a.saver.Barrier()}
 	}

@@ -3,7 +3,6 @@ package applier
 import (
 	"slices"
 
-	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
@@ -60,23 +59,25 @@ func (a *Applier) validateEarly() {
 	if done == tip {
 		return
 	}
-	if next := a.tree.Ancestor(tip, done.Height+1); next.Ready() && a.isAtHand(next) {
+	if next := a.tree.Ancestor(tip, done.Height+1); next != nil && next.Ready() && a.isAtHand(next) {
 		a.validate(done, []*node{next}, false)
 	}
 }
 
-// switchTo validates a branch as far as the first block that wins, and moves the state there.
+// switchTo validates a branch as far as the first block that wins, and moves the state there. A folded one takes a job for each page.
 func (a *Applier) switchTo(fork, target *node) {
-	at := a.head.Applied()
-	path := forkchoice.Path(fork, target)
-	path = path[:1+slices.IndexFunc(path, func(n *node) bool { return n.Beats(at.Header) })]
-	if len(takeWhile(path, isSaved)) < len(path) {
+	at, done := a.head.Applied(), a.validated(fork, target)
+	path := a.tree.Stretch(done, target, target.Height)
+	winner := slices.IndexFunc(path, func(n *node) bool { return n.Beats(at.Header) })
+	if winner >= 0 {
+		path = path[:winner+1]
+	}
+	if len(path) == 0 || len(takeWhile(path, isSaved)) < len(path) {
 		return
 	}
 	a.NoteUnwind(at.Height, fork.Height)
 	a.keepFork(fork)
-	done := a.validated(fork, path[len(path)-1])
-	a.validate(done, path[done.Height-fork.Height:], true)
+	a.validate(done, path, winner >= 0)
 }
 
 // validated is the last block on the way from a fork to a tip that needs no more work.

@@ -1,12 +1,12 @@
 package applier
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
-	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
@@ -47,7 +47,14 @@ func (a *Applier) Spilling() bool { return a.replayer.batch != nil && a.replayer
 // replay applies a batch of final blocks, once enough are saved.
 func (a *Applier) replay(target *node) {
 	r, at := &a.replayer, a.head.Applied()
-	end := a.tree.Ancestor(target, min(target.Height, a.saver.FinalRun().Last))
+	last := min(target.Height, a.saver.FinalRun().Last)
+	if a.tree.HasFolds() {
+		last = min(last, a.window.Horizon())
+		if a.tree.NeedUpTo(at.Height, last) < last {
+			return
+		}
+	}
+	end := cmp.Or(a.tree.Ancestor(target, last), target)
 	// Recovery replays all that is saved at once, unless the head cannot have fallen.
 	filling := a.head.Recovered() && !r.gathered && !a.isFull(end)
 	if filling || a.window.Resuming() {
@@ -56,14 +63,14 @@ func (a *Applier) replay(target *node) {
 		}
 		return
 	}
-	if !isSaved(a.tree.Ancestor(end, at.Height+1)) {
+	path := a.next(at, end, last, isSaved)
+	if len(path) == 0 {
 		return
 	}
 	if r.gather != nil {
 		r.gather.Stop()
 	}
 	r.gather, r.gathered = nil, false
-	path := takeWhile(forkchoice.Path(at, end), isSaved)
 	if plan := a.window.Plan(); plan.SpillBlocks > 0 {
 		path = path[:min(uint64(len(path)), plan.SpillBlocks)]
 	}

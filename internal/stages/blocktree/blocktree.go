@@ -19,14 +19,16 @@ const (
 )
 
 type (
-	// Tree is the headers in memory, on every branch. Its root is final, unless Head.HasTrunk.
+	// Tree is the headers above the finalized block, on every branch.
 	Tree = forkchoice.Tree[Notes]
 	// Node is one of them.
 	Node = forkchoice.Node[Notes]
 )
 
-// New makes a tree of block 0 alone.
-func New(genesis *chain.Header) *Tree { return forkchoice.New[Notes](genesis) }
+// New makes a tree of block 0 alone, which is folded in pages of so many heights.
+func New(genesis *chain.Header, pageHeights uint64) *Tree {
+	return forkchoice.New[Notes](genesis, pageHeights)
+}
 
 // Notes say how far one block has come.
 //

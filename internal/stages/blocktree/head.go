@@ -27,16 +27,14 @@ const (
 //     before the head moved there;
 //   - Applied differs from the head only while it waits for its fsync, or after
 //     finality has ruled out one of the two;
-//   - recent runs from the root to the head. Readers share it, so it is never
-//     overwritten in place;
-//   - final is the root, or an ancestor of it. The blocks between the two are the trunk.
+//   - recent is consecutive headers that end in the head. Readers share it, so it is never
+//     overwritten in place.
 type Head struct {
 	loop *loop.Loop
 	tree *Tree
 
 	applied   *Node
 	head      *Node
-	final     *chain.Header
 	recent    []*chain.Header
 	seen      []time.Duration // of each in recent, and shared likewise
 	phase     phase
@@ -63,13 +61,9 @@ func (h *Head) Height() uint64 { return h.head.Height }
 func (h *Head) Applied() *Node { return h.applied }
 
 // Final is the finalized block: the highest on the head's chain that is known to be final.
-func (h *Head) Final() *chain.Header { return h.final }
+func (h *Head) Final() *chain.Header { return h.tree.Root().Header }
 
-// HasTrunk reports that the root is above the finalized block, so that the
-// headers between are on disk only. See package trunk.
-func (h *Head) HasTrunk() bool { return h.final.Height < h.tree.Root().Height }
-
-// Recent lists the headers from the root to the head. It must not be changed.
+// Recent lists the headers from the root to the head or, in a long stall of finality, the last of them. It must not be changed.
 func (h *Head) Recent() []*chain.Header { return h.recent }
 
 // RecentSeen is Notes.Seen for each of Recent. It must not be changed.
@@ -106,6 +100,21 @@ func (h *Head) Offered() *Node {
 	return h.head
 }
 
+// HasApplied reports whether a block is on the state's chain.
+func (h *Head) HasApplied(n *Node) bool {
+	return h.HasState() && h.tree.Ancestor(h.applied, n.Height) == n
+}
+
+// NoteSaved takes the parts and marks that have been read from disk with a block's header.
+func (h *Head) NoteSaved(n *Node, parts blockstore.Parts) {
+	n.Notes.Hold(parts)
+	n.Notes.MarkSaved(parts)
+	if parts.Has(blockstore.Invalid) {
+		h.tree.Kill(n)
+	}
+	h.tree.SetWhole(n, n.Notes.held.Has(blockstore.Payload) || h.HasApplied(n))
+}
+
 // SetApplied notes that the state has moved. Readers do not see that until Follow.
 // A block whose payload was lost counts as whole only for as long as it is applied.
 func (h *Head) SetApplied(n *Node) {
@@ -120,28 +129,51 @@ func (h *Head) SetApplied(n *Node) {
 
 // Follow moves the head to Applied if that chain is saved, and reports whether it did.
 func (h *Head) Follow() bool {
-	fork := h.tree.Fork(h.head, h.applied)
+	from, fork := h.head, h.tree.Fork(h.head, h.applied)
 	added := forkchoice.Path(fork, h.applied)
 	if slices.ContainsFunc(added, func(n *Node) bool { return !n.Notes.saved.Has(blockstore.Whole) }) {
 		return false
 	}
-	keep := len(h.recent) - int(h.head.Height-fork.Height)
-	change := loop.HeadChange{Head: h.applied.Header}
-	if fork != h.head {
-		change.Removed = slices.Clip(h.recent[keep:])
-		h.recent, h.seen = slices.Clone(h.recent[:keep]), slices.Clone(h.seen[:keep])
-		h.reorgs++
-		h.unwound += uint64(len(change.Removed))
-		h.loop.Log.Info("reorg", "removed", len(change.Removed), "from", h.head.Ref(), "to", h.applied.Ref())
-	}
-	for _, n := range added {
-		h.recent, h.seen = append(h.recent, n.Header), append(h.seen, n.Notes.seen)
-	}
-	change.Added = slices.Clip(h.recent[keep:])
 	h.head = h.applied
+	keep := len(h.recent) - int(from.Height-fork.Height)
+	change := unlisted(h.head.Header)
+	if keep > 0 {
+		change = loop.HeadChange{Head: h.head.Header}
+	}
+	if fork != from {
+		h.reorgs++
+		h.unwound += from.Height - fork.Height
+		h.loop.Log.Info("reorg", "removed", from.Height-fork.Height, "from", from.Ref(), "to", h.head.Ref())
+		if keep > 0 {
+			change.Removed = slices.Clip(h.recent[keep:])
+			h.recent, h.seen = slices.Clone(h.recent[:keep]), slices.Clone(h.seen[:keep])
+		}
+	}
+	if keep > 0 && !slices.ContainsFunc(added, (*Node).Skips) {
+		for _, n := range added {
+			h.recent, h.seen = append(h.recent, n.Header), append(h.seen, n.Notes.seen)
+		}
+		change.Added = slices.Clip(h.recent[keep:])
+	} else {
+		h.listRecent()
+		change.Added = slices.Clip(h.recent[len(h.recent)-1:])
+	}
 	h.notify(change)
 	h.EndRebuild(math.MaxUint64) // now, while the blocks that listeners have missed are above the root
 	return true
+}
+
+// listRecent begins recent again, with as much of the head's chain as is in memory without a gap.
+func (h *Head) listRecent() {
+	lowest := h.head
+	for lowest.Previous() != nil && !lowest.Skips() {
+		lowest = lowest.Previous()
+	}
+	count := h.head.Height - lowest.Height + 1
+	h.recent, h.seen = make([]*chain.Header, count), make([]time.Duration, count)
+	for n := h.head; n != lowest.Previous(); n = n.Previous() {
+		h.recent[n.Height-lowest.Height], h.seen[n.Height-lowest.Height] = n.Header, n.Notes.seen
+	}
 }
 
 func (h *Head) notify(change loop.HeadChange) {
@@ -150,47 +182,25 @@ func (h *Head) notify(change loop.HeadChange) {
 	}
 }
 
-// Finalize moves the root up to the highest applied block at or below a final
-// height, and reports whether it moved. It does nothing while there is a trunk.
+// Finalize moves the root up to the highest applied block at or below a final height, and reports whether it moved.
 func (h *Head) Finalize(final uint64) bool {
-	from := h.tree.Root().Height
 	to := min(final, h.head.Height, h.applied.Height)
-	if to <= from || h.HasTrunk() {
+	if to <= h.tree.Root().Height || !h.tree.Need(to) {
 		return false
 	}
 	root := h.tree.Ancestor(h.head, to)
-	if !root.Ready() {
+	if root == nil || !root.Ready() {
 		return false
 	}
 	h.tree.Advance(root)
-	h.final, h.recent, h.seen = root.Header, h.recent[to-from:], h.seen[to-from:]
+	h.TrimRecent(h.head.Height - to)
 	return true
 }
 
-// FinalizeTrunk takes as final a block of the trunk, or the root.
-func (h *Head) FinalizeTrunk(final *chain.Header) {
-	h.final = final
-	if root := h.tree.Root(); !h.HasTrunk() {
-		root.Notes.MarkFinal()
-		h.tree.Advance(root)
-	}
-}
-
-// Slide moves the root up, whatever is final, until at most so many blocks
-// lead from there to the head. No job may have the state.
-func (h *Head) Slide(depth uint64) {
-	from := h.tree.Root().Height
-	if h.head.Height <= from+depth || h.applied != h.head || !h.head.Ready() {
-		return
-	}
-	// A whole branch that is about to win stays attached.
-	to := min(h.head.Height-depth, h.tree.Fork(h.head, h.tree.BestReady()).Height)
-	if to > from {
-		if h.former != nil {
-			h.former.passOver(h.recent[:to-from+1])
-		}
-		h.tree.Slide(h.tree.Ancestor(h.head, to))
-		h.recent, h.seen = h.recent[to-from:], h.seen[to-from:]
+// TrimRecent leaves in Recent at most so many of the head's ancestors.
+func (h *Head) TrimRecent(depth uint64) {
+	if has := uint64(len(h.recent) - 1); has > depth {
+		h.recent, h.seen = h.recent[has-depth:], h.seen[has-depth:]
 	}
 }
 
@@ -205,34 +215,16 @@ func (h *Head) Reroot(final *chain.Header) {
 		h.tree.Reroot(final)
 		h.tree.Root().Notes.seen = seen
 	}
-	h.startAtRoot()
-	h.FinalizeTrunk(final)
-}
-
-// RerootAbove is Reroot for an applied block that is above the finalized one.
-func (h *Head) RerootAbove(final, root *chain.Header) {
-	h.noteFormerFinal()
-	h.tree.RerootProvisionally(root)
-	h.startAtRoot()
-	h.final = final
-}
-
-func (h *Head) startAtRoot() {
 	root := h.tree.Root()
-	root.Notes = Notes{seen: root.Notes.seen, held: blockstore.Whole, saved: blockstore.Whole}
+	root.Notes = Notes{seen: root.Notes.seen, held: blockstore.Whole, saved: blockstore.Whole, final: true}
 	h.applied, h.head = root, root
-	h.recent, h.seen = []*chain.Header{root.Header}, []time.Duration{root.Notes.seen}
+	h.listRecent()
 }
 
 // ResumeAt takes up a state that recovery has found at a ready block.
 func (h *Head) ResumeAt(at *Node) {
-	root := h.tree.Root().Height
-	h.recent = make([]*chain.Header, at.Height-root+1)
-	h.seen = make([]time.Duration, len(h.recent))
-	for n := at; n != nil; n = n.Previous() {
-		h.recent[n.Height-root], h.seen[n.Height-root] = n.Header, n.Notes.seen
-	}
 	h.applied, h.head = at, at
+	h.listRecent()
 	h.phase = hasState
 	if h.recovered && at.Height > 0 { // the node has started without a state, and shown block 0 as its head
 		h.notify(loop.HeadChange{Head: at.Header, Added: []*chain.Header{at.Header}})

@@ -50,7 +50,7 @@ func (t *Tracker) Evict() {
 	}
 }
 
-// Load brings final headers back into memory as the head nears them. They follow the root only once that is final.
+// Load brings final headers back into memory as the head nears them.
 func (t *Tracker) Load() {
 	run, best := t.saver.FinalRun(), t.tree.Best()
 	if !t.head.Recovered() && t.runs[0].Last > run.Last {
@@ -58,7 +58,7 @@ func (t *Tracker) Load() {
 	}
 	first := best.Height + 1
 	last := min(run.Last, best.Height+t.window.PageHeaders())
-	if first > last || last > t.window.Horizon() || t.loading || !t.head.Rooted() || t.head.HasTrunk() || t.Unreadable() {
+	if first > last || last > t.window.Horizon() || t.loading || t.tree.Unfolding() || !t.head.Rooted() || t.Unreadable() {
 		return
 	}
 	for n := range t.tree.At(first) {
@@ -113,7 +113,7 @@ func (t *Tracker) Resave(lost *storage.LostHeaders, headers []*chain.Header) (_ 
 			continue
 		}
 		parts := blockstore.Header
-		if h.Height <= t.runs[0].Last { // any other is of the trunk
+		if h.Height <= t.runs[0].Last {
 			parts |= blockstore.Final
 		}
 		t.saver.Put(nil, blockstore.Put{Header: h, Parts: parts})

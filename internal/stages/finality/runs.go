@@ -81,12 +81,10 @@ func (t *Tracker) Excludes(h *chain.Header) bool {
 func (t *Tracker) Add(e blockstore.Entry) *blocktree.Node {
 	n := t.tree.Add(e.Header)
 	n.Notes.SetSeen(t.loop.Now().Sub(t.loop.Start))
-	n.Notes.Hold(e.Parts)
-	n.Notes.MarkSaved(e.Parts)
-	if e.Parts.Has(blockstore.Invalid) || t.Excludes(e.Header) {
+	if t.Excludes(e.Header) {
 		t.tree.Kill(n)
 	}
-	t.tree.SetWhole(n, e.Parts.Has(blockstore.Payload))
+	t.head.NoteSaved(n, e.Parts)
 	return n
 }
 
@@ -134,7 +132,7 @@ func (t *Tracker) descend(run *blockstore.Run) bool {
 	want := chain.Ref{Height: run.First - 1, Hash: run.Parent}
 	t.tree.Exclude(want)
 	n := t.tree.Get(want)
-	if n == nil || n == t.tree.Root() { // see DescendOver
+	if !t.tree.Need(want.Height) || n == nil {
 		return false
 	}
 	for rival := range t.tree.At(want.Height) {
@@ -175,25 +173,6 @@ func (t *Tracker) judge(n *blocktree.Node) {
 		t.saver.Put(n, blockstore.Put{Header: n.Header, Parts: blockstore.Invalid})
 	}
 	t.HaltOnInvalid(n.Ref())
-}
-
-// DescendOver is Link for headers that are not above the root, and so cannot be in the tree. They
-// are a chain, lowest first, with the parts that are saved. Their rivals are discarded.
-func (t *Tracker) DescendOver(line []blockstore.Entry, rivals []chain.Ref) {
-	top := line[len(line)-1].Header
-	i := slices.IndexFunc(t.runs, func(r blockstore.Run) bool { return r.First-1 == top.Height && r.Parent == top.Hash() })
-	if i <= 0 || line[0].Header.Height <= t.runs[i-1].Last || top.Height > t.tree.Root().Height {
-		return // the runs or the root have moved since the headers were read
-	}
-	for _, e := range line {
-		if lacking := (blockstore.Header | blockstore.Final) &^ e.Parts; lacking != 0 {
-			t.saver.Put(nil, blockstore.Put{Header: e.Header, Parts: lacking})
-		}
-	}
-	t.saver.Discard(rivals...)
-	t.runs[i].First, t.runs[i].Parent = line[0].Header.Height, line[0].Header.Parent
-	t.saver.SaveProgress()
-	t.Link()
 }
 
 // SkipTo makes the run at an index the first. Those below it become earlier runs, and

@@ -100,7 +100,7 @@ func TestTheTreeAgreesWithANaiveModel(t *testing.T) {
 			weight := rapid.SampledFrom([]uint64{1, 1, 1, 1, 1, 2, 5, 0}).Draw(t, "weight")
 			all = append(all, (&chain.Fields{Height: p.Height + 1, Parent: p.Hash(), Weight: p.Weight + weight, TimeMs: uint64(i)}).Sign(key))
 		}
-		tree := New[int](all[0])
+		tree := New[int](all[0], 4)
 		m := &model{root: all[0], whole: map[*chain.Header]bool{}, killed: map[*chain.Header]bool{}}
 		for range 120 {
 			h := rapid.SampledFrom(all).Draw(t, "block")

@@ -39,6 +39,7 @@ const (
 type Stage struct {
 	loop     *loop.Loop
 	store    storage.Store
+	state    storage.State
 	tree     *blocktree.Tree
 	head     *blocktree.Head
 	saver    *saver.Saver
@@ -49,16 +50,15 @@ type Stage struct {
 	headless       blockstore.Headless // as found at the start; they need only their headers again
 	overflow       *chain.Header       // the best header for which there was no room
 	seeking        bool                // see SeekNext
-	unread         blockstore.Spans    // see paging.go
-	loading        bool
+	reading        bool                // a page; see paging.go
 	invalid        uint64
 	invalidAtStart uint64
 	memo           memo
 }
 
 // New makes the stage. Call Resume before anything is offered.
-func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window, f *finality.Tracker, r *history.Repairer) *Stage {
-	return &Stage{loop: l, store: store, tree: tree, head: head, saver: sv, window: w, finality: f, repairer: r, headless: blockstore.Headless{}}
+func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window, f *finality.Tracker, r *history.Repairer) *Stage {
+	return &Stage{loop: l, store: store, state: st, tree: tree, head: head, saver: sv, window: w, finality: f, repairer: r, headless: blockstore.Headless{}}
 }
 
 // Offer takes headers whose signatures the caller has checked, in any order,
@@ -71,10 +71,11 @@ func (s *Stage) Offer(headers ...*chain.Header) int {
 	kept += s.repairer.TakeHeaders(headers)
 	overflow := s.overflow
 	// Defence: headers that attach to nothing are bounded.
-	room := s.roomFor(headers)
+	asked := s.continuesGap(headers)
+	room := asked || s.roomFor(headers)
 	for _, h := range headers {
 		switch {
-		case !s.IsNew(h):
+		case !s.IsNew(h) && !(asked && s.lacks(h)):
 		case room:
 			s.keep(h, len(headers) == 1)
 			kept++
@@ -93,19 +94,32 @@ func (s *Stage) Offer(headers ...*chain.Header) int {
 	return kept
 }
 
-// IsNew reports whether a header is neither held nor settled by finality.
+// IsNew reports whether a header is worth keeping. At a folded height it takes a read to tell whether
+// it is held, and anyone can replay old ones. So there it is only if it is recent, could win, or finality needs it.
 func (s *Stage) IsNew(h *chain.Header) bool {
+	old := s.tree.Folded(h.Height) && h.Height+s.window.Unfinal() <= s.head.Height()
+	return s.lacks(h) && (!old || h.Beats(s.tree.BestReady().Header) || s.finality.Awaits(h.Ref()))
+}
+
+// lacks reports whether a header is neither in memory nor settled by finality.
+func (s *Stage) lacks(h *chain.Header) bool {
 	return s.tree.Get(h.Ref()) == nil && !s.finality.Settled(h.Height)
+}
+
+// Submit keeps a header from this node's signer even at a folded height. No peer need have it.
+func (s *Stage) Submit(h *chain.Header) {
+	if !s.loop.Stopped() && s.lacks(h) && (s.tree.Folded(h.Height) || (s.tree.HasFolds() && h.Height <= s.head.Height())) {
+		s.keep(h, true)
+		s.finality.Link()
+	}
 }
 
 // roomFor decides whether headers that came together may be kept. Those that
 // make progress always may, so a flood of others cannot stall the node.
 func (s *Stage) roomFor(headers []*chain.Header) bool {
 	crowd, room := s.window.Crowd(), s.window.Headers()
-	if crowd < room && len(s.tree.Bottoms()) < maxFragments {
-		return true
-	}
-	if !s.Crowded() && (len(headers) > 1 || s.isNextInGap(headers[0])) {
+	full := s.tree.Len() >= s.window.Limit()+crowdFactor*tipLead // folding waits for the disk
+	if !full && crowd < crowdFactor*room && (len(headers) > 1 || (crowd < room && len(s.tree.Bottoms()) < maxFragments)) {
 		return true
 	}
 	// The tip is expected above the highest certificate or, while finality stalls, near the head.
@@ -114,25 +128,27 @@ func (s *Stage) roomFor(headers []*chain.Header) bool {
 	return slices.ContainsFunc(headers, func(h *chain.Header) bool {
 		parent := s.tree.Get(h.ParentRef())
 		extends := parent != nil && parent.Attached() && h.Height <= s.window.Horizon()
-		nearTip := low < h.Height && h.Height <= high && crowd < crowdFactor*(room+tipLead)
+		nearTip := low < h.Height && h.Height <= high && crowd < crowdFactor*(room+tipLead) && !full
 		return extends || nearTip || s.finality.Awaits(h.Ref())
 	})
 }
 
-// isNextInGap reports whether a header is at the end from which some gap is filled. A
-// gap or an answer may be of one header, and if that were dropped it would be asked for for ever.
-func (s *Stage) isNextInGap(h *chain.Header) bool {
-	return s.IsNew(h) && slices.ContainsFunc(s.Missing(), func(g Gap) bool {
-		if g.Rising {
-			return h.Height == g.First
-		}
-		return h.Height == g.Last && (g.Last < g.Tip.Height || h.Ref() == g.Tip)
+// continuesGap reports whether one of some headers is at the end from which a gap is filled. If that were dropped it would
+// be asked for for ever. It is false, without a search, if the headers would be kept anyway.
+func (s *Stage) continuesGap(headers []*chain.Header) bool {
+	if !s.tree.HasFolds() && s.roomFor(headers) {
+		return false
+	}
+	gaps := s.gaps()
+	return slices.ContainsFunc(headers, func(h *chain.Header) bool {
+		return slices.ContainsFunc(gaps, func(g Gap) bool {
+			if g.Rising {
+				return h.Height == g.First
+			}
+			return h.Height == g.Last && (g.Last < g.Tip.Height || h.Ref() == g.Tip)
+		}) && s.lacks(h)
 	})
 }
-
-// Crowded reports that headers are kept only if they extend a chain, link a certificate or are near the tip.
-// Package trunk then gathers a winning chain on disk, so whatever fills the tree cannot keep that out.
-func (s *Stage) Crowded() bool { return s.window.Crowd() >= crowdFactor*s.window.Headers() }
 
 // keep adds a new header to the tree and has it saved.
 func (s *Stage) keep(h *chain.Header, alone bool) {

@@ -34,13 +34,21 @@ func (s *Stage) SeekNext(seeking bool) { s.seeking = seeking }
 // Missing lists the gaps that there is room to fill, most urgent first.
 // The slice must not be changed.
 func (s *Stage) Missing() []Gap {
-	if s.loop.Stopped() || s.MustLoad() {
+	if s.loop.Stopped() {
 		return nil
 	}
+	if !s.tree.Unfolding() {
+		return s.gaps()
+	}
+	return slices.DeleteFunc(slices.Clone(s.gaps()), func(g Gap) bool { return !g.Loose && s.tree.Folded(g.Last) }) // the disk comes first
+}
+
+func (s *Stage) gaps() []Gap {
 	q := search{tree: s.tree, version: s.tree.Version(), horizon: s.window.Horizon(), reach: s.window.BaseHeaders()}
 	if s.window.Crowd() > crowdFactor/2*s.window.Headers() {
 		q.reach = min(q.reach, wire.MaxHeaders)
 	}
+	q.stuck = s.tree.Best().Height < q.horizon && s.tree.Best().Height >= s.finality.Top().Height
 	if s.seeking {
 		q.next = min(s.tree.Best().Height+seekHeaders, q.horizon)
 	}
@@ -50,7 +58,7 @@ func (s *Stage) Missing() []Gap {
 	if s.overflow != nil && s.IsNew(s.overflow) {
 		q.overflow = s.overflow
 	}
-	gaps := s.withoutUnread(s.memo.find(q, s.finality.Growing()))
+	gaps := s.memo.find(q, s.finality.Growing())
 	if lost := s.finality.Lost(); lost != nil {
 		gaps = slices.Concat(gapOf(lost), gaps)
 	}
@@ -62,8 +70,8 @@ func (s *Stage) Missing() []Gap {
 
 // MissingOf is Missing without the loose gaps that are not the first below a header.
 func (s *Stage) MissingOf(tip chain.Ref) []Gap {
-	for n := s.tree.Get(tip); n != nil && !n.Attached(); n = n.Previous() {
-		tip = n.ParentRef()
+	if n := s.tree.Get(tip); n != nil && !n.Attached() {
+		tip = s.tree.FirstUnready(n).ParentRef()
 	}
 	return slices.DeleteFunc(slices.Clone(s.Missing()), func(g Gap) bool { return g.Loose && g.Tip != tip })
 }
@@ -79,6 +87,7 @@ type search struct {
 	overflow *chain.Header
 	ready    *blocktree.Node // the best block that is whole with all its ancestors; nil without fragments
 	horizon  uint64
+	stuck    bool   // the best attached chain ends below the horizon
 	reach    uint64 // the length of a gap, at most
 	next     uint64 // if not zero, the headers up to this height come before all others
 }
@@ -140,8 +149,8 @@ func (q search) mayWin(bottom *blocktree.Node) bool {
 		if q.ready == nil || n.Beats(q.ready.Header) {
 			return true
 		}
-		for child := range q.tree.At(n.Height + 1) {
-			if child.Previous() == n && !child.Dead() {
+		for child := range n.Children() {
+			if !child.Dead() {
 				open = append(open, child)
 			}
 		}
@@ -186,23 +195,17 @@ func (q search) gapsBelow(tip chain.Ref, runs []blockstore.Run, awaited bool) (g
 			last = min(tip.Height, q.next)
 		}
 	}
-	for last < tip.Height && q.onlyDeadAt(last) {
-		last++ // dead headers show nothing about tip's chain, and the head will never pass them to make room
+	// Branches that have lost show nothing about tip's chain, and the head will never pass them to make room.
+	// So that chain is followed from the top down.
+	blocked := q.stuck && last < tip.Height && q.tree.Has(last)
+	if blocked {
+		floor, last = max(floor, tip.Height-min(tip.Height, q.reach)), tip.Height
 	}
 	if gap, ok := q.hole(tip, floor, last); ok {
-		gap.Rising, gap.Loose = !gap.Forked, !awaited
+		gap.Rising, gap.Loose = !gap.Forked && !blocked, !awaited
 		gaps = append(gaps, gap)
 	}
 	return gaps
-}
-
-func (q search) onlyDeadAt(height uint64) bool {
-	for n := range q.tree.At(height) {
-		if !n.Dead() {
-			return false
-		}
-	}
-	return q.tree.Has(height)
 }
 
 // hole is the heights from last down, but not below low, that hold no header.

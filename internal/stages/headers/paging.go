@@ -1,18 +1,22 @@
 package headers
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-// After a long stall of finality the disk has more headers that are not final than memory
-// has room for. The heights at which the tree may lack some of them are unread. They are
-// read as the head or a run of final headers nears them, and before any peer is asked.
+// In a long stall of finality there are more headers than memory has room for. The pages of the
+// tree that were used least recently are then folded, and read back when some stage needs them.
+// While finality keeps up, nothing is folded.
 
 // page is what is saved at some heights.
 type page struct {
@@ -20,9 +24,9 @@ type page struct {
 	headless blockstore.Headless
 }
 
-func readPage(store storage.Store, span blockstore.Span) (p page, err error) {
-	if p.entries, err = store.Entries(span.First, span.Last); err == nil {
-		p.headless, err = store.Headless(span.First, span.Last)
+func readPage(store storage.Store, first, last uint64) (p page, err error) {
+	if p.entries, err = store.Entries(first, last); err == nil {
+		p.headless, err = store.Headless(first, last)
 	}
 	if err != nil {
 		return p, fmt.Errorf("reading saved headers: %w", err)
@@ -30,144 +34,167 @@ func readPage(store storage.Store, span blockstore.Span) (p page, err error) {
 	return p, nil
 }
 
-// Resume reads the saved headers that are not in a final run, lowest first, while there is room. Each
+// Resume reads the saved headers that are not in a final run, and folds them as it goes. Each
 // comes with the parts of its block that are saved, so this resumes the bodies and diffs too.
 func (s *Stage) Resume() error {
-	room := int(s.window.Unfinal()) + crowdFactor*s.window.Headers()
-	for _, span := range storage.Unsettled(s.store, s.finality.Runs()) {
-		if len(s.unread) > 0 {
-			s.NoteUnread(span.First, span.Last)
-			continue
-		}
-		p, err := readPage(s.store, span)
+	runs := slices.Clone(s.finality.Runs())
+	for i := 1; i < len(runs); i++ { // one that was being linked down through the state's chain must not cut that in two
+		runs[i].First = max(runs[i].First, min(runs[i].Last, s.state.Head().Height)+1)
+	}
+	former := cmp.Or(s.saver.Durable().HighWater.Best(), s.tree.Root().Header)
+	var pageEnd uint64
+	for _, span := range storage.Unsettled(s.store, runs) {
+		p, err := readPage(s.store, span.First, span.Last)
 		if err != nil {
 			return err
 		}
 		maps.Copy(s.headless, p.headless)
 		for _, e := range p.entries {
-			if s.tree.Len() > room {
-				s.NoteUnread(e.Header.Height, span.Last)
-				break
+			if e.Header.Height > pageEnd {
+				_, pageEnd = s.tree.Page(e.Header.Height)
+				s.fold(former)
 			}
-			s.finality.Add(e)
+			s.takeSaved(e)
 			if e.Parts.Has(blockstore.Invalid) {
 				s.invalidAtStart++
 			}
 		}
 	}
-	return nil
+	return s.UnfoldNow()
 }
 
 // InvalidAtStart counts the headers that Resume found marked as invalid.
 func (s *Stage) InvalidAtStart() uint64 { return s.invalidAtStart }
 
-// NoteUnread notes heights at which headers have been saved without the tree.
-func (s *Stage) NoteUnread(first, last uint64) { s.unread = s.unread.With(first, last) }
-
-// HasUnread reports whether the tree may lack saved headers that are not final.
-func (s *Stage) HasUnread() bool { return len(s.unread) > 0 || s.head.HasTrunk() }
-
-// Loading reports whether a job is reading such headers.
-func (s *Stage) Loading() bool { return s.loading }
-
-// Load reads the next page of unread heights, if one is needed.
-func (s *Stage) Load() {
-	// Final headers that came again from peers are in the tree without their saved parts.
-	s.unread = s.unread.Without(0, min(s.finality.Runs()[0].Last, s.tree.Root().Height))
-	if s.head.HasTrunk() { // in case the root has to go down again
-		s.NoteUnread(s.finality.Runs()[0].Last+1, s.tree.Root().Height)
+// Step folds pages until the tree fits, and starts to read the next one that is due.
+func (s *Stage) Step() {
+	if s.head.HasState() && s.head.Recovered() && s.head.Height() >= s.saver.FinalRun().Last {
+		s.tree.Reconsider()
 	}
-	span, due := s.nextPage()
-	if !due || s.loading || s.saver.SavingOutsideTree() {
+	awaitsCommit := s.fold(s.tree.BestReady().Header)
+	if s.tree.Due() == 0 || s.reading || awaitsCommit || s.saver.SavingOutsideTree() {
 		return
 	}
-	s.loading = true
-	root := s.tree.Root().Height
+	s.reading = true
+	first, last := s.tree.Page(s.tree.Due())
 	var p page
 	var err error
-	s.loop.Do(machine.Read, machine.Cost{ReadBytes: int(span.Last-span.First+1) * chain.HeaderBytes}, func() {
-		p, err = readPage(s.store, span)
+	s.loop.Do(machine.Read, machine.Cost{ReadBytes: int(last-first+1) * chain.HeaderBytes}, func() {
+		p, err = readPage(s.store, first, last)
 	}, func() {
-		s.loading = false
-		if !s.loop.Succeeded(err) {
-			return
+		s.reading = false
+		if s.loop.Succeeded(err) {
+			s.unfold(first, last, p)
+			s.finality.Link()
 		}
-		s.unread = s.unread.Without(max(span.First, root+1, s.tree.Root().Height+1), span.Last)
-		maps.Copy(s.headless, p.headless)
-		for _, e := range p.entries {
-			n := s.tree.Get(e.Header.Ref())
-			if !s.finality.Settled(e.Header.Height) || (n != nil && n.Notes.Final() && n != s.tree.Root()) {
-				s.TakeSaved(e)
-			}
-		}
-		s.finality.Link()
 	})
 }
 
-// MustLoad reports that unread heights are needed, so that the tree does not show what is missing.
-func (s *Stage) MustLoad() bool {
-	_, due := s.nextPage()
-	return due
+// UnfoldNow reads all the pages that are due, and blocks while it does. It is for the start.
+func (s *Stage) UnfoldNow() error {
+	for s.tree.Unfolding() {
+		first, last := s.tree.Page(s.tree.Due())
+		p, err := readPage(s.store, first, last)
+		if err != nil {
+			return err
+		}
+		s.unfold(first, last, p)
+	}
+	return nil
 }
 
-// withoutUnread cuts each gap short of the unread heights, unless it is a probe.
-func (s *Stage) withoutUnread(gaps []Gap) (rest []Gap) {
-	if len(s.unread) == 0 {
-		return gaps
+// fold brings the tree within its limit, as far as it can now, dropping the branches that lose to a header.
+// It reports whether it could do more after the next commit.
+func (s *Stage) fold(best *chain.Header) (awaitsCommit bool) {
+	defer s.tree.EndRound()
+	fits := func() bool { return s.tree.Len() <= s.window.Limit() }
+	if !fits() || s.tree.HasFolds() {
+		s.needWorkingSet()
 	}
-	for _, gap := range gaps {
-		for _, span := range s.unread {
+	if fits() {
+		return false
+	}
+	for _, height := range s.tree.Idle() {
+		if !s.isSaved(height) {
+			awaitsCommit = true
+			continue
+		}
+		s.tree.Fold(height, forkchoice.Folding[blocktree.Notes]{Keep: hasOnePart, Best: best, MaxFragments: min(maxFragments, s.window.Headers()) / 2})
+		if fits() {
+			return false
+		}
+	}
+	if awaitsCommit {
+		s.saver.HurryQueued()
+	}
+	return awaitsCommit
+}
+
+// needWorkingSet keeps in memory the heights that the stages read without asking.
+func (s *Stage) needWorkingSet() {
+	final := s.saver.FinalRun().Last
+	for _, height := range []uint64{s.head.Height(), s.head.Applied().Height, s.tree.Best().Height, s.finality.Top().Height} {
+		s.tree.Need(height)
+	}
+	s.tree.NeedUpTo(s.head.Height(), min(final, s.window.Horizon())) // final blocks are replayed many pages at a time
+	if s.tree.Best().Height <= final {                               // the fragment above is about to attach
+		s.tree.Need(final + 1)
+	}
+	if !s.head.HasState() {
+		s.tree.Need(s.tree.Root().Height + 1)
+		s.tree.Need(s.state.Head().Height)
+		s.tree.Need(s.saver.Durable().Checked.Height)
+	}
+}
+
+// hasOnePart is true of a block that a link could not stand for: it is saved for one stage's cursor, and not for the other's.
+func hasOnePart(n *blocktree.Node) bool {
+	return n.Notes.Saved().Has(blockstore.Body) != n.Notes.Saved().Has(blockstore.Diff)
+}
+
+// isSaved reports whether the disk has all that is known about the blocks of the page that has a height.
+func (s *Stage) isSaved(height uint64) bool {
+	first, last := s.tree.Page(height)
+	for height := last; height >= first; height-- {
+		for n := range s.tree.At(height) {
+			if n.Notes.Held() != n.Notes.Saved() || n.Notes.Checking() {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (s *Stage) unfold(first, last uint64, p page) {
+	maps.Copy(s.headless, p.headless)
+	for _, e := range slices.Backward(p.entries) {
+		s.takeSaved(e)
+	}
+	s.tree.Unfolded(first)
+	for height := last; height >= first; height-- {
+		for n := range s.tree.At(height) {
 			switch {
-			case gap.Forked || span.Last < gap.First || span.First > gap.Last:
-			case gap.Rising:
-				gap.Last = span.First - 1
+			case !n.Skips() || n.Dead(): // finality may have discarded a dead one's parent
+			case s.head.HasApplied(n):
+				s.repairer.LoseApplied(&storage.LostHeaders{Tip: n.ParentRef(), First: n.Previous().Height + 1, Last: height - 1})
 			default:
-				gap.First = min(span.Last, gap.Last) + 1
-			}
-		}
-		if gap.First <= gap.Last {
-			rest = append(rest, gap)
-		}
-	}
-	return rest
-}
-
-// nextPage chooses the unread heights that the head or a run needs.
-func (s *Stage) nextPage() (_ blockstore.Span, due bool) {
-	if len(s.unread) == 0 {
-		return blockstore.Span{}, false
-	}
-	size := s.window.PageHeaders()
-	above := s.unread.Without(0, s.tree.Root().Height)
-	if len(above) > 0 && above[0].First <= s.window.Horizon() {
-		return blockstore.Span{First: above[0].First, Last: min(above[0].Last, above[0].First+size-1)}, true
-	}
-	for _, tip := range s.tree.Tips() { // peers have sent these again, and their payloads may be saved
-		if len(above) > 0 && tip.Attached() && above[0].First <= tip.Height {
-			return blockstore.Span{First: above[0].First, Last: min(above[0].Last, above[0].First+size-1, tip.Height)}, true
-		}
-	}
-	for _, run := range s.finality.Growing()[1:] {
-		for _, span := range above {
-			if last := run.First - 1; span.First <= last && last <= span.Last {
-				return blockstore.Span{First: max(span.First, last+1-min(last, size)), Last: last}, true
+				s.tree.Detach(n) // its parent has been lost, and is now missing like any other
 			}
 		}
 	}
-	return blockstore.Span{}, false
 }
 
-// TakeSaved has the tree know of a header above the root that has been read from disk, and of its saved parts.
-func (s *Stage) TakeSaved(e blockstore.Entry) {
-	n := s.tree.Get(e.Header.Ref())
-	if n == nil {
+// takeSaved has the tree know of a header that has been read from disk, and of its saved parts.
+func (s *Stage) takeSaved(e blockstore.Entry) {
+	h, n := e.Header, s.tree.Get(e.Header.Ref())
+	_, inRun := storage.RunAt(s.finality.Runs(), h.Height)
+	switch {
+	case h.Height <= s.tree.Root().Height:
+	case n != nil && (n.Notes.Final() || !inRun):
+		s.head.NoteSaved(n, e.Parts)
+	case n == nil && inRun && e.Parts.Has(blockstore.Final):
+		s.finality.Add(e).Notes.MarkFinal()
+	case !s.finality.Settled(h.Height):
 		s.finality.Add(e)
-		return
 	}
-	n.Notes.Hold(e.Parts)
-	n.Notes.MarkSaved(e.Parts)
-	if e.Parts.Has(blockstore.Invalid) {
-		s.tree.Kill(n)
-	}
-	s.tree.SetWhole(n, n.Notes.Held().Has(blockstore.Payload))
 }

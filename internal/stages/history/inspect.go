@@ -19,8 +19,8 @@ import (
 type inspection struct {
 	first, last uint64          // run raises first to where it stopped
 	final       blockstore.Run  // that holds the stretch, unless it is above the finalized block
-	recent      []*chain.Header // the stretch, if it is above the root
-	below       chain.Ref       // the root, if the stretch is of the trunk
+	recent      []*chain.Header // the stretch, if it is in Head.Recent
+	below       chain.Ref       // the first of those, if the stretch is lower and not final
 	linking     bool            // final is not a saved run, but the stretch just below the first one
 	maxBytes    int             // of payloads, after which it stops
 	start       uint64          // with kept, which payloads there should be
@@ -47,13 +47,14 @@ type verdict struct {
 // the final block at last is not known.
 func (h *History) newInspection(last, count uint64, maxBytes int) *inspection {
 	in := &inspection{first: last + 1 - min(last, count), last: last, maxBytes: maxBytes, start: h.start, kept: h.kept}
-	if root := h.tree.Root().Height; last > root {
-		in.first = max(in.first, root+1)
-		in.recent = h.head.Recent()[in.first-root : last-root+1]
+	recent := h.head.Recent()
+	if lowest := recent[0].Height; last > lowest {
+		in.first = max(in.first, lowest+1)
+		in.recent = recent[in.first-lowest : last-lowest+1]
 		return in
 	}
 	if final := h.head.Final().Height; last > final {
-		in.first, in.below = max(in.first, final+1), h.tree.Root().Ref()
+		in.first, in.below = max(in.first, final+1), recent[0].Ref()
 		return in
 	}
 	run, ok := storage.RunAt(storage.LinkedRuns(h.saver.Durable()), last)

@@ -37,16 +37,21 @@ func (r *Repairer) takeLosses() {
 // and otherwise at once.
 func (r *Repairer) LoseHeaders(lost *storage.LostHeaders) {
 	switch {
-	case r.head.HasState() && lost.Last <= r.tree.Root().Height:
-		if !r.gaps.Has(lost.Last) {
-			r.Report(lost)
-			r.AddGap(lost.First, lost.Last)
-		}
+	case r.head.HasState() && lost.Last <= r.head.Recent()[0].Height:
+		r.LoseApplied(lost)
 	case !r.finality.Unreadable():
 		if lost.Tip != r.finality.Checkpoint() { // that header has never been here
 			r.Report(lost)
 		}
 		r.finality.Lose(*lost)
+	}
+}
+
+// LoseApplied has headers of the head's chain fetched again, as a gap.
+func (r *Repairer) LoseApplied(lost *storage.LostHeaders) {
+	if !r.gaps.Has(lost.Last) {
+		r.Report(lost)
+		r.AddGap(lost.First, lost.Last)
 	}
 }
 
@@ -59,6 +64,7 @@ func (r *Repairer) LosePayload(lost storage.LostPayload) {
 	}
 	n := r.tree.Get(h.Ref())
 	switch {
+	case n == nil && r.tree.Folded(h.Height) && h.Height <= r.head.Height(): // the gap is checked before anything is fetched
 	case n == nil && h.Height > r.tree.Root().Height:
 		return
 	case n != nil && n != r.tree.Root():

@@ -41,6 +41,8 @@ func (m *Monitor) earliestMs(tip *blocktree.Node, fork *chain.Header) uint64 {
 	for _, end := range []*blocktree.Node{tip, m.head.Node()} {
 		if first := m.tree.Ancestor(end, fork.Height+1); first != nil {
 			earliest = min(earliest, first.TimeMs)
+		} else if end.Height > fork.Height { // it is folded
+			earliest = min(earliest, fork.TimeMs)
 		}
 	}
 	return earliest
@@ -101,6 +103,18 @@ func (m *Monitor) inDoubt() bool { return m.finality.Runs()[0].Last < m.ruledOut
 // mayContradictFinality reports whether the head is not known to agree with the highest
 // certificate.
 func (m *Monitor) mayContradictFinality() bool { return m.inDoubt() || m.unlinkedBlocks() > 0 }
+
+// certificateIsFolded reports that the head's chain has no header in memory to compare with the highest certificate.
+func (m *Monitor) certificateIsFolded() bool {
+	top, head, recent := m.finality.Top(), m.head.Node(), m.head.Recent()
+	if top.Height <= m.tree.Root().Height || top.Height >= head.Height {
+		return false
+	}
+	if top.Height+1 >= recent[0].Height {
+		return recent[top.Height+1-recent[0].Height].Parent != top.Hash
+	}
+	return m.tree.Ancestor(head, top.Height) == nil && m.tree.Ancestor(head, top.Height+1) == nil
+}
 
 func (m *Monitor) isBehind() bool {
 	if m.inDoubt() || m.unlinkedBlocks() > blocktree.TipBlocks || m.finality.Top().Height > m.head.Height()+distantBlocks {
@@ -211,15 +225,8 @@ func (m *Monitor) timedOut() {
 	b := &m.budget
 	b.timer = nil
 	if b.behind && !m.loop.Now().Before(b.endsAt) {
-		b.withheld = firstMissing(m.tree.Heaviest())
+		b.withheld = m.tree.FirstUnready(m.tree.Heaviest())
 	}
-}
-
-func firstMissing(n *blocktree.Node) *blocktree.Node {
-	for p := n.Previous(); p != nil && !p.Ready(); p = p.Previous() {
-		n = p
-	}
-	return n
 }
 
 // stillWithheld reports whether the heaviest chain needs, or may need, the block whose

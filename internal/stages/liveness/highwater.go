@@ -103,6 +103,7 @@ func (m *Monitor) survivor(h *chain.Header) *chain.Header {
 	if h == nil {
 		return nil
 	}
+	m.tree.Need(h.Height)
 	n := m.tree.Get(h.Ref())
 	if n == nil {
 		if m.head.HasState() && h.Height <= m.head.Final().Height {
@@ -111,6 +112,9 @@ func (m *Monitor) survivor(h *chain.Header) *chain.Header {
 		return h
 	}
 	for n.Dead() && n.Previous() != nil {
+		if n.Skips() && !n.Previous().Dead() && !m.tree.Need(n.Height) {
+			return n.Header
+		}
 		n = n.Previous()
 	}
 	if n.Dead() && m.head.HasState() && n.Height-1 <= m.head.Final().Height {
@@ -188,16 +192,4 @@ func (m *Monitor) Former() *chain.Header {
 		return nil
 	}
 	return m.owed.Best()
-}
-
-// Refute notes that a block which is not in the tree is ruled out.
-func (m *Monitor) Refute(block chain.Ref) {
-	if !m.owed.Names(block) {
-		return
-	}
-	if m.owed.Head != nil && m.owed.Head.Ref() == block {
-		m.owed.Head = nil
-	}
-	m.owed.Pending = slices.DeleteFunc(slices.Clone(m.owed.Pending), func(h *chain.Header) bool { return h.Ref() == block })
-	m.saver.SaveProgress()
 }

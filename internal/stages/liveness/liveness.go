@@ -46,11 +46,8 @@ type Activity struct {
 	// BelowApplied says that the head is below a final block that it had reached before,
 	// and Refetching that its next block is one that the node had pruned.
 	BelowApplied, Refetching bool
-	// TrunkRuledOut says that finality excludes a block below the root. Trunk is any other reason that package trunk has to refuse.
-	TrunkRuledOut bool
-	Trunk         string
-	Spilling      bool   // a long replay is under way
-	DiskAdvice    string // to add to the reason, if the disk is too small
+	Spilling                 bool   // a long replay is under way
+	DiskAdvice               string // to add to the reason, if the disk is too small
 	// Unjudged says that the head is a base whose payload has yet to pass.
 	Unjudged bool
 }
@@ -136,10 +133,10 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 		return Syncing, "replaying saved blocks"
 	case a.Unjudged:
 		return Syncing, fmt.Sprintf("it has the state at block %s, and waits for that block's payload or for the next block; a --checkpoint there would vouch for it", head.Ref())
-	case head.Dead() || a.TrunkRuledOut || m.tree.Ancestor(m.head.Applied(), head.Height) != head:
+	case head.Dead() || m.tree.Ancestor(m.head.Applied(), head.Height) != head:
 		return Unwinding, "leaving a branch that finality has ruled out"
-	case a.Trunk != "":
-		return Syncing, a.Trunk
+	case m.certificateIsFolded():
+		return Syncing, "checking that the latest certificate is on its chain"
 	case m.awaitsHeavierChain():
 		return Syncing, m.behindReason(a) + a.DiskAdvice
 	// Defence: withholding headers never makes a node answer from a branch that may be ruled out.

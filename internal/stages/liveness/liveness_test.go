@@ -93,9 +93,11 @@ func TestAFormerHeadStaysRefutedWhenALaterTipIsToo(t *testing.T) {
 	p.Pass(0)
 	m := liveness.New(p.Loop, p.Tree, p.Head, p.Saver, p.Finality, p.Headers, liveness.Config{})
 	p.Apply(later...)
-	m.Refute(former.Tip().Ref())
+	p.Headers.Offer(former.Headers()...)
+	p.Tree.Kill(p.Node(former[0]))
 	m.Step()
-	m.Refute(later.Tip().Ref())
+	p.Tree.Kill(p.Node(later[0]))
+	m.Step()
 	if best := m.BestKnown(later.Tip()); best != later.Tip() {
 		t.Fatalf("it waits for %s", best.Ref())
 	}

@@ -45,7 +45,7 @@ func (s *Stage) MissingOf(tip chain.Ref) iter.Seq[Need] { return s.missing(s.tre
 
 func (s *Stage) missing(toward *blocktree.Node) iter.Seq[Need] {
 	return func(yield func(Need) bool) {
-		if s.loop.Stopped() || !s.head.Rooted() || !s.head.Recovered() || s.headers.MustLoad() {
+		if s.loop.Stopped() || !s.head.Rooted() || !s.head.Recovered() {
 			return
 		}
 		reach := s.window.Bytes()
@@ -55,7 +55,8 @@ func (s *Stage) missing(toward *blocktree.Node) iter.Seq[Need] {
 					break
 				}
 				missing := blockstore.Payload &^ n.Notes.Held()
-				if missing == 0 || s.repairer.WantedParts(n.Ref()) != 0 {
+				mayBeSaved := s.tree.Unfolding() && s.tree.Folded(n.Height)
+				if missing == 0 || mayBeSaved || s.repairer.WantedParts(n.Ref()) != 0 {
 					continue
 				}
 				if !yield(needOf(n.Header, missing)) {
@@ -118,8 +119,8 @@ func (s *Stage) toFetch(tip *blocktree.Node) iter.Seq[*blocktree.Node] {
 
 func (s *Stage) bestUpTo(tip *blocktree.Node) iter.Seq[*blocktree.Node] {
 	return func(yield func(*blocktree.Node) bool) {
-		for height := s.saver.WholeHeight() + 1; height <= tip.Height; height++ {
-			if !yield(s.tree.BestAt(height)) {
+		for n := s.tree.BestAfter(s.saver.Whole()); n != nil && n.Height <= tip.Height; n = s.tree.BestAfter(n) {
+			if !yield(n) {
 				return
 			}
 		}

@@ -126,7 +126,7 @@ func (s *Stage) Needs(h *chain.Header) (body, diff bool) {
 	missing := s.repairer.WantedParts(h.Ref())
 	if n := s.tree.Get(h.Ref()); n != nil && !n.Dead() {
 		missing |= blockstore.Payload &^ n.Notes.Held()
-	} else if n == nil && !s.finality.Settled(h.Height) && !s.finality.Excludes(h) {
+	} else if s.headers.IsNew(h) && !s.finality.Excludes(h) {
 		missing = blockstore.Payload
 	}
 	return missing.Has(blockstore.Body), missing.Has(blockstore.Diff)

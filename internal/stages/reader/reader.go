@@ -124,15 +124,18 @@ func (r *Reader) ReadHeaders(tip chain.Ref, first uint64, count int, done func([
 	top, last := r.tipOr(tip), max(first, first+uint64(count)-1)
 	var above []*chain.Header // the part that is in memory
 	for n := r.tree.Ancestor(top, min(last, top.Height)); n != nil && n.Height >= first; n = n.Previous() {
-		above = append(above, n.Header)
+		if above = append(above, n.Header); n.Skips() {
+			break
+		}
 	}
 	slices.Reverse(above)
 	run, saved := storage.RunAt(r.saver.Durable().Final, first)
 	inMemory := len(above) > 0 && above[0].Height == first
 	memoryHasAll := inMemory && (len(above) == count || top.Height >= run.Last)
-	root := r.tree.Root().Ref()
-	inTrunk := !saved && r.head.HasState() && r.head.Final().Height < first && first < root.Height
-	if memoryHasAll || (!saved && !inTrunk) {
+	_, pageEnd := r.tree.Page(min(last, top.Height))
+	anchor := r.tree.Ancestor(top, min(pageEnd, top.Height)) // never folded
+	folded := !saved && r.tree.HasFolds() && anchor != nil && anchor.Attached() && !anchor.Dead() && r.tree.Root().Height < first && first <= anchor.Height
+	if memoryHasAll || (!saved && !folded) {
 		if !inMemory {
 			above = nil
 		}
@@ -140,9 +143,18 @@ func (r *Reader) ReadHeaders(tip chain.Ref, first uint64, count int, done func([
 		return
 	}
 	readLine := func() ([]blockstore.Entry, error) { return storage.ReadFinal(r.store, run, first, last) }
-	if inTrunk {
-		last = min(last, root.Height)
-		readLine = func() ([]blockstore.Entry, error) { return storage.ReadApplied(r.store, r.state, root, first, last) }
+	if folded {
+		last = min(last, anchor.Height)
+		from, applied := anchor.Ref(), r.head.HasApplied(anchor) && anchor.Height <= r.head.Recent()[0].Height
+		readLine = func() ([]blockstore.Entry, error) {
+			line, err := storage.ReadLine(r.store, from, first)
+			if err == nil {
+				return line[:last-first+1], nil
+			} else if applied {
+				return nil, err
+			}
+			return nil, nil // the loss will be found if that page is ever needed
+		}
 	} else {
 		last = min(last, run.Last)
 	}
@@ -199,8 +211,8 @@ func (r *Reader) ReadPayloads(wants []wire.Want, maxBytes int, done func([]*chai
 func (r *Reader) isLoss(h *chain.Header, saved []*blocktree.Node, before *view.Picture, parts blockstore.Parts) bool {
 	inTree := slices.ContainsFunc(saved, func(n *blocktree.Node) bool { return n.Ref() == h.Ref() && !n.Dead() })
 	applied := parts.Has(blockstore.Final) && h.Height <= before.Finalized.Height
-	inTrunk := parts.Has(blockstore.Whole) && r.view.Latest().TopFinal.Height < h.Height && h.Height <= before.Recent[0].Height
-	return (inTree || applied || inTrunk) && !before.Gaps.Has(h.Height)
+	folded := parts.Has(blockstore.Whole) && r.view.Latest().TopFinal.Height < h.Height && r.tree.Folded(h.Height)
+	return (inTree || applied || folded) && !before.Gaps.Has(h.Height)
 }
 
 func partsOf(w wire.Want) (parts blockstore.Parts) {

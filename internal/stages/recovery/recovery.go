@@ -88,6 +88,7 @@ func (r *Recovery) Resume() {
 		run, done := r.attempt()
 		run()
 		done()
+		r.loop.Succeeded(r.headers.UnfoldNow())
 	}
 }
 
@@ -134,7 +135,7 @@ func (r *Recovery) due() bool {
 	run := r.saver.FinalRun()
 	lost := r.Corrupt() || (!r.head.HasState() && !r.snapshot.Active())
 	finalityIsSaved := run.First == r.finality.Runs()[0].First && run.Last >= max(r.awaited, r.repair.awaited) && r.saver.Passed(r.newFinality)
-	return lost && finalityIsSaved && !r.loop.StateBusy() && !r.finality.Unreadable()
+	return lost && finalityIsSaved && !r.loop.StateBusy() && !r.finality.Unreadable() && !r.tree.Unfolding()
 }
 
 // attempt is one search for the recovery point, as a job and what follows it.
@@ -143,8 +144,11 @@ func (r *Recovery) attempt() (run, done func()) {
 		store: r.store, state: r.state, genesis: r.genesis, progress: r.saver.Durable(),
 		verdict: r.verdict, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
 		mayMoveBase: r.history.MayMoveBase(), checkedHeight: r.history.CheckedHeight(), applied: r.history.Applied(),
-		waited: r.repair.waited,
-		unread: r.headers.HasUnread(), depth: r.window.Unfinal(), keepsHistory: r.applier.KeepsHistory(),
+		waited:       r.repair.waited,
+		keepsHistory: r.applier.KeepsHistory(),
+	}
+	if s.stepBack {
+		s.ready = r.readyBelow(r.state.Head().Height)
 	}
 	r.repair.stopWaiting()
 	r.repair.aside = nil
@@ -173,6 +177,19 @@ func (r *Recovery) attempt() (run, done func()) {
 	}
 }
 
+func (r *Recovery) readyBelow(height uint64) (pages []readyAt) {
+	for _, last := r.tree.Page(r.tree.Root().Height + 1); last < height && r.tree.HasFolds(); _, last = r.tree.Page(last + 1) {
+		page := readyAt{height: last}
+		for n := range r.tree.At(last) {
+			if n.Ready() {
+				page.blocks = append(page.blocks, n.Ref())
+			}
+		}
+		pages = append(pages, page)
+	}
+	return pages
+}
+
 // resumeFrom builds on what a search has found, or leaves another due.
 func (r *Recovery) resumeFrom(p point) {
 	if p.ahead {
@@ -190,17 +207,8 @@ func (r *Recovery) resumeFrom(p point) {
 	}
 	r.repair.aside = p.aside
 	r.window.Resume(p.plan)
-	if r.overtaken(p.recent) {
-		r.newFinality = r.saver.Barrier()
-		return
-	}
-	if r.head.HasTrunk() { // the root may be about to go down
-		r.headers.NoteUnread(r.head.Final().Height+1, r.tree.Root().Height)
-	}
 	if p.root != nil {
-		r.reroot(p.root, p.recent)
-	} else if r.head.HasTrunk() { // there is none without the state
-		r.head.Reroot(r.head.Final())
+		r.head.Reroot(p.root)
 	}
 	if p.snapshot != nil {
 		r.awaited = 0
@@ -218,7 +226,7 @@ func (r *Recovery) resumeFrom(p point) {
 	if p.at.Height > 0 {
 		at = r.tree.Get(p.at)
 		if at == nil || !at.Ready() {
-			r.unvouched = true
+			r.unvouched = r.tree.Need(p.root.Height+1) && r.tree.Need(p.at.Height) // or else it only has to look again
 			return
 		}
 	}

@@ -3,6 +3,8 @@ package recovery
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"sort"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/applier"
@@ -36,8 +38,13 @@ type search struct {
 
 	keepsHistory bool // see settled
 
-	unread bool   // the tree may lack saved headers; see trunk.go
-	depth  uint64 // how far below the head the root may be
+	// ready is, for stepBack, the blocks of whole chains at the last height of each page of the tree.
+	ready []readyAt
+}
+
+type readyAt struct {
+	height uint64
+	blocks []chain.Ref
 }
 
 // point is what a search finds.
@@ -58,8 +65,6 @@ type point struct {
 	// awaitsHead, if set, is the only height at which a damaged state can be read, and is not final yet.
 	awaitsHead uint64
 	vouched    bool // a damaged state shows that the roots up to root have been checked
-	// recent is the headers up to the state's block, if the tree may lack them; see trunk.go.
-	recent []blockstore.Entry
 }
 
 func (s *search) run() (p point, err error) {
@@ -93,15 +98,8 @@ func (s *search) run() (p point, err error) {
 	if err := s.undoUnsaved(); err != nil {
 		return p, err
 	}
-	recent, err := s.checkTrunk()
-	if err != nil {
-		return p, err
-	}
 	if p, err = s.locate(); err != nil || p.ahead || p.awaitsHead > 0 {
 		return p, err
-	}
-	if p.snapshot == nil {
-		p.recent = recent
 	}
 	if p.snapshot != nil && s.skippedFrom != nil {
 		p.snapshot.Above = *s.skippedFrom
@@ -123,7 +121,7 @@ func (s *search) firstInvalid(last uint64) (chain.Ref, error) {
 	return storage.FirstInvalid(s.store, max(s.progress.Applied+1, s.progress.Final[0].First, s.progress.Checkpoint.Height+1), last)
 }
 
-// undoUnvouched takes a state that has left the final chain back to the fork, and any other by one block.
+// undoUnvouched takes a state that has left the final chain back to the fork, and any other by whole pages or else by one block.
 // A search reads all the final headers that are yet to be applied, so one for each block could take an hour.
 func (s *search) undoUnvouched() (point, error) {
 	at, run := s.state.Head(), s.progress.Final[0]
@@ -135,7 +133,36 @@ func (s *search) undoUnvouched() (point, error) {
 			}
 		}
 	}
+	page := sort.Search(len(s.ready), func(i int) bool {
+		own, err := s.state.Ancestor(at, s.ready[i].height)
+		return err == nil && !slices.Contains(s.ready[i].blocks, own)
+	})
+	if page < len(s.ready) && s.ready[page].height > s.settled() {
+		return point{}, s.state.Unwind(s.ready[page].height)
+	}
 	return s.undoLastBlock()
+}
+
+// lastFinalAncestor is the highest height at which the state's chain is the final one.
+func (s *search) lastFinalAncestor(at chain.Ref) (_ uint64, err error) {
+	run := s.progress.Final[0]
+	differs := func(height uint64) bool {
+		own, stateErr := s.state.Ancestor(at, height)
+		if errors.Is(stateErr, statedb.ErrNotRetained) { // it forgets only what is final
+			return false
+		}
+		final, storeErr := s.finalHeader(height)
+		if err == nil {
+			err = errors.Join(stateErr, storeErr)
+		}
+		return err == nil && own != final.Ref()
+	}
+	top := min(at.Height, run.Last)
+	if !differs(top) {
+		return top, err
+	}
+	agreeing := sort.Search(int(top-run.First), func(i int) bool { return differs(run.First + 1 + uint64(i)) })
+	return run.First + uint64(agreeing), err
 }
 
 // settled is a height up to which the head's blocks were once saved and final, if the state keeps history. It could

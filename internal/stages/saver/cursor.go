@@ -27,8 +27,8 @@ func (c *cursor) unwind(tree *blocktree.Tree) {
 func (c *cursor) advance(tree *blocktree.Tree) *blocktree.Node {
 	c.unwind(tree)
 	for {
-		next := tree.BestAt(c.at.Height + 1)
-		if next == nil || !next.Notes.Saved().Has(c.part) {
+		next := tree.BestAfter(c.at)
+		if next == nil || !next.Notes.Saved().Has(c.part) || (c.part != blockstore.Header && !next.SkipsOnlyWhole()) {
 			return c.at
 		}
 		c.at = next
@@ -44,8 +44,26 @@ func (s *Saver) Bodies() *blocktree.Node { return s.bodies.advance(s.tree) }
 // Diffs is the same for diffs.
 func (s *Saver) Diffs() *blocktree.Node { return s.diffs.advance(s.tree) }
 
-// WholeHeight is the height up to which the best chain's blocks are saved.
-func (s *Saver) WholeHeight() uint64 { return min(s.Bodies().Height, s.Diffs().Height) }
+// Whole is the same for whole blocks.
+func (s *Saver) Whole() *blocktree.Node {
+	bodies, diffs := s.Bodies(), s.Diffs()
+	if bodies.Height < diffs.Height {
+		return bodies
+	}
+	return diffs
+}
+
+// WholeHeight is the height of Whole.
+func (s *Saver) WholeHeight() uint64 { return s.Whole().Height }
+
+// WholeInMemory is WholeHeight, or less if a header up to there is folded.
+func (s *Saver) WholeInMemory() uint64 {
+	height, whole := s.tree.Root().Height, s.WholeHeight()
+	for height < whole && !s.tree.Folded(height+1) {
+		_, height = s.tree.Page(height + 1)
+	}
+	return min(height, whole)
+}
 
 // Lose notes that a block's body or diff is no longer on disk, and reports whether it
 // had been saved. Even an applied block is needed again after a reorg or a rebuild.

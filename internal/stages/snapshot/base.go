@@ -90,7 +90,7 @@ func (s *Syncer) passOver() bool {
 		d.wait.began = true
 		s.loop.After(payloadTimeout, func() { d.wait.overdue = d.wait.began })
 	}
-	d.wait.passedOver = s.Height() > d.Highest && s.saver.WholeHeight() > d.Highest
+	d.wait.passedOver = s.Height() > d.Highest && s.saver.WholeInMemory() > d.Highest
 	return d.wait.passedOver
 }
 

@@ -27,7 +27,7 @@ func (s *Syncer) Advance(blocks uint64) {
 	if d == nil || (!d.anchored && !s.awaitsOnlyBlocks()) || d.Highest == 0 || s.loop.StateBusy() {
 		return
 	}
-	height := min(s.saver.WholeHeight(), s.saver.FinalRun().Last, d.Highest-1)
+	height := min(s.saver.WholeInMemory(), s.saver.FinalRun().Last, d.Highest-1)
 	if height >= s.tree.Root().Height+blocks && s.tree.BestAt(height).Ready() {
 		s.head.PassOver(s.tree.BestAt(height))
 	}
@@ -42,7 +42,7 @@ func (s *Syncer) awaitsOnlyBlocks() bool {
 // complete reports whether every chunk is imported, and the diffs that roll them forward are saved.
 func (s *Syncer) complete() bool {
 	d := s.download
-	return s.awaitsOnlyBlocks() && s.saver.FinalRun().Last >= d.Highest && s.saver.WholeHeight() >= d.Highest
+	return s.awaitsOnlyBlocks() && s.saver.FinalRun().Last >= d.Highest && s.saver.WholeInMemory() >= d.Highest
 }
 
 // Finish rolls a complete snapshot forward to its last block; see base.go.

@@ -136,7 +136,7 @@ func New(t testing.TB, c Config) *Parts {
 	c.Window.SnapshotHeight = func() uint64 { return p.Snapshot.Height() }
 
 	p.Loop = loop.New(p.Env, slog.New(slog.DiscardHandler), loop.Hooks{Work: p.save, Error: p.must, Failed: func() {}})
-	p.Tree = blocktree.New(genesis)
+	p.Tree = blocktree.New(genesis, c.Window.PageHeights())
 	p.Head = blocktree.NewHead(p.Loop, p.Tree)
 	p.Head.ResumeAt(p.Tree.Root())
 	p.Head.MarkRecovered()
@@ -144,7 +144,7 @@ func New(t testing.TB, c Config) *Parts {
 	p.Window = window.New(p.Loop, p.State, p.Tree, p.Head, p.Saver, c.Window)
 	p.Finality = finality.New(p.Loop, p.Store, p.Tree, p.Head, p.Saver, p.Window, genesis.Hash())
 	p.History, p.Repairer, p.Scrubber = history.New(p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Finality, c.History)
-	p.Headers = headers.New(p.Loop, p.Store, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.Repairer)
+	p.Headers = headers.New(p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.Repairer)
 	p.Payloads = payloads.New(p.Loop, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.Repairer, p.Headers, c.Rule)
 	c.Liveness.Genesis = network.Genesis
 	p.Liveness = liveness.New(p.Loop, p.Tree, p.Head, p.Saver, p.Finality, p.Headers, c.Liveness)

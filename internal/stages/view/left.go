@@ -12,7 +12,7 @@ const (
 	// several reorgs as deep as the usual finality lag, in about 2 MB.
 	maxLeft = 4096
 	// maxLine bounds the heights that are read to find one header in a Line.
-	maxLine = 256
+	maxLine = 1024
 )
 
 // Line names a block that was applied, and its ancestors from a height up.
@@ -21,29 +21,22 @@ type Line struct {
 	first uint64
 }
 
-// LinesOf names the applied blocks from a height up to a tip, as far down as the state can.
-func LinesOf(st storage.State, tip chain.Ref, first uint64) (lines []Line) {
-	for height := tip.Height; height >= first; {
-		top, err := st.Ancestor(tip, height)
-		if err != nil {
-			break
-		}
-		count := min(maxLine, height-first+1)
-		lines = append(lines, Line{top, height - count + 1})
-		height -= count
+// NoteLeft tells of blocks that a reorg has removed, and that pictures may not show: those from top down to just above an ancestor.
+func (w *Writer) NoteLeft(top, ancestor chain.Ref) {
+	if last := len(w.noted) - 1; last >= 0 && w.notedAbove == top && w.noted[last].top.Height-ancestor.Height <= maxLine {
+		w.noted[last].first = ancestor.Height + 1
+	} else {
+		w.noted = append(w.noted, Line{top, ancestor.Height + 1})
 	}
-	return lines
+	w.notedAbove = ancestor
 }
-
-// NoteLeft tells of blocks that a reorg has removed, and that pictures may not show.
-func (w *Writer) NoteLeft(lines []Line) { w.noted = append(w.noted, lines...) }
 
 // leftSince returns the blocks that reorgs had removed by an earlier picture, and those removed since.
 func (p *Picture) leftSince(before *Picture, noted []Line) (left []*chain.Header, onDisk []Line) {
 	left = slices.Clip(before.left) // readers share it
 	for _, h := range slices.Backward(before.Recent) {
 		now := p.recentAt(Selector{Height: &h.Height})
-		if h.Height <= p.Finalized.Height || p.inTrunk(h.Height) || (now != nil && now.Hash() == h.Hash()) {
+		if h.Height <= p.Finalized.Height || p.belowRecent(h.Height) || (now != nil && now.Hash() == h.Hash()) {
 			break
 		}
 		left = append(left, h)

@@ -74,7 +74,7 @@ func (v *View) Status() Status {
 	return status
 }
 
-// age takes a block of the head's chain. One below the root was seen no later than that.
+// age takes a block of the head's chain. One below Recent was seen no later than that.
 func (v *View) age(p *Picture, h *chain.Header) time.Duration {
 	seen := p.Seen[h.Height-min(h.Height, p.Recent[0].Height)]
 	return liveness.Age(h, v.start.Add(seen), v.now())
@@ -86,7 +86,7 @@ func (v *View) isStale(p *Picture) bool { return p.Unproved || v.age(p, p.Head) 
 // then it may be lower than one that was reported before a crash.
 func (v *View) Recovered() <-chan struct{} { return v.recovered }
 
-// recentAt finds the finalized block, or one from the root to the head, or returns nil.
+// recentAt finds the finalized block, or one of Recent, or returns nil.
 func (p *Picture) recentAt(at Selector) *chain.Header {
 	root := p.Recent[0].Height
 	switch {
@@ -110,8 +110,8 @@ func (p *Picture) recentAt(at Selector) *chain.Header {
 	return p.Head
 }
 
-// inTrunk reports whether a height is between the finalized block and the root.
-func (p *Picture) inTrunk(height uint64) bool {
+// belowRecent reports whether a height is between the finalized block and Recent.
+func (p *Picture) belowRecent(height uint64) bool {
 	return p.Finalized.Height < height && height < p.Recent[0].Height
 }
 
@@ -201,7 +201,7 @@ func (v *View) header(p *Picture, at Selector) (*chain.Header, error) {
 	}
 	var line []blockstore.Entry
 	switch run, linked := storage.RunAt(p.Final, height); {
-	case p.inTrunk(height):
+	case p.belowRecent(height):
 		line, err = storage.ReadApplied(v.store, v.state, p.Recent[0].Ref(), height, height)
 	case height >= p.Finalized.Height:
 		return nil, ErrUnknown
@@ -374,7 +374,7 @@ func (v *View) withState(p *Picture, at Selector) (*chain.Header, error) {
 		}
 		return nil, fmt.Errorf("%w: state is kept from %s %d", ErrPruned, from, oldest)
 	}
-	if *height > p.Finalized.Height && !p.inTrunk(*height) {
+	if *height > p.Finalized.Height && !p.belowRecent(*height) {
 		return nil, ErrUnknown
 	}
 	h, err := v.header(p, Selector{Height: height})

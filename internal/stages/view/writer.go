@@ -12,7 +12,7 @@ import (
 type Picture struct {
 	Status
 	HasState bool            // at Head
-	Recent   []*chain.Header // from the tree's root to Head; see blocktree.Head.HasTrunk
+	Recent   []*chain.Header // see blocktree.Head.Recent
 	Seen     []time.Duration // when each of those was first seen, after the start
 	Final    []blockstore.Run
 	Unlinked []blockstore.Run // the final runs above a gap
@@ -47,9 +47,10 @@ type Config struct {
 
 // Writer is the stages' side of a View.
 type Writer struct {
-	view   *View
-	frozen *Picture
-	noted  []Line // by NoteLeft, since the last picture
+	view       *View
+	frozen     *Picture
+	noted      []Line    // by NoteLeft, since the last picture
+	notedAbove chain.Ref // the parent of the last of those
 }
 
 // NewWriter makes a View, which must not be used before the first Publish.

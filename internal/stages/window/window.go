@@ -2,10 +2,7 @@
 // which wait in memory, and in bytes of payload, which wait on disk. Both follow the
 // state's plan for replay, so that its next batch of blocks is there when it is wanted.
 //
-// One rule bounds the headers in memory, for any length of chain. The tree's root follows
-// the head, or during a snapshot the saved blocks. Above it are about Config.Unfinal headers
-// of the head's chain at most, and a few windows of others. A header that is lower, or is
-// saved and higher still, is on disk only, and any other is not kept.
+// One rule bounds the headers in memory, for any length of chain: the tree is folded until it has no more than Limit.
 package window
 
 import (
@@ -26,15 +23,16 @@ const (
 	replaysAhead = 3
 	minBytes     = 256 << 20
 	minHeaders   = 1 << 16
-	// defaultUnfinal headers take about 32 MiB, and are a day and a half of blocks. They are no more
-	// than a window, so that there is room for a rival of them all.
-	defaultUnfinal = minHeaders
+	// defaultUnfinal headers take about 16 MiB. The fastest chain has about half as many above finality.
+	defaultUnfinal = 1 << 15
+	// pageHeights headers take about a millisecond to read back, and leave half a byte each in memory once they are folded.
+	pageHeights = 1024
 )
 
 // Config may fix the window's size. Zero chooses it from the state's.
 type Config struct {
 	Bytes, Headers int
-	// Unfinal is how many of the head's ancestors above finality stay in memory.
+	// Unfinal is how many headers there is room for besides those of the window.
 	Unfinal uint64
 	// SnapshotHeight is the highest block that a snapshot has a chunk of, or zero. The
 	// snapshot cannot end without the blocks up to there.
@@ -94,11 +92,21 @@ func (w *Window) Headers() int { return w.config.Headers + 2*int(w.planBlocks) }
 // Floor is the height at which the window begins: the head's.
 func (w *Window) Floor() uint64 { return w.head.Height() }
 
-// Unfinal is how far below the head the root may be.
+// Unfinal is how many of the head's ancestors readers find in memory.
 func (w *Window) Unfinal() uint64 { return w.config.Unfinal }
 
-// Crowd counts the headers in memory, besides those of the head's chain.
-func (w *Window) Crowd() int { return w.tree.Len() - int(w.Floor()-w.tree.Root().Height) }
+// Limit is the number of headers above which the tree is folded.
+func (w *Window) Limit() int { return int(w.config.Unfinal) + w.Headers() }
+
+// Crowd counts the headers in memory, besides as many as the head's chain may have there.
+func (w *Window) Crowd() int {
+	return w.tree.Len() - min(int(w.Floor()-w.tree.Root().Height), w.Limit())
+}
+
+// PageHeights is the size of the tree's pages. It is smaller than usual only for a tiny window.
+func (c Config) PageHeights() uint64 {
+	return uint64(min(max(cmp.Or(c.Headers, minHeaders)/2, 4), pageHeights))
+}
 
 // Horizon is the height up to which attached headers are wanted in memory.
 func (w *Window) Horizon() uint64 {

@@ -1,0 +1,150 @@
+package forkchoice
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// twins are two trees that are told the same. One is never folded, and stands for the other's disk.
+type twins struct{ full, folded *Tree[int] }
+
+func (w twins) unfold() {
+	for w.folded.Reconsider(); w.folded.Unfolding(); w.folded.Reconsider() {
+		first, last := w.folded.Page(w.folded.Due())
+		for height := last; height >= max(first, w.full.Root().Height+1); height-- {
+			for saved := range w.full.At(height) {
+				n := w.folded.Get(saved.Ref())
+				if n == nil {
+					n = w.folded.Add(saved.Header)
+				}
+				if w.folded.SetWhole(n, saved.whole); saved.dead {
+					w.folded.Kill(n)
+				}
+			}
+		}
+		w.folded.Unfolded(first)
+	}
+}
+
+func (w twins) check(t *rapid.T) {
+	choices := func(tree *Tree[int]) [3]chain.Ref {
+		return [...]chain.Ref{tree.Heaviest().Ref(), tree.Best().Ref(), tree.BestReady().Ref()}
+	}
+	if got, want := choices(w.folded), choices(w.full); got != want {
+		t.Fatalf("it chooses %v, not %v", got, want)
+	}
+	for height := range w.folded.heights {
+		for n := range w.folded.At(height) {
+			twin := w.full.Get(n.Ref())
+			if n.dead != twin.dead || n.ready != twin.ready || w.folded.OnBest(n) != w.full.OnBest(twin) {
+				t.Fatalf("%s is %+v, not %+v", n.Ref(), n, twin)
+			}
+			if n.dead || !twin.attached {
+				continue
+			}
+			if n.BytesSince(w.folded.Root()) != twin.BytesSince(w.full.Root()) {
+				t.Fatalf("the chain of %s has the wrong size", n.Ref())
+			}
+			fork := twin
+			for ; !fork.onBest; fork = fork.parent {
+			}
+			if got := w.folded.Fork(n, w.folded.Best()); got.Ref() != fork.Ref() {
+				t.Fatalf("%s forks at %s, not %s", n.Ref(), got.Ref(), fork.Ref())
+			}
+			for below := twin; below != nil; below = below.parent {
+				if w.folded.Ancestor(n, below.Height) != w.folded.Get(below.Ref()) {
+					t.Fatalf("%s has the wrong ancestor at %d", n.Ref(), below.Height)
+				}
+			}
+		}
+	}
+}
+
+func TestAFoldedTreeChoosesAsOneThatIsNot(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		all := []*chain.Header{new(chain.Fields).Sign(key)}
+		for i := range 50 {
+			p := all[max(0, len(all)-rapid.SampledFrom([]int{1, 1, 1, 1, 1, 1, 2, 9}).Draw(t, "back"))]
+			weight := rapid.SampledFrom([]uint64{1, 1, 1, 1, 2, 9}).Draw(t, "weight")
+			all = append(all, (&chain.Fields{Height: p.Height + 1, Parent: p.Hash(), Weight: p.Weight + weight, BodyLen: uint32(i)}).Sign(key))
+		}
+		w := twins{New[int](all[0], 8), New[int](all[0], 8)}
+		for range 100 {
+			from, action := rapid.IntRange(1, len(all)-1).Draw(t, "block"), rapid.IntRange(0, 19).Draw(t, "action")
+			blocks := all[from : from+1]
+			if action < 8 {
+				blocks = all[from:min(len(all), from+12)]
+			}
+			for _, h := range slices.Backward(blocks) {
+				w.folded.Need(h.Height)
+				w.unfold()
+				for _, tree := range []*Tree[int]{w.full, w.folded} {
+					switch n := tree.Get(h.Ref()); {
+					case h.Height <= tree.Root().Height:
+					case n == nil:
+						tree.Add(h)
+					case action < 9:
+						tree.SetWhole(n, action < 8)
+					case action == 18:
+						tree.Kill(n)
+					case action == 19 && n.Ready():
+						tree.Advance(n)
+					}
+				}
+				w.unfold()
+				w.folded.Fold(h.Height, Folding[int]{Keep: func(*Node[int]) bool { return false }, Best: w.folded.BestReady().Header, MaxFragments: len(all)})
+			}
+			w.check(t)
+		}
+	})
+}
+
+// chains is a tree of two whole chains from its root, of which the second wins by its last block.
+func chains(length, pageHeights uint64) (tree *Tree[int], tips [2]*Node[int]) {
+	unsigned := func(f chain.Fields) *chain.Header {
+		h, _ := chain.DecodeHeader(append(f.Raw(), make([]byte, chain.HeaderBytes-chain.RawHeaderBytes)...))
+		return h
+	}
+	tree = New[int](unsigned(chain.Fields{}), pageHeights)
+	for i := range uint64(2) {
+		tips[i] = tree.Root()
+		for height := uint64(1); height <= length+i; height++ {
+			tips[i] = tree.Add(unsigned(chain.Fields{Height: height, Parent: tips[i].Hash(), Weight: height, TimeMs: i}))
+			tree.SetWhole(tips[i], true)
+		}
+	}
+	return tree, tips
+}
+
+func TestAFoldedChainLeavesOneHeaderForEachPage(t *testing.T) {
+	tree, tips := chains(640, 64)
+	tree.EndRound()
+	for _, height := range tree.Idle() {
+		tree.Fold(height, Folding[int]{Keep: func(*Node[int]) bool { return false }, Best: tips[1].Header})
+	}
+	if tree.Len() != 1+10+11 || tree.BestReady() != tips[1] {
+		t.Fatalf("%d headers are left, and the best is %s", tree.Len(), tree.BestReady().Ref())
+	}
+}
+
+// The stages ask these after every event, so walking the chain would make fetching it quadratic. The test
+// counts steps, by cutting the chain at most heights once the first questions have left their shortcuts.
+func TestAncestryIsNotFoundByWalkingTheChainAgain(t *testing.T) {
+	tree, tips := chains(5000, 1024)
+	low := tree.Ancestor(tips[0], 3)
+	tree.Fork(tips[0], tips[1])
+	for _, tip := range tips {
+		for _, n := range Path(tree.Root(), tip)[2100:4000] {
+			if n.Height%64 != 0 {
+				n.parent = nil
+			}
+		}
+	}
+	if tree.Ancestor(tips[0], 3) != low || tree.Fork(tips[0], tips[1]) != tree.Root() {
+		t.Fatal("it has walked the chain")
+	}
+}
