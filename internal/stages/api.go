@@ -38,6 +38,9 @@ func (s *Stages) Head() *chain.Header { return s.view.Latest().Head }
 // Finalized is the highest final block that has been applied.
 func (s *Stages) Finalized() *chain.Header { return s.view.Latest().Finalized }
 
+// HasState reports whether the head is at a state that can be used.
+func (s *Stages) HasState() bool { return s.view.Latest().HasState }
+
 // Best is the tip of the chain that the node offers to peers; see blocktree.Head.Offered.
 func (s *Stages) Best() *chain.Header { return s.head.Offered().Header }
 
@@ -87,6 +90,21 @@ func (s *Stages) MissingPayloadsOf(tip chain.Ref) iter.Seq[Need] { return s.payl
 // which a chunk will do.
 func (s *Stages) MissingState() (minHeight uint64, prefixes []proof.Prefix) {
 	return s.snapshot.Missing()
+}
+
+// MissingOfSeed is MissingState for Config.Seed, whose block has a header. It lists nothing until that block is
+// known to be final. Once it fails with ErrSeedUnwanted, call EndSeed: until then no peer is asked for the state.
+func (s *Stages) MissingOfSeed(h *chain.Header) ([]proof.Prefix, error) {
+	if lost := s.finality.Lost(); lost != nil && lost.Tip == h.Ref() {
+		s.OfferHeaders(h)
+	}
+	return s.snapshot.MissingOfSeed()
+}
+
+// EndSeed leaves the rest of the state to the peers.
+func (s *Stages) EndSeed() {
+	s.snapshot.EndSeed()
+	s.loop.React()
 }
 
 // AwaitsFinalHead reports that a damaged state will be repaired if a certificate comes soon enough.

@@ -8,24 +8,9 @@
 //	diffs    payloads  its body and header   the same                 moving its cursor
 //	state    applier   the state root        recovery, or a snapshot  undoing diffs
 //
-// This package holds no state. It joins the ones below it, each of which owns some,
-// and imports only those before it in this list:
-//
-//	forkchoice which chain is best
-//	loop       jobs, timers and listeners
-//	blocktree  the blocks in memory, and which is the head
-//	saver      how a block is saved, and the first three stages' cursors
-//	window     how far ahead of the head to download
-//	finality   which headers are final
-//	history    pruning, scrubbing and repair of the blocks up to the head
-//	headers    the first stage
-//	payloads   the second and third
-//	liveness   when the node goes live
-//	view       what other goroutines see
-//	applier    the last stage
-//	snapshot   fetching the state
-//	recovery   finding the state after a crash or damage
-//	reader     reading for peers
+// Five more look after finality, snapshots, recovery, history and liveness. Each stage owns its
+// state, and is driven through one interface, stage.Stage. This package holds no state and no rule
+// of theirs: New joins them, work drives them, and api.go passes on what the rest of the node asks.
 //
 // Stages is a policy: its methods are called on the policies' goroutine and never
 // block. Each event changes some facts, and work then starts whatever those facts now
@@ -36,6 +21,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -52,6 +38,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/recovery"
 	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -63,36 +50,29 @@ import (
 type Stages struct {
 	*reader.Reader
 
-	genesis  *chain.Header
-	first    *chain.Block // nil unless the chain has moved here; see moved.go
-	state    storage.State
-	loop     *loop.Loop
-	tree     *blocktree.Tree
-	head     *blocktree.Head
-	saver    *saver.Saver
-	window   *window.Window
+	pipeline []stage.Stage
+
+	genesis *chain.Header
+	state   storage.State
+	loop    *loop.Loop
+	tree    *blocktree.Tree
+	head    *blocktree.Head
+	saver   *saver.Saver
+	view    *view.Writer
+
 	finality *finality.Tracker
-	history  *history.History
 	repairer *history.Repairer
-	scrubber *history.Scrubber
 	headers  *headers.Stage
 	payloads *payloads.Stage
 	liveness *liveness.Monitor
-	view     *view.Writer
 	applier  *applier.Applier
 	snapshot *snapshot.Syncer
 	recovery *recovery.Recovery
-
-	startedDamaged bool // only for reports
 }
 
 // New recovers from the store and the state, blocking while it reads them, and
 // starts work through env, whose Now must be safe for concurrent use.
 func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logger, config Config) (*Stages, error) {
-	config.MaxHeadAge = cmp.Or(config.MaxHeadAge, time.Minute)
-	config.MemoryBytes = cmp.Or(config.MemoryBytes, 64<<20)
-	genesis := config.Genesis.Origin()
-	startedDamaged := reportMissingState(store.Progress(), st, log)
 	plan, err := finality.Inspect(store, st, finality.Config{
 		Genesis: config.Genesis, Checkpoint: config.Checkpoint, Rule: config.Rule, RuleName: config.RuleName, Slice: config.Slice, Log: log,
 	})
@@ -103,35 +83,30 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 		return nil, err
 	}
 
-	s := &Stages{genesis: genesis.Header, state: st, startedDamaged: startedDamaged}
-	if config.Genesis.Moved() {
-		s.first = config.Genesis.Block()
-	}
+	s := &Stages{state: st}
 	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
-	s.tree = blocktree.New(s.genesis, window.Config{Headers: config.WindowHeaders}.PageHeights())
-	s.head = blocktree.NewHead(s.loop, s.tree)
-	s.saver = saver.New(s.loop, store, s.tree, plan.Progress, config.MemoryBytes)
-	s.window = window.New(s.loop, st, s.tree, s.head, s.saver,
-		window.Config{Bytes: config.WindowBytes, Headers: config.WindowHeaders, Unfinal: config.UnfinalHeaders,
-			SnapshotHeight: func() uint64 { return s.snapshot.Height() }})
-	s.finality = finality.New(s.loop, store, s.tree, s.head, s.saver, s.window, s.genesis.Hash())
-	s.history, s.repairer, s.scrubber = history.New(s.loop, store, st, s.tree, s.head, s.saver, s.finality,
-		history.Config{Blocks: config.History, ScrubBytesPerSecond: config.ScrubBytesPerSecond})
-	s.headers = headers.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.repairer)
-	s.payloads = payloads.New(s.loop, s.tree, s.head, s.saver, s.window, s.finality, s.repairer, s.headers, config.Rule)
-	s.repairer.JudgeWith(s.payloads.Check)
-	s.liveness = liveness.New(s.loop, s.tree, s.head, s.saver, s.finality, s.headers,
-		liveness.Config{Genesis: config.Genesis, MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart})
-	s.view = view.NewWriter(view.Config{Store: store, State: st, Genesis: genesis, First: s.first, Start: s.loop.Start, Now: env.Now, MaxHeadAge: config.MaxHeadAge, Timeout: config.ReaderTimeout,
-		Check: s.payloads.Check, StateHistory: config.StateHistory})
-	s.history.KeepAbove(s.view.LowestHeld)
-	s.applier = applier.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.headers, s.payloads, s.liveness, s.view, config.Readers)
-	s.applier.KeepForksFor(config.ForkTime)
-	s.applier.KeepHistory(config.StateHistory)
-	s.snapshot = snapshot.New(s.loop, store, st, s.tree, s.head, s.saver, s.finality, s.history, s.view, s.applier,
-		snapshot.Config{Genesis: s.genesis, Seed: config.Seed})
-	s.recovery = recovery.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.repairer, s.headers, s.view, s.applier, s.snapshot, s.genesis)
-	s.Reader = reader.New(env, s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.payloads, s.view, s.snapshot)
+	live := liveness.Config{MaxHeadAge: cmp.Or(config.MaxHeadAge, time.Minute), AllowStaleStart: config.AllowStaleStart}
+	shared := &stage.Shared{Genesis: config.Genesis, Rule: config.Rule, Store: store, State: st, Loop: s.loop}
+	shared.Open(plan.Progress, cmp.Or(config.MemoryBytes, 64<<20),
+		window.Config{Bytes: config.WindowBytes, Headers: config.WindowHeaders, Unfinal: config.UnfinalHeaders},
+		view.Config{Freshness: live, Timeout: config.ReaderTimeout, StateHistory: config.StateHistory})
+	s.genesis, s.tree, s.head, s.saver, s.view = shared.Tree.Root().Header, shared.Tree, shared.Head, shared.Saver, shared.View
+
+	// A stage calls only those that it is given, which were made before it.
+	s.finality = finality.New(shared)
+	saved := history.New(shared, s.finality, history.Config{Blocks: config.History, ScrubBytesPerSecond: config.ScrubBytesPerSecond})
+	s.repairer = saved.Repairer()
+	s.headers = headers.New(shared, s.finality, s.repairer)
+	s.payloads = payloads.New(shared, s.finality, s.repairer, s.headers)
+	s.liveness = liveness.New(shared, s.finality, s.headers, live)
+	s.applier = applier.New(shared, saved, s.payloads, s.liveness, applier.Config{Readers: config.Readers, ForkTime: config.ForkTime, StateHistory: config.StateHistory})
+	s.snapshot = snapshot.New(shared, s.finality, saved, s.applier, snapshot.Config{Genesis: s.genesis, Seed: config.Seed})
+	s.recovery = recovery.New(shared, s.finality, saved, s.headers, s.applier, s.snapshot)
+	s.Reader = reader.New(env, shared, saved, s.payloads)
+
+	// The state has one job at a time, and recovery must see whether the applier has one for it. Liveness
+	// judges what those before it report. Headers reads the pages that those before it have asked for.
+	s.pipeline = []stage.Stage{s.applier, s.recovery, s.snapshot, s.finality, saved, s.liveness, s.headers, s.payloads}
 
 	if err := s.resume(); err != nil {
 		s.loop.Stop()
@@ -154,74 +129,48 @@ func (s *Stages) resume() error {
 	return s.loop.Err()
 }
 
-// work starts whatever can be started, and publishes the outcome.
+// work follows every event. It starts whatever can be started, and publishes the outcome.
 func (s *Stages) work() {
+	defer s.publish()
 	if s.loop.Stopped() {
-		s.publish()
 		return
 	}
-
-	// The state has one job at a time, so these are in order of priority: nothing is
-	// built on a state that is damaged or not yet found.
 	if err := cmp.Or(s.view.TakeDamage(), s.state.Damage()); err != nil && s.recovery.UsesState() {
-		s.handleError(err)
+		s.handleError(err) // first, so that nothing is built on a damaged state
 	}
-	s.recovery.Step()
-	s.snapshot.Advance(s.window.BaseHeaders() / 2)
-	s.snapshot.Finish()
-	s.applier.Step()
-
-	// These follow from where the head now is.
-	s.head.EndRebuild(s.finality.Top().Height)
-	s.finality.Load()
-	s.finality.Check()
-	s.recovery.WatchNextBlock()
-	s.headers.SeekNext(s.recovery.NextBlockOverdue())
-	s.repairer.Step()
-	s.supplyFirstBlock()
-	s.snapshot.CheckEarly()
-	s.liveness.Step()
-	s.headers.Step() // once all have said which pages they need
-
-	// One commit saves what this event, and all of the above, have changed.
-	if !s.finality.HoldsCommits() && s.saver.Due() {
-		s.payloads.StartChecks()
+	for _, st := range s.pipeline {
+		st.Step()
+	}
+	if !s.finality.HoldsCommits() && s.saver.Due() { // one commit saves what the event and all the steps have changed
 		s.saver.Commit(s.progress(), s.finality.Evict)
 	}
-
-	// The rest takes the time that is left.
-	s.scrubber.Step()
-	s.saver.Compact(s.replayFloor)
-	s.payloads.WatchStall()
-	reading := s.finality.Reading() || s.tree.Unfolding() || s.repairer.JudgingBase()
-	if !s.loop.StateBusy() && !reading && !s.saver.Awaited() {
+	if !s.head.Recovered() && !s.loop.StateBusy() && !s.saver.Awaited() && !slices.ContainsFunc(s.pipeline, stage.Stage.Resuming) {
 		s.markRecovered()
 	}
-	if !s.recovery.Corrupt() {
-		s.snapshot.Salvage() // last, as it keeps the others waiting for the state
-	}
-	s.publish()
 }
 
 // progress gathers what is saved besides the blocks.
-func (s *Stages) progress() blockstore.Progress {
-	p := blockstore.Progress{Scrubbed: s.scrubber.Position()}
-	s.finality.Record(&p)
-	s.history.Record(&p)
-	p.HighWater = s.liveness.HighWater()
-	s.applier.Record(&p)
+func (s *Stages) progress() (p blockstore.Progress) {
+	for _, st := range s.pipeline {
+		st.Record(&p)
+	}
 	return p
 }
 
-// replayFloor is the height above which a recovery could need the diffs.
-func (s *Stages) replayFloor() uint64 {
-	if s.snapshot.Active() {
-		return max(s.snapshot.Floor(), 1) - 1 // that block may be the base
+// publish gives the View a new picture. Without a state, the head is shown at block 0.
+func (s *Stages) publish() {
+	p := &view.Picture{HasState: s.head.HasState(), Recent: s.head.Recent(), Seen: s.head.RecentSeen()}
+	p.Finalized, p.Base = s.head.Final(), s.genesis.Ref()
+	if !p.HasState {
+		p.Finalized, p.Recent = s.genesis, []*chain.Header{s.genesis}
 	}
-	if base := s.history.Base(); s.history.KeepsBase() || (base.Height > 0 && base == s.head.Final().Ref()) {
-		return min(s.applier.ReplayFloor(), base.Height-1) // the next start will judge it
+	p.Head, p.Failed = p.Recent[len(p.Recent)-1], s.loop.Err() != nil
+	saved := s.saver.Counters()
+	p.Counters.HeadersSaved, p.Counters.PayloadBytesSaved, p.Counters.Commits = saved.Headers, saved.PayloadBytes, saved.Commits
+	for _, st := range s.pipeline {
+		st.Report(p)
 	}
-	return s.applier.ReplayFloor()
+	s.view.Publish(p)
 }
 
 // handleError has damage repaired, and stops the stages for anything else.

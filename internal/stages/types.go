@@ -84,7 +84,7 @@ type (
 	HeadChange = loop.HeadChange
 	Gap        = headers.Gap
 	Need       = payloads.Need
-	Mode       = liveness.Mode
+	Mode       = view.Mode
 	Proof      = liveness.Proof
 	View       = view.View
 	Applied    = view.Applied
@@ -95,10 +95,10 @@ type (
 )
 
 const (
-	Syncing   = liveness.Syncing
-	Unwinding = liveness.Unwinding
-	Live      = liveness.Live
-	Halted    = liveness.Halted
+	Syncing   = view.Syncing
+	Unwinding = view.Unwinding
+	Live      = view.Live
+	Halted    = view.Halted
 
 	GatherTime = applier.GatherTime
 )

@@ -47,7 +47,7 @@
   never: 'a.room < 0 && (i > 0 || carried > chain.MaxPayloadBytes)'
   test: TestHeadersThatUnderstateTheirPayloadsCannotSwellAnAnswer
 - name: Withholding headers never makes a node answer from a branch that may be ruled out
-  never: 'm.mayContradictFinality()'
+  never: 'm.inDoubt() || m.unlinkedBlocks() > 0'
   test: TestTheRefusalForAHeadThatMayContradictFinalityDoesNotLapse
 - name: A withheld chain costs 10 s of refusals
   old: 'return left > 0'

@@ -22,12 +22,12 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
-	"github.com/tessel-network/tessel/internal/stages/headers"
 	"github.com/tessel-network/tessel/internal/stages/history"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/payloads"
 	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -46,6 +46,13 @@ const (
 
 type node = blocktree.Node
 
+// Config is what an operator decides; stages.Config explains each.
+type Config struct {
+	Readers      int
+	ForkTime     time.Duration
+	StateHistory uint64
+}
+
 // Applier moves the state from block to block.
 //
 // Invariants: it starts a job only while there is a state and no other job has it.
@@ -53,20 +60,20 @@ type node = blocktree.Node
 // state leaves the head's chain only for a branch that has been validated and wins,
 // or because finality has ruled it out.
 type Applier struct {
-	loop         *loop.Loop
-	store        storage.Store
-	state        storage.State
-	tree         *blocktree.Tree
-	head         *blocktree.Head
-	saver        *saver.Saver
-	window       *window.Window
-	history      *history.History
-	headers      *headers.Stage
-	payloads     *payloads.Stage
-	liveness     *liveness.Monitor
-	view         *view.Writer
-	readers      int
-	stateHistory uint64
+	stage.Defaults
+	loop     *loop.Loop
+	store    storage.Store
+	state    storage.State
+	tree     *blocktree.Tree
+	head     *blocktree.Head
+	saver    *saver.Saver
+	window   *window.Window
+	history  *history.History
+	payloads *payloads.Stage
+	liveness *liveness.Monitor
+	view     *view.Writer
+	check    func(*chain.Block) error
+	config   Config
 
 	replayer   replayer
 	ceiling    ceiling
@@ -89,18 +96,32 @@ type Counters struct {
 	Began          time.Time // of the move that is under way, if one is; Spent leaves it out
 }
 
-// New makes the stage. Readers is how many goroutines may read saved blocks for the state at once.
-func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window,
-	hist *history.History, h *headers.Stage, p *payloads.Stage, live *liveness.Monitor, v *view.Writer, readers int) *Applier {
+// New makes the stage.
+func New(s *stage.Shared, h *history.History, p *payloads.Stage, live *liveness.Monitor, config Config) *Applier {
 	return &Applier{
-		loop: l, store: store, state: st, tree: tree, head: head, saver: sv, window: w,
-		history: hist, headers: h, payloads: p, liveness: live, view: v, readers: readers,
-		ceiling: ceiling{height: sv.Durable().Ceiling}, formerTip: sv.Durable().HighWater.Best(),
+		loop: s.Loop, store: s.Store, state: s.State, tree: s.Tree, head: s.Head, saver: s.Saver, window: s.Window, view: s.View, check: s.Check,
+		history: h, payloads: p, liveness: live, config: config, forks: forks{keepFor: config.ForkTime},
+		ceiling: ceiling{height: s.Saver.Durable().Ceiling}, formerTip: s.Saver.Durable().HighWater.Best(),
 	}
 }
 
-// Counters reports the work done since the start.
-func (a *Applier) Counters() Counters { return a.counters }
+// Report adds the work done since the start, and the batch that is under way.
+func (a *Applier) Report(p *view.Picture) {
+	c := &p.Counters
+	c.BlocksApplied, c.WritesApplied, c.Reorgs, c.BlocksUnwound = a.counters.Blocks, a.counters.Writes, a.head.Reorgs(), a.head.BlocksUnwound()
+	if !a.head.Rooted() {
+		return
+	}
+	p.Applying, p.ApplyingSince = a.counters.Spent, a.counters.Began
+	w := view.Window{Plan: a.window.Plan()}
+	if b := a.replayer.batch; b != nil {
+		w.Last, w.Bytes = b.last.Height, uint64(b.last.BytesSince(a.head.Node()))
+		worked, _ := a.state.Work()
+		w.Share = min(float64(worked-b.worked)/float64(max(b.diffBytes, 1)), 1)
+		p.Doing.Spilling = b.spilled
+	}
+	p.Window, p.Bytes.Replayed = w, a.head.Node().ChainBytes()+uint64(w.Share*float64(w.Bytes))
+}
 
 // Step has the head follow what has been applied, and starts on what comes next.
 func (a *Applier) Step() {
@@ -228,14 +249,11 @@ func (a *Applier) extend(target *node) {
 	a.move(path, a.forgettable(), cost, func() error { return a.state.Apply(a.loop.Context(), blocks) }, func() {})
 }
 
-// KeepHistory has the state stay readable for so many blocks below finality.
-func (a *Applier) KeepHistory(blocks uint64) { a.stateHistory = blocks }
-
 // KeepsHistory reports whether it does for any.
-func (a *Applier) KeepsHistory() bool { return a.stateHistory > 0 }
+func (a *Applier) KeepsHistory() bool { return a.config.StateHistory > 0 }
 
 // oldestWanted is the lowest height at which the state must answer while another is final.
-func (a *Applier) oldestWanted(final uint64) uint64 { return final - min(final, a.stateHistory) }
+func (a *Applier) oldestWanted(final uint64) uint64 { return final - min(final, a.config.StateHistory) }
 
 // forgettable is the height below which the state need not answer. A job can
 // start before this turn's finality is published, and readers still go by the last.
@@ -325,23 +343,15 @@ type invalidBlock struct {
 // Blame handles an error from applying Blocks, if there is one: it rejects an invalid
 // block, and passes anything else to the loop as a fault of the disk.
 func (a *Applier) Blame(err error) {
-	block, why := Verdict(err)
-	if why == nil {
+	invalid, ok := errors.AsType[*invalidBlock](err)
+	if wrong, isWrong := errors.AsType[*statedb.WrongRootError](err); isWrong {
+		invalid, ok = &invalidBlock{wrong.Block, wrong}, true
+	}
+	if !ok {
 		a.loop.Succeeded(err)
-	} else if n := a.tree.Get(block); n != nil {
-		a.headers.Reject(n, why)
+	} else if n := a.tree.Get(invalid.block); n != nil {
+		a.payloads.Reject(n, invalid.error)
 	}
-}
-
-// Verdict names the block that an error from applying Blocks shows to be invalid, and says why. If it shows none, why is nil.
-func Verdict(err error) (_ chain.Ref, why error) {
-	if wrong, ok := errors.AsType[*statedb.WrongRootError](err); ok {
-		return wrong.Block, wrong
-	}
-	if invalid, ok := errors.AsType[*invalidBlock](err); ok {
-		return invalid.block, invalid.error
-	}
-	return chain.Ref{}, nil
 }
 
 // Blocks prepares a path for the state. The blocks that it yields are checked,
@@ -361,7 +371,7 @@ func (a *Applier) Blocks(path []*node) (statedb.Blocks, machine.Cost) {
 			cost.ReadBytes += int(n.DiffLen)
 		}
 	}
-	return statedb.ReadInOrder(len(items), a.readers, func(i int) (statedb.Block, error) {
+	return statedb.ReadInOrder(len(items), a.config.Readers, func(i int) (statedb.Block, error) {
 		diff, err := a.checkedDiff(items[i].header, items[i].cached, items[i].checked)
 		return statedb.BlockOf(items[i].header, diff), err
 	}), cost
@@ -369,7 +379,7 @@ func (a *Applier) Blocks(path []*node) (statedb.Blocks, machine.Cost) {
 
 // SavedBlocks is Blocks for saved headers that are not in the tree. It may be called in a job.
 func (a *Applier) SavedBlocks(line []blockstore.Entry) statedb.Blocks {
-	return statedb.ReadInOrder(len(line), a.readers, func(i int) (statedb.Block, error) {
+	return statedb.ReadInOrder(len(line), a.config.Readers, func(i int) (statedb.Block, error) {
 		diff, err := a.checkedDiff(line[i].Header, nil, false)
 		return statedb.BlockOf(line[i].Header, diff), err
 	})
@@ -387,7 +397,7 @@ func (a *Applier) checkedDiff(h *chain.Header, b *chain.Block, checked bool) (_ 
 		}
 	}
 	if !checked {
-		if err := a.payloads.Check(b); err != nil {
+		if err := a.check(b); err != nil {
 			return nil, &invalidBlock{h.Ref(), err}
 		}
 	}

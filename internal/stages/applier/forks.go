@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/stages/liveness"
+	"github.com/tessel-network/tessel/internal/stages/view"
 )
 
 const (
@@ -26,9 +26,6 @@ type fork struct {
 	since              time.Time
 }
 
-// KeepForksFor has the state keep each fork for a while, within maxForkBytes.
-func (a *Applier) KeepForksFor(d time.Duration) { a.forks.keepFor = d }
-
 func (a *Applier) keepFork(at *node) {
 	if f := &a.forks; f.keepFor > 0 {
 		f.kept = slices.DeleteFunc(f.kept, func(k fork) bool { return k.height == at.Height })
@@ -47,7 +44,7 @@ func (a *Applier) ageForks() {
 	}
 	now, shown := a.loop.Now(), a.view.Latest()
 	for i := range f.kept {
-		if shown != nil && shown.Mode != liveness.Live {
+		if shown != nil && shown.Mode != view.Live {
 			f.kept[i].since = now
 		}
 	}

@@ -5,8 +5,9 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/liveness"
+	"github.com/tessel-network/tessel/internal/stages/applier"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
+	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
@@ -18,17 +19,16 @@ type forked struct {
 }
 
 func newForked(t *testing.T) *forked {
-	f := &forked{Parts: stagetest.New(t, stagetest.Config{}), fork: stagetest.Grow(stagetest.Genesis, 1)[0]}
-	f.Applier.KeepForksFor(time.Minute)
+	f := &forked{Parts: stagetest.New(t, stagetest.Config{Applier: applier.Config{ForkTime: time.Minute}}), fork: stagetest.Grow(stagetest.Genesis, 1)[0]}
 	f.Apply(f.fork)
 	f.Apply(stagetest.Grow(f.fork, 3, stagetest.Heavier)...)
 	f.tip = f.fork
-	f.advance(2, liveness.Live)
+	f.advance(2, view.Live)
 	return f
 }
 
 // advance adds final blocks, and one more by which the state hears of that.
-func (f *forked) advance(blocks int, mode liveness.Mode) {
+func (f *forked) advance(blocks int, mode view.Mode) {
 	more := stagetest.Grow(f.tip, blocks+1)
 	f.Offer(more[:blocks]...)
 	f.Finalize(more[blocks-1])
@@ -44,17 +44,17 @@ func (f *forked) hasFork() bool {
 
 func TestAForkIsKeptForItsTimeAfterTheNodeIsLiveAndNoLonger(t *testing.T) {
 	f := newForked(t)
-	f.Publish(liveness.Syncing)
+	f.Publish(view.Syncing)
 	f.Pass(time.Hour)
-	f.advance(20, liveness.Live)
+	f.advance(20, view.Live)
 	f.Pass(50 * time.Second)
-	f.advance(1, liveness.Live)
+	f.advance(1, view.Live)
 	wantHead(t, f.Parts, f.tip.Header)
 	if !f.hasFork() {
 		t.Fatal("it was given up too soon")
 	}
 	f.Pass(10 * time.Second)
-	f.advance(1, liveness.Live)
+	f.advance(1, view.Live)
 	if f.hasFork() {
 		t.Error("it is still kept")
 	}
@@ -63,7 +63,7 @@ func TestAForkIsKeptForItsTimeAfterTheNodeIsLiveAndNoLonger(t *testing.T) {
 func TestAPlanToSpillDoesNotCostAForkThatIsKept(t *testing.T) {
 	f := newForked(t)
 	f.Window.SetPlan(statedb.Plan{SpillBytes: 1 << 20, SpillBlocks: 100}, 1)
-	f.advance(20, liveness.Live)
+	f.advance(20, view.Live)
 	wantHead(t, f.Parts, f.tip.Header)
 	if !f.hasFork() {
 		t.Error("it was given up")
@@ -80,12 +80,12 @@ func TestAForkIsGivenUpFarBelowFinalityThoughTheNodeIsNotLive(t *testing.T) {
 		"after applied blocks become final": func(f *forked, more stagetest.Chain) {
 			f.Apply(more...)
 			f.tip = more[len(more)-1]
-			f.advance(1, liveness.Syncing)
+			f.advance(1, view.Syncing)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newForked(t)
-			f.advance(30_000, liveness.Syncing)
+			f.advance(30_000, view.Syncing)
 			wantHead(t, f.Parts, f.tip.Header)
 			if !f.hasFork() {
 				t.Fatal("it was given up too soon")

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
-	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
@@ -40,9 +39,6 @@ type batch struct {
 
 // Gathering reports that saved blocks are waiting for more to join their batch.
 func (a *Applier) Gathering() bool { return a.replayer.gather != nil }
-
-// Spilling reports that a batch too large for memory is being applied.
-func (a *Applier) Spilling() bool { return a.replayer.batch != nil && a.replayer.batch.spilled }
 
 // replay applies a batch of final blocks, once enough are saved.
 func (a *Applier) replay(target *node) {
@@ -126,15 +122,4 @@ func (a *Applier) replayBatch(path []*node) {
 		}
 		return err
 	}, func() { a.window.SetPlan(plan, b.diffBytes/int64(len(path))) })
-}
-
-// Report describes the batch that is under way, if one is, and the plan for the next.
-func (a *Applier) Report() view.Window {
-	w := view.Window{Plan: a.window.Plan()}
-	if b := a.replayer.batch; b != nil {
-		w.Last, w.Bytes = b.last.Height, uint64(b.last.BytesSince(a.head.Node()))
-		worked, _ := a.state.Work()
-		w.Share = min(float64(worked-b.worked)/float64(max(b.diffBytes, 1)), 1)
-	}
-	return w
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -70,10 +71,10 @@ type Tracker struct {
 }
 
 // New starts from the saver's durable progress. Call Resume once the saved headers are in the tree.
-func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window, genesis chain.Hash) *Tracker {
-	p := sv.Durable()
+func New(s *stage.Shared) *Tracker {
+	p := s.Saver.Durable()
 	t := &Tracker{
-		loop: l, store: store, tree: tree, head: head, saver: sv, window: w, genesis: genesis, terms: p.Terms,
+		loop: s.Loop, store: s.Store, tree: s.Tree, head: s.Head, saver: s.Saver, window: s.Window, genesis: s.Genesis.Origin().Header.Hash(), terms: p.Terms,
 		runs: slices.Clone(p.Final), earlier: slices.Clone(p.Earlier), certificate: p.Certificate, evidence: p.Evidence,
 	}
 	t.deriveHalt()
@@ -116,5 +117,5 @@ func (t *Tracker) Certificate() *chain.Certificate { return t.certificate }
 // Checkpoint is the block that the operator knows to be final, or zero.
 func (t *Tracker) Checkpoint() chain.Ref { return t.terms.Checkpoint }
 
-// Reading reports whether a job is reading final headers from disk.
-func (t *Tracker) Reading() bool { return t.loading || t.lookups > 0 }
+// Resuming reports whether a job is reading final headers from disk.
+func (t *Tracker) Resuming() bool { return t.loading || t.lookups > 0 }

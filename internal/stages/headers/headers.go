@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/history"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -37,6 +38,7 @@ const (
 //
 // Invariant: a header that it adds to the tree is queued to be saved in the same turn.
 type Stage struct {
+	stage.Defaults
 	loop     *loop.Loop
 	store    storage.Store
 	state    storage.State
@@ -57,8 +59,8 @@ type Stage struct {
 }
 
 // New makes the stage. Call Resume before anything is offered.
-func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window, f *finality.Tracker, r *history.Repairer) *Stage {
-	return &Stage{loop: l, store: store, state: st, tree: tree, head: head, saver: sv, window: w, finality: f, repairer: r, headless: blockstore.Headless{}}
+func New(s *stage.Shared, f *finality.Tracker, r *history.Repairer) *Stage {
+	return &Stage{loop: s.Loop, store: s.Store, state: s.State, tree: s.Tree, head: s.Head, saver: s.Saver, window: s.Window, finality: f, repairer: r, headless: blockstore.Headless{}}
 }
 
 // Offer takes headers whose signatures the caller has checked, in any order,
@@ -123,7 +125,7 @@ func (s *Stage) roomFor(headers []*chain.Header) bool {
 		return true
 	}
 	// The tip is expected above the highest certificate or, while finality stalls, near the head.
-	final, head := s.finality.Top().Height, s.window.Floor()
+	final, head := s.finality.Top().Height, s.head.Height()
 	low, high := max(final, head-min(head, tipLead)), max(final, head)+tipLead
 	return slices.ContainsFunc(headers, func(h *chain.Header) bool {
 		parent := s.tree.Get(h.ParentRef())
@@ -178,27 +180,14 @@ func (s *Stage) Reject(n *blocktree.Node, why error) {
 	if n.Notes.Held().Has(blockstore.Invalid) {
 		return
 	}
-	s.markInvalid(n, n.Header, why)
+	s.loop.Log.Warn("the sequencer signed an invalid block", "block", n.Ref(), "reason", why)
+	s.invalid++
+	s.saver.Put(n, blockstore.Put{Header: n.Header, Parts: blockstore.Invalid})
+	s.saver.Hurry()
 	s.tree.Kill(n)
 	if n.Notes.Final() {
 		s.finality.HaltOnInvalid(n.Ref())
 	}
-}
-
-// RejectSaved is Reject for a saved block that need not be in the tree.
-func (s *Stage) RejectSaved(h *chain.Header, why error) {
-	if n := s.tree.Get(h.Ref()); n != nil {
-		s.Reject(n, why)
-		return
-	}
-	s.markInvalid(nil, h, why)
-}
-
-func (s *Stage) markInvalid(n *blocktree.Node, h *chain.Header, why error) {
-	s.loop.Log.Warn("the sequencer signed an invalid block", "block", h.Ref(), "reason", why)
-	s.invalid++
-	s.saver.Put(n, blockstore.Put{Header: h, Parts: blockstore.Invalid})
-	s.saver.Hurry()
 }
 
 // Rejected counts the blocks found invalid since the start.

@@ -63,8 +63,8 @@ func (s *Stage) Resume() error {
 	return s.UnfoldNow()
 }
 
-// InvalidAtStart counts the headers that Resume found marked as invalid.
-func (s *Stage) InvalidAtStart() uint64 { return s.invalidAtStart }
+// Resuming reports that a page is due.
+func (s *Stage) Resuming() bool { return s.tree.Unfolding() }
 
 // Step folds pages until the tree fits, and starts to read the next one that is due.
 func (s *Stage) Step() {

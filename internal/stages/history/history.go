@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/wire"
@@ -59,7 +60,8 @@ type History struct {
 	deps
 	blocks   uint64
 	repairer *Repairer
-	held     func() uint64 // see KeepAbove
+	scrubber *Scrubber
+	held     func() uint64 // the height above which readers need the blocks
 
 	base    chain.Ref
 	under   chain.Ref // the checkpoint when the base was set
@@ -70,15 +72,23 @@ type History struct {
 }
 
 // New starts from the saver's durable progress.
-func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, f *finality.Tracker, config Config) (*History, *Repairer, *Scrubber) {
-	d, p := deps{l, store, st, tree, head, sv, f}, sv.Durable()
-	h := &History{deps: d, blocks: config.Blocks, base: p.Base, under: p.FetchedUnder, start: p.Start, applied: p.Applied, checked: p.Checked, kept: p.Kept}
-	h.repairer = &Repairer{deps: d, history: h, gaps: p.Gaps}
-	return h, h.repairer, &Scrubber{deps: d, history: h, repairer: h.repairer, bytesPerSecond: config.ScrubBytesPerSecond, position: p.Scrubbed}
+func New(s *stage.Shared, f *finality.Tracker, config Config) *History {
+	d, p := deps{s.Loop, s.Store, s.State, s.Tree, s.Head, s.Saver, f}, s.Saver.Durable()
+	h := &History{deps: d, blocks: config.Blocks, base: p.Base, under: p.FetchedUnder, start: p.Start, applied: p.Applied, checked: p.Checked, kept: p.Kept, held: s.View.LowestHeld}
+	h.repairer = &Repairer{deps: d, history: h, gaps: p.Gaps, check: s.Check}
+	h.scrubber = &Scrubber{deps: d, history: h, repairer: h.repairer, bytesPerSecond: config.ScrubBytesPerSecond, position: p.Scrubbed}
+	return h
 }
+
+// Scrubber looks for damage.
+func (h *History) Scrubber() *Scrubber { return h.scrubber }
+
+// Repairer takes reports of damage, and says what to fetch again.
+func (h *History) Repairer() *Repairer { return h.repairer }
 
 // Record fills in the history's part of the progress, and its gaps.
 func (h *History) Record(p *blockstore.Progress) {
+	p.Scrubbed = h.scrubber.position
 	p.Base = h.base
 	p.FetchedUnder = h.under
 	p.Start = h.start
@@ -175,16 +185,11 @@ func (h *History) SeekBelowBase() {
 // MayEndAt has a block's payload fetched and judged, and reports whether a snapshot may make it the base.
 func (h *History) MayEndAt(end *chain.Header) bool { return h.repairer.judgeComingBase(end) }
 
-// KeepAbove has Prune ask, each time, above which height readers need the blocks.
-func (h *History) KeepAbove(held func() uint64) { h.held = held }
-
 // Prune narrows what is promised to peers to Config.Blocks. The saver deletes it later.
 // The gap of a skip stays, since the node keeps every header from its start, and its slice.
 func (h *History) Prune() {
 	head, final := h.head.Height(), h.head.Final().Height
-	if h.held != nil {
-		final = min(final, h.held())
-	}
+	final = min(final, h.held())
 	if h.blocks == 0 || head <= h.blocks {
 		return
 	}

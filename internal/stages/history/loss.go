@@ -15,9 +15,6 @@ func (r *Repairer) Report(err error) {
 	r.loop.Log.Error("data on disk is damaged and will be fetched or built again; check the disk", "err", err)
 }
 
-// Reports counts the calls of Report.
-func (r *Repairer) Reports() uint64 { return r.reports }
-
 // takeLosses adds to the gaps whatever the store has found damaged up to the head. Above
 // that, a loss is met by the stage that needs the block.
 func (r *Repairer) takeLosses() {

@@ -48,9 +48,6 @@ type Repairer struct {
 	reports      uint64
 }
 
-// JudgeWith sets the rules for blocks that fill a gap below the base, and so are never applied. Jobs call it.
-func (r *Repairer) JudgeWith(check func(*chain.Block) error) { r.check = check }
-
 // Gaps lists the heights that have yet to be repaired.
 func (r *Repairer) Gaps() blockstore.Spans { return r.gaps }
 

@@ -26,16 +26,9 @@ type Scrubber struct {
 	bytes    uint64
 }
 
-// Position is the lowest height that this pass has read, or zero before its first
-// step. It is saved along with other changes of progress.
-func (s *Scrubber) Position() uint64 { return s.position }
-
-// Bytes counts the bytes of payload that it has read since the start.
-func (s *Scrubber) Bytes() uint64 { return s.bytes }
-
 // Step takes the next step, at a moment when no block is being saved or applied.
 func (s *Scrubber) Step() {
-	if s.bytesPerSecond == 0 || s.resting || !s.history.caughtUp() || s.loop.StateBusy() || s.saver.Committing() {
+	if s.bytesPerSecond == 0 || s.resting || !s.history.caughtUp() || s.loop.StateBusy() || s.saver.Committing() || s.saver.Due() {
 		return
 	}
 	s.resting = true

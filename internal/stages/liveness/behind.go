@@ -22,9 +22,6 @@ const (
 	DataTimeout = 10 * time.Second
 )
 
-// IsFar reports whether a header may be distant, given only the last block that its chain shares with the head's.
-func IsFar(tip, fork *chain.Header) bool { return isFar(tip, fork.Height, fork.TimeMs) }
-
 func isFar(tip *chain.Header, forkHeight, earliestMs uint64) bool {
 	blocks := tip.Height - min(tip.Height, forkHeight)
 	span := tip.TimeMs - min(tip.TimeMs, earliestMs)
@@ -100,10 +97,6 @@ func (m *Monitor) HeadRuledOut() { m.ruledOut = m.finality.Top().Height }
 // the block to which the node has unwound.
 func (m *Monitor) inDoubt() bool { return m.finality.Runs()[0].Last < m.ruledOut }
 
-// mayContradictFinality reports whether the head is not known to agree with the highest
-// certificate.
-func (m *Monitor) mayContradictFinality() bool { return m.inDoubt() || m.unlinkedBlocks() > 0 }
-
 // certificateIsFolded reports that the head's chain has no header in memory to compare with the highest certificate.
 func (m *Monitor) certificateIsFolded() bool {
 	top, head, recent := m.finality.Top(), m.head.Node(), m.head.Recent()
@@ -121,7 +114,7 @@ func (m *Monitor) isBehind() bool {
 		return true
 	}
 	top := m.headers.Heaviest()
-	if top != m.tree.Heaviest().Header && IsFar(top, m.head.Node().Header) {
+	if top != m.tree.Heaviest().Header && isFar(top, m.head.Height(), m.head.Node().TimeMs) {
 		return true
 	}
 	// Every tip counts: the heaviest may be near and withheld, while a lighter one is being fetched.

@@ -16,8 +16,8 @@ import (
 // Monitor.owed is the part of the mark that the node has, or may have, answered at. That is
 // all of the mark that it started with, and from its first answer on, the head of its last.
 
-// HighWater is the mark for a commit that saves all the parts that are held.
-func (m *Monitor) HighWater() blockstore.HighWater {
+// Record adds the mark, for a commit that saves all the parts that are held.
+func (m *Monitor) Record(p *blockstore.Progress) {
 	w := m.owed
 	w.Pending = nil
 	var candidates []*chain.Header
@@ -40,7 +40,7 @@ func (m *Monitor) HighWater() blockstore.HighWater {
 			w.Unknown = true
 		}
 	}
-	return w
+	p.HighWater = w
 }
 
 // covers reports whether a block is in a mark, or is known to be an ancestor of one that is.
@@ -169,27 +169,14 @@ func (m *Monitor) isAllowed(w blockstore.HighWater) bool {
 	return m.finality.Top().Height <= w.Final
 }
 
-// HeldByLoss reports whether the mark would keep the node from answering even with a stale start.
-func (m *Monitor) HeldByLoss() bool {
-	return !m.wasLive && m.head.Recovered() && m.belowMark(false) != ""
-}
-
 // BestKnown is a header, or a better one at which the node may have answered before it lost data.
 func (m *Monitor) BestKnown(h *chain.Header) *chain.Header {
-	former := m.Former()
-	if former == nil || !former.Beats(h) {
+	former := m.owed.Best()
+	if m.wasLive || former == nil || !former.Beats(h) {
 		return h
 	}
 	if n := m.tree.Get(former.Ref()); n != nil && n.Dead() {
 		return h
 	}
 	return former
-}
-
-// Former is the best block of the mark from before the start, if the node has yet to go live. It may be nil.
-func (m *Monitor) Former() *chain.Header {
-	if m.wasLive {
-		return nil
-	}
-	return m.owed.Best()
 }

@@ -7,15 +7,22 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
+	"github.com/tessel-network/tessel/internal/stages/view"
 )
 
 func start(t *testing.T, allowStale bool) *stagetest.Parts {
 	return stagetest.New(t, stagetest.Config{Liveness: liveness.Config{MaxHeadAge: time.Minute, AllowStaleStart: allowStale}})
 }
 
-func want(t *testing.T, p *stagetest.Parts, mode liveness.Mode) {
+func decide(p *stagetest.Parts) (view.Mode, string) {
+	picture := view.Picture{HasState: true}
+	p.Liveness.Report(&picture)
+	return picture.Mode, picture.Reason
+}
+
+func want(t *testing.T, p *stagetest.Parts, mode view.Mode) {
 	t.Helper()
-	if got, why := p.Liveness.Decide(liveness.Activity{}); got != mode {
+	if got, why := decide(p); got != mode {
 		t.Fatalf("the node is %s (%s), not %s", got, why, mode)
 	}
 }
@@ -24,33 +31,33 @@ func TestANodeGoesLiveAtAProvedHeadAndStaysLiveWhenThatGrowsOld(t *testing.T) {
 	p := start(t, false)
 	old := stagetest.Grow(stagetest.Genesis, 1, func(f *chain.Fields) { f.TimeMs = uint64(stagetest.Start.UnixMilli()) - 1 })
 	p.Apply(old...)
-	want(t, p, liveness.Syncing)
+	want(t, p, view.Syncing)
 	next := stagetest.Grow(old[0], 1)
 	p.Apply(next...)
-	want(t, p, liveness.Syncing)
+	want(t, p, view.Syncing)
 	p.Liveness.Proved(liveness.Proof{Header: next.Tip(), Drawn: p.Now()})
-	want(t, p, liveness.Live)
+	want(t, p, view.Live)
 	p.Pass(time.Hour)
-	want(t, p, liveness.Live)
+	want(t, p, view.Live)
 }
 
 func TestOnlyAChainThatIsFarAheadInBlocksOrInTimeCausesARefusal(t *testing.T) {
 	for _, c := range []struct {
 		blocks   int
 		interval time.Duration
-		mode     liveness.Mode
+		mode     view.Mode
 	}{
-		{3, time.Minute, liveness.Live},
-		{7, time.Second, liveness.Live},
-		{8, time.Second, liveness.Syncing},
-		{64, time.Millisecond, liveness.Live},
-		{65, time.Millisecond, liveness.Syncing},
+		{3, time.Minute, view.Live},
+		{7, time.Second, view.Live},
+		{8, time.Second, view.Syncing},
+		{64, time.Millisecond, view.Live},
+		{65, time.Millisecond, view.Syncing},
 	} {
 		p, head := start(t, true), stagetest.Grow(stagetest.Genesis, 1)
 		p.Apply(head...)
 		paced := func(f *chain.Fields) { f.TimeMs = head.Tip().TimeMs + (f.Height-1)*uint64(c.interval.Milliseconds()) }
 		p.Headers.Offer(stagetest.Grow(head[0], c.blocks, paced).Headers()...)
-		if mode, _ := p.Liveness.Decide(liveness.Activity{}); mode != c.mode {
+		if mode, _ := decide(p); mode != c.mode {
 			t.Errorf("%d blocks behind, at one in %v, the node is %s", c.blocks, c.interval, mode)
 		}
 	}
@@ -59,29 +66,29 @@ func TestOnlyAChainThatIsFarAheadInBlocksOrInTimeCausesARefusal(t *testing.T) {
 func TestARefusalLapsesTenSecondsAfterTheLastDataWhateverHeadersCome(t *testing.T) {
 	p, blocks := start(t, true), stagetest.Grow(stagetest.Genesis, 100)
 	p.Headers.Offer(blocks[:80].Headers()...)
-	want(t, p, liveness.Syncing)
+	want(t, p, view.Syncing)
 	p.Pass(9 * time.Second)
 	p.Liveness.DataArrived(p.Node(blocks[1]))
 	p.Pass(9 * time.Second)
 	p.Headers.Offer(blocks.Headers()...)
-	want(t, p, liveness.Syncing)
+	want(t, p, view.Syncing)
 	p.Pass(time.Second)
-	want(t, p, liveness.Live)
+	want(t, p, view.Live)
 }
 
 func TestANodeWhoseHeadFinalityRulesOutIsUnwinding(t *testing.T) {
 	p := start(t, true)
 	p.Apply(stagetest.Grow(stagetest.Genesis, 2, stagetest.Heavier)...)
 	p.Finality.Offer(stagetest.Certify(stagetest.Grow(stagetest.Genesis, 1)[0]))
-	want(t, p, liveness.Unwinding)
+	want(t, p, view.Unwinding)
 }
 
 func TestAStaleStartWaitsUntilTheBlocksThatAreHeldHaveBeenApplied(t *testing.T) {
 	p := start(t, true)
 	p.Offer(stagetest.Grow(stagetest.Genesis, 2)...)
-	want(t, p, liveness.Syncing)
+	want(t, p, view.Syncing)
 	p.Apply()
-	want(t, p, liveness.Live)
+	want(t, p, view.Live)
 }
 
 func TestAFormerHeadStaysRefutedWhenALaterTipIsToo(t *testing.T) {
@@ -91,7 +98,7 @@ func TestAFormerHeadStaysRefutedWhenALaterTipIsToo(t *testing.T) {
 	progress.HighWater.Head = former.Tip()
 	p.Saver.Commit(progress, func() {})
 	p.Pass(0)
-	m := liveness.New(p.Loop, p.Tree, p.Head, p.Saver, p.Finality, p.Headers, liveness.Config{})
+	m := liveness.New(&p.Shared, p.Finality, p.Headers, liveness.Config{})
 	p.Apply(later...)
 	p.Headers.Offer(former.Headers()...)
 	p.Tree.Kill(p.Node(former[0]))

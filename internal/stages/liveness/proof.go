@@ -51,7 +51,7 @@ func (m *Monitor) Proved(proof Proof) {
 // such a key could otherwise answer a new node's first nonce with a block that every head beats.
 func (m *Monitor) dropRetiredProofs() {
 	m.proofs = slices.DeleteFunc(m.proofs, func(p heldProof) bool {
-		return m.config.Genesis.KeyRetired(p.Header.Height, m.finality.Top().Height)
+		return m.genesis.KeyRetired(p.Header.Height, m.finality.Top().Height)
 	})
 }
 

@@ -1,7 +1,6 @@
 package payloads
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -75,7 +74,7 @@ func (s *Stage) startCheck(blocks []wholeBlock, bytes int) {
 	errs := make([]error, len(blocks))
 	s.loop.Do(machine.Compute, machine.Cost{}, func() {
 		for i, b := range blocks {
-			errs[i] = s.Check(b.block)
+			errs[i] = s.check(b.block)
 		}
 	}, func() {
 		s.saver.Release(bytes)
@@ -88,14 +87,5 @@ func (s *Stage) startCheck(blocks []wholeBlock, bytes int) {
 	})
 }
 
-// Check applies every rule that needs no state to a block whose bytes are the
-// signed ones. Any goroutine may call it.
-func (s *Stage) Check(b *chain.Block) error {
-	if err := b.Check(); err != nil || s.rule == nil {
-		return err
-	}
-	if err := s.rule.Check(b); err != nil {
-		return fmt.Errorf("%w: %v", chain.ErrInvalid, err)
-	}
-	return nil
-}
+// Reject remembers that a block has broken a rule when it was applied.
+func (s *Stage) Reject(n *blocktree.Node, why error) { s.headers.Reject(n, why) }

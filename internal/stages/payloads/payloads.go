@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/history"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -27,6 +28,7 @@ import (
 // Invariants: only bytes that match a signed header's hashes are kept, and a part
 // that is saved or being saved is never listed as missing.
 type Stage struct {
+	stage.Defaults
 	loop     *loop.Loop
 	tree     *blocktree.Tree
 	head     *blocktree.Head
@@ -35,17 +37,33 @@ type Stage struct {
 	finality *finality.Tracker
 	repairer *history.Repairer
 	headers  *headers.Stage
-	rule     chain.Rule
+	check    func(*chain.Block) error
+	first    *chain.Block // see stage.Shared.First
 
 	cached    []wholeBlock // due to be applied soon; oldest arrival first
 	unchecked []wholeBlock // waiting for StartChecks
 	stall     stall
 }
 
-// New makes the stage. The rule may be nil.
-func New(l *loop.Loop, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window, f *finality.Tracker,
-	r *history.Repairer, h *headers.Stage, rule chain.Rule) *Stage {
-	return &Stage{loop: l, tree: tree, head: head, saver: sv, window: w, finality: f, repairer: r, headers: h, rule: rule}
+// New makes the stage.
+func New(s *stage.Shared, f *finality.Tracker, r *history.Repairer, h *headers.Stage) *Stage {
+	return &Stage{loop: s.Loop, tree: s.Tree, head: s.Head, saver: s.Saver, window: s.Window, finality: f, repairer: r, headers: h, check: s.Check, first: s.First()}
+}
+
+// Step has the blocks of the next commit checked beside it, and times the best chain.
+func (s *Stage) Step() {
+	if b := s.first; b != nil { // no peer need have it
+		if lost := s.finality.Lost(); lost != nil && lost.Tip == b.Header.Ref() {
+			s.headers.Offer(b.Header)
+		}
+		if s.repairer.WantedParts(b.Header.Ref()) != 0 {
+			_, _, _ = s.Offer(b.Header, b.Body, b.Diff) // they match
+		}
+	}
+	if s.saver.Due() {
+		s.StartChecks()
+	}
+	s.WatchStall()
 }
 
 // Kept is what an offer has added.

@@ -13,7 +13,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/payloads"
 	"github.com/tessel-network/tessel/internal/stages/saver"
-	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -35,13 +35,11 @@ type Reader struct {
 	history  *history.History
 	payloads *payloads.Stage
 	view     *view.Writer
-	snapshot *snapshot.Syncer
 }
 
 // New makes a reader.
-func New(env machine.Env, l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver,
-	w *window.Window, h *history.History, p *payloads.Stage, v *view.Writer, snap *snapshot.Syncer) *Reader {
-	return &Reader{env, l, store, st, tree, head, sv, w, h, p, v, snap}
+func New(env machine.Env, s *stage.Shared, h *history.History, p *payloads.Stage) *Reader {
+	return &Reader{env, s.Loop, s.Store, s.State, s.Tree, s.Head, s.Saver, s.Window, h, p, s.View}
 }
 
 // Held lists what is saved on the offered chain: its headers, and its whole blocks in
@@ -50,7 +48,7 @@ func (r *Reader) Held() (headers wire.Span, blocks []wire.Span) {
 	last := r.view.Latest().Saved.Headers
 	whole := r.saver.WholeHeight()
 	tip := r.head.Offered()
-	if r.snapshot.Active() {
+	if r.view.Latest().Snapshot {
 		last = max(last, r.saver.FinalRun().Last, whole)
 	}
 	if tip != r.tree.Best() {
@@ -78,7 +76,7 @@ func (r *Reader) Held() (headers wire.Span, blocks []wire.Span) {
 	if !r.head.Rooted() {
 		return headers, blocks
 	}
-	if r.snapshot.Active() {
+	if r.view.Latest().Snapshot {
 		add(r.tree.Root().Height+1, whole)
 	}
 	reach := r.window.Bytes()

@@ -21,6 +21,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -31,6 +32,7 @@ import (
 // Invariant: the head is placed only at a block that is attached to a final header
 // through saved blocks, or at the final header itself.
 type Recovery struct {
+	stage.Defaults
 	loop     *loop.Loop
 	store    storage.Store
 	state    storage.State
@@ -47,9 +49,10 @@ type Recovery struct {
 	snapshot *snapshot.Syncer
 	genesis  *chain.Header
 
-	unvouched bool    // the state is at a block that the store cannot vouch for
-	outlived  bool    // the state has passed final blocks that the store lacks
-	verdict   verdict // on the state, until a search has acted on it
+	wasMissing bool    // the state, at the start
+	unvouched  bool    // the state is at a block that the store cannot vouch for
+	outlived   bool    // the state has passed final blocks that the store lacks
+	verdict    verdict // on the state, until a search has acted on it
 	// awaited is the height of a state that is ahead of the saved certificates, and
 	// cannot go back. It is kept, and waits until finality has reached it again.
 	awaited uint64
@@ -74,16 +77,16 @@ const (
 )
 
 // New makes a Recovery. Call Resume once the saved headers are in the tree.
-func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window,
-	f *finality.Tracker, h *history.History, r *history.Repairer, hs *headers.Stage, v *view.Writer, a *applier.Applier, snap *snapshot.Syncer, genesis *chain.Header) *Recovery {
+func New(s *stage.Shared, f *finality.Tracker, h *history.History, hs *headers.Stage, a *applier.Applier, snap *snapshot.Syncer) *Recovery {
 	return &Recovery{
-		loop: l, store: store, state: st, tree: tree, head: head, saver: sv, window: w,
-		finality: f, history: h, repairer: r, headers: hs, view: v, applier: a, snapshot: snap, genesis: genesis,
+		loop: s.Loop, store: s.Store, state: s.State, tree: s.Tree, head: s.Head, saver: s.Saver, window: s.Window, view: s.View,
+		finality: f, history: h, repairer: h.Repairer(), headers: hs, applier: a, snapshot: snap, genesis: s.Genesis.Origin().Header,
 	}
 }
 
 // Resume looks for the recovery point at the start, and blocks while it does.
 func (r *Recovery) Resume() {
+	r.reportMissingState(r.saver.Durable())
 	for r.due() && r.loop.Err() == nil {
 		run, done := r.attempt()
 		run()
@@ -92,8 +95,8 @@ func (r *Recovery) Resume() {
 	}
 }
 
-// Step looks for it again in a job, if the node has lost its state.
-func (r *Recovery) Step() {
+// findState looks for it again in a job, if the node has lost its state.
+func (r *Recovery) findState() {
 	if r.snapshot.Futile() && !r.loop.StateBusy() {
 		r.snapshot.GiveUp()
 		r.history.ForgetChecked()
@@ -127,9 +130,6 @@ func (r *Recovery) Corrupt() bool { return r.verdict != sound }
 func (r *Recovery) UsesState() bool {
 	return !r.Corrupt() && (r.head.HasState() || (r.head.Importing() && !r.snapshot.Salvaging()))
 }
-
-// AwaitedCertificate is the height that finality must reach before the state can be used, or zero.
-func (r *Recovery) AwaitedCertificate() uint64 { return r.awaited }
 
 func (r *Recovery) due() bool {
 	run := r.saver.FinalRun()

@@ -23,8 +23,8 @@ func (s sized) Work() (diffBytes, liveBytes int64) { return 0, s.bytes }
 func TestASalvageWaitsForABlockAsLongAsItsWholeStateIsWorth(t *testing.T) {
 	for stateBytes, waits := range map[int64]bool{1 << 20: false, 300 << 30: true} {
 		p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 9)
-		r := recovery.New(p.Loop, p.Store, sized{p.State, stateBytes}, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.History, p.Repairer,
-			p.Headers, p.View, p.Applier, p.Snapshot, stagetest.Genesis.Header)
+		p.State = sized{p.State, stateBytes}
+		r := recovery.New(&p.Shared, p.Finality, p.History, p.Headers, p.Applier, p.Snapshot)
 		p.Headers.Offer(blocks.Headers()...)
 		p.Finalize(blocks[8])
 		p.History.SetBase(blocks[0].Header.Ref(), false)

@@ -24,7 +24,9 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/history"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
+	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
@@ -53,12 +55,14 @@ type Config struct {
 // block at or above Floor. The base is durable before the import ends, and
 // the head moves there only once the whole state's root has been checked.
 type Syncer struct {
+	stage.Defaults
 	loop     *loop.Loop
 	store    storage.Store
 	state    storage.State
 	tree     *blocktree.Tree
 	head     *blocktree.Head
 	saver    *saver.Saver
+	window   *window.Window
 	finality *finality.Tracker
 	history  *history.History
 	view     *view.Writer
@@ -93,9 +97,8 @@ type download struct {
 type Counters struct{ BytesImported, Salvages uint64 }
 
 // New makes a Syncer with no snapshot.
-func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver,
-	f *finality.Tracker, h *history.History, v *view.Writer, a *applier.Applier, config Config) *Syncer {
-	return &Syncer{loop: l, store: store, state: st, tree: tree, head: head, saver: sv, finality: f, history: h, view: v, applier: a, config: config}
+func New(s *stage.Shared, f *finality.Tracker, h *history.History, a *applier.Applier, config Config) *Syncer {
+	return &Syncer{loop: s.Loop, store: s.Store, state: s.State, tree: s.Tree, head: s.Head, saver: s.Saver, window: s.Window, view: s.View, finality: f, history: h, applier: a, config: config}
 }
 
 // Start is what a snapshot begins from.
@@ -163,9 +166,6 @@ func (s *Syncer) Active() bool { return s.download != nil }
 
 // Unfinished reports that a snapshot which replay cannot replace has been begun since the start, and none has ended since.
 func (s *Syncer) Unfinished() bool { return s.unfinished }
-
-// Counters reports what has been imported since the start.
-func (s *Syncer) Counters() Counters { return s.counters }
 
 // Fetched reports whether every chunk of an active snapshot has come.
 func (s *Syncer) Fetched() bool {

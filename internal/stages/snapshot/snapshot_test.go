@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
+	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -18,7 +18,7 @@ func chunkOf(t *testing.T, blocks stagetest.Chain, prefix proof.Prefix) (chunk *
 	peer := stagetest.New(t, stagetest.Config{})
 	peer.Apply(blocks...)
 	peer.Finalize(blocks[len(blocks)-1])
-	peer.Publish(liveness.Live)
+	peer.Publish(view.Live)
 	peer.Reader.ReadChunk(0, prefix, proof.MaxChunkBytes, func(_ chain.Ref, c *proof.Chunk) { chunk = c })
 	peer.Pass(0)
 	return chunk

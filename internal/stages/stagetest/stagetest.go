@@ -22,8 +22,8 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/payloads"
 	"github.com/tessel-network/tessel/internal/stages/reader"
-	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -92,6 +92,7 @@ type Config struct {
 	Window   window.Config
 	History  history.Config
 	Liveness liveness.Config
+	Applier  applier.Config
 	Rule     chain.Rule
 	// Store, if set, stands between the parts and the block store.
 	Store func(storage.Store) storage.Store
@@ -100,13 +101,7 @@ type Config struct {
 // Parts is the stages of a node that has started at block 0.
 type Parts struct {
 	*Env
-	Store    storage.Store
-	State    storage.State
-	Loop     *loop.Loop
-	Tree     *blocktree.Tree
-	Head     *blocktree.Head
-	Saver    *saver.Saver
-	Window   *window.Window
+	stage.Shared
 	Finality *finality.Tracker
 	History  *history.History
 	Repairer *history.Repairer
@@ -114,7 +109,6 @@ type Parts struct {
 	Headers  *headers.Stage
 	Payloads *payloads.Stage
 	Liveness *liveness.Monitor
-	View     *view.Writer
 	Applier  *applier.Applier
 	Snapshot *snapshot.Syncer
 	Reader   *reader.Reader
@@ -133,25 +127,22 @@ func New(t testing.TB, c Config) *Parts {
 	}
 	p.State, err = storage.OpenState(statedb.Options{FS: fs, Dir: "state", Genesis: genesis.Ref(), MemoryBytes: 1 << 20, Workers: 1, Inline: true})
 	p.must(err)
-	c.Window.SnapshotHeight = func() uint64 { return p.Snapshot.Height() }
+	p.Genesis, p.Rule = network.Genesis, c.Rule
 
 	p.Loop = loop.New(p.Env, slog.New(slog.DiscardHandler), loop.Hooks{Work: p.save, Error: p.must, Failed: func() {}})
-	p.Tree = blocktree.New(genesis, c.Window.PageHeights())
-	p.Head = blocktree.NewHead(p.Loop, p.Tree)
+	p.Open(blockstore.Progress{Final: []blockstore.Run{{Hash: genesis.Hash()}}}, 1<<20, c.Window, view.Config{Freshness: c.Liveness})
 	p.Head.ResumeAt(p.Tree.Root())
 	p.Head.MarkRecovered()
-	p.Saver = saver.New(p.Loop, p.Store, p.Tree, blockstore.Progress{Final: []blockstore.Run{{Hash: genesis.Hash()}}}, 1<<20)
-	p.Window = window.New(p.Loop, p.State, p.Tree, p.Head, p.Saver, c.Window)
-	p.Finality = finality.New(p.Loop, p.Store, p.Tree, p.Head, p.Saver, p.Window, genesis.Hash())
-	p.History, p.Repairer, p.Scrubber = history.New(p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Finality, c.History)
-	p.Headers = headers.New(p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.Repairer)
-	p.Payloads = payloads.New(p.Loop, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.Repairer, p.Headers, c.Rule)
-	c.Liveness.Genesis = network.Genesis
-	p.Liveness = liveness.New(p.Loop, p.Tree, p.Head, p.Saver, p.Finality, p.Headers, c.Liveness)
-	p.View = view.NewWriter(view.Config{Store: p.Store, State: p.State, Genesis: Genesis, Start: Start, Now: p.Now, MaxHeadAge: c.Liveness.MaxHeadAge})
-	p.Applier = applier.New(p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Window, p.History, p.Headers, p.Payloads, p.Liveness, p.View, 0)
-	p.Snapshot = snapshot.New(p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Finality, p.History, p.View, p.Applier, snapshot.Config{Genesis: genesis})
-	p.Reader = reader.New(p.Env, p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Window, p.History, p.Payloads, p.View, p.Snapshot)
+	s := &p.Shared
+	p.Finality = finality.New(s)
+	p.History = history.New(s, p.Finality, c.History)
+	p.Repairer, p.Scrubber = p.History.Repairer(), p.History.Scrubber()
+	p.Headers = headers.New(s, p.Finality, p.Repairer)
+	p.Payloads = payloads.New(s, p.Finality, p.Repairer, p.Headers)
+	p.Liveness = liveness.New(s, p.Finality, p.Headers, c.Liveness)
+	p.Applier = applier.New(s, p.History, p.Payloads, p.Liveness, c.Applier)
+	p.Snapshot = snapshot.New(s, p.Finality, p.History, p.Applier, snapshot.Config{Genesis: genesis})
+	p.Reader = reader.New(p.Env, s, p.History, p.Payloads)
 	return p
 }
 
@@ -165,7 +156,8 @@ func (p *Parts) save() {
 	if p.Loop.Stopped() || !p.Saver.Due() {
 		return
 	}
-	progress := blockstore.Progress{HighWater: p.Liveness.HighWater()}
+	var progress blockstore.Progress
+	p.Liveness.Record(&progress)
 	p.Finality.Record(&progress)
 	p.History.Record(&progress)
 	p.Payloads.StartChecks()
@@ -194,7 +186,7 @@ func (p *Parts) Apply(blocks ...*chain.Block) {
 }
 
 // Publish shows readers the head's chain, and returns their side.
-func (p *Parts) Publish(mode liveness.Mode) *view.View {
+func (p *Parts) Publish(mode view.Mode) *view.View {
 	status := view.Status{Mode: mode, Head: p.Head.Node().Header, Finalized: p.Head.Final()}
 	if c := p.Saver.Durable().Certificate; c != nil {
 		status.Certified = c.Block

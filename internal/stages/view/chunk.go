@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -17,7 +16,7 @@ func (v *View) Chunk(prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
 	var deadline <-chan time.Time
 	for {
 		p := v.latest.Load()
-		if p.Mode == liveness.Halted || !p.HasState {
+		if p.Mode == Halted || !p.HasState {
 			return nil, nil, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
 		}
 		chunk, err := v.state.Export(p.Finalized.Ref(), prefix, proof.MaxChunkBytes)

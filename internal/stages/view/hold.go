@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -70,7 +69,7 @@ func (hs *holds) drop(block chain.Hash) {
 
 // LowestHeld ends the holds that are over, and returns the height above which the rest need the blocks.
 func (w *Writer) LowestHeld() uint64 {
-	hs, now, lowest := &w.view.holds, w.view.now(), uint64(math.MaxUint64)
+	hs, now, lowest := &w.view.holds, w.view.config.Now(), uint64(math.MaxUint64)
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	for hash, h := range hs.blocks {
@@ -105,10 +104,10 @@ func (v *View) hold(at Selector) (*chain.Header, error) {
 	for {
 		var h *chain.Header
 		if at.Hash != nil {
-			h = v.holds.renew(*at.Hash, v.now())
+			h = v.holds.renew(*at.Hash, v.config.Now())
 		}
 		p := v.latest.Load()
-		if p.Mode == liveness.Halted || !p.HasState {
+		if p.Mode == Halted || !p.HasState {
 			return nil, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
 		}
 		if h != nil && h.Height < p.Finalized.Height && v.state.Cramped() {
@@ -127,7 +126,7 @@ func (v *View) hold(at Selector) (*chain.Header, error) {
 		release, err := v.state.Hold(h.Height)
 		switch {
 		case err == nil:
-			v.holds.add(&hold{h, v.now(), v.now(), release})
+			v.holds.add(&hold{h, v.config.Now(), v.config.Now(), release})
 			return h, nil
 		case !errors.Is(err, statedb.ErrNotRetained) || at.Height != nil || at.Hash != nil:
 			return nil, v.refusalOf(h, err)

@@ -4,19 +4,28 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
+// Mode says whether a node answers queries, and if not, why. Package liveness decides it.
+type Mode string
+
+const (
+	Syncing   Mode = "syncing"
+	Unwinding Mode = "unwinding"
+	Live      Mode = "live"
+	Halted    Mode = "halted"
+)
+
 // Status is a consistent picture of the stages.
 type Status struct {
-	Mode      liveness.Mode
+	Mode      Mode
 	Reason    string        // for an operator; empty when live
 	Failed    bool          // it has halted because its disk failed, and not for finality; the process is ending
 	Stale     bool          // Unproved is set, or HeadAge is above MaxHeadAge
 	Unproved  bool          // the head has met no proof that came within MaxHeadAge of its nonce
-	HeadAge   time.Duration // see liveness.Age
+	HeadAge   time.Duration // see Freshness
 	Head      *chain.Header
 	Finalized *chain.Header
 	Base      chain.Ref

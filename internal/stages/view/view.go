@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
@@ -34,7 +33,7 @@ type Selector struct {
 // Answer is the result of a state query.
 type Answer struct {
 	Header *chain.Header // the block that the answer is from
-	Age    time.Duration // of that block; see liveness.Age
+	Age    time.Duration // of that block; see Freshness
 	Stale  bool          // see Status
 	Values [][]byte      // nil for an absent key
 	Proofs [][]byte
@@ -44,17 +43,12 @@ type Answer struct {
 // that have passed every check. It is safe for concurrent use, and its methods
 // may block on the disk.
 type View struct {
-	store        storage.Store
-	state        storage.State
-	genesis      *chain.Block
-	first        *chain.Block
-	start        time.Time
-	now          func() time.Time
-	maxHeadAge   time.Duration
-	stateHistory uint64
-	recovered    chan struct{}
-	timeout      func() <-chan time.Time
-	check        func(*chain.Block) error
+	store     storage.Store
+	state     storage.State
+	genesis   *chain.Block
+	first     *chain.Block
+	config    Config
+	recovered chan struct{}
 
 	holds  holds
 	latest atomic.Pointer[Picture]
@@ -77,10 +71,12 @@ func (v *View) Status() Status {
 // age takes a block of the head's chain. One below Recent was seen no later than that.
 func (v *View) age(p *Picture, h *chain.Header) time.Duration {
 	seen := p.Seen[h.Height-min(h.Height, p.Recent[0].Height)]
-	return liveness.Age(h, v.start.Add(seen), v.now())
+	return v.config.Freshness.Age(h, v.config.Start.Add(seen), v.config.Now())
 }
 
-func (v *View) isStale(p *Picture) bool { return p.Unproved || v.age(p, p.Head) > v.maxHeadAge }
+func (v *View) isStale(p *Picture) bool {
+	return v.config.Freshness.Stale(p.Unproved, v.age(p, p.Head))
+}
 
 // Recovered is closed once the head is back where the saved blocks allow. Until
 // then it may be lower than one that was reported before a crash.
@@ -273,8 +269,8 @@ func (v *View) SavedAhead(height uint64) (block chain.Ref, saved bool) {
 // ifValid refuses a block up to the base that breaks a rule. It may have filled a gap, and so never been applied.
 func (v *View) ifValid(p *Picture, b *chain.Block) (*chain.Block, error) {
 	err := v.checkHeader(p, b.Header)
-	if err == nil && b.Header.Height <= p.Base.Height && v.check != nil {
-		err = notServed(b.Header, v.check(b))
+	if err == nil && b.Header.Height <= p.Base.Height {
+		err = notServed(b.Header, v.config.Check(b))
 	}
 	if err != nil {
 		return nil, err
@@ -286,11 +282,11 @@ func (v *View) ifValid(p *Picture, b *chain.Block) (*chain.Block, error) {
 // job has left the head's branch, and the stages are about to say so. It reports
 // whether they did within the reader's timeout.
 func (v *View) awaitNext(p *Picture, deadline *<-chan time.Time) bool {
-	if v.timeout == nil {
+	if v.config.Timeout == nil {
 		return v.latest.Load() != p
 	}
 	if *deadline == nil {
-		*deadline = v.timeout()
+		*deadline = v.config.Timeout()
 	}
 	select {
 	case <-p.superseded:
@@ -316,7 +312,7 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 	var deadline <-chan time.Time
 	for {
 		p := v.latest.Load()
-		if p.Mode != liveness.Live {
+		if p.Mode != Live {
 			return Answer{}, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
 		}
 		h, err := v.withState(p, at)
@@ -338,7 +334,7 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 		case v.latest.Load() != p || (v.state.Head() != p.Head.Ref() && v.awaitNext(p, &deadline)):
 			// The block was replaced or finalized under the reader.
 		case at.Height == nil && at.Hash == nil:
-			return Answer{}, fmt.Errorf("%w: %s: the head is being replaced", ErrNotLive, liveness.Unwinding)
+			return Answer{}, fmt.Errorf("%w: %s: the head is being replaced", ErrNotLive, Unwinding)
 		default:
 			return Answer{}, ErrPruned
 		}
@@ -367,9 +363,9 @@ func (v *View) withState(p *Picture, at Selector) (*chain.Header, error) {
 		}
 		height = &h.Height
 	}
-	if oldest := p.Finalized.Height - min(p.Finalized.Height, v.stateHistory); *height < oldest {
+	if oldest := p.Finalized.Height - min(p.Finalized.Height, v.config.StateHistory); *height < oldest {
 		from := "the finalized block,"
-		if v.stateHistory > 0 {
+		if v.config.StateHistory > 0 {
 			from = "block"
 		}
 		return nil, fmt.Errorf("%w: state is kept from %s %d", ErrPruned, from, oldest)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -22,7 +21,7 @@ func TestStateIsAnsweredFromTheFinalizedBlockToThePublishedHead(t *testing.T) {
 	p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 5)
 	p.Apply(blocks[:4]...)
 	p.Finalize(blocks[1])
-	v := p.Publish(liveness.Live)
+	v := p.Publish(view.Live)
 	p.Apply(blocks[4])
 	for height, want := range map[uint64]error{1: view.ErrPruned, 2: nil, 4: nil, 5: view.ErrUnknown} {
 		answer, err := v.State(view.Selector{Height: &height}, keys, false)
@@ -35,7 +34,7 @@ func TestStateIsAnsweredFromTheFinalizedBlockToThePublishedHead(t *testing.T) {
 func TestANodeThatIsNotLiveRefusesStateButGivesBlocks(t *testing.T) {
 	p := stagetest.New(t, stagetest.Config{})
 	p.Apply(stagetest.Grow(stagetest.Genesis, 1)...)
-	v := p.Publish(liveness.Syncing)
+	v := p.Publish(view.Syncing)
 	_, stateErr := v.State(view.Selector{}, keys, false)
 	_, blockErr := v.Block(view.Selector{})
 	if !errors.Is(stateErr, view.ErrNotLive) || blockErr != nil {
@@ -46,11 +45,11 @@ func TestANodeThatIsNotLiveRefusesStateButGivesBlocks(t *testing.T) {
 func TestABlockThatAReorgRemovedIsFoundByHashButOneThatNeverLedIsNot(t *testing.T) {
 	p, removed := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 1)
 	p.Apply(removed...)
-	p.Publish(liveness.Live)
+	p.Publish(view.Live)
 	winner := stagetest.Grow(stagetest.Genesis, 2, stagetest.Heavier)
 	loser := stagetest.Grow(winner[0], 1)
 	p.Apply(slices.Concat(winner, loser)...)
-	v := p.Publish(liveness.Live)
+	v := p.Publish(view.Live)
 	for hash, want := range map[chain.Hash]error{removed.Tip().Hash(): nil, loser.Tip().Hash(): view.ErrUnknown} {
 		if _, err := v.Block(view.Selector{Hash: &hash}); !errors.Is(err, want) {
 			t.Errorf("block %s: %v, not %v", hash.Short(), err, want)
@@ -66,16 +65,16 @@ func TestARemovedBlockThatCannotBeReadIsDamageUntilFinalityHasDiscardedIt(t *tes
 	p := stagetest.New(t, stagetest.Config{Store: func(s storage.Store) storage.Store { return withoutDiffs{s} }})
 	removed, winner := stagetest.Grow(stagetest.Genesis, 1), stagetest.Grow(stagetest.Genesis, 1, stagetest.Heavier)
 	p.Apply(removed...)
-	p.Publish(liveness.Live)
+	p.Publish(view.Live)
 	p.Apply(winner...)
 	hash := removed.Tip().Hash()
-	_, err := p.Publish(liveness.Live).Block(view.Selector{Hash: &hash})
+	_, err := p.Publish(view.Live).Block(view.Selector{Hash: &hash})
 	if !errors.Is(err, view.ErrUnknown) || !strings.Contains(err.Error(), "damaged") || p.View.TakeDamage() == nil {
 		t.Fatal("the damage is not reported:", err)
 	}
 	p.Finality.Offer(stagetest.Certify(winner[0]))
 	p.Pass(time.Second)
-	if _, err = p.Publish(liveness.Live).Block(view.Selector{Hash: &hash}); !errors.Is(err, view.ErrPruned) {
+	if _, err = p.Publish(view.Live).Block(view.Selector{Hash: &hash}); !errors.Is(err, view.ErrPruned) {
 		t.Fatal("once its rival is final:", err)
 	}
 }

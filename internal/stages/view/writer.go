@@ -19,6 +19,8 @@ type Picture struct {
 	Start    uint64
 	HeldBase chain.Ref // see history.History.HeldBase
 	Kept     blockstore.Retention
+	Applied  uint64 // the highest final block that the node has ever applied
+	Doing    Doing
 
 	Unconfirmed blockstore.Spans // heights in Final that are not served; see storage.Unconfirmed
 
@@ -27,21 +29,34 @@ type Picture struct {
 	superseded chan struct{}   // closed once there is a later one; nil if readers never wait
 }
 
+// Doing is what is being done about the state, for the reason that a syncing node gives.
+type Doing struct {
+	Snapshot string // the step that a snapshot is at, or empty if there is none
+	Repair   string // what a state that cannot be used is waiting for, or empty
+	Spilling bool   // a batch too large for memory is being applied
+}
+
+// Freshness is the rules of package liveness that depend on when a reader asks. Any goroutine may call them.
+type Freshness interface {
+	Age(h *chain.Header, firstSeen, now time.Time) time.Duration
+	Stale(unproved bool, headAge time.Duration) bool
+}
+
 // Config is what a View reads from.
 type Config struct {
-	Store      storage.Store
-	State      storage.State
-	Genesis    *chain.Block // at height 0
-	First      *chain.Block // nil unless the chain begins higher
-	Start      time.Time
-	Now        func() time.Time
-	MaxHeadAge time.Duration
+	Store     storage.Store
+	State     storage.State
+	Genesis   *chain.Block // at height 0
+	First     *chain.Block // nil unless the chain begins higher
+	Start     time.Time
+	Now       func() time.Time
+	Freshness Freshness
 	// StateHistory is how many blocks below the finalized one queries are answered at.
 	StateHistory uint64
 	// Timeout starts the timer until which a reader may wait for the next picture. If
 	// it is nil, none waits.
 	Timeout func() <-chan time.Time
-	// Check applies the rules that need no state, on any goroutine. It may be nil.
+	// Check applies the rules that need no state, on any goroutine.
 	Check func(*chain.Block) error
 }
 
@@ -55,10 +70,7 @@ type Writer struct {
 
 // NewWriter makes a View, which must not be used before the first Publish.
 func NewWriter(c Config) *Writer {
-	return &Writer{view: &View{
-		store: c.Store, state: c.State, genesis: c.Genesis, first: c.First, start: c.Start, now: c.Now, maxHeadAge: c.MaxHeadAge, timeout: c.Timeout,
-		check: c.Check, stateHistory: c.StateHistory, recovered: make(chan struct{}),
-	}}
+	return &Writer{view: &View{store: c.Store, state: c.State, genesis: c.Genesis, first: c.First, config: c, recovered: make(chan struct{})}}
 }
 
 // View is the readers' side.
@@ -78,7 +90,7 @@ func (w *Writer) Publish(p *Picture) {
 		p.left, p.leftOnDisk = p.leftSince(before, w.noted)
 		w.noted = nil
 	}
-	if w.view.timeout != nil {
+	if w.view.config.Timeout != nil {
 		p.superseded = make(chan struct{})
 	}
 	w.view.latest.Store(p)

@@ -7,7 +7,6 @@ package window
 
 import (
 	"cmp"
-	"fmt"
 
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/loop"
@@ -34,9 +33,6 @@ type Config struct {
 	Bytes, Headers int
 	// Unfinal is how many headers there is room for besides those of the window.
 	Unfinal uint64
-	// SnapshotHeight is the highest block that a snapshot has a chunk of, or zero. The
-	// snapshot cannot end without the blocks up to there.
-	SnapshotHeight func() uint64
 }
 
 // Window holds the state's plan for replay, and the limits that follow from it.
@@ -51,6 +47,7 @@ type Window struct {
 	plan       statedb.Plan
 	planBlocks uint64 // about how many blocks the planned replay will take
 	resuming   bool
+	covered    uint64
 }
 
 // New makes a window with no plan.
@@ -89,9 +86,6 @@ func (w *Window) BaseHeaders() uint64 { return uint64(w.config.Headers) }
 // of a spilled replay and the next. The plan bounds them by the memory budget.
 func (w *Window) Headers() int { return w.config.Headers + 2*int(w.planBlocks) }
 
-// Floor is the height at which the window begins: the head's.
-func (w *Window) Floor() uint64 { return w.head.Height() }
-
 // Unfinal is how many of the head's ancestors readers find in memory.
 func (w *Window) Unfinal() uint64 { return w.config.Unfinal }
 
@@ -100,7 +94,7 @@ func (w *Window) Limit() int { return int(w.config.Unfinal) + w.Headers() }
 
 // Crowd counts the headers in memory, besides as many as the head's chain may have there.
 func (w *Window) Crowd() int {
-	return w.tree.Len() - min(int(w.Floor()-w.tree.Root().Height), w.Limit())
+	return w.tree.Len() - min(int(w.head.Height()-w.tree.Root().Height), w.Limit())
 }
 
 // PageHeights is the size of the tree's pages. It is smaller than usual only for a tiny window.
@@ -110,7 +104,7 @@ func (c Config) PageHeights() uint64 {
 
 // Horizon is the height up to which attached headers are wanted in memory.
 func (w *Window) Horizon() uint64 {
-	height := w.Floor()
+	height := w.head.Height()
 	if w.Resuming() { // to find all that was reported as saved
 		height = max(w.saver.Bodies().Height, w.saver.Diffs().Height)
 	}
@@ -119,7 +113,7 @@ func (w *Window) Horizon() uint64 {
 
 // Assured is the height up to which a start brings the saved headers back into memory,
 // even if the head moves no further.
-func (w *Window) Assured() uint64 { return w.Floor() + w.BaseHeaders() - w.PageHeaders() }
+func (w *Window) Assured() uint64 { return w.head.Height() + w.BaseHeaders() - w.PageHeaders() }
 
 // PageHeaders is how many saved headers are read back into memory at once.
 func (w *Window) PageHeaders() uint64 { return w.BaseHeaders() / 4 }
@@ -132,11 +126,14 @@ func (w *Window) Bytes() int64 {
 	return cmp.Or(int64(w.config.Bytes), max(replaysAhead*w.ReplayBytes(), minBytes))
 }
 
+// Cover has the window contain the blocks up to a height, without which a snapshot cannot end.
+func (w *Window) Cover(height uint64) { w.covered = height }
+
 // Contains reports whether a block is near enough to be asked for, given the result
 // of Bytes. Those that the head cannot move without always are.
 func (w *Window) Contains(n *blocktree.Node, bytes int64) bool {
 	head := w.head.Node()
-	return n.BytesSince(head) <= bytes || !n.Previous().Beats(head.Header) || n.Height <= w.config.SnapshotHeight()
+	return n.BytesSince(head) <= bytes || !n.Previous().Beats(head.Header) || n.Height <= w.covered
 }
 
 // Exhausted reports that no more can be downloaded until the head has moved.
@@ -146,15 +143,4 @@ func (w *Window) Exhausted() bool {
 		return !w.Contains(next, w.Bytes())
 	}
 	return saved >= w.Horizon()
-}
-
-// DiskAdvice is what to add to the reason for syncing, if the disk is too small for the plan.
-func (w *Window) DiskAdvice() string {
-	switch {
-	case w.plan.LackingBytes > 0:
-		return fmt.Sprintf(", but the disk is about %s too small for the state; free some space", units.Bytes(w.plan.LackingBytes))
-	case w.plan.CrampedBytes > 0:
-		return fmt.Sprintf(", slowly for want of disk; %s more would allow full speed", units.Bytes(w.plan.CrampedBytes))
-	}
-	return ""
 }

@@ -1,0 +1,31 @@
+package finality
+
+import (
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/view"
+	"github.com/tessel-network/tessel/internal/storage"
+)
+
+// Step reads the final headers that the head is nearing, and compares what waits to be.
+func (t *Tracker) Step() {
+	t.head.EndRebuild(t.Top().Height)
+	t.Load()
+	t.Check()
+}
+
+// Report adds what is final.
+func (t *Tracker) Report(p *view.Picture) {
+	saved := t.saver.Durable()
+	p.Final, p.Unlinked, p.Unconfirmed = storage.LinkedRuns(saved), saved.Final[1:], storage.Unconfirmed(saved.Earlier)
+	p.TopFinal = t.Top()
+	if c := saved.Certificate; c != nil {
+		p.Certificate, p.Certified = c, c.Block
+	}
+	for _, run := range slices.Backward(p.Unlinked) {
+		if block := (chain.Ref{Height: run.Last, Hash: run.Hash}); run.Empty() && block != saved.Checkpoint {
+			p.UnseenCertified = block
+		}
+	}
+}

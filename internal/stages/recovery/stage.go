@@ -1,0 +1,49 @@
+package recovery
+
+import (
+	"fmt"
+
+	"github.com/tessel-network/tessel/internal/stages/view"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+)
+
+// Step finds a state that has been lost, gives up one that cannot go on, and lets the store drop what no recovery needs.
+func (r *Recovery) Step() {
+	r.findState()
+	r.WatchNextBlock()
+	r.headers.SeekNext(r.NextBlockOverdue())
+	if r.head.Recovered() && !r.Corrupt() { // a salvage takes long, and would hold up the start
+		r.snapshot.Salvage()
+	}
+	r.saver.Compact(r.replayFloor)
+}
+
+// replayFloor is the height above which a recovery could need the diffs.
+func (r *Recovery) replayFloor() uint64 {
+	if r.snapshot.Active() {
+		return max(r.snapshot.Floor(), 1) - 1 // that block may be the base
+	}
+	if base := r.history.Base(); r.history.KeepsBase() || (base.Height > 0 && base == r.head.Final().Ref()) {
+		return min(r.applier.ReplayFloor(), base.Height-1) // the next start will judge it
+	}
+	return r.applier.ReplayFloor()
+}
+
+// Report adds what a state that cannot be used is waiting for.
+func (r *Recovery) Report(p *view.Picture) {
+	p.Doing.Repair = r.DescribeRepair()
+	if !p.HasState && r.awaited > 0 {
+		p.Doing.Repair = fmt.Sprintf("the state is ahead of the saved blocks, and waits for a certificate at height %d or above; if it is not this node's, delete it", r.awaited)
+	}
+	if r.wasMissing { // which counts only if nothing else does, as a report may be of the same
+		p.Counters.Damaged = 1
+	}
+}
+
+// reportMissingState logs the one loss that neither the store nor the state can see by itself.
+func (r *Recovery) reportMissingState(saved blockstore.Progress) {
+	reached := max(saved.Applied, saved.Checked.Height)
+	if r.wasMissing = r.state.WasAbsent() && reached > 0; r.wasMissing {
+		r.loop.Log.Error("the state on disk is missing, and will be built again; unless it was deleted, check the disk", "reached", reached)
+	}
+}

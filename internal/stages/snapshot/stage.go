@@ -1,0 +1,20 @@
+package snapshot
+
+import "github.com/tessel-network/tessel/internal/stages/view"
+
+// Step checks the chunks that have waited, and ends the snapshot once it is complete.
+func (s *Syncer) Step() {
+	s.Advance(s.window.BaseHeaders() / 2)
+	s.Finish()
+	s.CheckEarly()
+	s.window.Cover(s.Height())
+}
+
+// Report adds how far the snapshot has come.
+func (s *Syncer) Report(p *view.Picture) {
+	p.Snapshot, p.Doing.Snapshot = s.Active(), s.Describe()
+	if p.Snapshot {
+		p.SnapshotShare = s.Share()
+	}
+	p.Counters.StateBytesImported, p.Counters.StatesSalvaged = s.counters.BytesImported, s.counters.Salvages
+}
