@@ -213,6 +213,19 @@ func (d *disk) readTogether(kind int, wants []want, space *arena, direct bool) e
 	return nil
 }
 
+// openDirect returns nil if the file cannot be read past the page cache.
+func openDirect(fs vfs.FS, name string) (_ vfs.File, sectorBytes int) {
+	file, err := fs.Open(name)
+	if err != nil {
+		return nil, 0
+	}
+	if sectorBytes = bypassCache(file); sectorBytes == 0 {
+		file.Close()
+		return nil, 0
+	}
+	return file, sectorBytes
+}
+
 // adjacent counts the first wants that one read can serve, and says where it ends.
 func adjacent(wants []want, fileEnd uint64) (n int, end uint64) {
 	start := wants[0].at

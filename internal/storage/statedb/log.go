@@ -74,6 +74,7 @@ type segment struct {
 	synced uint64        // only the checkpointer uses it
 	name   string
 	file   vfs.File // nil if it is lost
+	writer vfs.File // nil unless it was written past the page cache
 
 	writingBack sync.Mutex
 
@@ -91,6 +92,8 @@ type log struct {
 	dir, suffix  string
 	minFileBytes uint64
 	mirror       *log // has the same bytes at the same addresses; may be nil
+	// uncached has new files written past the page cache. A flush then skips to the end of a block.
+	uncached atomic.Bool
 
 	segments atomic.Pointer[[]*segment]
 	end      atomic.Uint64
@@ -98,6 +101,7 @@ type log struct {
 	mu      sync.Mutex
 	active  *segment
 	buffer  []byte
+	direct  directWriter // in place of the buffer, if the active file has a writer
 	started uint64 // writeback has been started up to here
 	err     error
 }
@@ -198,17 +202,20 @@ func readError(name string, err error) error {
 func (l *log) append(data []byte) uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at := l.end.Load()
 	if len(data) == 0 {
-		return at
+		return l.end.Load()
 	}
 	if l.mirror != nil {
 		l.mirror.append(data)
 	}
-	if l.err == nil && (l.active == nil || at-l.active.start >= l.fileBytes()) {
-		l.startFile(at)
+	if l.err == nil && (l.active == nil || l.end.Load()-l.active.start >= l.fileBytes()) {
+		l.startFile()
 	}
-	l.end.Add(uint64(len(data)))
+	at := l.end.Add(uint64(len(data))) - uint64(len(data))
+	if l.isDirect() {
+		l.direct.append(data)
+		return at
+	}
 	if len(l.buffer)+len(data) > appendBufferBytes {
 		l.writeBuffer()
 	}
@@ -228,14 +235,27 @@ func (l *log) fileBytes() uint64 {
 	return min(max(uint64(l.diskBytes())/filesPerLog, l.minFileBytes), maxFileBytes)
 }
 
-func (l *log) startFile(at uint64) {
-	l.writeBuffer()
+func (l *log) isDirect() bool { return l.err == nil && l.active != nil && l.active.writer != nil }
+
+func (l *log) startFile() {
+	if l.writeBuffer(); l.err != nil {
+		return
+	}
+	at := l.end.Load()
 	s := &segment{start: at, synced: at, name: l.nameOf(at)}
 	s.end.Store(at)
 	file, err := l.fs.Create(s.name, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		l.err = err
 		return
+	}
+	if l.uncached.Load() && bypassCache(file) != 0 {
+		s.writer = file
+		l.direct.begin(file)
+		if file, err = l.fs.Open(s.name); err != nil {
+			l.err = errors.Join(err, s.writer.Close())
+			return
+		}
 	}
 	vfs.RandomReadsOption.Apply(file)
 	s.file, l.active, l.started = file, s, at
@@ -244,6 +264,13 @@ func (l *log) startFile(at uint64) {
 }
 
 func (l *log) writeBuffer() {
+	if l.isDirect() {
+		var size int64
+		if size, l.err = l.direct.flush(); l.err == nil {
+			l.end.Store(l.active.start + uint64(size))
+			l.active.end.Store(l.end.Load())
+		}
+	}
 	l.write(l.buffer)
 	l.buffer = l.buffer[:0]
 }
@@ -277,7 +304,7 @@ func (l *log) writeBack() {
 	s := l.active
 	size := (s.end.Load() - l.started) &^ (writebackBytes - 1)
 	switch {
-	case size == 0 || s.file.Fd() == vfs.InvalidFd:
+	case size == 0 || s.writer != nil || s.file.Fd() == vfs.InvalidFd:
 		return
 	case size >= maxWritebackBytes:
 		s.writingBack.Lock()
@@ -315,7 +342,7 @@ func (l *log) syncs() (calls []func() error) {
 		if end := s.end.Load(); s.synced < end {
 			calls = append(calls, func() error {
 				s.synced = end // after a failure nothing more is written
-				return s.file.SyncData()
+				return cmp.Or(s.writer, s.file).SyncData()
 			})
 		}
 	}
@@ -380,7 +407,7 @@ func (l *log) diskBytes() int64 {
 func (s *segment) close() (err error) {
 	s.writingBack.Lock()
 	defer s.writingBack.Unlock()
-	for _, file := range []vfs.File{s.file, s.direct} {
+	for _, file := range []vfs.File{s.file, s.writer, s.direct} {
 		if file != nil {
 			err = errors.Join(err, file.Close())
 		}

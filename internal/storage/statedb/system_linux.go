@@ -13,19 +13,18 @@ func startWriteback(fd uintptr, offset, size int64) {
 	_ = unix.SyncFileRange(int(fd), offset, size, unix.SYNC_FILE_RANGE_WRITE)
 }
 
-// openDirect returns nil if the file cannot be read past the page cache. Reads must be of whole sectors.
-func openDirect(fs vfs.FS, name string) (_ vfs.File, sectorBytes int) {
-	file, err := fs.Open(name)
-	if err != nil {
-		return nil, 0
-	}
-	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
-		file.Close()
-		return nil, 0
-	}
+// bypassCache has a file read and written past the page cache, in whole sectors. It returns zero if that cannot be done.
+func bypassCache(file vfs.File) (sectorBytes int) {
 	var stat unix.Statx_t
 	_ = unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &stat) // the larger usual size suits either
-	return file, cmp.Or(int(max(stat.Dio_offset_align, stat.Dio_mem_align)), 4096)
+	sectorBytes = cmp.Or(int(max(stat.Dio_offset_align, stat.Dio_mem_align)), blockBytes)
+	if sectorBytes > blockBytes {
+		return 0
+	}
+	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
+		return 0
+	}
+	return sectorBytes
 }
 
 // queue is as much of Linux's asynchronous I/O as reading a batch takes. For direct reads it is as cheap as

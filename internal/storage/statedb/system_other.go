@@ -10,7 +10,7 @@ import (
 
 func startWriteback(uintptr, int64, int64) {}
 
-func openDirect(vfs.FS, string) (vfs.File, int) { return nil, 0 }
+func bypassCache(vfs.File) (sectorBytes int) { return 0 }
 
 type queue struct{}
 

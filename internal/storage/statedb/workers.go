@@ -2,18 +2,23 @@ package statedb
 
 import "sync"
 
-// workers lends out the scratch memory of tasks, and so bounds how many run at once.
-// Only the holder of the store's lock on changes uses it.
+// workers run jobs in about the order in which they were given. Each has the scratch memory of a task. One is the
+// caller itself, and the others are goroutines that last as long as there are jobs, since waking a thread takes as
+// long as a few writes. Only the holder of the store's lock on changes uses it.
 type workers struct {
+	own     *worker
 	idle    chan *worker
 	count   int
+	jobs    chan func(*worker)
 	running sync.WaitGroup
 }
 
 // maxWorkers bounds the scratch memory, which is a megabyte or two for each.
 const maxWorkers = 64
 
-func newWorkers() *workers { return &workers{idle: make(chan *worker, maxWorkers)} }
+func newWorkers() *workers {
+	return &workers{own: new(worker), count: 1, idle: make(chan *worker, maxWorkers), jobs: make(chan func(*worker), 2*maxWorkers)}
+}
 
 // resize is called while all are idle.
 func (ws *workers) resize(count int) {
@@ -26,21 +31,43 @@ func (ws *workers) resize(count int) {
 	}
 }
 
-// start waits for a worker. With only one, or if alone is set, it also runs the job itself.
+// start queues a job. With only one worker, or if alone is set, it runs the job at once.
 func (ws *workers) start(alone bool, job func(*worker)) {
-	w := <-ws.idle
-	run := func() {
-		job(w)
-		ws.idle <- w
-	}
 	if alone || ws.count == 1 {
-		run()
-	} else {
-		ws.running.Go(run)
+		job(ws.own)
+		return
+	}
+	if len(ws.jobs) == cap(ws.jobs) {
+		ws.runNext(ws.own)
+	}
+	ws.jobs <- job
+	select {
+	case w := <-ws.idle:
+		ws.running.Go(func() {
+			for ws.runNext(w) {
+			}
+			ws.idle <- w
+		})
+	default:
 	}
 }
 
-func (ws *workers) wait() { ws.running.Wait() }
+func (ws *workers) runNext(w *worker) bool {
+	select {
+	case job := <-ws.jobs:
+		job(w)
+		return true
+	default:
+		return false
+	}
+}
+
+// wait returns once every job has ended, and runs some itself.
+func (ws *workers) wait() {
+	for ws.runNext(ws.own) {
+	}
+	ws.running.Wait()
+}
 
 func (ws *workers) each(n int, job func(w *worker, i int)) {
 	for i := range n {

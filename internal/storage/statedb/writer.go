@@ -94,6 +94,7 @@ func (w *writer) suit(root totals) {
 		}
 	}
 	w.direct.Store(direct)
+	w.logs[extentLog].uncached.Store(direct)
 	w.workers.resize(min(count, 2+int(w.budget.bytes/workerBytes)))
 }
 
