@@ -102,7 +102,7 @@ type log struct {
 	active  *segment
 	buffer  []byte
 	direct  directWriter // in place of the buffer, if the active file has a writer
-	started uint64 // writeback has been started up to here
+	started uint64       // writeback has been started up to here
 	err     error
 }
 

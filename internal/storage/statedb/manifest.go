@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	format      = 7
+	format      = 8
 	draftSuffix = ".new"
 	magic       = "Tessel state manifest\n"
 )

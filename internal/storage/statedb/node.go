@@ -263,7 +263,7 @@ func (l *limits) fixedBytes(n totals) int64 {
 		return n.memoryBytes - int64(n.waiting)*int64(leafBytes)
 	}
 	// Buckets and pages are about two thirds full.
-	return (n.extentBytes*int64(tileBytes+4)/int64(l.bucketBytes) + n.extentBytes*(5*nodeBytes/2)/int64(l.extentBytes)) * 3 / 2
+	return (n.extentBytes*int64(indexedBytes)/int64(l.bucketBytes) + n.extentBytes*(5*nodeBytes/2)/int64(l.extentBytes)) * 3 / 2
 }
 
 // grow loads the leftmost stored parts of a subtree, until it takes about so much more memory.

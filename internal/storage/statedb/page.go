@@ -150,7 +150,7 @@ type page []byte
 const pageHeaderBytes = 20
 
 func newPage(space []byte, height uint64, buckets int) page {
-	p := page(append(space[:0], make([]byte, pageHeaderBytes+buckets*(tileBytes+4))...))
+	p := page(append(space[:0], make([]byte, pageHeaderBytes+buckets*indexedBytes)...))
 	p.setHeight(height)
 	binary.BigEndian.PutUint32(p[16:], uint32(buckets))
 	return p
@@ -161,7 +161,7 @@ func (p page) setExtent(at uint64) { binary.BigEndian.PutUint64(p, at) }
 func (p page) setHeight(h uint64)  { binary.BigEndian.PutUint64(p[8:], h) }
 func (p page) height() uint64      { return binary.BigEndian.Uint64(p[8:]) }
 func (p page) bucketCount() int    { return int(binary.BigEndian.Uint32(p[16:])) }
-func (p page) fixedBytes() int     { return pageHeaderBytes + p.bucketCount()*(tileBytes+4) }
+func (p page) fixedBytes() int     { return pageHeaderBytes + p.bucketCount()*indexedBytes }
 func (p page) waiting() []leaf     { return recordsIn[leaf](p[p.fixedBytes():]) }
 
 func (p page) buckets() []tile {
@@ -180,31 +180,6 @@ func (p page) wantExtent() want {
 func (p page) wantBucket(i int) want {
 	start, end := bounds(p.buckets(), i)
 	return want{at: p.extent() + uint64(start), size: end - start}
-}
-
-// bucket is what one read brings: a few dozen entries, in groups of a few that each have a
-// hash. On disk it is the number of groups in 2 bytes, their tiles, and the entries in path
-// order, encoded as in a diff. An empty bucket takes no bytes.
-type bucket struct {
-	groups  []tile
-	entries []byte
-}
-
-// openBucket checks the bytes of one of a page's buckets.
-func (d *disk) openBucket(p page, i int, data []byte) (bucket, error) {
-	if len(data) == 0 {
-		return bucket{groups: []tile{{depth: p.buckets()[i].depth}}}, nil
-	}
-	if checksum(data) != binary.BigEndian.Uint32(p.sumOf(i)) {
-		return bucket{}, d.logs[extentLog].mismatch(p.wantBucket(i).at)
-	}
-	end := 2 + int(binary.BigEndian.Uint16(data))*tileBytes
-	return bucket{recordsIn[tile](data[2:end]), data[end:]}, nil
-}
-
-func (b *bucket) group(i int) []byte {
-	start, end := bounds(b.groups, i)
-	return b.entries[start:end]
 }
 
 // tileAlong finds the tile that holds a path, and where it starts, in a list that starts at first.

@@ -270,8 +270,10 @@ func (r *reader) openBucketPart(p part) cell {
 	if r.failed(err) {
 		return cell{}
 	}
-	var touched []touchedGroup
-	touched, r.entries = b.touchedGroups(make([]touchedGroup, 0, 8), r.entries[:0], p.at.Bits, p.leaves, nil)
+	touched := b.touchedGroups(make([]touchedGroup, 0, 8), p.at.Bits, p.leaves, nil)
+	if r.entries, err = r.appendTouched(r.entries[:0], &b, touched); r.failed(err) {
+		return cell{}
+	}
 	r.hashEntries(r.entries)
 	f, first := r.newFold(), p.at.Bits
 	for i := range b.groups {
@@ -280,7 +282,9 @@ func (r *reader) openBucketPart(p part) cell {
 			c = r.openGroup(layers{stored: r.entries[touched[0].from:touched[0].to], waiting: touched[0].waiting}, t.depth)
 			touched = touched[1:]
 		} else {
-			c = r.add(&t.hash, t.keys, part{kind: groupPart, bytes: b.group(i), at: proof.Prefix{Bits: first, Len: t.depth}})
+			bytes, err := r.group(&b, i)
+			r.failed(err)
+			c = r.add(&t.hash, t.keys, part{kind: groupPart, bytes: bytes, at: proof.Prefix{Bits: first, Len: t.depth}})
 		}
 		f.add(timeline{first: c}, t.depth)
 		first = lastOf(first, t.depth) + 1

@@ -3,6 +3,7 @@ package statedb
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"sort"
 
 	"github.com/tessel-network/tessel/proof"
@@ -33,6 +34,7 @@ type oldGroup struct {
 	*tile
 	first    uint64
 	bytes    []byte
+	sum      uint32
 	from, to int // in entries, if it has leaves
 	leaves   int
 }
@@ -47,9 +49,10 @@ type newGroup struct {
 	first    uint64
 	cell     cell
 	depth    uint8
-	size     int32 // of its entries
-	from, to int32 // in pieces
-	end      int   // the bytes of all groups up to this one, with their tiles
+	size     int32  // of its entries
+	sum      uint32 // likewise
+	from, to int32  // in pieces
+	end      int    // the bytes of all groups up to this one, with their tiles
 }
 
 func (r *rewriter) rewrite(p *pass, in *trees, n *node, at proof.Prefix, edits []edit) (*node, error) {
@@ -71,7 +74,7 @@ func (r *rewriter) rewrite(p *pass, in *trees, n *node, at proof.Prefix, edits [
 		g := &r.old[i]
 		if g.leaves == 0 {
 			r.pieces = append(r.pieces, g.bytes)
-			r.addGroup(proof.Prefix{Bits: g.first, Len: g.depth}, r.given(&g.hash, g.keys), 1, len(g.bytes), at.Len)
+			r.addGroup(proof.Prefix{Bits: g.first, Len: g.depth}, r.given(&g.hash, g.keys), 1, len(g.bytes), g.sum, at.Len)
 			continue
 		}
 		r.mergeGroup(g, leaves[:g.leaves], raws)
@@ -124,12 +127,16 @@ func (r *rewriter) readGroups(p page, at proof.Prefix) error {
 			return err
 		}
 		for j := range b.groups {
-			last, from, bytes := lastOf(first, b.groups[j].depth), len(r.entries), b.group(j)
+			bytes, err := r.pass.group(&b, j)
+			if err != nil {
+				return err
+			}
+			last, from := lastOf(first, b.groups[j].depth), len(r.entries)
 			var own []leaf
 			if own, leaves = cutLeaves(leaves, last); len(own) > 0 {
 				r.entries = appendEntries(r.entries, bytes)
 			}
-			r.old = append(r.old, oldGroup{&b.groups[j], first, bytes, from, len(r.entries), len(own)})
+			r.old = append(r.old, oldGroup{&b.groups[j], first, bytes, b.sumOf(j), from, len(r.entries), len(own)})
 			first = last + 1
 		}
 	}
@@ -167,15 +174,17 @@ func (r *rewriter) cutGroups(items []item, at proof.Prefix, pageDepth uint8) {
 		return
 	}
 	r.keyed = r.keyed[:0]
+	sum := uint32(0)
 	for i := range items {
+		sum = crc32.Update(sum, castagnoli, items[i].raw)
 		r.keyed, r.pieces = append(r.keyed, items[i].keyed), append(r.pieces, items[i].raw)
 	}
-	r.addGroup(at, r.subtree(r.keyed, int(at.Len)).first, len(items), size, pageDepth)
+	r.addGroup(at, r.subtree(r.keyed, int(at.Len)).first, len(items), size, sum, pageDepth)
 }
 
 // addGroup makes a group of the last pieces. An empty group is merged with its sibling.
-func (r *rewriter) addGroup(at proof.Prefix, c cell, pieces, size int, pageDepth uint8) {
-	g := newGroup{first: at.Bits, depth: at.Len, cell: c, size: int32(size), from: int32(len(r.pieces) - pieces), to: int32(len(r.pieces))}
+func (r *rewriter) addGroup(at proof.Prefix, c cell, pieces, size int, sum uint32, pageDepth uint8) {
+	g := newGroup{first: at.Bits, depth: at.Len, cell: c, size: int32(size), sum: sum, from: int32(len(r.pieces) - pieces), to: int32(len(r.pieces))}
 	n := len(r.groups)
 	for ; g.depth > pageDepth && g.first>>(64-g.depth)&1 == 1; n-- {
 		left := &r.groups[n-1]
@@ -183,8 +192,9 @@ func (r *rewriter) addGroup(at proof.Prefix, c cell, pieces, size int, pageDepth
 			break
 		}
 		g.first, g.depth, g.cell, g.size, g.from = left.first, g.depth-1, r.pair(left.cell, g.cell), left.size+g.size, left.from
+		g.sum |= left.sum // that of no bytes is zero
 	}
-	if g.end = tileBytes + int(g.size); n > 0 {
+	if g.end = indexedBytes + int(g.size); n > 0 {
 		g.end += r.groups[n-1].end
 	}
 	r.groups = append(r.groups[:n], g)
@@ -192,7 +202,7 @@ func (r *rewriter) addGroup(at proof.Prefix, c cell, pieces, size int, pageDepth
 
 // halve returns how many of a subtree's groups are in its left half, or 0 if they fit a limit or cannot be cut.
 func halve(groups []newGroup, at proof.Prefix, limit int) int {
-	if len(groups) == 1 || groups[len(groups)-1].end-groups[0].end+tileBytes+int(groups[0].size) <= limit {
+	if len(groups) == 1 || groups[len(groups)-1].end-groups[0].end+indexedBytes+int(groups[0].size) <= limit {
 		return 0
 	}
 	right := at.Child(1).Bits
@@ -249,12 +259,11 @@ func (r *rewriter) encodePage(space page, out []byte, groups []newGroup, at proo
 	r.run()
 	p, extent := newPage(space, height, len(buckets)), len(out)
 	for i, b := range buckets {
-		start := len(out)
-		if b.cell.keys != none {
+		if start := len(out); b.cell.keys != none {
 			out = r.appendBucket(out, b.groups)
+			binary.BigEndian.PutUint32(p.sumOf(i), checksum(out[start:][:2+len(b.groups)*indexedBytes]))
 		}
 		p.buckets()[i] = r.tileOf(b.cell, b.depth, len(out)-extent)
-		binary.BigEndian.PutUint32(p.sumOf(i), checksum(out[start:]))
 	}
 	return p, out, whole
 }
@@ -262,11 +271,12 @@ func (r *rewriter) encodePage(space page, out []byte, groups []newGroup, at proo
 func (r *rewriter) appendBucket(out []byte, groups []newGroup) []byte {
 	out = binary.BigEndian.AppendUint16(out, uint16(len(groups)))
 	start, end := len(out), 0
-	out = append(out, make([]byte, len(groups)*tileBytes)...)
-	tiles := recordsIn[tile](out[start:])
+	out = append(out, make([]byte, len(groups)*indexedBytes)...)
+	tiles, sums := recordsIn[tile](out[start:]), out[start+len(groups)*tileBytes:]
 	for i := range groups {
 		end += int(groups[i].size)
 		tiles[i] = r.tileOf(groups[i].cell, groups[i].depth, end)
+		binary.BigEndian.PutUint32(sums[crc32.Size*i:], groups[i].sum)
 	}
 	for _, piece := range r.pieces[groups[0].from:groups[len(groups)-1].to] {
 		out = append(out, piece...)

@@ -59,10 +59,9 @@ func (d *disk) checkPage(n *node, at proof.Prefix) error {
 	r.list(&all, r.marked(n, at, nil), math.MaxInt, true)
 	r.fill(&all)
 	// Listing passes over a bucket whose keys all wait to be deleted, but the next write to it will not.
-	for i, b := range page(n.data).buckets() {
-		if b.keys == none {
-			_, err := r.readBucket(n.data, i, nil)
-			r.failed(err)
+	for _, b := range bucketsOf(nil, n, at) {
+		if page(n.data).buckets()[b.index].keys == none {
+			r.openBucketPart(b)
 		}
 	}
 	return r.finish()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/prefetch"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -29,7 +30,6 @@ type worker struct {
 	marks   []leaf
 	latest  []leaf
 	space   arena
-	sink    int64 // keeps the loads of warm
 
 	rewriter rewriter
 }
@@ -66,14 +66,6 @@ type touchedBucket struct {
 	again   *leaf // the waiting leaf that its only edit replaces
 	cached  bool  // the siblings of that are known
 	after   cell
-}
-
-// touchedGroup is a group whose hash on disk is out of date.
-type touchedGroup struct {
-	index    int
-	from, to int // in the worker's entries
-	waiting  []leaf
-	edits    []edit
 }
 
 type built struct {
@@ -139,7 +131,6 @@ func emptied[T any](list []T) []T {
 // warm brings the nodes and pages of some edits into the processor's cache, or from the disk. It goes
 // a level at a time, so that the waits for memory overlap.
 func (w *worker) warm(top *node, depth uint8, edits []edit) {
-	const cacheLine = 64
 	var space [256]*node
 	var depths [len(space)]uint8
 	nodes := space[:min(len(edits), len(space))]
@@ -148,22 +139,22 @@ func (w *worker) warm(top *node, depth uint8, edits []edit) {
 	}
 	for deeper := true; deeper || w.loadAlong(nodes, depths[:]); {
 		deeper = false
+		var previous *node
 		for i, n := range nodes {
-			if n.isInner() {
-				left, right := n.child[0], n.child[1]
-				w.sink += int64(left.unit+right.unit) + int64(left.keys+right.keys)
-				nodes[i], deeper = n.child[edits[i].path.side(int(depths[i]))], true
-				depths[i]++
+			if !n.isInner() {
+				continue
 			}
+			if n != previous {
+				prefetch.Value(n.child[0])
+				prefetch.Value(n.child[1])
+			}
+			previous, nodes[i], deeper = n, n.child[edits[i].path.side(int(depths[i]))], true
+			depths[i]++
 		}
 	}
-	sink := byte(0)
 	for _, n := range slices.Compact(nodes) {
-		for at := 0; at < len(n.data); at += cacheLine {
-			sink += n.data[at]
-		}
+		prefetch.Bytes(n.data)
 	}
-	w.sink += int64(sink)
 }
 
 // loadAlong reads those of some nodes that are stored, and says whether any was an inner node.
@@ -307,6 +298,10 @@ func (w *worker) readBuckets() (err error) {
 		return err
 	}
 	for i := range w.buckets {
+		if next := i + 2; next < len(w.buckets) {
+			prefetch.Bytes(w.wants[next].data[:min(w.wants[next].size/8, prefetchBytes)])
+			prefetch.Bytes(w.buckets[next].page[:min(len(w.buckets[next].page), prefetchBytes)])
+		}
 		b := &w.buckets[i]
 		if b.known != nil || b.cached {
 			continue
@@ -315,35 +310,31 @@ func (w *worker) readBuckets() (err error) {
 			return err
 		}
 		before := len(w.groups)
-		w.groups, w.entries = b.touchedGroups(w.groups, w.entries, b.first, b.waiting, b.edits)
+		w.groups = b.touchedGroups(w.groups, b.first, b.waiting, b.edits)
 		b.touched = len(w.groups) - before
+	}
+	groups := w.groups
+	for i := range w.buckets {
+		b := &w.buckets[i]
+		if w.entries, err = w.pass.appendTouched(w.entries, &b.bucket, groups[:b.touched]); err != nil {
+			return err
+		}
+		groups = groups[b.touched:]
 	}
 	w.hashEntries(w.entries)
 	return nil
 }
 
-// touchedGroups appends the groups that have leaves or edits, and their entries. The bucket starts at first.
-func (b *bucket) touchedGroups(groups []touchedGroup, entries []entry, first uint64, waiting []leaf, edits []edit) ([]touchedGroup, []entry) {
-	for index := 0; len(waiting)+len(edits) > 0; index++ {
-		last := lastOf(first, b.groups[index].depth)
-		first = last + 1
-		if (len(waiting) == 0 || waiting[0].path.bits() > last) && (len(edits) == 0 || edits[0].path.bits() > last) {
-			continue
-		}
-		g := touchedGroup{index: index, from: len(entries)}
-		g.waiting, waiting = cutLeaves(waiting, last)
-		g.edits, edits = cutEdits(edits, last)
-		entries = appendEntries(entries, b.group(index))
-		g.to = len(entries)
-		groups = append(groups, g)
-	}
-	return groups, entries
-}
+// A thread that has waited for the disk has lost its cache, so build fetches nodes again so many stepsAhead.
+const stepsAhead = 12
 
 // build makes the new nodes and describes their hashes.
 func (w *worker) build() (err error) {
 	buckets, groups, copied, added := w.buckets, w.groups, int64(0), int64(0)
 	for i := range w.steps {
+		if next := i + stepsAhead; next < len(w.steps) {
+			prefetch.Value(w.steps[next].node)
+		}
 		s := &w.steps[i]
 		var b built
 		switch s.action {

@@ -109,7 +109,7 @@ func (r *reader) candidates(n *node, p *path) (_ []byte, err error) {
 		return nil, err
 	}
 	i, _ = tileAlong(b.groups, first, p.bits())
-	return b.group(i), nil
+	return r.group(&b, i)
 }
 
 // Prove is Get with an encoded ICS-23 proof, for proof.Verify.
