@@ -26,8 +26,7 @@ func (s *Store) Fork(height uint64) (*Branch, error) {
 		return nil, err
 	}
 	v := *from
-	v.copyLimit = v.copiedBytes + s.writer.budget.branchBytes(v.totals)
-	v.forkRedo = v.redo.bytes()
+	v.isBranch, v.forkRedo = true, v.redo.bytes()
 	b := &Branch{writer: s.writer, last: &v, head: v.Block, ancestor: min(height, v.Block.Height), pin: pin}
 	if height >= v.Block.Height {
 		return b, nil
@@ -92,7 +91,7 @@ func (b *Branch) Commit() error {
 			return nil, fmt.Errorf("%w: the branch forks at %d, below %d", ErrNotRetained, b.ancestor, oldest)
 		}
 		next := *b.last
-		next.copyLimit = 0
+		next.isBranch = false
 		return &next, nil
 	}, true)
 }

@@ -46,15 +46,10 @@ func (b budget) redoBytes() int64 { return min(max(b.bytes/32, b.minRedoBytes), 
 
 func (b budget) prefetchBytes() int { return int(min(b.bytes/16, 1<<30)) }
 
-// branchBytes of copied pages stay in memory for a branch. It never needs more than a whole tree of its own.
-func (b budget) branchBytes(root totals) int64 {
-	if spare := b.spareBytes(root); spare < 2*root.memoryBytes {
-		return spare + 1
-	}
-	return 4 * b.bytes
-}
+// branchBytes are for all versions while there is a branch. Beyond them it stores the pages that it changes.
+func (b budget) branchBytes() int64 { return b.bytes / 32 * 29 }
 
-// spareBytes are for a window, or for a branch.
+// spareBytes are for a window.
 func (b budget) spareBytes(root totals) int64 {
 	return max(b.versionBytes()-root.memoryBytes, b.bytes/8)
 }

@@ -60,7 +60,13 @@ func unitsFor(dataBytes int) uint32 { return uint32((2*nodeBytes - 1 + int64(dat
 func (t trees) newNode(dataBytes int) *node {
 	length := unitsFor(dataBytes)
 	if t.heap == nil {
-		return &node{data: make([]byte, dataBytes), totals: totals{memoryBytes: int64(length) * nodeBytes}}
+		n := &node{totals: totals{memoryBytes: int64(length) * nodeBytes}}
+		if t.scratch != nil {
+			n.data = t.scratch.take(dataBytes, 1)
+		} else {
+			n.data = make([]byte, dataBytes)
+		}
+		return n
 	}
 	from := t.stock
 	if from == nil || dataBytes > 0 {
@@ -231,6 +237,8 @@ func (m *marks) markTrees(roots []*node) (liveUnits int64) {
 			if length := unitsFor(len(n.data)); m.mark(units[i], length) {
 				if liveUnits += int64(length); n.isInner() {
 					stack = append(stack, n.child[0], n.child[1])
+				} else if n.isPatch() {
+					stack = append(stack, n.child[1])
 				}
 			}
 		}

@@ -21,11 +21,11 @@ const (
 	noAddress          = math.MaxUint64
 )
 
-// node is a subtree: an inner node, a page, or a pointer to either in the page log.
+// node is a subtree: an inner node, a page, a pointer to either in the page log, or a patch.
 // It is never changed once it is in a version. Pages split but never merge, so a position
 // that has a node has one in every version that is derived from it.
 type node struct {
-	child  [2]*node // nil unless it is an inner node
+	child  [2]*node // the first is nil unless it is an inner node
 	data   []byte   // the page, or the pointer
 	unit   uint32   // its place in the heap
 	marked uint32   // a bit for each position that has a node, at the next marked depth below; see markEvery
@@ -41,6 +41,7 @@ type totals struct {
 	waiting     uint32 // leaves
 	keys        count
 	stored      bool // its top is not in memory
+	patched     bool // it has patches, whose memory is counted as that of their pages
 }
 
 func (n *node) isInner() bool { return n.child[0] != nil }
@@ -51,6 +52,7 @@ type trees struct {
 	heap      *heap
 	preloaded []want // records of the page log, by address
 	stock     *stock // nil if several goroutines use it
+	scratch   *arena // for the pages of nodes outside the heap; may be nil
 }
 
 // aside is for nodes that no version will have.
@@ -65,6 +67,7 @@ func (t trees) newInner(left, right *node, depth uint8) *node {
 	n.child, n.keys, n.marked = [2]*node{left, right}, min(left.keys+right.keys, many), 0b11
 	n.extentBytes, n.waiting = left.extentBytes+right.extentBytes, left.waiting+right.waiting
 	n.memoryBytes += left.memoryBytes + right.memoryBytes
+	n.patched = left.patched || right.patched
 	if below := markEvery - 1 - depth%markEvery; below > 0 {
 		n.marked = left.marked | right.marked<<(1<<below)
 	}
@@ -145,6 +148,9 @@ func (d *disk) encode(b []byte, n *node, depth, limit uint8) []byte {
 		b = append(b, n.data...)
 	} else {
 		record := n.data
+		if n.isPatch() {
+			record = d.aside().unpatch(n, depth).data
+		}
 		if oldest[pageLog] = min(oldest[pageLog], d.logs[pageLog].end.Load()); n.isInner() {
 			record = d.encode(make([]byte, 0, 2048), n, depth, depth-depth%recordLevels+recordLevels)
 		}
@@ -181,6 +187,9 @@ func (t trees) decode(b []byte, depth uint8) (n *node, rest []byte) {
 
 // load returns an inner node or a page.
 func (t trees) load(n *node, depth uint8) (*node, error) {
+	if n.isPatch() {
+		return t.unpatch(n, depth), nil
+	}
 	if !n.stored {
 		return n, nil
 	}

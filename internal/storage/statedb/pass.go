@@ -24,6 +24,7 @@ type pass struct {
 	extentFloor, pageFloor uint64
 	prefetched             *prefetched // may be nil
 	storeCopies            bool        // changed pages leave memory
+	patches                bool        // changed pages are not copied
 	hints                  hints
 	keepUndo, keepRedo     bool
 

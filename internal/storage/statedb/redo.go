@@ -115,7 +115,7 @@ func (w *worker) recordRedo() {
 }
 
 func appendWrites(b []byte, s *step) []byte {
-	tiles, first := page(s.node.data).buckets(), s.at.Bits
+	tiles, first := s.page.buckets(), s.at.Bits
 	for i := range s.edits {
 		if e := &s.edits[i]; isLast(s.edits, i) {
 			var skipped int

@@ -29,6 +29,7 @@ type worker struct {
 	owed    []owed
 	marks   []leaf
 	latest  []leaf
+	patched []leaf
 	space   arena
 
 	rewriter rewriter
@@ -38,6 +39,8 @@ type worker struct {
 type step struct {
 	action  action
 	node    *node // the old one, in memory unless it is kept; and then the new one
+	old     *node // as the tree had it
+	page    page  // the new one, if it has only got more leaves
 	at      proof.Prefix
 	edits   []edit
 	buckets int // how many it touches
@@ -86,7 +89,7 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 	w.entries = w.entries[:0]
 	defer w.letGo()
 	w.nodes, w.passing, w.stores = p.trees, p.aside(), false
-	w.nodes.stock = new(stock)
+	w.nodes.stock, w.passing.scratch = new(stock), &w.space
 	w.warm(n, at.Len, edits)
 	if err := w.plan(n, at, edits, &w.nodes); err != nil {
 		return outcome{}, err
@@ -101,6 +104,11 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 	w.run()
 	for _, o := range w.owed {
 		*o.to = w.hashOf(o.cell)
+	}
+	for i := 0; p.patches && i < len(w.steps); i++ {
+		if s := &w.steps[i]; s.action == addLeaves && s.node.isPatch() {
+			s.node.finishPatch(s.page, s.at.Len)
+		}
 	}
 	for i := range w.buckets {
 		if b := &w.buckets[i]; b.again != nil && b.edits[0].size() > 0 {
@@ -190,8 +198,10 @@ func (w *worker) plan(n *node, at proof.Prefix, edits []edit, in *trees) (err er
 	if store {
 		in, w.stores = &w.passing, true
 	}
-	s := step{action: joinHalves, at: at, edits: edits, store: store, in: in}
-	if s.node, err = in.load(n, at.Len); err != nil {
+	s := step{action: joinHalves, old: n, at: at, edits: edits, store: store, in: in}
+	if n.isPatch() {
+		s.node = w.passing.unpatch(n, at.Len)
+	} else if s.node, err = in.load(n, at.Len); err != nil {
 		return err
 	}
 	if s.node.isInner() {
@@ -350,9 +360,9 @@ func (w *worker) build() (err error) {
 			}
 			b = built{in.newInner(left.node, right.node, s.at.Len), w.join(left.timeline, right.timeline)}
 		case addLeaves:
-			b.node = w.withLeaves(s.in, s.node, s.edits)
+			b.node = w.withLeaves(s)
 			added += int64(b.node.waiting - s.node.waiting)
-			b.timeline, groups = w.describePage(s.node.data, b.node.data, buckets[:s.buckets], groups)
+			b.timeline, groups = w.describePage(s.node.data, s.page, buckets[:s.buckets], groups)
 		case rewritePage:
 			if b.node, err = w.rewriter.rewrite(w.pass, s.in, s.node, s.at, s.edits); err != nil {
 				return err
@@ -396,19 +406,27 @@ func (w *worker) storeAgain() *node {
 	return stack[0]
 }
 
-// withLeaves copies a page, with each key's last edit among its waiting leaves.
-func (w *worker) withLeaves(in *trees, n *node, edits []edit) *node {
-	old := page(n.data)
+// withLeaves copies or patches a page, with each key's last edit among its waiting leaves.
+func (w *worker) withLeaves(s *step) *node {
+	old, in := page(s.node.data), s.in
 	w.latest = w.latest[:0]
-	for i := range edits {
-		if isLast(edits, i) {
-			w.latest = append(w.latest, edits[i].leaf)
+	for i := range s.edits {
+		if isLast(s.edits, i) {
+			w.latest = append(w.latest, s.edits[i].leaf)
 		}
 	}
-	if n.oldest[extentLog] == noAddress {
+	base, earlier, _ := s.old.patch()
+	if s.node.oldest[extentLog] == noAddress {
 		old = in.queued(old)
+	} else if w.pass.patches && in.heap != nil && 2*patchBytesPerLeaf*(len(earlier)+len(w.latest)) < len(old) {
+		in = &w.passing
 	}
-	return in.newPageNode(old, w.latest)
+	n := in.newPageNode(old, w.latest)
+	if s.page = n.data; in == s.in {
+		return n
+	}
+	w.patched = overlay(w.patched[:0], earlier, w.latest)
+	return s.in.newPatch(base, n, w.patched)
 }
 
 // describePage uses up the first of some groups. The new page, if there is one, is owed its buckets' hashes.

@@ -81,6 +81,13 @@ func (d *disk) planPrefetch(root *node, needed uint64, moreBytes int64, memoryBy
 	var places []uint64 // how far each is from the log's end, and its size
 	isFull := func() bool { return size+len(places)*prefetchOverheadBytes > memoryBytes }
 	var collect func(*node)
+	add := func(leaves []leaf) {
+		for i := range leaves {
+			if l := &leaves[i]; l.size() > 0 {
+				places, size = append(places, (end-l.address(end))<<sizeBits|uint64(l.size())), size+l.size()
+			}
+		}
+	}
 	collect = func(n *node) {
 		switch {
 		case n.stored || n.oldest[extentLog] >= extentFloor || isFull():
@@ -88,11 +95,9 @@ func (d *disk) planPrefetch(root *node, needed uint64, moreBytes int64, memoryBy
 			collect(n.child[0])
 			collect(n.child[1])
 		default:
-			for _, l := range page(n.data).waiting() {
-				if l.size() > 0 {
-					places, size = append(places, (end-l.address(end))<<sizeBits|uint64(l.size())), size+l.size()
-				}
-			}
+			base, more, _ := n.patch()
+			add(page(base.data).waiting())
+			add(more)
 		}
 	}
 	for ; ; moreBytes = moreBytes / 3 * 2 {

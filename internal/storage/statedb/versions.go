@@ -23,8 +23,7 @@ type version struct {
 	// copiedBytes of nodes and pages have been made on the way to it. So an ancestor that is kept
 	// beside it takes at most the difference.
 	copiedBytes int64
-	// copyLimit is where a branch's copies no longer fit in memory. It is zero on the head's line.
-	copyLimit int64
+	isBranch    bool
 	// forkRedo is the total of a branch's redo when it began. No checkpoint lets go of what it adds.
 	forkRedo int64
 }

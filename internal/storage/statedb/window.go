@@ -66,7 +66,7 @@ func (w *writer) inWindows(ctx context.Context, l line, blocks Blocks, final uin
 
 // reloaded is a change that brings the head's tree back into memory.
 func (w *writer) reloaded(v *version) (*version, error) {
-	if v.copyLimit != 0 {
+	if v.isBranch {
 		return nil, nil
 	}
 	w.heap.collect(w.versions.roots())

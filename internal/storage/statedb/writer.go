@@ -102,7 +102,7 @@ func (w *writer) suit(root totals) {
 func (w *writer) newPass(v *version, height uint64, sources [][]byte) *pass {
 	return &pass{
 		trees: w.trees, workers: w.workers, prefetched: w.prefetched.Load(), sources: sources, height: height,
-		storeCopies: v.copyLimit != 0 && v.copiedBytes > v.copyLimit,
+		patches: v.isBranch, storeCopies: v.isBranch && w.heap.liveBytes.Load() > w.budget.branchBytes(),
 	}
 }
 
@@ -135,7 +135,7 @@ func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*v
 	}
 	p.pageFloor = w.budget.pageFloor(v.totals, w.logs[pageLog].end.Load(), len(edits))
 	p.keepRedo = int64(len(edits)*writeBytes)+sweepBytes/int64(w.limits.bucketBytes)*int64(2*tileBytes) < 2*w.budget.redoBytes() &&
-		(v.copyLimit == 0 || v.redo.bytes()-v.forkRedo < 4*w.budget.redoBytes())
+		(!v.isBranch || v.redo.bytes()-v.forkRedo < 4*w.budget.redoBytes())
 	end := w.logs[extentLog].end.Load()
 	o, err := p.run(v.root, proof.Prefix{}, edits)
 	if err != nil {
@@ -164,7 +164,7 @@ func (w *writer) conclude(v *version, p *pass, root *node, sweptBytes int64) (*v
 	return next, nil
 }
 
-// growStep of stored pages are loaded between two blocks, when there is room for them again.
+// growStep of stored pages are loaded between two blocks, when there is room for them again, and as many are made of patches.
 const growStep = 4 << 20
 
 // loaded returns a version with up to so much more of its tree in memory, as far as the budget goes.
@@ -210,6 +210,10 @@ func (w *writer) tidy() (more bool, err error) {
 		}
 		if v, err = w.loaded(v, growStep); err != nil {
 			return err
+		}
+		if v.patched {
+			v = v.withRoot(w.unpatchSome(v.root, 0, new(int64(growStep))))
+			v.copiedBytes += growStep
 		}
 		if v.SweepDebt >= w.limits.minSweepBytes {
 			height := head.Block.Height
