@@ -59,6 +59,16 @@ func (b budget) spillLoadBytes(root totals) int64 {
 	return min(b.spareBytes(root)/8, 1<<30) + b.taskBytes
 }
 
+// maxBucketScale times limits.bucketBytes is the largest that buckets get.
+const maxBucketScale = 4
+
+// bucketLimit keeps the buckets' hashes to a third of the tree, so that as a state grows, reads get longer before pages
+// have to leave memory. The sweep cuts every bucket afresh. Buckets are about two thirds full.
+func (b budget) bucketLimit(root totals) int {
+	fitting := root.extentBytes * int64(indexedBytes) * 3 / 2 / (b.treeBytes()/3 + 1)
+	return int(min(max(fitting, int64(b.bucketBytes)), int64(maxBucketScale*b.bucketBytes)))
+}
+
 // sweepDebt is how much more of the extent log is due after a pass, and so many more bytes in the value log.
 //
 // If the sweep takes n new leaves to go once round the state, the page that it is about to reach has

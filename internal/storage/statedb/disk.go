@@ -153,7 +153,7 @@ func (d *disk) readAll(kind int, wants []want, space *arena) error {
 		return errClosed
 	}
 	// A query reads one bucket or one value, often a popular one, which the page cache may as well keep.
-	query := len(wants) == 1 && wants[0].size <= d.limits.bucketBytes
+	query := len(wants) == 1 && wants[0].size <= maxBucketScale*d.limits.bucketBytes
 	err := d.readTogether(kind, wants, space, d.direct.Load() && !query)
 	if !errors.Is(err, ErrCorrupt) {
 		return err

@@ -25,6 +25,7 @@ type pass struct {
 	prefetched             *prefetched // may be nil
 	storeCopies            bool        // changed pages leave memory
 	patches                bool        // changed pages are not copied
+	bucketBytes            int         // of the pages that are rewritten; zero is the least
 	hints                  hints
 	keepUndo, keepRedo     bool
 

@@ -1,6 +1,7 @@
 package statedb
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -14,7 +15,7 @@ import (
 type rewriter struct {
 	circuit
 	pass    *pass
-	limits  *limits
+	limits  limits
 	in      *trees
 	space   arena
 	values  valueReader
@@ -56,7 +57,8 @@ type newGroup struct {
 }
 
 func (r *rewriter) rewrite(p *pass, in *trees, n *node, at proof.Prefix, edits []edit) (*node, error) {
-	r.pass, r.limits, r.in = p, &p.limits, in
+	r.pass, r.limits, r.in = p, p.limits, in
+	r.limits.bucketBytes = cmp.Or(p.bucketBytes, r.limits.bucketBytes)
 	r.circuit.reset()
 	r.space.reset()
 	defer func() {
@@ -162,7 +164,7 @@ func (r *rewriter) mergeGroup(g *oldGroup, leaves []leaf, raws [][]byte) {
 }
 
 func (r *rewriter) cutGroups(items []item, at proof.Prefix, pageDepth uint8) {
-	limits, size := r.limits, 0
+	limits, size := &r.limits, 0
 	tooMany := len(items) > limits.groupEntries && at.Len < proof.MaxPrefixBits
 	for i := 0; i < len(items) && !tooMany; i++ {
 		size += len(items[i].raw)

@@ -43,7 +43,7 @@ func verify(c *proof.Chunk, root chain.Hash, l *limits) (*Verified, error) {
 	return v, c.VerifyWith(root, func(leaves []proof.Leaf) chain.Hash {
 		r := layouts.Get().(*rewriter)
 		defer layouts.Put(r)
-		r.limits = l
+		r.limits = *l
 		v.extents = slices.Grow((*spareExtents.Get().(*[]byte))[:0], len(c.Entries)+len(leaves)*indexedBytes/2)
 		whole := r.layOut(v, leaves, c.Entries, c.Prefix)
 		r.pieces, r.items, r.keyed = emptied(r.pieces), emptied(r.items), emptied(r.keyed[:cap(r.keyed)])

@@ -102,7 +102,7 @@ func (w *writer) suit(root totals) {
 func (w *writer) newPass(v *version, height uint64, sources [][]byte) *pass {
 	return &pass{
 		trees: w.trees, workers: w.workers, prefetched: w.prefetched.Load(), sources: sources, height: height,
-		patches: v.isBranch, storeCopies: v.isBranch && w.heap.liveBytes.Load() > w.budget.branchBytes(),
+		bucketBytes: w.budget.bucketLimit(v.totals), patches: v.isBranch, storeCopies: v.isBranch && w.heap.liveBytes.Load() > w.budget.branchBytes(),
 	}
 }
 
