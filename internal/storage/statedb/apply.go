@@ -123,7 +123,7 @@ func (w *writer) applyBlock(v *version, b *Block, seal sealer) (_ *version, err 
 	if next.root.hash != b.Root {
 		return nil, w.blame(v, b, next.root.hash)
 	}
-	next.Block, next.hints = b.Ref, v.hints.with(d.replaced.hints, w.budget.hintBytes())
+	next.Block, next.hints = b.Ref, v.hints.with(d.replaced.hints, w.budget.hintBytes(v.totals))
 	if next.History, err = w.extend(v, d.replaced); err != nil {
 		return nil, err
 	}

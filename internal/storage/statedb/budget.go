@@ -34,12 +34,17 @@ func (b budget) versionBytes() int64 { return b.bytes / 16 * 13 }
 
 func (b budget) cachedRecords() int { return max(int(b.bytes/64)/(b.tableLeaves*leafBytes), 64) }
 
-func (b budget) siblingBytes() int { return int(min(b.bytes/80, 32<<20)) }
+func (b budget) siblingBytes(root totals) int {
+	return int(min(b.bytes/80, 32<<20, worthCaching(root)))
+}
+
+// worthCaching bounds the memory that only spares reads of buckets, since a small state has few.
+func worthCaching(root totals) int64 { return max(root.extentBytes/128, 256<<10) }
 
 // passWrites of a block above finality are applied at once. A full block has 4,000 writes, but a valid one may have 150,000.
 func (b budget) passWrites() int { return max(int(b.bytes/8/windowBytesPerWrite), 2*b.crowdEdits) }
 
-func (b budget) hintBytes() int { return int(b.bytes / 48) }
+func (b budget) hintBytes(root totals) int { return int(min(b.bytes/32, worthCaching(root))) }
 
 // redoBytes make a checkpoint due. A full block adds 0.45 MB, so they also bound what a restart has to replay.
 func (b budget) redoBytes() int64 { return min(max(b.bytes/32, b.minRedoBytes), 32<<20) }

@@ -29,7 +29,7 @@ type disk struct {
 	limits   limits
 	cache    recordCache
 	rehashed rehashedCache
-	siblings *siblingCache
+	siblings siblingCache
 	// direct says that the state is too large for the page cache, which would only cost CPU.
 	direct      atomic.Bool
 	queues      chan *queue // nil without asynchronous I/O; set before direct first is

@@ -24,8 +24,21 @@ const logged = -1
 // hashShare is how many writes a worker hashes at a time.
 const hashShare = 1024
 
+// maxReused is several full blocks' worth of writes.
+const maxReused = 1 << 14
+
+// reused returns a list with anything in it, and keeps its memory for the next call unless that is much.
+func reused[T any](room *[]T, length int) []T {
+	if length > maxReused {
+		return make([]T, length)
+	}
+	*room = slices.Grow((*room)[:0], length)
+	return (*room)[:length]
+}
+
 // prepare hashes each source's writes up to the first malformed one, and sorts them by path and then by age.
 // blockOf is given a source, and a write's number among all. If it is nil there is one block, and only a key's last write is kept.
+// The result lasts until the next call.
 func (ws *workers) prepare(sources [][]byte, blockOf func(source, write int) int32) []edit {
 	total := 0
 	for _, source := range sources {
@@ -33,7 +46,7 @@ func (ws *workers) prepare(sources [][]byte, blockOf func(source, write int) int
 			total++
 		}
 	}
-	edits := make([]edit, 0, total)
+	edits := reused(&ws.unsorted, total)[:0]
 	for i, source := range sources {
 		at := 0
 		for write := range chain.WritesOf(source) {
@@ -106,7 +119,7 @@ func (ws *workers) sorted(edits []edit) []edit {
 		keys[ends[b<<shared>>(64-width)]] = key{b, i}
 		ends[b<<shared>>(64-width)]++
 	}
-	out, shares := make([]edit, len(edits)), min(1+len(edits)/(8*hashShare), 64)
+	out, shares := reused(&ws.inOrder, len(edits)), min(1+len(edits)/(8*hashShare), 64)
 	ws.each(shares, func(_ *worker, share int) {
 		for bin := share << width / shares; bin < (share+1)<<width/shares; bin++ {
 			slices.SortFunc(keys[starts[bin]:ends[bin]], func(a, b key) int {

@@ -12,8 +12,6 @@ import (
 // buckets. A write to one then reads and hashes nothing else of the bucket. An entry is named by the bucket's
 // hash, so it holds in any version, and is never out of date.
 type siblingCache struct {
-	once  sync.Once // a state without busy keys takes no memory for it
-	count int
 	slots []siblingSlot
 }
 
@@ -35,14 +33,16 @@ type siblings struct {
 	hashes [8]chain.Hash
 }
 
-func newSiblingCache(bytes int) *siblingCache {
-	return &siblingCache{count: max(bytes/int(unsafe.Sizeof(siblingSlot{})), 16)}
+// resize is called between passes. It forgets everything, so it waits until the size is wrong by half.
+func (c *siblingCache) resize(bytes int) {
+	if count := max(bytes/int(unsafe.Sizeof(siblingSlot{})), 16); 2*max(count, len(c.slots)) > 3*min(count, len(c.slots)) {
+		c.slots = make([]siblingSlot, count)
+	}
 }
 
 // lock returns a path's slot. They are in path order, as a pass is.
 func (c *siblingCache) lock(p *path) *siblingSlot {
-	c.once.Do(func() { c.slots = make([]siblingSlot, c.count) })
-	i, _ := bits.Mul64(p.bits(), uint64(c.count))
+	i, _ := bits.Mul64(p.bits(), uint64(len(c.slots)))
 	c.slots[i].mu.Lock()
 	return &c.slots[i]
 }

@@ -37,7 +37,7 @@ func open(o Options, l limits) (*Store, error) {
 	o.Log, o.Workers = cmp.Or(o.Log, slog.New(slog.DiscardHandler)), cmp.Or(o.Workers, runtime.GOMAXPROCS(0))
 	d := &disk{limits: l, log: o.Log}
 	b := budget{&d.limits, int64(cmp.Or(o.MemoryBytes, defaultMemoryBytes))}
-	d.cache, d.siblings = make(recordCache, b.cachedRecords()), newSiblingCache(b.siblingBytes())
+	d.cache = make(recordCache, b.cachedRecords())
 	for i, suffix := range suffixes {
 		d.logs[i] = &log{fs: o.FS, dir: o.Dir, suffix: suffix, minFileBytes: uint64(l.minFileBytes)}
 		d.logs[i].segments.Store(new([]*segment))

@@ -3,12 +3,13 @@ package statedb
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 )
 
 // scrubInterval between two pages takes about a thousandth of a core, and checks 20 GB a day. The sweep
-// of a busy chain reads everything far sooner.
+// of a busy chain checks everything far sooner, and the scrub then rests.
 const scrubInterval = 500 * time.Millisecond
 
 // upkeepDelay after a block leaves the cores and the disk to relaying and saving it, here and
@@ -45,12 +46,34 @@ func (u *upkeep) start() {
 	u.running.Go(func() {
 		ticker, next := time.NewTicker(scrubInterval), uint64(0)
 		defer ticker.Stop()
+		sweepIsAhead := u.watchSweep()
 		repeat(ctx, u, ticker.C, func(context.Context) error {
+			if sweepIsAhead() {
+				return nil
+			}
 			at, err := u.store.scrubPageAt(next)
 			next = lastOf(at.Bits, at.Len) + 1
 			return err
 		})
 	})
+}
+
+// maxSweepLead is how many turns of the scrub a burst of the sweep may stand for.
+const maxSweepLead = 16
+
+// watchSweep returns a function for each turn of the scrub. It says whether the sweep has checked a page in its place.
+func (u *upkeep) watchSweep() func() bool {
+	pageBytes, lead := uint64(u.store.disk.limits.extentBytes), uint64(0)
+	last := u.store.versions.latest().oldest[extentLog]
+	return func() bool {
+		now := u.store.versions.latest().oldest[extentLog]
+		lead, last = min(lead+min(now-min(last, now), math.MaxInt64), maxSweepLead*pageBytes), now
+		if lead < pageBytes {
+			return false
+		}
+		lead -= pageBytes
+		return true
+	}
 }
 
 // repeat logs the first of a run of failures. One that stops the store is also returned by the next change.

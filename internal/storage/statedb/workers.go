@@ -11,6 +11,8 @@ type workers struct {
 	count   int
 	jobs    chan func(*worker)
 	running sync.WaitGroup
+
+	unsorted, inOrder []edit // room for those of a pass
 }
 
 // maxWorkers bounds the scratch memory, which is a megabyte or two for each.

@@ -93,6 +93,7 @@ func (w *writer) suit(root totals) {
 			count = 3 * w.cores
 		}
 	}
+	w.siblings.resize(w.budget.siblingBytes(root))
 	w.direct.Store(direct)
 	w.logs[extentLog].uncached.Store(direct)
 	w.workers.resize(min(count, 2+int(w.budget.bytes/workerBytes)))
