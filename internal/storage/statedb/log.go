@@ -249,7 +249,8 @@ func (l *log) startFile() {
 		l.err = err
 		return
 	}
-	if l.uncached.Load() && bypassCache(file) != 0 {
+	if l.uncached.Load() {
+		bypassCache(file) // or else the same writes go through it
 		s.writer = file
 		l.direct.begin(file)
 		if file, err = l.fs.Open(s.name); err != nil {

@@ -14,7 +14,7 @@ import (
 )
 
 // closedState has some 15 KB of entries, and five blocks above finality.
-func closedState(t *testing.T) (*vfs.MemFS, *modelBlock) {
+func closedState(t testing.TB) (*vfs.MemFS, *modelBlock) {
 	fs, l := vfs.NewCrashableMem(), tiny
 	l.minFileBytes = 1000
 	s, err := open(tinyOptions(fs, 1<<20), l)

@@ -63,3 +63,19 @@ func TestARunningStoreScrubsAtItsRateAndFindsDamageThatNobodyReads(t *testing.T)
 		}
 	})
 }
+
+func TestTheScrubRestsOnlyWhileTheSweepChecksMore(t *testing.T) {
+	s := openTiny(t, vfs.NewMem(), 1<<20)
+	first := genesis.grow(seeded(1), 3, modelKeys, 0)
+	must(t, resume(t, s, first))
+	sweepIsAhead, rests := s.upkeep.watchSweep(), 0
+	if sweepIsAhead() {
+		t.Error("it rests though nothing has been swept")
+	}
+	must(t, resume(t, s, first.grow(seeded(2), 10, modelKeys, 0)))
+	for ; rests < 100 && sweepIsAhead(); rests++ {
+	}
+	if rests != maxSweepLead {
+		t.Errorf("it rested for %d turns", rests)
+	}
+}

@@ -1,0 +1,81 @@
+package statedb
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+// smallPages give a state of a few megabytes a few hundred pages.
+var smallPages = func() limits {
+	l := defaultLimits
+	l.bucketBytes, l.extentBytes, l.minSweepBytes, l.minSweepPerLeaf, l.maxSweepPerLeaf = 1<<10, 16<<10, 16<<10, 256, 4096
+	return l
+}()
+
+func produceSome(t *testing.T, s *Store, workload *refchain.Workload, blocks, writes int) (made []Block) {
+	for range blocks {
+		_, diff := workload.Next(refchain.Shape{Writes: writes})
+		root := produce(t, s, diff)
+		made = append(made, Block{Ref: s.Head(), Root: root, Diff: diff})
+	}
+	return made
+}
+
+func TestAReorgThatWritesToMostPagesCopiesFewAndItsPatchesDoNotLast(t *testing.T) {
+	testmark.Slow(t)
+	l := smallPages
+	l.extentBytes *= 2
+	s, err := open(tinyOptions(vfs.NewMem(), 64<<20), l)
+	must(t, err)
+	workload := refchain.New(1, refchain.Reference)
+	produceSome(t, s, &workload, 10, 4000)
+	fork, blocks := s.Head().Height, produceSome(t, s, &workload, 20, 8)
+	b, err := s.Fork(fork)
+	must(t, err)
+	must(t, b.Apply(t.Context(), Each(blocks...)))
+	held := func() int64 {
+		s.writer.heap.collect([]*node{s.versions.latest().root, b.pin.roots[0]})
+		return s.writer.heap.liveBytes.Load()
+	}
+	if both, tree := held(), s.Stats().MemoryBytes; both > tree*4/3 {
+		t.Errorf("the head takes %d bytes, and %d with the branch", tree, both)
+	}
+	must(t, errors.Join(b.Commit(), s.Scrub(t.Context())))
+	if s.versions.latest().patched {
+		t.Error("upkeep has left patches")
+	}
+}
+
+func TestBucketsGrowSoThatPagesStayInMemory(t *testing.T) {
+	testmark.Slow(t)
+	s, err := open(tinyOptions(vfs.NewMem(), 400<<10), smallPages)
+	must(t, err)
+	workload := refchain.New(1, refchain.Reference)
+	s.Finalize(Latest)
+	produceSome(t, s, &workload, 400, 100)
+	if head := s.versions.latest(); head.oldest[pageLog] != noAddress {
+		t.Errorf("pages have been stored: %+v", s.Stats())
+	}
+	must(t, s.Scrub(t.Context()))
+}
+
+func TestASmallStateTakesLittleOfALargeBudget(t *testing.T) {
+	testmark.Slow(t)
+	before, s := heapBytes(), openReal(t, Options{MemoryBytes: 1 << 30, Workers: 1, Inline: true}, defaultLimits)
+	for i := range 30 {
+		var writes []chain.Write
+		for _, key := range allKeys() {
+			writes = append(writes, chain.Write{Key: key, Value: []byte{byte(i)}})
+		}
+		produce(t, s, chain.NewDiff(writes[:1+i%2*(modelKeys-1)]))
+	}
+	if beside := heapBytes() - before - s.Stats().HeapBytes; beside > 4<<20 {
+		t.Errorf("it holds %d bytes beside its tree", beside)
+	}
+}

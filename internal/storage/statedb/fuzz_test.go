@@ -1,0 +1,72 @@
+package statedb
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// harmBytes describe one harm to a state's files: its kind, the file, another file or a byte, and an offset in two bytes.
+const harmBytes = 5
+
+func harm(t *testing.T, fs *vfs.MemFS, how []byte) {
+	paths := filesOf(t, fs, "")
+	contents := func(i byte) []byte {
+		data, err := fs.UnsafeGetFileDataBuffer(paths[int(i)%len(paths)])
+		must(t, err)
+		return slices.Clone(data)
+	}
+	path, data, other := paths[int(how[1])%len(paths)], contents(how[1]), contents(how[2])
+	at := int(binary.BigEndian.Uint16(how[3:])) % (len(data) + 1)
+	switch how[0] % 6 {
+	case 0:
+		copy(data[at:], how[2:3])
+	case 1:
+		data = data[:at]
+	case 2:
+		clear(data[at:min(at+int(how[2]), len(data))])
+	case 3:
+		data = append(data[:at], other...)
+	case 4:
+		data = other
+	default:
+		must(t, fs.Remove(path))
+		return
+	}
+	f, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = f.WriteAt(data, 0)
+	must(t, errors.Join(err, f.Close()))
+}
+
+// Whatever is done to its files, a store answers rightly or with ErrCorrupt, blames no block, and can be repaired.
+func FuzzFiles(f *testing.F) {
+	const maxHarms = 16
+	for random, i := seeded(1), 0; i < 12; i++ {
+		f.Add(randomBytes(random, harmBytes<<(i%4)), uint8(i))
+	}
+	sound, head := closedState(f)
+	next := head.grow(seeded(3), 2, 200, 0.2)
+	f.Fuzz(func(t *testing.T, harms []byte, memory uint8) {
+		fs := sound.CrashClone(vfs.CrashCloneCfg{})
+		for i := 0; i < maxHarms && len(harms) >= harmBytes; i, harms = i+1, harms[harmBytes:] {
+			harm(t, fs, harms)
+		}
+		s, err := open(tinyOptions(fs, tinyMemories[int(memory)%len(tinyMemories)]), tiny)
+		if refusedAsCorrupt(t, "opening", err); err != nil {
+			return
+		}
+		refusedAsCorrupt(t, "reading the head", compare(t, s, head.at(s.Head().Height)))
+		refusedAsCorrupt(t, "reading the past", compare(t, s, head.at(s.Oldest())))
+		refusedAsCorrupt(t, "unwinding", s.Unwind((s.Oldest()+s.Head().Height)/2))
+		refusedAsCorrupt(t, "applying", resume(t, s, next))
+		if refusedAsCorrupt(t, "scrubbing", s.Scrub(t.Context())); s.Damage() != nil {
+			_, err = repair(t, s, next, s.Head().Height, false)
+			must(t, err)
+		}
+		must(t, errors.Join(s.Scrub(t.Context()), compare(t, s, next), s.Close()))
+	})
+}
