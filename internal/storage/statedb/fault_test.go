@@ -235,7 +235,7 @@ func TestHarmedFilesNeverGiveAWrongAnswerOrVerdictAndAreRepaired(t *testing.T) {
 	})
 }
 
-func filesOf(t *testing.T, fs vfs.FS, suffix string) (paths []string) {
+func filesOf(t testing.TB, fs vfs.FS, suffix string) (paths []string) {
 	names, err := fs.List("state")
 	must(t, err)
 	slices.Sort(names)

@@ -3,6 +3,7 @@ package statedb
 import (
 	"encoding/binary"
 	"errors"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // harmBytes describe one harm to a state's files: its kind, the file, another file or a byte, and an offset in two bytes.
-const harmBytes = 5
+const harmBytes, harmKinds = 5, 6
 
 func harm(t *testing.T, fs *vfs.MemFS, how []byte) {
 	paths := filesOf(t, fs, "")
@@ -21,7 +22,7 @@ func harm(t *testing.T, fs *vfs.MemFS, how []byte) {
 	}
 	path, data, other := paths[int(how[1])%len(paths)], contents(how[1]), contents(how[2])
 	at := int(binary.BigEndian.Uint16(how[3:])) % (len(data) + 1)
-	switch how[0] % 6 {
+	switch how[0] % harmKinds {
 	case 0:
 		copy(data[at:], how[2:3])
 	case 1:
@@ -45,10 +46,21 @@ func harm(t *testing.T, fs *vfs.MemFS, how []byte) {
 // Whatever is done to its files, a store answers rightly or with ErrCorrupt, blames no block, and can be repaired.
 func FuzzFiles(f *testing.F) {
 	const maxHarms = 16
-	for random, i := seeded(1), 0; i < 12; i++ {
-		f.Add(randomBytes(random, harmBytes<<(i%4)), uint8(i))
+	for random, i := seeded(1), 0; i < 2*harmKinds; i++ {
+		harms := randomBytes(random, harmBytes*[]int{2, maxHarms}[i/harmKinds])
+		for at := 0; at < len(harms); at += harmBytes {
+			harms[at] = byte(i)
+		}
+		f.Add(harms, uint8(i))
 	}
 	sound, head := closedState(f)
+	var toExtents []byte
+	for i, path := range filesOf(f, sound, "") {
+		if filepath.Ext(path) == suffixes[extentLog] {
+			toExtents = append([]byte{0, byte(i), 0, 1, byte(i)}, toExtents...)
+		}
+	}
+	f.Add(toExtents, uint8(2))
 	next := head.grow(seeded(3), 2, 200, 0.2)
 	f.Fuzz(func(t *testing.T, harms []byte, memory uint8) {
 		fs := sound.CrashClone(vfs.CrashCloneCfg{})

@@ -176,12 +176,27 @@ func (r *rewriter) cutGroups(items []item, at proof.Prefix, pageDepth uint8) {
 		return
 	}
 	r.keyed = r.keyed[:0]
-	sum := uint32(0)
+	from, sum := len(r.pieces), uint32(0)
 	for i := range items {
-		sum = crc32.Update(sum, castagnoli, items[i].raw)
-		r.keyed, r.pieces = append(r.keyed, items[i].keyed), append(r.pieces, items[i].raw)
+		r.keyed = append(r.keyed, items[i].keyed)
+		if raw := items[i].raw; i == 0 || !extend(&r.pieces[len(r.pieces)-1], raw) {
+			r.pieces = append(r.pieces, raw)
+		}
 	}
-	r.addGroup(at, r.subtree(r.keyed, int(at.Len)).first, len(items), size, sum, pageDepth)
+	for _, piece := range r.pieces[from:] {
+		sum = crc32.Update(sum, castagnoli, piece)
+	}
+	r.addGroup(at, r.subtree(r.keyed, int(at.Len)).first, len(r.pieces)-from, size, sum, pageDepth)
+}
+
+// extend lengthens a piece if some bytes follow it in memory.
+func extend(piece *[]byte, next []byte) bool {
+	end := len(*piece)
+	if end+len(next) > cap(*piece) || &(*piece)[:end+1][end] != &next[0] {
+		return false
+	}
+	*piece = (*piece)[:end+len(next)]
+	return true
 }
 
 // addGroup makes a group of the last pieces. An empty group is merged with its sibling.
