@@ -106,3 +106,10 @@ func TestSpeculationCannotSupplyARootThatTheDiffDoesNotLeadTo(t *testing.T) {
 		}
 	}
 }
+
+func TestTheHeadIsTheSealedBlockAfterAWindowIsProduced(t *testing.T) {
+	s, b := openTiny(t, vfs.NewMem(), 1<<20), genesis.grow(seeded(1), 1, 20, 0)
+	s.Finalize(1)
+	must(t, s.Produce(t.Context(), []*chain.Diff{b.Diff}, func(int, chain.Hash) (chain.Ref, error) { return b.Ref, nil }))
+	must(t, compare(t, s, b))
+}

@@ -1,9 +1,9 @@
 package statedb
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -54,13 +54,14 @@ func FuzzFiles(f *testing.F) {
 		f.Add(harms, uint8(i))
 	}
 	sound, head := closedState(f)
-	var toExtents []byte
+	var toOneKey []byte
 	for i, path := range filesOf(f, sound, "") {
-		if filepath.Ext(path) == suffixes[extentLog] {
-			toExtents = append([]byte{0, byte(i), 0, 1, byte(i)}, toExtents...)
+		data, _ := sound.UnsafeGetFileDataBuffer(path)
+		if at := bytes.LastIndex(data, keyOf(123)); at >= 0 {
+			toOneKey = append(toOneKey, 0, byte(i), 0, byte(at>>8), byte(at))
 		}
 	}
-	f.Add(toExtents, uint8(2))
+	f.Add(toOneKey, uint8(2))
 	next := head.grow(seeded(3), 2, 200, 0.2)
 	f.Fuzz(func(t *testing.T, harms []byte, memory uint8) {
 		fs := sound.CrashClone(vfs.CrashCloneCfg{})

@@ -158,7 +158,7 @@ func (w *writer) applyWindow(ctx context.Context, v *version, win *window, seal 
 			}
 			return next, w.blame(next, b, root)
 		}
-		parentRoot = root
+		parentRoot, next.Block = root, b.Ref
 	}
 	return next, nil
 }
