@@ -10,25 +10,27 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// harmBytes describe one harm to a state's files: its kind, the file, another file or a byte, and an offset in two bytes.
-const harmBytes, harmKinds = 5, 6
+// harmBytes describe one harm to a state's files: its kind, and in two bytes each the file, another file or a byte, and an offset.
+const harmBytes, harmKinds = 7, 6
 
 func harm(t *testing.T, fs *vfs.MemFS, how []byte) {
 	paths := filesOf(t, fs, "")
-	contents := func(i byte) []byte {
-		data, err := fs.UnsafeGetFileDataBuffer(paths[int(i)%len(paths)])
+	number := func(at, limit int) int { return int(binary.BigEndian.Uint16(how[at:])) % limit }
+	contents := func(path string) []byte {
+		data, err := fs.UnsafeGetFileDataBuffer(path)
 		must(t, err)
 		return slices.Clone(data)
 	}
-	path, data, other := paths[int(how[1])%len(paths)], contents(how[1]), contents(how[2])
-	at := int(binary.BigEndian.Uint16(how[3:])) % (len(data) + 1)
+	path := paths[number(1, len(paths))]
+	data, other := contents(path), contents(paths[number(3, len(paths))])
+	at := number(5, len(data)+1)
 	switch how[0] % harmKinds {
 	case 0:
-		copy(data[at:], how[2:3])
+		copy(data[at:], how[4:5])
 	case 1:
 		data = data[:at]
 	case 2:
-		clear(data[at:min(at+int(how[2]), len(data))])
+		clear(data[at:min(at+int(how[4]), len(data))])
 	case 3:
 		data = append(data[:at], other...)
 	case 4:
@@ -57,8 +59,8 @@ func FuzzFiles(f *testing.F) {
 	var toOneKey []byte
 	for i, path := range filesOf(f, sound, "") {
 		data, _ := sound.UnsafeGetFileDataBuffer(path)
-		if at := bytes.LastIndex(data, keyOf(123)); at >= 0 {
-			toOneKey = append(toOneKey, 0, byte(i), 0, byte(at>>8), byte(at))
+		if at := bytes.LastIndex(data, keyOf(345)); at >= 0 {
+			toOneKey = append(toOneKey, 0, byte(i>>8), byte(i), 0, 0, byte(at>>8), byte(at))
 		}
 	}
 	f.Add(toOneKey, uint8(2))
