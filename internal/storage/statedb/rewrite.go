@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"sort"
 
+	"github.com/tessel-network/tessel/internal/util/prefetch"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -56,8 +57,10 @@ type newGroup struct {
 	end      int    // the bytes of all groups up to this one, with their tiles
 }
 
-func (r *rewriter) rewrite(p *pass, in *trees, n *node, at proof.Prefix, edits []edit) (*node, error) {
-	r.pass, r.limits, r.in = p, p.limits, in
+// rewrite reads the extent unless it is given.
+func (r *rewriter) rewrite(p *pass, s *step, extent []byte) (*node, error) {
+	n, at, edits := s.node, s.at, s.edits
+	r.pass, r.limits, r.in = p, p.limits, s.in
 	r.limits.bucketBytes = cmp.Or(p.bucketBytes, r.limits.bucketBytes)
 	r.circuit.reset()
 	r.space.reset()
@@ -67,7 +70,7 @@ func (r *rewriter) rewrite(p *pass, in *trees, n *node, at proof.Prefix, edits [
 	if err := r.gatherLeaves(page(n.data).waiting(), edits); err != nil {
 		return nil, err
 	}
-	if err := r.readGroups(n.data, at); err != nil {
+	if err := r.readGroups(n.data, at, extent); err != nil {
 		return nil, err
 	}
 	r.groups = r.groups[:0]
@@ -115,16 +118,20 @@ func (r *rewriter) gatherLeaves(waiting []leaf, edits []edit) error {
 }
 
 // readGroups lists the groups of an extent, and hashes the entries of those that have leaves.
-func (r *rewriter) readGroups(p page, at proof.Prefix) error {
-	extent := [1]want{p.wantExtent()}
-	if err := r.pass.readAll(extentLog, extent[:], &r.space); err != nil {
-		return err
+func (r *rewriter) readGroups(p page, at proof.Prefix, extent []byte) error {
+	if extent == nil {
+		wants := [1]want{p.wantExtent()}
+		if err := r.pass.readAll(extentLog, wants[:], &r.space); err != nil {
+			return err
+		}
+		extent = wants[0].data
 	}
 	r.old, r.entries = r.old[:0], r.entries[:0]
 	tiles, first, leaves := p.buckets(), at.Bits, r.leaves
 	for i := range tiles {
 		start, end := bounds(tiles, i)
-		b, err := r.pass.openBucket(p, i, extent[0].data[start:end])
+		prefetch.Bytes(extent[end:min(end+prefetchBytes, len(extent))])
+		b, err := r.pass.openBucket(p, i, extent[start:end])
 		if err != nil {
 			return err
 		}

@@ -32,7 +32,8 @@ type worker struct {
 	patched []leaf
 	space   arena
 
-	rewriter rewriter
+	extentBytes int64 // among the wants
+	rewriter    rewriter
 }
 
 // step is one node of a task, in postorder.
@@ -44,6 +45,7 @@ type step struct {
 	at      proof.Prefix
 	edits   []edit
 	buckets int // how many it touches
+	extent  int // one more than its place among the wants, if it has one
 	store   bool
 	in      *trees
 }
@@ -61,6 +63,7 @@ type touchedBucket struct {
 	bucket
 	page    page
 	index   int
+	want    int // its place among the wants
 	first   uint64
 	waiting []leaf
 	edits   []edit
@@ -86,7 +89,7 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 	w.pass, w.undo = p, undo
 	w.circuit.reset()
 	w.space.reset()
-	w.entries = w.entries[:0]
+	w.entries, w.extentBytes = w.entries[:0], 0
 	defer w.letGo()
 	w.nodes, w.passing, w.stores = p.trees, p.aside(), false
 	w.nodes.stock, w.passing.scratch = new(stock), &w.space
@@ -226,14 +229,20 @@ func (w *worker) planPage(s *step) {
 		s.action = rewritePage
 		p.overflowBytes.Add(s.node.extentBytes)
 	}
-	if s.action == rewritePage && !p.window && !p.keepUndo {
-		return // only the last hash is wanted, and rewriting gives that
+	lastHashOnly := !p.window && !p.keepUndo
+	// An extent joins the batch to spare the thread a sleep, or to hold the buckets too.
+	if s.action == rewritePage && (p.direct.Load() || !lastHashOnly && len(s.edits) > 0) && w.extentBytes < p.limits.taskBytes {
+		w.wants, w.extentBytes = append(w.wants, pg.wantExtent()), w.extentBytes+s.node.extentBytes
+		s.extent = len(w.wants)
+	}
+	if s.action == rewritePage && lastHashOnly {
+		return // rewriting gives that
 	}
 	tiles, first, waiting, edits := pg.buckets(), s.at.Bits, pg.waiting(), s.edits
 	for i := 0; len(edits) > 0; i++ {
 		last := lastOf(first, tiles[i].depth)
 		if edits[0].path.bits() <= last {
-			b := touchedBucket{page: pg, index: i, first: first}
+			b := touchedBucket{page: pg, index: i, want: len(w.wants), first: first}
 			if first > 0 {
 				_, waiting = cutLeaves(waiting, first-1)
 			}
@@ -309,14 +318,15 @@ func (w *worker) readBuckets() (err error) {
 	}
 	for i := range w.buckets {
 		if next := i + 2; next < len(w.buckets) {
-			prefetch.Bytes(w.wants[next].data[:min(w.wants[next].size/8, prefetchBytes)])
-			prefetch.Bytes(w.buckets[next].page[:min(len(w.buckets[next].page), prefetchBytes)])
+			data, pg := w.wants[w.buckets[next].want].data, w.buckets[next].page
+			prefetch.Bytes(data[:min(len(data)/8, prefetchBytes)]) // about its tiles
+			prefetch.Bytes(pg[:min(len(pg), prefetchBytes)])
 		}
 		b := &w.buckets[i]
 		if b.known != nil || b.cached {
 			continue
 		}
-		if b.bucket, err = w.pass.openBucket(b.page, b.index, w.wants[i].data); err != nil {
+		if b.bucket, err = w.pass.openBucket(b.page, b.index, w.wants[b.want].data); err != nil {
 			return err
 		}
 		before := len(w.groups)
@@ -364,7 +374,11 @@ func (w *worker) build() (err error) {
 			added += int64(b.node.waiting - s.node.waiting)
 			b.timeline, groups = w.describePage(s.node.data, s.page, buckets[:s.buckets], groups)
 		case rewritePage:
-			if b.node, err = w.rewriter.rewrite(w.pass, s.in, s.node, s.at, s.edits); err != nil {
+			var extent []byte
+			if s.extent > 0 {
+				extent = w.wants[s.extent-1].data
+			}
+			if b.node, err = w.rewriter.rewrite(w.pass, s, extent); err != nil {
 				return err
 			}
 			b.first = w.given(&b.node.hash, b.node.keys)
