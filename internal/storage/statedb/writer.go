@@ -169,12 +169,18 @@ func (w *writer) conclude(v *version, p *pass, root *node, sweptBytes int64) (*v
 const growStep = 4 << 20
 
 // loaded returns a version with up to so much more of its tree in memory, as far as the budget goes.
+// Loading in parallel goes by a high estimate of what will fit, so it is repeated.
 func (w *writer) loaded(v *version, bytes int64) (*version, error) {
-	root, err := w.grow(v.root, 0, min(w.budget.loadedBytes()-v.root.memoryBytes, bytes), w.cores > 1 && bytes > growStep)
-	if root == v.root {
-		return v, err
+	goal, parallel := v.memoryBytes+min(w.budget.loadedBytes()-v.memoryBytes, bytes), w.cores > 1 && bytes > growStep
+	for {
+		root, err := w.grow(v.root, 0, goal-v.memoryBytes, parallel)
+		if root == v.root {
+			return v, err
+		}
+		if v = v.withRoot(root); err != nil || !parallel {
+			return v, err
+		}
 	}
-	return v.withRoot(root), err
 }
 
 // maxReplaying shards take about an eighth of the tree's memory beside it.
