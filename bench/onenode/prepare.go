@@ -50,6 +50,7 @@ type prepareCommand struct {
 	History int    `default:"90000" help:"Blocks of the reference history."`
 	Full    int    `default:"1000" help:"Full blocks after those, which bring the state's upkeep to its steady pace."`
 	Future  int    `default:"500" help:"The most blocks that a run may take."`
+	Windows int    `default:"24" help:"The history is applied in so many. Fewer are quicker, and take more memory and disk."`
 
 	StateMB int `name:"state-mb" default:"640" help:"The state's memory during the full blocks, which decides the pages that a node finds in its checkpoint."`
 
@@ -109,7 +110,7 @@ func readHeaders(store *blockstore.Store) ([]*chain.Header, error) {
 // do, but stay in memory.
 func (c *prepareCommand) addHistory(store *blockstore.Store) error {
 	const stateBytesPerBlock = 200 << 10 // of a window, with room to spare
-	batch := max(5000, c.History/24)
+	batch := max(5000, c.History/max(c.Windows, 1))
 	return withState(c.Dir, batch*stateBytesPerBlock, func(tree *statedb.Store) (err error) {
 		tree.Finalize(uint64(c.History))
 		for done := 0; done < c.History && err == nil; done += batch {
