@@ -2,12 +2,16 @@ package stages_test
 
 import (
 	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -93,4 +97,42 @@ func TestANewRuleNeedsNoFinalBlockThatWasNeverApplied(t *testing.T) {
 	n.cutPower()
 	n.push(final)
 	n.wantHead(final)
+}
+
+func TestInspectingADirectoryUnderOtherTermsWritesNothing(t *testing.T) {
+	n, _, tip := linkedToALostBranch(t)
+	files := n.fs.(*vfs.MemFS).String
+	before := files()
+	plan, err := finality.Inspect(n.store, n.state, finality.Config{
+		Genesis: n.config.Genesis, Checkpoint: tip.at(70).ref(), Rule: notAtHeight(40), Log: slog.New(slog.DiscardHandler),
+	})
+	if err != nil || files() != before {
+		t.Fatalf("the files were\n%s\nand are\n%s\n%v", before, files(), err)
+	}
+	if err := plan.Apply(); err != nil || files() == before {
+		t.Fatal("the plan has changed nothing:", err)
+	}
+	if saved := n.store.Progress(); saved.Terms.ID() != plan.Terms.ID() || finality.HaltOf(saved.Evidence, saved.Terms).Halted() {
+		t.Fatalf("it has saved %+v", saved)
+	}
+}
+
+// The first conflict is with a higher certificate, and ends with its checkpoint.
+func TestACertificateAgainstAppliedBlocksOutlastsTheirCheckpointAfterAnEarlierConflict(t *testing.T) {
+	w, n, head := following(t, 10)
+	tip, rival := w.grow(head, 70), w.grow(head, 10)
+	n.damaged, n.firstBlock, n.firstHeader = true, 100, 100
+	n.restartWith(w.grow(tip.at(79), 1).ref())
+	n.certify(tip)
+	n.certify(w.grow(tip, 5))
+	n.wantMode(stages.Halted)
+	n.restartWith(rival.ref())
+	n.push(rival.after(10)...)
+	n.pass(stages.GatherTime)
+	n.wantHead(rival)
+	n.certify(tip.at(15))
+	n.wantMode(stages.Halted)
+	n.restartWith(chain.Ref{})
+	n.pass(time.Second)
+	n.wantMode(stages.Halted)
 }

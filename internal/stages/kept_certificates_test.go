@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestAHaltOnTwoCertificatesOutlastsTheLossOfTheKeptOne(t *testing.T) {
@@ -61,5 +62,26 @@ func TestAFloodOfCertificatesForAppliedHeightsWritesNoFile(t *testing.T) {
 	n.pass(time.Second)
 	if names, _ := n.fs.List("blocks.certificates"); len(names) > 0 {
 		t.Fatal("it has written", names)
+	}
+}
+
+func TestKeptCertificatesAreDeletedOnceTheirStretchIsApplied(t *testing.T) {
+	testmark.Slow(t)
+	w := newWorld()
+	w.transactionBytes = 32
+	tip := w.grow(w.genesis, 1030)
+	n := start(t, w, stages.Config{})
+	n.firstBlock = 2000
+	n.certify(tip.at(10))
+	n.certify(tip.at(20))
+	if kept, _ := n.store.UncomparedHeights(); !kept.Has(10) {
+		t.Fatal("the overtaken certificate is not kept")
+	}
+	n.push(tip.parent.after(0)...)
+	n.certify(tip.parent)
+	n.push(tip)
+	n.pass(time.Second)
+	if kept, err := n.store.UncomparedHeights(); len(kept) > 0 || err != nil {
+		t.Fatal("certificates are still kept at", kept, err)
 	}
 }

@@ -61,6 +61,17 @@ func TestAHaltWhoseEvidenceIsLostOutlastsAnyCheckpoint(t *testing.T) {
 	}
 }
 
+// Another checkpoint would have the block judged again, but its mark is gone, and a snapshot could pass it.
+func TestAHaltOnAnInvalidBlockIsPermanentOnceTheBlocksAreLost(t *testing.T) {
+	w, n, head := following(t, 20)
+	n.certify(w.grow(head, 1, wrongRoot))
+	n.wantMode(stages.Halted)
+	n.restartWithoutBlocks(head.at(5).ref())
+	n.wantMode(stages.Halted)
+	n.restartWith(head.at(6).ref())
+	n.wantMode(stages.Halted)
+}
+
 func TestTwoCertificatesForOneHeightBelowTheStartHalt(t *testing.T) {
 	for name, given := range map[string]bool{"checkpoint from the start": true, "checkpoint later": false} {
 		t.Run(name, func(t *testing.T) {

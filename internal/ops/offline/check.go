@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/outage"
@@ -52,7 +49,7 @@ func (d *Data) Check(ctx context.Context) (r Report, err error) {
 	runs := slices.Concat(p.Earlier, p.Final)
 	applied := max(reached(p), d.state.Oldest())
 	top := max(d.store.Top(), p.Final[0].Last, applied)
-	if first := p.Final[0]; applied == 0 && first.First > 0 && first.First == first.Last && !d.hasHeader(chain.Ref{Height: first.Last, Hash: first.Hash}) {
+	if first := p.Final[0]; applied == 0 && first.First > 0 && first.First == first.Last && !d.hasHeader(first.End()) {
 		runs = slices.Delete(runs, len(p.Earlier), len(p.Earlier)+1) // the checkpoint's own header has yet to come
 	} else if applied == 0 && first.First > 0 && first.First < first.Last && first.First == p.Checkpoint.Height && !d.hasHeader(p.Checkpoint) {
 		runs[len(p.Earlier)].First++ // likewise, though the headers above it have come
@@ -85,7 +82,7 @@ func (d *Data) Check(ctx context.Context) (r Report, err error) {
 				}
 				r.count(e, errs[0])
 			}
-			if slices.ContainsFunc(runs, func(run blockstore.Run) bool { return run.First <= height && height <= run.Last }) {
+			if slices.ContainsFunc(runs, func(run blockstore.Run) bool { return run.Has(height) }) {
 				sound = sound && final != nil && (parent == nil || final.Parent == parent.Hash())
 				parent = final
 			} else {
@@ -240,83 +237,6 @@ func (d *Data) checkState(ctx context.Context) (keys int, err error) {
 		rest = append(rest[0].Without(chunk.Prefix), rest[1:]...)
 	}
 	return keys, err
-}
-
-// Repair has the node fix what a check has found, when it next runs. It will
-// fetch damaged blocks again. A damaged state is cut down to its sound parts now, and the node
-// builds the rest from its own blocks or, if it has pruned them, from its peers. It will also judge again the
-// blocks that it has found invalid, in case damage was the cause.
-func (d *Data) Repair(ctx context.Context, r Report) error {
-	if r.incoming {
-		if err := d.state.SalvageIncoming(ctx); err != nil {
-			return err
-		}
-	}
-	if r.DamagedState && !r.mended {
-		if err := d.repairState(ctx); err != nil {
-			return err
-		}
-	}
-	imported, _ := d.state.Importing()
-	reached := imported.Highest
-	if d.willFetchState() {
-		reached = math.MaxUint64
-	}
-	pardons, err := d.leaveVerdicts(r.verdicts, reached)
-	if err != nil {
-		return err
-	}
-	d.repaired += r.Faults
-	p := d.progress()
-	for _, span := range r.Heights {
-		p.Gaps = p.Gaps.With(span.First, span.Last)
-	}
-	if slices.ContainsFunc(pardons, func(b chain.Ref) bool { return b.Height <= p.Checked.Height }) {
-		p.Checked = chain.Ref{}
-	}
-	if len(pardons) > 0 {
-		stages.Pardon(&p)
-	}
-	return d.store.Commit(&blockstore.Batch{Pardons: pardons, Progress: &p})
-}
-
-// repairState keeps what verifies. A state that is sound in itself, but is not the one that its block names, is emptied.
-func (d *Data) repairState(ctx context.Context) error {
-	if d.state.Damage() == nil {
-		return d.state.Reset()
-	}
-	d.Progress("sound parts", 0, 1)
-	return stages.SalvageOffline(ctx, d.store, d.state, d.Genesis.Origin().Header, d.progress())
-}
-
-// willFetchState reports whether the node has a checkpoint, and no state from which to apply
-// blocks. It may then take one beyond any block, without judging that.
-func (d *Data) willFetchState() bool {
-	p := d.progress()
-	_, importing := d.state.Importing()
-	mayFetch := p.Checkpoint.Height > 0 || p.Base.Height > 0 || p.Final[0].First > 0
-	return mayFetch && (importing || d.state.Head().Height < max(p.Checkpoint.Height, p.Final[0].First, 1))
-}
-
-// leaveVerdicts takes the state on disk off the blocks that were judged invalid, and returns
-// those that can be judged again. A block is judged only as it is applied, so one that a
-// state has passed would be accepted unseen. A damaged state, which has reached some height,
-// cannot go back, and so keeps the verdicts up to there.
-func (d *Data) leaveVerdicts(verdicts []chain.Ref, damagedReached uint64) (pardons []chain.Ref, _ error) {
-	for _, block := range verdicts {
-		if block.Height <= damagedReached {
-			continue
-		}
-		if err := storage.Leave(d.state, block); err == nil {
-			pardons = append(pardons, block)
-		} else if !errors.Is(err, statedb.ErrNotRetained) {
-			return nil, err
-		}
-	}
-	if len(pardons) == 0 {
-		return nil, nil
-	}
-	return pardons, d.state.Flush()
 }
 
 // inParallel calls check for every item, on all cores.

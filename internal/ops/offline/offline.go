@@ -230,21 +230,6 @@ func tipHeight(p blockstore.Progress) uint64 {
 	return 0
 }
 
-func (d *Data) finalHeader(height uint64) (*chain.Header, error) {
-	if height == 0 {
-		return d.Genesis.Origin().Header, nil
-	}
-	entries, err := d.store.Entries(height, height)
-	if err != nil {
-		return nil, err
-	}
-	i := slices.IndexFunc(entries, func(e blockstore.Entry) bool { return e.Parts.Has(blockstore.Final) })
-	if i < 0 {
-		return nil, fmt.Errorf("header %d is damaged; run `tessel db check --repair`", height)
-	}
-	return entries[i].Header, nil
-}
-
 // run starts the node's own stages, as they were last configured, and lets them
 // replay whatever is saved.
 func (d *Data) run(ctx context.Context) (*runner, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
@@ -405,4 +406,8 @@ func TestRepairLeavesNoStateBeyondABlockThatIsToBeJudgedAgain(t *testing.T) {
 			t.Errorf("damaged %v: the verdict is kept: %v; the state is at %s, and %s counts as checked", damaged, kept, d.state.Durable(), d.progress().Checked)
 		}
 	}
+}
+
+func (d *Data) finalHeader(height uint64) (*chain.Header, error) {
+	return storage.ReadFinalHeader(d.store, d.Genesis.Origin().Header, d.progress().Final[0], height)
 }

@@ -121,6 +121,10 @@ func (t *Tracker) finalize(c claim) (inside bool) {
 // resumeClaims takes the checkpoint and the certificates of the progress again.
 func (t *Tracker) resumeClaims() {
 	saved := []*chain.Certificate{t.certificate, t.evidence.Conflict}
+	if !t.evidence.Finding.Permanent() { // it is recorded again if it still conflicts
+		t.keep(t.evidence.Conflict)
+		t.evidence.Conflict = nil
+	}
 	if checkpoint := (claim{block: t.terms.Checkpoint}); checkpoint.block != (chain.Ref{}) {
 		t.finalize(checkpoint)
 		t.open = append(t.open, &openClaim{claim: checkpoint})
@@ -297,9 +301,6 @@ func (t *Tracker) compare(c claim, hash chain.Hash) {
 	default:
 		for _, run := range t.runsThrough(final) {
 			t.certify(run, final.Height)
-		}
-		if names(t.evidence.Conflict, final) && !t.Halted() { // only a former checkpoint stood against it
-			t.evidence.Conflict = nil
 		}
 	}
 }

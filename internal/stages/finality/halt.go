@@ -102,6 +102,10 @@ func (t *Tracker) HaltOnInvalid(block chain.Ref) {
 	t.find(f)
 }
 
+// Vouches reports whether the checkpoint stands for the validity of the final block at a height.
+// A snapshot may then end at that block, or pass it, whether or not it meets the rules.
+func (t *Tracker) Vouches(height uint64) bool { return height <= t.terms.Checkpoint.Height }
+
 // NoteInvalid saves the verdict on a block up to the base, which may be gone before it is read again. The checkpoint
 // decides only whether the node halts, which this reports: a later start may have a lower one.
 func (t *Tracker) NoteInvalid(block chain.Ref) (halts bool) {
@@ -109,7 +113,7 @@ func (t *Tracker) NoteInvalid(block chain.Ref) (halts bool) {
 		t.evidence.Verdicts = more
 		t.saveEvidence()
 	}
-	return block.Height > t.terms.Checkpoint.Height
+	return !t.Vouches(block.Height)
 }
 
 // find keeps the first finding that holds under these terms, until there is one that holds under any.

@@ -36,7 +36,7 @@ func (h *History) KeepsBase() bool { return h.base.Height > 0 && h.kept.From <= 
 // Unjudged reports that the node keeps its base, and that this is neither known to be valid nor vouched for.
 func (r *Repairer) Unjudged() bool {
 	base := r.history.base
-	return r.keepsBase() && base.Height > r.finality.Checkpoint().Height && r.base.passed != base
+	return r.keepsBase() && !r.finality.Vouches(base.Height) && r.base.passed != base
 }
 
 // keepsBase is History.KeepsBase for a node that has the state. One that has built that again may be at its base, whatever it has pruned.
@@ -48,7 +48,7 @@ func (r *Repairer) keepsBase() bool {
 // judgeComingBase has the block judged at which a snapshot is about to end, and reports whether it may be the head.
 func (r *Repairer) judgeComingBase(h *chain.Header) bool {
 	wasApplied := r.history.base.Height < h.Height && h.Height <= r.history.applied
-	if wasApplied || h.Height <= r.finality.Checkpoint().Height {
+	if wasApplied || r.finality.Vouches(h.Height) {
 		return true
 	}
 	r.base.coming = h

@@ -226,7 +226,7 @@ func (r *Repairer) repairFrom(in *inspection) {
 
 // convict saves the verdict on a block up to the base, and reports whether that halts the node.
 func (r *Repairer) convict(block chain.Ref, why error) (halts bool) {
-	if block.Height > r.finality.Checkpoint().Height {
+	if !r.finality.Vouches(block.Height) {
 		r.loop.Log.Error("a final block that was skipped is invalid", "block", block, "err", why)
 	} else {
 		r.loop.Log.Warn("a block that the checkpoint vouches for is invalid, and is not served", "block", block, "err", why)

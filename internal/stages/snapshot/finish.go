@@ -111,7 +111,7 @@ func (s *Syncer) judgeHeaders(base uint64) bool {
 		}
 		d.judged = last
 		for _, block := range invalid {
-			if block.Height > s.finality.Checkpoint().Height {
+			if !s.finality.Vouches(block.Height) {
 				s.finality.HaltOnInvalid(block)
 			} else {
 				d.vouchedFor = d.vouchedFor.With(block)
