@@ -148,14 +148,12 @@ func RunAt(runs []blockstore.Run, height uint64) (blockstore.Run, bool) {
 	return blockstore.Run{}, false
 }
 
-// LinkedRuns lists the runs that the node has built on, lowest first. It leaves out those
-// that end below its start, which an older version kept only for certificates to be compared with.
+// LinkedRuns lists the runs that the node has built on, lowest first.
 func LinkedRuns(p blockstore.Progress) []blockstore.Run {
-	i := slices.IndexFunc(p.Earlier, func(r blockstore.Run) bool { return r.Last >= p.Start })
-	if i < 0 {
-		return p.Final[:1]
+	if len(p.Earlier) == 0 {
+		return p.Final[:1] // without allocating, as every event asks
 	}
-	return append(slices.Clip(p.Earlier[i:]), p.Final[0])
+	return append(slices.Clip(p.Earlier), p.Final[0])
 }
 
 // Unconfirmed lists the heights of the earlier runs whose blocks may be of another chain than the head's, since
