@@ -18,7 +18,7 @@ Not spilling during a recovery would have been simpler, but a damaged state of a
 
 ## Tests
 
-`TestBugAPowerCutInARecoveryThatSpillsLowersTheHeadAndFinality`, which showed it, passes, and its recovery still spills.
+`TestAPowerCutInARecoveryThatSpillsKeepsTheHeadAndFinality`, which showed it, passes, and its recovery still spills.
 
 ## Cost
 

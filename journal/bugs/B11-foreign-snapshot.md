@@ -19,7 +19,7 @@ The state did not record its genesis.
 
 ## Tests
 
-The first cases pass: `TestBugASnapshotFromAWrongCheckpointIsBuiltOnAfterASecondRestart` and `TestBugASnapshotOfAnotherLaunchDoesNotCondemnAFinalBlock`.
+The first cases pass: `TestASnapshotFromAWrongCheckpointIsNotBuiltOnAfterASecondRestart` and `TestASnapshotOfAnotherLaunchDoesNotCondemnAFinalBlock`.
 `TestANewNodesSnapshotOfAWrongCheckpointGoesWithIt` and `TestASnapshotThatWasFoundOnDiskCondemnsNoBlock` fail on the old code. `state.TestAStateOfAnotherLaunchIsRefusedAndLeftAsItIs` holds the refusal.
 Two tests in `state/fault_test.go` reopened a state without naming its genesis, and now name it.
 

@@ -23,7 +23,7 @@ if a file of the state was harmed too, or no clean stop has written one out.
 
 ## Tests
 
-`TestBugTheBlocksOfACheckpointedDirectoryMoveTheBaseOfAStateThatWasReplayed` passes. So does the storm of that seed, though a seed does not fix a storm's timing. `TestTheBaseIsNeverThatOfAnotherDirectorysBlocks` starts all 49 pairs of the blocks and states of seven directories.
+`TestTheBlocksOfACheckpointedDirectoryDoNotMoveTheBaseOfAStateThatWasReplayed` passes. So does the storm of that seed, though a seed does not fix a storm's timing. `TestTheBaseIsNeverThatOfAnotherDirectorysBlocks` starts all 49 pairs of the blocks and states of seven directories.
 Both fail without the fix. `TestACopiedCheckpointExcusesABaseOnlyIfTheNodeMayHaveLostItsOwnState` holds the audit.
 
 ## Cost

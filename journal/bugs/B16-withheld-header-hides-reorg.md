@@ -16,7 +16,7 @@ Every tip that beats the head counts as a cause, and data on the chain of any di
 
 ## Tests
 
-`TestBugAWithheldHeaderLetsANodeAnswerThroughADeepReorg`, which showed it, and `TestAWithheldChainDoesNotHideADistantOneThatIsBeingFetched`.
+`TestAWithheldHeaderDoesNotLetANodeAnswerThroughADeepReorg`, which showed it, and `TestAWithheldChainDoesNotHideADistantOneThatIsBeingFetched`.
 
 ## Cost
 

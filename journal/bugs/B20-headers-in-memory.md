@@ -24,7 +24,7 @@ A run of final headers that was dropped from the progress was read into memory a
 
 ## Tests
 
-The two first cases in `internal/stages/long_snapshot_bug_test.go` pass. The tests in `internal/stages/memory_test.go` fail on the old code.
+The two first cases in `internal/stages/long_snapshot_test.go` pass. The tests in `internal/stages/memory_test.go` fail on the old code.
 `internal/ops/offline/long_export_test.go` and `blockstore.TestASearchOfAVeryLongChainKeepsOnlySoManyPrints` hold the last two points.
 
 The real cases were run again, once each, the first two on 9 million blocks from `lab/longchain`, with real nodes and the default `--memory`:

@@ -17,7 +17,7 @@ If damage has cut a hole in the series, the shorter side takes ordinary spans as
 
 ## Tests
 
-`TestAStatusOffersExactlyTheBlocksOfALongSlice` and `TestAbsurdSlicesNeverNameALowerHeight`. The first cases, `TestBugPrunedNodesStopOfferingTheirSlicesAfterTwelveMillionBlocks` and,
+`TestAStatusOffersExactlyTheBlocksOfALongSlice` and `TestAbsurdSlicesNeverNameALowerHeight`. The first cases, `TestPrunedNodesOfferTheirSlicesAfterTwelveMillionBlocks` and,
 on real nodes, `TestBugANewNodeNeverAsksForSlicesThatDoNotFitAStatus`, now pass.
 
 ## Cost

@@ -16,7 +16,7 @@ The head's chain no longer counts, as it has [its own bound](B20-headers-in-memo
 
 ## Tests
 
-The first case, `TestBugANodeNeverFollowsAReorgAfterALongStallOfFinality`, passes.
+The first case, `TestANodeFollowsAReorgAfterALongStallOfFinality`, passes.
 
 ## Cost
 

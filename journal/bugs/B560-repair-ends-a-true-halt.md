@@ -21,7 +21,7 @@ A repair keeps every verdict, and the halt, if the node has a checkpoint and its
 
 ## Tests
 
-`stages.TestBugARepairDoesNotEndATrueHaltOfANodeThatWillFetchItsState`. The tester's case passes on real processes.
+`stages.TestARepairDoesNotEndATrueHaltOfANodeThatWillFetchItsState`. The tester's case passes on real processes.
 
 ## Cost
 

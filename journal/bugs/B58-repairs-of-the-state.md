@@ -61,7 +61,7 @@ A fix is possible: find the wrong parts by comparing hashes with peers' proofs, 
 
 ## Tests
 
-All five first cases in `internal/stages/staterepair_bug_test.go` pass. `mend_test.go` and `remains_test.go` there hold each part of the fix, most with a power cut at every durable write, and `mender_test.go` and `graft_test.go` hold the state to a model.
+All five first cases in `internal/stages/state_repair_test.go` pass. `mend_test.go` and `remains_test.go` there hold each part of the fix, most with a power cut at every durable write, and `mender_test.go` and `graft_test.go` hold the state to a model.
 `TestHarmedStatesAreMended` and `TestHarmedStatesShareTheirFilesOnASmallDisk` are the seeded ordeal for a node that has replayed from block 0, and for a small disk.
 
 Three older tests were altered for the spare. `TestAStateThatIsEmptiedAtTheStartSaysWhichFileWasAtFault` and `TestADamagedCheckpointFileCostsOnlyThePagesThatItHasLost` now remove it too, or they would meet no loss.

@@ -21,9 +21,9 @@ A start also lists the payloads that have no header (`Store.Headless`), and such
 
 ## Tests
 
-The first case, `TestBugACheckpointedNodeThatLosesItsBlocksFetchesItsSoundStateAgain`, passes.
+The first case, `TestACheckpointedNodeThatLosesItsBlocksKeepsItsSoundState`, passes.
 `TestANodeThatLosesItsBlocksKeepsItsStateUnderANewerCheckpoint` and `TestAReplayedStateOutlivesItsBlocksThoughTheOldHeadersAreSlowToCome` fail without the fix.
-The other two cases, `TestBugADamagedHeaderHasItsSoundPayloadFetchedAgain` and `TestBugSwappedLogsOfOneLengthAreLost`, pass too.
+The other two cases, `TestADamagedHeaderDoesNotCostItsSoundPayload` and `TestBugSwappedLogsOfOneLengthAreLost`, pass too.
 
 ## Cost
 

@@ -20,7 +20,7 @@ causes a refusal from its first block, and not from its first header.
 
 ## Tests
 
-`TestBugHeadersAloneKeepANodeRefusingQueries`, which showed it, `TestManyWithheldChainsShareTenSecondsUntilFinalityHasPassedThem` and `TestCatchingUpLeavesTheWholeBudgetForTheNextDistantChain`.
+`TestHeadersAloneCannotKeepANodeRefusingQueries`, which showed it, `TestManyWithheldChainsShareTenSecondsUntilFinalityHasPassedThem` and `TestCatchingUpLeavesTheWholeBudgetForTheNextDistantChain`.
 The outside check's `withheld` passes, with a refusal of 9.9 s.
 
 ## Cost

@@ -19,7 +19,7 @@ An import that saves nothing, and whose last block is older than those that the 
 
 ## Tests
 
-`TestBugADirectoryInTheMiddleOfASnapshotCanBeChecked`, `TestACheckpointWhoseHeaderHasYetToComeIsNotDamage`, `TestAnImportOfBlocksThatTheNodeDoesNotKeepSaysSo` and `TestANodeFarBelowItsCheckpointAsksForItsNextBlockBeforeItSkips`.
+`TestADirectoryInTheMiddleOfASnapshotCanBeChecked`, `TestACheckpointWhoseHeaderHasYetToComeIsNotDamage`, `TestAnImportOfBlocksThatTheNodeDoesNotKeepSaysSo` and `TestANodeFarBelowItsCheckpointAsksForItsNextBlockBeforeItSkips`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ While nothing is applied, the check begins above a checkpoint whose header is no
 
 ## Tests
 
-`offline.TestBugCheckCallsACheckpointDamagedWhoseHeaderHasYetToCome` failed before. `TestACheckpointWhoseHeaderComesAfterThoseAboveItIsNotDamage` also holds that the loss of the next header is still found. The real case passes (one run).
+`offline.TestCheckDoesNotCallACheckpointDamagedWhoseHeaderHasYetToCome` failed before. `TestACheckpointWhoseHeaderComesAfterThoseAboveItIsNotDamage` also holds that the loss of the next header is still found. The real case passes (one run).
 
 ## Cost
 

@@ -20,7 +20,7 @@ A skip does not count the former blocks as final if the last that was is at an `
 
 ## Tests
 
-`stages.TestBugASkipFromAWrongCheckpointDoesNotTellOfTheBlocksThatHaveGone` failed before. On real processes the subscriber now gets `-32005` (one run).
+`stages.TestASkipFromAWrongCheckpointTellsOfTheBlocksThatHaveGone` failed before. On real processes the subscriber now gets `-32005` (one run).
 
 ## Cost
 

@@ -39,7 +39,7 @@
 - name: A peer cannot put the base below the checkpoint
   old: 'max(s.finality.Checkpoint().Height, s.saver.FinalRun().First, d.floor)'
   new: 'max(s.saver.FinalRun().First, d.floor)'
-  test: TestBugAPeerCannotPutTheBaseBelowTheCheckpoint
+  test: TestAPeerCannotPutTheBaseBelowTheCheckpoint
 - name: A chunk of state is proved whole by the root (a snapshot field that no root covers)
   never: 'hash != root'
   test: TestAChunkWithAKeyLeftOutAddedOrMovedFails

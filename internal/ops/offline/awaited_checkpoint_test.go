@@ -9,7 +9,7 @@ import (
 )
 
 // A new node has the headers from its certificate down to the child of its checkpoint.
-func TestBugCheckCallsACheckpointDamagedWhoseHeaderHasYetToCome(t *testing.T) {
+func TestCheckDoesNotCallACheckpointDamagedWhoseHeaderHasYetToCome(t *testing.T) {
 	from, _, _ := synced(t)
 	entries, err := from.store.Entries(30, 40)
 	must(t, err)

@@ -10,7 +10,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
-func TestBugTheBlocksOfACheckpointedDirectoryMoveTheBaseOfAStateThatWasReplayed(t *testing.T) {
+func TestTheBlocksOfACheckpointedDirectoryDoNotMoveTheBaseOfAStateThatWasReplayed(t *testing.T) {
 	other, from, tip := checkpointedAt20(t) // whose base is 30
 	other.stop()
 	n := start(t, other.world, stages.Config{})

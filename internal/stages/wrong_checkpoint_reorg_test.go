@@ -9,7 +9,7 @@ import (
 )
 
 // The node's head, block 20 of a branch that loses, is its checkpoint. It then skips to a right one.
-func TestBugASkipFromAWrongCheckpointDoesNotTellOfTheBlocksThatHaveGone(t *testing.T) {
+func TestASkipFromAWrongCheckpointTellsOfTheBlocksThatHaveGone(t *testing.T) {
 	w := newWorld()
 	tip := w.grow(w.genesis, 90, everyTwoSeconds)
 	rival := w.grow(tip.at(5), 15, heavier(1))

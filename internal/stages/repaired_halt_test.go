@@ -10,7 +10,7 @@ import (
 )
 
 // Block 11 is final, and breaks the node's rule. The node loses its state, and the chain goes on without it.
-func TestBugARepairDoesNotEndATrueHaltOfANodeThatWillFetchItsState(t *testing.T) {
+func TestARepairDoesNotEndATrueHaltOfANodeThatWillFetchItsState(t *testing.T) {
 	w := newWorld()
 	tip := w.grow(w.genesis, 90)
 	n := start(t, w, stages.Config{Checkpoint: tip.at(5).ref(), History: 20, Rule: notAtHeight(11), AllowStaleStart: true})
