@@ -1,6 +1,10 @@
 package p2p
 
-import "syscall"
+import (
+	"syscall"
+
+	"github.com/tessel-network/tessel/internal/net/udp"
+)
 
 // ReceiveBufferBytes is the room that the system has granted for UDP packets
 // that wait to be read, or zero if there is no such socket. QUIC asks for
@@ -9,7 +13,7 @@ func (n *Network) ReceiveBufferBytes() (bytes int) {
 	if n.quic == nil {
 		return 0
 	}
-	socket, ok := n.quic.listening.socket.(udpSocket)
+	socket, ok := n.quic.listening.socket.(udp.Socket)
 	if !ok {
 		return 0
 	}

@@ -5,22 +5,21 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/alarm"
 )
-
-// clockZero is where all ticks count from.
-var clockZero = time.Now()
 
 // clock is a heap of the machine's timers under one alarm. Runtime timers
 // would each fire on a goroutine of their own, in no fixed order.
 type clock struct {
 	timers []*timer
 	made   uint64
-	alarm  *time.Timer
+	alarm  *alarm.Alarm
+	first  *timer // that the alarm is set for
 }
 
 type timer struct {
 	clock *clock
-	due   time.Time
+	due   time.Duration
 	order uint64
 	index int // in the heap, or -1
 	f     func()
@@ -30,11 +29,9 @@ type timer struct {
 func (n *Network) After(d time.Duration, f func()) machine.Timer {
 	c := &n.clock
 	c.made++
-	t := &timer{clock: c, due: time.Now().Add(d), order: c.made, f: f}
+	now := alarm.Now()
+	t := &timer{clock: c, due: now + min(d, alarm.Never-now), order: c.made, f: f}
 	heap.Push(c, t)
-	if t.index == 0 {
-		c.alarm.Reset(d)
-	}
 	return t
 }
 
@@ -45,25 +42,34 @@ func (t *timer) Stop() {
 }
 
 func (n *Network) runClock() {
-	for {
-		select {
-		case <-n.ctx.Done():
-			return
-		case <-n.clock.alarm.C:
-			n.Call(n.clock.fire)
-		}
+	for n.clock.alarm.Wait() && n.Call(n.clock.fire) {
 	}
+}
+
+// arm sets the alarm at the end of a turn. A timer that is not yet due waits for a tick, as the sockets do.
+func (c *clock) arm() {
+	var first *timer
+	if len(c.timers) > 0 {
+		first = c.timers[0]
+	}
+	switch {
+	case first == c.first:
+	case first == nil:
+		c.alarm.Set(alarm.Never)
+	case first.due <= alarm.Now():
+		c.alarm.Set(first.due)
+	default:
+		c.alarm.Set(alarm.OnTick(first.due))
+	}
+	c.first = first
 }
 
 // fire runs the timers that are due. Those that they set wait for another
 // turn, so a timer that renews itself at once cannot shut out the readers.
 func (c *clock) fire() {
-	now, last := time.Now(), c.made
-	for len(c.timers) > 0 && !c.timers[0].due.After(now) && c.timers[0].order <= last {
+	now, last := alarm.Now(), c.made
+	for len(c.timers) > 0 && c.timers[0].due <= now && c.timers[0].order <= last {
 		heap.Pop(c).(*timer).f()
-	}
-	if len(c.timers) > 0 {
-		c.alarm.Reset(time.Until(c.timers[0].due))
 	}
 }
 
@@ -71,7 +77,7 @@ func (c *clock) Len() int { return len(c.timers) }
 
 func (c *clock) Less(i, j int) bool {
 	a, b := c.timers[i], c.timers[j]
-	return a.due.Before(b.due) || (a.due.Equal(b.due) && a.order < b.order)
+	return a.due < b.due || (a.due == b.due && a.order < b.order)
 }
 
 func (c *clock) Swap(i, j int) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
+	"github.com/tessel-network/tessel/internal/util/alarm"
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -26,7 +27,7 @@ type transport struct {
 	crowding time.Duration // as the gate was last told. The policies ask for it at every tick.
 }
 
-func transportTime() time.Duration { return time.Since(clockZero) }
+func transportTime() time.Duration { return alarm.Now() }
 
 func (n *Network) startTransport() {
 	t := &n.transport

@@ -31,6 +31,7 @@ import (
 	basichost "github.com/libp2p/go-libp2p/p2p/host/basic"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/alarm"
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -122,7 +123,6 @@ func Listen(cfg Config) (*Network, error) {
 	case err != nil:
 		return nil, fmt.Errorf("cannot listen on %s: %w", cfg.Listen, err)
 	}
-	n.clock.alarm = time.NewTimer(time.Hour)
 	n.startTransport()
 	n.startWorkers()
 	return n, nil
@@ -141,6 +141,10 @@ func bind(cfg Config) (*Network, error) {
 		rand:    rand.New(rand.NewChaCha8(seed)),
 		conns:   map[*machine.Peer]*conn{},
 		byID:    map[wire.PeerID]*conn{},
+	}
+	var err error
+	if n.clock.alarm, err = alarm.New(); err != nil {
+		return nil, err
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	if err := n.openHost(); err != nil {
@@ -180,6 +184,7 @@ func (n *Network) Call(f func()) bool {
 		n.soon[i]()
 		n.transport.Flush(transportTime)
 	}
+	n.clock.arm()
 	// Waking writers only now lets all that a turn sends a peer share packets.
 	for _, l := range n.written {
 		l.wake()
@@ -205,6 +210,7 @@ func (n *Network) Shutdown() {
 		return
 	}
 	n.stop()
+	n.clock.alarm.Close()
 	for q := range n.workers {
 		n.workers[q].close()
 	}

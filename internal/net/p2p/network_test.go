@@ -13,6 +13,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/net/udp"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -258,7 +259,7 @@ func TestAddressesSurviveTheirTextAndBadOnesAreRefused(t *testing.T) {
 func TestTheReceiveBufferIsReportedAsTheSystemGrantedIt(t *testing.T) {
 	const asked = 50_000 // Linux grants twice as much
 	h := start(t, Config{})
-	if err := h.quic.listening.socket.(udpSocket).SetReadBuffer(asked); err != nil {
+	if err := h.quic.listening.socket.(udp.Socket).SetReadBuffer(asked); err != nil {
 		t.Fatal(err)
 	}
 	if got := h.ReceiveBufferBytes(); got < asked || got > 2*asked {

@@ -24,6 +24,8 @@ import (
 	"github.com/quic-go/quic-go"
 	"github.com/quic-go/quic-go/qlog"
 	"github.com/quic-go/quic-go/qlogwriter"
+
+	"github.com/tessel-network/tessel/internal/net/udp"
 )
 
 // quicPorts is what libp2p's QUIC transport is lent in place of sockets of its own.
@@ -113,7 +115,7 @@ func (q *quicPorts) open(cfg Config) error {
 		}
 		return err
 	}
-	socket, err := listenUDP(net.UDPAddrFromAddrPort(cfg.Listen))
+	socket, err := udp.Listen(net.UDPAddrFromAddrPort(cfg.Listen))
 	if err != nil {
 		return err
 	}
@@ -136,15 +138,15 @@ func resetKey(cfg Config, port string) *quic.StatelessResetKey {
 
 // openDialSocket takes a port above those that systems hand out. If it is free it is
 // the same after a restart, so that the old connections can be reset.
-func openDialSocket(cfg Config) (udpSocket, error) {
+func openDialSocket(cfg Config) (udp.Socket, error) {
 	const first, count = 61_000, 4_500
 	id := IDOf(cfg.Key)
 	at := &net.UDPAddr{IP: cfg.Listen.Addr().AsSlice(), Port: first + int(binary.BigEndian.Uint32(id[:])%count)}
-	if socket, err := listenUDP(at); err == nil {
+	if socket, err := udp.Listen(at); err == nil {
 		return socket, nil
 	}
 	at.Port = 0
-	return listenUDP(at)
+	return udp.Listen(at)
 }
 
 // leaveKey finds, in a connection's context, the function that frees its place at the gate.

@@ -6,8 +6,9 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/quic-go/quic-go"
 	"golang.org/x/net/ipv4"
+
+	"github.com/tessel-network/tessel/internal/net/udp"
 )
 
 // yieldPackets is well under the 256 packets that quic-go holds for a connection.
@@ -33,7 +34,7 @@ func (y *yielder) count(packets int) {
 // Packets that divert takes are not passed on.
 func yielding(socket net.PacketConn, divert func([]byte) bool) net.PacketConn {
 	switch s := socket.(type) {
-	case udpSocket:
+	case udp.Socket:
 		return &yieldingUDP{s, yieldingPlain{PacketConn: s, divert: divert}}
 	case tunable:
 		return &yieldingOther{s, yieldingPlain{PacketConn: socket, divert: divert}}
@@ -56,23 +57,8 @@ func (s *yieldingPlain) ReadFrom(b []byte) (int, net.Addr, error) {
 	}
 }
 
-// udpSocket is a real one, with all that quic-go can make use of.
-type udpSocket interface {
-	quic.OOBCapablePacketConn
-	tunable
-	ReadBatch([]ipv4.Message, int) (int, error)
-}
-
-func listenUDP(at *net.UDPAddr) (udpSocket, error) {
-	c, err := net.ListenUDP("udp", at)
-	if err != nil {
-		return nil, err
-	}
-	return adoptUDP(c)
-}
-
 type yieldingUDP struct {
-	udpSocket
+	udp.Socket
 	plain yieldingPlain
 }
 
@@ -81,7 +67,7 @@ func (s *yieldingUDP) ReadFrom(b []byte) (int, net.Addr, error) { return s.plain
 func (s *yieldingUDP) ReadBatch(messages []ipv4.Message, flags int) (kept int, err error) {
 	for kept == 0 && err == nil {
 		var n int
-		n, err = s.udpSocket.ReadBatch(messages, flags)
+		n, err = s.Socket.ReadBatch(messages, flags)
 		for _, m := range messages[:max(n, 0)] {
 			if !s.plain.divert(m.Buffers[0][:m.N]) {
 				// quic-go finds its buffers by index, so the bytes must move and not the slices.
@@ -108,16 +94,15 @@ type yieldingOther struct {
 	yieldingPlain
 }
 
-// nonblockingSocket sends a run of equal datagrams without ever waiting. It reports
-// false if it had room for none of them; any other failure is a loss.
+// nonblockingSocket is package udp's on Linux.
 type nonblockingSocket interface {
-	offer(datagrams []byte, each int, to *net.UDPAddr) bool
+	Offer(datagrams []byte, each int, to *net.UDPAddr) bool
 }
 
-// send is nonblockingSocket.offer for any socket.
+// send is nonblockingSocket.Offer for any socket.
 func (p *udpPort) send(datagrams []byte, each int, to *net.UDPAddr) bool {
 	if eager, ok := p.socket.(nonblockingSocket); ok {
-		return eager.offer(datagrams, each, to)
+		return eager.Offer(datagrams, each, to)
 	}
 	for one := range slices.Chunk(datagrams, each) {
 		p.socket.WriteTo(one, to) // a failure is one more loss

@@ -1,4 +1,4 @@
-package p2p
+package udp
 
 import (
 	"encoding/binary"
@@ -13,13 +13,15 @@ import (
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
+
+	"github.com/tessel-network/tessel/internal/util/alarm"
 )
 
 // moderatedUDP is a socket that Go's poller does not watch. That poller wakes a
 // thread for every packet that arrives or has left, whether or not anyone waits,
 // and each of Go's system calls wakes its monitor thread as well. So the calls
 // here are raw, which they may be as they never block, and the reader waits on an
-// epoll set of its own, for a packet or for a tick, as the moderator chooses.
+// alarm, for a packet or for a tick, as the moderator chooses.
 type moderatedUDP struct {
 	local  *net.UDPAddr
 	v6     bool
@@ -28,11 +30,8 @@ type moderatedUDP struct {
 	socket syscall.RawConn
 
 	// The rest belongs to the one reader.
-	epoll     *os.File // holds the timer and, while armed is true, the socket
-	waits     syscall.RawConn
-	fd, timer int // open for as long as epoll is
-	armed     bool
-	emptied   bool // the last read left nothing in the socket
+	alarm   *alarm.Alarm
+	emptied bool // the last read left nothing in the socket
 	moderator
 	headers [8]multiHeader
 	vectors [8]unix.Iovec
@@ -45,69 +44,52 @@ type multiHeader struct {
 	length uint32
 }
 
-// adoptUDP takes over a socket, and closes the original.
-func adoptUDP(c *net.UDPConn) (_ udpSocket, err error) {
+// adopt takes over a socket, and closes the original.
+func adopt(c *net.UDPConn) (_ Socket, err error) {
 	defer c.Close()
-	s := &moderatedUDP{local: c.LocalAddr().(*net.UDPAddr), timer: -1}
+	s := &moderatedUDP{local: c.LocalAddr().(*net.UDPAddr)}
+	var copied int
 	raw, _ := c.SyscallConn() // fails only for a nil socket
-	failed := raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	failed := raw.Control(func(fd uintptr) { copied, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	if failed != nil || err != nil {
 		return nil, errors.Join(failed, err)
 	}
-	err = unix.SetNonblock(s.fd, false) // or the file would be given to the poller
-	s.file = os.NewFile(uintptr(s.fd), "udp")
+	err = unix.SetNonblock(copied, false) // or the file would be given to the poller
+	s.file = os.NewFile(uintptr(copied), "udp")
 	s.socket, _ = s.file.SyscallConn()
-	family, familyErr := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	family, familyErr := unix.GetsockoptInt(copied, unix.SOL_SOCKET, unix.SO_DOMAIN)
 	s.v6 = family == unix.AF_INET6
-	_, noGSO := unix.GetsockoptInt(s.fd, unix.SOL_UDP, unix.UDP_SEGMENT)
+	_, noGSO := unix.GetsockoptInt(copied, unix.SOL_UDP, unix.UDP_SEGMENT)
 	s.gso.Store(noGSO == nil)
-	if err := errors.Join(err, familyErr, s.openEpoll()); err != nil {
-		s.Close()
+	if err = errors.Join(err, familyErr); err == nil {
+		s.alarm, err = alarm.New()
+	}
+	if err != nil {
+		s.file.Close()
 		return nil, err
 	}
 	return s, nil
 }
 
-func (s *moderatedUDP) openEpoll() error {
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return err
-	}
-	err = unix.SetNonblock(epoll, true)
-	s.epoll = os.NewFile(uintptr(epoll), "udp epoll")
-	s.waits, _ = s.epoll.SyscallConn()
-	if err == nil {
-		s.timer, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
-	}
-	if err != nil {
-		return err
-	}
-	return unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, s.timer, &unix.EpollEvent{Events: unix.EPOLLIN})
-}
-
 func (s *moderatedUDP) Close() error {
-	// Closing epoll waits for the reader to leave, and succeeds only once.
-	first := s.epoll.Close() == nil
-	if first && s.timer >= 0 {
-		unix.Close(s.timer)
-	}
+	s.alarm.Close()
 	return s.file.Close()
 }
 
-// ReadBatch waits for packets, and reads each into the first buffer of a message.
 func (s *moderatedUDP) ReadBatch(messages []ipv4.Message, _ int) (n int, err error) {
-	messages = messages[:min(len(messages), len(s.headers))]
-	failed := s.waits.Read(func(epoll uintptr) (done bool) {
-		now := time.Since(clockZero)
+	failed := s.alarm.Await(func() (done bool) {
+		now := alarm.Now()
 		pause := s.pauseUntil(now)
 		if !s.emptied || pause == 0 {
-			n, err = s.receive(messages)
+			n, err = s.Poll(messages)
 		}
-		s.emptied = n > 0 && n < len(messages)
+		s.emptied = n > 0 && n < min(len(messages), len(s.headers))
 		if n > 0 {
 			s.received(now, n)
 		} else if err == nil {
-			err = s.arm(int(epoll), pause)
+			if err = s.alarm.Watch(s.socket, pause == 0); pause != 0 {
+				s.alarm.Set(pause)
+			}
 		}
 		return n > 0 || err != nil
 	})
@@ -117,31 +99,18 @@ func (s *moderatedUDP) ReadBatch(messages []ipv4.Message, _ int) (n int, err err
 	return n, err
 }
 
-// arm has the reader woken at a time or, if that is zero, by the next packet.
-func (s *moderatedUDP) arm(epoll int, at time.Duration) (err error) {
-	if wanted := at == 0; wanted != s.armed {
-		change := unix.EPOLL_CTL_DEL
-		s.armed = wanted
-		if wanted {
-			change = unix.EPOLL_CTL_ADD
-		}
-		err = unix.EpollCtl(epoll, change, s.fd, &unix.EpollEvent{Events: unix.EPOLLIN})
-	}
-	if err == nil && at != 0 {
-		// A timer of Go's would wake a thread to be set, and is only good to a millisecond.
-		left := max(at-time.Since(clockZero), 1)
-		err = unix.TimerfdSettime(s.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(left))}, nil)
-	}
-	return err
-}
-
-func (s *moderatedUDP) receive(messages []ipv4.Message) (int, error) {
+func (s *moderatedUDP) Poll(messages []ipv4.Message) (int, error) {
+	messages = messages[:min(len(messages), len(s.headers))]
 	for i, m := range messages {
 		s.headers[i].Msghdr = message(&s.vectors[i], m.Buffers[0], m.OOB, &s.names[i], unix.SizeofSockaddrInet6)
 	}
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.headers)), uintptr(len(messages)), unix.MSG_DONTWAIT, 0, 0)
-	if errno == unix.EAGAIN {
-		return 0, nil
+	var n uintptr
+	var errno syscall.Errno
+	closed := s.socket.Control(func(fd uintptr) {
+		n, _, errno = unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&s.headers)), uintptr(len(messages)), unix.MSG_DONTWAIT, 0, 0)
+	})
+	if closed != nil || errno == unix.EAGAIN {
+		return 0, closed
 	} else if errno != 0 {
 		return 0, os.NewSyscallError("recvmmsg", errno)
 	}
@@ -199,8 +168,9 @@ func (s *moderatedUDP) send(b, oob []byte, to *net.UDPAddr, patient bool) (errno
 	return errno, err
 }
 
-// offer implements nonblockingSocket.
-func (s *moderatedUDP) offer(datagrams []byte, each int, to *net.UDPAddr) bool {
+// Offer sends a run of equal datagrams without ever waiting. It reports false if
+// it had room for none of them; any other failure is a loss.
+func (s *moderatedUDP) Offer(datagrams []byte, each int, to *net.UDPAddr) bool {
 	if len(datagrams) > each && s.gso.Load() {
 		oob := make([]byte, unix.CmsgSpace(2))
 		h := (*unix.Cmsghdr)(unsafe.Pointer(&oob[0]))
@@ -258,5 +228,5 @@ func (s *moderatedUDP) SetWriteBuffer(bytes int) error        { return s.setOpti
 func (s *moderatedUDP) SyscallConn() (syscall.RawConn, error) { return s.socket, nil }
 func (s *moderatedUDP) LocalAddr() net.Addr                   { return s.local }
 func (s *moderatedUDP) SetDeadline(t time.Time) error         { return s.SetReadDeadline(t) }
-func (s *moderatedUDP) SetReadDeadline(t time.Time) error     { return s.epoll.SetReadDeadline(t) }
+func (s *moderatedUDP) SetReadDeadline(t time.Time) error     { return s.alarm.SetDeadline(t) }
 func (s *moderatedUDP) SetWriteDeadline(time.Time) error      { return os.ErrNoDeadline }

@@ -1,4 +1,4 @@
-package p2p
+package udp
 
 import (
 	"encoding/binary"
@@ -36,8 +36,8 @@ func TestOnlyAThickFlowWaitsForATick(t *testing.T) {
 	}
 }
 
-func testUDP(t *testing.T, ip string) udpSocket {
-	s, err := listenUDP(&net.UDPAddr{IP: net.ParseIP(ip)})
+func testUDP(t *testing.T, ip string) Socket {
+	s, err := Listen(&net.UDPAddr{IP: net.ParseIP(ip)})
 	if err != nil {
 		t.Skip(err) // no IPv6 here
 	}

@@ -1,6 +1,10 @@
-package p2p
+package udp
 
-import "time"
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/internal/util/alarm"
+)
 
 // A block comes as a thousand packets, a tenth of a millisecond apart. Waking
 // for each, and waking the threads that it is then passed between, costs several
@@ -10,7 +14,7 @@ import "time"
 
 const (
 	// readTick is the most that this adds to a hop, and twice the mean.
-	readTick = time.Millisecond
+	readTick = alarm.Tick
 	// burstPackets in a row, each within two ticks of the last, start the
 	// ticking. A header or a small block is never held.
 	burstPackets = 4

@@ -1,0 +1,28 @@
+// Package udp is a socket that wakes as few threads as it can. See journal/one-node.md.
+package udp
+
+import (
+	"net"
+
+	"github.com/quic-go/quic-go"
+	"golang.org/x/net/ipv4"
+)
+
+// Socket has all that quic-go can make use of. It is for one reader.
+type Socket interface {
+	quic.OOBCapablePacketConn
+	SetWriteBuffer(bytes int) error
+	// ReadBatch waits for packets, and reads each into the first buffer of a message.
+	ReadBatch(messages []ipv4.Message, flags int) (int, error)
+	// Poll is ReadBatch for the packets that have come already.
+	Poll(messages []ipv4.Message) (int, error)
+}
+
+// Listen opens a socket.
+func Listen(at *net.UDPAddr) (Socket, error) {
+	c, err := net.ListenUDP("udp", at)
+	if err != nil {
+		return nil, err
+	}
+	return adopt(c)
+}
