@@ -1,6 +1,7 @@
 package labnode
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -103,6 +104,9 @@ func (p *process) timeSteps(own func(core.Step, *chain.Header)) func(core.Step, 
 func (p *process) countUntil(a, b <-chan struct{}, totals func() Count) {
 	const early = 20 * time.Millisecond // so that counting never competes with a block
 	defer pprof.StopCPUProfile()
+	if p.Profile != "" {
+		defer writeHeapProfile(strings.TrimSuffix(p.Profile, ".pprof") + ".heap")
+	}
 	var last Count
 	for interval := p.plan.Chain.Interval; ; {
 		select {
@@ -125,6 +129,12 @@ func (p *process) countUntil(a, b <-chan struct{}, totals func() Count) {
 			}
 			p.Profile = ""
 		}
+	}
+}
+
+func writeHeapProfile(name string) {
+	if f, err := os.Create(name); err == nil {
+		_ = errors.Join(pprof.WriteHeapProfile(f), f.Close()) // a run is good without it
 	}
 }
 

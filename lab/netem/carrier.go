@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/util/alarm"
 )
 
 // A carrier datagram is the emulated source (IPv4 address and port), the
@@ -16,12 +18,18 @@ const (
 
 	// MaxCarrierMTU suits loopback.
 	MaxCarrierMTU = 60000
-	// bundleWait is how long a packet may wait for others to share its datagram. It is well under
-	// the delay of any path on which it is used, so it adds nothing to it.
-	bundleWait = 3 * time.Millisecond
+	// A packet may wait for others to share its datagram, and then for the receiver to wake up.
+	// Each takes at most one part in heldShare of its path's delay, and so adds nothing to that.
+	heldShare     = 3
+	maxBundleWait = 12 * time.Millisecond
 	// orderSlack covers the rounding of a packet's time to microseconds.
 	orderSlack = int64(time.Microsecond)
 )
+
+// bundleWait leaves room for the tick that the alarm is rounded to.
+func (f *flow) bundleWait() time.Duration {
+	return min(f.path.Delay/heldShare-alarm.Tick, maxBundleWait)
+}
 
 type packet struct {
 	at   int64 // when it next moves
@@ -99,13 +107,11 @@ func splitBundle(b []byte, now int64, o order, yield func(packet)) {
 // order in which they came. Most come nearly in order, so it is a sorted slice.
 type inFlight struct{ packets []packet }
 
-// add reports whether p is now the first to arrive.
-func (q *inFlight) add(p packet) bool {
+func (q *inFlight) add(p packet) {
 	q.packets = append(q.packets, p)
 	i := len(q.packets) - 1
 	for ; i > 0 && q.packets[i-1].at > p.at; i-- {
 		q.packets[i] = q.packets[i-1]
 	}
 	q.packets[i] = p
-	return i == 0
 }

@@ -96,6 +96,7 @@ type flow struct {
 	path    Path
 	waiting []packet // for the carrier
 	bytes   int      // that they will take there
+	flushAt int64    // zero unless the flow is among the unsent
 }
 
 // travel returns when a packet that has left the uplink reaches the far

@@ -1,0 +1,150 @@
+package netem
+
+import (
+	"math"
+	"net"
+	"os"
+	"time"
+	"unsafe"
+
+	"golang.org/x/net/ipv4"
+	"golang.org/x/sys/unix"
+
+	"github.com/tessel-network/tessel/internal/util/alarm"
+)
+
+// ReadFrom waits for the next packet to come out of the downlink.
+func (c *Conn) ReadFrom(b []byte) (_ int, _ net.Addr, err error) {
+	var p packet
+	closed := c.arrivals.Await(func() bool {
+		p, err = c.next()
+		return p.buf != nil || err != nil
+	})
+	if closed != nil {
+		return 0, nil, net.ErrClosed
+	} else if err != nil {
+		return 0, nil, err
+	}
+	defer p.free()
+	c.in.Add(int64(p.len + HeaderBytes))
+	if c.lastFrom.AddrPort() != p.from {
+		c.lastFrom = net.UDPAddrFromAddrPort(p.from)
+	}
+	return copy(b, p.buf[:p.len]), c.lastFrom, nil
+}
+
+// next returns a packet that is due, or else sets the alarm.
+func (c *Conn) next() (packet, error) {
+	c.receiving.Lock()
+	defer c.receiving.Unlock()
+	now, until := time.Now().UnixNano(), int64(math.MaxInt64)
+	if !c.deadline.IsZero() {
+		until = c.deadline.UnixNano()
+		if until <= now {
+			return packet{}, os.ErrDeadlineExceeded
+		}
+	}
+	due := func() bool { return len(c.queued) > 0 && c.queued[0].at <= now }
+	if now-c.polledAt > int64(alarm.Tick/2) || (c.watching && !due()) {
+		if err := c.pollCarrier(now); err != nil {
+			return packet{}, err
+		}
+		c.flushEarly(now)
+	}
+	until = min(until, c.enterDownlink(now))
+	if due() {
+		p := c.queued[0]
+		c.queued = c.queued[1:]
+		return p, nil
+	}
+	wait := min(time.Duration(until-time.Now().UnixNano()), time.Hour)
+	c.arrivals.Set(alarm.OnTick(alarm.Now() + wait))
+	// What the carrier brings in a short wait is not due before its end.
+	c.watching = wait+alarm.Tick > c.shortestPath/heldShare
+	return packet{}, c.arrivals.Watch(c.raw, c.watching)
+}
+
+// enterDownlink moves the packets that have arrived into the downlink, and returns when one next has to move.
+func (c *Conn) enterDownlink(now int64) (until int64) {
+	until = math.MaxInt64
+	for link := c.cfg.Network.Link(); len(c.coming.packets) > 0; {
+		p, ok := c.coming.packets[0], false
+		if p.at > now {
+			until = p.at
+			break
+		}
+		c.coming.packets = c.coming.packets[1:]
+		if site := p.site; site != nil {
+			if p.at, ok = site.pass(site.in, p.at, p.len+HeaderBytes); ok {
+				p.site = nil
+				c.coming.add(p)
+			}
+		} else if p.at, ok = c.downlink.pass(p.at, p.len+HeaderBytes, link.DownMbit, link.Queue); ok {
+			c.queued = append(c.queued, p)
+		}
+		if !ok {
+			p.free()
+		}
+	}
+	// Nothing that is still coming can leave before the first in the queue, but a site must take its packets on time.
+	if len(c.queued) > 0 && (len(c.coming.packets) == 0 || c.coming.packets[0].site == nil || c.queued[0].at < until) {
+		until = c.queued[0].at
+	}
+	return until
+}
+
+func newBatch() []ipv4.Message {
+	batch := make([]ipv4.Message, 4)
+	for i := range batch {
+		batch[i] = ipv4.Message{Buffers: [][]byte{make([]byte, 1<<16)}, OOB: make([]byte, 128)}
+	}
+	return batch
+}
+
+// pollCarrier takes in all that the carrier has brought.
+func (c *Conn) pollCarrier(now int64) (err error) {
+	c.polledAt = now
+	for n := len(c.batch); n == len(c.batch); {
+		n, err = c.carrier.Poll(c.batch)
+		for _, m := range c.batch[:n] {
+			c.takeBundle(m.Buffers[0][:m.N], receivedAt(m.OOB[:m.NN], now))
+		}
+	}
+	return err
+}
+
+// receivedAt is the kernel's stamp, so that a reader who is late adds nothing to a path between two clocks.
+func receivedAt(oob []byte, now int64) int64 {
+	if len(oob) < unix.CmsgLen(int(unsafe.Sizeof(unix.Timeval{}))) {
+		return now
+	}
+	return (*unix.Timeval)(unsafe.Pointer(&oob[unix.CmsgLen(0)])).Nano()
+}
+
+func (c *Conn) takeBundle(b []byte, receivedAt int64) {
+	var back *Path
+	splitBundle(b, receivedAt, c.senders, func(p packet) {
+		if back == nil {
+			path, routed := c.cfg.Network.Path(p.from)
+			if back = &path; routed {
+				c.shortestPath = min(c.shortestPath, path.Delay)
+			}
+		}
+		if p.site = back.Site; len(c.coming.packets) >= maxInFlight || !c.admits(p) {
+			p.free()
+		} else {
+			c.coming.add(p)
+		}
+	})
+}
+
+// admits applies the NAT.
+func (c *Conn) admits(p packet) bool {
+	if !c.cfg.Network.Link().NAT {
+		return true
+	}
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	f := c.flows[p.from]
+	return f != nil && p.at-f.lastSent < int64(natMemory)
+}
