@@ -1,9 +1,9 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 )
@@ -54,8 +54,8 @@ func Join(contents []Content) (*chain.Body, *chain.Diff) {
 		writes = append(writes, c.Writes)
 		transactions = append(transactions, c.Transactions)
 	}
-	body := slices.Concat(transactions...)
-	diff, count := lastWrites(slices.Concat(writes...))
+	body := bytes.Join(transactions, nil)
+	diff, count := lastWrites(bytes.Join(writes, nil))
 	joined := chain.DiffOf(diff)
 	hash := joined.Hash()
 	copy(body, hash[:])
@@ -65,12 +65,15 @@ func Join(contents []Content) (*chain.Body, *chain.Diff) {
 
 // lastWrites keeps the last write of each key, and counts those.
 func lastWrites(writes []byte) (kept []byte, keys int) {
-	last := make(map[string]int) // where each key's last write begins
-	at, count := 0, 0
+	count, err := chain.CheckWrites(writes)
+	if err == nil {
+		return writes, count
+	}
+	last := make(map[string]int, count) // where each key's last write begins
+	at := 0
 	for w := range chain.WritesOf(writes) {
 		last[string(w.Key)] = at
 		at += w.EncodedBytes()
-		count++
 	}
 	if len(last) == count {
 		return writes, count

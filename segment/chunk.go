@@ -67,9 +67,11 @@ func (c *Chunk) Len() int { return manifestBytes + 1 + len(c.proof) + len(c.data
 func (c *Chunk) Stripe() int { return c.stripe }
 
 // Encode returns the manifest without its root, the stripe, the proof and the data.
-func (c *Chunk) Encode() []byte {
-	b := c.append(make([]byte, 0, c.Len()))
-	b = append(b, byte(c.stripe))
+func (c *Chunk) Encode() []byte { return c.Append(make([]byte, 0, c.Len())) }
+
+// Append appends that encoding.
+func (c *Chunk) Append(b []byte) []byte {
+	b = append(c.append(b), byte(c.stripe))
 	b = append(b, c.proof...)
 	return append(b, c.data...)
 }

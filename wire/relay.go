@@ -62,6 +62,11 @@ const chunkSlackBytes = 64
 func (*Chunk) Kind() Kind { return KindChunk }
 
 func (m *Chunk) Fields(c *Codec) {
+	if c.mode == encoding && m.Chunk != nil { // once for each child, so without a copy
+		c.buf = protowire.AppendTag(c.buf, 1, protowire.BytesType)
+		c.buf = m.Chunk.Append(protowire.AppendVarint(c.buf, uint64(m.Chunk.Len())))
+		return
+	}
 	bytes := len(c.buf)
 	Required(c, 1, &m.Chunk, chunkFormat)
 	// Defence: a chunk does not keep its padding.
