@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
 )
 
 func impostor(t *testing.T, answer http.HandlerFunc) *client.Client {
@@ -71,5 +72,21 @@ func TestASubscriptionTakesNoOtherMessageForAnEvent(t *testing.T) {
 			}
 			heads.Close()
 		}
+	}
+}
+
+// The documents say to put a proxy in front for authentication. Gateways word their refusals in JSON.
+func TestACertificateThatAProxyRefusedDoesNotCountAsSubmitted(t *testing.T) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusUnauthorized)
+		io.WriteString(w, `{"message":"Unauthorized"}`)
+	}))
+	defer proxy.Close()
+	node := client.New(proxy.URL)
+	defer node.Close()
+	keys := refchain.NewNetwork(1)
+	certificate := chain.SignCertificate(keys.Genesis.Network(), chain.Ref{Height: 1}, keys.FinalityKey)
+	if node.SubmitCertificate(t.Context(), certificate) == nil {
+		t.Error("the answer was HTTP 401 with no result, and SubmitCertificate reports success")
 	}
 }

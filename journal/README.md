@@ -90,6 +90,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | **The outside** | |
 | [rpc.md](rpc.md) | Our own JSON-RPC envelope, and a way in for blocks that skips JSON |
 | [callers.md](callers.md) | Charging callers for the time that they take, and why wall time misled us |
+| [reserving-memory.md](reserving-memory.md) | Replies that hold no memory, and one reservation for the rest, in place of granting and evicting |
 | [changes.md](changes.md) | A stream of changes that subscribers pull, with undo and resuming |
 | [moving-a-chain.md](moving-a-chain.md) | A genesis at any height, state files, and scans that outlast finality |
 | [transactions.md](transactions.md) | Passing transactions on to the sequencer |

@@ -102,16 +102,16 @@ The tables that quic-go grows for full frames, about 400 KB a stream, are not ch
 It is promised to stay within `--memory` + 256 MiB. Go's heap is limited to `--memory` + 208 MiB, and the rest is for the program's code. That limit is soft: it holds only while all that is in use fits under it.
 So the budgets add up to less ([B930](bugs/B930-crowds-beyond-the-bound.md)). These are MiB:
 
-| `--memory` | State | Blocks | Peers | Calls | Connections, at 64 KiB | `--metrics` | An idle node | Sum | Limit on the heap |
+| `--memory` | State | Blocks | Peers | Calls, and their caches | Connections, at 64 KiB | `--metrics` | An idle node | Sum | Limit on the heap |
 |---|---|---|---|---|---|---|---|---|---|
-| 32 | 20 | 4 | 96 | 24 | 20 | 40 | 32 | 236 | 240 |
-| 256 | 160 | 32 | 96 | 24 | 48 | 40 | 32 | 432 | 464 |
-| 1,024 | 640 | 128 | 128 | 96 | 144 | 40 | 32 | 1,208 | 1,232 |
+| 32 | 20 | 4 | 96 | 42 | 20 | 20 | 32 | 234 | 240 |
+| 256 | 160 | 32 | 96 | 42 | 48 | 20 | 32 | 430 | 464 |
+| 1,024 | 640 | 128 | 128 | 132 | 144 | 20 | 32 | 1,224 | 1,232 |
 
 **The tree of headers is not in the sum, and a full one beside a crowd can break the bound** ([B931](bugs/B931-headers-beside-a-crowd.md), open). That takes hundreds of thousands of signed headers above finality.
 Beside a dead branch of 400,000 blocks, a node with 64 MiB took up to 297, with no crowd ([B907](bugs/B907-headers-in-a-small-budget.md)).
 The heap also passes its limit by the garbage that is made while the collector marks. So callers have only 3 to 7 cores, by `--memory` ([B932](bugs/B932-proofs-on-many-cores.md)). That is enough by measurement, and not by a sum.
-Large uploads wait while the heap is over its limit, for up to a second at each growth. **A collector that is starved for longer could still let them break the bound** ([B976](bugs/B976-uploads-outrun-a-starved-collector.md), partly open).
+Uploads reuse their buffers, and so make little of it ([B976](bugs/B976-uploads-outrun-a-starved-collector.md)).
 Nor does the sum count the sequencer's segments, a long catch-up's window of diffs, callers of `--submit` and the admin socket, or what [passes the budget for peers](#the-budget-for-peers).
 
 These are the most resident MiB of a real node on a busy machine, before and after connections were counted. Garbage fills the heap up to its limit, so a peak of about 25 MiB under the bound is usual.
@@ -190,22 +190,20 @@ Anyone who can reach `--rpc` can send any bytes on any number of connections. Th
 | Cheapest request | What it could cost | Bound |
 |---|---|---|
 | A proof at the finalized block, 10 bytes | 12 ms of processor and disk | One to a turn; 2 s to a request; stops at a hang-up. One key is answered however long it takes, which grows with a stall of finality |
-| A block, 50 bytes | 4 MiB, and 2 MB to send | Charged before it is read, and until the caller has taken it |
-| 1,024 large values | 64 MiB | Charged eight at a time; 8 MiB to an answer |
+| A block, 50 bytes | 1 MiB, and 2 MB to send | Sent in pieces from a shared cache |
+| 1,024 large values | 64 MiB | Reserved from the size of the first eight; 8 MiB to an answer |
 | An unknown hash | a search of the whole index, which reads it from disk the first time | Heavy work |
-| A subscription, 100 bytes | every block as JSON; with `after`, all history; in a reorg, a read for each write | Charged like a query. A slow reader holds one event, or one piece of a large `undo`, and keeps nothing on disk |
+| A subscription, 100 bytes | every block as JSON; with `after`, all history; in a reorg, a read for each write | Charged like a query. A slow reader holds no memory, and keeps nothing on disk |
 | A report, a status, `/metrics` | a lock of the monitor's or the policies' | Only workers contend for it |
 | Garbage, pings, headers, connections | a system call or a parse each | Reading takes a worker too; accepting is paced |
-| A stalled upload, an unread reply, silence | memory and descriptors | Closed when another caller needs the room; a reply, or a WebSocket call of under 2 KiB, after a second |
-| Queries that wait, idle subscriptions | memory, for as long as they last | The same, once they hold over a quarter of it together. A batch waits 30 s in all |
-| A reply or notification that is read slowly | memory, for minutes | Closed like an unread one, but for the oldest that take 128 KiB in 15 s, and one that has yet to. Those keep up to a quarter, and never what another needs to fit. Hostile readers can hold those places, and then honest ones on slow links may close each other while memory is short ([B542](bugs/B542-slow-subscribers-close-each-other.md)) |
+| A stalled upload, an unread answer, a large query that waits | reserved memory | Closed after a second without progress, if others wait for it. A batch waits 30 s in all |
+| Idle subscriptions with large filters | reserved memory, for as long as they last | A pool of their own, in which the addresses with most make room |
+| A large answer that is read slowly | reserved memory | While others wait, it must be read in about 16 s |
 
-Those who must wait for memory take turns, by address and then by connection, in three orders that alternate: those who have been reading their replies, the latest to arrive, and everyone in rotation.
-So a crowd that never reads delays by about a second a caller who has read a megabyte before, or who comes after it. One who arrives amid the crowd looks like the rest of it, and may wait for a whole round;
-its address keeps its place when it asks again.
+Those who must wait for memory [take turns](reserving-memory.md#the-queue).
 
 All callers together have one core fewer than the node and at most 7 (notifications may take the last between blocks, and costly work waits while a block is on its way), 96 MiB, and 2,304 connections at the default `--memory`. Those are not in the 96 MiB: each counts as 64 KiB [of the whole](#the-whole-process).
-That is for `--rpc`: `--metrics` has 24 MiB and at most 256 connections of its own. The connections of all ports [share one budget of descriptors](../docs/rpc.md#limits), which leaves 4,096 to the stores and peers. Sockets that peers open get three eighths of what is left, however low the limit. Under a limit of 1,024 that is 336, so a small crowd can keep new TCP peers out ([B18](bugs/B18-descriptors.md)).
+That is for `--rpc`: `--metrics` has 4 MiB and at most 256 connections of its own. The connections of all ports [share one budget of descriptors](../docs/rpc.md#limits), which leaves 4,096 to the stores and peers. Sockets that peers open get three eighths of what is left, however low the limit. Under a limit of 1,024 that is 336, so a small crowd can keep new TCP peers out ([B18](bugs/B18-descriptors.md)).
 
 **Measured** with `onenode callers` ([bench](../bench/README.md)): a real node on 1 GB of state and full blocks, with three neighbours, probed from outside every 2 ms from the attackers' own address.
 These are trials, of 8 blocks each. The node, its neighbours and the load shared three cores of an overloaded machine. Times are in ms, as median and worst.

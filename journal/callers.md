@@ -31,7 +31,7 @@ That could not be done under `http.Server`. It reads ahead on a second goroutine
 Each would have let a caller keep a worker. The server now loops over `http.ReadRequest` itself, which also replaced our own parser for small POSTs.
 It costs something: at 10,000 queries a second, 81 to 86 µs of CPU a query against 74 to 78 at `8d8d867` (run alternately), most of it in `ReadRequest`.
 
-Memory follows one rule, that an address may take no more than it leaves free. When it runs out, stalled holders are closed, oldest first, and newcomers are not refused.
+Memory has since been [redesigned](reserving-memory.md). It followed one rule, that an address may take no more than it leaves free. When it runs out, stalled holders are closed, oldest first, and newcomers are not refused.
 That is what mended the stalled uploads: any fixed number of slots can be filled.
 
 ## What the loads found

@@ -25,12 +25,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B997](bugs/B997-liars-within-a-site.md) | If half of a site's nodes withhold, and claim to import every stripe, the others are up to 13 s behind. Share a narrow link only with nodes that you trust. | open | 5: P42 |
 | [B998](bugs/B998-feigned-crowding.md) | Liars that surround a node and feign a queue slow its dials, so that it can take 45 s to find an honest peer again. | open | 5: P42 |
 | [B999](bugs/B999-feigned-choke.md) | After 25 s without a block, liars that repeat a chunk can keep nodes out of the relay for 16 minutes, at about twice the lag. | open | 5: P42 |
-| [B513](bugs/B513-node-hangs-up-on-a-slow-link.md) | A subscriber that reads less than about 32 kbit/s can be cut off amid a large event, and a `client.Follower` is then sent that event again for ever. It misses no block and is told nothing wrong. A filter that keeps events small, or a wider link, avoids it. | partly open | P32, P63 |
-| [B542](bugs/B542-slow-subscribers-close-each-other.md) | When subscribers' events exceed the node's memory for callers, those that need over a second for one can be closed amid it again and again: if their links are under about 70 kbit/s, or while hostile slow readers hold the places of those who may finish. Narrower filters, or a node that strangers cannot call, avoid it. | partly open | P63, P84 |
-| [B967](bugs/B967-small-containers.md) | In a container of under 288 MiB, a crowd of hostile peers and callers can take a node past the limit, so that it is killed. Give it more. | partly open | P50, P54 |
 | [B931](bugs/B931-headers-beside-a-crowd.md) | With hundreds of thousands of headers above finality, as in a stall of days with a rival branch, a crowd of hostile peers and callers can take a node over `--memory` + 256 MiB. Half a million signed rival blocks can do so with no crowd. Leave it 256 MiB more in such a stall. | open | P50, P54 |
-| [B976](bugs/B976-uploads-outrun-a-starved-collector.md) | Large uploads wait for the garbage collector, but only for a second at a time. If a node with a small `--memory` has many more threads than cores that it can use, a hostile crowd may still take it past its bound, though no run has since they wait. Set `GOMAXPROCS` to the cores that it really has, or keep strangers from its RPC. | partly open | P50, P54 |
-| [B977](bugs/B977-waiting-uploads-evict-each-other.md) | While a process holds more live memory than Go's limit, as a program that embeds a node may, large queries to its public RPC port are up to 4 s late, and a steady flow of them close each other. Set `GOMEMLIMIT` well above what the program holds, or send them to `--submit` if the callers are trusted. | open | P59, P84 |
 
 ## Not yet settled
 

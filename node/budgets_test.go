@@ -2,8 +2,10 @@ package node
 
 import (
 	"cmp"
+	"strings"
 	"testing"
 
+	"github.com/tessel-network/tessel/internal/ops/feed"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 	"github.com/tessel-network/tessel/internal/ops/rpc"
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -16,8 +18,7 @@ func budgetedBytes(cfg *Config) int {
 		idleBytes      = 32 << 20 // an allowance for a node that has none of these in use
 	)
 	connections, calls := jsonrpc.Allowance(cfg.MemoryBytes)
-	_, scrapes := jsonrpc.Allowance(jsonrpc.LeastMemoryBytes)
-	callers := (connections+rpc.MetricsConnections)*jsonrpc.ConnectionBytes + calls + scrapes
+	callers := (connections+rpc.MetricsConnections)*jsonrpc.ConnectionBytes + calls + rpc.MetricsBytes + rpc.BlockCacheBytes(cfg.MemoryBytes) + feed.UndoCacheBytes
 	return idleBytes + cfg.stateBytes() + cfg.payloadBytes() + max(cfg.peerBytes(), leastPeerBytes) + callers
 }
 
@@ -41,15 +42,20 @@ func wantBudgetsToFitInContainer(t *testing.T, mib int) {
 }
 
 // Half of a small container left too little for the least budgets of peers and callers (B967).
-func TestBugTheBudgetsDoNotFitInASmallContainer(t *testing.T) {
+func TestTheBudgetsFitInEveryContainerThatANodeStartsIn(t *testing.T) {
 	for mib := 288; mib <= 4<<10; mib++ {
 		wantBudgetsToFitInContainer(t, mib)
 	}
 }
 
-func TestBugTheLeastBudgetsDoNotFitInATinyContainer(t *testing.T) {
-	testmark.KnownBug(t, "B967")
-	wantBudgetsToFitInContainer(t, 256)
+func TestAContainerTooSmallForTheLeastBudgetsIsRefused(t *testing.T) {
+	for mib, refused := range map[uint64]bool{0: false, 40: true, 256: true, 287: true, 288: false} {
+		cfg := Config{DataDir: "data"}
+		cfg.fitMemory(mib << 20)
+		if err := cfg.Check(); (err != nil) != refused || refused && !strings.Contains(err.Error(), "use 288: raise its limit") {
+			t.Errorf("with a limit of %d MiB: %v", mib, err)
+		}
+	}
 }
 
 // The size of a full tree is that of TestAFullTreeOfHeadersFitsInASmallBudget.

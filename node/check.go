@@ -31,6 +31,11 @@ func (c *Config) Check() error {
 		return errors.New("no data directory was given")
 	case c.MaxHeadAge < 0 || c.MemoryBytes < 0 || c.Cores < 0 || c.UploadBytesPerSecond < 0:
 		return errors.New("the head age, the memory budget, the cores and the upload cap cannot be negative")
+	case c.ScanTime < 0:
+		return settingError{"scan-time", errors.New("the time for a scan cannot be negative")}
+	case c.containerBytes > 0 && c.containerBytes < leastFittedBytes+marginBytes:
+		return fmt.Errorf("this container allows %d MiB of memory, and peers and callers can make a node use %d: raise its limit to at least that",
+			c.containerBytes>>20, (leastFittedBytes+marginBytes)>>20)
 	case c.Checkpoint != nil && c.Checkpoint.Height > chain.MaxFinalHeight:
 		return settingError{"checkpoint", fmt.Errorf("the checkpoint is at height %d, which cannot be final", c.Checkpoint.Height)}
 	case c.Hidden && len(c.Pinned) == 0:

@@ -14,12 +14,14 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/stages"
 )
 
 // Defaults for the fields of Config that are left zero.
 const (
 	DefaultListen      = "/ip4/0.0.0.0/udp/7340/quic-v1"
 	DefaultHistory     = 43_200 // a day of blocks
+	DefaultScanTime    = stages.DefaultScanTime
 	DefaultMaxHeadAge  = time.Minute
 	DefaultMemoryBytes = 1 << 30
 )
@@ -122,6 +124,9 @@ type Config struct {
 	// off because each takes disk: see docs/storage.md. Turn it on for callers that read the past.
 	// See journal/swept-state.md.
 	StateHistory uint64
+	// ScanTime is the longest that a scan of the state, or a copy of it for a signer or a file, outlasts finality.
+	// Any caller can have the node keep the state's history for that long, and its blocks for twice that.
+	ScanTime time.Duration
 	// MaxHeadAge is the age at which the head counts as stale.
 	MaxHeadAge time.Duration
 	// AllowStaleStart lets the node go live on a chain that has stopped. Its answers are stale until it has a proof.
@@ -182,8 +187,9 @@ type Config struct {
 	Key ed25519.PrivateKey
 
 	hiddenSeams
-	grouping    grouping
-	ownsRuntime bool // see TuneRuntime
+	grouping       grouping
+	ownsRuntime    bool // see TuneRuntime
+	containerBytes int  // the limit that TuneRuntime has found, or zero
 }
 
 // hiddenSeams gives the embedded field an unexported name.

@@ -48,7 +48,7 @@ func (c *Config) policies() (core.Config, error) {
 		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet, MaxPeers: c.MaxPeers},
 		Stages: stages.Config{Genesis: c.Genesis, MaxHeadAge: c.MaxHeadAge, AllowStaleStart: c.AllowStaleStart,
 			Rule: c.Rule, RuleName: c.RuleName, MemoryBytes: c.payloadBytes(), WindowHeaders: c.windowHeaders(), Readers: 2 * c.Cores, ReaderTimeout: readerTimeout,
-			ScrubBytesPerSecond: stages.ScrubBytesPerSecond, ForkTime: stages.ForkTime, StateHistory: c.StateHistory},
+			ScrubBytesPerSecond: stages.ScrubBytesPerSecond, ForkTime: stages.ForkTime, StateHistory: c.StateHistory, ScanTime: c.ScanTime},
 		UploadBytesPerSecond: c.UploadBytesPerSecond,
 		Cores:                c.Cores,
 		Log:                  c.Log,

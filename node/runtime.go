@@ -33,7 +33,7 @@ const tipHeapBytes = 320 << 20
 // too, since peers and callers have their least budgets however small it is.
 const marginBytes = 256 << 20
 
-// leastFittedBytes is the least budget that a node runs on. A container with less than that and the margin can be overrun.
+// leastFittedBytes is the least budget that a node runs on. A container with less than that and the margin could be overrun, and is refused.
 const leastFittedBytes = 32 << 20
 
 // heapMarginBytes keeps the whole process, with its code, within 256 MiB of the
@@ -77,6 +77,7 @@ func (c *Config) fitMemory(allowed uint64) (heapBytes int64) {
 	if allowed == 0 || allowed > math.MaxInt {
 		allowed = math.MaxInt
 	}
+	c.containerBytes = int(allowed)
 	c.MemoryBytes = min(cmp.Or(c.MemoryBytes, DefaultMemoryBytes), int(allowed)/3*2)
 	c.MemoryBytes = min(c.MemoryBytes, max(int(allowed)-marginBytes, leastFittedBytes))
 	return int64(min(c.MemoryBytes+heapMarginBytes, int(allowed)/5*4))

@@ -137,6 +137,7 @@ func TestBadSettingsGetOneClearError(t *testing.T) {
 		"node --memory lots":            "such as 500MB",
 		"node --allow-net 10.0.0.1":     "such as 10.0.0.0/8",
 		"node --max-head-age 0s":        "above zero",
+		"node --scan-time 0s":           "above zero",
 		"devnet --nodes 0":              "--nodes",
 		"devnet --block-bytes 2000000":  "--block-bytes",
 	} {

@@ -25,6 +25,7 @@ var defaults = kong.Vars{
 	"rpc":          "127.0.0.1:7341",
 	"listen":       node.DefaultListen,
 	"history":      strconv.Itoa(node.DefaultHistory),
+	"scan_time":    node.DefaultScanTime.String(),
 	"max_head_age": node.DefaultMaxHeadAge.String(),
 	"memory":       byteSize(node.DefaultMemoryBytes).String(),
 }
@@ -98,7 +99,8 @@ type settings struct {
 	RPCOrigin   []origin `group:"Serving" placeholder:"URL" help:"Web origins that may call the RPC, and names by which it may be called, or '*' for all."`
 	AdminSocket string   `group:"Serving" type:"path" placeholder:"PATH" help:"The Unix socket for admin methods (default DATADIR/admin.sock)."`
 	// Off by default: see node.Config.TrustedProxies and journal/fleet.md.
-	TrustedProxy []cidr `group:"Serving" placeholder:"CIDR" help:"Your proxies. A call from one counts against the client that its X-Forwarded-For names."`
+	TrustedProxy []cidr        `group:"Serving" placeholder:"CIDR" help:"Your proxies. A call from one counts against the client that its X-Forwarded-For names."`
+	ScanTime     time.Duration `group:"Serving" default:"${scan_time}" help:"The longest that a scan or a copy of the state may take. Any caller can have the node keep that much history."`
 	// With it, a balancer that polls /readyz moves its traffic before the port closes. It is off because it only
 	// delays the stop of a node that has none. See journal/fleet.md.
 	Drain time.Duration `group:"Serving" placeholder:"DURATION" help:"When told to stop, fail /readyz but go on answering for so long."`
@@ -111,6 +113,9 @@ type settings struct {
 func (s *settings) nodeConfig() (node.Config, error) {
 	if s.MaxHeadAge <= 0 {
 		return node.Config{}, errors.New("--max-head-age must be above zero")
+	}
+	if s.ScanTime <= 0 {
+		return node.Config{}, errors.New("--scan-time must be above zero")
 	}
 	if s.Drain < 0 {
 		return node.Config{}, errors.New("--drain cannot be negative")
@@ -132,6 +137,7 @@ func (s *settings) nodeConfig() (node.Config, error) {
 		Snapshot:             s.Snapshot,
 		History:              uint64(s.History),
 		StateHistory:         s.StateHistory,
+		ScanTime:             s.ScanTime,
 		MaxHeadAge:           s.MaxHeadAge,
 		AllowStaleStart:      s.AllowStaleStart,
 		MemoryBytes:          int(s.Memory),

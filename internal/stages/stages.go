@@ -89,7 +89,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	shared := &stage.Shared{Genesis: config.Genesis, Rule: config.Rule, Store: store, State: st, Loop: s.loop}
 	shared.Open(plan.Progress, cmp.Or(config.MemoryBytes, 64<<20),
 		window.Config{Bytes: config.WindowBytes, Headers: config.WindowHeaders, Unfinal: config.UnfinalHeaders},
-		view.Config{Freshness: live, Timeout: config.ReaderTimeout, StateHistory: config.StateHistory})
+		view.Config{Freshness: live, Timeout: config.ReaderTimeout, StateHistory: config.StateHistory, ScanTime: config.ScanTime})
 	s.genesis, s.tree, s.head, s.saver, s.view = shared.Tree.Root().Header, shared.Tree, shared.Head, shared.Saver, shared.View
 
 	// A stage calls only those that it is given, which were made before it.

@@ -32,6 +32,8 @@ type Config struct {
 	History uint64
 	// StateHistory is how many blocks below the finalized one the state can still be read at.
 	StateHistory uint64
+	// ScanTime is the longest that a reader of the whole state keeps that from being forgotten. Zero is a day.
+	ScanTime time.Duration
 	// Slice is the older history that is kept as well; see SliceFor.
 	Slice      blockstore.Slice
 	MaxHeadAge time.Duration // default 60 s
@@ -117,3 +119,6 @@ var HaltOf, Pardon = finality.HaltOf, finality.Pardon
 
 // SalvageOffline cuts the damaged state of a node that is not running down to its sound parts. The node finishes the repair.
 var SalvageOffline = recovery.SalvageOffline
+
+// DefaultScanTime is what a zero Config.ScanTime means.
+const DefaultScanTime = view.DefaultScanTime

@@ -30,7 +30,7 @@ So is one whose address has been closed for not reading, until it has read anoth
 
 ## Tests
 
-`TestBugUnreadChangesFromOtherAddressesKeepACallerFromBlocks`, the first case, passes. Its body is now shared with `TestUnreadBlocksFromOtherAddressesKeepNoCallerFromBlocks`, whose crowd sends requests.
+`TestUnreadChangesFromOtherAddressesKeepNoCallerFromBlocks`, the first case, passes. Its body is now shared with `TestUnreadBlocksFromOtherAddressesKeepNoCallerFromBlocks`, whose crowd sends requests.
 `internal/ops/jsonrpc/queue_test.go` has a test for each rule. The outside check's `hostile-callers` passed in every run, and also with its 30 s for a caller at the crowd's own address cut to the usual 12: `getBlock` was never refused.
 
 ## Cost

@@ -16,7 +16,7 @@ A message that nests more than 16 levels deep is refused with `-32005` before it
 
 ## Tests
 
-`TestBugNestedBracketsHoldMegabytesForEachConnection`, which is the first case, passes. `TestBothTransportsAnswerAsTheStandardSays` has new cases for objects, escapes, and brackets within a string.
+`TestNestedBracketsLeaveAConnectionNoLargeStack`, which is the first case, passes. `TestBothTransportsAnswerAsTheStandardSays` has new cases for objects, escapes, and brackets within a string.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # B513. A node hung up on a caller that needed over a minute for one message
 
-**Partly open.** A subscriber that reads less than about 32 kbit/s can be cut off amid a large event, and a `client.Follower` is then sent that event again for ever. It misses no block and is told nothing wrong. A filter that keeps events small, or a wider link, avoids it.
+Fixed by [reserving memory](../reserving-memory.md): an event holds no memory, so a WebSocket needs no deadline. `TestALargeEventCrossesAnyLink` holds that. A reply over HTTP still needs 128 KiB a minute. The rest of this page is about the first fix.
 
 ## How it showed
 
@@ -28,10 +28,10 @@ A subscription whose notification takes over 15 s is still ended, after that not
 While nobody else needs the room, a caller can keep a reply in memory for a minute for each 128 KiB. Queued messages take a system call each. Speed was not measured.
 Below about 17 kbit/s by calculation, and about 32 as measured, a large message still never arrives, and a Follower keeps trying.
 
-## What is open
+## What that left open
 
-P32 and P63 promise every block at any rate, and [the RPC's limits](../../docs/rpc.md#limits) name 17 kbit/s, which is not always enough. `TestBugALargeMessageCrossesAVerySlowLink` shows it, and is expected to fail.
-No fix has been tried. A longer deadline only moves the limit. With none while nobody wants the memory, a caller that never reads would keep its connection, which the test of dripping forbids. An event that could be resumed in its middle would end it.
+P32 and P63 promise every block at any rate, and [the RPC's limits](../../docs/rpc.md#limits) name 17 kbit/s, which is not always enough. `TestBugALargeMessageCrossesAVerySlowLink` showed it.
+ A longer deadline only moves the limit. With none while nobody wants the memory, a caller that never reads would keep its connection, which the test of dripping forbids. An event that could be resumed in its middle would end it.
 
 ## Review
 

@@ -1,6 +1,6 @@
 # B542. Subscribers on slow links closed each other for ever at one large event
 
-**Partly open.** When subscribers' events exceed the node's memory for callers, those that need over a second for one can be closed amid it again and again: if their links are under about 70 kbit/s, or while hostile slow readers hold the places of those who may finish. Narrower filters, or a node that strangers cannot call, avoid it.
+Fixed by [reserving memory](../reserving-memory.md): events are read in pieces from shared caches, so no subscriber holds memory for one, and none is closed for another's. `TestSubscribersThatStopAmidAnEventHoldNothingAndKeepNobodyWaitingAndCanAllFinish` holds that. The rest of this page is about the first fix, which is deleted.
 
 ## How it showed
 
@@ -45,10 +45,10 @@ Each search for room sorts the connections that have something queued. Speed was
 Those who are not spared are still closed and resume, up to eight times each on average in the runs above, and what they had been sent is wasted.
 By reading, a crowd that exceeds the memory can still fail to finish if its links are under about 70 kbit/s, if one message takes over a quarter of the budget, or while hostile callers that read slowly hold the spared places.
 
-## What is open
+## What that left open
 
-A Follower that never passes a block breaks P32 and P63, and P84 lets a crowd only delay the others. `TestBugOfACrowdOnVerySlowLinksSomeoneMayFinish` and `TestBugSlowReadersThatBeganFirstDoNotHaveAFastOneClosed` show one round of closing, and are expected to fail.
-That it goes on for ever is by reading: the one real run under 70 kbit/s, below, did end. No fix has been tried. The places could go to those nearest to their end, and not to those that began first, but a crowd must then not be able to take them from a slow honest reader.
+A Follower that never passes a block breaks P32 and P63, and P84 lets a crowd only delay the others. `TestBugOfACrowdOnVerySlowLinksSomeoneMayFinish` and `TestBugSlowReadersThatBeganFirstDoNotHaveAFastOneClosed` showed one round of closing.
+That it goes on for ever is by reading: the one real run under 70 kbit/s, below, did end. The places could go to those nearest to their end, and not to those that began first, but a crowd must then not be able to take them from a slow honest reader.
 
 ## Review
 

@@ -22,7 +22,7 @@ It keeps to that until there have been as many refusals as there are nodes. A fi
 
 ## Tests
 
-`client.TestBugAFollowerGoesBackToItsShortListHoweverTheLongOneFails` has both cases. On real processes the tester's first case passed in two runs of three, in 16 and 18 s.
+`client.TestAFollowerGoesBackToItsShortListHoweverTheLongOneFails` has both cases. On real processes the tester's first case passed in two runs of three, in 16 and 18 s.
 In the third no event came in 90 s. The long list had been sent only once, and later connections failed, most in their handshakes. The abandoned upload had probably filled the link, but that was not traced.
 
 ## Cost

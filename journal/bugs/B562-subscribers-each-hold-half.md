@@ -28,7 +28,7 @@ A subscriber that cannot have the second part at once gives back the first, and 
 
 ## Tests
 
-`rpc.TestBugFollowersDoNotBlockEachOtherAtABlockOfManySmallWrites`. The tester's first case passes on real processes.
+`rpc.TestFollowersDoNotBlockEachOtherAtABlockOfManySmallWrites`. The tester's first case passes on real processes.
 
 The test was written to fail within 3 s. With the fix it takes 0.5 s, but under `-race` only 5 of its 8 followers had finished by then, so it now waits a minute. Without the fix none finishes in that minute.
 

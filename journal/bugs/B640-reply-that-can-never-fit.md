@@ -17,7 +17,7 @@ A connection that needs over half of the callers' memory is refused without clos
 
 ## Tests
 
-`rpc.TestBugAnIdleNodeWithLittleMemoryServesABlockOfManySmallWrites`, `rpc.TestABlockEncodesItselfAsTheLibraryWouldWithinTheMemoryHeldForIt` and `jsonrpc.TestBugANeedThatCanNeverFitClosesNobody`.
+`rpc.TestAnIdleNodeWithLittleMemoryServesABlockOfManySmallWrites`, `rpc.TestABlockEncodesItselfAsTheLibraryWouldWithinTheMemoryHeldForIt` and `jsonrpc.TestBugANeedThatCanNeverFitClosesNobody`.
 
 The first case was run again on real processes, once each. Before the fix all 10 calls were refused, and the Follower had not passed after 60 s. After it all 14 were served, and the Follower passed in 29 s.
 

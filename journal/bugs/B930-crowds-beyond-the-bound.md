@@ -17,7 +17,7 @@ A connection counts as 64 KiB. Those of `--rpc` may take 16 MiB and an eighth of
 
 ## Tests
 
-`rpc.TestBugACrowdOfSubscribersOutgrowsASmallNode` measures heap and stacks: 16 MiB with the fix, and 66 without, which fails. `node.TestTheBudgetsTogetherFitUnderTheLimitOnTheHeap` holds the sum for every budget up to 64 GiB.
+`rpc.TestACrowdOfSubscribersFitsInASmallNode` measures heap and stacks: 16 MiB with the fix, and 66 without, which fails. `node.TestTheBudgetsTogetherFitUnderTheLimitOnTheHeap` holds the sum for every budget up to 64 GiB.
 `crowds` passed in four runs of four, and `hostile-callers` and `crowded` in one each.
 
 ## Cost

@@ -31,10 +31,10 @@ The policies have a goroutine for each core, for checks and compression of what 
 
 ## Tests
 
-`rpc.TestBugManyCoresGiveCallersMoreWorkersThanTheMemoryAllows` counts the reads that are under way, and fails without the fix on any machine.
+`rpc.TestManyCoresGiveCallersNoMoreWorkersThanTheMemoryAllows` counts the reads that are under way, and fails without the fix on any machine.
 
 On 32 cores, the outside check's new `deep-reads` took 530 and 627 MiB without the fix, and 289 and 337 with it. `hostile-callers` took 331 and 517 without it, and 241 with it.
-`e2e.TestBugUnreadProofsOnManyCoresPassTheBoundOnMemory` runs the latter, and must now pass.
+`e2e.TestUnreadProofsKeepANodeWithManyCoresWithinItsMemory` runs the latter, and must now pass.
 
 ## Cost
 

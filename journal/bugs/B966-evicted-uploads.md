@@ -17,7 +17,7 @@ A call that is evicted while it is being answered still waits for one turn. It c
 
 ## Tests
 
-`jsonrpc.TestBugAnEvictedUploadIsKeptUntilAWorkerIsFree` fails without the fix. `TestATaskThatGivesUpWaitingTakesNoWorkerAndNobodysTurn` holds the scheduler's count.
+`jsonrpc.TestAnUploadThatIsClosedLetsGoOfItsMemoryWithoutWaitingForAWorker` fails without the fix. `TestATaskThatGivesUpWaitingTakesNoWorkerAndNobodysTurn` holds the scheduler's count.
 The case above is the outside check's `evicted-uploads`. With the fix it took 264 to 270 MiB, in three runs.
 
 ## Cost

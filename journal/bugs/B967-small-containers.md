@@ -1,6 +1,6 @@
 # B967. The budgets did not fit in a small container
 
-**Partly open.** They still do not in one of under 288 MiB.
+In a container of under 288 MiB they cannot, so the node refuses to start there, and says how much it needs.
 
 ## How it showed
 
@@ -25,11 +25,11 @@ The budget also leaves 256 MiB of the container, down to the least budget of 32 
 
 The limit on the heap is still four fifths of the container, which is up to 23 MiB less than the sum of the budgets, below about 580 MiB. If all of them fill, the collector works harder.
 
-**What is open.** The least budgets are what a download at a gigabit and a caller's largest block need. A node in a smaller container works until a crowd comes, so it is not refused a start.
+The least budgets are what a download at a gigabit and a caller's largest block need. A node in a smaller container works until a crowd comes, and was at first allowed to start. But then any stranger decides when it is killed, so it is now refused.
 
 ## Tests
 
-`node.TestBugTheBudgetsDoNotFitInASmallContainer` holds the sum, and fails without the fix. `TestBugTheLeastBudgetsDoNotFitInATinyContainer` is expected to fail.
+`node.TestTheBudgetsFitInEveryContainerThatANodeStartsIn` holds the sum, and fails without the fix. `TestAContainerTooSmallForTheLeastBudgetsIsRefused` holds the refusal.
 One case of `TestTheBudgetAndTheHeapFitInAContainer` now expects the smaller budget.
 
 ## Cost

@@ -1,6 +1,6 @@
 # B977. Honest uploads that wait for the collector evict each other
 
-**Open.** It takes a process whose live heap is over Go's limit, and a steady flow of large queries. No data is lost and no answer is wrong. The fix of [B976](B976-uploads-outrun-a-starved-collector.md) caused it.
+Fixed by [reserving memory](../reserving-memory.md): nothing waits for the collector any more. `TestSteadyUploadsFromOneAddressAreAllAnsweredThoughTheHeapIsOverItsLimit` holds that. The first fix of [B976](B976-uploads-outrun-a-starved-collector.md) had caused it.
 
 ## How it showed
 
@@ -25,16 +25,3 @@ A node in the state of [B931](B931-headers-beside-a-crowd.md) should do the same
 
 `awaitCollector` cannot tell garbage from live memory, or the node's from its embedder's. If no collection can help, each upload waits a full second at each of its growths.
 It keeps the buffer that it has meanwhile, up to 512 KiB, and `readMessage` has already marked it as stalled. So uploads that would each be over in milliseconds pile up, fill the address's share, and close each other.
-
-## Fix
-
-None has been tried. An upload need not wait if the heap that was live after the last collection is itself near the limit. That would have to be measured against the loads of B976, where a first try that stopped waiting early passed the bound.
-B976 let strangers take a node past its bound on memory, so undoing its fix would be worse.
-
-## Tests
-
-`jsonrpc.TestBugUploadsThatWaitForTheCollectorEvictEachOther` is expected to fail, and passes without the fix of B976. `TestSteadyUploadsDoNotEvictEachOther` is its control.
-
-## Cost
-
-None.

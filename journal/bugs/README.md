@@ -189,7 +189,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B422](B422-follower-gives-up.md) | `client.Follower` gave up though a node retained the blocks | fixed |
 | [B511](B511-follower-and-a-dead-node.md) | With one of its nodes down, `client.Follower` could hang for ever after a reorg | fixed |
 | [B424](B424-follower-on-a-slow-link.md) | On a slow link `client.Follower` hung for ever at one large block | fixed |
-| [B513](B513-node-hangs-up-on-a-slow-link.md) | A node hung up on a caller that needed over a minute for one message | **partly open** |
+| [B513](B513-node-hangs-up-on-a-slow-link.md) | A node hung up on a caller that needed over a minute for one message | fixed |
 | [B425](B425-text-keys-and-frozen-blocks.md) | `tessel get` proved another key's value, and the Ethereum example exited after a reorg | fixed |
 | [B426](B426-empty-values-and-decimal-slots.md) | An empty value deleted its key, and the Ethereum gateway read the wrong slot | fixed |
 | [B441](B441-unwind-forgets-finality.md) | `tessel db unwind` forgot certificates, and ended a halt | fixed |
@@ -240,7 +240,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B848](B848-one-verdict-for-a-step.md) | Of two invalid blocks in one step of a repair, only the higher kept its verdict | fixed |
 | [B849](B849-certificate-dropped-with-its-run.md) | A higher checkpoint dropped a certificate that had no header yet | fixed |
 | [B541](B541-unheard-journalled-block.md) | `Open` published a block whose `Seal` had failed, and did not tell the caller | fixed |
-| [B542](B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | **partly open** |
+| [B542](B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | fixed |
 | [B532](B532-one-liar-shields-the-rest.md) | One liar could shield every other peer that failed | fixed |
 | [B462](B462-unreadable-tail-beside-no-blocks.md) | A node that had lost `blocks/` and had a damaged tail took itself for new, and answered at block 0 | fixed |
 | [B543](B543-long-list-on-a-slow-uplink.md) | After one refusal, a Follower on a slow uplink hung on its own long list of blocks | fixed |
@@ -362,12 +362,12 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B952](B952-copy-after-a-mistyped-checkpoint.md) | After a halt on a mistyped checkpoint, a sound copy says that it has lost data | fixed |
 | [B953](B953-reorg-untold-after-a-wrong-checkpoint.md) | After a skip from a wrong checkpoint, a `heads` subscriber is not told that its last blocks have gone | fixed |
 | [B966](B966-evicted-uploads.md) | Evicted uploads stayed in memory until their next turn | fixed |
-| [B967](B967-small-containers.md) | The budgets did not fit in a small container | **partly open** |
+| [B967](B967-small-containers.md) | The budgets did not fit in a small container | fixed |
 | [B968](B968-new-checkpoint-dated-ahead.md) | A new checkpoint that is dated ahead passes for a new block | fixed |
 | [B969](B969-ancestors-dated-ahead.md) | Ancestors of a saved block pass for new, if they are dated ahead | fixed |
 | [B980](B980-unseen-block-dated-ahead.md) | An old block from a peer passes for new, however far ahead it is dated | fixed |
-| [B976](B976-uploads-outrun-a-starved-collector.md) | Uploads outrun the collector of a node with more threads than cores | **partly open** |
-| [B977](B977-waiting-uploads-evict-each-other.md) | Honest uploads that wait for the collector evict each other | **open** |
+| [B976](B976-uploads-outrun-a-starved-collector.md) | Uploads outrun the collector of a node with more threads than cores | fixed |
+| [B977](B977-waiting-uploads-evict-each-other.md) | Honest uploads that wait for the collector evict each other | fixed |
 | [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | fixed |
 | [B982](B982-gap-after-a-clock-was-put-back.md) | A block in a gap passes for new, if the sequencer's clock was put back after it | fixed |
 | [B995](B995-epilogue-and-slow-disks.md) | The swarm failed a waiting node for a lag that it allows a live one | fixed |

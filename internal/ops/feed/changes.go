@@ -12,21 +12,14 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
-const (
-	// An event with more than heavyWrites counts as heavy work. It takes about ten times
-	// as long to send as one with none.
-	heavyWrites = 500
-
-	// What an event and its JSON take, for each byte of the diff and for each write.
-	eventBytesPerByte  = 3
-	eventBytesPerWrite = 32
-)
+// An event with more than heavyWrites counts as heavy work. It takes about ten times
+// as long to send as one with none.
+const heavyWrites = 500
 
 // Changes is a subscription to the writes of each block, for one goroutine.
 //
-// Invariants: whoever has followed its events holds the selected keys as they were at
-// block at, which is final or descends from it. If undo is not empty, its next step is
-// for that block.
+// Invariant: whoever has followed its events holds the selected keys as they were at
+// block at, which is final or descends from it.
 type Changes struct {
 	feed   *Feed
 	filter filter
@@ -36,11 +29,8 @@ type Changes struct {
 	// mayBeFinal is the height at which a subscriber resumed without naming its final block, or zero.
 	// Another node may have called any block up to there final, so none of them is undone.
 	mayBeFinal uint64
-	undo       undoPlan
 	// heavy says that the last block matched many writes, so the next probably will.
-	heavy    bool
-	inPieces bool    // its reader uses NextInPieces
-	rest     *Pieces // of the event that is being returned
+	heavy bool
 }
 
 // Changes subscribes from the first of some blocks that is on the head's chain and
@@ -91,167 +81,114 @@ func (c *Changes) FilterBytes() int { return c.filter.bytes() }
 // Next waits for the next event, whose slices must not be changed. After an error
 // that is not ctx's, the caller should subscribe again from the blocks that it has.
 func (c *Changes) Next(ctx context.Context) (api.ChangeEvent, error) {
+	event, err := c.await(ctx, c.stepWhole)
+	if err != nil {
+		return api.ChangeEvent{}, err
+	}
+	return event.ChangeEvent, nil
+}
+
+// NextInPieces is Next for a reader that must hold no memory.
+func (c *Changes) NextInPieces(ctx context.Context) (*Event, error) { return c.await(ctx, c.step) }
+
+func (c *Changes) await(ctx context.Context, step func(context.Context) (*Event, error)) (*Event, error) {
 	for {
-		_ = jsonrpc.Keep(ctx, c.undo.bytes()) // the last event has been sent; shrinking never fails
 		changed := c.feed.Changed()
-		event, err := c.step(ctx)
+		event, err := step(ctx)
 		if !errors.Is(err, errNoEvent) {
 			return event, Refusal(err)
 		}
-		if c.inPieces {
-			c.dropPlan(ctx) // whoever needs memory that is held in a wait has its subscriber closed
-		}
 		err = jsonrpc.Wait(ctx, changed)
 		if err != nil {
-			return api.ChangeEvent{}, err
+			return nil, err
 		}
 	}
 }
 
-// NextInPieces is Next for a reader whose memory is charged for, and which must use only this.
-// If it returns Pieces too, they are the rest of the event's changes, and must be read to their end first.
-func (c *Changes) NextInPieces(ctx context.Context) (api.ChangeEvent, *Pieces, error) {
-	c.inPieces = true
-	event, err := c.Next(ctx)
-	rest := c.rest
-	c.rest = nil
-	return event, rest, err
+// stepWhole stays where it was unless it has all of the event.
+func (c *Changes) stepWhole(ctx context.Context) (*Event, error) {
+	at, final := c.at, c.final
+	event, err := c.step(ctx)
+	if err == nil {
+		err = event.gather(ctx)
+	}
+	if err != nil {
+		c.at, c.final = at, final
+	}
+	return event, err
 }
 
 // errNoEvent means that there is nothing to tell until the feed changes again.
 var errNoEvent = errors.New("no event yet")
 
-func (c *Changes) step(ctx context.Context) (api.ChangeEvent, error) {
+func (c *Changes) step(ctx context.Context) (*Event, error) {
 	status := c.feed.chain.Status()
 	if status.Mode != stages.Live {
-		return api.ChangeEvent{}, errNoEvent
+		return nil, errNoEvent
 	}
 	canonical, err := c.feed.isCanonical(c.at)
 	if err != nil {
-		return api.ChangeEvent{}, err
+		return nil, err
 	}
 	if !canonical {
 		return c.undoOne(ctx, status)
 	}
-	c.dropPlan(ctx) // if there is one, a second reorg has brought back the branch that was being undone
 	return c.applyOne(ctx, status)
 }
 
-func (c *Changes) dropPlan(ctx context.Context) {
-	c.undo = undoPlan{}
-	_ = jsonrpc.Keep(ctx, 0) // shrinking never fails
-}
-
-func (c *Changes) applyOne(ctx context.Context, status stages.Status) (api.ChangeEvent, error) {
+func (c *Changes) applyOne(ctx context.Context, status stages.Status) (*Event, error) {
 	height := c.at.Height + 1
 	if height > status.Head.Height {
-		return api.ChangeEvent{}, errNoEvent
+		return nil, errNoEvent
 	}
 	h, err := c.feed.chain.Header(stages.Selector{Height: &height})
 	if err != nil && height <= status.Finalized.Height {
-		return api.ChangeEvent{}, fmt.Errorf("block %d: %w", height, err)
+		return nil, fmt.Errorf("block %d: %w", height, err)
 	}
 	if err != nil || h.Parent != c.at.Hash() {
-		return api.ChangeEvent{}, errNoEvent // the head has moved since the status
+		return nil, errNoEvent // the head has moved since the status
 	}
 	if c.heavy {
 		err = jsonrpc.Heavy(ctx)
 		if err != nil {
-			return api.ChangeEvent{}, err
+			return nil, err
 		}
 	}
-	writes, err := c.holdMatches(ctx, h)
-	if err != nil {
-		return api.ChangeEvent{}, err
-	}
-	c.at, c.heavy = h, len(writes) > heavyWrites
-	return c.event(api.Apply, h, lower(status.Finalized, h), writes), nil
+	c.at = h
+	return c.event(api.Apply, h, lower(status.Finalized, h)), nil
 }
 
-// holdMatches is matches, with the memory for their event. It holds none while it waits for
-// that, or a few subscribers would each have a part, and all wait for the rest.
-func (c *Changes) holdMatches(ctx context.Context, h *chain.Header) ([]api.Write, error) {
-	forDiff := eventBytesPerByte * int(h.DiffLen)
-	if err := jsonrpc.Hold(ctx, forDiff); err != nil {
-		return nil, err
-	}
-	writes, err := c.matches(h)
-	forWrites := eventBytesPerWrite * len(writes)
-	if err != nil || jsonrpc.TryHold(ctx, forWrites) {
-		return writes, err
-	}
-	jsonrpc.Release(ctx, forDiff)
-	if err := jsonrpc.Hold(ctx, forDiff+forWrites); err != nil {
-		return nil, err
-	}
-	return c.matches(h)
-}
-
-func (c *Changes) undoOne(ctx context.Context, status stages.Status) (api.ChangeEvent, error) {
+func (c *Changes) undoOne(ctx context.Context, status stages.Status) (*Event, error) {
 	err := c.checkFinal()
 	if err != nil {
-		return api.ChangeEvent{}, err
+		return nil, err
 	}
-	if len(c.undo.steps) == 0 {
-		c.undo, err = c.planUndo(ctx)
-		if err != nil {
-			c.dropPlan(ctx)
-		}
-		if errors.Is(err, errNoRoom) {
-			return c.undoInPieces(ctx, status)
-		}
-		if err != nil {
-			return api.ChangeEvent{}, err
-		}
-	}
-	// A later reorg may have gone deeper than the plan, and finality with it.
-	final, err := c.newestFinal(ctx, status, c.undo.fork)
-	if err != nil {
-		c.dropPlan(ctx)
-		return api.ChangeEvent{}, err
-	}
-	step := c.undo.pop()
-	c.at = step.parent
-	return c.event(api.Undo, step.block, final, step.restored), nil
-}
-
-// undoInPieces takes back one block without a plan. The event has the first piece, which is often all.
-func (c *Changes) undoInPieces(ctx context.Context, status stages.Status) (_ api.ChangeEvent, err error) {
 	block := c.at
-	var source *chain.Header
-	defer func() {
-		if err != nil {
-			c.dropPlan(ctx)
-			err = c.feed.whyNoUndo(err, block, source)
-		}
-	}()
-	parent, err := c.feed.chain.Parent(block)
+	page, err := c.undoPage(ctx, block, 0) // so that the event pauses or fails before it has begun
 	if err != nil {
-		return api.ChangeEvent{}, err
+		return nil, err
 	}
-	pieces, err := c.piecesOf(ctx, block, parent)
-	if err != nil {
-		return api.ChangeEvent{}, err
-	}
-	first, err := pieces.read(ctx)
-	source = pieces.source
-	if err != nil {
-		return api.ChangeEvent{}, err
-	}
+	parent := page.parent
 	// The wait for memory may have been long enough for a second reorg.
 	canonical, err := c.feed.isCanonical(block)
 	if canonical || err != nil {
-		return api.ChangeEvent{}, cmp.Or(err, errNoEvent)
+		return nil, cmp.Or(err, errNoEvent)
 	}
-	final, err := c.newestFinal(ctx, status, source)
+	// The page may be from an earlier reorg, since which a part of its branch has come back.
+	back, err := c.feed.isCanonical(page.lowest)
 	if err != nil {
-		return api.ChangeEvent{}, err
+		return nil, err
 	}
-	if !pieces.Done() {
-		c.rest = pieces
+	fork := page.fork
+	if back {
+		fork = parent
+	}
+	final, err := c.newestFinal(ctx, status, fork)
+	if err != nil {
+		return nil, err
 	}
 	c.at = parent
-	return c.event(api.Undo, block, final, first), nil
+	return c.event(api.Undo, block, final), nil
 }
 
 // checkFinal fails unless the head's chain has the subscriber's final block. A node that
@@ -293,7 +230,13 @@ func (c *Changes) newestFinal(ctx context.Context, status stages.Status, fork *c
 }
 
 func (c *Changes) matches(h *chain.Header) ([]api.Write, error) {
-	diff, err := c.feed.diffs.get(c.feed.chain, h)
+	diff, err := c.feed.diffs.Load(h.Hash(), func() (*indexedDiff, error) {
+		diff, err := c.feed.chain.Diff(h)
+		if err != nil {
+			return nil, err
+		}
+		return index(diff), nil
+	})
 	if err != nil {
 		return nil, fmt.Errorf("the diff of block %s: %w", h.Ref(), err)
 	}
@@ -308,9 +251,9 @@ func lower(a, b *chain.Header) *chain.Header {
 }
 
 // event also notes what the subscriber is told is final.
-func (c *Changes) event(kind api.ChangeType, block, final *chain.Header, writes []api.Write) api.ChangeEvent {
+func (c *Changes) event(kind api.ChangeType, block, final *chain.Header) *Event {
 	if final.Height > c.final.Height {
 		c.final = final.Ref()
 	}
-	return api.ChangeEvent{Type: kind, Height: block.Height, Hash: block.Hash(), Parent: block.Parent, Finalized: c.final, Changes: writes}
+	return &Event{of: c, block: block, ChangeEvent: api.ChangeEvent{Type: kind, Height: block.Height, Hash: block.Hash(), Parent: block.Parent, Finalized: c.final}}
 }

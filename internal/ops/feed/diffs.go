@@ -6,15 +6,14 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"slices"
-	"sync"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 )
 
 const (
-	// cacheBytes holds some twenty full blocks. Subscribers that keep up are closer together than that.
-	cacheBytes = 16 << 20
+	// diffCacheBytes holds some twenty full blocks. Subscribers that keep up are closer together than that.
+	diffCacheBytes = 16 << 20
 	// indexedWriteBytes is what an indexedDiff adds to each write, and cachedDiffBytes
 	// what the cache adds to each diff.
 	indexedWriteBytes = 72
@@ -28,6 +27,8 @@ type indexedDiff struct {
 	// written has the bit of every key in writes. Most keys of most filters are not
 	// among them, and it says so without a look at the key.
 	written keyBits
+
+	diffBytes int
 }
 
 // keyBits is a Bloom filter of one hash. A full block sets a sixteenth of it.
@@ -56,7 +57,7 @@ func startOf(key []byte) uint64 {
 }
 
 func index(diff *chain.Diff) *indexedDiff {
-	d := &indexedDiff{writes: make([]api.Write, 0, diff.Len()), byKey: make([]indexEntry, 0, diff.Len())}
+	d := &indexedDiff{writes: make([]api.Write, 0, diff.Len()), byKey: make([]indexEntry, 0, diff.Len()), diffBytes: len(diff.Bytes())}
 	for w := range diff.Writes() {
 		d.written.add(bitOf(w.Key))
 		d.byKey = append(d.byKey, indexEntry{startOf(w.Key), len(d.writes)})
@@ -80,60 +81,6 @@ func (d *indexedDiff) from(key []byte) ([]indexEntry, bool) {
 	return d.byKey[i:], found
 }
 
-// diffCache lets all subscribers share one read and one index of each new block.
-//
-// Invariant: order lists the diffs that have been read, and bytes is their total.
-type diffCache struct {
-	mu    sync.Mutex
-	loads map[chain.Hash]func() (*indexedDiff, error)
-	order []cachedDiff // oldest first
-	bytes int
-}
-
-type cachedDiff struct {
-	block chain.Hash
-	bytes int
-}
-
-func (c *diffCache) get(from Chain, h *chain.Header) (*indexedDiff, error) {
-	c.mu.Lock()
-	load := c.loads[h.Hash()]
-	if load == nil {
-		load = sync.OnceValues(func() (*indexedDiff, error) { return c.read(from, h) })
-		if c.loads == nil {
-			c.loads = map[chain.Hash]func() (*indexedDiff, error){}
-		}
-		c.loads[h.Hash()] = load
-	}
-	c.mu.Unlock()
-	return load()
-}
-
-func (c *diffCache) read(from Chain, h *chain.Header) (*indexedDiff, error) {
-	diff, err := from.Diff(h)
-	if err != nil {
-		c.forget(h.Hash())
-		return nil, err
-	}
-	indexed := index(diff)
-	c.keep(cachedDiff{h.Hash(), cachedDiffBytes + len(diff.Bytes()) + indexedWriteBytes*diff.Len()})
-	return indexed, nil
-}
-
-func (c *diffCache) forget(block chain.Hash) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.loads, block)
-}
-
-func (c *diffCache) keep(diff cachedDiff) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.order = append(c.order, diff)
-	c.bytes += diff.bytes
-	for c.bytes > cacheBytes && len(c.order) > 1 {
-		delete(c.loads, c.order[0].block)
-		c.bytes -= c.order[0].bytes
-		c.order = c.order[1:]
-	}
+func (d *indexedDiff) bytes() int {
+	return cachedDiffBytes + d.diffBytes + indexedWriteBytes*len(d.writes)
 }

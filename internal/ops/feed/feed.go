@@ -1,7 +1,8 @@
 // Package feed turns the moves of a node's head into events for subscribers.
 //
 // Subscribers pull. Each has a position, and asks for the event after it, so a
-// slow one holds no queue and delays nobody. Work for one is charged through
+// slow one holds no queue and delays nobody. Events are read from caches that all share.
+// Work for one is charged through
 // package jsonrpc, which charges nothing for an embedder's.
 package feed
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/bytecache"
 )
 
 // Chain is what events are made from: a stages.Applied.
@@ -29,7 +31,8 @@ type Chain interface {
 // Feed is one node's events. Its methods are safe for concurrent use.
 type Feed struct {
 	chain Chain
-	diffs diffCache
+	diffs *bytecache.Cache[chain.Hash, *indexedDiff]
+	undos *bytecache.Cache[pageID, *undoPage]
 
 	mu      sync.RWMutex
 	heads   [keptHeads]*api.HeadEvent // event i is at i % keptHeads
@@ -43,7 +46,11 @@ type Feed struct {
 
 // New makes a feed that has had no event.
 func New(from Chain) *Feed {
-	return &Feed{chain: from, changed: make(chan struct{}), finalChanged: make(chan struct{})}
+	return &Feed{
+		chain: from, changed: make(chan struct{}), finalChanged: make(chan struct{}),
+		diffs: bytecache.New[chain.Hash](diffCacheBytes, (*indexedDiff).bytes),
+		undos: bytecache.New[pageID](UndoCacheBytes, (*undoPage).bytes),
+	}
 }
 
 // Changed returns a channel that is closed when the head or the node's mode next

@@ -2,6 +2,8 @@ package feed
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"github.com/tessel-network/tessel/api"
@@ -17,6 +19,7 @@ type filter struct {
 	keys     [][]byte
 	keyBits  []uint16 // of each key
 	prefixes [][]byte
+	id       chain.Hash // the same for filters that are
 }
 
 func newFilter(given api.Filter) (filter, error) {
@@ -35,6 +38,9 @@ func newFilter(given api.Filter) (filter, error) {
 			f.keyBits = append(f.keyBits, bitOf(key))
 		}
 	}
+	hash := sha256.New()
+	fmt.Fprintf(hash, "%x%x", f.keys, f.prefixes)
+	hash.Sum(f.id[:0])
 	return f, nil
 }
 
@@ -52,11 +58,6 @@ func sortedCopy(given []chain.Bytes) [][]byte {
 func (f filter) hasPrefixOf(key []byte) bool {
 	i, equal := slices.BinarySearchFunc(f.prefixes, key, bytes.Compare)
 	return equal || (i > 0 && bytes.HasPrefix(key, f.prefixes[i-1]))
-}
-
-func (f filter) selects(key []byte) bool {
-	_, named := slices.BinarySearchFunc(f.keys, key, bytes.Compare)
-	return named || f.hasPrefixOf(key) || len(f.keys)+len(f.prefixes) == 0
 }
 
 func (f filter) bytes() (total int) {

@@ -73,7 +73,7 @@ func (h *Heads) Next(ctx context.Context) (api.HeadEvent, error) {
 		}
 		if behind > 0 {
 			h.next++
-			return *event, jsonrpc.Hold(ctx, refBytes*(len(event.Removed)+len(event.Added)))
+			return *event, jsonrpc.Reserve(ctx, refBytes*(len(event.Removed)+len(event.Added)))
 		}
 		err := jsonrpc.Wait(ctx, changed)
 		if err != nil {

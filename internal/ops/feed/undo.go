@@ -2,11 +2,10 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 
 	"github.com/tessel-network/tessel/api"
@@ -18,70 +17,61 @@ import (
 const (
 	// valuesPerStep is how many values are read before other callers have a turn.
 	valuesPerStep = 8
-	// What a plan keeps for each block, and for each write beside its bytes.
-	undoBlockBytes = 512
+	// What a page takes, and each of its writes beside their bytes, while it is being made.
+	undoPageBytes  = 1024
 	undoWriteBytes = 4 * sliceBytes
-	// A plan takes on no further block once it has planBytes. That is all keys of a few
-	// full blocks, or a few keys of thousands. If memory is short it has a planShrinkage'th of the steps.
-	planBytes     = 8 << 20
-	planShrinkage = 4
-	// A step that needs more than maxStepBytes is not planned, if it can be sent in pieces. An ordinary full block needs less.
-	maxStepBytes = 6 << 20
+	// planBytes bounds the pages that are made together. That is all keys of a few full blocks, or a few keys of thousands.
+	planBytes = 4 << 20
+	// A plan reserves planGrowth times what it has, so that thousands of narrow filters need not take turns.
+	planGrowth = 16
+	// UndoCacheBytes bounds those that are kept.
+	UndoCacheBytes = 3 * planBytes
 )
 
-// undoPlan takes a subscriber back along the newest part of a branch that a reorg has removed.
-//
-// The node keeps no state for that branch. But what a block overwrote was either written
-// earlier on the branch, or is still in the state at the fork. A plan covers as many blocks as
-// it may, since each plan reads the whole branch, and finality may soon pass the fork.
-type undoPlan struct {
-	fork  *chain.Header
-	steps []*undoStep // newest first
-}
+// undoPage is what a block overwrote of the keys that a filter selects, in its diff's order, or a
+// part of that. It never changes, and stays true whichever chain the head is on.
+type undoPage struct {
+	restored     []api.Write
+	last         bool // of its block
+	payloadBytes int  // of the keys and values in restored
 
-type undoStep struct {
 	block, parent *chain.Header
-	restored      []api.Write
-	payloadBytes  int // of the keys and values in restored
+	lowest, fork  *chain.Header // of the removed branch when the page was made, and that one's parent
 }
 
-func (s *undoStep) keptBytes() int {
-	return undoBlockBytes + undoWriteBytes*len(s.restored) + s.payloadBytes
+type pageID struct {
+	filter, block chain.Hash
+	start         int // how many of the block's changes come before
 }
 
-func (s *undoStep) eventBytes() int {
-	return eventBytesPerByte*s.payloadBytes + eventBytesPerWrite*len(s.restored)
+func (p *undoPage) bytes() int {
+	return undoPageBytes + undoWriteBytes*len(p.restored) + p.payloadBytes
 }
 
-// bytes is the memory for the plan and for any one of its events. A subscriber takes it
-// all at once, as two that each held a part and waited for the rest would block each other.
-func (p *undoPlan) bytes() int {
-	kept, event := 0, 0
-	for _, step := range p.steps {
-		kept += step.keptBytes()
-		event = max(event, step.eventBytes())
-	}
-	return kept + event
-}
-
-// pop takes off the newest step.
-func (p *undoPlan) pop() *undoStep {
-	step := p.steps[0]
-	p.steps[0] = nil
-	p.steps = p.steps[1:]
-	return step
-}
-
-// planUndo returns a plan of at least one step, for whose memory the subscriber has paid.
-// It never waits for memory, and fails with errNoRoom if not even one step fits.
-func (c *Changes) planUndo(ctx context.Context) (undoPlan, error) {
-	for steps := math.MaxInt; ; {
-		p := planner{Changes: c, maxSteps: steps, open: map[string]openWrite{}}
-		err := p.run(ctx)
-		if !errors.Is(err, errNoRoom) || len(p.plan.steps) == 1 {
-			return p.plan, c.feed.whyNoUndo(err, c.at, p.plan.fork)
+// undoPage finds a page in the cache, or makes it and the next ones.
+func (c *Changes) undoPage(ctx context.Context, block *chain.Header, start int) (*undoPage, error) {
+	id := pageID{c.filter.id, block.Hash(), start}
+	defer jsonrpc.Resize(ctx, 0)
+	for reserved := jsonrpc.FreeBytes; ; {
+		if page, found := c.feed.undos.Get(id); found {
+			return page, nil
 		}
-		steps = max(1, len(p.plan.steps)/planShrinkage)
+		if c.feed.chain.Status().Mode != stages.Live {
+			return nil, errNoEvent
+		}
+		p := plan{Changes: c, reserved: reserved, open: map[string]openWrite{}}
+		err := p.run(ctx, block, start)
+		if err == nil {
+			return p.share(id), nil
+		}
+		if err != errOutgrown {
+			return nil, c.feed.whyNoUndo(err, block, p.fork)
+		}
+		reserved, p = p.reserved, plan{}
+		err = jsonrpc.Reserve(ctx, reserved)
+		if err != nil {
+			return nil, err
+		}
 	}
 }
 
@@ -109,57 +99,69 @@ func (f *Feed) values(at *chain.Header, keys [][]byte) ([][]byte, error) {
 	return values, err
 }
 
-var errNoRoom = errors.New("there is no memory for the plan now")
-
-// planner is one try at a plan. It walks from the subscriber's block down to the fork.
-type planner struct {
+// plan makes pages by one walk from a removed block down to the fork.
+//
+// The node keeps no state for that branch. But what a block overwrote was either written
+// earlier on the branch, or is still in the state at the fork. A plan covers as many blocks as
+// it may, since each plan reads the whole branch, and finality may soon pass the fork.
+type plan struct {
 	*Changes
-	maxSteps int
+	pages    []*undoPage // newest first
+	bytes    int         // of those
+	reserved int
+	full     bool
+	open     map[string]openWrite // by key
 
-	plan undoPlan
-	full bool
-	open map[string]openWrite // by key
+	lowest, fork *chain.Header
 }
 
-// openWrite is an entry of a step whose value has yet to be found.
+// openWrite is a change whose value has yet to be found.
 type openWrite struct {
-	step  *undoStep
-	write *api.Write
+	page  *undoPage
+	place int
 }
 
-func (w openWrite) fill(value []byte) {
-	w.write.Value = api.OrNull(value)
-	w.step.payloadBytes += len(value)
-}
-
-func (p *planner) run(ctx context.Context) error {
-	for block := p.at; ; {
-		canonical, err := p.feed.isCanonical(block)
-		if err != nil {
-			return err
-		}
-		if canonical {
-			p.plan.fork = block
-			return p.fillFromFork(ctx)
-		}
+func (p *plan) run(ctx context.Context, block *chain.Header, start int) error {
+	for canonical := false; !canonical; block, start = p.fork, 0 {
 		parent, err := p.feed.chain.Parent(block)
+		if err == nil {
+			err = p.visit(block, parent, start)
+		}
+		if err == nil {
+			err = p.yield(ctx)
+		}
+		if err == nil {
+			canonical, err = p.feed.isCanonical(parent)
+		}
 		if err != nil {
 			return err
 		}
-		err = p.visit(block, parent)
-		if err != nil {
-			return err
-		}
-		err = p.pay(ctx)
-		if err != nil {
-			return err
-		}
-		block = parent
+		p.lowest, p.fork = block, parent
 	}
+	for i := 0; i < len(p.pages); i++ { // which may become fewer
+		err := p.fillFromFork(ctx, p.pages[i])
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// visit gives a block's writes to the newer steps that overwrote them, and adds its own step if it may.
-func (p *planner) visit(block, parent *chain.Header) error {
+var errOutgrown = errors.New("the plan must wait for memory")
+
+// yield lets other callers have their turn, once there is memory for the plan. If that takes a wait, the plan must be dropped first.
+func (p *plan) yield(ctx context.Context) error {
+	if p.bytes > p.reserved {
+		p.reserved = min(planGrowth*p.bytes, planBytes)
+		if !jsonrpc.Resize(ctx, p.reserved) {
+			return errOutgrown
+		}
+	}
+	return jsonrpc.Yield(ctx)
+}
+
+// visit gives a block's writes to the newer pages that overwrote them, and adds its own page if there is room.
+func (p *plan) visit(block, parent *chain.Header, start int) error {
 	if p.full && len(p.open) == 0 {
 		return nil
 	}
@@ -168,64 +170,98 @@ func (p *planner) visit(block, parent *chain.Header) error {
 		return err
 	}
 	for _, w := range writes {
-		if newer, found := p.open[string(w.Key)]; found {
-			newer.fill(bytes.Clone(valueOf(w.Value)))
-			delete(p.open, string(w.Key))
+		if w.Value == nil {
+			p.fill(w.Key, nil)
+		} else {
+			p.fill(w.Key, *w.Value)
 		}
 	}
 	if p.full {
 		return nil
 	}
-	step := &undoStep{block: block, parent: parent, restored: make([]api.Write, len(writes))}
-	for i, w := range writes {
-		step.restored[i].Key = bytes.Clone(w.Key)
-		step.payloadBytes += len(w.Key)
-		p.open[string(w.Key)] = openWrite{step, &step.restored[i]}
-	}
-	p.plan.steps = append(p.plan.steps, step)
-	p.full = p.plan.bytes() >= planBytes || len(p.plan.steps) == p.maxSteps
-	return nil
-}
-
-func (p *planner) fillFromFork(ctx context.Context) error {
-	if len(p.plan.steps) == 0 {
-		return errNoEvent // a second reorg has brought the subscriber's block back
-	}
-	for some := range slices.Chunk(slices.Collect(maps.Values(p.open)), valuesPerStep) {
-		keys := make([][]byte, len(some))
-		for i, w := range some {
-			keys[i] = w.write.Key
-		}
-		values, err := p.feed.values(p.plan.fork, keys)
-		if err != nil {
-			return err
-		}
-		for i, w := range some {
-			w.fill(values[i])
-		}
-		err = p.pay(ctx)
-		if err != nil {
-			return err
-		}
+	page := &undoPage{block: block, parent: parent, last: true, restored: []api.Write{}}
+	p.pages, p.bytes = append(p.pages, page), p.bytes+undoPageBytes
+	p.trim()
+	for i := start; i < len(writes) && !p.full; i++ {
+		key := bytes.Clone(writes[i].Key)
+		p.open[string(key)] = openWrite{page, len(page.restored)}
+		page.restored = append(page.restored, api.Write{Key: key})
+		page.payloadBytes += len(key)
+		p.bytes += undoWriteBytes + len(key)
+		p.trim()
 	}
 	return nil
 }
 
-// pay charges for the plan as it stands, and lets others have their turn. It never waits for memory.
-func (p *planner) pay(ctx context.Context) error {
-	tooLarge := func(s *undoStep) bool { return s.keptBytes()+s.eventBytes() > maxStepBytes }
-	if p.inPieces && slices.ContainsFunc(p.plan.steps, tooLarge) {
-		return errNoRoom
+func (p *plan) fillFromFork(ctx context.Context, page *undoPage) error {
+	for place := 0; place < len(page.restored); {
+		var keys [][]byte
+		for ; place < len(page.restored) && len(keys) < valuesPerStep; place++ {
+			if key := page.restored[place].Key; p.open[string(key)] == (openWrite{page, place}) {
+				keys = append(keys, key)
+			}
+		}
+		if len(keys) == 0 {
+			break
+		}
+		values, err := p.feed.values(p.fork, keys)
+		if err != nil {
+			return err
+		}
+		for i, key := range keys {
+			p.fill(key, values[i])
+		}
+		err = p.yield(ctx)
+		if err != nil {
+			return err
+		}
 	}
-	if !jsonrpc.TryKeep(ctx, p.plan.bytes()) {
-		return errNoRoom
-	}
-	return jsonrpc.Yield(ctx)
+	return nil
 }
 
-func valueOf(orNull *chain.Bytes) []byte {
-	if orNull == nil {
-		return nil
+// fill gives a key's open change its value, if there is such a change.
+func (p *plan) fill(key, value []byte) {
+	w, found := p.open[string(key)]
+	if !found {
+		return
 	}
-	return *orNull
+	delete(p.open, string(key))
+	w.page.restored[w.place].Value = api.OrNull(bytes.Clone(value))
+	w.page.payloadBytes += len(value)
+	p.bytes += len(value)
+	p.trim()
+}
+
+// trim leaves the changes that are due last to a later plan, until the rest fit. The first always does.
+func (p *plan) trim() {
+	for p.bytes > planBytes {
+		page := p.pages[len(p.pages)-1]
+		p.full, page.last = true, false
+		p.bytes -= page.bytes()
+		if place := len(page.restored) - 1; place >= 0 {
+			w := page.restored[place]
+			if p.open[string(w.Key)] == (openWrite{page, place}) {
+				delete(p.open, string(w.Key))
+			}
+			page.restored = slices.Delete(page.restored, place, place+1)
+			page.payloadBytes -= len(w.Key) + len(*cmp.Or(w.Value, new(chain.Bytes)))
+		}
+		if len(page.restored) > 0 {
+			p.bytes += page.bytes()
+		} else {
+			p.pages = p.pages[:len(p.pages)-1]
+		}
+	}
+}
+
+// share puts the pages in the cache, and returns the first.
+func (p *plan) share(first pageID) *undoPage {
+	for i, page := range slices.Backward(p.pages) {
+		page.lowest, page.fork, page.restored = p.lowest, p.fork, slices.Clone(page.restored) // without the room of what was trimmed
+		if i > 0 {
+			p.feed.undos.Put(pageID{p.filter.id, page.block.Hash(), 0}, page)
+		}
+	}
+	p.feed.undos.Put(first, p.pages[0])
+	return p.pages[0]
 }

@@ -72,10 +72,10 @@ func (t *callerTable) findPlace(c *conn, webSocket bool) (victim *conn, found bo
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if c.entry.candidate && t.isFull() {
-		var allParked bool
-		victim, allParked = t.leastDeserving()
+		var allLasting bool
+		victim, allLasting = t.leastDeserving()
 		// Subscribers may stay for ever, so they must not shut out plain calls from their own address.
-		if !victim.yieldsTo(c) && (webSocket || !allParked) {
+		if !victim.yieldsTo(c) && (webSocket || !allLasting) {
 			return nil, false
 		}
 		t.evict(victim)
@@ -95,39 +95,36 @@ func (c *conn) yieldsTo(newcomer *conn) bool {
 	if c.stalled(now) || (!c.entry.used && !c.hasInput()) {
 		return true
 	}
-	return c.parked.Load() == 0 && now.Sub(time.Unix(0, c.activeAt.Load())) >= stalledAfter
+	return c.lasting.Load() == 0 && now.Sub(time.Unix(0, c.activeAt.Load())) >= stalledAfter
 }
 
 // leastDeserving samples the connections that are not candidates. Of the caller that has most, it picks
-// the one that has been quiet longest. AllParked says that the whole sample subscribes or waits.
-func (t *callerTable) leastDeserving() (worst *conn, allParked bool) {
-	allParked = true
+// the one that has been quiet longest. AllLasting says that the whole sample subscribes or waits.
+func (t *callerTable) leastDeserving() (worst *conn, allLasting bool) {
+	allLasting = true
 	for drawn := 0; drawn <= evictionSample; {
 		c := t.connections[rand.N(len(t.connections))]
 		if c.entry.candidate {
 			continue
 		}
 		drawn++
-		allParked = allParked && c.parked.Load() > 0
-		if worst == nil || ranksWorse(c, worst, c.caller.connections-worst.caller.connections) {
+		allLasting = allLasting && c.lasting.Load() > 0
+		if worst == nil || ranksWorse(c, worst) {
 			worst = c
 		}
 	}
-	return worst, allParked
+	return worst, allLasting
 }
 
-// move gives a connection to another caller. None of its tasks may be running or waiting.
+// move gives a connection to another caller. None of its tasks may be running or waiting, or have memory.
 func (t *callerTable) move(c *conn, to netip.Prefix) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !c.entry.listed {
 		return
 	}
-	t.count(c, 0)
 	t.detach(c)
 	t.attach(c, to)
-	t.update(c)
-	c.entry.standing = standing{}
 }
 
 func (t *callerTable) attach(c *conn, prefix netip.Prefix) {

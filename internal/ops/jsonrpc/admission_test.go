@@ -138,3 +138,33 @@ func TestClientsThatComeStraightBackAreRefusedLateButAsClearly(t *testing.T) {
 	}
 	f.await("the descriptors to be given back", func() bool { return f.server.late.room.Load() == room })
 }
+
+func TestIdleConnectionsMakeRoomForANewCallerAndNeverDisplaceAModestOne(t *testing.T) {
+	const room = 50
+	f := serve(t)
+	f.server.callers.mu.Lock()
+	f.server.callers.maxConnections = room
+	f.server.callers.mu.Unlock()
+	oldest := f.connectFrom(1)
+	for range 4 * room {
+		f.connectFrom(2)
+	}
+	f.exchange(f.connectFrom(2), rawPost("", repeat(1)))
+	f.exchange(oldest, rawPost("", repeat(1)))
+	if usage := f.server.Usage(); usage.Connections > room {
+		t.Errorf("%+v", usage)
+	}
+}
+
+func TestASubscriberThatANewConnectionDisplacesIsToldWhy(t *testing.T) {
+	f := serve(t)
+	f.server.callers.mu.Lock()
+	f.server.callers.maxConnections = 1
+	f.server.callers.mu.Unlock()
+	ws := f.dial()
+	f.hear(ws, call("sub", "null"), `"result":1`)
+	f.news <- "started"
+	f.hear(ws, "", "started")
+	f.connectFrom(2)
+	f.hearCutOff(ws, "room for a new one")
+}

@@ -1,7 +1,6 @@
 package jsonrpc
 
 import (
-	"bytes"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -40,13 +39,7 @@ func (l *lateRefusals) putOff(c *conn) bool {
 }
 
 func refuseAndClose(fd int) {
-	out, w := borrow(), &response{body: new(bytes.Buffer), last: true}
-	defer giveBack(out)
-	out.Grow(maxHeadBytes)
-	_, _ = unix.Read(fd, out.AvailableBuffer()[:maxHeadBytes]) // or the close would be a reset
-	w.fail(http.StatusServiceUnavailable, errFull)
-	w.writeHead(out)
-	out.Write(w.body.Bytes())
-	_, _ = unix.Write(fd, out.Bytes()) // the caller may have gone
+	_, _ = unix.Read(fd, make([]byte, maxHeadBytes))                       // or the close would be a reset
+	_, _ = unix.Write(fd, refusal(http.StatusServiceUnavailable, errFull)) // the caller may have gone
 	_ = unix.Close(fd)
 }

@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -22,8 +23,8 @@ type socketConn interface {
 
 // conn is a caller's connection, made so that whatever library uses it is metered
 // and cannot keep a worker waiting. Read gives up the worker while it waits and
-// returns with one, unless it fails. Write never waits: what the kernel will not take is queued,
-// and charged to the caller.
+// returns with one, unless it fails. Write never waits: what the kernel will not take is queued.
+// That is about FreeBytes, since each writer waits for the queue to empty before it makes more.
 //
 // One goroutine reads. Any may write.
 type conn struct {
@@ -44,13 +45,11 @@ type conn struct {
 	ctx    context.Context // ends when the connection is aborted
 	cancel context.CancelFunc
 
-	bytes       atomic.Int64 // held by its tasks and its queue
-	parked      atomic.Int64 // of those, by subscriptions and by tasks that wait
-	taken       atomic.Int64 // bytes that the kernel has taken, in all
+	lasting     atomic.Int32 // its subscriptions, and tasks that wait for news
+	answered    atomic.Bool  // something has been written
 	activeAt    atomic.Int64 // Unix nanoseconds of the last read or write
 	queuedAt    atomic.Int64 // Unix nanoseconds since which the queue has not been empty, or zero
-	progressAt  atomic.Int64 // Unix nanoseconds at which the caller last took progressBytes from the queue
-	uploadDueAt atomic.Int64 // Unix nanoseconds from which a message that has begun counts as stalled, or zero
+	uploadAt    atomic.Int64 // Unix nanoseconds since which a request has been coming, or zero
 	asked       atomic.Bool  // some of the next request has been read
 	interrupted atomic.Bool  // no more is read
 
@@ -60,8 +59,16 @@ type conn struct {
 	acting     bool               // since farewell was set, an unrepeatable method has begun
 
 	mu    sync.Mutex
-	queue net.Buffers
+	queue []byte
 	sent  chan struct{} // closed once the queue is empty; nil while it is
+	// While a frame is owed some bytes, the last Write is deferred to its end.
+	owed      int
+	lastFrame bool // of its message
+	deferred  []byte
+	// The caller must take dueBytes more by dueAt, unless it is a WebSocket.
+	dueBytes  int
+	dueAt     time.Time
+	unhurried bool
 }
 
 func (s *Server) newConn(socket socketConn) (*conn, error) {
@@ -84,23 +91,20 @@ func (s *Server) newConn(socket socketConn) (*conn, error) {
 
 func (c *conn) Read(b []byte) (int, error) {
 	c.task.leave()
-	err := c.awaitSent(c.ctx)
-	if err != nil {
-		return 0, err
-	}
-	if c.task.readBytes > freeBytes { // such as WebSocket pings without end
+	if c.task.readBytes > heavyRequestBytes { // such as WebSocket pings without end
 		c.task.account = c.task.heavy
 	}
 	if c.task.account == c.task.light {
 		b = b[:min(len(b), lightReadBytes)]
 	}
-	n, err := c.socketConn.Read(b)
+	n, err := c.awaitInput(b)
 	if err != nil {
 		return n, err // all that follows is to let go of the connection's memory
 	}
 	c.asked.Store(true)
 	c.task.readBytes += n
-	// An evicted connection's memory has been given to others, so it must not be kept until a worker is free.
+	c.task.stall.moved += n
+	// Others may wait for the memory of a connection that has ended, so it must not be kept until a worker is free.
 	waited, entered := c.task.enterUnless(c.ctx.Done())
 	if !entered {
 		return 0, net.ErrClosed
@@ -110,6 +114,16 @@ func (c *conn) Read(b []byte) (int, error) {
 		return 0, errHungUp
 	}
 	return n, nil
+}
+
+// awaitInput reads nothing from a caller that has not taken what it was sent.
+func (c *conn) awaitInput(b []byte) (int, error) {
+	defer c.task.idle()()
+	err := c.awaitSent(c.ctx)
+	if err != nil {
+		return 0, err
+	}
+	return c.socketConn.Read(b)
 }
 
 // expectWithin sets the time for the reads that follow. Zero is no limit.
@@ -157,7 +171,10 @@ func (c *conn) dismiss(why error) {
 // finish ends the connection in good order.
 func (c *conn) finish() {
 	c.task.end()
-	if c.awaitSent(c.ctx) == nil && c.server.accepting.Err() == nil && c.CloseWrite() == nil {
+	ctx, cancel := context.WithTimeout(c.ctx, idleTimeout)
+	defer cancel()
+	c.padFrame(ctx)
+	if c.awaitSent(ctx) == nil && c.server.accepting.Err() == nil && c.CloseWrite() == nil {
 		_ = c.SetReadDeadline(time.Now().Add(lingerTimeout)) // the read will fail too
 		_, _ = io.CopyN(io.Discard, c.socketConn, lingerBytes)
 	}
@@ -184,7 +201,7 @@ func (c *conn) receiveNow(b []byte, flags int) (n int) {
 
 // watchForHangUp aborts the connection if its caller goes before stop is called.
 func (c *conn) watchForHangUp() (stop func()) {
-	return repeatEvery(hangUpCheckEvery, func() bool {
+	return repeatEvery(hangUpCheckEvery, hangUpCheckEvery, func() bool {
 		gone := c.hungUp()
 		if gone {
 			c.abort()
@@ -194,13 +211,13 @@ func (c *conn) watchForHangUp() (stop func()) {
 }
 
 // repeatEvery calls f until it returns false, or stop is called. It keeps no goroutine meanwhile.
-func repeatEvery(interval time.Duration, f func() bool) (stop func()) {
+func repeatEvery(first, interval time.Duration, f func() bool) (stop func()) {
 	var mu sync.Mutex
 	var timer *time.Timer
 	stopped := false
 	mu.Lock()
 	defer mu.Unlock()
-	timer = time.AfterFunc(interval, func() {
+	timer = time.AfterFunc(first, func() {
 		mu.Lock()
 		defer mu.Unlock()
 		if !stopped && f() {
@@ -217,33 +234,83 @@ func repeatEvery(interval time.Duration, f func() bool) (stop func()) {
 
 func wouldBlock(err error) bool { return err == unix.EAGAIN || err == unix.EINTR }
 
+// Write is for a whole response or control frame.
 func (c *conn) Write(b []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now := time.Now().UnixNano()
-	rest := b
+	if c.owed > 0 {
+		c.deferred = bytes.Clone(b) // only the latest ping needs an answer (RFC 6455, section 5.5.3)
+		return len(b), nil
+	}
+	return c.send(b, len(b), len(b))
+}
+
+// offer writes what the kernel takes of a part, and queues FreeBytes more. It returns how much of the text that was.
+func (c *conn) offer(p part) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	sent, err := c.send(p.bytes, p.start, p.end)
+	if err != nil {
+		return 0, err
+	}
+	taken := min(sent, p.end) - p.start
+	c.owed, c.lastFrame = p.owed-taken, p.last
+	if c.owed == 0 && c.deferred != nil {
+		_, err = c.send(c.deferred, 0, 0)
+		c.deferred = nil
+	}
+	return taken, err
+}
+
+// send may stop only between two offsets, and returns where it has.
+func (c *conn) send(b []byte, from, to int) (stop int, err error) {
+	now, written := time.Now(), 0
 	if c.sent == nil {
-		n, err := c.writeNow(b)
+		written, err = c.writeNow(b)
 		if err != nil {
 			return 0, err
 		}
-		c.activeAt.Store(now)
-		c.noteTaken(n)
-		rest = b[n:]
+		c.activeAt.Store(now.UnixNano())
+		c.answered.Store(true)
 	}
-	if len(rest) == 0 {
-		return len(b), nil
+	if stop = max(written, from) + FreeBytes; stop >= to {
+		stop = len(b)
 	}
-	// The writer has paid for these bytes, so they are only counted, and never refused.
-	c.bytes.Add(int64(len(rest)))
-	_ = c.server.callers.recount(need{conn: c}, false)
-	c.queue = append(c.queue, bytes.Clone(rest))
-	if c.sent == nil {
+	c.queue = append(c.queue, b[written:stop]...)
+	if c.dueBytes -= stop; c.dueBytes <= 0 && !c.unhurried {
+		c.dueBytes, c.dueAt = progressBytes, now.Add(idleTimeout)
+	}
+	if len(c.queue) > 0 && c.sent == nil {
 		c.sent = make(chan struct{})
-		c.queuedAt.Store(now)
+		c.queuedAt.Store(now.UnixNano())
+		_ = c.SetWriteDeadline(c.dueAt) // the write will fail too
 		c.server.routines.Go(c.flush)
 	}
-	return len(b), nil
+	return stop, nil
+}
+
+var spaces = bytes.Repeat([]byte(" "), PieceBytes)
+
+// padFrame fills up a frame that was broken off, if a close waits behind it to say why. It must not be the last, or its message would look whole.
+func (c *conn) padFrame(ctx context.Context) {
+	for err := error(nil); err == nil && c.awaitSent(ctx) == nil; {
+		c.mu.Lock()
+		owed, waits := c.owed, c.deferred != nil && !c.lastFrame
+		c.mu.Unlock()
+		if !waits {
+			return
+		}
+		some := spaces[:min(owed, len(spaces))]
+		_, err = c.offer(part{bytes: some, end: len(some), owed: owed})
+	}
+}
+
+// restartDeadline gives the caller its time anew from the next write. An unhurried one has no deadline: a subscriber
+// that is cut off amid an event must start it again, so any deadline would stop some link for ever.
+func (c *conn) restartDeadline(unhurried bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.dueBytes, c.dueAt, c.unhurried = 0, time.Time{}, unhurried
 }
 
 // writeNow writes what the kernel takes without waiting.
@@ -262,57 +329,28 @@ func (c *conn) writeNow(b []byte) (n int, err error) {
 }
 
 func (c *conn) flush() {
-	for batch := c.takeQueue(); batch != nil; batch = c.takeQueue() {
-		n, err := c.send(batch)
+	for rest := c.takeQueue(); rest != nil; rest = c.takeQueue() {
+		_, err := c.socketConn.Write(rest)
 		if err != nil {
 			c.abort()
 			return
 		}
-		_ = c.charge(-n) // shrinking never fails
-		c.noteTaken(n)
-	}
-}
-
-// send gives the caller idleTimeout for each progressBytes, so that a large message can cross a slow link.
-func (c *conn) send(batch net.Buffers) (sent int, _ error) {
-	for _, b := range batch {
-		for len(b) > 0 {
-			if sent%progressBytes == 0 {
-				_ = c.SetWriteDeadline(time.Now().Add(idleTimeout)) // the write will fail too
-			}
-			n, err := c.socketConn.Write(b[:min(len(b), progressBytes-sent%progressBytes)])
-			if err != nil {
-				return sent, err
-			}
-			b, sent = b[n:], sent+n
-			if sent%progressBytes == 0 {
-				c.progressAt.Store(time.Now().UnixNano())
-			}
-		}
-	}
-	return sent, nil
-}
-
-func (c *conn) noteTaken(bytes int) {
-	after := c.taken.Add(int64(bytes))
-	if after/readerBytes > (after-int64(bytes))/readerBytes {
-		c.server.callers.noteReader(c)
 	}
 }
 
 // takeQueue returns what is left to send, or else marks the queue as empty.
-func (c *conn) takeQueue() net.Buffers {
+func (c *conn) takeQueue() []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	batch := c.queue
+	rest := c.queue
 	c.queue = nil
-	if batch == nil {
+	if rest == nil {
 		_ = c.SetWriteDeadline(time.Time{}) // the next write will fail too
 		c.queuedAt.Store(0)
 		close(c.sent)
 		c.sent = nil
 	}
-	return batch
+	return rest
 }
 
 // awaitSent waits until the kernel has taken all that was written.
@@ -331,45 +369,8 @@ func (c *conn) awaitSent(ctx context.Context) error {
 	}
 }
 
-// charge changes the memory that the connection holds, unless there is no room for that now.
-func (c *conn) charge(bytes int) error { return c.chargeFor(bytes, false) }
-
-// chargeFor is charge. An ordinary call would have been free but for the connection's subscriptions.
-// It may go beyond the address's share, as a WebSocket cannot go on once a message has been refused.
-func (c *conn) chargeFor(bytes int, ordinaryCall bool) error {
-	after := int(c.bytes.Add(int64(bytes)))
-	if bytes == 0 || max(after, after-bytes) <= freeBytes {
-		return nil
-	}
-	err := c.server.callers.recount(need{conn: c, finishing: ordinaryCall}, bytes > 0)
-	if err != nil {
-		_ = c.charge(-bytes) // shrinking never fails
-	}
-	return err
-}
-
-// chargeFreely is charge for growth that stays within freeBytes, and reports whether it did.
-func (c *conn) chargeFreely(bytes int) bool {
-	before := c.bytes.Load()
-	return before+int64(bytes) <= freeBytes && c.bytes.CompareAndSwap(before, before+int64(bytes))
-}
-
-// stalled reports whether the connection's memory is held up by its caller, who has not
-// read a reply or finished a request.
+// stalled reports whether the caller has for stalledAfter left a reply unread or a request unfinished.
 func (c *conn) stalled(now time.Time) bool {
-	queuedAt := c.queuedAt.Load()
-	if queuedAt != 0 && now.Sub(time.Unix(0, queuedAt)) >= stalledAfter {
-		return true
-	}
-	dueAt := c.uploadDueAt.Load()
-	return dueAt != 0 && now.UnixNano() >= dueAt
+	since := cmp.Or(c.queuedAt.Load(), c.uploadAt.Load())
+	return since != 0 && now.Sub(time.Unix(0, since)) >= stalledAfter
 }
-
-func (c *conn) stalledBytes() int {
-	if !c.stalled(time.Now()) {
-		return 0
-	}
-	return int(c.bytes.Load())
-}
-
-func (c *conn) parkedBytes() int { return int(c.parked.Load()) }

@@ -4,9 +4,9 @@
 // It limits what a caller costs, not what it sends. All work for callers, from
 // parsing a header to encoding a reply, is done by a few workers, which a scheduler
 // shares fairly between addresses by the time that they really take. A callerTable
-// does the same for memory and connections. The most that any number of callers
-// gain is one core more than Config.Workers, budgetBytes, and MaxConnections idle
-// connections.
+// shares connections. Memory is reserved from a pool before the work, and large results
+// are made InPieces, so that they need none. The most that any number of callers gain is
+// one core more than Config.Workers, budgetBytes, and MaxConnections idle connections.
 package jsonrpc
 
 import (
@@ -23,7 +23,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 )
 
-// Method answers a call. An error that is not an *api.Error counts as internal.
+// Method answers a call, and must not keep params. An error that is not an *api.Error counts as internal.
 type Method func(ctx context.Context, params jsontext.Value) (any, error)
 
 // Methods are found by name.
@@ -68,64 +68,58 @@ type request struct {
 	Version string         `json:"jsonrpc"`
 	ID      jsontext.Value `json:"id"`
 	Method  string         `json:"method"`
-	Params  jsontext.Value `json:"params"`
+	Params  span           `json:"params"`
 }
 
-// answer writes the reply to one message, or nothing if it needs none.
-func (s *Server) answer(ctx context.Context, out *bytes.Buffer, message jsontext.Value) (all outcome) {
-	err := s.answerAll(ctx, out, message, &all)
-	if err != nil && all.acted {
-		err = errMayHaveActed
-	}
-	if err != nil {
-		*out = bytes.Buffer{}
-		writeReply(out, nil, nil, err)
-	}
-	return all
+// span is where a value lies in its message. Decoding one copies nothing.
+type span struct{ start, end int64 }
+
+func (s *span) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	value, err := decoder.ReadValue()
+	s.end = decoder.InputOffset()
+	s.start = s.end - int64(len(value))
+	return err
 }
 
-func (s *Server) answerAll(ctx context.Context, out *bytes.Buffer, message jsontext.Value, all *outcome) error {
-	err := s.payToDecode(ctx, message)
-	if err != nil {
-		return err
+func (s span) of(message []byte) jsontext.Value { return message[s.start:s.end] }
+
+// answer writes the reply to one request, or nothing if it needs none. The caller sends the end of it.
+func (s *Server) answer(ctx context.Context, out *message, request jsontext.Value, all *outcome) {
+	var calls []jsontext.Value
+	err := s.checkShape(ctx, request)
+	if err == nil && request.Kind() == '[' {
+		calls, err = splitBatch(request)
 	}
-	calls, batch := []jsontext.Value{message}, message.Kind() == '['
-	if batch {
-		calls, err = splitBatch(message)
-		if err != nil {
-			return err
-		}
-		out.WriteByte('[')
+	switch {
+	case err != nil:
+		writeError(out.unsent, nil, err)
+	case calls == nil:
+		s.answerOne(ctx, out, "", request, true, all)
+	default:
+		s.answerBatch(ctx, out, calls, all)
 	}
-	t := taskOf(ctx)
-	requestBytes := t.held
-	for i, call := range calls {
-		before := out.Len()
-		s.answerOne(ctx, out, call, i == 0, all)
-		if batch && out.Len() > before {
-			out.WriteByte(',')
-		}
-		// What the method held has been encoded, and now the reply is held in its place.
-		err = t.holdReply(requestBytes + out.Len())
-		if err != nil {
-			return err
-		}
-	}
-	if batch {
-		out.Truncate(out.Len() - 1)
-		if out.Len() > 0 {
-			out.WriteByte(']')
-		}
-	}
-	return nil
 }
 
-// payToDecode charges the caller for the time and memory that decoding a message will take.
-func (s *Server) payToDecode(ctx context.Context, message []byte) error {
+func (s *Server) answerBatch(ctx context.Context, out *message, calls []jsontext.Value, all *outcome) {
+	separator := "["
+	for i := 0; i < len(calls) && out.broken == nil; i++ {
+		s.answerOne(ctx, out, separator, calls[i], i == 0, all)
+		out.endCall(ctx)
+		if out.length() > 0 {
+			separator = ","
+		}
+	}
+	if out.length() > 0 {
+		out.unsent.WriteByte(']')
+	}
+}
+
+// checkShape bounds the time and the stack that decoding a message will take.
+func (s *Server) checkShape(ctx context.Context, message []byte) error {
 	if s.limited && bytes.Count(message, []byte(",")) > maxValues {
 		return api.ErrLimit.With("a request holds at most %d values", maxValues)
 	}
-	if len(message) > freeBytes {
+	if len(message) > heavyRequestBytes {
 		err := Heavy(ctx)
 		if err != nil {
 			return err
@@ -134,7 +128,7 @@ func (s *Server) payToDecode(ctx context.Context, message []byte) error {
 	if nestsTooDeep(message) {
 		return api.ErrLimit.With("a request nests at most %d levels deep", maxDepth)
 	}
-	return Hold(ctx, requestCopies*len(message))
+	return nil
 }
 
 // nestsTooDeep needs to be right only up to a message's first error, where the decoder stops.
@@ -169,9 +163,9 @@ func splitBatch(message jsontext.Value) (calls []jsontext.Value, err error) {
 		if len(calls) == MaxBatchCalls {
 			return nil, api.ErrLimit.With("a batch holds at most %d calls", MaxBatchCalls)
 		}
-		var call jsontext.Value
-		call, err = decoder.ReadValue()
-		calls = append(calls, call.Clone())
+		var call span
+		err = call.UnmarshalJSONFrom(decoder)
+		calls = append(calls, call.of(message))
 	}
 	if len(calls) == 0 {
 		return nil, api.ErrInvalidRequest.With("the batch is empty")
@@ -179,91 +173,87 @@ func splitBatch(message jsontext.Value) (calls []jsontext.Value, err error) {
 	return calls, err
 }
 
-func (s *Server) answerOne(ctx context.Context, out *bytes.Buffer, message jsontext.Value, first bool, all *outcome) {
-	var call request
-	if err := json.Unmarshal(message, &call); err != nil {
-		if message.IsValid() {
-			writeReply(out, nil, nil, api.ErrInvalidRequest)
-		} else {
-			writeReply(out, nil, nil, api.ErrParse)
-		}
-		return
+// parseCall returns the id too if only the rest is wrong.
+func parseCall(text jsontext.Value) (call request, _ error) {
+	if err := json.Unmarshal(text, &call); err != nil && text.IsValid() {
+		return request{}, api.ErrInvalidRequest
+	} else if err != nil {
+		return request{}, api.ErrParse
 	}
 	if (call.ID != nil && !strings.ContainsRune(`"0n`, rune(call.ID.Kind()))) || len(call.ID) > maxIDBytes {
-		writeReply(out, nil, nil, api.ErrInvalidRequest.With("an id is a number or a short string"))
-		return
+		return request{}, api.ErrInvalidRequest.With("an id is a number or a short string")
 	}
 	if call.Version != "2.0" || call.Method == "" {
-		writeReply(out, call.ID, nil, api.ErrInvalidRequest.With(`it needs "jsonrpc":"2.0" and a method`))
+		return call, api.ErrInvalidRequest.With(`it needs "jsonrpc":"2.0" and a method`)
+	}
+	return call, nil
+}
+
+// answerOne writes a separator and a reply, unless the call needs none.
+func (s *Server) answerOne(ctx context.Context, out *message, separator string, text jsontext.Value, first bool, all *outcome) {
+	call, err := parseCall(text)
+	if err != nil {
+		out.unsent.WriteString(separator)
+		writeError(out.unsent, call.ID, err)
 		return
 	}
-
 	var result any
-	var err error
-	method := s.methods[call.Method]
-	if method == nil {
+	method, unrepeatable := s.methods[call.Method], slices.Contains(s.unrepeatable, call.Method)
+	switch {
+	case method == nil:
 		err = api.ErrNoMethod.With("%.80q", call.Method)
-	} else if out.Len() > maxReplyBytes {
+	case out.length() > maxReplyBytes:
 		err = api.ErrLimit.With("the batch's reply is too large; send fewer calls")
-	} else if !first { // yielding before the first call would count a query that was merely paused as heavy
+	case unrepeatable && all.sentElsewhere:
+		err = api.ErrNotLive.With("the batch is for another node, and this call was not made")
+	case !first: // yielding before the first call would count a query that was merely paused as heavy
 		err = Yield(ctx)
 	}
 	if err == nil {
-		unrepeatable := slices.Contains(s.unrepeatable, call.Method)
 		if unrepeatable {
-			taskOf(ctx).conn.beginActing()
+			out.task.conn.beginActing()
 		}
-		result, err = method(ctx, call.Params)
-		if errors.Is(err, api.ErrNotLive) {
-			all.notLive = true
-		} else if unrepeatable {
-			all.acted = true
-		}
+		result, err = method(ctx, call.Params.of(text))
+		all.acted = all.acted || (unrepeatable && !errors.Is(err, api.ErrNotLive))
 	}
 	if call.ID != nil {
-		writeReply(out, call.ID, result, err)
+		out.unsent.WriteString(separator)
+		err = out.writeReply(ctx, call.ID, result, err)
 	}
+	all.notLive = all.notLive || errors.Is(err, api.ErrNotLive)
 }
 
-func writeReply(out *bytes.Buffer, id jsontext.Value, result any, err error) {
+// writeReply returns the error that the caller is told of, if any.
+func (m *message) writeReply(ctx context.Context, id jsontext.Value, result any, err error) error {
+	if start := m.length(); err == nil {
+		openReply(m.unsent, id, `,"result":`)
+		if err = m.writeValue(ctx, result); err == nil {
+			return m.unsent.WriteByte('}')
+		}
+		m.truncate(start, err)
+	}
+	writeError(m.unsent, id, err)
+	return err
+}
+
+func openReply(out *bytes.Buffer, id jsontext.Value, member string) {
 	if id == nil {
 		id = jsontext.Value("null")
 	}
 	out.WriteString(`{"jsonrpc":"2.0","id":`)
 	out.Write(id)
-	if start := out.Len(); err == nil {
-		out.WriteString(`,"result":`)
-		if err = encode(out, result); err != nil {
-			out.Truncate(start)
-		}
-	}
-	if err != nil {
-		out.WriteString(`,"error":`)
-		_ = json.MarshalWrite(out, ErrorOf(err), jsontext.AllowInvalidUTF8(true)) // a number and a string always encode
-	}
+	out.WriteString(member)
+}
+
+func writeError(out *bytes.Buffer, id jsontext.Value, err error) {
+	openReply(out, id, `,"error":`)
+	out.Write(encodeError(err))
 	out.WriteByte('}')
 }
 
-// Appender is a result or a notification that can encode itself.
-type Appender interface{ AppendJSON([]byte) []byte }
-
-// LargeAppender is an Appender that is given all its room at once, so that it is never copied.
-type LargeAppender interface {
-	Appender
-	// JSONBytes is at least what AppendJSON appends.
-	JSONBytes() int
-}
-
-func encode(out *bytes.Buffer, value any) error {
-	if large, ok := value.(LargeAppender); ok {
-		out.Grow(large.JSONBytes() + len("}]"))
-	}
-	own, ok := value.(Appender)
-	if !ok {
-		return json.MarshalWrite(out, value, jsontext.AllowInvalidUTF8(true))
-	}
-	out.Write(own.AppendJSON(out.AvailableBuffer()))
-	return nil
+func encodeError(err error) []byte {
+	text, _ := json.Marshal(ErrorOf(err), jsontext.AllowInvalidUTF8(true)) // a number and a string always encode
+	return text
 }
 
 // ErrorOf returns a method's error as its caller will see it.

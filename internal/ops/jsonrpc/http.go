@@ -4,11 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"errors"
 	"io"
-	"net"
 	"net/http"
-	"strconv"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -36,8 +33,9 @@ func (s *Server) serveRequest(c *conn, in *bufio.Reader, timeout time.Duration) 
 		c.task.demote()
 	}
 	head, err := awaitHead(c, in, timeout)
-	w := &response{conn: c, in: in, body: borrow(), status: http.StatusOK, last: true}
-	defer giveBack(w.body)
+	w := &response{conn: c, in: in, status: http.StatusOK, last: true}
+	w.body = message{task: &c.task, to: w, unsent: borrow()}
+	defer giveBack(w.body.unsent)
 	if err == bufio.ErrBufferFull || err == errTooLarge {
 		http.Error(w, "the request's headers are too long", http.StatusRequestHeaderFieldsTooLarge)
 		return w.send()
@@ -55,22 +53,20 @@ func (s *Server) serveRequest(c *conn, in *bufio.Reader, timeout time.Duration) 
 // serveKnown finishes a request whose head has been read, and is one of the connection's knownHeads.
 func (s *Server) serveKnown(w *response, head knownHead) bool {
 	w.conn.receiveFrom(head.from, false) // it was admitted when the head was learnt
-	body, bodyBytes := new(bytes.Buffer), head.bodyBytes
-	err := s.readMessage(w.conn, io.LimitReader(w.in, int64(bodyBytes)), bodyBytes, 0, body)
-	if err != nil || body.Len() < bodyBytes {
+	body, err := s.readMessage(w.conn, io.LimitReader(w.in, int64(head.bodyBytes)), head.bodyBytes)
+	if err != nil || len(body) < head.bodyBytes {
 		return w.refuse(err)
 	}
 	w.last, w.conn.forwarded = false, false
 	w.conn.task.beginMessage()
-	s.serveCall(w, body.Bytes())
+	s.serveCall(w, body)
 	return w.send()
 }
 
 // serveUnknown parses and serves a request whose head is in the buffer.
 func (s *Server) serveUnknown(w *response, head []byte) bool {
-	c, headBytes := w.conn, len(head)
-	kept := ""
-	if headBytes <= maxKeptHeadBytes {
+	c, kept := w.conn, ""
+	if len(head) <= maxKeptHeadBytes {
 		kept = string(head)
 	}
 	hasLength := namesLength(head)
@@ -79,7 +75,7 @@ func (s *Server) serveUnknown(w *response, head []byte) bool {
 		http.Error(w, "this is not a valid HTTP/1 request", http.StatusBadRequest)
 		return w.send()
 	}
-	w.headOnly = r.Method == http.MethodHead
+	w.headOnly, w.unchunked = r.Method == http.MethodHead, !r.ProtoAtLeast(1, 1)
 	s.origins.share(w, r)
 	from := s.callers.proxies.senderOf(addressOf(c.RemoteAddr()), r.Header)
 	if !c.receiveFrom(from, isUpgrade(r)) {
@@ -92,8 +88,7 @@ func (s *Server) serveUnknown(w *response, head []byte) bool {
 		return w.refuse(errFull)
 	}
 
-	body := new(bytes.Buffer)
-	err = s.readBody(c, r, headBytes, body)
+	body, err := s.readBody(c, r)
 	if err != nil {
 		return w.refuse(err)
 	}
@@ -105,7 +100,7 @@ func (s *Server) serveUnknown(w *response, head []byte) bool {
 		if kept != "" {
 			c.heads.learn(kept, r, from)
 		}
-		s.route(w, r, body.Bytes())
+		s.route(w, r, body)
 	}
 	return !w.hijacked && w.send()
 }
@@ -134,12 +129,13 @@ func (w *response) refuse(err error) bool {
 	c.farewellMu.Lock()
 	defer c.farewellMu.Unlock()
 	c.farewell = nil
-	return w.write()
+	_, _ = c.Write(w.whole()) // the connection ends either way
+	return false
 }
 
 func (w *response) fail(status int, err error) {
 	w.status, w.isJSON = status, true
-	writeReply(w.body, nil, nil, err)
+	writeError(w.body.unsent, nil, err)
 }
 
 var refusalStatus = map[error]int{
@@ -192,24 +188,19 @@ func wellFormed(r *http.Request) bool {
 	return r.ProtoMajor == 1 && httpguts.ValidHostHeader(r.Host)
 }
 
-func (s *Server) readBody(c *conn, r *http.Request, headBytes int, into *bytes.Buffer) error {
+func (s *Server) readBody(c *conn, r *http.Request) ([]byte, error) {
 	if r.ContentLength > int64(s.requestBytes) {
-		return errTooLarge
+		return nil, errTooLarge
 	}
-	for _, values := range r.Header {
-		headBytes += len(values) * parsedHeaderBytes
-	}
-	headBytes += len(r.Trailer) * parsedHeaderBytes
-	err := c.task.resize(&c.task.held, headBytes)
-	if err != nil || r.ContentLength == 0 {
-		return err
+	if r.ContentLength == 0 {
+		return nil, nil
 	}
 	if r.ProtoAtLeast(1, 1) && httpguts.HeaderValuesContainsToken(r.Header["Expect"], "100-continue") {
 		_, _ = io.WriteString(c, "HTTP/1.1 100 Continue\r\n\r\n") // the read will fail too
 	}
-	err = s.readMessage(c, r.Body, int(r.ContentLength), 0, into)
-	r.Trailer = nil
-	return err
+	r.Trailer = nil // thousands may be announced, and then sent
+	defer func() { r.Trailer = nil }()
+	return s.readMessage(c, r.Body, int(r.ContentLength))
 }
 
 func (s *Server) route(w *response, r *http.Request, body []byte) {
@@ -222,23 +213,19 @@ func (s *Server) route(w *response, r *http.Request, body []byte) {
 	default:
 		r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 		s.routes.ServeHTTP(w, r.WithContext(c.ctx))
-		err := c.task.holdReply(w.body.Len())
-		if err != nil {
-			w.body.Reset()
+		if !Resize(c.ctx, w.body.unsent.Len()) {
+			*w.body.unsent = bytes.Buffer{}
 			clear(w.header)
-			http.Error(w, err.Error(), http.StatusTooManyRequests)
+			http.Error(w, errMemoryTaken.Error(), http.StatusTooManyRequests)
 		}
 	}
 }
 
 func (s *Server) serveCall(w *response, call []byte) {
 	w.isJSON = true
-	// A balancer reads only the status. Some clients read no body unless that is 200.
-	if s.answer(w.conn.ctx, w.body, call).belongsElsewhere() && w.conn.proxied {
-		w.status = http.StatusServiceUnavailable
-	}
-	if w.body.Len() > 0 {
-		w.body.WriteByte('\n')
+	s.answer(w.conn.ctx, &w.body, call, &w.outcome)
+	if w.body.length() > 0 {
+		w.body.unsent.WriteByte('\n')
 	}
 }
 
@@ -246,107 +233,14 @@ func (s *Server) serveCall(w *response, call []byte) {
 // is idle between two is closed without a word, as its client expects.
 func refuseRequest(c *conn, why error) {
 	if c.acting {
-		w := &response{conn: c, body: new(bytes.Buffer), last: true}
-		w.fail(http.StatusOK, errMayHaveActed) // which no balancer retries
-		w.write()
+		_, _ = c.Write(refusal(http.StatusOK, errMayHaveActed)) // which no balancer retries
 		return
 	}
 	if why == errFull && c.server.late.putOff(c) {
 		return
 	}
 	// To close with input unread would reset the connection.
-	if c.receiveNow(make([]byte, maxHeadBytes), 0) > 0 || c.asked.Load() || c.taken.Load() == 0 {
-		w := &response{conn: c, body: new(bytes.Buffer), last: true}
-		w.fail(cmp.Or(refusalStatus[why], http.StatusTooManyRequests), why)
-		w.write()
+	if c.receiveNow(make([]byte, maxHeadBytes), 0) > 0 || c.asked.Load() || !c.answered.Load() {
+		_, _ = c.Write(refusal(cmp.Or(refusalStatus[why], http.StatusTooManyRequests), why)) // the connection ends either way
 	}
-}
-
-// response is an http.ResponseWriter that keeps the whole reply until it is sent.
-type response struct {
-	conn     *conn
-	in       *bufio.Reader
-	status   int
-	header   http.Header // nil until it is asked for
-	isJSON   bool
-	body     *bytes.Buffer
-	headOnly bool
-	last     bool // on this connection
-	hijacked bool
-}
-
-func (w *response) Header() http.Header {
-	if w.header == nil {
-		w.header = http.Header{}
-	}
-	return w.header
-}
-
-func (w *response) WriteHeader(status int)      { w.status = status }
-func (w *response) Write(b []byte) (int, error) { return w.body.Write(b) }
-
-// Hijack sends the response so far, which is the upgrade to a WebSocket.
-func (w *response) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	w.hijacked, w.last = true, false
-	*w.body = bytes.Buffer{}
-	if !w.send() {
-		return nil, nil, errors.New("the upgrade could not be sent")
-	}
-	return w.conn, bufio.NewReadWriter(w.in, bufio.NewWriter(w.conn)), nil
-}
-
-// send reports whether the connection can take another request.
-func (w *response) send() bool {
-	c := w.conn
-	c.onDismissal(nil)
-	if !w.hijacked && (c.interrupted.Load() || (c.server.draining.Load() && !c.proxied)) {
-		w.last = true
-	}
-	return w.write()
-}
-
-func (w *response) write() bool {
-	out := borrow()
-	defer giveBack(out)
-	w.writeHead(out)
-	body := w.body.Bytes()
-	if w.headOnly {
-		body = nil
-	}
-	if len(body) <= freeBytes { // one system call is worth the copy
-		out.Write(body)
-		body = nil
-	}
-	_, err := w.conn.Write(out.Bytes())
-	if err == nil && len(body) > 0 {
-		_, err = w.conn.Write(body)
-	}
-	return err == nil && !w.last
-}
-
-func (w *response) writeHead(out *bytes.Buffer) {
-	head := strconv.AppendInt(append(out.AvailableBuffer(), "HTTP/1.1 "...), int64(w.status), 10)
-	head = append(append(head, ' '), http.StatusText(w.status)...)
-	head = time.Now().UTC().AppendFormat(append(head, "\r\nDate: "...), http.TimeFormat)
-	hasBody := w.status >= http.StatusOK && w.status != http.StatusNoContent && w.status != http.StatusNotModified
-	if hasBody && !w.headOnly {
-		delete(w.header, "Content-Length")
-		head = strconv.AppendInt(append(head, "\r\nContent-Length: "...), int64(w.body.Len()), 10)
-	}
-	if w.last {
-		head = append(head, "\r\nConnection: close"...)
-	}
-	if w.status == http.StatusServiceUnavailable || w.status == http.StatusTooManyRequests {
-		head = append(head, "\r\nRetry-After: 1"...)
-	}
-	if w.isJSON {
-		head = append(head, "\r\nContent-Type: application/json"...)
-	} else if w.body.Len() > 0 && w.header["Content-Type"] == nil {
-		w.Header().Set("Content-Type", http.DetectContentType(w.body.Bytes()))
-	}
-	out.Write(append(head, "\r\n"...))
-	if w.header != nil {
-		_ = w.header.Write(out) // a buffer takes everything
-	}
-	out.WriteString("\r\n")
 }

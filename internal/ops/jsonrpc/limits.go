@@ -42,6 +42,8 @@ const (
 	// lightReadBytes holds an ordinary query, and keeps a light turn short even if all
 	// that it reads is WebSocket pings.
 	lightReadBytes = 1 << 10
+	// heavyRequestBytes is the size from which reading and decoding a request count as costly.
+	heavyRequestBytes = 16 << 10
 	// defaultTimeout is over twice what the largest query at the head needs when every
 	// key is read from the disk. A caller that has waited for longer is better served by
 	// an error, and by another node.
@@ -64,7 +66,7 @@ const (
 	// with less memory, or with fewer Config.Connections.
 	MaxConnections = 12_288
 	// ConnectionBytes is what a connection holds outside budgetBytes: its buffers, the stacks
-	// of its goroutines, and freeBytes.
+	// of its goroutines, and what needs no reservation.
 	ConnectionBytes = 64 << 10
 	// Connections may take leastConnectionsBytes, and one in connectionsShare of the node's
 	// memory. That is the part which its state, its blocks and its peers leave.
@@ -72,7 +74,7 @@ const (
 	connectionsShare      = 8
 	// A node with FullMemoryBytes or more gives callers all of budgetBytes.
 	// A smaller one gives less in proportion, or the collector would thrash. They always get
-	// at least their share of LeastMemoryBytes, which is enough for any block.
+	// at least their share of LeastMemoryBytes, which is enough for any answer.
 	FullMemoryBytes  = 1 << 30
 	LeastMemoryBytes = FullMemoryBytes / 4
 	// evictionSample is how many connections are compared to find one to close. An
@@ -88,63 +90,52 @@ const (
 	promptRefusals  = 100
 	refusalDelay    = time.Second
 	maxLateRefusals = 4096
+)
 
-	// Each connection may hold freeBytes, which is enough for an ordinary query or
-	// one subscription, so those are never refused. The rest counts towards budgetBytes.
-	freeBytes   = 16 << 10
-	budgetBytes = 96 << 20
-	// Parked memory is safe up to one in parkedShare of the budget. That is half of what one
-	// address may hold, so even behind a proxy the other half is there for blocks and answers.
-	parkedShare = 4
-	// parsedHeaderBytes is what net/http keeps for a header, beside its text.
-	parsedHeaderBytes = 128
-	// requestCopies is how many copies decoding makes of a message: of the calls in
-	// a batch, of their parameters, and the decoded values.
-	requestCopies = 3
-	// subscriptionBytes is a subscription's goroutine and its bookkeeping.
-	subscriptionBytes = 8 << 10
+// Reserving memory.
+const (
+	// FreeBytes is what a request, a reply, and a connection's first filter may each take without a
+	// reservation, so ordinary ones never wait.
+	FreeBytes = 8 << 10
+	// PieceBytes is about what the kernel takes each time that it has made room.
+	PieceBytes = unsentBytes / 2
+	// A frame may be longer than a piece by one in frameGrowth of what came before it.
+	frameGrowth = 8
 	// unsentBytes is how much the kernel keeps for a caller that does not read.
 	// Without a limit it keeps megabytes, which we could not count.
 	unsentBytes = 128 << 10
-	// progressBytes is what a caller must take in each idleTimeout to count as reading: 17 kbit/s.
-	// The kernel makes room in steps of about half of unsentBytes, so much less could not be seen.
-	progressBytes = unsentBytes
-	// stalledAfter is when an unread reply may be dropped to make room for another.
-	stalledAfter = time.Second
-	// sparedFor is how long a connection stays spared without taking progressBytes: 70 kbit/s.
-	sparedFor = transferTimeout
-	// Spared connections may hold one in leastSparedShare of the budget, however much is parked.
-	leastSparedShare = 8
-	// memoryRetry is how often the queue for memory looks for connections that have stalled since.
-	memoryRetry = 50 * time.Millisecond
-	// parkedAfter is when the memory of one that waits for more counts as parked. Work in
-	// progress gives memory back much sooner than that.
-	parkedAfter = 500 * time.Millisecond
+
+	// budgetBytes is all of a server's pools. One address must leave one in othersShare of each.
+	budgetBytes = 96 << 20
+	othersShare = 4
+	// keptStandings is how many addresses a pool remembers, in about 200 bytes each.
+	keptStandings = 4096
+
+	// smallRequestBytes leaves room in FreeBytes for a request's decoding.
+	smallRequestBytes = 3 << 10
+	// A method keeps at most keptValues as slices, each of which takes decodedValueBytes beside its text.
+	keptValues        = 1024
+	decodedValueBytes = 64
+	// subscriptionBytes is a subscription's goroutine and its bookkeeping.
+	subscriptionBytes = FreeBytes + 512
+
+	// See stall. No reply keeps others waiting for much more than 2 * progressShare * stalledAfter.
+	stalledAfter    = time.Second
+	progressShare   = 8
+	stallCheckAfter = 5 * time.Millisecond
+	stallCheckEvery = stalledAfter / 4
 	// memoryTimeout is how long a request waits for memory, in all. Each of its few turns may take stalledAfter.
 	memoryTimeout = 4 * stalledAfter
-	// collectorTimeout is how long an upload waits for the collector at each of its four large growths. It is several
-	// times the longest collection that was seen on starved cores, and leaves most of transferTimeout.
-	collectorTimeout = time.Second
-	// collectorRetry is how often it looks again meanwhile.
-	collectorRetry = 20 * time.Millisecond
-	// A message of up to one in smallShare of the budget may pass the queue, if there is room. All that
-	// pass one waiter may take one in passingShare, so they cannot keep it waiting. So may replies that
-	// reserved nothing.
-	smallShare   = 32
-	passingShare = 8
-	// readerBytes is more than the kernels usually take from us for a caller that does not read.
-	readerBytes = 1 << 20
-	// Between keptStandings and twice as many addresses are remembered, in about 100 bytes each.
-	keptStandings = 16_384
 )
 
 // Timeouts.
 const (
-	// transferTimeout is for reading a request, and for a subscriber to take a
-	// notification: time for a full block at 2 Mbit/s.
+	// transferTimeout is for reading a request: time for a full block at 2 Mbit/s.
 	transferTimeout = 15 * time.Second
-	// idleTimeout ends a connection that neither asks nor reads.
-	idleTimeout = time.Minute
+	// idleTimeout ends an HTTP connection that neither asks nor takes progressBytes, which is 17 kbit/s.
+	// The kernel makes room in steps, so much less could not be seen.
+	idleTimeout   = time.Minute
+	progressBytes = unsentBytes
 	// pingEvery is well within the time for which proxies keep a silent WebSocket: a minute for nginx, and half that for some.
 	pingEvery = 20 * time.Second
 	// lingerTimeout and lingerBytes bound what is discarded before a close. Closing

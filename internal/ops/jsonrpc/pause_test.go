@@ -14,7 +14,7 @@ import (
 func twoRequests(t *testing.T, steps int, step time.Duration) (working, waiting error) {
 	server := &Server{timeout: defaultTimeout, scheduler: newScheduler(1)}
 	near, _ := socketPair(t)
-	server.callers = newCallerTable(server.scheduler, 1, budgetBytes)
+	server.callers = newCallerTable(server.scheduler, 1)
 	c, err := server.newConn(near)
 	if err != nil {
 		t.Fatal(err)

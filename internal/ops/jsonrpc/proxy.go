@@ -77,6 +77,8 @@ func (c *conn) receiveFrom(from sender, webSocket bool) bool {
 type outcome struct {
 	notLive bool // one was refused with api.ErrNotLive
 	acted   bool // one was of Config.Unrepeatable
+	// sentElsewhere says that the reply has begun with a status on which the balancer tries another node.
+	sentElsewhere bool
 }
 
 func (o outcome) belongsElsewhere() bool { return o.notLive && !o.acted }

@@ -68,7 +68,7 @@ func TestEachRequestOfATrustedProxyIsChargedToItsOwnClient(t *testing.T) {
 	f.await("every caller to be forgotten", func() bool {
 		f.server.callers.mu.Lock()
 		defer f.server.callers.mu.Unlock()
-		return len(f.server.callers.callers) == 0 && f.server.callers.bytes == 0
+		return len(f.server.callers.callers) == 0 && f.server.memory.usedBytes() == 0
 	})
 }
 

@@ -1,200 +1,158 @@
 package jsonrpc
 
 import (
+	"math"
 	"net/netip"
 	"slices"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
-// memoryQueue is the order in which those who wait get memory. The callerTable's lock guards it.
+// queue is the order in which a pool's waiters get memory. The pool's lock guards it.
 //
-// One that will never read its reply looks like any other until it has been given the
-// memory, and then keeps that for stalledAfter. So no single order would do: a crowd
-// could stand at its front. Three orders take turns instead, between addresses and
-// again between the connections of each:
+// A caller that will never read its reply looks like any other until it has the memory, and then
+// keeps that for stalledAfter. So no single order would do: a crowd could stand at its front. Four
+// take turns instead. All but the first compare addresses, and then the connections of one:
 //
-//   - readers, who have been taking what they were sent, in rotation. Those who never
-//     read cannot delay them;
+//   - the smallest first. A crowd must ask for as little to delay them, and then many of it fit at once;
+//   - those who were prompt the last time, in rotation. A crowd that stalls cannot delay them;
 //   - strangers, the latest first. A crowd that is there already cannot delay them;
 //   - everyone, in rotation, so that nobody waits for more than one round. An address
 //     keeps its place when a request gives up, and when it connects again.
-//
-// Invariant: callers lists, once each, those that have waiters.
-type memoryQueue struct {
-	callers []*caller
-	first   *caller // for whose next waiter all memory that comes free is kept, or nil
+type queue struct {
+	waiters []*waiter
+	first   *waiter // for whom all memory that comes free is kept, or nil
 	turn    order
-	clock   uint64 // counts arrivals and grants
-	// Since the queue last moved, passedBytes have gone to small requests, and unreservedBytes to replies that could not wait.
-	passedBytes, unreservedBytes int
+	clock   int64 // counts arrivals and turns
 
-	// The standings of addresses outlast their connections. When recent is full it replaces older.
-	recent, older map[netip.Prefix]*standing
+	waiting   map[netip.Prefix]int // how many of waiters each address has
+	addresses *simplelru.LRU[netip.Prefix, *standing]
 }
 
-// line is one address's part of the queue.
-type line struct {
-	waiters  []*waiter
-	next     *waiter // of those, the one whose turn it is, or nil if none has been chosen
-	turn     order
-	standing *standing // the address's, while it has waiters
+func newQueue() queue {
+	addresses, _ := simplelru.NewLRU[netip.Prefix, *standing](keptStandings, nil) // the size is positive
+	return queue{waiting: map[netip.Prefix]int{}, addresses: addresses}
 }
 
-// waiter is a task that waits for memory.
 type waiter struct {
-	conn  *conn
-	bytes int // that it asks for
-	held  int // by the task already
-	// begun says that it has had its turn, and needs a little more to finish.
-	begun   bool
-	patient bool
-	granted chan struct{} // closed once the connection has been charged
+	*reservation
+	wanted    int
+	granted   chan struct{}
+	ofAddress *standing
 }
 
-// standing is what is known of an address or a connection.
+// standing is what a queue knows of an address or a connection.
 type standing struct {
 	conduct conduct
-	arrived uint64 // when it first waited, on the queue's clock; zero if it never has
-	served  uint64 // when it last had a turn, or else arrived
+	arrived int64 // when it first waited, on the queue's clock; zero if it never has
+	served  int64 // when it last had a turn, or else arrived
 }
 
 type conduct uint8
 
 const (
 	stranger conduct = iota
-	reader           // it has taken readerBytes since it was last closed for stalling
+	prompt
 	staller
 )
 
 type order uint8
 
 const (
-	readersInRotation order = iota
+	smallest order = iota
+	promptInRotation
 	latestStranger
 	allInRotation
 	orders
 )
 
+const unranked = math.MaxInt64
+
 // rank is lowest for the one that an order puts first.
-func (o order) rank(s *standing, begun bool) (rank int64, included bool) {
-	if o == latestStranger {
-		return -int64(s.arrived), s.conduct == stranger
+func (o order) rank(w *waiter) (major, minor int64) {
+	if o == smallest {
+		return int64(w.wanted), w.ofAddress.served
 	}
-	included = o == allInRotation || s.conduct == reader
-	if begun {
-		return 0, included
-	}
-	return int64(s.served), included
+	return o.rankOf(w.ofAddress), o.rankOf(&w.standing)
 }
 
-// choose finds the first of some candidates in the next order that includes any, and moves the turn on.
-func choose[T any](turn *order, candidates []*T, rank func(order, *T) (int64, bool)) (first *T) {
-	for range orders {
-		o, lowest := *turn, int64(0)
-		*turn = (o + 1) % orders
-		for _, c := range candidates {
-			r, included := rank(o, c)
-			if included && (first == nil || r < lowest) {
-				first, lowest = c, r
+func (o order) rankOf(s *standing) int64 {
+	switch {
+	case o == allInRotation, o == promptInRotation && s.conduct == prompt:
+		return s.served
+	case o == latestStranger && s.conduct == stranger:
+		return -s.arrived
+	}
+	return unranked
+}
+
+// next is the eligible waiter whose turn it is, or nil. It stays so until it is served or removed.
+func (q *queue) next(eligible func(*waiter) bool) *waiter {
+	var refused *waiter
+	for tried := order(0); tried < orders && q.first == nil; tried++ {
+		var bestMajor, bestMinor int64 = unranked, unranked
+		for _, w := range q.waiters {
+			major, minor := q.turn.rank(w)
+			if major > bestMajor || major == bestMajor && minor >= bestMinor {
+				continue
+			}
+			// Thousands at one address may be ineligible, and the test costs more than this one.
+			if refused != nil && w.ofAddress == refused.ofAddress && w.wanted >= refused.wanted {
+				continue
+			}
+			if eligible(w) {
+				q.first, bestMajor, bestMinor = w, major, minor
+			} else {
+				refused = w
 			}
 		}
-		if first != nil {
-			break
-		}
+		q.turn = (q.turn + 1) % orders
 	}
-	return first
+	return q.first
 }
 
-// standingOf finds or begins the standing of an address.
-func (q *memoryQueue) standingOf(who *caller) *standing {
-	s := q.recent[who.prefix]
-	if s != nil {
-		return s
-	}
-	s = who.line.standing
-	if s == nil {
-		s = q.older[who.prefix]
-	}
-	if s == nil {
+// waitsFor reports whether memory that an address gave back would help a waiter.
+func (q *queue) waitsFor(address netip.Prefix) bool { return q.first != nil || q.waiting[address] > 0 }
+
+func (q *queue) standingOf(address netip.Prefix) *standing {
+	s, known := q.addresses.Get(address)
+	if !known {
 		s = new(standing)
+		q.addresses.Add(address, s)
 	}
-	if q.recent == nil || len(q.recent) == keptStandings {
-		q.recent, q.older = map[netip.Prefix]*standing{}, q.recent
-	}
-	q.recent[who.prefix] = s
 	return s
 }
 
-func (q *memoryQueue) note(c *conn, seen conduct) {
-	c.entry.standing.conduct, q.standingOf(c.caller).conduct = seen, seen
-}
-
-func (q *memoryQueue) add(w *waiter) {
-	who := w.conn.caller
-	if len(who.line.waiters) == 0 {
-		q.callers = append(q.callers, who)
-	}
-	who.line.waiters = append(who.line.waiters, w)
-	who.line.standing = q.standingOf(who)
+func (q *queue) add(w *waiter) {
+	q.waiters, w.ofAddress = append(q.waiters, w), q.standingOf(w.address)
+	q.waiting[w.address]++
 	q.clock++
-	for _, s := range []*standing{who.line.standing, &w.conn.entry.standing} {
+	for _, s := range []*standing{w.ofAddress, &w.standing} {
 		if s.arrived == 0 {
 			s.arrived, s.served = q.clock, q.clock
 		}
 	}
 }
 
-// remove reports whether the waiter was still in the queue.
-func (q *memoryQueue) remove(w *waiter) bool {
-	who := w.conn.caller
-	i := slices.Index(who.line.waiters, w)
+func (q *queue) remove(r *reservation) {
+	i := slices.IndexFunc(q.waiters, func(w *waiter) bool { return w.reservation == r })
 	if i < 0 {
-		return false
+		return
 	}
-	who.line.waiters = slices.Delete(who.line.waiters, i, i+1)
-	if who.line.next == w {
-		who.line.next, q.passedBytes, q.unreservedBytes = nil, 0, 0
-		if q.first == who {
-			q.first = nil
-		}
+	if q.first == q.waiters[i] {
+		q.first = nil
 	}
-	if len(who.line.waiters) == 0 {
-		who.line.standing = nil
-		q.callers = slices.DeleteFunc(q.callers, func(c *caller) bool { return c == who })
+	q.waiters = slices.Delete(q.waiters, i, i+1)
+	q.waiting[r.address]--
+	if q.waiting[r.address] == 0 {
+		delete(q.waiting, r.address)
 	}
-	return true
 }
 
-// grant ends a wait, and sends the address and the connection to the back.
-func (q *memoryQueue) grant(w *waiter) {
+// serve ends a wait, and sends the address and the connection to the back.
+func (q *queue) serve(w *waiter) {
 	q.clock++
-	w.conn.caller.line.standing.served, w.conn.entry.standing.served = q.clock, q.clock
-	q.remove(w)
+	w.ofAddress.served, w.standing.served = q.clock, q.clock
+	q.remove(w.reservation)
 	close(w.granted)
-}
-
-// next is the waiter whose turn it is, leaving out some addresses, or nil. It stays so until it is removed or passed over.
-func (q *memoryQueue) next(without map[*caller]bool) *waiter {
-	if q.first == nil {
-		q.first = choose(&q.turn, q.callers, func(o order, who *caller) (int64, bool) {
-			rank, included := o.rank(who.line.standing, len(who.line.waiters) == 1 && who.line.waiters[0].begun)
-			return rank, included && !without[who]
-		})
-	}
-	if q.first == nil {
-		return nil
-	}
-	l := &q.first.line
-	if l.next == nil {
-		l.next = choose(&l.turn, l.waiters, func(o order, w *waiter) (int64, bool) { return o.rank(&w.conn.entry.standing, w.begun) })
-	}
-	return l.next
-}
-
-// passOver lets other addresses go before a waiter, and if it is to lose its turn, the others at its own too.
-func (q *memoryQueue) passOver(w *waiter, losesTurn bool) {
-	q.first = nil
-	if losesTurn {
-		q.clock++
-		w.conn.caller.line.next, w.conn.entry.standing.served, w.begun = nil, q.clock, false
-	}
 }

@@ -2,9 +2,9 @@ package jsonrpc
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -14,22 +14,19 @@ import (
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
-// cramped has room for a few blocks, which its method "block" pays for as the real one does.
+const crampedBytes = 12 << 20
+
+// cramped has room for a few blocks, which its method "block" reserves for.
 func cramped(t *testing.T) fixture {
-	f := serve(t)
-	f.server.callers.mu.Lock()
-	f.server.callers.maxBytes = 12 << 20
-	f.server.callers.mu.Unlock()
+	f := serveWith(t, Config{BudgetBytes: 3 * crampedBytes})
 	f.server.methods["block"] = Typed(func(ctx context.Context, _ None) (string, error) {
-		for _, bytes := range []int{2 << 20, 200 << 10} {
-			if err := Hold(ctx, bytes); err != nil {
-				return "", err
-			}
+		if err := Reserve(ctx, 3<<20); err != nil {
+			return "", err
 		}
-		return strings.Repeat("x", readerBytes), nil
+		return strings.Repeat("x", 1<<20), nil
 	})
 	f.server.methods["work"] = Typed(func(ctx context.Context, p size) (any, error) {
-		if err := Hold(ctx, p.N); err != nil {
+		if err := Reserve(ctx, p.N); err != nil {
 			return nil, err
 		}
 		return Unmetered(func(ctx context.Context, _ jsontext.Value) (any, error) {
@@ -43,23 +40,18 @@ func cramped(t *testing.T) fixture {
 	return f
 }
 
-func (f fixture) waiting() (count int) {
-	f.server.callers.mu.Lock()
-	defer f.server.callers.mu.Unlock()
-	for _, who := range f.server.callers.queue.callers {
-		count += len(who.line.waiters)
-	}
-	return count
+func (f fixture) waiting() int {
+	p := f.server.memory.replies
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.queue.waiters)
 }
 
 // awaitCrowd returns once each of so many callers waits, holds memory, or has been closed.
 func (f fixture) awaitCrowd(size int) {
 	f.await("the crowd to arrive", func() bool {
-		table := f.server.callers
-		table.mu.Lock()
-		count := len(table.holders) + int(table.evicted)
-		table.mu.Unlock()
-		return count+f.waiting() >= size
+		usage := f.server.Usage()
+		return usage.Bytes>>20+int(usage.Evicted)+f.waiting() >= size
 	})
 }
 
@@ -125,34 +117,54 @@ func TestACrowdOnBothSidesDoesNotDelayAnAddressThatHasBeenReading(t *testing.T) 
 
 // Readers and strangers come without end, and the one in the middle gives up and asks again.
 func TestEveryAddressIsServedWithinOneRoundThoughItAsksAnew(t *testing.T) {
-	var q memoryQueue
-	hosts := 0
-	join := func(who *caller) *waiter {
-		if who == nil {
-			hosts++
-			who = &caller{prefix: prefixOf(&net.TCPAddr{IP: net.IPv4(127, 0, byte(hosts>>8), byte(hosts))})}
-		}
-		w := &waiter{conn: &conn{caller: &caller{prefix: who.prefix}}, granted: make(chan struct{})}
+	q, hosts := newQueue(), 0
+	join := func(address netip.Prefix) *waiter {
+		w := &waiter{reservation: &reservation{address: address}, granted: make(chan struct{})}
 		q.add(w)
 		return w
 	}
+	newHost := func() netip.Prefix {
+		hosts++
+		return prefixOf(&net.TCPAddr{IP: net.IPv4(127, 0, byte(hosts>>8), byte(hosts))})
+	}
 	const ahead = 20
 	for range ahead {
-		join(nil)
+		join(newHost())
 	}
-	patient := join(nil)
+	patient := join(newHost())
 	for range int(orders) * (ahead + 1) {
-		join(nil)
-		q.note(join(nil).conn, reader)
-		w := q.next(nil)
+		join(newHost())
+		join(newHost()).ofAddress.conduct = prompt
+		w := q.next(func(*waiter) bool { return true })
 		if w == patient {
 			return
 		}
-		q.grant(w)
-		q.remove(patient)
-		patient = join(patient.conn.caller)
+		q.serve(w)
+		q.remove(patient.reservation)
+		patient = join(patient.address)
 	}
 	t.Error("it was never served")
+}
+
+// Such a crowd is always the latest, as one is that has addresses without end, or connects again behind a proxy.
+func TestACrowdOfNewcomersDoesNotDelayOneWhoAsksForLess(t *testing.T) {
+	q := newQueue()
+	join := func(bytes int) {
+		q.add(&waiter{reservation: new(reservation), wanted: bytes, granted: make(chan struct{})})
+	}
+	for range 100 {
+		join(1 << 20)
+	}
+	join(50_000)
+	for range orders {
+		join(1 << 20)
+		w := q.next(func(*waiter) bool { return true })
+		if w.wanted == 50_000 {
+			return
+		}
+		q.serve(w)
+	}
+	t.Error("it was not served")
 }
 
 // fill has other addresses' work in progress hold so much that a block does not fit.
@@ -169,7 +181,7 @@ func TestOneWhoWaitsForMemoryInVainIsToldWhoseDoingThatIs(t *testing.T) {
 	f := cramped(t)
 	f.server.timeout = time.Second
 	f.fill()
-	greedy := f.ask(9, "work", `{"n":7000000}`)
+	greedy := f.ask(2, "work", `{"n":8000000}`)
 	if _, reply := f.exchange(f.connectFrom(1), rawPost("", call("block", "null"))); !strings.Contains(reply, "other callers hold the memory") {
 		t.Errorf("a modest caller got %.200s", reply)
 	}
@@ -182,12 +194,12 @@ func TestOneWhoWaitsForMemoryInVainIsToldWhoseDoingThatIs(t *testing.T) {
 	close(f.news)
 }
 
-func TestModestWorkIsNotClosedForOneWhoAsksForLess(t *testing.T) {
+func TestWorkInProgressIsNotClosedForOneWhoWaits(t *testing.T) {
 	f := cramped(t)
 	f.fill()
 	f.ask(8, "work", `{"n":1400000}`)
 	f.await("the work to begin", func() bool { return f.server.Usage().Bytes > 10_800_000 })
-	f.ask(9, "work", `{"n":1000000}`)
+	f.ask(9, "work", `{"n":1600000}`)
 	f.await("it to wait or evict", func() bool { return f.waiting() == 1 || f.server.Usage().Evicted > 0 })
 	if f.server.Usage().Evicted > 0 {
 		t.Error("one was closed in the middle of its work")
@@ -195,45 +207,32 @@ func TestModestWorkIsNotClosedForOneWhoAsksForLess(t *testing.T) {
 	close(f.news)
 }
 
-func TestSmallRequestsPassOneWhoWaitsButCannotKeepItWaiting(t *testing.T) {
+func TestSmallerRequestsAndRepliesThatReservedNothingCannotKeepTheFirstWaiting(t *testing.T) {
 	f := cramped(t)
+	f.server.methods["unreserved"] = Typed(func(context.Context, None) (string, error) { return strings.Repeat("x", 500_000), nil })
 	f.fill()
 	first := f.ask(1, "block", "null")
-	f.await("it to be first", f.server.callers.isContended)
-	const small, passing = 300_000, 5
-	before := f.server.Usage().Bytes
-	for i := range byte(passing + 2) {
-		f.ask(10+i, "work", fmt.Sprintf(`{"n":%d}`, small))
+	f.await("it to be first", func() bool { return f.waiting() == 1 })
+	f.ask(10, "work", `{"n":300000}`)
+	f.await("the small one to wait", func() bool { return f.waiting() == 2 })
+	if _, reply := f.exchange(f.ask(11, "unreserved", "null"), ""); !strings.Contains(reply, "other callers hold the memory") {
+		t.Errorf("the one that reserved nothing got %.200s", reply)
 	}
-	f.await("some to pass, and the rest to wait", func() bool {
-		return f.waiting() == 3 && f.server.Usage().Bytes > before+passing*(small-freeBytes)
-	})
 	close(f.news)
 	if _, reply := f.exchange(first, ""); !strings.Contains(reply, "result") {
 		t.Errorf("it got %.200s", reply)
 	}
 }
 
-func TestRepliesThatReserveNothingCannotKeepTheFirstWaiting(t *testing.T) {
+func TestOneWhoIsOverItsShareHoldsUpNobody(t *testing.T) {
 	f := cramped(t)
-	f.fill()
-	f.ask(1, "block", "null")
-	f.await("it to be first", f.server.callers.isContended)
-	for i, want := range []string{"result", "result", "result", "other callers hold the memory"} {
-		if _, reply := f.exchange(f.connectFrom(byte(10+i)), rawPost("", repeat(500_000))); !strings.Contains(reply, want) {
-			t.Errorf("caller %d got %.200s", i, reply)
-		}
-	}
-	close(f.news)
-}
-
-func TestOneWhoCanNeverFitHoldsUpNobody(t *testing.T) {
-	f := cramped(t)
-	f.ask(1, "work", `{"n":7000000}`)
+	f.ask(1, "work", `{"n":5000000}`)
+	f.ask(1, "work", `{"n":5000000}`)
 	f.await("it to wait", func() bool { return f.waiting() == 1 })
 	for _, host := range []byte{1, 2} {
 		f.expectBlockAhead(f.connectFrom(host), 2)
 	}
+	close(f.news)
 }
 
 func TestThoseWhoHoldAPartAndWaitForMoreDoNotBlockEachOther(t *testing.T) {
@@ -242,7 +241,7 @@ func TestThoseWhoHoldAPartAndWaitForMoreDoNotBlockEachOther(t *testing.T) {
 		if _, err := f.server.methods["work"](ctx, params); err != nil {
 			return nil, err
 		}
-		return true, Hold(ctx, 2_200_000)
+		return true, Reserve(ctx, 4_200_000)
 	}
 	var callers []net.Conn
 	for i := range 5 {
@@ -250,15 +249,9 @@ func TestThoseWhoHoldAPartAndWaitForMoreDoNotBlockEachOther(t *testing.T) {
 		f.await("the work to begin", func() bool { return f.server.Usage().Bytes > (i+1)*1_900_000 })
 	}
 	close(f.news)
-	served := 0
 	for _, c := range callers {
-		if _, reply := f.exchange(c, ""); strings.Contains(reply, "result") {
-			served++
-		} else if !strings.Contains(reply, "others needed the memory") {
+		if _, reply := f.exchange(c, ""); !strings.Contains(reply, "result") {
 			t.Errorf("one got %.200s", reply)
 		}
-	}
-	if served < 2 {
-		t.Errorf("%d were served", served)
 	}
 }

@@ -1,10 +1,8 @@
 package jsonrpc
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"io"
 	"log/slog"
 	"math"
 	"net"
@@ -15,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 )
 
@@ -34,6 +31,8 @@ type Config struct {
 	Workers int
 	// MemoryBytes is the node's, of which callers get a share. Zero gives them the most.
 	MemoryBytes int
+	// BudgetBytes replaces that share, for a server that has little to send.
+	BudgetBytes int
 	// Connections bounds those that are open, and so the descriptors that they take.
 	// Zero is MaxConnections.
 	Connections int
@@ -72,8 +71,8 @@ type Server struct {
 	callers   *callerTable
 	late      lateRefusals
 	pauses    pauseMeter
-
-	heapOverLimit func() bool
+	memory    pools
+	stalls    atomic.Uint64 // connections that were closed for holding memory
 
 	draining      atomic.Bool
 	accepting     context.Context
@@ -85,18 +84,17 @@ type Server struct {
 // Serve takes over a TCP or Unix listener, and answers on it until Close.
 func Serve(listener net.Listener, cfg Config) *Server {
 	s := &Server{
-		listener:      listener,
-		methods:       cfg.Methods,
-		routes:        http.NewServeMux(),
-		origins:       originPolicy{cfg.Origins},
-		unavailable:   cfg.Unavailable,
-		unrepeatable:  cfg.Unrepeatable,
-		pingEvery:     pingEvery,
-		requestBytes:  cmp.Or(cfg.RequestBytes, MaxRequestBytes),
-		timeout:       cmp.Or(cfg.Timeout, defaultTimeout),
-		limited:       cfg.Workers > 0,
-		heapOverLimit: heapOverLimit,
-		log:           cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		listener:     listener,
+		methods:      cfg.Methods,
+		routes:       http.NewServeMux(),
+		origins:      originPolicy{cfg.Origins},
+		unavailable:  cfg.Unavailable,
+		unrepeatable: cfg.Unrepeatable,
+		pingEvery:    pingEvery,
+		requestBytes: cmp.Or(cfg.RequestBytes, MaxRequestBytes),
+		timeout:      cmp.Or(cfg.Timeout, defaultTimeout),
+		limited:      cfg.Workers > 0,
+		log:          cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 	}
 	for pattern, handler := range cfg.Routes {
 		s.routes.Handle(pattern, handler)
@@ -108,7 +106,8 @@ func Serve(listener net.Listener, cfg Config) *Server {
 	if cfg.RefuseExcess {
 		candidates = min(maxCandidates, descriptors/candidateShare)
 	}
-	s.callers = newCallerTable(s.scheduler, min(connections, descriptors-candidates), memory)
+	s.callers = newCallerTable(s.scheduler, min(connections, descriptors-candidates))
+	s.memory = newPools(cmp.Or(cfg.BudgetBytes, memory))
 	s.callers.maxCandidates, s.callers.proxies = candidates, cfg.TrustedProxies
 	s.late.prompt = tokenbucket.NewLimiter(promptRefusals, promptRefusals)
 	s.late.room.Store(int64(min(descriptors-candidates-s.callers.maxConnections, maxLateRefusals)))
@@ -167,7 +166,12 @@ func (s *Server) SetYielding(yielding bool) { s.scheduler.setYielding(yielding) 
 func (s *Server) Drain() { s.draining.Store(true) }
 
 // Usage reports what callers hold now.
-func (s *Server) Usage() Usage { return s.callers.usage() }
+func (s *Server) Usage() Usage {
+	usage := s.callers.usage()
+	usage.Bytes = s.memory.usedBytes()
+	usage.Evicted += s.stalls.Load()
+	return usage
+}
 
 // Close ends every connection. Once it returns, no method is running.
 func (s *Server) Close() {
@@ -177,64 +181,4 @@ func (s *Server) Close() {
 	s.callers.each(func(c *conn) { _ = c.Close() })
 	defer time.AfterFunc(closeGrace, func() { s.callers.each((*conn).abort) }).Stop()
 	s.routines.Wait()
-}
-
-var errTooLarge = api.ErrLimit.With("the request is too large")
-
-// readMessage reads to the end of a message of some size, which is negative if it is
-// unknown. Memory is charged as the bytes come, not as they are promised.
-// Until then the connection counts as stalled, except during some grace while the message is small.
-func (s *Server) readMessage(c *conn, from io.Reader, size int, grace time.Duration, into *bytes.Buffer) error {
-	const firstBytes, growth, longAgo = 2 << 10, 4, 1
-	c.expectWithin(transferTimeout)
-	c.uploadDueAt.Store(time.Now().Add(grace).UnixNano())
-	defer c.uploadDueAt.Store(0)
-	if size < 0 {
-		size = s.requestBytes
-	}
-	t, before := &c.task, c.task.held
-	// One byte more than the size shows either the end or that there is too much.
-	for room := min(firstBytes, size+1); ; room = min(growth*room, size+1) {
-		if room > firstBytes { // or uploads, which take no turns, could keep all memory from those who do
-			c.uploadDueAt.Store(longAgo)
-		}
-		if room > freeBytes && s.limited {
-			if err := t.awaitCollector(); err != nil {
-				return err
-			}
-		}
-		err := t.resize(&t.held, before+room)
-		if err != nil {
-			return err
-		}
-		if room > freeBytes && t.account != t.heavy {
-			t.demote()
-		}
-		into.Grow(room - into.Len())
-		for into.Len() < room && err == nil {
-			var n int
-			space := into.AvailableBuffer()[:room-into.Len()]
-			n, err = from.Read(space)
-			into.Write(space[:n])
-		}
-		switch {
-		case into.Len() > size:
-			return errTooLarge
-		case err == io.EOF:
-			return nil
-		case err != nil:
-			return err
-		}
-	}
-}
-
-var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-func borrow() *bytes.Buffer { return buffers.Get().(*bytes.Buffer) }
-
-func giveBack(b *bytes.Buffer) {
-	if b.Cap() <= freeBytes {
-		b.Reset()
-		buffers.Put(b)
-	}
 }

@@ -18,7 +18,6 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/tessel-network/tessel/api"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -42,9 +41,11 @@ func testMethods(news chan any) Methods {
 		return event, err
 	}
 	return Methods{
-		"repeat": Typed(func(_ context.Context, p size) (string, error) {
-			return strings.Repeat("x", min(max(p.N, 0), 1<<20)), nil
+		"repeat": Typed(func(ctx context.Context, p size) (string, error) {
+			n := min(max(p.N, 0), 1<<20)
+			return strings.Repeat("x", n), Reserve(ctx, n+len(`""`))
 		}),
+		"count":  Typed(func(_ context.Context, p size) (*numbers, error) { return &numbers{count: min(p.N, 1<<20)}, nil }),
 		"refuse": Typed(func(context.Context, None) (any, error) { return nil, api.ErrNotLive }),
 		"break":  Typed(func(context.Context, None) (any, error) { return nil, errors.New("oops") }),
 		"panic":  Typed(func(context.Context, None) (any, error) { panic("oops") }),
@@ -164,20 +165,22 @@ func FuzzEveryReplyIsJSON(f *testing.F) {
 	}
 	server := &Server{methods: testMethods(nil), timeout: time.Minute}
 	server.scheduler = newScheduler(1)
-	server.callers = newCallerTable(server.scheduler, 1, budgetBytes)
+	server.callers = newCallerTable(server.scheduler, 1)
+	server.memory = newPools(budgetBytes)
 	near, _ := socketPair(f)
 	c, err := server.newConn(near)
 	if err != nil {
 		f.Fatal(err)
 	}
-	f.Fuzz(func(t *testing.T, message []byte) {
-		var out bytes.Buffer
+	f.Fuzz(func(t *testing.T, request []byte) {
+		var got recorder
 		c.task.enter()
 		defer c.task.end()
 		c.task.beginMessage()
-		server.answer(c.ctx, &out, message)
-		if out.Len() > 0 && !jsontext.Value(out.Bytes()).IsValid() {
-			t.Fatalf("%.200s", out.Bytes())
+		out := message{task: &c.task, to: &got, unsent: new(bytes.Buffer)}
+		server.answer(c.ctx, &out, request, new(outcome))
+		if err := out.flush(c.ctx, true); err != nil || got.Len() > 0 && !jsontext.Value(got.Bytes()).IsValid() {
+			t.Fatalf("%.200s, %v", got.Bytes(), err)
 		}
 	})
 }
@@ -262,21 +265,6 @@ func TestASubscriptionThatFailsSaysWhyAndCloses(t *testing.T) {
 	f.hear(conn, call("sub", "null"), `"result":1`)
 	f.news <- api.ErrNotLive
 	f.hearCutOff(conn, "not live")
-}
-
-func TestASubscriberThatStopsReadingIsCutOffAndCanStillReadWhy(t *testing.T) {
-	testmark.Slow(t)
-	t.Parallel()
-	f := serve(t)
-	ws := f.dial()
-	f.hear(ws, call("sub", "null"), `"result":1`)
-	f.news <- strings.Repeat("x", 16<<20) // far more than the sockets hold
-	f.await("the cut-off", func() (interrupted bool) {
-		f.server.callers.each(func(c *conn) { interrupted = c.interrupted.Load() })
-		return interrupted
-	})
-	f.hear(ws, "", `"result":"xxx`)
-	f.hearCutOff(ws, "too slow")
 }
 
 func TestAPanicEndsOnlyItsOwnConnection(t *testing.T) {

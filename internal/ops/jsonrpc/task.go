@@ -1,7 +1,6 @@
 package jsonrpc
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -18,7 +17,7 @@ var (
 	errNoMemory    = api.ErrLimit.With("this address holds or asks for too much memory; try again later, or ask for less")
 	errMemoryTaken = api.ErrLimit.With("the node is busy, and other callers hold the memory that this needs; try again later")
 
-	errEvictedForMemory     = api.ErrLimit.With("this connection was closed because others needed the memory that it held")
+	errStalled              = api.ErrLimit.With("this connection was closed because others needed the memory that it held")
 	errEvictedForConnection = api.ErrLimit.With("this connection was closed to make room for a new one")
 	errFull                 = api.ErrLimit.With("the node has no room for another connection; use one that is open, try again later, or ask another node")
 
@@ -45,11 +44,12 @@ type task struct {
 	waited time.Duration // for this message
 	slept  time.Duration // for this message, in Wait
 	queued time.Duration // for this message, in the queue for memory
-	held   int           // bytes, until this message has been sent
-	kept   int           // bytes, until the task ends
-	// credit is how many more bytes it may take without another turn in the queue. Each turn lets it double.
-	credit int
-	baton  baton
+
+	request, reply reservation
+	message        []byte // the request's buffer
+	stall          stall
+
+	sending bool // it has claimed its WebSocket
 
 	readBytes int // since the last message ended
 }
@@ -63,12 +63,18 @@ func taskOf(ctx context.Context) *task {
 
 // openAccounts puts a connection's own task, which has no worker, under the connection's present caller.
 func (t *task) openAccounts() {
+	t.openReservations()
 	wasHeavy := t.account != t.light
 	t.light, t.heavy = t.conn.caller.light.newLeaf(), t.conn.caller.heavy.newLeaf()
 	t.account = t.light
 	if wasHeavy {
 		t.account = t.heavy
 	}
+}
+
+func (t *task) openReservations() {
+	memory, address := t.conn.server.memory, t.conn.caller.prefix
+	t.request, t.reply = reservation{pool: memory.requests, address: address}, reservation{pool: memory.replies, address: address}
 }
 
 // enter takes a worker, and returns how long that took.
@@ -121,21 +127,43 @@ func (t *task) demote() {
 }
 
 // beginMessage starts the count of what a message costs.
-func (t *task) beginMessage() { t.worked, t.waited, t.slept, t.queued, t.credit = 0, 0, 0, 0, 0 }
+func (t *task) beginMessage() { t.worked, t.waited, t.slept, t.queued = 0, 0, 0, 0 }
 
 // endMessage gives back the message's memory and the worker, and waits until the
 // caller has taken the reply, so that no more is made for one that does not read.
 func (t *task) endMessage(ctx context.Context) error {
-	_ = t.resize(&t.held, 0) // shrinking never fails
-	t.leave()
+	t.release(&t.request)
+	t.end()
 	t.account, t.readBytes = t.light, 0
 	return t.conn.awaitSent(ctx)
 }
 
+// end gives back all that the task has.
 func (t *task) end() {
 	t.leave()
-	_ = t.resize(&t.held, 0) // shrinking never fails
-	_ = t.resize(&t.kept, 0)
+	returnBuffer(t.message)
+	t.message, t.stall, t.queued = nil, stall{}, 0
+	t.request.resize(0)
+	t.reply.resize(0)
+}
+
+// awaitTaken comes between two parts of a message. It lets others have their turn, and gives up the worker until the kernel
+// has taken all that was written. The rest of the message is heavy. It has begun, so it is over no budget.
+func (t *task) awaitTaken(ctx context.Context) error {
+	if t.conn.queuedAt.Load() == 0 && time.Since(t.since) < quantum {
+		return ctx.Err()
+	}
+	waited := t.waited
+	t.leave()
+	t.account = t.heavy
+	resume := t.idle()
+	err := t.conn.awaitSent(ctx)
+	resume()
+	if err == nil {
+		t.enter()
+	}
+	t.waited = waited
+	return err
 }
 
 // check says why the work should stop, if it should.
@@ -152,102 +180,6 @@ func (t *task) check(ctx context.Context) error {
 		return errBusy
 	}
 	return nil
-}
-
-// resize sets held or kept, unless there is no memory for it now.
-func (t *task) resize(count *int, bytes int) error {
-	more := bytes - *count
-	ordinary := t == &t.conn.task && t.held+t.kept+more <= freeBytes
-	err := t.conn.chargeFor(more, ordinary)
-	if err == nil {
-		*count = bytes
-	}
-	if t.held+t.kept <= freeBytes {
-		t.baton.pass()
-	}
-	return err
-}
-
-// holdReply sets held to what a reply takes, which may be more than its method has reserved. It cannot wait, as those bytes exist.
-func (t *task) holdReply(bytes int) error {
-	if bytes > max(t.held, freeBytes) && !t.conn.server.callers.mayPass(bytes-t.held) {
-		return errMemoryTaken
-	}
-	return t.resize(&t.held, bytes)
-}
-
-// grow is resize, but takes its turn with others who want memory.
-func (t *task) grow(ctx context.Context, count *int, bytes int) error {
-	more := bytes - *count
-	if more <= 0 {
-		return t.resize(count, bytes)
-	}
-	err := t.awaitBaton(ctx, t.held+t.kept+more)
-	if err != nil {
-		return err
-	}
-	if t.conn.chargeFreely(more) {
-		*count = bytes
-		return nil
-	}
-	begun := more <= t.credit
-	w := &waiter{conn: t.conn, bytes: more, held: t.held + t.kept, begun: begun, patient: t.patient, granted: make(chan struct{})}
-	charged, passed := t.conn.server.callers.ask(w)
-	if !charged {
-		err := t.await(ctx, w)
-		if err != nil {
-			return cmp.Or(ctx.Err(), err)
-		}
-	}
-	*count = bytes
-	if passed && (charged || begun) {
-		t.credit = max(0, t.credit-more)
-	} else {
-		t.credit = t.held + t.kept
-	}
-	if charged {
-		return nil
-	}
-	return t.check(ctx)
-}
-
-// await gives up the worker until a waiter has been charged, or has waited for too long. It counts
-// time in steps, so that a pause of the process is one step. After the first, the task's memory
-// is parked, or those who each hold a part and wait for the rest would block each other.
-func (t *task) await(ctx context.Context, w *waiter) error {
-	t.leave()
-	defer t.enter()
-	limit := max(memoryTimeout, t.conn.server.timeout)
-	if t.patient {
-		t.queued, limit = 0, transferTimeout
-	} else {
-		defer t.conn.watchForHangUp()()
-	}
-	steps := time.NewTicker(parkedAfter)
-	defer steps.Stop()
-	for parked := false; t.queued < limit && ctx.Err() == nil; {
-		began := time.Now()
-		select {
-		case <-w.granted:
-			t.queued += min(time.Since(began), parkedAfter)
-			return nil
-		case <-ctx.Done():
-		case <-steps.C:
-			t.queued += parkedAfter
-			if !parked {
-				parked = true
-				defer t.park()()
-			}
-		}
-	}
-	return t.conn.server.callers.giveUp(w)
-}
-
-// park counts the task's memory as parked, until unpark is called.
-func (t *task) park() (unpark func()) {
-	bytes := int64(t.held + t.kept)
-	t.conn.parked.Add(bytes)
-	return func() { t.conn.parked.Add(-bytes) }
 }
 
 // The functions below are how a Method pays for what it does. Given a context that
@@ -275,73 +207,9 @@ func Heavy(ctx context.Context) error {
 	return Yield(ctx)
 }
 
-// Hold charges memory to the caller until the result has been encoded. It may wait.
-func Hold(ctx context.Context, bytes int) error {
-	if t := taskOf(ctx); t != nil {
-		return t.grow(ctx, &t.held, t.held+bytes)
-	}
-	return nil
-}
-
-// TryHold is Hold for one that holds memory already, and so must not wait for more.
-func TryHold(ctx context.Context, bytes int) bool {
-	t := taskOf(ctx)
-	if t == nil || bytes == 0 {
-		return true
-	}
-	w := &waiter{conn: t.conn, bytes: bytes, patient: t.patient}
-	if !t.baton.tryTake(t.held+bytes+t.kept) || !(t.conn.chargeFreely(bytes) || t.conn.server.callers.askOnce(w)) {
-		return false
-	}
-	t.held += bytes
-	return true
-}
-
-// Release gives back some of what Hold has charged.
-func Release(ctx context.Context, bytes int) {
-	if t := taskOf(ctx); t != nil {
-		_ = t.grow(ctx, &t.held, t.held-bytes) // shrinking never fails
-	}
-}
-
-// Keep sets the memory that a subscription keeps between notifications. It may wait.
-func Keep(ctx context.Context, bytes int) error {
-	if t := taskOf(ctx); t != nil {
-		return t.grow(ctx, &t.kept, bytes)
-	}
-	return nil
-}
-
-// TryKeep is Keep for one that holds memory already, and so must not wait for more.
-// It takes nothing while others wait.
-func TryKeep(ctx context.Context, bytes int) bool {
-	t := taskOf(ctx)
-	if t == nil {
-		return true
-	}
-	if bytes > max(t.kept, freeBytes) && t.conn.server.callers.isContended() {
-		return false
-	}
-	return t.baton.tryTake(t.held+bytes) && t.resize(&t.kept, bytes) == nil
-}
-
-// GiveWay is for a subscription to call between the pieces of a message. If other connections wait for memory, it lets
-// go of all but some bytes of what it keeps, and takes its turn to have that again. It does not do so for
-// its own connection, whose reply would hold the memory while it waits for the end of this message.
-func GiveWay(ctx context.Context, bytes int) error {
-	t := taskOf(ctx)
-	if t == nil || !t.conn.server.callers.othersWait(t.conn) {
-		return nil
-	}
-	before := t.kept
-	_ = t.resize(&t.kept, min(bytes, before)) // shrinking never fails
-	t.credit = 0
-	return t.grow(ctx, &t.kept, before)
-}
-
 // Wait gives up the worker until a channel is closed or ctx ends, or the caller hangs up.
 // A message is heavy from then on, since thousands may be woken together. A subscription
-// starts afresh. Meanwhile the task's memory is parked.
+// starts afresh. What it has reserved makes no progress meanwhile: see stall.
 func Wait(ctx context.Context, done <-chan struct{}) error {
 	t := taskOf(ctx)
 	if t == nil {
@@ -353,8 +221,9 @@ func Wait(ctx context.Context, done <-chan struct{}) error {
 		}
 	}
 	t.leave()
-	t.baton.pass()
-	defer t.park()()
+	t.conn.lasting.Add(1)
+	defer t.conn.lasting.Add(-1)
+	defer t.idle()()
 	t.account = t.light
 	if !t.patient { // a subscription's connection has a reader, which notices a hang-up
 		t.account = t.heavy

@@ -9,9 +9,8 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
-// blockBytesPerByte is what a block and its JSON take for each byte of the payload. The
-// JSON is longest for deletions of the shortest keys, at four times their size.
-const blockBytesPerByte = 5
+// reportBytes is reserved for a report, the metrics or a file of the status page. None comes near it.
+const reportBytes = 512 << 10
 
 func (s *Server) publicMethods() jsonrpc.Methods {
 	return jsonrpc.Methods{
@@ -42,12 +41,20 @@ type reportParams struct {
 
 func (s *Server) report(private bool) jsonrpc.Method {
 	return jsonrpc.Typed(func(ctx context.Context, p reportParams) (api.Report, error) {
-		err := jsonrpc.Heavy(ctx)
+		err := beginReport(ctx)
 		if err != nil {
 			return api.Report{}, err
 		}
 		return s.node.Report(private, p.History), nil
 	})
+}
+
+func beginReport(ctx context.Context) error {
+	err := jsonrpc.Heavy(ctx)
+	if err != nil {
+		return err
+	}
+	return jsonrpc.Reserve(ctx, reportBytes)
 }
 
 type blockParams struct {
@@ -67,24 +74,4 @@ func (s *Server) getHeader(ctx context.Context, p blockParams) (api.Header, erro
 		return api.Header{}, feed.Refusal(err)
 	}
 	return api.HeaderOf(header), nil
-}
-
-func (s *Server) getBlock(ctx context.Context, p blockParams) (*wholeBlock, error) {
-	err := jsonrpc.Heavy(ctx)
-	if err != nil {
-		return nil, err
-	}
-	header, err := s.node.Chain.Header(stages.Selector(p.Block))
-	if err != nil {
-		return nil, feed.Refusal(err)
-	}
-	err = jsonrpc.Hold(ctx, blockBytesPerByte*header.PayloadBytes())
-	if err != nil {
-		return nil, err
-	}
-	block, err := s.node.Chain.Block(stages.Selector(p.Block))
-	if err != nil {
-		return nil, feed.Refusal(err)
-	}
-	return (*wholeBlock)(block), nil
 }

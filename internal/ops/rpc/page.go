@@ -14,10 +14,10 @@ const pagePolicy = "default-src 'self'; img-src 'self' data:; frame-ancestors 'n
 
 func pageRoutes() map[string]http.Handler {
 	file := func(name string) http.Handler {
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		return heavy(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Security-Policy", pagePolicy)
 			http.ServeFileFS(w, r, page, "page/"+name)
-		})
+		}))
 	}
 	return map[string]http.Handler{
 		"GET /{$}":      file("index.html"),

@@ -18,8 +18,8 @@ const (
 	MaxKeys = 1024
 	// maxAnswerBytes bounds an answer's values and proofs.
 	maxAnswerBytes = 8 << 20
-	// heldPerByte is the memory for each byte of an answer: one as it is, and two as hex.
-	heldPerByte = 3
+	// sliceBytes is what a value or a proof takes beside its bytes.
+	sliceBytes = 32
 
 	// A query is read in steps, between which other callers have their turn. One
 	// proof at an old block can take milliseconds, and one value a few disk reads.
@@ -53,7 +53,7 @@ func (s *Server) getState(ctx context.Context, q api.Query) (*answer, error) {
 	if q.MaxAgeMs != nil && age > *q.MaxAgeMs {
 		return nil, api.ErrTooOld.With("block %s is %d ms old", found.Header.Ref(), age)
 	}
-	return answerOf(found), nil
+	return &answer{Answer: found}, nil
 }
 
 // readFromMinHeight waits for the head to reach the query's MinHeight. It never answers
@@ -81,6 +81,7 @@ func (s *Server) readFromMinHeight(ctx context.Context, q api.Query, keys [][]by
 			if err != nil || q.Block != api.Latest || found.Header.Height >= q.MinHeight {
 				return found, err
 			}
+			jsonrpc.Resize(ctx, 0)
 		case waiting.Err() == nil && status.Mode != stages.Halted:
 			_ = jsonrpc.Wait(waiting, changed) // either way, look once more
 		case status.Mode != stages.Live:
@@ -106,45 +107,53 @@ func (s *Server) read(ctx context.Context, q api.Query, keys [][]byte) (stages.A
 	if q.Proof {
 		step = proofsPerStep
 	}
+	var memory answerMemory
 	for {
-		found, err := s.readInSteps(ctx, q, keys, step)
-		if !errors.Is(err, errBlockGone) {
+		found, err := s.readInSteps(ctx, q, keys, step, &memory)
+		switch err {
+		case errBlockGone:
+			step = min(step*stepGrowth, maxKeysPerStep)
+		case errOutgrown:
+			if err := jsonrpc.Reserve(ctx, memory.reserved); err != nil {
+				return stages.Answer{}, err
+			}
+		default:
+			jsonrpc.Resize(ctx, memory.bytes())
 			return found, err
 		}
-		step = min(step*stepGrowth, maxKeysPerStep)
 	}
 }
 
-var errBlockGone = errors.New("the block was replaced or finalized during the query")
+var (
+	errBlockGone = errors.New("the block was replaced or finalized during the query")
+	errOutgrown  = errors.New("the answer must wait for memory")
+)
 
 // readInSteps reads all keys at the block that the first step finds.
-func (s *Server) readInSteps(ctx context.Context, q api.Query, keys [][]byte, step int) (stages.Answer, error) {
+func (s *Server) readInSteps(ctx context.Context, q api.Query, keys [][]byte, step int, memory *answerMemory) (stages.Answer, error) {
+	memory.size, memory.slices = 0, 0
 	first := min(step, len(keys))
 	found, err := s.node.Chain.State(stages.Selector(q.Block), keys[:first], q.Proof)
 	if err != nil {
 		return found, feed.Refusal(err)
 	}
-	size, err := holdPart(ctx, found, 0)
-	if err != nil {
-		return found, err
-	}
+	err = memory.add(ctx, found, first, len(keys))
 	for some := range slices.Chunk(keys[first:], step) {
-		err = jsonrpc.Yield(ctx)
-		if err != nil {
-			return found, err
+		if err == nil {
+			err = jsonrpc.Yield(ctx)
 		}
-		part, err := s.node.Chain.State(stages.Selector{Height: &found.Header.Height}, some, q.Proof)
-		if err != nil || part.Header.Hash() != found.Header.Hash() {
-			return found, goneUnlessFailed(err)
-		}
-		size, err = holdPart(ctx, part, size)
 		if err != nil {
-			return found, err
+			break
+		}
+		part, failure := s.node.Chain.State(stages.Selector{Height: &found.Header.Height}, some, q.Proof)
+		if failure != nil || part.Header.Hash() != found.Header.Hash() {
+			return found, goneUnlessFailed(failure)
 		}
 		found.Values = append(found.Values, part.Values...)
 		found.Proofs = append(found.Proofs, part.Proofs...)
+		err = memory.add(ctx, part, len(found.Values), len(keys))
 	}
-	return found, nil
+	return found, err
 }
 
 // goneUnlessFailed gives the error for a later step that did not find the first step's block.
@@ -155,19 +164,31 @@ func goneUnlessFailed(err error) error {
 	return feed.Refusal(err)
 }
 
-// holdPart charges for a part of an answer, and returns the answer's size with it.
-func holdPart(ctx context.Context, part stages.Answer, sizeBefore int) (int, error) {
-	size := 0
-	for _, value := range part.Values {
-		size += len(value)
+// answerMemory reserves for an answer. Its block may be gone before a slow caller has read it, so it is
+// made whole. Its size shows only as it is read, and most need no reservation.
+type answerMemory struct {
+	size, slices int // of the values and proofs so far
+	reserved     int
+}
+
+func (m *answerMemory) bytes() int { return m.size + sliceBytes*m.slices }
+
+// add counts a part, with which some of all keys have been read. Once the answer needs more, it reserves as if the other keys were twice
+// as large. If that takes a wait, it fails with errOutgrown: what has been read must be dropped first.
+func (m *answerMemory) add(ctx context.Context, part stages.Answer, read, all int) error {
+	m.size += totalBytes(part.Values) + totalBytes(part.Proofs)
+	m.slices += len(part.Values) + len(part.Proofs)
+	if m.size > maxAnswerBytes {
+		return api.ErrLimit.With("the answer would hold over %d bytes; ask for fewer keys", maxAnswerBytes)
 	}
-	for _, proof := range part.Proofs {
-		size += len(proof)
+	if m.bytes() <= max(m.reserved, jsonrpc.FreeBytes) {
+		return nil
 	}
-	if sizeBefore+size > maxAnswerBytes {
-		return 0, api.ErrLimit.With("the answer would hold over %d bytes; ask for fewer keys", maxAnswerBytes)
+	m.reserved = min(m.bytes()+2*m.bytes()*(all-read)/read, maxAnswerBytes+2*sliceBytes*all)
+	if !jsonrpc.Resize(ctx, m.reserved) {
+		return errOutgrown
 	}
-	return sizeBefore + size, jsonrpc.Hold(ctx, heldPerByte*size)
+	return nil
 }
 
 func checkedKeys(given []chain.Bytes) ([][]byte, error) {
@@ -185,16 +206,4 @@ func checkedKeys(given []chain.Bytes) ([][]byte, error) {
 		keys[i] = key
 	}
 	return keys, nil
-}
-
-func answerOf(found stages.Answer) *answer {
-	h := found.Header
-	a := &answer{Height: h.Height, Hash: h.Hash(), StateRoot: h.StateRoot, Stale: found.Stale}
-	for _, value := range found.Values {
-		a.Values = append(a.Values, api.OrNull(value))
-	}
-	for _, proof := range found.Proofs {
-		a.Proofs = append(a.Proofs, proof)
-	}
-	return a
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"strconv"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
@@ -21,9 +22,10 @@ const (
 	// A page ends once it has maxPageBytes, or has looked at maxScannedBytes.
 	maxPageBytes, maxScannedBytes = 1 << 20, 4 << 20
 	// The state is read in steps of at most scanStepBytes, between which other callers have their turn.
+	// Without a prefix all of a step is sent, so it is smaller.
 	scanStepBytes = 128 << 10
-	// bytesPerEntry is a guess at an entry's size, and about what it takes in an answer beside its bytes.
-	bytesPerEntry = 128
+	// bytesPerEntry is a guess at an entry's size. In a page one counts entryOverheadBytes beside its own.
+	bytesPerEntry, entryOverheadBytes = 128, 42
 )
 
 // cursor is where a scan has come to. The node keeps nothing for it but a hold on the block.
@@ -33,9 +35,7 @@ type cursor struct {
 	prefix []byte
 }
 
-func (c cursor) encode() *chain.Bytes {
-	return new(chain.Bytes(slices.Concat(c.block[:], c.from[:], c.prefix)))
-}
+func (c cursor) encode() []byte { return slices.Concat(c.block[:], c.from[:], c.prefix) }
 
 // startOf returns where a query begins, and its block.
 func startOf(q api.ScanQuery) (cursor, stages.Selector, error) {
@@ -57,7 +57,7 @@ func startOf(q api.ScanQuery) (cursor, stages.Selector, error) {
 	return c, stages.Selector{Hash: &c.block}, nil
 }
 
-func (s *Server) scanState(ctx context.Context, q api.ScanQuery) (*api.ScanPage, error) {
+func (s *Server) scanState(ctx context.Context, q api.ScanQuery) (*scanPage, error) {
 	c, at, err := startOf(q)
 	if err == nil {
 		err = jsonrpc.Heavy(ctx)
@@ -65,43 +65,67 @@ func (s *Server) scanState(ctx context.Context, q api.ScanQuery) (*api.ScanPage,
 	if err != nil {
 		return nil, err
 	}
-	scan := scan{cursor: c, limit: int(min(cmp.Or(q.Limit, defaultScanLimit), maxScanLimit)), entries: []api.Entry{}}
-	for {
-		// Before the node's state is looked at, so that a caller who keeps asking keeps its hold while the node refuses.
-		h, chunk, err := s.node.Chain.Held(at, scan.nextSubtree(), scan.stepBytes())
-		if status := s.node.Chain.Status(); status.Mode != stages.Live {
-			return nil, api.ErrNotLive.With("%s: %s", status.Mode, status.Reason)
-		}
-		if err != nil {
-			return nil, feed.Refusal(err)
-		}
-		if b := q.Block; b != nil && ((b.Height != nil && *b.Height != h.Height) || (b.Hash != nil && *b.Hash != h.Hash())) {
-			return nil, api.ErrInvalidParams.With("the cursor is of a scan of block %s", h.Ref())
-		}
-		scan.block, at = h.Hash(), stages.Selector{Hash: &scan.block}
-		before := scan.pageBytes
-		more := scan.take(chunk)
-		if err := jsonrpc.Hold(ctx, heldPerByte*(scan.pageBytes-before)); err != nil {
-			return nil, err
-		}
-		if page := (api.ScanPage{Height: h.Height, Hash: h.Hash(), Entries: scan.entries}); !more {
-			return &page, nil
-		} else if len(scan.entries) == scan.limit || scan.pageBytes >= maxPageBytes || scan.scannedBytes >= maxScannedBytes {
-			page.Cursor = scan.encode()
-			return &page, nil
-		}
-		if err := jsonrpc.Yield(ctx); err != nil {
-			return nil, err
-		}
+	page := &scanPage{chain: s.node.Chain}
+	page.at = scan{cursor: c, limit: int(min(cmp.Or(q.Limit, defaultScanLimit), maxScanLimit))}
+	// Before the node's state is looked at, so that a caller who keeps asking keeps its hold while the node refuses.
+	h, _, err := s.node.Chain.Held(at, page.at.nextSubtree(), bytesPerEntry)
+	if err = cmp.Or(s.notLive(), err); err != nil {
+		return nil, feed.Refusal(err)
 	}
+	if b := q.Block; b != nil && ((b.Height != nil && *b.Height != h.Height) || (b.Hash != nil && *b.Hash != h.Hash())) {
+		return nil, api.ErrInvalidParams.With("the cursor is of a scan of block %s", h.Ref())
+	}
+	page.height, page.at.block = h.Height, h.Hash()
+	return page, nil
 }
 
-// scan is a page that is being filled.
+// scanPage is a jsonrpc.InPieces that encodes as an api.ScanPage. Each piece is one step through the state.
+type scanPage struct {
+	position[scan]
+	chain  Chain
+	height uint64
+	shown  int  // the most entries that a piece has reached, before which the page cannot end
+	ending bool // the next piece is the last
+}
+
+// Piece goes on though the node has ceased to be live, as it was when the page began.
+func (p *scanPage) Piece(context.Context) (jsonrpc.Piece, error) {
+	at := &p.at
+	mayEnd := at.scannedBytes > 0 && at.entries >= p.shown
+	p.ending = p.ending || mayEnd && (at.finished || at.entries == at.limit || at.pageBytes >= maxPageBytes || at.scannedBytes >= maxScannedBytes)
+	if p.ending {
+		return p.appendEnd, nil
+	}
+	_, chunk, err := p.chain.Held(stages.Selector{Hash: &at.block}, at.nextSubtree(), at.stepBytes())
+	if err != nil && mayEnd { // the next call will meet it
+		p.ending = true
+		return p.appendEnd, nil
+	}
+	return func(b []byte) ([]byte, int) {
+		if at.scannedBytes == 0 {
+			b = strconv.AppendUint(append(b, `{"height":`...), p.height, 10)
+			b = append(appendHex(append(b, `,"hash":`...), at.block[:]), `,"entries":[`...)
+		}
+		b = p.begin().take(b, chunk)
+		p.shown = max(p.shown, p.end.entries)
+		return b, 1
+	}, feed.Refusal(err)
+}
+
+func (p *scanPage) appendEnd(b []byte) ([]byte, int) {
+	var next []byte
+	if !p.at.finished {
+		next = p.at.encode()
+	}
+	return append(appendHexOrNull(append(b, `],"cursor":`...), next), '}'), 0
+}
+
+// scan is how far a page has come.
 type scan struct {
 	cursor
-	limit                   int
-	entries                 []api.Entry
+	limit, entries          int
 	pageBytes, scannedBytes int
+	finished                bool // no paths are left
 }
 
 // nextSubtree is the largest that begins where the cursor is, as far as 64 bits can say.
@@ -114,11 +138,12 @@ func (s *scan) stepBytes() int {
 	if len(s.prefix) > 0 {
 		return scanStepBytes
 	}
-	return min(scanStepBytes, 2*bytesPerEntry*(s.limit-len(s.entries)))
+	return min(jsonrpc.PieceBytes/2, 2*bytesPerEntry*(s.limit-s.entries))
 }
 
-// take adds what fits of the chunk at the cursor, moves that on, and reports whether any paths are left.
-func (s *scan) take(chunk *proof.Chunk) bool {
+// take appends what fits of the chunk at the cursor, and moves that on.
+func (s *scan) take(b []byte, chunk *proof.Chunk) []byte {
+	var lastKey []byte
 	s.scannedBytes += len(chunk.Entries) + bytesPerEntry
 	isInside := s.from != chunk.Prefix.First()
 	for w := range chunk.Own() {
@@ -130,17 +155,17 @@ func (s *scan) take(chunk *proof.Chunk) bool {
 				continue
 			}
 		}
-		if len(s.entries) == s.limit {
-			s.from = between(proof.PathOf(s.entries[s.limit-1].Key), proof.PathOf(w.Key))
-			return true
+		if s.entries == s.limit {
+			s.from = between(proof.PathOf(lastKey), proof.PathOf(w.Key))
+			return b
 		}
-		both := slices.Concat(w.Key, w.Value) // or the page would keep the whole chunk
-		s.entries = append(s.entries, api.Entry{Key: both[:len(w.Key)], Value: both[len(w.Key):]})
-		s.pageBytes += len(both) + bytesPerEntry/heldPerByte
+		b, lastKey = appendWrite(appendComma(b, s.entries), w.Key, w.Value), w.Key
+		s.entries++
+		s.pageBytes += len(w.Key) + len(w.Value) + entryOverheadBytes
 	}
 	next, more := chunk.Prefix.Next()
-	s.from = next.First()
-	return more
+	s.from, s.finished = next.First(), !more
+	return b
 }
 
 // between is the first path of the largest subtree that holds the higher of two paths, and not the lower.

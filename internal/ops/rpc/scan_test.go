@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -133,4 +134,16 @@ func TestAScanDoesNotFillTheDisk(t *testing.T) {
 	disk.free.Store(900 << 20)
 	r.expect(api.ErrPruned, "tessel_scanState", params{"cursor": page.Cursor})
 	r.expectRoot(r.scan(api.ScanQuery{Limit: 8}, func() {}))
+}
+
+func TestAScanThatGoesOnKeepsHistoryNoLongerThanTheOperatorAllows(t *testing.T) {
+	r := start(t, func(c *node.Config) { c.ScanTime = time.Nanosecond })
+	r.step(8)
+	page, err := r.ScanState(t.Context(), api.ScanQuery{Limit: 1})
+	r.check(err)
+	r.await("the scan to be ended", func(api.Status) bool {
+		r.step(1)
+		_, err := r.ScanState(t.Context(), api.ScanQuery{Cursor: page.Cursor})
+		return errors.Is(err, api.ErrPruned)
+	})
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/tessel-network/tessel/internal/ops/forward"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/bytecache"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
@@ -81,7 +82,8 @@ type Server struct {
 	node     Node // set before begun is closed
 	begun    chan struct{}
 	public   jsonrpc.Methods
-	submit   jsonrpc.Methods // only for a signer's port and the admin socket
+	submit   jsonrpc.Methods                            // only for a signer's port and the admin socket
+	blocks   *bytecache.Cache[chain.Hash, *chain.Block] // that are being sent
 	priority blockPriority
 	draining atomic.Bool
 }
@@ -89,7 +91,7 @@ type Server struct {
 // New makes a server that listens nowhere yet.
 func New(cfg Config) *Server {
 	cfg.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	s := &Server{cfg: cfg, begun: make(chan struct{})}
+	s := &Server{cfg: cfg, begun: make(chan struct{}), blocks: newBlockCache(cfg.MemoryBytes)}
 	calls := newCallMetrics(cfg.Metrics)
 	s.public = calls.measure(s.publicMethods())
 	for name, method := range cfg.More {
@@ -171,15 +173,19 @@ func (s *Server) ServeAdmin(listener net.Listener) *jsonrpc.Server {
 // MetricsConnections take 16 MiB. A crowd needs about as many addresses to displace a scrape that is under way.
 const MetricsConnections = 256
 
+// MetricsBytes is for the replies to those connections. Their requests need no body, and one of metricsRequestBytes needs no reservation.
+const MetricsBytes, metricsRequestBytes = 4 << 20, 100
+
 // ServeMetrics serves metrics and health, and no method.
 func (s *Server) ServeMetrics(listener net.Listener) *jsonrpc.Server {
 	return jsonrpc.Serve(listener, jsonrpc.Config{
-		Routes:      s.monitoringRoutes(),
-		Workers:     1,
-		MemoryBytes: jsonrpc.LeastMemoryBytes,
-		Connections: min(s.minorConnections(), MetricsConnections),
-		Origins:     s.cfg.Origins,
-		Log:         s.cfg.Log,
+		Routes:       s.monitoringRoutes(),
+		Workers:      1,
+		BudgetBytes:  3 * MetricsBytes, // of which only the third for replies can be used
+		RequestBytes: metricsRequestBytes,
+		Connections:  min(s.minorConnections(), MetricsConnections),
+		Origins:      s.cfg.Origins,
+		Log:          s.cfg.Log,
 	})
 }
 
@@ -194,10 +200,10 @@ func (s *Server) monitoringRoutes() routes {
 	}
 }
 
-// heavy marks a handler that takes many times as long as a query.
+// heavy marks a handler that takes many times the time and memory of a query.
 func heavy(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		err := jsonrpc.Heavy(r.Context())
+		err := beginReport(r.Context())
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusTooManyRequests)
 			return

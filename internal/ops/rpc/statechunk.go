@@ -19,7 +19,7 @@ func (s *Server) getStateChunk(ctx context.Context, q api.ChunkQuery) (api.State
 		}
 		prefix = prefix.Child(int(digit - '0'))
 	}
-	if err := jsonrpc.Hold(ctx, (1+heldPerByte)*proof.MaxChunkBytes); err != nil { // encoding copies it
+	if err := jsonrpc.Reserve(ctx, 4*proof.MaxChunkBytes); err != nil { // as it is, encoded, and twice that as hex
 		return api.StateChunk{}, err
 	}
 	header, chunk, err := s.chunk(q.Block, prefix)

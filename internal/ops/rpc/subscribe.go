@@ -24,11 +24,11 @@ func (s *Server) subscribe(ctx context.Context, p api.Subscription) (uint64, err
 			return 0, err
 		}
 		return jsonrpc.Subscribe(ctx, notificationMethod, changes.FilterBytes(), func(ctx context.Context) (any, error) {
-			event, rest, err := changes.NextInPieces(ctx)
-			if rest != nil {
-				return &changeInPieces{first: (*changeEvent)(&event), rest: rest}, err
+			event, err := changes.NextInPieces(ctx)
+			if err != nil {
+				return nil, err
 			}
-			return (*changeEvent)(&event), err
+			return &changeEvent{ChangeEvent: &event.ChangeEvent, from: event.From}, nil
 		})
 	}
 	return 0, api.ErrInvalidParams.With(`the topics are "heads" and "changes"`)

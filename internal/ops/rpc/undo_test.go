@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/coder/websocket"
 	"github.com/go-json-experiment/json"
 
@@ -18,6 +20,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/dev/devseq"
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 	"github.com/tessel-network/tessel/internal/seams"
@@ -282,9 +285,101 @@ func TestASubscriberHoldsNoMemoryWhileItsUndoPauses(t *testing.T) {
 				}
 				read <- err
 			}()
-			tr.await("its memory", func(api.Status) bool { return strings.Contains(lockoutHeld(tr.rig), "held_bytes 0") })
+			tr.await("its memory", func(api.Status) bool { return strings.Contains(usage(tr.rig), "held_bytes 0") })
 			give(tr.rig, ahead...)
 			tr.check(<-read)
 		})
 	}
+}
+
+// followFullReorg has subscribers to every key, who read at once, follow a reorg of full
+// blocks on an idle node with the default settings.
+func followFullReorg(t *testing.T, depth, subscribers int) {
+	r := start(t)
+	signer, err := devseq.Open(t.Context(), devseq.Config{Network: network, BlockBytes: chain.MaxPayloadBytes, FinalityLag: 900, FS: vfs.NewMem(), Dir: "state"}, r.signer)
+	r.check(err)
+	defer signer.Close()
+	for range depth + 5 {
+		r.check(signer.Step(t.Context()))
+	}
+	r.await("the tip", func(s api.Status) bool { return s.Head == signer.Head().Ref() && s.State == api.Live })
+	var streams []changeStream
+	for range subscribers {
+		streams = append(streams, r.changes(api.Filter{}))
+	}
+	tip, err := signer.Reorg(t.Context(), uint64(depth))
+	r.check(err)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	defer cancel()
+	var all sync.WaitGroup
+	began := time.Now()
+	for i, stream := range streams {
+		all.Go(func() {
+			for events := 0; ; events++ {
+				event, err := stream.Next(ctx)
+				if err != nil {
+					t.Errorf("subscriber %d, after %d events and %s: %v", i, events, time.Since(began).Round(time.Second), err)
+				}
+				if err != nil || event.Hash == tip.Hash {
+					return
+				}
+			}
+		})
+	}
+	all.Wait()
+}
+
+func TestTwoSubscribersFollowAReorgOfTwentyFullBlocks(t *testing.T) {
+	testmark.Long(t)
+	followFullReorg(t, 20, 2)
+}
+
+// All of its undo would not fit in memory at once.
+func TestASubscriberFollowsAReorgOfFortyFullBlocks(t *testing.T) {
+	testmark.Long(t)
+	followFullReorg(t, 40, 1)
+}
+
+// Events pause while the node leaves a branch that finality has ruled out, and by the
+// time that it is live again it has discarded those blocks, and finality has passed the fork.
+func TestAWaitingSubscriberGetsItsUndoWhenACertificateForcesTheReorg(t *testing.T) {
+	r := start(t)
+	tr, genesis := newTree(r)
+	fork := give(r, tr.sign(genesis, 3, 1)...)
+	lost := give(r, tr.sign(fork, 5, 100)...)
+	stream := r.changes(api.Filter{})
+	first := make(chan error, 1)
+	go func() {
+		event, err := stream.Next(t.Context())
+		if err == nil && (event.Type != api.Undo || event.Hash != lost.hash()) {
+			t.Errorf("the first event is %+v", event)
+		}
+		first <- err
+	}()
+
+	rival := tr.sign(fork, 12, 1)
+	r.check(r.node.ForceCertificate(t.Context(), chain.SignCertificate(network.Genesis.Network(), rival[9].Header.Ref(), network.FinalityKey)))
+	for _, b := range rival {
+		r.check(r.node.SubmitBlock(t.Context(), b.Block))
+		time.Sleep(50 * time.Millisecond)
+	}
+	if err := <-first; err != nil {
+		t.Error(err)
+	}
+}
+
+// What the first reorg's undo was made from is still in the cache, with its fork.
+func TestABlockThatIsUndoneAgainAfterPartOfItsBranchBecameFinalIsExact(t *testing.T) {
+	tr, genesis := newTree(start(t))
+	branch := tr.sign(genesis, 5, 1)
+	m := tr.mirror(tr.changes(api.Filter{}), api.Filter{}, genesis)
+	m.followTo(give(tr.rig, branch...))
+	m.followTo(give(tr.rig, tr.sign(genesis, 1, 100)...))
+	m.followTo(give(tr.rig, tr.sign(branch[4], 1, 200)...))
+	tip := m.at
+	m.followTo(give(tr.rig, tr.sign(genesis, 1, 300)...))
+	finalize(tr.rig, branch[2])
+	m.followTo(tip)
+	m.followTo(give(tr.rig, tr.sign(branch[2], 1, 1000)...))
 }

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -15,9 +16,10 @@ import (
 const (
 	// holdTime is for how long a block's state outlasts finality after it was last read by Held.
 	holdTime = 2 * time.Minute
+	// DefaultScanTime is enough to copy a state of full size over a slow link.
 	// A hold keeps all that later blocks replace, and any caller can have one. So it ends
-	// after maxHoldTime, or once the disk is cramped.
-	maxHoldTime = 24 * time.Hour
+	// after Config.ScanTime, or once the disk is cramped.
+	DefaultScanTime = 24 * time.Hour
 )
 
 // holds are the blocks whose states are being read from end to end. Their later blocks are kept too, and
@@ -74,7 +76,7 @@ func (w *Writer) LowestHeld() uint64 {
 	defer hs.mu.Unlock()
 	for hash, h := range hs.blocks {
 		idle := now.Sub(h.used)
-		if h.release != nil && (idle > holdTime || now.Sub(h.began) > maxHoldTime) {
+		if h.release != nil && (idle > holdTime || now.Sub(h.began) > cmp.Or(w.view.config.ScanTime, DefaultScanTime)) {
 			h.release()
 			h.release = nil
 		}

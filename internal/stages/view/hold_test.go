@@ -9,7 +9,7 @@ import (
 )
 
 func TestAHoldEndsWhenItsReaderStopsOrHasHadADay(t *testing.T) {
-	for _, reading := range []time.Duration{0, time.Hour, 2 * maxHoldTime} {
+	for _, reading := range []time.Duration{0, time.Hour, 2 * DefaultScanTime} {
 		start := time.Unix(0, 0)
 		now, released := start, 0
 		w := NewWriter(Config{Now: func() time.Time { return now }})
@@ -22,7 +22,7 @@ func TestAHoldEndsWhenItsReaderStopsOrHasHadADay(t *testing.T) {
 			}
 		}
 		read := now.Sub(start)
-		if read != min(reading, maxHoldTime+holdTime) {
+		if read != min(reading, DefaultScanTime+holdTime) {
 			t.Fatalf("a reading of %s ended after %s", reading, read)
 		}
 		now = now.Add(holdTime + 1)

@@ -17,7 +17,7 @@ import (
 )
 
 // Each connection has buffers and stacks, which no budget counted (B930).
-func TestBugACrowdOfSubscribersOutgrowsASmallNode(t *testing.T) {
+func TestACrowdOfSubscribersFitsInASmallNode(t *testing.T) {
 	testmark.Slow(t)
 	// The connections have 20 MiB, and their calls 24 more. These calls need none of that.
 	const callers, bound = 1500, 44 << 20
@@ -69,4 +69,31 @@ func (r *rig) subscribeAndStall() {
 		r.Fatalf("the subscription got %q", reply)
 	}
 	write(8000, strings.Repeat(" ", 7000))
+}
+
+// The JSON library recurses for each level, so 10 KB of brackets grow the connection's goroutine
+// by megabytes of stack. That is charged to nobody, and only halves at each collection.
+func TestNestedBracketsLeaveAConnectionNoLargeStack(t *testing.T) {
+	const connections = 1000
+	// docs/threat-model.md: "96 MiB, and 12,288 connections of 30 to 50 KB each".
+	const bound = 96<<20 + connections*50_000
+	r := start(t)
+	r.step(1)
+	stacks := func() int {
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		return int(stats.StackInuse)
+	}
+	before, most := stacks(), 0
+	brackets := strings.Repeat("[", 9990)
+	for range connections {
+		conn := r.send(r.node.RPCURL(), "/", len(brackets), brackets)
+		reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		r.check(err)
+		reply.Body.Close()
+		most = max(most, stacks()-before)
+	}
+	if most > bound {
+		t.Errorf("%d idle connections, after one request of 10 KB each, held %d MB of stack; the bound is %d MB", connections, most/1e6, bound/1_000_000)
+	}
 }

@@ -38,7 +38,7 @@ func (c *countingChain) State(_ stages.Selector, keys [][]byte, _ bool) (stages.
 }
 
 // The garbage of a worker for each core took the heap past its limit (B932).
-func TestBugManyCoresGiveCallersMoreWorkersThanTheMemoryAllows(t *testing.T) {
+func TestManyCoresGiveCallersNoMoreWorkersThanTheMemoryAllows(t *testing.T) {
 	for _, c := range []struct{ mib, workers int }{{32, 3}, {256, 3}, {1024, 7}, {16 << 10, 7}} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {

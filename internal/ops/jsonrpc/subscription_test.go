@@ -14,36 +14,18 @@ import (
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
-// yielding is a string of one letter, which gives way before each piece.
-type yielding struct {
-	letter string
-	pieces int
-}
+const eventLetters = 40_000
 
-const yieldingPieces, yieldingBytes = 4, 1000
-
-func (y *yielding) AppendPiece(ctx context.Context, b []byte) ([]byte, bool, error) {
-	if y.pieces == 0 {
-		b = append(b, '"')
-	}
-	y.pieces++
-	b = append(b, strings.Repeat(y.letter, yieldingBytes)...)
-	if y.pieces == yieldingPieces {
-		return append(b, '"'), false, nil
-	}
-	return b, true, GiveWay(ctx, 0)
-}
-
-// largeEvents makes the same event without end, whole and in pieces by turns. It pays for them as the real sources do.
+// largeEvents makes the same event without end, whole and in pieces by turns.
 func largeEvents(letter string) Source {
 	inPieces := false
 	return func(ctx context.Context) (any, error) {
-		_ = Keep(ctx, 0)
 		inPieces = !inPieces
+		half := strings.Repeat(letter, eventLetters/2)
 		if inPieces {
-			return &yielding{letter: letter}, Keep(ctx, 2<<20)
+			return &text{pieces: []string{`"` + half, half + `"`}}, nil
 		}
-		return strings.Repeat(letter, yieldingPieces*yieldingBytes), Hold(ctx, 2<<20)
+		return half + half, Reserve(ctx, 2<<20)
 	}
 }
 
@@ -73,7 +55,7 @@ func replaceSubscriptions(ctx context.Context, ws *websocket.Conn) error {
 			}
 			err = json.Unmarshal(raw, &message)
 			id := message.Params.ID
-			if err != nil || message.Error != nil || id != 0 && message.Params.Result != strings.Repeat(letterOf(id), yieldingPieces*yieldingBytes) {
+			if err != nil || message.Error != nil || id != 0 && message.Params.Result != strings.Repeat(letterOf(id), eventLetters) {
 				return fmt.Errorf("it got %.300s", raw)
 			}
 			events[id]++
@@ -84,8 +66,8 @@ func replaceSubscriptions(ctx context.Context, ws *websocket.Conn) error {
 	return nil
 }
 
-// A subscription is ended while it has the baton, waits for it, or waits for memory.
-func TestSubscriptionsThatComeAndGoNeitherKeepTheBatonNorTearAMessage(t *testing.T) {
+// A subscription is ended while it sends, waits to send, or waits for memory.
+func TestSubscriptionsThatComeAndGoNeitherKeepTheSocketNorTearAMessage(t *testing.T) {
 	testmark.Long(t) // a reader that is held up for a second counts as stalled
 	f := cramped(t)
 	f.server.methods["large"] = Typed(func(ctx context.Context, p size) (uint64, error) {
