@@ -92,6 +92,13 @@ func (c *Checker) Signed(at time.Duration, b *chain.Block) error {
 	return c.chain.addAndJudge(b, at)
 }
 
+// SignedHeader is Signed for a valid block of which the caller has only the header. It needs Config.NoReplay.
+func (c *Checker) SignedHeader(at time.Duration, h *chain.Header) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.chain.add(&chain.Block{Header: h}, at)
+}
+
 // Defective is Signed for a block that the caller knows to be invalid.
 func (c *Checker) Defective(at time.Duration, b *chain.Block) {
 	c.mu.Lock()

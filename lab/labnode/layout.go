@@ -59,6 +59,12 @@ func (l Layout) carrier(node int) netip.AddrPort {
 	return netip.AddrPortFrom(host.Addr(), host.Port()+1+uint16(node/len(l.Hosts)))
 }
 
+// signer is where a node's member of the group of signers listens, given its place in the group.
+func (l Layout) signer(place, node int) netip.AddrPort {
+	host := l.Hosts[l.HostOf(node)]
+	return netip.AddrPortFrom(host.Addr(), host.Port()-1-uint16(place))
+}
+
 // address is where its peers see a node after so many moves.
 func (l Layout) address(n *scenario.Node, moves int) netip.AddrPort {
 	if l.Bare != "" {

@@ -2,6 +2,7 @@ package labnode
 
 import (
 	"cmp"
+	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -94,8 +95,17 @@ func (p *process) run(orders *gob.Decoder) (err error) {
 		return p.failed(err)
 	}
 	p.note(Note{Listening: cmp.Or(n.RPCURL(), "-"), Submit: n.SubmitURL()})
-	p.countUntil(ended, n.Done(), p.totals)
-	return p.failed(n.Close())
+	running, stop := context.WithCancelCause(context.Background())
+	defer stop(nil)
+	go func() { <-n.Done(); stop(nil) }()
+	if p.self.Group.Signer {
+		go func() { stop(p.sign(running, n.SubmitURL())) }()
+	}
+	p.countUntil(ended, running.Done(), p.totals)
+	if cause := context.Cause(running); !errors.Is(cause, context.Canceled) {
+		err = cause
+	}
+	return p.failed(errors.Join(err, n.Close()))
 }
 
 // failed drops what a failed fsync left in the page cache, as Linux does.
@@ -145,7 +155,7 @@ func (p *process) config() node.Config {
 }
 
 func (p *process) listen(at netip.AddrPort) (_ net.PacketConn, err error) {
-	if net := &p.plan.Network; net.Regions[p.self.Region].Bottleneck > 0 {
+	if net := &p.plan.Network; net.Regions[p.self.Region].Bottleneck > 0 && len(p.Layout.Hosts) == 1 {
 		name := filepath.Join(filepath.Dir(p.GroupFile), fmt.Sprint("site-", p.self.Region))
 		if p.network.site, err = netem.OpenSite(name, net.Regions[p.self.Region].Bottleneck.Mbit(), net.Queue); err != nil {
 			return nil, err

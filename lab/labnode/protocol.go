@@ -61,6 +61,7 @@ type Note struct {
 	Rotate    bool   // it wants to be started again under a new identity
 	Fed       bool   // it has saved a block
 	Sent      []byte // a message that the checker has a use for
+	Signed    []byte // a header that its member of the group of signers has made
 	Delivered *Delivery
 	Ban       *Ban
 	Count     *Count

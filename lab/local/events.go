@@ -121,8 +121,7 @@ func (r *run) act(ctx context.Context, number int, step scenario.Step, targets [
 			})
 		}
 	case scenario.MoveSequencer:
-		old := r.chain.target.Swap(int64(targets[0]))
-		return func() { r.chain.target.Store(old) }
+		return func() {} // the signer goes by the plan, so that no block races with the move
 	}
 	do, undoOne := chores(e, number)
 	r.each(ctx, targets, do)

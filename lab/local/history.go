@@ -22,7 +22,7 @@ func tooLargeToReplay(p *scenario.Plan) bool {
 	for _, era := range p.Chain.History {
 		writes += era.Blocks * scenario.SizeOf([]scenario.Era{era}, 0, 0.5).Writes
 	}
-	return writes > maxReplayedWrites || isFast(p)
+	return writes > maxReplayedWrites || isFast(p) || p.Signers() != nil
 }
 
 // loadHistory signs the history and feeds it to one node with no peers. Each

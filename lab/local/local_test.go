@@ -76,6 +76,31 @@ settle: 8s
 network: {regions: [{name: far, share: 1, rtt_ms: [200]}]}
 nodes: [{count: 3}]
 chain: {interval: 1s, eras: [{bytes: 2KB}]}`)
+	r := report.New(onTwoHosts(t, p), p.Scenario)
+	if r.Nodes != 4 || len(r.Violations) > 0 || r.TipLagMs == nil || r.TipLagMs.P50 < 100 || r.Copies.Mean < 1 {
+		r.WriteTable(t.Output())
+		t.Fail()
+	}
+}
+
+func TestNodesFollowARealGroupOfSignersThroughTheLossOfItsLeader(t *testing.T) {
+	testmark.Slow(t)
+	run := onTwoHosts(t, plan(t, `
+warmup: 25s
+blocks: 25
+settle: 0s
+nodes: [{name: first, role: sequencer, signer: true}, {name: others, count: 2, signer: true}, {name: plain}]
+chain: {interval: 1s, eras: [{bytes: 2KB}]}
+queries: {per_second: 2, proofs: 0.5}
+events: [{do: power-cut, at: 2500ms, group: first}]`))
+	steps := run.Nodes[3].Steps
+	i := slices.IndexFunc(run.Blocks, func(b record.Block) bool { return b.SignedAt > 4*time.Second })
+	if len(run.Violations) > 0 || run.Checked["proofs"] == 0 || i < 1 || uint64(steps[len(steps)-1].Height) < run.Blocks[i].Height {
+		t.Errorf("found %v in %v; block %d was the first after the loss, and a node took these steps: %v", run.Violations, run.Checked, i+1, steps)
+	}
+}
+
+func onTwoHosts(t *testing.T, p *scenario.Plan) *record.Run {
 	ip := netip.AddrFrom4([4]byte{127, 251, byte(rand.IntN(250)), byte(1 + rand.IntN(250))})
 	hosts, start := []netip.AddrPort{netip.AddrPortFrom(ip, 21000), netip.AddrPortFrom(ip, 22000)}, time.Now().Add(time.Second)
 	parts, errs := make([]*record.Run, 2), make([]error, 2)
@@ -93,11 +118,7 @@ chain: {interval: 1s, eras: [{bytes: 2KB}]}`)
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := report.New(run, p.Scenario)
-	if r.Nodes != 4 || len(r.Violations) > 0 || r.TipLagMs == nil || r.TipLagMs.P50 < 100 || r.Copies.Mean < 1 {
-		r.WriteTable(t.Output())
-		t.Fail()
-	}
+	return run
 }
 
 // The leaf can reach nobody but a node behind NAT, which has to dial it.

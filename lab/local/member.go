@@ -299,6 +299,8 @@ func (m *member) heard(n labnode.Note) {
 	switch {
 	case n.Count != nil:
 		m.count(n.At, n.Count)
+	case n.Signed != nil:
+		m.r.signers.signed(n.Signed)
 	case n.Rotate:
 		select {
 		case m.chores <- m.rotate:

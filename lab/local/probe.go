@@ -93,7 +93,7 @@ func (m *member) askStatus(ctx context.Context, c *client.Client, rng *rand.Rand
 	asked := m.r.now()
 	s, err := c.Status(ctx)
 	at := m.r.now()
-	if err != nil || !m.r.chain.awaitSigned(ctx, at) {
+	if err != nil || !m.r.source.await(ctx, sighting{at, s.Head, s.Saved.Headers}) {
 		return pollSyncing
 	}
 	state := record.StateNamed(string(s.State))
@@ -167,7 +167,7 @@ func (m *member) ask(ctx context.Context, c *client.Client, q api.Query) (chain.
 	for _, proof := range a.Proofs {
 		answer.Proofs = append(answer.Proofs, proof)
 	}
-	if m.r.chain.awaitSigned(ctx, at) {
+	if m.r.source.await(ctx, sighting{at: at, block: answer.Block}) {
 		m.checker.Answer(at, answer)
 	}
 	return answer.Block, at, nil
@@ -219,7 +219,7 @@ func (m *member) lookBack(ctx context.Context, c *client.Client, q api.Query, he
 		}
 	case kind == 10:
 		height := rest % (head.Height + 1)
-		if b, err := c.Block(ctx, api.AtHeight(height)); err == nil && m.r.chain.awaitSigned(ctx, m.r.now()) {
+		if b, err := c.Block(ctx, api.AtHeight(height)); err == nil && m.r.source.await(ctx, sighting{at: m.r.now(), block: b.Header.Ref()}) {
 			m.checker.Block(m.r.now(), height, b)
 		}
 	}

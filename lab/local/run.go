@@ -7,7 +7,7 @@
 // A run can be spread over many hosts. Each is given the same scenario, seed,
 // host list and start time, and works out the whole plan and the whole chain
 // for itself, so that no host takes commands from another. They share only the
-// challenges that the headers carry.
+// challenges that the headers carry, or the headers that a real group of signers makes.
 package local
 
 import (
@@ -46,7 +46,7 @@ type Options struct {
 	Dir string
 
 	// Hosts, for a run on many, are their addresses. Each takes the port given,
-	// for UDP and TCP, and one after it for each of its nodes.
+	// for UDP and TCP, one after it for each of its nodes, and up to five before it for signers.
 	Hosts []netip.AddrPort
 	Index int       // of this host
 	Start time.Time // of the warm-up; zero, on one host, is as soon as possible
@@ -77,6 +77,8 @@ type run struct {
 	byIndex map[int]*member // the same
 	checker *check.Checker
 	chain   *sequencer
+	signers *signers     // nil unless a real group signs
+	source  source       // one of those two
 	roots   *storedRoots // nil unless the history is long
 	journal *journal     // may be nil
 
@@ -104,7 +106,7 @@ func Run(ctx context.Context, plan *scenario.Plan, opts Options) (*record.Run, e
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
-	defer r.chain.challenges.close()
+	defer r.source.close()
 	r.play(ctx)
 	if r.roots != nil {
 		if err := errors.Join(r.roots.err, r.roots.Close()); err != nil {
@@ -133,10 +135,13 @@ func newRun(plan *scenario.Plan, opts Options) (*run, error) {
 		return nil, errors.New("hosts cannot agree on a point of sync progress: give that event a time")
 	}
 	if len(opts.Hosts) > 1 && opts.Bare == "" && plan.Network.HasBottleneck() {
-		return nil, errors.New("a region's bottleneck can be emulated only on one host: shape it from outside, and run with --bare")
+		r.warn("a region's bottleneck is emulated only on one host, so it held only if it was shaped from outside")
 	}
 	if opts.Journal != "" && slices.ContainsFunc(plan.Events, func(e scenario.Event) bool { return !ofChain(&e) }) {
 		return nil, errors.New("a host that keeps a journal cannot also replay events for its nodes")
+	}
+	if plan.Signers() != nil && (opts.Journal != "" || opts.Shipped != "") {
+		return nil, errors.New("a group of signers runs inside the lab's own nodes, so leave out --shipped and --journal")
 	}
 	if opts.Shipped != "" {
 		if opts.Bare == "" || runtime.GOOS != "linux" || needsSeams(plan) {
@@ -189,6 +194,11 @@ func (r *run) prepare(ctx context.Context) error {
 		return err
 	}
 	r.chain = newSequencer(r)
+	r.source = r.chain
+	if r.plan.Signers() != nil {
+		r.signers = newSigners(r)
+		r.source = r.signers
+	}
 	r.checker = check.New(check.Config{Genesis: r.chain.Genesis, NoReplay: tooLargeToReplay(r.plan), Slack: 2 * time.Second})
 	for i := range r.plan.Nodes {
 		if r.layout.HostOf(i) == r.Index {
@@ -212,7 +222,7 @@ func (r *run) prepare(ctx context.Context) error {
 	for _, m := range r.members {
 		m.follow()
 	}
-	if err := r.chain.challenges.open(); err != nil {
+	if err := r.source.open(); err != nil {
 		return err
 	}
 	if earlier != nil {
@@ -230,7 +240,7 @@ func (r *run) play(ctx context.Context) {
 	for _, m := range r.members {
 		tasks.Go(func() { m.work(ctx) })
 	}
-	tasks.Go(func() { r.chain.run(ctx) })
+	tasks.Go(func() { r.source.run(ctx) })
 	tasks.Go(func() { r.runEvents(ctx) })
 	tasks.Go(func() { r.watchCPU(ctx) })
 	tasks.Go(func() { r.compareClocks(ctx) })

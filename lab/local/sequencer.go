@@ -68,7 +68,7 @@ func newSequencer(r *run) *sequencer {
 	if isLong(r.plan) {
 		r.roots = newStoredRoots(r)
 		roots = r.roots
-	} else if isFast(r.plan) {
+	} else if isFast(r.plan) && r.plan.Signers() == nil {
 		roots = rootsAhead(r.plan)
 	}
 	s := &sequencer{Signer: signer.New(r.plan, roots, r.zero), r: r}
@@ -123,6 +123,9 @@ const leastLead = time.Second
 // lead is how early a block is made: on a slow chain, between two blocks, when the
 // hosts are quiet.
 func (s *sequencer) lead() time.Duration { return max(s.r.plan.Chain.Interval/2, leastLead) }
+
+func (s *sequencer) open() error { return s.challenges.open() }
+func (s *sequencer) close()      { s.challenges.close() }
 
 func (s *sequencer) run(ctx context.Context) {
 	s.certificate = s.Certificate()
@@ -194,7 +197,7 @@ func (s *sequencer) note(at time.Duration, out signer.Output) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, b := range out.Blocks {
-		if r.byIndex[int(s.target.Load())] != nil {
+		if r.byIndex[publisherAt(r.plan, at)] != nil {
 			signed := record.BlockOf(b.Header, at)
 			signed.Bulk = b.Bulk
 			r.record.Blocks = append(r.record.Blocks, signed)
@@ -202,11 +205,11 @@ func (s *sequencer) note(at time.Duration, out signer.Output) {
 	}
 }
 
-// awaitSigned waits until the checker knows all that any host had signed by a
-// time. That is at once, unless this host is overloaded.
-func (s *sequencer) awaitSigned(ctx context.Context, at time.Duration) bool {
-	for len(s.r.Hosts) > 1 && time.Duration(s.unsigned.Load()) <= at+min(clockError, s.lead()/2) {
-		if !s.r.sleepUntil(ctx, s.r.now()+10*time.Millisecond) {
+// await waits until the checker knows all that any host had signed by the
+// sighting. That is at once, unless this host is overloaded.
+func (s *sequencer) await(ctx context.Context, seen sighting) bool {
+	for len(s.r.Hosts) > 1 && time.Duration(s.unsigned.Load()) <= seen.at+min(clockError, s.lead()/2) {
+		if !s.r.sleepUntil(ctx, s.r.now()+pollSigned) {
 			return false
 		}
 	}
@@ -230,13 +233,12 @@ func (s *sequencer) handOver(ctx context.Context, releases <-chan release) {
 		case <-ctx.Done():
 			return
 		}
-		c := s.targetClient()
-		if c != nil && s.handedTo != c && s.backfill(ctx, c, next.at) == nil {
-			s.handedTo = c
-		}
+		s.target.Store(int64(publisherAt(s.r.plan, next.at)))
+		s.prepareTarget(ctx, next.at)
 		if !s.r.sleepUntil(ctx, next.at) {
 			return
 		}
+		c := s.prepareTarget(ctx, next.at) // it may have come or gone meanwhile
 		if c == nil || s.handedTo != c || s.submit(ctx, c, next.Output) != nil {
 			s.handedTo = nil
 		}
@@ -244,6 +246,15 @@ func (s *sequencer) handOver(ctx context.Context, releases <-chan release) {
 			s.certificate = next.Certificate
 		}
 	}
+}
+
+// prepareTarget returns targetClient, having tried to hand that node all that was signed before a time.
+func (s *sequencer) prepareTarget(ctx context.Context, before time.Duration) *client.Client {
+	c := s.targetClient()
+	if c != nil && s.handedTo != c && s.backfill(ctx, c, before) == nil {
+		s.handedTo = c
+	}
+	return c
 }
 
 // submit does not count the refusal of a block as a failure: scenarios sign bad ones. It forces

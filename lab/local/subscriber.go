@@ -61,7 +61,7 @@ func (m *member) followChanges(ctx context.Context, follower *client.Follower, c
 		}
 		replicas[head] = current
 		maps.DeleteFunc(replicas, func(block chain.Ref, _ replica) bool { return !slices.Contains(follower.Applied, block) })
-		if at := m.r.now(); m.r.chain.awaitSigned(ctx, at) {
+		if at := m.r.now(); m.r.source.await(ctx, sighting{at: at, block: head}) {
 			m.checker.Replica(at, head, current)
 		}
 	}

@@ -187,3 +187,13 @@ func (p *Plan) reachable(group string, count int, r *rand.Rand) []int {
 	})
 	return pool[:min(count, len(pool))]
 }
+
+// Signers lists the nodes that have a member of the group of signers. It is nil if there is no group.
+func (p *Plan) Signers() (nodes []int) {
+	for i := range p.Nodes {
+		if p.Nodes[i].Group.Signer {
+			nodes = append(nodes, i)
+		}
+	}
+	return nodes
+}

@@ -91,6 +91,9 @@ type Group struct {
 	Name  string `yaml:"name"`
 	Count int    `yaml:"count"`
 	Role  Role   `yaml:"role"`
+	// Signer gives each node a member of a real group of signers, in runs of real processes. The group fails over
+	// by itself, so halt-sequencer and move-sequencer then only stand in for it in the simulator.
+	Signer bool `yaml:"signer"`
 	// Bootstraps is how many of the group's nodes are bootstrap addresses. If
 	// no group has any, three reachable honest nodes are.
 	Bootstraps int `yaml:"bootstraps"`

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/segment"
@@ -54,6 +55,7 @@ func (s *Scenario) validate() error {
 	f.share("queries.proofs", s.Queries.Proofs)
 	f.network(&s.Network)
 	f.chain(&s.Chain)
+	f.signers()
 	for i := range s.Nodes {
 		f.group(&s.Nodes[i])
 	}
@@ -122,6 +124,27 @@ func (f *faults) chain(c *Chain) {
 			oneOf(f, "kind", z.Kind, "", FullBlock, HistoryBlock, EmptyBlock, RecordedBlock)
 			f.need(z.Bytes <= chain.MaxPayloadBytes && z.Writes > 0 && z.Share > 0, "a block has at most 1MiB, and nothing negative")
 		}
+	}
+}
+
+func (f *faults) signers() {
+	s, members, first := f.s, 0, false
+	for _, g := range s.Nodes {
+		if g.Signer {
+			members += g.Count
+			first = first || g.Role == Sequencer
+		}
+	}
+	if members == 0 {
+		return
+	}
+	f.where = "signers"
+	f.need(first && (members == 3 || members == 5), "a group has three or five, and one is the sequencer's node")
+	c := &s.Chain
+	f.need(len(c.History) == 0 && !c.Stream && !hasRecorded(c.Eras), "they sign only whole, generated blocks, with no history")
+	f.need(s.Warmup+s.Duration()+s.Settle <= time.Duration(c.FinalityLag)*c.Interval, "nobody certifies their blocks, so finality_lag must outlast the run")
+	for _, e := range s.Events {
+		f.need(e.Do == HaltSequencer || !slices.Contains(chainActions, e.Do), "they cannot do %s", e.Do)
 	}
 }
 

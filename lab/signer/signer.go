@@ -90,12 +90,8 @@ const keptBelowFinality = 64
 
 // New starts at genesis. Zero is the wall-clock time of the plan's time zero.
 func New(plan *scenario.Plan, roots Roots, zero time.Time) *Signer {
-	c := plan.Chain
 	s := &Signer{Network: refchain.NewNetwork(plan.Seed), plan: plan, zero: zero, rand: plan.Rand("signer"), roots: roots}
-	s.tip = &link{Block: s.Genesis.Block(), after: refchain.New(plan.Seed, refchain.Params{
-		CreateShare: 1 - c.Overwrites - c.Deletes, DeleteShare: c.Deletes, Skew: c.KeySkew,
-		MinValueBytes: c.MinValue, MaxValueBytes: c.MaxValue,
-	})}
+	s.tip = &link{Block: s.Genesis.Block(), after: newWorkload(plan)}
 	s.final, s.rooted = s.tip, s.tip
 	return s
 }

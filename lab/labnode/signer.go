@@ -1,0 +1,118 @@
+package labnode
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/lab/signer"
+	"github.com/tessel-network/tessel/sequencer"
+	"github.com/tessel-network/tessel/sequencer/group"
+)
+
+// sign runs this node's member of the group of signers, until ctx ends. The member shares the
+// node's process and disk, so that a fault hits both, as the loss of their machine would.
+func (p *process) sign(ctx context.Context, submitURL string) error {
+	keys := refchain.NewNetwork(p.Seed)
+	cfg := group.Config{Genesis: keys.Genesis, Dir: filepath.Join(p.DataDir, "group"), Key: p.memberKey(p.Index), FS: p.disk}
+	for place, node := range p.plan.Signers() {
+		cfg.Members = append(cfg.Members, p.member(place, node))
+	}
+	g, err := group.Open(cfg)
+	if err != nil {
+		return err
+	}
+	defer g.Close()
+	go p.found(ctx, g)
+
+	node := client.New(submitURL)
+	defer node.Close()
+	s, err := sequencer.Open(ctx, sequencer.Config{
+		Genesis: keys.Genesis, Key: keys.SequencerKey, Node: node, Group: g, Log: slog.Default(),
+		Dir: filepath.Join(p.DataDir, "signer"), FS: p.disk,
+	})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+
+	var term uint64
+	var leadsFrom time.Duration
+	for slot := range signer.Slots(p.plan) {
+		if err := s.Lead(ctx); err != nil {
+			return err
+		}
+		if lead, _ := g.Lead(); lead.Term != term {
+			term, leadsFrom = lead.Term, p.now()
+		}
+		if slot.At+p.plan.Chain.Interval < leadsFrom {
+			continue
+		}
+		if err := p.fill(ctx, s, slot); err != nil {
+			slog.Warn("no block", "due", slot.At, "error", err)
+		}
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (p *process) memberKey(node int) ed25519.PrivateKey {
+	seed := sha256.Sum256(fmt.Append(nil, "member ", p.Seed, node))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func (p *process) member(place, node int) group.Member {
+	return group.Member{Key: p.memberKey(node).Public().(ed25519.PublicKey), Address: p.Layout.signer(place, node).String()}
+}
+
+// found does an operator's part during the warm-up: it starts the group, and has the member
+// at the plan's sequencer lead it.
+func (p *process) found(ctx context.Context, g *group.Group) {
+	const retry = 500 * time.Millisecond
+	first := p.member(0, p.plan.Sequencer).ID()
+	for ; ctx.Err() == nil && p.now() < 0; time.Sleep(retry) {
+		var err error
+		if lead, _ := g.Lead(); p.Index == p.plan.Sequencer && lead.Leader == "" {
+			err = g.Init(ctx)
+		} else if p.Index != p.plan.Sequencer && lead.Mine {
+			err = g.Handover(ctx, first)
+		}
+		if err != nil {
+			slog.Info("the group is not ready", "error", err)
+		}
+	}
+}
+
+// fill builds a slot's block, and seals it on time. It does not wait for the commit.
+func (p *process) fill(ctx context.Context, s *sequencer.Sequencer, slot signer.Slot) error {
+	due, payload := p.Zero.Add(slot.At), slot.Payload()
+	block := s.Begin(ctx, due)
+	err := block.Append(nil, payload.Writes...)
+	for _, transaction := range payload.Transactions {
+		err = errors.Join(err, block.Append(transaction))
+	}
+	if err != nil {
+		return err
+	}
+	time.Sleep(time.Until(due))
+	called := time.Now()
+	proposal, err := block.Propose(ctx)
+	if err != nil {
+		return err
+	}
+	signed := time.Now()
+	p.note(Note{Signed: s.Head().Encode()})
+	go func() {
+		_, err := proposal.Wait(ctx)
+		slog.Info("sealed", "block", proposal.Block(), "due", slot.At, "late", called.Sub(due),
+			"signing", signed.Sub(called), "confirming", time.Since(signed), "error", err)
+	}()
+	return nil
+}

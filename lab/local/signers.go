@@ -1,0 +1,119 @@
+package local
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/lab/record"
+	"github.com/tessel-network/tessel/lab/signer"
+)
+
+// signers follows a real group of signers, whose members run in their nodes' processes. Each
+// member's host lists the headers that it signs, and every host reads those lists for its checker.
+type signers struct {
+	r   *run
+	own bulletin[chain.Bytes]
+
+	mu      sync.Mutex
+	known   map[chain.Hash]bool
+	orphans map[chain.Hash][]*chain.Header // by the parent that another host has yet to list
+	highest uint64
+}
+
+func newSigners(r *run) *signers {
+	zero := r.chain.Genesis.Block().Header.Hash()
+	return &signers{r: r, known: map[chain.Hash]bool{zero: true}, orphans: make(map[chain.Hash][]*chain.Header)}
+}
+
+func (s *signers) open() error { return s.own.open(s.r) }
+func (s *signers) close()      { s.own.server.Close() }
+
+func (s *signers) run(ctx context.Context) {
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	for _, node := range s.r.plan.Signers() {
+		if host := s.r.layout.HostOf(node); host != s.r.Index {
+			reading.Go(func() { s.read(ctx, host) })
+		}
+	}
+	for slot := range signer.Slots(s.r.plan) {
+		if !s.r.sleepUntil(ctx, slot.At) {
+			return
+		}
+		s.r.chain.workload.Store(&slot.Workload)
+	}
+}
+
+func (s *signers) read(ctx context.Context, host int) {
+	for next := 0; ctx.Err() == nil; {
+		headers, err := s.own.fetch(ctx, host, next)
+		if err != nil {
+			s.r.sleepUntil(ctx, s.r.now()+pollSigned)
+		}
+		for _, raw := range headers {
+			s.learn(raw)
+			next++
+		}
+	}
+}
+
+// signed takes a header from a member on this host, whose clock dated it.
+func (s *signers) signed(raw []byte) {
+	s.own.add(raw)
+	if h := s.learn(raw); h != nil {
+		s.r.mu.Lock()
+		defer s.r.mu.Unlock()
+		s.r.record.Blocks = append(s.r.record.Blocks, record.BlockOf(h, s.timeOf(h)))
+	}
+}
+
+func (s *signers) timeOf(h *chain.Header) time.Duration {
+	return time.UnixMilli(int64(h.TimeMs)).Sub(s.r.zero)
+}
+
+// learn returns nil for a header that does not verify.
+func (s *signers) learn(raw []byte) *chain.Header {
+	h, err := chain.DecodeHeader(raw)
+	if err == nil {
+		err = s.r.chain.Genesis.VerifyHeader(h)
+	}
+	if err != nil {
+		s.r.warn("a signer made a bad header: %v", err)
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.attach(h)
+	return h
+}
+
+func (s *signers) attach(h *chain.Header) {
+	if !s.known[h.Parent] {
+		s.orphans[h.Parent] = append(s.orphans[h.Parent], h)
+		return
+	}
+	s.r.checker.SignedHeader(s.timeOf(h), h)
+	s.known[h.Hash()], s.highest = true, max(s.highest, h.Height)
+	for _, child := range s.orphans[h.Hash()] {
+		s.attach(child)
+	}
+	delete(s.orphans, h.Hash())
+}
+
+// await gives up on a block that no member lists, so that the checker finds it unsigned.
+func (s *signers) await(ctx context.Context, seen sighting) bool {
+	for !s.knows(seen) && s.r.now() < seen.at+submitTimeout {
+		if !s.r.sleepUntil(ctx, s.r.now()+pollSigned) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *signers) knows(seen sighting) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.known[seen.block.Hash] && seen.height <= s.highest
+}
