@@ -6,7 +6,6 @@ package seal
 import (
 	"crypto"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -52,7 +51,7 @@ func (s Sequencer) Seal(d Draft) (*Sealed, error) {
 	fields := d.Fields()
 	var segments []*segment.Segment
 	if !d.Uncoded && d.fits() {
-		first := segment.Fields{ID: segment.ID{Attempt: rand.Uint64()}, Parent: d.Parent.Ref(), TimeMs: s.nowMs()}
+		first := firstSegment(fields, s.nowMs())
 		var err error
 		segments, err = SignSegments(fields.Network, s.Key, first, segment.Cut(segment.ContentOf(d.Body, d.Diff)))
 		if err != nil {

@@ -2,6 +2,7 @@ package seal_test
 
 import (
 	"errors"
+	"reflect"
 	"testing"
 	"time"
 
@@ -75,6 +76,24 @@ func TestASealedBlocksSegmentsAreSignedAndMakeIt(t *testing.T) {
 		want := segment.ID{Attempt: sealed.Header.Attempt, Index: uint16(i)}
 		if err := s.Verify(network.Genesis); err != nil || s.ID != want || s.Parent != d.Parent.Ref() {
 			t.Errorf("segment %d is %+v: %v", i, s.Fields, err)
+		}
+	}
+}
+
+func TestAnotherSignerMakesTheSameSegmentsOfABlock(t *testing.T) {
+	now := time.UnixMilli(1e12)
+	first := seal.Sequencer{Key: network.SequencerKey, Now: func() time.Time { now = now.Add(37 * time.Millisecond); return now }}
+	d, workload := draft(), refchain.New(1, refchain.Reference)
+	d.Body, d.Diff = workload.Next(refchain.Sized(chain.MaxPayloadBytes))
+	d.Challenge[0] = 1
+	for _, d.Uncoded = range []bool{false, true} {
+		sealed, err := first.Seal(d)
+		if err != nil || (len(sealed.Segments) == 0) != d.Uncoded {
+			t.Fatal(err)
+		}
+		again, err := seal.Sequencer{Key: network.SequencerKey}.Segments(sealed.Block)
+		if err != nil || !reflect.DeepEqual(again, sealed.Segments) {
+			t.Errorf("%d segments differ from the first %d: %v", len(again), len(sealed.Segments), err)
 		}
 	}
 }

@@ -102,7 +102,8 @@ func (l fakeLog) Lead() (journal.Lead, <-chan struct{}) {
 	if l.unaware.Load() {
 		return journal.Lead{Mine: true}, g.changed
 	}
-	return journal.Lead{Mine: g.members[g.leader] == l.fakeMember, Term: g.term}, g.changed
+	mine := g.members[g.leader] == l.fakeMember
+	return journal.Lead{Mine: mine, Elected: mine, Term: g.term}, g.changed
 }
 
 func (l fakeLog) PassLead(context.Context) error {

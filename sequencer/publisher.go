@@ -99,6 +99,10 @@ func (p *publisher) submit(ctx context.Context, ref chain.Ref, whole bool) error
 	if whole {
 		return p.s.cfg.Node.SubmitBlock(ctx, sealed.Block)
 	}
+	if lead, _ := p.s.cfg.Group.Lead(); own == nil && lead.Elected {
+		// Its signer may have died before it was published. If the key fails, the block still goes whole.
+		sealed.Segments, _ = seal.Sequencer{Key: p.s.cfg.Key}.Segments(sealed.Block)
+	}
 	return streamed.submit(ctx, p.s.cfg.Node, sealed)
 }
 

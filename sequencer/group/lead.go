@@ -76,17 +76,16 @@ func (g *Group) confirmLead() error {
 	defer g.leadership.deciding.Unlock()
 	leader, _ := g.raft.LeaderWithID()
 	_, address, _ := strings.Cut(string(leader), "@")
-	lead := journal.Lead{Term: g.raft.CurrentTerm(), Leader: address}
-	leads := g.raft.State() == raft.Leader
+	lead := journal.Lead{Term: g.raft.CurrentTerm(), Leader: address, Elected: g.raft.State() == raft.Leader}
 	if leader != "" || g.leadership.ledTerm == 0 {
 		g.leadership.ledTerm = lead.Term
 	}
 	g.allowElection(lead.Term - g.leadership.ledTerm) // or slow disks would fail every election
-	if told, _ := g.Lead(); leads && told.Mine && told.Term == lead.Term {
+	if told, _ := g.Lead(); lead.Elected && told.Mine && told.Term == lead.Term {
 		return nil
 	}
 	g.announce(lead)
-	if !leads {
+	if !lead.Elected {
 		return nil
 	}
 	if err := g.awaitEarlierEntries(lead.Term); err != nil {

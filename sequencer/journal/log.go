@@ -38,6 +38,8 @@ type Log interface {
 type Lead struct {
 	// Mine says that this member leads, and that its Journal has all that earlier leaders committed.
 	Mine bool
+	// Elected says that this member has won the term. It is set before earlier leaders' last entries commit, and Mine after.
+	Elected bool
 	// Term grows with each election.
 	Term uint64
 	// Leader names the member that leads, for messages. It is empty if none is known.

@@ -1,0 +1,34 @@
+package seal
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/segment"
+)
+
+// maxSealingMs is the longest that Segments allows between the times of a block's segments and of its header.
+const maxSealingMs = 2000
+
+// Segments signs again the very segments that Seal made for a block, so that another signer can finish
+// publishing it. It returns none for a block that was streamed, uncoded, or given a time.
+func (s Sequencer) Segments(b *chain.Block) ([]*segment.Segment, error) {
+	h := b.Header
+	for earlier := range uint64(maxSealingMs) {
+		if first := firstSegment(h.Fields, h.TimeMs-earlier); first.Attempt == h.Attempt {
+			return SignSegments(h.Network, s.Key, first, segment.Cut(segment.ContentOf(b.Body, b.Diff)))
+		}
+	}
+	return nil, nil
+}
+
+// firstSegment names the attempt by a hash of the block and of the segments' time, which is all that they depend on.
+func firstSegment(f chain.Fields, timeMs uint64) segment.Fields {
+	f.TimeMs, f.Attempt, f.Segments = timeMs, 0, 0
+	sum := sha256.Sum256(f.Raw())
+	return segment.Fields{
+		ID:     segment.ID{Attempt: binary.BigEndian.Uint64(sum[:])},
+		Parent: chain.Ref{Height: f.Height - 1, Hash: f.Parent}, TimeMs: timeMs,
+	}
+}
