@@ -209,6 +209,19 @@ func TestACommittedBlockIsPublishedThoughTheLeadersNodeHasDied(t *testing.T) {
 	})
 }
 
+func TestOnlyTheNextLeaderPublishesAnInheritedBlockInSegments(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
+		p, err := a.build().Propose(g.Context())
+		g.check(err)
+		g.elect(b)
+		sealed, _ := p.Wait(g.Context())
+		g.wantNodesAt(sealed.Header)
+		if next, standby := b.node.counts, c.node.counts; next.segments != 1 || next.whole != 0 || standby.segments != 0 {
+			g.Errorf("the next leader's node was handed %+v, and the standby's %+v", next, standby)
+		}
+	})
+}
+
 func TestAnUnwindAndItsHighWaterMarkBindTheNextLeader(t *testing.T) {
 	for _, nodeForgets := range []bool{false, true} {
 		withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
