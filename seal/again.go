@@ -16,19 +16,22 @@ const maxSealingMs = 2000
 func (s Sequencer) Segments(b *chain.Block) ([]*segment.Segment, error) {
 	h := b.Header
 	for earlier := range uint64(maxSealingMs) {
-		if first := firstSegment(h.Fields, h.TimeMs-earlier); first.Attempt == h.Attempt {
+		if first := firstSegment(h.Fields, h.TimeMs-earlier, h.Attempt%draws); first.Attempt == h.Attempt {
 			return SignSegments(h.Network, s.Key, first, segment.Cut(segment.ContentOf(b.Body, b.Diff)))
 		}
 	}
 	return nil, nil
 }
 
-// firstSegment names the attempt by a hash of the block and of the segments' time, which is all that they depend on.
-func firstSegment(f chain.Fields, timeMs uint64) segment.Fields {
-	f.TimeMs, f.Attempt, f.Segments = timeMs, 0, 0
+// draws is the range of an attempt's random part, which tells apart blocks that are otherwise the same.
+const draws = 1 << 24
+
+// firstSegment makes the rest of the attempt a hash, from which the segments' time can be found again.
+func firstSegment(f chain.Fields, timeMs, draw uint64) segment.Fields {
+	f.TimeMs, f.Attempt, f.Segments = timeMs, draw, 0
 	sum := sha256.Sum256(f.Raw())
 	return segment.Fields{
-		ID:     segment.ID{Attempt: binary.BigEndian.Uint64(sum[:])},
+		ID:     segment.ID{Attempt: binary.BigEndian.Uint64(sum[:])*draws + draw},
 		Parent: chain.Ref{Height: f.Height - 1, Hash: f.Parent}, TimeMs: timeMs,
 	}
 }

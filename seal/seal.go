@@ -6,6 +6,7 @@ package seal
 import (
 	"crypto"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -51,7 +52,7 @@ func (s Sequencer) Seal(d Draft) (*Sealed, error) {
 	fields := d.Fields()
 	var segments []*segment.Segment
 	if !d.Uncoded && d.fits() {
-		first := firstSegment(fields, s.nowMs())
+		first := firstSegment(fields, s.nowMs(), rand.Uint64N(draws))
 		var err error
 		segments, err = SignSegments(fields.Network, s.Key, first, segment.Cut(segment.ContentOf(d.Body, d.Diff)))
 		if err != nil {
