@@ -3,11 +3,13 @@
 package callers
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -139,6 +141,19 @@ func pipeline(opening, message []byte) func(context.Context, net.Conn) {
 			_, err = c.Write(message)
 		}
 		reading.Wait()
+	}
+}
+
+// askInTurn sends a request again as soon as it has been answered, as an honest client would.
+func askInTurn(request []byte) func(context.Context, net.Conn) {
+	return func(_ context.Context, c net.Conn) {
+		for replies := bufio.NewReader(c); ; {
+			_, _ = c.Write(request) // the read will fail too
+			reply, err := http.ReadResponse(replies, nil)
+			if err != nil || reply.Body.Close() != nil { // which reads it
+				return
+			}
+		}
 	}
 }
 

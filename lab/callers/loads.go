@@ -17,6 +17,7 @@ func Loads() []Load {
 	}))
 	blocks := post(batch(func(int) string { return call("tessel_getBlock", `{"block":"finalized"}`) }))
 	manyKeys := post(call("tessel_getState", `{"block":"finalized","keys":`+keys(0, 1024)+`}`))
+	manyProofs := post(call("tessel_getState", `{"proof":true,"keys":`+keys(0, 1024)+`}`))
 	reports := post(batch(func(int) string { return call("tessel_report", `{"history":true}`) }))
 	statuses := post(batch(func(int) string { return call("tessel_status", "null") }))
 	unknown := post(batch(func(i int) string { return call("tessel_getHeader", fmt.Sprintf(`{"block":"0x%064x"}`, i+1)) }))
@@ -30,11 +31,13 @@ func Loads() []Load {
 		{"many-keys", "1,024 keys at the finalized block", 256, pipeline(nil, manyKeys)},
 		{"blocks", "batches of whole blocks", 64, pipeline(nil, blocks)},
 		{"unread-replies", "the same batches, never read", 512, sendAndIgnore(blocks, 5*time.Second)},
+		{"unread-proofs", "proofs of 1,024 keys, which must be held until they are read, and never are", 512, sendAndIgnore(manyProofs, 5*time.Second)},
 		{"unknown-hashes", "batches of headers that the whole index is searched for", 256, pipeline(nil, unknown)},
 		{"waiters", "queries for a height that never comes, which every head wakes", 10_000, sendAndRead(waiting)},
 		{"reports", "batches of reports, which take a lock of the monitor's", 256, pipeline(nil, reports)},
 		{"statuses", "batches of statuses, which take the policies' lock", 256, pipeline(nil, statuses)},
 		{"small-queries", "one key to a request, pipelined", 1000, pipeline(nil, bytes.Repeat(oneKey, 50))},
+		{"ordinary-queries", "the same, but each only after the last answer, so that none counts as costly", 1000, askInTurn(oneKey)},
 		{"dense-json", "a megabyte with as many values as a request may have", 128, pipeline(nil, denseJSON)},
 		{"garbage", "the shortest request that gets a reply, pipelined", 1000, pipeline(nil, bytes.Repeat(post("x"), 100))},
 		{"scrapes", "GET /metrics, pipelined", 256, pipeline(nil, bytes.Repeat(get("/metrics", "Accept-Encoding: gzip\r\n"), 50))},

@@ -105,7 +105,7 @@ const (
 	// Without a limit it keeps megabytes, which we could not count.
 	unsentBytes = 128 << 10
 
-	// budgetBytes is all of a server's pools. One address must leave one in othersShare of each.
+	// budgetBytes is all of a server's pools. An address gets no more once it has all but one in othersShare of one.
 	budgetBytes = 96 << 20
 	othersShare = 4
 	// keptStandings is how many addresses a pool remembers, in about 200 bytes each.

@@ -53,10 +53,10 @@ type reservation struct {
 	standing standing
 }
 
-// withinShare keeps a part of the pool from any one address. Its only reservation may have all.
-func (p *pool) withinShare(r *reservation, bytes int) bool {
-	others := p.held[r.address] - r.bytes
-	return others == 0 || others+bytes <= p.size-p.size/othersShare
+// withinShare reports whether an address may have more. That does not depend on how much
+// it asks for, or its small requests could keep a large one waiting for ever.
+func (p *pool) withinShare(address netip.Prefix) bool {
+	return p.held[address] < p.size-p.size/othersShare
 }
 
 func (p *pool) set(r *reservation, bytes int) {
@@ -71,7 +71,7 @@ func (p *pool) set(r *reservation, bytes int) {
 // grant serves waiters in turn, until it comes to one for whom there is no room yet.
 func (p *pool) grant() {
 	for {
-		w := p.queue.next(func(w *waiter) bool { return p.withinShare(w.reservation, w.wanted) })
+		w := p.queue.next(p.withinShare)
 		if w == nil || p.used+w.wanted > p.size {
 			return
 		}
@@ -92,14 +92,14 @@ func (r *reservation) ask(bytes int) <-chan struct{} {
 }
 
 // giveUp undoes ask, and says why it was in vain.
-func (r *reservation) giveUp(bytes int) error {
+func (r *reservation) giveUp() error {
 	p := r.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	defer p.grant()
 	p.queue.remove(r)
 	p.set(r, 0)
-	if p.withinShare(r, bytes) {
+	if p.withinShare(r.address) {
 		return errMemoryTaken
 	}
 	return errNoMemory
@@ -114,7 +114,7 @@ func (r *reservation) resize(bytes int) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	bytes = min(bytes, p.size)
-	if more := bytes - r.bytes; more > 0 && (p.queue.waitsFor(r.address) || !p.withinShare(r, bytes) || p.used+more > p.size) {
+	if more := bytes - r.bytes; more > 0 && (p.queue.waitsFor(r.address) || !p.withinShare(r.address) || p.used+more > p.size) {
 		return false
 	}
 	p.set(r, bytes)

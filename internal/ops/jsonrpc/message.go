@@ -10,9 +10,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// Appender is a result or a notification that can encode itself.
-type Appender interface{ AppendJSON([]byte) []byte }
-
 // InPieces is a result or a notification whose JSON is made only as fast as the caller takes it. What the kernel
 // does not take of a piece is dropped, and made again later. So a caller that reads slowly, or never, holds
 // no more than an idle one, provided that the value keeps only its position, and reads from what all callers share.
@@ -76,16 +73,12 @@ func (m *message) truncate(length int, why error) {
 
 // writeValue adds a value's JSON. After an error the caller must truncate.
 func (m *message) writeValue(ctx context.Context, value any) error {
+	if pieces, ok := value.(InPieces); ok {
+		return m.writePieces(ctx, pieces)
+	}
 	before := m.unsent.Len()
-	switch value := value.(type) {
-	case InPieces:
-		return m.writePieces(ctx, value)
-	case Appender:
-		m.unsent.Write(value.AppendJSON(m.unsent.AvailableBuffer()))
-	default:
-		if err := json.MarshalWrite(m.unsent, value, jsontext.AllowInvalidUTF8(true)); err != nil {
-			return err
-		}
+	if err := json.MarshalWrite(m.unsent, value, jsontext.AllowInvalidUTF8(true)); err != nil {
+		return err
 	}
 	if !m.task.reply.resize(beyondFree(m.unsent.Len() - before)) {
 		return errMemoryTaken
@@ -127,7 +120,7 @@ func (m *message) writePiece(piece Piece, skip int) (size, written int, last boo
 		taken += m.offer(text[taken:], max(more-1, 0), false)
 	}
 	kept := text[taken:]
-	if len(kept) > FreeBytes || taken > 0 {
+	if taken > 0 { // the rest of the piece is made again, but what came before it cannot be
 		kept = kept[:max(0, before-taken)]
 	}
 	m.unsent.Reset()

@@ -86,24 +86,20 @@ func (o order) rankOf(s *standing) int64 {
 	return unranked
 }
 
-// next is the eligible waiter whose turn it is, or nil. It stays so until it is served or removed.
-func (q *queue) next(eligible func(*waiter) bool) *waiter {
-	var refused *waiter
+// next is the waiter at an eligible address whose turn it is, or nil. It stays so until it is served or removed.
+func (q *queue) next(eligible func(netip.Prefix) bool) *waiter {
+	var refused *standing // saves a look-up for each of thousands at one address
 	for tried := order(0); tried < orders && q.first == nil; tried++ {
 		var bestMajor, bestMinor int64 = unranked, unranked
 		for _, w := range q.waiters {
 			major, minor := q.turn.rank(w)
-			if major > bestMajor || major == bestMajor && minor >= bestMinor {
+			if w.ofAddress == refused || major > bestMajor || major == bestMajor && minor >= bestMinor {
 				continue
 			}
-			// Thousands at one address may be ineligible, and the test costs more than this one.
-			if refused != nil && w.ofAddress == refused.ofAddress && w.wanted >= refused.wanted {
-				continue
-			}
-			if eligible(w) {
+			if eligible(w.address) {
 				q.first, bestMajor, bestMinor = w, major, minor
 			} else {
-				refused = w
+				refused = w.ofAddress
 			}
 		}
 		q.turn = (q.turn + 1) % orders

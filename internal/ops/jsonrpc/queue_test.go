@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -135,7 +136,7 @@ func TestEveryAddressIsServedWithinOneRoundThoughItAsksAnew(t *testing.T) {
 	for range int(orders) * (ahead + 1) {
 		join(newHost())
 		join(newHost()).ofAddress.conduct = prompt
-		w := q.next(func(*waiter) bool { return true })
+		w := q.next(func(netip.Prefix) bool { return true })
 		if w == patient {
 			return
 		}
@@ -158,13 +159,32 @@ func TestACrowdOfNewcomersDoesNotDelayOneWhoAsksForLess(t *testing.T) {
 	join(50_000)
 	for range orders {
 		join(1 << 20)
-		w := q.next(func(*waiter) bool { return true })
+		w := q.next(func(netip.Prefix) bool { return true })
 		if w.wanted == 50_000 {
 			return
 		}
 		q.serve(w)
 	}
 	t.Error("it was not served")
+}
+
+func TestSmallRequestsThatFillAnAddressesShareDoNotStarveALargeOneThere(t *testing.T) {
+	const small = crampedBytes / 100
+	p := newPool(crampedBytes)
+	var crowd []*reservation
+	for range 100 {
+		crowd = append(crowd, &reservation{pool: p})
+		crowd[len(crowd)-1].ask(small)
+	}
+	large := &reservation{pool: p}
+	large.ask(10 * small)
+	for _, r := range crowd[:orders] {
+		r.resize(0)
+		r.ask(small)
+	}
+	if large.bytes == 0 {
+		t.Error("it has lost its turn")
+	}
 }
 
 // fill has other addresses' work in progress hold so much that a block does not fit.
@@ -180,8 +200,9 @@ func TestOneWhoWaitsForMemoryInVainIsToldWhoseDoingThatIs(t *testing.T) {
 	t.Parallel()
 	f := cramped(t)
 	f.server.timeout = time.Second
-	f.fill()
-	greedy := f.ask(2, "work", `{"n":8000000}`)
+	f.ask(9, "work", `{"n":9600000}`)
+	f.await("the work to begin", func() bool { return f.server.Usage().Bytes > 0 })
+	greedy := f.ask(9, "work", `{"n":7000000}`)
 	if _, reply := f.exchange(f.connectFrom(1), rawPost("", call("block", "null"))); !strings.Contains(reply, "other callers hold the memory") {
 		t.Errorf("a modest caller got %.200s", reply)
 	}
@@ -224,12 +245,13 @@ func TestSmallerRequestsAndRepliesThatReservedNothingCannotKeepTheFirstWaiting(t
 	}
 }
 
-func TestOneWhoIsOverItsShareHoldsUpNobody(t *testing.T) {
+func TestAnAddressThatHasItsShareHoldsUpNoOther(t *testing.T) {
 	f := cramped(t)
-	f.ask(1, "work", `{"n":5000000}`)
-	f.ask(1, "work", `{"n":5000000}`)
+	for range 4 {
+		f.ask(1, "work", fmt.Sprintf(`{"n":%d}`, crampedBytes/4))
+	}
 	f.await("it to wait", func() bool { return f.waiting() == 1 })
-	for _, host := range []byte{1, 2} {
+	for _, host := range []byte{2, 3} {
 		f.expectBlockAhead(f.connectFrom(host), 2)
 	}
 	close(f.news)
@@ -253,5 +275,16 @@ func TestThoseWhoHoldAPartAndWaitForMoreDoNotBlockEachOther(t *testing.T) {
 		if _, reply := f.exchange(c, ""); !strings.Contains(reply, "result") {
 			t.Errorf("one got %.200s", reply)
 		}
+	}
+}
+
+func TestOneWhoAsksForMoreThanThereIsGetsAllOfItAndThenHoldsUpNobody(t *testing.T) {
+	f := cramped(t)
+	close(f.news)
+	if _, reply := f.exchange(f.ask(1, "work", fmt.Sprintf(`{"n":%d}`, 2*crampedBytes)), ""); !strings.Contains(reply, "result") {
+		t.Errorf("it got %.200s", reply)
+	}
+	for _, host := range []byte{1, 2} {
+		f.expectBlockAhead(f.connectFrom(host), 0)
 	}
 }

@@ -77,7 +77,7 @@ func (t *task) reserve(ctx context.Context, r *reservation, bytes int) error {
 			}
 		}
 	}
-	return cmp.Or(ctx.Err(), r.giveUp(bytes))
+	return cmp.Or(ctx.Err(), r.giveUp())
 }
 
 // release gives back a reservation whose purpose has been served.

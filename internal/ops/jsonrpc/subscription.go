@@ -142,20 +142,22 @@ func (sock *socket) notifyNext(ctx context.Context, t *task, sub *subscription) 
 	if err != nil {
 		return err
 	}
-	err = sock.notify(ctx, sub, `"result":`, event)
+	return sock.notify(ctx, sub, `"result":`, event)
+}
+
+// notify has the socket until the kernel has taken all, so its other subscriptions hold no buffers meanwhile.
+func (sock *socket) notify(ctx context.Context, sub *subscription, member string, value any) error {
+	t := taskOf(ctx)
+	defer sock.unclaim(t)
+	err := sock.claim(ctx, t)
 	if err != nil {
 		return err
 	}
-	return t.awaitTaken(ctx)
-}
-
-func (sock *socket) notify(ctx context.Context, sub *subscription, member string, value any) error {
-	out := message{task: taskOf(ctx), to: sock, unsent: borrow()}
+	out := message{task: t, to: sock, unsent: borrow()}
 	defer giveBack(out.unsent)
-	defer sock.unclaim(out.task)
 	out.unsent.WriteString(sub.opening)
 	out.unsent.WriteString(member)
-	err := out.writeValue(ctx, value)
+	err = out.writeValue(ctx, value)
 	if err != nil {
 		if out.sent > 0 && ctx.Err() == nil {
 			sock.cutOff(err) // before the others find the socket mute
@@ -163,5 +165,9 @@ func (sock *socket) notify(ctx context.Context, sub *subscription, member string
 		return err
 	}
 	out.unsent.WriteString("}}")
-	return out.flush(ctx, true)
+	err = out.flush(ctx, true)
+	if err != nil || sock.conn.queuedAt.Load() == 0 {
+		return err
+	}
+	return t.awaitTaken(ctx)
 }

@@ -54,7 +54,7 @@ func (s *Server) serveWebSocket(w *response, r *http.Request) {
 	if err != nil {
 		return
 	}
-	*r = http.Request{} // free the request, whose memory is no longer charged for
+	*r = http.Request{} // free its headers
 	ws.SetReadLimit(-1) // readMessage has its own
 	c := w.conn
 	sock := &socket{conn: c, ws: ws, in: w.in, subscriptions: map[uint64]*subscription{}, sender: make(chan struct{}, 1)}
