@@ -168,3 +168,17 @@ func TestASubscriberThatANewConnectionDisplacesIsToldWhy(t *testing.T) {
 	f.connectFrom(2)
 	f.hearCutOff(ws, "room for a new one")
 }
+
+func TestRequestsWhoseBodiesHaveNotComeGiveWayAtOnceToTheirOwnAddress(t *testing.T) {
+	f := serveFew(t)
+	for _, conn := range f.occupy(2, "") {
+		_, _ = io.WriteString(conn, strings.TrimSuffix(rawPost("", "x"), "x"))
+	}
+	f.await("the requests", func() bool {
+		all := true
+		f.server.callers.each(func(c *conn) { all = all && c.uploadAt.Load() != 0 })
+		return all
+	})
+	f.lastActive(time.Hour)
+	f.expectStatus(f.connectFrom(2), "", http.StatusOK)
+}

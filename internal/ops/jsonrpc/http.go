@@ -53,7 +53,7 @@ func (s *Server) serveRequest(c *conn, in *bufio.Reader, timeout time.Duration) 
 // serveKnown finishes a request whose head has been read, and is one of the connection's knownHeads.
 func (s *Server) serveKnown(w *response, head knownHead) bool {
 	w.conn.receiveFrom(head.from, false) // it was admitted when the head was learnt
-	body, err := s.readMessage(w.conn, io.LimitReader(w.in, int64(head.bodyBytes)), head.bodyBytes)
+	body, err := s.readMessage(w.conn, io.LimitReader(w.in, int64(head.bodyBytes)), head.bodyBytes, longAgo)
 	if err != nil || len(body) < head.bodyBytes {
 		return w.refuse(err)
 	}
@@ -200,7 +200,7 @@ func (s *Server) readBody(c *conn, r *http.Request) ([]byte, error) {
 	}
 	r.Trailer = nil // thousands may be announced, and then sent
 	defer func() { r.Trailer = nil }()
-	return s.readMessage(c, r.Body, int(r.ContentLength))
+	return s.readMessage(c, r.Body, int(r.ContentLength), longAgo)
 }
 
 func (s *Server) route(w *response, r *http.Request, body []byte) {

@@ -4,21 +4,26 @@ import (
 	"bytes"
 	"io"
 	"math/bits"
+	"time"
 
 	"github.com/tessel-network/tessel/api"
 )
 
 var errTooLarge = api.ErrLimit.With("the request is too large")
 
+// longAgo is when an unfinished request is taken to have begun, or a crowd of them could keep every
+// place. Only a small call on a WebSocket has a grace, so that it does not cost a subscriber its own.
+var longAgo = time.Unix(1, 0)
+
 // readMessage reads a message of some size, which is negative if it is unknown. The result is valid until the
-// task's endMessage.
+// task's endMessage. Until it has come, the connection counts as stalled from stalledAfter after began.
 //
 // The first smallRequestBytes need no reservation, so a caller that only promises more gets no memory.
 // Then it reserves for all that the message and its decoding may take, and gives back the excess at the end.
-func (s *Server) readMessage(c *conn, from io.Reader, size int) ([]byte, error) {
+func (s *Server) readMessage(c *conn, from io.Reader, size int, began time.Time) ([]byte, error) {
 	t := &c.task
 	c.expectWithin(transferTimeout)
-	c.uploadAt.Store(c.activeAt.Load())
+	c.uploadAt.Store(began.UnixNano())
 	defer c.uploadAt.Store(0)
 	if size < 0 {
 		size = s.requestBytes
@@ -43,8 +48,7 @@ func (s *Server) readMessage(c *conn, from io.Reader, size int) ([]byte, error) 
 }
 
 func (t *task) readRest(from io.Reader, size int) error {
-	const longAgo = 1
-	t.conn.uploadAt.Store(longAgo) // a large one has no grace, or a crowd of them could keep every place
+	t.conn.uploadAt.Store(longAgo.UnixNano())
 	err := t.reserve(t.conn.ctx, &t.request, bufferBytes(size+1)+decodedBytes(size, size))
 	if err != nil {
 		return err

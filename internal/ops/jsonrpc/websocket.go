@@ -109,7 +109,7 @@ func (s *Server) serveMessage(ctx context.Context, sock *socket) error {
 	if err != nil {
 		return err
 	}
-	request, err := s.readMessage(c, frames, size)
+	request, err := s.readMessage(c, frames, size, time.Now())
 	if err == nil && kind == websocket.MessageText && !utf8.Valid(request) {
 		err = errNotUTF8
 	}
