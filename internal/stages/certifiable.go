@@ -9,12 +9,7 @@ import (
 )
 
 // HasCertificate reports whether a certificate that the node holds is known, without the disk, to make a block final.
-func (s *Stages) HasCertificate(block chain.Ref) bool {
-	names := func(c *chain.Certificate) bool { return c != nil && c.Block == block }
-	final, known := s.finality.KnownAt(block.Height)
-	overtaken := known && final == block.Hash && block.Height > s.finality.Checkpoint().Height && !s.finality.Halted()
-	return overtaken || names(s.finality.Certificate()) || names(s.saver.Durable().Conflict)
-}
+func (s *Stages) HasCertificate(block chain.Ref) bool { return s.finality.HasCertificate(block) }
 
 // CanJudgeCertificate fails unless the head's chain has a block at a height, which is known to
 // agree with finality, and has not been replaced since an earlier status.

@@ -3,7 +3,6 @@ package stages
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
@@ -129,33 +128,5 @@ type Submission = finality.Submission
 // SubmitCertificate is OfferCertificate for this node's signer.
 func (s *Stages) SubmitCertificate(c *chain.Certificate) *Submission { return s.finality.Submit(c) }
 
-// CertificateSaved reports whether a certificate that was submitted is durable, or its block is
-// on the final chain and that is durable. If not, it hurries the next commit. It fails if the
-// certificate has been neither kept nor found to agree with a higher one.
-func (s *Stages) CertificateSaved(c *Submission) (bool, error) {
-	names := func(other *chain.Certificate) bool { return other != nil && other.Block == c.Block }
-	durable, taken, height := s.saver.Durable(), s.progress(), c.Block.Height
-	switch {
-	case c.Reading:
-	case names(durable.Conflict), names(durable.Certificate):
-		return true, nil
-	case names(taken.Conflict), names(taken.Certificate):
-	case s.finality.Halted() && (taken.Conflict != nil || !c.Compared):
-		return false, fmt.Errorf("the node has halted: %s", s.finality.HaltReason())
-	case !c.Compared || !reaches(taken.Final, height):
-		return false, fmt.Errorf("the certificate for block %s is not confirmed: the node has a higher one, and lacks the headers to compare them; "+
-			"submit it again once the node has caught up, or to a node whose headers go back to that block", c.Block)
-	case !reaches(durable.Final, height):
-	case durable.Certificate != nil && durable.Certificate.Block.Height >= height:
-		return true, nil
-	}
-	if s.saver.HurryQueued() {
-		s.loop.React()
-	}
-	return false, nil
-}
-
-// reaches reports whether one of some runs has a height, or names the block there as its parent.
-func reaches(runs []blockstore.Run, height uint64) bool {
-	return slices.ContainsFunc(runs, func(r blockstore.Run) bool { return r.First <= height+1 && height <= r.Last })
-}
+// CertificateSaved reports whether a submission is durable, or fails if it will not be.
+func (s *Stages) CertificateSaved(c *Submission) (bool, error) { return s.finality.Saved(c) }

@@ -136,28 +136,6 @@ func (t *Tracker) resumeClaims() {
 	}
 }
 
-// Submission is what has become of a certificate from the node's own signer.
-type Submission struct {
-	*chain.Certificate
-	Reading  bool // the final header at its height is being read
-	Compared bool // with the final block at its height, which is its own if it has begun a run
-}
-
-// Submit is Offer for the node's own signer, whose certificate is compared however many others are.
-func (t *Tracker) Submit(c *chain.Certificate) *Submission {
-	s := &Submission{Certificate: c}
-	t.offer(c, false)
-	if t.loop.Stopped() || t.evidence.Finding.Permanent() {
-		return s
-	}
-	s.Reading = true
-	started := t.lookUp(claim{c.Block, c}, func(compared bool) { s.Reading, s.Compared = false, compared })
-	if !started {
-		s.Reading = false
-	}
-	return s
-}
-
 // Unchecked says, for an operator, what has yet to be checked against the head's chain
 // before any query is answered. It is empty if nothing has.
 func (t *Tracker) Unchecked() string {

@@ -10,6 +10,7 @@
 // height up to which it is certified, and a finding of a contradiction has the terms that it was made under.
 //
 //	claims.go      taking a certificate or the checkpoint, and comparing it with the runs
+//	submit.go      confirming a certificate to the node's own signer
 //	uncompared.go  keeping certificates until they can be compared
 //	runs.go        linking headers into runs
 //	halt.go        what halts the node, and for how long

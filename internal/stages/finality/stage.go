@@ -3,7 +3,6 @@ package finality
 import (
 	"slices"
 
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
 )
@@ -24,8 +23,8 @@ func (t *Tracker) Report(p *view.Picture) {
 		p.Certificate, p.Certified = c, c.Block
 	}
 	for _, run := range slices.Backward(p.Unlinked) {
-		if block := (chain.Ref{Height: run.Last, Hash: run.Hash}); run.Empty() && block != saved.Checkpoint {
-			p.UnseenCertified = block
+		if run.Empty() && run.End() != saved.Checkpoint {
+			p.UnseenCertified = run.End()
 		}
 	}
 }

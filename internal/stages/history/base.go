@@ -33,8 +33,8 @@ type baseCheck struct {
 // KeepsBase reports whether the base's payload is still to be judged and kept. It always is while the base is the finalized block.
 func (h *History) KeepsBase() bool { return h.base.Height > 0 && h.kept.From <= h.base.Height+1 }
 
-// Unjudged reports that the node keeps its base, and that this is neither known to be valid nor vouched for.
-func (r *Repairer) Unjudged() bool {
+// unjudged reports that the node keeps its base, and that this is neither known to be valid nor vouched for.
+func (r *Repairer) unjudged() bool {
 	base := r.history.base
 	return r.keepsBase() && !r.finality.Vouches(base.Height) && r.base.passed != base
 }
@@ -55,9 +55,6 @@ func (r *Repairer) judgeComingBase(h *chain.Header) bool {
 	return r.base.passed == h.Ref()
 }
 
-// JudgingBase reports whether a job is reading the base.
-func (r *Repairer) JudgingBase() bool { return r.base.reading }
-
 // judgeBase reads the base if that is due, and wants from peers what it does not find.
 func (r *Repairer) judgeBase() {
 	c := &r.base
@@ -68,7 +65,7 @@ func (r *Repairer) judgeBase() {
 	if c.coming != nil {
 		block = h.Ref()
 	}
-	due := c.coming != nil || r.Unjudged() || (r.keepsBase() && h.Ref() == block) // as the finalized block, it is offered to peers
+	due := c.coming != nil || r.unjudged() || (r.keepsBase() && h.Ref() == block) // as the finalized block, it is offered to peers
 	due = due && c.held != block && c.absent != block && c.failed != block
 	if c.wanted != nil && (!due || c.wanted.Header.Ref() != block) {
 		c.wanted = nil
@@ -89,7 +86,7 @@ func (r *Repairer) judgeBase() {
 			}
 		}
 		var b *chain.Block
-		if b, err = storage.ReadBlock(r.store, h, blockstore.Payload); err == nil && r.check != nil {
+		if b, err = storage.ReadBlock(r.store, h, blockstore.Payload); err == nil {
 			verdict = r.check(b)
 		}
 	}, func() {

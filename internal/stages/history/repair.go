@@ -30,7 +30,7 @@ const (
 type Repairer struct {
 	deps
 	history *History
-	check   func(*chain.Block) error // see JudgeWith
+	check   func(*chain.Block) error // the rules, for blocks up to the base, which are never applied
 
 	gaps     blockstore.Spans
 	next     uint64 // where the next step begins, if that is still in the gaps

@@ -9,12 +9,12 @@ func (h *History) Step() {
 }
 
 // Resuming reports that the base is being judged.
-func (h *History) Resuming() bool { return h.repairer.JudgingBase() }
+func (h *History) Resuming() bool { return h.repairer.base.reading }
 
 // Report adds which blocks the node has.
 func (h *History) Report(p *view.Picture) {
 	p.Start, p.Kept, p.Gaps, p.Applied = h.start, h.kept, h.repairer.gaps, h.applied
-	p.HeldBase, p.BaseUnjudged = h.HeldBase(), h.repairer.Unjudged()
+	p.HeldBase, p.BaseUnjudged = h.HeldBase(), h.repairer.unjudged()
 	if p.HasState && h.base.Height > 0 {
 		p.Base = h.base
 	}

@@ -86,8 +86,8 @@ func (r *Recovery) retryReads() {
 	})
 }
 
-// DescribeRepair tells an operator what a damaged state is waiting for. It is empty if nothing.
-func (r *Recovery) DescribeRepair() string {
+// describeRepair tells an operator what a damaged state is waiting for. It is empty if nothing.
+func (r *Recovery) describeRepair() string {
 	k := &r.repair
 	if k.awaited > 0 {
 		return fmt.Sprintf("waiting for a certificate at height %d, at which the damaged state can be read", k.awaited)

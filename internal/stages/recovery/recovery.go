@@ -51,7 +51,6 @@ type Recovery struct {
 
 	wasMissing bool    // the state, at the start
 	unvouched  bool    // the state is at a block that the store cannot vouch for
-	outlived   bool    // the state has passed final blocks that the store lacks
 	verdict    verdict // on the state, until a search has acted on it
 	// awaited is the height of a state that is ahead of the saved certificates, and
 	// cannot go back. It is kept, and waits until finality has reached it again.
@@ -123,17 +122,17 @@ func (r *Recovery) StateDamaged(err error) {
 	r.saver.SaveProgress() // with the last block that was checked
 }
 
-// Corrupt reports that the state has been given up, and nothing has been done about it yet.
-func (r *Recovery) Corrupt() bool { return r.verdict != sound }
+// corrupt reports that the state has been given up, and nothing has been done about it yet.
+func (r *Recovery) corrupt() bool { return r.verdict != sound }
 
 // UsesState reports that the node is building on the state as it is, so that damage to it is news.
 func (r *Recovery) UsesState() bool {
-	return !r.Corrupt() && (r.head.HasState() || (r.head.Importing() && !r.snapshot.Salvaging()))
+	return !r.corrupt() && (r.head.HasState() || (r.head.Importing() && !r.snapshot.Salvaging()))
 }
 
 func (r *Recovery) due() bool {
 	run := r.saver.FinalRun()
-	lost := r.Corrupt() || (!r.head.HasState() && !r.snapshot.Active())
+	lost := r.corrupt() || (!r.head.HasState() && !r.snapshot.Active())
 	finalityIsSaved := run.First == r.finality.Runs()[0].First && run.Last >= max(r.awaited, r.repair.awaited) && r.saver.Passed(r.newFinality)
 	return lost && finalityIsSaved && !r.loop.StateBusy() && !r.finality.Unreadable() && !r.tree.Unfolding()
 }
@@ -240,14 +239,13 @@ func (r *Recovery) resumeFrom(p point) {
 	case r.history.Base().Height < first: // the state is older than the store's headers
 		r.history.SetBase(p.root.Ref(), r.finality.HasEarlier())
 	}
-	if why := r.DescribeRepair(); why != "" {
+	if why := r.describeRepair(); why != "" {
 		r.loop.Log.Warn(why, "from", p.at.Height+1)
 	} else if p.refetches {
 		r.loop.Log.Warn("the state will be built again from blocks that were pruned and must be fetched; with a --checkpoint the node would fetch the state instead", "from", p.at.Height+1)
 	}
 	r.awaited = 0
 	if p.lacksFrom > 0 {
-		r.outlived = true
 		r.repairer.AddGap(p.lacksFrom, p.root.Height)
 	}
 	r.history.NoteApplied(p.root.Height)

@@ -67,19 +67,32 @@ type point struct {
 	vouched    bool // a damaged state shows that the roots up to root have been checked
 }
 
-func (s *search) run() (p point, err error) {
+func (s *search) run() (point, error) {
+	p, err := s.find()
+	if err != nil || p.ahead || p.awaitsHead > 0 {
+		return p, err
+	}
+	run := s.progress.Final[0]
+	if p.snapshot == nil {
+		p.aside, run.Last = s.asideAbove(p.at.Height), min(run.Last, p.at.Height) // replay judges the rest
+	} else if s.skippedFrom != nil {
+		p.snapshot.Above = *s.skippedFrom
+	}
+	// Blocks below an invalid one may be missing, so that the applier would never meet it.
+	p.invalid, err = storage.FirstInvalid(s.store, max(s.progress.Applied+1, run.First, s.progress.Checkpoint.Height+1), run.Last)
+	return p, err
+}
+
+// find acts on what the search has been told about the state, and then locates what is left.
+func (s *search) find() (p point, err error) {
 	_, importing := s.state.Importing()
 	switch {
 	case s.verdict == damaged && importing: // locate resumes it
 	case s.verdict == damaged && s.skippedFrom == nil:
-		var found bool
-		if p, found, err = s.planSalvage(); found && p.snapshot != nil {
-			p.invalid, err = s.firstInvalid(s.progress.Final[0].Last)
-		}
-		if found || err != nil {
+		if p, found, err := s.planSalvage(); found || err != nil {
 			return p, err
 		}
-		p, err = point{}, s.state.Reset()
+		err = s.state.Reset()
 	case s.verdict == futile:
 		err = s.state.SetAside()
 	case s.verdict != sound:
@@ -98,27 +111,7 @@ func (s *search) run() (p point, err error) {
 	if err := s.undoUnsaved(); err != nil {
 		return p, err
 	}
-	if p, err = s.locate(); err != nil || p.ahead || p.awaitsHead > 0 {
-		return p, err
-	}
-	if p.snapshot != nil && s.skippedFrom != nil {
-		p.snapshot.Above = *s.skippedFrom
-	}
-	if p.snapshot == nil {
-		p.aside = s.asideAbove(p.at.Height)
-	}
-	passed := s.progress.Final[0].Last
-	if p.snapshot == nil {
-		passed = min(passed, p.at.Height) // replay judges the rest
-	}
-	p.invalid, err = s.firstInvalid(passed)
-	return p, err
-}
-
-// firstInvalid is the lowest final block, above the checkpoint and up to a height, that is marked invalid and was never applied, or zero.
-// Blocks below it may be missing.
-func (s *search) firstInvalid(last uint64) (chain.Ref, error) {
-	return storage.FirstInvalid(s.store, max(s.progress.Applied+1, s.progress.Final[0].First, s.progress.Checkpoint.Height+1), last)
+	return s.locate()
 }
 
 // undoUnvouched takes a state that has left the final chain back to the fork, and any other by whole pages or else by one block.

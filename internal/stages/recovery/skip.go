@@ -59,8 +59,8 @@ func (k *skipTimer) stop() {
 	k.timer, k.overdue, k.expired = nil, false, false
 }
 
-// NextBlockOverdue reports that the node will soon skip ahead, unless its next block comes.
-func (r *Recovery) NextBlockOverdue() bool { return r.skipTimer.overdue && r.head.HasState() }
+// nextBlockOverdue reports that the node will soon skip ahead, unless its next block comes.
+func (r *Recovery) nextBlockOverdue() bool { return r.skipTimer.overdue && r.head.HasState() }
 
 // pastCheckpoint reports that the node has a state that a skip is not meant to replace.
 func (r *Recovery) pastCheckpoint() bool {

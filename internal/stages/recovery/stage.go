@@ -11,8 +11,8 @@ import (
 func (r *Recovery) Step() {
 	r.findState()
 	r.WatchNextBlock()
-	r.headers.SeekNext(r.NextBlockOverdue())
-	if r.head.Recovered() && !r.Corrupt() { // a salvage takes long, and would hold up the start
+	r.headers.SeekNext(r.nextBlockOverdue())
+	if r.head.Recovered() && !r.corrupt() { // a salvage takes long, and would hold up the start
 		r.snapshot.Salvage()
 	}
 	r.saver.Compact(r.replayFloor)
@@ -31,7 +31,7 @@ func (r *Recovery) replayFloor() uint64 {
 
 // Report adds what a state that cannot be used is waiting for.
 func (r *Recovery) Report(p *view.Picture) {
-	p.Doing.Repair = r.DescribeRepair()
+	p.Doing.Repair = r.describeRepair()
 	if !p.HasState && r.awaited > 0 {
 		p.Doing.Repair = fmt.Sprintf("the state is ahead of the saved blocks, and waits for a certificate at height %d or above; if it is not this node's, delete it", r.awaited)
 	}

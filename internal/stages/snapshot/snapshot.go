@@ -185,8 +185,8 @@ func (d *download) share() float64 {
 	return shareWithout(d.Missing)
 }
 
-// Describe says, for an operator, what the snapshot is doing. It is empty if there is none.
-func (s *Syncer) Describe() string {
+// describe says, for an operator, what the snapshot is doing. It is empty if there is none.
+func (s *Syncer) describe() string {
 	d := s.download
 	_, missing := s.Missing()
 	switch {
@@ -256,8 +256,8 @@ func (s *Syncer) Offer(at chain.Ref, chunk *proof.Chunk, done func(error)) {
 	s.loop.React()
 }
 
-// CheckEarly takes up the chunks whose wait for a commit is over.
-func (s *Syncer) CheckEarly() {
+// checkEarly takes up the chunks whose wait for a commit is over.
+func (s *Syncer) checkEarly() {
 	for len(s.early) > 0 && s.saver.Passed(s.early[0].saved) {
 		s.early[0].check()
 		s.early = slices.Delete(s.early, 0, 1)

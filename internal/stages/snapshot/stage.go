@@ -6,13 +6,13 @@ import "github.com/tessel-network/tessel/internal/stages/view"
 func (s *Syncer) Step() {
 	s.Advance(s.window.BaseHeaders() / 2)
 	s.Finish()
-	s.CheckEarly()
+	s.checkEarly()
 	s.window.Cover(s.Height())
 }
 
 // Report adds how far the snapshot has come.
 func (s *Syncer) Report(p *view.Picture) {
-	p.Snapshot, p.Doing.Snapshot = s.Active(), s.Describe()
+	p.Snapshot, p.Doing.Snapshot = s.Active(), s.describe()
 	if p.Snapshot {
 		p.SnapshotShare = s.Share()
 	}
