@@ -60,6 +60,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - A node without `--checkpoint` whose next block nobody has stays stuck, since it may start only from genesis. One that restarts in mid-skip waits its 30 s again.
 - `harm-files` works only in the simulator. The scrub's effect on tip lag was [measured](damaged-files.md#the-scrub-and-tip-lag) only on a state that fits in the page cache.
 - The fall of `saved.headers` that was seen once in a thousand restarts was reproduced only with reorgs; see [returning-nodes.md](returning-nodes.md).
+- Headers that only a replaced checkpoint made final keep their `Final` marks on disk, though no run holds them. They count only inside a run, and `markStart` discards those at a new checkpoint ([B871](bugs/B871-mark-of-a-former-checkpoint.md)). Removing the marks would be simpler.
 
 ## The code
 

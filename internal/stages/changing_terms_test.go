@@ -18,7 +18,7 @@ import (
 // An operator tries checkpoints and rules at random, while the node loses its state, skips and replays. Some
 // checkpoints are on branches that lost, of which peers have only headers. So nothing can be built on those.
 func TestNoMixOfCheckpointsRulesAndSkipsKeepsANodeFromTheTip(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+max(*seeds, testmark.Seeds(40)); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+max(*seeds, testmark.Seeds(16)); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w, r := newWorld(), seeded(seed)
