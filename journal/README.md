@@ -110,6 +110,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [judging-worlds.md](judging-worlds.md) | A stricter judge of random worlds, and how the release and the new relay fare under it |
 | [quick-ci.md](quick-ci.md) | Running the whole CI side by side, and what bounds its time |
 | [real-processes.md](real-processes.md) | Wide-area links and power cuts for real processes |
+| [many-machines.md](many-machines.md) | The peak, a failover and the reorgs on 100 to 4,000 real nodes, with every run |
 | [swarm.md](swarm.md) | Thousands of small random scenarios, and the bugs that they found |
 
 ## Bugs

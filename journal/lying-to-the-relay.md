@@ -51,6 +51,6 @@ Eight nodes, `--backend local`, 80 s with a block every 500 ms and ten queries a
 | `small-thin-kills`: uplinks of three times the chain's rate | 421; 413 | 1,366; 848 | 4.5; 4.3 |
 
 - **The first block after each of the four failovers was 4.1 to 4.6 s late** at the worst node, and the next ones waited for it. The simulator's worst lag on that scenario is 0.4 to 0.6 s.
-  A single failover gave 3.7 s, and the same at `d759740e`. So among eight real nodes, stripes that enter the old trees gained nothing. It was not traced, and may lie in the lab's sequencer.
+  A single failover gave 3.7 s, and the same at `d759740e`. So among eight real nodes, stripes that enter the old trees gained nothing. [That block had no segments](many-machines.md#what-they-showed).
 - **A site is slow to come back from a power cut.** It lacks about 1 MB, which its link could carry in 6 s beside the chain. On seed 2 a node received 140 to 200 KB a second, and after 24 s had yet to apply a block.
   It warned that no peer supplies one, and `lab/steady` fails that run. The simulator shows 27, 23 and 26 s, against 15, 15 and 21 at `d759740e`. It is probably part of [B39](bugs/B39-sites.md).

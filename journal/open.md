@@ -79,7 +79,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - In an hour's soak, descriptors rose from 40 to 49.
 - Whether a hole punch works is drawn for each pair. Real failures cluster at the nodes whose NAT cannot be punched at all, and those are not modelled.
 - Real runs of the lab punched no hole when that was tried, on 13 nodes. A node has one emulated socket, so calls get through its NAT wherever it has dialled, and it takes itself for reachable. Only `.ci/nat` punches real holes.
-- Real runs have no shared bottlenecks, and ignore the key. On chains of over 10,000 writes a second they check values only against proofs.
+- Real runs on many hosts do not emulate a shared bottleneck. On chains of over 10,000 writes a second, or with a real group of signers, they check values only against proofs.
 - A burst of loss takes so many packets of one connection, however far apart in time they are. That is harsh on quiet connections.
 - Par leaves out the time to save and apply a block. On two cores a full block takes 56 ms to apply, and an fsync up to 15, at the median; so a world with both may be unable to come within 75 ms of par.
 - In a world with long runs of large blocks, a thin node could be over 6 s behind at the very end, be right to refuse queries, and still fail the world.
@@ -200,7 +200,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - A peer has the peer set's one score, but the relay also keeps its lateness, window and earned stripes.
 - New trees are random, and take 30 to 45 s to become good on thin links.
 - `tip-crash` gives about 550 ms, against a limit of 600, and single runs differ by 100. In the block after the crash a node receives nearly twice what it needs, since pulls and parents all answer at once.
-- Among eight real nodes the first block after a failover is about 4 s late, where the simulator has 0.5, and a small site takes 20 to 36 s to come back from a power cut ([lying-to-the-relay.md](lying-to-the-relay.md#on-real-processes)).
+- Among eight real nodes a small site takes 20 to 36 s to come back from a power cut ([lying-to-the-relay.md](lying-to-the-relay.md#on-real-processes)).
 - In a network of three or four nodes the first block after a start takes over 2 s, since strangers may pull little, and copies are 1.4 to 1.8, since the publisher deals more stripes than its peers subscribe to.
 - Nodes use about a tenth more CPU for a block than the first version, and more still when it is streamed (real, 1 GB of state).
 
