@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,8 +24,18 @@ func TestARestartAfterASalvageDoesNotLetAPeerPutTheBaseBelowTheCheckpoint(t *tes
 	t.Parallel()
 	n, _, tip := pruned(t, 10)
 	n.stop()
-	keys := n.spoilValues(tip, 1)
-	tip = n.world.grow(tip, 40, everyTwoSeconds)
+	// The next block overwrites a value that no saved diff has, so every start meets the damage to it.
+	var keys [][]byte
+	for parent := tip; len(keys) == 0; {
+		tip = n.world.grow(parent, 1, everyTwoSeconds)
+		for key, value := range parent.at(19).state {
+			if strings.HasPrefix(key, "ballast") && bytes.Equal(value, parent.state[key]) && !bytes.Equal(value, tip.state[key]) {
+				n.spoil("state", value)
+				keys = append(keys, []byte(key))
+			}
+		}
+	}
+	tip = n.world.grow(tip, 39, everyTwoSeconds)
 	from := source(t, n.world, tip)
 	n.config.Checkpoint = tip.at(70).ref()
 	n.mustBoot()

@@ -173,7 +173,10 @@ func (n *node) mendAlone(tip *block, final uint64) {
 	n.mustBoot()
 	n.mustNotAnswerBelow(former)
 	for key := range tip.state {
-		_, _ = n.View().State(stages.Selector{}, [][]byte{[]byte(key)}, true) // which may find the damage
+		keys := [][]byte{[]byte(key)}
+		if _, err := n.View().State(stages.Selector{}, keys, true); err != nil { // which may find the damage
+			_, _, _ = n.state.Read(n.state.Head(), keys, true) // unless it is refused unread
+		}
 	}
 	n.certify(tip.at(final))
 	n.announce(tip)
