@@ -40,7 +40,6 @@ const (
 // room is what the Env can hold of further answers.
 type room struct {
 	reserve int // bytes for each peer; zero if the Env has no limit
-	kept    int // of the pool, what only doubles the reserves of proven peers
 	pool    int // bytes that are neither held nor kept for an answer that is being read
 }
 
@@ -51,34 +50,19 @@ func (s *Server) room() room {
 	if link.BulkLimit == 0 {
 		return room{pool: math.MaxInt}
 	}
-	half := link.BulkLimit / 2
-	r := room{
-		reserve: max(min(half, sharedReserveBytes)/max(len(s.clients), usualPeers), half/mostPeers, leastReserveBytes),
-		pool:    half - link.BulkHeld,
-		kept:    half / 2,
-	}
-	for _, c := range s.clients {
-		r.pool += min(s.env.BulkHeld(c.peer), r.reserve)
-		for _, j := range c.reading {
-			if j.whole {
-				r.pool -= wholeBytes
-			}
-		}
-	}
-	return r
+	return room{reserve: max(link.BulkLimit/max(len(s.clients), usualPeers), leastReserveBytes)}
 }
 
 // holdsWhole reports whether the pool has room for any answer to c.
 func (r room) holdsWhole(c *client, proven bool) bool {
-	r.pool -= r.kept
 	slow := c.slow || (c.begun != nil && c.begun.partial.slow)
 	// Defence: a slow herd leaves room for quick peers.
-	if slow && r.pool < quickBytes/2 && !proven {
+	if slow && r.pool < quickBytes && !proven {
 		return false
 	}
 	// Defence: peers that never read leave room for those that do.
 	if !proven {
-		r.pool -= provenBytes / 2
+		r.pool -= provenBytes
 	}
 	// Defence: an answer is held whole only if there is room for it.
 	return r.pool >= wholeBytes
@@ -87,14 +71,6 @@ func (r room) holdsWhole(c *client, proven bool) bool {
 // proven reports that c may use the last of the pool. Without a limit there is no pool.
 func (s *Server) proven(c *client, r room) bool {
 	return r.reserve > 0 && c.unstalled-s.env.BulkHeld(c.peer) >= wire.MaxAnswerBytes
-}
-
-// widened is the room as it is for c.
-func (s *Server) widened(c *client, r room) room {
-	if s.proven(c, r) && r.pool >= r.reserve {
-		r.reserve *= 2
-	}
-	return r
 }
 
 // excerptBytes lets one excerpt be read while another is under way.
@@ -108,7 +84,7 @@ func (s *Server) reserveIsFree(c *client, r room) bool {
 	if c.head().request.Kind() == wire.KindGetSnapshot {
 		return s.env.BulkHeld(c.peer) == 0
 	}
-	return s.env.BulkHeld(c.peer) <= s.widened(c, r).reserve/2
+	return s.env.BulkHeld(c.peer) <= r.reserve/2
 }
 
 // chunkBytes bounds the entries of a chunk of state. Finality moves on, so a chunk cannot be read
@@ -212,7 +188,7 @@ func (s *Server) sendRest(c *client, answer wire.Message) int {
 
 // sendExcerpts sends at least one, and returns their bytes.
 func (s *Server) sendExcerpts(c *client, stub wire.Message, encoded []byte) int {
-	j, r := c.begun, s.widened(c, s.room())
+	j, r := c.begun, s.room()
 	from := j.partial.sent
 	for {
 		rest := encoded[j.partial.sent:]
