@@ -50,7 +50,20 @@ func (s *Server) room() room {
 	if link.BulkLimit == 0 {
 		return room{pool: math.MaxInt}
 	}
-	return room{reserve: max(link.BulkLimit/max(len(s.clients), usualPeers), leastReserveBytes)}
+	half := link.BulkLimit / 2
+	r := room{
+		reserve: max(min(half, sharedReserveBytes)/max(len(s.clients), usualPeers), half/mostPeers, leastReserveBytes),
+		pool:    half - link.BulkHeld,
+	}
+	for _, c := range s.clients {
+		r.pool += min(s.env.BulkHeld(c.peer), r.reserve)
+		for _, j := range c.reading {
+			if j.whole {
+				r.pool -= wholeBytes
+			}
+		}
+	}
+	return r
 }
 
 // holdsWhole reports whether the pool has room for any answer to c.
