@@ -2,6 +2,7 @@
 
 **Partly open.** About 45 peers that each take an answer or two, and then stop reading, can hold every other to its reserve, for as long as they stay. A peer that is over about 300 ms away then gets full blocks more slowly than the chain
 makes them, or over 150 ms among 250 askers. So it does not catch up if it has no other supplier. Nearer peers or more of them avoid it, and so does a server with over 4 GiB of `--memory`. See [the review](#review) and [what came after it](#room-for-peers-that-read).
+No rule that reserves memory before the work can end this, and [two that were built](../memory-for-answers.md#answers-to-peers) cost more than they gained.
 
 ## How it showed
 
@@ -31,13 +32,13 @@ and writing answers to a file, which lets a peer make the node write to its disk
 ## Tests
 
 - `e2e.TestBugASlowCrowdDoesNotKeepAServerFromAQuickPeer` is the case above, on the real server and transport. The quick peers, over UDP and over TCP, now get 15 blocks in 3.6 s.
-- `serve.TestBugACrowdThatTakesAnswersSlowlyDoesNotKeepAQuickPeerFromTheTip`, the first case, passes. Its stand-in has learnt to take excerpts, at the pace at which it takes whole answers.
+- `serve.TestACrowdThatTakesAnswersSlowlyDoesNotKeepAQuickPeerFromTheTip`, the first case, passes. Its stand-in has learnt to take excerpts, at the pace at which it takes whole answers.
 - `p2p/excerpt_test.go` sends and recalls excerpts in the stream, the tunnel and datagrams. `serve/excerpt_test.go` holds each kind of answer, a chain that grows or is pruned meanwhile, and cancelling.
 - The herds of B37 pass. Both of 90 peers got all 270 blocks that their links carry. The first had got 173, and on a saturated machine now got 228.
 
 **Existing tests have changed.**
 
-- `p2p.TestBugAVerySlowPeerIsNotEndedWhileOthersFillTheRoomForAnswers` called the function that ended peers. It now waits for 16 s with a peer that takes nothing, and fails on the old code.
+- `p2p.TestAVerySlowPeerIsNotEndedWhileOthersFillTheRoomForAnswers` called the function that ended peers. It now waits for 16 s with a peer that takes nothing, and fails on the old code.
 - `p2p.TestWhatAPeerTookLongAgoDoesNotMakeTheUplinkSeemBusy` and `TestTheLatestOfThePeersThatTakeNothingGiveWayWhenAnswersHaveNoRoom` demanded that peers be ended to make room, and are gone. The first test above demands that none is, and that others are served.
 - `e2e.TestAHerdThatSharesAThinUplinkIsNotDropped` made sure that the room was nine tenths full. It now makes sure that the pool is, and that every peer's answer has begun.
 - `p2p.TestLittleWaitsInYamuxForAPeerThatDoesNotRead` waits on another counter.
@@ -59,12 +60,12 @@ Someone who did not write the fix tried to break it.
 - **No wrong or mixed bytes were found.** The second reading was followed by hand through a reorg, pruning, damage and a move of finality. Each gives the same bytes, or fails the check of length and CRC-32.
   Nothing else writes to the bulk stream. `p2p.TestExcerptsThatAreRecalledOrGivenUpAtRandomNeverMix` cuts, recalls and gives up answers at random on each route, and passes.
 - **A crowded server could not export some states at all.** That is [B250](B250-keys-that-share-a-prefix.md), and fixed.
-- **Reading again could take four cores**, for a ninth of the bytes that it took before, or less. It now gets half of them (`serve.TestBugAnswersThatAreReadAgainGetHalfOfTheCores`).
+- **Reading again could take four cores**, for a ninth of the bytes that it took before, or less. It now gets half of them (`serve.TestAnswersThatAreReadAgainGetHalfOfTheCores`).
 - **A slow client of plain streams could be ended** for the copies of its answer. That is [B251](B251-copies-of-an-answer.md).
 - Small chunks of an evenly spread state are not taken for slivers (`fetch.TestChunksThatAreCutToFitAReserveAreNotTakenForAnAttackOfSlivers`).
 - **`--memory` + 256 MiB held**, in one siege of a real node with `--memory 256MiB` that was altered to open all its inbound slots. 400 peers dialled, asked for full answers and never read.
   Peers were charged 59 MiB, where answers have 48, and the process took 460 MiB of 512. With 240 of them beside every other attack it took 457, and 487 with callers too. The state was small.
-- **The bound on the rate breaks promise 5, and is open** (`serve.TestBugPeersThatNeverReadDoNotHoldADistantOneBelowTheChainsRate`).
+- **The bound on the rate breaks promise 5, and is open** (`serve.TestPeersThatNeverReadDoNotHoldADistantOneBelowTheChainsRate`).
 
 These are the full blocks that a peer got while the chain grew by 30, with a stand-in for the transport. Its link carries 44.
 
@@ -90,7 +91,7 @@ A second reviewer read the bound on answers that are read again, and found nothi
 The last 4 MiB of the pool are now only for peers that have just taken a megabyte, and left none of it waiting for over 4 s. That is more than a kernel takes for a program that never reads. Such a peer earns this through its reserve,
 and is not held up by what waits in the streams of others.
 
-`serve.TestBugPeersThatNeverReadDoNotHoldADistantOneBelowTheChainsRate` passes unchanged, though its stand-in has a new option. The same measure as above, with the same stand-in:
+`serve.TestPeersThatNeverReadDoNotHoldADistantOneBelowTheChainsRate` passes unchanged, though its stand-in has a new option. The same measure as above, with the same stand-in:
 
 | Round trip (ms) | 100 | 300 | 600 | 1,000 |
 |---|---|---|---|---|
@@ -99,7 +100,7 @@ and is not held up by what waits in the streams of others.
 
 The cost is that newcomers and middling peers have 4 MiB less of the pool.
 
-**Still open:** a crowd that takes an answer quickly and keeps the next holds the peer to 18 blocks, as before (`serve.TestBugPeersThatReadAndThenStopDoNotHoldADistantOneBelowTheChainsRate`). Once the pool is full, three or four such peers take that last part.
+**Still open:** a crowd that takes an answer quickly and keeps the next holds the peer to 18 blocks, as before (`serve.TestPeersThatReadAndThenStopDoNotHoldADistantOneBelowTheChainsRate`). Once the pool is full, three or four such peers take that last part.
 Until it stops, such a peer is just like the honest one, and promise 83 lets it then keep an answer for a quarter of an hour. So no rule of who gets room is a full fix. That needs transports that can forget what they have sent, and read it again if it is lost.
 Every peer still gets its reserve in each round trip, so its head goes on advancing.
 

@@ -1,9 +1,7 @@
 # B141. A crowd of peers that were asked can have a slow inbound peer dropped
 
-**Partly open.** The peer is no longer dropped, and one that sends 2 Mbit/s or more gets its blocks through after a wait of about a second for each hostile peer. If it pauses between blocks, it needs 2.8 Mbit/s not to wait again.
-One that sends 0.7 Mbit/s waits about 4 s for each ([middle turns](#middle-turns)).
-But about 100 hostile peers that have been asked, and send 70 Mbit/s, can have every full block of a still slower *inbound* peer thrown away until its long turn comes, which may take hours.
-A node with no other supplier falls behind meanwhile. Pin a peer that can be dialled. See [short turns](#short-turns).
+**Fixed.** The peer is not dropped, and its wait is in proportion to the time that it needs for a block. No share of a finite budget can end that wait.
+The long, short and middle turns below have been replaced by [one queue](../memory-for-answers.md#answers-from-peers), with which the last of their tests passes too.
 
 ## How it showed
 
@@ -30,8 +28,8 @@ drawing lots for each loss, which gives a slow peer a chance that shrinks with t
 
 ## Tests
 
-- `p2p.TestBugACrowdThatWasAskedDoesNotEndASlowInboundPeer`, the first case, passes unchanged.
-- `p2p.TestBugACrowdOfUnfinishedAnswersDoesNotEndASlowInboundPeer` is the same with 112 real connections, and the honest one over QUIC or TCP. With the fix undone, 19 peers are ended.
+- `p2p.TestACrowdThatWasAskedDoesNotEndASlowInboundPeer`, the first case, passes unchanged.
+- `p2p.TestACrowdOfUnfinishedAnswersDoesNotEndASlowInboundPeer` is the same with 112 real connections, and the honest one over QUIC or TCP. With the fix undone, 19 peers are ended.
 - `p2p.TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays` loses an answer in the stream, the tunnel and datagrams, and gets the next.
 - `p2p.TestEveryPeerThatWasAskedGetsATurnInWhichItsAnswerIsKept` has the honest peer come last, on the budget alone with a simulated clock.
 
@@ -50,7 +48,7 @@ Someone who did not write the fix tried to break it.
 
 - Giving up held. `p2p.TestExcerptsThatAreRecalledOrGivenUpAtRandomNeverMix` does it at random moments on each route, beside recalls. Each answer arrives whole or is refused, and nothing stays charged.
 - **The wait is not only for slow peers, and breaks promise 5.** The last third of the share goes to whoever holds least for least long, and a crowd need never finish an answer.
-  In `p2p.TestBugACrowdThatWasAskedDoesNotKeepAQuickInboundPeerWaiting` a peer sends at 1.5 times the chain's rate, and none of its blocks is kept in five minutes.
+  In `p2p.TestACrowdThatWasAskedDoesNotKeepAQuickInboundPeerWaiting` a peer sends at 1.5 times the chain's rate, and none of its blocks is kept in five minutes.
   That is on the budget alone. Whether a real fetcher can be brought to await so many peers for so long was not tried.
 - A first turn of 4 s in place of 5 minutes was tried. It kept 21 blocks where 150 are needed, since the peer must wait again after each turn.
 
@@ -62,13 +60,13 @@ Half of what the long turns leave now holds five *short turns* of 4 s, or four a
 - The fetcher tells the transport what it has verified (`machine.Peer.Supplied`). Each MiB earns 4 s, up to 16, and a peer that has over 1 s left goes before the queue.
   So an honest peer keeps its place after its first whole answer, for as long as more follow within seconds, and peers that keep every place supply more than the chain makes.
 
-The review's test now passes, and `p2p.TestSmallBlocksDoNotBuyTheShortTurns` adds a crowd that supplies a little. Both are on the budget alone, and no whole node was attacked.
+The review's test now passes, and `p2p.TestSmallBlocksDoNotBuyEveryTurn` adds a crowd that supplies a little. Both are on the budget alone, and no whole node was attacked.
 `p2p.TestTheBudgetIsToldWhatTheFetcherHasVerified` and `fetch.TestAPeerIsCreditedWithTheBytesThatWereVerified` hold the way between the two.
 
 **Existing tests have changed.** The review's test credits each whole answer, as the fetcher would. Its load and limit are the same.
 `TestAPeerThatHasLostAnAnswerGetsItsTurnThoughItHoldsNothing` and `TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays` begin with 20 older peers where they had 16, since that many now have turns.
 
-**Still open:** a peer that needs over 4 s for an answer, though it may have 1.5 times the rate of a slower chain (`p2p.TestBugACrowdThatWasAskedDoesNotKeepAnInboundPeerOfASlowerChainWaiting`).
+**Still open:** a peer that needs over 4 s for an answer, though it may have 1.5 times the rate of a slower chain (`p2p.TestACrowdThatWasAskedDoesNotKeepAnInboundPeerOfASlowerChainWaiting`).
 To find one such peer among N takes N times its answer's time, divided by the places. Turns of lengths between 4 s and 5 minutes would come nearer to that. Peers without a turn have half of the room that they had.
 
 ## Review of the short turns
@@ -100,13 +98,13 @@ Someone who did not write this read it, and saw each of the two tests fail when 
 A quarter of the long turns' room now holds *middle turns* of 16 s. They have a queue of their own, by the rules of the short ones, and each verified MiB earns 16 s.
 So a peer that needs up to 12 s for a full block, which is 0.7 Mbit/s, keeps its place once it has one. A place is only as large as what its peer holds, so a crowd must fill its answers to make the queue slow.
 
-`TestBugACrowdThatWasAskedDoesNotKeepAnInboundPeerOfASlowerChainWaiting` passes unchanged. `TestAPeerThatNeedsTenSecondsForABlockWaitsOnlyMinutesBehindAnyCrowd` has 100 peers that fill their places and have been there for half a day.
+`TestACrowdThatWasAskedDoesNotKeepAnInboundPeerOfASlowerChainWaiting` passes unchanged. `TestAPeerThatNeedsTenSecondsForABlockWaitsOnlyMinutesBehindAnyCrowd` has 100 peers that fill their places and have been there for half a day.
 The honest one has a place within ten minutes, and keeps it. Both are on the budget alone. In `TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays` the honest peer is put at the back of the new queue too.
 The defence that a verified peer keeps its place now names the new test, since a quick peer can do without it.
 
 The cost is that there are 16 long turns where there were 21, or 12 at the least budget, so the wait for one is a third longer. Liars keep the middle places if each supplies 64 KiB a second that the node needs.
 
-**Still open:** a slower peer waits for a long turn (`TestBugACrowdThatWasAskedDoesNotKeepAStillSlowerInboundPeerWaiting`), which always comes.
+**Still open:** a slower peer waits for a long turn (`TestACrowdThatWasAskedDoesNotKeepAStillSlowerInboundPeerWaiting`), which always comes.
 No share of this budget can end that: among N peers that look alike, finding the one that needs a time T takes N times T, divided by the places. Keeping unfinished answers on disk would, but lets any peer make the node write.
 
 ## Review of the middle turns

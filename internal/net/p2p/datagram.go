@@ -320,9 +320,12 @@ func (k *carrier) listening() bool { return !k.conn.closing && !k.conn.peer.Stra
 
 // divideDeliveries passes history to its decoder, and returns the rest.
 func (k *carrier) divideDeliveries(deliveries []datagram.Delivery) []datagram.Delivery {
-	k.charge()
+	defer k.charge()
 	rest := deliveries[:0]
 	for _, d := range deliveries {
+		if d.Lost != 0 {
+			k.arriving.passedOver()
+		}
 		if d.Class == datagram.History {
 			k.history = append(k.history, d)
 		} else {

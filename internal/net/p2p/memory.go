@@ -97,8 +97,6 @@ type account struct {
 	since      time.Time     // when that arrived, on average
 	unfinished []*unfinished // one for each way by which answers come
 	turn       turn
-	shortTurn  shortTurn
-	middleTurn shortTurn
 }
 
 func newMemoryBudget(limit int) *memoryBudget {
@@ -108,9 +106,7 @@ func newMemoryBudget(limit int) *memoryBudget {
 // open makes the account of a stranger.
 func (b *memoryBudget) open(dialled bool) *account {
 	a := &account{budget: b, number: b.opened.Add(1), dialled: dialled, frames: tokenbucket.NewLimiter(unpaidFramesPerSecond, unpaidFrameBurst)}
-	now := time.Now()
-	a.turn.ends = now
-	a.shortTurn, a.middleTurn = shortTurn{length: shortTurnTime, queuedAt: now}, shortTurn{length: middleTurnTime, queuedAt: now}
+	a.turn.queuedAt = time.Now()
 	a.ended, a.end = context.WithCancelCause(context.Background())
 	return a
 }
@@ -204,8 +200,6 @@ func (a *account) addLocked(held, answers int64) {
 func (a *account) change(bytes int64, now time.Time) {
 	before := a.held
 	a.held += bytes
-	a.shortTurn.noteHolding(now, a.held > strangerReserveBytes)
-	a.middleTurn.noteHolding(now, a.held > strangerReserveBytes)
 	kept := float64(min(before, a.held)) / float64(max(before, a.held, 1))
 	a.since = now.Add(-time.Duration(kept * float64(now.Sub(a.since))))
 }
@@ -230,7 +224,6 @@ func (b *memoryBudget) worst() *account {
 		crowded := s != stranger && reserved[s] > shares[s] && held[s]-reserved[s] < shares[s]/4
 		if crowded && s == asked {
 			b.giveTurns(shares[s])
-			b.giveShortTurns(shares[s])
 		}
 		if a := b.longestHolder(s, crowded); a != nil {
 			return a
@@ -248,7 +241,7 @@ func (b *memoryBudget) longestHolder(s standing, crowded bool) (worst *account) 
 	for a := range b.accounts {
 		reserve := a.reserve()
 		// Defence: in a crowd, peers take turns at keeping their reserves.
-		hasTurn := s == asked && (now.Before(a.turn.ends) || a.shortTurn.on || a.middleTurn.on)
+		hasTurn := s == asked && a.turn.on()
 		if crowded && !a.dialled && !hasTurn {
 			// Defence: a crowd of peers cannot have quiet ones dropped.
 			reserve = strangerReserveBytes

@@ -10,8 +10,8 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// allPlaces are the long, the middle and the short turns of the least budget.
-const allPlaces = 12 + 4 + 4
+// allPlaces are the turns of the least budget.
+const allPlaces = 20
 
 // askedCrowd is peers that hold most of an answer each, and begin another as soon as they have lost it.
 type askedCrowd []*unfinished
@@ -43,7 +43,7 @@ func TestEveryPeerThatWasAskedGetsATurnInWhichItsAnswerIsKept(t *testing.T) {
 			crowd.press()
 			time.Sleep(time.Second)
 			honest := budget.holder(asked, 1).newUnfinished(nil)
-			limit := time.Now().Add((size/places + 1) * (2*longestTurn + minutes*time.Minute))
+			limit := time.Now().Add((size/places + 1) * (80 + minutes) * time.Minute)
 			for whole := false; !whole; {
 				if time.Now().After(limit) || endedFor(honest.account) != nil {
 					t.Fatalf("it has finished no answer, and its end is %v", endedFor(honest.account))
@@ -77,7 +77,7 @@ func TestAPeerThatHasLostAnAnswerGetsItsTurnThoughItHoldsNothing(t *testing.T) {
 		time.Sleep(time.Second)
 		crowd := append(first, newAskedCrowd(budget, 64)...)
 		crowd.press()
-		time.Sleep(firstTurn)
+		time.Sleep(5 * time.Minute)
 		crowd.press()
 		if honest.finish() != nil {
 			t.Fatal("it has not lost its first answer")
@@ -107,7 +107,7 @@ func lose(t *testing.T, victim *host, p *machine.Peer, older askedCrowd) {
 		newAskedCrowd(victim.memory, 1).press()
 		victim.memory.mu.Lock()
 		defer victim.memory.mu.Unlock()
-		return a.turn.owed || a.ended.Err() != nil
+		return a.held < wire.MaxAnswerBytes/2 || a.ended.Err() != nil
 	})
 	if err := endedFor(a); err != nil {
 		t.Fatalf("the peer was ended: %v", err)
@@ -122,9 +122,7 @@ func TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays(t *testing.T) {
 			toA = b.peers[a.Self().ID]
 			b.memory.mu.Lock()
 			defer b.memory.mu.Unlock()
-			b.conns[toA].account.turn.ends = time.Now()
-			b.conns[toA].account.shortTurn.queuedAt = time.Now()
-			b.conns[toA].account.middleTurn.queuedAt = time.Now()
+			b.conns[toA].account.turn.queuedAt = time.Now()
 		})
 		answer, next := fullAnswer(300), fullAnswer(301)
 		a.Call(func() { a.SendExcerpt(toB, excerptOf(answer, 0, 900_000)) })
@@ -148,8 +146,25 @@ func TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays(t *testing.T) {
 	})
 }
 
+func TestAnAnswerThatIsGivenUpIsStillTimed(t *testing.T) {
+	overEachRoute(t, func(t *testing.T, a, b *host, toB *machine.Peer) {
+		withAccount := func(f func(*account) bool) func() bool {
+			return func() bool {
+				b.memory.mu.Lock()
+				defer b.memory.mu.Unlock()
+				return f(b.byID[a.Self().ID].account)
+			}
+		}
+		answer := fullAnswer(300)
+		a.Call(func() { a.SendExcerpt(toB, excerptOf(answer, 0, 900_000)) })
+		b.await("some of it to be given up", withAccount((*account).giveUpAnswers))
+		a.Call(func() { a.SendExcerpt(toB, excerptOf(answer, 900_000, wire.Size(answer))) })
+		b.await("its time", withAccount(func(a *account) bool { return a.turn.took > 0 }))
+	})
+}
+
 // Real connections, which all really send most of an answer, and later than the honest one.
-func TestBugACrowdOfUnfinishedAnswersDoesNotEndASlowInboundPeer(t *testing.T) {
+func TestACrowdOfUnfinishedAnswersDoesNotEndASlowInboundPeer(t *testing.T) {
 	testmark.Slow(t)
 	overBoth(t, func(t *testing.T, honestCfg Config) {
 		const crowd = leastMemoryBytes/wire.MaxAnswerBytes + 16
@@ -188,26 +203,26 @@ func TestBugACrowdOfUnfinishedAnswersDoesNotEndASlowInboundPeer(t *testing.T) {
 
 // The honest peer sends full blocks at 1.5 times the chain's rate. Those of the crowd that have no turn
 // each begin a fifth of an answer every two seconds, which takes 70 Mbit/s in all.
-func TestBugACrowdThatWasAskedDoesNotKeepAQuickInboundPeerWaiting(t *testing.T) {
+func TestACrowdThatWasAskedDoesNotKeepAQuickInboundPeerWaiting(t *testing.T) {
 	testmark.Slow(t)
 	keepsUpBesideACrowd(t, 13, 150, 0)
 }
 
 // Each of the crowd supplies a small block with each answer that it begins.
-func TestSmallBlocksDoNotBuyTheShortTurns(t *testing.T) {
+func TestSmallBlocksDoNotBuyEveryTurn(t *testing.T) {
 	testmark.Slow(t)
 	keepsUpBesideACrowd(t, 13, 150, 32<<10)
 }
 
 // The chain has a full block every 15 s, and the honest peer needs 10 s for one.
-func TestBugACrowdThatWasAskedDoesNotKeepAnInboundPeerOfASlowerChainWaiting(t *testing.T) {
+func TestACrowdThatWasAskedDoesNotKeepAnInboundPeerOfASlowerChainWaiting(t *testing.T) {
 	testmark.Slow(t)
 	keepsUpBesideACrowd(t, 100, 20, 0)
 }
 
 // The chain has a full block every 45 s, and the honest peer needs 30 s for one.
-func TestBugACrowdThatWasAskedDoesNotKeepAStillSlowerInboundPeerWaiting(t *testing.T) {
-	testmark.KnownBug(t, "B141")
+func TestACrowdThatWasAskedDoesNotKeepAStillSlowerInboundPeerWaiting(t *testing.T) {
+	testmark.Slow(t)
 	keepsUpBesideACrowd(t, 300, 6, 0)
 }
 
@@ -231,9 +246,9 @@ func getsAPlaceBehindAnyCrowd(t *testing.T, parts int, patience time.Duration) {
 		budget.holder(unasked, 0).chargeAnswer(leastMemoryBytes / 8 * answerEighths)
 		budget.holder(unasked, leastMemoryBytes/8*unaskedEighths)
 		crowd := newAskedCrowd(budget, size)
-		for range 12 * time.Hour / firstTurn {
+		for range 12 * time.Hour / (5 * time.Minute) {
 			crowd.press()
-			time.Sleep(firstTurn)
+			time.Sleep(5 * time.Minute)
 		}
 		honest, deadline := budget.holder(asked, 1).newUnfinished(nil), time.Now().Add(patience)
 		for kept := 0; kept < stay; {
@@ -327,30 +342,93 @@ func TestAQuickInboundPeerKeepsItsPlaceBetweenBlocks(t *testing.T) {
 }
 
 // A crowd could otherwise save up, and take a newcomer's place again and again for an instant.
-func TestWhatAPeerHasEarnedIsSpentByEvenTheBriefestHold(t *testing.T) {
+func TestEvenTheBriefestHoldUsesUpATurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		u := newMemoryBudget(0).holder(asked, 1).newUnfinished(nil)
+		budget := newMemoryBudget(0)
+		u := budget.holder(asked, 1).newUnfinished(nil)
 		u.account.noteSupplied(wire.MaxAnswerBytes)
-		for range shortTurnTime/leastEarned - 1 {
+		time.Sleep(time.Second)
+		newcomer := budget.holder(asked, 1)
+		for range 2 { // its own, and the one that it has earned
 			u.resize(wire.MaxAnswerBytes)
+			budget.giveTurns(leastMemoryBytes)
 			u.resize(0)
 			time.Sleep(time.Minute)
 		}
-		if left := u.account.shortTurn.merit(time.Now()); left > 0 {
-			t.Errorf("%v is left", left)
+		if budget.giveTurns(leastMemoryBytes); u.account.turn.queuedAt.Before(newcomer.turn.queuedAt) {
+			t.Error("it is still ahead")
 		}
 	})
+}
+
+func TestOneSlowAnswerDoesNotLeaveAQuickPeerInALongQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u := newMemoryBudget(0).holder(asked, 1).newUnfinished(nil)
+		levelAfter := func(answers int, each time.Duration) int {
+			for range answers {
+				u.resize(wire.MaxAnswerBytes)
+				time.Sleep(each)
+				u.resize(0)
+			}
+			return u.account.turn.level
+		}
+		if slow, quick := levelAfter(1, time.Minute), levelAfter(10, time.Second); slow != 2 || quick != 0 {
+			t.Errorf("its level was %d, and then %d", slow, quick)
+		}
+	})
+}
+
+// waitBehindACunningCrowd is how long a peer that needs some seconds for a block takes to get ten through, beyond those seconds.
+// Some of the crowd keep every level full. The rest come just before it, and are always in its level.
+func waitBehindACunningCrowd(t *testing.T, size, seconds int) (waited time.Duration) {
+	const blocks, perLevel = 10, allPlaces / len(turnLengths)
+	synctest.Test(t, func(t *testing.T) {
+		budget := newMemoryBudget(0)
+		budget.holder(unasked, 0).chargeAnswer(leastMemoryBytes / 8 * answerEighths)
+		budget.holder(unasked, leastMemoryBytes/8*unaskedEighths)
+		crowd, began := newAskedCrowd(budget, size), time.Now()
+		honest, part := budget.holder(asked, 1).newUnfinished(nil), make([]byte, wire.MaxAnswerBytes/seconds)
+		for kept := 0; kept < blocks && time.Since(began) < time.Hour; {
+			for range seconds {
+				honest.keep(part)
+				for i, u := range crowd {
+					if u.account.turn.level = honest.account.turn.level; i < allPlaces {
+						u.account.turn.level = i / perLevel
+					}
+				}
+				crowd.press()
+				time.Sleep(time.Second)
+			}
+			if honest.finish() != nil {
+				kept++
+				honest.account.noteSupplied(wire.MaxAnswerBytes)
+			}
+		}
+		waited = time.Since(began) - time.Duration(blocks*seconds)*time.Second
+	})
+	return waited
+}
+
+func TestAPeerWaitsInProportionToTheTimeThatItNeeds(t *testing.T) {
+	testmark.Slow(t)
+	const size = 100
+	for _, seconds := range []int{2, 10, 30} {
+		waited := waitBehindACunningCrowd(t, size, seconds)
+		t.Logf("needing %d s, it waited for %v", seconds, waited)
+		if waited > time.Duration(size*seconds)*time.Second*3/4 {
+			t.Fail()
+		}
+	}
 }
 
 func TestTheBudgetIsToldWhatTheFetcherHasVerified(t *testing.T) {
 	overEachRoute(t, func(t *testing.T, a, _ *host, toB *machine.Peer) {
 		a.Call(func() {
-			before := time.Now()
 			toB.Supplied += wire.MaxAnswerBytes
 			a.Send(toB, &wire.Cancel{ID: 1})
 			a.memory.mu.Lock()
 			defer a.memory.mu.Unlock()
-			if a.conns[toB].account.shortTurn.merit(before) == 0 {
+			if a.conns[toB].account.turn.savings < turnPrice {
 				t.Error("a full answer has earned its peer nothing")
 			}
 		})
