@@ -53,6 +53,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [review-of-changed-tests.md](review-of-changed-tests.md) | A model's check that the tests and judges which changed after the release are as strict |
 | [shared-limits.md](shared-limits.md) | Places for handshakes and memory for windows, which a few peers could take from all |
 | [peer-costs.md](peer-costs.md) | Charging peers for memory and time; a missed key rotation; keeping the only honest peer |
+| [one-search.md](one-search.md) | One search for an honest peer, on a clock that liars cannot stop |
+| [memory-for-answers.md](memory-for-answers.md) | One queue for unfinished answers, and why memory for answers cannot simply be reserved |
 | [defences.md](defences.md) | Taking each defence out, to see whether a test fails |
 | **Catching up** | |
 | [download.md](download.md) | Whom to ask for what, when peers may be slow, silent or lying |

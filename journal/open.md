@@ -17,13 +17,11 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B170](bugs/B170-leeches-on-thin-uplinks.md) | Where honest uplinks have under three times the chain's rate, hostile leeches delay a cold start by about a minute. The others then kept within 3 s in three runs, and in a fourth 15 of 40 were 6 to 11 s behind. | partly open | 5: P42 |
 | [B200](bugs/B200-thin-bootstraps.md) | If hundreds of nodes start at once and all their bootstraps are thin, some have no peer for up to a minute. Give them one bootstrap with a wide uplink. | partly open | 5: P41 |
 | [B140](bugs/B140-room-for-answers.md) | About 45 hostile peers that take an answer and then stop reading can hold a server's other peers to about 256 KiB a round trip, which beyond 300 ms is less than full blocks need. Have nearer suppliers, or several. | partly open | 5: P42, P83 |
-| [B141](bugs/B141-asked-crowd.md) | About 100 hostile peers that leave answers unfinished can keep a node from taking full blocks from a peer that dialled it, for minutes, or for hours if that peer sends under 0.7 Mbit/s. Pin a peer that can be dialled. | partly open | 5: P41, P55, P83 |
-| [B310](bugs/B310-appointments-with-a-stranger.md) | Liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it, and with no bound if they are over 4,095. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
+| [B310](bugs/B310-appointments-with-a-stranger.md) | Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
 | [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
 | [B240](bugs/B240-drippers-on-a-thin-link.md) | A node with only 1.5 times the chain's rate, among many peers that hold answers back, can now and then stay seconds behind and refuse queries for two minutes after its start. A wider link shortens that. | partly open | 5: P42 |
 | [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 128 kbit/s or less, dials and second copies can keep a node with several peers behind for as long as the chain runs. Fewer peers or a wider link avoid it. | partly open | 5: P41, P42 |
 | [B997](bugs/B997-liars-within-a-site.md) | If half of a site's nodes withhold, and claim to import every stripe, the others are up to 13 s behind. Share a narrow link only with nodes that you trust. | open | 5: P42 |
-| [B998](bugs/B998-feigned-crowding.md) | Liars that surround a node and feign a queue slow its dials, so that it can take 45 s to find an honest peer again. | open | 5: P42 |
 | [B999](bugs/B999-feigned-choke.md) | After 25 s without a block, liars that repeat a chunk can keep nodes out of the relay for 16 minutes, at about twice the lag. | open | 5: P42 |
 | [B931](bugs/B931-headers-beside-a-crowd.md) | With hundreds of thousands of headers above finality, as in a stall of days with a rival branch, a crowd of hostile peers and callers can take a node over `--memory` + 256 MiB. Half a million signed rival blocks can do so with no crowd. Leave it 256 MiB more in such a stall. | open | P50, P54 |
 

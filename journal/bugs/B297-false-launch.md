@@ -1,5 +1,7 @@
 # B297. One subnet could make a node that had just started drop the peer that supplied it
 
+The rule that it abused has since been [deleted](../one-search.md#the-launch), and its tests with it.
+
 ## How it showed
 
 Found by a reviewer of the fixes for thin networks.
@@ -16,7 +18,7 @@ Visitors count by subnet, and the most useful inbound peer is protected however 
 
 ## Tests
 
-`TestBugOneSubnetCannotMakeANodeThatHasJustStartedShedItsPeers` and `TestBugVisitorsDoNotCostANodeThatHasJustStartedAPeerThatSuppliesIt` in `peerset` are the first cases. Both fail without the fix, and pass with it.
+`TestOneSubnetCannotMakeANodeThatHasJustStartedShedItsPeers` and `TestVisitorsDoNotCostANodeThatHasJustStartedAPeerThatSuppliesIt` in `peerset` are the first cases. Both fail without the fix, and pass with it.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 # B310. Liars can keep a node from its seat at a besieged honest peer that is no bootstrap
 
-**Partly open.** Liars can make a node miss its seat at an honest peer that has not yet supplied it, about once for every eight of them, which can take hours. Beyond 4,095 liars there is no bound.
+**Partly open.** Liars that know when a node is due at an honest peer that has not yet supplied it can make it miss its seat, about once for every eight of them, which can take hours. Beyond 4,095 liars there is no bound.
+A listener with a long queue now [draws that time](../one-search.md#reservations), so they know it only where the queue is about a minute or less, or the listener is of `d759740e`. For a known time there is [no fix](#why-the-marked-test-cannot-pass).
 Naming that peer as a bootstrap or a pin avoids it.
 
 ## How it showed
@@ -23,7 +24,7 @@ Only a bootstrap's appointments and trials came before those of liars. Any other
 
 An appointment that a peer makes as the node's main supplier comes next. It is not pushed out by strangers', is dialled before them, and its trial is ended after theirs. A liar gets that place only by delivering, and for one dial.
 
-A peer that has delivered nothing has said only what a liar can say. While more name one time than the node can dial in 4 s, no order can be sure to include the honest one in that try. So the backstop is seniority (`peerset/appointments.go`).
+A peer that has delivered nothing has said only what a liar can say. While more name one time than the node can dial in 4 s, no order can be sure to include the honest one in that try. So the backstop is seniority (`peerset/reservations.go`).
 
 - Each appointment has a numbered ticket. The oldest that are due have 4 dials a second of their own, beside the draw, and half of the trials.
 - A listener keeps its ticket if the node comes late, or cuts its trial short. It is dialled again, and may name a new time. One that the node has met on time loses it.
@@ -35,13 +36,13 @@ A supplier is a stranger again after a stay in which it was not the main one. Th
 
 ## Tests
 
-`TestLiarsAppointmentsDoNotMakeANodeMissItsMainSuppliers` and `TestLiarsThatAnswerTogetherDoNotEndAMainSuppliersTrial` are cases 1 and 2, and failed before. Case 3 is `TestBugLiarsAppointmentsKeepANodeFromAFriendThatHasNotYetSupplied`.
+`TestLiarsReservationsDoNotMakeANodeMissItsMainSuppliers` and `TestLiarsThatAnswerTogetherDoNotEndAMainSuppliersTrial` are cases 1 and 2, and failed before. Case 3 is `TestLiarsWhoKnowItsTimeDoNotKeepANodeFromAFriendThatHasNotYetSupplied`.
 
 **That test still fails, and is marked so.** It asks for ten of ten appointments with strangers, among twice as many liars as the list holds, and one is kept. For a time it was replaced by a weaker one (see the review). It has been restored word for word.
 
 The other is now `TestAFriendBehindThousandsOfLiarsHasAWholeTrialInTheEnd`, with 2,048 liars where it had 1,023. They are all ahead of the friend, name its time in every round, and take trials too. It asks for a whole trial within the bound of 258 rounds. The friend had one in round 94, and none with the list of 1,024.
 
-`TestTheOldestAppointmentIsKeptAndHasAWholeTrial`, `TestAnAppointmentWhoseTrialGivesWayIsDialledAgain` and `TestAnAppointmentWithALongWaitHasAFairChanceToStayInAFullList` hold the rules. `lab/defences` takes out each but the last, which was taken out by hand. All of this is among scripted peers.
+`TestTheOldestReservationIsKeptAndHasAWholeTrial`, `TestAReservationWhoseTrialGivesWayIsDialledAgain` and `TestAReservationWithALongWaitHasAFairChanceToStayInAFullList` hold the rules. `lab/defences` takes out each but the last, which was taken out by hand. All of this is among scripted peers.
 
 ## Cost
 
@@ -60,11 +61,11 @@ A second reviewer checked seniority and the replaced test, among scripted peers 
 
 ## After the second review
 
-A ticket is of no use without its address and time, so to keep those of listeners that are pushed out is to keep a longer list. It now holds 4,096, and the oldest 1,024 cannot be pushed out (`TestLaterAppointmentsDoNotPushOutTheOldest`, which failed before).
+A ticket is of no use without its address and time, so to keep those of listeners that are pushed out is to keep a longer list. It now holds 4,096, and the oldest 1,024 cannot be pushed out (`TestLaterReservationsDoNotPushOutTheOldest`, which failed before).
 **That moves the limit, and does not remove it.** Nor does it shorten the wait. This was shown by unit tests among scripted peers only. A full list takes four times the memory, and four times as long to search.
 
 Existing tests have changed. Crowds that are multiples of the list are four times as large, for which the rig's ids needed a third byte. The test of the oldest appointment has twice the list, where it had one less than the list.
-In the test of a fair chance, 1,024 liars now come before the friends, who would otherwise need no luck. For the same reason `TestABootstrapsAppointmentStaysInAFullList` now holds the rule for bootstraps.
+In the test of a fair chance, 1,024 liars now come before the friends, who would otherwise need no luck. For the same reason `TestABootstrapsReservationStaysInAFullList` now holds the rule for bootstraps.
 
 A third reviewer read this and checked those tests, and found none weaker. The restored test is as it was, though its crowd has grown with the list.
 The tests of the oldest, of a fair chance and of bootstraps each fail when their rule is taken out. That too was among scripted peers only.
@@ -72,7 +73,7 @@ The tests of the oldest, of a fair chance and of bootstraps each fail when their
 ## Why the marked test cannot pass
 
 It has 8,192 liars and the friend name one time, and nothing that the node knows tells them apart. The seat is held for 4 s. To be sure of it the node would have to make over 8,000 dials in that time,
-and give each listener a trial. It makes about 60, and any limit on dials has a crowd that exceeds it. So a fix can only bound the number of tries, and the same holds for any limit on the list.
+and give each listener a trial. It makes about 60, and any limit on dials has a crowd that exceeds it. Keeping whoever names a time first would pass this very test, and fail as soon as the liars spoke first. So a fix can only bound the number of tries, and the same holds for any limit on the list.
 
 Two ways to a sure bound beyond 4,095 were worked through, and not built.
 

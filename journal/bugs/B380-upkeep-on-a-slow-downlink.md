@@ -23,6 +23,7 @@ Traces then showed two collapses. Ten or more copies of the block shared the lin
 
 The second is fixed. From within it looks just like a dead book, for which the cure is more dials, so the node tries both in turn.
 It makes **one dial at a time** (`peerset/lull.go`) for 20 s after each 40 s in which 16 dials have failed and none was answered within a second. Slow answers prolong that up to 5 minutes, and a quick one ends it.
+That lull has since been [replaced](../one-search.md#the-lull) by a wait between retries that grows to 30 s, which does as well.
 
 **Tried, and undone: one supplier** (`5a1ea8f1`). If the head had stood still for 20 s, under 32 KiB a second arrived, and copies of the next block were among it, the node kept to the peer that was furthest with that block.
 It withdrew all other requests, left the relay and did not dial, for 3 minutes or more. Simulated, with a block of 330 KB, that gave the figures below. Without it, none of six runs on any of these links had the block in 400 to 600 s.
@@ -43,7 +44,7 @@ Left to try: let an operator state the link's width, so that the node need not g
 
 ## Tests
 
-`steady.TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` fails without the lull, and `lull_test.go` has its bounds.
+`steady.TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` holds that.
 It uses seed 1. On 9 of the seeds from 1 to 40 the slow node is still not at the tip all through the last minute, before the fix of [B901](B901-restart-beside-the-only-peer.md) and after it. So any change that alters a node's draws may fail that test.
 
 These show what is left, and are expected to fail. The first three passed with the rule of one supplier.

@@ -1,6 +1,6 @@
 # B998. Liars that feign a queue slow the search for an honest peer
 
-**Open.** A node that liars surround, and that loses its honest peer, can take 45 s to find one where it would usually take under 20. It dials every few seconds in place of several times a second.
+**Fixed.** A node that liars surrounded, and that lost its honest peer, could take 45 s to find one where it would usually take under 20. It dialled every few seconds in place of several times a second.
 
 ## How it showed
 
@@ -23,8 +23,12 @@ The peer set did not shrink by much: 10 to 20 peers on average, against 11 to 21
 
 ## Fix
 
-None tried. A node that has sent next to nothing for seconds cannot have crowded its own uplink, though other programs can.
+A reported queue slows dials below one a second only while some peer delivers, since otherwise there are no blocks to make way for. And the bootstraps, which no budget holds back, have their turns from the moment that the tip is stale.
+[One search](../one-search.md#a-feigned-queue) has the figures.
+
+Liars that go on delivering old blocks can still slow the feelers for two minutes, but not the visits to the bootstraps.
 
 ## Tests
 
-`TestBugAFeignedQueueDoesNotStopTheSearchForAnHonestPeer` in `lab/steady` is expected to fail, with 2 dials in 8 s. It passes without the feigned queue.
+`TestBugAFeignedQueueDoesNotStopTheSearchForAnHonestPeer` in `lab/steady` failed with 2 dials in 8 s, and passes unchanged. `peerset.TestPeersThatDeliverNothingCannotStopTheSearchByReportingAQueue` has the rule.
+`peerset.TestAFullLinkSlowsTheSearchOnlyForAWhileAndTakesNoPeer` demanded the fault. One of its node's peers now delivers, and its limits are the same.

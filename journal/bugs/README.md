@@ -85,7 +85,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B120](B120-idle-after-recovery.md) | What waits for the end of recovery began only at the next event | fixed |
 | [B121](B121-lost-certificate.md) | A loss in the newest log took back finality, or a halt | fixed |
 | [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | **partly open** |
-| [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | **partly open** |
+| [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | fixed |
 | [B150](B150-long-yamux-frames.md) | A peer built on js-libp2p was dropped when it sent a large message over TCP | fixed |
 | [B151](B151-stalled-log.md) | A node hung while nothing read its log | fixed |
 | [B152](B152-unread-changes.md) | Subscribers that never read kept other callers from `getBlock` | fixed |
@@ -374,5 +374,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B970](B970-slow-refusals-of-a-clump.md) | Peers that refuse slowly keep a node from a clump of blocks for over a minute | fixed |
 | [B996](B996-roots-that-pass-nothing-on.md) | A thin publisher keeps roots that pass nothing on | fixed |
 | [B997](B997-liars-within-a-site.md) | Liars within a site keep its honest nodes seconds behind | open |
-| [B998](B998-feigned-crowding.md) | Liars that feign a queue slow the search for an honest peer | open |
+| [B998](B998-feigned-crowding.md) | Liars that feign a queue slow the search for an honest peer | fixed |
 | [B999](B999-feigned-choke.md) | A repeated chunk keeps nodes out of the relay for 16 minutes | open |

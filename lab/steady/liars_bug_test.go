@@ -48,7 +48,7 @@ func TestBugLiarsWithinASiteDoNotKeepItBehind(t *testing.T) {
 }
 
 func TestBugAFeignedQueueDoesNotStopTheSearchForAnHonestPeer(t *testing.T) {
-	testmark.KnownBug(t, "B998")
+	testmark.Long(t)
 	const from, to = 12 * time.Second, 20 * time.Second // it has no honest peer
 	var before, after uint64
 	underAttack(t, "feigned-crowding", func(at time.Duration, victims []*core.Core) {

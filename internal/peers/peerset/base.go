@@ -20,6 +20,7 @@ type base struct {
 	book     *addrbook.Book
 	pins     pins
 	tip      tipWatch
+	gain     gainWatch
 	counters Counters
 	// proofs is what Config.Unproved said at the last tick.
 	proofs struct{ starvedFor, answerTime time.Duration }
@@ -36,6 +37,7 @@ func newBase(env machine.Env, cfg Config) *base {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	b := &base{env: env, cfg: cfg, slots: slotsFor(cfg.MaxPeers), book: addrbook.New(cfg.Groups, env.Rand())}
+	b.gain.tip = &b.tip
 	for _, a := range cfg.Pins {
 		b.pins.add(a)
 	}

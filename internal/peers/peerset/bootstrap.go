@@ -9,37 +9,38 @@ import (
 )
 
 const (
-	// bootstrapGap separates the first visits, one to each bootstrap.
-	bootstrapGap = time.Second
-	// bootstrapWhenStale is how long a stale node leaves the bootstraps alone.
+	// firstRoundGap separates the first visits, one to each bootstrap, and leastVisitGap any later ones.
+	firstRoundGap = time.Second
+	leastVisitGap = 2 * time.Second
+	// A node that has had fresh blocks takes staleRound or more to go round its bootstraps.
 	// When the chain halts, every node is stale at once.
-	bootstrapWhenStale = 20 * time.Second
-	// bootstrapWhenAlone is the longest that a node with no peers waits between
-	// visits. 16,000 of them then cost three bootstraps 17 Mbit/s each.
+	staleRound = 30 * time.Second
+	// bootstrapWhenAlone is the longest gap for a node with no peers, or no proof.
+	// 16,000 of them then cost three bootstraps 17 Mbit/s each.
 	bootstrapWhenAlone = 15 * time.Second
+	// oldHeadGap is for a node whose head is old by its own clock, and grows with that age.
+	oldHeadGap = time.Minute
+	// The whole network waits for the publisher, and there is only one.
+	publisherGap = 20 * time.Second
 )
 
-// bootstraps visits each bootstrap once, and again, ever less often, for as long as
-// the node has few peers or a stale tip.
+// bootstraps are the source of the [search] that the operator has chosen. A visit brings addresses, and compares heads.
+// A bootstrap that lies about its head wins one random slot.
 type bootstraps struct {
 	*base
 	table  *table
 	dialer *dialer
 
-	list          []*bootstrap
-	next          int
-	visits        int
-	starvedVisits int // which go to all the bootstraps together
-	visitAt       time.Time
-	neededSince   time.Time
-	needyAt       time.Time // when the node last needed a bootstrap
+	list     []*bootstrap
+	first    int // the entry that was visited first
+	visits   int
+	enoughAt time.Time // when the node last had enough peers, or else started
 }
 
 // bootstrap is one entry of the operator's list. A DNS name counts as one, however
 // many nodes it lists, since they may all be one owner's.
 type bootstrap struct {
-	joinAt    time.Time // see join
-	name      string    // empty for a plain address
+	name      string // empty for a plain address
 	addresses rotation
 	sees      netip.Addr // this node's address, at the latest visit
 }
@@ -55,85 +56,104 @@ func newBootstraps(b *base, t *table, d *dialer) *bootstraps {
 	return bs
 }
 
-func (bs *bootstraps) start() { bs.next = bs.env.Rand().IntN(max(len(bs.list), 1)) }
+func (bs *bootstraps) start(now time.Time) {
+	bs.first, bs.enoughAt = bs.env.Rand().IntN(max(len(bs.list), 1)), now
+}
 
-// join asks each bootstrap for a slot, while no peer brings a proof. A visit carries no nonce.
-func (bs *bootstraps) join(now time.Time) {
-	if !bs.unproved() {
-		return
-	}
-	for _, b := range bs.list {
-		if len(b.addresses.list) == 0 || now.Before(b.joinAt) {
-			continue
-		}
-		to := b.addresses.current()
-		if bs.table.byID[to.ID] == nil && bs.dialer.start(now, &dial{to: to, purpose: wire.ForRandom, configured: true}) {
-			b.joinAt = now.Add(bs.jitter(bootstrapWhenAlone / 2))
-		}
+func (bs *bootstraps) fewPeers() bool { return bs.table.unpunched() < bs.slots.random/2 }
+
+func (bs *bootstraps) review(now time.Time) {
+	if !bs.fewPeers() {
+		bs.enoughAt = now
 	}
 }
 
-func (bs *bootstraps) tick(now time.Time) {
-	defer bs.join(now)
-	fewPeers := bs.table.unpunched() < bs.slots.random/2
+// gap is the shortest that any of the node's needs asks for.
+func (bs *bootstraps) gap(now time.Time) time.Duration {
+	if bs.visits < len(bs.list) {
+		return firstRoundGap
+	}
+	// Defence: a node visits its bootstraps however fresh its tip looks.
+	gap := routineGap
+	// A round takes about as long as the need has lasted.
+	need := func(lasted, most time.Duration) {
+		// Thousands may be dialling, and then their dials are why nobody answers.
+		// Defence: lonely nodes do not knock the bootstraps to death.
+		gap = min(gap, most, max(lasted/time.Duration(max(len(bs.list), 2)), leastVisitGap))
+	}
+	if len(bs.table.peers) == 0 {
+		need(now.Sub(bs.enoughAt), bootstrapWhenAlone)
+	} else if bs.fewPeers() {
+		need(max(now.Sub(bs.enoughAt), staleRound), maxRetryWait)
+	}
 	// A node that has started into an eclipse is alone in that, and need not wait.
 	// Defence: a node that starts into an eclipse tries its bootstraps.
-	startedEclipsed := bs.tip.stale(now) && !bs.tip.everFresh
-	starved := bs.tip.staleFor(now) > bootstrapWhenStale || startedEclipsed
-	visitedAll := bs.visits >= len(bs.list)
-	if !fewPeers && !starved && visitedAll {
-		return
+	if bs.tip.stale(now) && !bs.tip.everFresh {
+		need(bs.tip.staleFor(now), maxRetryWait)
+	} else if bs.tip.stale(now) {
+		need(max(bs.tip.staleFor(now), staleRound), maxRetryWait)
 	}
-	// A need that comes and goes is one need, and the waits go on growing.
-	anew := now.Sub(bs.needyAt) > bootstrapWhenStale
-	bs.needyAt = now
-	if anew {
-		bs.neededSince, bs.visitAt = now, now
-		if visitedAll && !fewPeers && bs.tip.everFresh {
-			bs.visitAt = now.Add(bs.jitter(bootstrapWhenStale))
-		}
+	if bs.unproved() {
+		need(bs.proofs.starvedFor, bootstrapWhenAlone)
 	}
-	if startedEclipsed && visitedAll && bs.starvedVisits == 0 {
-		bs.visitAt = now
+	if bs.tip.old(now) {
+		gap = min(gap, max(now.Sub(bs.tip.signed)/8, oldHeadGap))
 	}
-	if len(bs.table.peers) == 0 && bs.visitAt.Sub(now) > 2*bootstrapWhenAlone {
-		bs.visitAt = now.Add(bs.jitter(bootstrapWhenAlone))
+	if bs.publishing() {
+		gap = min(gap, publisherGap)
 	}
-	if len(bs.list) == 0 || now.Before(bs.visitAt) {
-		return
+	return gap
+}
+
+func (bs *bootstraps) publishing() bool { return bs.cfg.Publishing != nil && bs.cfg.Publishing() }
+
+func (bs *bootstraps) visitNext(now time.Time) bool {
+	if len(bs.list) == 0 {
+		return true
 	}
-	purpose := wire.ForVisit
-	if starved {
-		bs.starvedVisits++
-	}
+	starved := bs.tip.stale(now) || bs.unproved()
+	d := dial{purpose: wire.ForVisit, routine: bs.visits >= len(bs.list) && (!starved || bs.publishing())}
 	// A full bootstrap refuses a feeler, and then names no addresses. It answers any
 	// visitor, and one that is alone goes on to ask for a slot all the same.
 	if starved && len(bs.table.peers) > 0 {
-		purpose = wire.ForFeeler
+		d.purpose = wire.ForFeeler
 	}
-	bs.visit(now, bs.list[bs.next%len(bs.list)], dial{purpose: purpose})
-	bs.next++
+	bs.visit(now, bs.list[(bs.first+bs.visits)%len(bs.list)], d)
 	bs.visits++
-	bs.visitAt = now.Add(bs.jitter(bs.gap(now, fewPeers, starved)))
+	return true
 }
 
-// gap is the time until the next visit.
-func (bs *bootstraps) gap(now time.Time, fewPeers, starved bool) time.Duration {
-	wait := bootstrapGap
-	switch needed := now.Sub(bs.neededSince); {
-	case bs.visits < len(bs.list):
-	case len(bs.table.peers) == 0:
-		// Thousands may be dialling, and then their dials are why nobody answers.
-		// Defence: lonely nodes do not knock the bootstraps to death.
-		wait = min(max(wait, needed), bootstrapWhenAlone)
-	case starved && bs.starvedVisits%len(bs.list) != 0:
-	// With enough addresses, it is listeners with room that are lacking.
-	case fewPeers && !bs.table.canReplace():
-		wait = min(max(wait, needed/4), maxRetryWait)
-	default:
-		wait = min(max(bootstrapWhenStale/2, needed), maxRetryWait)
+// claim gives a random slot to a bootstrap that has answered a routine visit with m, if one of the two has blocks for the other.
+func (bs *bootstraps) claim(now time.Time, c *conn, m *wire.Hello) bool {
+	ahead := bs.gain.farAhead(m.Weight) || (c.dial.leads && m.Weight > bs.tip.weight)
+	// A halted chain moves no slot. Only the publisher minds a small lag, or every node would rush to a bootstrap that had one.
+	behind := (bs.gain.farBehind(m.Weight) && !bs.tip.stale(now)) || (bs.publishing() && bs.gain.behind(m.Weight))
+	// Defence: a node stays with a bootstrap that is far ahead or far behind.
+	if !c.dial.routine || !(ahead || behind) {
+		return false
 	}
-	return wait
+	if holders := bs.table.holders(wire.ForRandom); len(holders) >= bs.slots.random {
+		bs.table.drop(bs.displaced(holders), wire.ByeReplaced)
+	}
+	bs.table.reassign(c, wire.ForRandom)
+	return true
+}
+
+// displaced is the newest peer that was drawn, so that one bootstrap cannot push out
+// another. A DNS name may stand for any number of nodes, so there is one slot for each entry.
+func (bs *bootstraps) displaced(holders []*conn) *conn {
+	var visited, drawn []*conn
+	for _, c := range holders {
+		if c.dial.routine {
+			visited = append(visited, c)
+		} else {
+			drawn = append(drawn, c)
+		}
+	}
+	if len(visited) >= min(len(bs.list), bs.slots.random-bs.slots.protected) {
+		return visited[0]
+	}
+	return drawn[len(drawn)-1]
 }
 
 // visit asks a bootstrap for addresses.

@@ -22,6 +22,9 @@ const (
 	longestStay = 2 * time.Minute
 	// A booking holds for bookingGrace after its time: a tick, and a handshake over a long path.
 	bookingGrace = 4 * time.Second
+	// Of a queue's length beyond shortQueue, one part in spreadPart is kept free, so that a newcomer's time can be drawn.
+	shortQueue = time.Minute
+	spreadPart = 5
 	// maxBookings bounds the queue to about 3 MB. It is over a quarter of all IPv4 groups.
 	maxBookings = 16384
 )
@@ -38,11 +41,12 @@ func guestSeatsFor(uplink, slots, most int) int {
 //
 // A group has at most one booking and one seat. Bookings are so far apart that the oldest guest has had
 // guestStay when its seat is needed. Among n groups and s seats, a wait is so at most n/s times
-// guestStay+bookingGrace. The hosts of one group draw lots for its booking, and so do the nodes of one host.
+// guestStay+bookingGrace, and in a long queue a quarter more. The hosts of one group draw lots for its booking, and so do the nodes of one host.
 type guestQueue struct {
 	byGroup map[uint64]*booking // the latest of each
 	order   []*booking          // as they were made
-	next    time.Time           // the earliest time that is free
+	next    time.Time           // from when all times are free
+	free    []time.Time         // the earlier ones that are
 }
 
 type booking struct {
@@ -91,10 +95,8 @@ func (q *guestQueue) book(now time.Time, c *conn, seats int, random *rand.Rand) 
 	if len(q.order) >= maxBookings {
 		return q.drawForLast(c)
 	}
-	b := &booking{group: c.Group, at: later(now, q.next), holder: c.ID, salt: random.Uint64()}
+	b := &booking{group: c.Group, at: q.takeTime(now, seats, random), holder: c.ID, salt: random.Uint64()}
 	b.lot = b.lotOf(c)
-	// Defence: a guest's stay is not cut short.
-	q.next = b.at.Add((guestStay + bookingGrace) / time.Duration(seats))
 	if last != nil && last.used {
 		b.at = later(b.at, last.at.Add(guestStay)) // it takes the seat of the last
 	}
@@ -103,6 +105,23 @@ func (q *guestQueue) book(now time.Time, c *conn, seats int, random *rand.Rand) 
 	}
 	q.byGroup[c.Group], q.order = b, append(q.order, b)
 	return b
+}
+
+// takeTime draws one of the first few times that are free. Whoever holds all other places in
+// the queue would know the very first, and could have the caller busy elsewhere just then.
+func (q *guestQueue) takeTime(now time.Time, seats int, random *rand.Rand) time.Time {
+	q.free = slices.DeleteFunc(q.free, now.After)
+	q.next = later(now, q.next)
+	// Defence: a guest's stay is not cut short.
+	spacing := (guestStay + bookingGrace) / time.Duration(seats)
+	// Defence: besiegers cannot tell when a starved node is to come back.
+	spread := max(q.next.Sub(now)-shortQueue, 0) / spreadPart
+	for len(q.free) == 0 || time.Duration(len(q.free))*spacing < spread {
+		q.free, q.next = append(q.free, q.next), q.next.Add(spacing)
+	}
+	at := q.free[random.IntN(len(q.free))]
+	q.free = without(q.free, at)
+	return at
 }
 
 // drawForLast lets c draw for the last place in a full queue. If that went to whoever asks first,
@@ -220,7 +239,7 @@ func (in *inboundSlots) dismiss(now time.Time, c *conn) {
 		if b.holder != c.ID {
 			wait += bookingGrace // for the next draw
 		}
-		goodbye.RetryMs = uint32(min(max(wait, 0), maxAppointmentWait).Milliseconds()) + 1
+		goodbye.RetryMs = uint32(min(max(wait, 0), maxReservationWait).Milliseconds()) + 1
 	}
 	in.table.dropWith(c, goodbye)
 }

@@ -91,6 +91,34 @@ func TestTheLoserOfTheLotteryGetsAWholeStayUnderSiege(t *testing.T) {
 	}
 }
 
+// The besiegers hold every other place, so they know which times are free. They keep the node busy for half a minute.
+func TestBesiegersCannotTellWhenAStarvedNodeIsToComeBack(t *testing.T) {
+	const groups, seats, tries = 2048, InboundSlots / slotsPerGuest, 40
+	const spacing = (guestStay + bookingGrace) / seats
+	r, guessed := newRig(t), 0
+	for range tries {
+		q := new(guestQueue)
+		var times []time.Time
+		for range groups {
+			times = append(times, q.takeTime(r.now, seats, r.rand))
+		}
+		busyUntil := q.next.Add(bookingGrace) // free times are densest at the end
+		at := q.takeTime(r.now, seats, r.rand)
+		if busyUntil.Sub(at) < starvedTimeout {
+			guessed++
+		}
+		if wait := at.Sub(r.now); wait > groups*spacing*5/4 {
+			t.Fatalf("it is to wait for %v", wait)
+		}
+		if slices.ContainsFunc(times, func(other time.Time) bool { return other.Sub(at).Abs() < spacing }) {
+			t.Fatal("its time is another's")
+		}
+	}
+	if guessed > tries/3 {
+		t.Errorf("they were right %d times of %d", guessed, tries)
+	}
+}
+
 func TestAGuestIsAdmittedWhenAttackersHaveUsedEveryTurn(t *testing.T) {
 	r, _ := settled(t)
 	crowd := byAffinity(r.crowd(200, 200, time.Millisecond))
@@ -210,15 +238,15 @@ func TestAStarvedNodeComesBackWhenItIsTold(t *testing.T) {
 	r.halted, friend.full, friend.retryAt = true, true, r.now.Add(14*time.Minute)
 	r.boot(Config{}, crowd[0], friend)
 	r.run(13 * time.Minute)
-	for _, x := range r.crowd(16*maxAppointments, 100, near) {
+	for _, x := range r.crowd(16*maxReservations, 100, near) {
 		c := &conn{Peer: new(machine.Peer), dial: &dial{to: x.Address}}
 		r.dialer.crowdedOut(r.now, c, &wire.Goodbye{Reason: wire.ByeFull, RetryMs: 1e6})
 	}
 	if r.visitsBetween(friend, friend.retryAt, friend.retryAt.Add(2*time.Second)) == 0 {
 		t.Error("it did not come")
 	}
-	if kept := len(r.dialer.appointments.list); kept > maxAppointments {
-		t.Errorf("it keeps %d appointments", kept)
+	if kept := len(r.dialer.reservations.list); kept > maxReservations {
+		t.Errorf("it keeps %d reservations", kept)
 	}
 }
 

@@ -143,9 +143,7 @@ func (h *handshake) answer(now time.Time, c *conn, m *wire.Hello) {
 	c.starved, c.apart = m.Starved, m.Weight != h.tip.weight
 	c.elsewhere = m.ListenIP.IsValid() && m.ListenIP != c.Remote.Addr()
 	h.reach.onInbound(c, m)
-	if c.purpose == wire.ForVisit {
-		h.inbound.noteVisitor(c)
-	} else if !h.admit(now, c) {
+	if c.purpose != wire.ForVisit && !h.admit(now, c) {
 		return
 	}
 	c.phase = awaitPong

@@ -21,12 +21,6 @@ const (
 	displacementBurst      = 32
 	// crowdedGroup is how many inbound peers a group has before it pays first.
 	crowdedGroup = 4
-	// A node that has visitors from launchVisitors groups within launchTime of its start keeps only launchSlots for that long,
-	// unless it has measured launchUplink bytes a second. The transport's first guess is below that.
-	launchVisitors = 16
-	launchTime     = 30 * time.Second
-	launchSlots    = 4
-	launchUplink   = 30_000_000 / 8
 )
 
 // InboundSlotsFor is how many inbound peers a node keeps if it can relay so many bytes a second.
@@ -46,7 +40,6 @@ type inboundSlots struct {
 	judge *judge
 	own   *ownAddress
 
-	visitors   []uint64 // the first launchVisitors groups that have visited since the start
 	displacing tokenbucket.Bucket
 	queue      guestQueue
 }
@@ -93,28 +86,7 @@ func (in *inboundSlots) slotsWithoutGuests() int {
 	if in.cfg.Uplink != nil {
 		slots = InboundSlotsFor(in.cfg.Uplink())
 	}
-	if in.greetsLaunch() {
-		slots = launchSlots
-	}
 	return min(slots, in.mostPeers())
-}
-
-func (in *inboundSlots) noteVisitor(c *conn) {
-	// Defence: one subnet does not pass for a network that is starting.
-	counted := slices.Contains(in.visitors, c.Group)
-	if !counted && len(in.visitors) < launchVisitors {
-		in.visitors = append(in.visitors, c.Group)
-	}
-}
-
-// greetsLaunch reports that the node is a bootstrap of a network that is just starting, and may be too thin to
-// serve peers as well. Its answers to visitors would be lost among the rest, and those know no other address.
-func (in *inboundSlots) greetsLaunch() bool {
-	if len(in.visitors) < launchVisitors || in.ticked.Sub(in.started) >= launchTime || in.cfg.Uplink == nil {
-		return false
-	}
-	otherListeners := in.table.held(wire.ForRandom) >= launchSlots
-	return otherListeners && in.cfg.Uplink() < launchUplink
 }
 
 // review sheds the peers that the uplink no longer carries. Its estimate wavers, so a

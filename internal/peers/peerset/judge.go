@@ -122,6 +122,21 @@ func (j *judge) suppliers(now time.Time) int {
 	return j.table.count(func(c *conn) bool { return j.servedLately(now, c) })
 }
 
+// unsupplied reports that the tip is stale, and that no peer is delivering.
+func (j *judge) unsupplied(now time.Time) bool { return j.tip.stale(now) && j.suppliers(now) == 0 }
+
+// fewSuppliersLeft reports that peers have been failing, and that very few supply
+// the node. One distant peer can be a little slower than the chain, and then
+// the head falls behind too gently to look stale.
+func (j *judge) fewSuppliersLeft(now time.Time) bool {
+	if !j.anyFailed(now) || !j.table.canReplace() {
+		return false
+	}
+	n := j.suppliers(now)
+	// Defence: a node with one supplier keeps looking.
+	return n > 0 && n < enoughSuppliers/2
+}
+
 // failing reports whether a peer should lose its slot. Among peers that come and go, one that has
 // brought more than all the others is kept: it may be the only honest one, and late because they drain it.
 func (j *judge) failing(c *conn) bool {

@@ -8,7 +8,7 @@ import (
 )
 
 // Over TCP a pong waits behind the answer that is on its way.
-func TestBugAPeerWhoseAnswerIsArrivingOverTCPIsNotTakenForSilent(t *testing.T) {
+func TestAPeerWhoseAnswerIsArrivingOverTCPIsNotTakenForSilent(t *testing.T) {
 	r, _ := settled(t)
 	slow := r.inSlot(wire.ForRandom)[0]
 	slow.peer.TCP, slow.silent = true, true

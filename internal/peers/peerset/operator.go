@@ -63,7 +63,7 @@ func (s *Set) Status() Status {
 		Reachability: s.reach.verdict(),
 		Observed:     s.own.ip,
 		ClockOffset:  s.own.clockOffset(),
-		Searching:    s.feelers.searching,
+		Searching:    s.search.urgent,
 		LastFailure:  s.dialer.lastFailure,
 		LastDrop:     s.judge.lastDrop,
 		Suspects:     s.judge.suspects.MaybeNewer(),

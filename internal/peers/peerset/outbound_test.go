@@ -18,6 +18,7 @@ func TestSpeedWinsNearSlotsButNoRandomOne(t *testing.T) {
 		x.hints = fast
 	}
 	r.each(3*time.Minute, func() {
+		crowd[0].weight = r.height // a bootstrap that is far behind would get a slot
 		for _, x := range fast {
 			if r.has(x) {
 				r.Served(x.peer, 1<<20)

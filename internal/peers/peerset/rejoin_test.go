@@ -29,7 +29,7 @@ func seededRig(t *testing.T, seed uint64) *rig {
 	return r
 }
 
-func TestBugARestartedNodeRejoinsItsOnlyPeerAtOnce(t *testing.T) {
+func TestARestartedNodeRejoinsItsOnlyPeerAtOnce(t *testing.T) {
 	for seed := range uint64(20) {
 		r := seededRig(t, seed)
 		x := r.crowd(1, 1, near)[0]
@@ -40,7 +40,7 @@ func TestBugARestartedNodeRejoinsItsOnlyPeerAtOnce(t *testing.T) {
 	}
 }
 
-func TestBugFeelersDoNotKeepANodeThatIsBackFromAnEmptySlot(t *testing.T) {
+func TestFeelersDoNotKeepANodeThatIsBackFromAnEmptySlot(t *testing.T) {
 	for name, c := range map[string]struct{ up, dead int }{
 		"it is the only one":   {0, 0},
 		"the others are peers": {2, 0},

@@ -24,9 +24,9 @@ const (
 // saver keeps the book, the anchors and the bans across restarts.
 type saver struct {
 	*base
-	table   *table
-	judge   *judge
-	feelers *feelers
+	table  *table
+	judge  *judge
+	search *search
 
 	at      time.Time
 	urgent  bool           // an anchor or a ban has changed
@@ -119,7 +119,7 @@ func (s *saver) afterSaves(done func(error)) {
 func (s *saver) chooseAnchors() []wire.Address {
 	random := s.table.holders(wire.ForRandom)
 	// Defence: an eclipse does not replace the anchors.
-	if len(random) == 0 || (s.feelers.searching && len(s.anchors) > 0) {
+	if len(random) == 0 || (s.search.urgent && len(s.anchors) > 0) {
 		return s.anchors
 	}
 	slices.SortStableFunc(random, func(a, b *conn) int {

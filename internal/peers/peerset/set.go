@@ -9,10 +9,8 @@
 //     Nothing a peer does can win it one, unless it is a bootstrap.
 //   - [nearSlots] go to short round trips and good service. An attacker that is fast
 //     and close can win them all, and gains only speed to take away.
-//   - [feelers] are drawn while the tip is stale, and stay if they deliver. They
+//   - [trials] go to the nodes that the [search] finds, which stay if they deliver. They
 //     displace nobody otherwise, so a halted chain moves no slot.
-//   - [patrol] goes round the bootstraps however well the node seems to be doing, and gives
-//     a random slot to one whose chain is far from the node's.
 //   - [inboundSlots] always admit a newcomer. Whom it displaces is decided by a
 //     lottery that dialling more often does not improve, and starved losers take turns by a [guestQueue].
 //   - [puncher] joins nodes behind NAT to each other, through an [introducer]. Its slots
@@ -52,12 +50,12 @@ type Set struct {
 	dialer     *dialer
 	reach      *reachability
 	bootstraps *bootstraps
-	patrol     *patrol
 	discovery  *discovery
 	random     *randomSlots
 	near       *nearSlots
 	history    *historySlots
-	feelers    *feelers
+	trials     *trials
+	search     *search
 	puncher    *puncher
 	introducer *introducer
 	inbound    *inboundSlots
@@ -80,20 +78,19 @@ func New(env machine.Env, cfg Config) *Set {
 	s.dialer = &dialer{base: b, table: s.table, judge: s.judge, own: s.own}
 	s.reach = &reachability{base: b, table: s.table, own: s.own}
 	s.bootstraps = newBootstraps(b, s.table, s.dialer)
-	s.patrol = &patrol{base: b, table: s.table, dialer: s.dialer, bootstraps: s.bootstraps}
 	s.discovery = &discovery{base: b, table: s.table, judge: s.judge}
 	s.random = &randomSlots{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own}
 	s.near = &nearSlots{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own}
 	s.history = &historySlots{base: b, table: s.table, dialer: s.dialer, own: s.own}
-	s.feelers = &feelers{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own,
-		near: s.near, discovery: s.discovery, patrol: s.patrol}
+	s.trials = &trials{base: b, table: s.table, judge: s.judge, dialer: s.dialer, near: s.near, discovery: s.discovery}
+	s.search = &search{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own, discovery: s.discovery, trials: s.trials}
 	s.puncher = &puncher{base: b, table: s.table, judge: s.judge, dialer: s.dialer, reach: s.reach}
 	s.introducer = &introducer{base: b, table: s.table, judge: s.judge}
 	s.inbound = &inboundSlots{base: b, table: s.table, judge: s.judge, own: s.own}
 	s.keepalive = &keepalive{base: b, table: s.table}
 	s.handshake = &handshake{base: b, table: s.table, judge: s.judge, dialer: s.dialer, reach: s.reach,
 		inbound: s.inbound, keepalive: s.keepalive}
-	s.saver = &saver{base: b, table: s.table, judge: s.judge, feelers: s.feelers}
+	s.saver = &saver{base: b, table: s.table, judge: s.judge, search: s.search}
 
 	s.table.unanswered = func(d *dial) { s.dialer.fail(d, "no hello") }
 	s.judge.onBan = s.saver.hurry
@@ -108,11 +105,10 @@ func (s *Set) Start(part machine.Part) {
 	s.table.part = part
 	s.running, s.started, s.ticked = true, now, now
 	s.tip.excuse(now)
-	s.feelers.start(now)
 	s.random.start(now)
 	s.near.start(now)
-	s.bootstraps.start()
-	s.patrol.start()
+	s.bootstraps.start(now)
+	s.search.start(s.bootstraps)
 	s.env.ServeDialBacks(s.reach)
 	s.timer = s.env.After(0, s.tick)
 }
@@ -140,11 +136,10 @@ func (s *Set) tick() {
 	s.pins.connect(now, s.table, s.dialer)
 	if !s.cfg.Hidden {
 		// Defence: a starved node comes back when it is told to.
-		s.dialer.keepAppointments(now)
-		s.bootstraps.tick(now)
-		s.patrol.tick(now)
+		s.dialer.keepReservations(now)
+		s.gain.tick(now)
 		s.discovery.tick(now)
-		s.feelers.tick(now)
+		s.search.tick(now)
 		s.review(now)
 		s.fill(now)
 		s.reach.tick(now)
@@ -162,6 +157,7 @@ func (s *Set) review(now time.Time) {
 	s.judge.review(now)
 	s.own.countVotes(s.bootstraps.reports())
 	s.table.markSeniors(now)
+	s.bootstraps.review(now)
 	s.history.review(now)
 	s.inbound.review(now)
 	s.near.review(now)
@@ -258,12 +254,11 @@ func (s *Set) handle(c *conn, m wire.Message) {
 func (s *Set) answered(now time.Time, c *conn, m *wire.Hello) {
 	s.own.observe(now, c, m)
 	s.bootstraps.answered(c)
-	// Defence: a starved node tries whoever claims to be ahead.
-	if s.claimSlot(now, c, m) || s.feelers.adopt(now, c, m) || s.patrol.adopt(now, c, m) {
+	if s.claimSlot(now, c, m) || s.trials.claim(now, c, m) || s.bootstraps.claim(now, c, m) {
 		s.handshake.stay(now, c, m)
 	} else {
 		s.dialer.passOver(c.dial)
-		s.patrol.timeLead(c, m)
+		s.trials.timeLead(c, m)
 		if !c.exchange.asked {
 			s.table.drop(c, wire.ByeDone)
 		}
@@ -285,8 +280,6 @@ func (s *Set) claimSlot(now time.Time, c *conn, m *wire.Hello) bool {
 		return s.history.claim()
 	case wire.ForPunch:
 		return s.puncher.claim()
-	case wire.ForFeeler:
-		return s.feelers.claim(now, c, m)
 	}
 	return c.purpose == wire.ForPin && s.pins.has(c.ID)
 }
@@ -300,7 +293,7 @@ func (s *Set) onAddresses(now time.Time, c *conn, m *wire.Addresses) {
 	// Defence: addresses that were not asked for are ignored.
 	case !m.Near && c.exchange.asked:
 		s.discovery.learn(c, m.List)
-		s.feelers.onAddresses(c, m.List)
+		s.search.onAddresses(c, m.List)
 		if c.phase == visiting {
 			s.table.drop(c, wire.ByeDone)
 		}
@@ -322,7 +315,7 @@ func (s *Set) Disconnected(p *machine.Peer) {
 	if p.Dropped != "" {
 		s.judge.overLimit(c, p.Dropped)
 	}
-	s.feelers.left(c)
+	s.search.left(c)
 	s.table.remove(c)
 	s.judge.close(c)
 }
@@ -384,7 +377,7 @@ func (s *Set) KnowsAnyone() bool {
 
 // Starved reports that the node is looking for peers and has next to no suppliers.
 func (s *Set) Starved() bool {
-	return s.feelers.searching && s.judge.suppliers(s.ticked) < enoughSuppliers/2
+	return s.search.urgent && s.judge.suppliers(s.ticked) < enoughSuppliers/2
 }
 
 // Address is where others may dial p, if they may.

@@ -79,14 +79,14 @@ func TestEachNodeAtOneAddressGetsStays(t *testing.T) {
 
 // Liars see from the queue when the node is due at its friend, which is no bootstrap. They have it come
 // to them just before, and leave its hellos unanswered.
-func TestLiarsAppointmentsDoNotMakeANodeMissItsFriends(t *testing.T) {
+func TestLiarsReservationsDoNotMakeANodeMissItsFriends(t *testing.T) {
 	testmark.Slow(t)
 	r := newRig(t)
 	r.halted = true
 	r.boot(Config{})
 	r.run(time.Minute)
 	liars := r.crowd(4*maxDials, 4*maxDials, near)
-	appoint := func(x *remote, wait time.Duration) {
+	reserve := func(x *remote, wait time.Duration) {
 		c := &conn{Peer: new(machine.Peer), dial: &dial{to: x.Address}}
 		r.dialer.crowdedOut(r.now, c, &wire.Goodbye{Reason: wire.ByeFull, RetryMs: uint32(wait.Milliseconds())})
 	}
@@ -95,9 +95,9 @@ func TestLiarsAppointmentsDoNotMakeANodeMissItsFriends(t *testing.T) {
 		const wait = 10 * time.Second
 		for i, x := range liars {
 			x.silent = true
-			appoint(x, wait+[]time.Duration{-tickEvery, tickEvery}[i%2])
+			reserve(x, wait+[]time.Duration{-tickEvery, tickEvery}[i%2])
 		}
-		appoint(friend, wait)
+		reserve(friend, wait)
 		came += min(r.visitsBetween(friend, r.now.Add(wait), r.now.Add(wait+bookingGrace)), 1)
 		friend.silent = true
 		r.run(wait)
@@ -114,7 +114,7 @@ func TestLiarsThatAnswerTogetherDoNotEndABootstrapsTrial(t *testing.T) {
 	r.halted, bootstrap.weight, r.link = true, 100, machine.Link{Up: 1e8, Down: 1e8}
 	r.boot(Config{})
 	r.run(time.Minute)
-	r.dialer.start(r.now, &dial{to: bootstrap.Address, purpose: wire.ForFeeler, configured: true, appointed: true})
+	r.dialer.start(r.now, &dial{to: bootstrap.Address, purpose: wire.ForFeeler, configured: true, reserved: true})
 	r.run(2 * far)
 	for _, x := range liars {
 		x.weight = 100
@@ -253,12 +253,12 @@ func TestAGuestKeepsItsSeatThoughAttackersFreeASlot(t *testing.T) {
 	}
 }
 
-// keptAmongLiars counts how many of so many appointments a node keeps with friends that are no bootstraps,
+// keptAmongLiars counts how many of so many reservations a node keeps with friends that are no bootstraps,
 // if twice as many liars as it can remember then name the same time. Each friend has evicted it.
 func keptAmongLiars(t *testing.T, rounds int, supplied bool) (kept int) {
 	const wait = 10 * time.Second
 	r := newRig(t)
-	liars := r.crowd(2*maxAppointments, 2*maxAppointments, near)
+	liars := r.crowd(2*maxReservations, 2*maxReservations, near)
 	goodbye := &wire.Goodbye{Reason: wire.ByeFull, RetryMs: uint32(wait.Milliseconds())}
 	r.halted = true
 	r.boot(Config{}, liars[0])
@@ -285,21 +285,21 @@ func keptAmongLiars(t *testing.T, rounds int, supplied bool) (kept int) {
 	return kept
 }
 
-func TestLiarsAppointmentsDoNotMakeANodeMissItsMainSuppliers(t *testing.T) {
+func TestLiarsReservationsDoNotMakeANodeMissItsMainSuppliers(t *testing.T) {
 	testmark.Slow(t)
 	if kept := keptAmongLiars(t, 10, true); kept < 10 {
 		t.Errorf("it kept %d of 10", kept)
 	}
 }
 
-// appoint has a stranger refuse a dial, and name a time.
-func (r *rig) appoint(x *remote, at time.Time) {
+// reserve has a stranger refuse a dial, and name a time.
+func (r *rig) reserve(x *remote, at time.Time) {
 	x.full, x.retryAt = true, at
 	goodbye := &wire.Goodbye{Reason: wire.ByeFull, RetryMs: uint32(at.Sub(r.now).Milliseconds())}
 	r.dialer.crowdedOut(r.now, &conn{Peer: new(machine.Peer), dial: &dial{to: x.Address}}, goodbye)
 }
 
-// starvedRig has no book, so the node dials only to keep appointments.
+// starvedRig has no book, so the node dials only to keep reservations.
 func starvedRig(t *testing.T) *rig {
 	r := newRig(t)
 	r.halted, r.link = true, machine.Link{Up: 1e8, Down: 1e8}
@@ -308,7 +308,7 @@ func starvedRig(t *testing.T) *rig {
 	return r
 }
 
-func TestBugLiarsAppointmentsKeepANodeFromAFriendThatHasNotYetSupplied(t *testing.T) {
+func TestLiarsWhoKnowItsTimeDoNotKeepANodeFromAFriendThatHasNotYetSupplied(t *testing.T) {
 	testmark.KnownBug(t, "B310")
 	if kept := keptAmongLiars(t, 10, false); kept < 10 {
 		t.Errorf("it kept %d of 10", kept)
@@ -328,7 +328,7 @@ func TestAFriendBehindThousandsOfLiarsHasAWholeTrialInTheEnd(t *testing.T) {
 	next := r.now.Add(gap)
 	for _, x := range all {
 		x.weight, x.knows = 100, nil
-		r.appoint(x, next)
+		r.reserve(x, next)
 	}
 	for round := range rounds {
 		r.run(next.Sub(r.now))
@@ -353,19 +353,19 @@ func TestAFriendBehindThousandsOfLiarsHasAWholeTrialInTheEnd(t *testing.T) {
 		}
 		r.run(next.Sub(r.now) - time.Second)
 		for _, x := range liars {
-			r.appoint(x, next)
+			r.reserve(x, next)
 		}
 	}
 	t.Errorf("it had no whole trial in %d rounds", rounds)
 }
 
 // Liars that name the same time come after the friend, or hold back their hellos until it has sat down.
-func TestTheOldestAppointmentIsKeptAndHasAWholeTrial(t *testing.T) {
+func TestTheOldestReservationIsKeptAndHasAWholeTrial(t *testing.T) {
 	r := starvedRig(t)
-	friend, liars, feelers := r.crowd(1, 1, near/2)[0], r.crowd(2*maxAppointments, 100, near), r.crowd(2*feelerSlots, 100, near)
+	friend, liars, feelers := r.crowd(1, 1, near/2)[0], r.crowd(2*maxReservations, 100, near), r.crowd(2*feelerSlots, 100, near)
 	at := r.now.Add(time.Minute)
 	for _, x := range append([]*remote{friend}, liars...) {
-		r.appoint(x, at)
+		r.reserve(x, at)
 	}
 	for _, x := range r.remotes {
 		x.full, x.weight, x.knows = false, 100, nil
@@ -379,20 +379,20 @@ func TestTheOldestAppointmentIsKeptAndHasAWholeTrial(t *testing.T) {
 		t.Error("its trial was cut short")
 	}
 	if others := r.table.held(wire.ForFeeler) - r.table.count(onSeniority); others < feelerSlots/2 {
-		t.Errorf("appointments have left the search %d trials", others)
+		t.Errorf("reservations have left the search %d trials", others)
 	}
 }
 
-// The node comes on time, and finds its trials taken by older appointments.
-func TestAnAppointmentWhoseTrialGivesWayIsDialledAgain(t *testing.T) {
+// The node comes on time, and finds its trials taken by older reservations.
+func TestAReservationWhoseTrialGivesWayIsDialledAgain(t *testing.T) {
 	r := starvedRig(t)
 	liars, friend := r.crowd(feelerSlots, feelerSlots, near), r.crowd(1, 1, far)[0]
 	at := r.now.Add(time.Minute)
 	for _, x := range liars {
-		r.appoint(x, at)
+		r.reserve(x, at)
 	}
-	r.appoint(friend, at.Add(time.Second))
-	ticket := r.dialer.appointments.list[len(liars)].ticket
+	r.reserve(friend, at.Add(time.Second))
+	ticket := r.dialer.reservations.list[len(liars)].ticket
 	for _, x := range r.remotes {
 		x.full, x.weight, x.knows = false, 100, nil
 	}
@@ -404,7 +404,7 @@ func TestAnAppointmentWhoseTrialGivesWayIsDialledAgain(t *testing.T) {
 	r.each(3*time.Minute, func() {
 		if r.has(friend) {
 			d := connOf(friend.peer).dial
-			seated = seated || (d.appointed && d.ticket == ticket)
+			seated = seated || (d.reserved && d.ticket == ticket)
 		}
 	})
 	if !seated {
@@ -412,17 +412,17 @@ func TestAnAppointmentWhoseTrialGivesWayIsDialledAgain(t *testing.T) {
 	}
 }
 
-// While the friends wait, liars make eight times as many appointments as the node can remember.
-func TestAnAppointmentWithALongWaitHasAFairChanceToStayInAFullList(t *testing.T) {
+// While the friends wait, liars make eight times as many reservations as the node can remember.
+func TestAReservationWithALongWaitHasAFairChanceToStayInAFullList(t *testing.T) {
 	testmark.Slow(t)
 	r := starvedRig(t)
 	friends, at := r.crowd(200, 200, far), r.now.Add(time.Hour)
-	for _, x := range slices.Concat(r.crowd(seniorAppointments, 100, near), friends, r.crowd(8*maxAppointments, 100, near)) {
-		r.appoint(x, at)
+	for _, x := range slices.Concat(r.crowd(seniorReservations, 100, near), friends, r.crowd(8*maxReservations, 100, near)) {
+		r.reserve(x, at)
 	}
 	kept := 0
 	for _, x := range friends {
-		if r.dialer.appointments.find(x.ID) >= 0 {
+		if r.dialer.reservations.find(x.ID) >= 0 {
 			kept++
 		}
 	}
@@ -431,29 +431,29 @@ func TestAnAppointmentWithALongWaitHasAFairChanceToStayInAFullList(t *testing.T)
 	}
 }
 
-func TestLaterAppointmentsDoNotPushOutTheOldest(t *testing.T) {
+func TestLaterReservationsDoNotPushOutTheOldest(t *testing.T) {
 	r := starvedRig(t)
 	friends, at := r.crowd(100, 100, far), r.now.Add(time.Hour)
-	for _, x := range append(friends, r.crowd(2*maxAppointments, 100, near)...) {
-		r.appoint(x, at)
+	for _, x := range append(friends, r.crowd(2*maxReservations, 100, near)...) {
+		r.reserve(x, at)
 	}
 	for i, x := range friends {
-		if r.dialer.appointments.find(x.ID) < 0 {
+		if r.dialer.reservations.find(x.ID) < 0 {
 			t.Fatalf("number %d is gone", i)
 		}
 	}
 }
 
 // The bootstraps are not among the oldest, so only their credence keeps them.
-func TestABootstrapsAppointmentStaysInAFullList(t *testing.T) {
+func TestABootstrapsReservationStaysInAFullList(t *testing.T) {
 	r := starvedRig(t)
 	bootstraps, at := r.crowd(20, 20, far), r.now.Add(time.Hour)
-	for _, x := range r.crowd(2*maxAppointments, 100, near) {
-		r.appoint(x, at)
+	for _, x := range r.crowd(2*maxReservations, 100, near) {
+		r.reserve(x, at)
 	}
 	for _, x := range bootstraps {
-		r.dialer.appoint(r.now, appointment{Address: x.Address, at: at, configured: true})
-		if r.dialer.appointments.find(x.ID) < 0 {
+		r.dialer.reserve(r.now, reservation{dial{to: x.Address, configured: true}, at})
+		if r.dialer.reservations.find(x.ID) < 0 {
 			t.Fatal("it has no place")
 		}
 	}

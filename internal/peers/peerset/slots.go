@@ -1,7 +1,5 @@
 package peerset
 
-import ()
-
 // MinMaxPeers is the least Config.MaxPeers. It leaves four random slots, and one each
 // for a near peer, a feeler, a holder of history and an inbound peer.
 const MinMaxPeers = 8

@@ -7,27 +7,35 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-func TestAFullLinkSlowsTheSearchOnlyForAWhileAndTakesNoPeer(t *testing.T) {
+// behindAQueue has a node on a thin link lose its blocks, and be told of a queue. It returns its random peers.
+func behindAQueue(t *testing.T) (*rig, []*remote) {
 	r := newRig(t)
 	r.link.Up, r.link.Down = 1e6/8, 1e6/8
 	r.boot(Config{}, r.crowd(600, 600, far)[0])
 	r.run(time.Minute)
-	dialsIn := func(d time.Duration) int {
-		r.dialled = nil
-		r.run(d)
-		return len(r.dialled)
+	r.link.Crowding, r.halted, r.dialled = time.Second, true, nil
+	return r, r.inSlot(wire.ForRandom)
+}
+
+func TestAFullLinkSlowsTheSearchOnlyForAWhileAndTakesNoPeer(t *testing.T) {
+	r, random := behindAQueue(t)
+	drip := func() { r.Served(random[0].peer, 1<<10) }
+	if r.each(30*time.Second, drip); len(r.dialled) == 0 || len(r.dialled) > 10 {
+		t.Errorf("it dialled %d times in half a minute", len(r.dialled))
 	}
-	random := r.inSlot(wire.ForRandom)
-	r.link.Crowding, r.halted = time.Second, true
-	if dials := dialsIn(30 * time.Second); dials == 0 || dials > 10 {
-		t.Errorf("it dialled %d times in half a minute", dials)
-	}
-	r.run(crowdingPatience)
+	r.each(crowdingPatience, drip)
 	if rate := r.dialer.rateLimit(r.now, wire.ForFeeler).Rate; rate < leastDialsPerSecond {
 		t.Errorf("starved, it still dials only %.2f times a second", rate)
 	}
 	if kept := among(r.inSlot(wire.ForRandom), random); kept != RandomSlots {
 		t.Errorf("it has kept %d of its random peers", kept)
+	}
+}
+
+func TestPeersThatDeliverNothingCannotStopTheSearchByReportingAQueue(t *testing.T) {
+	r, _ := behindAQueue(t)
+	if r.run(30 * time.Second); len(r.dialled) < 20 || len(r.dialled) > 35 {
+		t.Errorf("it dialled %d times in half a minute", len(r.dialled))
 	}
 }
 

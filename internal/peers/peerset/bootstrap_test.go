@@ -22,10 +22,10 @@ func TestAContentNodeStaysWithABootstrapOnlyIfTheirChainsAreFarApart(t *testing.
 			r.run(time.Minute)
 			bootstrap.silent = false
 			stayed := false
-			r.each(3*patrolEvery, func() {
+			r.each(3*routineGap, func() {
 				bootstrap.weight = uint64(int(r.height) + c.lead)
 				crowd[0].weight = r.height
-				stayed = stayed || (r.has(bootstrap) && connOf(bootstrap.peer).dial.patrols)
+				stayed = stayed || (r.has(bootstrap) && connOf(bootstrap.peer).dial.routine)
 			})
 			if visits := len(sent[*wire.Hello](bootstrap)); visits == 0 || stayed != c.stays {
 				t.Errorf("after %d visits, stayed is %v", visits, stayed)
@@ -85,7 +85,7 @@ func TestAPublisherStaysWithABootstrapThatIsSecondsBehind(t *testing.T) {
 		stayed := false
 		r.each(5*time.Minute, func() {
 			bootstrap.weight, crowd[0].weight = r.height-lag, r.height
-			stayed = stayed || (r.has(bootstrap) && connOf(bootstrap.peer).dial.patrols)
+			stayed = stayed || (r.has(bootstrap) && connOf(bootstrap.peer).dial.routine)
 		})
 		if stayed != want {
 			t.Errorf("%d blocks behind: stayed is %v", lag, stayed)
@@ -117,12 +117,13 @@ func TestPeersThatAreOnTimeOnlyWhenAVisitIsDueDoNotKeepANodeFromItsBootstrap(t *
 	r.run(time.Minute)
 	bootstrap.silent = false
 	var visits []time.Time
-	stayed, waited := false, r.patrol.waited
-	r.each(12*patrolEvery, func() {
-		if r.patrol.waited < waited {
+	turns := r.search.sources[0]
+	stayed, wait := false, turns.wait
+	r.each(12*routineGap, func() {
+		if turns.wait > wait {
 			visits = append(visits, r.now)
 		}
-		waited = r.patrol.waited
+		wait = turns.wait
 		bootstrap.weight, crowd[0].weight = r.height, r.height
 		if len(visits) >= 2 {
 			const margin = 20 * time.Second
@@ -130,9 +131,27 @@ func TestPeersThatAreOnTimeOnlyWhenAVisitIsDueDoNotKeepANodeFromItsBootstrap(t *
 				bootstrap.weight += 6
 			}
 		}
-		stayed = stayed || (r.has(bootstrap) && connOf(bootstrap.peer).dial.patrols)
+		stayed = stayed || (r.has(bootstrap) && connOf(bootstrap.peer).dial.routine)
 	})
 	if !stayed {
 		t.Errorf("it noticed nothing in %d visits", len(visits))
+	}
+}
+
+// The node's peers play it the chain 4 s late, and its bootstrap is on time at every visit.
+func TestANodeThatIsKeptTwoBlocksBehindStaysWithItsBootstrap(t *testing.T) {
+	r := newRig(t)
+	crowd, bootstrap := r.crowd(300, 300, far), r.crowd(1, 1, far)[0]
+	r.height, bootstrap.silent = 1000, true
+	r.boot(Config{}, crowd[0], bootstrap)
+	r.run(time.Minute)
+	bootstrap.silent = false
+	stayed := false
+	r.each(6*routineGap, func() {
+		bootstrap.weight, crowd[0].weight = r.height+2, r.height
+		stayed = stayed || (r.has(bootstrap) && connOf(bootstrap.peer).dial.routine)
+	})
+	if !stayed {
+		t.Error("it left a bootstrap that was two blocks ahead after every visit")
 	}
 }
