@@ -18,7 +18,7 @@ A node that is 4 s late notices at its first visit, and one that is 3 s late at 
 
 ## Tests
 
-The first case, `TestBugANodeThatIsKeptTwoBlocksBehindNeverStaysWithItsBootstrap`, now passes. `TestAFeelerThatIsTwoBlocksAheadGetsATrial` is new, and `TestAPublisherStaysWithABootstrapThatIsSecondsBehind` gained a case. All use scripted peers; it was not tried on whole nodes.
+The first case, `TestANodeThatIsKeptTwoBlocksBehindStaysWithItsBootstrap`, now passes. `TestAFeelerThatIsTwoBlocksAheadGetsATrial` is new, and `TestAPublisherStaysWithABootstrapThatIsSecondsBehind` gained a case. All use scripted peers; it was not tried on whole nodes.
 
 ## Cost
 

@@ -21,7 +21,7 @@ What quic-go keeps of the bulk stream is then charged as answers, for which nobo
 
 ## Tests
 
-`p2p.TestBugACrowdDoesNotEndASlowClientForItsCopiesInYamux` has a real connection, and failed before. `p2p.TestBugACrowdDoesNotEndASlowClientForItsCopiesInQUIC` is on the meter alone. It has gained one line, which tells the meter that its stream is the bulk stream.
+`p2p.TestACrowdDoesNotEndASlowClientForItsCopiesInYamux` has a real connection, and failed before. `p2p.TestACrowdDoesNotEndASlowClientForItsCopiesInQUIC` is on the meter alone. It has gained one line, which tells the meter that its stream is the bulk stream.
 `p2p.TestWhatQUICKeepsOfAnAnswerIsChargedOnceAndEndsNobody` has a real client that stops acknowledging, and is ended if the meter is not told.
 The first test shares its beginning with `TestLittleWaitsInYamuxForAPeerThatDoesNotRead`, whose steps and limit are the same as before.
 

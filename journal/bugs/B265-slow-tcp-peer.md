@@ -17,7 +17,7 @@ Over TCP, the bytes of an answer count as a sign of life too (`answerAdvanced` i
 
 ## Tests
 
-`TestBugAPeerWhoseAnswerIsArrivingOverTCPIsNotTakenForSilent` fails without the fix. The first case was run again. With the fix no peer was dropped at 16 or 24 kbit/s, and at 24 a block of 330 KB came in 123 s. Without it each node dropped its peer four times in the first two minutes.
+`TestAPeerWhoseAnswerIsArrivingOverTCPIsNotTakenForSilent` fails without the fix. The first case was run again. With the fix no peer was dropped at 16 or 24 kbit/s, and at 24 a block of 330 KB came in 123 s. Without it each node dropped its peer four times in the first two minutes.
 That was with small blocks that do not travel as chunks: those that do are [B266](B266-relay-starves-history.md).
 
 At 16 kbit/s that block took 190 s in one run. In another, one of two nodes did not have it after 360 s, though it kept its peer; the cause is not known.

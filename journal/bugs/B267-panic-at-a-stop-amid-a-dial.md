@@ -19,7 +19,7 @@ The wait for an address ends 2 s after it was let through, because a relayed add
 
 ## Tests
 
-`TestBugAStopAmidADialDoesNotPanic` holds a worker between the two looks while the node stops. Without the fix it panics in the same line, for each swarm.
+`TestAStopAmidADialDoesNotPanic` holds a worker between the two looks while the node stops. Without the fix it panics in the same line, for each swarm.
 The outside check's `saved-heights` was run again with the same seed, and had no panic in 1,001 starts. For so rare a fault that alone shows little.
 
 ## Cost

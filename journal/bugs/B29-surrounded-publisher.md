@@ -12,7 +12,7 @@ A node went back to its bootstraps only if it had few peers or a stale tip. The 
 
 ## Fix
 
-The [patrol](../../internal/peers/peerset/patrol.go). Whatever its tip is like, a node visits its bootstraps in turn: about every ten minutes, every minute or more while its head is old, and every 20 s if it publishes.
+The [patrol](../../internal/peers/peerset/bootstrap.go), which is now [part of the search](../one-search.md). Whatever its tip is like, a node visits its bootstraps in turn: about every ten minutes, every minute or more while its head is old, and every 20 s if it publishes.
 It gives a random slot to one whose weight differs from its own by more than its head has gained in the last 15 to 30 s, in either direction ([B162](B162-seconds-late.md) has since narrowed that). So the nodes that a hidden sequencer pins do the same, at the slower pace.
 
 ## Tests

@@ -16,7 +16,7 @@ Each port has a key of its own. Both still follow from the node's key, so a rest
 
 ## Tests
 
-`p2p.TestBugRepeatingAnOverheardPacketDoesNotEndItsConnection`, the first case, now passes.
+`p2p.TestRepeatingAnOverheardPacketDoesNotEndItsConnection`, the first case, now passes.
 
 ## Cost
 

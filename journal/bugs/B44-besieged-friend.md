@@ -12,7 +12,7 @@ The newest inbound peers were protected by count, so churn cut their stay to a m
 
 ## Fix
 
-[A queue](../../internal/peers/peerset/guests.go). A dialler that says that it is starved books a guest's seat, in the order in which network groups ask. If it has to wait, the goodbye says how long, and [it comes back then](../../internal/peers/peerset/appointments.go).
+[A queue](../../internal/peers/peerset/guests.go). A dialler that says that it is starved books a guest's seat, in the order in which network groups ask. If it has to wait, the goodbye says how long, and [it comes back then](../../internal/peers/peerset/reservations.go).
 Dialling more often gains nothing. A node that its main supplier evicts goes back at once.
 
 Seats are beside the slots, so guests evict nobody unless the node has 288 inbound peers or `--max-peers`. There are up to 192, by the uplink. A guest stays for at least 10 s, and then until its seat is needed, or for two minutes.

@@ -24,7 +24,7 @@ Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
 ## Tests
 
 The first cases now pass: `datagram.TestBugALinkFallsBackWhenOnlyTheWayBackLosesDatagrams`, `datagram.TestBugHistoryResumesAfterALossAndAPause`, and on real sockets
-`p2p.TestBugHistoryArrivesWhenOnlyTheWayBackLosesDatagrams`. `p2p/dead_flows_test.go` holds the last part. No real firewall was tried.
+`p2p.TestHistoryArrivesWhenOnlyTheWayBackLosesDatagrams`. `p2p/dead_flows_test.go` holds the last part. No real firewall was tried.
 
 ## Cost
 

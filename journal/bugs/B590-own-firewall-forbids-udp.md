@@ -17,7 +17,7 @@ Linux fails the write with `EPERM`, and quic-go reports that as a local `INTERNA
 
 ## Tests
 
-`p2p.TestBugADialFallsBackToTCPWhereTheNodesOwnFirewallForbidsUDP`. The tester's case passes on real processes.
+`p2p.TestADialFallsBackToTCPWhereTheNodesOwnFirewallForbidsUDP`. The tester's case passes on real processes.
 
 ## Cost
 

@@ -29,7 +29,7 @@ TCP hands over nothing that follows a lost segment until its copy has crossed th
 
 ## Tests
 
-`p2p.TestBugWhatComesBehindALostTCPSegmentIsASignOfLife` and `TestBugWhatComesBehindALostTCPSegmentBreaksASilence` show the two judges on real sockets, and failed before. The first has one more assertion.
+`p2p.TestWhatComesBehindALostTCPSegmentIsASignOfLife` and `TestWhatComesBehindALostTCPSegmentBreaksASilence` show the two judges on real sockets, and failed before. The first has one more assertion.
 `peerset.TestATCPPeerHasTimeToRepeatALostSegment` holds the third rule.
 
 The tester's case, on real processes at 24 and 32 kbit/s with queues of 5 and 10 s: none of 6 runs lost a connection, and each had the block after 268 to 366 s. Of 6 runs of the old build beside them only 1 did, so that alone shows little.

@@ -16,7 +16,7 @@ A session over IPv6 gives a local address of that family.
 
 ## Tests
 
-`p2p.TestBugADialBackOverIPv6Arrives`, the first case, now passes. IPv6 has been tried on loopback only.
+`p2p.TestADialBackOverIPv6Arrives`, the first case, now passes. IPv6 has been tried on loopback only.
 
 ## Cost
 

@@ -215,20 +215,22 @@
   never: 'bs.tip.stale(now) && !bs.tip.everFresh'
   test: TestANodeThatStartsIntoAnEclipseTriesItsBootstraps
 - name: A node visits its bootstraps however fresh its tip looks
-  always: 'len(list) == 0'
+  old: 'routineGap'
+  new: '1000 * routineGap'
   test: TestAContentNodeStaysWithABootstrapOnlyIfTheirChainsAreFarApart
 - name: A node stays with a bootstrap that is far ahead or far behind
   always: '!c.dial.patrols'
   test: TestAContentNodeStaysWithABootstrapOnlyIfTheirChainsAreFarApart
 - name: Peers cannot keep a node ten seconds behind one that it dials
-  old: 'p.gained()/leadShare'
-  new: 'p.gained()'
+  old: 'g.gained()/leadShare'
+  new: 'g.gained()'
   test: TestAFeelerThatIsSecondsAheadOfAContentNodeGetsATrial
 - name: A bootstrap or pin that is named at wrong addresses is still dialled
   always: '!d.configured'
   test: TestDialsToItsIdAtWrongAddressesDoNotHoldUpAVisitToABootstrap
 - name: Lonely nodes do not knock the bootstraps to death
-  old: 'wait = min(max(wait, needed), bootstrapWhenAlone)'
+  old: 'lasted/'
+  new: '0*lasted/'
   test: TestANodeWithNoPeersDoesNotHammerItsBootstraps
 - name: Bootstraps outvote peers about a node's own address
   old: 'bootstrapVotes/len(byBootstrap)'
@@ -334,6 +336,10 @@
   old: '(guestStay + bookingGrace)'
   new: '(guestStay / 4)'
   test: TestTheLoserOfTheLotteryGetsAWholeStayUnderSiege
+- name: Besiegers cannot tell when a starved node is to come back
+  old: '/ spreadPart'
+  new: '* 0'
+  test: TestBesiegersCannotTellWhenAStarvedNodeIsToComeBack
 - name: A starved node is told when to come back
   never: 'b != nil'
   test: TestTheLoserOfTheLotteryGetsAWholeStayUnderSiege
@@ -356,15 +362,15 @@
   old: 's.dialer.keepAppointments(now)'
   new: '_ = now'
   test: TestAStarvedNodeComesBackWhenItIsTold
-- name: Liars' appointments do not push out a bootstrap's
+- name: Liars' reservations do not push out a bootstrap's
   old: 'a.credence()-b.credence()'
   new: '0'
-  test: TestABootstrapsAppointmentStaysInAFullList
-- name: A listener that breaks an appointment is not given another
+  test: TestABootstrapsReservationStaysInAFullList
+- name: A listener that breaks a reservation is not given another
   never: 'broken'
   test: TestAListenerThatAlwaysSaysToComeBackIsNotDialledWithoutEnd
-- name: Naming a listener at wrong addresses does not make a node miss its appointment
-  never: 'dl.appointments.elsewhere(a)'
+- name: Naming a listener at wrong addresses does not make a node miss its reservation
+  never: 'dl.reservations.elsewhere(a)'
   test: TestAnExpectingListenerIsNotDialledAtOtherAddresses
 - name: The nodes at one address draw lots too
   old: ' | draw(c.ID[:])'
@@ -386,39 +392,40 @@
   never: 'broken'
   test: TestABootstrapThatAlwaysSaysToComeBackAtOnceIsDialledSeldom
 - name: Liars that name the same time as a friend have no better chance than it
-  never: 'float64(len(due)) > as.rate.Available(tokenbucket.At(now), appointmentLimit)'
-  test: TestLiarsAppointmentsDoNotMakeANodeMissItsFriends
+  never: 'float64(len(due)) > as.rate.Available(tokenbucket.At(now), reservationLimit)'
+  test: TestLiarsReservationsDoNotMakeANodeMissItsFriends
 - name: Liars that answer together do not end a bootstrap's trial
-  never: 'c.dial.credence() > least'
+  old: 'a.dial.credence() - b.dial.credence()'
+  new: '0'
   test: TestLiarsThatAnswerTogetherDoNotEndABootstrapsTrial
 - name: Liars that have delivered nothing do not keep a node from its main supplier
   never: 'supplier'
-  test: TestLiarsAppointmentsDoNotMakeANodeMissItsMainSuppliers
-- name: The oldest appointments have dials of their own
+  test: TestLiarsReservationsDoNotMakeANodeMissItsMainSuppliers
+- name: The oldest reservations have dials of their own
   old: 'keep(&as.seniorRate, seniorLimit)'
   new: '_ = seniorLimit'
-  test: TestTheOldestAppointmentIsKeptAndHasAWholeTrial
+  test: TestTheOldestReservationIsKeptAndHasAWholeTrial
 - name: A listener that the node has missed keeps its seniority
   never: 'c.dial.late'
   test: TestAFriendBehindThousandsOfLiarsHasAWholeTrialInTheEnd
 - name: A listener whose trial is cut short keeps its seniority
   never: 'loser.dial.hasOnlyTicket()'
-  test: TestAnAppointmentWhoseTrialGivesWayIsDialledAgain
-- name: Liars that answer together do not end the trials of the oldest appointments
-  never: 'len(others) > 0'
-  test: TestTheOldestAppointmentIsKeptAndHasAWholeTrial
+  test: TestAReservationWhoseTrialGivesWayIsDialledAgain
+- name: Liars that answer together do not end the trials of the oldest reservations
+  never: 'onSeniority(c)'
+  test: TestTheOldestReservationIsKeptAndHasAWholeTrial
 - name: Attackers that free a slot do not move a guest out of its seat
   always: '!in.queue.next.After(now)'
   test: TestAGuestKeepsItsSeatThoughAttackersFreeASlot
 - name: Peers cannot tell when a node will visit its bootstraps
-  old: 'p.env.Rand().Float64()'
+  old: 's.env.Rand().Float64()'
   new: '0'
   test: TestPeersThatAreOnTimeOnlyWhenAVisitIsDueDoNotKeepANodeFromItsBootstrap
 - name: Peers cannot keep a node two blocks behind one that it dials
-  never: 'p.tip.weight < m.Weight'
-  test: TestBugANodeThatIsKeptTwoBlocksBehindNeverStaysWithItsBootstrap
+  never: 't.tip.weight < m.Weight'
+  test: TestANodeThatIsKeptTwoBlocksBehindStaysWithItsBootstrap
 - name: Peers cannot keep a publisher's bootstrap two blocks behind
-  never: 'weight < p.recent[0]'
+  never: 'weight < g.recent[0]'
   test: TestAPublisherStaysWithABootstrapThatIsSecondsBehind
 - name: Peers that outstay a churning crowd are senior
   never: 'now.Sub(c.since) > least'
@@ -454,7 +461,7 @@
 - name: One subnet does not pass for a network that is starting
   old: 'slices.Contains(in.visitors, c.Group)'
   new: 'false'
-  test: TestBugOneSubnetCannotMakeANodeThatHasJustStartedShedItsPeers
+  test: TestOneSubnetCannotMakeANodeThatHasJustStartedShedItsPeers
 - name: The newest inbound peers are protected
   old: 'len(candidates)-newest]'
   new: 'len(candidates)-0*newest]'
@@ -526,24 +533,24 @@
 
 # Escape.
 - name: A stale tip starts a search
-  never: 'f.tip.stale(now) || f.fewSuppliersLeft(now)'
+  never: 's.tip.stale(now) || s.judge.fewSuppliersLeft(now)'
   test: TestAnEclipsedNodeFindsAnHonestPeerAndKeepsIt
 - name: Heads that come ever later are stale
   always: 'age < t.usualAge+t.staleAfter()'
   test: TestHeadsThatComeEverLaterAreStale
 - name: A halted chain causes no storm
-  old: 'f.tip.staleFor(now)/searchPace'
+  old: 's.tip.staleFor(now)/searchPace'
   new: '0'
   test: TestAHaltedChainCausesNoStorm
 - name: A feeler stays only if it claims more
-  old: 'behind && m.Weight > f.tip.weight'
+  old: 'behind && weight > t.tip.weight'
   new: 'behind'
   test: TestAHaltedChainCausesNoStorm
 - name: A node with one supplier keeps looking
   never: 'n > 0 && n < enoughSuppliers/2'
   test: TestANodeThatOnePeerSuppliesKeepsLookingOnlyIfOthersFail
 - name: A node with one supplier follows that supplier's leads
-  old: 'f.askForLeads(now)'
+  old: 's.askForLeads(now)'
   test: TestASoleSupplierLeadsToOthersThatThePoisonedBookWouldHide
 - name: A feeler is not dropped in the middle of its first block
   never: '!c.hasServed() && arrived > 0'
@@ -552,7 +559,7 @@
   never: 'signed.Add(t.staleAfter()).Before(t.signed)'
   test: TestABlockWithAnAbsurdTimeDoesNotLeaveANodeSearching
 - name: A head that waits for replay starts no search
-  never: 'f.cfg.Replaying != nil'
+  never: 's.cfg.Replaying != nil'
   test: TestAHeadThatWaitsForReplayIsNotStale
 - name: Feelers test the book while the tip is fresh
   old: 'feelEvery = 45 * time.Second'
@@ -661,6 +668,9 @@
   old: 'dl.tip.staleFor(now).Seconds()/crowdingPatience.Seconds()'
   new: '0'
   test: TestAFullLinkSlowsTheSearchOnlyForAWhileAndTakesNoPeer
+- name: Peers that deliver nothing cannot slow the search by feigning a full link
+  always: '!dl.judge.unsupplied(now)'
+  test: TestPeersThatDeliverNothingCannotStopTheSearchByReportingAQueue
 - name: History that nobody asked for says nothing of the downlink
   always: '!l.peer.Unasked'
   test: TestHistoryThatNobodyAskedForSaysNothingOfTheDownlink
@@ -802,10 +812,10 @@
 - name: Every peer has a reserve for its answers
   old: '!s.reserveIsFree(c, room)'
   new: 'true'
-  test: TestBugACrowdThatTakesAnswersSlowlyDoesNotKeepAQuickPeerFromTheTip
+  test: TestACrowdThatTakesAnswersSlowlyDoesNotKeepAQuickPeerFromTheTip
 - name: Answers that are read again get half of the cores
   never: '!mayResume'
-  test: TestBugAnswersThatAreReadAgainGetHalfOfTheCores
+  test: TestAnswersThatAreReadAgainGetHalfOfTheCores
 - name: An answer is held whole only if there is room for it
   always: 'r.pool >= wholeBytes'
   test: TestAnswersStayWithinTheRoomThatTheEnvHas
@@ -814,7 +824,7 @@
   test: TestASlowHerdLeavesAQuickPeerRoomForWholeAnswers
 - name: Peers that never read leave room for those that do
   never: '!proven'
-  test: TestBugPeersThatNeverReadDoNotHoldADistantOneBelowTheChainsRate
+  test: TestPeersThatNeverReadDoNotHoldADistantOneBelowTheChainsRate
 - name: A crowd of peers cannot have quiet ones dropped
   old: 'reserve = strangerReserveBytes'
   new: 'reserve = 0'
@@ -823,18 +833,21 @@
   never: 'worst.standing == asked'
   test: TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays
 - name: In a crowd, peers take turns at keeping their reserves
-  never: 'now.Before(a.turn.ends)'
-  test: TestBugACrowdThatWasAskedDoesNotEndASlowInboundPeer
-- name: A peer that has had a short turn goes to the back
-  old: 't.queuedAt, t.ends = t.ends, time.Time{}'
-  new: 't.ends = time.Time{}'
-  test: TestBugACrowdThatWasAskedDoesNotKeepAQuickInboundPeerWaiting
+  never: 'a.turn.on()'
+  test: TestACrowdThatWasAskedDoesNotEndASlowInboundPeer
+- name: A peer that has had its turn goes to the back
+  old: 't.needs(now), now'
+  new: 't.needs(now), t.queuedAt'
+  test: TestAPeerWaitsInProportionToTheTimeThatItNeeds
+- name: Peers with long turns leave room for those with short ones
+  old: 'levels[c.turn.level]'
+  new: '0'
+  test: TestAQuickPeerWaitsAboutASecondForEachOfACrowdThatFillsItsPlaces
 - name: A peer whose answers are verified keeps its place in a crowd
-  old: 'byMerit := '
-  new: 'byMerit := 0 * '
-  test: TestAPeerThatNeedsTenSecondsForABlockWaitsOnlyMinutesBehindAnyCrowd
-- name: A peer that has lost an answer gets its turn, though it holds nothing
-  never: 'a.turn.owed'
+  never: 't.savings >= turnPrice'
+  test: TestAPeerWaitsInProportionToTheTimeThatItNeeds
+- name: A peer that has lost an answer queues for a turn that would have held it
+  never: 'level > t.level'
   test: TestAPeerThatHasLostAnAnswerGetsItsTurnThoughItHoldsNothing
 - name: Tables that never shrink stay charged
   never: 's.small > s.places+2*s.mostFull'
@@ -887,7 +900,7 @@
   never: '!c.mayDisplace'
   test: TestNeitherAVisitNorAnEarlyHelloGetsRoundAdmission
 - name: A starved node tries whoever claims to be ahead
-  never: 's.feelers.adopt(now, c, m)'
+  never: '!c.Punched'
   test: TestAStarvedNodeKeepsAPeerThatIsAheadWhateverItWasDialledFor
 - name: A feeler that delivers outranks peers that only used to
   never: 'searching && c != feeler'
@@ -1264,11 +1277,11 @@
   test: TestOneDialledPeerThatSeesNoQueueOutweighsLiarsThatWouldHoldUpAnswers
 - name: The word of others does not hold up the answers to a peer
   always: 'p.Delayed'
-  test: TestBugOnlyAFarPeerThatSeesTheQueueItselfWaitsForASharedLink
+  test: TestOnlyAFarPeerThatSeesTheQueueItselfWaitsForASharedLink
 - name: A peer on a bad path waits for a shared link for a bounded share of the time
   old: 'sparedBurst.Seconds()}) <= 0'
   new: 'sparedBurst.Seconds()}) <= -1e9'
-  test: TestBugAPeerOnABadPathWaitsForASharedLinkOnlyAtFirst
+  test: TestAPeerOnABadPathWaitsForASharedLinkOnlyAtFirst
 - name: A few liars cannot invent a shared link between blocks, when only they report
   old: 's.far | s.wereClear[0] | s.wereClear[1]'
   new: 's.far'
@@ -1326,13 +1339,13 @@
   never: 'len(m.Path) > wire.MaxNoncePath'
   test: TestLiarsThatDeliverHeadersFirstDoNotKeepAProofAway
 - name: A node that gets blocks and no proof starts a search
-  never: 'f.cfg.Unproved != nil'
+  never: 's.cfg.Unproved != nil'
   test: TestANodeThatGetsBlocksAndNoProofTriesOtherPeers
 - name: A node that has no proof queues too
   never: 'dl.unproved()'
   test: TestANodeThatGetsBlocksAndNoProofTriesOtherPeers
 - name: A node that has no proof always gives a bootstrap a trial
-  never: 'c.dial.configured'
+  never: 'd.configured'
   test: TestANodeWithNoProofComesBackToAFullBootstrapThoughOthersHoldEveryTrial
 - name: A feeler stays while it is the way to the signer
   always: '!c.Proves'

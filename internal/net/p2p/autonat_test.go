@@ -178,3 +178,22 @@ func (h *host) accounts() int {
 	defer h.memory.mu.Unlock()
 	return len(h.memory.accounts)
 }
+
+// The host takes every QUIC connection that comes in to have come to lentAddress, which is of
+// IPv4. AutoNAT's client then finds that the nonce has not come to the address that it named.
+func TestADialBackOverIPv6Arrives(t *testing.T) {
+	if c, err := net.ListenPacket("udp", "[::1]:0"); err != nil {
+		t.Skip("there is no IPv6 here")
+	} else {
+		c.Close()
+	}
+	cfg := Config{Listen: netip.MustParseAddrPort("[::1]:0"), Allow: []netip.Prefix{netip.MustParsePrefix("::1/128")}}
+	server, policy := startServer(t, cfg)
+	client := introduce(start(t, cfg), server, true)
+	got := client.askDialBack(client.Self().At)
+	server.Call(func() {
+		if got != machine.DialBackArrived {
+			t.Errorf("the server's dials succeeded: %v; but the outcome is %v and not %v", policy.reached, got, machine.DialBackArrived)
+		}
+	})
+}

@@ -1,6 +1,8 @@
 package p2p
 
 import (
+	"encoding/binary"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -41,7 +43,7 @@ func TestACrowdOfPeersWithinTheirReservesCannotHaveQuietOnesEnded(t *testing.T) 
 }
 
 // Their reserves do not fit the budget, and of all their answers the honest one is the oldest.
-func TestBugACrowdThatWasAskedDoesNotEndASlowInboundPeer(t *testing.T) {
+func TestACrowdThatWasAskedDoesNotEndASlowInboundPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := newMemoryBudget(0)
 		honest := budget.holder(asked, wire.MaxAnswerBytes)
@@ -56,7 +58,7 @@ func TestBugACrowdThatWasAskedDoesNotEndASlowInboundPeer(t *testing.T) {
 }
 
 // The peer takes only its first window, and so is slower than any that is honest.
-func TestBugAVerySlowPeerIsNotEndedWhileOthersFillTheRoomForAnswers(t *testing.T) {
+func TestAVerySlowPeerIsNotEndedWhileOthersFillTheRoomForAnswers(t *testing.T) {
 	testmark.Long(t)
 	cfg := Config{NoUDP: true}
 	node := start(t, cfg)
@@ -87,7 +89,7 @@ func squeeze(b *memoryBudget) {
 }
 
 // The peer has a wide window, but its path is too slow to empty the socket's buffer.
-func TestBugACrowdDoesNotEndASlowClientForItsCopiesInYamux(t *testing.T) {
+func TestACrowdDoesNotEndASlowClientForItsCopiesInYamux(t *testing.T) {
 	node, a := stallInYamux(t)
 	time.Sleep(time.Second)
 	a.setStanding(unasked)
@@ -98,7 +100,7 @@ func TestBugACrowdDoesNotEndASlowClientForItsCopiesInYamux(t *testing.T) {
 }
 
 // The peer takes its answer in a stream, at 64 kbit/s through a queue of ten seconds.
-func TestBugACrowdDoesNotEndASlowClientForItsCopiesInQUIC(t *testing.T) {
+func TestACrowdDoesNotEndASlowClientForItsCopiesInQUIC(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newTestMeter()
 		m.sendsAnswersIn(0)
@@ -155,4 +157,71 @@ func TestWhatQUICKeepsOfAnAnswerIsChargedOnceAndEndsNobody(t *testing.T) {
 	resume()
 	client.awaitReplies(answers...)
 	node.await("all to be released", func() bool { return node.BulkHeld(toClient) == 0 })
+}
+
+// The header of a yamux frame is charged for the whole body that it announces, though yamux
+// keeps nothing of a frame that is for no stream. So two strangers fill the budget of all
+// connections with twelve bytes each. They are the youngest in it, so honest peers that are
+// in the middle of an answer are ended first.
+func TestTwelveBytesFromStrangersDoNotEndAnHonestPeer(t *testing.T) {
+	testmark.Slow(t)
+	overBoth(t, func(t *testing.T, honestCfg Config) {
+		victim := start(t, Config{})
+		honest := intrude(t, honestCfg, victim)
+		victim.await("the honest peer", func() bool { return len(victim.peers) == 1 })
+		victim.Call(func() { victim.wary = true }) // nobody else is admitted
+		strangers := []*conn{intrude(t, Config{NoUDP: true}, victim), intrude(t, Config{NoUDP: true}, victim)}
+
+		phantomAmidAnAnswer(t, victim, honest, "24 bytes from two strangers", func() {
+			header := make([]byte, yamuxHeaderBytes) // of version 0 and of data
+			binary.BigEndian.PutUint32(header[4:], 99)
+			binary.BigEndian.PutUint32(header[8:], 64<<20-1)
+			for _, c := range strangers {
+				c.yamux.Conn.Write(header)
+			}
+		})
+	})
+}
+
+// The same with peers that have been admitted, as the threat model concedes. Each begins an
+// answer that nobody has asked for.
+func TestACrowdThatBeginsAnswersDoesNotEndAnHonestPeer(t *testing.T) {
+	testmark.Slow(t)
+	cfg := Config{NoUDP: true}
+	victim := start(t, cfg)
+	honest := intrude(t, cfg, victim)
+	var crowd []Stream
+	for range leastMemoryBytes / maxNoteBytes {
+		crowd = append(crowd, intrude(t, cfg, victim).mustOpen(t, streamProtocols[wire.Bulk]))
+	}
+	phantomAmidAnAnswer(t, victim, honest, "four bytes from each of a crowd", func() {
+		for _, s := range crowd {
+			s.Write(append(binary.AppendUvarint(nil, maxNoteBytes), byte(firstNoteKind+wire.Bulk)))
+		}
+	})
+}
+
+// phantomAmidAnAnswer has an honest peer send a full block in two seconds, which is the chain's
+// own rate, and calls attack halfway.
+func phantomAmidAnAnswer(t *testing.T, victim *host, honest *conn, what string, attack func()) {
+	answer, s := frameOf(&note{stream: wire.Bulk, Data: make([]byte, maxNoteBytes)}), honest.mustOpen(t, streamProtocols[wire.Bulk])
+	sent := make(chan struct{})
+	go func() {
+		defer close(sent)
+		for piece := range slices.Chunk(answer, len(answer)/100) {
+			s.Write(piece)
+			time.Sleep(20 * time.Millisecond)
+		}
+	}()
+	time.Sleep(time.Second)
+	attack()
+	<-sent
+
+	id := must(ParseID(honest.LocalPeer().String()))
+	victim.await("the answer, or the end of its sender", func() bool { return len(victim.notes) > 0 || victim.peers[id] == nil })
+	victim.Call(func() {
+		if len(victim.notes) == 0 {
+			t.Errorf("%s ended an honest peer in the middle of its answer: %s", what, victim.dropped)
+		}
+	})
 }

@@ -68,7 +68,7 @@ func TestAQuickPeerThatAsksSeldomIsNotTakenForSlow(t *testing.T) {
 }
 
 // Each of the crowd counts as quick until it has been given its answer, which it then keeps for long.
-func TestBugACrowdThatTakesAnswersSlowlyDoesNotKeepAQuickPeerFromTheTip(t *testing.T) {
+func TestACrowdThatTakesAnswersSlowlyDoesNotKeepAQuickPeerFromTheTip(t *testing.T) {
 	testmark.Slow(t)
 	const blocks = 60
 	e := newSmallEnv()

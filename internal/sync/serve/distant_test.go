@@ -98,14 +98,14 @@ func TestADistantPeerOutrunsTheChainIfThePoolHasRoomOrItsReserveIsEnough(t *test
 	}
 }
 
-func TestBugPeersThatNeverReadDoNotHoldADistantOneBelowTheChainsRate(t *testing.T) {
+func TestPeersThatNeverReadDoNotHoldADistantOneBelowTheChainsRate(t *testing.T) {
 	const blocks = 30
 	if got := blocksAtADistance(600*time.Millisecond, 60, blocks); got <= blocks {
 		t.Errorf("it got %d blocks while the chain grew by %d", got, blocks)
 	}
 }
 
-func TestBugPeersThatReadAndThenStopDoNotHoldADistantOneBelowTheChainsRate(t *testing.T) {
+func TestPeersThatReadAndThenStopDoNotHoldADistantOneBelowTheChainsRate(t *testing.T) {
 	testmark.KnownBug(t, "B140")
 	const blocks = 30
 	if got := blocksBesideDecoys(600*time.Millisecond, 60, blocks, 2); got <= blocks {

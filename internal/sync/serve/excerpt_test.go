@@ -213,7 +213,7 @@ func (e *slowReads) ReadPayloads(_ []wire.Want, _ int, done func([]*chain.Body, 
 }
 
 // Each excerpt has a whole answer read and compressed, so a peer's link pays for only a ninth of that work.
-func TestBugAnswersThatAreReadAgainGetHalfOfTheCores(t *testing.T) {
+func TestAnswersThatAreReadAgainGetHalfOfTheCores(t *testing.T) {
 	const cores, crowd = 4, 20
 	e := &slowReads{distantEnv: &distantEnv{bench: newBench(Config{}), held: map[*machine.Peer]int{}, total: 64 << 20}}
 	e.Server = New(e, e, e.bench, Config{Cores: cores})

@@ -20,7 +20,7 @@ func newSharingBench() *bench {
 	return b
 }
 
-func TestBugOnlyAFarPeerThatSeesTheQueueItselfWaitsForASharedLink(t *testing.T) {
+func TestOnlyAFarPeerThatSeesTheQueueItselfWaitsForASharedLink(t *testing.T) {
 	b := newSharingBench()
 	delayed := &machine.Peer{Group: 1, RTT: 100 * time.Millisecond, Delayed: true, Senior: true}
 	clear := &machine.Peer{Group: 2, RTT: 100 * time.Millisecond}
@@ -37,7 +37,7 @@ func TestBugOnlyAFarPeerThatSeesTheQueueItselfWaitsForASharedLink(t *testing.T) 
 	}
 }
 
-func TestBugAPeerOnABadPathWaitsForASharedLinkOnlyAtFirst(t *testing.T) {
+func TestAPeerOnABadPathWaitsForASharedLinkOnlyAtFirst(t *testing.T) {
 	b := newSharingBench()
 	p := &machine.Peer{RTT: 100 * time.Millisecond, Delayed: true}
 	askFor := func(seconds int) int {

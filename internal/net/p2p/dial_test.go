@@ -3,7 +3,11 @@ package p2p
 import (
 	"context"
 	"errors"
+	"net"
+	"net/netip"
+	"os"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -45,7 +49,7 @@ func (s *stallingTransport) Proxy() bool {
 }
 
 // B267. The failure is a panic in the library's goroutine, which ends the test binary.
-func TestBugAStopAmidADialDoesNotPanic(t *testing.T) {
+func TestAStopAmidADialDoesNotPanic(t *testing.T) {
 	for name, swarmOf := range map[string]func(*host) network.Network{
 		"main":      func(h *host) network.Network { return h.host.Network() },
 		"dial-back": func(h *host) network.Network { return must(h.newDialBackHost()).Host.Network() },
@@ -65,5 +69,23 @@ func TestBugAStopAmidADialDoesNotPanic(t *testing.T) {
 			dialling.Go(func() { connections.DialPeer(network.WithForceDirectDial(context.Background(), "test"), id) })
 			<-stalling.stalled
 		})
+	}
+}
+
+// forbiddenSocket fails as Linux does when the machine's own firewall drops or rejects what it sends.
+type forbiddenSocket struct{ net.PacketConn }
+
+func (s forbiddenSocket) WriteTo(_ []byte, to net.Addr) (int, error) {
+	return 0, &net.OpError{Op: "write", Net: "udp", Source: s.LocalAddr(), Addr: to, Err: os.NewSyscallError("sendmsg", syscall.EPERM)}
+}
+
+func TestADialFallsBackToTCPWhereTheNodesOwnFirewallForbidsUDP(t *testing.T) {
+	b := start(t, Config{})
+	a := start(t, Config{ListenUDP: func(at netip.AddrPort) (net.PacketConn, error) {
+		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(at))
+		return forbiddenSocket{socket}, err
+	}})
+	if p, _ := connect(a, b); !p.TCP {
+		t.Error("connected over QUIC without sending a packet")
 	}
 }

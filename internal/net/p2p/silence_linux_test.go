@@ -38,7 +38,7 @@ func makeLossy(t *testing.T, socket syscall.Conn) {
 }
 
 // Arrived is the only sign of life that the peer set has while an answer is under way.
-func TestBugWhatComesBehindALostTCPSegmentIsASignOfLife(t *testing.T) {
+func TestWhatComesBehindALostTCPSegmentIsASignOfLife(t *testing.T) {
 	a, b := start(t, Config{NoUDP: true}), start(t, Config{NoUDP: true})
 	toB, toA := connect(a, b)
 	send := func(bytes int) (arrived int64) {
@@ -63,7 +63,7 @@ func TestBugWhatComesBehindALostTCPSegmentIsASignOfLife(t *testing.T) {
 }
 
 // yamux gets nothing until the lost segment comes, so a pipe stands for what it reads, on a false clock.
-func TestBugWhatComesBehindALostTCPSegmentBreaksASilence(t *testing.T) {
+func TestWhatComesBehindALostTCPSegmentBreaksASilence(t *testing.T) {
 	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
