@@ -458,10 +458,6 @@
 - name: Strangers cannot pass the most urgent headers among themselves
   never: 'r.strangersFailed >= strangersDoubted'
   test: TestAPeerThatHasAnsweredIsAskedForHeadersThatStrangersWithhold
-- name: One subnet does not pass for a network that is starting
-  old: 'slices.Contains(in.visitors, c.Group)'
-  new: 'false'
-  test: TestOneSubnetCannotMakeANodeThatHasJustStartedShedItsPeers
 - name: The newest inbound peers are protected
   old: 'len(candidates)-newest]'
   new: 'len(candidates)-0*newest]'

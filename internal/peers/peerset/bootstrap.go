@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// firstRoundGap separates the first visits, one to each bootstrap, and leastVisitGap any later ones.
-	firstRoundGap = time.Second
-	leastVisitGap = 2 * time.Second
+	// leastVisitGap separates the first visits, one to each bootstrap. A node
+	// with no peers then takes twice that, since its own dials may be the trouble.
+	leastVisitGap = time.Second
 	// A node that has had fresh blocks takes staleRound or more to go round its bootstraps.
 	// When the chain halts, every node is stale at once.
 	staleRound = 30 * time.Second
@@ -70,8 +70,13 @@ func (bs *bootstraps) review(now time.Time) {
 
 // gap is the shortest that any of the node's needs asks for.
 func (bs *bootstraps) gap(now time.Time) time.Duration {
+	least := leastVisitGap
 	if bs.visits < len(bs.list) {
-		return firstRoundGap
+		return least
+	}
+	alone := len(bs.table.peers) == 0
+	if alone {
+		least *= 2
 	}
 	// Defence: a node visits its bootstraps however fresh its tip looks.
 	gap := routineGap
@@ -79,9 +84,9 @@ func (bs *bootstraps) gap(now time.Time) time.Duration {
 	need := func(lasted, most time.Duration) {
 		// Thousands may be dialling, and then their dials are why nobody answers.
 		// Defence: lonely nodes do not knock the bootstraps to death.
-		gap = min(gap, most, max(lasted/time.Duration(max(len(bs.list), 2)), leastVisitGap))
+		gap = min(gap, most, max(lasted/time.Duration(max(len(bs.list), 2)), least))
 	}
-	if len(bs.table.peers) == 0 {
+	if alone {
 		need(now.Sub(bs.enoughAt), bootstrapWhenAlone)
 	} else if bs.fewPeers() {
 		need(max(now.Sub(bs.enoughAt), staleRound), maxRetryWait)
