@@ -34,6 +34,7 @@ func (c *runCommand) reorg() error {
 			return err
 		}
 	}
+	go c.profile("reorg", 1+int(4*time.Second/c.Interval))
 	start, cpuBefore := time.Now(), c.cpu()
 	for _, b := range branch {
 		if err := b.SubmitTo(context.Background(), n.nodes[0]); err != nil {

@@ -3,6 +3,8 @@ package statedb
 import (
 	"cmp"
 	"slices"
+
+	"github.com/tessel-network/tessel/proof"
 )
 
 // valueReader reads the entries of leaves from the value log. They have no checksum
@@ -74,39 +76,76 @@ func (p *prefetched) find(address uint64, size int) []byte {
 // prefetchOverheadBytes is the memory for an entry beside its bytes.
 const prefetchOverheadBytes = 48
 
-// planPrefetch is for the extents below an address, and as many of some more bytes of them as fit its memory.
-// The reading needs no tree. It stops at an error, and the sweep reads what is left out.
-func (d *disk) planPrefetch(root *node, needed uint64, moreBytes int64, memoryBytes int) (read func() *prefetched) {
-	end, size, extentFloor := d.logs[valueLog].end.Load(), 0, uint64(0)
-	var places []uint64 // how far each is from the log's end, and its size
-	isFull := func() bool { return size+len(places)*prefetchOverheadBytes > memoryBytes }
-	var collect func(*node)
-	add := func(leaves []leaf) {
-		for i := range leaves {
-			if l := &leaves[i]; l.size() > 0 {
-				places, size = append(places, (end-l.address(end))<<sizeBits|uint64(l.size())), size+l.size()
+// usualEntryBytes stand for those of a leaf whose page has yet to be read.
+const usualEntryBytes = 128
+
+// prefetchPlan lists the waiting entries of the pages whose extents lie below an address.
+type prefetchPlan struct {
+	extentFloor, logEnd uint64
+	roomBytes, size     int
+	places              []uint64 // how far each is from the log's end, and its size
+	stored              []shard  // that have more
+}
+
+func (p *prefetchPlan) collect(n *node, at proof.Prefix) {
+	switch {
+	case n.oldest[extentLog] >= p.extentFloor || p.roomBytes < 0 || n.waiting == 0:
+	case n.stored:
+		p.stored = append(p.stored, shard{&node{data: slices.Clone(n.data), totals: n.totals, hash: n.hash}, at})
+		p.roomBytes -= int(n.waiting) * (usualEntryBytes + prefetchOverheadBytes)
+	case n.isInner():
+		p.collect(n.child[0], at.Child(0))
+		p.collect(n.child[1], at.Child(1))
+	default:
+		base, more, _ := n.patch()
+		p.add(page(base.data).waiting())
+		p.add(more)
+	}
+}
+
+func (p *prefetchPlan) add(leaves []leaf) {
+	for i := range leaves {
+		if l := &leaves[i]; l.size() > 0 {
+			p.places = append(p.places, (p.logEnd-l.address(p.logEnd))<<sizeBits|uint64(l.size()))
+			p.size, p.roomBytes = p.size+l.size(), p.roomBytes-l.size()-prefetchOverheadBytes
+		}
+	}
+}
+
+// collectStored reads the stored parts, a level at a time.
+func (p *prefetchPlan) collectStored(d *disk) {
+	var space arena
+	for len(p.stored) > 0 {
+		batch, nodes := p.stored[:min(len(p.stored), queueReads)], []*node(nil)
+		for _, s := range batch {
+			nodes = append(nodes, s.node)
+			p.roomBytes += int(s.waiting) * (usualEntryBytes + prefetchOverheadBytes)
+		}
+		space.reset()
+		t := d.aside().preload(nodes, &space)
+		t.scratch, p.stored = &space, p.stored[len(batch):]
+		for _, s := range batch {
+			if n, err := t.load(s.node, s.at.Len); err == nil {
+				p.collect(n, s.at)
 			}
 		}
 	}
-	collect = func(n *node) {
-		switch {
-		case n.stored || n.oldest[extentLog] >= extentFloor || isFull():
-		case n.isInner():
-			collect(n.child[0])
-			collect(n.child[1])
-		default:
-			base, more, _ := n.patch()
-			add(page(base.data).waiting())
-			add(more)
-		}
-	}
+}
+
+// planPrefetch is for the extents below an address, and as many of some more bytes of them as fit its memory.
+// The reading needs no tree. It passes over errors, and the sweep reads what is left out.
+func (d *disk) planPrefetch(root *node, needed uint64, moreBytes int64, memoryBytes int) (read func() *prefetched) {
+	var p prefetchPlan
 	for ; ; moreBytes = moreBytes / 3 * 2 {
-		places, size, extentFloor = places[:0], 0, needed+uint64(moreBytes)
-		if collect(root); !isFull() || moreBytes < d.limits.minSweepBytes {
+		p = prefetchPlan{extentFloor: needed + uint64(moreBytes), logEnd: d.logs[valueLog].end.Load(), roomBytes: memoryBytes, places: p.places[:0]}
+		if p.collect(root, proof.Prefix{}); p.roomBytes >= 0 || moreBytes < d.limits.minSweepBytes {
 			break
 		}
 	}
-	return func() *prefetched { return d.prefetch(places, end, size, extentFloor) }
+	return func() *prefetched {
+		p.collectStored(d)
+		return d.prefetch(p.places, p.logEnd, p.size, p.extentFloor)
+	}
 }
 
 func (d *disk) prefetch(places []uint64, end uint64, size int, extentFloor uint64) *prefetched {
