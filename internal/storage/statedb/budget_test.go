@@ -79,3 +79,23 @@ func TestASmallStateTakesLittleOfALargeBudget(t *testing.T) {
 		t.Errorf("it holds %d bytes beside its tree", beside)
 	}
 }
+
+func TestOnlyPagesLeaveMemoryAndTheirValuesAreStillReadAhead(t *testing.T) {
+	testmark.Slow(t)
+	l, o := smallPages, tinyOptions(vfs.NewMem(), 400<<10)
+	l.maxSweepPerLeaf, l.residentLevels = l.minSweepPerLeaf, 0
+	workload := refchain.New(1, refchain.Reference)
+	workload.DeleteShare = 0
+	for _, blocks := range []int{600, 0, 20} {
+		s, err := open(o, l)
+		must(t, err)
+		s.Finalize(Latest)
+		produceSome(t, s, &workload, blocks, 100)
+		head := s.versions.latest()
+		ahead := s.disk.planPrefetch(head.root, head.ends[extentLog]+1, 0, 1<<20)()
+		if head.oldest[pageLog] == noAddress || head.innerStored || len(ahead.offsets) != int(head.waiting) {
+			t.Errorf("%d blocks after a start, %d values were read ahead of %+v", blocks, len(ahead.offsets), head.totals)
+		}
+		must(t, s.Close())
+	}
+}

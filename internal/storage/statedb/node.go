@@ -42,6 +42,7 @@ type totals struct {
 	keys        count
 	stored      bool // its top is not in memory
 	patched     bool // it has patches, whose memory is counted as that of their pages
+	innerStored bool // some of its inner nodes are not in memory
 }
 
 func (n *node) isInner() bool { return n.child[0] != nil }
@@ -67,7 +68,7 @@ func (t trees) newInner(left, right *node, depth uint8) *node {
 	n.child, n.keys, n.marked = [2]*node{left, right}, min(left.keys+right.keys, many), 0b11
 	n.extentBytes, n.waiting = left.extentBytes+right.extentBytes, left.waiting+right.waiting
 	n.memoryBytes += left.memoryBytes + right.memoryBytes
-	n.patched = left.patched || right.patched
+	n.patched, n.innerStored = left.patched || right.patched, left.innerStored || right.innerStored
 	if below := markEvery - 1 - depth%markEvery; below > 0 {
 		n.marked = left.marked | right.marked<<(1<<below)
 	}
@@ -181,6 +182,7 @@ func (t trees) decode(b []byte, depth uint8) (n *node, rest []byte) {
 	b = b[copy(n.data, b):]
 	word := func(i int) uint64 { return binary.BigEndian.Uint64(b[8+8*i:]) }
 	n.marked, n.waiting = binary.BigEndian.Uint32(b), binary.BigEndian.Uint32(b[4:])
+	n.innerStored = n.marked != 0
 	n.oldest, n.extentBytes = [treeLogs]uint64{word(0), word(1), word(2)}, int64(word(3))
 	return n, rest
 }
@@ -248,6 +250,20 @@ func appendBelow(list []*node, n *node, levels int) []*node {
 	return appendBelow(appendBelow(list, n.child[0], levels-1), n.child[1], levels-1)
 }
 
+// storePages is shrink for pages alone. They are most of the memory, and a write to one then takes only one more read.
+func (t trees) storePages(n *node, depth uint8, bytes int64) *node {
+	switch {
+	case n.memoryBytes <= max(bytes, stubMemoryBytes):
+		return n
+	case !n.isInner():
+		return t.store(n, depth)
+	}
+	return t.rightFirst(n, depth, bytes, t.storePages)
+}
+
+// stubMemoryBytes are those of a stored node.
+const stubMemoryBytes = 2 * nodeBytes
+
 // shrink stores the rightmost parts of a subtree until the rest fits some memory, or only the top is left.
 func (t trees) shrink(n *node, depth uint8, bytes int64) *node {
 	if n.memoryBytes <= bytes {
@@ -256,8 +272,13 @@ func (t trees) shrink(n *node, depth uint8, bytes int64) *node {
 	if !n.isInner() || depth >= t.limits.residentLevels && depth%recordLevels == 0 && bytes < n.memoryBytes/2 {
 		return t.store(n, depth)
 	}
-	right := t.shrink(n.child[1], depth+1, bytes-nodeBytes-n.child[0].memoryBytes)
-	left := t.shrink(n.child[0], depth+1, bytes-nodeBytes-right.memoryBytes)
+	return t.rightFirst(n, depth, bytes, t.shrink)
+}
+
+// rightFirst fits an inner node into some memory.
+func (t trees) rightFirst(n *node, depth uint8, bytes int64, fit func(*node, uint8, int64) *node) *node {
+	right := fit(n.child[1], depth+1, bytes-nodeBytes-n.child[0].memoryBytes)
+	left := fit(n.child[0], depth+1, bytes-nodeBytes-right.memoryBytes)
 	return t.withChildren(n, [2]*node{left, right}, depth)
 }
 
@@ -275,10 +296,22 @@ func (l *limits) fixedBytes(n totals) int64 {
 	return (n.extentBytes*int64(indexedBytes)/int64(l.bucketBytes) + n.extentBytes*(5*nodeBytes/2)/int64(l.extentBytes)) * 3 / 2
 }
 
+// skeletonBytes estimates the memory that a subtree would take if its pages were stored, and nothing else.
+func (l *limits) skeletonBytes(n totals) int64 {
+	return min(n.extentBytes*(nodeBytes+stubMemoryBytes)/int64(l.extentBytes)*3/2, l.indexBytes(n))
+}
+
+// growth says how a tree is loaded.
+type growth struct{ innerOnly, parallel bool }
+
+func (g growth) isDone(n *node) bool {
+	return n.oldest[pageLog] == noAddress || g.innerOnly && !n.innerStored
+}
+
 // grow loads the leftmost stored parts of a subtree, until it takes about so much more memory.
 // What cannot be read stays stored, and the error is returned beside the result.
-func (t trees) grow(n *node, depth uint8, bytes int64, parallel bool) (*node, error) {
-	if bytes <= 0 || n.oldest[pageLog] == noAddress {
+func (t trees) grow(n *node, depth uint8, bytes int64, g growth) (*node, error) {
+	if bytes <= 0 || g.isDone(n) {
 		return n, nil
 	}
 	loaded, err := t.load(n, depth)
@@ -291,26 +324,29 @@ func (t trees) grow(n *node, depth uint8, bytes int64, parallel bool) (*node, er
 	if depth%recordLevels == 0 {
 		r := t.newReader(nil)
 		defer r.release()
-		t = t.preload(appendBelow(nil, loaded, recordLevels), &r.space)
+		t = t.preload(slices.DeleteFunc(appendBelow(nil, loaded, recordLevels), g.isDone), &r.space)
 	}
 	bytes -= loaded.memoryBytes - n.memoryBytes
 	left, child := loaded.child[0], loaded.child
 	var leftHalf errgroup.Group
 	var leftErr error
-	if all := bytes; parallel && depth < parallelLoadLevels {
-		bytes -= max(t.limits.indexBytes(left.totals)-left.memoryBytes, 0)
-		if left.oldest[pageLog] == noAddress {
-			bytes = all
+	if all := bytes; g.parallel && depth < parallelLoadLevels {
+		leftBytes := t.limits.indexBytes(left.totals)
+		if g.innerOnly {
+			leftBytes = t.limits.skeletonBytes(left.totals)
+		}
+		if !g.isDone(left) {
+			bytes -= max(leftBytes-left.memoryBytes, 0)
 		}
 		leftHalf.Go(func() (err error) {
-			child[0], err = t.grow(left, depth+1, all, true)
+			child[0], err = t.grow(left, depth+1, all, g)
 			return err
 		})
 	} else {
-		child[0], leftErr = t.grow(left, depth+1, bytes, false)
+		child[0], leftErr = t.grow(left, depth+1, bytes, g)
 		bytes -= child[0].memoryBytes - left.memoryBytes
 	}
-	child[1], err = t.grow(child[1], depth+1, bytes, parallel)
+	child[1], err = t.grow(child[1], depth+1, bytes, g)
 	err = cmp.Or(leftHalf.Wait(), leftErr, err)
 	return t.withChildren(loaded, child, depth), err
 }

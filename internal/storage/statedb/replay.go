@@ -175,9 +175,10 @@ func (t trees) replayed(root *node, memoryBytes int64, goroutines int) (*node, e
 	var all errgroup.Group
 	var first error
 	all.SetLimit(goroutines)
+	memoryBytes -= t.limits.skeletonBytes(root.totals)
 	for i := range shards {
 		s, in := &shards[i], t
-		if memoryBytes -= t.limits.indexBytes(s.totals); memoryBytes < 0 {
+		if memoryBytes -= t.limits.indexBytes(s.totals) - t.limits.skeletonBytes(s.totals); memoryBytes < 0 {
 			in = t.aside()
 		}
 		next[s.node] = &s.node

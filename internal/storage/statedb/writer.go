@@ -152,7 +152,9 @@ func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*v
 // conclude returns the version that a pass has made, within the budget.
 func (w *writer) conclude(v *version, p *pass, root *node, sweptBytes int64) (*version, error) {
 	if limit := w.budget.mostTreeBytes(); root.memoryBytes > limit {
-		root = w.shrink(root, 0, limit-limit/50)
+		if root = w.storePages(root, 0, limit-limit/50); root.memoryBytes > limit-limit/100 {
+			root = w.shrink(root, 0, limit-limit/50)
+		}
 	}
 	if err := w.flush(); err != nil {
 		return nil, err
@@ -169,15 +171,16 @@ func (w *writer) conclude(v *version, p *pass, root *node, sweptBytes int64) (*v
 const growStep = 4 << 20
 
 // loaded returns a version with up to so much more of its tree in memory, as far as the budget goes.
-// Loading in parallel goes by a high estimate of what will fit, so it is repeated.
+// Inner nodes come first. Loading in parallel goes by a high estimate of what will fit, so it is repeated.
 func (w *writer) loaded(v *version, bytes int64) (*version, error) {
-	goal, parallel := v.memoryBytes+min(w.budget.loadedBytes()-v.memoryBytes, bytes), w.cores > 1 && bytes > growStep
+	goal := v.memoryBytes + min(w.budget.loadedBytes()-v.memoryBytes, bytes)
 	for {
-		root, err := w.grow(v.root, 0, goal-v.memoryBytes, parallel)
+		g := growth{innerOnly: v.innerStored && w.limits.indexBytes(v.totals) > w.budget.loadedBytes(), parallel: w.cores > 1 && bytes > growStep}
+		root, err := w.grow(v.root, 0, goal-v.memoryBytes, g)
 		if root == v.root {
 			return v, err
 		}
-		if v = v.withRoot(root); err != nil || !parallel {
+		if v = v.withRoot(root); err != nil {
 			return v, err
 		}
 	}
