@@ -14,7 +14,7 @@ import (
 //	4 bytes of checksum for each group
 //	the entries in path order, encoded as in a diff
 //
-// Its page has the checksum of all but the entries. So a write or a query looks only at the groups that it needs:
+// Its page has the checksum of all but the entries. So a write or a query can look only at the groups that it needs:
 // bytes that the disk has just brought are in no cache, and touching them costs more than hashing them.
 type bucket struct {
 	groups  []tile

@@ -28,7 +28,7 @@ func produceSome(t *testing.T, s *Store, workload *refchain.Workload, blocks, wr
 }
 
 func TestAReorgThatWritesToMostPagesCopiesFewAndItsPatchesDoNotLast(t *testing.T) {
-	testmark.Slow(t)
+	testmark.Long(t)
 	l := smallPages
 	l.extentBytes *= 2
 	s, err := open(tinyOptions(vfs.NewMem(), 64<<20), l)
@@ -53,7 +53,7 @@ func TestAReorgThatWritesToMostPagesCopiesFewAndItsPatchesDoNotLast(t *testing.T
 }
 
 func TestBucketsGrowSoThatPagesStayInMemory(t *testing.T) {
-	testmark.Slow(t)
+	testmark.Long(t)
 	s, err := open(tinyOptions(vfs.NewMem(), 400<<10), smallPages)
 	must(t, err)
 	workload := refchain.New(1, refchain.Reference)
@@ -81,7 +81,7 @@ func TestASmallStateTakesLittleOfALargeBudget(t *testing.T) {
 }
 
 func TestOnlyPagesLeaveMemoryAndTheirValuesAreStillReadAhead(t *testing.T) {
-	testmark.Slow(t)
+	testmark.Long(t)
 	l, o := smallPages, tinyOptions(vfs.NewMem(), 400<<10)
 	l.maxSweepPerLeaf, l.residentLevels = l.minSweepPerLeaf, 0
 	workload := refchain.New(1, refchain.Reference)

@@ -329,6 +329,12 @@ func (w *worker) readBuckets() (err error) {
 		if b.bucket, err = w.pass.openBucket(b.page, b.index, w.wants[b.want].data); err != nil {
 			return err
 		}
+		// Bytes from the page cache have just been copied, so checking all is cheap, and finds damage before a query does.
+		for g := 0; !w.pass.direct.Load() && g < len(b.groups); g++ {
+			if _, err := w.pass.group(&b.bucket, g); err != nil {
+				return err
+			}
+		}
 		before := len(w.groups)
 		w.groups = b.touchedGroups(w.groups, b.first, b.waiting, b.edits)
 		b.touched = len(w.groups) - before
