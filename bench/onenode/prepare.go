@@ -46,7 +46,7 @@ type plan struct {
 }
 
 type prepareCommand struct {
-	Dir     string `arg:"" help:"If it has been prepared before, it only gets more full blocks."`
+	Dir     string `arg:"" help:"If it has been prepared before, it only gets more full blocks, and a new future."`
 	History int    `default:"90000" help:"Blocks of the reference history."`
 	Full    int    `default:"1000" help:"Full blocks after those, which bring the state's upkeep to its steady pace."`
 	Future  int    `default:"500" help:"The most blocks that a run may take."`
@@ -67,7 +67,7 @@ func (c *prepareCommand) Run() error {
 	if err == nil && c.workload.Height == 0 {
 		err = c.addHistory(store)
 	}
-	if err == nil {
+	if err == nil && c.Full > 0 {
 		err = c.addFullBlocks(store)
 	}
 	if err := errors.Join(err, store.Close()); err != nil {
