@@ -21,6 +21,8 @@ const Rewind api.ChangeType = "rewind"
 const (
 	// DefaultSilence is five missed blocks of the reference chain.
 	DefaultSilence = 10 * time.Second
+	// maxDoublings bounds how the silence grows that is allowed amid an event.
+	maxDoublings = 5
 
 	// The pause between attempts doubles from the first of these to the second.
 	firstPause   = 20 * time.Millisecond
@@ -58,6 +60,9 @@ type Follower struct {
 	refused bool // by a node that found none of the blocks named, since the last event
 	// shortTurns is how many more refusals of the short list must come even so, as a link may be too slow for the long list.
 	shortTurns int
+	// brokenOff counts the times that the next event has fallen silent half-way. Each doubles the silence
+	// that is allowed amid it, as it starts anew, and a slow link may pause in every try.
+	brokenOff int
 }
 
 // Next waits for the next api.Apply, api.Undo or Rewind. It fails only if ctx ends, the
@@ -161,11 +166,20 @@ func (f *Follower) receive(ctx context.Context, silence time.Duration, dense int
 		f.turn++
 		f.stream, err = node.ResumeChanges(ctx, f.Filter, f.Applied[0], f.locator(dense)...)
 	}
+	begun := false
 	if err == nil {
-		event, err = f.stream.next(ctx, func() { timer.Reset(silence) })
+		event, err = f.stream.next(ctx, func() {
+			begun = true
+			timer.Reset(silence << min(f.brokenOff, maxDoublings))
+		})
 	}
-	if err != nil && context.Cause(ctx) == errSilent {
+	if err == nil {
+		f.brokenOff = 0
+	} else if context.Cause(ctx) == errSilent {
 		err = errSilent
+		if begun {
+			f.brokenOff++
+		}
 	}
 	return event, err
 }

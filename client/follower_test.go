@@ -216,3 +216,18 @@ func TestAFollowerGoesBackToItsShortListHoweverTheLongOneFails(t *testing.T) {
 		})
 	}
 }
+
+// On a slow link with a long queue, one lost packet holds up all that follows for longer than Silence.
+func TestAFollowerWaitsLongerEachTimeThatAnEventFallsSilentHalfWay(t *testing.T) {
+	const silence, firstBytes = 100 * time.Millisecond, 20_000
+	node := scriptedNode(t, func(ctx context.Context, conn *websocket.Conn, _ string) {
+		say(ctx, conn, subscribed)
+		if message, err := conn.Writer(ctx, websocket.MessageText); err == nil {
+			fmt.Fprintf(message, "%*s", firstBytes, "")
+			time.Sleep(3 * silence)
+			fmt.Fprint(message, applyAfter(blockAt(0)))
+			message.Close()
+		}
+	})
+	wantEvent(t, &client.Follower{Nodes: []*client.Client{node}, Applied: []chain.Ref{blockAt(0)}, Silence: silence})
+}

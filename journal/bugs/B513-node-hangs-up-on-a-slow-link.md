@@ -1,6 +1,6 @@
 # B513. A node hung up on a caller that needed over a minute for one message
 
-Fixed by [reserving memory](../reserving-memory.md): an event holds no memory, so a WebSocket needs no deadline. `TestALargeEventCrossesAnyLink` holds that. A reply over HTTP still needs 128 KiB a minute. The rest of this page is about the first fix.
+Fixed by [reserving memory](../reserving-memory.md): an event holds no memory, so a WebSocket needs no deadline. `TestALargeEventCrossesAnyLink` holds that. A Follower doubles the silence that it allows each time that an event breaks off, up to 32 times its `Silence`. A reply over HTTP still needs 128 KiB a minute. The rest of this page is about the first fix.
 
 ## How it showed
 
