@@ -137,13 +137,15 @@ The rest of this page lists limits and missed goals. Its figures are from before
 ## The RPC
 
 - Queries have a p99 of 9 to 28 ms against 10, and subscribers 127 to 165 ms against 100 (`d759740e:results/one-node.md`). In one run queries also added 170 ms to the worst block.
-- A flood of ordinary queries that are not pipelined keeps three cores of four while a block is applied. No load in `lab/callers` does that.
-- With thousands of subscriptions, an honest query now and then takes 200 to 500 ms. The cause is not known.
+- A query costs 64 to 92 µs of CPU against 60, and 93 to 119 with a proof against 80. Over a third of that is [Go waking threads](reserving-memory.md#what-a-query-costs).
+- A flood of ordinary queries may keep three cores of four while a block is applied. The load `ordinary-queries` delayed no block, but reached only 1.3 cores.
+- With more subscribers than the node has places for, an honest query now and then takes 200 ms. The cause is not known.
+- Beside a crowd of stalled uploads or unread answers, a request of over 3 KiB or an answer of over 8 KiB waits about a second, and is now and then refused after four. While others wait for memory, one that is itself slow may be closed.
+- When more different blocks or wide filters are being sent than the caches hold, each piece is read or planned again. That has been tried with 40 blocks, and with 60 filters in a reorg of 30.
 - With three neighbours, `onenode` often sees blocks arrive seconds late, even without load. Whether `unread-changes` makes that worse is not settled.
 - A worker waits for the disk, so on a cold state three workers bound the rate of queries. Only 5,000 a second have been tried, on a fast disk.
-- Batches of whole blocks from one address can hold its memory between them until they time out.
 - The PROXY protocol is not spoken, so callers behind a balancer of TCP that hides their addresses share one. See [fleet.md](fleet.md).
-- Any caller can keep a scan going, and so have a node keep a day of history: 75 GB at full blocks, or all but 1 GiB of its disk. No setting lowers that.
+- By default any caller can keep a scan going for a day, which keeps 75 GB of history at full blocks. `--scan-time` lowers that, but also for a signer's copy and `snapshot save`.
 - A sequencer copies its first state, and `snapshot save` a running node's, one chunk at a time as JSON: [about 30 s a GB](../results/moving.md), where a node loads a file in 6. What a save adds to lag has been measured only on a busy machine.
 - A search for an unknown hash goes through the whole index. It is charged, but has been measured only on 31,000 blocks.
 

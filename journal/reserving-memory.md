@@ -17,7 +17,7 @@ Most had one cause. **Megabytes were held for as long as the caller chose.** An 
 
 ## What holds nothing
 
-A block, a page of a scan and an event follow from data that does not change. So each is a position, from which a worker makes 64 KiB of JSON. It writes what the kernel takes, keeps the rest of one 8 KiB frame, and drops the remainder, which it makes again later.
+A block, a page of a scan and an event follow from data that does not change. So each is a position, from which a worker makes 64 KiB of JSON. It writes what the kernel takes, queues 8 KiB more, and drops the remainder, which it makes again later.
 The data comes from three caches that all callers share: blocks, indexed diffs and pages of undo. A miss costs time, which the scheduler already shares fairly.
 
 A caller that never reads now holds what an idle one does. Nobody need be closed for it, and a WebSocket needs no deadline.
@@ -37,3 +37,50 @@ Nobody chooses a victim, and memory is free only once its holder has let go.
 
 Four orders take turns: the smallest request, those who were prompt last time, the latest stranger, and everyone in rotation. The last three are the old ones.
 The first is new because uploads now queue, where they used to evict. A crowd that connects again and again is always the latest stranger.
+
+## Measured
+
+Real nodes on one busy machine, before and after "Reserve callers' memory once, and send large results in pieces", with one run each. The node had `--memory 256MiB`, and each crowd 200 connections that dialled again when closed. The honest caller used a new connection each time.
+
+| | Before | After |
+|---|---|---|
+| An event of 400 kB at 12 kbit/s | cut off twice in 300 s | arrives in 267 s |
+| 100 subscribers at 1 Mbit/s, one address, an event of 2 MB | 15 had passed after 25 s; 126 closes | all in 15.6 s, which is the link's time; no close |
+| 40 different blocks, each read at 20 Mbit/s | 30 after 8 s | all in 1.2 s |
+| An answer of 2 MB, beside unread ones from 200 addresses | 0 of 3; 420 MiB resident | 15 of 15, in 0.4 s; 156 MiB |
+| The same, from its own address | 3 of 5 | 6 of 6, in 0.9 s and at worst 4 |
+| A query of 40 KB, beside stalled uploads of 1.2 MB | all, at once | all, **in 0.9 s** |
+| A query of 500 KB, beside stalled uploads of 40 KB | all, at once | **18 of 19**, in 0.2 to 0.9 s |
+| `starved-collector`, most resident MiB of 288 | 268 to 276 (B976's runs) | 257 to 261, in four runs |
+
+The two rows in bold are the price. An upload used to evict stalled ones at once, and now waits for their second to end.
+So is reading again: 40 blocks in a cache of six cost 25 ms of CPU each.
+
+Each load of `lab/callers` ran for three full blocks (`onenode callers`, four cores, 1 GiB, from the honest caller's own address). No honest query failed, and the node stayed under 600 MB.
+A block was answered 4 to 22 ms after its last byte, against 4 to 10 with no load. Under `subscriptions` that was up to 57 ms, and 420 before. `unread-changes` took 0.18 cores and 400 to 460 MB, and before 0.41 and 621.
+
+`TestASiege`, with phases of 20 s and 256 MiB, stayed within memory: 346 MiB under all loads, and 461 with hostile peers too. **It missed its limit on lag.** Under callers the worst block went from 71 to 200 ms, and on the node that was left alone from 74 to 175, so that phase settles nothing. With peers too it was 199 against 77, a miss that was known.
+
+## What a query costs
+
+The limit is 60 µs of CPU, and 80 with a proof. **It is missed, as it was before.** These are µs at 10,000 queries a second on four cores, with 380 MB of state:
+
+| | Plain | With a proof |
+|---|---|---|
+| The node, before | 55, 73, 91 | 79, 102, 113 |
+| After, in turn with those | 64, 86, 92 | 93, 116, 119 |
+| With raw system calls on sockets; not kept | 74, 92, 97 | 87, 132, 130 |
+| With `GOMAXPROCS=2`; with 1 | 91; 56 | 121; 79 |
+| A goroutine for each connection that writes a fixed reply, and parses nothing | 44 to 45 | |
+| `http.Server` with that fixed reply | 72 to 78 | |
+
+The figures rose as the machine got quieter: a node whose cores are idle wakes threads for each few queries, and in a profile Go's scheduler and its monitor took over a third. The state took a seventh, and JSON a sixteenth.
+So `http.Server` alone is over the limit, and our loop around `http.ReadRequest` stays. Only answering on one thread met it. An event loop would do that, but needs a poller of our own, and more threads whenever a read waits for the disk. It was not built.
+
+## Wrong guesses
+
+- **That frames may be small.** With frames of 8 KiB, `forced-undo` of the outside check ran out of time. Its client appends each frame to all before, so an undo of 100 MB meant 600 GB of copying. A frame is now declared before all of it is made, and grows with its message.
+- **That an address's share should count what it asks for.** Its small requests then kept a large one out for good: 0 of 2 answered.
+- **That an unfinished request could have a second's grace** before a new connection may displace it. Under `many-headers`, five honest queries were refused.
+- **That a reply may take memory and then wait for its WebSocket.** The undo ahead of it can need that memory. Found by reading; a call now takes the socket first.
+- **That the code would shrink.** Package `jsonrpc` went from 3,860 lines to 3,760. Memory takes 420 of them, and a method has two calls for it. But sending in pieces took most of what was saved, and the sharing of time and connections is unchanged.
