@@ -12,7 +12,7 @@ const (
 	// several reorgs as deep as the usual finality lag, in about 2 MB.
 	maxLeft = 4096
 	// maxLine bounds the heights that are read to find one header in a Line.
-	maxLine = 1024
+	maxLine = 512
 )
 
 // Line names a block that was applied, and its ancestors from a height up.

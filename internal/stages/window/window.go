@@ -24,8 +24,8 @@ const (
 	minHeaders   = 1 << 16
 	// defaultUnfinal headers take about 16 MiB. The fastest chain has about half as many above finality.
 	defaultUnfinal = 1 << 15
-	// pageHeights headers take about a millisecond to read back, and leave half a byte each in memory once they are folded.
-	pageHeights = 1024
+	// pageHeights headers take under a millisecond to read back, and leave a byte each in memory once they are folded.
+	pageHeights = 512
 )
 
 // Config may fix the window's size. Zero chooses it from the state's.
