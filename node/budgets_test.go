@@ -1,17 +1,15 @@
 package node
 
 import (
-	"cmp"
 	"strings"
 	"testing"
 
 	"github.com/tessel-network/tessel/internal/ops/feed"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 	"github.com/tessel-network/tessel/internal/ops/rpc"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
-// budgetedBytes is what a node holds when its state, blocks, peers and callers each have all that they may.
+// budgetedBytes is what a node holds when its state, headers, blocks, peers and callers each have all that they may.
 func budgetedBytes(cfg *Config) int {
 	const (
 		leastPeerBytes = 96 << 20 // of package p2p
@@ -19,7 +17,7 @@ func budgetedBytes(cfg *Config) int {
 	)
 	connections, calls := jsonrpc.Allowance(cfg.MemoryBytes)
 	callers := (connections+rpc.MetricsConnections)*jsonrpc.ConnectionBytes + calls + rpc.MetricsBytes + rpc.BlockCacheBytes(cfg.MemoryBytes) + feed.UndoCacheBytes
-	return idleBytes + cfg.stateBytes() + cfg.payloadBytes() + max(cfg.peerBytes(), leastPeerBytes) + callers
+	return idleBytes + cfg.stateBytes() + cfg.headerBytes() + cfg.payloadBytes() + max(cfg.peerBytes(), leastPeerBytes) + callers
 }
 
 // The limit on the heap is soft, so it holds only while all that is in use fits under it (B930).
@@ -54,18 +52,6 @@ func TestAContainerTooSmallForTheLeastBudgetsIsRefused(t *testing.T) {
 		cfg.fitMemory(mib << 20)
 		if err := cfg.Check(); (err != nil) != refused || refused && !strings.Contains(err.Error(), "use 288: raise its limit") {
 			t.Errorf("with a limit of %d MiB: %v", mib, err)
-		}
-	}
-}
-
-// The size of a full tree is that of TestAFullTreeOfHeadersFitsInASmallBudget.
-func TestBugAFullTreeOfHeadersDoesNotFitBesideTheBudgets(t *testing.T) {
-	testmark.KnownBug(t, "B931")
-	for _, mib := range []int{32, 64, 256, 1024} {
-		cfg := Config{MemoryBytes: mib << 20}
-		tree := (5*cmp.Or(cfg.windowHeaders(), 1<<16) + 1<<16) * 700
-		if heap, sum := int(cfg.fitMemory(0)), budgetedBytes(&cfg)+tree; sum > heap {
-			t.Errorf("with %d MiB the budgets and the headers come to %d, and the heap may have %d", mib, sum>>20, heap>>20)
 		}
 	}
 }

@@ -18,36 +18,29 @@ import (
 // The blocks on their way to the state get an eighth of the memory budget, up to maxShareBytes. Connections may hold
 // as much, which they reach only under attack. An eighth is for garbage that awaits collection. The
 // state gets the rest, as the more writes can wait in memory, the less it rewrites on disk.
-func (c *Config) stateBytes() int   { return c.MemoryBytes/8*7 - c.payloadBytes() - c.peerBytes() }
+func (c *Config) stateBytes() int {
+	return c.MemoryBytes/8*7 - c.payloadBytes() - c.peerBytes() - (c.headerBytes() - marginHeaderBytes)
+}
 func (c *Config) payloadBytes() int { return min(c.MemoryBytes/8, maxShareBytes) }
 func (c *Config) peerBytes() int    { return min(c.MemoryBytes/8, maxShareBytes) }
 
 // maxShareBytes is some 500 full blocks.
 const maxShareBytes = 512 << 20
 
-const (
-	// bytesPerWindowHeader allows for four windows of rivals and one of the chain, at about 0.7 KiB a header.
-	bytesPerWindowHeader = 4 << 10
-	// With fullWindowBytes of memory or more, the stages choose the window, which is then 65,536 headers or more.
-	fullWindowBytes = 256 << 20
-	// Four windows of leastWindowHeaders still hold a rival of all the blocks that are in memory and not final.
-	leastWindowHeaders = 1 << 15
-)
-
-// windowHeaders shrinks the window of headers with a small budget. It is zero for any other.
-func (c *Config) windowHeaders() int {
-	if c.MemoryBytes >= fullWindowBytes {
-		return 0
-	}
-	return max(leastWindowHeaders, c.MemoryBytes/bytesPerWindowHeader)
+// headerBytes is for the tree of headers: a sixteenth of a small budget, 64 MiB of the default, and of a large one enough
+// for the state's windows. The first marginHeaderBytes come out of the margin, and the rest out of the state's share.
+func (c *Config) headerBytes() int {
+	return marginHeaderBytes + max(min(c.MemoryBytes/16, 60<<20), c.MemoryBytes/48, 4<<20)
 }
+
+const marginHeaderBytes = 4 << 20
 
 // policies fills in those of the policies' settings that need no open disk or port.
 func (c *Config) policies() (core.Config, error) {
 	p := core.Config{
 		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet, MaxPeers: c.MaxPeers},
 		Stages: stages.Config{Genesis: c.Genesis, MaxHeadAge: c.MaxHeadAge, AllowStaleStart: c.AllowStaleStart,
-			Rule: c.Rule, RuleName: c.RuleName, MemoryBytes: c.payloadBytes(), WindowHeaders: c.windowHeaders(), Readers: 2 * c.Cores, ReaderTimeout: readerTimeout,
+			Rule: c.Rule, RuleName: c.RuleName, MemoryBytes: c.payloadBytes(), HeaderBytes: c.headerBytes(), Readers: 2 * c.Cores, ReaderTimeout: readerTimeout,
 			ScrubBytesPerSecond: stages.ScrubBytesPerSecond, ForkTime: stages.ForkTime, StateHistory: c.StateHistory, ScanTime: c.ScanTime},
 		UploadBytesPerSecond: c.UploadBytesPerSecond,
 		Cores:                c.Cores,

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"testing"
 )
 
@@ -14,18 +13,6 @@ func TestTheBudgetAndTheHeapFitInAContainer(t *testing.T) {
 		cfg := Config{MemoryBytes: c.asked * mib}
 		if heap := cfg.fitMemory(uint64(c.allowed * mib)); cfg.MemoryBytes/mib != c.budget || int(heap/mib) != c.heap {
 			t.Errorf("%+v gives a budget of %d MiB and a heap of %d", c, cfg.MemoryBytes/mib, heap/mib)
-		}
-	}
-}
-
-// Four windows of rivals, one of the chain ahead and 65,536 headers behind the head were measured at 0.7 KiB each.
-// The rest of a small node needs nearly half of what the budget and its margin allow.
-func TestAFullTreeOfHeadersFitsInASmallBudget(t *testing.T) {
-	for _, mib := range []int{64, 100, 128, 200, 255, 256} {
-		cfg := Config{MemoryBytes: mib << 20}
-		window := cmp.Or(cfg.windowHeaders(), 1<<16)
-		if tree, allowed := (5*window+1<<16)*700, (mib+256)<<20; tree > allowed*55/100 {
-			t.Errorf("with %d MiB the headers may take %d", mib, tree>>20)
 		}
 	}
 }

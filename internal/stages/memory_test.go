@@ -1,6 +1,7 @@
 package stages_test
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -213,5 +214,62 @@ func TestBugAStartWithLessMemoryInAStallOfFinalityLoadsEveryHeaderAboveIt(t *tes
 	n.cutPower()
 	if held := n.inMemory(tip.after(0)); held > unfinal+5*window {
 		t.Fatalf("%d headers are in memory", held)
+	}
+}
+
+// This is B931, with the limits of the smallest node. What the stages hold is what dropping them frees.
+func TestTheHeadersOfLongRivalChainsFitTheirBudget(t *testing.T) {
+	testmark.Long(t)
+	const budget = 8 << 20
+	n := newBare(t, stages.Config{HeaderBytes: budget})
+	genesis := n.Head()
+	n.extend(20_000)
+	n.fetch(tinyBranch(genesis, 1, 20_001))
+	for branch := range uint64(3) {
+		for _, h := range tinyBranch(genesis, 2+branch, 5000) {
+			body, diff, _ := tinyPayload(h.Height)
+			if _, err := n.Submit(&chain.Block{Header: h, Body: body, Diff: diff}); err != nil || n.Header(h.Ref()) == nil {
+				t.Fatalf("block %s was not taken: %v", h.Ref(), err)
+			}
+			if h.Height%250 == 0 {
+				n.pass(0)
+			}
+		}
+	}
+	held := liveHeapMiB()
+	runtime.KeepAlive(n)
+	held -= liveHeapMiB()
+	if t.Logf("%.1f MiB", held); held < 1 || held > budget>>20 {
+		t.Fail()
+	}
+}
+
+// See testdata/write/stall_test.go for how the release left each directory.
+func TestAReleasedDirectoryWithMoreUnfinalHeadersThanMemoryOpensWhole(t *testing.T) {
+	for _, name := range []string{"stalled", "gathered", "reorged", "linking"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld()
+			w.transactionBytes = 32
+			tip := w.grow(w.genesis, 150, everyTwoSeconds)
+			head, final := w.grow(tip.at(40), 111, everyTwoSeconds), uint64(10)
+			switch name {
+			case "stalled":
+				head = tip
+			case "gathered": // as far as its first block that wins
+				head = head.at(150)
+			case "linking":
+				head, final = tip, 100
+			}
+			n := newNode(t, w, releasedDisk(t, "stall", name), stages.Config{WindowHeaders: 16, UnfinalHeaders: 20, AllowStaleStart: true})
+			for _, b := range slices.Concat(tip.after(0), head.after(0)) {
+				n.saved[b.ref()] = true
+			}
+			n.mustBoot()
+			n.pass(stages.GatherTime)
+			n.wantChain(head, final)
+			tip = w.grow(tip, 5, everyTwoSeconds)
+			n.announce(tip) // the peer fails the test if it is asked for a saved block
+			n.wantChain(tip, final)
+		})
 	}
 }

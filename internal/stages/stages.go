@@ -88,7 +88,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	live := liveness.Config{MaxHeadAge: cmp.Or(config.MaxHeadAge, time.Minute), AllowStaleStart: config.AllowStaleStart}
 	shared := &stage.Shared{Genesis: config.Genesis, Rule: config.Rule, Store: store, State: st, Loop: s.loop}
 	shared.Open(plan.Progress, cmp.Or(config.MemoryBytes, 64<<20),
-		window.Config{Bytes: config.WindowBytes, Headers: config.WindowHeaders, Unfinal: config.UnfinalHeaders},
+		window.Config{Bytes: config.WindowBytes, Headers: config.WindowHeaders, Unfinal: config.UnfinalHeaders, MemoryBytes: config.HeaderBytes},
 		view.Config{Freshness: live, Timeout: config.ReaderTimeout, StateHistory: config.StateHistory, ScanTime: config.ScanTime})
 	s.genesis, s.tree, s.head, s.saver, s.view = shared.Tree.Root().Header, shared.Tree, shared.Head, shared.Saver, shared.View
 

@@ -61,6 +61,8 @@ type Config struct {
 	// UnfinalHeaders is how many more headers stay in memory, for the blocks from the finalized
 	// one to the head. Any beyond the two are read from disk when they are needed. Default 32,768.
 	UnfinalHeaders uint64
+	// HeaderBytes, unless zero, lowers those two defaults until the headers fit in it. It is at least 8 MiB.
+	HeaderBytes int
 	// ForkTime is for how long, while the node is live, the state at the fork of a reorg stays
 	// readable although finality has passed it. It is given up sooner if the node falls far behind.
 	ForkTime time.Duration

@@ -73,11 +73,16 @@ def hostile_callers(net, args):
 @scenario
 def crowds(net, args):
     """100 peers and 3,000 subscribers each leave a message unfinished. A node with little --memory must stay within its bound (P50, P54)."""
-    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     history(net, full, 6)
     net.run(balance, 2)
-    node, key, crowd = Node(net, "n0", memory="32MiB", submit=None).start(), hexed(b"balance"), []
+    node = Node(net, "n0", memory="32MiB", submit=None).start()
     node.expect_tip("first")
+    crowd_around(net, node)
+
+
+def crowd_around(net, node):
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    key, crowd = hexed(b"balance"), []
     for i in range(100):
         with contextlib.suppress(OSError):
             (peer := joined(net, node, i, hello={12: True})) and peer.stream(BULK, varint(1000000) + bytes([PAYLOADS]) + bytes(950000))

@@ -1,7 +1,8 @@
 """Small trees of blocks, handed over in any order amid restarts and tools. What was confirmed decides exactly where every node must end."""
-import collections, contextlib, glob, json, os, random, re, shutil, signal, subprocess, time
+import collections, concurrent.futures, contextlib, glob, json, os, random, re, shutil, signal, subprocess, time
 
 import model
+from callers import crowd_around
 from liars import Liar, address
 from model import best_of, compatible, descends, fork_of
 from peer import ANNOUNCE, FINALITY, GET_HEADERS, GET_PAYLOADS, REFUSAL, STATUS, Peer, first
@@ -462,6 +463,23 @@ def trunk_rival(net, args):
         expect(not node.submit("/block", parent.bytes), "P57 submission refused")
         expect(at(node, child, 30), "P39 P77 not on the heaviest chain that it has confirmed", "after a restart" * restart, node.brief())
         node.wipe()
+
+
+@scenario
+def many_rivals(net, args):
+    """In such a stall, a node with the least --memory is given 32 rival branches of --size blocks each, and then a crowd. It must stay within its bound. This is B931 (P50, P77)."""
+    net.source.stop()
+    blocks = long_chain(net)
+    node = copy_of(net.source, "n0", bootstrap=None, memory="32MiB")
+    expect(at(node.start(), blocks[-1], 90), "rig: not at the tip", node.brief())
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        for fork in range(32):
+            branch = [blocks[1000 + fork]]
+            for _ in range(args.size or 5120):
+                branch.append(net.signer.seal(branch[-1], {} if branch[1:] else tick(), coded=False))
+            expect(not any(pool.map(lambda b: node.submit("/block", b.bytes), branch[1:])), "P57 submission refused")
+    say("peak", node.peak(), "MiB before the crowd")
+    crowd_around(net, node)
 
 
 @scenario

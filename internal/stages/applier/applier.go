@@ -183,7 +183,7 @@ func (a *Applier) noteLeft(former *node, listedFrom uint64) {
 }
 
 func (a *Applier) warnOfStall() {
-	stalled := a.head.Height()-min(a.head.Height(), a.saver.FinalRun().Last) > a.window.Unfinal()
+	stalled := a.window.Stalled()
 	if stalled && !a.stalled {
 		a.loop.Log.Warn("finality is far below the head, and the disk fills with what is needed to undo the blocks between; check that certificates are being signed",
 			"final", a.head.Final().Height)

@@ -120,7 +120,7 @@ func (s *Stage) Submit(h *chain.Header) {
 // make progress always may, so a flood of others cannot stall the node.
 func (s *Stage) roomFor(headers []*chain.Header) bool {
 	crowd, room := s.window.Crowd(), s.window.Headers()
-	full := s.tree.Len() >= s.window.Limit()+tipLead // folding waits for the disk
+	full := s.tree.Len() >= s.window.Limit()+window.Slack // folding waits for the disk
 	if !full && crowd < crowdFactor*room && (len(headers) > 1 || (crowd < room && len(s.tree.Bottoms()) < maxFragments)) {
 		return true
 	}

@@ -16,7 +16,7 @@ import (
 
 // In a long stall of finality there are more headers than memory has room for. The pages of the
 // tree that were used least recently are then folded, and read back when some stage needs them.
-// While finality keeps up, nothing is folded.
+// While finality keeps up, only a small node on a fast chain folds any.
 
 // page is what is saved at some heights.
 type page struct {
@@ -137,7 +137,11 @@ func (s *Stage) needWorkingSet() {
 		s.tree.Need(height)
 	}
 	s.tree.NeedUpTo(s.head.Height(), min(final, s.window.Horizon())) // final blocks are replayed many pages at a time
-	if s.tree.Best().Height <= final {                               // the fragment above is about to attach
+	if !s.window.Stalled() {                                         // the next certificate is then near, and should cost no refusal
+		_, pageEnd := s.tree.Page(final + 1)
+		s.tree.NeedUpTo(final, pageEnd+1)
+	}
+	if s.tree.Best().Height <= final { // the fragment above is about to attach
 		s.tree.Need(final + 1)
 	}
 	if !s.head.HasState() {

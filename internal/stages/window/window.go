@@ -7,6 +7,7 @@ package window
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/loop"
@@ -22,8 +23,13 @@ const (
 	replaysAhead = 3
 	minBytes     = 256 << 20
 	minHeaders   = 1 << 16
-	// defaultUnfinal headers take about 16 MiB. The fastest chain has about half as many above finality.
-	defaultUnfinal = 1 << 15
+	// maxUnfinal is nearly twice the blocks that the fastest chain has above finality, and stallBlocks is four times.
+	maxUnfinal  = 1 << 15
+	stallBlocks = 1 << 16
+	// A header takes nodeBytes in the tree. It takes recentBytes in Head.Recent, which may outlast that.
+	nodeBytes, recentBytes = 520, 360
+	// Slack is how many headers are taken beyond Limit, while folding waits for the disk.
+	Slack = 4096
 	// pageHeights headers take under a millisecond to read back, and leave a byte each in memory once they are folded.
 	pageHeights = 512
 )
@@ -33,6 +39,8 @@ type Config struct {
 	Bytes, Headers int
 	// Unfinal is how many headers there is room for besides those of the window.
 	Unfinal uint64
+	// MemoryBytes, unless zero, bounds the defaults of Headers and Unfinal. It is at least 8 MiB.
+	MemoryBytes int
 }
 
 // Window holds the state's plan for replay, and the limits that follow from it.
@@ -43,6 +51,7 @@ type Window struct {
 	head   *blocktree.Head
 	saver  *saver.Saver
 	config Config
+	stall  uint64
 
 	plan       statedb.Plan
 	planBlocks uint64 // about how many blocks the planned replay will take
@@ -52,10 +61,15 @@ type Window struct {
 
 // New makes a window with no plan.
 func New(l *loop.Loop, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, config Config) *Window {
+	room, stall := cmp.Or(config.MemoryBytes, math.MaxInt)-Slack*nodeBytes, cmp.Or(config.Unfinal, stallBlocks)
+	unfinal := min(room/(3*nodeBytes+recentBytes), maxUnfinal) // which leaves the window twice as many
 	usual := max(minHeaders, 2*replaysAhead*st.WindowBytes()/blocktree.UsualBlockBytes)
+	if config.MemoryBytes > 0 {
+		usual = min(usual, (room-unfinal*recentBytes)/nodeBytes-unfinal)
+	}
 	config.Headers = max(cmp.Or(config.Headers, usual), 4*blocktree.TipBlocks)
-	config.Unfinal = cmp.Or(config.Unfinal, defaultUnfinal)
-	return &Window{loop: l, state: st, tree: tree, head: head, saver: sv, config: config}
+	config.Unfinal = cmp.Or(config.Unfinal, uint64(unfinal))
+	return &Window{loop: l, state: st, tree: tree, head: head, saver: sv, config: config, stall: stall}
 }
 
 // Plan is what the state wants to replay next.
@@ -88,6 +102,9 @@ func (w *Window) Headers() int { return w.config.Headers + 2*int(w.planBlocks) }
 
 // Unfinal is how many of the head's ancestors readers find in memory.
 func (w *Window) Unfinal() uint64 { return w.config.Unfinal }
+
+// Stalled reports that finality is so far below the head that an operator should be told.
+func (w *Window) Stalled() bool { return w.head.Height() > w.saver.FinalRun().Last+w.stall }
 
 // Limit is the number of headers above which the tree is folded.
 func (w *Window) Limit() int { return int(w.config.Unfinal) + w.Headers() }
