@@ -100,7 +100,11 @@ func (s *Stages) WantsSegment(parent chain.Ref, attempt uint64) bool {
 
 // RulesOut reports whether the headers in memory show that finality excludes a block.
 func (s *Stages) RulesOut(h *chain.Header) bool {
-	for below := s.tree.Get(h.ParentRef()); ; h, below = below.Header, below.Previous() {
+	below := s.tree.Get(h.ParentRef())
+	if n := s.tree.Get(h.Ref()); n != nil {
+		below = n.Previous() // its parent may be folded
+	}
+	for ; ; h, below = below.Header, below.Previous() {
 		if s.finality.Excludes(h) || s.hasFinalRival(h.Ref()) || s.hasFinalRival(h.ParentRef()) {
 			return true
 		}

@@ -52,6 +52,7 @@ type Stage struct {
 	headless       blockstore.Headless // as found at the start; they need only their headers again
 	overflow       *chain.Header       // the best header for which there was no room
 	seeking        bool                // see SeekNext
+	filling        uint64              // a height at which a header has lately been kept, or zero
 	reading        bool                // a page; see paging.go
 	invalid        uint64
 	invalidAtStart uint64
@@ -156,6 +157,7 @@ func (s *Stage) continuesGap(headers []*chain.Header) bool {
 func (s *Stage) keep(h *chain.Header, alone bool) {
 	n := s.finality.Add(blockstore.Entry{Header: h, Parts: s.headless.Of(h.Hash())})
 	s.saver.Put(n, blockstore.Put{Header: h, Parts: blockstore.Header})
+	s.noteFilling(h.Height)
 	if alone && n.Previous() == nil && !n.Dead() {
 		s.checkHeight(n)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
@@ -133,7 +134,7 @@ func (s *Stage) fold(best *chain.Header) (awaitsCommit bool) {
 // needWorkingSet keeps in memory the heights that the stages read without asking.
 func (s *Stage) needWorkingSet() {
 	final := s.saver.FinalRun().Last
-	for _, height := range []uint64{s.head.Height(), s.head.Applied().Height, s.tree.Best().Height, s.finality.Top().Height} {
+	for _, height := range []uint64{s.head.Height(), s.head.Applied().Height, s.tree.Best().Height, s.finality.Top().Height, s.filling} {
 		s.tree.Need(height)
 	}
 	s.tree.NeedUpTo(s.head.Height(), min(final, s.window.Horizon())) // final blocks are replayed many pages at a time
@@ -149,6 +150,18 @@ func (s *Stage) needWorkingSet() {
 		s.tree.Need(s.state.Head().Height)
 		s.tree.Need(s.saver.Durable().Checked.Height)
 	}
+}
+
+// noteFilling keeps a page in the working set for a moment, as the next header is likely to be in it too.
+// One with more branches than the tree has room for would otherwise be read again for each.
+func (s *Stage) noteFilling(height uint64) {
+	if !s.tree.HasFolds() {
+		return
+	}
+	if s.filling == 0 {
+		s.loop.After(500*time.Millisecond, func() { s.filling = 0 })
+	}
+	s.filling = height
 }
 
 // hasOnePart is true of a block that a link could not stand for: it is saved for one stage's cursor, and not for the other's.
