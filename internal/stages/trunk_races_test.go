@@ -327,3 +327,24 @@ func TestAPowerCutBeforeATrunkThatIsRuledOutIsUnwoundShowsNoLoss(t *testing.T) {
 		n.wantMode(stages.Live)
 	}
 }
+
+// The page has been validated and folded again when a submitted block has it read once more.
+func TestAHeaderThatIsFoundLostAtAnyStepOfADeepReorgIsFetchedAgain(t *testing.T) {
+	t.Parallel()
+	for steps := range 16 {
+		n, tip := onShortTrunk(t)
+		rival := n.world.grow(tip.at(20), 61, everyTwoSeconds)
+		n.gather(rival)
+		for range steps {
+			n.stepState()
+		}
+		n.spoil("blocks", rival.at(28).Header.Encode())
+		n.submitBlocks(n.world.grow(tip.at(26), 1))
+		n.pass(time.Second)
+		n.stuck[machine.Apply] = false
+		for range 3 {
+			n.announce(rival)
+		}
+		n.wantChain(rival, 10)
+	}
+}

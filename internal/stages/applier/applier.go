@@ -304,6 +304,7 @@ func takeBytes(path []*node, diffBytes int64) (_ []*node, bytes int64) {
 // Whether or not that succeeds, it then calls done.
 func (a *Applier) move(path []*node, final uint64, cost machine.Cost, job func() error, done func()) {
 	a.tree.Pin(path[0].Height, path[len(path)-1].Height)
+	a.head.SetGoal(path[len(path)-1])
 	a.forks.giveUpFarBelow(a.tree.Root())
 	final = a.forks.lowest(final)
 	a.counters.Began = a.loop.Now()
@@ -315,6 +316,7 @@ func (a *Applier) move(path []*node, final uint64, cost machine.Cost, job func()
 		reached = a.state.Head()
 	}, func() {
 		a.replayer.batch = nil
+		a.head.SetGoal(nil)
 		a.counters.Spent += a.loop.Now().Sub(a.counters.Began)
 		a.counters.Began = time.Time{}
 		if i := reached.Height - path[0].Height; i < uint64(len(path)) && path[i].Ref() == reached {

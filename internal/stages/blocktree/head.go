@@ -35,6 +35,7 @@ type Head struct {
 
 	applied   *Node
 	head      *Node
+	goal *Node // where a job is taking the state, or nil
 	recent    []*chain.Header
 	seen      []time.Duration // of each in recent, and shared likewise
 	phase     phase
@@ -105,6 +106,16 @@ func (h *Head) HasApplied(n *Node) bool {
 	return h.HasState() && h.tree.Ancestor(h.applied, n.Height) == n
 }
 
+// SetGoal notes the block that a job is taking the state to, or with nil, that it has ended.
+func (h *Head) SetGoal(n *Node) { h.goal = n }
+
+// RestsOn reports whether a block is on the chain of the head, the state, or its goal. Whatever the disk
+// has lost of such a block, it must stay attached and whole.
+func (h *Head) RestsOn(n *Node) bool {
+	follows := func(tip *Node) bool { return tip != nil && h.tree.Ancestor(tip, n.Height) == n }
+	return h.HasState() && (follows(h.applied) || follows(h.head) || follows(h.goal))
+}
+
 // NoteSaved takes the parts and marks that have been read from disk with a block's header.
 func (h *Head) NoteSaved(n *Node, parts blockstore.Parts) {
 	n.Notes.Hold(parts)
@@ -112,7 +123,7 @@ func (h *Head) NoteSaved(n *Node, parts blockstore.Parts) {
 	if parts.Has(blockstore.Invalid) {
 		h.tree.Kill(n)
 	}
-	h.tree.SetWhole(n, n.Notes.held.Has(blockstore.Payload) || h.HasApplied(n))
+	h.tree.SetWhole(n, n.Notes.held.Has(blockstore.Payload) || h.RestsOn(n))
 }
 
 // SetApplied notes that the state has moved. Readers do not see that until Follow.

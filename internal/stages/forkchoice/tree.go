@@ -263,6 +263,9 @@ func (t *Tree[T]) Remove(n *Node[T]) {
 	}
 	t.kill(n)
 	t.unlink(n)
+	if first, last := t.Page(n.Height); n.Height == first && t.heights[first] == nil && t.heights[last] == nil { // all of history passes through in this way
+		delete(t.usedAt, t.number(first))
+	}
 }
 
 // unlink takes a node out of memory, once it has no child and is neither a tip nor a bottom.

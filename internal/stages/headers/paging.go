@@ -190,9 +190,12 @@ func (s *Stage) unfold(first, last uint64, p page) {
 	s.tree.Unfolded(first)
 	for height := last; height >= first; height-- {
 		for n := range s.tree.At(height) {
+			if !n.Notes.Saved().Has(blockstore.Whole) && s.tree.OnBest(n) && height <= s.saver.WholeHeight() {
+				s.saver.Lose(n, 0) // it was lost while it was folded
+			}
 			switch {
 			case !n.Skips() || n.Dead(): // finality may have discarded a dead one's parent
-			case s.head.HasApplied(n):
+			case s.head.RestsOn(n):
 				s.repairer.LoseApplied(&storage.LostHeaders{Tip: n.ParentRef(), First: n.Previous().Height + 1, Last: height - 1})
 			default:
 				s.tree.Detach(n) // its parent has been lost, and is now missing like any other
