@@ -102,14 +102,13 @@ The tables that quic-go grows for full frames, about 400 KB a stream, are not ch
 It is promised to stay within `--memory` + 256 MiB. Go's heap is limited to `--memory` + 208 MiB, and the rest is for the program's code. That limit is soft: it holds only while all that is in use fits under it.
 So the budgets add up to less ([B930](bugs/B930-crowds-beyond-the-bound.md)). These are MiB:
 
-| `--memory` | State | Blocks | Peers | Calls, and their caches | Connections, at 64 KiB | `--metrics` | An idle node | Sum | Limit on the heap |
-|---|---|---|---|---|---|---|---|---|---|
-| 32 | 20 | 4 | 96 | 42 | 20 | 20 | 32 | 234 | 240 |
-| 256 | 160 | 32 | 96 | 42 | 48 | 20 | 32 | 430 | 464 |
-| 1,024 | 640 | 128 | 128 | 132 | 144 | 20 | 32 | 1,224 | 1,232 |
+| `--memory` | State | Headers | Blocks | Peers | Calls, and their caches | Connections, at 64 KiB | `--metrics` | An idle node | Sum | Limit on the heap |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 32 | 16 | 8 | 4 | 96 | 42 | 20 | 20 | 32 | 238 | 240 |
+| 256 | 144 | 20 | 32 | 96 | 42 | 48 | 20 | 32 | 434 | 464 |
+| 1,024 | 580 | 64 | 128 | 128 | 132 | 144 | 20 | 32 | 1,228 | 1,232 |
 
-**The tree of headers is not in the sum, and a full one beside a crowd can break the bound** ([B931](bugs/B931-headers-beside-a-crowd.md), open). That takes hundreds of thousands of signed headers above finality.
-Beside a dead branch of 400,000 blocks, a node with 64 MiB took up to 297, with no crowd ([B907](bugs/B907-headers-in-a-small-budget.md)).
+The tree of headers is [folded](folded-headers.md) to fit its share ([B931](bugs/B931-headers-beside-a-crowd.md)).
 The heap also passes its limit by the garbage that is made while the collector marks. So callers have only 3 to 7 cores, by `--memory` ([B932](bugs/B932-proofs-on-many-cores.md)). That is enough by measurement, and not by a sum.
 Uploads reuse their buffers, and so make little of it ([B976](bugs/B976-uploads-outrun-a-starved-collector.md)).
 Nor does the sum count the sequencer's segments, a long catch-up's window of diffs, callers of `--submit` and the admin socket, or what [passes the budget for peers](#the-budget-for-peers).

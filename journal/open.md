@@ -23,7 +23,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 128 kbit/s or less, dials and second copies can keep a node with several peers behind for as long as the chain runs. Fewer peers or a wider link avoid it. | partly open | 5: P41, P42 |
 | [B997](bugs/B997-liars-within-a-site.md) | If half of a site's nodes withhold, and claim to import every stripe, the others are up to 13 s behind. Share a narrow link only with nodes that you trust. | open | 5: P42 |
 | [B999](bugs/B999-feigned-choke.md) | After 25 s without a block, liars that repeat a chunk can keep nodes out of the relay for 16 minutes, at about twice the lag. | open | 5: P42 |
-| [B931](bugs/B931-headers-beside-a-crowd.md) | With hundreds of thousands of headers above finality, as in a stall of days with a rival branch, a crowd of hostile peers and callers can take a node over `--memory` + 256 MiB. Half a million signed rival blocks can do so with no crowd. Leave it 256 MiB more in such a stall. | open | P50, P54 |
 
 ## Not yet settled
 
@@ -51,7 +50,8 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The block store and the stages
 
-- A rival of 140,000 blocks that wins only by its last is fetched in quadratic time, as `liveness.awaited` walks its parents for each payload. On real processes that took about 200 s, with queries refused.
+- The tree of headers passes its share after millions of blocks without finality, or beside many long branches [(figures)](../docs/storage.md#a-long-stall-of-finality).
+- A certificate for a height at which the head's own header is folded and lost has queries refused until a peer sends that header, or the next certificate comes.
 - A pruned node without `--checkpoint` whose state is damaged beyond what its own diffs can mend replays the whole chain, unless it is repaired before finality passes its former head, which a large state cannot be ([state-salvage.md](state-salvage.md#the-base)).
 - Swapped logs get their names back only at a start. Swapped files of the state are treated as lost.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.

@@ -1,7 +1,5 @@
 # B931. A full tree of headers does not fit beside a crowd of peers and callers
 
-**Open.**
-
 ## How it showed
 
 Found by adding up the budgets for [B930](B930-crowds-beyond-the-bound.md). A full tree of headers takes about 153 MiB in the smallest node and 262 at the default, which is more than the other budgets leave under the limit on the heap.
@@ -25,15 +23,17 @@ Strangers cannot fill the tree. That takes hundreds of thousands of signed heade
 
 ## Fix
 
-One attempt failed, and was left out. It made room by cutting the least budget for peers from 96 MiB to 32, and that of each port's calls from 24 to 12. The third row still took 303 MiB.
+The tree now has a share of `--memory`, and is [folded](../folded-headers.md) to fit it. All but 4 MiB of that come out of the state's share.
+
+An earlier attempt failed. It made room by cutting the least budget for peers from 96 MiB to 32, and that of each port's calls from 24 to 12. The third row still took 303 MiB.
 Eight tests of `p2p` then failed, in which an honest peer behind a crowd must get its answers through. Lending the same memory only while the tree is full would do that in a stall.
 The least window of headers was not lowered: a rival that does not fit is fetched very slowly ([B907](B907-headers-in-a-small-budget.md#review)).
-The tree could take its memory from the state's pages, which would do for a large node. A small one would have to keep rivals on disk sooner.
 
 ## Tests
 
-`node.TestBugAFullTreeOfHeadersDoesNotFitBesideTheBudgets` is expected to fail. It holds only the arithmetic.
+`node.TestTheBudgetsTogetherFitUnderTheLimitOnTheHeap` now counts the headers. `stages.TestTheHeadersOfLongRivalChainsFitTheirBudget` measures them: 6.4 MiB of 8.
+The outside check's `many-rivals` is the third row with the crowd of `crowds`, and not the harder one. It took 143 MiB before the crowd, and 183 and 196 with it, in two runs. It lasts three minutes, and so is no job of CI. The last row was not run again.
 
 ## Cost
 
-None.
+The state has 580 MiB of the default budget, where it had 640. A small node fetches headers less far ahead: 6,500 with 32 MiB, where it was 32,768.
