@@ -342,8 +342,10 @@ func TestAHeaderThatIsFoundLostAtAnyStepOfADeepReorgIsFetchedAgain(t *testing.T)
 		n.submitBlocks(n.world.grow(tip.at(26), 1))
 		n.pass(time.Second)
 		n.stuck[machine.Apply] = false
+		n.pass(time.Second)
 		for range 3 {
 			n.announce(rival)
+			_, _ = n.View().Header(stages.Selector{Height: new(uint64(28))}) // if the page was in memory, this finds the loss
 		}
 		n.wantChain(rival, 10)
 	}
