@@ -106,6 +106,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [second-client.md](second-client.md) | What writing a client from the specification alone found |
 | **The code** | |
 | [structure.md](structure.md) | Splitting the stages, and showing that nothing else changed |
+| [stage-interface.md](stage-interface.md) | Driving every stage through one interface |
+| [folded-headers.md](folded-headers.md) | One fork choice for all unfinalized headers, in bounded memory |
 | **Instruments** | |
 | [simulator.md](simulator.md) | A simulator that is fast enough to design with |
 | [worlds.md](worlds.md) | Random networks, scored against what their links allow; and failures that the lab had hidden |

@@ -35,7 +35,7 @@ type Head struct {
 
 	applied   *Node
 	head      *Node
-	goal *Node // where a job is taking the state, or nil
+	goal      *Node // where a job is taking the state, or nil
 	recent    []*chain.Header
 	seen      []time.Duration // of each in recent, and shared likewise
 	phase     phase
