@@ -87,6 +87,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [swept-state.md](swept-state.md) | The state's store: its design, what each change gained, a cost model, and what the switch changed |
 | [state-checkpoints.md](state-checkpoints.md) | Restarting a large state on a busy chain, with checkpoints as deltas |
 | [state-migration.md](state-migration.md) | Converting the first release's state with no peer and no blocks, and deleting its store |
+| [cheaper-state.md](cheaper-state.md) | Direct writes, patches for reorgs, a state that outgrows its memory, and the cost model from three sizes |
 | [breaking-the-swept-state.md](breaking-the-swept-state.md) | An independent attempt to break the new store, its repair and its migration on real processes |
 | [spilled-replay.md](spilled-replay.md) | Replaying a state that is fifty times its memory |
 | **The outside** | |

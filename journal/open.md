@@ -119,19 +119,18 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The state
 
-- A full block takes 211 to 252 ms of CPU on 3 GB of state, against a limit of 150, and about three quarters of that is the state (`d759740e:results/one-node.md`).
-- The store alone takes more CPU than the node's limits leave it, and cold it writes 10 to 16 MB for a full block, against 10 for the node ([why](swept-state.md#what-is-missed)).
-- A restart at 300 GB is within its limit only by [a model](swept-state.md#the-cost-model), and with a disk that reads about 400 MB/s. One amid a replay loses up to a sixth of the state in work.
+- The store alone takes more CPU than the node's limits leave it, and cold it writes 17 MB for a full block, against 10 for the node ([why](cheaper-state.md#what-is-missed)).
+- A restart at 300 GB is within its limit only by [a model](cheaper-state.md#the-cost-model), and with a disk that reads about 400 MB/s. One amid a replay loses up to a sixth of the state in work.
 - A node with all its blocks reads every one of them to build a lost bucket, though a peer could have supplied it at once.
 - Two cases of [B58](bugs/B58-repairs-of-the-state.md) remain, against P13, with no test that fails for them. Sound parts are given up [if `blocks/` is lost as well](../docs/state-on-disk.md#where-more-is-lost), and by a pruned node without a `--checkpoint` whose head finality passes before peers supply. That node can no longer mend a lost bucket from its recent diffs.
-- The store has no fuzz target, and [three more of the old store's tests](review-of-changed-tests.md#the-new-store-and-the-new-relay) have no successor.
+- [Three of the old store's tests](review-of-changed-tests.md#the-new-store-and-the-new-relay) have no successor.
 - Taking a snapshot costs a node [a little more CPU](one-repair.md#taking-a-snapshot) than the limit of 8 s a GB, on a busy machine. It has not been measured on a quiet one, or cold.
 - A salvage reads the whole state, and is not resumed: a restart before its first lost part has come begins it again, once the damage is met. It has been run on 0.8 GB at most. [The rest of its limits](one-repair.md#what-is-missed).
 - A node that is damaged and has also been away for longer than peers keep blocks salvages its state first, and only then finds that it cannot use it.
 - A write reads its bucket, which may be one value of 64 KiB. In a state of such values, a block of 100,000 deletions of absent keys reads gigabytes.
 - Over a megabyte of entries whose paths share 64 bits cannot be cut into snapshot chunks. Finding such keys takes about 2^64 hashes.
 - While the state is many times what it was at a retained height, as in a chain's first blocks, the first proof or chunk at that height reads all of it ([why](swept-state.md#what-is-missed)).
-- Blocks above finality are applied one by one, so the last 900 of a catch-up cost what they do at the tip. A replay from genesis [slows down](swept-state.md#the-switch) once the disk has no room for a second copy of the state.
+- Blocks above finality are applied one by one, so the end of a catch-up costs what it does at the tip: cold, 80 ms for each of the peak's 18,000 on a disk of 90,000 reads a second ([why](cheaper-state.md#tried-and-not-kept)). A replay from genesis [slows down](swept-state.md#the-switch) once the disk has no room for a second copy of the state.
 - The scrub's progress is in `Stats`, but not in the metrics.
 
 ## The RPC

@@ -153,6 +153,8 @@ writes 11, checksums 7, the rest of the sweep 8, merging tables 4, both collecto
 
 ## The cost model
 
+[A later round](cheaper-state.md) has replaced this model, and some of what is missed below.
+
 Three sizes at one ratio of state to memory, three runs each, each ended without closing. The two smaller are at d8203213, and the largest at d1fe5413.
 
 | Keys and values, GB; the store's budget, MB | 2.0; 75 | 4.0; 150 | 7.9; 300 |

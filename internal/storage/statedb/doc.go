@@ -19,8 +19,9 @@
 // waits for them, and appends the result (rewrite.go). It is paced so that the leaves fit in memory (budget.go).
 //
 // Pages and the inner nodes above them are in memory, and are copied on write, so a version of the state is a
-// pointer. Views, branches, speculation and a checkpoint each hold their own. What does not fit in memory
-// is stored in the page log, and written through (node.go). The store collects their garbage itself (heap.go).
+// pointer. Views, branches, speculation and a checkpoint each hold their own, and a branch's is mostly patches (patch.go).
+// What does not fit in memory is stored in the page log, and written through (node.go).
+// The store collects their garbage itself (heap.go).
 //
 // For each block above finality the undo log has a sorted table of the leaves that it replaced, and one of the
 // hashes that it replaced at every fifth level (history.go). Spans of 16, 256 and more blocks get a merged
