@@ -100,7 +100,7 @@ Those passes now compare the root with the one that they began with, and a block
 
 Weaker than before:
 
-- No fuzz target drives the store. Nothing models scattered losses in 256 GiB, bounds what a spill loads for one busy key, or exhausts a log's offsets.
+- `FuzzFiles` now harms the store's files. Nothing models scattered losses in 256 GiB, bounds what a spill loads for one busy key, or exhausts a log's offsets.
 - The ordeals of harmed states run in three variants, and not six. The outside check's `state-files` harms each kind of file in each way once, and not twice.
 - The test of a pruned node that mends a lost file from its diffs now loses values. It could not mend lost buckets.
 - `db import` meets its bad sector as it opens, and no longer midway. Before a migration, `db check` refuses a released directory, which it used to call sound; the changelog says so.
