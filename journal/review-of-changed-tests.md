@@ -9,11 +9,11 @@ It read the diffs and ran single tests and mutations. It ran neither the whole C
 | Deleted | Now |
 |---|---|
 | Old blocks that pass for new by their dates; clocks that hold a node back | `freshness_test.go`: six things that a node may have known, by four datings |
-| An older tail beside lost or older files | `lost_record_test.go`, 11 disks. Nine more had **no replacement**, and are now in `older_record_test.go` |
+| An older tail beside lost or older files | `lost_record_test.go`, 11 disks. Nine more had **no replacement**, and are now in `freshness_test.go` |
 | A start that is cut short with only the index ahead | **No replacement.** Added to `TestARecordThatTheBlocksShowToBeOlderCountsAsLost` |
 | Stamps, the hearing of peers, the wait for a new final block, the roll call | Deleted with their code. No page of the manual describes them |
 | B900 and B975, pins with another rotation | **No replacement.** A lone signer no longer promises to notice. `rotation_test.go` now requires that it, and a group, lose no block |
-| A base that was reported unjudged | `judged_base_test.go`. The peers that now hold block 80 follow from "to hold a state includes its block's payload" |
+| A base that was reported unjudged | `base_test.go`. The peers that now hold block 80 follow from "to hold a state includes its block's payload" |
 
 ## Where a test had become weaker
 

@@ -3,8 +3,10 @@ package stages_test
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -123,4 +125,136 @@ func BenchmarkScrub(b *testing.B) {
 		e.pass(time.Second)
 	}
 	b.ReportMetric(float64(s.Status().Counters.BytesScrubbed-before)/float64(b.N), "scrubbed-B/op")
+}
+
+// bare is the stages with their real limits and no checks, for tiny blocks that are not signed.
+type bare struct {
+	*stages.Stages
+	*env
+}
+
+func newBare(t testing.TB, config stages.Config) bare {
+	store, err := blockstore.Open(blockstore.Options{FS: vfs.Default, Dir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	state, err := storage.OpenState(statedb.Options{FS: vfs.Default, Dir: t.TempDir(), Genesis: network.Genesis.Block().Header.Ref(), MemoryBytes: 8 << 20, Workers: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { store.Close(); state.Close() })
+	e := &env{now: epoch, rng: seeded(1)}
+	config.Genesis, config.AllowStaleStart = network.Genesis, true
+	s, err := stages.New(e, store, state, slog.New(slog.DiscardHandler), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return bare{s, e}
+}
+
+// tinyChild follows a block on one of many branches.
+func tinyChild(parent *chain.Header, branch uint64) *chain.Header {
+	body, diff, root := tinyPayload(parent.Height + 1)
+	f := parent.Child()
+	f.Weight, f.Attempt, f.StateRoot = parent.Weight+1, branch, root
+	f.BodyHash, f.BodyLen, f.DiffHash, f.DiffLen = body.Hash(), uint32(len(body.Bytes())), diff.Hash(), uint32(len(diff.Bytes()))
+	h, _ := chain.DecodeHeader(append(f.Raw(), make([]byte, ed25519.SignatureSize)...))
+	return h
+}
+
+func tinyBranch(parent *chain.Header, branch uint64, count int) (headers []*chain.Header) {
+	for range count {
+		parent = tinyChild(parent, branch)
+		headers = append(headers, parent)
+	}
+	return headers
+}
+
+func (n bare) pour(headers ...*chain.Header) {
+	for some := range slices.Chunk(headers, wire.MaxWants) {
+		for _, h := range some {
+			body, diff, _ := tinyPayload(h.Height)
+			_, _ = n.OfferPayload(h, body, diff)
+		}
+		n.pass(0)
+	}
+}
+
+func (n bare) extend(count int) {
+	for ; count > 0; count -= 1000 {
+		n.pour(tinyBranch(n.Head(), 0, min(count, 1000))...)
+	}
+}
+
+// fetch announces a branch, and supplies what the node asks for until that is the head.
+func (n bare) fetch(branch []*chain.Header) {
+	first, tip := branch[0].Height, branch[len(branch)-1]
+	for n.OfferHeaders(tip); n.Head().Ref() != tip.Ref(); n.pass(10 * time.Millisecond) {
+		for _, gap := range n.MissingHeaders() {
+			if gap.Rising {
+				gap.Last = min(gap.Last, gap.First+wire.MaxHeaders-1)
+			}
+			n.OfferHeaders(branch[max(gap.First, first, gap.Last-min(gap.Last, wire.MaxHeaders-1))-first : gap.Last+1-first]...)
+		}
+		var wanted []*chain.Header
+		for need := range n.MissingPayloads() {
+			if wanted = append(wanted, need.Header); len(wanted) == wire.MaxWants {
+				break
+			}
+		}
+		n.pour(wanted...)
+	}
+}
+
+func liveHeapMiB() float64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return float64(m.HeapAlloc) / (1 << 20)
+}
+
+// BenchmarkTip measures one block at the tip, with a certificate for every tenth, and finality as far behind as on the
+// usual chain and on the fastest. Reorg has each block replace the one before. Put TMPDIR in memory to leave out the disk.
+func BenchmarkTip(b *testing.B) {
+	for _, lag := range []int{900, 18_000} {
+		for _, reorg := range []bool{false, true} {
+			b.Run(fmt.Sprintf("lag=%d/reorg=%t", lag, reorg), func(b *testing.B) {
+				n := newBare(b, stages.Config{})
+				line := tinyBranch(n.Head(), 0, lag+b.N)
+				n.pour(line[:lag]...)
+				b.ReportAllocs()
+				b.ResetTimer()
+				for i, h := range line[lag:] {
+					if reorg {
+						rival := h
+						for branch := uint64(1); !h.Beats(rival) && branch < 100; branch++ {
+							rival = tinyChild(n.Head(), branch)
+						}
+						n.pour(rival)
+					}
+					if n.pour(h); i%10 == 0 {
+						n.OfferCertificate(chain.SignCertificate(chain.Network{}, line[i].Ref(), network.FinalityKey))
+					}
+				}
+			})
+		}
+	}
+}
+
+// BenchmarkDeepReorg measures, for each block, a rival of all the chain that wins only by its last. Give the depth as -benchtime=140000x.
+func BenchmarkDeepReorg(b *testing.B) {
+	n := newBare(b, stages.Config{})
+	rival := tinyBranch(n.Head(), 1, b.N+1)
+	n.extend(b.N)
+	b.ResetTimer()
+	n.fetch(rival)
+}
+
+// BenchmarkStall measures blocks that come with no finality, and the heap at the end.
+func BenchmarkStall(b *testing.B) {
+	n := newBare(b, stages.Config{})
+	n.extend(b.N)
+	b.ReportMetric(liveHeapMiB(), "heap-MiB")
+	runtime.KeepAlive(n)
 }

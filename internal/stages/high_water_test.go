@@ -1,11 +1,10 @@
 package stages_test
 
-// These tests hold a node that has lost data to take no answer back, even with a stale start.
-
 import (
 	"errors"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -15,10 +14,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
+
+// These tests hold a node that has lost data to take no answer back, even with a stale start.
 
 // headRecord stands for both of its copies, wherever a test harms a path.
 const headRecord = "blocks.record?"
@@ -462,4 +464,380 @@ func TestASoundCopyOfANodeThatHaltedOnAMistypedCheckpointHasLostNothing(t *testi
 	n.pass(time.Minute)
 	n.wantHead(tip)
 	n.wantMode(stages.Live)
+}
+
+// A start that finds a loss also removes what showed it. These tests cut such starts short, and repeat them.
+
+// startsCutShort starts the node, and returns what a power cut or a kill would have left at each fsync.
+func (n *node) startsCutShort() (cuts []*vfs.MemFS) {
+	n.syncDirectories()
+	disk := n.fs.(*vfs.MemFS)
+	n.fs = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			killed := vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}
+			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{}), disk.CrashClone(killed))
+		}
+		return nil
+	}))
+	n.mustBoot()
+	n.pass(time.Second)
+	return cuts
+}
+
+func TestAStartThatIsCutShortDoesNotLoseTheRecordOfTheFormerHead(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []string{"blocks/FORMAT", "state/manifest", "state/manifest.spare"} {
+		n, tip, _ := stopped(t, 3, 8)
+		n.cutPowerAndLose(lost)
+		for i, disk := range n.startsCutShort() {
+			n.fs = disk
+			n.mustBoot()
+			n.wantHead(tip)
+			if n.store.Progress().HighWater.Unknown {
+				t.Errorf("without %s, and after cut %d, it says: %s", lost, i, n.Status().Reason)
+			}
+		}
+	}
+}
+
+func TestARestartDoesNotForgetThatARetiredKeyTookTheTip(t *testing.T) {
+	n, head, _ := stopped(t, 3, 3)
+	n.stop()
+	n.mustBoot() // which begins a new log
+	head = n.world.grow(head, 5, signedAt(-time.Second))
+	n.push(head.after(3)...)
+	n.wantHead(head)
+	n.cutPowerAndLose(n.newestLog())
+	n.rotateAt(8)
+	for range 3 {
+		n.mustBoot()
+		n.mustNotAnswerBelow(head.parent)
+		n.pass(time.Minute)
+		n.fs = n.snapshotOfDisk()
+	}
+}
+
+func TestATipThatANewRuleRefusesLeavesItsAncestorsAsAFloor(t *testing.T) {
+	for name, lose := range map[string]func(n *node, head *block){
+		"a payload":      func(n *node, head *block) { n.spoil("blocks", head.at(6).Diff.Bytes()) },
+		"a header":       func(n *node, head *block) { n.spoil("blocks", head.at(6).Header.Encode()) },
+		"its parent":     func(n *node, head *block) { n.spoil("blocks", head.at(7).Header.Encode()) },
+		"the newest log": func(n *node, _ *block) { n.lose(n.newestLog()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, head, _ := stopped(t, 3, 8)
+			n.cutPowerAndLose()
+			lose(n, head)
+			n.config.Rule, n.config.RuleName = notAtHeight(8), "new"
+			n.withheld[head.at(6).ref()], n.withheld[head.at(7).ref()] = true, true
+			for range 3 {
+				n.mustBoot()
+				n.mustNotAnswerBelow(head.parent)
+				n.announce(head.at(5))
+				_, _ = n.OfferBlock(head.Block) // the rule may refuse it at once
+				n.pass(time.Minute)
+				n.fs = n.snapshotOfDisk()
+			}
+			clear(n.withheld)
+			n.announce(head.parent)
+			n.config.Rule, n.config.RuleName = anyBlock{}, "mended"
+			n.mustBoot()
+			n.pass(time.Second)
+			n.makeFinal(n.announceNewBlock(head))
+			n.wantMode(stages.Live)
+		})
+	}
+}
+
+func TestAStateOnALongerBranchThatHasLostDoesNotLoseAProvenTip(t *testing.T) {
+	n, old, _ := stopped(t, 18, 18)
+	first := n.newestLog()
+	n.stop()
+	n.mustBoot()
+	final := n.world.grow(old.at(12), 3, signedAt(-2*time.Second), heavier(100))
+	n.announce(final)
+	n.pass(time.Second)
+	n.wantHead(final)
+	n.cutPowerAndLose(first)
+	n.mustBoot()
+	n.mustNotAnswerBelow(final)
+	n.announce(final)
+	n.pass(time.Minute)
+	n.wantMode(stages.Live)
+}
+
+func TestANodeThatHasLostAllButOneCopyOfItsRecordRegainsItsHead(t *testing.T) {
+	n, tip, _ := stopped(t, 3, 8)
+	n.cutPowerAndLose("blocks", expand(headRecord)[1], "state")
+	n.wantRefusalsUpTo(tip)
+	n.announce(tip)
+	n.wantMode(stages.Live)
+}
+
+// The state stays on the first branch throughout, and a restart comes between the reorgs and the loss.
+func TestAStateOnABranchThatWasLeftTwoReorgsAgoDoesNotLoseAProvenTip(t *testing.T) {
+	n, old, _ := stopped(t, 18, 18)
+	first := n.newestLog()
+	n.stop()
+	state := n.snapshotOfDisk()
+	n.mustBoot()
+	n.announce(n.world.grow(old.at(16), 2, signedAt(-2*time.Second), heavier(10)))
+	final := n.world.grow(old.at(12), 3, signedAt(-3*time.Second), heavier(100))
+	n.announce(final)
+	n.pass(time.Second)
+	n.cutPower()
+	final = n.world.grow(final, 1, signedAt(-time.Second))
+	n.announce(final)
+	n.wantHead(final)
+	n.cutPowerAndLose(first, "state")
+	n.putBack(state, "state")
+	n.mustBoot()
+	n.mustNotAnswerBelow(final)
+	n.announce(final)
+	n.pass(time.Minute)
+	n.wantMode(stages.Live)
+}
+
+// These tests are about copies of a directory, and about a high-water mark whose block is ruled out.
+
+func TestACopyInWhichNothingIsLostIsAnOldDiskAndBecomesTheNodesOwn(t *testing.T) {
+	n, tip, _ := stopped(t, 3, 8)
+	n.moveToACopy()
+	n.mustBoot()
+	n.pass(0)
+	n.wantMode(stages.Live)
+	n.cutPowerAndLose(n.newestLog(), "state")
+	n.mustBoot()
+	n.mustNotAnswerBelow(tip)
+	n.announce(tip)
+	n.wantMode(stages.Live)
+}
+
+func TestLosingOneCopyOfTheRecordHoldsNoStartBack(t *testing.T) {
+	for _, path := range expand(headRecord) {
+		n, _, _ := stopped(t, 3, 8)
+		n.cutPowerAndLose(path)
+		n.mustBoot()
+		n.pass(0)
+		n.wantMode(stages.Live)
+	}
+}
+
+// A pending block is recorded before its root is checked, so it can be a block that never was the head.
+func TestATipOnAnotherBranchThatIsRuledOutDoesNotTakeTheFloorWithIt(t *testing.T) {
+	for name, ruleOut := range map[string]func(n *node, head, rival *block){
+		"it is invalid":        func(n *node, _, rival *block) { n.announce(rival) },
+		"finality excludes it": func(n *node, head, _ *block) { n.certify(head.at(6)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, head, _ := stopped(t, 3, 8)
+			rival := n.world.grow(head.at(4), 1, signedAt(-time.Second), heavier(100), wrongRoot)
+			if _, err := n.OfferBlock(rival.Block); err != nil {
+				t.Fatal(err)
+			}
+			for n.store.Progress().HighWater.Best().Ref() != rival.ref() {
+				if !n.step() {
+					t.Fatal("the rival was never the Tip")
+				}
+			}
+			n.wantHead(head)
+			n.cutPowerAndLose(n.newestLog())
+			n.withheld[head.ref()] = true
+			for range 2 {
+				n.mustBoot()
+				n.mustNotAnswerBelow(head)
+				ruleOut(n, head, rival)
+				n.announce(head.parent)
+				n.pass(time.Minute)
+				n.wantHead(head.parent)
+				n.fs = n.snapshotOfDisk()
+			}
+			clear(n.withheld)
+			n.makeFinal(n.announceNewBlock(head))
+			n.wantMode(stages.Live)
+		})
+	}
+}
+
+func TestACopyIsTheNodesOwnFromItsFirstAnswer(t *testing.T) {
+	n, tip, _ := stopped(t, 3, 8)
+	n.moveToACopy()
+	n.mustBoot()
+	for n.Status().Mode != stages.Live {
+		if !n.step() {
+			t.Fatal(n.Status().Reason)
+		}
+	}
+	n.cutPowerAndLose("state/manifest")
+	n.mustBoot()
+	n.wantHead(tip)
+	n.wantMode(stages.Live)
+}
+
+func TestATipThatFinalityRulesOutLeavesItsFinalAncestorsAsAFloor(t *testing.T) {
+	n, head, _ := stopped(t, 3, 8)
+	final := n.world.grow(head.parent, 2, signedAt(-2*time.Second))
+	n.cutPowerAndLose()
+	n.spoil("blocks", head.at(6).Diff.Bytes())
+	n.withheld[head.at(6).ref()] = true
+	for range 2 {
+		n.mustBoot()
+		n.mustNotAnswerBelow(head.parent)
+		n.certify(final)
+		n.announce(final)
+		n.pass(time.Minute)
+		n.fs = n.snapshotOfDisk()
+	}
+	clear(n.withheld)
+	n.announce(final)
+	n.wantMode(stages.Live)
+}
+
+// rotateAt has the next start take another key for some heights, and the first again from a later one, if any.
+func (n *node) rotateAt(heights ...uint64) {
+	n.config.Genesis = refchain.NewNetwork(1).Genesis
+	for i, height := range heights {
+		key := refchain.NewNetwork(uint64(2 - i%2)).Genesis.Sequencers[0].PublicKey
+		n.config.Genesis.Sequencers = append(n.config.Genesis.Sequencers, chain.Sequencer{FromHeight: height, PublicKey: key})
+	}
+	n.damaged = true // a rotation may lower the head
+}
+
+func TestATipWhoseKeyIsRetiredLeavesADamagedNodeWaiting(t *testing.T) {
+	n, head, _ := stopped(t, 3, 8)
+	n.cutPowerAndLose(n.newestLog(), "state")
+	n.rotateAt(8)
+	for range 2 {
+		n.mustBoot()
+		n.mustNotAnswerBelow(head.parent)
+		n.announce(head.at(6))
+		n.pass(time.Minute)
+		n.fs = n.snapshotOfDisk()
+	}
+}
+
+func TestATipAboveARetiredBlockHoldsNoSoundNodeBack(t *testing.T) {
+	n, head, _ := stopped(t, 3, 8)
+	n.stop()
+	n.rotateAt(5, 7)
+	n.mustBoot()
+	n.pass(time.Second)
+	n.wantHead(head.at(4))
+	n.wantMode(stages.Live)
+}
+
+func TestAStateAboveARetiredBlockIsNoLossInACopy(t *testing.T) {
+	n, head, _ := stopped(t, 3, 30)
+	flush(n)
+	n.stop()
+	n.moveToACopy()
+	n.rotateAt(5, 7)
+	n.mustBoot()
+	n.pass(time.Second)
+	n.wantHead(head.at(4))
+	n.wantMode(stages.Live)
+}
+
+func TestAKillWhileAReorgIsLinkedIsNotTakenForALoss(t *testing.T) {
+	n, old, _ := stopped(t, 50, 50)
+	n.certify(old.at(10))
+	flush(n)
+	final := n.world.grow(old.at(10), 50, signedAt(-2*time.Second))
+	n.firstHeader, n.firstBlock = 29, 100
+	n.certify(final)
+	n.pass(time.Second)
+	n.cutPower()
+	n.firstHeader, n.firstBlock = 0, 0
+	n.announce(final)
+	n.pass(time.Minute)
+	n.wantHead(final)
+	n.wantMode(stages.Live)
+}
+
+func TestAPowerCutWhileARetiredKeyDropsALongBranchIsNotTakenForALoss(t *testing.T) {
+	n, _, _ := stopped(t, 30, 30)
+	n.stop()
+	rotated := refchain.NewNetwork(1).Genesis
+	next := chain.Sequencer{FromHeight: 5, PublicKey: refchain.NewNetwork(2).Genesis.Sequencers[0].PublicKey}
+	rotated.Sequencers = append(rotated.Sequencers, next)
+	n.config.Genesis = rotated
+	n.damaged = true // a rotation may lower the head
+	cuts := n.cutsAtEverySync()
+	n.mustBoot()
+	n.pass(time.Minute)
+	n.wantMode(stages.Live)
+	for _, n.fs = range *cuts {
+		n.mustBoot()
+		n.pass(time.Minute)
+		n.wantMode(stages.Live)
+	}
+}
+
+// No peer has the branch that lost, so the node cannot see that the certificate excludes it.
+func TestAProofOverridesARecordedHeadThatFinalityMayHaveRuledOut(t *testing.T) {
+	n, former, _ := stopped(t, 3, 20)
+	n.cutPowerAndLose("blocks")
+	n.mustBoot()
+	light := n.world.grow(former.at(4), 2, signedAt(-time.Second))
+	n.certify(light)
+	n.wantWaiting("regaining block 20")
+	n.announceNewBlock(light)
+	n.wantStale(false)
+	n.cutPower()
+	n.wantStale(true)
+}
+
+func TestAfterALossANodeAnswersOnlyOnceItsFinalizedBlockIsBack(t *testing.T) {
+	n, former, _ := stopped(t, 3, 8)
+	older := n.snapshotOfDisk()
+	n.certify(former.at(6))
+	n.cutPowerAndLose("blocks")
+	n.putBack(older, "blocks")
+	n.mustBoot()
+	check := func() {
+		if s := n.Status(); s.Mode == stages.Live && s.Finalized.Height < 6 {
+			t.Fatalf("it is live with block %d finalized", s.Finalized.Height)
+		}
+	}
+	check()
+	n.Listen(stages.Listener{Changed: check})
+	n.pass(time.Second)
+	n.wantMode(stages.Live)
+}
+
+// A certificate rules out a long branch, and the power fails before the state has left it on disk.
+func TestAStateOnABranchThatACertificateRuledOutIsNotTakenForALoss(t *testing.T) {
+	n, long, _ := stopped(t, 30, 30)
+	short := n.world.grow(long.at(4), 2, signedAt(-time.Second), heavier(1000))
+	n.OfferCertificate(short.certificate())
+	for n.store.Progress().Certificate == nil && n.step() {
+	}
+	n.cutPower()
+	n.announce(short)
+	n.pass(time.Minute)
+	n.wantHead(short)
+	n.wantMode(stages.Live)
+}
+
+func TestAPowerCutWhileANewRuleDropsALongBranchIsNotTakenForALoss(t *testing.T) {
+	n, _, _ := stopped(t, 30, 30)
+	n.stop()
+	n.config.Rule, n.config.RuleName = notAtHeight(5), "new"
+	n.damaged = true // a new rule may lower the head
+	disk := n.fs.(*vfs.MemFS)
+	var cuts []*vfs.MemFS
+	n.fs = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	}))
+	n.mustBoot()
+	n.pass(time.Minute)
+	n.wantMode(stages.Live)
+	for _, n.fs = range cuts {
+		n.mustBoot()
+		n.pass(time.Minute)
+		n.wantMode(stages.Live)
+	}
 }

@@ -202,12 +202,12 @@ func TestANodeWarnsOfEachLongStallOfFinality(t *testing.T) {
 }
 
 // Promise 5 does not depend on finality.
-func TestBugTheHeadStopsInALongStallOfFinality(t *testing.T) {
+func TestTheHeadMovesOnInALongStallOfFinality(t *testing.T) {
 	n, tip := stalled(t)
 	n.wantHead(tip)
 }
 
-func TestBugAStartWithLessMemoryInAStallOfFinalityLoadsEveryHeaderAboveIt(t *testing.T) {
+func TestAStartWithLessMemoryInAStallOfFinalityKeepsOnlyTheHeadersThatFit(t *testing.T) {
 	const window, unfinal = 16, 20
 	_, n, tip := following(t, 300)
 	n.config.WindowHeaders, n.config.UnfinalHeaders = window, unfinal
@@ -272,4 +272,30 @@ func TestAReleasedDirectoryWithMoreUnfinalHeadersThanMemoryOpensWhole(t *testing
 			n.wantChain(tip, final)
 		})
 	}
+}
+
+// The chain has to be followed down beside the dead branch, and the tree has no room for both. The
+// branches are this long because headers within 4,096 of finality are kept in any crowd.
+func TestADeadBranchThatFillsTheTreeDoesNotKeepTheLivingOneOut(t *testing.T) {
+	testmark.Long(t)
+	const length, window = 4400, 1125
+	w := newWorld()
+	w.transactionBytes = 32
+	lost, live := w.grow(w.genesis, length), w.grow(w.genesis, length+50, heavier(1))
+	n := start(t, w, stages.Config{WindowHeaders: window, UnfinalHeaders: window, AllowStaleStart: true})
+	for blocks := lost.after(0); len(blocks) > 0; blocks = blocks[2:] {
+		n.OfferHeaders(blocks[0].Header, blocks[1].Header)
+	}
+	n.push(live.at(1))
+	n.certify(live.at(1))
+	n.cutPower()
+	for range 8 {
+		n.OfferHeaders(live.Header)
+		for i := 0; i < 5000 && n.serveSome(); i++ {
+			n.pass(0)
+		}
+		n.pass(time.Second)
+	}
+	n.wantHead(live)
+	n.wantMode(stages.Live)
 }

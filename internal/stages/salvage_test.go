@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // pruned is a node that follows a chain with a state of many buckets, and cannot
@@ -361,4 +363,422 @@ func (o *ordeal) readEveryKey() {
 			o.t.Fatalf("%s is wrong at %s", key, answer.Header.Ref())
 		}
 	}
+}
+
+const fetchesLostParts = "fetching the lost parts of the damaged state"
+
+// prunedAndLarge is like pruned, with some 2,000 buckets. It is stopped.
+func prunedAndLarge(t *testing.T) (n, from *node, tip *block) {
+	w := newWorld()
+	w.ballast = 3000
+	tip = w.grow(w.genesis, 19, everyTwoSeconds)
+	w.ballast = 1
+	tip = w.grow(tip, 21, everyTwoSeconds)
+	from = source(t, w, tip)
+	n = start(t, w, stages.Config{Checkpoint: tip.at(10).ref(), AllowStaleStart: true, Readers: 2})
+	n.certify(tip.at(20))
+	n.supply(from, tip, 5*time.Minute)
+	n.certify(tip.at(30))
+	n.wantHead(tip)
+	n.stop()
+	return n, from, tip
+}
+
+// riddle damages a directory's files about once in 12 KiB, which is every other bucket of a state.
+func (n *node) riddle(dir, suffix string) {
+	random := rand.New(rand.NewPCG(1, 5))
+	for _, path := range repairBugFiles(n, dir, suffix) {
+		data, _ := n.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer(path)
+		for range len(data) / (12 << 10) {
+			data[random.IntN(len(data))] ^= 1
+		}
+		file, err := n.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			err = errors.Join(file.Sync(), file.Close()) // so that a power cut does not undo it
+		}
+		if err != nil {
+			n.t.Fatal(err)
+		}
+	}
+	n.damaged = true
+}
+
+// awaitPeers starts a riddled node, and lets it get as far as it can without any chunk.
+func (n *node) awaitPeers(tip *block) {
+	n.t.Helper()
+	n.mustBoot()
+	for key := range tip.state {
+		if _, err := n.View().State(stages.Selector{}, [][]byte{[]byte(key)}, false); err != nil {
+			break // it has found the damage
+		}
+	}
+	n.certify(tip.at(35))
+}
+
+func TestScatteredLossesCostOnlyThemselves(t *testing.T) {
+	testmark.Long(t)
+	first, from, tip := prunedAndLarge(t)
+	first.riddle("state", ".extents")
+	first.awaitPeers(tip)
+	if _, missing := first.MissingState(); len(missing) < 100 || first.Status().Reason != fetchesLostParts {
+		t.Fatalf("it wants %d parts, and is %s", len(missing), first.Status().Reason)
+	}
+	restarted := func() *node {
+		n := newNode(t, first.world, first.snapshotOfDisk(), first.config)
+		n.damaged = true
+		n.awaitPeers(tip)
+		if reason := n.Status().Reason; reason != fetchesLostParts {
+			t.Errorf("after a restart it is %s", reason)
+		}
+		return n
+	}
+	finish := func(t *testing.T, n *node) {
+		n.t = t
+		fetched := n.supply(from, tip, 5*time.Minute)
+		t.Logf("it fetched %d bytes of %d", fetched, stateBytes(tip))
+		if fetched > stateBytes(tip)*2/3 {
+			t.Fail()
+		}
+		n.wantState(tip)
+	}
+	t.Run("after a restart", func(t *testing.T) { finish(t, restarted()) })
+	t.Run("on a small disk", func(t *testing.T) {
+		n := restarted()
+		withNeitherRoomNorLinks(n)
+		finish(t, n)
+	})
+	t.Run("with a power cut in the middle", func(t *testing.T) {
+		n := restarted()
+		n.supply(from, tip, time.Nanosecond)
+		n.cutPower()
+		finish(t, n)
+	})
+	finish(t, first)
+}
+
+// It asks no peer for chunks, so it must not wait for any.
+func TestAnArchiveThatCannotMendManyPartsBuildsThemFromItsBlocks(t *testing.T) {
+	testmark.Long(t)
+	n, tip := archive(t, 2500)
+	n.riddle("state", ".extents")
+	for b := tip.at(40); b.Header.Height > 20; b = b.parent {
+		n.spoil("blocks", b.Diff.Bytes()[100:200])
+	}
+	n.mendAlone(tip, 55)
+	if applied := n.Status().Counters.BlocksApplied; applied > 10 {
+		t.Errorf("it applied %d blocks", applied)
+	}
+}
+
+// growLarge adds blocks that each put nearly a megabyte of new keys into an empty state.
+// Unlike grow it hashes each value once, and all the blocks have the state of the last.
+func (w *world) growLarge(count int) *block {
+	b, state := w.genesis, map[string][]byte{}
+	var leaves []proof.Leaf
+	for height := range count {
+		var writes []chain.Write
+		for i := range 240 {
+			write := chain.Write{Key: fmt.Appendf(nil, "large%d/%d", height, i), Value: bytes.Repeat(fmt.Appendf(nil, "%016x", w.rng.Uint64()), 256)}
+			state[string(write.Key)] = write.Value
+			writes, leaves = append(writes, write), append(leaves, proof.LeafOf(write.Key, write.Value))
+		}
+		slices.SortFunc(leaves, func(a, b proof.Leaf) int { return bytes.Compare(a.Path[:], b.Path[:]) })
+		diff := chain.NewDiff(writes)
+		body := chain.NewBody([][]byte{{1}}, diff)
+		fields := chain.Fields{
+			Network: network.Genesis.Network(), Height: b.Header.Height + 1, Parent: b.Header.Hash(), Weight: b.Header.Weight + 1,
+			BodyHash: body.Hash(), BodyLen: uint32(len(body.Bytes())),
+			DiffHash: diff.Hash(), DiffLen: uint32(len(diff.Bytes())), StateRoot: proof.SubtreeHash(leaves, 0),
+		}
+		everyTwoSeconds(&fields)
+		b = &block{Block: &chain.Block{Header: fields.Sign(network.SequencerKey), Body: body, Diff: diff}, parent: b, state: state}
+		w.blocks[b.ref()] = b
+	}
+	return b
+}
+
+// replayedAfterLosing has a node with all its blocks lose every file of its tree.
+// This returns how many blocks it then applies.
+func replayedAfterLosing(t *testing.T, megabytes int) uint64 {
+	defer debug.SetGCPercent(debug.SetGCPercent(10)) // the disk is in memory
+	w := newWorld()
+	tip := w.growLarge(megabytes)
+	n := start(t, w, stages.Config{AllowStaleStart: true})
+	for _, b := range tip.after(0) {
+		n.push(b)
+		n.certify(b)
+	}
+	n.stop()
+	n.removeAll(".extents", ".values")
+	n.mendAlone(tip, tip.Header.Height)
+	return n.Status().Counters.BlocksApplied
+}
+
+func TestAnArchiveMendsALossOfMoreThanItsMemory(t *testing.T) {
+	testmark.Long(t)
+	if applied := replayedAfterLosing(t, 290); applied > 0 {
+		t.Errorf("it replayed %d blocks", applied)
+	}
+}
+
+// unmendable is an archive that has lost a value from both its state and its blocks.
+func unmendable(t *testing.T) (*node, *block) {
+	n, tip := archive(t, 10)
+	n.spoil("blocks", tip.state[string(n.spoilValues(tip, 1)[0])])
+	return n, tip
+}
+
+func TestAPowerCutAnywhereWhileAnArchiveBuildsLostPartsFromItsBlocksCausesNoReplay(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	for _, checkpoint := range []bool{false, true} {
+		t.Run(fmt.Sprint("checkpoint ", checkpoint), func(t *testing.T) {
+			t.Parallel()
+			first, tip := unmendable(t)
+			if checkpoint {
+				first.config.Checkpoint = tip.at(10).ref()
+			}
+			var cuts []cut
+			withNeitherRoomNorLinks(first)
+			cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+			first.mendAlone(tip, 55)
+			for i, c := range cuts {
+				n := newNode(t, first.world, c.fs, first.config)
+				n.promises = c.promises
+				withNeitherRoomNorLinks(n)
+				n.mendAlone(tip, 56)
+				if c := n.Status().Counters; c.BlocksApplied > 20 || c.BlocksInvalid > 0 {
+					t.Fatalf("after cut %d: %+v", i, c)
+				}
+			}
+		})
+	}
+}
+
+func TestAStateFileSuppliesTheLostPartsOfANodeWithAllTheBlocksSince(t *testing.T) {
+	t.Parallel()
+	for seed, serves := range map[uint64]bool{20: true, 25: true, 15: false} { // its base is 20
+		n, from, tip := pruned(t, 100)
+		n.stop()
+		n.removeAll(".extents")
+		n.config.Seed = seed
+		n.mustBoot()
+		n.serve()
+		missing, err := n.MissingOfSeed(tip.at(seed).Header)
+		if (err == nil) != serves || serves && len(missing) == 0 {
+			t.Fatalf("of a file of block %d it wants %v: %v", seed, missing, err)
+		}
+		for ; len(missing) > 0; missing, _ = n.MissingOfSeed(tip.at(seed).Header) {
+			at, chunk := from.chunk(seed, missing[0])
+			n.OfferChunk(at, chunk, func(error) {})
+			n.serve()
+		}
+		if serves {
+			n.wantState(tip)
+			if base := n.Status().Base; base != tip.at(20).ref() {
+				t.Errorf("the base is %s", base)
+			}
+		}
+	}
+}
+
+func TestAStateThatHasLostItsUndoIsFetchedIfFinalityDoesNotCome(t *testing.T) {
+	t.Parallel()
+	n, from, tip := pruned(t, 10)
+	n.stop()
+	for _, path := range repairBugFiles(n, "state", ".history") {
+		if err := n.fs.Remove(path); err != nil {
+			t.Fatal(err)
+		}
+	}
+	n.damaged = true
+	n.mustBoot()
+	if reason := n.Status().Reason; !strings.Contains(reason, "certificate at height 40") {
+		t.Errorf("it says %q", reason)
+	}
+	n.supply(from, tip, 40*time.Second)
+	n.wantState(tip)
+}
+
+// replayingBesideItsSalvage is a pruned node without a checkpoint, whose damaged state
+// finality has passed. Its peer has the blocks from a height on.
+func replayingBesideItsSalvage(t *testing.T, firstBlock uint64) (n, from *node, tip *block) {
+	n, from, tip = prunedFromGenesis(t, goesOn)
+	keys := n.spoilValues(tip, 1)
+	n.damaged, n.firstBlock = true, firstBlock
+	n.withheld[tip.at(20).ref()], n.withheld[tip.at(40).ref()] = true, true
+	n.mustBoot()
+	n.certify(tip.at(90))
+	_, _ = n.View().State(stages.Selector{}, keys, false) // which may find the damage
+	n.supply(from, tip, time.Minute)
+	n.wantMode(stages.Syncing)
+	return n, from, tip
+}
+
+func TestACheckpointFinishesARepairFromWhatAReplayHasKept(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	for _, firstBlock := range []uint64{0, 60} { // so that replay gets some way, or nowhere
+		n, from, tip := replayingBesideItsSalvage(t, firstBlock)
+		n.stop()
+		n.mustBoot()
+		n.supply(from, tip, time.Minute)
+		reason := n.Status().Reason
+		_, advice, _ := strings.Cut(reason, "--checkpoint ")
+		var height uint64
+		if _, err := fmt.Sscanf(advice, "%d:", &height); err != nil || !strings.Contains(advice, tip.at(height).ref().Hash.String()) {
+			t.Fatalf("it says %q", reason)
+		}
+		n.stop()
+		n.config.Checkpoint = tip.at(height).ref()
+		n.mustBoot()
+		if fetched := n.supply(from, tip, 10*time.Second); fetched > stateBytes(tip)/8 {
+			t.Errorf("it fetched %d bytes of %d", fetched, stateBytes(tip))
+		}
+		n.wantState(tip)
+	}
+}
+
+func TestADamagedStateIsDeletedOnceReplayHasPassedIt(t *testing.T) {
+	t.Parallel()
+	n, from, tip := replayingBesideItsSalvage(t, 0)
+	if _, err := n.fs.Stat("state/incoming"); err != nil {
+		t.Fatal(err)
+	}
+	clear(n.withheld)
+	n.supply(from, tip, time.Minute)
+	n.wantState(tip)
+	n.wantBaseZero()
+	if _, err := n.fs.Stat("state/incoming"); err == nil {
+		t.Error("it still takes up the disk")
+	}
+}
+
+func TestAReplayTakesTheRoomOfASnapshotThatWasSetAside(t *testing.T) {
+	t.Parallel()
+	n, from, tip := replayingBesideItsSalvage(t, 0)
+	n.free = func() int64 { return 1 << 10 }
+	delete(n.withheld, tip.at(20).ref())
+	n.supply(from, tip, 20*time.Second)
+	n.wantHead(tip.at(39))
+	if _, err := n.fs.Stat("state/incoming"); err == nil || strings.Contains(n.Status().Reason, "from the damaged state") {
+		t.Errorf("blocks were applied while the snapshot had the last of the room: %s", n.Status().Reason)
+	}
+}
+
+func TestAPowerCutAnywhereWhileASalvageIsSetAsideLeavesItForACheckpoint(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	first, from, tip := prunedFromGenesis(t, goesOn)
+	keys := first.spoilValues(tip, 1)
+	var cuts []cut
+	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+	finish := func(n *node) (fetched int) {
+		n.damaged, n.firstBlock = true, 60
+		n.mustBoot()
+		n.certify(tip.at(90))
+		_, _ = n.View().State(stages.Selector{}, keys, false) // which may find the damage
+		return n.supply(from, tip, 20*time.Second)
+	}
+	finish(first)
+	if _, kept := first.state.Aside(); !kept {
+		t.Fatal("nothing was set aside")
+	}
+	for i, c := range cuts {
+		n := newNode(t, first.world, c.fs, first.config)
+		n.config.Checkpoint = tip.at(80).ref()
+		if fetched := finish(n); fetched > stateBytes(tip)/8 {
+			t.Fatalf("after cut %d it fetched %d bytes of %d", i, fetched, stateBytes(tip))
+		}
+		n.wantState(tip)
+	}
+}
+
+func TestAPowerCutAnywhereInTheRepairOfAnUnfinishedSnapshotEndsInTheRightState(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	w := newWorld()
+	w.ballast = 15
+	tip := w.grow(w.genesis, 30, everyTwoSeconds)
+	from := source(t, w, tip)
+	first := start(t, w, stages.Config{Checkpoint: tip.at(10).ref(), AllowStaleStart: true})
+	for _, height := range []uint64{15, 18, 20} {
+		first.certify(tip.at(height))
+		first.serveChunk(from)
+	}
+	first.stop()
+	for _, key := range slices.Sorted(maps.Keys(tip.at(15).state)) {
+		value, path := tip.at(15).state[key], proof.PathOf([]byte(key))
+		if path[0] < 0x40 && len(value) > 100 && !bytes.Equal(value, tip.at(25).state[key]) {
+			first.spoil("state", value)
+		}
+	}
+	var cuts []cut
+	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+	finish := func(n *node) {
+		n.damaged, n.sound = true, func(*block) bool { return true }
+		n.mustBoot()
+		n.certify(tip.at(25))
+		n.supply(from, tip, 20*time.Second)
+		n.wantState(tip)
+	}
+	finish(first)
+	if first.Status().Counters.StatesSalvaged == 0 {
+		t.Error("nothing was salvaged")
+	}
+	for _, c := range cuts {
+		finish(newNode(t, w, c.fs, first.config))
+	}
+}
+
+// leaveADamagedSnapshotOf starts a node that has no state, but an unfinished snapshot. Its last file of some kind is cut short.
+func (n *node) leaveADamagedSnapshotOf(kind string, chunks ...*proof.Chunk) {
+	n.loseState()
+	store, err := statedb.Open(statedb.Options{FS: n.fs, Dir: "state", Genesis: n.world.genesis.ref(), Inline: true})
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	if err := errors.Join(store.Import(chunks...), store.Close()); err != nil {
+		n.t.Fatal(err)
+	}
+	n.cutShort(slices.Max(repairBugFiles(n, "state", kind)))
+	n.damaged, n.firstBlock = true, 60
+	n.mustBoot()
+}
+
+// Only its last root can show that an unfinished snapshot is wrong.
+func TestAnUnfinishedSnapshotThatLeadsToAWrongRootIsSalvagedOnlyOnce(t *testing.T) {
+	t.Parallel()
+	n, from, tip := prunedFromGenesis(t, func(_ *world, head *block) *block { return head })
+	other := newWorld()
+	other.rng, other.ballast = seeded(99), 5
+	_, wrong := source(t, other, other.grow(other.genesis, 20)).chunk(20, proof.Prefix{Len: 1})
+	wrong.Height = 70
+	n.leaveADamagedSnapshotOf(".values", wrong)
+	n.supply(from, tip, 20*time.Second)
+	if c := n.Status().Counters; c.BlocksInvalid > 0 || c.StatesSalvaged != 1 {
+		t.Errorf("it salvaged %d times, and blamed %d blocks", c.StatesSalvaged, c.BlocksInvalid)
+	}
+	n.wantState(tip)
+	n.wantBaseZero()
+}
+
+// The peer's chunks are older than some that were kept, and have to be rolled forward to those.
+func TestASalvagedSnapshotEndsAtItsNewestPartAndStillLacksWhatItLacked(t *testing.T) {
+	t.Parallel()
+	n, from, tip := prunedFromGenesis(t, func(_ *world, head *block) *block { return head })
+	left, right := proof.Prefix{}.Child(0), proof.Prefix{}.Child(1)
+	_, older := from.chunk(69, right.Child(0))
+	_, newer := from.chunk(70, left)
+	n.leaveADamagedSnapshotOf(".extents", older, newer)
+	n.announce(tip)
+	if _, missing := n.MissingState(); len(missing) != 2 || !slices.Contains(missing, right.Child(1)) {
+		t.Fatal("it asks for", missing)
+	}
+	at, rest := from.chunk(69, right.Child(1))
+	n.OfferChunk(at, rest, func(error) {})
+	if fetched := n.supply(from, tip, 20*time.Second); fetched > len(rest.Entries)+16<<10 {
+		t.Errorf("it fetched %d bytes, and lacked %d", fetched, len(rest.Entries))
+	}
+	n.wantState(tip)
 }

@@ -1,6 +1,7 @@
 package stages_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/ops/offline"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
@@ -340,5 +344,434 @@ func (n *node) linkSome(r *rand.Rand, from *node, tip *block) {
 	}
 	for range r.IntN(4) {
 		n.step()
+	}
+}
+
+func TestARepairDoesNotTakeSkippedBlocksForALoss(t *testing.T) {
+	w := newWorld()
+	n := skipped(t, w, w.grow(w.genesis, 90, everyTwoSeconds), stages.Config{})
+	n.stop()
+	data, err := offline.Open(offline.Options{FS: n.fs, BlocksDir: "blocks", StateDir: "state", Genesis: network.Genesis})
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := data.Check(t.Context())
+	if err := errors.Join(err, data.Repair(t.Context(), report), data.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if n.mustBoot(); !report.Sound() || n.Status().HeldByLoss || n.Status().Counters.Damaged > 0 {
+		t.Error("a sound disk counts as damaged:", n.Status().Reason)
+	}
+}
+
+// The store has the base of a skip and the state is still the old one, as after a kill in its roll forward.
+func TestASkipThatIsTakenBackLeavesNoGapToPassForALoss(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 90, everyTwoSeconds)
+	old := start(t, w, stages.Config{})
+	old.announce(tip.at(20))
+	old.certify(tip.at(15))
+	old.stop()
+	n := skipped(t, w, tip, stages.Config{})
+	n.stop()
+	if err := n.fs.RemoveAll("state"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := vfs.Clone(old.fs, n.fs, "state", "state"); err != nil {
+		t.Fatal(err)
+	}
+	n.config.Checkpoint = chain.Ref{}
+	if err := n.open(); err != nil {
+		t.Fatal(err)
+	}
+	n.pass(time.Second)
+	if p := n.store.Progress(); p.Base.Height > 0 || p.Gaps.Has(21) {
+		t.Errorf("with the base at %s and the state at 20, the gaps are %v", p.Base, p.Gaps)
+	}
+}
+
+// wantSliceAfterSkip has a node whose slice is blocks 8 to 11 skip from block 20 to 80, and reach 90.
+func wantSliceAfterSkip(t *testing.T, history uint64) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 90, everyTwoSeconds)
+	n := skipped(t, w, tip, stages.Config{History: history, Slice: blockstore.Slice{Blocks: 4, Every: 25, Index: 2}})
+	height := uint64(9)
+	if _, err := n.View().Block(stages.Selector{Height: &height}); err != nil {
+		t.Errorf("block %d of the slice: %v", height, err)
+	}
+}
+
+func TestASkipKeepsTheSliceWhileHistoryReachesBelowTheCheckpoint(t *testing.T) {
+	wantSliceAfterSkip(t, 30)
+}
+
+func TestASkipKeepsTheSliceOnceHistoryHasPassedTheCheckpoint(t *testing.T) {
+	wantSliceAfterSkip(t, 5)
+}
+
+func (n *node) wantOffered(want ...wire.Span) {
+	n.t.Helper()
+	if _, blocks := n.Held(); !slices.Equal(blocks, want) {
+		n.t.Fatalf("the node offers the blocks %v, not %v", blocks, want)
+	}
+}
+
+// B941: the slice is blocks 8 to 11, and 48 to 51, which the node skips.
+func TestAPrunedNodeOffersItsSliceAfterASkipAndCompletesItWhenItCan(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 90, everyTwoSeconds)
+	n := skipped(t, w, tip, stages.Config{History: 5, Slice: blockstore.Slice{Blocks: 4, Every: 10, Index: 2}})
+	n.cutPower()
+	n.wantBlocks(tip, 8, 11)
+	n.wantOffered(wire.Span{First: 8, Last: 11}, wire.Span{First: 80, Last: 90})
+	n.fillGap(tip)
+	n.wantBlocks(tip, 48, 51)
+	n.wantOffered(wire.Span{First: 8, Last: 11}, wire.Span{First: 48, Last: 51}, wire.Span{First: 80, Last: 90})
+	if p := n.store.Progress(); len(p.Gaps)+len(p.Earlier) > 0 {
+		t.Fatalf("the node has the gaps %v, and the earlier runs %v", p.Gaps, p.Earlier)
+	}
+}
+
+// skippedFromCheckpoints is a node whose slice is blocks 4 to 7. It has a certificate for block 5, has applied blocks
+// under one checkpoint after another, and has then skipped to block 80 of a chain.
+func skippedFromCheckpoints(t *testing.T, w *world, tip *block, history uint64, checkpoints ...*block) *node {
+	n := start(t, w, stages.Config{History: history, Slice: blockstore.Slice{Blocks: 4, Every: 25, Index: 1}})
+	n.certify(tip.at(5))
+	for _, b := range checkpoints {
+		n.restartWith(b.ref())
+		n.announce(b)
+		if final := n.Status().Finalized.Height; final < b.Header.Height {
+			t.Fatalf("under the checkpoint %s the finalized block is %d", b.ref(), final)
+		}
+	}
+	n.firstBlock, n.firstHeader = 80, 70
+	n.restartWith(tip.at(70).ref())
+	n.certify(tip.at(80))
+	for range 30 {
+		n.announce(tip)
+		n.OfferChunk(tip.at(80).ref(), wholeChunk(tip.at(80)), func(error) {})
+	}
+	n.wantHead(tip)
+	return n
+}
+
+// B960.
+func TestNoBlockOfAWrongCheckpointIsServedAfterASkip(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 90, everyTwoSeconds)
+	rival := w.grow(tip.at(5), 15, heavier(1))
+	for _, history := range []uint64{0, 5} {
+		for _, checkpoints := range [][]*block{{rival}, {rival.at(12), rival}, {rival, rival.at(12)}} {
+			n := skippedFromCheckpoints(t, w, tip, history, checkpoints...)
+			n.cutPower()
+			n.wantBlocks(tip, 4, 5)
+			for _, b := range rival.after(5) {
+				if h, err := n.View().Header(stages.Selector{Height: &b.Header.Height}); !errors.Is(err, stages.ErrPruned) {
+					t.Fatalf("with a history of %d, the header at %d is %v: %v", history, b.Header.Height, h, err)
+				}
+				n.wantNotServed(b.Header.Height)
+			}
+			if _, blocks := n.Held(); blocks[0].Last != 5 || blocks[1].First != 80 {
+				t.Fatal("the node offers the blocks", blocks)
+			}
+		}
+	}
+}
+
+func TestTheBlocksOfAFormerCheckpointAreServedOnceTheyAreLinked(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 90, everyTwoSeconds)
+	n := skippedFromCheckpoints(t, w, tip, 5, tip.at(20))
+	n.wantNotServed(7)
+	n.fillGap(tip)
+	n.wantBlocks(tip, 4, 7)
+}
+
+func TestTheBlocksOfAFormerCheckpointAreServedAfterASkipIfACertificateFollowedThem(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 90, everyTwoSeconds)
+	n := start(t, w, stages.Config{})
+	n.certify(tip.at(5))
+	for _, height := range []uint64{12, 10} {
+		n.restartWith(tip.at(height).ref())
+		n.announce(tip.at(20))
+	}
+	n.certify(tip.at(15))
+	n.firstBlock, n.firstHeader = 80, 70
+	n.restartWith(tip.at(70).ref())
+	n.certify(tip.at(80))
+	for range 30 {
+		n.announce(tip)
+		n.OfferChunk(tip.at(80).ref(), wholeChunk(tip.at(80)), func(error) {})
+	}
+	n.wantHead(tip)
+	n.wantBlocks(tip, 1, 15)
+}
+
+// trickle is a node whose peers have pruned its next blocks, but for one that sends them at a steady pace.
+type trickle struct {
+	*node
+	from    *node
+	tip     *block
+	sampled bool // it has asked for state without skipping
+}
+
+// newTrickle has a chain of a block every 2 s, whose blocks have 700 bytes and whose state has 70 KB.
+func newTrickle(t *testing.T, checkpoint uint64) *trickle {
+	w := newWorld()
+	w.ballast = 4
+	old := w.grow(w.genesis, 200, everyTwoSeconds)
+	w.ballast = 0
+	tip := w.grow(old, 900, everyTwoSeconds)
+	n := start(t, w, stages.Config{})
+	n.pour(old.after(0))
+	n.certify(old)
+	n.restartWith(tip.at(checkpoint).ref())
+	n.firstBlock = 1090
+	n.certify(tip.at(1095))
+	from := start(t, w, stages.Config{})
+	from.pour(tip.after(0))
+	return &trickle{node: n, from: from, tip: tip}
+}
+
+// run sends a block at each interval, and state at so many bytes a second, until the node skips or so long has passed.
+func (k *trickle) run(interval time.Duration, stateBytes int, d time.Duration) (skipped bool) {
+	credit, share := 0, k.Status().SnapshotShare
+	for end := k.env.Now().Add(d); k.env.Now().Before(end); k.pass(interval) {
+		if s := k.Status(); s.Snapshot && (share == 0 || s.SnapshotShare < share) {
+			return true
+		}
+		k.Heard()
+		if needs := k.needs(); len(needs) > 0 {
+			k.push(k.tip.at(needs[0]))
+		}
+		for credit += stateBytes * int(interval/time.Millisecond) / 1000; credit > 0; {
+			minHeight, missing := k.MissingState()
+			if len(missing) == 0 {
+				credit = 0
+				break
+			}
+			k.sampled = true
+			credit -= k.offerPart(minHeight, missing[0])
+		}
+	}
+	return false
+}
+
+func (k *trickle) offerPart(minHeight uint64, prefix proof.Prefix) (bytes int) {
+	for prefix.Len < 6 {
+		prefix = prefix.Child(0)
+	}
+	at, chunk := k.from.chunk(minHeight, prefix)
+	k.OfferChunk(at, chunk, func(error) {})
+	k.pass(0)
+	return len(chunk.Entries) + 1
+}
+
+func TestANodeThatIsNotGainingGoesForTheStateIfThatComesSooner(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		checkpoint uint64
+		interval   time.Duration
+		stateBytes int
+	}{
+		"past its checkpoint":  {100, 10 * time.Second, 2000},
+		"below its checkpoint": {1000, 10 * time.Second, 2000},
+		"at the chain's own pace, on a link of 1.5 times that": {100, 2 * time.Second, 175},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := newTrickle(t, c.checkpoint)
+			if c.interval == 2*time.Second {
+				k.tip = k.world.grow(k.tip, 500, everyTwoSeconds)
+				k.from.pour(k.tip.after(1100))
+				k.firstBlock = 1590
+				k.certify(k.tip.at(1595))
+			}
+			if !k.run(c.interval, c.stateBytes, 3*time.Minute) {
+				t.Fatalf("it is still at block %d", k.Head().Height)
+			}
+			head := k.Head()
+			k.cutPower()
+			if k.Head().Height < head.Height {
+				t.Fatal("the old state was not kept")
+			}
+			k.sync(k.from, k.tip, 2*time.Minute)
+			k.wantHead(k.tip)
+		})
+	}
+}
+
+func TestANodeKeepsItsStateIfNothingComesFasterThanItsBlocks(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		interval   time.Duration
+		stateBytes int
+		sampled    bool
+		lasts      time.Duration
+	}{
+		"it is gaining on the chain":      {1300 * time.Millisecond, 1 << 20, false, 15 * time.Minute},
+		"its link is slow":                {10 * time.Second, 70, true, 15 * time.Minute},
+		"the blocks will be there sooner": {2 * time.Second, 175, true, 5 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := newTrickle(t, 100)
+			if c.interval == 2*time.Second {
+				k.pour(k.tip.at(870).after(200))
+			}
+			before := k.Status().Saved.Diffs
+			if k.run(c.interval, c.stateBytes, c.lasts) || k.sampled != c.sampled {
+				t.Fatalf("at block %d it is %s; sampled: %v", k.Head().Height, k.Status().Reason, k.sampled)
+			}
+			if got := k.Head().Height - before; got < uint64((c.lasts-time.Minute)/c.interval) {
+				t.Fatalf("it advanced by only %d blocks", got)
+			}
+		})
+	}
+}
+
+func TestAnOutageBeginsTheMeasuringAgainAtOnce(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	k := newTrickle(t, 100)
+	k.run(10*time.Second, 2000, time.Minute)
+	k.pass(20 * time.Second)
+	if k.run(10*time.Second, 2000, 110*time.Second) || k.sampled {
+		t.Fatal("it blamed its peers for the outage")
+	}
+	if !k.run(10*time.Second, 2000, 50*time.Second) {
+		t.Fatal("it has not skipped")
+	}
+}
+
+func TestANodeWithoutACheckpointNeverAsksForASample(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	k := newTrickle(t, 100)
+	k.restartWith(chain.Ref{})
+	if k.run(10*time.Second, 1<<20, 10*time.Minute) || k.sampled {
+		t.Fatal("it asked for state")
+	}
+}
+
+// A liar is first with one chunk, of an old state. It then sends 16 blocks in each wait, which its size makes long.
+func TestAPeerThatDripsOldBlocksCannotProlongALargeSnapshot(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	k := newTrickle(t, 100)
+	k.node = start(t, k.world, stages.Config{Checkpoint: k.tip.at(200).ref()})
+	k.size, k.firstBlock = 2<<30, 1090 // which gives a wait of 4 minutes
+	k.serve()
+	k.serveChunk(k.from)
+	k.certify(k.tip.at(1095))
+	for range 3 {
+		k.serveChunk(k.from)
+	}
+	if !k.run(10*time.Second, 2000, 10*time.Minute) {
+		t.Fatalf("it is still %s", k.Status().Reason)
+	}
+	k.sync(k.from, k.tip, time.Minute)
+	k.wantHead(k.tip)
+}
+
+// A period can end amid an outage, or when a machine wakes, and then says nothing of the peers.
+func TestAPeriodThatEndsInAnOutageLeadsToNoSkip(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	k := newTrickle(t, 100)
+	k.run(time.Second, 0, 30*time.Second)
+	k.pass(100 * time.Second)
+	if k.run(time.Second, 20_000, time.Minute) {
+		t.Fatal("it has skipped, though blocks come twice as fast as the chain")
+	}
+}
+
+func TestAStalledDiskDoesNotCostANodeItsState(t *testing.T) {
+	n, from, tip := away(t, 100)
+	n.firstBlock = 0
+	n.stuck[machine.Save] = true
+	n.push(tip.at(57))
+	for range 100 {
+		n.Heard()
+		n.pass(time.Second)
+	}
+	n.stuck[machine.Save] = false
+	n.sync(from, tip, 20*time.Second)
+	n.wantHead(tip)
+	if base := n.Status().Base; base.Height != 30 {
+		t.Fatalf("every block was to be had, but it fetched the state at %s", base)
+	}
+}
+
+// A full block takes 40 s on a link of 200 kbit/s, and 300 GB would take months.
+func TestALargeStateIsNotGivenUpForBlocksThatAreSlowToCome(t *testing.T) {
+	n, from, tip := away(t, 100)
+	n.size = 300 << 30
+	for _, b := range tip.at(61).after(56) {
+		n.sync(from, tip, 5*time.Minute)
+		n.push(b)
+		n.pass(stages.GatherTime)
+		if base := n.Status().Base; base.Height != 30 {
+			t.Fatalf("it fetched the state at %s", base)
+		}
+	}
+	n.sync(from, tip, 65*time.Minute)
+	n.wantHead(tip)
+}
+
+func TestEachStateThatIsGivenUpBuysTheNextMoreTime(t *testing.T) {
+	testmark.Slow(t)
+	n, from, tip := away(t, 100)
+	for _, least := range []time.Duration{25 * time.Second, 55 * time.Second, 115 * time.Second} {
+		began := n.env.Now()
+		n.serveUntilSkip()
+		if waited := n.env.Now().Sub(began); waited < least || waited > least+15*time.Second {
+			t.Fatalf("it waited %v, not %v", waited, least)
+		}
+		n.sync(from, tip, 20*time.Second)
+		n.wantHead(tip)
+		tip = n.world.grow(tip, 100)
+		from.push(tip.after(tip.Header.Height - 100)...)
+		n.firstBlock = tip.Header.Height - 10
+		n.certify(tip.at(tip.Header.Height - 5))
+	}
+}
+
+// A liar is first, and serves the state at an old certificate. It alone has the blocks that follow, and
+// sends one every 25 s, while the chain signs twelve. An empty disk would sync from the honest peer.
+func TestAPeerThatDripsOldBlocksDoesNotKeepANodeAtAnOldState(t *testing.T) {
+	testmark.Slow(t)
+	n, from, tip := away(t, 1000)
+	for _, b := range tip.at(456).after(56) { // for nearly three hours
+		n.sync(from, tip, 20*time.Second)
+		n.push(b)
+	}
+	n.wantHead(tip)
+}
+
+func TestBelowItsCheckpointEvenALargeStateWaitsOnlyThirtySeconds(t *testing.T) {
+	n, from, tip := returning(t, stages.Config{}, true)
+	n.size = 300 << 30
+	began := n.env.Now()
+	n.certify(tip.at(80))
+	n.serveUntilSkip()
+	if waited := n.env.Now().Sub(began); waited < 30*time.Second || waited > 35*time.Second {
+		t.Fatal(waited)
+	}
+	n.sync(from, tip, time.Minute)
+	n.wantHead(tip)
+}
+
+func TestAWaitThatGrowsWithTheStateIsNotBegunAgain(t *testing.T) {
+	n, _, _ := away(t, 100)
+	began := n.env.Now()
+	for n.env.Now().Sub(began) < 20*time.Second {
+		n.serve()
+	}
+	n.size = 500 << 20
+	n.serveUntilSkip()
+	if waited := n.env.Now().Sub(began); waited < 50*time.Second || waited > 65*time.Second {
+		t.Fatalf("it waited %v, not a minute", waited)
 	}
 }

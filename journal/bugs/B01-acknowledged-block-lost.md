@@ -51,7 +51,7 @@ Someone who did not write the fix read every path by which a block or certificat
 
 The directory sync of `seal.GenerateKey` now has a test of the call, though not of a power cut. The altered `TestTheJournalShrinksWithFinality…` is as strict as before: the old one demanded the forgetting that was the bug.
 
-A second reviewer then tried to break those two repairs, and found three more faults. Each has a test that failed before, in `stages/submitted_test.go`.
+A second reviewer then tried to break those two repairs, and found three more faults. Each has a test that failed before, in `stages/submission_test.go`.
 
 - A certificate below the node's first header, or between runs while eight waited to be linked, was confirmed though it was neither kept nor compared.
 - A peer that kept replaying an old certificate held up the reply for good, since that waited for every lookup.

@@ -117,7 +117,7 @@ Someone who wrote neither the fix nor the first review's repairs read those, and
 - **A clock that is a little behind** passed a lost block off as new, which ended every wait, with the flag or without. No clock is now trusted that far: the node hears its peers out after every loss,
   and must match whatever they have shown by then (`slow_clock_test.go`).
 - **A start that was cut short** forgot the loss, or how far the state had come, if it had just mended `blocks/FORMAT`, renamed a log, rewritten a page of the index, or made the two checkpoints alike.
-  Each is now noted first (`blockstore/finding.go`). `cut_short_test.go` cuts the power, and kills the node, at every fsync of eight such starts. Six of them failed before.
+  Each is now noted first (`blockstore/finding.go`). `high_water_test.go` cuts the power, and kills the node, at every fsync of eight such starts. Six of them failed before.
 - **A loss that only the replay found** came too late for the state to be asked how far it had come.
 - **The higher of the two checkpoints** hid the lower, which may be on the heavier branch. Both now count.
 - **A peer with a better chain** could pass for having none, and **an honest bootstrap** was only visited, and so not heard, once a liar had come first. Both are in [B246](B246-header-that-nobody-supplies.md).

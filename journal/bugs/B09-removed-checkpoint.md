@@ -34,7 +34,7 @@ Someone who did not write the fix tried to break it, with checkpoints on real br
   are split off and forgotten, with any snapshot of them. Saved payloads stay, and what was reported as finalized stays so.
 - A node that had already halted went on to link that checkpoint and to build on it. A run that the one above contradicts is no longer joined to the node's chain.
 
-`internal/stages/replaced_checkpoint_test.go` holds these, with power cuts. `TestCheckpointsOnLostBranchesLeaveANodeThatReachesTheTip` found three of the cases, and now passes 4,000 seeds.
+`internal/stages/changed_terms_test.go` holds these, with power cuts. `TestCheckpointsOnLostBranchesLeaveANodeThatReachesTheTip` found three of the cases, and now passes 4,000 seeds.
 The cost: if a true checkpoint is raised or removed before any certificate at or above it has been linked, all but 4,096 of the headers that only it made final are fetched again.
 
 A second reviewer tried to break those repairs, and those in [B07](B07-unchecked-checkpoint.md), and found no fault. Checkpoints up to 40 blocks along a lost branch pass 1,000 seeds (`TestCheckpointsFarUpLostBranchesLeaveANodeThatReachesTheTip`).

@@ -29,8 +29,8 @@ Folding long stretches inside the tree was considered. Every user of the tree wo
 
 ## Tests
 
-The first cases, `TestBugTheHeadStopsInALongStallOfFinality` and `TestBugAStartWithLessMemoryInAStallOfFinalityLoadsEveryHeaderAboveIt`, pass.
-`internal/stages/trunk_test.go` has queries at every height, certificates, reorgs, invalid and withheld rivals, power cuts and damage, with 20 headers in memory. `FuzzEventsOnATrunk` mixes them, with 3.
+The first cases, `TestTheHeadMovesOnInALongStallOfFinality` and `TestAStartWithLessMemoryInAStallOfFinalityKeepsOnlyTheHeadersThatFit`, pass.
+`internal/stages/long_stall_test.go` has queries at every height, certificates, reorgs, invalid and withheld rivals, power cuts and damage, with 20 headers in memory. `FuzzEventsOnATrunk` mixes them, with 3.
 
 The first case was run again with three real nodes, the default `--memory`, and tiny blocks from `lab/longchain`, once each and before the block index was put right:
 
@@ -58,7 +58,7 @@ No format has changed.
 
 ## Review
 
-Someone who did not write the fix read it, and aimed certificates, power cuts and damage at each step of a deep reorg (`internal/stages/trunk_races_test.go`). Power cuts lost nothing.
+Someone who did not write the fix read it, and aimed certificates, power cuts and damage at each step of a deep reorg (`internal/stages/long_stall_test.go`). Power cuts lost nothing.
 A certificate could make a losing block final, which is [B260](B260-certificate-amid-a-deep-reorg.md), and damage could take answers back, which is [B261](B261-deep-reorg-on-a-damaged-trunk.md). Three lesser faults were fixed too, each with a test there:
 
 - Two certificates that conflict in the trunk did not halt the node if nobody had the lower one's headers. Every run is now linked, and not only the lowest.
@@ -75,7 +75,7 @@ The other uses of the tree's root were read, and none takes it for final where t
 The three replaced tests held the limit that this bug is about, and their successors are as strict. The test node's exception was narrowed: a move that lists nothing must be a reorg.
 That showed that subscriptions were also ended when a deep reorg was taken back before they had heard of it, which is fixed.
 
-A second reviewer told random stories of a deep reorg (`internal/stages/trunk_stories_test.go`), and found [B300](B300-losing-block-inside-a-run.md), [B301](B301-stuck-after-a-deep-reorg.md),
+A second reviewer told random stories of a deep reorg (`internal/stages/stories_test.go`), and found [B300](B300-losing-block-inside-a-run.md), [B301](B301-stuck-after-a-deep-reorg.md),
 [B302](B302-answers-taken-back-on-a-trunk.md) and [B303](B303-start-amid-linking-a-trunk.md). The stories have no checkpoint, and their peer has no state to give.
 That reviewer agrees about the two refusals. Promise 3 demands the first, as the head is not known to agree with finality until the read ends. The second is the end of an unwind, though the status calls it `syncing`.
 The lab's checker was left as it is, since the lab does not lower the bound. The narrowed exception in the test node only adds a check.

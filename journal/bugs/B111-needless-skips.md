@@ -19,7 +19,7 @@ The wait took no account of the node's own disk, of what a skip costs, or of ear
 
 ## Tests
 
-The first three tests in `internal/stages/patience_test.go` fail without the fix, and so does `saver.TestACommitThatWasHurriedByAWaitingCallerIsNotSlowAtOnce`. The large state is simulated.
+The first three tests in `internal/stages/skip_test.go` fail without the fix, and so does `saver.TestACommitThatWasHurriedByAWaitingCallerIsNotSlowAtOnce`. The large state is simulated.
 The outside check's `no-holder`, `skips` and `returning` still pass.
 
 ## Cost

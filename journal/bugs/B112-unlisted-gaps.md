@@ -19,7 +19,7 @@ From the first that is missing, all are a gap until they have been read back. Up
 
 ## Tests
 
-The three tests in `internal/stages/outlived_test.go` fail without the fix. The last gives a state a store from a random moment, with power cuts: 20 of 100 seeds failed before, and 400 pass now.
+The three tests in `internal/stages/mixed_directories_test.go` fail without the fix. The last gives a state a store from a random moment, with power cuts: 20 of 100 seeds failed before, and 400 pass now.
 The outside check's `lost-blocks` and `restore` pass, in one run each with the seeds that had failed.
 
 ## Cost

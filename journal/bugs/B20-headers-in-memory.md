@@ -24,7 +24,7 @@ A run of final headers that was dropped from the progress was read into memory a
 
 ## Tests
 
-The two first cases in `internal/stages/long_snapshot_test.go` pass. The tests in `internal/stages/memory_test.go` fail on the old code.
+The two first cases in `internal/stages/snapshot_test.go` pass. The tests in `internal/stages/memory_test.go` fail on the old code.
 `internal/ops/offline/long_export_test.go` and `blockstore.TestASearchOfAVeryLongChainKeepsOnlySoManyPrints` hold the last two points.
 
 The real cases were run again, once each, the first two on 9 million blocks from `lab/longchain`, with real nodes and the default `--memory`:
@@ -48,7 +48,7 @@ Someone who did not write the fix read it, above all the error paths of rolling 
 The limit on a stall of finality broke promise 5, and became [B110](B110-head-stops-without-finality.md). Its warning came only once in a process's life, and now comes in each stall.
 
 Two tests had been altered, and are as strict as before. `e2e/empty_blocks_bug_test.go` writes the export's new version.
-The peer of `internal/stages/node_test.go` passes over a gap at whose heights its chain has no block. That happens in one test, for a heavier header of a false height.
+The peer of `internal/stages/harness_test.go` passes over a gap at whose heights its chain has no block. That happens in one test, for a heavier header of a false height.
 The node is right to ask below that header. The peer sent nothing new, took that for an answer, and so looped; the node's head was not held up.
 
 ## After B110

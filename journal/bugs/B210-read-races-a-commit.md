@@ -17,7 +17,7 @@ A peer's read counts as a loss only if the block was saved when the read was ask
 
 ## Tests
 
-The three tests of `read_race_test.go` fail without the fix. It was not seen on real nodes, so there was no case to run again.
+The three tests of `serving_test.go` fail without the fix. It was not seen on real nodes, so there was no case to run again.
 
 ## Cost
 

@@ -42,7 +42,7 @@ The blocks that were signed while the publisher was down still take up to 18 s, 
 
 ## Tests
 
-`TestBugAmongNineTenthsSybilsNodesSlipFromTheTipAfterThePublisherRestarts` runs four seeds.
+`TestAmongNineTenthsSybilsNodesStayAtTheTipAfterThePublisherRestarts` runs four seeds.
 `TestARelayThatHasFailedIsWaitedForLessUntilItDeliversAgain` and `TestANodeThatHasHadToFetchABlockDoesNotOfferToRebuildTheNext` in `relay`, and `TestOnlyTheBestFewSuppliersAreKeptThoughTheyFail` in `peerset`, each fail without their rule.
 
 ## Cost

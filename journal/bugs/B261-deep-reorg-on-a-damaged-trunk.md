@@ -16,7 +16,7 @@ It ends by the same rule as any other, unless finality has ruled the old chain o
 
 ## Tests
 
-`TestADeepReorgOnADamagedTrunkTakesNoAnswersBack` is the first case, and now passes.
+`TestADeepReorgOnADamagedFoldedChainTakesNoAnswersBack` is the first case, and now passes.
 
 ## Cost
 

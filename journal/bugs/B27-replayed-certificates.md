@@ -17,7 +17,7 @@ So no linked header is ever given up. The headers that are kept for being near t
 
 ## Tests
 
-The first case, `core.TestBugReplayedCertificatesMakeRunsWithoutBound`, passes. `stages.TestANodeWithAllItsRunsTakenStillLinksTheHighestCertificate`
+The first case, `core.TestReplayedCertificatesDoNotMakeRunsWithoutBound`, passes. `stages.TestANodeWithAllItsRunsTakenStillLinksTheHighestCertificate`
 and `TestReplayedCertificatesDoNotFillMemoryWithTheHeadersAboveThem` fail on the old code.
 
 ## Cost

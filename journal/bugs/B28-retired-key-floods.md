@@ -17,7 +17,7 @@ A retired key can still sign rivals at the heights that were its own, until fina
 
 ## Tests
 
-The first cases pass, simulated: `core.TestBugARetiredKeyFloodsTheWholeNetwork` and `TestBugTheFirstSequencerKeyCanFloodTheRelayForEver`. `relay.TestANodeThatIsCatchingUpRelaysNoHeaderBelowItsCertificate` is for the rest.
+The first cases pass, simulated: `core.TestARetiredKeyCannotFloodTheWholeNetwork` and `TestTheFirstSequencerKeyCannotFloodTheRelayForEver`. `relay.TestANodeThatIsCatchingUpRelaysNoHeaderBelowItsCertificate` is for the rest.
 
 ## Cost
 

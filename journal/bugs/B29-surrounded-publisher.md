@@ -17,7 +17,7 @@ It gives a random slot to one whose weight differs from its own by more than its
 
 ## Tests
 
-`TestAContentNodeStaysWithABootstrapOnlyIfTheirChainsAreFarApart`. The first case, `TestBugASurroundedPublisherNeverLooksForTheNetwork`, now passes.
+`TestAContentNodeStaysWithABootstrapOnlyIfTheirChainsAreFarApart`. The first case, `TestASurroundedPublisherLooksForTheNetwork`, now passes.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Tried, and dropped: also granting stripes to each peer that had never seen the q
 
 ## Tests
 
-`TestBugLiarsThatFeignASharedLinkDoNotKeepAFriendFromAnswering` in `core` runs the first case on three seeds. The worst lag is about 4 s, and no query is refused.
+`TestLiarsThatFeignASharedLinkDoNotKeepAFriendFromAnswering` in `core` runs the first case on three seeds. The worst lag is about 4 s, and no query is refused.
 The `shared_test.go` of `serve` and of `datagram` have a test for each rule, and each rule was taken out to see its test fail. `invite_test.go` in `fetch` has the invitations.
 All of this is simulated. The lab's `feign-queue` does nothing on real processes.
 

@@ -17,7 +17,7 @@ Recovery searches again if a run of final headers has come to hold any of the he
 
 ## Tests
 
-`internal/stages/trunk_stories_test.go` found it. That puts certificates, more rivals, invalid blocks, power cuts and damage between the single steps of a deep reorg, at random, and checks every status.
+`internal/stages/stories_test.go` found it. That puts certificates, more rivals, invalid blocks, power cuts and damage between the single steps of a deep reorg, at random, and checks every status.
 The first case is in `TestStoriesOfADeepReorgThatOnceWentWrong`, and `TestACertificateInsideARivalThatIsBeingRecoveredIsObeyed` aims at it. Both fail without the fix. Real processes were not tried.
 
 ## Cost
@@ -26,5 +26,5 @@ One more search in that case. No format has changed.
 
 ## Review
 
-Someone who did not write the fix read `overtaken`, and told about 9,000 random stories with checkpoints, skips and snapshots, with and without a trunk (`internal/stages/trunk_skips_test.go`). No losing block became final.
+Someone who did not write the fix read `overtaken`, and told about 9,000 random stories with checkpoints, skips and snapshots, with and without a trunk (`internal/stages/stories_test.go`). No losing block became final.
 The fix was not undone to see its own tests fail.

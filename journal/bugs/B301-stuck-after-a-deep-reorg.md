@@ -32,5 +32,5 @@ None while finality keeps up. No format has changed.
 
 ## Review
 
-Someone who did not write the fix read `candidates` and `outgrown`, and told about 9,000 random stories with checkpoints, skips and snapshots, with and without a trunk (`internal/stages/trunk_skips_test.go`). The node always reached the best chain. A refutation could be forgotten, which is [B330](B330-refuted-head-comes-back.md).
+Someone who did not write the fix read `candidates` and `outgrown`, and told about 9,000 random stories with checkpoints, skips and snapshots, with and without a trunk (`internal/stages/stories_test.go`). The node always reached the best chain. A refutation could be forgotten, which is [B330](B330-refuted-head-comes-back.md).
 The fix was not undone to see its own tests fail.

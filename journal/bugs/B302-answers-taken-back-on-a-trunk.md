@@ -29,5 +29,5 @@ The node refuses until it has the lost blocks of its former head again. No forma
 
 ## Review
 
-Someone who did not write the fix read `mustRegain`, `EndRebuild`, `passOver` and `HeadOutrunsTip`, and told about 9,000 random stories with checkpoints, skips and snapshots, with and without a trunk (`internal/stages/trunk_skips_test.go`). No answer was taken back. By reading, the new wait in `HeadOutrunsTip` arises only while the saved tip is being lowered, and the next commit ends it.
+Someone who did not write the fix read `mustRegain`, `EndRebuild`, `passOver` and `HeadOutrunsTip`, and told about 9,000 random stories with checkpoints, skips and snapshots, with and without a trunk (`internal/stages/stories_test.go`). No answer was taken back. By reading, the new wait in `HeadOutrunsTip` arises only while the saved tip is being lowered, and the next commit ends it.
 The fix was not undone to see its own tests fail.

@@ -19,7 +19,7 @@ Such a start checks the state's chain from disk, as one with too many headers do
 
 ## Tests
 
-The three first cases are in `TestStoriesOfADeepReorgThatOnceWentWrong`, and each fails without its part. The trunk that is ruled out has `TestAPowerCutBeforeATrunkThatIsRuledOutIsUnwoundShowsNoLoss`. Real processes were not tried.
+The three first cases are in `TestStoriesOfADeepReorgThatOnceWentWrong`, and each fails without its part. The trunk that is ruled out has `TestAPowerCutBeforeAFoldedChainThatIsRuledOutIsUnwoundShowsNoLoss`. Real processes were not tried.
 
 ## Cost
 
@@ -27,5 +27,5 @@ After a long stall some pages of headers are read twice; that was not measured. 
 
 ## Review
 
-Someone who did not write the fix read `headers.Load` and `trunkIsRuledOut`, and told about 9,000 random stories with checkpoints, skips and snapshots, with and without a trunk (`internal/stages/trunk_skips_test.go`). No saved block was asked for again. By reading, the change to `Load` does nothing unless some heights are unread. A sibling is open as [B331](B331-checkpoint-replaced-amid-a-reorg.md).
+Someone who did not write the fix read `headers.Load` and `trunkIsRuledOut`, and told about 9,000 random stories with checkpoints, skips and snapshots, with and without a trunk (`internal/stages/stories_test.go`). No saved block was asked for again. By reading, the change to `Load` does nothing unless some heights are unread. A sibling is open as [B331](B331-checkpoint-replaced-amid-a-reorg.md).
 The fix was not undone to see its own tests fail.

@@ -16,7 +16,7 @@ It now looks for a mark at every final height above both the checkpoint and the 
 
 ## Tests
 
-`stages.TestBugASalvageThatIsResumedDoesNotPassAnInvalidBlockBeyondAGap` is the first case. It failed, and passes.
+`stages.TestASalvageThatIsResumedDoesNotPassAnInvalidBlockBeyondAGap` is the first case. It failed, and passes.
 
 ## Cost
 

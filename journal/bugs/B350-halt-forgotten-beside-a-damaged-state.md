@@ -20,7 +20,7 @@ Every start looks for an invalid mark among the final blocks that the state has 
 
 ## Tests
 
-`TestBugARestartDoesNotPassAnInvalidFinalBlockBesideADamagedState` is the first case. It failed, and passes.
+`TestARestartDoesNotPassAnInvalidFinalBlockBesideADamagedState` is the first case. It failed, and passes.
 
 ## Cost
 

@@ -14,7 +14,7 @@ While a node has no state, its saved Tip is dropped once finality rules it out. 
 
 ## Tests
 
-`stages.TestBugADamagedStateBelowTheCheckpointDoesNotMakeANodeWaitForAFreshBlock` fails without the fix.
+`stages.TestADamagedStateBelowTheCheckpointDoesNotMakeANodeWaitForAFreshBlock` fails without the fix.
 
 ## Cost
 

@@ -34,7 +34,7 @@ Stays that last while a guest is catching up were not built: a liar can download
 
 ## Tests
 
-`TestBugLiarsThatChurnTheOnlyHonestPeersSlotsKeepANodeFromTheTip` runs the first case. The lab's attackers now say that they are starved too, which makes it stricter.
+`TestLiarsThatChurnTheOnlyHonestPeersSlotsDoNotKeepANodeFromTheTip` runs the first case. The lab's attackers now say that they are starved too, which makes it stricter.
 Seeds 1 to 6 pass (simulated). Each victim had a seat within about 25 s, was at the tip within a minute, and stayed there.
 
 `peerset/guests_test.go` holds each rule, and `lab/defences` takes each out. `TestGuestsThatStayTooLateDisplaceNobody` is the case of the late guest.

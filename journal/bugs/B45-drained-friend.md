@@ -35,7 +35,7 @@ If that is under 1.5 times the chain's rate, promise 5 asks only that the node k
 
 ## Tests
 
-`TestBugSybilsDrainTheOnlyHonestPeersUplink` is a small form of the scenario, on seeds 1 to 8, since an unfixed victim is lucky in one seed of four. `TestAFriendThatFewSybilsDrainKeepsANodeAtTheTip` shows that the same peer is enough otherwise.
+`TestSybilsDoNotDrainTheOnlyHonestPeersUplink` is a small form of the scenario, on seeds 1 to 8, since an unfixed victim is lucky in one seed of four. `TestAFriendThatFewSybilsDrainKeepsANodeAtTheTip` shows that the same peer is enough otherwise.
 All eight pass, as do twelve seeds that were not looked at before, with a worst lag of 2.5 s against a limit of 6 (simulated).
 The first case passes on seeds 1 to 3: every query was answered in the second half, and the worst lags there were 1.2, 2.5 and 1.8 s.
 

@@ -17,7 +17,7 @@ A turn that brings data too slowly is followed by a pause of two minutes, so tha
 
 ## Tests
 
-`TestBugNearLiarsKeepANodeFromAskingItsHonestPeers`, the first case, now passes.
+`TestNearLiarsDoNotKeepANodeFromAskingItsHonestPeers`, the first case, now passes.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The patrol of [B29](B29-surrounded-publisher.md) depends on none of those. Other
 
 ## Tests
 
-As for B29. The first case, `TestBugLiarsThatPlayTheChainLateKeepANodeFromItsHonestBootstrap`, now passes: the node is at the tip within five minutes.
+As for B29. The first case, `TestLiarsThatPlayTheChainLateDoNotKeepANodeFromItsHonestBootstrap`, now passes: the node is at the tip within five minutes.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A deadline that chunks do not renew: a block that is not whole 4 s after its hea
 
 ## Tests
 
-The first case, `TestBugOneDripperKeepsANodeOffTheTip`, now passes: the node is at most three blocks behind.
+The first case, `TestOneDripperDoesNotKeepANodeOffTheTip`, now passes: the node is at most three blocks behind.
 
 ## Cost
 

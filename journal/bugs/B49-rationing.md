@@ -16,7 +16,7 @@ A request for no parts counts for nothing. Since a request for a diff is nearly 
 
 ## Tests
 
-`TestRequestsForOnePartKeepNoBlocksFromAnotherPeer`. The first case, `TestBugEmptyRequestsKeepRecentBlocksFromAnotherPeer`, now passes: the node reaches the tip in 24 to 26 s, against 22 to 28 s without the attack (simulated).
+`TestRequestsForOnePartKeepNoBlocksFromAnotherPeer`. The first case, `TestEmptyRequestsDoNotKeepRecentBlocksFromAnotherPeer`, now passes: the node reaches the tip in 24 to 26 s, against 22 to 28 s without the attack (simulated).
 
 ## Cost
 

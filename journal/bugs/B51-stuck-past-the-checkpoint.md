@@ -27,10 +27,10 @@ A liar that wants to keep a node now has to send it blocks at 1.25 times the cha
 
 ## Tests
 
-The first cases pass: `TestAPeerThatServesAnOldSnapshotFirstCannotStrandANewNode`, `TestAPeerThatDripsOldBlocksCannotHoldASnapshotUp`, `TestBugAPeerThatDripsOldBlocksKeepsANodeAtAnOldState`,
+The first cases pass: `TestAPeerThatServesAnOldSnapshotFirstCannotStrandANewNode`, `TestAPeerThatDripsOldBlocksCannotHoldASnapshotUp`, `TestAPeerThatDripsOldBlocksDoesNotKeepANodeAtAnOldState`,
 `node.TestBugANodeBegunAtACheckpointIsStuckBesideAPeerFromWhichAnEmptyDiskSyncs`, which is a long test, and the outside check's `no-holder`.
 `internal/stages/checkpoint_test.go` has tests of the outage, the longer wait and the restart.
-`internal/stages/pace_test.go` has those of the sample: three nodes and a snapshot that must skip, and four nodes that must not. Their links are simulated.
+`internal/stages/skip_test.go` has those of the sample: three nodes and a snapshot that must skip, and four nodes that must not. Their links are simulated.
 
 On real processes, an archive that served old blocks at half the chain's rate stood in for the liar, beside a peer that had pruned them. The node did not ask it for the very next block within 30 s, and so skipped by the first rule.
 With that rule taken out, it skipped after its sample and was live a second later.

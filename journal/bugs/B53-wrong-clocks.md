@@ -24,7 +24,7 @@ Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
 ## Tests
 
 `p2p.TestAPeerWithAnotherClockAcceptsTheCertificate`, `stages.TestANodeThatStartedBeforeItsClockWasSteppedBackGoesLive` and
-`core.TestBugAFormerPublisherStaysOffTheTipAfterItsSignersClockWasAhead`, which is that part's first case, and is simulated.
+`core.TestAFormerPublisherReturnsToTheTipAfterItsSignersClockWasAhead`, which is that part's first case, and is simulated.
 
 The first case, `e2e/wrong_clock_bug.sh`, now passes: real nodes that are two hours ahead or behind follow the chain, with and without UDP. **The script has gained a part**, in which
 the clocks are then stepped to the right time, and every node must be live.

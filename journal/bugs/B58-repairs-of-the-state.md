@@ -1,6 +1,6 @@
 # B58. Repairs of the state discarded what was sound
 
-**Fixed**, by a new store and [one way to repair it](../one-repair.md). The manifest is kept four times, so `TestBugAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets` and the outside check's `both-checkpoints` pass.
+**Fixed**, by a new store and [one way to repair it](../one-repair.md). The manifest is kept four times, so `TestAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets` and the outside check's `both-checkpoints` pass.
 A repair is in place, so it needs neither room for a copy nor hard links. [The manual](../../docs/state-on-disk.md#where-more-is-lost) lists what still costs more than was damaged.
 Two of those cases were part of this bug, and are now [listed as limits](../open.md#the-state): the loss of `blocks/` as well, and a pruned node without a checkpoint.
 
@@ -61,7 +61,7 @@ A fix is possible: find the wrong parts by comparing hashes with peers' proofs, 
 
 ## Tests
 
-All five first cases in `internal/stages/state_repair_test.go` pass. `mend_test.go` and `remains_test.go` there hold each part of the fix, most with a power cut at every durable write, and `mender_test.go` and `graft_test.go` hold the state to a model.
+All five first cases in `internal/stages/state_repair_test.go` pass. `state_repair_test.go` and `remains_test.go` there hold each part of the fix, most with a power cut at every durable write, and `mender_test.go` and `graft_test.go` hold the state to a model.
 `TestHarmedStatesAreMended` and `TestHarmedStatesShareTheirFilesOnASmallDisk` are the seeded ordeal for a node that has replayed from block 0, and for a small disk.
 
 Three older tests were altered for the spare. `TestAStateThatIsEmptiedAtTheStartSaysWhichFileWasAtFault` and `TestADamagedCheckpointFileCostsOnlyThePagesThatItHasLost` now remove it too, or they would meet no loss.
@@ -81,7 +81,7 @@ An archive without one received under 0.2 MB in every case, and kept block 0 as 
 | An old `.tree` file deleted | 8.5 MB, for a file of 8.2 | 0.8 MB, for a file of 1.1 |
 | The newest deleted | 0.1 MB, for a file of 2.4 | 47 MB, for a file of 4.9: the mended buckets did not fit |
 
-`TestBugAnArchiveMendsALossOfMoreThanItsMemory` and `TestBugAStateIsSalvagedWithNeitherRoomForACopyNorHardLinks` failed, and pass. `refill_test.go` and `borrow_test.go` cut the power at every durable write of those two repairs, and `TestHarmedStatesBorrowTheirFilesWithoutHardLinks` is one more ordeal.
+`TestAnArchiveMendsALossOfMoreThanItsMemory` and `TestAStateIsSalvagedWithNeitherRoomForACopyNorHardLinks` failed, and pass. `salvage_test.go` and `borrow_test.go` cut the power at every durable write of those two repairs, and `TestHarmedStatesBorrowTheirFilesWithoutHardLinks` is one more ordeal.
 `snapshot.TestANodeThatCanOnlyMendGoesOnUntilItLosesAPart` holds the further rounds. In one run of the stages, a pruned node without a checkpoint that had lost 290 MB stood still without them, and with them reached its head with no block applied.
 
 Two tests had demanded the replay, and now demand that at most ten blocks are applied. Their harm and their checks of the state are as before: `TestAnArchiveKeepsWhatIsSoundThoughADiffThatItNeedsIsDamagedToo` and `TestAnArchiveThatCannotMendManyPartsBuildsThemFromItsBlocks`.
@@ -111,7 +111,7 @@ Someone who did not write the fix read it and aimed tests at it.
   `TestHarmedStatesAreSalvaged` draws the same settings in the same order. All four are as strict.
 
 The reviewer also wrote the fetching of lost parts during a salvage. While that goes on, a snapshot waits for a block as long as the whole damaged state is worth, shared files are not cleaned, and the remains go if the disk fills.
-`scattered_test.go` holds it through a restart, a power cut, shared files and a full disk. `TestBugScatteredLossesInAStateOf256GiBCostOnlyThemselves` has lost its mark; its model now has peers supply the parts, and its limit is unchanged. No real state of that size was tried.
+`salvage_test.go` holds it through a restart, a power cut, shared files and a full disk. `TestBugScatteredLossesInAStateOf256GiBCostOnlyThemselves` has lost its mark; its model now has peers supply the parts, and its limit is unchanged. No real state of that size was tried.
 
 Its seeded ordeal, in which one to three lost parts count as many, is clean on seeds 2,550,001 to 2,550,400.
 

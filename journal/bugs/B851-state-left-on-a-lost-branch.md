@@ -28,7 +28,7 @@ Flushing the state after such a reorg was tried as well, and left out. A kill ca
 
 ## Tests
 
-In `stages/left_branch_test.go`, these failed before: `TestAPowerCutAnywhereInAReorgAndOneLossNeedNoNewBlock`, `TestTheStatesBlockStaysNamedThroughALongerBranchAndARestart`, `TestACheckpointAtAnyMomentOfAReorgIsNamedInTheTail`, `TestAReorgWhileADamagedNodeIsDownNeedsNoNewBlock` and the random stories of `TestHarmedNodesAmidReorgsComeBackWithoutANewBlock`.
+In `stages/lost_record_test.go`, these failed before: `TestAPowerCutAnywhereInAReorgAndOneLossNeedNoNewBlock`, `TestTheStatesBlockStaysNamedThroughALongerBranchAndARestart`, `TestACheckpointAtAnyMomentOfAReorgIsNamedInTheTail`, `TestAReorgWhileADamagedNodeIsDownNeedsNoNewBlock` and the random stories of `TestHarmedNodesAmidReorgsComeBackWithoutANewBlock`.
 `TestAStateBeyondABlockThatWasLeftIsStillAWitness` and `TestANamedBlockIsNoExcuseToAnswerBelowItOnceTheTipProvesInvalid` hold the other side. The last of these found [B856](B856-invalid-tip-took-the-floor.md).
 
 On real processes, in one run each, the node refused in all three cases before the fix, and was live at its head after it. The audit of seed 34507 failed at step 41 before, and passes.

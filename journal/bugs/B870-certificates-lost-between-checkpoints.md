@@ -74,7 +74,7 @@ Two things stay as they were. A certificate for a height at which the node has n
 
 ### Tests
 
-The tests are in `internal/stages/forgotten_certificates_test.go`, and all eight fail without the fix. `TestNoPowerCutLosesACertificateThatHasJustBeenOvertaken` and `TestACertificateForARivalOfAnAppliedBlockHaltsAfterASkip` have lost their marks, and are otherwise unchanged.
+The tests are in `internal/stages/old_certificates_test.go`, and all eight fail without the fix. `TestNoPowerCutLosesACertificateThatHasJustBeenOvertaken` and `TestACertificateForARivalOfAnAppliedBlockHaltsAfterASkip` have lost their marks, and are otherwise unchanged.
 The others cover a second power cut, a chore that stalls for 100 certificates, a flood of replays, two skips, a lost header, and the third case.
 
 On real processes, the node that is killed halted in 13 runs of 13, against 4 of 13 without the fix. The one that skips with `--history 5` halted in 3 of 3, against none. Six such nodes then passed `db check`, were started with checkpoints from 5 to 75 or none, reached the tip, and halted on the rival.

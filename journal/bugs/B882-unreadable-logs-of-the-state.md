@@ -33,7 +33,7 @@ To avoid both, the scrub would have to run beside the repair, and recovery would
 
 ## Tests
 
-`TestBugAFetchedStateWhoseLogsAloneCouldNotBeReadIsUsedAgainWithoutPeers` failed, and passes for the values, the history and all logs together. `TestAStateWhoseLogsCanBeReadAgainIsUsedWithoutPeersOrARestart` holds the second reading.
+`TestAFetchedStateWhoseLogsAloneCouldNotBeReadIsUsedAgainWithoutPeers` failed, and passes for the values, the history and all logs together. `TestAStateWhoseLogsCanBeReadAgainIsUsedWithoutPeersOrARestart` holds the second reading.
 
 ## Cost
 

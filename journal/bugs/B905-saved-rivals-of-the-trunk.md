@@ -18,11 +18,11 @@ The node had the whole heaviest chain on disk, and stayed live on the lighter on
 - After a submission or a find, each candidate has one turn of 10 s before any has a longer one.
 
 The new reads changed the order of events in the random stories, and one of them showed an older fault: a pursuit went on asking for payloads that finality had ruled out, until the finalized block passed its fork.
-It now ends as soon as final headers are linked down to the tree's root (`TestBlocksThatFinalityRulesOutAmidAPursuitAreNoLongerAskedFor`).
+It now ends as soon as final headers are linked down to the tree's root (`TestBlocksThatFinalityRulesOutWhileARivalIsFetchedAreNoLongerAskedFor`).
 
 ## Tests
 
-`TestARestartForgetsNoSavedRivalOfTheTrunk`, `TestAParentThatIsSubmittedAtAnyStepOfAPursuitIsFound` and `TestAWholeRivalOfTheTrunkSoonHasItsTurnBesideWithheldOnes` fail without the fix. The two others in their file passed before too.
+`TestARestartForgetsNoSavedRivalOfAFoldedChain`, `TestAParentThatIsSubmittedAtAnyStepOfFetchingARivalIsFound` and `TestAWholeRivalOfAFoldedChainSoonHasItsTurnBesideWithheldOnes` fail without the fix. The two others in their file passed before too.
 `trunk-rival` passed in one run. The random trial was not run again.
 
 ## Cost
@@ -39,4 +39,4 @@ That has since been fixed: [B935](B935-blocks-above-a-hole.md).
 
 Another tester read the code, and ran `trunk-rival`, which passed, and four more cases on real processes, once each: a kill after each of three blocks that came out of order; a rival whose first winner the head overtakes before it is whole;
 a rival that finality rules out; and a whole rival beside six withheld ones, which took 24 s. Each ended on the right chain, and a node that waited used about 1% of a core. The three tests fail without the fix.
-The change to `trunk-rival` makes it stricter. `TestBlocksThatFinalityRulesOutAmidAPursuitAreNoLongerAskedFor` passes with the whole change taken out, as it needs the new order of events.
+The change to `trunk-rival` makes it stricter. `TestBlocksThatFinalityRulesOutWhileARivalIsFetchedAreNoLongerAskedFor` passes with the whole change taken out, as it needs the new order of events.

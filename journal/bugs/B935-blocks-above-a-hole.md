@@ -21,7 +21,7 @@ If peers supplied all of a rival's headers but only its first payloads, the node
 
 ## Tests
 
-The four tests in `trunk_holes_test.go` fail without the fix. `trunk-hole` failed once without it, and passed once with it, as did `trunk-rival`.
+The four tests in `long_stall_test.go` fail without the fix. `trunk-hole` failed once without it, and passed once with it, as did `trunk-rival`.
 The random trial (42013012, with the moves from before `damage` was added) was replayed once each way. One standstill took 30 s without the fix, and none was reported as slow with it. Both runs passed.
 
 ## Cost

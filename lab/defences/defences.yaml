@@ -969,7 +969,7 @@
   test: TestHeavyHeadersThatNobodyCanLinkCostLittle
 - name: A block that is dripped along is fetched as well
   never: 'a.state == collecting'
-  test: TestBugOneDripperKeepsANodeOffTheTip
+  test: TestOneDripperDoesNotKeepANodeOffTheTip
 - name: A relay that keeps failing is waited for less
   never: 'a.state == collecting'
   test: TestARelayThatHasFailedIsWaitedForLessUntilItDeliversAgain
