@@ -75,7 +75,10 @@ The limit is 60 µs of CPU, and 80 with a proof. **It is missed, as it was befor
 | `http.Server` with that fixed reply | 72 to 78 | |
 
 The figures rose as the machine got quieter: a node whose cores are idle wakes threads for each few queries, and in a profile Go's scheduler and its monitor took over a third. The state took a seventh, and JSON a sixteenth.
-So `http.Server` alone is over the limit, and our loop around `http.ReadRequest` stays. Only answering on one thread met it. An event loop would do that, but needs a poller of our own, and more threads whenever a read waits for the disk. It was not built.
+So `http.Server` alone is over the limit, and our loop around `http.ReadRequest` stays. Only answering on one thread met it. An event loop would answer so, but needs a poller of our own, and more threads whenever a read waits for the disk. It was not built.
+
+Side by side on one thread each, at 5,000 a second, the change cost a plain query 6 to 11 µs. A small body is now left in the connection's buffer, and the response is reused.
+After that, three pairs gave 58 to 73 µs against 56 to 71 before the change, and with a proof 69 to 109 against 73 to 123. So at that rate one thread does not always meet the limit either.
 
 ## Wrong guesses
 

@@ -17,8 +17,8 @@ import (
 
 // serveHTTP answers a connection's requests, one at a time.
 func (s *Server) serveHTTP(c *conn) {
-	in := bufio.NewReaderSize(c, maxHeadBytes)
-	for timeout := transferTimeout; s.serveRequest(c, in, timeout); timeout = idleTimeout {
+	in, w := bufio.NewReaderSize(c, maxHeadBytes), new(response)
+	for timeout := transferTimeout; s.serveRequest(c, in, w, timeout); timeout = idleTimeout {
 		if c.task.endMessage(c.ctx) != nil {
 			return
 		}
@@ -28,14 +28,17 @@ func (s *Server) serveHTTP(c *conn) {
 }
 
 // serveRequest reports whether the connection can take another.
-func (s *Server) serveRequest(c *conn, in *bufio.Reader, timeout time.Duration) bool {
+func (s *Server) serveRequest(c *conn, in *bufio.Reader, w *response, timeout time.Duration) bool {
 	if in.Buffered() > 0 { // a caller that pipelines is after throughput, and can wait
 		c.task.demote()
 	}
 	head, err := awaitHead(c, in, timeout)
-	w := &response{conn: c, in: in, status: http.StatusOK, last: true}
+	*w = response{conn: c, in: in, status: http.StatusOK, last: true}
 	w.body = message{task: &c.task, to: w, unsent: borrow()}
-	defer giveBack(w.body.unsent)
+	defer func() {
+		giveBack(w.body.unsent)
+		*w = response{}
+	}()
 	if err == bufio.ErrBufferFull || err == errTooLarge {
 		http.Error(w, "the request's headers are too long", http.StatusRequestHeaderFieldsTooLarge)
 		return w.send()
@@ -53,7 +56,7 @@ func (s *Server) serveRequest(c *conn, in *bufio.Reader, timeout time.Duration) 
 // serveKnown finishes a request whose head has been read, and is one of the connection's knownHeads.
 func (s *Server) serveKnown(w *response, head knownHead) bool {
 	w.conn.receiveFrom(head.from, false) // it was admitted when the head was learnt
-	body, err := s.readMessage(w.conn, io.LimitReader(w.in, int64(head.bodyBytes)), head.bodyBytes, longAgo)
+	body, err := s.readKnown(w.conn, w.in, head.bodyBytes)
 	if err != nil || len(body) < head.bodyBytes {
 		return w.refuse(err)
 	}
@@ -61,6 +64,16 @@ func (s *Server) serveKnown(w *response, head knownHead) bool {
 	w.conn.task.beginMessage()
 	s.serveCall(w, body)
 	return w.send()
+}
+
+// readKnown leaves a small body that came with its head in the connection's buffer.
+func (s *Server) readKnown(c *conn, in *bufio.Reader, size int) ([]byte, error) {
+	if size > min(in.Buffered(), smallRequestBytes) {
+		return s.readMessage(c, io.LimitReader(in, int64(size)), size, longAgo)
+	}
+	body, _ := in.Peek(size)
+	_, _ = in.Discard(size) // it is all in the buffer
+	return body, c.task.reserveToDecode(body, 0)
 }
 
 // serveUnknown parses and serves a request whose head is in the buffer.

@@ -43,8 +43,11 @@ func (s *Server) readMessage(c *conn, from io.Reader, size int, began time.Time)
 	if length := len(t.message); length > smallRequestBytes && bufferBytes(length) < cap(t.message) {
 		t.moveMessage(length)
 	}
-	decoded := decodedBytes(len(t.message), bytes.Count(t.message, []byte(",")))
-	return t.message, t.reserve(c.ctx, &t.request, cap(t.message)+decoded)
+	return t.message, t.reserveToDecode(t.message, cap(t.message))
+}
+
+func (t *task) reserveToDecode(message []byte, bufferBytes int) error {
+	return t.reserve(t.conn.ctx, &t.request, bufferBytes+decodedBytes(len(message), bytes.Count(message, []byte(","))))
 }
 
 func (t *task) readRest(from io.Reader, size int) error {

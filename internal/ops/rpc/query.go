@@ -118,7 +118,9 @@ func (s *Server) read(ctx context.Context, q api.Query, keys [][]byte) (stages.A
 				return stages.Answer{}, err
 			}
 		default:
-			jsonrpc.Resize(ctx, memory.bytes())
+			if memory.reserved > 0 {
+				jsonrpc.Resize(ctx, memory.bytes())
+			}
 			return found, err
 		}
 	}
