@@ -67,6 +67,23 @@ A bootstrap with many visitors kept four inbound slots for its first 30 s ([B200
 |---|---|---|
 | Before | 33, 13, 41 | 62, 58, never |
 | The new search | 9, 7, 5 | 39, 40, 54 |
-| **and without those slots** | 12, 7, 5 | 46, 40, 54 |
+| and without those slots | 12, 7, 5 | 46, 40, 54 |
+| **and with visits a second apart**, as below | 10, 9, 12 | 56, 49, never |
 
-So they were deleted. Why the new search starts sooner was not traced.
+So they were deleted. Why the new search starts sooner was not traced. "Never" is what the report gives for one start. In the last run it also has every node live, and at the tip, at some time.
+
+**What is left is a shortage of listeners.** Each of the twelve in the last run was turned away by a full one, 2 to 20 times, and had its first header after 26 to 41 s.
+The 47 listeners have uplinks for about 1,300 inbound peers, and the 262 nodes want 7,300. Those that start first take more than their five.
+Not tried: a full listener that prefers a dialler with no peer at all, which any liar could claim to be.
+
+## Everything else
+
+We ran 90 scenarios before and after on seed 4101, which had not been looked at: all of `attacks` and `thin`, the four with Sybils, and `one-honest-peer`. Large ones were cut to 100 nodes, or 300 for a restart among Sybils.
+8 missed a limit or a promise before, and 6 of those after, and no other. p99 in `sybil-30` was 335 ms and 346.
+
+One got slower. The last victim of `sybil-restart` took 12.7, 16.5 and 12.5 s on three seeds, where it had taken 10.5, 10.9 and 11.2, since visits to bootstraps were 2 s apart.
+Only a node with no peer now waits so long, which gives 10.7, 14.4 and 11.2. The 17 scenarios that depend most on the search then all met their limits on seed 4102.
+
+`thin/crowded-site` is where the dials of starved nodes could do harm. Its p99 was 20, 10 and 25 s before, and 40, 6 and 4 after.
+
+The package is hardly shorter. Most of its rules each hold off an attack that has a test, and those were moved and not deleted.

@@ -15,7 +15,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B41](bugs/B41-no-udp.md) | A node without UDP whose uplink narrows to 0.3 Mbit/s is sometimes 8 s behind for a while. With runs of large blocks and only far peers, one is 6 to 9 s behind in each run. A steady 1 Mbit/s up and a near peer avoid it. | partly open | 5: P42 |
 | [B782](bugs/B782-squeezed-uplink.md) | While other traffic leaves a node only about 60 kbit/s of its uplink, it can fall 6 to 23 s behind. Keep 0.5 Mbit/s free for it. | open | 5: P42 |
 | [B170](bugs/B170-leeches-on-thin-uplinks.md) | Where honest uplinks have under three times the chain's rate, hostile leeches delay a cold start by about a minute. The others then kept within 3 s in three runs, and in a fourth 15 of 40 were 6 to 11 s behind. | partly open | 5: P42 |
-| [B200](bugs/B200-thin-bootstraps.md) | If hundreds of nodes start at once and all their bootstraps are thin, some have no peer for up to a minute. Give them one bootstrap with a wide uplink. | partly open | 5: P41 |
+| [B200](bugs/B200-thin-bootstraps.md) | If hundreds of nodes start at once, and the few that listen are all thin, one in twenty-five is not live for 30 to 60 s. Give them a listener with a wide uplink as a bootstrap. | partly open | 5: P41 |
 | [B140](bugs/B140-room-for-answers.md) | About 45 hostile peers that take an answer and then stop reading can hold a server's other peers to about 256 KiB a round trip, which beyond 300 ms is less than full blocks need. Have nearer suppliers, or several. | partly open | 5: P42, P83 |
 | [B310](bugs/B310-appointments-with-a-stranger.md) | Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
 | [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |

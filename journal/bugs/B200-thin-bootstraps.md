@@ -3,7 +3,7 @@
 **Partly open.** If some hundreds of nodes start together, and all their bootstraps have about 1 Mbit/s up, some have no peer for up to a minute, and refuse queries meanwhile. They then reach the tip and stay there.
 One bootstrap with a wide uplink should avoid it, and so should starting the nodes over a minute.
 
-The fix below has been deleted with its test. With [one search](../one-search.md#the-launch) it gained nothing, and under a third as many nodes are slow to start.
+The fix below has been deleted with its test. With [one search](../one-search.md#the-launch) it gained nothing, and about a third as many nodes are slow to start. Those are turned away by full listeners.
 
 ## How it showed
 
