@@ -86,4 +86,4 @@ After that, three pairs gave 58 to 73 µs against 56 to 71 before the change, an
 - **That an address's share should count what it asks for.** Its small requests then kept a large one out for good: 0 of 2 answered.
 - **That an unfinished request could have a second's grace** before a new connection may displace it. Under `many-headers`, five honest queries were refused.
 - **That a reply may take memory and then wait for its WebSocket.** The undo ahead of it can need that memory. Found by reading; a call now takes the socket first.
-- **That the code would shrink.** Package `jsonrpc` went from 3,860 lines to 3,760. Memory takes 420 of them, and a method has two calls for it. But sending in pieces took most of what was saved, and the sharing of time and connections is unchanged.
+- **That the code would shrink.** Package `jsonrpc` went from 3,860 lines to 3,780. Memory takes 420 of them, and a method has two calls for it. But sending in pieces took most of what was saved, and the sharing of time and connections is unchanged.
