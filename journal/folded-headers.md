@@ -44,7 +44,7 @@ Folding added about 450 lines, so the stages lost about 1,000.
 ## What failed
 
 - At first nothing was asked of peers while any page was due. A peer that kept announcing a folded header then kept a gap from ever being served, in one seeded story. Now only requests at folded heights wait.
-- A header that was found lost while its branch was being validated cut that from the tree, and the node crashed when the head was to follow. No test in CI met that; fresh seeds did. 6,600 stories of deep reorgs and skips, with pages of 6 to 18 heights, have passed since.
+- A header that was found lost while its branch was being validated cut that from the tree, and the node crashed when the head was to follow. No test in CI met that; fresh seeds did. 9,200 stories of deep reorgs and skips, with pages of 6 to 18 heights, have passed since.
 - A page with more branches than the tree has room for was folded after each event, and read again for each submitted block. The page that is being filled now stays for half a second. `many-rivals` took 255 s before and 198 after, in one run each.
 - The other tests of the stages, but for the slowest, were run once with room for only 14 headers. None crashed. Of the 22 that failed, two ran out of time and eight also failed with that window and no folding.
   One had found that a folded block on a dead branch was not seen as ruled out, which is fixed. By their messages the rest expect a listed reorg, no warning, or a node that holds more headers; they were not traced further.
@@ -52,5 +52,5 @@ Folding added about 450 lines, so the stages lost about 1,000.
 ## What it costs
 
 - A reorg no longer reads the chain below its fork, so a damaged header there waits for the scrub or a query.
-- The headers' share comes [out of the state's](bugs/B931-headers-beside-a-crowd.md#cost). On the fast chain a node with under about 150 MiB folds in calm. That was not run on a network.
+- The headers' share comes [out of the state's](bugs/B931-headers-beside-a-crowd.md#cost). On the fast chain a node with under about 150 MiB folds in calm. In one process the smallest then refused nothing with a certificate every 10 or 120 blocks, and for one read at each with one every 3,840. That was not run on a network.
 - A start reads and hashes every unfinalized header, as it did.

@@ -108,7 +108,7 @@ func FuzzEventsAmidSpilledWindows(f *testing.F) {
 }
 
 // Most forks and certificates are then below the headers that are in memory.
-func FuzzEventsOnATrunk(f *testing.F) { fuzzEvents(f, 36, statedb.Plan{}, 3) }
+func FuzzEventsOnAFoldedChain(f *testing.F) { fuzzEvents(f, 36, statedb.Plan{}, 3) }
 
 func fuzzEvents(f *testing.F, seeds uint64, plan statedb.Plan, unfinal uint64) {
 	for seed := range byte(testmark.Seeds(seeds)) {

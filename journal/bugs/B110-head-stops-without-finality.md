@@ -30,7 +30,7 @@ Folding long stretches inside the tree was considered. Every user of the tree wo
 ## Tests
 
 The first cases, `TestTheHeadMovesOnInALongStallOfFinality` and `TestAStartWithLessMemoryInAStallOfFinalityKeepsOnlyTheHeadersThatFit`, pass.
-`internal/stages/long_stall_test.go` has queries at every height, certificates, reorgs, invalid and withheld rivals, power cuts and damage, with 20 headers in memory. `FuzzEventsOnATrunk` mixes them, with 3.
+`internal/stages/long_stall_test.go` has queries at every height, certificates, reorgs, invalid and withheld rivals, power cuts and damage, with 20 headers in memory. `FuzzEventsOnAFoldedChain` mixes them, with 3.
 
 The first case was run again with three real nodes, the default `--memory`, and tiny blocks from `lab/longchain`, once each and before the block index was put right:
 
@@ -81,3 +81,7 @@ That reviewer agrees about the two refusals. Promise 3 demands the first, as the
 The lab's checker was left as it is, since the lab does not lower the bound. The narrowed exception in the test node only adds a check.
 That check is stricter than the node in one case, seen in one of 4,800 longer stories: a rebuild went along another branch, and came back by a deep reorg to far above its former head.
 Subscriptions to `heads` then end with the error of a deep reorg, though none of their blocks was removed. They miss nothing without being told, so it was left.
+
+## Since then
+
+This fix has been replaced by [a folded tree](../folded-headers.md), with a share of `--memory` ([B931](B931-headers-beside-a-crowd.md)).

@@ -34,3 +34,7 @@ A tester who did not write the fix read it, and did not repeat the table or run 
 
 **That rival is fetched very slowly, with a core busy.** On three shared cores three of seven nodes moved to it, after about 185 to 215 s. The others were stopped sooner, after 50 to 200 s. Each refused queries meanwhile, and those whose logs were read received about 1.5 kB/s. It was the same with the default budget, and before this fix and B905's.
 For each payload, `liveness.awaited` walks down from the rival's tip, one parent at a time. Both stacks that were taken were there.
+
+## Since then
+
+This fix has been replaced by [a folded tree](../folded-headers.md), with a share of `--memory` ([B931](B931-headers-beside-a-crowd.md)).

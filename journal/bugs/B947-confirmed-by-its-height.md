@@ -22,8 +22,8 @@ One that went to the tree, and whose height has since left it, is submitted agai
 
 These in `internal/stages` fail without the fix:
 
-- `TestABlockThatTheRootPassesIsNotCalledSavedBeforeItIs`
-- `TestABlockThatWasTakenBelowTheTreeIsConfirmedThoughAReorgLowersTheRoot`, which also sees the node apply that block later.
+- `TestABlockAtAnyDepthIsNotCalledSavedBeforeItIs`
+- `TestABlockAtAFoldedHeightIsConfirmedThoughAReorgLowersTheHead`, which also sees the node apply that block later.
 
 No test drives the loop in `Node.SubmitBlock` that submits again.
 
@@ -46,3 +46,7 @@ On real processes, a node had 66,200 blocks above finality, and `strace` delayed
 - `trunk-hole` passed once more.
 
 Only read: a block that was taken below the tree is never `Passed`, so the loop goes round a third time only if a reorg lowers the root between two turns. No test in CI drives that loop.
+
+## Since then
+
+This fix has been replaced by [a folded tree](../folded-headers.md), with a share of `--memory` ([B931](B931-headers-beside-a-crowd.md)).
