@@ -46,7 +46,7 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources, stderr *logWriter)
 	for _, name := range from.strayVariables() {
 		cfg.Log.Warn("ignoring a variable that is not a setting", "name", name)
 	}
-	n, err := start(ctx, cfg)
+	n, err := start(ctx, cfg, node.Start)
 	if n == nil {
 		return err
 	}
@@ -65,14 +65,14 @@ const startGrace = 500 * time.Millisecond
 // start returns neither a node nor an error if ctx ends first. Recovery after a
 // crash can take minutes, and is as safe to cut short as anything else, so it
 // is left to end with the process.
-func start(ctx context.Context, cfg node.Config) (*node.Node, error) {
+func start(ctx context.Context, cfg node.Config, startNode func(node.Config) (*node.Node, error)) (*node.Node, error) {
 	type result struct {
 		*node.Node
 		err error
 	}
 	started := make(chan result, 1)
 	go func() {
-		n, err := node.Start(cfg)
+		n, err := startNode(cfg)
 		started <- result{n, err}
 	}()
 	select {
