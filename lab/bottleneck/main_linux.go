@@ -42,7 +42,6 @@ type options struct {
 	Seed        uint64        `default:"1"`
 	Failovers   int           `help:"Replicate a full block every 100 ms among three signers, and lose the leader this many times."`
 	Writes      int           `help:"Give each signer a state and a node, and each block this many writes. The peak has 4000."`
-	BurstMbit   int           `help:"The rate at which the signers send blocks in datagrams. Without it they use TCP."`
 	Timeout     time.Duration `help:"The signers' silence before an election."`
 	// Upload is off because the usual case is a shared downlink. Turn it on to study an uplink. No
 	// gain was measured. See journal/datagram.md.

@@ -170,7 +170,7 @@ func (s *signers) start(o options, dir string) (err error) {
 		go s.route(o, i)
 		if s.all[i].Group, err = group.Open(group.Config{
 			Genesis: s.network.Genesis, Dir: fmt.Sprint(dir, "/", i), Key: keys[i], Members: members,
-			Listen: s.all[i].near.String() + ":7000", Timeout: o.Timeout, BurstMbit: o.BurstMbit, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("signer", i),
+			Listen: s.all[i].near.String() + ":7000", Timeout: o.Timeout, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("signer", i),
 		}); err != nil {
 			return err
 		}

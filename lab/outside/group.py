@@ -458,7 +458,6 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--signers", type=int, default=3, choices=[3, 5])
     parser.add_argument("--stream", action="store_true")
-    parser.add_argument("--burst-mbit", type=int, default=0, help="group.Config.BurstMbit")
     parser.add_argument("--interval-ms", type=int, default=100)
     parser.add_argument("--block-bytes", type=int, default=60_000, help="at most; half of it on average")
     args = parser.parse_args()

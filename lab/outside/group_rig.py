@@ -44,7 +44,7 @@ class Machine:
             self.node.start()
         if not self.up():
             settings = {"Name": self.name, "Genesis": g.net.genesis, "SigningKey": g.signing_key, "MemberKey": self.key, "Dir": self.dir, "Node": f"http://{self.node.ip}:{SUBMIT_PORT}",
-                        "Members": [m.entry for m in members or g.members], "Stream": g.args.stream, "IntervalMs": g.args.interval_ms, "Bytes": g.args.block_bytes, "BurstMbit": g.args.burst_mbit}
+                        "Members": [m.entry for m in members or g.members], "Stream": g.args.stream, "IntervalMs": g.args.interval_ms, "Bytes": g.args.block_bytes}
             with open(self.dir + ".log", "a") as log:
                 self.process = subprocess.Popen(["env", *(f"{k}={v}" for k, v in self.clock.items()), g.program, json.dumps(settings)],
                                                 stdin=subprocess.PIPE, stdout=g.record.fd, stderr=log, bufsize=0)

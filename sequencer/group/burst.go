@@ -21,16 +21,13 @@ const (
 	ipBytes = 48
 	// paceSlack is how far the sending may be ahead of its rate, or make up for lost time. Timers are no finer.
 	paceSlack = time.Millisecond
-	// Bursts to a member stop once allowedFailures have failed, of which one is forgiven in each forgiveness.
-	allowedFailures = 3
-	forgiveness     = time.Minute
 )
 
-// bursts sends large entries as parcels over UDP, at Config.BurstMbit. Raft's message then only names the parcel,
+// bursts sends large entries as parcels over UDP, at each member's rate. Raft's message then only names the parcel,
 // and the member's inbox puts the entry back. If that fails, so does the message, and Raft sends it again.
 type bursts struct {
 	group  *Group
-	socket *net.UDPConn // nil if they are off
+	socket *net.UDPConn // nil if its port was taken
 	queue  chan *burst
 
 	mu        sync.Mutex
@@ -39,12 +36,14 @@ type bursts struct {
 
 // receiver is a member that takes bursts. The mutex of bursts guards it.
 type receiver struct {
-	at         netip.AddrPort
-	key        [32]byte
-	distance   time.Duration // the quickest call to it
-	level      bool
-	ahead      []*burst  // that no message has named yet
-	forgivenAt time.Time // for all its failures
+	rate
+	at       netip.AddrPort
+	key      [32]byte
+	distance time.Duration // the quickest call to it
+	level    bool
+	ahead    []*burst // that no message has named yet
+
+	probing, warned bool
 }
 
 // burst is an entry on its way to one member.
@@ -52,12 +51,15 @@ type burst struct {
 	id     parcelID
 	entry  []byte
 	to     netip.AddrPort
+	mbit   int
 	sealer cipher.AEAD
 	sent   chan struct{}
 }
 
-func (r *receiver) isUsable() bool {
-	return r != nil && time.Until(r.forgivenAt) <= (allowedFailures-1)*forgiveness
+func (r *receiver) newBurst(entry []byte, mbit int) *burst {
+	made := &burst{entry: entry, to: r.at, mbit: mbit, sealer: newSealer(r.key), sent: make(chan struct{})}
+	rand.Read(made.id[:])
+	return made
 }
 
 // learn takes a member's report, which is zero if it has not answered, and the time that asking took.
@@ -97,16 +99,27 @@ func (b *bursts) sendAhead(entry []byte) {
 
 // begin returns nil if an entry is to go by TCP.
 func (b *bursts) begin(r *receiver, entry []byte) *burst {
-	if len(entry) < leastBurstBytes || !r.isUsable() {
-		return nil
+	if len(entry) >= leastBurstBytes && r.mbit > 0 {
+		if begun := r.newBurst(entry, r.mbit); b.enqueue(begun) {
+			return begun
+		}
 	}
-	begun := &burst{entry: entry, to: r.at, sealer: newSealer(r.key), sent: make(chan struct{})}
-	rand.Read(begun.id[:])
+	return nil
+}
+
+func (b *bursts) enqueue(next *burst) bool {
 	select {
-	case b.queue <- begun:
-		return begun
+	case b.queue <- next:
+		return true
 	default:
-		return nil
+		return false
+	}
+}
+
+func (b *bursts) awaitSent(queued *burst) {
+	select {
+	case <-queued.sent:
+	case <-b.group.ctx.Done():
 	}
 }
 
@@ -115,7 +128,7 @@ func (b *bursts) claim(id raft.ServerID, entry []byte) *burst {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	r := b.receivers[string(id)]
-	if len(entry) == 0 || !r.isUsable() {
+	if len(entry) == 0 || r == nil {
 		return nil
 	}
 	for i, ahead := range r.ahead {
@@ -135,10 +148,7 @@ func (b *bursts) abridge(id raft.ServerID, m *raft.AppendEntriesRequest) *raft.A
 		if claimed == nil {
 			continue
 		}
-		select {
-		case <-claimed.sent:
-		case <-b.group.ctx.Done():
-		}
+		b.awaitSent(claimed)
 		if short == m {
 			short = new(*m)
 			short.Entries = slices.Clone(m.Entries)
@@ -148,17 +158,17 @@ func (b *bursts) abridge(id raft.ServerID, m *raft.AppendEntriesRequest) *raft.A
 	return short
 }
 
-// fail notes that a member lacks a parcel. Raft keeps a failure in its pipeline to itself, so it is the second tries that count.
-func (b *bursts) fail(id raft.ServerID) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	r := b.receivers[string(id)]
-	if !r.isUsable() {
+// answered takes the outcome of a message to a member, and slows down if that lacked a parcel.
+func (b *bursts) answered(id raft.ServerID, err error) {
+	if err == nil || err.Error() != errParcelLost.Error() { // Raft carries only the text
 		return
 	}
-	r.ahead, r.forgivenAt = nil, time.Now().Add(max(time.Until(r.forgivenAt), 0)+forgiveness)
-	if !r.isUsable() {
-		b.group.cfg.Log.Warn("datagrams do not reach a member, so its blocks go by TCP for a minute; if it runs, open its UDP port or lower BurstMbit", "address", r.at)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if r := b.receivers[string(id)]; r != nil {
+		r.ahead = nil
+		r.lost(time.Now())
+		b.group.cfg.Log.Debug("a member lacks a parcel", "address", r.at, "mbit", r.mbit)
 	}
 }
 
@@ -177,7 +187,7 @@ func (b *bursts) send() {
 		for i := 0; i < p.pieces() && b.group.ctx.Err() == nil; i++ {
 			datagram := p.seal(buffer, next.sealer, i)
 			_, _ = b.socket.WriteToUDPAddrPort(datagram, next.to) // as if it were lost
-			onLink := time.Duration(len(datagram)+ipBytes) * 8 * time.Microsecond / time.Duration(b.group.cfg.BurstMbit)
+			onLink := time.Duration(len(datagram)+ipBytes) * 8 * time.Microsecond / time.Duration(next.mbit)
 			now := time.Now()
 			free = now.Add(max(free.Sub(now), -paceSlack) + onLink)
 			if ahead := free.Sub(now); ahead > paceSlack {

@@ -5,8 +5,10 @@ import (
 	"crypto/rand"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -85,6 +87,9 @@ func (m metered) Write(p []byte) (int, error) {
 	return m.Conn.Write(p)
 }
 
+// someLosses is one datagram in so many, which parity makes up for.
+const someLosses = 29
+
 // newBurstingCluster has large blocks, and loses one datagram in so many.
 func newBurstingCluster(t *testing.T, size int, lossEvery int64) (*cluster, *atomic.Int64) {
 	t.Parallel()
@@ -92,42 +97,113 @@ func newBurstingCluster(t *testing.T, size int, lossEvery int64) (*cluster, *ato
 	c.blockBytes = 2 * leastBurstBytes
 	every.Store(lossEvery)
 	for _, m := range c.machines {
-		m.cfg.BurstMbit = 100
 		m.cfg.wrapInbox = func(socket net.Conn) net.Conn { return lossy{socket, every, new(atomic.Int64)} }
 	}
+	c.keepSetting(func(r *rate) { r.backoff = min(r.backoff, surveyPeriod) }) // a busy machine fails many probes
 	return c, every
+}
+
+// keepSetting edits every running member's rates, once in each timeout.
+func (c *cluster) keepSetting(edit func(*rate)) {
+	var setting sync.WaitGroup
+	c.Cleanup(setting.Wait)
+	for _, m := range c.machines {
+		setting.Go(func() {
+			for ; c.Context().Err() == nil; time.Sleep(c.timeout) {
+				if g := m.group(); g != nil {
+					g.bursts.mu.Lock()
+					for _, r := range g.bursts.receivers {
+						edit(&r.rate)
+					}
+					g.bursts.mu.Unlock()
+				}
+			}
+		})
+	}
+}
+
+func (m *machine) rateTo(other *machine) rate {
+	b := &m.group().bursts
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if r := b.receivers[other.ID()]; r != nil {
+		return r.rate
+	}
+	return rate{}
+}
+
+// awaitRates waits until every member, leading or not, could send bursts to every other.
+func (c *cluster) awaitRates() {
+	for _, from := range c.machines {
+		for _, to := range c.machines {
+			c.eventually("a probe passes", func() bool { return from == to || from.rateTo(to).mbit > 0 })
+		}
+	}
+}
+
+func (c *cluster) takeUDPPort(m *machine) {
+	socket, err := net.ListenPacket("udp", m.Address)
+	if err != nil {
+		c.Fatal(err)
+	}
+	c.Cleanup(func() { socket.Close() })
 }
 
 func TestBlocksGoInBurstsDespiteLossesAndByTCPOnceDatagramsAreBlocked(t *testing.T) {
 	testmark.Slow(t)
-	c, lossEvery := newBurstingCluster(t, 3, 30)
+	c, lossEvery := newBurstingCluster(t, 3, someLosses)
 	var written atomic.Int64
 	for _, m := range c.machines {
 		m.cfg.wrap = func(_ Member, conn net.Conn) net.Conn { return metered{conn, &written} }
 	}
 	c.found()
-	c.eventually("blocks reach every member without TCP", func() bool {
+	withoutTCP := func() bool {
 		written.Store(0)
-		c.commit(2 * allowedFailures)
+		c.commit(6)
 		c.settle()
 		return written.Load() < int64(c.blockBytes)
-	})
+	}
+	c.eventually("blocks reach every member without TCP", withoutTCP)
 	lossEvery.Store(1)
 	c.commit(3)
 	c.settle()
+	lossEvery.Store(someLosses)
+	c.eventually("blocks go without TCP again", withoutTCP)
+}
+
+func TestOneLostParcelLowersTheRate(t *testing.T) {
+	testmark.Slow(t)
+	c, lossEvery := newBurstingCluster(t, 3, someLosses)
+	c.found()
+	c.awaitRates()
+	c.eventually("a loss is noticed that the second try makes good", func() bool {
+		leader, others := c.roles()
+		c.commit(2) // so that Raft has a pipeline
+		began, e := time.Now(), c.nextEntry(leader.group())
+		lossEvery.Store(1)
+		outcome := leader.group().Append(e)
+		time.Sleep(c.timeout / 10) // well within the wait for a parcel
+		lossEvery.Store(someLosses)
+		_ = c.record(e, outcome)
+		c.settle()
+		after := leader.rateTo(others[0])
+		return after.failedAt.After(began) && after.mbit < mostMbit
+	})
 }
 
 func TestMembersWithAndWithoutBurstsMakeOneGroup(t *testing.T) {
 	testmark.Slow(t)
-	c, _ := newBurstingCluster(t, 3, 30)
-	c.machines[0].cfg.BurstMbit = 0
+	c, _ := newBurstingCluster(t, 3, someLosses)
+	c.takeUDPPort(c.machines[0])
 	c.found()
+	c.eventually("the last has a rate", func() bool { return c.machines[2].rateTo(c.machines[1]).mbit > 0 })
 	for _, m := range c.machines {
 		c.eventually("the lead is passed", func() bool { return m.group().Handover(t.Context(), m.Address) == nil })
 		c.commit(3)
 	}
 	c.settle()
-	c.machines[1].cfg.BurstMbit = 0 // while the leader still has its key
+	c.kill(c.machines[1])
+	c.takeUDPPort(c.machines[1]) // while the leader still has its key
 	c.restartOn(c.machines[1], vfs.NewCrashableMem())
 	c.commit(3)
 	c.settle()
@@ -138,6 +214,7 @@ func TestNoConfirmedBlockIsLostAmidRandomFaultsAndFailingBursts(t *testing.T) {
 	testmark.Long(t)
 	c, _ := newBurstingCluster(t, 3, 16)
 	c.blockBytes = leastBurstBytes
+	c.keepSetting(func(r *rate) { r.mbit = max(r.mbit, leastMbit) }) // no probe would pass
 	c.found()
 	c.sufferRandomFaults(2)
 }

@@ -16,6 +16,7 @@ const (
 	opReport  = "report"
 	opConfirm = "confirm" // a report, once the leader has committed an entry
 	opTrust   = "trust"   // one member's part of opRelease
+	opProbe   = "probe"   // fails unless a parcel has come
 
 	opStatus   = "status"
 	opInit     = "init"
@@ -26,12 +27,15 @@ const (
 
 	maxCallBytes = 64 << 10
 	callTimeout  = 30 * time.Second
+	// callRoundTrips are for TCP, for TLS and for the request.
+	callRoundTrips = 3
 )
 
 type request struct {
 	Op        string
 	Member    string
-	Forwarded bool // to the leader, by another member
+	Parcel    parcelID `json:",omitzero"`
+	Forwarded bool     // to the leader, by another member
 }
 
 type response struct {
@@ -98,6 +102,8 @@ func (g *Group) handle(ctx context.Context, r request) (reply response, err erro
 		reply.Report = g.report()
 	case opReport:
 		reply.Report = g.report()
+	case opProbe:
+		_, err = g.inbox.await(r.Parcel[:], time.After(maxQueueing))
 	case opStatus:
 		reply.Status = g.status(g.survey(ctx))
 	case opInit:

@@ -59,19 +59,13 @@ type Config struct {
 	// Members are three or five, including this one. They found the group. Later they are
 	// only where a starting member looks for it, and the group's log says who belongs.
 	Members []Member
-	// Listen is a HOST:PORT. Empty means this member's address in Members.
+	// Listen is a HOST:PORT, for TCP and UDP. Empty means this member's address in Members.
 	Listen string
 	// Timeout is the silence after which a leader is replaced. It must be the same on all members, and
 	// over twice their longest round trip. Zero means DefaultTimeout.
 	Timeout time.Duration
-	// BurstMbit, if set on every member, has large blocks sent in UDP datagrams with parity, at that many Mbit/s and
-	// on the same port. A lost packet then costs no round trip, and no block waits for TCP's pacing, which takes a third off
-	// the lag that a group adds to full blocks. It is off because it does not slow down for other traffic: it
-	// only falls back to TCP when blocks are lost. Turn it on, at no more than the slowest link's rate, if the
-	// links between the members are yours to fill. See journal/group-speed.md.
-	BurstMbit int
-	Log       *slog.Logger // nil means slog.Default
-	FS        vfs.FS       // nil means the operating system's; with any other there is no socket
+	Log     *slog.Logger // nil means slog.Default
+	FS      vfs.FS       // nil means the operating system's; with any other there is no socket
 
 	wrap      func(to Member, conn net.Conn) net.Conn // lets tests cut links
 	wrapInbox func(net.Conn) net.Conn                 // and lose datagrams
@@ -142,8 +136,8 @@ func (cfg Config) check() (self Member, _ error) {
 		return self, errors.New("a member of a group needs a Genesis, a Dir and a Key")
 	case len(cfg.Members) != 3 && len(cfg.Members) != 5:
 		return self, fmt.Errorf("a group has three or five members, not %d", len(cfg.Members))
-	case cfg.Timeout < 0 || cfg.BurstMbit < 0:
-		return self, errors.New("a member's Timeout and BurstMbit cannot be negative")
+	case cfg.Timeout < 0:
+		return self, errors.New("a member's Timeout cannot be negative")
 	}
 	var seen roster
 	for _, m := range cfg.Members {
@@ -199,9 +193,7 @@ func (g *Group) start() (err error) {
 		return err
 	}
 	g.closeAtStop(g.links.listener)
-	if err := g.startBursts(); err != nil {
-		return err
-	}
+	g.startBursts()
 	log := hclog.FromStandardLogger(slog.NewLogLogger(g.cfg.Log.Handler(), slog.LevelDebug), &hclog.LoggerOptions{Name: "raft"})
 	g.transport = newTransport(g, log)
 	g.closeAtStop(g.transport)
@@ -244,15 +236,13 @@ func (g *Group) start() (err error) {
 	return nil
 }
 
-func (g *Group) startBursts() error {
+func (g *Group) startBursts() {
 	g.bursts.group, g.bursts.queue, g.bursts.receivers = g, make(chan *burst, maxParcels), map[string]*receiver{}
 	g.inbox.completed = make(chan struct{})
-	if g.cfg.BurstMbit == 0 {
-		return nil
-	}
 	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(g.links.listener.Addr().(*net.TCPAddr).AddrPort()))
 	if err != nil {
-		return fmt.Errorf("listening for the other members' datagrams: %w", err)
+		g.cfg.Log.Warn("cannot listen for the other members' datagrams, so blocks go by TCP, which adds lag", "error", err)
+		return
 	}
 	g.closeAtStop(socket)
 	_ = socket.SetReadBuffer(maxEntryBytes) // with less, more bursts fail
@@ -264,7 +254,6 @@ func (g *Group) startBursts() error {
 	}
 	g.running.Go(g.bursts.send)
 	g.running.Go(func() { g.inbox.receive(from) })
-	return nil
 }
 
 func (g *Group) closeAtStop(c io.Closer) {

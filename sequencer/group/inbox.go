@@ -18,7 +18,7 @@ var errParcelLost = errors.New("too few of an entry's datagrams have come")
 
 // inbox assembles the parcels that a leader's bursts bring.
 type inbox struct {
-	key [32]byte // is drawn at each start and told only to members; zero if bursts are off
+	key [32]byte // is drawn at each start and told only to members; zero without a socket
 
 	mu        sync.Mutex
 	parcels   []*assembly   // oldest first

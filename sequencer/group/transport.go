@@ -2,6 +2,7 @@ package group
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,8 +22,6 @@ const (
 	// pipelineDepth covers a second of blocks and of the empty messages that tell of commits.
 	pipelineDepth = 64
 	retryPause    = 100 * time.Millisecond
-	// primingBytes take a new connection out of slow start, which costs a full block seven round trips.
-	primingBytes = 2 << 20
 )
 
 var (
@@ -30,8 +29,8 @@ var (
 	errStaleVote = errors.New("a vote in this election may have been forgotten")
 )
 
-// transport is Raft's own, with four additions: heartbeats and votes have connections apart from blocks; those
-// may go in bursts; every message passes the rules of recovery; and a snapshot brings the journal with it.
+// transport is Raft's own, with four additions: heartbeats and votes have connections apart from blocks; large
+// ones go in bursts; every message passes the rules of recovery; and a snapshot brings the journal with it.
 type transport struct {
 	*raft.NetworkTransport // for blocks
 	urgent                 *raft.NetworkTransport
@@ -191,22 +190,50 @@ func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, m *ra
 	}
 	return t.insist(to, m.Term, func() error {
 		err := t.NetworkTransport.AppendEntries(id, to, g.bursts.abridge(id, m), reply)
-		if err != nil && err.Error() == errParcelLost.Error() { // Raft carries only the text
-			g.bursts.fail(id)
-		}
+		g.bursts.answered(id, err)
 		return err
 	})
 }
 
 func (t *transport) AppendEntriesPipeline(id raft.ServerID, to raft.ServerAddress) (raft.AppendPipeline, error) {
 	inner, err := t.NetworkTransport.AppendEntriesPipeline(id, to)
-	return pipeline{inner, t.group, id}, err
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(t.group.ctx)
+	p := pipeline{inner, t.group, id, make(chan raft.AppendFuture), cancel}
+	go p.watchAnswers(ctx)
+	return p, nil
 }
 
 type pipeline struct {
 	raft.AppendPipeline
-	group *Group
-	to    raft.ServerID
+	group   *Group
+	to      raft.ServerID
+	answers chan raft.AppendFuture
+	cancel  context.CancelFunc
+}
+
+// watchAnswers shows them to the bursts on their way to Raft, which would keep their errors to itself.
+func (p pipeline) watchAnswers(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case answer := <-p.AppendPipeline.Consumer():
+			p.group.bursts.answered(p.to, answer.Error())
+			select {
+			case p.answers <- answer:
+			case <-ctx.Done():
+			}
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (p pipeline) Consumer() <-chan raft.AppendFuture { return p.answers }
+
+func (p pipeline) Close() error {
+	p.cancel()
+	return p.AppendPipeline.Close()
 }
 
 func (p pipeline) AppendEntries(m *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) (raft.AppendFuture, error) {
@@ -335,7 +362,7 @@ func (t *transport) newPing() *raft.AppendEntriesRequest {
 
 // ping opens both connections to a member, or checks them, so that an election and the
 // first block after it need no handshake.
-func (t *transport) ping(to Member, padding int) error {
+func (t *transport) ping(to Member) error {
 	id, address := to.server()
 	m := t.newPing()
 	if err := t.urgent.AppendEntries(id, address, m, new(raft.AppendEntriesResponse)); err != nil {
@@ -344,6 +371,5 @@ func (t *transport) ping(to Member, padding int) error {
 	if t.group.raft.State() != raft.Follower {
 		return errors.New("the first block may need the other connection")
 	}
-	m.Entries = []*raft.Log{{Data: make([]byte, padding)}}
 	return t.NetworkTransport.AppendEntries(id, address, m, new(raft.AppendEntriesResponse))
 }

@@ -27,7 +27,7 @@ type settings struct {
 	Name, Genesis, SigningKey, MemberKey, Node, Dir string
 	Members                                         []group.Member
 	Stream                                          bool
-	IntervalMs, Bytes, BurstMbit                    int
+	IntervalMs, Bytes                               int
 }
 
 // order is carried out by a leader, in place of its next block.
@@ -74,7 +74,7 @@ func main() {
 	must(0, json.Unmarshal([]byte(os.Args[1]), &own))
 	log.SetFlags(log.Lmicroseconds)
 	ctx, genesis := context.Background(), must(chain.ParseGenesis(must(os.ReadFile(own.Genesis))))
-	g := must(group.Open(group.Config{Genesis: genesis, Dir: own.Dir + "/group", Key: must(seal.ReadKey(own.MemberKey)), Members: own.Members, BurstMbit: own.BurstMbit}))
+	g := must(group.Open(group.Config{Genesis: genesis, Dir: own.Dir + "/group", Key: must(seal.ReadKey(own.MemberKey)), Members: own.Members}))
 	e := openEngine(own.Dir + "/engine")
 	s := must(sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: must(seal.ReadKey(own.SigningKey)), Node: watchedNode{client.New(own.Node)},
 		Group: g, Engine: e, Log: slog.Default(), Dir: own.Dir + "/state", Stream: own.Stream}))

@@ -1,0 +1,98 @@
+package group
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+const (
+	// Below leastMbit a burst would hold up the next block's. Above mostMbit one core could not send it.
+	leastMbit, mostMbit = 250, 2000
+	// maxQueueing is the longest queue that a probe may leave on its path, where heartbeats wait too.
+	maxQueueing = 20 * time.Millisecond
+	// longestBackoff is how seldom a path is probed that will take no more.
+	longestBackoff = time.Minute
+)
+
+// rate is the congestion control of the bursts to one member.
+//
+// A lost parcel halves it. Only a probe doubles it: a burst as large as a full block, which must arrive whole
+// and leave no long queue. So no block is put at risk to find the limit, and a standby knows its rates before it leads.
+type rate struct {
+	mbit     int // zero while blocks are to go in Raft's messages
+	failedAt time.Time
+	backoff  time.Duration // from then until the next probe
+}
+
+// toProbe is the rate to try now, or zero.
+func (r *rate) toProbe(now time.Time) int {
+	if r.mbit == mostMbit || now.Sub(r.failedAt) < r.backoff {
+		return 0
+	}
+	return max(2*r.mbit, leastMbit)
+}
+
+// probed takes a probe's outcome. A loss since it began counts for more than its success.
+func (r *rate) probed(now time.Time, mbit int, passed bool) {
+	if !passed {
+		r.backOff(now)
+	} else if mbit == r.toProbe(now) {
+		r.mbit = mbit
+	}
+}
+
+func (r *rate) lost(now time.Time) {
+	if r.mbit /= 2; r.mbit < leastMbit {
+		r.mbit = 0
+	}
+	r.backOff(now)
+}
+
+func (r *rate) backOff(now time.Time) {
+	if now.Sub(r.failedAt) > 2*longestBackoff {
+		r.backoff = 0
+	}
+	r.failedAt, r.backoff = now, min(max(2*r.backoff, surveyPeriod), longestBackoff)
+}
+
+// raiseRate probes the path to a member for as long as that raises its rate.
+func (b *bursts) raiseRate(to Member) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r := b.receivers[to.ID()]
+	if r == nil || r.probing {
+		return
+	}
+	r.probing = true
+	for mbit := r.toProbe(time.Now()); mbit > 0; mbit = r.toProbe(time.Now()) {
+		probe, roundTrip := r.newBurst(make([]byte, chain.MaxPayloadBytes), mbit), r.distance/callRoundTrips
+		b.mu.Unlock()
+		passed := b.passes(to, probe, roundTrip)
+		b.mu.Lock()
+		r.probed(time.Now(), mbit, passed)
+	}
+	r.probing = false
+	givenUp := r.mbit == 0 && r.backoff == longestBackoff
+	if givenUp && !r.warned {
+		b.group.cfg.Log.Warn("datagrams do not reach a member fast enough, so its blocks go by TCP, which adds lag; check its UDP port and net.core.rmem_max", "address", r.at)
+	}
+	r.warned = givenUp
+}
+
+// passes sends a probe, and right behind it the question whether it has come.
+func (b *bursts) passes(to Member, probe *burst, roundTrip time.Duration) bool {
+	g := b.group
+	conn, err := g.links.calls.dial(g.ctx, to)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	if !b.enqueue(probe) {
+		return false
+	}
+	b.awaitSent(probe)
+	asked := time.Now()
+	_, err = exchange(g.ctx, conn, request{Op: opProbe, Parcel: probe.id})
+	return err == nil && time.Since(asked) < roundTrip+maxQueueing
+}
