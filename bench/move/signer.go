@@ -20,6 +20,7 @@ const (
 	interval       = 200 * time.Millisecond
 	finalityLag    = 5
 	quietBlocks    = 50
+	saveRounds     = 5
 )
 
 var changedValue = []byte("changed")
@@ -56,15 +57,16 @@ func sign(ctx context.Context) {
 		<-next
 		return lag
 	}
+	all := map[string][]time.Duration{}
 	measure := func(when string, goOn func(blocks int) bool) {
 		var lags []time.Duration
 		for len(lags) == 0 || goOn(len(lags)) {
 			lags = append(lags, makeBlock().Round(time.Millisecond))
 		}
-		slices.Sort(lags)
-		fmt.Printf("lag of %d blocks %s: median %s, p90 %s, worst %s\n", len(lags), when, lags[len(lags)/2], lags[len(lags)*9/10], lags[len(lags)-1])
+		printLags(when, lags)
+		all[when] = append(all[when], lags...)
 	}
-	for range 3 {
+	for range saveRounds {
 		measure("alone", func(blocks int) bool { return blocks < quietBlocks })
 		if !*saves {
 			break
@@ -78,7 +80,17 @@ func sign(ctx context.Context) {
 		measure("beside a save", func(int) bool { return len(saved) == 0 })
 		check(os.Remove(in("saved")))
 	}
+	if *saves {
+		for when, lags := range all {
+			printLags(when+", in all", lags)
+		}
+	}
 	if must(node.Status(ctx)).State != api.Live {
 		panic("the node is not live")
 	}
+}
+
+func printLags(when string, lags []time.Duration) {
+	slices.Sort(lags)
+	fmt.Printf("lag of %d blocks %s: median %s, p90 %s, worst %s\n", len(lags), when, lags[len(lags)/2], lags[len(lags)*9/10], lags[len(lags)-1])
 }
