@@ -65,10 +65,13 @@ func (f *fleet) launch(command ...string) (pid int) {
 
 func startFleet(t *testing.T) *fleet {
 	f := &fleet{T: t, dir: t.TempDir()}
-	program := filepath.Join(f.dir, "tessel")
-	build := exec.Command("go", "build", "-o", program, "./cmd/tessel")
-	build.Dir, build.Stderr = "../..", os.Stderr
-	f.check(build.Run())
+	program := os.Getenv("TESSEL_PROGRAM")
+	if program == "" {
+		program = filepath.Join(f.dir, "tessel")
+		build := exec.Command("go", "build", "-o", program, "./cmd/tessel")
+		build.Dir, build.Stderr = "../..", os.Stderr
+		f.check(build.Run())
+	}
 	f.launch(program, "devnet", "--dir", f.dir, "--nodes", "3", "--history", "20", "--interval", "200ms",
 		"--block-bytes", "20000", "--finality-lag", fmt.Sprint(finalityLag))
 	var devnet struct {

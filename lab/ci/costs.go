@@ -78,8 +78,11 @@ const (
 func (known costs) plan(jobs []*job) {
 	for _, j := range jobs {
 		c, measured := known[j.name]
-		j.cores = cmp.Or(j.cores, coresFor(j, c.cpu/max(c.seconds, 1), measured))
 		j.seconds, j.cpu = cmp.Or(c.seconds, j.seconds, unknownSeconds), c.cpu
+		if !j.realClock && j.threads() > 0 { // it may have been measured with more
+			j.seconds = max(j.seconds, j.cpu/float64(j.threads()))
+		}
+		j.cores = cmp.Or(j.cores, coresFor(j, c.cpu/max(j.seconds, 1), measured))
 		j.mib = max(c.mib, j.cores*mibPerCore)
 		if j.lane() == "build" {
 			j.seconds = math.Inf(1)

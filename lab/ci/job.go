@@ -23,6 +23,7 @@ type job struct {
 	dir     string
 	env     []string
 	needs   []*job // they must pass first
+	after   *job   // becomes a need if it runs anyway, since it compiles what this would
 	target  string // the packages that its first need is to compile for it, if any
 	test    string // if set, the command prints this test's events, as `go test -json` does
 
@@ -55,8 +56,20 @@ type result struct {
 	cost   cost
 }
 
-// longSeconds is where the jobs begin that could decide when a whole run ends.
-const longSeconds = 100
+// longSeconds is where the jobs begin that could decide when a whole run ends, and longestSeconds where they do.
+const longSeconds, longestSeconds = 100, 300
+
+// threads is a CPU-bound job's GOMAXPROCS, or zero for a build. Each further one costs CPU, above all
+// under the race detector, so only the heaviest jobs get more than two, to end in time.
+func (j *job) threads() int {
+	switch {
+	case j.lane() == "build":
+		return 0
+	case interleaved.MatchString(j.name):
+		return 4
+	}
+	return 2 + int(j.cpu/longestSeconds)
+}
 
 // grace is how long a test that has timed out gets to print its stacks, and a stopped job to clean up.
 const grace = 30 * time.Second
@@ -115,13 +128,14 @@ func (j *job) confined(cpus []int) (command, env []string) {
 	for _, cpu := range cpus {
 		list = append(list, strconv.Itoa(cpu))
 	}
-	if j.lane() != "build" {
-		// Four are enough to run in parallel, and only the heaviest jobs need more to end in time.
-		env = []string{"GOMAXPROCS=" + strconv.Itoa(max(4, int(j.cpu/longSeconds)))}
+	if j.threads() > 0 {
+		env = []string{"GOMAXPROCS=" + strconv.Itoa(j.threads())}
 	}
-	niceness := "16"
-	if j.seconds >= longSeconds {
-		niceness = "10" // with four times the others' share of a busy core, it does not end last
+	niceness := "19" // each step down gives two or three times the share of a busy core
+	if j.seconds >= longestSeconds {
+		niceness = "10"
+	} else if j.seconds >= longSeconds {
+		niceness = "14"
 	}
 	return append([]string{"nice", "-n", niceness, "taskset", "-c", strings.Join(list, ",")}, j.command...), append(env, j.env...)
 }

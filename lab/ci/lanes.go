@@ -18,6 +18,8 @@ var (
 	// simulated matches the packages whose tests keep their own time, so that a busy machine cannot
 	// fail them. Any other package is taken to run on the real clock, which is the safe mistake.
 	simulated = regexp.MustCompile(`^(internal/(core|peers|relay|stages|storage|sync)|lab/(adversary|check|sim|simnet|steady|swarm|worlds)|chain|proof|wire)(/|$)`)
+	// interleaved matches those of their tests in which goroutines really race, and so should have several cores.
+	interleaved = regexp.MustCompile(`/internal/storage/`)
 	// manyProcesses matches the packages whose tests start whole networks.
 	manyProcesses = regexp.MustCompile(`^(e2e|lab/local|examples/mirror)(/|$)`)
 	// measuresNode matches the tests that bound a node's memory or CPU. The race detector multiplies
@@ -32,6 +34,9 @@ var (
 // released is the commit whose programs e2e/releases runs beside today's.
 const released = "d759740e"
 
+// python is the distribution's. It is built with optimizations, and takes a third less CPU than pyenv's.
+const python = "/usr/bin/python3"
+
 // lanes collects the jobs that check something. Builds are reached only through their needs.
 type lanes struct {
 	jobs       []*job
@@ -40,6 +45,7 @@ type lanes struct {
 	install    *job
 	released   *job
 	operations *job
+	outside    *job // builds the programs of that check
 	full       *variant
 }
 
@@ -67,7 +73,7 @@ func allJobs(bin string) ([]*job, error) {
 		l.add(&job{name: path.Join("lint/vet", module), dir: module, needs: compiled, target: "./...", command: []string{"go", "vet", "-tags", full.tags, "./..."}})
 		l.add(&job{name: path.Join("lint/staticcheck", module), dir: module, needs: append(compiled, linter), target: "./...", command: []string{staticcheck, "-tags", full.tags, "./..."}})
 	}
-	l.add(&job{name: "plain/go-test", realClock: true, cores: 4, needs: []*job{full.program}, command: []string{"go", "test", "-count=1", "./..."}})
+	l.add(&job{name: "plain/go-test", realClock: true, cores: 4, needs: []*job{full.compile(".")}, target: "./...", command: []string{"go", "test", "-count=1", "-vet=off", "./..."}})
 	l.addSwarms(full.program)
 	l.addScripts(full.program)
 	l.addWallets()
@@ -92,7 +98,7 @@ type variant struct {
 
 func (l *lanes) newVariant(lane, marked, tags string, flags ...string) *variant {
 	v := &variant{lane: lane, marked: marked, tags: tags, flags: append(flags, "-tags="+tags), compiled: map[string]*job{}}
-	v.program = v.link("tessel", ".", "./cmd/tessel", "build", "-o", path.Join(l.bin, lane, "tessel"))
+	v.program = build(path.Join(lane, "tessel"), nil, v.goCommand(".", "build", "-o", path.Join(l.bin, lane, "tessel"), "-ldflags=-w", "./cmd/tessel")...)
 	return v
 }
 
@@ -105,6 +111,7 @@ func (v *variant) goCommand(module, verb string, args ...string) []string {
 func (v *variant) compile(module string) *job {
 	if v.compiled[module] == nil {
 		v.compiled[module] = build(path.Join(v.lane, "compile", module), nil, v.goCommand(module, "list", "-e", "-export", "-test", "-f={{/**/}}")...)
+		v.compiled[module].after = v.program // for which the jobs on the real clock wait, and they take longest
 	}
 	return v.compiled[module]
 }
@@ -177,7 +184,8 @@ func (l *lanes) addSwarms(compiled *job) {
 func (l *lanes) addOutside(compiled ...*job) error {
 	const file = "lab/outside/jobs.txt"
 	programs := l.bin + "/outside"
-	needs := []*job{build("outside", append(compiled, l.install), "lab/outside/build.py", programs)}
+	l.outside = build("outside", append(compiled, l.install), "lab/outside/build.py", programs)
+	needs := []*job{l.outside}
 	text, err := os.ReadFile(file)
 	for line := range strings.Lines(string(text)) {
 		if line[0] < 'a' || line[0] > 'z' {
@@ -188,7 +196,7 @@ func (l *lanes) addOutside(compiled ...*job) error {
 		if _, err := fmt.Sscan(line, &name, &j.cores, &j.seconds); err != nil {
 			return fmt.Errorf("%s: %q does not begin with a name, cores and seconds: %w", file, line, err)
 		}
-		j.name, j.command = "outside/"+name, []string{"lab/outside/job.py", programs, name}
+		j.name, j.command = "outside/"+name, []string{python, "lab/outside/job.py", programs, name}
 		l.add(j)
 	}
 	return err
@@ -196,7 +204,8 @@ func (l *lanes) addOutside(compiled ...*job) error {
 
 func (l *lanes) addScripts(compiled *job) {
 	l.add(l.operations)
-	for _, name := range []string{"browser", "clocks", "nat", "second-client"} {
+	l.add(&job{name: "script/clocks", realClock: true, network: true, needs: []*job{l.outside}, command: []string{"e2e/wrong_clock_bug.sh", l.bin + "/outside/tessel-clock"}})
+	for _, name := range []string{"browser", "nat", "second-client"} {
 		l.add(&job{name: "script/" + name, realClock: true, network: true, needs: []*job{l.install, compiled}, command: []string{".ci/" + name}})
 	}
 }
@@ -229,6 +238,11 @@ func choose(all []*job, only, except *regexp.Regexp) (chosen []*job) {
 	for _, j := range all {
 		if only.MatchString(j.name) && !except.MatchString(j.name) {
 			add(j)
+		}
+	}
+	for _, j := range chosen {
+		if seen[j.after] {
+			j.needs = append(j.needs, j.after)
 		}
 	}
 	return chosen

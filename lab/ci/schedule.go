@@ -13,7 +13,8 @@ import (
 
 // A machine runs two queues side by side. Jobs on the real clock reserve more cores than they use on
 // average, and may run on any. CPU-bound jobs take up the slack at a low priority, but stay off the
-// CPUs that are set apart until the last job on the real clock has ended.
+// CPUs that are set apart until the last job on the real clock has ended. The builds that the
+// first such job waits for have every CPU.
 type machine struct {
 	cpus  []int
 	apart int     // how many of cpus, from the first
@@ -74,9 +75,12 @@ func (m machine) schedule(ctx context.Context, jobs []*job, run func(j *job, cpu
 	}
 	fill := func(q *queue, cores float64, cpus []int) {
 		for j := q.next(cores, m.mib, ready); j != nil; j = q.next(cores, m.mib, ready) {
-			if slices.ContainsFunc(j.needs, func(need *job) bool { return ended[need] == failed }) {
+			switch {
+			case slices.ContainsFunc(j.needs, func(need *job) bool { return ended[need] == failed }):
 				go func() { results <- result{job: j, status: failed} }()
-			} else {
+			case j.lane() == "build" && len(onClock.running) == 0:
+				go func() { results <- run(j, m.cpus) }()
+			default:
 				go func() { results <- run(j, cpus) }()
 			}
 		}

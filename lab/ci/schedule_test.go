@@ -47,7 +47,7 @@ func TestJobsStartInOrderWithinTheMachinesBudget(t *testing.T) {
 	cpuBound := func(name string, mib, seconds float64, needs ...*job) *job {
 		return &job{name: name, cores: 1, mib: mib, seconds: seconds, needs: needs}
 	}
-	built := cpuBound("a", 0, 5)
+	built, first := cpuBound("a", 0, 5), cpuBound("build/a", 0, 5)
 	for rule, c := range map[string]struct {
 		jobs []*job
 		want []string
@@ -55,6 +55,10 @@ func TestJobsStartInOrderWithinTheMachinesBudget(t *testing.T) {
 		"CPU-bound jobs keep off the cores set apart while those are needed": {
 			[]*job{onClock("a", 1, 15), cpuBound("b", 0, 10), cpuBound("c", 0, 30), cpuBound("d", 0, 10), cpuBound("e", 0, 1)},
 			[]string{"a 0s [4 5 6]", "b 0s [5 6]", "c 0s [5 6]", "d 10s [5 6]", "e 15s [4 5 6]"},
+		},
+		"a build has every core only until a job on the real clock runs": {
+			[]*job{first, cpuBound("build/b", 0, 1, first), {name: "c", realClock: true, seconds: 9, needs: []*job{first}}},
+			[]string{"build/a 0s [4 5 6]", "build/b 5s [5 6]", "c 5s [4 5 6]"},
 		},
 		"a job that is too large runs alone, and is not overtaken": {
 			[]*job{onClock("a", 1, 10), onClock("b", 8, 10), onClock("c", 1, 10)},
@@ -98,5 +102,16 @@ func TestChosenJobsBringTheirBuildsAndRunLongestFirstWhetherMeasuredOrNot(t *tes
 	}
 	if !slices.Equal(names, []string{"build/x", "full/long", "full/new", "full/short"}) {
 		t.Errorf("the plan is %q", names)
+	}
+}
+
+func TestABuildWaitsForAnotherOnlyIfThatRunsAnyway(t *testing.T) {
+	for only, waits := range map[string]bool{"^full": false, "^full|^outside": true} {
+		program := &job{name: "build/program"}
+		compile := &job{name: "build/compile", after: program}
+		jobs := choose([]*job{{name: "full/a", needs: []*job{compile}}, {name: "outside/b", needs: []*job{program}}}, regexp.MustCompile(only), regexp.MustCompile("^$"))
+		if slices.Contains(jobs, program) != waits || slices.Contains(compile.needs, program) != waits {
+			t.Errorf("for %s there are %d jobs, and the build needs %d", only, len(jobs), len(compile.needs))
+		}
 	}
 }

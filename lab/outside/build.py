@@ -41,7 +41,7 @@ def write_clock_overlay(folder):
 
 def build(folder, name):
     module, *words = [word.format(folder=folder) for word in (PROGRAMS | OTHERS)[name]]
-    subprocess.run(["go", "build", "-o", f"{folder}/{name}", *words], cwd=os.path.join(CHECKOUT, module), check=True)
+    subprocess.run(["go", "build", "-ldflags=-w", "-o", f"{folder}/{name}", *words], cwd=os.path.join(CHECKOUT, module), check=True)
 
 
 if __name__ == "__main__":
@@ -55,5 +55,5 @@ if __name__ == "__main__":
     write_clock_overlay(args.folder)
     if any(name.endswith("-old") for name in args.programs):
         subprocess.run(["tar", "-x"], input=subprocess.check_output(["git", "archive", "--prefix=release/", RELEASE], cwd=CHECKOUT), cwd=args.folder, check=True)
-    with concurrent.futures.ThreadPoolExecutor(3) as pool:
+    with concurrent.futures.ThreadPoolExecutor(max(3, len(os.sched_getaffinity(0)) // 4)) as pool:
         list(pool.map(lambda name: build(args.folder, name), args.programs or PROGRAMS))

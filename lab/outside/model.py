@@ -1,22 +1,29 @@
 """The chain as docs/protocol describes it: a signer, segments, a state tree and ICS-23. No code of Tessel's."""
-import collections, contextlib, os, struct, time
+import collections, contextlib, gc, os, struct, time
 from bisect import bisect_left
 from hashlib import sha256
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 ZERO, CHAIN_ID = bytes(32), 7
+
+gc.set_threshold(700, 10, 1000)  # or a third of a judge's time goes to full collections, which walk every tree
 
 
 def H(data):
     return sha256(data).digest()
 
 
+def public_of(key):
+    return key.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
+
+
 class Key:
     def __init__(self, seed):
         key = Ed25519PrivateKey.from_private_bytes(seed)
-        self.public, self.sign = key.public_key().public_bytes_raw(), key.sign
+        self.public, self.sign = public_of(key), key.sign
 
 
 def verifies(public, signature, message):

@@ -118,7 +118,7 @@ class Peer:
         """Noise XX, as the dialler."""
         chain = name = b"Noise_XX_25519_ChaChaPoly_SHA256"
         own, static, key = X25519PrivateKey.generate(), X25519PrivateKey.generate(), model.Key(self.seed)
-        public = own.public_key().public_bytes_raw()
+        public = model.public_of(own)
         self.socket.sendall(b"\0\x20" + public)
         reply = self.packet()
         h = model.H(model.H(model.H(model.H(name) + public)) + reply[:32])
@@ -129,7 +129,7 @@ class Peer:
             return Cipher(cipher_key)
         cipher = mix(own, mix(own, reply[:32]).open(reply[32:80], h))
         cipher.open(reply[80:], h := model.H(h + reply[32:80]))
-        sealed = cipher.seal(public := static.public_key().public_bytes_raw(), h := model.H(h + reply[80:]))
+        sealed = cipher.seal(public := model.public_of(static), h := model.H(h + reply[80:]))
         identity = encode({1: b"\x08\x01\x12\x20" + key.public, 2: key.sign(b"noise-libp2p-static-key:" + public)})
         sealed += mix(static, reply[:32]).seal(identity, model.H(h + sealed))
         self.socket.sendall(len(sealed).to_bytes(2, "big") + sealed)
