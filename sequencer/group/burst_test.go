@@ -163,11 +163,13 @@ func TestBlocksGoInBurstsDespiteLossesAndByTCPOnceDatagramsAreBlocked(t *testing
 		c.settle()
 		return written.Load() < int64(c.blockBytes)
 	}
+	c.awaitRates()
 	c.eventually("blocks reach every member without TCP", withoutTCP)
 	lossEvery.Store(1)
 	c.commit(3)
 	c.settle()
 	lossEvery.Store(someLosses)
+	c.awaitRates()
 	c.eventually("blocks go without TCP again", withoutTCP)
 }
 

@@ -40,8 +40,9 @@ type request struct {
 
 type response struct {
 	Error  string
-	Report report `json:",omitzero"`
-	Status Status `json:",omitzero"`
+	Report report        `json:",omitzero"`
+	Status Status        `json:",omitzero"`
+	Waited time.Duration `json:",omitzero"` // for a probe
 }
 
 func (g *Group) call(ctx context.Context, to Member, r request) (response, error) {
@@ -103,7 +104,9 @@ func (g *Group) handle(ctx context.Context, r request) (reply response, err erro
 	case opReport:
 		reply.Report = g.report()
 	case opProbe:
-		_, err = g.inbox.await(r.Parcel[:], time.After(maxQueueing))
+		began := time.Now()
+		_, err = g.inbox.await(r.Parcel[:])
+		reply.Waited = time.Since(began)
 	case opStatus:
 		reply.Status = g.status(g.survey(ctx))
 	case opInit:

@@ -18,7 +18,8 @@ var errParcelLost = errors.New("too few of an entry's datagrams have come")
 
 // inbox assembles the parcels that a leader's bursts bring.
 type inbox struct {
-	key [32]byte // is drawn at each start and told only to members; zero without a socket
+	key      [32]byte      // is drawn at each start and told only to members; zero without a socket
+	patience time.Duration // for a parcel, whose name may have overtaken it
 
 	mu        sync.Mutex
 	parcels   []*assembly   // oldest first
@@ -66,19 +67,19 @@ func (in *inbox) find(id []byte) *assembly {
 	return nil
 }
 
-// restore puts back the entries that a message only names. It may have overtaken their datagrams, so it waits a little.
-func (in *inbox) restore(m *raft.AppendEntriesRequest, patience time.Duration) (err error) {
+// restore puts back the entries that a message only names.
+func (in *inbox) restore(m *raft.AppendEntriesRequest) (err error) {
 	for _, entry := range m.Entries {
 		if len(entry.Extensions) > 0 && err == nil {
-			entry.Data, err = in.await(entry.Extensions, time.After(patience))
+			entry.Data, err = in.await(entry.Extensions)
 			entry.Extensions = nil
 		}
 	}
 	return err
 }
 
-func (in *inbox) await(id []byte, tooLate <-chan time.Time) ([]byte, error) {
-	for {
+func (in *inbox) await(id []byte) ([]byte, error) {
+	for tooLate := time.After(in.patience); ; {
 		in.mu.Lock()
 		s, completed := in.find(id), in.completed
 		whole := s != nil && s.isWhole()

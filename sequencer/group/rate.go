@@ -1,6 +1,7 @@
 package group
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -58,6 +59,9 @@ func (r *rate) backOff(now time.Time) {
 
 // raiseRate probes the path to a member for as long as that raises its rate.
 func (b *bursts) raiseRate(to Member) {
+	if !b.group.pause(rand.N(surveyPeriod)) { // or all would probe its downlink at once
+		return
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	r := b.receivers[to.ID()]
@@ -93,6 +97,6 @@ func (b *bursts) passes(to Member, probe *burst, roundTrip time.Duration) bool {
 	}
 	b.awaitSent(probe)
 	asked := time.Now()
-	_, err = exchange(g.ctx, conn, request{Op: opProbe, Parcel: probe.id})
-	return err == nil && time.Since(asked) < roundTrip+maxQueueing
+	got, err := exchange(g.ctx, conn, request{Op: opProbe, Parcel: probe.id})
+	return err == nil && time.Since(asked)-got.Waited < roundTrip+maxQueueing
 }

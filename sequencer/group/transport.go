@@ -117,7 +117,7 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 		if t.answerAtOnce(rpc, m) {
 			return nil
 		}
-		if err := g.inbox.restore(m, g.cfg.Timeout/3); err != nil {
+		if err := g.inbox.restore(m); err != nil {
 			return err
 		}
 		if string(*wordOf(m)) == standWord {
