@@ -247,9 +247,14 @@ func (c *Client) upload(ctx context.Context, path string, encoded []byte) error 
 	if err != nil || status == http.StatusNoContent {
 		return err
 	}
+	return c.refusal("take the upload", status, body)
+}
+
+// refusal reads a failed reply from one of the paths that carry plain bytes.
+func (c *Client) refusal(action string, status int, body []byte) error {
 	refused := new(api.Error)
 	if json.Unmarshal(body, refused) != nil || refused.Code == 0 {
-		return fmt.Errorf("%s did not take the upload: HTTP %d: %.200s", c, status, bytes.TrimSpace(body))
+		return fmt.Errorf("%s did not %s: HTTP %d: %.200s", c, action, status, bytes.TrimSpace(body))
 	}
 	return refused
 }

@@ -3,6 +3,9 @@ package client
 import (
 	"context"
 	"fmt"
+	"net/http"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
@@ -26,14 +29,21 @@ func (c *Client) stateChunk(ctx context.Context, at *api.BlockID, prefix proof.P
 		return nil, nil, api.ErrInvalidParams.With("malformed prefix")
 	}
 	digits := fmt.Sprintf("%064b", prefix.Bits)[:prefix.Len]
-	reply, err := call[api.StateChunk](ctx, c, "tessel_getStateChunk", api.ChunkQuery{Prefix: digits, Block: at})
+	query, err := json.Marshal(api.ChunkQuery{Prefix: digits, Block: at})
 	if err != nil {
 		return nil, nil, err
 	}
-	header, err := reply.Header.Decode()
+	status, reply, err := c.post(ctx, "/chunk", "application/json", query)
 	if err != nil {
 		return nil, nil, err
 	}
-	chunk, err := proof.DecodeChunk(reply.Chunk)
+	if status != http.StatusOK || len(reply) < chain.HeaderBytes {
+		return nil, nil, c.refusal("give a chunk of its state", status, reply)
+	}
+	header, err := chain.DecodeHeader(reply[:chain.HeaderBytes])
+	if err != nil {
+		return nil, nil, err
+	}
+	chunk, err := proof.DecodeChunk(reply[chain.HeaderBytes:])
 	return header, chunk, err
 }

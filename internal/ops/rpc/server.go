@@ -127,7 +127,7 @@ func (s *Server) ServePublic(listener net.Listener) *jsonrpc.Server {
 		Workers:     publicWorkers(s.cfg.Cores, s.cfg.MemoryBytes),
 		MemoryBytes: s.cfg.MemoryBytes,
 		Connections: s.publicConnections(),
-		Routes:      union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(refuseUpload), "POST /segment": http.HandlerFunc(refuseUpload)}),
+		Routes:      union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(refuseUpload), "POST /segment": http.HandlerFunc(refuseUpload), "POST /chunk": http.HandlerFunc(refuseChunk)}),
 		Origins:     s.cfg.Origins,
 		Log:         s.cfg.Log,
 
@@ -153,7 +153,7 @@ const trustedTimeout = time.Minute
 func (s *Server) submitConfig() jsonrpc.Config {
 	return jsonrpc.Config{
 		Methods:      union(s.public, s.submit),
-		Routes:       union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": s.serveOnceBegun(s.serveUpload), "POST /segment": s.serveOnceBegun(s.serveSegment)}),
+		Routes:       union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": s.serveOnceBegun(s.serveUpload), "POST /segment": s.serveOnceBegun(s.serveSegment), "POST /chunk": s.serveOnceBegun(s.serveChunk)}),
 		Timeout:      trustedTimeout,
 		RequestBytes: maxSubmissionBytes,
 		Connections:  s.minorConnections(),
