@@ -3,7 +3,7 @@
 **Problem.** With members 20, 90 and 100 ms apart, at 1 MiB every 100 ms and 0.1% loss, the [first replicated journal](replicated-journal.md#against-the-targets) missed all three of its targets:
 2.06 s between blocks at a death against 1.6, 0.83 s in a handover against 0.5, and 68 and 194 ms of added lag against 38 and 108.
 
-**Choice.** Raft is not changed. Its timer is prompted, some round trips around an election are saved, and blocks can go in datagrams with parity.
+**Choice.** Raft is not changed. Its timer is prompted, some round trips around an election are saved, and blocks go in datagrams with parity, at a rate that probes find.
 [The runbook](../docs/signers.md#what-it-costs) has the current figures.
 
 ## Added lag
@@ -18,13 +18,29 @@ And a median of 194 ms at 90 ms apart means that a block takes most of its inter
 | The node's datagram transport | it learns a link's rate by sending, from 25 Mbit/s, and a standby has sent nothing when it takes over. Not built |
 | Publishing the segments before the commit | shows the order of a block that may never commit. `Stream` does that for those who accept it |
 | Sending the payload while the root is computed | would hide up to the 9 ms from `Propose` to the signing, for one more method between the packages. Not built |
-| **Datagrams at a rate that the operator gives, with 4 of parity for each 64** | chosen, as `BurstMbit`. It takes about a third off the median |
+| Datagrams at a rate that the operator gives, with 4 of parity for each 64 | `BurstMbit`, at `200ef03e`. With nodes, on 32 quiet cores, the near median was 40 to 42 ms and the worst handover 345, where TCP took 63 to 65 and 557. But it had no congestion control, so it was off by default |
+| **The same, at a rate that probes find** | chosen; see below |
 
 A burst leaves before Raft saves the entry at the leader, so that fsync is out of the lag too. Raft's message still goes by TCP and only names the parcel, so order, acknowledgement and safety stay Raft's.
-A lost parcel fails the message. It is sent again, and after three more losses that member gets blocks by TCP for a minute. That is a circuit breaker and no congestion control, which is why bursts are off by default.
+A lost parcel fails the message, which is sent again.
 
-The median is about 3 ms over the target near and 6 far. With the log in memory and no nodes it was 37 and 109, so most of the rest is the follower's save.
-The slowest block of 80 takes 20 to 70 ms more, and that was not traced. So this target is missed. What a lone signer spends on its own journal was not subtracted.
+The median is 1 or 2 ms over the target near, and up to 3 far. The follower's save takes about 3 ms, of which the rename and the directory's sync are only 0.5, so it was left alone.
+The slowest block of 40 takes up to 46 ms more, and that was not traced. So this target is narrowly missed. What a lone signer spends on its own journal was not subtracted.
+
+## Finding the rate
+
+| Option | |
+|---|---|
+| Time a short train of datagrams | not built: it lasts under a millisecond, less than a scheduler's delays, and a token bucket lets it through at any rate |
+| Raise the rate of real blocks until they lose datagrams | not built: by arithmetic, 3% too fast for a shallow buffer fails every second block, and a standby sends none |
+| **Double it after a probe as large as a block, and halve it at a lost parcel** | chosen. Until a probe has passed, blocks stay in Raft's messages, so a closed UDP port delays no block |
+
+Run alternately with no nodes, on 4 cores of a busy machine, the near medians were 39 and 40 ms, then 57 and 58 over TCP, then 39 and 39. The far ones were 108, 166 and 111.
+With three nodes too, on the same cores while other work used them, everything starved: medians of 178 to 373 ms, and handovers of up to 1.4 s. That run has not been repeated on a quiet machine.
+`BurstMbit` is gone, and so is the priming of TCP connections, so without UDP a new leader's first block pays for slow start. TCP still carries Raft's messages and a long catch-up.
+
+Under the race detector a fault test never saw a burst. All members probed one downlink at the same instant, and the receiver's decoding was counted as a queue. Probes are now staggered, and the receiver says how long it waited.
+A sender that is short of CPU can pass a probe at a rate that it did not reach. A lost parcel then corrects that. Slower links and shallow buffers are tested only in a model of the rule.
 
 ## Failover and handover
 

@@ -36,3 +36,10 @@ A hold costs about 1.75 MB for each full block that passes, and any caller can k
 The sequencer read one chunk ahead while it imported another. That asks again for a chunk after an interruption, and needs a node to keep twice as many blocks, so two tests of the fetch failed and it was taken out unmeasured.
 What stayed is saving once a second in place of after every chunk, and hashing each chunk once.
 Together they took it from 41 s a GB to 29, in runs of 0.7 and 6.5 GB on a busy machine; they were not measured apart.
+
+## Copying a node's state
+
+A save and a sequencer's first copy took 25 to 30 s a GB. In a profile of the sequencer, about half went to the call that reads hex in JSON. With `POST /chunk`, which answers in plain bytes, both take about 10. Chunks still go one at a time.
+
+A save adds about 5 ms to the median lag on four shared cores. Saving to a disk in memory did not help (17 ms against 10 alone), so it is not the syncs. Neither did `nice` (17 against 12).
+Under `chrt --idle` it added 0 and 1 ms, but one plain save also added only 1, and each is about 25 blocks. That was not built in, since on a busy machine such a save could starve until the node lets its state go.

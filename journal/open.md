@@ -146,7 +146,8 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - A worker waits for the disk, so on a cold state three workers bound the rate of queries. Only 5,000 a second have been tried, on a fast disk.
 - The PROXY protocol is not spoken, so callers behind a balancer of TCP that hides their addresses share one. See [fleet.md](fleet.md).
 - By default any caller can keep a scan going for a day, which keeps 75 GB of history at full blocks. `--scan-time` lowers that, but also for a signer's copy and `snapshot save`.
-- A sequencer copies its first state, and `snapshot save` a running node's, one chunk at a time as JSON: [about 30 s a GB](../results/moving.md), where a node loads a file in 6. What a save adds to lag has been measured only on a busy machine.
+- A sequencer copies its first state, and `snapshot save` a running node's, one chunk at a time, which is slower than a node loads a file. On four shared cores a save [adds a little lag](../results/moving.md), where none was wanted.
+- A group adds [slightly more lag](../docs/signers.md#what-it-costs) than its target. Its probed rate has not been measured with nodes on a quiet machine, nor on links below 1 Gbit/s ([group-speed.md](group-speed.md)).
 - A search for an unknown hash goes through the whole index. It is charged, but has been measured only on 31,000 blocks.
 
 ## The libp2p host
@@ -230,7 +231,7 @@ See [congestion-collapse.md](congestion-collapse.md).
 
 ## Operations
 
-- The whole CI takes 15 to 16 minutes on 32 cores with a warm build cache, where 15 were wanted ([quick-ci.md](quick-ci.md)).
+- The whole CI took 14.4 to 16 minutes on 32 cores with a warm build cache, where under 15 were wanted. It has not been timed since [the latest savings](quick-ci.md#looking-for-two-more-minutes).
 - The simulator charges two fsyncs for a commit, and the store now makes three.
 - A peer's rest still grows to 8 s for refusing blocks that nobody has, and the block that it does have waits for that. A withheld *chain* of over eight blocks can still take each turn by chance.
 - Replayed fragments of a heavier branch rest a peer from loose gaps for up to 8 s. Headers that it does have wait for that, if no certificate leads to them: up to 9 s (simulated). A stream of certificates for blocks that nobody has still rests it from all work, and held up a block for 15 s (simulated). See [B942](bugs/B942-fragments-rest-the-only-peer.md).

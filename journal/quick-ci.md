@@ -50,7 +50,7 @@ Pinning the real-clock jobs too was not built. Their reservations add up to over
 
 - **The estimate was 14,000 CPU seconds, and 5,300 for the outside check.** It left out the `Long` tests, which take about 6,500.
 - **Leaving Ed25519 uninstrumented** under the race detector: five tests took 170 CPU seconds before and 183 after. The time is in the detector's checks of our own memory.
-- **`GOGC=400`**: 58 CPU seconds before and 55 after on five tests, within the noise, for twice the memory. With two threads as well it was 50; the tests keep four, to interleave more.
+- **`GOGC=400`**: 58 CPU seconds before and 55 after on five tests, within the noise, for twice the memory. With two threads as well it was 50.
 - **A node built with `-race` cannot be held to a bound on memory.** It took 584 MiB in `TestANodeAmongHostilePeers`, so that one test still starts ordinary nodes.
 - **A node warns of any `TESSEL_` variable that is not a setting.** Three tests that count its lines failed once they ran with `TESSEL_MARKED`, and now clear it.
 - **One sweep asserts a total over its seeds**, and failed with one. It is `Slow` instead.
@@ -84,3 +84,21 @@ With the new state store and `crowded-site` cured, a whole run takes about 23,50
 The second failed in three races of the outside check's own rig, and in one of the RPC port: a connection that was displaced just as it was being refused got no answer at all. That showed in 3 of 1,440 runs of its test before the fix, and in none after.
 The third passed, in 14 min 23 s. In the fourth, `TestNothingKeepsAConnectionThatHasEnded` waited a minute in vain. Of 37 connections that were still held after 12 s, 34 went within 3 s once Go was made to drop its stopped timers.
 The test now does that, with the same limit. Nobody else has checked this change, and the other three were not traced.
+
+## Looking for two more minutes
+
+23,500 CPU seconds are 12.2 minutes of 32 cores. The reservations of the jobs on the real clock are another bound, of about 11 minutes, and the longest of them began only once every test had been compiled twice.
+Each gain below is from one or two samples on busy cores. The last column is an estimate from `lab/ci/costs.txt`: **no whole run has been timed with them.**
+
+| Change | Measured | For a whole run |
+|---|---|---|
+| `tessel` is built before the tests, and the first builds have every core | | the outside check starts about a minute sooner |
+| Two threads for a simulated test, but four in `internal/storage` | a test under the race detector: 29.8 CPU seconds with four, 26.3 with two, 22.5 with one | 700 s of CPU |
+| The outside check runs on Debian's Python. pyenv's is built without optimizations | Python was 53% of a storm. Its judge took 3.9 s, and now 2.5 | 700 s |
+| Python seldom makes a full collection | the judge again: 3.3 to 2.7 s | 100 s |
+| Huge pages for `lab/steady` | 4% on a small scenario; [18 to 33% on large ones](worlds.md) | 500 s |
+| `script/clocks` and the mirror's tests use programs that are built already, and `go test` does not vet again | `script/clocks`: 82 to 20 s | 100 s |
+| Three priorities in place of two, and fewer threads for `lab/steady` | the longest serial tests had got 55% of a core | they end sooner |
+
+These gained nothing under the race detector: `clear_shadow_mmap_threshold`, huge pages for the heap and its shadow, and `GOGC=400` again.
+What is left: 30 to 40% of the long tests of `internal/stages` is `checkAnswers` reading every key from the store, and about 40% of a storm's clients is `http.client` and `shapes.py`. The profile of `lab/steady` is flat.
