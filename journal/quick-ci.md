@@ -5,7 +5,7 @@ The aims were 15 minutes and 5, with the whole outside check, no test dropped or
 
 **The first aim is missed.** At `e1650504`, from a fresh clone with an empty build cache, the 5,155 jobs took 19 minutes and 27,200 CPU seconds on 32 quiet cores.
 All but one had ended after 16. That one is `thin/crowded-site`, in which the network collapses ([B39](bugs/B39-sites.md)) and every late node plans its growing backlog again and again.
-The second aim is met: `go test ./...` took 2 min 27 s on two cores at `bffeb3fe`.
+The second aim is met: `go test ./...` took 2 min 6 s on two cores at `1633fb43`.
 
 The other figures here are from a shared machine of 32 cores, mostly with 200 to 300 runnable threads. So they are in CPU seconds, and even those are too high:
 four simulated worlds whose comment says "about two minutes" took 310 s each.
