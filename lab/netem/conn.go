@@ -62,7 +62,9 @@ type Conn struct {
 	watching     bool          // the carrier wakes the reader
 	shortestPath time.Duration // of all that packets have come by
 
-	lastFrom *net.UDPAddr // the reader's own
+	// These are the reader's own.
+	due      []packet
+	lastFrom *net.UDPAddr
 }
 
 // Listen opens the carrier socket.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"sort"
 	"time"
 	"unsafe"
 
@@ -14,17 +15,21 @@ import (
 )
 
 // ReadFrom waits for the next packet to come out of the downlink.
-func (c *Conn) ReadFrom(b []byte) (_ int, _ net.Addr, err error) {
-	var p packet
-	closed := c.arrivals.Await(func() bool {
-		p, err = c.next()
-		return p.buf != nil || err != nil
-	})
-	if closed != nil {
-		return 0, nil, net.ErrClosed
-	} else if err != nil {
-		return 0, nil, err
+func (c *Conn) ReadFrom(b []byte) (int, net.Addr, error) {
+	if len(c.due) == 0 {
+		var err error
+		closed := c.arrivals.Await(func() bool {
+			c.due, err = c.next()
+			return len(c.due) > 0 || err != nil
+		})
+		if closed != nil {
+			return 0, nil, net.ErrClosed
+		} else if err != nil {
+			return 0, nil, err
+		}
 	}
+	p := c.due[0]
+	c.due = c.due[1:]
 	defer p.free()
 	c.in.Add(int64(p.len + HeaderBytes))
 	if c.lastFrom.AddrPort() != p.from {
@@ -33,35 +38,34 @@ func (c *Conn) ReadFrom(b []byte) (_ int, _ net.Addr, err error) {
 	return copy(b, p.buf[:p.len]), c.lastFrom, nil
 }
 
-// next returns a packet that is due, or else sets the alarm.
-func (c *Conn) next() (packet, error) {
+// next returns the packets that are due, or else sets the alarm.
+func (c *Conn) next() ([]packet, error) {
 	c.receiving.Lock()
 	defer c.receiving.Unlock()
 	now, until := time.Now().UnixNano(), int64(math.MaxInt64)
 	if !c.deadline.IsZero() {
 		until = c.deadline.UnixNano()
 		if until <= now {
-			return packet{}, os.ErrDeadlineExceeded
+			return nil, os.ErrDeadlineExceeded
 		}
 	}
-	due := func() bool { return len(c.queued) > 0 && c.queued[0].at <= now }
-	if now-c.polledAt > int64(alarm.Tick/2) || (c.watching && !due()) {
+	if c.watching || now-c.polledAt > int64(alarm.Tick/2) {
 		if err := c.pollCarrier(now); err != nil {
-			return packet{}, err
+			return nil, err
 		}
 		c.flushEarly(now)
 	}
 	until = min(until, c.enterDownlink(now))
-	if due() {
-		p := c.queued[0]
-		c.queued = c.queued[1:]
-		return p, nil
+	if n := sort.Search(len(c.queued), func(i int) bool { return c.queued[i].at > now }); n > 0 {
+		due := c.queued[:n]
+		c.queued = c.queued[n:]
+		return due, nil
 	}
 	wait := min(time.Duration(until-time.Now().UnixNano()), time.Hour)
 	c.arrivals.Set(alarm.OnTick(alarm.Now() + wait))
 	// What the carrier brings in a short wait is not due before its end.
 	c.watching = wait+alarm.Tick > c.shortestPath/heldShare
-	return packet{}, c.arrivals.Watch(c.raw, c.watching)
+	return nil, c.arrivals.Watch(c.raw, c.watching)
 }
 
 // enterDownlink moves the packets that have arrived into the downlink, and returns when one next has to move.

@@ -20,12 +20,16 @@ import (
 // So the reader steps aside, and the backlog waits in the socket's larger buffer.
 const yieldPackets = 32
 
-type yielder struct{ packets int }
+// yieldDatagrams is higher, since the reader handles those itself and stepping aside wakes a thread.
+const yieldDatagrams = 256
 
-func (y *yielder) count(packets int) {
+type yielder struct{ packets, datagrams int }
+
+func (y *yielder) count(packets, datagrams int) {
 	y.packets += packets
-	if y.packets >= yieldPackets {
-		y.packets = 0
+	y.datagrams += datagrams
+	if y.packets >= yieldPackets || y.datagrams >= yieldDatagrams {
+		*y = yielder{}
 		runtime.Gosched()
 	}
 }
@@ -50,10 +54,11 @@ type yieldingPlain struct {
 
 func (s *yieldingPlain) ReadFrom(b []byte) (int, net.Addr, error) {
 	for {
-		s.count(1)
 		if n, from, err := s.PacketConn.ReadFrom(b); err != nil || !s.divert(b[:n]) {
+			s.count(1, 0)
 			return n, from, err
 		}
+		s.count(0, 1)
 	}
 }
 
@@ -78,7 +83,7 @@ func (s *yieldingUDP) ReadBatch(messages []ipv4.Message, flags int) (kept int, e
 				kept++
 			}
 		}
-		s.plain.count(n)
+		s.plain.count(kept, n-kept)
 	}
 	return kept, err
 }

@@ -56,13 +56,15 @@ func (n *Network) Traffic() Traffic {
 func byName(counters *[256]counter) map[string]Count {
 	counts := map[string]Count{}
 	for kind := range counters {
+		bytes := counters[kind].bytes.Load()
+		if bytes == 0 {
+			continue
+		}
 		name := "other"
 		if wire.Kind(kind) != otherKind {
 			name = wire.Kind(kind).String()
 		}
-		if bytes := counters[kind].bytes.Load(); bytes > 0 {
-			counts[name] = Count{counters[kind].messages.Load(), bytes}
-		}
+		counts[name] = Count{counters[kind].messages.Load(), bytes}
 	}
 	return counts
 }

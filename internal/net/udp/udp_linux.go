@@ -36,6 +36,7 @@ type moderatedUDP struct {
 	headers [8]multiHeader
 	vectors [8]unix.Iovec
 	names   [8]unix.RawSockaddrInet6
+	sender  *net.UDPAddr // of the last packet, and mostly of the next
 }
 
 // multiHeader is Linux's struct mmsghdr.
@@ -119,7 +120,10 @@ func (s *moderatedUDP) Poll(messages []ipv4.Message) (int, error) {
 		m.N = int(h.length)
 		m.NN = int(h.Controllen)
 		m.Flags = int(h.Flags)
-		m.Addr = decodeName(&s.names[i])
+		if from := decodeName(&s.names[i]); from != s.sender.AddrPort() {
+			s.sender = net.UDPAddrFromAddrPort(from)
+		}
+		m.Addr = s.sender
 	}
 	return int(n), nil
 }
@@ -135,12 +139,12 @@ func message(vector *unix.Iovec, b, oob []byte, name *unix.RawSockaddrInet6, nam
 // Both families keep the port in the same place, high byte first.
 func portOf(name *unix.RawSockaddrInet6) *[2]byte { return (*[2]byte)(unsafe.Pointer(&name.Port)) }
 
-func decodeName(name *unix.RawSockaddrInet6) *net.UDPAddr {
+func decodeName(name *unix.RawSockaddrInet6) netip.AddrPort {
 	ip, port := netip.AddrFrom16(name.Addr), portOf(name)
 	if name.Family == unix.AF_INET {
 		ip = netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(name)).Addr)
 	}
-	return net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, uint16(port[0])<<8|uint16(port[1])))
+	return netip.AddrPortFrom(ip, uint16(port[0])<<8|uint16(port[1]))
 }
 
 // encodeName leaves it to the kernel to refuse IPv6 on a socket for IPv4.
