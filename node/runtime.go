@@ -22,8 +22,8 @@ const (
 	gcPercent = 50
 	// smallHeapGCPercent gives such a node leastRoomBytes while its heap is small, as it is during a snapshot.
 	smallHeapGCPercent = 400
-	// liveGCPercent is twice the default, since a quietCollector collects early.
-	liveGCPercent = 200
+	// liveGCPercent is Go's default. Twice that saves little CPU; see journal/cheaper-packets.md.
+	liveGCPercent = 100
 )
 
 // tipHeapBytes is about the heap of a node at the tip on a few gigabytes of state.
@@ -125,7 +125,7 @@ func (n *Node) keepHeapRoom(state *storage.OnDisk) {
 func gcPercentFor(live bool, heapBytes, stateBytes int64) int {
 	percent, most := int64(gcPercent), int64(smallHeapGCPercent)
 	if live {
-		percent, most = liveGCPercent, liveGCPercent
+		percent, most = liveGCPercent, 2*liveGCPercent
 	}
 	room := max((heapBytes-stateBytes)*percent/100, leastRoomBytes)
 	return int(min(100*room/(heapBytes+1)+1, most))

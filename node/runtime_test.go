@@ -33,7 +33,7 @@ func TestTheStatesOwnHeapEarnsNoRoomForGarbage(t *testing.T) {
 		live                 bool
 		heap, state, percent int
 	}{
-		{true, 0, 0, 200}, {true, 100, 0, 200}, {false, 400, 0, 50}, {false, 32, 0, 200}, {false, 4, 0, 400}, {true, 600, 500, 34}, {false, 600, 500, 11}, {true, 10000, 10020, 1},
+		{true, 0, 0, 200}, {true, 100, 0, 100}, {false, 400, 0, 50}, {false, 32, 0, 200}, {false, 4, 0, 400}, {true, 600, 500, 17}, {false, 600, 500, 11}, {true, 10000, 10020, 1},
 	} {
 		if got := gcPercentFor(c.live, int64(c.heap)*mib, int64(c.state)*mib); got != c.percent {
 			t.Errorf("%+v gives %d", c, got)
