@@ -17,6 +17,8 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B170](bugs/B170-leeches-on-thin-uplinks.md) | Where honest uplinks have under three times the chain's rate, hostile leeches delay a cold start by about a minute. The others then kept within 3 s in three runs, and in a fourth 15 of 40 were 6 to 11 s behind. | partly open | 5: P42 |
 | [B200](bugs/B200-thin-bootstraps.md) | If hundreds of nodes start at once, and the few that listen are all thin, one in twenty-five is not live for 30 to 60 s. Give them a listener with a wide uplink as a bootstrap. | partly open | 5: P41 |
 | [B140](bugs/B140-room-for-answers.md) | About 45 hostile peers that take an answer and then stop reading can hold a server's other peers to about 256 KiB a round trip, which beyond 300 ms is less than full blocks need. Have nearer suppliers, or several. | partly open | 5: P42, P83 |
+| [B141](bugs/B141-asked-crowd.md) | About 100 hostile peers that leave answers unfinished can keep a node from taking full blocks from a peer that dialled it: for 16 minutes if that needs 30 s for one, and for hours if it is far slower. Pin a peer that can be dialled. | partly open | 5: P41, P55, P83 |
+| [B931](bugs/B931-headers-beside-a-crowd.md) | Headers pass their share of memory if the sequencer signs tens of long branches side by side, and a thousand can take a node past its bound. After 5 million blocks without finality, the smallest node's also grow by a byte a block [(figures)](../docs/storage.md#a-long-stall-of-finality). Leave it more memory then. | partly open | P50, P54, P77 |
 | [B310](bugs/B310-appointments-with-a-stranger.md) | Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
 | [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
 | [B240](bugs/B240-drippers-on-a-thin-link.md) | A node with only 1.5 times the chain's rate, among many peers that hold answers back, can now and then stay seconds behind and refuse queries for two minutes after its start. A wider link shortens that. | partly open | 5: P42 |
@@ -50,7 +52,6 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The block store and the stages
 
-- The tree of headers passes its share after millions of blocks without finality, or beside many long branches [(figures)](../docs/storage.md#a-long-stall-of-finality).
 - A certificate for a height at which the head's own header is folded and lost has queries refused until a peer sends that header, or the next certificate comes.
 - On the fast chain, a node with under about 150 MiB refuses queries for one read whenever finality moves by over 512 blocks at once.
 - A pruned node without `--checkpoint` whose state is damaged beyond what its own diffs can mend replays the whole chain, unless it is repaired before finality passes its former head, which a large state cannot be ([state-salvage.md](state-salvage.md#the-base)).

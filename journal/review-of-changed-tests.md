@@ -110,3 +110,57 @@ The marks of B996 to B999 are on new tests. By its cause, [B998](bugs/B998-feign
 
 Three later changes to the outside check's rig (`26800c2e`) were read by another model than their author. None moves a limit or a seed: the spoilt file now holds live data, a node's deafness ends when the firewall begins to open,
 and a peer that its own trap has ended is restarted. `shuffled.py` had stopped harming the state's files, whose names had changed, and does so again.
+
+## The redesigns after `59c51928`
+
+A model that wrote none of these changes compared every function of the Go tests with its form at `59c51928`, by a script that follows renames and moves, and read the diffs of the scenarios, the judges and the promises.
+Most tests were only renamed or refiled. "Fails without" means that the rule was taken out and the test was run.
+
+### Weaker, and put right
+
+| Change | Verdict |
+|---|---|
+| P77 gained an exception for 5 million blocks | The promise was cut to fit the design. Its words are back, and the miss is part of B931 |
+| [B931](bugs/B931-headers-beside-a-crowd.md) closed, and its marked test deleted | **Reopened.** Its first cause is gone, but the limit is still not strict: 80 branches in one page take 22 MiB of 8. That has a marked test |
+| [B141](bugs/B141-asked-crowd.md) closed | **Reopened.** Its marked test passes unchanged, but that crowd lands in another queue than the honest peer. The test of the worst crowd allows 37 minutes where the old one allowed 2, and takes 16. A marked test now has that crowd and the old limit |
+| Two tests of repair were changed when the state's checksums broke them | `mendAlone` read the store itself, which found the damage for the node in about fifteen tests. The store was fixed as well, and the originals pass, so they are back. The new way to damage a value stays, as a further test |
+| B297's two tests went with the rule that they abused | What they hold does not depend on that rule, so they are back in `visitors_test.go`, without the count of its slots |
+| The test of a small call's grace on a WebSocket was deleted, but the rule stayed | It is back. Its large call is just over 3 KiB, the new threshold, where it had 3,000 bytes |
+| WebSockets have no deadline for reading, and the test of the cut-off is gone | Readers that never read keep a place for ever, as idle ones always could, but yield it to any newcomer, also from their own address. Nothing tested that. `TestSubscribersThatNeverReadGiveWayToNewOnesFromTheirOwnAddress` does, and fails without the rule |
+
+### Weaker, and left so
+
+- The tests of long stalls allowed 152 headers in memory, and now allow 100 beside the last of each page. Five of them fail the old limit, with up to 187. That is the growth in B931, magnified by pages of 8 heights.
+  The test of 1,100 fragments counts only at rest. Its unsaved blocks were not counted before either.
+- An address may hold three quarters of each of three pools of callers' memory, where it had half of one. A subscription to `heads` ends at a reorg half as deep. The manual says both.
+- Most simulated tests get two threads in CI, and not four, so the race detector sees fewer interleavings.
+- `TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` is unchanged, but its scenario fails on about one seed in four, and the search that was kept is one with which its seed passes. It is no evidence against B380, which is open.
+- `maybeSalvaged` in `snapshot.Syncer.Begin` can be taken out, and the three tests of a base below the checkpoint still pass. That was so before.
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| B957, B963, B986, B998 | The marked tests, which had to fail, pass with the same bodies. Liars that go on delivering can still slow the feelers, as B998's page says |
+| B513, B542, B976, B977 | Closed at their causes: an event holds no memory, and nothing waits for the collector. The successors have the same rates and crowds, and B976's peak must now pass. They need the new interfaces, so they were not run against the old code |
+| B967 | Closed by refusing such a container. The changelog has the step |
+| The other tests of callers' memory | The same crowds, sized to one pool. Two demand more |
+| A block is not called saved before it is | Now at four depths |
+| `TestADeepReorgOnADamagedFoldedChainTakesNoAnswersBack` | The added read comes after the part that holds the answers, and is a client's |
+| `TestSpeedWinsNearSlotsButNoRandomOne` | Changed after it failed, rightly: its bootstrap claimed weight 0, and another test demands a slot for such a one. The fast crowd and the assertions are the same |
+| `TestAFullLinkSlowsTheSearchOnlyForAWhileAndTakesNoPeer` | It demanded B998. Both cases now have a test |
+| The lull's tests, and that of the launch slots | Gone with their rules. B200 and B380 are open |
+| The group's bursts | One loss in 29 is more than one in 30, and bursts must now resume. The test first waits for a rate, which the design needs, and its rig caps the probes' backoff, so only `rate_test.go` holds that |
+| `TestNothingKeepsAConnectionThatHasEnded` (`b8704f0b`) | It fails on both transports if the budget keeps the account. It no longer sees what stopped timers hold, which a node does keep until Go drops them |
+| The containers in `node/runtime_test.go` (`b0243014`) | The table follows a change of policy. The limit is the sum of the budgets, which holds for every size from 288 MiB to 4 GiB |
+| The files that `shuffled.py` harms | Stricter: it names all five logs of the state, and had named none |
+| B996 | Only the mark changed. The test fails without the penalty. Liars that reconnect lose their record, as its page says |
+
+### By reading
+
+- `POST /chunk` reserves its memory before it reads, through the same function as the method, and the public port refuses it.
+- The group's datagrams are sealed with a key that the receiver draws at each start and tells only over TLS. Nothing is kept or sent for one that does not open, and none is answered, so there is no amplification.
+  They have no guard against replay: whoever can record them can push parcels out of an inbox, and so force blocks onto TCP. A rate falls only when parity fails, so bursts do not share a link fairly. The manual had stopped saying so.
+- `seal.Sequencer.Segments` signs only for a block in the journal, and finds the segments' time by 40 bits of a hash, so it makes a rival of a published segment about once in 500 million uses. After any error the block goes whole.
+  A version that cut blocks differently would make rivals during an upgrade.
+- Each switch of the node and the sequencer that is off by default says what it gains, why it is off, when to turn it on and its page here, but for `seal.Draft.Uncoded`, which says that it has no page.

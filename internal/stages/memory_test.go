@@ -217,16 +217,25 @@ func TestAStartWithLessMemoryInAStallOfFinalityKeepsOnlyTheHeadersThatFit(t *tes
 	}
 }
 
-// This is B931, with the limits of the smallest node. What the stages hold is what dropping them frees.
 func TestTheHeadersOfLongRivalChainsFitTheirBudget(t *testing.T) {
 	testmark.Long(t)
+	wantRivalsToFit(t, 3, 5000)
+}
+
+func TestBugTheHeadersOfManyRivalsInOnePageFitTheirBudget(t *testing.T) {
+	testmark.KnownBug(t, "B931")
+	wantRivalsToFit(t, 80, 500)
+}
+
+// wantRivalsToFit has the limits of the smallest node. What the stages hold is what dropping them frees.
+func wantRivalsToFit(t *testing.T, branches uint64, length int) {
 	const budget = 8 << 20
 	n := newBare(t, stages.Config{HeaderBytes: budget})
 	genesis := n.Head()
 	n.extend(20_000)
 	n.fetch(tinyBranch(genesis, 1, 20_001))
-	for branch := range uint64(3) {
-		for _, h := range tinyBranch(genesis, 2+branch, 5000) {
+	for branch := range branches {
+		for _, h := range tinyBranch(genesis, 2+branch, length) {
 			body, diff, _ := tinyPayload(h.Height)
 			if _, err := n.Submit(&chain.Block{Header: h, Body: body, Diff: diff}); err != nil || n.Header(h.Ref()) == nil {
 				t.Fatalf("block %s was not taken: %v", h.Ref(), err)

@@ -307,6 +307,14 @@ func TestARestartAfterASalvageDoesNotLetAPeerPutTheBaseBelowTheCheckpoint(t *tes
 	t.Parallel()
 	n, _, tip := pruned(t, 10)
 	n.stop()
+	keys := n.spoilValues(tip, 1)
+	salvageAndRestart(t, n, n.world.grow(tip, 40, everyTwoSeconds), keys)
+}
+
+func TestARestartAfterABlockMetDamageDoesNotLetAPeerPutTheBaseBelowTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	n, _, tip := pruned(t, 10)
+	n.stop()
 	// The next block overwrites a value that no saved diff has, so every start meets the damage to it.
 	var keys [][]byte
 	for parent := tip; len(keys) == 0; {
@@ -318,7 +326,10 @@ func TestARestartAfterASalvageDoesNotLetAPeerPutTheBaseBelowTheCheckpoint(t *tes
 			}
 		}
 	}
-	tip = n.world.grow(tip, 39, everyTwoSeconds)
+	salvageAndRestart(t, n, n.world.grow(tip, 39, everyTwoSeconds), keys)
+}
+
+func salvageAndRestart(t *testing.T, n *node, tip *block, keys [][]byte) {
 	from := source(t, n.world, tip)
 	n.config.Checkpoint = tip.at(70).ref()
 	n.mustBoot()

@@ -1,5 +1,7 @@
 # B931. A full tree of headers does not fit beside a crowd of peers and callers
 
+**Partly open.** The tree fits its share beside a few long rivals, but not beside tens of signed branches at the same heights, nor after 5 million blocks without finality in the smallest node. No stranger can cause either.
+
 ## How it showed
 
 Found by adding up the budgets for [B930](B930-crowds-beyond-the-bound.md). A full tree of headers takes about 153 MiB in the smallest node and 262 at the default, which is more than the other budgets leave under the limit on the heap.
@@ -33,6 +35,9 @@ The least window of headers was not lowered: a rival that does not fit is fetche
 
 `node.TestTheBudgetsTogetherFitUnderTheLimitOnTheHeap` now counts the headers. `stages.TestTheHeadersOfLongRivalChainsFitTheirBudget` measures them: 6.4 MiB of 8.
 The outside check's `many-rivals` is the third row with the crowd of `crowds`, and not the harder one. It took 143 MiB before the crowd, and 183 and 196 with it, in two runs. It lasts three minutes, and so is no job of CI. The last row was not run again.
+
+A page that is in use holds every branch, so the second cause remains. In `stages.TestBugTheHeadersOfManyRivalsInOnePageFitTheirBudget`, which is expected to fail, 80 branches of 500 blocks take 22 MiB of 8.
+By that rate, the last row's blocks in a thousand such branches would still take a node past its bound.
 
 ## Cost
 

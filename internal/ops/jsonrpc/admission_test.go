@@ -1,9 +1,11 @@
 package jsonrpc
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -181,4 +183,52 @@ func TestRequestsWhoseBodiesHaveNotComeGiveWayAtOnceToTheirOwnAddress(t *testing
 	})
 	f.lastActive(time.Hour)
 	f.expectStatus(f.connectFrom(2), "", http.StatusOK)
+}
+
+// A WebSocket has no deadline for reading, so only a newcomer can take such a place back.
+func TestSubscribersThatNeverReadGiveWayToNewOnesFromTheirOwnAddress(t *testing.T) {
+	testmark.Slow(t)
+	f := serveFew(t)
+	f.server.methods["large"] = Typed(func(ctx context.Context, _ None) (uint64, error) {
+		return Subscribe(ctx, "news", 0, func(context.Context) (any, error) { return &numbers{count: 1 << 20}, nil })
+	})
+	for range testPlaces {
+		f.hear(f.dial(), call("large", "null"), `"result":1`)
+	}
+	var unread []*conn
+	f.server.callers.each(func(c *conn) { unread = append(unread, c) })
+	for range testPlaces / 8 { // few enough that every sample has an unread one
+		f.await("all to stall", func() bool {
+			return !slices.ContainsFunc(unread, func(c *conn) bool { return c.ctx.Err() == nil && !c.stalled(time.Now()) })
+		})
+		f.hear(f.dial(), call("sub", "null"), `"result":1`)
+	}
+}
+
+// A stalled connection gives way to any newcomer, and its subscriptions end with it.
+func TestASmallCallOnAWebSocketIsNotStalledAsSoonAsItBegins(t *testing.T) {
+	testmark.Slow(t)
+	for bytes, grace := range map[int]time.Duration{100: stalledAfter, smallRequestBytes + 2: 0} {
+		f := serve(t)
+		ws := f.dial()
+		f.hear(ws, call("sub", `{"n":1000000}`), `"result":1`)
+		var c *conn
+		f.server.callers.each(func(only *conn) { c = only })
+		began := time.Now()
+		message, err := ws.Writer(t.Context(), websocket.MessageText)
+		if err == nil {
+			_, err = io.WriteString(message, strings.Repeat(" ", bytes))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() { _ = ws.Ping(t.Context()) }() // which sends what is buffered, and is never answered
+		f.await("the unfinished call to stall", func() bool { return c.stalled(time.Now()) })
+		if early := c.stalled(began.Add(stalledAfter - 1)); grace > 0 && early {
+			t.Errorf("a call of %d bytes had no grace", bytes)
+		}
+		if grace == 0 {
+			f.await("a large call to lose its grace", func() bool { return c.stalled(began) })
+		}
+	}
 }
