@@ -438,7 +438,7 @@ func (a *Applier) unwind() {
 	}
 	height := to.Height
 	var err error
-	a.loop.DoState(machine.Cost{UndoneWrites: writesToUndo(from, to)}, func() {
+	a.loop.DoState(machine.Cost{StateWrites: writesToUndo(from, to)}, func() {
 		if err = a.state.Unwind(height); err != nil {
 			err = fmt.Errorf("unwinding to height %d: %w", height, err)
 		}

@@ -100,7 +100,7 @@ func (a *Applier) validate(after *node, path []*node, wins bool) {
 		branch = nil
 	}
 	if branch == nil {
-		cost.UndoneWrites += writesToUndo(from, after)
+		cost.StateWrites += writesToUndo(from, after)
 	}
 	a.move(path, a.forgettable(), cost, func() (err error) {
 		branch, err = a.advance(branch, height, blocks, wins)
