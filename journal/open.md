@@ -233,7 +233,8 @@ See [congestion-collapse.md](congestion-collapse.md).
 ## Operations
 
 - The whole CI took 14.4 to 16 minutes on 32 cores with a warm build cache, where under 15 were wanted. It has not been timed since [the latest savings](quick-ci.md#looking-for-two-more-minutes).
-- The simulator charges two fsyncs for a commit, and the store now makes three.
+- The simulator charges two fsyncs for a commit that has three, and the old store's time for a write. **With the real costs, [four tests fail](cheaper-packets.md#the-simulators-costs)**, which may show faults of the node's.
+- Outside the state a full block takes [about four times the CPU](cheaper-packets.md#the-roofline) that it needs.
 - A peer's rest still grows to 8 s for refusing blocks that nobody has, and the block that it does have waits for that. A withheld *chain* of over eight blocks can still take each turn by chance.
 - Replayed fragments of a heavier branch rest a peer from loose gaps for up to 8 s. Headers that it does have wait for that, if no certificate leads to them: up to 9 s (simulated). A stream of certificates for blocks that nobody has still rests it from all work, and held up a block for 15 s (simulated). See [B942](bugs/B942-fragments-rest-the-only-peer.md).
 - The forecast of disk for an archive's catch-up starts low, because the state grows after its blocks have been saved. It has been tried only on 1.8 GB, and for a snapshot only in a unit test.
