@@ -79,7 +79,7 @@ Not tried: a full listener that prefers a dialler with no peer at all, which any
 ## Everything else
 
 We ran 90 scenarios before and after on seed 4101, which had not been looked at: all of `attacks` and `thin`, the four with Sybils, and `one-honest-peer`. Large ones were cut to 100 nodes, or 300 for a restart among Sybils.
-8 missed a limit or a promise before, and 6 of those after, and no other. p99 in `sybil-30` was 335 ms and 346.
+Seven missed a limit or a promise before, and six of those after, and no other. `drained-friend` ran out of real time before, and is not counted. p99 in `sybil-30` was 335 ms and 346.
 
 One got slower. The last victim of `sybil-restart` took 12.7, 16.5 and 12.5 s on three seeds, where it had taken 10.5, 10.9 and 11.2, since visits to bootstraps were 2 s apart.
 Only a node with no peer now waits so long, which gives 10.7, 14.4 and 11.2. The 17 scenarios that depend most on the search then all met their limits on seed 4102.
