@@ -9,6 +9,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [relay-stream.md](relay-stream.md) | The relay as a stream of segments with one mode: why its times are measured, and what each rule is worth |
 | [one-relay.md](one-relay.md) | Prices, tolls and budgets in place of lean, the site leader and backoff: what each gains, and what got worse |
 | [new-publisher.md](new-publisher.md) | How a standby's blocks use the old trees, and what of that was not needed |
+| [last-modes.md](last-modes.md) | Why random worlds fail, what replaced the modes for choked and jammed links, and how a false site is forgotten |
 | [late-nodes.md](late-nodes.md) | Where the latest nodes of random worlds lose their time, what cured some, and what did not |
 | [relay-rules.md](relay-rules.md) | Every rule of the relay and the transport, switched off: which pay, which were deleted, and why most must stay |
 | [relay-worlds.md](relay-worlds.md) | Why the relay failed on random worlds: shared bottlenecks, thin publishers and thin uplinks, and how little its constants matter |

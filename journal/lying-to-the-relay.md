@@ -1,7 +1,7 @@
 # Lying to the relay
 
 **Result.** No lie gave a wrong answer, a crash or an honest ban. Four attacks held honest nodes back:
-[B996](bugs/B996-roots-that-pass-nothing-on.md), [B997](bugs/B997-liars-within-a-site.md), [B998](bugs/B998-feigned-crowding.md) and [B999](bugs/B999-feigned-choke.md). The first was the worst, needed no new lie, and was not in the release. It has since been fixed, and the others are open.
+[B996](bugs/B996-roots-that-pass-nothing-on.md), [B997](bugs/B997-liars-within-a-site.md), [B998](bugs/B998-feigned-crowding.md) and [B999](bugs/B999-feigned-choke.md). The first was the worst, needed no new lie, and was not in the release. It has since been fixed, and [so has B999](last-modes.md).
 
 The attacks were written by reading the rules of [the one relay](one-relay.md), [the upkeep](upkeep.md), [a new publisher](new-publisher.md) and [following](following.md). Nothing in the node was changed.
 Each was compared with the same nodes and seeds without the lie. Networks had 6 to 39 nodes, so nearly every node was a peer of every other. Nothing here shows what happens among thousands.

@@ -24,7 +24,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B240](bugs/B240-drippers-on-a-thin-link.md) | A node with only 1.5 times the chain's rate, among many peers that hold answers back, can now and then stay seconds behind and refuse queries for two minutes after its start. A wider link shortens that. | partly open | 5: P42 |
 | [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 128 kbit/s or less, dials and second copies can keep a node with several peers behind for as long as the chain runs. Fewer peers or a wider link avoid it. | partly open | 5: P41, P42 |
 | [B997](bugs/B997-liars-within-a-site.md) | If half of a site's nodes withhold, and claim to import every stripe, the others are up to 13 s behind. Share a narrow link only with nodes that you trust. | open | 5: P42 |
-| [B999](bugs/B999-feigned-choke.md) | After 25 s without a block, liars that repeat a chunk can keep nodes out of the relay for 16 minutes, at about twice the lag. | open | 5: P42 |
 
 ## Not yet settled
 
@@ -180,6 +179,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The relay
 
+- **Eight full blocks that are handed over without segments at the peak stall nearly every node for 6 s or more.** That, the mode `Relay.Strained`, and a publisher that can send three times what its uplink carries are in [last-modes.md](last-modes.md#what-is-left).
 - What is left since the modes were deleted is in [one-relay.md](one-relay.md#what-is-left). Most lines below are older, and have not been measured again.
 - **The target on random worlds is missed** (`d759740e:results/worlds.md`): of 200, 101 were close and 35 failed, 27 of them with a shared bottleneck. That was before the fixes for thin networks, and before worlds were judged by `lab/steady` too.
 - Four of the six worlds that failed among seeds 930000 to 930029 still do, mostly by one to four late nodes ([late-nodes.md](late-nodes.md#what-is-left)). `fast-day` meets its limits after the failover [only narrowly](new-publisher.md#result).

@@ -21,8 +21,8 @@ const (
 	ChunkOverheadBytes = manifestBytes + 1 + proofBytes
 	// MaxChunkBytes bounds what Chunk.Encode returns.
 	MaxChunkBytes = ChunkOverheadBytes + (maxPackedBytes+Needed-1)/Needed
-	// MaxSmallBytes bounds a segment that may travel whole. Its chunks would take over twice as much.
-	MaxSmallBytes = 10 << 10
+	// MaxSmallBytes bounds a segment that may travel whole. It fits in one message of the datagram transport.
+	MaxSmallBytes = 16 << 10
 
 	depth = 6
 	// nodeBytes is how much of each hash below the root is kept. Forging a chunk

@@ -25,15 +25,12 @@ func (r *Relay) Strained() bool {
 			clear++
 		}
 	}
-	scarce := (r.mesh.site.crowded() && clear >= enoughMates) || r.mesh.jitter > strainedJitter || r.Rate() > strainedShare*r.env.Link().Up || r.env.Link().Jammed
+	scarce := (r.mesh.site.crowded() && clear >= enoughMates) || r.mesh.jitter > strainedJitter || r.Rate() > strainedShare*r.env.Link().Up
 	if !scarce || len(r.peers) < enoughPeers {
 		return false
 	}
 	// Defence: a node that is kept behind looks for other peers, however thin its links.
-	kept := now.Sub(r.repair.progressAt) > keepFor || ((r.repair.oldestLate() != nil || r.mesh.missed) && !r.window.keepsPace(0.5))
-	if !r.mesh.following {
-		kept = !r.env.Link().Jammed || now.Sub(r.savedAt) > keepFor
-	}
+	kept := now.Sub(r.repair.progressAt) > keepFor || ((r.repair.oldestLate() != nil || r.mesh.missed) && !r.window.keepsPace(0.5)) || !r.mesh.following
 	if !kept || r.suppliedAt.IsZero() {
 		r.suppliedAt = now
 	}

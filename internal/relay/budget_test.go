@@ -64,9 +64,10 @@ func TestChunksThatNobodyAskedForDoNotKeepANodeFromPulling(t *testing.T) {
 func TestAThinNodeMakesDoWithItsPeersOnlyWhileTheySupplyItOnTime(t *testing.T) {
 	for name, betray := range map[string]func(n *node, all []*puppet){
 		"they withhold": func(n *node, all []*puppet) {
-			n.link.Jammed = true // or the link would cease to seem thin once nothing crosses it
 			for range 6 {
-				all[0].announce(n.w.sign(large))
+				b := n.w.sign(large)
+				all[0].announce(b)
+				all[0].supply(b.segments[0], 0, 1) // or the link would cease to seem thin once nothing crosses it
 				n.w.run(interval)
 			}
 		},

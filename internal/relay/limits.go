@@ -80,7 +80,7 @@ const (
 
 // Small segments.
 const (
-	// A node takes them whole once their chunks would take wholeShare of an uplink like its own.
+	// A node takes them whole once their chunks would take wholeShare of its link, either way.
 	wholeShare = 0.15
 	// A publisher deals them whole, to wholeRoots peers, once they are smallChainShare of
 	// the chain and the roots' chunks would take dealtWholeShare of its uplink.
@@ -137,6 +137,8 @@ const (
 	maxSiteDelay   = 500 * time.Millisecond
 	siteHalfLife   = time.Minute
 	agreedHalfLife = 3 * time.Minute
+	// Being late by halvingLag, with no queue to explain that, halves either.
+	halvingLag = 100 * time.Millisecond
 	// The queue fades with queueHalfLife, and grows by queueGrowth in each tick in which it keeps the node late.
 	queueHalfLife = 4 * time.Second
 	queueGrowth   = 1.3
@@ -381,10 +383,10 @@ const (
 	// A claimed weight is looked for among the last claimDepth headers.
 	claimDepth = 16
 	// The window holds a block's segments for keepFor, and at most about 25 full blocks.
-	// Up to spareWindowBytes it holds them for longestKeep, for neighbours that are behind.
+	// Up to spareWindowBytes, a reorg of 20, it holds them for longestKeep, for neighbours that are behind.
 	keepFor          = 8 * time.Second
 	longestKeep      = 20 * time.Second
-	spareWindowBytes = 32 << 20
+	spareWindowBytes = 72 << 20
 	maxAttempts      = 256
 	maxWindowBytes   = 96 << 20
 )

@@ -304,13 +304,22 @@ func (r *repair) review() {
 			// Without its header there is no telling whether the chain has this block already.
 			r.giveUp(pt.attempt)
 		// Defence: dripping chunks keeps a block from being fetched for seconds at most.
-		case !pt.repair.startedAt.IsZero() && now.Sub(pt.repair.startedAt) > keepFor+r.mesh.fetchToll(): // it is being dripped along
+		case !pt.repair.startedAt.IsZero() && now.Sub(pt.repair.startedAt) > r.dripTime()+r.mesh.fetchToll(): // it is being dripped along
 			r.giveUp(pt.attempt)
 		default:
 			next = r.pull(pt, now)
 		}
 		r.reviewBy(later(next, now.Add(time.Millisecond)))
 	}
+}
+
+// dripTime is how long a segment may be overdue. A node that gains on the chain is working through a
+// backlog, and would throw away the chunks that it holds, so it waits for as long as neighbours keep theirs.
+func (r *repair) dripTime() time.Duration {
+	if r.hasBacklog() && r.mesh.window.keepsPace(1) {
+		return longestKeep
+	}
+	return keepFor
 }
 
 // mayHaveChildOf reports whether a block is below the best header, or on a branch that has

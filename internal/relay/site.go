@@ -74,19 +74,33 @@ func (m *mesh) watchSite() {
 	fade := func(d, halfLife time.Duration) time.Duration {
 		return scale(d, math.Exp2(-now.Sub(s.watchedAt).Seconds()/halfLife.Seconds()))
 	}
-	halfLife := siteHalfLife
-	if s.agreed {
-		halfLife = agreedHalfLife
-	} else if s.full() {
-		halfLife = queueHalfLife
-	}
 	seen := m.farCongestion()
 	if blind && s.agreed && m.isLate() {
 		seen = max(seen, hearsayDelay)
 	}
 	s.queue = max(fade(s.queue, queueHalfLife), min(seen, maxSiteDelay))
-	s.delay = max(fade(s.delay, halfLife), s.queue, min(m.importDelay(), m.siteLag(), maxSiteDelay))
+	s.delay = max(fade(s.delay, m.siteMemory(blind)), s.queue, min(m.importDelay(), m.siteLag(), maxSiteDelay))
 	s.watchedAt = now
+}
+
+// siteMemory is the half-life of the site's delay. A toll that works hides the queue, and leaves the node on time.
+// One that is not needed leaves it late with no queue to show for that, so the memory shrinks with such lateness.
+func (m *mesh) siteMemory(blind bool) time.Duration {
+	s, halfLife := &m.site, siteHalfLife
+	if s.agreed {
+		halfLife = agreedHalfLife
+	} else if s.full() {
+		halfLife = queueHalfLife
+	}
+	if s.losing && !blind {
+		return halfLife
+	}
+	explained := 2 * s.queue
+	if !s.agreed { // a mild link shows no queue, and the toll may lead to routes that are so much later
+		explained = sitePenalty * s.delay
+	}
+	unexplained := float64(max(m.ownLag()-explained, 0)) / float64(halvingLag)
+	return max(scale(halfLife, 1/(1+unexplained*unexplained)), queueHalfLife/2)
 }
 
 func (s *site) countMates(peers []*peer) {
@@ -124,7 +138,10 @@ func (s *site) countWider(peers []*peer, up float64, blind bool) {
 // farCongestion is the congestion that far peers meet, and the nearest do not.
 func (m *mesh) farCongestion() time.Duration {
 	now := m.env.Now()
-	heard := slices.DeleteFunc(slices.Clone(m.peers), func(p *peer) bool { return now.Sub(p.heardAt) > heartbeatEvery || p.Queue == 0 })
+	heard := slices.DeleteFunc(slices.Clone(m.peers), func(p *peer) bool {
+		// An idle stream is not timed, so its queue is that of the overload which made the node leave it.
+		return now.Sub(p.heardAt) > heartbeatEvery || p.Queue == 0 || (p.TCP && now.Sub(p.parent.usefulAt) > heartbeatEvery)
+	})
 	slices.SortStableFunc(heard, func(a, b *peer) int { return cmp.Compare(a.RTT, b.RTT) })
 	m.site.common = m.congestionOf(heard, 0.25)
 	split := max(slices.IndexFunc(heard, m.site.isFar), leastNear)
@@ -206,4 +223,18 @@ func (m *mesh) siteLag() time.Duration {
 		return 0
 	}
 	return min(slices.Min(inside), m.whole+m.overdue) - median(outside)
+}
+
+// ownLag is how much later than its own downlink explains the node has a segment, against the usual peer outside.
+func (m *mesh) ownLag() time.Duration {
+	var outside []time.Duration
+	for _, p := range m.peers {
+		if whole := p.parent.whole(); whole != never && p.parent.offer.Following && m.site.isFar(p) && !p.parent.shares() {
+			outside = append(outside, whole)
+		}
+	}
+	if len(outside) == 0 || m.whole == never {
+		return 0
+	}
+	return m.whole + m.overdue - median(outside) - m.traffic.queueTime(m.env.Link().Down)
 }

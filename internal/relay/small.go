@@ -12,7 +12,8 @@ import (
 // reviewWholes decides whether the node takes small segments whole.
 func (m *mesh) reviewWholes() {
 	rate := m.traffic.small.rate(m.env.Now(), ratePeriod)
-	share, busy := slotCount*rate/m.env.Link().Up, 0
+	link := m.env.Link()
+	share, busy := slotCount*rate/min(link.Up, link.Down), 0
 	for _, s := range m.slots {
 		if s.parent != nil && s.parent.parent.proven() && 2*rate*float64(s.parent.parent.load) > s.parent.parent.uplink() {
 			busy++
@@ -93,10 +94,13 @@ func (u *uplink) pushWhole(p *peer, pt *part) {
 }
 
 // reviewWholes decides whether the publisher deals small segments whole, which it does
-// if they are nearly all of the chain and their chunks would crowd its uplink.
+// if they are nearly all of the chain and their chunks would crowd its uplink, or queue there.
 func (pb *publisher) reviewWholes() {
 	rate := pb.traffic.small.rate(pb.env.Now(), ratePeriod)
-	if leastRoots*rate > dealtWholeShare*pb.env.Link().Up {
+	up := pb.env.Link().Up
+	// Between two runs of large blocks, the queue is not of the small ones' making.
+	queues := 2*rate > pb.traffic.peakRate() && pb.traffic.wait(leastRoots, up) > ampleTime
+	if queues || leastRoots*rate > dealtWholeShare*up {
 		pb.thinAt = pb.env.Now()
 	}
 	pb.wholes = rate > smallChainShare*pb.traffic.rate() && pb.env.Now().Sub(pb.thinAt) < thinMemory
@@ -119,20 +123,20 @@ func (pb *publisher) hasPlaceFor(p *peer) bool {
 // dealsWhole reports that a root gets a segment in one message, which is less than its chunks.
 func (pb *publisher) dealsWhole(root *peer, pt *part) bool {
 	m := pt.manifest
-	return pb.wholes && m.IsSmall() && m.Bytes() < root.child.dealt.Len()*m.ChunkBytes()
+	return (pb.wholes || root.child.wholes) && m.IsSmall() && m.Bytes() < root.child.dealt.Len()*m.ChunkBytes()
 }
 
 // pushWhole sends a segment to the roots that are dealt it whole. So few may all be hostile,
 // so one more copy goes to a peer that is drawn anew each time.
 func (pb *publisher) pushWhole(pt *part, s *segment.Segment) {
-	if !pb.wholes || !s.IsSmall() {
+	if !s.IsSmall() {
 		return
 	}
 	var to, others []*peer
 	for _, p := range pb.peers {
 		if pb.dealsWhole(p, pt) {
 			to = append(to, p)
-		} else if p.Outbound && canBeRoot(p) {
+		} else if pb.wholes && p.Outbound && canBeRoot(p) {
 			others = append(others, p)
 		}
 	}

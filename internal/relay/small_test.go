@@ -3,6 +3,7 @@ package relay_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
@@ -91,6 +92,30 @@ func TestAThinPublisherSendsASmallBlockInThreeMessagesAndToEveryPeerInTime(t *te
 	for i, p := range peers {
 		if len(heardOf[*wire.Chunk](p)) == 0 {
 			t.Errorf("peer %d got none", i)
+		}
+	}
+}
+
+func TestAPublisherDealsAClumpOfSmallBlocksWholeUnlessLargeOnesMakeItsQueue(t *testing.T) {
+	for _, afterLarge := range []bool{false, true} {
+		w := newWorld(t)
+		n := w.newNode()
+		n.link.Up = 2e6 / 8
+		peers := n.suppliers(12, 50*ms)
+		for clump := range 30 {
+			forget(peers...)
+			for range 5 {
+				size := tiny
+				if afterLarge && clump == 0 {
+					size = 3 * large
+				}
+				n.publish(w.sign(size))
+				w.run(20 * ms)
+			}
+			w.run(time.Second)
+		}
+		if whole := heardOf[*wire.Chunk](peers...)[0].Chunk.IsWhole(); whole == afterLarge {
+			t.Errorf("after large blocks: %v, it deals whole segments: %v", afterLarge, whole)
 		}
 	}
 }

@@ -69,3 +69,22 @@ func TestBehindALinkThatOverflowsTheWidestUplinkWaitsLeast(t *testing.T) {
 		t.Errorf("with no, one and two wider neighbours it pays %v", tolls)
 	}
 }
+
+func TestANodeThatIsLateWithNoQueueToShowForItSoonForgetsASharedLink(t *testing.T) {
+	for nearReady, forgets := range map[time.Duration]bool{30 * ms: false, 900 * ms: true} {
+		n, far, near := behindAFullLink(t, 64)
+		for _, p := range far {
+			p.peer.Queue, p.ignoresPulls = ms, true
+		}
+		for _, p := range near {
+			p.ready, p.offer.BaseMs = nearReady, nearReady.Milliseconds()
+		}
+		n.settle(slices.Concat(far, near)...)
+		n.serve(large, slices.Concat(far, near)...)
+		n.w.run(5 * time.Second)
+		offers := heardOf[*wire.Offer](near[0])
+		if forgot := offers[len(offers)-1].Depths == nil; forgot != forgets {
+			t.Errorf("with neighbours that take %v, it has forgotten the link: %v", nearReady, forgot)
+		}
+	}
+}

@@ -141,6 +141,12 @@ func (t *traffic) rate() float64 {
 	return min(t.periodBytes[1], t.periodBytes[2]) / ratePeriod.Seconds()
 }
 
+// peakRate is the most bytes a second that a stripe has lately had, over four seconds.
+func (t *traffic) peakRate() float64 {
+	i := slices.Index(spans[:], 4)
+	return t.spanBytes[i] / spans[i]
+}
+
 // chunkBytes is about what one chunk of the largest recent segments takes on a link.
 func (t *traffic) chunkBytes() float64 {
 	return min(max(t.burstBytes, 1), segment.CutBytes/segment.Needed)

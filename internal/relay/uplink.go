@@ -453,7 +453,7 @@ func (u *uplink) takePull(p *peer, m *wire.Pull, pt *part) {
 	link := u.env.Link()
 	spares := link.QueuesAtFullLink(p.Peer) || (!u.publishing() && link.CrossesFullLink(p.Peer))
 	// Defence: few pulls wait for one neighbour.
-	if p.child.pulls >= maxWaitingPulls || spares || link.Jammed || u.shuns(p, link) {
+	if p.child.pulls >= maxWaitingPulls || spares || u.shuns(p, link) {
 		u.env.Send(p.Peer, &wire.Decline{Segment: m.Segment})
 		return
 	}

@@ -22,14 +22,15 @@ type window struct {
 	repair *repair
 	uplink *uplink
 
-	attempts []*attempt // in the order in which they were first heard of
-	byID     map[uint64]*attempt
-	dropped  recentSet[uint64, bool]
-	bytes    int
-	signed   meter // payloads, by their headers
-	sequence uint64
-	patience time.Duration // for a block that is cheap to fetch; see deadline
-	idleAt   time.Time     // when the node last had no peer, or did not follow
+	attempts  []*attempt // in the order in which they were first heard of
+	byID      map[uint64]*attempt
+	dropped   recentSet[uint64, bool]
+	bytes     int
+	signed    meter         // payloads, by their headers
+	assembled *chain.Header // of the last block that was, or nil
+	sequence  uint64
+	patience  time.Duration // for a block that is cheap to fetch; see deadline
+	idleAt    time.Time     // when the node last had no peer, or did not follow
 }
 
 // attempt is the segments of one block, which may not be sealed yet, or ever.
@@ -316,7 +317,14 @@ func (w *window) deliver(h *chain.Header) bool {
 	// Chunks can be dripped at any pace, so only a deadline bounds the wait. On a full downlink a second copy would not help.
 	// Defence: a block that is dripped along is fetched as well.
 	overdue := a.state == collecting && w.env.Now().Sub(a.headerAt) > w.deadline(h)+w.mesh.fetchToll() && !w.env.Link().DownBusy && !w.keepsPace(1)
-	return a.state != closed && a.header.Hash() == h.Hash() && !overdue && !w.stallsUnproven(a)
+	return a.state != closed && a.header.Hash() == h.Hash() && !overdue && !w.stallsUnproven(a) && !w.skipped(a)
+}
+
+// skipped reports that a block is overdue, and that a later one has come whole before any of it has. Its segments
+// were probably never published, as when a new leader hands over its predecessor's last blocks.
+func (w *window) skipped(a *attempt) bool {
+	overdue := len(a.parts) > 0 && !a.parts[0].repair.startedAt.IsZero()
+	return overdue && a.contentBytes == 0 && w.assembled != nil && w.assembled.Beats(a.header)
 }
 
 // stallsUnproven reports that nothing is coming of a block that is cheap to fetch, from a relay that has yet to prove itself.
@@ -437,7 +445,7 @@ func (w *window) salvage(a *attempt) {
 }
 
 func (w *window) assemble(a *attempt) {
-	a.state = assembling
+	a.state, w.assembled = assembling, a.header
 	segments := make([]*segment.Segment, a.header.Segments)
 	for i := range segments {
 		segments[i] = a.parts[i].whole

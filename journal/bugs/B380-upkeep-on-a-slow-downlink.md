@@ -46,6 +46,7 @@ Left to try: let an operator state the link's width, so that the node need not g
 
 `steady.TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` holds that.
 It uses seed 1. On 9 of the seeds from 1 to 40 the slow node is still not at the tip all through the last minute, before the fix of [B901](B901-restart-beside-the-only-peer.md) and after it. So any change that alters a node's draws may fail that test.
+Since [the rule for a choked link was deleted](../last-modes.md#a-choked-downlink) that is 12 of the seeds from 1 to 24, where it was 6.
 
 These show what is left, and are expected to fail. The first three passed with the rule of one supplier.
 

@@ -1,6 +1,6 @@
 # B999. A repeated chunk keeps nodes out of the relay for 16 minutes
 
-**Open.** If for about 25 s a node hears headers and gets no block, liars that repeat an old chunk can make it leave the relay for 16 minutes. It stays at the tip by fetching, with about twice the lag.
+**Fixed.** If for about 25 s a node heard headers and got no block, liars that repeated an old chunk could make it leave the relay for 16 minutes. It stayed at the tip by fetching, with about twice the lag.
 It was seen only while blocks were of a few KB.
 
 ## How it showed
@@ -23,8 +23,8 @@ A node that only fetches receives little more than the chain's rate, so the stre
 
 ## Fix
 
-None tried. Only chunks that were needed should count as arriving, and a block that is fetched at once shows a wide link.
+The rule is [deleted](../last-modes.md#a-choked-downlink). Only the transport's estimate says how wide a downlink is. In the scenario, p50 over the whole run fell from 204 ms to 129.
 
 ## Tests
 
-`TestBugARepeatedChunkDoesNotKeepNodesOutOfTheRelay` in `lab/steady` is expected to fail. It passes without the replay.
+`TestARepeatedChunkDoesNotKeepNodesOutOfTheRelay` in `lab/steady` allows no node to be away at the end. `TestAPeerThatSendsOnlyChunksDoesNotTakeANodeOutOfTheRelay` in `fetch` allows none to leave.

@@ -1221,10 +1221,6 @@
   old: 'min(toll, longToll)'
   new: '0*toll'
   test: TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWhosePathQueues
-- name: A block that is withheld or dripped keeps a node out of the relay ever more seldom
-  old: 'chokeTime+l.patience'
-  new: 'chokeTime'
-  test: TestAPeerThatSendsOnlyChunksKeepsANodeOutOfTheRelayEverMoreSeldom
 - name: Being busy excuses only a peer that also supplies
   always: 'now.Sub(s.suppliedAt) < busyExcuse'
   test: TestAPeerThatIsAlwaysBusyIsAskedEverLessHoweverThinItsUplink

@@ -64,8 +64,8 @@ func TestBugAFeignedQueueDoesNotStopTheSearchForAnHonestPeer(t *testing.T) {
 	}
 }
 
-func TestBugARepeatedChunkDoesNotKeepNodesOutOfTheRelay(t *testing.T) {
-	testmark.KnownBug(t, "B999")
+func TestARepeatedChunkDoesNotKeepNodesOutOfTheRelay(t *testing.T) {
+	testmark.Long(t)
 	var away, all int
 	underAttack(t, "feigned-choke", func(at time.Duration, victims []*core.Core) {
 		away, all = 0, len(victims)
@@ -75,7 +75,7 @@ func TestBugARepeatedChunkDoesNotKeepNodesOutOfTheRelay(t *testing.T) {
 			}
 		}
 	})
-	if 2*away > all {
+	if away > 0 {
 		t.Errorf("%d of %d nodes are out of the relay, 90 s after blocks came again", away, all)
 	}
 }

@@ -9,6 +9,8 @@ const (
 	// start. Each must have brought minSpanBytes, or idle peers could fake it.
 	fullSpans    = 3
 	minSpanBytes = 2 * PacketBytes
+	// On a link of 16 kbit/s a packet takes most of standingQueue.
+	standingQueue = time.Second
 	// The best span is remembered for one to two periods, which hold a block.
 	peakPeriod = 2 * time.Second
 )
@@ -17,13 +19,17 @@ const (
 type Evidence uint8
 
 const (
-	Unknown Evidence = iota
-	Delayed          // there is a queue, here or elsewhere
-	Clear            // there is none here
+	Unknown  Evidence = iota
+	Standing          // there is a queue of seconds, which outlasts the pauses between the packets of a very thin link
+	Delayed           // there is a queue, here or elsewhere
+	Clear             // there is none here
 )
 
 // EvidenceOf judges a delay. History keeps only a short queue, so for that any at all counts.
 func EvidenceOf(queue time.Duration, history bool) Evidence {
+	if queue >= standingQueue {
+		return Standing
+	}
 	if queue >= fullQueue || (history && queue >= queueNoise/2) {
 		return Delayed
 	}
@@ -50,14 +56,14 @@ func (t *Throughput) Full(now time.Duration) bool {
 
 // Add takes in bytes that have crossed the link, and passes what they show to its Bottleneck.
 func (t *Throughput) Add(b *Bottleneck, now time.Duration, bytes int, e Evidence) {
-	if gap := now - t.last; gap < 0 || gap > 2*throughputSpan {
+	if gap := now - t.last; gap < 0 || gap > 2*standingQueue || (gap > 2*throughputSpan && e != Standing) {
 		t.start, t.last, t.bytes, t.evidence, t.full = now, now, 0, Unknown, 0
 		return
 	}
 	t.last = now
 	t.bytes += bytes
 	t.evidence = max(t.evidence, e)
-	if now-t.start < throughputSpan {
+	if now-t.start < throughputSpan || (t.evidence == Standing && t.bytes < minSpanBytes) {
 		return
 	}
 	if age := now - t.periodStart; age < 0 || age >= peakPeriod {
@@ -66,7 +72,7 @@ func (t *Throughput) Add(b *Bottleneck, now time.Duration, bytes int, e Evidence
 	rate := float64(t.bytes) / (now - t.start).Seconds()
 	t.peaks[0] = max(t.peaks[0], rate)
 	t.full++
-	if t.evidence != Delayed || t.bytes < minSpanBytes {
+	if t.evidence == Unknown || t.evidence == Clear || t.bytes < minSpanBytes {
 		t.full = 0
 	}
 	if t.full >= fullSpans {

@@ -14,6 +14,8 @@ const (
 	crowdingMemory = 6 * time.Second
 	// It halves in about three seconds. Holding back ends the queue, and all that was held back would then come at once.
 	crowdingFade = 16
+	// Without UDP it is also all that keeps the node from relaying again, so it takes four times as long.
+	tunnelledFade = 4 * crowdingFade
 	// A block's own burst explains usualQueue, and a bad path chanceLoss. Losing all the rest counts as a queue of a second.
 	usualQueue = 50 * time.Millisecond
 	chanceLoss = 0.05
@@ -63,7 +65,11 @@ func (n *Node) reviewCrowding(now time.Duration) {
 		return
 	}
 	c.reviewAt = now + crowdingEvery
-	c.queue = max(c.queue-c.queue/crowdingFade-time.Millisecond, n.sounding.queue(now), n.reportedQueue(now)-usualQueue)
+	fade := time.Duration(crowdingFade)
+	if !n.hasUDP {
+		fade = tunnelledFade
+	}
+	c.queue = max(c.queue-c.queue/fade-time.Millisecond, n.sounding.queue(now), n.reportedQueue(now)-usualQueue)
 }
 
 // reportedQueue goes by the luckiest of the peers that are being sent pieces, or if none of those was dialled, by

@@ -102,6 +102,7 @@ func (l *Link) Receive(now, arrival time.Duration, r *Run, content []byte, out [
 	if r.Report != nil {
 		l.reported(now, arrival, r)
 	}
+	l.takeSounding(arrival, r)
 	return out
 }
 
@@ -231,10 +232,10 @@ func (l *Link) reportIfDue(now time.Duration) {
 	r := Run{Class: Signal, Report: l.report(now), Tunnelled: !in.direct || in.polledInTunnel}
 	in.polledInTunnel = false
 	r.Poll = jam > 0 && l.out.claimed < leastJam // the answer bears the jam out, or ends it
-	sounds := l.node.soundsFor(now)
+	sounds := l.sounds(now)
 	r.Poll = r.Poll || sounds
 	in.unpaid.Spend(float64(r.wireBytes()))
-	if seq, _ := l.transmit(now, r); sounds && l.out.sounded.seq == 0 {
+	if seq, _ := l.transmit(now, r); sounds {
 		l.out.sounded = flight{seq: seq, at: now}
 	}
 }

@@ -3,22 +3,23 @@ package datagram
 import (
 	"slices"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 )
 
-const (
-	// A node without UDP polls some peer every soundEvery. Its uplink is jammed for jamMemory once
-	// slowSoundings more have been answered over leastJam late than sooner. A loss or an outage holds up only one on each stream.
-	soundEvery    = 250 * time.Millisecond
-	slowSoundings = 16
-	jamMemory     = 5 * time.Minute
-)
+// A poll counts as answered once its peer has gone on sending for longestSounding without having had it.
+const longestSounding = 800 * time.Millisecond
 
-// sounding finds a full uplink at a node that has only TCP. Acknowledgements alone can fill it, and nobody reports on those.
+// soundingRate lets the reports of one block carry enough polls to measure by.
+var soundingRate = tokenbucket.Limit{Rate: 4, Burst: 4}
+
+// sounding times polls, to find the queue at the uplink of a node that has only TCP.
+// Acknowledgements alone can fill that, and nobody reports on those.
 type sounding struct {
-	nextAt, jammedUntil time.Duration
-	slow                int
-	delays              [4]time.Duration // of the latest answers
-	heardAt             time.Duration
+	polls   tokenbucket.Bucket
+	delays  [4]time.Duration // of the latest answers, the newest first
+	links   [4]uint32        // that they came by, which all differ
+	heardAt time.Duration
 }
 
 // queue is the least delay of the latest answers, so one that is prompt outweighs all others.
@@ -29,28 +30,30 @@ func (s *sounding) queue(now time.Duration) time.Duration {
 	return max(slices.Min(s.delays[:])-usualQueue, 0)
 }
 
-// soundsFor reports whether the next report is to carry a poll.
-func (n *Node) soundsFor(now time.Duration) bool {
-	if n.hasUDP || now < n.sounding.nextAt {
-		return false
-	}
-	n.sounding.nextAt = now + soundEvery
-	return true
+// sounds reports whether the link's next report is to carry a poll.
+func (l *Link) sounds(now time.Duration) bool {
+	return !l.node.hasUDP && l.out.sounded.seq == 0 && l.node.sounding.polls.Take(now, soundingRate)
 }
 
-func (l *Link) takeSounding(now time.Duration, reply *Run, reported uint64) {
+// takeSounding takes in any run from the peer, after its report has been read.
+func (l *Link) takeSounding(arrival time.Duration, r *Run) {
 	s, poll := &l.node.sounding, l.out.sounded
-	if poll.seq == 0 || reported < poll.seq {
+	if poll.seq == 0 {
+		return
+	}
+	least, _ := l.in.base.Least()
+	back := r.Sent.before(arrival, least) - least // it may have waited behind chunks
+	delay := arrival - poll.at - l.peer.RTT - back
+	if l.out.reported < poll.seq && delay < longestSounding {
 		return
 	}
 	l.out.sounded = flight{}
-	least, _ := l.in.base.Least()
-	back := reply.Sent.before(now, least) - least // the reply may have waited behind chunks
-	copy(s.delays[1:], s.delays[:])
-	s.delays[0], s.heardAt = now-poll.at-l.peer.RTT-back, now
-	if s.delays[0] < leastJam {
-		s.slow = max(s.slow-1, 0)
-	} else if s.slow = min(s.slow+1, slowSoundings); s.slow == slowSoundings {
-		s.jammedUntil = now + jamMemory
+	// One slow stream says nothing of the uplink, so it takes its own place again.
+	kept := slices.Index(s.links[:], l.id)
+	if kept < 0 {
+		kept = len(s.links) - 1
 	}
+	copy(s.delays[1:], s.delays[:kept])
+	copy(s.links[1:], s.links[:kept])
+	s.delays[0], s.links[0], s.heardAt = delay, l.id, arrival
 }

@@ -32,8 +32,10 @@ const (
 	smallShare = 0.25
 	// A download that fills less than one part in idleShare of the link leaves room for the tip.
 	idleShare = 8
-	// A node that has fetched nothing for starvedAfter follows again, however thin its link seems.
+	// A node that has fetched nothing for starvedAfter, and for its link's time for starvedBytes, follows
+	// again, however thin that link seems. On a thin one, answers wait behind all that was sent before.
 	starvedAfter = 10 * time.Second
+	starvedBytes = 256 << 10
 	// A link that has not been full for thinMemory may have grown, and is tried.
 	thinMemory = 16 * time.Minute
 	// An uplink is thin unless it could send the stream wideCopies times over.
@@ -140,8 +142,7 @@ func (p *Policy) HeldByUplinks() bool {
 }
 
 // IsTight reports that the node only fetches, over a downlink that has little room for waste.
-// A jammed uplink also lowers the estimate of that, but there the node needs many peers, since each stream is slow.
-func (p *Policy) IsTight() bool { return !p.following && !p.hasWideDownlink() && !p.env.Link().Jammed }
+func (p *Policy) IsTight() bool { return !p.following && !p.hasWideDownlink() }
 
 func (p *Policy) hasWideDownlink() bool { return p.downlink.rate >= wideCopies*p.ChainRate() }
 
@@ -153,21 +154,19 @@ func (p *Policy) Review(d Download) {
 	}
 	status, link := p.chain.Status(), p.env.Link()
 	p.surveyPeers(d)
-	p.measureDownlink(now, link, status, d)
+	p.measureDownlink(now, link)
 	p.reviewedAt = now
 	outlook := p.forecast.on(p.downlink.rate)
 	b := p.backlog(status, outlook)
-	if p.catchesUp(now, b, d, status.Counters.PayloadBytesSaved) || link.Jammed || (p.following && p.downlink.stalled) || p.needsRoom(b, outlook, link, d.Intake) {
+	if p.catchesUp(now, b, d, status.Counters.PayloadBytesSaved) || p.needsRoom(b, outlook, link, d.Intake) {
 		p.neededAt = now
 	}
 
 	// Defence: a backlog that nobody supplies does not keep a node from the tip.
 	following := !(b.old || b.large || b.long) || now.Sub(p.neededAt) > backlogTime
-	switch {
-	case b.old && now.Sub(later(d.SuppliedAt, p.changedAt)) > starvedAfter && !p.following && p.downlink.isIdle(now, d.Intake):
-		p.downlink.chokedAt = time.Time{}
-	case outlook.fits:
-	case p.downlink.choked(now), !p.following && now.Sub(later(p.changedAt, p.downlink.fullAt)) < thinMemory:
+	patience := starvedAfter + time.Duration(starvedBytes/p.downlink.rate*float64(time.Second))
+	starved := b.old && now.Sub(later(d.SuppliedAt, p.changedAt)) > patience && d.Intake < p.downlink.rate/idleShare
+	if !p.following && !outlook.fits && !starved && now.Sub(later(p.changedAt, p.downlink.fullAt)) < thinMemory {
 		following = false
 	}
 	if following != p.following {
