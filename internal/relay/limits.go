@@ -286,8 +286,6 @@ const (
 	// light chain as many as make publishedRate bytes a second.
 	publishedStripes = 200.0
 	publishedRate    = 2.0e6
-	// At the peak rate they may fill publisherUtilisation of its uplink. The rest drains a burst, which starves the last tiers while it lasts.
-	publisherUtilisation = 0.65
 	// Subscribers wait behind the roots, so it grants no more than it serves in longestSubscriberWait.
 	longestSubscriberWait = 700 * time.Millisecond
 	// It takes as many inbound peers as a node with publisherSpareShare of its uplink.

@@ -223,7 +223,6 @@ func (u *uplink) quota() quota {
 		rate := max(u.traffic.rate(), u.traffic.burstBytes/meanOver.Seconds(), 1)
 		byQueue = max(publishedStripes, publishedRate/rate)
 		byQueue = min(byQueue, u.traffic.stripesWithin(longestSubscriberWait, up))
-		byRate = min(byRate, publisherUtilisation*up/max(u.traffic.peakRate(), 1))
 		// Defence: subscribers do not take all of a thin publisher from those that fetch.
 		byRate *= u.shareForChunks()
 	}

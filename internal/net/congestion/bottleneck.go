@@ -70,8 +70,6 @@ const (
 	// outlasts probeRamp with no queue shows that the link has grown.
 	cautiousProbe = 1.05
 	cautiousFor   = time.Minute
-	// While most peers lose packets, the limit is lossyProbe times the estimate at most, less twice their loss.
-	lossyProbe = 1.1
 	// It has built a queue if that has grown by minGrowth within builtWithin of being empty.
 	builtWithin = time.Second
 
@@ -134,9 +132,6 @@ type Bottleneck struct {
 	ChosenVoters int
 	// Vouched says that some peer's runs have lately met no queue. The owner keeps it up to date.
 	Vouched bool
-	// Loss is the share of packets that most peers lose, beyond what chance takes. The owner keeps it up to date.
-	// A connection that began in a standing queue takes that for part of its path, so only losses show such a queue.
-	Loss float64
 	// Uplink says that the link is the way out. The owner sets it before the first sample.
 	Uplink bool
 
@@ -268,11 +263,7 @@ func (b *Bottleneck) Busy(now time.Duration) bool {
 func (b *Bottleneck) Limit(now time.Duration) tokenbucket.Limit {
 	targetDelay := b.targetDelayAt(now)
 	gain := max(1+float64(targetDelay-b.Queue(now))/float64(horizon), minGain)
-	rate := b.probe * gain
-	if b.Loss > 0 {
-		rate = min(rate, b.rate*max(lossyProbe-2*b.Loss, leastKept))
-	}
-	return tokenbucket.Limit{Rate: rate, Burst: b.rate * targetDelay.Seconds()}
+	return tokenbucket.Limit{Rate: b.probe * gain, Burst: b.rate * targetDelay.Seconds()}
 }
 
 func (b *Bottleneck) targetDelayAt(now time.Duration) time.Duration {

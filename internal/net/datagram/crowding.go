@@ -1,7 +1,6 @@
 package datagram
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -71,28 +70,6 @@ func (n *Node) reviewCrowding(now time.Duration) {
 		fade = tunnelledFade
 	}
 	c.queue = max(c.queue-c.queue/fade-time.Millisecond, n.sounding.queue(now), n.reportedQueue(now)-usualQueue)
-	n.up.Loss = n.commonLoss(now)
-}
-
-// commonLoss is what two thirds of the peers that are being sent pieces lose, beyond chanceLoss.
-func (n *Node) commonLoss(now time.Duration) float64 {
-	var all, dialled []float64
-	for _, l := range n.bystanders.links {
-		if s := &l.out; l.route.direct() && s.passage.pieces == vouchingPieces && now-s.activeAt < 2*activeFor {
-			all = append(all, s.passage.loss)
-			if l.peer.Outbound {
-				dialled = append(dialled, s.passage.loss)
-			}
-		}
-	}
-	if len(all) < congestion.Quorum {
-		return 0
-	}
-	// Defence: peers that dialled a node cannot by themselves slow its pace.
-	if len(dialled) < congestion.Quorum {
-		return max(slices.Min(all)-chanceLoss, 0)
-	}
-	return max(min(lowerThird(all), lowerThird(dialled))-chanceLoss, 0)
 }
 
 // reportedQueue goes by the luckiest of the peers that are being sent pieces, or if none of those was dialled, by
@@ -132,7 +109,7 @@ func (n *Node) reportedQueue(now time.Duration) time.Duration {
 	return min(bound, busy, lowerThird(all))
 }
 
-func lowerThird[T cmp.Ordered](list []T) T {
+func lowerThird(list []time.Duration) time.Duration {
 	slices.Sort(list)
 	return list[(len(list)-1)/3]
 }
