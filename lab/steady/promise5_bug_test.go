@@ -40,15 +40,9 @@ func TestBugNodesOfRandomWorldsReachTheTipAndStayThere(t *testing.T) {
 	for _, c := range []struct {
 		seed uint64
 		bug  string
-		// sometimes says that it fails only by a few nodes, and not in every run.
-		sometimes bool
-	}{{9171, "B38", true}, {20159, "B39", true}, {9041, "B41", true}, {9186, "B200", false}} {
+	}{{9171, "B38"}, {20159, "B39"}, {9041, "B41"}, {9186, "B200"}} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
-			if c.sometimes {
-				testmark.KnownRace(t, c.bug)
-			} else {
-				testmark.KnownBug(t, c.bug)
-			}
+			testmark.KnownRace(t, c.bug) // each fails only by a few nodes, and not in every run
 			t.Parallel()
 			s, err := scenario.Load(fmt.Sprintf("testdata/world-%d.yaml", c.seed))
 			if err != nil {
