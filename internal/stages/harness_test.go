@@ -435,6 +435,9 @@ func (n *node) checkChange(c stages.HeadChange) {
 	if n.world.blocks[c.Head.Ref()].at(from.Header.Height) != from {
 		n.t.Fatalf("the head went from %s to %s without notice", from.ref(), c.Head.Ref())
 	}
+	if above := c.Head.Height - from.Header.Height; len(c.Removed) > 0 && uint64(len(c.Added)) != above && n.Status().Base.Height <= from.Header.Height {
+		n.t.Fatalf("the reorg to %s lists %d of the %d blocks that it adds", c.Head.Ref(), len(c.Added), above)
+	}
 	n.changes, n.announced = append(n.changes, c), c.Head
 }
 

@@ -19,7 +19,7 @@ const (
 	refBytes = 128
 )
 
-// eventsOf has a nil event for a move whose removed blocks cannot be listed.
+// eventsOf has a nil event for a move whose blocks cannot be listed.
 func eventsOf(change stages.HeadChange) (events []*api.HeadEvent) {
 	if change.Unlisted {
 		return []*api.HeadEvent{nil}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -102,6 +103,29 @@ func TestAMoveIsListedOnlyIfTheRootIsKnownToFollowTheBlocksThatAreKept(t *testin
 		p.Offer()
 		if len(*changes) != 1 || (*changes)[0].Unlisted == c.listed {
 			t.Errorf("%s: listeners heard %+v", c.name, *changes)
+		}
+	}
+}
+
+func TestAReorgIsNotListedWithOnlySomeOfTheBlocksThatItAdds(t *testing.T) {
+	blocks := stagetest.Grow(stagetest.Genesis, 3)
+	rival := stagetest.Grow(stagetest.Genesis, 1030, stagetest.Heavier)
+	for _, rebuilding := range []bool{false, true} {
+		p := stagetest.New(t, stagetest.Config{})
+		follow(p, blocks)
+		changes := heard(p)
+		if rebuilding {
+			p.Head.LoseState()
+			p.Head.ResumeAt(p.Tree.Root())
+		}
+		p.Offer(rival...)
+		tip := p.Tree.Get(rival.Tip().Ref())
+		p.Head.SetApplied(tip)
+		p.Tree.Fold(600, forkchoice.Folding[blocktree.Notes]{Best: tip.Header, Keep: func(*blocktree.Node) bool { return false }})
+		p.Head.Follow()
+		p.Offer()
+		if len(*changes) != 1 || (!(*changes)[0].Unlisted && len((*changes)[0].Added) != len(rival)) {
+			t.Errorf("rebuilding %v: listeners heard %+v", rebuilding, *changes)
 		}
 	}
 }

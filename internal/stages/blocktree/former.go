@@ -85,6 +85,9 @@ func (h *Head) EndRebuild(final uint64) {
 	}
 	h.former = nil
 	change := former.changeTo(h.recent)
+	if len(change.Removed) > 0 && h.recent[0].Height > max(change.Removed[0].Height, h.tree.Root().Height) {
+		change = unlisted(h.head.Header) // the first blocks that it adds are not in memory
+	}
 	if len(change.Added)+len(change.Removed) > 0 {
 		h.notify(change)
 	}

@@ -168,6 +168,9 @@ func (h *Head) Follow() bool {
 	} else {
 		h.listRecent()
 		change.Added = slices.Clip(h.recent[len(h.recent)-1:])
+		if fork != from {
+			change = unlisted(h.head.Header)
+		}
 	}
 	h.notify(change)
 	h.EndRebuild(math.MaxUint64) // now, while the blocks that listeners have missed are above the root

@@ -25,7 +25,7 @@ type HeadChange struct {
 	Head    *chain.Header
 	Removed []*chain.Header // by a reorg, lowest first
 	Added   []*chain.Header // lowest first, ending in Head; empty if the node only unwound
-	// Unlisted says that a reorg has removed more blocks than memory holds, or that the
+	// Unlisted says that a reorg has removed or added more blocks than memory holds, or that the
 	// node has passed over blocks and cannot tell which of its own are still on the chain. None is in Removed.
 	Unlisted bool
 }
