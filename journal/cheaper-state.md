@@ -1,4 +1,4 @@
-# A cheaper cold block, a reorg that fits in memory, and no cliff
+# Direct writes, a reorg that fits in memory, and a state that outgrows it
 
 This is the third round of speed work on [the swept store](swept-state.md). [results/one-node.md](../results/one-node.md) has what a real node now takes.
 
@@ -84,12 +84,27 @@ With K bytes of keys and values and a budget B:
 
 | By that arithmetic, the store alone | 300 GB on 16 | 1 TB on 32 | 1 TB on 64 |
 |---|---|---|---|
-| Budget; tree; of which fixed, GB | 8.3; 6.2; 2.9 | 17.6; 13.2; 7.2 | 36; 27; 9.5 |
-| Pages that are stored | none | an eighth | none |
-| A full block: MB; reads a write; CPU, ms | 14; 0.96; 120 to 145 | 20; 1.1; 140 to 175 | 10; 0.96; 110 to 145 |
-| Opening at 500 MB/s; at 2 GB/s, s | 27; 9 | 60; 21 | 120; 40 |
+| Budget; tree; of which fixed, GB | 8.0; 6.0; 2.9 | 17.1; 12.9; 7.1 | 35; 27; 9.5 |
+| Pages that are stored | none | a sixth | none |
+| A full block: MB; reads a write; CPU, ms | 15; 0.96; 120 to 145 | 21; 1.2; 140 to 175 | 10; 0.96; 110 to 145 |
+| Opening at 500 MB/s; at 2 GB/s, s | 26; 9 | 57; 20 | 120; 40 |
 
-That is 30 to 100 times beyond the largest size that was measured.
+That is 30 to 100 times beyond the largest size that was measured. Near the edge it is too kind: it has a real node with 17 GB and 334 MB storing a twentieth of its pages, and that read 1.14 times a write.
+
+## In a real node
+
+**The reorg gained, and the block did not.** At 17 GB in 890 MB a reorg's CPU fell from 6.5 s to 3.6, but a block took 208 to 228 ms, as before. Reads rose from 1.00 a write to 1.14, and the worst block's last byte took 31 to 49 ms, where it had taken 11 to 13.
+Meanwhile the headers had been given a sixteenth of the memory, so the state had 334 MB and not 371, and some pages were stored. In the table above, a like step costs 25 ms. These blocks also came just after a reorg, which the earlier ones did not.
+The process was at Go's limit on the heap, so the collector may be a third cause. No profile was taken. On 9 GB with all pages in memory, on the busy machine, a node took 181 and 209 ms, of which the store was three fifths.
+
+**The cold peak was lost before any query came**, at 145 ms a block. The store alone needs 76 to 89 ms of such a disk when its pages fit, and 94 to 115 when they do not. A block's passes and the sweep take turns under one lock, so the disk idles while either computes.
+
+**Warm, nothing was gained.** In six parts on 1 GB, alternately, a block took 83 to 88 ms against 81 to 88. Importing a snapshot took 3.9 to 5.0 s a GB against 4.6 to 5.4; a node's cost was not measured again.
+
+## Tests
+
+On the last build, the seeded lives and harmed files passed on 150 more seeds each (from 8820001 and 8830001), the power cuts and failed writes on 8840001 and 8850001, and `FuzzFiles` on 5,000 inputs.
+[`store_storm.py`](breaking-the-swept-state.md) found no violation in two runs of 300 s (seeds 41702 and 41703): 4,326 blocks, 201 reorgs, 422 starts and 660,000 values. The first had small buckets, an eighth of the memory and direct writes; the second began as the release.
 
 ## What is missed
 

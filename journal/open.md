@@ -120,6 +120,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The state
 
+- A cold node does not hold the peak on a virtual disk, and in a container of 890 MB the pages of 17 GB no longer all fit, so a write takes 1.14 reads ([the runs](cheaper-state.md#in-a-real-node)).
 - The store alone takes more CPU than the node's limits leave it, and cold it writes 17 MB for a full block, against 10 for the node ([why](cheaper-state.md#what-is-missed)).
 - A restart at 300 GB is within its limit only by [a model](cheaper-state.md#the-cost-model), and with a disk that reads about 400 MB/s. One amid a replay loses up to a sixth of the state in work.
 - A node with all its blocks reads every one of them to build a lost bucket, though a peer could have supplied it at once.
