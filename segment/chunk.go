@@ -20,7 +20,7 @@ const (
 	// ChunkOverheadBytes is what every chunk carries beside its data, however little that is.
 	ChunkOverheadBytes = manifestBytes + 1 + proofBytes
 	// MaxChunkBytes bounds what Chunk.Encode returns.
-	MaxChunkBytes = ChunkOverheadBytes + (maxPackedBytes+Needed-1)/Needed
+	MaxChunkBytes = max(ChunkOverheadBytes+(maxPackedBytes+Needed-1)/Needed, manifestBytes+1+MaxSmallBytes)
 	// MaxSmallBytes bounds a segment that may travel whole. It fits in one message of the datagram transport.
 	MaxSmallBytes = 16 << 10
 

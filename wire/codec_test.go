@@ -2,6 +2,8 @@ package wire
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"math"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/segment"
 )
 
 func TestMalformedMessagesAreRejected(t *testing.T) {
@@ -105,5 +108,22 @@ func FuzzDecode(f *testing.F) {
 func TestAWantMustNameItsBlock(t *testing.T) {
 	if _, err := Decode(Append(nil, &GetPayloads{Wants: make([]Want, MaxWants)})); err == nil {
 		t.Error("4 KB were decoded into 2,048 wants")
+	}
+}
+
+func TestTheLargestSegmentThatMayTravelWholeIsAMessage(t *testing.T) {
+	noise := make([]byte, segment.MaxSmallBytes)
+	rand.Read(noise)
+	for ; ; noise = noise[1:] {
+		s, err := segment.Sign(chain.Network{}, ed25519.NewKeyFromSeed(noise[:ed25519.SeedSize]), segment.Fields{}, segment.Content{Transactions: noise})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if s.IsSmall() {
+			if _, err := Decode(Append(nil, &Chunk{Chunk: s.Whole()})); err != nil {
+				t.Error(err)
+			}
+			return
+		}
 	}
 }
