@@ -22,7 +22,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B310](bugs/B310-appointments-with-a-stranger.md) | Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
 | [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
 | [B240](bugs/B240-drippers-on-a-thin-link.md) | A node with only 1.5 times the chain's rate, among many peers that hold answers back, can now and then stay seconds behind and refuse queries for two minutes after its start. A wider link shortens that. | partly open | 5: P42 |
-| [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 128 kbit/s or less, dials and second copies can keep a node with several peers behind for as long as the chain runs. Fewer peers or a wider link avoid it. | partly open | 5: P41, P42 |
+| [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 128 kbit/s or less, dials and second copies can keep a node with several peers behind for as long as the chain runs: at 24 kbit/s, in half of the simulated runs. Fewer peers or a wider link avoid it. | partly open | 5: P41, P42 |
 | [B997](bugs/B997-liars-within-a-site.md) | If half of a site's nodes withhold, and claim to import every stripe, the others are up to 13 s behind. Share a narrow link only with nodes that you trust. | open | 5: P42 |
 
 ## Not yet settled

@@ -134,7 +134,9 @@ Most tests were only renamed or refiled. "Fails without" means that the rule was
   The test of 1,100 fragments counts only at rest. Its unsaved blocks were not counted before either.
 - An address may hold three quarters of each of three pools of callers' memory, where it had half of one. A subscription to `heads` ends at a reorg half as deep. The manual says both.
 - Most simulated tests get two threads in CI, and not four, so the race detector sees fewer interleavings.
-- `TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` is unchanged, but its scenario fails on about one seed in four, and the search that was kept is one with which its seed passes. It is no evidence against B380, which is open.
+- `TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` is unchanged, but the search that was kept is one with which its seed passes. **Its one seed also hides a regression:**
+  since the rule for a choked link was deleted, its scenario fails on 12 seeds of 24, where it failed on 6, by the author's count. B380 is open.
+- World 9186 may now pass or fail, where it had to fail. Its judge is the same, but no test of B200 now has to fail.
 - `maybeSalvaged` in `snapshot.Syncer.Begin` can be taken out, and the three tests of a base below the checkpoint still pass. That was so before.
 
 ### As strict
@@ -143,6 +145,8 @@ Most tests were only renamed or refiled. "Fails without" means that the rule was
 |---|---|
 | B957, B963, B986, B998 | The marked tests, which had to fail, pass with the same bodies. Liars that go on delivering can still slow the feelers, as B998's page says |
 | B513, B542, B976, B977 | Closed at their causes: an event holds no memory, and nothing waits for the collector. The successors have the same rates and crowds, and B976's peak must now pass. They need the new interfaces, so they were not run against the old code |
+| B999 | Stricter: no node may be away, where half could. The same attack in `fetch` now forbids the leaving that the old test demanded. The test of the return went with that rule. Parents that feign delays may still keep a node away, which nothing tests |
+| `TestAThinNodeMakesDoWithItsPeersOnlyWhileTheySupplyItOnTime` | Its liar sends one chunk, in place of a flag that is gone. The assertion is the same |
 | B967 | Closed by refusing such a container. The changelog has the step |
 | The other tests of callers' memory | The same crowds, sized to one pool. Two demand more |
 | A block is not called saved before it is | Now at four depths |
