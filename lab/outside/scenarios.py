@@ -522,7 +522,7 @@ def repair(net, args):
         history(net, make, 30)
         node.expect_tip("grown")
         node.stop(signal.SIGTERM)
-        if pattern == ENTRIES:  # the largest may hold only garbage, until the next run deletes it
+        if pattern in (ENTRIES, "state/*.pages"):  # the largest may hold only garbage, until the next run deletes it
             node.start().expect_tip("again")
             node.stop(signal.SIGTERM)
         spoil(max(glob.glob(f"{node.dir}/{pattern}"), key=os.path.getsize), how)
