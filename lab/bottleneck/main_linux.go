@@ -5,7 +5,7 @@
 // A hub's peers push it a share each of a block's chunks every two seconds, or send
 // it history as fast as they can. With --upload the hub sends to them instead.
 //
-// With --failovers it measures a group of three signers in its place.
+// With --failovers it measures a group of three signers in its place. There --over tcp blocks UDP.
 package main
 
 import (
@@ -42,6 +42,7 @@ type options struct {
 	Seed        uint64        `default:"1"`
 	Failovers   int           `help:"Replicate a full block every 100 ms among three signers, and lose the leader this many times."`
 	Writes      int           `help:"Give each signer a state and a node, and each block this many writes. The peak has 4000."`
+	Outage      time.Duration `help:"Each signer's downlink loses everything for this long, about once a second."`
 	Timeout     time.Duration `help:"The signers' silence before an election."`
 	// Upload is off because the usual case is a shared downlink. Turn it on to study an uplink. No
 	// gain was measured. See journal/datagram.md.

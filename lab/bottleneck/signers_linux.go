@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -36,6 +37,26 @@ type signer struct {
 	link
 	near, far netip.Addr
 	lost      atomic.Bool
+	up, down  shaper
+}
+
+// shaper is one way of a link.
+type shaper struct {
+	mu   sync.Mutex
+	free time.Time
+}
+
+// pass returns how long a packet takes, unless the queue is full.
+func (s *shaper) pass(o options, bytes int) (took time.Duration, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	if s.free.Sub(now) >= o.Queue {
+		return 0, false
+	}
+	took = max(s.free.Sub(now), 0) + time.Duration(int64(bytes)*8*1000/o.Mbit[0])
+	s.free = now.Add(took)
+	return took, true
 }
 
 // signers is a group at the peak.
@@ -65,7 +86,7 @@ func (s *signers) confirm(by int, h *chain.Header, complete time.Time) {
 	s.commits = append(s.commits, commit{by, complete, time.UnixMilli(int64(h.TimeMs)), shown.(time.Time), now})
 }
 
-// route carries the packets for one signer, through its downlink.
+// route carries the packets for one signer, through their senders' uplinks and its downlink.
 func (s *signers) route(o options, to int) {
 	var paths [3]chan packet
 	for from := range paths {
@@ -73,7 +94,7 @@ func (s *signers) route(o options, to int) {
 		go s.all[from].deliver(paths[from])
 	}
 	chance := rand.New(rand.NewPCG(o.Seed, uint64(to)))
-	for free := time.Now(); ; {
+	for outage := time.Now(); ; {
 		b := make([]byte, mtu)
 		n, err := s.all[to].device.Read(b)
 		if err != nil {
@@ -83,9 +104,18 @@ func (s *signers) route(o options, to int) {
 		if b[0] != 0x45 || s.all[from].lost.Load() || s.all[to].lost.Load() || chance.Float64() < o.LossPercent/100 {
 			continue
 		}
+		for time.Since(outage) > o.Outage {
+			outage = outage.Add(time.Duration(chance.Int64N(int64(2 * time.Second))))
+		}
+		if (o.Outage > 0 && time.Since(outage) > 0) || (o.Over == "tcp" && b[9] == syscall.IPPROTO_UDP) {
+			continue
+		}
 		*(*[4]byte)(b[12:]), *(*[4]byte)(b[16:]) = s.all[from].far.As4(), s.all[to].near.As4()
-		free = time.Now().Add(max(time.Until(free), 0) + time.Duration(int64(n)*8*1000/o.Mbit[0]))
-		paths[from] <- packet{free.Add(signerTripMs[from][to] * time.Millisecond / 2), b[:n]}
+		if up, ok := s.all[from].up.pass(o, n); ok {
+			if down, ok := s.all[to].down.pass(o, n); ok {
+				paths[from] <- packet{time.Now().Add(max(up, down) + signerTripMs[from][to]*time.Millisecond/2), b[:n]}
+			}
+		}
 	}
 }
 
@@ -232,7 +262,7 @@ func runSigners(o options) error {
 	}
 	for _, what := range slices.Sorted(maps.Keys(took)) {
 		ms, n := slices.Sorted(slices.Values(took[what])), len(took[what])
-		fmt.Printf("%s: least %d ms, p50 %d, p99 %d, most %d, of %d\n", what, ms[0], ms[n/2], ms[n*99/100], ms[n-1], n)
+		fmt.Printf("%s: least %d ms, p50 %d, p90 %d, p99 %d, most %d, of %d\n", what, ms[0], ms[n/2], ms[n*9/10], ms[n*99/100], ms[n-1], n)
 	}
 	lead, _ := s.all[0].Lead()
 	fmt.Println("elections, of which each gap needs one:", lead.Term-first.Term)
