@@ -22,7 +22,7 @@ And a median of 194 ms at 90 ms apart means that a block takes most of its inter
 | **The same, at a rate that probes find** | chosen; see below |
 
 A burst leaves before Raft saves the entry at the leader, so that fsync is out of the lag too. Raft's message still goes by TCP and only names the parcel, so order, acknowledgement and safety stay Raft's.
-A lost parcel fails the message, which is sent again.
+A parcel that is [beyond repair](#slower-links) fails the message, which is sent again.
 
 The median is 1 or 2 ms over the target near, and up to 3 far. The follower's save takes about 3 ms, of which the rename and the directory's sync are only 0.5, so it was left alone.
 The slowest block of 40 takes up to 46 ms more, and that was not traced. So this target is narrowly missed. What a lone signer spends on its own journal was not subtracted.
@@ -37,10 +37,37 @@ The slowest block of 40 takes up to 46 ms more, and that was not traced. So this
 
 Run alternately with no nodes, on 4 cores of a busy machine, the near medians were 39 and 40 ms, then 57 and 58 over TCP, then 39 and 39. The far ones were 108, 166 and 111.
 With three nodes too, on the same cores while other work used them, everything starved: medians of 178 to 373 ms, and handovers of up to 1.4 s. That run has not been repeated on a quiet machine.
-`BurstMbit` is gone, and so is the priming of TCP connections, so without UDP a new leader's first block pays for slow start. TCP still carries Raft's messages and a long catch-up.
+`BurstMbit` is gone. The priming of TCP connections went with it, which was a mistake. TCP still carries Raft's messages and a long catch-up.
 
 Under the race detector a fault test never saw a burst. All members probed one downlink at the same instant, and the receiver's decoding was counted as a queue. Probes are now staggered, and the receiver says how long it waited.
-A sender that is short of CPU can pass a probe at a rate that it did not reach. A lost parcel then corrects that. Slower links and shallow buffers are tested only in a model of the rule.
+A sender that is short of CPU can pass a probe at a rate that it did not reach. A lost parcel then corrects that.
+
+## Slower links
+
+All that was measured on clean gigabit links. On real machines, whose paths passed 300 to 600 Mbit/s unevenly, near commits took 114 ms at the median, far ones stalled for 1.4 s at times, and one failover took 4.5 s.
+`lab/bottleneck` showed the like once its signers had uplinks, bounded queues and runs of losses. There were three causes.
+
+| Cause | Change |
+|---|---|
+| A parcel that lost more than its parity failed its message. Raft then closed its pipeline, dialled again, and sent four blocks for each round trip | The member asks for the missing pieces while the message waits, for all open parcels at once. In the trace that takes a round trip and about 10 ms |
+| One such loss at 250 Mbit/s ended the bursts for up to a minute, as failed probes of higher rates had built up the backoff | Only a parcel beyond repair ends them, and the next probe is due after a second. A probe of 250 may be repaired too |
+| Connections between standbys were in slow start | They are primed again, where datagrams have failed |
+
+Old and new ran side by side with `--failovers 3 --warmup 10s --for 5s`, seeds 2 and 3, at a load average of over 100 on 32 cores. All rows but the first have `--queue 5ms --outage 10ms`.
+Each cell is old → new, in ms. A gap is watched for only 3 s. The last row is priming alone; the other two changes were not measured apart.
+
+| Mbit/s | Near medians | Far medians | Far p90 | Failovers over 1.6 s | Worst handover |
+|---|---|---|---|---|---|
+| 1,000, clean | 47, 55 → 49, 51 | 120 → 122 | 144 → 143 | 0 → 0 of 3 | 357 → 346 |
+| 400 | 77 to 90 → 65 to 71, and 177 | 239, 315 → 138, 161 | 417, 670 → 181, 206 | 2 → 1 of 6 | 1,156 → 451 |
+| 300 | 91, 101 → 70, 71 | 255 → 241 | 865 → 294 | 2 → 1 of 3 | 1,128 → 448 |
+| 250 | 107, 121 → 182, 191 | it never caught up → 141 | → 165 | 2 of 2 → 1 of 3 | two refused → 528 |
+| 400, no UDP | 84 to 86 → 84 to 92 | 316, 336 → 320, 332 | 350, 464 → 422, 441 | 2 → 0 of 6 | 1,216 → 496 |
+
+Each slow failover that remains came about 15 s after the previous victim's return. In two of the three, near commits still took a far round trip, so that member had not caught up.
+The likely cause: the rate is 250 on any link below 500, for all members together. That is 27 blocks a second, of which the chain takes 20. Finer steps of the rate are the next thing to try.
+
+The first version answered a repeated request while its repair was still queued. After a cut, whole parcels were sent four times each and starved the next block for two seconds.
 
 ## Failover and handover
 
@@ -75,4 +102,4 @@ A timeout of 250 ms had gained nothing, and would have made them likelier. One c
 
 ## What is left
 
-Over TCP a far member catches up slowly at the peak, as Raft sends it four blocks and waits. With 72 test groups on four cores under the race detector, most elected nobody, so a member needs CPU of its own. Five members, links that lose packets in runs, and a member whose node fills its uplink were not measured.
+Over TCP a far member catches up slowly at the peak, as Raft sends it four blocks and waits. With 72 test groups on four cores under the race detector, most elected nobody, so a member needs CPU of its own. Five members, repairs on real machines, and a member whose node fills its uplink were not measured.

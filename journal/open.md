@@ -148,7 +148,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - The PROXY protocol is not spoken, so callers behind a balancer of TCP that hides their addresses share one. See [fleet.md](fleet.md).
 - By default any caller can keep a scan going for a day, which keeps 75 GB of history at full blocks. `--scan-time` lowers that, but also for a signer's copy and `snapshot save`.
 - A sequencer copies its first state, and `snapshot save` a running node's, one chunk at a time, which is slower than a node loads a file. On four shared cores a save [adds a little lag](../results/moving.md), where none was wanted.
-- A group adds [slightly more lag](../docs/signers.md#what-it-costs) than its target. Its probed rate has not been measured with nodes on a quiet machine, nor on links below 1 Gbit/s ([group-speed.md](group-speed.md)).
+- A group adds [slightly more lag](../docs/signers.md#what-it-costs) than its target. On links of 250 to 400 Mbit/s that lose packets in runs, about one failover in four takes 2 to 3 s or more, each some 15 s after another. Repairs have not been measured with nodes, nor on real machines ([group-speed.md](group-speed.md)).
 - A search for an unknown hash goes through the whole index. It is charged, but has been measured only on 31,000 blocks.
 
 ## The libp2p host

@@ -24,11 +24,12 @@ const (
 )
 
 // bursts sends large entries as parcels over UDP, at each member's rate. Raft's message then only names the parcel,
-// and the member's inbox puts the entry back. If that fails, so does the message, and Raft sends it again.
+// and the member's inbox puts the entry back. If that fails despite repairs, so does the message, and Raft sends it again.
 type bursts struct {
-	group  *Group
-	socket *net.UDPConn // nil if its port was taken
-	queue  chan *burst
+	group   *Group
+	socket  *net.UDPConn // nil if its port was taken
+	queue   chan *burst
+	repairs chan repair
 
 	mu        sync.Mutex
 	receivers map[string]*receiver // by ID
@@ -42,6 +43,7 @@ type receiver struct {
 	distance time.Duration // the quickest call to it
 	level    bool
 	ahead    []*burst // that no message has named yet
+	kept     []*burst // for repairs
 
 	probing, warned bool
 }
@@ -54,6 +56,10 @@ type burst struct {
 	mbit   int
 	sealer cipher.AEAD
 	sent   chan struct{}
+
+	// The mutex of bursts guards these.
+	sentAt  time.Time // zero while it or a repair has yet to leave
+	repairs int
 }
 
 func (r *receiver) newBurst(entry []byte, mbit int) *burst {
@@ -80,7 +86,16 @@ func (b *bursts) learn(m Member, theirs report, took time.Duration) {
 		b.receivers[m.ID()] = r
 	}
 	r.at = netip.AddrPortFrom(at.AddrPort().Addr().Unmap(), uint16(at.Port))
+	r.kept = slices.DeleteFunc(r.kept, func(k *burst) bool { return !k.sentAt.IsZero() && time.Since(k.sentAt) > repairTime })
 	r.distance, r.level = min(r.distance, took), b.group.isLevel(theirs)
+}
+
+// haveFailed reports whether blocks would go to a member by TCP, other than for want of a first probe.
+func (b *bursts) haveFailed(id string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r := b.receivers[id]
+	return r == nil || (r.mbit == 0 && r.backoff > 0)
 }
 
 // sendAhead sends a proposed entry, to the nearest member first, while Raft saves it here.
@@ -101,6 +116,7 @@ func (b *bursts) sendAhead(entry []byte) {
 func (b *bursts) begin(r *receiver, entry []byte) *burst {
 	if len(entry) >= leastBurstBytes && r.mbit > 0 {
 		if begun := r.newBurst(entry, r.mbit); b.enqueue(begun) {
+			r.kept = appendBounded(r.kept, begun)
 			return begun
 		}
 	}
@@ -158,7 +174,7 @@ func (b *bursts) abridge(id raft.ServerID, m *raft.AppendEntriesRequest) *raft.A
 	return short
 }
 
-// answered takes the outcome of a message to a member, and slows down if that lacked a parcel.
+// answered takes the outcome of a message to a member, and turns to TCP if that lacked a parcel.
 func (b *bursts) answered(id raft.ServerID, err error) {
 	if err == nil || err.Error() != errParcelLost.Error() { // Raft carries only the text
 		return
@@ -167,33 +183,59 @@ func (b *bursts) answered(id raft.ServerID, err error) {
 	defer b.mu.Unlock()
 	if r := b.receivers[string(id)]; r != nil {
 		r.ahead = nil
-		r.lost(time.Now())
-		b.group.cfg.Log.Debug("a member lacks a parcel", "address", r.at, "mbit", r.mbit)
+		r.failed(time.Now())
+		b.group.cfg.Log.Debug("a member lacks a parcel", "address", r.at)
 	}
 }
 
 // send returns once the member stops.
 func (b *bursts) send() {
-	buffer, free := make([]byte, maxDatagram), time.Now() // when the link is
+	out := pacer{socket: b.socket, buffer: make([]byte, maxDatagram)}
 	for {
-		var next *burst
 		select {
-		case next = <-b.queue:
+		case next := <-b.queue:
+			for p, i := next.parcel(), 0; i < p.pieces() && b.group.ctx.Err() == nil; i++ {
+				if len(b.repairs) > 0 { // for which a message is waiting
+					b.resend(&out, <-b.repairs)
+				}
+				out.write(next, p, i, next.mbit)
+			}
+			b.noteSent(next)
+			close(next.sent)
+		case next := <-b.repairs:
+			b.resend(&out, next)
 		case <-b.group.ctx.Done():
 			return
 		}
-		p := newParcel(next.id, len(next.entry))
-		p.fill(next.entry)
-		for i := 0; i < p.pieces() && b.group.ctx.Err() == nil; i++ {
-			datagram := p.seal(buffer, next.sealer, i)
-			_, _ = b.socket.WriteToUDPAddrPort(datagram, next.to) // as if it were lost
-			onLink := time.Duration(len(datagram)+ipBytes) * 8 * time.Microsecond / time.Duration(next.mbit)
-			now := time.Now()
-			free = now.Add(max(free.Sub(now), -paceSlack) + onLink)
-			if ahead := free.Sub(now); ahead > paceSlack {
-				time.Sleep(ahead - paceSlack/2)
-			}
-		}
-		close(next.sent)
+	}
+}
+
+func (b *bursts) noteSent(sent *burst) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	sent.sentAt = time.Now()
+}
+
+func (b *burst) parcel() *parcel {
+	p := newParcel(b.id, len(b.entry))
+	p.fill(b.entry)
+	return p
+}
+
+// pacer spaces the datagrams to all members, as they share an uplink.
+type pacer struct {
+	socket *net.UDPConn
+	buffer []byte
+	free   time.Time // when the link is
+}
+
+func (out *pacer) write(of *burst, p *parcel, piece, mbit int) {
+	datagram := p.seal(out.buffer, of.sealer, piece)
+	_, _ = out.socket.WriteToUDPAddrPort(datagram, of.to) // as if it were lost
+	onLink := time.Duration(len(datagram)+ipBytes) * 8 * time.Microsecond / time.Duration(mbit)
+	now := time.Now()
+	out.free = now.Add(max(out.free.Sub(now), -paceSlack) + onLink)
+	if ahead := out.free.Sub(now); ahead > paceSlack {
+		time.Sleep(ahead - paceSlack/2)
 	}
 }

@@ -3,6 +3,8 @@ package group
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/binary"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -149,20 +151,73 @@ func (c *cluster) takeUDPPort(m *machine) {
 	c.Cleanup(func() { socket.Close() })
 }
 
-func TestBlocksGoInBurstsDespiteLossesAndByTCPOnceDatagramsAreBlocked(t *testing.T) {
-	testmark.Slow(t)
-	c, lossEvery := newBurstingCluster(t, 3, someLosses)
+// foundMetered returns a trial of whether some blocks reach all members without TCP.
+func (c *cluster) foundMetered() (withoutTCP func() bool) {
 	var written atomic.Int64
 	for _, m := range c.machines {
 		m.cfg.wrap = func(_ Member, conn net.Conn) net.Conn { return metered{conn, &written} }
 	}
 	c.found()
-	withoutTCP := func() bool {
+	return func() bool {
 		written.Store(0)
 		c.commit(6)
 		c.settle()
 		return written.Load() < int64(c.blockBytes)
 	}
+}
+
+// secondCopies loses the first copy of each parcel's first pieces.
+type secondCopies struct {
+	net.Conn
+	pieces uint16
+	seen   map[[nonceBytes]byte]bool
+}
+
+func (s secondCopies) Read(p []byte) (int, error) {
+	for {
+		n, err := s.Conn.Read(p)
+		nonce := [nonceBytes]byte(p)
+		if err != nil || s.seen[nonce] || binary.BigEndian.Uint16(p[len(parcelID{}):]) >= s.pieces {
+			return n, err
+		}
+		s.seen[nonce] = true
+	}
+}
+
+func TestAParcelThatIsLostInPartOrWholeIsRepairedWithoutTCP(t *testing.T) {
+	testmark.Slow(t)
+	for _, pieces := range []uint16{rowPieces / 2, rowPieces} {
+		t.Run(fmt.Sprint(pieces), func(t *testing.T) {
+			c, _ := newBurstingCluster(t, 3, someLosses)
+			for _, m := range c.machines {
+				m.cfg.wrapInbox = func(socket net.Conn) net.Conn { return secondCopies{socket, pieces, map[[nonceBytes]byte]bool{}} }
+			}
+			c.eventually("blocks reach every member without TCP", c.foundMetered())
+		})
+	}
+}
+
+func TestAStandbyWithoutDatagramsTakesItsConnectionOutOfSlowStart(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	c := newCluster(t, 3)
+	written := map[*machine]*atomic.Int64{}
+	for _, m := range c.machines {
+		c.takeUDPPort(m)
+		written[m] = new(atomic.Int64)
+		m.cfg.wrap = func(_ Member, conn net.Conn) net.Conn { return metered{conn, written[m]} }
+	}
+	c.found()
+	c.eventually("a standby has primed both", func() bool {
+		_, others := c.roles()
+		return written[others[0]].Load() > 2*primingBytes
+	})
+}
+
+func TestBlocksGoInBurstsDespiteLossesAndByTCPOnceDatagramsAreBlocked(t *testing.T) {
+	testmark.Slow(t)
+	c, lossEvery := newBurstingCluster(t, 3, someLosses)
+	withoutTCP := c.foundMetered()
 	c.awaitRates()
 	c.eventually("blocks reach every member without TCP", withoutTCP)
 	lossEvery.Store(1)

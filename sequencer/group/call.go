@@ -105,7 +105,7 @@ func (g *Group) handle(ctx context.Context, r request) (reply response, err erro
 		reply.Report = g.report()
 	case opProbe:
 		began := time.Now()
-		_, err = g.inbox.await(r.Parcel[:])
+		_, err = g.inbox.take(r.Member, r.Parcel)
 		reply.Waited = time.Since(began)
 	case opStatus:
 		reply.Status = g.status(g.survey(ctx))

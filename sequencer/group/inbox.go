@@ -3,6 +3,7 @@ package group
 import (
 	"bytes"
 	"errors"
+	"math/big"
 	"net"
 	"slices"
 	"sync"
@@ -11,15 +12,16 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-// maxParcels may wait for the messages that name them.
-const maxParcels = 16
+// maxParcels may wait for the messages that name them. A member that catches up is sent as many as the log keeps.
+const maxParcels = keptEntries
 
 var errParcelLost = errors.New("too few of an entry's datagrams have come")
 
 // inbox assembles the parcels that a leader's bursts bring.
 type inbox struct {
 	key      [32]byte      // is drawn at each start and told only to members; zero without a socket
-	patience time.Duration // for a parcel, whose name may have overtaken it
+	patience time.Duration // for a parcel of which nothing more comes
+	bursts   *bursts
 
 	mu        sync.Mutex
 	parcels   []*assembly   // oldest first
@@ -38,7 +40,9 @@ func (in *inbox) receive(socket net.Conn) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if a, ok := openDatagram(buffer[:n], sealer); ok {
+		if a, ok := openDatagram(buffer[:n], sealer); ok && a.index == requestIndex {
+			in.bursts.takeRequest(a.piece)
+		} else if ok {
 			in.add(a)
 		}
 	}
@@ -71,26 +75,50 @@ func (in *inbox) find(id []byte) *assembly {
 func (in *inbox) restore(m *raft.AppendEntriesRequest) (err error) {
 	for _, entry := range m.Entries {
 		if len(entry.Extensions) > 0 && err == nil {
-			entry.Data, err = in.await(entry.Extensions)
+			var id parcelID
+			copy(id[:], entry.Extensions)
+			entry.Data, err = in.take(string(m.ID), id)
 			entry.Extensions = nil
 		}
 	}
 	return err
 }
 
-func (in *inbox) await(id []byte) ([]byte, error) {
-	for tooLate := time.After(in.patience); ; {
+// take waits for a member's parcel, and has it repaired. It gives up after so long with no progress.
+func (in *inbox) take(from string, id parcelID) ([]byte, error) {
+	askAt := time.Now().Add(reorderWindow) // if none of it comes
+	for progress := time.Now(); time.Since(progress) < in.patience; {
 		in.mu.Lock()
-		s, completed := in.find(id), in.completed
-		whole := s != nil && s.isWhole()
+		s, completed := in.find(id[:]), in.completed
+		if s != nil && s.isWhole() && s.bytes != nil {
+			entry := s.bytes[:s.length]
+			s.bytes = nil // the rest stays, to recognize late pieces
+			in.mu.Unlock()
+			return entry, nil
+		}
+		if s != nil && s.heardAt.After(progress) {
+			progress = s.heardAt
+		}
 		in.mu.Unlock()
-		if whole {
-			return s.bytes[:s.length], nil
+		if s == nil && time.Now().After(askAt) {
+			askAt = time.Now().Add(in.bursts.requestRepair(from, id, new(big.Int)))
 		}
 		select {
 		case <-completed:
-		case <-tooLate:
-			return nil, errParcelLost
+		case <-time.After(reorderWindow):
+			in.requestRepairs(from)
+		}
+	}
+	return nil, errParcelLost
+}
+
+// requestRepairs includes the parcels behind the one that is awaited, or their round trips would add up.
+func (in *inbox) requestRepairs(from string) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, s := range in.parcels {
+		if silence := time.Since(s.heardAt); !s.isWhole() && silence > reorderWindow && silence < repairTime && time.Now().After(s.askAt[from]) {
+			s.askAt[from] = time.Now().Add(in.bursts.requestRepair(from, s.id, s.held()))
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/klauspost/reedsolomon"
 )
@@ -60,8 +61,12 @@ func newSealer(key [32]byte) cipher.AEAD {
 
 // seal writes a piece's datagram over a buffer.
 func (p *parcel) seal(buffer []byte, sealer cipher.AEAD, i int) []byte {
-	nonce := binary.BigEndian.AppendUint16(append(buffer[:0], p.id[:]...), uint16(i))
-	whole := append(binary.BigEndian.AppendUint32(nonce, uint32(p.length)), p.piece(i)...)
+	return arrival{p.id, i, p.length, p.piece(i)}.seal(buffer, sealer)
+}
+
+func (a arrival) seal(buffer []byte, sealer cipher.AEAD) []byte {
+	nonce := binary.BigEndian.AppendUint16(append(buffer[:0], a.id[:]...), uint16(a.index))
+	whole := append(binary.BigEndian.AppendUint32(nonce, uint32(a.length)), a.piece...)
 	return sealer.Seal(whole[:nonceBytes], nonce, whole[nonceBytes:], nil)
 }
 
@@ -92,11 +97,13 @@ type assembly struct {
 	arrived   []bool // by piece
 	counts    []int  // by row
 	wholeRows int
+	heardAt   time.Time
+	askAt     map[string]time.Time // for another repair, by the ID of a member that may have sent it
 }
 
 func newAssembly(a arrival) *assembly {
 	p := newParcel(a.id, a.length)
-	return &assembly{parcel: p, arrived: make([]bool, p.pieces()), counts: make([]int, p.rows)}
+	return &assembly{parcel: p, arrived: make([]bool, p.pieces()), counts: make([]int, p.rows), askAt: map[string]time.Time{}}
 }
 
 func (s *assembly) isWhole() bool { return s.wholeRows == s.rows }
@@ -108,7 +115,8 @@ func (s *assembly) add(a arrival) bool {
 		return false
 	}
 	copy(s.piece(a.index), a.piece)
-	s.arrived[a.index] = true
+	s.arrived[a.index], s.heardAt = true, time.Now()
+	clear(s.askAt)
 	if s.counts[row]++; s.counts[row] < dataPieces {
 		return false
 	}

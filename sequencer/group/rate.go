@@ -18,8 +18,9 @@ const (
 
 // rate is the congestion control of the bursts to one member.
 //
-// A lost parcel halves it. Only a probe doubles it: a burst as large as a full block, which must arrive whole
-// and leave no long queue. So no block is put at risk to find the limit, and a standby knows its rates before it leads.
+// A repair halves it, and a parcel that is beyond repair ends the bursts. Only a probe doubles it: a burst as large
+// as a full block, which must leave no long queue, and above leastMbit must need no repair.
+// So no block is put at risk to find the limit, and a standby knows its rates before it leads.
 type rate struct {
 	mbit     int // zero while blocks are to go in Raft's messages
 	failedAt time.Time
@@ -43,10 +44,17 @@ func (r *rate) probed(now time.Time, mbit int, passed bool) {
 	}
 }
 
+// lost is for a parcel that needs a repair.
 func (r *rate) lost(now time.Time) {
-	if r.mbit /= 2; r.mbit < leastMbit {
-		r.mbit = 0
+	if r.mbit > leastMbit {
+		r.mbit /= 2
 	}
+	r.backOff(now)
+}
+
+// failed is for one that repairs have not completed. The path is probed again soon, however often higher rates have failed.
+func (r *rate) failed(now time.Time) {
+	*r = rate{}
 	r.backOff(now)
 }
 
@@ -71,6 +79,9 @@ func (b *bursts) raiseRate(to Member) {
 	r.probing = true
 	for mbit := r.toProbe(time.Now()); mbit > 0; mbit = r.toProbe(time.Now()) {
 		probe, roundTrip := r.newBurst(make([]byte, chain.MaxPayloadBytes), mbit), r.distance/callRoundTrips
+		if mbit == leastMbit {
+			r.kept = appendBounded(r.kept, probe)
+		}
 		b.mu.Unlock()
 		passed := b.passes(to, probe, roundTrip)
 		b.mu.Lock()
@@ -97,6 +108,6 @@ func (b *bursts) passes(to Member, probe *burst, roundTrip time.Duration) bool {
 	}
 	b.awaitSent(probe)
 	asked := time.Now()
-	got, err := exchange(g.ctx, conn, request{Op: opProbe, Parcel: probe.id})
+	got, err := exchange(g.ctx, conn, request{Op: opProbe, Member: g.self.ID(), Parcel: probe.id})
 	return err == nil && time.Since(asked)-got.Waited < roundTrip+maxQueueing
 }

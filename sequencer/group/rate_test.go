@@ -15,7 +15,11 @@ func TestTheRateFollowsAPathAndProbesItSeldom(t *testing.T) {
 		var probes, losses int
 		for end := now.Add(10 * longestBackoff); now.Before(end); now = now.Add(surveyPeriod) {
 			for ; r.mbit > path.carries; losses++ {
-				r.lost(now)
+				if r.mbit > leastMbit {
+					r.lost(now)
+				} else {
+					r.failed(now)
+				}
 			}
 			if mbit := r.toProbe(now); mbit > 0 {
 				probes++
@@ -37,11 +41,22 @@ func TestAProbeThatALossHasOvertakenRaisesNoRate(t *testing.T) {
 	}
 }
 
+func TestOnlyAParcelBeyondRepairEndsTheBurstsAndNotForLong(t *testing.T) {
+	now := time.Now()
+	r := rate{mbit: leastMbit, failedAt: now, backoff: longestBackoff}
+	if r.lost(now); r.mbit != leastMbit {
+		t.Errorf("after a repair the rate is %d", r.mbit)
+	}
+	if r.failed(now); r.mbit != 0 || r.toProbe(now.Add(surveyPeriod)) != leastMbit {
+		t.Errorf("after a failure it is %+v", r)
+	}
+}
+
 // lateAnswers is a path with a long queue.
 type lateAnswers struct{ net.Conn }
 
 func (l lateAnswers) Read(p []byte) (int, error) {
-	time.Sleep(2 * maxQueueing)
+	defer time.Sleep(2 * maxQueueing) // afterwards, or it would overlap the member's own wait, which does not count
 	return l.Conn.Read(p)
 }
 

@@ -225,7 +225,7 @@ func TestACandidateDiscardsAVoteThatMayHaveBeenForgottenSince(t *testing.T) {
 	}
 	c.restartOn(first, vfs.NewCrashableMem())
 	first.group().setBound(4, logPosition{})
-	c.eventually("it answers", func() bool { return candidate.group().transport.ping(first.Member) == nil })
+	c.eventually("it answers", func() bool { return candidate.group().transport.ping(first.Member, 0) == nil })
 	c.refused(ask(second, 5), "may have been forgotten")
 }
 

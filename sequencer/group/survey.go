@@ -153,6 +153,7 @@ func (g *Group) watch() {
 			return
 		}
 	}
+	primed := map[string]bool{}
 	for g.pause(surveyPeriod) {
 		if err := g.Journal().ReadErr(); err != nil {
 			g.stop(fmt.Errorf("reading the journal: %w", withAdvice(err)))
@@ -161,19 +162,26 @@ func (g *Group) watch() {
 		heard := g.survey(g.ctx)
 		g.lowerBound(heard)
 		for _, s := range g.ownRoster() {
+			id := s.Member.ID()
 			theirs, ok := heard.from(s.Member)
-			if !ok || s.Member.ID() == g.self.ID() {
+			if !ok || id == g.self.ID() {
+				primed[id] = false
 				continue
 			}
 			g.running.Go(func() { g.links.raft.keepSpare(s.Member, surveyPeriod+dialTimeout) })
 			g.running.Go(func() { g.bursts.raiseRate(s.Member) })
 			switch {
 			case g.raft.State() == raft.Leader:
+				primed[id] = false // Raft closes the connection when it steps down
 				if !s.Voter && g.isLevel(theirs) {
 					g.promote(s.Member)
 				}
 			case time.Since(g.raft.LastContact()) < g.cfg.Timeout: // or an election may need the connections
-				_ = g.transport.ping(s.Member) // the next survey tries again
+				padding := 0
+				if !primed[id] && g.bursts.haveFailed(id) {
+					padding = primingBytes
+				}
+				primed[id] = g.transport.ping(s.Member, padding) == nil && (primed[id] || padding > 0)
 			}
 		}
 	}

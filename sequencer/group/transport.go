@@ -21,7 +21,9 @@ const (
 	bulkTimeout = 20 * time.Second
 	// pipelineDepth covers a second of blocks and of the empty messages that tell of commits.
 	pipelineDepth = 64
-	retryPause    = 100 * time.Millisecond
+	// primingBytes take a new connection out of slow start, which costs a full block seven round trips.
+	primingBytes = 2 << 20
+	retryPause   = 100 * time.Millisecond
 )
 
 var (
@@ -362,7 +364,7 @@ func (t *transport) newPing() *raft.AppendEntriesRequest {
 
 // ping opens both connections to a member, or checks them, so that an election and the
 // first block after it need no handshake.
-func (t *transport) ping(to Member) error {
+func (t *transport) ping(to Member, padding int) error {
 	id, address := to.server()
 	m := t.newPing()
 	if err := t.urgent.AppendEntries(id, address, m, new(raft.AppendEntriesResponse)); err != nil {
@@ -371,5 +373,6 @@ func (t *transport) ping(to Member) error {
 	if t.group.raft.State() != raft.Follower {
 		return errors.New("the first block may need the other connection")
 	}
+	m.Entries = []*raft.Log{{Data: make([]byte, padding)}}
 	return t.NetworkTransport.AppendEntries(id, address, m, new(raft.AppendEntriesResponse))
 }
