@@ -148,6 +148,8 @@ class Story:
             self.node.flags["genesis"] = self.files["new"]
             self.tell("repair", self.node.db("check", "--repair"))
         self.start(self.final if self.pruned and self.final.height else self.true_checkpoint(), rule, "new")
+        if not self.node.up() and "give a checkpoint that is known to meet the rule" in self.node.news():  # it has pruned what it would have to judge
+            self.start(self.final, rule, "new")
         if self.watch(self.rand.choice([5, 32, 35]) if self.released and self.pruned else 5 if self.misled or self.released else 120, self.tip):
             counts["recoveries"] += 1
             return True
