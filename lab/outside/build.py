@@ -21,6 +21,8 @@ RELEASE = "d759740e"
 OTHERS = {
     "member-clock": (".", "-overlay={folder}/overlay.json", "./lab/outside/member"),
     "tessel-old": ("{folder}/release", "-buildvcs=false", "./cmd/tessel"),
+    "tessel-rule": (".", "-overlay={folder}/tessel-rule.json", "./cmd/tessel"),
+    "tessel-rule-old": ("{folder}/release", "-buildvcs=false", "-overlay={folder}/tessel-rule-old.json", "./cmd/tessel"),
     "sequencer-old": ("{folder}/release", "-buildvcs=false", "./examples/sequencer"),
 }
 
@@ -39,8 +41,40 @@ def write_clock_overlay(folder):
         json.dump({"Replace": {original: f.name}}, overlay)
 
 
+RULE = """
+type forbidden string
+
+func (key forbidden) Check(b *blocks.Block) error {
+	for w := range b.Diff.Writes() {
+		if string(w.Key) == string(key) {
+			return system.ErrInvalid
+		}
+	}
+	return nil
+}
+
+func startWithRule(cfg node.Config) (*node.Node, error) {
+	if key := system.Getenv("FORBIDDEN"); key != "" {
+		cfg.Rule, cfg.RuleName = forbidden(key), key
+	}
+	return node.Start(cfg)
+}
+"""
+
+
+def write_rule_overlay(module, program):
+    """The command has no flag for an embedder's rule. This one refuses any block that writes the key in FORBIDDEN."""
+    with open(original := os.path.realpath(module + "/cmd/tessel/node.go")) as f:
+        text = f.read().replace("import (\n", 'import (\n\tsystem "os"\n\tblocks "github.com/tessel-network/tessel/chain"\n', 1)
+    with open(program + ".go.txt", "w") as f, open(program + ".json", "w") as overlay:
+        f.write(text.replace("node.Start", "startWithRule") + RULE)
+        json.dump({"Replace": {original: f.name}}, overlay)
+
+
 def build(folder, name):
     module, *words = [word.format(folder=folder) for word in (PROGRAMS | OTHERS)[name]]
+    if name.startswith("tessel-rule"):
+        write_rule_overlay(os.path.join(CHECKOUT, module), f"{folder}/{name}")
     subprocess.run(["go", "build", "-ldflags=-w", "-o", f"{folder}/{name}", *words], cwd=os.path.join(CHECKOUT, module), check=True)
 
 

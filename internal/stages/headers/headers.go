@@ -131,8 +131,9 @@ func (s *Stage) roomFor(headers []*chain.Header) bool {
 	return slices.ContainsFunc(headers, func(h *chain.Header) bool {
 		parent := s.tree.Get(h.ParentRef())
 		extends := parent != nil && parent.Attached() && h.Height <= s.window.Horizon()
-		nearTip := low < h.Height && h.Height <= high && crowd < crowdFactor*(room+tipLead) && !full
-		return extends || nearTip || s.finality.Awaits(h.Ref())
+		nearTip := low < h.Height && h.Height <= high && crowd < crowdFactor*(room+tipLead)
+		worthRoom := !full || h.Beats(s.tree.BestReady().Header) // many branches in the pages that are in use can keep it full
+		return extends || (nearTip && worthRoom) || s.finality.Awaits(h.Ref())
 	})
 }
 

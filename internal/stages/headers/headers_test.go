@@ -75,3 +75,16 @@ func TestAHeaderThatIsAskedForAloneIsKeptBesideALongDeadBranch(t *testing.T) {
 		t.Fatalf("nothing is missing, and the best header is %s", best.Ref())
 	}
 }
+
+// The page that is in use holds every branch, so no folding makes room. The heaviest of them is withheld.
+func TestATreeThatStaysOverItsLimitStillFollowsTheTipAfterAMissedBlock(t *testing.T) {
+	p := stagetest.New(t, stagetest.Config{Window: window.Config{Headers: 1024, Unfinal: 1}})
+	for extra := uint64(1); p.Tree.Len() < p.Window.Limit()+window.Slack; extra++ {
+		p.Headers.Offer(stagetest.Grow(stagetest.Genesis, 500, func(f *chain.Fields) { f.Weight += extra }).Headers()...)
+	}
+	live := stagetest.Grow(stagetest.Genesis, 2)
+	p.Headers.Offer(live.Tip())
+	if gaps := p.Headers.Missing(); len(gaps) != 1 || gaps[0].Tip != live[0].Header.Ref() {
+		t.Fatalf("the gaps are %+v, and not the missed block", gaps)
+	}
+}
