@@ -152,7 +152,8 @@ func (t *Tree[T]) EndRound() { t.round++ }
 type Folding[T any] struct {
 	// Keep names the blocks that stay in any case.
 	Keep func(*Node[T]) bool
-	// A branch that ends in the page is dropped if Best beats it, or if it does not attach and there are more than MaxFragments.
+	// A branch that ends in the page is dropped if Best beats it. So is one that does not attach, if more than
+	// MaxFragments such could win, and it is not the heaviest. No peer will tell of its tip again.
 	Best         *chain.Header
 	MaxFragments int
 }
@@ -160,7 +161,7 @@ type Folding[T any] struct {
 // Fold folds the page that has a height. Its blocks must be on disk as they are in memory.
 func (t *Tree[T]) Fold(height uint64, f Folding[T]) {
 	first, last := t.Page(height)
-	before := t.size
+	before, heaviest, crowded := t.size, t.Heaviest(), t.winningFragments(f.Best) > f.MaxFragments
 	for height := last - 1; height >= max(first, t.root.Height+1); height-- {
 		for n := range t.At(height) {
 			switch {
@@ -172,7 +173,7 @@ func (t *Tree[T]) Fold(height uint64, f Folding[T]) {
 					t.dropped = n.Header
 				}
 				t.drop(n)
-			case !n.attached && len(t.bottoms) > f.MaxFragments:
+			case crowded && !n.attached && n != heaviest && len(t.bottoms) > f.MaxFragments:
 				t.drop(n)
 			}
 		}
@@ -181,6 +182,16 @@ func (t *Tree[T]) Fold(height uint64, f Folding[T]) {
 	if t.size < before {
 		t.folded[t.number(height)] = struct{}{}
 	}
+}
+
+// winningFragments counts the tips that do not attach, and beat a header.
+func (t *Tree[T]) winningFragments(best *chain.Header) (count int) {
+	for _, n := range t.tips {
+		if !n.attached && n.Beats(best) {
+			count++
+		}
+	}
+	return count
 }
 
 // hide has a link skip a block, if that has one child, and is like both that and its parent.

@@ -103,12 +103,47 @@ func TestAFoldedTreeChoosesAsOneThatIsNot(t *testing.T) {
 	})
 }
 
+func unsigned(f chain.Fields) *chain.Header {
+	h, _ := chain.DecodeHeader(append(f.Raw(), make([]byte, chain.HeaderBytes-chain.RawHeaderBytes)...))
+	return h
+}
+
+// Peers tell of their tips only once, so one that is dropped is not fetched before the next block.
+func TestACrowdOfFragmentsDoesNotCostATipThatCouldWin(t *testing.T) {
+	for name, c := range map[string]struct {
+		crowd uint64
+		tips  []uint64
+	}{"losers": {1, []uint64{900, 1000}}, "lesser winners": {500, []uint64{1000}}} {
+		t.Run(name, func(t *testing.T) {
+			tree, whole := chains(32, 8)
+			fragment := func(height, weight uint64) *Node[int] {
+				return tree.Add(unsigned(chain.Fields{Height: height, Weight: weight, BodyLen: chain.BodyOverheadBytes}))
+			}
+			fold := func(height uint64) {
+				tree.Fold(height, Folding[int]{Keep: func(*Node[int]) bool { return false }, Best: whole[1].Header, MaxFragments: 4})
+			}
+			for i := range uint64(10) {
+				fragment(12, c.crowd+i)
+			}
+			var tips []*Node[int]
+			for _, weight := range c.tips {
+				tips = append(tips, fragment(20, weight))
+			}
+			fold(20)
+			for _, tip := range tips {
+				if tip.Dead() || tree.Get(tip.Ref()) == nil {
+					t.Errorf("the tip of weight %d is gone", tip.Weight)
+				}
+			}
+			if fold(12); len(tree.Bottoms()) > 4 {
+				t.Errorf("%d fragments are left", len(tree.Bottoms()))
+			}
+		})
+	}
+}
+
 // chains is a tree of two whole chains from its root, of which the second wins by its last block.
 func chains(length, pageHeights uint64) (tree *Tree[int], tips [2]*Node[int]) {
-	unsigned := func(f chain.Fields) *chain.Header {
-		h, _ := chain.DecodeHeader(append(f.Raw(), make([]byte, chain.HeaderBytes-chain.RawHeaderBytes)...))
-		return h
-	}
 	tree = New[int](unsigned(chain.Fields{}), pageHeights)
 	for i := range uint64(2) {
 		tips[i] = tree.Root()
