@@ -29,7 +29,7 @@ if __name__ == "__main__":
     parser.add_argument("--history", type=int, default=3000, help="blocks to sign first")
     parser.add_argument("--size", type=int, help="what the scenario scales by")
     parser.add_argument("--spare", nargs="*", default=[], help="names of files not to damage")
-    parser.add_argument("--faults", nargs="*", default=[], choices=["calls", "power", "reads", "opens", "strangers", "stall", "damage", "release"], help="for shuffled: system calls that fail or kill (needs strace), power cuts, damaged files, reads that meet EIO once, opens and the like that lack memory once, peers that supply only some of what they show, and a stall of finality that is longer than memory holds")
+    parser.add_argument("--faults", nargs="*", default=[], choices=["calls", "power", "reads", "opens", "strangers", "stall", "damage", "release"], help="for shuffled: system calls that fail or kill (needs strace), power cuts, damaged files, reads that meet EIO once, opens and the like that lack memory once, peers that supply only some of what they show, and a stall of finality that is longer than memory holds; for folded: a node that begins as the release")
     args = parser.parse_args()
     isolate()
     run_and_exit(lambda: run(args))
