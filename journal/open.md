@@ -192,7 +192,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - Behind a thin publisher a lost chunk near a root still costs a pull or a chain of rebuilding. Such worlds stay at 1.0 to 1.2 times their limit.
 - Where cross traffic leaves under 2 Mbit/s down, the coding of small blocks alone fills the link (world 9187, at four times its limit).
 - An uplink that has queued and then grows is found out by 5% at a time for a minute, unless a burst lasts 400 ms. No adversary has tried to raise a site's penalty on imports.
-- **With 1,000 real nodes on slow machines, a deep reorg took 26 s with a herd and 59 s with a betrayal** (`d759740e:results/current.md`). A shortage of CPU is the likely cause, but that is not proved. The simulator shows 10 s and 36 s with `--machines 100x8`, which is where to begin. 4,000 real nodes have not been run.
+- **On real machines, a betrayal during a reorg, 4,000 nodes and a failover at the peak all miss their limits** ([many-machines.md](many-machines.md#what-is-left)).
 - `thin-all` missed its p99 on one seed of three, with 3,120 ms against 2,000.
 - `sybil-nat` met its limits in its one full run, but in a shorter one a node went 11.5 s without a fresh head, against 10. A few nodes behind NAT live on one honest peer, and need hundreds of dials to find another.
   If that peer is punched it cannot introduce them ([hole-punching.md](hole-punching.md#sybils-use-up-the-introductions)).
