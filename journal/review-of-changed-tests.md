@@ -124,6 +124,7 @@ Most tests were only renamed or refiled. "Fails without" means that the rule was
 | [B931](bugs/B931-headers-beside-a-crowd.md) closed, and its marked test deleted | **Reopened.** Its first cause is gone, but the limit is still not strict: 80 branches in one page take 22 MiB of 8. That has a marked test |
 | [B141](bugs/B141-asked-crowd.md) closed | **Reopened.** Its marked test passes unchanged, but that crowd lands in another queue than the honest peer. The test of the worst crowd allows 37 minutes where the old one allowed 2, and takes 16. A marked test now has that crowd and the old limit |
 | Two tests of repair were changed when the state's checksums broke them | `mendAlone` read the store itself, which found the damage for the node in about fifteen tests. The store was fixed as well, and the originals pass, so they are back. The new way to damage a value stays, as a further test |
+| The outside check's `repair` restarts a node before it harms the pages, after a cut went unreported | Not weaker, but the cause was another. On real nodes the file's last 6% lay past the last checkpoint. A cut there is harmless, and went unreported in 5 of 5 runs, with or without the restart. The scenario now drops that tail first. A cut of 0.01% was then reported in 4 of 4, and the trimming alone in none |
 | B297's two tests went with the rule that they abused | What they hold does not depend on that rule, so they are back in `visitors_test.go`, without the count of its slots |
 | The test of a small call's grace on a WebSocket was deleted, but the rule stayed | It is back. Its large call is just over 3 KiB, the new threshold, where it had 3,000 bytes |
 | WebSockets have no deadline for reading, and the test of the cut-off is gone | Readers that never read keep a place for ever, as idle ones always could, but yield it to any newcomer, also from their own address. Nothing tested that. `TestSubscribersThatNeverReadGiveWayToNewOnesFromTheirOwnAddress` does, and fails without the rule |
@@ -155,6 +156,10 @@ Most tests were only renamed or refiled. "Fails without" means that the rule was
 | `TestAFullLinkSlowsTheSearchOnlyForAWhileAndTakesNoPeer` | It demanded B998. Both cases now have a test |
 | The lull's tests, and that of the launch slots | Gone with their rules. B200 and B380 are open |
 | The group's bursts | One loss in 29 is more than one in 30, and bursts must now resume. The test first waits for a rate, which the design needs, and its rig caps the probes' backoff, so only `rate_test.go` holds that |
+| `TestAProbeFailsIfItIsLostOrLeavesAQueue` | Changed after it failed, rightly: its delay overlapped a wait that the rule subtracts, so it made less queue than it claimed. The delay and the limit are the same |
+| `TestTheRateFollowsAPathAndProbesItSeldom` | The same paths and limits. Its model assumes that repairs fail on a path below 250 Mbit/s. If they succeed, bursts go on at that rate |
+| The stages' judge of reorgs | Stricter: every added block must be listed, or the subscription ends |
+| `move-sequencer` on real processes | The signer reads its node from the plan, at the same times. No judge or limit changed |
 | `TestNothingKeepsAConnectionThatHasEnded` (`b8704f0b`) | It fails on both transports if the budget keeps the account. It no longer sees what stopped timers hold, which a node does keep until Go drops them |
 | The containers in `node/runtime_test.go` (`b0243014`) | The table follows a change of policy. The limit is the sum of the budgets, which holds for every size from 288 MiB to 4 GiB |
 | The files that `shuffled.py` harms | Stricter: it names all five logs of the state, and had named none |
@@ -163,7 +168,7 @@ Most tests were only renamed or refiled. "Fails without" means that the rule was
 ### By reading
 
 - `POST /chunk` reserves its memory before it reads, through the same function as the method, and the public port refuses it.
-- The group's datagrams are sealed with a key that the receiver draws at each start and tells only over TLS. Nothing is kept or sent for one that does not open, and none is answered, so there is no amplification.
+- The group's datagrams are sealed with a key that the receiver draws at each start and tells only over TLS. Nothing is kept or sent for one that does not open. A request for a repair, even a replayed one, draws at most four copies of a parcel, and only to that member.
   They have no guard against replay: whoever can record them can push parcels out of an inbox, and so force blocks onto TCP. A rate falls only when parity fails, so bursts do not share a link fairly. The manual had stopped saying so.
 - `seal.Sequencer.Segments` signs only for a block in the journal, and finds the segments' time by 40 bits of a hash, so it makes a rival of a published segment about once in 500 million uses. After any error the block goes whole.
   A version that cut blocks differently would make rivals during an upgrade.

@@ -509,6 +509,14 @@ def skips(net, args):
     each_victim(net, args, args.size or 8, work)
 
 
+def drop_superseded_tails(paths):
+    """A file of the state's logs is named by its first address. What a run wrote after its last checkpoint is never read, as the next file begins there."""
+    files = sorted((*reversed(os.path.basename(path).split(".")), path) for path in paths)
+    for (log, start, path), (next_log, end, _) in zip(files, files[1:]):
+        if log == next_log:
+            os.truncate(path, min(os.path.getsize(path), int(end, 16) - int(start, 16)))
+
+
 @scenario
 def repair(net, args):
     """One fault in an archive's files. It must be reported, cost no sound block, and be gone after db check --repair and a run."""
@@ -525,6 +533,7 @@ def repair(net, args):
         if pattern in (ENTRIES, "state/*.pages"):  # the largest may hold only garbage, until the next run deletes it
             node.start().expect_tip("again")
             node.stop(signal.SIGTERM)
+            drop_superseded_tails(glob.glob(f"{node.dir}/{pattern}"))
         spoil(max(glob.glob(f"{node.dir}/{pattern}"), key=os.path.getsize), how)
         node.news()
         node.start().expect_tip(what)
