@@ -17,8 +17,9 @@ After one missed block it relied on remembering the best refused header, which i
 The shipped build had shown only a symptom, which was first put down to [B931](bugs/B931-headers-beside-a-crowd.md): blocks that were submitted slightly out of order were refused for want of room.
 A header near the tip is now kept if it beats the best whole chain. The test is `TestATreeThatStaysOverItsLimitStillFollowsTheTipAfterAMissedBlock`.
 
-**Dropping an embedder's rule keeps its verdicts.** Five stories stalled so. That is meant, since the tools have no rule, but only a comment said it. [Launching](../docs/launching.md) now gives the remedy, `db check --repair`, and the scenario follows it.
-It also follows the advice of a start that is refused for having pruned what a new rule must judge, which it first took for a stall.
+**Dropping an embedder's rule keeps its verdicts.** Five stories stalled so. That is meant, since the tools have no rule, but only a comment said it. [Launching](../docs/launching.md) now gives the remedy, a new rule that accepts every block, and the scenario follows it.
+The first guess was `db check --repair`. That failed in story 7903008, since it keeps all verdicts while the state is below the checkpoint. A new rule ended that directory's halt.
+The scenario also follows the advice of a start that is refused for having pruned what a new rule must judge, which it first took for a stall.
 
 ## What was run
 
@@ -36,6 +37,9 @@ The first four are new scenarios of `lab/outside/check.py`. *Tiny* is a build wi
 | P8, P11, P16, P21, P22, P95, P96 | `store_storm.py` from the release on ext4; and tiny on XFS with 4 KiB sectors, Btrfs, tmpfs and ext4. Btrfs and tmpfs had kills, but no power cuts | 298 starts, 325,000 values, 170 scans, 17 saves | held |
 | P90, P91 | `group.py` with 3 and 5 signers; and ten failovers while datagrams were dropped, policed or limited in size | 3,742 confirmed blocks | held |
 | most | `storm.py --odd --liars 2 --power-cuts` | 18,554 answers | held |
+
+After both fixes, and the day's changes to the relay and the group, these were run again: seed 7704, tiny `folded` (60 standstills), `changed-terms` (9 stories), `pieces`, `weather` (16 faults, half of them with blocks near the 16 KiB that travel whole), and `group.py` (1,312 blocks).
+Only story 7903008 failed.
 
 ## Not covered
 

@@ -54,6 +54,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - A certificate for a height at which the head's own header is folded and lost has queries refused until a peer sends that header, or the next certificate comes.
 - On the fast chain, a node with under about 150 MiB refuses queries for one read whenever finality moves by over 512 blocks at once.
 - A pruned node without `--checkpoint` whose state is damaged beyond what its own diffs can mend replays the whole chain, unless it is repaired before finality passes its former head, which a large state cannot be ([state-salvage.md](state-salvage.md#the-base)).
+- A start with no rule keeps the last rule's verdicts, and so does `db check --repair` while the state is below the checkpoint. A halt then blames the checkpoint. Only a rule with a new name ends it ([found here](breaking-derived-finality.md#what-was-found)).
 - Swapped logs get their names back only at a start. Swapped files of the state are treated as lost.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
 - A node without `--checkpoint` whose next block nobody has stays stuck, since it may start only from genesis. One that restarts in mid-skip waits its 30 s again.

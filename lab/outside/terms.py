@@ -142,11 +142,7 @@ class Story:
     def recover(self):
         """Under the right terms the node reaches the tip, whatever it was started with before."""
         self.grow()
-        rule = self.rand.choice(("",) + RULES[1:])
-        if not rule and self.too_strict and self.released_starts <= 0:  # without a rule, the verdicts of the last one stand
-            self.node.stop()
-            self.node.flags["genesis"] = self.files["new"]
-            self.tell("repair", self.node.db("check", "--repair"))
+        rule = self.rand.choice(("z" * self.too_strict,) + RULES[1:])  # without a rule, the verdicts of the last one stand
         self.start(self.final if self.pruned and self.final.height else self.true_checkpoint(), rule, "new")
         if not self.node.up() and "give a checkpoint that is known to meet the rule" in self.node.news():  # it has pruned what it would have to judge
             self.start(self.final, rule, "new")
