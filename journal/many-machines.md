@@ -33,16 +33,27 @@ Lags are p99 in ms, from the header's time, so they include the group's commit.
 | 100 | before | 5011 | 181 | 543 | 298 | **23,703** | 6,103 | 1.22 |
 | 100 | with it | 5011 | 177 | 503 | 299 | 1,736 | 487 | 1.21 |
 | 100, own sockets, 90 ms on most paths, 0.1% loss, 300 Mbit/s | with it | 5012 | 149 | 1,094 | 430 | 1,424 | 628 | 1.23 |
+| 100 | `1633fb43`: the group sends datagrams | 5013 | 179 | 578 | 601 | 1,107, after a gap of 4.6 s | 985 | 1.22 |
+| 100 | the same | 5014 | 240 | 1,305 | 649 | 1,666 | 2,186 | 1.24 |
+| 100 | `4a8f613d`: lost datagrams are repaired | 5015 | 180 | 775 | 1,007 | 887 | 656 | 1.21 |
+| 100 | the same | 5016 | 172 | 560 | 387 | 945 | 388 | 1.21 |
+| 100 | the same | 5017 | 173 | 590 | 903 | 768 | 584 | 1.22 |
 | Simulated, with no group | | 5011; 5012 | 149; 144 | 431; 436 | 222; 219 | 529; 541 | 226; 221 | 1.21 |
 
-Of the 100 machines, 11 to 15 were short of CPU. No run missed a block or broke a promise.
+Of the 100 machines, 11 to 23 were short of CPU. No run missed a block or broke a promise.
+The last two builds each had other machines, some of them older, so the builds cannot be compared closely. The earlier builds' TCP also had packets of 60,000 bytes, which no real path would give it.
 
-| 1,000 nodes on 167 machines, at `6b343453` | Seed | In calm | On the new chain, s: median; last | Copies | CPU a block, ms |
+| 1,000 nodes on 167 machines | Commit, seed | In calm | On the new chain, s: median; last | Copies | CPU a block, ms |
 |---|---|---|---|---|---|
-| `hosts-betrayal` | 5021 | 347 to 366 | 10.8; 23.6 | 1.32 | 347 |
-| `hosts-herd` | 5022 | 381 | 4.6; 6.4 | 1.26 | 258 |
+| `hosts-betrayal` | `6b343453`, 5021 | 347 to 366 | 10.8; 23.6 | 1.32 | 347 |
+| | `b71f9614`, 5023 | 342 to 345 | 9.3; 23.5 | 1.31 | 258 |
+| `hosts-herd`, the bystanders | `6b343453`, 5022 | 381 | 4.6; 6.4 | 1.26 | 258 |
+| | `b71f9614`, 5024 | 375 | 4.7; 9.7 | 1.27 | 226 |
 
 Nearly all of those machines were short of CPU. Their hypervisors withheld a tenth of it on average, and 60% from the worst.
+About 2 s of each reorg is the lab handing over 21 blocks one by one. The herd's worst node missed its 16.9 s both times, with 17.4 and 21.3.
+
+4,000 nodes ran once, on 250 machines. [The results](../results/network.md#1000-and-4000-real-nodes) have the figures.
 
 ## What they showed
 
@@ -60,3 +71,19 @@ This was also the 4 s that [eight real nodes had shown](lying-to-the-relay.md#on
 
 **The betrayal's tail.** The last three nodes had 50 Mbit/s, and two shared a machine. For 10 s they took in a quarter of their link's rate, and had most of the branch in parts.
 After 15 s they gave up on the relay, and fetched as much as the whole branch again by hash. That is the likely cause of the earlier 59 s too: a shortage of CPU carries a node past that deadline, and it then starts over.
+Keeping chunks for 20 s did not shorten the tail. In the second run the last node had 1 Gbit/s, and was not traced.
+
+**Datagrams cured the slow start, and brought a fault of their own.** A new leader's first commits fell to about 150 ms. But these machines' tunnels pass small packets slowly and unevenly.
+A lost parcel ended Raft's pipeline, until [members could ask for the missing pieces](group-speed.md). That is the likely cause of the stalls at `1633fb43`.
+
+**Real against simulated, at the peak.** The simulator's 222 ms has no group, whose commits took 72 ms at the median in the runs that gave 298 and 299. That is about the whole difference.
+
+## What is left
+
+- **The peak's p99 is not held reliably.** On seed 5015, two nodes on machines that were 72 and 81% busy were up to 2.6 s late, while p90 stayed near 240 ms. On 5017 the leader's commits took 176 ms at the median and 435 at p90, for no known reason.
+- A new leader's first blocks take about 450 ms to reach the median node, though they commit in 150.
+- A streamed block that a new leader inherits still has no segments. Eight such blocks at the peak stall nearly all nodes for 6 s (simulated).
+- After a betrayal, a few nodes take over twice as long as the rest.
+- 4,000 nodes at half a core each miss 400 ms. Whether they would meet it with enough CPU is likely, and not shown.
+- The simulator still has [its old costs](cheaper-packets.md), and was not run beside the runs of 1,000 and 4,000.
+- Not run: the peak on a large state, the shipped program in these scenarios, a leader whose machine goes silent, and `d759740e` or GossipSub on the same machines.
