@@ -149,7 +149,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - The PROXY protocol is not spoken, so callers behind a balancer of TCP that hides their addresses share one. See [fleet.md](fleet.md).
 - By default any caller can keep a scan going for a day, which keeps 75 GB of history at full blocks. `--scan-time` lowers that, but also for a signer's copy and `snapshot save`.
 - A sequencer copies its first state, and `snapshot save` a running node's, one chunk at a time, which is slower than a node loads a file. On four shared cores a save [adds a little lag](../results/moving.md), where none was wanted.
-- A group adds [slightly more lag](../docs/signers.md#what-it-costs) than its target. On links of 250 to 400 Mbit/s that lose packets in runs, about one failover in four takes 2 to 3 s or more, each some 15 s after another. Repairs have not been measured with nodes, nor on real machines ([group-speed.md](group-speed.md)).
+- A group adds [slightly more lag](../docs/signers.md#what-it-costs) than its target. On links of 250 to 400 Mbit/s that lose packets in runs, about one failover in four takes 2 to 3 s or more, each some 15 s after another. See [group-speed.md](group-speed.md), and [its commits on real machines](many-machines.md#what-is-left).
 - A search for an unknown hash goes through the whole index. It is charged, but has been measured only on 31,000 blocks.
 
 ## The libp2p host
@@ -234,7 +234,7 @@ See [congestion-collapse.md](congestion-collapse.md).
 
 ## Operations
 
-- The whole CI took 14.4 to 16 minutes on 32 cores with a warm build cache, where under 15 were wanted. It has not been timed since [the latest savings](quick-ci.md#looking-for-two-more-minutes).
+- The whole CI took 13 minutes at `46819997`, on 32 cores with a warm build cache. It has yet to pass three times in a row within 15 ([quick-ci.md](quick-ci.md)).
 - The simulator charges two fsyncs for a commit that has three, and the old store's time for a write. **With the real costs, [four tests fail](cheaper-packets.md#the-simulators-costs)**, which may show faults of the node's.
 - Outside the state a full block takes [about four times the CPU](cheaper-packets.md#the-roofline) that it needs.
 - A peer's rest still grows to 8 s for refusing blocks that nobody has, and the block that it does have waits for that. A withheld *chain* of over eight blocks can still take each turn by chance.

@@ -173,3 +173,5 @@ Most tests were only renamed or refiled. "Fails without" means that the rule was
 - `seal.Sequencer.Segments` signs only for a block in the journal, and finds the segments' time by 40 bits of a hash, so it makes a rival of a published segment about once in 500 million uses. After any error the block goes whole.
   A version that cut blocks differently would make rivals during an upgrade.
 - Each switch of the node and the sequencer that is off by default says what it gains, why it is off, when to turn it on and its page here, but for `seal.Draft.Uncoded`, which says that it has no page.
+
+The trimming of superseded tails in `repair` has had a second reader. It removes only bytes from where the next file begins, so the harm that follows always hits bytes that the state names.
