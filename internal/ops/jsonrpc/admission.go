@@ -71,6 +71,9 @@ func (t *callerTable) admit(c *conn, webSocket bool) bool {
 func (t *callerTable) findPlace(c *conn, webSocket bool) (victim *conn, found bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if !c.entry.listed {
+		return nil, false // it has been evicted, and is about to be closed
+	}
 	if c.entry.candidate && t.isFull() {
 		var allLasting bool
 		victim, allLasting = t.leastDeserving()

@@ -232,3 +232,17 @@ func TestASmallCallOnAWebSocketIsNotStalledAsSoonAsItBegins(t *testing.T) {
 		}
 	}
 }
+
+func TestACandidateThatHasLostItsPlaceIsNotAdmitted(t *testing.T) {
+	f := serveFew(t)
+	f.occupy(2, "")
+	defer f.connectFrom(2).Close()
+	f.await("the candidate", func() bool { return f.server.Usage().Connections > testPlaces })
+	f.server.callers.mu.Lock()
+	candidate := f.server.callers.candidates[0]
+	f.server.callers.evict(candidate)
+	f.server.callers.mu.Unlock()
+	if f.server.callers.admit(candidate, false) {
+		t.Error("it was admitted between its eviction and its closing")
+	}
+}
