@@ -200,7 +200,7 @@ func TestANodeKilledInEachStageResumesAndRequestsNothingThatItSaved(t *testing.T
 		r.expect(last.Saved, true)
 	}
 	stall("headers", blocks/3, 0)
-	stall("payloads", math.MaxInt, blocks/3)
+	stall("payloads", 2*blocks, blocks/3)
 	if last.Saved.Headers != *history || last.Saved.Diffs >= *history {
 		t.Fatalf("it was to be killed amid bodies and diffs, and had saved %+v", last.Saved)
 	}

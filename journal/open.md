@@ -27,6 +27,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 ## Not yet settled
 
+- Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Why is not known.
 - **Of 100 fresh random worlds, 19 broke promise 5** in their last minute, and one did not finish (`d759740e:results/worlds.md`). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](bugs/B39-sites.md#a-node-that-reaches-no-bootstrap).
 - Seen only in simulation, with no test yet: liars undo much of what [B766](bugs/B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.
 - One real run of three of [B561](bugs/B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.

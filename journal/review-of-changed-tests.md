@@ -175,3 +175,8 @@ Most tests were only renamed or refiled. "Fails without" means that the rule was
 - Each switch of the node and the sequencer that is off by default says what it gains, why it is off, when to turn it on and its page here, but for `seal.Draft.Uncoded`, which says that it has no page.
 
 The trimming of superseded tails in `repair` has had a second reader. It removes only bytes from where the next file begins, so the harm that follows always hits bytes that the state names.
+
+`TestANodeKilledInEachStage…` failed its own setup in about one loaded run in fourteen. A restarted node asked twice for 111 unsaved headers, which used up the source's allowance of 300.
+The allowance is now 600. A second reader found the test as strict about promise 2 even with none, but it bounds duplicates less tightly.
+
+`TestSegmentsThatAreNeverSealed…` warmed as many of the signer's four compressors as there were threads. With two threads it counted the others as the relay's memory. It now warms four, as it did with four threads. That has had no second reader.

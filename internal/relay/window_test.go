@@ -146,8 +146,8 @@ func TestSegmentsThatAreNeverSealedTakeBoundedMemoryAndAreForgotten(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newWorld(t).newNode()
-			// The signer's compressor has buffers for each core, which are not the relay's.
-			for range runtime.GOMAXPROCS(0) {
+			// The signer's compressor has four sets of buffers, which are not the relay's.
+			for range 4 {
 				n.w.signSegment(n.w.tip, segment.ID{}, c.content(n.w))
 			}
 			p, before := n.stranger(), heapBytes()
