@@ -28,6 +28,8 @@ const commitTime = 250 * time.Millisecond
 type fakeGroup struct {
 	*testing.T
 	members []*fakeMember
+	// restarted says that a majority has started since the last entry was committed.
+	restarted atomic.Bool
 
 	mu      sync.Mutex
 	leader  int
@@ -46,6 +48,7 @@ type fakeMember struct {
 	engine   *mapEngine
 	key      *watchedKey
 	obstacle func() error
+	standing journal.Standing
 	// unaware makes it believe that it leads. Its entries still arrive, as if it had been elected again.
 	// With unsure it hears no outcome, and with mute its entries are lost too.
 	unaware, unsure, mute atomic.Bool
@@ -91,7 +94,32 @@ type fakeLog struct{ *fakeMember }
 
 func (l fakeLog) Journal() *journal.Journal { return l.journal }
 
-func (l fakeLog) ShowObstacle(obstacle func() error) { l.obstacle = obstacle }
+func (l fakeLog) ShowObstacle(obstacle func() error) {
+	l.group.mu.Lock()
+	defer l.group.mu.Unlock()
+	l.obstacle, l.standing = obstacle, journal.Standing{}
+}
+
+func (l fakeLog) ShowStanding(own journal.Standing) {
+	l.group.mu.Lock()
+	defer l.group.mu.Unlock()
+	l.standing = own
+}
+
+func (l fakeLog) Others() (heard []journal.Standing, majority int) {
+	for _, m := range l.group.members {
+		l.group.mu.Lock()
+		theirs, obstacle := m.standing, m.obstacle
+		l.group.mu.Unlock()
+		if m != l.fakeMember && obstacle != nil {
+			theirs.Open, theirs.Fit = true, obstacle() == nil
+			heard = append(heard, theirs)
+		}
+	}
+	return heard, 2
+}
+
+func (l fakeLog) Current() bool { return !l.group.restarted.Load() }
 
 func (l fakeLog) Err() error { return nil }
 
@@ -127,6 +155,7 @@ func (l fakeLog) Append(e journal.Entry) <-chan error {
 		for _, m := range g.members {
 			if err == nil && !mute {
 				err = m.journal.Commit(decoded)
+				g.restarted.Store(false)
 			}
 		}
 		if mute || unsure {

@@ -79,6 +79,7 @@ func startMember(s *Sequencer) *member {
 
 func (m *member) stop() {
 	m.cancel()
+	m.log.ShowObstacle(nil) // first, since a disk that hangs may hold up the rest
 	m.running.Wait()
 }
 

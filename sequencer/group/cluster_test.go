@@ -99,6 +99,7 @@ func (c *cluster) start(machines ...*machine) {
 		if err != nil {
 			c.Fatal(err)
 		}
+		g.ShowObstacle(func() error { return nil }) // the test stands for its sequencer
 		m.running.Store(g)
 	}
 }

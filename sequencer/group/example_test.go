@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,7 +78,8 @@ func ExampleControl_Init() {
 		time.Sleep(100 * time.Millisecond)
 	}
 	var status group.Status
-	for ; status.Leader == "" || status.Problem != ""; status, _ = g.Status(ctx) {
+	waits := func(m group.MemberStatus) bool { return m.State != group.Leading && m.State != group.Following }
+	for ; status.Leader == "" || slices.ContainsFunc(status.Members, waits); status, _ = g.Status(ctx) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	fmt.Println(len(status.Members), "members vote")

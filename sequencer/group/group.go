@@ -96,9 +96,9 @@ type Group struct {
 	election   election
 	leadership leadership
 	succession succession
-	heard      atomic.Pointer[answers]      // in the last survey
-	obstacle   atomic.Pointer[func() error] // of the sequencer
-	changing   sync.Mutex                   // is held while the members are changed
+	fitness    fitness
+	heard      atomic.Pointer[answers] // in the last survey
+	changing   sync.Mutex              // is held while the members are changed
 
 	queued    atomic.Int64                  // proposals that Raft has yet to take
 	lastGiven atomic.Pointer[chan struct{}] // is closed when it has taken them all
@@ -233,6 +233,7 @@ func (g *Group) start() (err error) {
 	g.running.Go(g.watch)
 	g.running.Go(g.watchSilence)
 	g.running.Go(g.followLead)
+	g.running.Go(g.passUnattendedLead)
 	return nil
 }
 

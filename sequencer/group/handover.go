@@ -34,7 +34,8 @@ func wordOf(m *raft.AppendEntriesRequest) *[]byte {
 	return &m.Leader
 }
 
-// PassLead implements journal.Log. It chooses the next member, in the order of their keys, that has caught up.
+// PassLead implements journal.Log. It chooses the next member, in the order of their keys, that has caught up,
+// and prefers those that could build.
 func (g *Group) PassLead(ctx context.Context) error {
 	if g.raft.State() != raft.Leader {
 		return nil
@@ -55,6 +56,8 @@ func (g *Group) passLead(ctx context.Context, name string, building bool) error 
 			return nil
 		}
 		heirs = voters[i : i+1]
+	} else {
+		heirs = g.fitness.fitFirst(heirs)
 	}
 	failures := errors.New("no member has taken the lead")
 	for _, heir := range heirs {

@@ -38,9 +38,6 @@ type MemberStatus struct {
 	Height  uint64 `json:"height"` // of its journal's tip
 }
 
-// ShowObstacle implements journal.Log.
-func (g *Group) ShowObstacle(obstacle func() error) { g.obstacle.Store(&obstacle) }
-
 func (g *Group) status(heard answers) Status {
 	status, members := Status{Self: g.self.ID()}, g.roster()
 	var voting int

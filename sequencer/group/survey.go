@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 const (
@@ -32,6 +34,8 @@ type report struct {
 	Unfit     string // why it could not build
 
 	BurstKey [32]byte `json:",omitzero"` // for datagrams to it
+
+	Standing journal.Standing `json:",omitzero"` // of its sequencer
 }
 
 // hearsay is who belongs, by a log that ends at Last.
@@ -76,11 +80,7 @@ func (g *Group) report() report {
 		r.Height = state.Tip.Height
 	}
 	r.Waiting, r.BurstKey = g.recovery.explain(r), g.inbox.key
-	if obstacle := g.obstacle.Load(); obstacle != nil {
-		if err := (*obstacle)(); err != nil {
-			r.Unfit = fmt.Sprintf("it cannot build: %.1000s", err)
-		}
-	}
+	r.Standing, r.Unfit = g.standing()
 	return r
 }
 
@@ -132,6 +132,7 @@ func (g *Group) survey(ctx context.Context) answers {
 			got, err := g.call(ctx, s.Member, request{Op: opReport})
 			if ctx.Err() == nil {
 				g.bursts.learn(s.Member, got.Report, time.Since(began))
+				g.fitness.learn(s.Member, answer{got.Report, err}, began)
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -3,6 +3,8 @@ package journal
 import (
 	"context"
 	"errors"
+
+	"github.com/tessel-network/tessel/chain"
 )
 
 var (
@@ -29,7 +31,15 @@ type Log interface {
 	// must come to every member in turn, since the next one may be unable to build too.
 	PassLead(context.Context) error
 	// ShowObstacle has the group's status ask a function, which must not block, why this member could not build now.
+	// Until then, and after a call with nil, the member has no sequencer, and passes the lead to one that has.
 	ShowObstacle(func() error)
+	// ShowStanding tells the other members, within about a second.
+	ShowStanding(Standing)
+	// Others is the standing of the other voters that have answered in the last few seconds, and how many members are a majority.
+	Others() (heard []Standing, majority int)
+	// Current reports whether a majority is known to be Standing.Current. If not, a majority
+	// may have come back on old disks, and the journal may lack blocks that were confirmed.
+	Current() bool
 	// Err is nil until the member stops for good, as when its disk fails. That closes Lead's channel too.
 	Err() error
 }
@@ -44,4 +54,22 @@ type Lead struct {
 	Term uint64
 	// Leader names the member that leads, for messages. It is empty if none is known.
 	Leader string
+}
+
+// Standing is what a member's sequencer tells the others of itself and its node. An earlier release tells only Fit.
+type Standing struct {
+	// Open says that it has a sequencer, and Fit that this shows no obstacle. Current says that it
+	// has committed an entry which was made after its start. The Log fills in these three.
+	Open, Fit, Current bool
+	// Disowned is State.Disowned of its journal, or zero.
+	Disowned chain.Ref
+	// Listening says that its node has yet to hear its peers for the first time since then.
+	Listening bool
+	// HasPeers says that its node is connected to another.
+	HasPeers bool
+	// Best is the heaviest header that its node knows of.
+	Best       chain.Ref
+	BestWeight uint64
+	// Challenge, unless it is zero, is of nonces that have reached its node and seem not to reach the leader's.
+	Challenge chain.Challenge
 }

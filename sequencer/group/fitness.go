@@ -1,0 +1,145 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+const (
+	// standingTime is for how long a member's word counts. It outlasts a survey that waits for a silent member.
+	standingTime = 2*surveyPeriod + dialTimeout
+	// returnTime is how soon a lead must come back to show that its heir could not build after all.
+	returnTime = 30 * time.Second
+)
+
+var errNoSequencer = errors.New("its sequencer is not open")
+
+// fitness is what the members' sequencers have shown of themselves. It decides who should lead, and never who may.
+type fitness struct {
+	mu       sync.Mutex
+	obstacle func() error // nil unless a sequencer is open
+	own      journal.Standing
+	others   map[string]heardStanding // by key and address
+	passedAt time.Time
+}
+
+type heardStanding struct {
+	journal.Standing
+	askedAt time.Time
+}
+
+// ShowObstacle implements journal.Log.
+func (g *Group) ShowObstacle(obstacle func() error) {
+	g.fitness.mu.Lock()
+	defer g.fitness.mu.Unlock()
+	g.fitness.obstacle, g.fitness.own = obstacle, journal.Standing{}
+}
+
+// ShowStanding implements journal.Log.
+func (g *Group) ShowStanding(own journal.Standing) {
+	g.fitness.mu.Lock()
+	defer g.fitness.mu.Unlock()
+	g.fitness.own = own
+}
+
+// Others implements journal.Log.
+func (g *Group) Others() (heard []journal.Standing, majority int) {
+	members := g.ownRoster()
+	for _, s := range members.voters() {
+		if theirs, ok := g.fitness.of(s.Member); ok {
+			heard = append(heard, theirs)
+		}
+	}
+	return heard, members.majority()
+}
+
+// Current implements journal.Log.
+func (g *Group) Current() bool {
+	own, _ := g.standing()
+	others, needed := g.Others()
+	for _, s := range append(others, own) {
+		if s.Current {
+			needed--
+		}
+	}
+	return needed <= 0
+}
+
+// standing is the sequencer's part of this member's report.
+func (g *Group) standing() (own journal.Standing, unfit string) {
+	f := &g.fitness
+	f.mu.Lock()
+	own, obstacle := f.own, f.obstacle
+	f.mu.Unlock()
+	bound, known := g.recovery.bound()
+	own.Current = known && g.replica.applied.Load() > bound.Index
+	err := errNoSequencer
+	if own.Open = obstacle != nil; own.Open {
+		err = obstacle()
+	}
+	if err != nil {
+		unfit = fmt.Sprintf("it cannot build: %.1000s", err)
+	}
+	return own, unfit
+}
+
+// learn takes another member's answer. One of an earlier release says only whether it is fit.
+func (f *fitness) learn(m Member, got answer, askedAt time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if got.err != nil {
+		delete(f.others, m.String())
+		return
+	}
+	if f.others == nil {
+		f.others = map[string]heardStanding{}
+	}
+	got.Standing.Fit = got.Unfit == ""
+	f.others[m.String()] = heardStanding{got.Standing, askedAt}
+}
+
+func (f *fitness) of(m Member) (_ journal.Standing, heard bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if theirs := f.others[m.String()]; time.Since(theirs.askedAt) < standingTime {
+		return theirs.Standing, true
+	}
+	return journal.Standing{}, false
+}
+
+// fitFirst puts the heirs that could build before the others. A member can be wrong about that, as about its key.
+// So a lead that has come back goes round in the given order, and reaches them all.
+func (f *fitness) fitFirst(heirs roster) roster {
+	f.mu.Lock()
+	cameBack := time.Since(f.passedAt) < returnTime
+	f.passedAt = time.Now()
+	f.mu.Unlock()
+	var first, rest roster
+	for _, heir := range heirs {
+		if theirs, _ := f.of(heir.Member); theirs.Fit || cameBack {
+			first = append(first, heir)
+		} else {
+			rest = append(rest, heir)
+		}
+	}
+	return append(first, rest...)
+}
+
+// passUnattendedLead gives the lead to a member with a sequencer while this one has none. An open sequencer sees to that itself.
+func (g *Group) passUnattendedLead() {
+	for g.pause(retryPause) {
+		if lead, _ := g.Lead(); !lead.Mine {
+			continue
+		}
+		own, _ := g.standing()
+		others, _ := g.Others()
+		if !own.Open && slices.ContainsFunc(others, func(s journal.Standing) bool { return s.Open || s.Fit }) {
+			_ = g.PassLead(g.ctx) // it is tried again
+		}
+	}
+}
