@@ -7,6 +7,7 @@ from model import compatible, descends, fork_of
 from rig import NOT_LIVE, PRUNED, RECORDS, UNKNOWN, hexed, unhex
 
 TOO_OLD, OVER_LIMIT, NO_METHOD = -32003, -32005, -32601
+BATCH_BYTES, REQUEST_SECONDS = 16 << 20, 2  # "Limits" in docs/rpc.md
 
 # What a node has shown on one disk, and so must not fall below. Live is the best head at which it has been live.
 Floor = collections.namedtuple("Floor", "t head final saved live")
@@ -19,6 +20,15 @@ def reaches(head, goal, final):
 def awaits_proof(s):
     """A node that has no proof of freshness must say that it waits for a new block, or for one that beats a header which may be invalid (P80)."""
     return s["state"] == "syncing" and bool(re.search("signed since this node started|or a better one, to prove", s.get("reason", "")))
+
+
+def passed_a_limit(e, error, after_bytes=0):
+    """Whether a call was refused for a limit of its whole request, which any call can meet, and the record shows that the request did pass it."""
+    if error.get("code") != OVER_LIMIT:
+        return False
+    if "the batch's reply is too large" in error.get("message", ""):
+        return after_bytes >= BATCH_BYTES
+    return bool(re.search("its share of the node's time|too long for its turn", error.get("message", ""))) and e["t"] - e["t0"] >= REQUEST_SECONDS
 
 
 def latest(timed, before):
@@ -382,13 +392,16 @@ class Judge:
     def on_call(self, e):
         if (life := self.life(e)) and life.answered and life.answered < e["t0"]:
             ending = life.powerless or any(name == "TERM" for name, _ in life.signals)
-            self.expect(e["before"] and e["after"] or ending, "P74 status refused", e.get("error"))
+            excused = sum(passed_a_limit(e, **refusal) for refusal in e.get("statuses_refused", []))
+            self.expect(bool(e["before"]) + bool(e["after"]) + excused == 2 or ending, "P74 status refused", e.get("statuses_refused"), e.get("error"))
         for s in filter(None, (e["before"], e["after"])):
             self.status(e, s)
         code, s = e.get("error", {}).get("code"), self.steady(e, e["before"], e["after"])
         if "result" in e and not self.shaped(e["result"]):
             return
-        if e["method"].startswith("submit"):
+        if passed_a_limit(e, e.get("error", {})):
+            self.counts["requests out of time"] += 1
+        elif e["method"].startswith("submit"):
             self.expect(code == NO_METHOD or code == NOT_LIVE and not e["before"], "P56 submission on the public port", e)
         elif "due" in e:
             self.expect(code == e["due"] or code == NOT_LIVE and not (e["before"] and e["after"]), "P30 code of a wrong call", e["method"], e["params"], e.get("error"))

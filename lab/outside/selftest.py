@@ -101,6 +101,30 @@ def long_after(e, seconds):
     e.update(t=e["t"] + seconds, t0=e["t0"] + seconds)
 
 
+TOO_LARGE, TOO_LONG = "over a limit: the batch's reply is too large", "over a limit: the node is busy, and the request has waited too long for its turn"
+
+
+def closed_by(e, code, message, after_bytes=0, seconds=0):
+    """The status that ends a batch is refused."""
+    e.update(after=None, t=e["t0"] + seconds, statuses_refused=[{"error": {"code": code, "message": message}, "after_bytes": after_bytes}])
+
+
+def out_of_time(e, seconds, **fields):
+    e.pop("result")
+    e.update(t=e["t0"] + seconds, error={"code": -32005, "message": TOO_LONG}, **fields)
+
+
+def at_source_in_the_end(e):
+    return e["e"] == "call" and e["node"] == "source" and last(e) and e["before"] and e["before"]["head"]["hash"] == end["tip"]
+
+
+def undoing(e, seconds, reached):
+    """Long after the last block, a subscriber that had reached a block has been back at block 1 for some seconds."""
+    steps = [(0, False), (e["t"], reached["hash"]), (e["t0"] + 30 - seconds, low()["hash"])]
+    long_after(e, 30)
+    return [before(e, "brought", t0=e["t"], to=to) | {"t": t} for t, to in steps]
+
+
 def model_is_as_published():
     with open(os.path.dirname(os.path.abspath(__file__)) + "/../../docs/protocol/vectors.json") as f:
         segments, signer = json.load(f)["segments"], model.Signer()
@@ -166,6 +190,13 @@ DOCTORINGS = [
     ("P67 confirmed certificate lost", lambda e: e["e"] == "call" and e["node"] == "source" and e["after"] and last(e), lambda e: e["after"]["certified"].update(height=1)),
     ("P73 a lower block named as final", lambda e: notice(e, "apply") and e["follower"] < 6 and e["result"]["finalized"]["height"] > 200, lambda e: e["result"].update(finalized=ref(lambda b: b.height == 1))),
     ("P74 status refused", lambda e: steady(e) and last(e), lambda e: e.update(before=None)),
+    ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32001, TOO_LARGE, 17 << 20, 3)),
+    ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32005, TOO_LARGE, (16 << 20) - 1, 3)),
+    ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32005, TOO_LONG, 17 << 20, 1.9)),
+    ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32005, "over a limit", 17 << 20, 3)),
+    ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32005, TOO_LARGE, 17 << 20) or e.update(before=None)),
+    ("P56 submission on the public port", answer, lambda e: out_of_time(e, 1.9, method="submitBlock")),
+    ("P30 code of a wrong call", answer, lambda e: out_of_time(e, 1.9, due=-32602)),
     ("P1 invalid block served", lambda e: answer(e) and last(e), lambda e: e["result"].update(ref(lambda b: not b.valid))),
     ("P2 live below the checkpoint", lambda e: steady(e) and last(e), lambda e: both(e, head=low()) or restarted(e, checkpoint=repr(tip.ancestor(9)))),
     ("P7 base is final", lambda e: steady(e) and last(e), lambda e: both(e, base=e["after"]["head"])),
@@ -236,7 +267,21 @@ TIMELY_DOCTORINGS = [
      lambda e: long_after(e, 30) or last_head | {"result": last_head["result"] | low()}),
     ("P32 a subscriber has not got a block", lambda e: e["e"] == "call" and e["node"] == "source" and last(e),
      lambda e: long_after(e, 30) or before(e, "brought", t0=e["t"], to=False) | {"t": 0}),
+    ("P32 a subscriber has not got a block", at_source_in_the_end, lambda e: undoing(e, 10.1, e["before"]["head"])),
+    ("P32 a subscriber has not got a block", at_source_in_the_end, lambda e: undoing(e, 0.1, parent_of(e["before"]["head"]))),
 ]
+
+# What looks like a breach of a rule and is none. These must not be caught.
+LAWFUL = [
+    ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32005, TOO_LARGE, 16 << 20)),
+    ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32005, TOO_LONG, 0, 2.1)),
+    ("P56 submission on the public port", answer, lambda e: out_of_time(e, 2.1, method="submitBlock")),
+    ("P30 code of a wrong call", answer, lambda e: out_of_time(e, 2.1, due=-32602)),
+    ("P32 a subscriber has not got a block", at_source_in_the_end, lambda e: undoing(e, 0.1, e["before"]["head"])),
+]
+
+
+CAUGHT, PASSED = 0, 2  # exit codes; an exception gives 1
 
 
 def catches(so_far, rule, event, doctor):
@@ -248,10 +293,10 @@ def catches(so_far, rule, event, doctor):
     if len(so_far.broken.get(rule, [])) == due and type(so_far) is judge.Judge:  # it may show only later
         so_far.hear(events[event + 1:])
         due = len(sound.broken.get(rule, []))
-    sys.exit(len(so_far.broken.get(rule, [])) <= due)
+    sys.exit(CAUGHT if len(so_far.broken.get(rule, [])) > due else PASSED)
 
 
-def missed(kind, doctorings):
+def misjudged(kind, doctorings, breaches):
     placed = [([i for i, e in enumerate(events) if fits(e)], rule, doctor) for rule, fits, doctor in doctorings]
     yield from (rule + ", for which the record has no place" for places, rule, _ in placed if not places)
     so_far, heard = kind(events), 0
@@ -260,11 +305,15 @@ def missed(kind, doctorings):
         heard, process = place, multiprocessing.get_context("fork").Process(target=catches, args=(so_far, rule, place, doctor))
         process.start()
         process.join()
-        yield from [rule] * bool(process.exitcode)
+        yield from [rule + ", which was not broken" * (not breaches)] * (process.exitcode != (CAUGHT if breaches else PASSED))
+
+
+def missed(kind, doctorings):
+    yield from misjudged(kind, doctorings, breaches=True)
     with open(sys.modules[kind.__module__].__file__) as f:
         yield from (rule + ", as nothing doctors it" for rule in set(re.findall(r'"(P\d+ [^"]+)"', f.read())) - {rule for rule, *_ in doctorings})
 
 
-misses = [*missed(judge.Judge, DOCTORINGS), *missed(timely.Judge, TIMELY_DOCTORINGS)]
+misses = [*missed(judge.Judge, DOCTORINGS), *missed(timely.Judge, TIMELY_DOCTORINGS), *misjudged(timely.Judge, LAWFUL, breaches=False)]
 print(f"doctored in {len(DOCTORINGS + TIMELY_DOCTORINGS)} ways", *["MISSED " + miss for miss in misses], sep="\n")
 sys.exit(bool(misses))

@@ -16,7 +16,11 @@ class Life(judge.Life):
         super().__init__(event, disk)
         self.disturbed, self.cut, self.deaf_since = self.began, None, None  # the first is infinite during a pause or a cut
         self.last_live, self.heads_since, self.heard = None, [], None  # when it was last live, its heads from then on, and the last one that it announced
-        self.last_refusal, self.subscribed, self.brought = self.began, float("inf"), None  # the last two are of a subscriber to changes
+        self.last_refusal, self.subscribed, self.brought = self.began, float("inf"), []  # the last two are of a subscriber to changes: since when, and each (time, block)
+
+    def brought_since(self, t):
+        """Where the subscriber was at a time, and has been since. A reorg takes it back block by block, so it may be far below that for a moment."""
+        return [judge.latest(self.brought, t), *(b for at, b in self.brought if at >= t)]
 
     def ran_since(self, t):
         return not self.powerless and self.disturbed < t and not any(name in ("TERM", "KILL") for name, _ in self.signals)
@@ -78,7 +82,10 @@ class Judge(judge.Judge):
 
     def on_brought(self, e):
         if life := self.life(e):
-            life.subscribed, life.brought = life.subscribed if e["to"] else e["t"], e["to"] and self.block(e["to"])
+            if e["to"]:
+                life.brought.append((e["t"], self.block(e["to"])))
+            else:
+                life.subscribed, life.brought = e["t"], []
 
     def far_behind(self, head):
         """A better chain needs over 64 blocks applied, or over 3 with a tip signed over 6 s after the fork, whose time stands in
@@ -116,13 +123,14 @@ class Judge(judge.Judge):
         self.expect(not tip.beats(head) or rebuilding and lately_live or left, "P42 behind the tip", tip, s)
         if s["state"] == "live":
             self.expect(s["finalized"]["height"] + 1 >= judge.latest(self.finals, due).height, "P36 finality is stuck", s)
-            self.expect(left or self.was_told(life, life.heard, life.answered, due), "P31 a subscriber has not heard of a head", life.heard, s)
-            self.expect(left or life.last_refusal > due or self.was_told(life, life.brought, life.subscribed, due), "P32 a subscriber has not got a block", life.brought, s)
+            self.expect(left or self.was_told(life, [life.heard], life.answered, due), "P31 a subscriber has not heard of a head", life.heard, s)
+            self.expect(left or life.last_refusal > due or self.was_told(life, life.brought_since(due), life.subscribed, due),
+                        "P32 a subscriber has not got a block", life.brought[-1:], s)
 
     def was_told(self, life, told, since, due):
-        """Whether a subscriber has come as far as the last head that the node showed between two times."""
+        """Whether one of a subscriber's blocks is as far as the last head that the node showed between two times."""
         shown = [self.block(h) for h, t in life.heads.items() if since + 1 < t < due]
-        return not shown or told and not (shown[-1].beats(told) and compatible(shown[-1], self.final))
+        return not shown or any(b and not (shown[-1].beats(b) and compatible(shown[-1], self.final)) for b in told)
 
 
 if __name__ == "__main__":

@@ -17,12 +17,12 @@ const (
 	parMemory = 5 * time.Second
 	// startLimit is how long a node may take from its start to be live.
 	startLimit = 30 * time.Second
-	// refusalAge is how old a block that a node lacks must be for it to refuse queries.
+	// refusalAge is how old a block that a node lacks, or would undo, must be for it to refuse queries.
 	refusalAge = 6 * time.Second
 )
 
 // Stalls lists the honest nodes that did not stay at the tip, which a percentile can hide. It makes no
-// allowance for reorgs, partitions or a history to fetch, so only a random world fails by it.
+// allowance for the delay of reorgs, partitions or a history to fetch, so only a random world fails by it.
 type Stalls struct {
 	Late       []int `json:"late,omitempty"`        // some measured block reached their head late
 	SlowStarts []int `json:"slow_starts,omitempty"` // in the warm-up too
@@ -106,11 +106,17 @@ func (t *timeline) refusesNeedlessly(s stint) bool {
 		if step.State == record.Live || from >= to {
 			continue
 		}
-		reach := t.known[step.Head].reach
-		lacked := sort.Search(len(t.canonical), func(i int) bool { return t.canonical[i].Height > reach })
-		if lacked == len(t.canonical) || from-t.canonical[lacked].SignedAt <= refusalAge {
+		head := t.known[step.Head]
+		lacked := sort.Search(len(t.canonical), func(i int) bool { return t.canonical[i].Height > head.reach })
+		if lacked == len(t.canonical) || !mayRefuse(step.State, from, t.canonical[lacked], head.forked) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayRefuse goes by the first block that a node lacks, and the first that it must undo, if there is one.
+func mayRefuse(state record.State, at time.Duration, lacked, undone *record.Block) bool {
+	inReorg := undone != nil && lacked.SignedAt <= at
+	return at-lacked.SignedAt > refusalAge || inReorg && (state == record.Unwinding || at-undone.SignedAt > refusalAge)
 }

@@ -93,3 +93,30 @@ func TestANodeMayRefuseOnlyWhileItLacksABlockThatIsOverSixSecondsOld(t *testing.
 		}
 	}
 }
+
+func TestANodeMayRefuseInAReorgThatUndoesABlockOverSixSecondsOld(t *testing.T) {
+	const reorgAt = 19 * second
+	for _, c := range []struct {
+		fork     int
+		state    record.State
+		at       time.Duration
+		needless int
+	}{
+		{6, record.Syncing, reorgAt, 0},
+		{6, record.Syncing, reorgAt - ms, 1},
+		{7, record.Syncing, reorgAt, 1},
+		{7, record.Unwinding, reorgAt, 0},
+		{7, record.Unwinding, reorgAt - ms, 1},
+	} {
+		run := tenBlocks()
+		for h, parent := c.fork+1, ref(0, c.fork); h <= 11; h, parent = h+1, ref(1, h) {
+			run.Blocks = append(run.Blocks, record.Block{Ref: ref(1, h), Parent: parent.Hash, Weight: uint64(h), SignedAt: reorgAt, Bulk: true})
+		}
+		n := follower(run, 100*ms, 10)
+		n.Observe(c.at, c.state, ref(0, 10))
+		n.Observe(reorgAt+second/2, record.Live, ref(1, 11))
+		if got := judge(t, run, "").Stalls.Refusing; len(got) != c.needless {
+			t.Errorf("%+v: %d nodes refuse without need", c, len(got))
+		}
+	}
+}

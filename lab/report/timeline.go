@@ -2,6 +2,7 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -33,6 +34,8 @@ type timeline struct {
 type known struct {
 	reach  uint64 // height of the block's highest canonical ancestor, or its own
 	weight uint64
+	// forked is the lowest block of its branch that is not canonical, or nil.
+	forked *record.Block
 }
 
 // life is what happened to one honest node.
@@ -93,12 +96,13 @@ func (t *timeline) findCanonical() {
 	}
 	for b := best; b != nil; b = byID[record.IDOf(b.Parent)] {
 		t.canonical = append(t.canonical, b)
-		t.known[record.IDOf(b.Hash)] = known{b.Height, b.Weight}
+		t.known[record.IDOf(b.Hash)] = known{reach: b.Height, weight: b.Weight}
 	}
 	slices.Reverse(t.canonical)
-	for _, b := range t.run.Blocks {
+	for i, b := range t.run.Blocks {
 		if _, canonical := t.known[record.IDOf(b.Hash)]; !canonical {
-			t.known[record.IDOf(b.Hash)] = known{t.known[record.IDOf(b.Parent)].reach, b.Weight}
+			parent := t.known[record.IDOf(b.Parent)]
+			t.known[record.IDOf(b.Hash)] = known{parent.reach, b.Weight, cmp.Or(parent.forked, &t.run.Blocks[i])}
 		}
 	}
 }
