@@ -94,6 +94,7 @@ func run(ctx context.Context, args []string, out io.Writer, stderr *logWriter) e
 		kong.Writers(out, os.Stderr),
 		kong.Resolvers(sources),
 		lists(),
+		decimals(),
 		kong.Bind(sources, stderr),
 		kong.BindFor(ctx),
 		kong.BindFor(out),

@@ -289,11 +289,16 @@ var (
 	inBits = regexp.MustCompile(`([KMG]i?b|(?i:bits?|bps))(/s)?$`)
 	// Kubernetes leaves out the B. A small "m" is a thousandth there and a MiB to Docker, so it is refused.
 	withoutB = regexp.MustCompile(`([KMG]i?|k)$`)
+	// 1.500MB is one and a half to some, and fifteen hundred to others.
+	dotOfThousands = regexp.MustCompile(`^[1-9]\d{0,2}\.\d{3}(\D|$)`)
 )
 
 func (b *byteSize) UnmarshalText(text []byte) error {
 	if inBits.Match(text) {
 		return fmt.Errorf("%q: sizes are in bytes, not bits, so write MB or GB; 8 Mbit is 1MB", text)
+	}
+	if dotOfThousands.Match(text) {
+		return fmt.Errorf("%q: that dot may set thousands apart or begin a fraction; write it like 1500MB or 1.5GB", text)
 	}
 	spelt := strings.ToLower(withoutB.ReplaceAllString(string(text), "${1}B"))
 	for _, unit := range sizeUnits {

@@ -18,6 +18,9 @@ func TestASettingIsRefusedWithItsLineByTheNodeAndByConfigAlike(t *testing.T) {
 		`upload-limit = 40`:                "at least 1kB",
 		`upload-limit = 0.5`:               "such as 500MB",
 		`memory = "512m"`:                  "such as 500MB",
+		`history = 100.000`:                "with a dot",
+		`state-history = 43.000`:           "with a dot",
+		`upload-limit = "5.000kB"`:         "thousands",
 		`memory = 512`:                     "at least 32MiB",
 		"[datadir]\npath = '/x'":           "is no table",
 		`datadir.path = "/x"`:              "is no table",
@@ -63,6 +66,14 @@ func TestSettingsAreReadAsPeopleWriteThem(t *testing.T) {
 	t.Setenv("TESSEL_MEMORY", "2Gi")
 	s.expect("config --upload-limit 5M --submit off --metrics off", `allow-net = ["10.0.0.0/8", "::1/128"]`, `memory = "2GiB"`, `upload-limit = "5MB"`)
 	s.expect("config --memory 512mb --rpc=", `memory = "512MB"`, `rpc = "off"`)
+}
+
+func TestALeadingZeroDoesNotMeanOctal(t *testing.T) {
+	s := newShell(t)
+	t.Setenv("TESSEL_STATE_HISTORY", "01000")
+	s.expect("config --max-peers 090", `state-history = "1000"`, `max-peers = "90"`)
+	key := strings.TrimSpace(s.run("keygen key"))
+	s.expect("genesis --chain-id 010 --sequencer "+key+" --finality "+key, `"chainId": 10`)
 }
 
 func TestFilesAreReadAsEditorsSaveThem(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -87,7 +88,9 @@ func asFlagValue(flag *kong.Flag, value any) (string, error) {
 			return "", fmt.Errorf("is empty: give it a value, or remove the line to have %s", flag.Default)
 		}
 		return value, nil
-	case bool, int64, float64:
+	case float64: // 100.000 is a hundred to TOML, and may be a hundred thousand to its writer
+		return "", errors.New("takes no bare number with a dot or an exponent: write a whole number such as 100000, or in quotes a size such as 500MB")
+	case bool, int64:
 		if flag.Target.Kind() == reflect.String {
 			return "", fmt.Errorf("takes text in quotes, not %v", value)
 		}
@@ -202,6 +205,25 @@ func (s *sources) strayVariables() (names []string) {
 	}
 	return names
 }
+
+// decimals has every flag read a whole number in base 10. The parser would take a leading zero for octal.
+func decimals() kong.Option {
+	plain := kong.NewRegistry().RegisterDefaults()
+	mapper := kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+		if text, ok := ctx.Scan.Peek().Value.(string); ok {
+			ctx.Scan.PushTyped(leadingZeros.ReplaceAllString(text, "$1$2"), ctx.Scan.Pop().Type)
+		}
+		return plain.ForValue(target).Decode(ctx, target)
+	})
+	return kong.OptionFunc(func(k *kong.Kong) (err error) {
+		for kind := reflect.Int; kind <= reflect.Uint64; kind++ {
+			err = errors.Join(err, kong.KindMapper(kind, mapper).Apply(k))
+		}
+		return err
+	})
+}
+
+var leadingZeros = regexp.MustCompile(`^([+-]?)0[0_]*(\d)`)
 
 // lists lets every flag that takes a list have spaces around its commas.
 func lists() kong.Option {
