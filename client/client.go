@@ -32,6 +32,8 @@ import (
 const (
 	// maxReplyBytes is above anything that an honest node sends for one call.
 	maxReplyBytes = 32 << 20
+	// maxReplyCommas bounds the items of a reply's lists, each of which takes far more memory than text. A block has fewer than it has bytes.
+	maxReplyCommas = 1 << 20
 	// idleConnections lets that many goroutines call at once without redialling.
 	idleConnections = 128
 	// idleTimeout is below the node's, so that we hang up first and never send
@@ -117,10 +119,10 @@ func (c *Client) Call(ctx context.Context, method string, params, result any) er
 	}
 	var r reply
 	switch {
-	case json.Unmarshal(body, &r) != nil, !r.isAnswer(method), r.Error == nil && status != http.StatusOK:
-		return fmt.Errorf("%s did not answer as a node does: HTTP %d: %.200s", c, status, bytes.TrimSpace(body))
+	case bytes.Count(body, []byte(",")) > maxReplyCommas, json.Unmarshal(body, &r) != nil, !r.isAnswer(method), r.Error == nil && status != http.StatusOK:
+		return fmt.Errorf("%s did not answer as a node does: HTTP %d: %s", c, status, excerpt(body))
 	case r.Error != nil:
-		return r.Error
+		return printableRefusal(r.Error)
 	case result == nil:
 		return nil
 	}
@@ -254,9 +256,9 @@ func (c *Client) upload(ctx context.Context, path string, encoded []byte) error 
 func (c *Client) refusal(action string, status int, body []byte) error {
 	refused := new(api.Error)
 	if json.Unmarshal(body, refused) != nil || refused.Code == 0 {
-		return fmt.Errorf("%s did not %s: HTTP %d: %.200s", c, action, status, bytes.TrimSpace(body))
+		return fmt.Errorf("%s did not %s: HTTP %d: %s", c, action, status, excerpt(body))
 	}
-	return refused
+	return printableRefusal(refused)
 }
 
 // CheckCertifiable fails with api.ErrRejected if the node would refuse a certificate for a block, or if the block does not

@@ -13,48 +13,75 @@ import (
 const (
 	// maxLinks bounds the headers that are fetched to link a certificate to an older block. Beyond it, reading again is cheaper.
 	maxLinks = 64
-	// A node that has yet to apply its certificate's block is asked finalityTries times, finalityPause apart.
-	finalityTries = 10
-	finalityPause = 100 * time.Millisecond
+	// A node that may only be behind is asked maxTries times, tryPause apart.
+	maxTries = 10
+	tryPause = 100 * time.Millisecond
 )
 
 // withFinality reads at a block, and if that is api.Finalized, checks that what was read is final. It reads first and
 // asks for the certificate afterwards: a node need keep no state below finality, so in the other order a fast chain would always be ahead.
 func withFinality[R any](ctx context.Context, v Verifier, at api.BlockID, read func(context.Context, api.BlockID) (R, error), headerOf func(R) *chain.Header) (none R, _ error) {
-	for try := 1; ; try++ {
+	if !at.Finalized {
 		result, err := read(ctx, at)
-		if err == nil && at.Finalized {
+		if err != nil {
+			return none, err
+		}
+		return result, nil
+	}
+	return untilThere(ctx, func() (R, error) {
+		result, err := read(ctx, at)
+		if err == nil {
 			err = v.checkFinal(ctx, headerOf(result).Ref())
 		}
+		return result, err
+	}, api.ErrUnknown)
+}
+
+// untilThere repeats a call for about a second, while it fails with notYet. A node may be a little
+// behind its own certificate, and through a balancer each call of a read may reach another node.
+func untilThere[R any](ctx context.Context, ask func() (R, error), notYet error) (none R, _ error) {
+	for try := 1; ; try++ {
+		result, err := ask()
 		if err == nil {
 			return result, nil
 		}
-		if !at.Finalized || !errors.Is(err, api.ErrUnknown) || try == finalityTries {
+		if !errors.Is(err, notYet) || try == maxTries {
 			return none, err
 		}
 		select {
 		case <-ctx.Done():
 			return none, ctx.Err()
-		case <-time.After(finalityPause):
+		case <-time.After(tryPause):
 		}
 	}
+}
+
+var errUncertified = fmt.Errorf("%w: it has no certificate", ErrUnverified)
+
+// certificateFrom fetches the node's certificate, and checks that it is signed, and is not below a block.
+func (v Verifier) certificateFrom(ctx context.Context, block chain.Ref) (*chain.Certificate, error) {
+	certificate, err := v.Client.Certificate(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("fetching the certificate that makes block %s final: %w", block, err)
+	}
+	if certificate == nil || certificate.Block.Height < block.Height {
+		return nil, fmt.Errorf("%w for block %s or a later one, and yet calls it final", errUncertified, block)
+	}
+	if err := v.Genesis.VerifyCertificate(certificate); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnverified, err)
+	}
+	return certificate, nil
 }
 
 // checkFinal fails unless a block is final by the caller's word, or hashes link it to the node's certificate.
 // It fails with api.ErrUnknown if the node may only be behind that certificate.
 func (v Verifier) checkFinal(ctx context.Context, block chain.Ref) error {
-	if block == v.Checkpoint || block == v.Genesis.First() {
+	if block == v.Checkpoint {
 		return nil
 	}
-	certificate, err := v.Client.Certificate(ctx)
+	certificate, err := untilThere(ctx, func() (*chain.Certificate, error) { return v.certificateFrom(ctx, block) }, errUncertified)
 	if err != nil {
-		return fmt.Errorf("fetching the certificate that makes block %s final: %w", block, err)
-	}
-	if certificate == nil {
-		return fmt.Errorf("%w: it calls block %s final, and has no certificate", ErrUnverified, block)
-	}
-	if err := v.Genesis.VerifyCertificate(certificate); err != nil {
-		return fmt.Errorf("%w: %w", ErrUnverified, err)
+		return err
 	}
 	final := certificate.Block
 	if final.Height > block.Height && final.Height-block.Height > maxLinks {

@@ -79,7 +79,7 @@ func (s *Subscription[Event]) start(ctx context.Context, params api.Subscription
 	case !r.isAnswer(method):
 		return errNoAnswer
 	case r.Error != nil:
-		return r.Error
+		return printableRefusal(r.Error)
 	}
 	return nil
 }
@@ -102,7 +102,7 @@ func (s *Subscription[Event]) next(ctx context.Context, heard func()) (Event, er
 	case err != nil:
 		return none, err
 	case notification.Params.Error != nil:
-		return none, notification.Params.Error
+		return none, printableRefusal(notification.Params.Error)
 	case notification.Params.Result == nil:
 		return none, errNoAnswer
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,8 @@ var ErrUnverified = errors.New("the node's answer does not verify")
 type Verifier struct {
 	Client  *Client
 	Genesis *chain.Genesis
-	// MaxAge, if set, refuses values from a block that is older by our clock.
+	// MaxAge, if set, refuses with api.ErrTooOld a block that is older by our clock, or is dated further ahead than that.
+	// Header and Block apply it only to api.Latest and api.Finalized.
 	MaxAge time.Duration
 	// Checkpoint, if set, is a block that the caller knows to be final. A node that started from it may have no certificate yet.
 	Checkpoint chain.Ref
@@ -74,16 +76,31 @@ func (v Verifier) checkHeader(h *chain.Header, at api.BlockID) error {
 	if (at.Height != nil && *at.Height != h.Height) || (at.Hash != nil && *at.Hash != h.Hash()) {
 		return fmt.Errorf("%w: asked for block %s and got %s", ErrUnverified, at, h.Ref())
 	}
-	if h.Ref() == v.Genesis.First() {
+	if h.Ref() != v.Genesis.First() {
+		if err := v.Genesis.VerifyHeader(h); err != nil {
+			return fmt.Errorf("%w: %w (is the genesis this node's?)", ErrUnverified, err)
+		}
+	}
+	if at.Height != nil || at.Hash != nil {
 		return nil
 	}
-	if err := v.Genesis.VerifyHeader(h); err != nil {
-		return fmt.Errorf("%w: %w (is the genesis this node's?)", ErrUnverified, err)
+	// The node has chosen the block. Anyone can answer for the first, however far the chain has come.
+	if h.Ref() == v.Genesis.First() && !(at.Finalized && h.Ref() == v.Checkpoint) {
+		return api.ErrUnknown.With("the node answers for block %d, which nobody signed; if the chain has no other yet, ask for that block by its height", h.Height)
 	}
-	if at.Height == nil && at.Hash == nil {
-		return v.checkKeyInUse(h)
+	return cmp.Or(v.checkKeyInUse(h), v.checkAge(h))
+}
+
+// checkAge also refuses a block from a signer whose clock was ahead, which could otherwise be replayed until its date.
+func (v Verifier) checkAge(h *chain.Header) error {
+	switch age := time.Since(time.UnixMilli(int64(h.TimeMs))); {
+	case v.MaxAge <= 0 || age.Abs() <= v.MaxAge:
+		return nil
+	case age < 0:
+		return api.ErrTooOld.With("block %s is dated %s ahead of this machine's clock, so its age is unknown", h.Ref(), age.Abs().Round(time.Millisecond))
+	default:
+		return api.ErrTooOld.With("block %s is %s old", h.Ref(), age.Round(time.Millisecond))
 	}
-	return nil
 }
 
 // checkKeyInUse fails for a block of any other key than the last that the genesis lists.
@@ -112,22 +129,18 @@ func (v Verifier) signedValues(ctx context.Context, at api.BlockID, keys [][]byt
 	if len(answer.Values) != len(keys) || len(answer.Proofs) != len(keys) {
 		return Proved{}, fmt.Errorf("%w: it lacks a value or a proof", ErrUnverified)
 	}
-	header, err := v.signedHeader(ctx, api.AtHash(answer.Hash))
+	header, err := untilThere(ctx, func() (*chain.Header, error) { return v.signedHeader(ctx, api.AtHash(answer.Hash)) }, api.ErrUnknown)
 	if err == nil {
 		err = v.checkHeader(header, at)
 	}
 	if err == nil && at.Height != nil { // a height does not say which branch, and a retired key may have signed any
 		err = v.checkKeyInUse(header)
 	}
+	if err == nil {
+		err = v.checkAge(header)
+	}
 	if err != nil {
 		return Proved{}, err
-	}
-	if header.IsFirst() && at.Height == nil && at.Hash == nil {
-		// Anyone can answer for it, however far the chain has come.
-		return Proved{}, fmt.Errorf("%w: it is for block %d, which nobody signed; if the chain has no other yet, ask for that block by its height", ErrUnverified, header.Height)
-	}
-	if age := time.Since(time.UnixMilli(int64(header.TimeMs))); v.MaxAge > 0 && age > v.MaxAge {
-		return Proved{}, api.ErrTooOld.With("block %s is %s old", header.Ref(), age.Round(time.Millisecond))
 	}
 	values := valuesOf(answer)
 	for i, key := range keys {

@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
@@ -104,12 +108,66 @@ func TestBlockZeroProvesNothingUnlessItWasAskedFor(t *testing.T) {
 	v := story{api.BlockOf(first), api.Answer{Hash: first.Header.Hash(), Values: []*chain.Bytes{nil}, Proofs: []chain.Bytes{{}}}}.verifier(t)
 	v.MaxAge = 0
 	for _, at := range []api.BlockID{api.Latest, api.Finalized} {
-		if _, err := v.Get(t.Context(), at, []byte("k")); !errors.Is(err, client.ErrUnverified) {
-			t.Errorf("as the %s block: %v", at, err)
+		expectOfEachRead(t, v, at, api.ErrUnknown)
+	}
+	expectOfEachRead(t, v, api.AtHeight(0), nil)
+	v.Checkpoint = first.Header.Ref()
+	expectOfEachRead(t, v, api.Finalized, nil)
+	expectOfEachRead(t, v, api.Latest, api.ErrUnknown)
+}
+
+func expectOfEachRead(t *testing.T, v client.Verifier, at api.BlockID, want error) {
+	t.Helper()
+	var getErr, headerErr, blockErr error
+	var reads sync.WaitGroup
+	reads.Go(func() { _, getErr = v.Get(t.Context(), at, []byte("k")) })
+	reads.Go(func() { _, headerErr = v.Header(t.Context(), at) })
+	reads.Go(func() { _, blockErr = v.Block(t.Context(), at) })
+	reads.Wait()
+	if !errors.Is(getErr, want) || !errors.Is(headerErr, want) || !errors.Is(blockErr, want) {
+		t.Errorf("at block %s: got %v, %v and %v; want %v", at, getErr, headerErr, blockErr, want)
+	}
+}
+
+func TestTheLatestBlockIsWithinMaxAgeOfOurClockEitherWay(t *testing.T) {
+	for off, want := range map[time.Duration]error{-2 * time.Hour: api.ErrTooOld, -time.Minute: nil, time.Minute: nil, 2 * time.Hour: api.ErrTooOld} {
+		v := tell(t, network, "true", time.Now().Add(off)).verifier(t)
+		expectOfEachRead(t, v, api.Latest, want)
+		if _, err := v.Header(t.Context(), api.AtHeight(1)); err != nil {
+			t.Errorf("by height, a header that is %s off: %v", off, err)
 		}
 	}
-	if _, err := v.Get(t.Context(), api.AtHeight(0), []byte("k")); err != nil {
-		t.Error(err)
+}
+
+func TestAVerifierAsksAgainIfOneCallOfAReadReachesANodeThatIsBehind(t *testing.T) {
+	b := emptyBlocks(t, 2, 1)
+	var calls atomic.Int64
+	inTurn := func(ahead, behind any, refusal error) jsonrpc.Method {
+		return func(context.Context, jsontext.Value) (any, error) {
+			if calls.Add(1)%3 == 1 {
+				return ahead, nil
+			}
+			return behind, refusal
+		}
+	}
+	v := verifierOf(t, jsonrpc.Methods{
+		"tessel_getState":       inTurn(api.Answer{Hash: b[2].Header.Hash(), Values: []*chain.Bytes{nil}, Proofs: []chain.Bytes{{}}}, nil, api.ErrNotLive),
+		"tessel_getHeader":      inTurn(api.HeaderOf(b[2].Header), nil, api.ErrUnknown),
+		"tessel_getCertificate": inTurn(certificateOf(b[2]), certificateOf(b[1]), nil),
+	})
+	for _, at := range []api.BlockID{api.Latest, api.Finalized} {
+		calls.Store(0)
+		if _, err := v.Get(t.Context(), at, []byte("k")); err != nil {
+			t.Errorf("at block %s: %v", at, err)
+		}
+	}
+}
+
+func TestAReplyWithMillionsOfItemsIsNotDecoded(t *testing.T) {
+	s := tell(t, network, "true", time.Now())
+	s.answer.Values = make([]*chain.Bytes, 1<<20+2)
+	if answer, err := s.verifier(t).Client.State(t.Context(), api.Query{}); err == nil || len(answer.Values) > 0 {
+		t.Errorf("got %d values and %v", len(answer.Values), err)
 	}
 }
 

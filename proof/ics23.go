@@ -12,9 +12,13 @@ import (
 // ErrUnproved means that a proof or a chunk does not follow from the root.
 var ErrUnproved = errors.New("not proved by the state root")
 
+// maxProofBytes is above the longest proof: that of an absence between two of the largest keys and values, each 256 levels down.
+const maxProofBytes = 160 << 10
+
 // Verify checks an encoded ICS-23 CommitmentProof that key has this value, or
 // is absent if value is nil. ICS-23 cannot express absence from an empty
 // state; there the zero root says it all, and the proof is empty.
+// It takes a single proof, as a node sends, and no batch.
 func Verify(root chain.Hash, key, value, encoded []byte) (err error) {
 	if root == (chain.Hash{}) && value == nil {
 		return nil
@@ -26,7 +30,7 @@ func Verify(root chain.Hash, key, value, encoded []byte) (err error) {
 		}
 	}()
 	var p ics23.CommitmentProof
-	if p.Unmarshal(encoded) == nil {
+	if len(encoded) <= maxProofBytes && p.Unmarshal(encoded) == nil && (p.GetExist() != nil || p.GetNonexist() != nil) {
 		if value == nil && ics23.VerifyNonMembership(ics23.SmtSpec, root[:], &p, key) {
 			return nil
 		}

@@ -82,7 +82,7 @@ func (c *getCommand) Run(ctx context.Context, from *sources, out io.Writer) erro
 		}
 		return err
 	}); err != nil {
-		return err
+		return fmt.Errorf("nothing is proved: %w", err)
 	}
 	return c.print(out, proved, at.Finalized)
 }

@@ -40,7 +40,8 @@ async function hashOfBlock0 ({ chainId, block0, sequencers, finalityKey }) {
 
 export async function openChain (genesis) {
   checkGenesis(genesis)
-  const network = concat(uint(8, genesis.chainId), await hashOfBlock0(genesis))
+  const firstHash = await hashOfBlock0(genesis)
+  const network = concat(uint(8, genesis.chainId), firstHash)
   const finalityKey = await importKey(fromHex(genesis.finalityKey))
   const sequencers = await Promise.all(genesis.sequencers.map(async ({ fromHeight, publicKey }) =>
     ({ fromHeight, publicKey: publicKey.toLowerCase(), key: await importKey(fromHex(publicKey)) })))
@@ -49,19 +50,23 @@ export async function openChain (genesis) {
   function readAfter (tag, bytes) {
     const r = new Reader(bytes)
     const expected = concat(ascii(tag), network)
-    check(equal(r.bytes(expected.length), expected), "it is not signed for this chain (is the genesis this node's, and has the chain a block?)")
+    check(equal(r.bytes(expected.length), expected), "it is not signed for this chain (is the genesis this node's?)")
     return r
   }
 
   return {
+    firstHash: toHex(firstHash),
+
     async verifyHeader (raw, signature) {
       check(raw.length === HEADER_BYTES, 'a header has the wrong length')
-      const r = readAfter(HEADER_TAG, raw)
       const hash = await sha256(raw)
+      // The first block follows from the genesis. It has no signature, and cannot name its own hash.
+      const isFirst = equal(hash, firstHash)
+      const r = isFirst ? new Reader(raw.subarray(HEADER_TAG.length + network.length)) : readAfter(HEADER_TAG, raw)
       const header = { hash: toHex(hash), height: r.number(), parent: r.hash(), time: r.number(), weight: r.bigint() }
       r.bytes(PAYLOAD_FIELD_BYTES)
       const signer = sequencerAt(header.height)
-      check(signer && header.height > (genesis.block0.height ?? 0) && await isSignedBy(signer.key, hash, signature), `block ${header.height} is not signed with the genesis's key for that height`)
+      check(isFirst || (signer && header.height > (genesis.block0.height ?? 0) && await isSignedBy(signer.key, hash, signature)), `block ${header.height} is not signed with the genesis's key for that height`)
       return { ...header, stateRoot: r.hash() }
     },
 

@@ -15,6 +15,6 @@ export class NodeError extends Error {
   }
 }
 
-export function check (holds, problem) {
-  if (!holds) throw new UnverifiedError(`the node's answer does not verify: ${problem}`)
+export function check (holds, problem, Kind = UnverifiedError) {
+  if (!holds) throw new Kind(`the node's answer does not verify: ${problem}`)
 }

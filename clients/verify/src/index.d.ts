@@ -21,9 +21,9 @@ export interface VerifierOptions {
 export interface ReadOptions {
   /** A height, a hash or a name. The default is `'latest'`. */
   block?: number | Hex | 'latest' | 'finalized'
-  /** The oldest block to accept, by this machine's clock. The default is a minute for `'latest'`, a day for `'finalized'`, and otherwise `Infinity`. */
+  /** The oldest block to accept, by this machine's clock. One that is dated further ahead than this is refused too. The default is a minute for `'latest'`, a day for `'finalized'`, and otherwise `Infinity`. */
   maxAgeMs?: number
-  /** Ends the read. The default does so after 30 s. */
+  /** Ends the read. The default does so after 30 s, with a `NodeError`. */
   signal?: AbortSignal
 }
 
@@ -57,7 +57,7 @@ export function createVerifier(options: VerifierOptions): Promise<Verifier>
 /** The answer does not follow from what the chain's keys have signed. The node lies, or has another genesis. */
 export class UnverifiedError extends Error {}
 
-/** The answer is true of a block that is older than `maxAgeMs`. */
+/** The answer is true of a block that is older than `maxAgeMs`, or is dated further ahead than that. */
 export class TooOldError extends Error {}
 
 /** The node has refused, or has given no answer. Its message is not verified. */

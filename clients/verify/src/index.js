@@ -11,10 +11,10 @@ const MAX_AGE_MS = { latest: 60_000, finalized: 86_400_000 }
 const TIMEOUT_MS = 30_000
 // The most headers that are fetched to link a certificate to an older block. Beyond that, reading again is cheaper.
 const MAX_LINKS = 64
-// A node that has yet to apply its certificate's block answers NOT_YET, and is asked again.
+// A node that may only be behind is asked again.
 const NOT_YET = -32002
-const FINALITY_TRIES = 10
-const FINALITY_PAUSE_MS = 100
+const MAX_TRIES = 10
+const TRY_PAUSE_MS = 100
 
 export async function createVerifier ({ genesis, url, checkpoint, fetch }) {
   if (!globalThis.crypto?.subtle) throw new Error('WebCrypto is missing: serve the page over HTTPS, or from localhost')
@@ -22,14 +22,16 @@ export async function createVerifier ({ genesis, url, checkpoint, fetch }) {
   if (checkpoint !== undefined && !isHex(checkpoint, 32)) throw new TypeError("checkpoint must be a block's hash")
   const chain = await openChain(genesis)
 
-  async function read (fetchVerified, { block = 'latest', maxAgeMs, signal = AbortSignal.timeout(TIMEOUT_MS) } = {}) {
+  async function read (fetchVerified, { block = 'latest', maxAgeMs, signal } = {}) {
     if (!(isCount(block) || isHex(block, 32) || Object.hasOwn(MAX_AGE_MS, block))) throw new TypeError('block must be a height, a hash, "latest" or "finalized"')
     maxAgeMs ??= MAX_AGE_MS[block] ?? Infinity
     if (!(maxAgeMs >= 0)) throw new TypeError('maxAgeMs must be a number of milliseconds')
-    const node = new UntrustedNode(chain, { url, fetch, signal })
-    const result = await (block === 'finalized' ? node.onceFinal(() => fetchVerified(node, block), checkpoint?.toLowerCase()) : fetchVerified(node, block))
+    const node = new UntrustedNode(chain, { url, fetch, signal, deadline: signal ?? AbortSignal.timeout(TIMEOUT_MS) }, checkpoint?.toLowerCase())
+    const result = await (block === 'finalized' ? node.onceFinal(() => fetchVerified(node, block)) : fetchVerified(node, block))
     const ageMs = Date.now() - result.header.time
     if (ageMs > maxAgeMs) throw new TooOldError(`block ${result.header.height} is ${ageMs} ms old by this machine's clock`)
+    // A block from a signer whose clock was ahead could otherwise be replayed until its date.
+    if (-ageMs > maxAgeMs) throw new TooOldError(`block ${result.header.height} is dated ${-ageMs} ms ahead of this machine's clock, so its age is unknown`)
     return result
   }
 
@@ -44,10 +46,27 @@ function parseKeys (keys) {
   return keys.map(key => isHex(key) ? fromHex(key) : Uint8Array.from(key))
 }
 
+const isNotYet = error => error?.code === NOT_YET
+
+class UncertifiedError extends UnverifiedError {}
+
+// Repeats a call for about a second. A node may be a little behind its own certificate, and through a balancer each call of a read may reach another node.
+async function untilThere (ask, mayPass) {
+  for (let tries = 1; ; tries++) {
+    try {
+      return await ask()
+    } catch (error) {
+      if (!mayPass(error) || tries === MAX_TRIES) throw error
+    }
+    await new Promise(resolve => setTimeout(resolve, TRY_PAUSE_MS))
+  }
+}
+
 // Each method returns only what follows from the chain's keys.
 class UntrustedNode {
-  constructor (chain, connection) {
+  constructor (chain, connection, checkpoint) {
     this.chain = chain
+    this.checkpoint = checkpoint
     this.call = (method, params) => call(connection, method, params)
   }
 
@@ -62,13 +81,18 @@ class UntrustedNode {
   checkAskedFor ({ height, hash }, block) {
     if (isHex(block)) return check(hash === block.toLowerCase(), `it has block ${hash}, and not ${block}`)
     check(!isCount(block) || height === block, `it has block ${height}, and not ${block}`)
+    if (hash === this.chain.firstHash) {
+      if (isCount(block) || (block === 'finalized' && hash === this.checkpoint)) return
+      // Anyone can answer for the first block, however far the chain has come.
+      throw new NodeError(`the node answers for block ${height}, which nobody signed; if the chain has no other yet, ask for that block by its height`, { code: NOT_YET })
+    }
     check(!this.chain.isRetiredAt(height), `block ${height} is signed with a key that the genesis retires; ask by hash, or use the genesis from before that rotation`)
   }
 
   async values (keys, block) {
     const answer = await this.call('tessel_getState', { keys: keys.map(toHex), block, proof: true })
     check([answer?.values, answer?.proofs ?? []].every(list => Array.isArray(list) && list.length === keys.length) && isHex(answer.hash, 32), 'it lacks a value, a proof or its block')
-    const header = await this.header(answer.hash)
+    const header = await untilThere(() => this.header(answer.hash), isNotYet)
     this.checkAskedFor(header, block)
     const { values, proofs } = answer
     await Promise.all(keys.map(async (key, i) => checkProof(header.stateRoot, key, values[i] === null ? null : fromHex(values[i]), fromHex(proofs[i]))))
@@ -76,23 +100,24 @@ class UntrustedNode {
   }
 
   // It reads before it asks for the certificate. A node keeps no state below finality, so in the other order a fast chain would always be ahead.
-  async onceFinal (read, checkpoint) {
-    for (let tries = 1; ; tries++) {
-      try {
-        const result = await read()
-        if (result.header.hash !== checkpoint) await this.checkCertified(result.header)
-        return result
-      } catch (error) {
-        if (error?.code !== NOT_YET || tries === FINALITY_TRIES) throw error
-      }
-      await new Promise(resolve => setTimeout(resolve, FINALITY_PAUSE_MS))
-    }
+  onceFinal (read) {
+    return untilThere(async () => {
+      const result = await read()
+      if (result.header.hash !== this.checkpoint) await this.checkCertified(result.header)
+      return result
+    }, isNotYet)
+  }
+
+  async certifiedFrom (height) {
+    const answer = await this.call('tessel_getCertificate')
+    check(answer, `it calls block ${height} final, and has no certificate`, UncertifiedError)
+    const final = await this.chain.verifyCertificate(fromHex(answer.certificate))
+    check(final.height >= height, `it calls block ${height} final, which does not follow from its certificate`, UncertifiedError)
+    return final
   }
 
   async checkCertified ({ height, hash }) {
-    const answer = await this.call('tessel_getCertificate')
-    check(answer, `it calls block ${height} final, and has no certificate`)
-    let final = await this.chain.verifyCertificate(fromHex(answer.certificate))
+    let final = await untilThere(() => this.certifiedFrom(height), error => error instanceof UncertifiedError)
     if (final.height > height + MAX_LINKS) throw new NodeError(`the node's finalized block, ${height}, is far behind its certificate`, { code: NOT_YET })
     while (final.height > height) final = { height: final.height - 1, hash: (await this.header(final.hash)).parent }
     check(final.hash === hash && final.height === height, `it calls block ${height} final, which does not follow from its certificate`)

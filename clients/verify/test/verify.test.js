@@ -3,6 +3,7 @@ import { join } from 'node:path'
 import test from 'node:test'
 import { call, startDevnet, until } from '../../js/test/devnet.js'
 import { concat, fromHex } from '../src/bytes.js'
+import { createVerifier } from '../src/index.js'
 import { checkProof } from '../src/proof.js'
 import { install, serve, visit } from './site.js'
 
@@ -91,7 +92,6 @@ test('the installed package, in Chromium', async t => {
     'no answer': [/lacks a value/, { lies: { getState: () => null } }],
     "another block's root beside the signed one": [/value of 0x01/, { lies: { getState: () => ({ ...lost.state, hash: latest.header.hash }), getHeader: h => ({ ...h, stateRoot: lost.header.stateRoot }) } }],
     'an altered header': [/not signed with/, { keys: null, lies: { getHeader: h => ({ ...h, raw: flip(h.raw, 190) }) } }],
-    'block 0, in which all is absent': [/not signed for this chain/, { lies: replay({ state: { ...absence, ...await call(node, 'tessel_getHeader', { block: 0 }) }, header: {} }) }],
     'another launch with the same keys': [/not signed for this chain/, { verifier: { genesis: { ...genesis, block0: { time: 1 } } } }],
     'a retired key': [/retires/, { verifier: { genesis: rotated } }],
     'another height': [/and not/, { block: final.header.height, lies: replay(latest) }],
@@ -130,6 +130,35 @@ test('the installed package, in Chromium', async t => {
     assert.equal((await read({ ...options, verifier: { checkpoint: final.header.parent } })).error, 'UnverifiedError')
   })
 
+  await t.test('reads block 0, in which all is absent, only if it is asked for', async () => {
+    const first = await call(node, 'tessel_getHeader', { block: 0 })
+    const lies = replay({ state: { ...absence, ...first }, header: {} })
+    for (const options of [{}, { verifier: { checkpoint: first.hash } }, { block: 'finalized' }]) {
+      const { code, message } = await read({ lies, ...options })
+      assert.equal(code, -32002, message)
+      assert.match(message, /nobody signed/)
+    }
+    for (const options of [{ block: 0 }, { block: first.hash }, { block: 'finalized', verifier: { checkpoint: first.hash } }]) {
+      assert.deepEqual((await read({ lies, ...options })).values, [null])
+    }
+  })
+
+  await t.test('asks again if one call of a read reaches a node that is behind', async () => {
+    for (const [lagging, reply] of [['tessel_getCertificate', { result: null }], ['tessel_getHeader', { error: { code: -32002, message: 'not yet' } }]]) {
+      let behind = 2
+      const balanced = (url, request) => JSON.parse(request.body).method === lagging && behind-- > 0 ? Response.json(reply) : fetch(url, request)
+      const verifier = await createVerifier({ genesis, url: node.rpc, fetch: balanced })
+      assert.deepEqual((await verifier.get([PRESENT], { block: reply.error ? 'latest' : 'finalized', maxAgeMs: Infinity })).values, ['0xaa'])
+    }
+  })
+
+  await t.test("ends a read from a silent node with a NodeError, or with the reason of the caller's signal", async t => {
+    t.mock.method(AbortSignal, 'timeout', () => AbortSignal.abort(new DOMException('', 'TimeoutError')))
+    const verifier = await createVerifier({ genesis, url: node.rpc })
+    await assert.rejects(verifier.header(), { name: 'NodeError' })
+    await assert.rejects(verifier.header({ signal: AbortSignal.abort() }), { name: 'AbortError' })
+  })
+
   await t.test('tells refusals and mistakes from lies', async () => {
     assert.equal((await read({ block: 1 })).code, -32004)
     assert.match((await read({ verifier: { url: '/' } })).message, /did not answer as a node/)
@@ -144,6 +173,11 @@ test('the installed package, in Chromium', async t => {
     await until('finality moves on', async () => (await call(node, 'tessel_status')).finalized.height > final.header.height + 1)
     await call(sequencer, 'dev_pause')
     assert.deepEqual((await read({ block: 'finalized', lies: replay(final) })).values, ['0xaa'])
+  })
+
+  await t.test('refuses a block that is dated ahead as the latest', async () => {
+    await tab.clock.setFixedTime(latest.header.time - 61_000)
+    assert.equal((await read({ maxAgeMs: undefined, lies: replay(latest) })).error, 'TooOldError')
   })
 
   await t.test('refuses an old block as the latest', async () => {

@@ -77,3 +77,19 @@ func TestGetRefusesATextKeyThatItCannotReadExactly(t *testing.T) {
 	s.write("genesis.json", string(text))
 	s.expect("get --genesis genesis.json --rpc 127.0.0.1:1 a\xff", "error: ", "0x hex")
 }
+
+func TestGetLetsNoServerWriteOnTheTerminal(t *testing.T) {
+	s := newShell(t)
+	text, err := json.Marshal(refchain.NewNetwork(1).Genesis)
+	s.check(err)
+	s.write("genesis.json", string(text))
+	const forged = `"\r\u001b[2Khello = 0x01\nProved\u009b\u202e"`
+	for _, reply := range []string{`{"error":{"code":-32001,"message":` + forged + `}}`, `{"result":{"hash":` + forged + `}}`, `{"result":{"values":[` + forged + `]}}`, "a\r\x1b[2Khello = 0x01\nProved"} {
+		liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, reply) }))
+		said := s.run("get --genesis genesis.json --rpc " + liar.URL + " hello")
+		liar.Close()
+		if !strings.Contains(said, "error: nothing is proved") || strings.ContainsAny(strings.TrimSpace(said), "\r\n\x1b\u009b\u202e") {
+			t.Errorf("it says %q", said)
+		}
+	}
+}
