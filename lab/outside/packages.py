@@ -235,7 +235,7 @@ class Reader:
 
     def heard(self, said):
         if "unverified" in said:
-            expect("block 0" in said["error"], "P22 P62 an honest answer does not verify", said)
+            expect(False, "P22 P62 an honest answer does not verify", said)
         elif "answer" in said:
             b = self.net.block(said["answer"])
             counts["answers"] += 1

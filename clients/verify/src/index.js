@@ -1,7 +1,7 @@
 // index.d.ts documents what this exports.
 import { fromHex, isHex, toHex } from './bytes.js'
 import { isCount, openChain } from './chain.js'
-import { NodeError, TooOldError, check } from './errors.js'
+import { NodeError, TooOldError, UnverifiedError, check } from './errors.js'
 import { checkProof } from './proof.js'
 import { call } from './rpc.js'
 

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"math/bits"
 	"slices"
 	"strconv"
@@ -67,8 +69,15 @@ func (s *Server) scanState(ctx context.Context, q api.ScanQuery) (*scanPage, err
 	}
 	page := &scanPage{chain: s.node.Chain}
 	page.at = scan{cursor: c, limit: int(min(cmp.Or(q.Limit, defaultScanLimit), maxScanLimit))}
-	// Before the node's state is looked at, so that a caller who keeps asking keeps its hold while the node refuses.
+	// A caller who keeps asking keeps its hold while the node refuses, but gets no new one.
+	if err := s.notLive(); err != nil {
+		s.node.Chain.Renew(c.block)
+		return nil, feed.Refusal(err)
+	}
 	h, _, err := s.node.Chain.Held(at, page.at.nextSubtree(), bytesPerEntry)
+	if q.Cursor != nil && errors.Is(err, stages.ErrUnknown) { // the node once had the block, so waiting will not help
+		err = fmt.Errorf("%w: the scan's block is not on this node's chain; begin again", stages.ErrPruned)
+	}
 	if err = cmp.Or(s.notLive(), err); err != nil {
 		return nil, feed.Refusal(err)
 	}

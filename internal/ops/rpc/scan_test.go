@@ -147,3 +147,38 @@ func TestAScanThatGoesOnKeepsHistoryNoLongerThanTheOperatorAllows(t *testing.T) 
 		return errors.Is(err, api.ErrPruned)
 	})
 }
+
+// expectPruned fails unless the node soon gives up a block, well before a hold would lapse.
+func (r *rig) expectPruned(height uint64) {
+	r.Helper()
+	for range 200 {
+		r.step(1)
+		if _, err := r.Block(r.Context(), api.AtHeight(height)); errors.Is(err, api.ErrPruned) {
+			return
+		}
+	}
+	r.Errorf("block %d is still kept", height)
+}
+
+func TestARefusedScanKeepsNothing(t *testing.T) {
+	r := start(t, func(c *node.Config) { c.History = finalityLag + 1 })
+	r.expect(api.ErrNotLive, "tessel_scanState", nil)
+	r.expectPruned(1)
+}
+
+func TestAScanWhoseCallerHasLeftDoesNotFillTheDisk(t *testing.T) {
+	disk := &fillingDisk{FS: vfs.NewMem()}
+	disk.free.Store(1 << 40)
+	r := start(t, func(c *node.Config) { seams.Of(c).FS, c.History = disk, finalityLag+1 })
+	r.step(8)
+	page, err := r.ScanState(t.Context(), api.ScanQuery{Limit: 1})
+	r.check(err)
+	disk.free.Store(900 << 20)
+	r.expectPruned(page.Height + 1)
+}
+
+func TestACursorWhoseBlockTheNodeHasForgottenSaysToBeginAgain(t *testing.T) {
+	r := start(t)
+	r.step(2)
+	r.expect(api.ErrPruned, "tessel_scanState", params{"cursor": chain.Bytes(bytes.Repeat([]byte{1}, 64))})
+}

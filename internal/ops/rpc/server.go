@@ -36,6 +36,7 @@ type Chain interface {
 	Block(stages.Selector) (*chain.Block, error)
 	State(at stages.Selector, keys [][]byte, prove bool) (stages.Answer, error)
 	Held(at stages.Selector, prefix proof.Prefix, maxBytes int) (*chain.Header, *proof.Chunk, error)
+	Renew(held chain.Hash)
 	Chunk(proof.Prefix) (*chain.Header, *proof.Chunk, error)
 }
 

@@ -71,6 +71,9 @@ func (a *Applier) replay(target *node) {
 		path = path[:min(uint64(len(path)), plan.SpillBlocks)]
 	}
 	path, _ = takeBytes(path, a.window.ReplayBytes())
+	if a.view.LowestHeld() < last { // each block then keeps its history, and only between batches can a full disk end the hold
+		path, _ = takeBytes(path[:min(len(path), MaxBatch)], maxBatchBytes)
+	}
 	a.forks.giveUpFarBelow(end)
 	a.replayBatch(path)
 }

@@ -32,18 +32,21 @@ type holds struct {
 type hold struct {
 	header      *chain.Header
 	began, used time.Time
-	release     func() // of the state; nil once that has been called
+	retained    time.Time // when it was last read while the node kept its state anyway; Config.ScanTime counts from then
+	release     func()    // of the state; nil once that has been called
 }
 
-// renew returns a block whose state is still held, or nil.
-func (hs *holds) renew(block chain.Hash, now time.Time) *chain.Header {
+// renew returns a block whose state is still held, or nil. The node keeps the states from a height anyway.
+func (hs *holds) renew(block chain.Hash, now time.Time, keptFrom uint64) *chain.Header {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	h := hs.blocks[block]
 	if h == nil || h.release == nil {
 		return nil
 	}
-	h.used = now
+	if h.used = now; h.header.Height >= keptFrom {
+		h.retained = now
+	}
 	return h.header
 }
 
@@ -69,18 +72,20 @@ func (hs *holds) drop(block chain.Hash) {
 	delete(hs.blocks, block)
 }
 
-// LowestHeld ends the holds that are over, and returns the height above which the rest need the blocks.
+// LowestHeld ends the holds that are over, and those below finality for which the disk has no room.
+// It returns the height above which the rest need the blocks.
 func (w *Writer) LowestHeld() uint64 {
 	hs, now, lowest := &w.view.holds, w.view.config.Now(), uint64(math.MaxUint64)
+	cramped := sync.OnceValue(func() bool { return w.view.state.Cramped() })
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	for hash, h := range hs.blocks {
-		idle := now.Sub(h.used)
-		if h.release != nil && (idle > holdTime || now.Sub(h.began) > cmp.Or(w.view.config.ScanTime, DefaultScanTime)) {
+		idle, tooDear := now.Sub(h.used), h.header.Height < w.view.latest.Load().Finalized.Height && cramped()
+		if h.release != nil && (tooDear || idle > holdTime || now.Sub(h.retained) > cmp.Or(w.view.config.ScanTime, DefaultScanTime)) {
 			h.release()
 			h.release = nil
 		}
-		if idle > holdTime+h.used.Sub(h.began) {
+		if tooDear || idle > holdTime+h.used.Sub(h.began) {
 			delete(hs.blocks, hash)
 		} else {
 			lowest = min(lowest, h.header.Height)
@@ -101,14 +106,17 @@ func (v *View) Held(at Selector, prefix proof.Prefix, maxBytes int) (*chain.Head
 	return h, chunk, v.refusalOf(h, err)
 }
 
+// Renew keeps a block held, if it is, for a caller who is refused for now.
+func (v *View) Renew(block chain.Hash) { v.holds.renew(block, v.config.Now(), math.MaxUint64) }
+
 func (v *View) hold(at Selector) (*chain.Header, error) {
 	var deadline <-chan time.Time
 	for {
 		var h *chain.Header
+		p, now := v.latest.Load(), v.config.Now()
 		if at.Hash != nil {
-			h = v.holds.renew(*at.Hash, v.config.Now())
+			h = v.holds.renew(*at.Hash, now, p.Finalized.Height-min(p.Finalized.Height, v.config.StateHistory))
 		}
-		p := v.latest.Load()
 		if p.Mode == Halted || !p.HasState {
 			return nil, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
 		}
@@ -128,7 +136,7 @@ func (v *View) hold(at Selector) (*chain.Header, error) {
 		release, err := v.state.Hold(h.Height)
 		switch {
 		case err == nil:
-			v.holds.add(&hold{h, v.config.Now(), v.config.Now(), release})
+			v.holds.add(&hold{h, now, now, now, release})
 			return h, nil
 		case !errors.Is(err, statedb.ErrNotRetained) || at.Height != nil || at.Hash != nil:
 			return nil, v.refusalOf(h, err)

@@ -13,11 +13,12 @@ func TestAHoldEndsWhenItsReaderStopsOrHasHadADay(t *testing.T) {
 		start := time.Unix(0, 0)
 		now, released := start, 0
 		w := NewWriter(Config{Now: func() time.Time { return now }})
+		w.view.latest.Store(&Picture{Status: Status{Finalized: new(chain.Header)}})
 		h := &chain.Header{Fields: chain.Fields{Height: 7}}
-		w.view.holds.add(&hold{h, now, now, func() { released++ }})
+		w.view.holds.add(&hold{h, now, now, now, func() { released++ }})
 		for now.Sub(start) < reading {
 			now = now.Add(holdTime)
-			if w.LowestHeld(); w.view.holds.renew(h.Hash(), now) == nil {
+			if w.LowestHeld(); w.view.holds.renew(h.Hash(), now, 8) == nil {
 				break
 			}
 		}
@@ -32,6 +33,20 @@ func TestAHoldEndsWhenItsReaderStopsOrHasHadADay(t *testing.T) {
 		now = now.Add(read)
 		if lowest := w.LowestHeld(); released != 1 || lowest != math.MaxUint64 {
 			t.Fatalf("blocks are still kept above %d", lowest)
+		}
+	}
+}
+
+func TestAScanHasItsWholeTimeThoughAnotherHeldItsBlockBefore(t *testing.T) {
+	now := time.Unix(0, 0)
+	w := NewWriter(Config{Now: func() time.Time { return now }, ScanTime: time.Minute})
+	w.view.latest.Store(&Picture{Status: Status{Finalized: new(chain.Header)}})
+	h := &chain.Header{Fields: chain.Fields{Height: 7}}
+	w.view.holds.add(&hold{h, now, now, now, func() {}})
+	for i, keptFrom := range []uint64{7, 8, 8} {
+		now = now.Add(50 * time.Second)
+		if w.LowestHeld(); (w.view.holds.renew(h.Hash(), now, keptFrom) == nil) != (i == 2) {
+			t.Fatalf("the hold was wrongly kept or ended at %d s", now.Unix())
 		}
 	}
 }
