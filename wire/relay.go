@@ -159,6 +159,8 @@ type Offer struct {
 	BaseMs     int64
 	// Depths is nil unless the sender is behind a full link that it shares.
 	Depths *Depths
+	// ReadsWhole says that the sender can be sent a small segment in one message, though it has not asked.
+	ReadsWhole bool
 }
 
 // Depths says how often each stripe has been passed on since it crossed a shared link.
@@ -205,6 +207,7 @@ func (m *Offer) Fields(c *Codec) {
 	intField(c, 9, &m.ClockMs)
 	intField(c, 10, &m.BaseMs)
 	Optional(c, 11, &m.Depths, depthsFormat)
+	c.Bool(12, &m.ReadsWhole)
 	if c.Decoding() {
 		for i, b := range ready {
 			m.Ready[i] = Delay(b)

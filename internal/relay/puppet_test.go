@@ -53,7 +53,7 @@ func (n *node) suppliers(count int, ready time.Duration) (puppets []*puppet) {
 }
 
 func (p *puppet) offerAll(ready time.Duration) {
-	p.offer = &wire.Offer{BaseMs: ready.Milliseconds(), UploadKbps: 100_000, Spare: segment.Chunks, Following: true}
+	p.offer = &wire.Offer{BaseMs: ready.Milliseconds(), UploadKbps: 100_000, Spare: segment.Chunks, Following: true, ReadsWhole: true}
 	p.sendOffer()
 }
 

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -103,7 +105,27 @@ func (pb *publisher) reviewWholes() {
 	if queues || leastRoots*rate > dealtWholeShare*up {
 		pb.thinAt = pb.env.Now()
 	}
-	pb.wholes = rate > smallChainShare*pb.traffic.rate() && pb.env.Now().Sub(pb.thinAt) < thinMemory
+	pb.wholes = rate > smallChainShare*pb.traffic.rate() && pb.env.Now().Sub(pb.thinAt) < thinMemory && pb.mostReadWhole()
+}
+
+// readsWhole is false of a peer that may ban whoever sends it a whole segment.
+func readsWhole(p *peer) bool {
+	return p.child.wholes || (p.parent.offer != nil && p.parent.offer.ReadsWhole)
+}
+
+// mostReadWhole counts the possible roots that the node has chosen, or all if it has chosen none.
+// Were a few readers enough, saying so would win them every stripe.
+func (pb *publisher) mostReadWhole() bool {
+	choosy := slices.ContainsFunc(pb.peers, func(p *peer) bool { return p.Outbound && canBeRoot(p) })
+	roots, readers := 0, 0
+	for _, p := range pb.peers {
+		if canBeRoot(p) && (p.Outbound || !choosy) {
+			if roots++; readsWhole(p) {
+				readers++
+			}
+		}
+	}
+	return 2*readers > roots
 }
 
 // hasPlaceFor reports whether a peer may be a root. Each costs a whole segment, so there are then only wholeRoots.
@@ -117,13 +139,13 @@ func (pb *publisher) hasPlaceFor(p *peer) bool {
 			roots++
 		}
 	}
-	return roots < wholeRoots
+	return roots < wholeRoots && readsWhole(p)
 }
 
 // dealsWhole reports that a root gets a segment in one message, which is less than its chunks.
 func (pb *publisher) dealsWhole(root *peer, pt *part) bool {
 	m := pt.manifest
-	return (pb.wholes || root.child.wholes) && m.IsSmall() && m.Bytes() < root.child.dealt.Len()*m.ChunkBytes()
+	return (pb.wholes || root.child.wholes) && readsWhole(root) && m.IsSmall() && m.Bytes() < root.child.dealt.Len()*m.ChunkBytes()
 }
 
 // pushWhole sends a segment to the roots that are dealt it whole. So few may all be hostile,
@@ -136,7 +158,7 @@ func (pb *publisher) pushWhole(pt *part, s *segment.Segment) {
 	for _, p := range pb.peers {
 		if pb.dealsWhole(p, pt) {
 			to = append(to, p)
-		} else if pb.wholes && p.Outbound && canBeRoot(p) {
+		} else if pb.wholes && p.Outbound && canBeRoot(p) && readsWhole(p) {
 			others = append(others, p)
 		}
 	}

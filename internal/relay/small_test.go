@@ -119,3 +119,28 @@ func TestAPublisherDealsAClumpOfSmallBlocksWholeUnlessLargeOnesMakeItsQueue(t *t
 		}
 	}
 }
+
+func TestAThinPublisherSendsNoWholeSegmentToAPeerThatCannotReadIt(t *testing.T) {
+	for old := 1; old <= 3; old++ {
+		w := newWorld(t)
+		n := w.newNode()
+		n.link.Up = 500e3 / 8
+		peers := n.suppliers(3, 50*ms)
+		for _, p := range peers[:old] {
+			p.offer.ReadsWhole = false
+			p.sendOffer()
+		}
+		for range 100 {
+			n.publish(w.sign(1900))
+			w.run(250 * ms)
+		}
+		isWhole := func(m *wire.Chunk) bool { return m.Chunk.IsWhole() }
+		if slices.ContainsFunc(heardOf[*wire.Chunk](peers[:old]...), isWhole) {
+			t.Errorf("one of %d such peers was sent one", old)
+		}
+		all := heardOf[*wire.Chunk](peers...)
+		if whole := slices.ContainsFunc(all, isWhole); whole != (old == 1) || (!whole && len(all) < 100*segment.Needed) {
+			t.Errorf("with %d such peers of 3 it sent %d messages; some were whole segments: %v", old, len(all), whole)
+		}
+	}
+}

@@ -1,0 +1,21 @@
+# B1207. During an upgrade, old nodes banned the sequencer's node for an hour
+
+## How it showed
+
+Report `net/04`. Found by a tester (a model) of the network. After a quick run of small blocks, all three pins of `d759740e` banned the upgraded publisher, and got no further block (P55).
+
+## Cause
+
+A publisher whose uplink is crowded dealt small segments whole to its roots, and to a random peer, whether or not they had asked. `d759740e` takes that for garbage.
+
+## Fix
+
+An `Offer` has `reads_whole`, and only a peer that says so, or has asked for whole segments, gets one. The publisher goes down to two roots only if most of the peers that it could choose read them. Otherwise two hostile peers could win every stripe during an upgrade, only by saying so.
+
+## Tests
+
+`TestAThinPublisherSendsNoWholeSegmentToAPeerThatCannotReadIt`.
+
+## Cost
+
+Two bytes in each offer. Nodes of `3a3940b7` can read whole segments and do not say so, so a thin publisher among them deals chunks until most are upgraded. Neither was measured.
