@@ -254,6 +254,15 @@ func (b *Book) demoteFailed() bool {
 	return i >= 0
 }
 
+// Forget drops every address of a node.
+func (b *Book) Forget(id wire.PeerID) {
+	for i := len(b.entries) - 1; i >= 0; i-- {
+		if b.entries[i].address().ID == id {
+			b.remove(i)
+		}
+	}
+}
+
 // forgetOthersAt drops other identities at a's endpoint, so that changing
 // identity does not multiply a node.
 func (b *Book) forgetOthersAt(a wire.Address) {

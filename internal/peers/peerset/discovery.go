@@ -82,7 +82,7 @@ func (d *discovery) learn(c *conn, list []wire.Address) {
 	from := c.Remote.Addr()
 	lineage := d.lineageOfAnswer(c)
 	// In a large network a bootstrap must not be drawn more than any other node.
-	if c.dialled() && c.dial.configured && len(list) < wire.MaxAddresses {
+	if c.dialled() && c.dial.configured && c.port != 0 && len(list) < wire.MaxAddresses {
 		d.book.Heard(c.dial.to, from, lineage)
 	}
 	for _, a := range list {

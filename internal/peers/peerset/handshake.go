@@ -125,10 +125,13 @@ func (h *handshake) onHello(now time.Time, c *conn, m *wire.Hello) (answered boo
 		h.answer(now, c, m)
 	case h.keepalive.echoed(now, c, m.Echo):
 		h.dialer.succeed(c.dial)
-		c.phase, c.port = visiting, m.ListenPort
-		return true
+		c.phase, c.port, answered = visiting, m.ListenPort, true
 	}
-	return false
+	// A hidden node speaks only with pins, which may have its address from before it was hidden.
+	if m.ListenPort == 0 && (m.Purpose == wire.ForPin || (c.dialled() && c.dial.configured)) {
+		h.book.Forget(c.ID)
+	}
+	return answered
 }
 
 // stay takes an outbound connection into the slot that it has claimed.

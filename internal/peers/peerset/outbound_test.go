@@ -274,6 +274,26 @@ func TestAHiddenNodeTalksOnlyToItsPins(t *testing.T) {
 	}
 }
 
+func TestAPinTellsNobodyOfAHiddenNode(t *testing.T) {
+	for _, oncePublic := range []bool{false, true} {
+		r := newRig(t)
+		pin, stranger := r.crowd(1, 1, near)[0], r.crowd(1, 1, near)[0]
+		pin.hidden, pin.knows = !oncePublic, nil
+		r.boot(Config{Pins: []wire.Address{pin.Address}})
+		for range 2 {
+			r.run(20 * time.Second)
+			r.Close(pin.peer)
+		}
+		pin.hidden = true
+		r.run(20 * time.Second)
+		r.call(stranger, wire.ForRandom)
+		r.Received(stranger.peer, &wire.GetAddresses{})
+		if answers := sent[*wire.Addresses](stranger); !r.has(pin) || len(answers) != 1 || len(answers[0].List) > 0 {
+			t.Errorf("once public: %v; the stranger was told %+v", oncePublic, answers[0])
+		}
+	}
+}
+
 func TestHintsCannotWinMostNearSlots(t *testing.T) {
 	r := newRig(t)
 	crowd := r.crowd(400, 400, near)

@@ -55,6 +55,7 @@ type remote struct {
 	rtt       time.Duration
 	silent    bool
 	full      bool
+	hidden    bool
 	retryAt   time.Time // that it names when it is full
 	tcp       bool
 	dialsBack bool  // otherwise it says that it has failed to
@@ -67,6 +68,13 @@ type remote struct {
 
 	peer  *machine.Peer
 	heard []wire.Message
+}
+
+func (x *remote) port() uint16 {
+	if x.hidden {
+		return 0
+	}
+	return x.At.Port()
 }
 
 var (
@@ -157,7 +165,7 @@ func (r *rig) attach(x *remote, p *machine.Peer) *machine.Peer {
 
 // call has x dial the Set and stay, and reports whether it was admitted.
 func (r *rig) call(x *remote, purpose wire.Purpose) bool {
-	r.Received(r.connect(x, false), &wire.Hello{Network: testNetwork, Nonce: 1, Purpose: purpose, ListenPort: x.At.Port()})
+	r.Received(r.connect(x, false), &wire.Hello{Network: testNetwork, Nonce: 1, Purpose: purpose, ListenPort: x.port()})
 	r.run(x.rtt)
 	return r.has(x)
 }
@@ -210,7 +218,7 @@ func (r *rig) ExpectPunch(from wire.Address, _ *machine.Peer) {
 		if x.Address == from && !x.silent {
 			r.After(x.rtt, func() {
 				if x.peer == nil {
-					hello := &wire.Hello{Network: testNetwork, Nonce: 1, Purpose: wire.ForPunch, ListenPort: x.At.Port()}
+					hello := &wire.Hello{Network: testNetwork, Nonce: 1, Purpose: wire.ForPunch, ListenPort: x.port()}
 					r.Received(r.attach(x, &machine.Peer{Punched: true}), hello)
 				}
 			})
@@ -283,10 +291,10 @@ func (r *rig) Send(p *machine.Peer, m wire.Message) {
 func (r *rig) answer(x *remote, m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Ping:
-		return &wire.Pong{Echo: m.Nonce, ListenPort: x.At.Port()}
+		return &wire.Pong{Echo: m.Nonce, ListenPort: x.port()}
 	case *wire.Hello:
 		if !x.peer.Outbound {
-			return &wire.Pong{Echo: m.Nonce, ListenPort: x.At.Port()}
+			return &wire.Pong{Echo: m.Nonce, ListenPort: x.port()}
 		}
 		if x.full && m.Purpose != wire.ForVisit {
 			goodbye := &wire.Goodbye{Reason: wire.ByeFull}
@@ -295,7 +303,7 @@ func (r *rig) answer(x *remote, m wire.Message) wire.Message {
 			}
 			return goodbye
 		}
-		return &wire.Hello{Network: testNetwork, Nonce: 1, Echo: m.Nonce, ListenPort: x.At.Port(),
+		return &wire.Hello{Network: testNetwork, Nonce: 1, Echo: m.Nonce, ListenPort: x.port(),
 			Observed: x.sees, Weight: x.weight, TimeMs: uint64(r.now.Add(x.rtt / 2).UnixMilli())}
 	case *wire.GetIntroduction:
 		if len(x.friends) > 0 {
