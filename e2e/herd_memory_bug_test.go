@@ -115,10 +115,11 @@ var (
 	herdBody = chain.BodyOf(make([]byte, chain.MaxPayloadBytes))
 )
 
-func (h *herdHolder) Head() *chain.Header      { return herdTip }
-func (h *herdHolder) Best() *chain.Header      { return herdTip }
-func (h *herdHolder) Finalized() *chain.Header { return herdTip }
-func (h *herdHolder) Expects(chain.Ref) bool   { return false }
+func (h *herdHolder) Head() *chain.Header             { return herdTip }
+func (h *herdHolder) Best() *chain.Header             { return herdTip }
+func (h *herdHolder) Finalized() *chain.Header        { return herdTip }
+func (h *herdHolder) ShowFinal(*machine.Peer, uint64) {}
+func (h *herdHolder) Expects(chain.Ref) bool          { return false }
 
 func (h *herdHolder) ReadPayloads(_ []wire.Want, _ int, done func([]*chain.Body, []*chain.Diff)) {
 	h.After(0, func() { done([]*chain.Body{herdBody}, nil) })

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -53,9 +54,20 @@ func (g *gossip) spreadCertificate() {
 		if drawn == nil {
 			return
 		}
-		drawn.certified = c.Block.Height
-		g.env.Send(drawn.peer, &wire.Finality{Certificate: c})
+		g.sendCertificate(drawn, c)
 	}
 	g.finality.burst = 0
 	g.finality.alarm.within(certificateGap)
+}
+
+func (g *gossip) sendCertificate(s *supplier, c *chain.Certificate) {
+	s.certified = c.Block.Height
+	g.env.Send(s.peer, &wire.Finality{Certificate: c})
+}
+
+// ShowFinal sends the certificate out of turn to a peer that is about to need a block as final, and may not know that it is.
+func (f *Fetcher) ShowFinal(p *machine.Peer, height uint64) {
+	if s, c := f.supplier(p), f.chain.Certificate(); s != nil && c != nil && s.certified < min(height, c.Block.Height) {
+		f.gossip.sendCertificate(s, c)
+	}
 }

@@ -146,6 +146,8 @@ const (
 	// are asked for theirs: a few blocks, and two small messages each.
 	quietPoll  = 6 * time.Second
 	quietPeers = 3
+	// claimLife is for how long a peer's claim of old blocks is passed on to others without being renewed.
+	claimLife = 15 * time.Second
 	// followingSlack is how far behind its best header a node still follows.
 	followingSlack = 3
 	// blocksInFlight is how far below its highest block such a node may still be waiting for one.

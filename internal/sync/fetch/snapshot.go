@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/proof"
@@ -101,7 +102,7 @@ func (f *Fetcher) takeSnapshot(s *supplier, m *wire.Snapshot) {
 		f.wake()
 		return
 	}
-	f.chain.OfferChunk(m.Block, chunk, func(err error) {
+	judged := func(err error) {
 		f.retire(r)
 		f.wake()
 		if err == nil {
@@ -123,7 +124,17 @@ func (f *Fetcher) takeSnapshot(s *supplier, m *wire.Snapshot) {
 				f.stateSize.revise(chunk)
 			}
 		}
-	})
+	}
+	offer := func() { f.chain.OfferChunk(m.Block, chunk, judged) }
+	if c := f.chain.Certificate(); (c != nil && c.Block.Height < m.Block.Height) || (c == nil && s.certified > 0) {
+		// The certificate has been sent ahead, and waits to be checked. If not, a status brings it.
+		if s.certified < m.Block.Height {
+			f.gossip.poll(s)
+		}
+		f.env.After(2*verifyGap+min(s.peer.RTT, time.Second), offer)
+		return
+	}
+	offer()
 }
 
 // widenLoneEntry gives a chunk of one entry the prefix of all that it proves. Where the

@@ -121,6 +121,8 @@ func (b *bench) Head() *chain.Header                         { return b.head }
 func (b *bench) Best() *chain.Header                         { return b.best }
 func (b *bench) Holders(uint64, *machine.Peer) []wire.Holder { return nil }
 
+func (b *bench) ShowFinal(*machine.Peer, uint64) {}
+
 func (b *bench) Expects(block chain.Ref) bool { return block.Height == b.expected }
 
 func (b *bench) Finalized() *chain.Header {

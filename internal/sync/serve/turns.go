@@ -184,7 +184,7 @@ func (s *Server) beginReading(c *client, j *job, whole bool) {
 	c.reading = append(c.reading, j)
 	j.class, j.readAt, j.whole = s.classOf(j), s.env.Now(), whole
 	s.reading[j.class]++
-	s.read(j, func(answer wire.Message) { s.finish(c, j, answer) })
+	s.read(c, j, func(answer wire.Message) { s.finish(c, j, answer) })
 }
 
 // seeks counts the places on disk that a request can touch. Each is charged for,
@@ -202,7 +202,7 @@ func seeks(request wire.Message) uint64 {
 }
 
 // read passes done the answer to a request, or nil if the data is not held.
-func (s *Server) read(j *job, done func(wire.Message)) {
+func (s *Server) read(c *client, j *job, done func(wire.Message)) {
 	switch m := j.request.(type) {
 	case *wire.GetHeaders:
 		count := int(min(m.Count, wire.MaxHeaders))
@@ -237,6 +237,7 @@ func (s *Server) read(j *job, done func(wire.Message)) {
 				done(nil)
 				return
 			}
+			s.directory.ShowFinal(c.peer, at.Height)
 			done(&wire.Snapshot{ID: m.ID, Block: at, Chunk: chunk.Encode()})
 		})
 	}
