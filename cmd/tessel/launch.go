@@ -48,7 +48,7 @@ type genesisCommand struct {
 	Sequencer []string `required:"" placeholder:"[HEIGHT:]KEY" help:"The key that signs blocks. Repeat it with heights to plan rotations."`
 	Finality  string   `required:"" placeholder:"KEY" help:"The key that signs finality."`
 	Height    uint64   `placeholder:"N" help:"For a chain that moves here: the height of its last block, which becomes the first one here."`
-	State     string   `placeholder:"FILE" help:"Its state after that block, from 'tessel snapshot build'."`
+	State     string   `placeholder:"FILE" help:"Its state after that block, from 'tessel snapshot build' or 'save'."`
 }
 
 func (*genesisCommand) Help() string {
@@ -61,7 +61,7 @@ func (c *genesisCommand) Run(ctx context.Context, out io.Writer) (err error) {
 		return settingsError{errors.New("--state and --height go together, and the height must be 1 or more, since 0 stands for the empty state")}
 	}
 	if c.State != "" {
-		if genesis.Block0.StateRoot, err = rootOf(ctx, c.State); err != nil {
+		if genesis.Block0.StateRoot, err = rootOf(ctx, c.State, c.Height); err != nil {
 			return err
 		}
 	}
@@ -87,13 +87,17 @@ func (c *genesisCommand) Run(ctx context.Context, out io.Writer) (err error) {
 	return printJSON(out, &genesis)
 }
 
-// rootOf returns the root of a state file whose first chunk bears it out.
-func rootOf(ctx context.Context, path string) (chain.Hash, error) {
+// rootOf returns the root of a state file whose first chunk bears it out. A file that names its block must be of the height.
+func rootOf(ctx context.Context, path string, height uint64) (chain.Hash, error) {
 	file, err := statefile.Open(ctx, path, nil)
 	if err != nil {
 		return chain.Hash{}, err
 	}
 	defer file.Close()
+	if h := file.Header; h != nil && h.Height != height {
+		return chain.Hash{}, settingsError{fmt.Errorf("%s holds the state after block %d, and --height is %d; "+
+			"save the state again from a node that has finalized the block that you mean, or correct --height", file.Name, h.Height, height)}
+	}
 	chunk, err := file.ChunkAt(proof.Prefix{})
 	if err == nil && chunk.Verify(file.Root) != nil {
 		err = file.Damaged(chunk.Prefix)

@@ -79,14 +79,16 @@ type snapshotSaveCommand struct {
 }
 
 func (c *snapshotSaveCommand) Run(ctx context.Context, out io.Writer) error {
+	var height uint64
 	save := func(at *chain.Header, read func(proof.Prefix) (*proof.Chunk, error)) error {
+		height = at.Height
 		report := newReporter()
 		saved, err := statefile.Save(ctx, c.File, at, read, func(share float64) { report("saving: %.1f%%", 100*share) })
 		if err == nil {
 			err = printSummary(out, c.File, saved)
 		}
 		if err == nil {
-			_, err = fmt.Fprintf(out, "Start a node from it with: --snapshot %s --checkpoint %d:%s\n", c.File, at.Height, at.Hash())
+			_, err = fmt.Fprintf(out, "It is the state after block %d.\nStart a node from it with: --snapshot %s --checkpoint %d:%s\n", at.Height, c.File, at.Height, at.Hash())
 		}
 		return err
 	}
@@ -94,7 +96,11 @@ func (c *snapshotSaveCommand) Run(ctx context.Context, out io.Writer) error {
 	conn, err := unixsock.Dial(ctx, socket)
 	if err != nil {
 		blocks, state := filepath.Join(c.Datadir, node.BlocksDir), filepath.Join(c.Datadir, node.StateDir)
-		return offline.WithFinalState(offline.Options{FS: vfs.Default, BlocksDir: blocks, StateDir: state}, save)
+		finalized, err := offline.WithFinalState(offline.Options{FS: vfs.Default, BlocksDir: blocks, StateDir: state}, save)
+		if err == nil && finalized > height {
+			_, err = fmt.Fprintf(out, "The file lacks the writes of the final blocks %d to %d, since the node was not stopped cleanly. To have those, start the node and save again.\n", height+1, finalized)
+		}
+		return err
 	}
 	conn.Close()
 	running := client.NewAdmin(socket)

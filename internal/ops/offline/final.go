@@ -15,21 +15,23 @@ import (
 var ErrNoFinalState = errors.New("the node has no final state yet; let it run until it reports a finalized block")
 
 // WithFinalState lends use the state at the highest final block that is on disk. It changes nothing, and needs no Genesis.
-func WithFinalState(o Options, use func(at *chain.Header, read func(proof.Prefix) (*proof.Chunk, error)) error) error {
+// It returns the height that the node had finalized, which is higher if a crash has left blocks to be applied again.
+func WithFinalState(o Options, use func(at *chain.Header, read func(proof.Prefix) (*proof.Chunk, error)) error) (finalized uint64, _ error) {
 	origin := statedb.GenesisOf(o.FS, o.StateDir)
 	if origin == (chain.Hash{}) {
-		return fmt.Errorf("%s has no state that this version can read; check --datadir, or start the node once", o.StateDir)
+		return 0, fmt.Errorf("%s has no state that this version can read; check --datadir, or start the node once", o.StateDir)
 	}
 	o.ReadOnly = true
 	d, err := openChain(o, chain.Ref{Hash: origin})
 	if err != nil {
-		return err
+		return 0, err
 	}
+	p := d.store.Progress()
 	at, err := d.finalState()
 	if err == nil {
 		err = use(at, func(p proof.Prefix) (*proof.Chunk, error) { return d.state.Export(at.Ref(), p, proof.MaxChunkBytes) })
 	}
-	return errors.Join(err, d.Close())
+	return max(p.Applied, min(p.HighWater.Final, tipHeight(p))), errors.Join(err, d.Close())
 }
 
 func (d *Data) finalState() (*chain.Header, error) {
