@@ -46,6 +46,7 @@ type copies struct {
 	genesis  chain.Hash
 	files    [2]*copyFile // in the order of writing, so the newer is last
 	sequence uint64       // the highest in use
+	report   func(damage error)
 }
 
 // copyFile is one of the two.
@@ -133,7 +134,7 @@ func (c *copies) save(data []byte) error {
 	c.sequence++
 	encoded := c.encode(data)
 	for _, f := range c.files {
-		if err := f.write(c.fs, encoded); err != nil {
+		if err := c.write(f, encoded); err != nil {
 			return err
 		}
 	}
@@ -142,7 +143,7 @@ func (c *copies) save(data []byte) error {
 
 // write returns once the copy is durable. An fsync also succeeds on a file that has been deleted or
 // replaced, so it then reads the file by its name, and makes a new one if that differs.
-func (f *copyFile) write(files vfs.FS, data []byte) error {
+func (c *copies) write(f *copyFile, data []byte) error {
 	if f.file != nil {
 		if _, err := f.file.WriteAt(slices.Clone(data), 0); err != nil {
 			return err
@@ -150,11 +151,12 @@ func (f *copyFile) write(files vfs.FS, data []byte) error {
 		if err := f.file.SyncData(); err != nil {
 			return err
 		}
-		if found, err := readFile(files, f.path); err == nil && bytes.Equal(found, data) {
+		if found, err := readFile(c.fs, f.path); err == nil && bytes.Equal(found, data) {
 			return nil
 		}
+		c.report(fmt.Errorf("%s was deleted, replaced or made unreadable while in use, and is being written again: %w", f.path, ErrDamaged))
 	}
-	file, err := durable.Restore(files, f.path, bytes.NewReader(data), int64(len(data)))
+	file, err := durable.Restore(c.fs, f.path, bytes.NewReader(data), int64(len(data)))
 	if err == nil {
 		f.close()
 		f.file = file

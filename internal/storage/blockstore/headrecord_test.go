@@ -147,3 +147,12 @@ func TestARecordAloneKeepsAnotherChainOut(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestACopyThatIsDeletedUnderAnOpenStoreIsReported(t *testing.T) {
+	fs := vfs.NewMem()
+	s, path := open(t, fs), RecordPaths("data/blocks")[0]
+	must(t, fs.Remove(path), s.Commit(&Batch{Puts: []Put{put(1, 0, 10)}}))
+	if _, err := fs.Stat(path); err != nil || !s.FoundDamage() {
+		t.Fatalf("the loss was reported: %t; the file: %v", s.FoundDamage(), err)
+	}
+}

@@ -143,7 +143,7 @@ func Open(o Options) (*Store, error) {
 		index:        index{dir: d, pages: map[uint64]*page{}, lost: map[uint64]*lostPage{}, prints: map[uint64][]uint32{}},
 		segmentBytes: uint32(min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)),
 	}
-	s.index.report, s.index.rebuild = s.report, s.rebuildPage
+	s.copies.report, s.index.report, s.index.rebuild = s.report, s.report, s.rebuildPage
 	if err := s.recover(o.Genesis, witness); err != nil {
 		_ = s.release()
 		return nil, fmt.Errorf("opening %s: %w", o.Dir, err)
@@ -152,10 +152,11 @@ func Open(o Options) (*Store, error) {
 }
 
 // Close saves the index, to spare the next Open a replay, and unlocks the store.
+// If a write has failed before, it returns that error, since its caller may have stopped listening.
 func (s *Store) Close() error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	var err error
+	err := s.failed
 	switch s.failed {
 	case errClosed:
 		return nil

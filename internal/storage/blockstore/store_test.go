@@ -152,7 +152,9 @@ func TestWhatARestartFindsUnsyncedIsMadeDurableBeforeItCounts(t *testing.T) {
 			t.Fatalf("a commit at or after a failed fsync: %v", err)
 		}
 	}
-	must(t, s.Close())
+	if err := s.Close(); !errors.Is(err, syscall.EIO) {
+		t.Fatal("after the failed sync, Close gave", err)
+	}
 	if held(t, open(t, fs), p) != Whole || held(t, open(t, fs.CrashClone(vfs.CrashCloneCfg{})), p) != Whole {
 		t.Fatal("a block that one start found was gone after the next")
 	}
@@ -298,4 +300,20 @@ func FuzzRecovery(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestCloseReturnsAnEarlierFailureToWrite(t *testing.T) {
+	failing := false
+	s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing && op.Kind == errorfs.OpFileSyncData {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	failing = true
+	_ = s.Commit(&Batch{Puts: []Put{put(1, 0, 10)}}) // as a node that is stopping would
+	failing = false
+	if err := s.Close(); !errors.Is(err, syscall.EIO) {
+		t.Fatal("Close gave", err)
+	}
 }
