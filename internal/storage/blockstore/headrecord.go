@@ -176,8 +176,9 @@ func (p *Progress) takeRecord(r *headRecord, highWater, halts bool) error {
 // a new segment would make a first start look like a loss, and a new progress would lack what a migration reads.
 func (s *Store) adoptRecord(r *headRecord, tail *releasedTail, v survey) (err error) {
 	var p Progress
-	if tail != nil {
-		p, err = s.migrate(tail, v)
+	migrates := tail != nil && (r == nil || s.releaseRanSince(r, tail))
+	if migrates {
+		p, err = s.migrate(tail, r, v)
 	} else {
 		p, err = s.reconcile(r, v)
 	}
@@ -187,8 +188,8 @@ func (s *Store) adoptRecord(r *headRecord, tail *releasedTail, v survey) (err er
 	s.progress.Store(&p)
 	s.copies.sequence = max(s.copies.sequence, p.Recorded)
 	switch {
-	case tail != nil:
-		err = s.saveRecord(p.record(r.Salt, place{segment: r.Segment, offset: r.Offset}))
+	case migrates:
+		err = s.saveRecord(p.record(tail.Salt, place{segment: tail.Segment, offset: tail.Offset}))
 	case r == nil || p.HighWater.Unknown:
 		err = s.saveRecord(p.record(s.logs.salt, s.ownEnd(r)))
 	}

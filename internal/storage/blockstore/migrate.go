@@ -19,6 +19,7 @@ import (
 // Release d759740e had no head record. It kept one copy of the like in a tail file, and
 // vouched for that with two stamp files. The first start on its directory reads the tail, saves
 // both copies of the record, and only then deletes those files and replaces the progress.
+// If an operator has gone back to that release meanwhile, there is a record already, and it is the older.
 
 func releasedPaths(dir string) []string {
 	return []string{beside(dir, ".tail"), beside(dir, ".stamp0"), beside(dir, ".stamp1")}
@@ -26,6 +27,8 @@ func releasedPaths(dir string) []string {
 
 // releasedProgress is the fields of that release's progress that have been replaced.
 type releasedProgress struct {
+	present bool // the progress is that release's
+
 	Tip                      chain.Bytes // the best block whose chain was saved
 	PriorTip                 chain.Ref   // what a crash may have left in the tail
 	Doubt                    uint8
@@ -48,6 +51,7 @@ func (p *Progress) takeReleased(data []byte) (err error) {
 	if err := json.Unmarshal(data, &p.released); err != nil {
 		return err
 	}
+	p.released.present = true
 	old := p.released
 	p.Finding, p.Verdicts = old.finding(p.Terms), Verdicts(old.InvalidBelow).With(old.InvalidInGap)
 	if p.Unruled = old.UnruledGaps; p.Rule != "" && old.UnruledFrom < math.MaxUint64 {
@@ -156,8 +160,14 @@ func decodeRef(b []byte) *chain.Ref {
 	return &chain.Ref{Height: binary.BigEndian.Uint64(b), Hash: chain.Hash(b[8:])}
 }
 
+// releaseRanSince reports that the release wrote the latest progress, and that the record was not made from this tail.
+func (s *Store) releaseRanSince(r *headRecord, t *releasedTail) bool {
+	return s.Progress().released.present && (r.Salt != t.Salt || r.Segment != t.Segment || r.Offset != t.Offset)
+}
+
 // migrate is reconcile for a tail. Wherever the release was unsure of its former head, the mark is Unknown.
-func (s *Store) migrate(t *releasedTail, v survey) (Progress, error) {
+// The record of an earlier upgrade, which may be nil, still binds.
+func (s *Store) migrate(t *releasedTail, earlier *headRecord, v survey) (Progress, error) {
 	p, r := s.Progress(), &t.headRecord
 	old, tailTip := p.released, refOf(r.HighWater.Head)
 	sameTip := tailTip == refOf(p.HighWater.Head)
@@ -172,6 +182,9 @@ func (s *Store) migrate(t *releasedTail, v survey) (Progress, error) {
 		r.Finding = Finding{Cause: EvidenceLost}
 	}
 	err := p.takeRecord(r, newer && (!sameTip || s.FoundDamage()), newer || !own)
+	if earlier != nil {
+		err = errors.Join(err, p.takeRecord(earlier, !isBetter(p.HighWater, earlier.HighWater), true))
+	}
 
 	doubt := old.Doubt | t.doubt
 	if newer {

@@ -48,6 +48,8 @@ type Progress struct {
 	// Gaps is the heights at which something may be missing or damaged, until they
 	// have been checked and fetched again.
 	Gaps Spans
+	// Lost is those of Gaps that were once saved. The others have been skipped, or wait to be judged by a new rule.
+	Lost Spans `json:",omitempty"`
 	// Scrubbed is the height that the background check has reached.
 	Scrubbed uint64
 
@@ -58,10 +60,19 @@ type Progress struct {
 	// Ceiling, unless it is zero, is a final height that the head has not passed. A start that
 	// finds the state there need not replay the saved blocks to regain its former head.
 	Ceiling uint64 `json:",omitempty"`
+	// StateHistory is the setting that the node was last run with, which the tools go by. It is nil if an earlier version ran last.
+	StateHistory *uint64 `json:",omitempty"`
 	// Recorded is the sequence number that the head record had before this was saved.
 	Recorded uint64 `json:",omitempty"`
 
 	released releasedProgress // read, and never written
+}
+
+// NoteLost makes gaps of heights at which saved blocks are damaged or missing.
+func (p *Progress) NoteLost(heights Spans) {
+	for _, span := range heights {
+		p.Gaps, p.Lost = p.Gaps.With(span.First, span.Last), p.Lost.With(span.First, span.Last)
+	}
 }
 
 // Run is a stretch of final headers, each the parent of the next. A final block

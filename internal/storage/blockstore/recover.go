@@ -131,15 +131,14 @@ func (s *Store) recover(genesis chain.Hash, witness string) error {
 		return err
 	}
 	segments = segmentsIn(names)
-	head, err := s.loadRecord()
-	var tail *releasedTail
-	if err == nil && head == nil {
-		if tail, err = s.loadTail(); tail != nil {
-			head = &tail.headRecord
-		}
-	}
-	if err != nil {
+	saved, err := s.loadRecord()
+	tail, tailErr := s.loadTail()
+	if err := errors.Join(err, tailErr); err != nil {
 		return err
+	}
+	head := saved
+	if tail != nil && (saved == nil || s.ownEnd(saved).before(s.ownEnd(&tail.headRecord))) {
+		head = &tail.headRecord
 	}
 	indexed, err := s.lastIndexed(names)
 	if err != nil {
@@ -188,7 +187,7 @@ func (s *Store) recover(genesis chain.Hash, witness string) error {
 	if err != nil {
 		return err
 	}
-	if err := s.adoptRecord(head, tail, survey{m, segments, sound, indexed, witness}); err != nil {
+	if err := s.adoptRecord(saved, tail, survey{m, segments, sound, indexed, witness}); err != nil {
 		return err
 	}
 	if err := s.endRecovery(replayed, doubtful, lost, retired); err != nil {
@@ -200,9 +199,7 @@ func (s *Store) recover(genesis chain.Hash, witness string) error {
 // endRecovery saves the progress and the doubtful records in a new segment, and makes a checkpoint.
 func (s *Store) endRecovery(replayed bool, doubtful []record, lost Spans, retired []segment) error {
 	progress := s.Progress()
-	for _, span := range lost {
-		progress.Gaps = progress.Gaps.With(span.First, span.Last)
-	}
+	progress.NoteLost(lost)
 	if err := s.startSegment(); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -61,10 +62,21 @@ func (d directory) has(wanted func(name string) bool) (bool, error) {
 	return slices.ContainsFunc(names, wanted), err
 }
 
-// isOld reports that a directory has files of the old format, and no state of the new.
+func isNewFile(name string) bool { return statedb.IsOwnFile(name) && !slices.Contains(leftovers, name) }
+
+func isOldFile(name string) bool {
+	original := strings.TrimSuffix(strings.TrimSuffix(name, ".new"), ".tmp") // of a draft
+	return state6.IsOwnFile(original) || name == state6.DamagedDir
+}
+
+// isOld reports that a directory's state is in the old format. If an operator has gone back to the old
+// release after an upgrade it has both, and its state is then the one that has come further.
 func (d directory) isOld() (bool, error) {
-	isNew := func(name string) bool { return statedb.IsOwnFile(name) && !slices.Contains(leftovers, name) }
-	if found, err := d.has(isNew); found || err != nil {
+	names, err := d.list()
+	switch hasNew := slices.ContainsFunc(names, isNewFile); {
+	case hasNew && slices.ContainsFunc(names, isOldFile) && !slices.Contains(names, committedDir):
+		return d.oldIsAhead()
+	case hasNew || err != nil:
 		return false, err
 	}
 	for _, dir := range []directory{d, d.sub(state6.DamagedDir), d.sub(incomingDir)} {
@@ -73,6 +85,19 @@ func (d directory) isOld() (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+func (d directory) oldIsAhead() (bool, error) {
+	genesis, height, err := statedb.HeightOf(d.fs, d.path)
+	if err != nil || height == 0 {
+		return err == nil, err
+	}
+	old, err := openSource(d, genesis)
+	if err != nil {
+		return false, err
+	}
+	defer old.close()
+	return old.state != nil && highest(old.state) > height, nil
 }
 
 // workDir names the directory for a source, and frees the room of any other, and of the leftovers.
@@ -115,7 +140,7 @@ func (d directory) commit(work directory, keepOld bool) error {
 			return err
 		}
 	}
-	if err := d.sync(); err != nil {
+	if err := cmp.Or(d.remove(isNewFile), d.sync()); err != nil { // any are of an earlier upgrade
 		return err
 	}
 	if err := d.fs.Rename(work.path, d.join(committedDir)); err != nil {
@@ -150,8 +175,7 @@ func (d directory) finishCommit() error {
 		}
 	}
 	err = d.remove(func(name string) bool {
-		original := strings.TrimSuffix(strings.TrimSuffix(name, ".new"), ".tmp") // of a draft
-		return state6.IsOwnFile(original) || slices.Contains(oldDirs, name) || strings.HasPrefix(name, workPrefix)
+		return isOldFile(name) || slices.Contains(oldDirs, name) || strings.HasPrefix(name, workPrefix)
 	})
 	if err != nil {
 		return err

@@ -71,8 +71,10 @@ func run(ctx context.Context, o statedb.Options, l limits) (damage, err error) {
 }
 
 func migrate(ctx context.Context, o statedb.Options, l limits, dir directory, isIncoming bool) (damage, err error) {
-	if old, err := dir.isOld(); !old {
+	if old, err := dir.isOld(); err != nil {
 		return nil, err
+	} else if !old {
+		return nil, dir.remove(isOldFile) // the new state has passed any such
 	}
 	from, err := openSource(dir, o.Genesis.Hash)
 	if err != nil {
@@ -136,7 +138,7 @@ func CheckCompatible(fs vfs.FS, genesis chain.Hash, dir string) error {
 			if err := statedb.CheckCompatible(fs, genesis, committed.path); err != nil {
 				return err
 			}
-		} else if old, _ := dir.isOld(); old {
+		} else if old, err := dir.isOld(); old || err != nil {
 			if from, err := openSource(dir, genesis); err == nil {
 				from.close()
 			} else if errors.Is(err, statedb.ErrFormat) || errors.Is(err, statedb.ErrOtherChain) {

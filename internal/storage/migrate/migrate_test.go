@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"regexp"
 	"strings"
 	"syscall"
@@ -17,6 +18,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/migrate/internal/state6"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -194,4 +196,50 @@ func TestBucketsBelowTheLongestPrefixAreOnePart(t *testing.T) {
 			t.Fatalf("the two keys came in %d parts", len(parts))
 		}
 	}, "twins")
+}
+
+// besideNewState is a fixture's directory that also has a state of the new format, at a height.
+func (f *fixture) besideNewState(t *testing.T, height uint64) *vfs.MemFS {
+	disk := vfs.NewCrashableMem()
+	s, err := statedb.Open(options(disk))
+	must(t, err)
+	must(t, errors.Join(s.Apply(t.Context(), f.between(0, height)), s.Close()))
+	writeFiles(t, disk, "", f.files)
+	return disk
+}
+
+func TestAnOldStateThatHasPassedAnEarlierUpgradesReplacesItThroughAnyPowerCut(t *testing.T) {
+	testmark.Slow(t)
+	eachFixture(t, func(t *testing.T, f *fixture) {
+		disk := f.besideNewState(t, 3)
+		if err := Pending(readOnly(t, disk), "state"); !errors.Is(err, ErrPending) {
+			t.Fatalf("before the migration, Pending gave %v", err)
+		}
+		cuts, random := []*vfs.MemFS{disk}, rand.New(rand.NewPCG(1, 1))
+		mustRun(t, options(watched(disk, func(op errorfs.Op) error {
+			if !strings.Contains(op.Path, workPrefix) || op.Kind == errorfs.OpRename {
+				cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+			}
+			return nil
+		})))
+		for _, cut := range cuts {
+			mustRun(t, options(cut))
+			f.checkMigrated(t, options(cut), 100)
+		}
+	}, "life0")
+}
+
+func TestAnOldStateThatTheNewOneHasPassedIsDeleted(t *testing.T) {
+	eachFixture(t, func(t *testing.T, f *fixture) {
+		last := uint64(len(f.Blocks))
+		o := options(f.besideNewState(t, last))
+		must(t, Pending(o.FS, o.Dir))
+		mustRun(t, o)
+		if left, err := (directory{o.FS, o.Dir}).has(isOldFile); left || err != nil {
+			t.Error("old files are left:", err)
+		}
+		s, err := statedb.Open(o)
+		must(t, err)
+		f.checkHeight(t, s, last)
+	}, "life0")
 }

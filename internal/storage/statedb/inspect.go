@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,6 +46,24 @@ func Reached(fs vfs.FS, dir string) (blocks []chain.Ref) {
 		}
 	}
 	return blocks
+}
+
+// HeightOf says how far the state in a directory has come, as its head or as an import, and on which chain.
+// The height is zero if the state is empty, or both manifests are lost. It only reads.
+func HeightOf(fs vfs.FS, dir string) (genesis chain.Hash, height uint64, unread error) {
+	for _, name := range manifestNames {
+		switch m, err := (directory{fs, dir}).readManifest(name); {
+		case err == nil && m.Importing != nil:
+			return m.Genesis, m.Importing.Lowest, nil
+		case err == nil:
+			return m.Genesis, m.Block.Height, nil
+		case errors.Is(err, syscall.EIO): // that may pass, and so is no ErrCorrupt here
+			unread = fmt.Errorf("%s cannot be read: %w", fs.PathJoin(dir, name), syscall.EIO)
+		case !errors.Is(err, ErrCorrupt):
+			unread = err
+		}
+	}
+	return genesis, 0, unread
 }
 
 func (d directory) soundManifests() (sound []*manifest) {
