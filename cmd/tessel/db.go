@@ -246,11 +246,14 @@ func (c *dbImportCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	defer f.Close()
 	return c.use(creates, func(data *offline.Data) error {
-		head, err := data.Import(ctx, f)
+		done, err := data.Import(ctx, f)
 		if err != nil {
-			return fmt.Errorf("importing %s stopped at block %d: %w", nameOfInput(c.File), head.Height, err)
+			return fmt.Errorf("importing %s stopped at block %d: %w", nameOfInput(c.File), done.Height, err)
 		}
-		fmt.Fprintf(out, "The head is block %s.\n", head)
+		fmt.Fprintf(out, "The head is block %s.\n", done.Ref)
+		for _, span := range done.LeftOut {
+			fmt.Fprintf(out, "Blocks %s were left out, since they are older than those that this node keeps. Keep the file if you need them.\n", span)
+		}
 		return nil
 	})
 }

@@ -62,7 +62,7 @@ func (d *Data) Export(ctx context.Context, w io.Writer, first, last uint64) (uin
 		p.Last = r.Head().Height
 	}
 	if first == 0 {
-		p.First = max(d.store.Progress().Kept.From, aboveSkipped(saved, p.Last))
+		p.First = max(d.firstKept(), aboveSkipped(saved, p.Last))
 	}
 	if p.First > p.Last && !r.HasState() {
 		return 0, 0, d.awaitsState(r.Status())
@@ -70,11 +70,14 @@ func (d *Data) Export(ctx context.Context, w io.Writer, first, last uint64) (uin
 	if p.First > p.Last || p.Last > r.Head().Height {
 		return 0, 0, fmt.Errorf("there are no blocks from %d to %d: the head is block %d", p.First, p.Last, r.Head().Height)
 	}
+	if begins := d.Genesis.Block0.Height; p.First <= begins {
+		return 0, 0, fmt.Errorf("there is no block %d to export: the genesis names block %d, and the signed blocks follow that", p.First, begins)
+	}
 	lastHeader := p.Last
 	if c := r.Certificate(); c != nil && p.First <= c.Block.Height {
 		// Without a certificate every block is imported with the means to undo it, which takes time
 		// and disk. So a file that goes far has one, even at the price of many more headers.
-		if p.Last > d.unfinalBlocks && c.Block.Height <= r.Head().Height {
+		if p.Last > d.Genesis.Block0.Height+d.unfinalBlocks && c.Block.Height <= r.Head().Height {
 			lastHeader = max(p.Last, c.Block.Height)
 		}
 		if c.Block.Height <= lastHeader {
@@ -118,15 +121,22 @@ type archive struct {
 	marks []int64
 }
 
+// Imported is the outcome of an import.
+type Imported struct {
+	chain.Ref // the new head
+	// LeftOut is the file's blocks that are older than those that the node keeps.
+	LeftOut blockstore.Spans
+}
+
 // Import offers the blocks in an archive file to the node's own stages, so that
-// they pass every check that a peer's would, and returns the new head. What was
+// they pass every check that a peer's would. What was
 // good is kept even if the rest is not.
-func (d *Data) Import(ctx context.Context, file io.ReaderAt) (chain.Ref, error) {
+func (d *Data) Import(ctx context.Context, file io.ReaderAt) (Imported, error) {
 	r, err := d.run(ctx)
 	if err != nil {
-		return chain.Ref{}, err
+		return Imported{}, err
 	}
-	a := &archive{file: file, genesis: d.Genesis}
+	a, lacked := &archive{file: file, genesis: d.Genesis}, r.Status().Gaps.Count()
 	tip, err := a.open(r)
 	for fed := err == nil; fed; {
 		d.Progress("import", min(r.Head().Height, a.Last), a.Last)
@@ -145,15 +155,14 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (chain.Ref, error) 
 	if err = errors.Join(err, r.settle(ctx)); err == nil {
 		err = d.shortfall(r, a.First, tip)
 	}
-	if err == nil && r.Status().Counters.PayloadBytesSaved == 0 {
-		if _, pruned := r.View().Block(stages.Selector{Height: &a.Last}); errors.Is(pruned, stages.ErrPruned) {
-			err = fmt.Errorf("nothing was imported: the file ends at block %d, which is older than the blocks that this node keeps; import it into an empty --datadir", a.Last)
-		}
+	done := Imported{r.Head().Ref(), blockstore.Spans{}.With(a.First, min(a.Last, d.firstKept()-1))}
+	if s := r.Status(); err == nil && len(done.LeftOut) > 0 && s.Counters.PayloadBytesSaved == 0 && s.Gaps.Count() >= lacked {
+		err = fmt.Errorf("nothing was imported: the file's blocks %s are older than the blocks that this node keeps; import it into an empty --datadir", done.LeftOut[0])
 	}
 	if err == nil {
 		err = unfilled(r.Status().Gaps, a.First, a.Last)
 	}
-	return r.Head().Ref(), err
+	return done, err
 }
 
 // unfilled fails if the node still lacks a block at a height that the file has.

@@ -178,9 +178,9 @@ func isPromised(p blockstore.Progress, height uint64) bool {
 	return height > p.Start && p.Kept.Keeps(height)
 }
 
-// isSkipped reports whether a block up to the base is in a saved gap: that of a skip, or of a loss that has been reported.
+// isSkipped reports whether a block up to the base is in a saved gap, and the node has never had it.
 func isSkipped(p blockstore.Progress, height uint64) bool {
-	return height <= p.Base.Height && p.Gaps.Has(height)
+	return height <= p.Base.Height && p.Gaps.Has(height) && !p.Lost.Has(height)
 }
 
 func (d *Data) checkEntry(p blockstore.Progress, applied uint64, e blockstore.Entry) error {

@@ -120,5 +120,5 @@ func TestAnImportOfBlocksThatTheNodeDoesNotKeepSaysSo(t *testing.T) {
 	p.Start, p.Kept.From = 30, 31
 	must(t, d.store.Commit(&blockstore.Batch{Progress: &p}))
 	wantImport(t, d, old, 50, "nothing was imported")
-	wantImport(t, d, all, 50, "")
+	wantImport(t, d, all, 50, "blocks 1-30 are older")
 }

@@ -1,7 +1,11 @@
 package offline
 
 import (
+	"bytes"
+	"slices"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -36,4 +40,17 @@ func TestAnImportFailsIfItLeavesAGapThatItsFileCovers(t *testing.T) {
 	wantImport(t, d, lower, 50, "blocks 11 to 15")
 	wantImport(t, d, all, 50, "")
 	wantSound(t, d)
+}
+
+func TestAnImportSaysWhichBlocksAreTooOldAndFailsIfItSavedNone(t *testing.T) {
+	from, _, longer := synced(t)
+	d, own := open(t, vfs.NewMem()), export(t, from, 1, 45)
+	wantImport(t, d, own, 45, "")
+	p := d.progress()
+	p.Kept.From = 11
+	must(t, d.store.Commit(&blockstore.Batch{Progress: &p}))
+	wantImport(t, d, own, 45, "nothing was imported: the file's blocks 1-10 are older")
+	if done, err := d.Import(t.Context(), bytes.NewReader(longer)); err != nil || done.Height != 50 || !slices.Equal(done.LeftOut, blockstore.Spans{{First: 1, Last: 10}}) {
+		t.Fatalf("it reached %d, and left out %v: %v", done.Height, done.LeftOut, err)
+	}
 }

@@ -24,7 +24,7 @@ import (
 // stride is how many heights are held in memory at once.
 const stride = 4096
 
-// unfinalBlocks is the height above which an export always carries a certificate.
+// unfinalBlocks is the length of chain beyond which an export always carries a certificate.
 const unfinalBlocks = 1 << 19
 
 // Options say where a node's data is.
@@ -113,6 +113,12 @@ func (d *Data) progress() blockstore.Progress {
 	return p
 }
 
+// firstKept is the lowest height from which the node keeps every block.
+func (d *Data) firstKept() uint64 {
+	p := d.store.Progress()
+	return max(p.Kept.From, p.Start+1, d.Genesis.Block0.Height+1)
+}
+
 // reached is a height that no head of the node has been above, and up to which it has saved
 // its blocks. The state cannot tell: a crash leaves it far behind, or at a block that was never saved.
 func reached(p blockstore.Progress) uint64 { return max(p.Applied, tipHeight(p)) }
@@ -143,7 +149,7 @@ func (d *Data) Stats() (Stats, error) {
 	blocks, err := d.store.Stats()
 	stats := Stats{
 		Format: blockstore.Format, State: d.state.Head(), Base: p.Base,
-		FirstHeader: p.Final[0].First, LastFinal: p.Final[0].Last, FirstBlock: max(p.Kept.From, 1),
+		FirstHeader: p.Final[0].First, LastFinal: p.Final[0].Last, FirstBlock: d.firstKept(),
 		BlockBytes: blocks.LogBytes, KeptBytes: blocks.KeptBytes, IndexBytes: blocks.IndexBytes,
 		StateBytes: tree.DiskBytes, UndoBytes: tree.UndoBytes,
 	}
@@ -178,7 +184,8 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 		}
 	}
 	p.Checked = chain.Ref{}
-	p.Gaps = p.Gaps.Without(min(height, math.MaxUint64-1)+1, math.MaxUint64)
+	above := min(height, math.MaxUint64-1) + 1
+	p.Gaps, p.Lost = p.Gaps.Without(above, math.MaxUint64), p.Lost.Without(above, math.MaxUint64)
 	p.HighWater = lowered(p.HighWater, height) // before any block is removed, as that may be cut short
 	if err := d.store.Commit(&blockstore.Batch{Progress: &p}); err != nil {
 		return 0, err
@@ -230,6 +237,19 @@ func tipHeight(p blockstore.Progress) uint64 {
 	return 0
 }
 
+// maxCheckpointLag is how many blocks a crash can put the state of a node at the tip behind its head.
+const maxCheckpointLag = 3 * 4096
+
+// stateHistory is the node's setting, or the history that the state has if that is more. Earlier versions did not
+// save the setting. For those it also covers the blocks that a crash has left to be applied again.
+func (d *Data) stateHistory(p blockstore.Progress) uint64 {
+	downFrom := func(final uint64) uint64 { return final - min(final, d.state.Oldest()) }
+	if p.StateHistory == nil {
+		return downFrom(min(d.highestFinal(d.progress()), reached(p), d.state.Head().Height+maxCheckpointLag))
+	}
+	return max(*p.StateHistory, downFrom(min(p.Applied, d.state.Head().Height)))
+}
+
 // run starts the node's own stages, as they were last configured, and lets them
 // replay whatever is saved.
 func (d *Data) run(ctx context.Context) (*runner, error) {
@@ -237,11 +257,11 @@ func (d *Data) run(ctx context.Context) (*runner, error) {
 	if p.Pardoned {
 		return nil, errors.New("a repair has left blocks to be judged again by the node's own rule, which this tool lacks; start the node once first")
 	}
-	r, final := &runner{}, min(p.Applied, d.state.Head().Height)
+	r := &runner{}
 	var err error
 	r.Stages, err = stages.New(&r.env, d.store, sparingState{d.state, d.progress()}, slog.New(slog.DiscardHandler), stages.Config{
 		Genesis: d.Genesis, Checkpoint: p.Checkpoint, Slice: p.Kept.Slice, UnfinalHeaders: uint64(d.windowHeaders), WindowHeaders: d.windowHeaders,
-		StateHistory: final - min(final, d.state.Oldest()), // a tool does not know the node's setting, so it keeps as much as it finds
+		StateHistory: d.stateHistory(p),
 	})
 	if err != nil {
 		return nil, err

@@ -285,7 +285,7 @@ func FuzzImport(f *testing.F) {
 		file := slices.Clone(file)
 		copy(file[int(offset)%len(file):], junk)
 		head, _ := open(t, vfs.NewMem()).Import(t.Context(), bytes.NewReader(file))
-		if want, err := from.finalHeader(head.Height); err != nil || want.Ref() != head {
+		if want, err := from.finalHeader(head.Height); err != nil || want.Ref() != head.Ref {
 			t.Fatal(head, err)
 		}
 	})

@@ -39,9 +39,7 @@ func (d *Data) Repair(ctx context.Context, r Report) error {
 	}
 	d.repaired += r.Faults
 	p := d.progress()
-	for _, span := range r.Heights {
-		p.Gaps = p.Gaps.With(span.First, span.Last)
-	}
+	p.NoteLost(r.Heights)
 	if slices.ContainsFunc(pardons, func(b chain.Ref) bool { return b.Height <= p.Checked.Height }) {
 		p.Checked = chain.Ref{}
 	}

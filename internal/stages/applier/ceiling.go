@@ -37,4 +37,7 @@ func (a *Applier) ceilingAllows(at *node) bool {
 }
 
 // Record fills in the applier's part of the progress.
-func (a *Applier) Record(p *blockstore.Progress) { p.Ceiling = a.ceiling.height }
+func (a *Applier) Record(p *blockstore.Progress) {
+	p.Ceiling = a.ceiling.height
+	p.StateHistory = &a.config.StateHistory
+}

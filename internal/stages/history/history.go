@@ -75,7 +75,7 @@ type History struct {
 func New(s *stage.Shared, f *finality.Tracker, config Config) *History {
 	d, p := deps{s.Loop, s.Store, s.State, s.Tree, s.Head, s.Saver, f}, s.Saver.Durable()
 	h := &History{deps: d, blocks: config.Blocks, base: p.Base, under: p.FetchedUnder, start: p.Start, applied: p.Applied, checked: p.Checked, kept: p.Kept, held: s.View.LowestHeld}
-	h.repairer = &Repairer{deps: d, history: h, gaps: p.Gaps, check: s.Check}
+	h.repairer = &Repairer{deps: d, history: h, gaps: p.Gaps, lost: p.Lost, check: s.Check}
 	h.scrubber = &Scrubber{deps: d, history: h, repairer: h.repairer, bytesPerSecond: config.ScrubBytesPerSecond, position: p.Scrubbed}
 	return h
 }
@@ -96,6 +96,7 @@ func (h *History) Record(p *blockstore.Progress) {
 	p.Checked = h.checked
 	p.Kept = h.kept
 	p.Gaps = h.repairer.gaps
+	p.Lost = h.repairer.lost
 }
 
 // Base is the block from which every state root has been checked, or zero for block 0.
@@ -157,7 +158,7 @@ func (h *History) SetBase(base chain.Ref, skipped bool) {
 		h.start = base.Height
 		h.kept.From = max(h.kept.From, base.Height+1)
 	} else {
-		h.repairer.AddGap(h.applied+1, base.Height)
+		h.repairer.addSkipped(h.applied+1, base.Height)
 	}
 	if h.base.Height < base.Height && base.Height <= h.applied { // it was judged then
 		h.repairer.base.passed = base
@@ -179,7 +180,7 @@ func (h *History) SeekBelowBase() {
 	if h.start == h.base.Height { // nothing has been pruned yet
 		h.start, h.kept.From = parent-1, parent
 	}
-	h.repairer.AddGap(parent, parent)
+	h.repairer.addSkipped(parent, parent)
 }
 
 // MayEndAt has a block's payload fetched and judged, and reports whether a snapshot may make it the base.

@@ -23,7 +23,7 @@ func (r *Repairer) takeLosses() {
 	}
 	for _, span := range r.store.TakeLost() {
 		span.Last = min(span.Last, r.head.Height())
-		if span.First <= span.Last && r.gaps.With(span.First, span.Last).Count() > r.gaps.Count() {
+		if span.First <= span.Last && r.lost.With(span.First, span.Last).Count() > r.lost.Count() {
 			r.Report(fmt.Errorf("blocks %s are %w", span, blockstore.ErrDamaged))
 			r.AddGap(span.First, span.Last)
 		}

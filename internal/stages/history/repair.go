@@ -33,7 +33,8 @@ type Repairer struct {
 	check   func(*chain.Block) error // the rules, for blocks up to the base, which are never applied
 
 	gaps     blockstore.Spans
-	next     uint64 // where the next step begins, if that is still in the gaps
+	lost     blockstore.Spans // those of the gaps that were once saved
+	next     uint64           // where the next step begins, if that is still in the gaps
 	reading  bool
 	supplied bool   // see TurnTo
 	resumeAt uint64 // the count of commits at which what has arrived is saved
@@ -93,6 +94,12 @@ func (r *Repairer) TurnTo(height uint64) {
 
 // AddGap notes heights at which something is lost.
 func (r *Repairer) AddGap(first, last uint64) {
+	r.lost = r.lost.With(first, last)
+	r.addSkipped(first, last)
+}
+
+// addSkipped notes heights that the node has never had.
+func (r *Repairer) addSkipped(first, last uint64) {
 	r.gaps = r.gaps.With(first, last)
 	r.next = last
 	r.saver.SaveProgress()
@@ -102,7 +109,7 @@ func (r *Repairer) removeGap(first, last uint64) {
 	if first > last || len(r.gaps) == 0 {
 		return
 	}
-	r.gaps = r.gaps.Without(first, last)
+	r.gaps, r.lost = r.gaps.Without(first, last), r.lost.Without(first, last)
 	r.saver.SaveProgress()
 	if len(r.gaps) == 0 {
 		r.loop.Log.Info("no saved block is missing any more")
