@@ -27,7 +27,7 @@ type ref struct {
 type block struct {
 	ref
 	parent  common.Hash
-	carrier chain.Ref
+	carrier api.Tip
 	// version is that of the engine_newPayload which takes params.
 	version int
 	params  []any
@@ -37,7 +37,7 @@ func fetchBlock(ctx context.Context, node *client.Client, at api.BlockID) (*bloc
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var carrier struct { // api.Block, without the cost of decoding its diff
-		Header       chain.Ref     `json:"header"`
+		Header       api.Tip       `json:"header"`
 		Transactions []chain.Bytes `json:"transactions"`
 	}
 	err := node.Call(ctx, "tessel_getBlock", map[string]any{"block": at}, &carrier)
@@ -48,7 +48,7 @@ func fetchBlock(ctx context.Context, node *client.Client, at api.BlockID) (*bloc
 	}
 	b, err := decodeBlock(carrier.Transactions)
 	if err != nil {
-		return nil, fmt.Errorf("block %s does not carry an Ethereum block (is the node this rollup's?): %w", carrier.Header, err)
+		return nil, fmt.Errorf("block %s does not carry an Ethereum block (is the node this rollup's?): %w", carrier.Header.Ref(), err)
 	}
 	b.carrier = carrier.Header
 	return b, nil

@@ -20,7 +20,6 @@ const callTimeout = 30 * time.Second
 var (
 	errNoState = errors.New("the execution client lacks the state to execute it, or waits for a sync of its own; " +
 		"stop it cleanly and start it again, with --syncmode full if it is geth")
-	errSilent  = errors.New("it does not answer")
 	errNoBlock = errors.New("the execution client has no such block")
 )
 
@@ -50,7 +49,7 @@ func (e *Engine) call(ctx context.Context, result any, method string, params ...
 	if detailed, ok := errors.AsType[rpc.DataError](err); ok && detailed.ErrorData() != nil {
 		err = fmt.Errorf("%w: %v", err, detailed.ErrorData())
 	} else if !ok {
-		err = fmt.Errorf("%w: %w", errSilent, err)
+		err = fmt.Errorf("it does not answer: %w", err)
 	}
 	return fmt.Errorf("calling the execution client's %s: %w", method, err)
 }
@@ -69,13 +68,13 @@ func (e *Engine) blockAt(ctx context.Context, at rpc.BlockNumber) (ref, error) {
 	return ref{uint64(found.Number), found.Hash}, nil
 }
 
-// finalized is zero if the client knows of no final block, which some say with null and some with an error.
-func (e *Engine) finalized(ctx context.Context) (ref, error) {
-	final, err := e.blockAt(ctx, rpc.FinalizedBlockNumber)
+// blockIfAny is zero if the client has no such block, which some say with null and some with an error.
+func (e *Engine) blockIfAny(ctx context.Context, at rpc.BlockNumber) (ref, error) {
+	found, err := e.blockAt(ctx, at)
 	if _, answered := errors.AsType[rpc.Error](err); answered || errors.Is(err, errNoBlock) {
 		return ref{}, nil
 	}
-	return final, err
+	return found, err
 }
 
 // execute has the client check a block, without moving its head.

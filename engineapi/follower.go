@@ -27,8 +27,6 @@ const (
 	checkPeriod = time.Second
 	// logPeriod is how often a lasting failure, or the progress of a catch-up, is logged.
 	logPeriod = 10 * time.Second
-	// readyFor is how long ago the client may last have been at the node's head, and still count as ready.
-	readyFor = 5 * time.Second
 	// readAhead is how many blocks are fetched while the client executes.
 	readAhead = 8
 )
@@ -42,16 +40,17 @@ type Follower struct {
 	Engine *Engine
 	Log    *slog.Logger
 
-	at     *position // nil until the client has been asked
-	leftAt uint64    // the number of the last head that it was given
-	last   atomic.Pointer[outcome]
-	// caughtUp says that the client has reached a live node's head, and has not been seen to stop or to lose data since.
-	caughtUp atomic.Bool
+	at        *position // nil until the client has been asked
+	carried   api.Tip   // the Tessel block that carried the client's head, if that is known
+	confirmed ref       // the last head that wallets were given
+	last      atomic.Pointer[outcome]
+	gate      gate
 }
 
 var (
-	errCatchingUp = api.ErrNotLive.With("the execution client has yet to catch up with a live node")
 	errNoBlockYet = errors.New("waiting for the node's first block")
+	errNodeSilent = errors.New("the node gives no status")
+	errNodeBehind = errors.New("waiting for the node, which is behind the execution client")
 )
 
 // position is what is known of the client.
@@ -93,13 +92,8 @@ func (f *Follower) Run(ctx context.Context) {
 			warnedAt = time.Now()
 			f.complain(step.err)
 		}
-		if step.err != nil {
+		if f.judge(step); step.err != nil {
 			f.at = nil
-		} else if isProved(step.node) && time.Since(step.began) <= readyFor {
-			f.caughtUp.Store(true)
-		}
-		if errors.Is(step.err, errSilent) || step.node.State == api.Halted {
-			f.caughtUp.Store(false)
 		}
 		select {
 		case <-ctx.Done():
@@ -110,31 +104,11 @@ func (f *Follower) Run(ctx context.Context) {
 }
 
 func (f *Follower) complain(err error) {
-	if err == errNoBlockYet {
+	if err == errNoBlockYet || err == errNodeBehind {
 		f.Log.Info(err.Error())
 		return
 	}
 	f.Log.Warn("cannot follow the node; trying again", "error", err)
-}
-
-// isProved is false for a node that is live only by --allow-stale-start.
-func isProved(node api.Status) bool { return node.State == api.Live && !node.Unproved }
-
-// Ready fails unless the client was lately at the head of a node that is live and not stale. Any goroutine may call it.
-func (f *Follower) Ready() error {
-	switch last := f.last.Load(); {
-	case last == nil || !f.caughtUp.Load():
-		return errCatchingUp
-	case last.err != nil:
-		return errors.New("the execution client does not follow the node; the log says why")
-	case time.Since(last.began) > readyFor:
-		return errors.New("the execution client is behind the node")
-	case last.node.State != api.Live:
-		return fmt.Errorf("the node is %s", last.node.State)
-	case last.node.Stale:
-		return errors.New("the node is stale")
-	}
-	return nil
 }
 
 // watch signals each move of the node's head. That only saves waiting for checkPeriod, so step is left to report failures.
@@ -166,6 +140,13 @@ func (f *Follower) step(ctx context.Context) (api.Status, error) {
 	asking, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	node, err := f.Node.Status(asking)
+	f.gate.nodeSilent.Store(asking.Err() != nil)
+	if err != nil && !errors.Is(err, api.ErrNotLive) {
+		return node, fmt.Errorf("%w: %w", errNodeSilent, err)
+	}
+	if node.State != api.Live {
+		f.gate.open.Store(false) // before the client is given any of its blocks
+	}
 	switch {
 	case err != nil:
 		return node, fmt.Errorf("asking the node for its status: %w", err)
@@ -184,58 +165,101 @@ func (f *Follower) step(ctx context.Context) (api.Status, error) {
 
 // carryOn fails after a reorg, and if the client is no longer where it was left.
 func (f *Follower) carryOn(ctx context.Context, head chain.Ref) error {
-	if head.Height > f.at.carrier.Height && f.at.shared == f.at.head {
-		return f.advance(ctx, head.Height)
+	if head.Height <= f.at.carrier.Height && head != f.at.carrier {
+		return errors.New("the node has changed branch")
 	}
-	now, err := f.Engine.blockAt(ctx, rpc.LatestBlockNumber)
-	if err == nil && (now != f.at.head || head != f.at.carrier) {
-		return errors.New("one side has moved")
+	if err := f.advance(ctx, head.Height); err != nil {
+		return err
+	}
+	return f.verify(ctx)
+}
+
+// verify asks the client whether its chain ends at the head that it was given. A VALID answer to that choice does not show it.
+func (f *Follower) verify(ctx context.Context) error {
+	head, err := f.Engine.blockAt(ctx, rpc.LatestBlockNumber)
+	if err != nil {
+		return err
+	}
+	above, err := f.Engine.blockIfAny(ctx, rpc.BlockNumber(head.number+1))
+	if err == nil && (head != f.at.head || above != ref{}) {
+		f.gate.open.Store(false)
+		return fmt.Errorf("the execution client's chain does not end at Ethereum block %d, which it was given as its head", f.at.head.number)
 	}
 	return err
 }
 
 // resume is carryOn from wherever the client is. A client that is only ahead of the node is left there.
-func (f *Follower) resume(ctx context.Context, node api.Status) (err error) {
-	if f.at, err = f.locate(ctx, node.Head); err != nil {
+func (f *Follower) resume(ctx context.Context, node api.Status) error {
+	tip, err := fetchBlock(ctx, f.Node, api.AtHash(node.Head.Hash))
+	if err != nil {
+		return err
+	}
+	if f.at, err = f.locate(ctx, tip); err != nil {
 		return err
 	}
 	at := f.at
-	if at.head.number < f.leftAt {
-		f.caughtUp.Store(false)
+	if at.head != f.gate.head {
+		f.gate.open.Store(false)
 	}
-	f.leftAt = at.head.number
-	if at.shared != at.head && at.carrier != node.Head {
-		if !isProved(node) { // it may be on an old branch, as after losing its disk
+	if at.shared != at.head {
+		// Fork choice goes by weight, so a head that is lower may still be the better one.
+		replaces := f.carried != api.Tip{} && tip.carrier.Height < f.carried.Height && tip.carrier.Beats(f.carried)
+		if at.shared == tip.ref && !replaces {
+			return errNodeBehind
+		} else if !isProved(node) { // it may be on an old branch, as after losing its disk
 			return errors.New("the node is on another branch than the execution client, and has not proved that it has caught up")
 		}
 		f.Log.Info("following a reorg", "from", at.head.number, "depth", at.head.number-at.shared.number)
 	}
-	// After a crash geth has blocks above its head, and ignores a choice of those until it has been told its own head.
-	if err := f.Engine.choose(ctx, at.version, at.head, at.final); err != nil {
+	if err := f.dropBlocksAboveHead(ctx); err != nil {
 		return err
 	}
-	return f.advance(ctx, node.Head.Height)
+	if at.shared != tip.ref {
+		err = f.advance(ctx, node.Head.Height)
+	} else if err = f.chooseShared(ctx); err == nil {
+		f.carried = tip.carrier
+	}
+	if err != nil {
+		return err
+	}
+	return f.verify(ctx)
+}
+
+// dropBlocksAboveHead is for a geth that has crashed. Its head is then back at its last saved state, but it goes on serving the later
+// blocks and their receipts, even once another branch has been put on that head. It forgets them only in a reorg, so it is given one.
+func (f *Follower) dropBlocksAboveHead(ctx context.Context) error {
+	at := f.at
+	above, err := f.Engine.blockIfAny(ctx, rpc.BlockNumber(at.head.number+1))
+	if err != nil {
+		return err
+	}
+	// After a start geth ignores a choice of any block of its chain, until it has been told its own head.
+	if err := f.choose(ctx, at.head, at.final); err != nil || above == (ref{}) {
+		return err
+	}
+	f.gate.open.Store(false)
+	if err := f.choose(ctx, above, ref{}); err != nil {
+		return err
+	}
+	return f.choose(ctx, at.head, at.final)
 }
 
 // locate finds the newest block that the two chains share. It knows each of the node's blocks by its
 // child, so the node need not have the client's head, as when a chain has moved here.
-func (f *Follower) locate(ctx context.Context, nodeHead chain.Ref) (*position, error) {
-	tip, err := fetchBlock(ctx, f.Node, api.AtHash(nodeHead.Hash))
-	if err != nil {
-		return nil, err
-	}
+func (f *Follower) locate(ctx context.Context, tip *block) (*position, error) {
+	nodeHead := tip.carrier.Ref()
 	head, err := f.Engine.blockAt(ctx, rpc.LatestBlockNumber)
 	if err != nil {
 		return nil, err
 	}
-	final, err := f.Engine.finalized(ctx)
+	final, err := f.Engine.blockIfAny(ctx, rpc.FinalizedBlockNumber)
 	if err != nil {
 		return nil, err
 	}
 	if final.number > head.number { // a crash has taken its state back
 		final = head
 	}
-	at := &position{head: head, final: final, shared: tip.ref, carrier: tip.carrier, version: tip.version}
+	at := &position{head: head, final: final, shared: tip.ref, carrier: nodeHead, version: tip.version}
 	for number := min(head.number, tip.number); ; number-- {
 		if below := tip.number - number; below > nodeHead.Height {
 			return nil, fmt.Errorf("the execution client needs Ethereum block %d, which is from before this chain; start it from a newer copy of its data", number+1)
@@ -271,16 +295,17 @@ func (f *Follower) advance(ctx context.Context, to uint64) error {
 	loggedAt := time.Now()
 	for b := range blocks {
 		if b.parent != at.shared.hash {
-			return fmt.Errorf("the Ethereum block in %s does not follow the one before, as during a reorg", b.carrier)
+			return fmt.Errorf("the Ethereum block in %s does not follow the one before, as during a reorg", b.carrier.Ref())
 		}
 		if err := f.execute(ctx, b); err != nil {
 			return err
 		}
-		at.shared, at.carrier, at.version = b.ref, b.carrier, b.version
+		at.shared, at.carrier, at.version = b.ref, b.carrier.Ref(), b.version
 		if b.number >= at.head.number || b.carrier.Height == to {
 			if err := f.chooseShared(ctx); err != nil {
 				return err
 			}
+			f.carried = b.carrier
 		}
 		if time.Since(loggedAt) >= logPeriod {
 			loggedAt = time.Now()
@@ -311,6 +336,7 @@ func (f *Follower) execute(ctx context.Context, b *block) error {
 	if !errors.Is(err, errNoState) || f.at.shared == f.at.head {
 		return err
 	}
+	f.gate.open.Store(false) // that block was never the node's head
 	if err := f.chooseShared(ctx); err != nil {
 		return fmt.Errorf("going back to Ethereum block %d, for which geth needs --engine.maxreorgdepth 0: %w", f.at.shared.number, err)
 	}
@@ -318,8 +344,8 @@ func (f *Follower) execute(ctx context.Context, b *block) error {
 }
 
 func (f *Follower) chooseShared(ctx context.Context) error {
-	f.at.head, f.leftAt = f.at.shared, f.at.shared.number
-	return f.Engine.choose(ctx, f.at.version, f.at.head, f.at.final)
+	f.at.head = f.at.shared
+	return f.choose(ctx, f.at.head, f.at.final)
 }
 
 // finalize passes on the node's final block, which no node prunes.
@@ -336,5 +362,5 @@ func (f *Follower) finalize(ctx context.Context, final chain.Ref) error {
 		return err
 	}
 	at.final = b.ref
-	return f.Engine.choose(ctx, at.version, at.head, at.final)
+	return f.choose(ctx, at.head, at.final)
 }

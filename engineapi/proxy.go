@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -112,7 +113,7 @@ func (p *Proxy) answer(ctx context.Context, m message) []byte {
 	return m.replyWith(func(c call) (any, error) { return p.call(ctx, c) })
 }
 
-func (p *Proxy) isCatchingUp() bool { return p.cfg.Ready() == errCatchingUp }
+func (p *Proxy) isCatchingUp() bool { return errors.Is(p.cfg.Ready(), api.ErrNotLive) }
 
 func (p *Proxy) call(ctx context.Context, c call) (result any, err error) {
 	var params []json.RawMessage

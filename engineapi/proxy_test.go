@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/coder/websocket"
@@ -51,8 +52,8 @@ func (fakeClient) Content() any {
 // proxyRig is a Proxy between a fakeClient and a node that takes any transaction but 0xba.
 type proxyRig struct {
 	*Proxy
-	url      string
-	follower Follower
+	url        string
+	catchingUp atomic.Bool
 
 	mu        sync.Mutex
 	elections int // how many more calls find no leader
@@ -73,15 +74,20 @@ func newProxyRig(t *testing.T) *proxyRig {
 	}
 	r.Proxy, err = NewProxy(ProxyConfig{
 		Node: client.New(serve(http.HandlerFunc(r.serveNode))), HTTP: serve(geth), WebSocket: serve(geth.WebsocketHandler(nil)),
-		Ready: r.follower.Ready, Log: slog.Default(),
+		Ready: r.ready, Log: slog.Default(),
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.follower.last.Store(new(outcome))
-	r.follower.caughtUp.Store(true)
 	r.url = serve(r.Proxy)
 	return r
+}
+
+func (r *proxyRig) ready() error {
+	if r.catchingUp.Load() {
+		return new(Follower).Ready()
+	}
+	return errors.New("the node is stale")
 }
 
 func (r *proxyRig) serveNode(w http.ResponseWriter, request *http.Request) {
@@ -200,7 +206,7 @@ func TestOnlyTransactionsThatLingerAreSentAgainAndInOrder(t *testing.T) {
 
 func TestAClientThatHasNotCaughtUpIsNotRead(t *testing.T) {
 	r := newProxyRig(t)
-	r.follower.caughtUp.Store(false)
+	r.catchingUp.Store(true)
 	for _, send := range []func(*testing.T, string) (string, error){r.byHTTP, r.byWebSocket} {
 		if reply, err := send(t, callOf("eth_chainId", "")); !strings.Contains(reply, "-32001") {
 			t.Error(reply, err)

@@ -39,6 +39,7 @@ type provider struct {
 	geth             *gethnode.Node
 	reader           *ethclient.Client
 	toNode, toEngine *steadyPort
+	toHTTP           *steadyPort
 	secret           [32]byte // the follower's; geth's is zero
 	follower         *engineapi.Follower
 	stopFollower     func()
@@ -70,7 +71,7 @@ func (r *rig) steadyPort() *steadyPort {
 }
 
 func newProvider(r *rig) *provider {
-	p := &provider{rig: r, toNode: r.steadyPort(), toEngine: r.steadyPort()}
+	p := &provider{rig: r, toNode: r.steadyPort(), toEngine: r.steadyPort(), toHTTP: r.steadyPort()}
 	p.toNode.target.Store(r.nodes[0].RPCURL())
 	p.startGeth("geth", r.ethereum)
 	p.startFollower()
@@ -83,6 +84,7 @@ func (p *provider) startGeth(name string, genesis *core.Genesis) {
 	p.Cleanup(func() { geth.Close() })
 	p.geth, p.reader = geth, p.dial(geth.HTTPEndpoint())
 	p.toEngine.target.Store(geth.HTTPAuthEndpoint())
+	p.toHTTP.target.Store(geth.HTTPEndpoint())
 }
 
 func (p *provider) startFollower() {

@@ -1,0 +1,121 @@
+package engineapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/tessel-network/tessel/api"
+)
+
+const (
+	// readyFor is how long ago the client may last have been at the node's head, and still count as ready.
+	readyFor = 5 * time.Second
+	// silentAfter is how long a read waits for the node's status.
+	silentAfter = 500 * time.Millisecond
+)
+
+var errCatchingUp = api.ErrNotLive.With("the execution client has yet to catch up with a live node")
+
+// gate says whether wallets may read from the client. It opens only after a step that has found the
+// client at a live node's head. Whoever learns otherwise closes it. A node that is silent changes nothing.
+//
+// Either side may have restarted since it last spoke, so an open gate is not enough: both are asked again for each read.
+type gate struct {
+	open       atomic.Bool
+	nodeSilent atomic.Bool // so that only one read waits for a node that hangs
+
+	// mu is held while the client's head is moved, and while it is checked.
+	mu        sync.Mutex
+	head      ref       // where the client was left; only Run's goroutine changes it
+	checkedAt time.Time // when the last check began
+}
+
+// Ready fails unless the client was lately at the head of a node that is live and not stale. Its error is
+// api.ErrNotLive if the client must not be read either. It asks both sides, and any goroutine may call it.
+func (f *Follower) Ready() error {
+	if !f.isReadable() {
+		return errCatchingUp
+	}
+	switch last := f.last.Load(); {
+	case last.err != nil:
+		return errors.New("the execution client does not follow the node; the log says why")
+	case time.Since(last.began) > readyFor:
+		return errors.New("the execution client is behind the node")
+	case last.node.State != api.Live:
+		return fmt.Errorf("the node is %s", last.node.State)
+	case last.node.Stale:
+		return errors.New("the node is stale")
+	}
+	return nil
+}
+
+// isReadable shares one check between all the callers that arrived before it began.
+func (f *Follower) isReadable() bool {
+	g, arrived := &f.gate, time.Now()
+	if !g.open.Load() {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.open.Load() && !g.checkedAt.After(arrived) {
+		g.checkedAt = time.Now()
+		if f.nodeObjects() || !f.clientIsAt(g.head) {
+			g.open.Store(false)
+		}
+	}
+	return g.open.Load()
+}
+
+// nodeObjects reports whether the node is not live, or has left the client behind.
+func (f *Follower) nodeObjects() bool {
+	if f.gate.nodeSilent.Load() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), silentAfter)
+	defer cancel()
+	node, err := f.Node.Status(ctx)
+	if err != nil {
+		f.gate.nodeSilent.Store(ctx.Err() != nil)
+		return errors.Is(err, api.ErrNotLive)
+	}
+	last := f.last.Load()
+	return node.State != api.Live || (node.Head != last.node.Head && time.Since(last.began) > readyFor)
+}
+
+func (f *Follower) clientIsAt(want ref) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), readyFor)
+	defer cancel()
+	head, err := f.Engine.blockAt(ctx, rpc.LatestBlockNumber)
+	return err == nil && head == want
+}
+
+// choose sets the client's head, and its final block unless that is zero. Nothing else does.
+func (f *Follower) choose(ctx context.Context, head, final ref) error {
+	f.gate.mu.Lock()
+	defer f.gate.mu.Unlock()
+	f.gate.head = head
+	return f.Engine.choose(ctx, f.at.version, head, final)
+}
+
+// judge opens or closes the gate after a step.
+func (f *Follower) judge(step outcome) {
+	switch {
+	case errors.Is(step.err, errNodeSilent):
+	case step.err != nil || step.node.State != api.Live || time.Since(step.began) > readyFor:
+		f.gate.open.Store(false)
+	case f.gate.open.Load():
+		f.confirmed = f.at.head
+	case isProved(step.node) || f.at.head == f.confirmed: // a chain that has stopped gives no proof
+		f.confirmed = f.at.head
+		f.gate.open.Store(true)
+	}
+}
+
+// isProved is false for a node that is live only by --allow-stale-start.
+func isProved(node api.Status) bool { return node.State == api.Live && !node.Unproved }

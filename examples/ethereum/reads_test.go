@@ -1,0 +1,144 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/ethclient"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/tessel-network/tessel/engineapi"
+	"github.com/tessel-network/tessel/node"
+)
+
+// wallet puts a proxy in front of the present follower, and connects to it.
+func (p *provider) wallet() *ethclient.Client {
+	proxy, err := engineapi.NewProxy(engineapi.ProxyConfig{Node: p.follower.Node, HTTP: p.toHTTP.url, Ready: p.follower.Ready, Log: p.follower.Log})
+	p.check(err)
+	p.background(p.Context(), proxy.Resend)
+	url, err := p.serve(0, proxy)
+	p.check(err)
+	return p.dial(url)
+}
+
+// awaitHead waits until a wallet is answered from the leader's head.
+func (p *provider) awaitHead(wallet *ethclient.Client) {
+	p.Helper()
+	p.await("the leader's head", func() error {
+		got, err := wallet.HeaderByNumber(p.Context(), nil)
+		if want := p.engine().chain.CurrentBlock(); err == nil && got.Hash() != want.Hash() {
+			return fmt.Errorf("a wallet gets block %d, %s; want %d, %s", got.Number, got.Hash(), want.Number, want.Hash())
+		}
+		return err
+	})
+}
+
+func (p *provider) expectRefusal(wallet *ethclient.Client) {
+	p.Helper()
+	number, err := wallet.BlockNumber(p.Context())
+	if refusal, ok := errors.AsType[rpc.HTTPError](err); !ok || refusal.StatusCode != http.StatusServiceUnavailable {
+		p.Errorf("a wallet got block %d, %v; want a refusal", number, err)
+	}
+}
+
+// saveState restarts geth cleanly. The function that it returns stops geth as a crash does: with all its blocks, but the state of now.
+func (p *provider) saveState() (crash func()) {
+	p.check(p.geth.Close())
+	states := filepath.Join(p.dir, "geth/geth/triedb/merkle.journal")
+	saved, err := os.ReadFile(states)
+	p.check(err)
+	p.startGeth("geth", p.ethereum)
+	return func() { p.check(errors.Join(p.geth.Close(), os.WriteFile(states, saved, 0o600))) }
+}
+
+func TestWalletsGetNothingOfABranchThatWasLeftWhileGethHadCrashed(t *testing.T) {
+	p := newProvider(newRig(t, developmentGenesis()))
+	wallet := p.wallet()
+	p.advance(2)
+	p.awaitHead(wallet)
+	crash := p.saveState()
+	p.advance(4)
+	removed := p.send(&payee, 1, nil)
+	p.awaitHead(wallet)
+	crash()
+	p.check(p.sequencer.Client().Call(nil, "dev_reorg", 4))
+	p.awaitTip()
+	p.startGeth("geth", p.ethereum)
+	p.awaitHead(wallet)
+	if receipt, err := wallet.TransactionReceipt(t.Context(), removed.TxHash); err == nil {
+		t.Errorf("a payment that is on no chain has a receipt in block %d", receipt.BlockNumber)
+	}
+	if _, err := wallet.HeaderByNumber(t.Context(), removed.BlockNumber); !errors.Is(err, ethereum.NotFound) {
+		t.Errorf("asking for a block above the head: %v", err)
+	}
+}
+
+func TestWhileTheNodeIsDownWalletsGetItsLastHeadOrNothing(t *testing.T) {
+	p := newProvider(newRig(t, developmentGenesis()))
+	wallet := p.wallet()
+	p.advance(2)
+	p.awaitHead(wallet)
+	p.awaitIdleFollower()
+	p.toNode.target.Store("http://127.0.0.1:0")
+	p.await("the follower to miss the node", func() error {
+		if p.follower.Ready() == nil {
+			return errors.New("it is ready")
+		}
+		return nil
+	})
+	p.awaitHead(wallet)
+	p.startGeth("empty", p.ethereum) // with no moment at which nothing answers
+	p.expectRefusal(wallet)
+}
+
+// awaitIdleFollower waits until the follower needs nothing of the node but its status.
+func (p *provider) awaitIdleFollower() {
+	p.awaitFinal(0)
+	p.await("readiness", p.follower.Ready)
+}
+
+func TestWalletsAreRefusedWhileTheNodeIsSyncing(t *testing.T) {
+	p := newProvider(newRig(t, developmentGenesis()))
+	wallet := p.wallet()
+	p.advance(2)
+	p.awaitHead(wallet)
+	p.awaitIdleFollower()
+	unproved, err := p.startNode("unproved", node.Config{RPC: loopback + ":0"})
+	p.check(err)
+	p.toNode.target.Store(unproved.RPCURL())
+	p.expectRefusal(wallet)
+	p.await("a block that proves the node's head", func() error {
+		p.advance(1)
+		time.Sleep(100 * time.Millisecond) // only to make fewer blocks
+		return p.follower.Ready()
+	})
+	p.awaitHead(wallet)
+}
+
+func TestGethFollowsAReorgToAHeavierBlockThatCarriesAnAncestorOfItsHead(t *testing.T) {
+	p := newProvider(newRig(t, developmentGenesis()))
+	wallet := p.wallet()
+	p.advance(2)
+	p.send(&payee, 1, nil)
+	p.awaitHead(wallet)
+	p.order(func(leader *rollup, ctx context.Context) error {
+		same := leader.engine.chain.GetBlockByNumber(2)
+		if err := leader.unwind(ctx, 2); err != nil {
+			return err
+		}
+		return leader.publish(ctx, func() (*types.Block, error) {
+			_, err := leader.engine.chain.InsertChain(types.Blocks{same})
+			return same, err
+		})
+	})
+	p.awaitHead(wallet)
+	p.awaitBalance(0)
+}
