@@ -10,6 +10,8 @@ RUN deploy/release "$VERSION" "$TARGETOS/$TARGETARCH" && mkdir /data
 
 FROM scratch
 COPY --from=build /src/dist/*/tessel /bin/tessel
+# The authorities that --forward and --snapshot need for an https URL.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build --chown=65532:65532 /data /data
 USER 65532:65532
 # Inside a container, loopback reaches nobody: publish the RPC port with care.
