@@ -3,7 +3,15 @@ package e2e
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tessel-network/tessel/api"
@@ -24,5 +32,93 @@ func TestATransactionThroughAJoinedNodeReachesItsState(t *testing.T) {
 				return err == nil && bytes.Equal(values[0], transaction)
 			})
 		})
+	}
+}
+
+// failingNodes stand in for the nodes of a fleet. Whichever gets the next call does the next thing of a plan.
+type failingNodes struct {
+	mu    sync.Mutex
+	plan  []string
+	calls int // that a node has acted on
+}
+
+func (n *failingNodes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if body, _ := io.ReadAll(r.Body); r.Method != http.MethodPost || bytes.Contains(body, []byte("tessel_status")) {
+		io.WriteString(w, `{"result":{"state":"live","head":{"height":1}}}`)
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	next := "answers"
+	if len(n.plan) > 0 {
+		next, n.plan = n.plan[0], n.plan[1:]
+	}
+	switch next {
+	case "starts":
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	case "answers":
+		io.WriteString(w, `{"jsonrpc":"2.0","id":1,"result":true}`)
+	default:
+		conn, _, _ := http.NewResponseController(w).Hijack()
+		if next == "resets" {
+			conn.(*net.TCPConn).SetLinger(0)
+		}
+		conn.Close()
+	}
+	n.calls++
+}
+
+// follow sets a new plan, and returns the calls that were acted on under the last.
+func (n *failingNodes) follow(plan string) (calls int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	calls, n.calls, n.plan = n.calls, 0, strings.Fields(plan)
+	return calls
+}
+
+func TestABalancerRepeatsAReadButNoTransactionThatANodeMayHaveSent(t *testing.T) {
+	testmark.Long(t)
+	needBalancers(t)
+	callOf := func(method string, size int) string {
+		return fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"params":{"transaction":"0x%x"},"method":"tessel_%s"}`, make([]byte, size), method)
+	}
+	// On a connection that has been used before, HAProxy hangs up in place of any error page.
+	caller := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	read, send := callOf("getState", 1), callOf("sendTransaction", 1)
+	for _, name := range []string{"nginx", "haproxy"} {
+		nodes, places := new(failingNodes), []place{newPlace(t, "")} // the first is down
+		for range 2 {
+			server := httptest.NewServer(nodes)
+			defer server.Close()
+			places = append(places, place{rpc: server.Listener.Addr().String()})
+		}
+		front := startBalancer(t, name, places)
+		for _, c := range []struct {
+			request, plan, want string
+			calls               int
+		}{
+			{send, "", "true", 1},
+			{send, "starts", "true", 1},
+			{send, "dies", "-32006", 1},
+			{send, "resets", "-32006", 1},
+			{send, "starts dies", "-32006", 1},
+			{"[" + read + "," + send + "]", "dies", "-32006", 1},
+			{callOf(`send\u0054ransaction`, 1), "dies", "-32006", 1},
+			{callOf("sendTransaction", api.MaxTransactionBytes), "dies", "-32006", 1},
+			{read, "dies", "true", 2},
+			{callOf("getState", 40_000), "resets", "true", 2},
+		} {
+			for range places {
+				nodes.follow(c.plan)
+				response, err := caller.Post(front.String(), "application/json", strings.NewReader(c.request))
+				check(t, err)
+				reply, err := io.ReadAll(response.Body)
+				check(t, errors.Join(err, response.Body.Close()))
+				if calls := nodes.follow(""); calls != c.calls || !strings.Contains(string(reply), c.want) {
+					t.Errorf("%s, with a node that %s: %.150s was made %d times, and got %s", name, c.plan, c.request, calls, reply)
+				}
+			}
+		}
 	}
 }
