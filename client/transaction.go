@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"github.com/tessel-network/tessel/api"
@@ -13,7 +14,12 @@ import (
 // After api.ErrNotLive nobody has taken it, so it can be sent again. api.ErrRejected has the sequencer's reason.
 // After api.ErrOutcomeUnknown, or no answer, it may have been accepted.
 func (c *Client) SendTransaction(ctx context.Context, transaction []byte) error {
-	return c.Call(ctx, "tessel_sendTransaction", api.Transaction{Transaction: transaction}, nil)
+	err := c.Call(ctx, "tessel_sendTransaction", api.Transaction{Transaction: transaction}, nil)
+	// No node has a positive code. That is a proxy's error page, which may come after the call was passed on.
+	if e, ok := errors.AsType[*api.Error](err); ok && (e.Code > 0 || e.Code == api.ErrInternal.Code) {
+		return api.ErrOutcomeUnknown.With("%s", e.Message)
+	}
+	return err
 }
 
 type callersKey struct{}

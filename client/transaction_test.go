@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/client"
 )
 
@@ -18,6 +20,16 @@ func TestAProxyNamesItsCallerToTheNode(t *testing.T) {
 	}))
 	defer server.Close()
 	if err := client.New(server.URL).SendTransaction(client.OnBehalfOf(t.Context(), "192.0.2.1", "192.0.2.2"), []byte("tx")); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAProxysErrorPageLeavesATransactionsFateUnknown(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"error":{"code":504,"message":"Gateway Timeout"}}`, http.StatusGatewayTimeout)
+	}))
+	defer server.Close()
+	if err := client.New(server.URL).SendTransaction(t.Context(), []byte("tx")); !errors.Is(err, api.ErrOutcomeUnknown) {
 		t.Fatal(err)
 	}
 }

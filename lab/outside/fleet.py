@@ -9,7 +9,8 @@ WAYS = [(True, 0, 200, {"result": True})] * 20 + [(False, 0, 200, {"error": {"co
     (True, 0.7, 200, {"result": True}), (True, 3, 200, {"result": True}), (True, 6, 200, {"result": True}), (True, 0, None, None), (False, 0, None, None),
     (True, 0, 502, "bad gateway"), (True, 0, 200, "<html>"), (True, 0, 500, {"error": {"code": -32603, "message": "failed"}}), (False, 0, 200, {}),
     (False, 0, 200, {"error": {"code": -32000, "message": "nonce too low"}}), (False, 0, 200, {"error": {"code": -32005, "message": "full"}}),
-    (False, 0, 200, {"result": None, "error": {"code": 3, "message": "no"}}), (False, 2, 503, "busy"), (False, 0, 307, ""), (False, 0, 429, "slow down")]
+    (False, 0, 200, {"result": None, "error": {"code": 3, "message": "no"}}), (False, 2, 503, "busy"), (False, 0, 307, ""), (False, 0, 429, "slow down"),
+    (True, 0, 503, "no answer"), (True, 0, 504, {"error": {"code": 504, "message": "Gateway Timeout"}})]
 
 
 def serve_inbox(ip, offered, taken):

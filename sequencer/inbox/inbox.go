@@ -6,6 +6,7 @@ package inbox
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 
 	"github.com/go-json-experiment/json"
@@ -29,7 +30,8 @@ type Handler struct {
 	Group Group
 	// Accept puts a transaction into the sequencer's pool. It is called concurrently. A sender who got no
 	// answer may send the same bytes again. The text of an error reaches the sender, as a rejection,
-	// unless it is an *api.Error such as api.ErrNotLive, which keeps its code, or that of a context.
+	// unless it is an *api.Error such as api.ErrNotLive, which keeps its code. An error of a context or of
+	// a connection, as to a pool in another process, tells the sender that the outcome is unknown.
 	Accept func(ctx context.Context, transaction []byte) error
 }
 
@@ -84,8 +86,14 @@ func errorOf(err error) *api.Error {
 	code := api.ErrRejected.Code
 	if known, ok := errors.AsType[*api.Error](err); ok {
 		code = known.Code
-	} else if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+	} else if isInterruption(err) {
 		code = api.ErrOutcomeUnknown.Code
 	}
 	return &api.Error{Code: code, Message: err.Error()}
+}
+
+// isInterruption is true of an error that says only that no verdict came. A context's deadline is a net.Error.
+func isInterruption(err error) bool {
+	_, ofNetwork := errors.AsType[net.Error](err)
+	return ofNetwork || errors.Is(err, context.Canceled)
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -17,12 +18,16 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/util/namedial"
 )
 
 const (
 	// answerTimeout is for one URL's verdict, and dialTimeout for a connection to it or for a probe.
 	answerTimeout = 5 * time.Second
 	dialTimeout   = 2 * time.Second
+	// A gateway error leaves a transaction's fate unknown. For cutOffPeriod after one, a URL gets no other while a probe
+	// gets such an error too. The period ends because a sound URL may answer every probe in that way.
+	cutOffPeriod = 30 * time.Second
 	// warningPeriod is the least time between two warnings about one URL.
 	warningPeriod = time.Minute
 )
@@ -37,9 +42,10 @@ type Config struct {
 
 // Forwarder is safe for concurrent use.
 type Forwarder struct {
-	http  *http.Client
-	log   *slog.Logger
-	quota quota
+	dialer namedial.Dialer
+	http   *http.Client
+	log    *slog.Logger
+	quota  quota
 
 	mu      sync.Mutex
 	targets []*target // the last to have given a verdict is first
@@ -51,13 +57,22 @@ type target struct {
 	host string // all that is logged, since the rest may hold a secret
 	// silent is set after a timeout. The URL then gets no transaction until it has answered a probe, so that
 	// a signer which hangs does not swallow those that arrive while its group elects another.
-	silent   atomic.Bool
+	silent atomic.Bool
+	// cutOffAt is when the URL's proxy last answered a transaction with a gateway error.
+	cutOffAt atomic.Pointer[time.Time]
 	warnedAt time.Time // guarded by the Forwarder's lock
+}
+
+func (t *target) wasCutOff() bool {
+	at := t.cutOffAt.Load()
+	return at != nil && time.Since(*at) < cutOffPeriod
 }
 
 // New takes URLs that have passed CheckURL. It connects when it is first used.
 func New(cfg Config) *Forwarder {
-	f := &Forwarder{http: newClient(cfg.Allow), log: cfg.Log}
+	f := &Forwarder{dialer: namedial.Dialer{Net: *DialerWithin(cfg.Allow)}, log: cfg.Log}
+	f.dialer.Net.Timeout = dialTimeout
+	f.http = newClient(&f.dialer)
 	for _, text := range cfg.URLs {
 		if !slices.ContainsFunc(f.targets, func(t *target) bool { return t.url == text }) {
 			f.targets = append(f.targets, &target{url: text, host: hostOf(text)})
@@ -102,11 +117,14 @@ func (f *Forwarder) Send(ctx context.Context, caller netip.Prefix, transaction a
 
 // offer returns a URL's verdict, or a *failure.
 func (f *Forwarder) offer(ctx context.Context, t *target, call []byte) error {
-	if t.silent.Load() {
-		if err := f.probe(ctx, t.url); err != nil {
+	f.dialer.Prepare(ctx, (&url.URL{Host: t.host}).Hostname())
+	if cutOff := t.wasCutOff(); cutOff || t.silent.Load() {
+		status, err := f.probe(ctx, t.url)
+		if err != nil || (cutOff && isGatewayError(status)) {
 			return &failure{summary: "cannot be reached", cause: err}
 		}
 		t.silent.Store(false)
+		t.cutOffAt.Store(nil)
 	}
 	return f.post(ctx, t.url, call)
 }
@@ -131,6 +149,9 @@ func (f *Forwarder) note(t *target, failed *failure) {
 	now := time.Now()
 	if errors.Is(failed.cause, context.DeadlineExceeded) {
 		t.silent.Store(true)
+	}
+	if isGatewayError(failed.status) {
+		t.cutOffAt.Store(&now)
 	}
 	if failed.cause != nil && now.Sub(t.warnedAt) >= warningPeriod {
 		t.warnedAt = now

@@ -4,16 +4,21 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -126,7 +131,16 @@ func TestOnlyWhatWasCertainlyNotTakenGoesToTheNextURL(t *testing.T) {
 		"other JSON":           {200, `{"ok":true}`, api.ErrOutcomeUnknown, false},
 		"an endless reply":     {200, `{"result":"` + strings.Repeat("a", 1<<20) + `"}`, api.ErrOutcomeUnknown, false},
 		"no such method":       {200, `{"error":{"code":-32601,"message":"no"}}`, nil, true},
-		"a proxy with no host": {503, `<html>`, nil, true},
+		"a proxy with no host": {503, `{"jsonrpc":"2.0","id":null,"error":{"code":-32001,"message":"no host"}}`, nil, true},
+		"a bare 503":           {503, `<html>`, api.ErrOutcomeUnknown, false},
+		"a timeout in JSON":    {504, `{"error":{"code":504,"message":"Gateway Timeout"}}`, api.ErrOutcomeUnknown, false},
+		"the same with 200":    {200, `{"error":{"code":504,"message":"Gateway Timeout"}}`, api.ErrOutcomeUnknown, false},
+		"a gateway's JSON-RPC": {502, `{"jsonrpc":"2.0","id":1,"error":{"code":-32000,"message":"EOF"}}`, api.ErrOutcomeUnknown, false},
+		"a failure in JSON":    {500, `{"error":{"code":13,"message":"internal"}}`, api.ErrOutcomeUnknown, false},
+		"a rejection with 500": {500, `{"jsonrpc":"2.0","id":1,"error":{"code":-32000,"message":"no"}}`, api.ErrRejected, false},
+		"a missing error page": {404, `<html>`, api.ErrOutcomeUnknown, false},
+		"a remote error page":  {302, ``, api.ErrOutcomeUnknown, false},
+		"a wrong key in JSON":  {403, `{"error":{"code":403,"message":"Forbidden"}}`, nil, true},
 		"a wrong password":     {401, `<html>`, nil, true},
 		"a redirect":           {307, ``, nil, true},
 	} {
@@ -152,6 +166,30 @@ func TestOnlyWhatWasCertainlyNotTakenGoesToTheNextURL(t *testing.T) {
 	}
 }
 
+func TestASignerThatIsDownBehindItsProxyCostsOneTransactionAndIsUsedAgainWhenItIsBack(t *testing.T) {
+	a, b := newSigner(t, true), newSigner(t, false)
+	var back atomic.Bool
+	f := forwarderTo(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if !back.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		inbox.Handler{Accept: a.accept}.ServeHTTP(w, r)
+	}), b.url)
+	expect(t, f, "first", api.ErrOutcomeUnknown)
+	expect(t, f, "during the election", api.ErrNotLive)
+	back.Store(true)
+	expect(t, f, "after it", nil)
+	a.expectTaken(t, "after it")
+}
+
+func TestAPoolThatDoesNotAnswerItsInboxHasNotRejected(t *testing.T) {
+	for _, lost := range []error{&url.Error{Op: "Post", Err: io.EOF}, syscall.ECONNRESET, os.ErrDeadlineExceeded, context.Canceled} {
+		url := serve(t, inbox.Handler{Accept: func(context.Context, []byte) error { return fmt.Errorf("calling the pool: %w", lost) }}.ServeHTTP)
+		expect(t, forwarderTo(t, url), lost.Error(), api.ErrOutcomeUnknown)
+	}
+}
+
 func TestALeaderThatHangsCostsOneTransactionAndIsUsedAgainWhenItWakes(t *testing.T) {
 	testmark.Slow(t)
 	a, b := newSigner(t, true), newSigner(t, false)
@@ -170,6 +208,19 @@ func TestALeaderThatHangsCostsOneTransactionAndIsUsedAgainWhenItWakes(t *testing
 	wake()
 	b.leads.Store(false)
 	expect(t, f, "after a handover", nil)
+}
+
+func TestTransactionsAreForwardedThoughEachLookupTakesLongerThanACallMay(t *testing.T) {
+	testmark.Slow(t)
+	s := newSigner(t, true)
+	f := forwarderTo(t, strings.Replace(s.url, "127.0.0.1", "sequencer.test", 1))
+	f.dialer.Lookup = func(ctx context.Context, _ string) ([]string, error) {
+		time.Sleep(answerTimeout)
+		return []string{"127.0.0.1"}, ctx.Err()
+	}
+	expect(t, f, "first", nil)
+	f.Close()
+	expect(t, f, "on a new connection", nil)
 }
 
 func TestNothingIsDialledOutsideTheAllowedRanges(t *testing.T) {

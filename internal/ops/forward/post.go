@@ -18,15 +18,15 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/util/namedial"
 )
 
 const (
 	// maxReplyBytes is for the headers of a reply, and again for its body.
 	maxReplyBytes = 16 << 10
+	// lookupAndDialTimeout lets a resolver get past name servers that are silent.
+	lookupAndDialTimeout = 30 * time.Second
 	// idleTimeout is below that of common servers, so that we seldom write to a connection which is being closed.
 	idleTimeout = 30 * time.Second
 )
@@ -53,7 +53,7 @@ func hostOf(text string) string {
 // DialerWithin dials only addresses in some ranges, or any if there are none.
 func DialerWithin(allow []netip.Prefix) *net.Dialer {
 	// Control sees each address that a name resolves to, before any packet is sent there.
-	return &net.Dialer{Timeout: dialTimeout, Control: func(_, address string, _ syscall.RawConn) error {
+	return &net.Dialer{Timeout: lookupAndDialTimeout, Control: func(_, address string, _ syscall.RawConn) error {
 		to, err := netip.ParseAddrPort(address)
 		if len(allow) > 0 && !slices.ContainsFunc(allow, func(p netip.Prefix) bool { return p.Contains(to.Addr().Unmap()) }) {
 			return errors.New("it is outside --allow-net")
@@ -62,11 +62,11 @@ func DialerWithin(allow []netip.Prefix) *net.Dialer {
 	}}
 }
 
-func newClient(allow []netip.Prefix) *http.Client {
+func newClient(dialer *namedial.Dialer) *http.Client {
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
-			DialContext: DialerWithin(allow).DialContext, TLSHandshakeTimeout: dialTimeout, MaxResponseHeaderBytes: maxReplyBytes,
+			DialContext: dialer.DialContext, TLSHandshakeTimeout: dialTimeout, MaxResponseHeaderBytes: maxReplyBytes,
 			MaxConnsPerHost: maxUnderWay, MaxIdleConns: maxUnderWay, MaxIdleConnsPerHost: maxUnderWay, IdleConnTimeout: idleTimeout,
 		},
 	}
@@ -77,20 +77,21 @@ type failure struct {
 	summary    string // for the caller
 	cause      error  // for the operator; nil if nothing is wrong
 	maybeTaken bool
+	status     int // of the reply, if one came
 }
 
 func (f *failure) Error() string { return f.summary }
 
-// probe fails unless a URL gives some answer to a request that has no effect.
-func (f *Forwarder) probe(ctx context.Context, to string) error {
+// probe returns a URL's HTTP status for a request that has no effect.
+func (f *Forwarder) probe(ctx context.Context, to string) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	request, _ := http.NewRequestWithContext(ctx, http.MethodHead, to, nil) // CheckURL has parsed it
 	response, err := f.http.Do(request)
 	if err != nil {
-		return errors.Unwrap(err) // which leaves the URL out
+		return 0, errors.Unwrap(err) // which leaves the URL out
 	}
-	return response.Body.Close()
+	return response.StatusCode, response.Body.Close()
 }
 
 func encodeCall(t api.Transaction) []byte {
@@ -124,41 +125,4 @@ func (f *Forwarder) post(ctx context.Context, to string, call []byte) error {
 		return &failure{summary: "did not answer", cause: err, maybeTaken: true}
 	}
 	return verdictOf(response.StatusCode, body)
-}
-
-func verdictOf(status int, body []byte) error {
-	var reply struct {
-		Result jsontext.Value `json:"result"`
-		Error  struct {
-			Code    int    `json:"code"`
-			Message string `json:"message"`
-		} `json:"error"`
-	}
-	isJSON := json.Unmarshal(body, &reply) == nil
-	switch {
-	case isJSON && reply.Error.Code != 0:
-		return refusalOf(&api.Error{Code: reply.Error.Code, Message: fmt.Sprintf("%.500s", reply.Error.Message)})
-	case isJSON && status == http.StatusOK && reply.Result.Kind() == 'f':
-		return api.ErrRejected
-	case isJSON && status == http.StatusOK && len(reply.Result) > 0:
-		return nil
-	}
-	// A proxy gives these before it passes a request on. It also gives 502 and 504 afterwards.
-	turnedAway := status == http.StatusServiceUnavailable || (status >= http.StatusMultipleChoices && status < http.StatusInternalServerError)
-	return &failure{summary: fmt.Sprintf("gave HTTP %d and no verdict", status), cause: fmt.Errorf("HTTP %d: %.200q", status, body), maybeTaken: !turnedAway}
-}
-
-// refusalOf keeps the sequencer's own words for a rejection, since wallets match them.
-func refusalOf(e *api.Error) error {
-	switch e.Code {
-	case api.ErrNotLive.Code:
-		return &failure{summary: "is not taking transactions"}
-	case api.ErrNoMethod.Code, api.ErrInvalidRequest.Code, api.ErrParse.Code:
-		return &failure{summary: "does not serve the method", cause: e}
-	case api.ErrOutcomeUnknown.Code, api.ErrInternal.Code:
-		return &failure{summary: "failed", cause: e, maybeTaken: true}
-	case api.ErrLimit.Code:
-		return e
-	}
-	return &api.Error{Code: api.ErrRejected.Code, Message: e.Message}
 }
