@@ -67,14 +67,32 @@ func (b *balancer) load(ctx context.Context, t *testing.T, key, want []byte) {
 	}
 }
 
-func TestNoCallIsLostThroughABalancerWhileNodesAreRestartedAndReplaced(t *testing.T) {
-	testmark.Long(t)
-	t.Parallel()
+// readBlocks calls methods that a node answers in any state, often enough to come to each node.
+func (b *balancer) readBlocks(t *testing.T, height uint64) {
+	for range 12 {
+		if h, err := b.Header(t.Context(), api.Latest); err != nil || h.Height < height {
+			t.Fatalf("through %s the latest header is below block %d, or %v", b.name, height, err)
+		}
+	}
+	for range 12 {
+		if _, err := b.Block(t.Context(), api.AtHeight(height)); err != nil {
+			t.Fatalf("through %s block %d is missing: %v", b.name, height, err)
+		}
+	}
+}
+
+func needBalancers(t *testing.T) {
 	for _, needed := range []string{"nginx", "haproxy"} {
 		if _, err := exec.LookPath(needed); err != nil {
 			t.Skip(err)
 		}
 	}
+}
+
+func TestNoCallIsLostThroughABalancerWhileNodesAreRestartedAndReplaced(t *testing.T) {
+	testmark.Long(t)
+	t.Parallel()
+	needBalancers(t)
 	n := startDevnet(t, "--nodes", "1", "--history", "50", "--interval", "500ms", "--block-bytes", "5000")
 	key, value := chain.Bytes("greeting"), chain.Bytes("hello")
 	var put struct {
@@ -128,6 +146,9 @@ func TestNoCallIsLostThroughABalancerWhileNodesAreRestartedAndReplaced(t *testin
 	check(t, os.RemoveAll(nodes[0].datadir))
 	run(0)
 	awaitStatus(t, nodes[0].Client, "the replacement", anyStatus)
+	for _, b := range balancers {
+		b.readBlocks(t, put.Height)
+	}
 	serveAWhile()
 	admin := client.NewAdmin(filepath.Join(nodes[0].datadir, "admin.sock"))
 	defer admin.Close()

@@ -39,6 +39,7 @@ type conn struct {
 	heads    knownHeads
 	admitted bool // it has a place of its own in the table
 	proxied  bool // its last request came through a balancer
+	relayed  bool // and named a client
 
 	forwarded bool // the request that is being served has api.ForwardedHeader
 
@@ -51,6 +52,7 @@ type conn struct {
 	queuedAt    atomic.Int64 // Unix nanoseconds since which the queue has not been empty, or zero
 	uploadAt    atomic.Int64 // Unix nanoseconds since which a request has been coming, or zero
 	asked       atomic.Bool  // some of the next request has been read
+	owesVerdict atomic.Bool  // the message that is being answered has begun an unrepeatable method
 	interrupted atomic.Bool  // no more is read
 
 	// farewellMu is held while the connection is dismissed.

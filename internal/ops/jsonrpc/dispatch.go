@@ -206,12 +206,17 @@ func (s *Server) answerOne(ctx context.Context, out *message, separator string, 
 		err = api.ErrLimit.With("the batch's reply is too large; send fewer calls")
 	case unrepeatable && all.sentElsewhere:
 		err = api.ErrNotLive.With("the batch is for another node, and this call was not made")
+	case unrepeatable && s.accepting.Err() != nil:
+		err = errStopping
 	case !first: // yielding before the first call would count a query that was merely paused as heavy
 		err = Yield(ctx)
 	}
 	if err == nil {
 		if unrepeatable {
 			out.task.conn.beginActing()
+		}
+		if out.task.conn.relayed && slices.Contains(s.betterIfLive, call.Method) && s.unavailable() != nil {
+			all.notLive = true
 		}
 		result, err = method(ctx, call.Params.of(text))
 		all.acted = all.acted || (unrepeatable && !errors.Is(err, api.ErrNotLive))

@@ -156,6 +156,7 @@ var refusalStatus = map[error]int{
 	errNoMemory:    http.StatusTooManyRequests,
 	errMemoryTaken: http.StatusTooManyRequests,
 	errFull:        http.StatusServiceUnavailable,
+	errStopping:    http.StatusServiceUnavailable,
 }
 
 // awaitHead returns a request's line and headers once they are all in the buffer, so that

@@ -146,6 +146,8 @@ const (
 	acceptPause = 100 * time.Millisecond
 	// closeGrace is how long calls in flight may take once the server closes.
 	closeGrace = time.Second
+	// verdictGrace is the same for a message that has begun an unrepeatable method, which its caller cannot take to another node.
+	verdictGrace = 10 * time.Second
 )
 
 // Allowance is how many connections a server keeps in a node with some memory,

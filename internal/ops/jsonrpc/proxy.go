@@ -24,6 +24,8 @@ type sender struct {
 	caller netip.Prefix
 	// proxied says that a balancer has passed it on. Anybody may claim that, as it changes only how they are refused.
 	proxied bool
+	// relayed says that it names a client. A trusted proxy's machine may make calls of its own, which do not.
+	relayed bool
 }
 
 // senderOf follows a request back from the other end of its connection, through trusted proxies
@@ -38,7 +40,7 @@ func (p proxies) senderOf(from netip.Addr, header http.Header) sender {
 		}
 		from, hops = hop, hops[:max(comma, 0)]
 	}
-	return sender{callerPrefix(from), proxied}
+	return sender{callerPrefix(from), proxied, header[forwardedFor] != nil}
 }
 
 // parseHop allows for the port that some balancers add.
@@ -60,7 +62,7 @@ func Proxied(ctx context.Context) bool {
 // receiveFrom is called with each request's head. It charges the connection to the sender from now on, since
 // a proxy uses one for many clients in turn. It reports false if the connection is one too many.
 func (c *conn) receiveFrom(from sender, webSocket bool) bool {
-	c.proxied = from.proxied
+	c.proxied, c.relayed = from.proxied, from.relayed
 	if from.caller != c.caller.prefix {
 		c.task.leave()
 		c.server.callers.move(c, from.caller)
@@ -75,7 +77,7 @@ func (c *conn) receiveFrom(from sender, webSocket bool) bool {
 
 // outcome is what a balancer needs to know of the calls of one message.
 type outcome struct {
-	notLive bool // one was refused with api.ErrNotLive
+	notLive bool // one was refused with api.ErrNotLive, or a live node would answer it better
 	acted   bool // one was of Config.Unrepeatable
 	// sentElsewhere says that the reply has begun with a status on which the balancer tries another node.
 	sentElsewhere bool

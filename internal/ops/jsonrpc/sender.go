@@ -24,4 +24,5 @@ func (c *conn) beginActing() {
 	c.farewellMu.Lock()
 	defer c.farewellMu.Unlock()
 	c.acting = true
+	c.owesVerdict.Store(true)
 }

@@ -43,6 +43,8 @@ type Config struct {
 	TrustedProxies []netip.Prefix
 	// Unavailable says why a balancer should take a new WebSocket to another node, if it should. It may be nil.
 	Unavailable func() error
+	// BetterIfLive are the methods that answer even then, but from what may be old. A balancer is told to ask another node.
+	BetterIfLive []string
 	// Unrepeatable are the methods that a balancer must not be invited to call again elsewhere.
 	Unrepeatable []string
 	// Timeout is the most time that one message may use, and the most that it may
@@ -60,6 +62,7 @@ type Server struct {
 	routes       *http.ServeMux
 	origins      originPolicy
 	unavailable  func() error
+	betterIfLive []string
 	unrepeatable []string
 	pingEvery    time.Duration
 	requestBytes int
@@ -89,6 +92,7 @@ func Serve(listener net.Listener, cfg Config) *Server {
 		routes:       http.NewServeMux(),
 		origins:      originPolicy{cfg.Origins},
 		unavailable:  cfg.Unavailable,
+		betterIfLive: cfg.BetterIfLive,
 		unrepeatable: cfg.Unrepeatable,
 		pingEvery:    pingEvery,
 		requestBytes: cmp.Or(cfg.RequestBytes, MaxRequestBytes),
@@ -173,12 +177,22 @@ func (s *Server) Usage() Usage {
 	return usage
 }
 
-// Close ends every connection. Once it returns, no method is running.
+// Close ends every connection. A call in flight is answered, or else told that the node is stopping.
+// Once it returns, no method is running.
 func (s *Server) Close() {
 	s.stopAccepting()
 	_ = s.listener.Close() // its owner may have done so
 	s.acceptor.Wait()
 	s.callers.each(func(c *conn) { _ = c.Close() })
-	defer time.AfterFunc(closeGrace, func() { s.callers.each((*conn).abort) }).Stop()
+	defer time.AfterFunc(closeGrace, func() { s.dismissAll(false) }).Stop()
+	defer time.AfterFunc(verdictGrace, func() { s.dismissAll(true) }).Stop()
 	s.routines.Wait()
+}
+
+func (s *Server) dismissAll(evenIfOwedVerdict bool) {
+	s.callers.each(func(c *conn) {
+		if evenIfOwedVerdict || !c.owesVerdict.Load() {
+			c.dismiss(errStopping)
+		}
+	})
 }

@@ -132,6 +132,7 @@ func (t *task) beginMessage() { t.worked, t.waited, t.slept, t.queued = 0, 0, 0,
 // endMessage gives back the message's memory and the worker, and waits until the
 // caller has taken the reply, so that no more is made for one that does not read.
 func (t *task) endMessage(ctx context.Context) error {
+	t.conn.owesVerdict.Store(false)
 	t.release(&t.request)
 	t.end()
 	t.account, t.readBytes = t.light, 0

@@ -135,6 +135,7 @@ func (s *Server) ServePublic(listener net.Listener) *jsonrpc.Server {
 		RefuseExcess:   true,
 		TrustedProxies: s.cfg.Proxies,
 		Unavailable:    s.notLive,
+		BetterIfLive:   []string{"tessel_getHeader", "tessel_getBlock", "tessel_getCertificate"},
 		Unrepeatable:   append(slices.Collect(maps.Keys(s.cfg.More)), "tessel_sendTransaction"),
 	})
 	s.priority.attach(server)

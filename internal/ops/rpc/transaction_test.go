@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/sequencer/inbox"
 )
@@ -88,6 +89,33 @@ func TestTransactionsThatAwaitTheirVerdictHoldNoWorker(t *testing.T) {
 		sent.Go(func() { r.expect(nil, "tessel_sendTransaction", params{"transaction": "0x01"}) })
 	}
 	sent.Wait()
+}
+
+func TestANodeThatStopsGivesATransactionItsVerdictAndTellsAWaitingQueryWhy(t *testing.T) {
+	testmark.Slow(t)
+	arrived, queryEnded := make(chan struct{}), make(chan struct{})
+	r := start(t, forwardingTo(t, func(context.Context, []byte) error {
+		close(arrived)
+		<-queryEnded
+		return nil
+	}))
+	r.step(1)
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		defer close(queryEnded)
+		if _, err := r.State(t.Context(), api.Query{Keys: keys("a"), MinHeight: 100, WaitMs: new(uint64(30_000))}); !errors.Is(err, api.ErrNotLive) {
+			t.Error("the query got", err)
+		}
+	})
+	r.await("the query to wait", func(api.Status) bool { return running("jsonrpc.Wait") })
+	calls.Go(func() {
+		if err := r.SendTransaction(t.Context(), []byte("tx")); err != nil {
+			t.Error("the transaction got", err)
+		}
+	})
+	<-arrived
+	r.node.Drain(0)
+	calls.Wait()
 }
 
 func TestAFloodOfTransactionsIsRefused(t *testing.T) {
