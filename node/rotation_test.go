@@ -75,3 +75,24 @@ func TestANodeThatHasFollowedARetiredKeyIsTakenBackWithTheNewGenesis(t *testing.
 		t.Errorf("the late node was banned: %+v", bans)
 	}
 }
+
+func TestANodeThatMissedARotationLeavesABranchThatACertificateRulesOut(t *testing.T) {
+	cfg, sourceConfig := config(vfs.NewMem()), config(vfs.NewMem())
+	cfg.AllowStaleStart, sourceConfig.Genesis = true, rotatedAt(2)
+	late, source := run(t, cfg), run(t, sourceConfig)
+	fork := rotationBugSign(t, keys.SequencerKey, late.head(), "honest", 1)
+	stolen, rotated := rotationBugSign(t, keys.SequencerKey, fork.Header, "thief", 9), rotationBugSign(t, secondKey, fork.Header, "heir", 1)
+	for n, b := range map[*Node]*chain.Block{late: stolen, source: rotated} {
+		rotationBugSubmit(t, n, fork)
+		rotationBugSubmit(t, n, b)
+	}
+	must(t, source.ForceCertificate(t.Context(), certificateOf(rotated.Header)))
+	late.Close()
+
+	cfg.Bootstrap = source.Addresses()[:1]
+	late = run(t, cfg)
+	await(t, "the unwind", func() bool {
+		s := late.Status()
+		return s.Certified == rotated.Header.Ref() && s.Head == fork.Header.Ref() && s.State == api.Syncing
+	})
+}
