@@ -18,6 +18,9 @@ type Genesis struct {
 	Block0      Block0      `json:"block0"`
 	Sequencers  []Sequencer `json:"sequencers"`
 	FinalityKey Bytes       `json:"finalityKey"`
+	// FinalHeight, unless zero, is a height that finality had reached when the file was published. It tells a node
+	// that has yet to see a certificate which rotations have taken effect. It is no part of the network's identity.
+	FinalHeight uint64 `json:"finalHeight,omitzero"`
 
 	network atomic.Pointer[Network] // remembered by Network
 }
@@ -79,6 +82,8 @@ func (g *Genesis) Validate() error {
 		return errors.New("finalityKey must be a 32-byte Ed25519 public key")
 	case g.Block0.Height > maxFirstHeight:
 		return fmt.Errorf("block0.height must be at most %d", uint64(maxFirstHeight))
+	case g.FinalHeight > MaxFinalHeight:
+		return fmt.Errorf("finalHeight must be at most %d", MaxFinalHeight)
 	case g.Block0.Height == 0 && g.Block0.StateRoot != Hash{}:
 		return errors.New("a first block with a state must have a height of 1 or more, since height 0 stands for the empty state")
 	case len(g.Sequencers) == 0 || g.Sequencers[0].FromHeight > g.Block0.Height+1:
@@ -162,7 +167,9 @@ func (g *Genesis) SequencerKey(height uint64) ed25519.PublicKey {
 }
 
 // KeyRetired reports whether finality has passed a height, and the next block must have another key than that one had.
+// Final is the highest final height that the caller knows of.
 func (g *Genesis) KeyRetired(height, final uint64) bool {
+	final = max(final, g.FinalHeight)
 	return height <= final && !g.SequencerKey(height).Equal(g.SequencerKey(final+1))
 }
 
