@@ -233,3 +233,29 @@ func TestABlockAtAFoldedHeightIsConfirmedThoughAReorgLowersTheHead(t *testing.T)
 	n.pass(time.Second)
 	n.wantHead(top)
 }
+
+func TestTheFinalizedBlockIsNotConfirmedWhileItsLostPayloadIsBeingSavedAgain(t *testing.T) {
+	_, n, tip := following(t, 20)
+	final := tip.at(10)
+	n.certify(final)
+	n.spoil("blocks", final.Body.Bytes())
+	if _, err := n.View().Block(stages.Selector{Finalized: true}); err == nil {
+		t.Fatal("the damage was not noticed")
+	}
+	n.Heard()
+	n.pass(5 * time.Second)
+
+	n.stuck[machine.Save] = true
+	receipt, err := n.Submit(final.Block)
+	n.pass(time.Second)
+	if fate, _ := receipt.Fate(); err != nil || fate != stages.Saving {
+		t.Fatalf("before any fsync its fate is %d: %v", fate, err)
+	}
+	n.stuck[machine.Save] = false
+	n.pass(0)
+	if fate, err := receipt.Fate(); fate != stages.Settled {
+		t.Fatalf("after the fsync its fate is %d: %v", fate, err)
+	}
+	n.cutPower()
+	n.wantBlocks(tip, 10, 10)
+}

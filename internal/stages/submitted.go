@@ -52,7 +52,7 @@ const (
 	Saving Fate = iota
 	// Saved means that all of it is, whether or not it has since proved invalid.
 	Saved
-	// Settled means that its height is final and has left memory. The View can read which block has it.
+	// Settled means that its height is final, and memory does not show what is saved there. The View can read which block has it.
 	Settled
 	// Refused comes with an error.
 	Refused
@@ -61,7 +61,9 @@ const (
 // Fate says what has become of the block.
 func (r Receipt) Fate() (Fate, error) {
 	s, h, n := r.stages, r.header, r.node
-	switch settled := s.tree.Get(h.Ref()) == nil && s.finality.Settled(h.Height); {
+	inTree := s.tree.Get(h.Ref())
+	// The root's notes call it whole whatever the disk has, so only the store can answer for it.
+	switch settled := (inTree == nil || inTree == s.tree.Root()) && s.finality.Settled(h.Height); {
 	case s.RulesOut(h):
 		return Refused, ruledOut(h)
 	case settled && s.saver.SavingOutsideTree(): // it may be among the repairs

@@ -71,6 +71,7 @@ type batch struct {
 	urgent     bool
 	hurriedAt  time.Time // when it became urgent
 	written    bool      // set by its job
+	err        error     // likewise
 }
 
 func (b *batch) empty() bool { return len(b.Puts) == 0 && !b.progressed }
@@ -189,7 +190,7 @@ func (s *Saver) Commit(progress blockstore.Progress, done func()) {
 	s.loop.Do(machine.Save, machine.Cost{SavedBytes: b.bytes, Fsyncs: 2}, func() { err = s.write(b) }, func() {
 		s.committing = nil
 		if err != nil {
-			s.loop.Fail(fmt.Errorf("saving blocks: %w", err))
+			s.loop.Fail(err)
 			return
 		}
 		s.committed(b)
@@ -208,15 +209,21 @@ func (s *Saver) takeNext(progress blockstore.Progress) *batch {
 	return &b
 }
 
+// write commits a batch, or says what came of that if it has been tried.
 func (s *Saver) write(b *batch) error {
-	b.written = true
-	return s.store.Commit(&b.Batch)
+	if !b.written {
+		b.written = true
+		if err := s.store.Commit(&b.Batch); err != nil {
+			b.err = fmt.Errorf("saving blocks: %w", err)
+		}
+	}
+	return b.err
 }
 
 // Drain writes what is still queued, and blocks while it does. It is for a clean stop,
-// once the loop has stopped and its jobs have ended or been dropped.
+// once the loop has stopped and its jobs have ended or been dropped. It also reports a commit that failed during the stop.
 func (s *Saver) Drain(progress blockstore.Progress) error {
-	if b := s.committing; b != nil && !b.written {
+	if b := s.committing; b != nil {
 		if err := s.write(b); err != nil {
 			return err
 		}

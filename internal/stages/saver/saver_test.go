@@ -168,3 +168,22 @@ func TestHeadersThatKeepASlowDiskAtWorkDoNotPauseDownloadsForGood(t *testing.T) 
 		t.Fatal("it is not busy a second later")
 	}
 }
+
+type refusingCommits struct {
+	storage.Store
+	err error
+}
+
+func (r refusingCommits) Commit(*blockstore.Batch) error { return r.err }
+
+func TestACommitThatFailsDuringAStopIsReported(t *testing.T) {
+	p, failure := stagetest.New(t, stagetest.Config{}), errors.New("the fsync failed")
+	s := saver.New(p.Loop, refusingCommits{p.Store, failure}, p.Tree, p.Saver.Durable(), 1<<20)
+	s.SaveProgress()
+	s.Commit(p.Saver.Durable(), func() {})
+	p.Loop.Stop()
+	p.Pass(0)
+	if err := s.Drain(p.Saver.Durable()); !errors.Is(err, failure) {
+		t.Fatalf("the stop ends with %v", err)
+	}
+}
