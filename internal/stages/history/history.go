@@ -227,7 +227,8 @@ func (h *History) Promised(top uint64) blockstore.Spans {
 	const most = wire.MaxSpans * 3 / 4
 	var spans blockstore.Spans
 	if sl := h.kept.Slice; sl.Blocks > 0 && sl.Every > 0 {
-		for at := sl.Index * sl.Blocks; at < h.kept.From; at += sl.Every * sl.Blocks {
+		period := sl.Every * sl.Blocks
+		for at := h.start - h.start%period + sl.Index*sl.Blocks; at < h.kept.From; at += period {
 			spans = spans.With(max(at, h.start+1), min(at+sl.Blocks-1, top))
 		}
 	}

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -43,7 +44,7 @@ func (a Applied) Search(hashes []chain.Hash, lowest uint64) iter.Seq2[[]chain.Re
 				inMemory = append(inMemory, h.Ref())
 			}
 		}
-		if genesis := a.genesis.Header; wanted[genesis.Hash()] {
+		if genesis := cmp.Or(a.first, a.genesis).Header; wanted[genesis.Hash()] {
 			inMemory = append(inMemory, genesis.Ref())
 		}
 		if !yield(inMemory, nil) {

@@ -160,6 +160,16 @@ func notServed(h *chain.Header, why error) error {
 }
 
 func (v *View) header(p *Picture, at Selector) (*chain.Header, error) {
+	if v.first != nil { // height 0 is then only a placeholder, and no block of the chain
+		switch first := v.first.Header; {
+		case at.Height != nil && *at.Height < first.Height, at.Hash != nil && *at.Hash == v.genesis.Header.Hash():
+			return nil, fmt.Errorf("%w: the chain begins at block %d", ErrPruned, first.Height)
+		case at.Height != nil && *at.Height == first.Height, at.Hash != nil && *at.Hash == first.Hash():
+			return first, nil
+		case at.Height == nil && at.Hash == nil && p.Head.Height == 0:
+			return nil, fmt.Errorf("%w: the node has no head until it has a state", ErrUnknown)
+		}
+	}
 	if h := p.recentAt(at); h != nil {
 		return h, nil
 	}
@@ -167,14 +177,6 @@ func (v *View) header(p *Picture, at Selector) (*chain.Header, error) {
 		// A client that is told of a reorg needs the removed blocks to undo them.
 		if i := slices.IndexFunc(p.left, func(h *chain.Header) bool { return h.Hash() == *at.Hash }); i >= 0 && p.left[i].Height > p.Finalized.Height {
 			return p.left[i], nil
-		}
-	}
-	if v.first != nil {
-		switch first := v.first.Header; {
-		case at.Height != nil && *at.Height < first.Height:
-			return nil, fmt.Errorf("%w: the chain begins at block %d", ErrPruned, first.Height)
-		case at.Height != nil && *at.Height == first.Height, at.Hash != nil && *at.Hash == first.Hash():
-			return first, nil
 		}
 	}
 	var height uint64
