@@ -56,6 +56,7 @@ type Node struct {
 	listened []string // the node's multiaddrs, except one from port mapping
 
 	submitted  submitted
+	hasSigner  bool          // touched only within network.Call; a new block has been submitted since the start
 	nextChange chan struct{} // touched only within network.Call; nil unless a submission waits
 
 	ctx     context.Context // ends when the node must stop

@@ -41,7 +41,7 @@ func outsideConfig(t *testing.T, peers ...*Node) Config {
 }
 
 func newOutsideChain(t *testing.T, source *Node) *outsideChain {
-	return &outsideChain{t, source, []*chain.Header{keys.Genesis.Block().Header}, map[string][]byte{}}
+	return &outsideChain{t, source, []*chain.Header{source.cfg.Genesis.Block().Header}, map[string][]byte{}}
 }
 
 func (c *outsideChain) growTo(height int) {
@@ -79,7 +79,7 @@ func (c *outsideChain) await(n *Node) {
 
 func (c *outsideChain) certify(n *Node, block chain.Ref) {
 	c.t.Helper()
-	certificate, err := (&seal.Watcher{Network: keys.Genesis.Network(), Key: keys.FinalityKey}).Finalize(block)
+	certificate, err := (&seal.Watcher{Network: n.cfg.Genesis.Network(), Key: keys.FinalityKey}).Finalize(block)
 	if err == nil {
 		err = n.ForceCertificate(c.t.Context(), certificate)
 	}

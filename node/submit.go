@@ -11,7 +11,7 @@ import (
 )
 
 // SubmitBlock publishes a block that the caller has signed, and returns once it is
-// durably saved. It checks all that needs no state, and fails if finality has ruled the
+// durably saved. It checks all that needs no state, Config.Rule included, and fails if finality has ruled the
 // block out. A block that the node already holds succeeds, and is not published again.
 // After any other error the block may have been published, and must be submitted again.
 func (n *Node) SubmitBlock(ctx context.Context, b *chain.Block) error {
@@ -19,7 +19,7 @@ func (n *Node) SubmitBlock(ctx context.Context, b *chain.Block) error {
 	if err := n.cfg.Genesis.VerifyHeader(b.Header); err != nil {
 		return err
 	}
-	if err := b.Check(); err != nil {
+	if err := stages.Check(b, n.cfg.Rule); err != nil {
 		return err
 	}
 	var receipt stages.Receipt
@@ -28,6 +28,7 @@ func (n *Node) SubmitBlock(ctx context.Context, b *chain.Block) error {
 			return false, nil
 		}
 		receipt, err = n.core.SubmitBlock(b)
+		n.hasSigner = n.hasSigner || (err == nil && receipt.News)
 		return true, err
 	})
 	if err != nil {

@@ -43,7 +43,8 @@ func (n *Node) submitCertificate(ctx context.Context, c *chain.Certificate, admi
 }
 
 // CheckCertifiable fails unless a block is on the head's chain and agrees with all that the node knows to be final, or
-// the node has its certificate already. It waits up to 10 s for blocks to be applied. Previous is the last block
+// the node has its certificate already. A node that has not caught up approves no block that is not final yet.
+// It waits up to 10 s for that, and for blocks to be applied. Previous is the last block
 // that the caller has certified, or zero. The node may never have heard of that, so it must be on the same chain.
 func (n *Node) CheckCertifiable(ctx context.Context, block, previous chain.Ref) error {
 	return n.ifCertifiable(ctx, block, previous, func() {})
@@ -60,7 +61,8 @@ func (n *Node) ifCertifiable(ctx context.Context, block, previous chain.Ref, the
 		if err := n.call(func() error {
 			changed, before = n.changed(), n.core.Stages.Status()
 			obstacle = n.core.Stages.CanJudgeCertificate(block.Height, before)
-			if held = n.core.Stages.HasCertificate(block); held {
+			held = n.core.Stages.HasCertificate(block) && (previous == chain.Ref{} || n.core.Stages.HasCertificate(previous))
+			if held {
 				then()
 			}
 			return nil
@@ -75,6 +77,9 @@ func (n *Node) ifCertifiable(ctx context.Context, block, previous chain.Ref, the
 		if obstacle == nil {
 			lasting, obstacle = false, n.call(func() error {
 				err := n.core.Stages.CanJudgeCertificate(block.Height, before)
+				if err == nil && block.Height > before.Finalized.Height {
+					err = n.checkCaughtUp()
+				}
 				if err == nil {
 					then()
 				}
@@ -88,6 +93,8 @@ func (n *Node) ifCertifiable(ctx context.Context, block, previous chain.Ref, the
 			select {
 			case <-changed:
 				continue
+			case <-time.After(hearingTick): // the stages do not tell when the node has heard enough
+				continue
 			case <-ctx.Done():
 				return ctx.Err()
 			case <-n.ctx.Done():
@@ -97,6 +104,25 @@ func (n *Node) ifCertifiable(ctx context.Context, block, previous chain.Ref, the
 		}
 		return api.ErrRejected.With("block %s may not be certified without force: %v", block, obstacle)
 	}
+}
+
+// checkCaughtUp fails unless the head is known to be current. An old one may be on a branch that finality has left
+// since, and a certificate for that would halt every node. It is called within a turn.
+func (n *Node) checkCaughtUp() error {
+	s := n.core.Stages.Status()
+	_, settling := n.standing()
+	// A signer that covers no nonces can give its node no proof. That node goes by what the signer itself goes by.
+	followsOwnSigner := n.hasSigner && !settling && !s.Heaviest.Beats(s.Head)
+	switch {
+	case s.Unproved && followsOwnSigner:
+	case s.Unproved:
+		return errors.New("the node has not caught up: no block has proved that since its start")
+	case s.Mode != stages.Live:
+		return fmt.Errorf("the node has not caught up: it is %s", s.Mode)
+	case settling && s.HeadAge > maxSilence:
+		return errors.New("the node may not have caught up: it has no recent block, and has not been hearing its peers")
+	}
+	return nil
 }
 
 // checkOnChain fails unless the head's chain has both blocks. Previous may be zero, or older than the node's headers.

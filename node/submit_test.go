@@ -199,3 +199,19 @@ func TestANodeThatHasLostBlocksStillReportsTheirTipAsTheBest(t *testing.T) {
 		t.Errorf("its head is %s, and its best header %s", s.Head, s.Best.Ref())
 	}
 }
+
+func TestABlockThatTheNodesRuleRefusesIsNeitherConfirmedNorTaken(t *testing.T) {
+	cfg := config(vfs.NewMem())
+	cfg.Rule = refuseHeight(1)
+	n := run(t, cfg)
+	b := child(n.head())
+	if err := n.SubmitBlock(t.Context(), b); !errors.Is(err, chain.ErrInvalid) {
+		t.Errorf("it got %v", err)
+	}
+	must(t, n.call(func() error {
+		if n.core.Stages.Header(b.Header.Ref()) != nil {
+			return errors.New("the block has reached the stages, and so the relay")
+		}
+		return nil
+	}))
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/payloads"
 	"github.com/tessel-network/tessel/internal/stages/recovery"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/wire"
@@ -118,6 +119,9 @@ var (
 
 // HaltOf and Pardon are the rules of halting, for a node that is not running.
 var HaltOf, Pardon = finality.HaltOf, finality.Pardon
+
+// Check applies every rule that needs no state to a block, and an embedder's unless that is nil.
+var Check = stage.Check
 
 // SalvageOffline cuts the damaged state of a node that is not running down to its sound parts. The node finishes the repair.
 var SalvageOffline = recovery.SalvageOffline

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -181,6 +182,9 @@ func (p *Plan) spansToJudge(first uint64) []blockstore.Span {
 
 // breaksRule says why a block does, unless its payload is gone.
 func (p *Plan) breaksRule(h *chain.Header) (why error, gone bool, err error) {
+	if h.IsFirst() {
+		return nil, false, nil
+	}
 	b, err := storage.ReadBlock(p.store, h, blockstore.Payload)
 	if _, gone = errors.AsType[*storage.LostPayload](err); gone {
 		return nil, true, nil
@@ -218,5 +222,5 @@ func (p *Plan) passes(block chain.Ref) (bool, error) {
 		return false, err
 	}
 	b, err := storage.ReadBlock(p.store, line[0].Header, blockstore.Payload)
-	return err == nil && storage.JudgeHeader(line[0], parent) == nil && b.Check() == nil && p.config.Rule.Check(b) == nil, err
+	return err == nil && storage.JudgeHeader(line[0], parent) == nil && stage.Check(b, p.config.Rule) == nil, err
 }

@@ -75,11 +75,14 @@ func (s *Shared) First() *chain.Block {
 
 // Check applies every rule that needs no state to a block whose bytes are the
 // signed ones. Any goroutine may call it.
-func (s *Shared) Check(b *chain.Block) error {
-	if err := b.Check(); err != nil || s.Rule == nil {
+func (s *Shared) Check(b *chain.Block) error { return Check(b, s.Rule) }
+
+// Check is Shared.Check with an embedder's rule, which may be nil. That is not given the first block, which nobody has signed.
+func Check(b *chain.Block, rule chain.Rule) error {
+	if err := b.Check(); err != nil || rule == nil || b.Header.IsFirst() {
 		return err
 	}
-	if err := s.Rule.Check(b); err != nil {
+	if err := rule.Check(b); err != nil {
 		return fmt.Errorf("%w: %v", chain.ErrInvalid, err)
 	}
 	return nil

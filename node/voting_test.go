@@ -1,0 +1,63 @@
+package node
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+func TestANodeThatHasNotCaughtUpApprovesNoCertificate(t *testing.T) {
+	testmark.Slow(t)
+	t.Run("it is on an old disk", func(t *testing.T) {
+		t.Parallel()
+		fs := vfs.NewCrashableMem()
+		n := run(t, config(fs))
+		final, replaced := extend(t, n), extend(t, n)
+		must(t, n.SubmitCertificate(t.Context(), certificateOf(final)))
+		backup := config(fs.CrashClone(vfs.CrashCloneCfg{}))
+		must(t, n.SubmitCertificate(t.Context(), certificateOf(submitBranch(t, n, final, 1, 5)[0])))
+
+		backup.AllowStaleStart = true
+		restored := run(t, backup)
+		wantRefusal(t, restored, replaced.Ref(), "has not caught up")
+		must(t, restored.SubmitCertificate(t.Context(), certificateOf(final)))
+	})
+	for name, proved := range map[string]bool{"it has lost its peers since its proof": true, "it has a signer, and neither peers nor a proof": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			peer, cfg := run(t, config(vfs.NewMem())), config(vfs.NewMem())
+			cfg.Pinned = peer.Addresses()[:1]
+			peer.Close()
+			n := run(t, cfg)
+			b := *child(n.head())
+			fields := b.Header.Fields
+			if proved {
+				fields.Challenge, fields.TimeMs = n.Status().Challenge, fields.TimeMs-uint64(2*maxSilence.Milliseconds())
+			}
+			b.Header = fields.Sign(keys.SequencerKey)
+			must(t, n.SubmitBlock(t.Context(), &b))
+			await(t, "the block", func() bool { s := n.Status(); return s.Head.Height == 1 && (s.State == api.Live) == proved })
+			wantRefusal(t, n, b.Header.Ref(), "caught up")
+
+			await(t, "a block that shows the node to be current", func() bool {
+				submitCovering(t, n, n.Status().Challenge)
+				return n.SubmitCertificate(t.Context(), certificateOf(b.Header)) == nil
+			})
+		})
+	}
+}
+
+func TestACertifiedBlockIsNotApprovedAfterAPreviousOneOfAnotherBranch(t *testing.T) {
+	n := run(t, config(vfs.NewMem()))
+	previous, block := extend(t, n), extend(t, n)
+	must(t, n.SubmitCertificate(t.Context(), certificateOf(block)))
+	must(t, n.CheckCertifiable(t.Context(), block.Ref(), previous.Ref()))
+	if err := n.CheckCertifiable(t.Context(), block.Ref(), chain.Ref{Height: 1, Hash: chain.Hash{1}}); !errors.Is(err, api.ErrRejected) {
+		t.Errorf("it got %v", err)
+	}
+}
