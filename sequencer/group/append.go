@@ -69,7 +69,11 @@ func (g *Group) enqueue(p proposal) error {
 	case g.raft.LastIndex()+uint64(g.queued.Load()) >= g.raft.CommitIndex()+maxProposals:
 		return fmt.Errorf("%d entries are waiting for a majority already", maxProposals)
 	}
-	g.bursts.sendAhead(p.data)
+	members := g.ownRoster()
+	if err := members.checkMajority(); err != nil {
+		return err
+	}
+	g.bursts.sendAhead(p.data, members)
 	given := make(chan struct{})
 	previous := g.lastGiven.Swap(&given)
 	g.queued.Add(1)

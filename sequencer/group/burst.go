@@ -38,6 +38,7 @@ type bursts struct {
 // receiver is a member that takes bursts. The mutex of bursts guards it.
 type receiver struct {
 	rate
+	member   Member
 	at       netip.AddrPort
 	key      [32]byte
 	distance time.Duration // the quickest call to it
@@ -68,15 +69,12 @@ func (r *receiver) newBurst(entry []byte, mbit int) *burst {
 	return made
 }
 
-// learn takes a member's report, which is zero if it has not answered, and the time that asking took.
-func (b *bursts) learn(m Member, theirs report, took time.Duration) {
-	var at *net.UDPAddr
-	if b.socket != nil && theirs.BurstKey != [32]byte{} {
-		at, _ = net.ResolveUDPAddr("udp", m.Address)
-	}
+// learn takes a member's answer, which is zero if there was none, and the time that asking took.
+func (b *bursts) learn(m Member, got response, took time.Duration) {
+	theirs := got.Report
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if at == nil {
+	if b.socket == nil || theirs.BurstKey == [32]byte{} {
 		delete(b.receivers, m.ID())
 		return
 	}
@@ -85,7 +83,7 @@ func (b *bursts) learn(m Member, theirs report, took time.Duration) {
 		r = &receiver{key: theirs.BurstKey, distance: took}
 		b.receivers[m.ID()] = r
 	}
-	r.at = netip.AddrPortFrom(at.AddrPort().Addr().Unmap(), uint16(at.Port))
+	r.member, r.at = m, netip.AddrPortFrom(got.from.Addr().Unmap(), got.from.Port())
 	r.kept = slices.DeleteFunc(r.kept, func(k *burst) bool { return !k.sentAt.IsZero() && time.Since(k.sentAt) > repairTime })
 	r.distance, r.level = min(r.distance, took), b.group.isLevel(theirs)
 }
@@ -99,9 +97,11 @@ func (b *bursts) haveFailed(id string) bool {
 }
 
 // sendAhead sends a proposed entry, to the nearest member first, while Raft saves it here.
-func (b *bursts) sendAhead(entry []byte) {
+// The entry is not committed, so it must not reach a machine that has left the group.
+func (b *bursts) sendAhead(entry []byte, members roster) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	maps.DeleteFunc(b.receivers, func(_ string, r *receiver) bool { return members.index(r.member.String()) < 0 })
 	for _, r := range slices.SortedFunc(maps.Values(b.receivers), func(r, s *receiver) int { return cmp.Compare(r.distance, s.distance) }) {
 		if !r.level {
 			continue

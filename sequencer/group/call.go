@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"time"
+
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 // A call is one request and one response, in JSON, on a connection of their own. Members
@@ -16,7 +19,10 @@ const (
 	opReport  = "report"
 	opConfirm = "confirm" // a report, once the leader has committed an entry
 	opTrust   = "trust"   // one member's part of opRelease
-	opProbe   = "probe"   // fails unless a parcel has come
+	opReach   = "reach"   // whether a member's log falls short of a journal's end
+	opFence   = "fence"   // a report, once the member has given its vote to a release
+	opDecree  = "decree"
+	opProbe   = "probe" // fails unless a parcel has come
 
 	opStatus   = "status"
 	opInit     = "init"
@@ -34,8 +40,11 @@ const (
 type request struct {
 	Op        string
 	Member    string
-	Parcel    parcelID `json:",omitzero"`
-	Forwarded bool     // to the leader, by another member
+	Parcel    parcelID         `json:",omitzero"`
+	Forwarded bool             // to the leader, by another member
+	From      *Member          `json:",omitzero"` // the caller, by its own settings
+	Decree    decree           `json:",omitzero"`
+	End       journal.Position `json:",omitzero"`
 }
 
 type response struct {
@@ -43,19 +52,34 @@ type response struct {
 	Report report        `json:",omitzero"`
 	Status Status        `json:",omitzero"`
 	Waited time.Duration `json:",omitzero"` // for a probe
+
+	FallsShort   bool   `json:",omitzero"`
+	Introduction []byte `json:",omitzero"` // of the caller
+
+	from netip.AddrPort // where the call was answered
 }
 
 func (g *Group) call(ctx context.Context, to Member, r request) (response, error) {
-	if r.Op == opReport || r.Op == opConfirm {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, dialTimeout)
-		defer cancel()
+	if to.String() == g.self.String() {
+		return g.handle(ctx, r)
 	}
+	limit := callTimeout
+	switch r.Op {
+	case opReport:
+		limit = dialTimeout
+	case opConfirm:
+		limit = commitTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
 	conn, err := g.links.calls.dial(ctx, to)
 	if err != nil {
 		return response{}, err
 	}
-	return exchange(ctx, conn, r)
+	r.From = &g.self
+	got, err := exchange(ctx, conn, r)
+	got.from = conn.RemoteAddr().(*net.TCPAddr).AddrPort()
+	return got, err
 }
 
 // exchange closes the connection.
@@ -102,7 +126,17 @@ func (g *Group) handle(ctx context.Context, r request) (reply response, err erro
 		err = g.await(g.raft.Barrier(commitTimeout))
 		reply.Report = g.report()
 	case opReport:
+		if reply.Report = g.report(); r.From != nil {
+			g.callers.note(*r.From)
+			reply.Introduction = g.introduce(*r.From, reply.Report)
+		}
+	case opReach:
+		reply.FallsShort = g.fallsShort(r.End)
+	case opFence:
+		err = g.spendVote(r.Decree.Term, r.Member)
 		reply.Report = g.report()
+	case opDecree:
+		err = g.enact(r.Decree)
 	case opProbe:
 		began := time.Now()
 		_, err = g.inbox.take(r.Member, r.Parcel)
@@ -114,7 +148,7 @@ func (g *Group) handle(ctx context.Context, r request) (reply response, err erro
 	case opRelease:
 		err = g.release(ctx)
 	case opTrust:
-		err = g.trust(g.survey(ctx))
+		err = g.trust(ctx)
 	case opHandover, opAdd, opRemove:
 		err = g.atLeader(ctx, r)
 	default:

@@ -5,70 +5,33 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 	"time"
-
-	"github.com/hashicorp/raft"
 )
 
-// maxMembers is a group of five while one of them is being replaced.
-const maxMembers = 6
-
 func (g *Group) found(ctx context.Context) error {
-	heard, founders := g.survey(ctx), configurationOf(g.cfg.Members)
-	for _, m := range g.cfg.Members {
-		if theirs, _ := heard.from(m); later(theirs.Last, theirs.Bound) != (logPosition{}) || theirs.Entries > 0 {
-			return fmt.Errorf("the group exists already: %s has been part of it", m.Address)
+	heard, founders := g.survey(ctx), rosterOf(configurationOf(g.cfg.Members))
+	for _, s := range founders {
+		if theirs := heard.of(s); later(theirs.Last, theirs.Bound) != (logPosition{}) || theirs.Entries > 0 {
+			return fmt.Errorf("the group exists already: %s has been part of it", s.Member.Address)
 		}
 	}
-	for _, m := range g.cfg.Members {
-		if theirs, ok := heard.from(m); !ok {
-			return fmt.Errorf("every member must run, and %s does not answer: %w", m.Address, heard[m.ID()].err)
-		} else if !reflect.DeepEqual(theirs.Roster, rosterOf(founders)) {
-			return fmt.Errorf("%s has another list of members", m.Address)
-		}
+	if err := founders.checkSameList(founders, heard); err != nil {
+		return err
 	}
-	return g.await(g.raft.BootstrapCluster(founders))
+	// Raft's own BootstrapCluster saves a term first, and refuses for ever if a crash leaves only that.
+	return g.appendRoster(max(g.raft.CurrentTerm(), firstEntry.Term), logPosition{}, firstEntry, founders)
 }
 
-func (g *Group) release(ctx context.Context) error {
-	heard, err := g.survey(ctx), errors.New("no member that answers is waiting")
-	for _, s := range g.roster() {
-		if theirs, ok := heard.from(s.Member); !ok || theirs.caughtUp() {
-			continue
-		}
-		if s.Member.ID() == g.self.ID() {
-			err = g.trust(heard)
-		} else {
-			_, err = g.call(ctx, s.Member, request{Op: opTrust})
-		}
-		if err != nil {
-			return fmt.Errorf("%s was not released: %w", s.Member.Address, err)
+// checkSameList fails unless these members all answer, and have a list.
+func (r roster) checkSameList(list roster, heard answers) error {
+	for _, s := range r {
+		if theirs, ok := heard.from(s.Member); !ok {
+			return fmt.Errorf("every member must run, and %s does not answer: %w", s.Member.Address, heard[s.Member.String()].err)
+		} else if !reflect.DeepEqual(theirs.Roster, list) {
+			return fmt.Errorf("%s has another list of members", s.Member.Address)
 		}
 	}
-	return err
-}
-
-// trust takes the best log among those that have answered as the bound.
-func (g *Group) trust(heard answers) error {
-	members := g.roster()
-	var term uint64
-	var answering int
-	for _, s := range members.voters() {
-		if theirs, ok := heard.from(s.Member); ok {
-			term, answering = max(term, theirs.Term), answering+1
-		}
-	}
-	bound := heard.newest().Last
-	switch {
-	case answering < members.majority():
-		return fmt.Errorf("it hears only %d of %d voters, and needs a majority; start the others, on empty disks if need be", answering, len(members.voters()))
-	case bound == logPosition{}:
-		return errors.New("every member that answers has an empty disk")
-	}
-	g.cfg.Log.Warn("the operator has released this member")
-	g.setBound(term, bound)
-	return g.Err()
+	return nil
 }
 
 // atLeader carries out a command here or at the leader, for whose election it waits a little.
@@ -123,75 +86,4 @@ func (g *Group) handover(ctx context.Context, name string) error {
 		return fmt.Errorf("%s has won the election instead", leader.Address)
 	}
 	return err
-}
-
-func (g *Group) add(ctx context.Context, text string) error {
-	var m Member
-	if err := m.UnmarshalText([]byte(text)); err != nil {
-		return err
-	}
-	g.changing.Lock()
-	defer g.changing.Unlock()
-	members := g.ownRoster()
-	switch byKey, byAddress := members.index(m.ID()), members.index(m.Address); {
-	case byAddress >= 0 && byAddress != byKey:
-		return fmt.Errorf("the member %s has that address; give the new one another port", members[byAddress].Member.ID())
-	case byKey < 0 && len(members) >= maxMembers:
-		return fmt.Errorf("the group has %d members already; remove one first", len(members))
-	case byKey >= 0 && byAddress < 0:
-		if _, runs := g.survey(ctx).from(m); runs {
-			return fmt.Errorf("that member still runs at %s; stop it first", members[byKey].Member.Address)
-		}
-		// It may only be cut off. In one step, the old machine and the new could each make up a majority.
-		if err := g.await(g.raft.RemoveServer(raft.ServerID(m.ID()), 0, commitTimeout)); err != nil {
-			return err
-		}
-	}
-	id, address := m.server()
-	return g.await(g.raft.AddNonvoter(id, address, 0, commitTimeout)) // a voter stays one
-}
-
-func (g *Group) promote(m Member) {
-	g.changing.Lock()
-	defer g.changing.Unlock()
-	if id, address := m.server(); g.ownRoster().index(m.String()) >= 0 {
-		change := g.raft.AddVoter(id, address, 0, commitTimeout)
-		// Raft sends the change before it counts the new voter, and so can miss its answer. It counts the next.
-		g.raft.Barrier(commitTimeout)
-		err := g.await(change)
-		g.cfg.Log.Info("giving a new member its vote", "member", m, "error", err)
-	}
-}
-
-func (g *Group) remove(ctx context.Context, name string) error {
-	g.changing.Lock()
-	defer g.changing.Unlock()
-	m, err := g.removable(ctx, name)
-	if err != nil {
-		return err
-	}
-	return g.await(g.raft.RemoveServer(raft.ServerID(m.ID()), 0, commitTimeout))
-}
-
-// removable finds a member without which the group can go on.
-func (g *Group) removable(ctx context.Context, name string) (Member, error) {
-	heard, members := g.survey(ctx), g.ownRoster()
-	i := members.index(name)
-	if i < 0 {
-		return Member{}, fmt.Errorf("%s is not a member", name)
-	}
-	m, ready := members[i].Member, 0
-	rest := slices.Delete(members, i, i+1).voters()
-	for _, s := range rest {
-		if theirs, _ := heard.from(s.Member); theirs.caughtUp() {
-			ready++
-		}
-	}
-	switch {
-	case len(rest) < 3:
-		return m, errors.New("a group needs three voters; add the new member first, and wait until it votes")
-	case ready < rest.majority():
-		return m, fmt.Errorf("only %d of the other %d voters are ready, which is no majority", ready, len(rest))
-	}
-	return m, nil
 }

@@ -3,6 +3,7 @@ package group
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -24,6 +25,8 @@ type election struct {
 	heardAt    time.Time  // from a leader, though Raft may have been too busy to notice
 	favourite  candidate
 	favouredAt time.Time
+
+	needed atomic.Int64 // the time.Duration that late votes have shown an election to need; zero under a leader
 }
 
 // candidate is the better for a later log, and then for a lower ID.
@@ -83,8 +86,19 @@ func (g *Group) retime(edit func(*raft.ReloadableConfig)) {
 // allowElection sets how many times Config.Timeout an election may take.
 func (g *Group) allowElection(timeouts uint64) {
 	g.retime(func(c *raft.ReloadableConfig) {
-		c.ElectionTimeout = time.Duration(min(timeouts, voteTimeouts)) * g.cfg.Timeout
+		c.ElectionTimeout = max(time.Duration(min(timeouts, voteTimeouts))*g.cfg.Timeout, time.Duration(g.election.needed.Load()))
 	})
+}
+
+// timeVote returns what to call once a vote has been granted. If that was too late for its round, as with slow
+// disks or starved processors, later rounds get longer. A member that was only paused stretches them at most fourfold.
+func (g *Group) timeVote() (granted func()) {
+	asked, allowed := time.Now(), g.raft.ReloadableConfig().ElectionTimeout
+	return func() {
+		if took := time.Since(asked); took > allowed {
+			g.election.needed.Store(max(g.election.needed.Load(), int64(2*min(took, 2*allowed))))
+		}
+	}
 }
 
 // considerPreVote returns once Raft can answer a candidate, or fails if that is to yield. It waits until this

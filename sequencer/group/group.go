@@ -56,8 +56,8 @@ type Config struct {
 	Dir string
 	// Key is this member's own, and not the one that signs blocks. Keep it outside Dir, so that it outlasts that disk.
 	Key ed25519.PrivateKey
-	// Members are three or five, including this one. They found the group. Later they are
-	// only where a starting member looks for it, and the group's log says who belongs.
+	// Members are three or five, including this one. They found the group. Later the group's log
+	// says who belongs, but a starting member must hear these too, since they show when that log is old. Keep them current.
 	Members []Member
 	// Listen is a HOST:PORT, for TCP and UDP. Empty means this member's address in Members.
 	Listen string
@@ -96,6 +96,8 @@ type Group struct {
 	election   election
 	leadership leadership
 	succession succession
+	callers    callers
+	lag        lag
 	fitness    fitness
 	heard      atomic.Pointer[answers] // in the last survey
 	changing   sync.Mutex              // is held while the members are changed
@@ -227,7 +229,7 @@ func (g *Group) start() (err error) {
 		g.closeAtStop(socket)
 		g.running.Go(func() { serve(socket, g.answer) })
 	}
-	g.running.Go(func() { g.links.accept(g.isMember) })
+	g.running.Go(func() { g.links.accept(g.admits) })
 	g.running.Go(func() { serve(g.links.calls, g.answer) })
 	g.running.Go(g.transport.receive)
 	g.running.Go(g.watch)

@@ -11,7 +11,7 @@ import (
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
-// voteTimeouts is how many times Config.Timeout the longest election takes.
+// voteTimeouts is how many times Config.Timeout an election may take, unless votes are seen to need longer.
 const voteTimeouts = 4
 
 // leadership is who leads, as the sequencer is told.
@@ -70,15 +70,21 @@ func (g *Group) followLead() {
 	}
 }
 
+// leads is false while a write hangs, since Raft then cannot learn of a successor.
+func (g *Group) leads() bool { return g.raft.State() == raft.Leader && g.checkDisk() == nil }
+
 // confirmLead claims the lead only once the journal has all that was proposed before.
 func (g *Group) confirmLead() error {
 	g.leadership.deciding.Lock()
 	defer g.leadership.deciding.Unlock()
 	leader, _ := g.raft.LeaderWithID()
 	_, address, _ := strings.Cut(string(leader), "@")
-	lead := journal.Lead{Term: g.raft.CurrentTerm(), Leader: address, Elected: g.raft.State() == raft.Leader}
+	lead := journal.Lead{Term: g.raft.CurrentTerm(), Leader: address, Elected: g.leads()}
 	if leader != "" || g.leadership.ledTerm == 0 {
 		g.leadership.ledTerm = lead.Term
+	}
+	if leader != "" {
+		g.election.needed.Store(0)
 	}
 	g.allowElection(lead.Term - g.leadership.ledTerm) // or slow disks would fail every election
 	if told, _ := g.Lead(); lead.Elected && told.Mine && told.Term == lead.Term {
@@ -87,6 +93,9 @@ func (g *Group) confirmLead() error {
 	g.announce(lead)
 	if !lead.Elected {
 		return nil
+	}
+	if err := g.ownRoster().checkMajority(); err != nil {
+		return err
 	}
 	if err := g.awaitEarlierEntries(lead.Term); err != nil {
 		return err

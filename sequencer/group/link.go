@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/big"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -33,6 +34,14 @@ type links struct {
 	certificate tls.Certificate
 	raft, calls *lane
 	warned      sync.Once
+
+	mu            sync.Mutex
+	introductions []introduction // of this member, the latest last
+}
+
+type introduction struct {
+	by          string // an ID
+	certificate []byte
 }
 
 // lane is the connections of one protocol. It is a raft.StreamLayer.
@@ -62,17 +71,40 @@ func listen(ctx context.Context, cfg Config) (*links, error) {
 	return l, nil
 }
 
-func (l *links) secure(admits func(id string) bool, protocols ...string) *tls.Config {
+// admission judges the holder of a key, who has shown some introductions.
+type admission func(id string, introductions []*x509.Certificate) bool
+
+// keepIntroduction replaces the last from that member. Those of former members stay, since a member that was away may know only them.
+func (l *links) keepIntroduction(by Member, certificate []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	kept := slices.DeleteFunc(l.introductions, func(i introduction) bool { return i.by == by.ID() })
+	l.introductions = append(kept[max(0, len(kept)-2*maxMembers):], introduction{by.ID(), certificate})
+}
+
+// introduced is this member's certificate, followed by its introductions.
+func (l *links) introduced(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	shown := l.certificate
+	for _, i := range l.introductions {
+		shown.Certificate = append(slices.Clip(shown.Certificate), i.certificate)
+	}
+	return &shown, nil
+}
+
+func (l *links) secure(admits admission, protocols ...string) *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{l.certificate},
+		GetClientCertificate:   l.introduced,
 		NextProtos:             protocols,
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
 		InsecureSkipVerify:     true, // no authority vouches for a member: its key is pinned instead
 		VerifyConnection: func(state tls.ConnectionState) error {
 			key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-			if id := (Member{Key: key}).ID(); !admits(id) {
+			if id := (Member{Key: key}).ID(); !admits(id, state.PeerCertificates[1:]) {
 				return fmt.Errorf("it has the key %s, which is not the member's", id)
 			}
 			return nil
@@ -81,8 +113,8 @@ func (l *links) secure(admits func(id string) bool, protocols ...string) *tls.Co
 }
 
 // accept returns once the listener is closed.
-func (l *links) accept(isMember func(id string) bool) {
-	secure := l.secure(isMember, l.raft.protocol, l.calls.protocol)
+func (l *links) accept(admits admission) {
+	secure := l.secure(admits, l.raft.protocol, l.calls.protocol)
 	serve(l.listener, func(raw net.Conn) {
 		conn := tls.Server(l.own(raw), secure)
 		ctx, cancel := context.WithTimeout(l.ctx, dialTimeout)
@@ -157,7 +189,7 @@ func (l *lane) dial(ctx context.Context, to Member) (net.Conn, error) {
 	if l.cfg.wrap != nil {
 		raw = l.cfg.wrap(to, raw)
 	}
-	conn := tls.Client(l.own(raw), l.secure(func(id string) bool { return id == to.ID() }, l.protocol))
+	conn := tls.Client(l.own(raw), l.secure(func(id string, _ []*x509.Certificate) bool { return id == to.ID() }, l.protocol))
 	if err := conn.HandshakeContext(ctx); err != nil {
 		conn.Close()
 		return nil, err

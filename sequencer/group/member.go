@@ -66,10 +66,21 @@ func rosterOf(c raft.Configuration) (r roster) {
 }
 
 // configurationOf is the same for any order of the members.
-func configurationOf(members []Member) (c raft.Configuration) {
+func configurationOf(members []Member) raft.Configuration {
+	var voters roster
 	for _, m := range members {
-		id, address := m.server()
-		c.Servers = append(c.Servers, raft.Server{Suffrage: raft.Voter, ID: id, Address: address})
+		voters = append(voters, seat{m, true})
+	}
+	return voters.configuration()
+}
+
+func (r roster) configuration() (c raft.Configuration) {
+	for _, s := range r {
+		server := raft.Server{Suffrage: raft.Nonvoter}
+		if server.ID, server.Address = s.Member.server(); s.Voter {
+			server.Suffrage = raft.Voter
+		}
+		c.Servers = append(c.Servers, server)
 	}
 	slices.SortFunc(c.Servers, func(a, b raft.Server) int { return strings.Compare(string(a.ID), string(b.ID)) })
 	return c
@@ -84,6 +95,22 @@ func (r roster) index(name string) int {
 
 func (r roster) voters() roster {
 	return slices.DeleteFunc(slices.Clone(r), func(s seat) bool { return !s.Voter })
+}
+
+// answering are the members that have answered at their seats' addresses.
+func (r roster) answering(heard answers) roster {
+	return slices.DeleteFunc(slices.Clone(r), func(s seat) bool {
+		_, ok := heard.from(s.Member)
+		return !ok
+	})
+}
+
+// with adds a machine, unless a seat has both its key and its address.
+func (r roster) with(m Member) roster {
+	if r.index(m.String()) >= 0 {
+		return r
+	}
+	return append(slices.Clip(r), seat{Member: m})
 }
 
 func (r roster) majority() int { return len(r.voters())/2 + 1 }

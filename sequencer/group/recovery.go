@@ -2,7 +2,7 @@ package group
 
 import (
 	"fmt"
-	"math"
+	"slices"
 	"strings"
 	"sync"
 
@@ -19,7 +19,7 @@ import (
 //
 // There are two ways to learn them:
 //
-//   - Every other voter answers. Whoever got a promise is among them, and has that term or entry.
+//   - Every other member answers, at its present address: see witnesses. Whoever got a promise is among them, and has that term or entry.
 //   - A leader commits an entry without this member. A majority then had no later term, so no later
 //     leader exists, and this one has all that can be committed. A candidate might still hold a forgotten
 //     vote, but counts only votes that were all remembered at one moment: see transport.RequestVote.
@@ -103,16 +103,21 @@ func (g *Group) recover(heard answers) bool {
 	var term uint64
 	var bound logPosition
 	var empty []string
-	for _, s := range members.voters() {
+	witnesses := g.witnesses(members, heard)
+	for _, s := range witnesses {
 		theirs, ok := heard.from(s.Member)
 		promised := later(theirs.Last, theirs.Bound)
 		term, bound = max(term, theirs.Term), later(later(bound, promised), g.recovery.noteCommitted(theirs.Committed))
-		if ok && promised == (logPosition{}) {
+		if ok && s.Voter && promised == (logPosition{}) {
 			empty = append(empty, s.Member.Address)
 		}
 	}
+	// The address in the log may be another name of this machine, and then this member has answered there.
+	if i := members.index(g.self.ID()); i >= 0 && heard.of(members[i]).Address != g.self.Address {
+		return g.keepWaiting(misplaced(g.self, members[i].Member))
+	}
 	var obstacle string
-	switch silent := g.silentAmong(members, heard); {
+	switch silent := witnesses.silent(heard); {
 	case len(silent) > 0:
 		obstacle = fmt.Sprintf("it cannot tell whether its disk is old until it hears %s; if that is gone for good, %s", strings.Join(silent, " and "), releaseAdvice)
 	case len(empty) >= members.majority() && firstEntry.before(bound):
@@ -128,6 +133,16 @@ func (g *Group) recover(heard answers) bool {
 			}
 		}
 	}
+	return g.keepWaiting(obstacle)
+}
+
+func misplaced(machine, member Member) string {
+	return fmt.Sprintf("it runs at %s, and the group has it at %s; if it has moved, run `tessel group add %s`, or if no member leads, %s",
+		machine.Address, member.Address, machine, releaseAdvice)
+}
+
+// keepWaiting notes why the bound is not known, and returns false.
+func (g *Group) keepWaiting(obstacle string) bool {
 	g.recovery.mu.Lock()
 	defer g.recovery.mu.Unlock()
 	if obstacle != g.recovery.obstacle && g.ctx.Err() == nil {
@@ -137,17 +152,28 @@ func (g *Group) recover(heard answers) bool {
 	return false
 }
 
-// silentAmong lists those who may have been promised something, and have not answered.
-func (g *Group) silentAmong(members roster, heard answers) (silent []string) {
+// witnesses are the machines that may have been promised something. The roster is by logs that may all be old, so they are:
+//
+//   - its voters;
+//   - its other members if the voters are even or too few, since a minority of those could have given one its vote;
+//   - those in the settings, unless this log has seen one leave and no disk is empty.
+func (g *Group) witnesses(members roster, heard answers) roster {
 	needed := members.voters()
-	if len(g.cfg.Members) > len(needed) { // the group may have grown since these logs were current
-		for _, m := range g.cfg.Members {
-			if needed.index(m.ID()) < 0 {
-				needed = append(needed, seat{Member: m})
-			}
+	if len(needed)%2 == 0 || members.checkMajority() != nil {
+		needed = members
+	}
+	emptied := slices.ContainsFunc(needed.answering(heard), func(s seat) bool { return heard.of(s).Last == logPosition{} })
+	for _, m := range g.cfg.Members {
+		if left := members.index(m.String()) < 0 && g.store.hasSeenVote(m); !left || emptied {
+			needed = needed.with(m)
 		}
 	}
-	for _, s := range needed {
+	return needed
+}
+
+// silent lists the addresses of those who have not answered.
+func (r roster) silent(heard answers) (silent []string) {
+	for _, s := range r {
 		if _, ok := heard.from(s.Member); !ok {
 			silent = append(silent, s.Member.Address)
 		}
@@ -167,7 +193,7 @@ func (g *Group) lowerBound(heard answers) {
 			empty++
 		}
 	}
-	if len(g.silentAmong(members, heard)) > 0 || empty >= members.majority() || best.before(committed) {
+	if len(g.witnesses(members, heard).silent(heard)) > 0 || empty >= members.majority() || best.before(committed) {
 		return
 	}
 	g.recovery.mu.Lock()
@@ -182,15 +208,7 @@ func (g *Group) lowerBound(heard answers) {
 // term and uses up its vote there, by asking for that on behalf of nobody.
 func (g *Group) setBound(term uint64, bound logPosition) bool {
 	if _, known := g.recovery.bound(); !known && term > 0 {
-		voted := make(chan raft.RPCResponse, 1)
-		_ = g.transport.deliver(raft.RPC{RespChan: voted, Command: &raft.RequestVoteRequest{
-			RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, Addr: []byte("nobody")},
-			Term:      term, LastLogTerm: math.MaxUint64,
-		}})
-		select {
-		case <-voted:
-		case <-g.ctx.Done():
-		}
+		_ = g.spendVote(term, "nobody") // it may have voted already
 	}
 	if g.ctx.Err() != nil {
 		return false

@@ -67,6 +67,13 @@ func (r *replica) checkHeld(p journal.Position) error {
 	return nil
 }
 
+// position is where the log has taken the journal, by its entry at an index.
+func (r *replica) position() (_ journal.Position, index uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.end, r.applied.Load()
+}
+
 // level reports whether the journal has nothing but what the log has given it.
 func (r *replica) level() bool {
 	r.mu.Lock()

@@ -52,7 +52,9 @@ func (g *Group) status(heard answers) Status {
 		switch {
 		case !ok:
 			m.State = Silent
-			if err := heard[m.ID].err; err != nil {
+			if elsewhere := heard.elsewhere(s.Member); len(elsewhere) > 0 {
+				m.Reason = misplaced(elsewhere[0], s.Member)
+			} else if err := heard[s.Member.String()].err; err != nil {
 				m.Reason = err.Error()
 			}
 		case !s.Voter:
@@ -78,6 +80,8 @@ func (g *Group) status(heard answers) Status {
 		status.Problem = "this member is not in the group"
 	case voting < members.majority():
 		status.Problem = fmt.Sprintf("this member hears of %d that vote, and a block needs %d", voting, members.majority())
+	case members.checkMajority() != nil:
+		status.Problem = members.checkMajority().Error()
 	case status.Leader == "":
 		status.Problem = "no member leads"
 	case voting < len(members):

@@ -27,6 +27,8 @@ const (
 	entryName   = "%020d.entry"
 	// An entry's file is its index, term, type and data. Every file ends with its CRC-32.
 	entryPrefixBytes = 8 + 8 + 1
+	// keptVoters is how many present and former voters a member remembers. To forget one only makes it wait.
+	keptVoters = 64
 )
 
 var errChecksum = errors.New("it fails its checksum")
@@ -59,6 +61,24 @@ type savedState struct {
 	Values   map[string][]byte
 	Snapshot raft.SnapshotMeta
 	Contents []byte // of the snapshot
+	// Voters have had a vote in this log, as KEY@HOST:PORT, the latest last.
+	Voters []raft.ServerAddress `json:",omitzero"`
+}
+
+func (v *savedState) noteVoters(c raft.Configuration) {
+	for _, s := range c.Servers {
+		if s.Suffrage == raft.Voter {
+			v.Voters = append(slices.DeleteFunc(v.Voters, func(a raft.ServerAddress) bool { return a == s.Address }), s.Address)
+		}
+	}
+	v.Voters = v.Voters[max(0, len(v.Voters)-keptVoters):]
+}
+
+// hasSeenVote reports whether this log has ever had a member as a voter, at that address.
+func (s *store) hasSeenVote(m Member) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Contains(s.state.Voters, raft.ServerAddress(m.String()))
 }
 
 // logPosition is the end of a log. Raft prefers the greater.
@@ -175,6 +195,7 @@ func (s *store) readEntry(index uint64, entry *raft.Log) error {
 
 // write gives a file its name only once it is synced, so that what a killed process leaves counts as saved.
 func (s *store) write(path string, parts ...[]byte) error {
+	defer s.timer.progress()
 	return durable.Replace(s.fs, s.fs.PathJoin(s.dir, "draft"), path, func(file vfs.File) error {
 		sum := crc32.NewIEEE()
 		for _, part := range parts {
@@ -298,6 +319,11 @@ func (s *store) StoreLogs(entries []*raft.Log) error {
 			if _, last := s.span(); last != 0 && e.Index != last+1 {
 				return fmt.Errorf("entry %d does not follow entry %d", e.Index, last)
 			}
+			if e.Type == raft.LogConfiguration {
+				if err := s.saveState(func(v *savedState) { v.noteVoters(raft.DecodeConfiguration(e.Data)) }); err != nil {
+					return err
+				}
+			}
 			prefix := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, e.Index), e.Term)
 			if err := s.write(s.entryPath(e.Index), append(prefix, byte(e.Type)), e.Data); err != nil {
 				return err
@@ -394,7 +420,10 @@ func (k *sink) Close() error {
 		if k.meta.Index <= s.state.Snapshot.Index {
 			return nil
 		}
-		err := s.saveState(func(v *savedState) { v.Snapshot, v.Contents = k.meta, k.Bytes() })
+		err := s.saveState(func(v *savedState) {
+			v.Snapshot, v.Contents = k.meta, k.Bytes()
+			v.noteVoters(k.meta.Configuration)
+		})
 		if err != nil || (s.holds(k.meta.Index) && s.terms[k.meta.Index-s.first] == k.meta.Term) {
 			return err
 		}

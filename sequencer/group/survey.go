@@ -1,14 +1,18 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/hashicorp/raft"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -20,6 +24,7 @@ const (
 
 // report is what a member says of itself.
 type report struct {
+	Address   string // by its own settings
 	Term      uint64
 	Last      logPosition
 	Bounded   bool
@@ -28,7 +33,8 @@ type report struct {
 	Roster    roster      // as of Last
 	Newest    hearsay     // the latest log of those that have answered it
 	Leads     bool
-	Entries   uint64 // of the journal, forgotten or not
+	Entries   uint64     // of the journal, forgotten or not
+	Tip       chain.Hash `json:",omitzero"`
 	Height    uint64
 	Waiting   string // why it does not vote
 	Unfit     string // why it could not build
@@ -46,18 +52,33 @@ type hearsay struct {
 
 func (r report) caughtUp() bool { return r.Bounded && !r.Last.before(r.Bound) }
 
+func (r report) end() journal.Position { return journal.Position{Count: r.Entries, Tip: r.Tip} }
+
 // answer is a report, or why there is none.
 type answer struct {
 	report
 	err error
 }
 
-// answers are by ID, and include this member's own.
+// answers include this member's own. They are by key and address, since a member's former machine has its key but not its promises.
 type answers map[string]answer
 
 func (a answers) from(m Member) (report, bool) {
-	got, asked := a[m.ID()]
+	got, asked := a[m.String()]
 	return got.report, asked && got.err == nil
+}
+
+// of is zero for a member that has not answered.
+func (a answers) of(s seat) report { return a[s.Member.String()].report }
+
+// elsewhere are the machines that have answered with a member's key, at other addresses.
+func (a answers) elsewhere(m Member) (machines []Member) {
+	for _, name := range slices.Sorted(maps.Keys(a)) {
+		if address, ok := strings.CutPrefix(name, m.ID()+"@"); ok && address != m.Address && a[name].err == nil {
+			machines = append(machines, Member{m.Key, address})
+		}
+	}
+	return machines
 }
 
 // newest is the latest of their logs.
@@ -73,7 +94,8 @@ func (a answers) newest() (newest hearsay) {
 func (g *Group) report() report {
 	state := g.Journal().State()
 	committed := g.recovery.noteCommitted(g.store.upTo(g.raft.CommitIndex()))
-	r := report{Committed: committed, Last: g.store.last(), Roster: g.ownRoster(), Leads: g.raft.State() == raft.Leader, Entries: state.End.Count}
+	r := report{Committed: committed, Last: g.store.last(), Roster: g.ownRoster(), Leads: g.leads()}
+	r.Address, r.Entries, r.Tip = g.self.Address, state.End.Count, state.End.Tip
 	r.Bound, r.Bounded = g.recovery.bound()
 	r.Term, r.Newest = g.raft.CurrentTerm(), g.heard.Load().newest()
 	if state.Tip != nil {
@@ -81,6 +103,9 @@ func (g *Group) report() report {
 	}
 	r.Waiting, r.BurstKey = g.recovery.explain(r), g.inbox.key
 	r.Standing, r.Unfit = g.standing()
+	if err := cmp.Or(g.checkDisk(), g.lag.check(r.Entries)); err != nil {
+		r.Unfit = "it cannot build: " + err.Error()
+	}
 	return r
 }
 
@@ -94,57 +119,87 @@ func (g *Group) ownRoster() roster {
 
 // roster is by the latest log that this member has heard of, as the leader may have joined while it was away.
 // That may be at second hand, if only members that it does not know yet have that log.
-func (g *Group) roster() roster {
+func (g *Group) roster() roster { return g.latest().Roster }
+
+func (g *Group) latest() hearsay {
 	heard := *g.heard.Load()
 	newest := heard.newest()
-	for id, got := range heard {
-		if id != g.self.ID() && newest.Last.before(got.Newest.Last) {
+	for name, got := range heard {
+		if name != g.self.String() && newest.Last.before(got.Newest.Last) {
 			newest = got.Newest
 		}
 	}
-	if g.store.last().before(newest.Last) {
-		return newest.Roster
+	if own := g.store.last(); !own.before(newest.Last) {
+		return hearsay{own, g.ownRoster()}
 	}
-	return g.ownRoster()
+	return newest
 }
 
 func (g *Group) isMember(id string) bool { return g.roster().index(id) >= 0 }
 
-// survey asks every member for its report.
-func (g *Group) survey(ctx context.Context) answers {
-	asked := slices.Clone(g.roster())
-	if _, known := g.recovery.bound(); !known { // the log may name only members that have since left or moved
+// toAsk are the members, and the machines that may know better who those are.
+func (g *Group) toAsk(members roster) roster {
+	asked, answering := members, members.answering(*g.heard.Load())
+	if bound, known := g.recovery.bound(); !known || g.store.last().before(bound) {
 		for _, m := range g.cfg.Members {
-			if asked.index(m.String()) < 0 {
-				asked = append(asked, seat{Member: m})
-			}
+			asked = asked.with(m)
 		}
 	}
-	all := answers{}
+	for _, m := range g.callers.recent() {
+		if answering.index(m.ID()) < 0 {
+			asked = asked.with(m)
+		}
+	}
+	return asked
+}
+
+// survey asks every member for its report.
+func (g *Group) survey(ctx context.Context) answers {
+	members, all := g.roster(), answers{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	for _, s := range asked {
-		if s.Member.ID() == g.self.ID() {
+	for _, s := range g.toAsk(members) {
+		if s.Member.String() == g.self.String() {
 			continue
 		}
 		asking.Go(func() {
 			began := time.Now()
 			got, err := g.call(ctx, s.Member, request{Op: opReport})
-			if ctx.Err() == nil {
-				g.bursts.learn(s.Member, got.Report, time.Since(began))
+			if ctx.Err() == nil && members.index(s.Member.String()) >= 0 && s.Member.ID() != g.self.ID() {
+				g.bursts.learn(s.Member, got, time.Since(began))
 				g.fitness.learn(s.Member, answer{got.Report, err}, began)
+			}
+			if got.Introduction != nil {
+				g.links.keepIntroduction(s.Member, got.Introduction)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if _, ok := all.from(s.Member); !ok {
-				all[s.Member.ID()] = answer{got.Report, err}
-			}
+			all[s.Member.String()] = answer{got.Report, err}
 		})
 	}
 	asking.Wait()
-	all[g.self.ID()] = answer{report: g.report()}
+	var longest uint64
+	for _, s := range members {
+		if theirs := all.of(s); theirs.caughtUp() {
+			longest = max(longest, theirs.Entries)
+		}
+	}
+	g.lag.note(longest)
+	all[g.self.String()] = answer{report: g.report()}
 	g.heard.Store(&all)
 	return all
+}
+
+// surveyLatest asks again if the answers have named other members.
+func (g *Group) surveyLatest(ctx context.Context) (roster, answers) {
+	heard := g.survey(ctx)
+	for _, s := range g.toAsk(g.roster()) {
+		if _, asked := heard[s.Member.String()]; !asked {
+			heard = g.survey(ctx)
+			break
+		}
+	}
+	return g.roster(), heard
 }
 
 // watch surveys the group until the member stops, and acts on what it hears.

@@ -19,6 +19,8 @@ import (
 const (
 	// bulkTimeout is for one message of up to batchEntries blocks.
 	bulkTimeout = 20 * time.Second
+	// voteTimeout is for one vote, which takes six fsyncs. No election waits for a vote that does not come.
+	voteTimeout = time.Minute
 	// pipelineDepth covers a second of blocks and of the empty messages that tell of commits.
 	pipelineDepth = 64
 	// primingBytes take a new connection out of slow start, which costs a full block seven round trips.
@@ -34,8 +36,9 @@ var (
 // transport is Raft's own, with four additions: heartbeats and votes have connections apart from blocks; large
 // ones go in bursts; every message passes the rules of recovery; and a snapshot brings the journal with it.
 type transport struct {
-	*raft.NetworkTransport // for blocks
-	urgent                 *raft.NetworkTransport
+	*raft.NetworkTransport                        // for blocks
+	urgent                 *raft.NetworkTransport // for heartbeats, which must soon give up a dead connection
+	votes                  *raft.NetworkTransport // which wait for the voter's disk
 	group                  *Group
 	admitted               chan raft.RPC
 }
@@ -46,17 +49,20 @@ func newTransport(g *Group, log hclog.Logger) *transport {
 			Stream: g.links.raft, Logger: log, Timeout: timeout, MaxPool: 1, MaxRPCsInFlight: pipelineDepth,
 		})
 	}
-	return &transport{with(bulkTimeout), with(voteTimeouts * g.cfg.Timeout), g, make(chan raft.RPC, 1)}
+	prompt := voteTimeouts * g.cfg.Timeout
+	return &transport{with(bulkTimeout), with(prompt), with(max(prompt, voteTimeout)), g, make(chan raft.RPC, 1)}
 }
 
 func (t *transport) Consumer() <-chan raft.RPC     { return t.admitted }
 func (t *transport) LocalAddr() raft.ServerAddress { return raft.ServerAddress(t.group.self.String()) }
-func (t *transport) Close() error                  { return errors.Join(t.NetworkTransport.Close(), t.urgent.Close()) }
+func (t *transport) Close() error {
+	return errors.Join(t.NetworkTransport.Close(), t.urgent.Close(), t.votes.Close())
+}
 
 // SetHeartbeatHandler declines Raft's handler, which changes the term in a race with its main loop.
 func (t *transport) SetHeartbeatHandler(func(raft.RPC)) {}
 
-// receive returns once the member stops. Either of the two may have accepted a connection, and
+// receive returns once the member stops. Any of the three may have accepted a connection, and
 // each connection has one message under way, so its order is kept.
 func (t *transport) receive() {
 	for g := t.group; ; {
@@ -64,6 +70,7 @@ func (t *transport) receive() {
 		select {
 		case rpc = <-t.NetworkTransport.Consumer():
 		case rpc = <-t.urgent.Consumer():
+		case rpc = <-t.votes.Consumer():
 		case <-g.ctx.Done():
 			return
 		}
@@ -260,9 +267,11 @@ func (t *transport) RequestPreVote(id raft.ServerID, to raft.ServerAddress, m *r
 	if !t.group.recovery.allows(own.log) {
 		return errNotVoting
 	}
-	if err := t.urgent.RequestPreVote(id, to, m, reply); err != nil || !reply.Granted {
+	granted := t.group.timeVote()
+	if err := t.votes.RequestPreVote(id, to, m, reply); err != nil || !reply.Granted {
 		return err
 	}
+	granted()
 	return t.group.rank(own)
 }
 
@@ -272,9 +281,11 @@ func (t *transport) RequestVote(id raft.ServerID, to raft.ServerAddress, m *raft
 	if !g.recovery.allows(logPosition{m.LastLogTerm, m.LastLogIndex}) {
 		return errNotVoting
 	}
-	if err := t.urgent.RequestVote(id, to, m, reply); err != nil || !reply.Granted {
+	granted := g.timeVote()
+	if err := t.votes.RequestVote(id, to, m, reply); err != nil || !reply.Granted {
 		return err
 	}
+	granted()
 	electors := g.recovery.addElector(m.Term, raft.Server{ID: id, Address: to})
 	switch len(electors) {
 	case 0:
@@ -362,10 +373,11 @@ func (t *transport) newPing() *raft.AppendEntriesRequest {
 	return &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ID: []byte(t.group.self.ID())}}
 }
 
-// ping opens both connections to a member, or checks them, so that an election and the
+// ping opens the connections to a member, or checks them, so that an election and the
 // first block after it need no handshake.
 func (t *transport) ping(to Member, padding int) error {
 	id, address := to.server()
+	t.group.running.Go(func() { _ = t.votes.AppendEntries(id, address, t.newPing(), new(raft.AppendEntriesResponse)) })
 	m := t.newPing()
 	if err := t.urgent.AppendEntries(id, address, m, new(raft.AppendEntriesResponse)); err != nil {
 		return err

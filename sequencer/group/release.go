@@ -1,0 +1,149 @@
+package group
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// termGap puts a release's term beyond those that elections can reach while it runs.
+const termGap = 1000
+
+// release rests on the operator's word that every machine that does not answer stays off.
+// Each of its steps leaves a state from which it can be repeated.
+func (g *Group) release(ctx context.Context) error {
+	members, heard := g.surveyLatest(ctx)
+	amended := false
+	if !slices.ContainsFunc(members, func(s seat) bool { return heard.of(s).Leads }) {
+		wanted, err := members.reseated(heard)
+		if err == nil {
+			amended, err = g.amend(ctx, wanted, heard)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if amended {
+		members, heard = g.surveyLatest(ctx)
+	}
+	waiting := slices.DeleteFunc(members.answering(heard), func(s seat) bool { return heard.of(s).caughtUp() && !amended })
+	if len(waiting) == 0 {
+		return errors.New("no member that answers is waiting")
+	}
+	_, err := g.askAll(ctx, waiting, request{Op: opTrust})
+	return err
+}
+
+// askAll returns the members' reports, in their order.
+func (g *Group) askAll(ctx context.Context, members roster, r request) ([]report, error) {
+	reports := make([]report, len(members))
+	var asking errgroup.Group
+	for i, s := range members {
+		asking.Go(func() error {
+			got, err := g.call(ctx, s.Member, r)
+			if reports[i] = got.Report; err != nil {
+				return fmt.Errorf("%s was not released, though others may have been, so repeat the command: %w", s.Member.Address, err)
+			}
+			return nil
+		})
+	}
+	return reports, asking.Wait()
+}
+
+// reseated gives each member that runs a vote, at the address where it runs. It fails unless those are a majority.
+func (r roster) reseated(heard answers) (roster, error) {
+	wanted := slices.Clone(r)
+	for i, s := range r {
+		_, answers := heard.from(s.Member)
+		switch elsewhere := heard.elsewhere(s.Member); {
+		case answers:
+			wanted[i].Voter = true
+		case len(elsewhere) == 1:
+			wanted[i] = seat{elsewhere[0], true}
+		case len(elsewhere) > 1:
+			return nil, fmt.Errorf("%s and %s have the same key; stop one of them", elsewhere[0].Address, elsewhere[1].Address)
+		}
+	}
+	return wanted, wanted.checkAnswering(heard)
+}
+
+func (r roster) checkAnswering(heard answers) error {
+	if count := len(r.voters().answering(heard)); count < max(r.majority(), (len(r)+1)/2) {
+		return fmt.Errorf("only %d of %d members answer, and a release needs a majority; start the others, on empty disks if need be", count, len(r))
+	}
+	return nil
+}
+
+// amend writes a decree if the members that answer could not go on from the best of their logs: because
+// all are empty, because it has another roster than is wanted, or because it ends before one of their journals.
+func (g *Group) amend(ctx context.Context, wanted roster, heard answers) (amended bool, _ error) {
+	present := wanted.answering(heard)
+	var reports []report
+	// The date outranks the terms on a missing member's disk, which those that are present may have forgotten.
+	term := uint64(max(time.Now().Unix(), 0))
+	for _, s := range present {
+		reports, term = append(reports, heard.of(s)), max(term, heard.of(s).Term)
+	}
+	holder, fromJournal := g.chooseHolder(ctx, present, reports)
+	if reports[holder].Last == (logPosition{}) {
+		if err := present.checkSameList(wanted, heard); err != nil {
+			return false, err
+		}
+	} else if !fromJournal && reflect.DeepEqual(wanted, reports[holder].Roster) {
+		return false, nil
+	}
+	d := decree{Term: term + termGap, Roster: wanted}
+	reports, err := g.askAll(ctx, present, request{Op: opFence, Member: rand.Text(), Decree: d})
+	if err != nil {
+		return false, err
+	}
+	holder, d.FromJournal = g.chooseHolder(ctx, present, reports)
+	_, err = g.askAll(ctx, present[holder:holder+1], request{Op: opDecree, Decree: d})
+	return true, err
+}
+
+// chooseHolder finds the best log, or else the longest journal if that log does not lead to its end.
+// A journal has only committed entries, and is ahead of its log after a transfer that was cut, or after damage.
+func (g *Group) chooseHolder(ctx context.Context, present roster, reports []report) (holder int, fromJournal bool) {
+	var longest int
+	for i, r := range reports {
+		if reports[holder].Last.before(r.Last) {
+			holder = i
+		}
+		if reports[longest].Entries < r.Entries {
+			longest = i
+		}
+	}
+	// A member of an earlier release names no tip, and does not know the question.
+	if end := reports[longest].end(); end.Tip != [32]byte{} {
+		if got, _ := g.call(ctx, present[holder].Member, request{Op: opReach, End: end}); got.FallsShort {
+			return longest, true
+		}
+	}
+	return holder, false
+}
+
+// trust takes the best log among the voters that answer as the bound.
+func (g *Group) trust(ctx context.Context) error {
+	members, heard := g.surveyLatest(ctx)
+	if err := members.checkAnswering(heard); err != nil {
+		return err
+	}
+	var term uint64
+	var bound logPosition
+	for _, s := range members.voters() {
+		term, bound = max(term, heard.of(s).Term), later(bound, heard.of(s).Last)
+	}
+	if bound == (logPosition{}) {
+		return errors.New("every member that it hears has an empty disk")
+	}
+	g.cfg.Log.Warn("the operator has released this member")
+	g.setBound(term, bound)
+	return g.Err()
+}

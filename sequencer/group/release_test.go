@@ -1,0 +1,116 @@
+package group
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+func (c *cluster) release(at *machine) {
+	c.Helper()
+	c.eventually("the group is released", func() bool { return at.group().Release(c.Context()) == nil })
+}
+
+func TestAReleaseFindsAWholeGroupAtNewAddresses(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	c.kill(c.machines...)
+	for i, m := range c.machines {
+		m.Address = fmt.Sprintf("%s%d:26000", c.subnet, 100+i)
+	}
+	for _, m := range c.machines {
+		m.cfg.Members = membersOf(c.machines...)
+	}
+	c.start(c.machines...)
+	c.staysLeaderless(c.machines...) // the old machines may only be cut off
+	c.release(c.machines[0])
+	c.commit(1)
+	c.kill(c.machines...)
+	c.start(c.machines...)
+	c.commit(1)
+	c.settle()
+}
+
+func TestAReleaseGivesAMovedMemberTheVoteThatAMajorityNeeds(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	for _, fate := range []string{"moved", "gone"} {
+		t.Run("a second is "+fate, func(t *testing.T) {
+			c := runningCluster(t, 3)
+			at, first, second := c.machines[0], c.machines[1], c.machines[2]
+			twin := c.twinOf(first, at, second)
+			c.kill(first)
+			c.add(at, twin)
+			c.kill(second)
+			c.eventually("the leader steps down", func() bool { return !at.group().report().Leads })
+			c.start(twin)
+			if fate == "moved" {
+				c.restartOn(c.twinOf(second, at, twin), second.backup())
+				c.says(at, "the group has it at "+second.Address)
+			}
+			c.says(at, "tessel group release")
+			c.release(at)
+			c.commit(1)
+			c.settle()
+		})
+	}
+}
+
+func TestAReleaseFoundsTheGroupAgainOnAMajorityOfEmptyDisks(t *testing.T) {
+	c := runningCluster(t, 3)
+	term := c.machines[0].group().raft.CurrentTerm()
+	c.kill(c.machines...)
+	c.restartOn(c.machines[1], vfs.NewCrashableMem())
+	c.refused(c.machines[1].group().Release(t.Context()), "needs a majority")
+	c.restartOn(c.machines[2], vfs.NewCrashableMem())
+	c.release(c.machines[1])
+	c.confirmed = nil // a sequencer takes those from its node
+	c.commit(1)
+	if last := c.machines[1].group().store.last(); last.Term <= term {
+		t.Errorf("the missing member's log, of term %d, could outrank the new one at %v", term, last)
+	}
+	c.restartOn(c.machines[0], vfs.NewCrashableMem())
+	c.settle()
+}
+
+func TestAReleaseGoesOnFromAJournalWhoseTransferWasCut(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			c := runningCluster(t, size)
+			ahead, wiped, source := c.machines[0], c.machines[1], c.machines[size-1]
+			c.kill(ahead)
+			c.commit(3)
+			c.kill(c.machines[2 : size/2+1]...) // among five, one has a better log and a shorter journal
+			c.commit(3)
+			c.settle()
+			entries, _ := source.group().Journal().Export(0)
+			defer entries.Close()
+			c.kill(c.machines...)
+			c.start(ahead)
+			if err := ahead.group().Journal().Import(entries); err != nil {
+				t.Fatal(err)
+			}
+			wiped.cfg.FS = vfs.NewCrashableMem()
+			c.start(c.machines[1 : size/2+1]...)
+			c.release(wiped)
+			c.commit(1)
+			c.settle()
+		})
+	}
+}
+
+func TestInitCanBeRepeatedAfterACrashThatSavedOnlyItsTerm(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.start(c.machines...)
+	for _, m := range c.machines {
+		_ = m.group().store.SetUint64([]byte("CurrentTerm"), 1)
+	}
+	c.kill(c.machines...)
+	c.found()
+}
