@@ -20,9 +20,12 @@ import (
 
 // The fixtures, by the commit that wrote them and by how its programs ended.
 const (
-	Stopped    = "d759740e-stopped"
-	Killed     = "d759740e-killed"
-	Prerelease = "f1f1ff0-stopped" // of which only the export can be read
+	Stopped     = "d759740e-stopped"
+	Killed      = "d759740e-killed"
+	LastStopped = "3a3940b7-stopped"
+	LastKilled  = "3a3940b7-killed"
+	LastMoved   = "3a3940b7-moved"  // killed, on a chain whose heights count from 9,000,000
+	Prerelease  = "f1f1ff0-stopped" // of which only the export can be read
 )
 
 //go:embed testdata/*.tar.zst
@@ -38,7 +41,7 @@ var archives embed.FS
 // The pruned node ran with --history 16, and the next with block 35 as its --checkpoint.
 type Fixture struct {
 	refchain.Network
-	// Blocks is the sequencer's chain by height, from block 0. Only its journal has the last.
+	// Blocks is the sequencer's chain from its first block. Only its journal has the last.
 	Blocks []*chain.Block
 	// Statuses is what each node last reported, by the name of its directory.
 	Statuses map[string]api.Status
@@ -62,6 +65,11 @@ func Unpack(name string, fs vfs.FS, dir string) (*Fixture, error) {
 		return nil, err
 	}
 	f := &Fixture{Network: refchain.NewNetwork(1), Statuses: record.Statuses}
+	if name == LastMoved {
+		g := f.Genesis
+		f.Genesis = &chain.Genesis{ChainID: g.ChainID, Block0: g.Block0, Sequencers: g.Sequencers, FinalityKey: g.FinalityKey}
+		f.Genesis.Block0.Height = 9_000_000
+	}
 	f.Blocks = append(f.Blocks, f.Genesis.Block())
 	for _, packed := range record.Blocks {
 		block, err := api.UnpackBlock(packed)
@@ -108,6 +116,11 @@ func writeFile(fs vfs.FS, path string, content io.Reader) error {
 	}
 	_, err = io.Copy(file, content)
 	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(fs, fs.PathDir(path)))
+}
+
+// upTo is a chain as far as a height.
+func upTo(blocks []*chain.Block, height uint64) []*chain.Block {
+	return blocks[:height-blocks[0].Header.Height+1]
 }
 
 // StateAfter is every key that a chain has written, with nil for one that it has deleted.

@@ -20,12 +20,12 @@ import (
 // version is the paths of one version's programs.
 type version struct{ tessel, sign string }
 
-// released builds the release, unless TESSEL_RELEASED names a directory into which build.sh has.
-func released(t *testing.T) version {
-	dir := os.Getenv("TESSEL_RELEASED")
-	if dir == "" {
+// released builds a release, unless build.sh has, into a folder of its name under TESSEL_RELEASED.
+func released(t *testing.T, commit string) version {
+	dir := filepath.Join(os.Getenv("TESSEL_RELEASED"), commit)
+	if dir == commit {
 		dir = t.TempDir()
-		run(t, "./build.sh", "d759740e", dir)
+		run(t, "./build.sh", commit, dir)
 	}
 	return version{filepath.Join(dir, "tessel"), filepath.Join(dir, "sign")}
 }

@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
-# regenerate.sh has earlier commits write the fixtures in testdata/ again. It needs the repository's
+# regenerate.sh [FIXTURE...] has earlier commits write those in testdata/ again. It needs the repository's
 # history, and zstd. The bytes differ each time, as they hold times and random salts.
 set -euo pipefail
 cd "$(dirname "$0")"
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
-for fixture in d759740e-stopped d759740e-killed f1f1ff0-stopped; do
+[ $# -gt 0 ] || set -- 3a3940b7-{stopped,killed,moved} d759740e-{stopped,killed} f1f1ff0-stopped
+for fixture in "$@"; do
   commit=${fixture%-*}
   ./build.sh "$commit" "$work/$commit"
   "$work/$commit/write" "$work/$commit/tessel" "${fixture#*-}" "$work/$fixture" || [ $? = 137 ] # SIGKILL

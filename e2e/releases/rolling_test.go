@@ -24,7 +24,7 @@ import (
 // The steps are those of the changelog.
 func TestANetworkUpgradesNodeByNodeUnderLoad(t *testing.T) {
 	testmark.Slow(t)
-	old, next := released(t), current(t)
+	old, next := released(t, "d759740e"), current(t)
 	w := newNetwork(t)
 	archive := w.add("archive", old, "--history", "all")
 	pin := w.add("pin", old, "--bootstrap", w.address(archive))
@@ -59,6 +59,29 @@ func TestANetworkUpgradesNodeByNodeUnderLoad(t *testing.T) {
 	w.restart(last, syscall.SIGTERM, next)
 	w.awaitProgress()
 
+	stopSigner()
+	w.finish(next)
+}
+
+func TestANetworkOfTheLastReleaseUpgradesInAnyOrderAndCanGoBack(t *testing.T) {
+	testmark.Slow(t)
+	old, next := released(t, "3a3940b7"), current(t)
+	w := newNetwork(t)
+	archive := w.add("archive", old, "--history", "all")
+	pin := w.add("pin", old, "--bootstrap", w.address(archive))
+	own := w.add("signer's node", old, "--hidden", "--pin", w.address(archive), "--pin", w.address(pin))
+	pruned := w.add("pruned", old, "--bootstrap", w.address(archive), "--history", "64")
+	stopSigner := w.startSigner(old, own)
+	w.awaitProgress()
+	for i, m := range []*member{pruned, pin, own, archive} {
+		w.restart(m, []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}[i%2], next)
+		w.awaitProgress()
+	}
+	stopSigner()
+	stopSigner = w.startSigner(next, own)
+	w.awaitProgress()
+	w.restart(pin, syscall.SIGTERM, old)
+	w.awaitProgress()
 	stopSigner()
 	w.finish(next)
 }

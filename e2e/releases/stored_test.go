@@ -32,8 +32,10 @@ func TestReleasedDirectoriesOpenWholeWithNoPeer(t *testing.T) {
 	} {
 		eachEnding(t, dir, func(t *testing.T, u unpacked) {
 			was := u.Statuses[dir]
-			blocks := u.Blocks[:was.Head.Height+1]
-			u.checkAwaitsMigration(t, dir)
+			blocks := upTo(u.Blocks, was.Head.Height)
+			if u.name == Stopped || u.name == Killed {
+				u.checkAwaitsMigration(t, dir)
+			}
 			for range 2 { // the second start reads what the first has written
 				n := u.start(t, dir)
 				checkPosition(t, n.Status(), was)
@@ -45,7 +47,7 @@ func TestReleasedDirectoriesOpenWholeWithNoPeer(t *testing.T) {
 
 			// A reorg down to the final block needs every undo record.
 			n := u.start(t, dir)
-			blocks = u.withHeavyBlock(t, blocks[:was.Finalized.Height+1])
+			blocks = u.withHeavyBlock(t, upTo(blocks, was.Finalized.Height))
 			check(t, n.SubmitBlock(t.Context(), blocks[len(blocks)-1]))
 			checkState(t, n, blocks, was.Finalized.Height)
 		})
@@ -85,7 +87,7 @@ func TestAReleasedSequencerCarriesOnFromItsDirAndJournal(t *testing.T) {
 		}
 
 		final := u.Statuses["pruned"].Finalized.Height
-		for i, parents := range [][]*chain.Block{u.Blocks, u.Blocks[:final+1]} {
+		for i, parents := range [][]*chain.Block{u.Blocks, upTo(u.Blocks, final)} {
 			check(t, s.Unwind(parents[len(parents)-1].Header))
 			b := s.Begin(t.Context(), time.Time{})
 			b.AddWeight = 100 << i
@@ -107,7 +109,7 @@ func TestAPrunedReleasedNodeThatHasLostItsUndoKeepsItsStateUntilThatIsFinal(t *t
 	own := client.New(n.SubmitURL())
 	defer own.Close()
 	check(t, own.ForceCertificate(t.Context(), chain.SignCertificate(u.Genesis.Network(), head, u.FinalityKey)))
-	checkState(t, n, u.Blocks[:head.Height+1], head.Height)
+	checkState(t, n, upTo(u.Blocks, head.Height), head.Height)
 }
 
 func TestAReleasedSequencerBuildsADamagedDirAgain(t *testing.T) {
@@ -127,14 +129,14 @@ func TestAReleasedSequencerBuildsADamagedDirAgain(t *testing.T) {
 }
 
 func TestEarlierExportsImport(t *testing.T) {
-	for _, name := range []string{Prerelease, Stopped} {
+	for _, name := range []string{Prerelease, Stopped, LastStopped} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u := unpack(t, name)
 			was := u.Statuses["archive"]
 			u.importExport(t, "imported")
 			n := u.start(t, "imported")
-			blocks := u.Blocks[:was.Head.Height+1]
+			blocks := upTo(u.Blocks, was.Head.Height)
 			checkPosition(t, n.Status(), was)
 			checkState(t, n, blocks, was.Finalized.Height)
 			checkHistory(t, n, blocks, retained{firstHeader: 1, firstBlock: 1})
@@ -145,18 +147,18 @@ func TestEarlierExportsImport(t *testing.T) {
 // unpacked is a fixture on the real disk.
 type unpacked struct {
 	*Fixture
-	root string
+	name, root string
 }
 
 func unpack(t *testing.T, name string) unpacked {
 	root := t.TempDir()
 	f, err := Unpack(name, vfs.Default, root)
 	check(t, err)
-	return unpacked{f, root}
+	return unpacked{f, name, root}
 }
 
 func eachEnding(t *testing.T, label string, test func(*testing.T, unpacked)) {
-	for _, name := range []string{Stopped, Killed} {
+	for _, name := range []string{Stopped, Killed, LastStopped, LastKilled, LastMoved} {
 		t.Run(label+"/"+name, func(t *testing.T) {
 			t.Parallel()
 			test(t, unpack(t, name))
@@ -262,18 +264,19 @@ func checkState(t *testing.T, n *node.Node, blocks []*chain.Block, final uint64)
 	awaitStatus(t, "the node", n.Status, func(s api.Status) bool { return s.State == api.Live && s.Head == head })
 	keys := StateAfter(blocks)
 	for height := final; height <= head.Height; height++ {
-		want := StateAfter(blocks[:height+1])
+		applied := upTo(blocks, height)
+		want, block := StateAfter(applied), applied[len(applied)-1].Header.Ref()
 		for key := range keys {
 			at, values, err := n.Get(api.AtHeight(height), []byte(key))
 			check(t, err)
-			if at.Ref() != blocks[height].Header.Ref() || !bytes.Equal(values[0], want[key]) {
-				t.Fatalf("%q is %q at %s, and should be %q at %s", key, values[0], at.Ref(), want[key], blocks[height].Header.Ref())
+			if at.Ref() != block || !bytes.Equal(values[0], want[key]) {
+				t.Fatalf("%q is %q at %s, and should be %q at %s", key, values[0], at.Ref(), want[key], block)
 			}
 		}
 	}
 }
 
-// retained is the heights from which a node has its headers, and its whole blocks.
+// retained is the heights, above the chain's first, from which a node has its headers, and its whole blocks.
 type retained struct{ firstHeader, firstBlock uint64 }
 
 func checkHistory(t *testing.T, n *node.Node, blocks []*chain.Block, kept retained) {
@@ -286,7 +289,7 @@ func checkHistory(t *testing.T, n *node.Node, blocks []*chain.Block, kept retain
 			t.Fatalf("header %s differs, or fails with %v", at, err)
 		}
 		b, err := c.Block(t.Context(), at)
-		if want.Header.Height < kept.firstBlock && errors.Is(err, api.ErrPruned) {
+		if want.Header.Height < blocks[kept.firstBlock].Header.Height && errors.Is(err, api.ErrPruned) {
 			continue
 		}
 		if err != nil || !bytes.Equal(api.PackBlock(b), api.PackBlock(want)) {

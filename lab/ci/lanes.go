@@ -31,8 +31,8 @@ var (
 	longHistory = regexp.MustCompile(`^full/e2e/(TestADevnet|\w*Killed)`)
 )
 
-// released is the commit whose programs e2e/releases runs beside today's.
-const released = "d759740e"
+// buildReleases builds, under the folder $0, the programs that e2e/releases runs beside today's.
+const buildReleases = `for commit in d759740e 3a3940b7; do e2e/releases/build.sh $commit "$0/$commit"; done`
 
 // python is the distribution's. It is built with optimizations, and takes a third less CPU than pyenv's.
 const python = "/usr/bin/python3"
@@ -57,7 +57,7 @@ func allJobs(bin string) ([]*job, error) {
 	}
 	l := &lanes{bin: bin, test2json: test2json}
 	l.install = build("install", nil, ".ci/install")
-	l.released = build("released", nil, "e2e/releases/build.sh", released, bin+"/released")
+	l.released = build("released", nil, "sh", "-ec", buildReleases, bin+"/released")
 	full, race := l.newVariant("full", "1", "tools"), l.newVariant("race", testmark.OnlySlow, "race", "-race")
 	l.full = full
 	// It runs between the builds for amd64 and ARM, so that Go's cache holds each platform once.

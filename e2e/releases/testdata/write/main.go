@@ -1,7 +1,8 @@
 // Command write runs a small network of an earlier commit, and leaves its files behind:
 //
-//	write TESSEL stopped|killed DIR
+//	write TESSEL stopped|killed|moved DIR
 //
+// A moved chain begins at height 9,000,000, and its programs are killed.
 // It is the network's sequencer too, so it is built on that commit's packages; see build.sh.
 package main
 
@@ -42,7 +43,12 @@ func main() {
 			n.stop(syscall.SIGKILL)
 		}
 	}()
-	end := map[string]syscall.Signal{"stopped": syscall.SIGTERM, "killed": syscall.SIGKILL}[os.Args[2]]
+	end := map[string]syscall.Signal{"stopped": syscall.SIGTERM, "killed": syscall.SIGKILL, "moved": syscall.SIGKILL}[os.Args[2]]
+	if os.Args[2] == "moved" { // by way of its file, since the earlier commits have no such field
+		moved := strings.Replace(string(must(json.Marshal(network.Genesis))), `"block0":{`, `"block0":{"height":9000000,`, 1)
+		network.Genesis = must(chain.ParseGenesis([]byte(moved)))
+		blocks[0] = network.Genesis.Block()
+	}
 	check(os.MkdirAll(os.Args[3], 0o755))
 	check(os.Chdir(os.Args[3]))
 	check(os.WriteFile("genesis.json", must(json.Marshal(network.Genesis)), 0o644))
@@ -54,7 +60,10 @@ func main() {
 		nodes[name].stop(end)
 	}
 	// The last node has nobody left to pass this on to.
-	_ = nodes["halted"].SubmitCertificate(ctx, certify(chain.Ref{Height: 50, Hash: chain.Hash{1}}))
+	conflict := certify(chain.Ref{Height: blocks[50].Header.Height, Hash: chain.Hash{1}})
+	if nodes["halted"].SubmitCertificate(ctx, conflict) != nil {
+		_ = nodes["halted"].Call(ctx, "tessel_submitCertificate", map[string]any{"certificate": chain.Bytes(conflict.Encode()), "force": true}, nil)
+	}
 	statuses["halted"] = nodes["halted"].await(func(s api.Status) bool { return s.State == api.Halted })
 	nodes["halted"].stop(end)
 	_ = sealBlock() // which only the journal has
@@ -96,7 +105,7 @@ func runChain() {
 	unwind(30)
 	extend(40)
 	finalize(35)
-	start("checkpoint", "--bootstrap", peer, "--checkpoint", fmt.Sprintf("35:%s", blocks[35].Header.Hash()))
+	start("checkpoint", "--bootstrap", peer, "--checkpoint", fmt.Sprintf("%d:%s", blocks[35].Header.Height, blocks[35].Header.Hash()))
 	extend(55)
 	unwind(52)
 	extend(58)
