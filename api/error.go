@@ -19,6 +19,8 @@ type ErrorData struct {
 	Behind bool `json:"behind,omitzero"`
 	// Invalid comes with ErrRejected for a block that breaks a rule, or follows one that does.
 	Invalid bool `json:"invalid,omitzero"`
+	// Unpublished comes with ErrRejected for a certificate that failed the node's check, and so went no further.
+	Unpublished bool `json:"unpublished,omitzero"`
 }
 
 // The errors of JSON-RPC 2.0, and then Tessel's own.

@@ -16,7 +16,7 @@ const certifyWait = 10 * time.Second
 
 // SubmitCertificate publishes a finality certificate, and returns once it is durably saved, or a higher
 // one that it has been found to agree with. Unless the node has it already, it must pass CheckCertifiable.
-// One that does not is neither saved nor published.
+// One that does not is neither saved nor published. After api.ErrOutcomeUnknown it may be both.
 func (n *Node) SubmitCertificate(ctx context.Context, c *chain.Certificate) error {
 	return n.submitCertificate(ctx, c, func(take func()) error { return n.ifCertifiable(ctx, c.Block, chain.Ref{}, take) })
 }
@@ -37,9 +37,16 @@ func (n *Node) submitCertificate(ctx context.Context, c *chain.Certificate, admi
 	}
 	var submitted *stages.Submission
 	if err := admit(func() { submitted = n.core.Stages.SubmitCertificate(c) }); err != nil {
+		if refusal, ok := errors.AsType[*api.Error](err); ok {
+			return &api.Error{Code: refusal.Code, Message: refusal.Message, Data: api.ErrorData{Unpublished: true}}
+		}
 		return err
 	}
-	return n.until(ctx, func() (bool, error) { return n.core.Stages.CertificateSaved(submitted) })
+	err := n.until(ctx, func() (bool, error) { return n.core.Stages.CertificateSaved(submitted) })
+	if err != nil && (errors.Is(err, ErrStopped) || ctx.Err() != nil) {
+		return fmt.Errorf("%w: %w", api.ErrOutcomeUnknown.With("the certificate may have been published, so submit it again"), err)
+	}
+	return err
 }
 
 // CheckCertifiable fails unless a block is on the head's chain and agrees with all that the node knows to be final, or

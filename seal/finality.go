@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/durable"
 )
@@ -39,13 +40,30 @@ type Watcher struct {
 // Certify declares a block final, and returns once a node has saved the certificate. It signs only if
 // the node finds both this block and Last on its head's chain, in agreement with all that it knows to be final.
 //
-// After an error, Last is this block only if it was signed. Either way the call may be repeated.
+// The call may be repeated after any error. Last is then this block only if its certificate may have been published.
+// One that is known to have reached nobody is destroyed, so that a reorg during the call does not bind the watcher.
 func (w *Watcher) Certify(ctx context.Context, node WatcherNode, block chain.Ref) error {
-	certificate, err := w.signIf(block, func() error { return node.CheckCertifiable(ctx, block, w.Last) })
+	unlock, kept, err := w.open()
 	if err != nil {
-		return err
+		return notFinalizing(block, err)
 	}
-	if err := node.SubmitCertificate(ctx, certificate); err != nil {
+	defer unlock()
+	before := w.Last
+	certificate, err := w.signIf(block, func() error { return node.CheckCertifiable(ctx, block, before) })
+	if errors.Is(err, api.ErrRejected) && block == before {
+		return fmt.Errorf("block %s is certified, and that may have been published, but the node refuses it now; "+
+			"if a reorg has removed it, only Finalize and ForceCertificate can go on from there: %w", block, err)
+	} else if err != nil {
+		return notFinalizing(block, err)
+	}
+	err = node.SubmitCertificate(ctx, certificate)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Data.Unpublished && block != before {
+		if err := w.keep(kept); err != nil {
+			return fmt.Errorf("destroying the certificate for block %s, which the node has refused: %w", block, err)
+		}
+		w.Last = before
+		return notFinalizing(block, err)
+	} else if err != nil {
 		return fmt.Errorf("the certificate for block %s is signed, and must be submitted again: %w", block, err)
 	}
 	return nil
@@ -55,7 +73,16 @@ func (w *Watcher) Certify(ctx context.Context, node WatcherNode, block chain.Ref
 // to know. It is for a branch that has settled though the nodes have left it; hand the result to a node's
 // ForceCertificate. It may be asked for the last block again.
 func (w *Watcher) Finalize(block chain.Ref) (*chain.Certificate, error) {
-	return w.signIf(block, func() error { return nil })
+	unlock, _, err := w.open()
+	if err != nil {
+		return nil, notFinalizing(block, err)
+	}
+	defer unlock()
+	certificate, err := w.signIf(block, func() error { return nil })
+	if err != nil {
+		return nil, notFinalizing(block, err)
+	}
+	return certificate, nil
 }
 
 // The files in a Watcher's Dir.
@@ -64,22 +91,30 @@ const (
 	watcherLockFile     = "LOCK"
 )
 
-func (w *Watcher) signIf(block chain.Ref, check func() error) (_ *chain.Certificate, err error) {
-	defer func() {
-		if err != nil {
-			err = fmt.Errorf("not finalizing block %s: %w", block, err)
-		}
-	}()
-	if w.Dir != "" {
-		lock, err := w.lock()
-		if err != nil {
-			return nil, err
-		}
-		defer lock.Close()
-		if err := w.load(); err != nil {
-			return nil, err
-		}
+func notFinalizing(block chain.Ref, err error) error {
+	return fmt.Errorf("not finalizing block %s: %w", block, err)
+}
+
+// open takes Dir for one call, and returns the certificate that is kept there, or nil.
+func (w *Watcher) open() (unlock func() error, kept *chain.Certificate, _ error) {
+	if w.Dir == "" {
+		return func() error { return nil }, nil, nil
 	}
+	lock, err := w.lock()
+	if err != nil {
+		return nil, nil, err
+	}
+	if kept, err = w.load(); err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
+	}
+	if kept != nil && kept.Block.Height >= w.Last.Height {
+		w.Last = kept.Block
+	}
+	return lock.Close, kept, nil
+}
+
+// signIf checks again after signing, since a key may be slow, and the certificate binds only once it is kept.
+func (w *Watcher) signIf(block chain.Ref, check func() error) (*chain.Certificate, error) {
 	if block.Height <= w.Last.Height && block != w.Last {
 		return nil, fmt.Errorf("block %s is final already", w.Last)
 	}
@@ -93,10 +128,11 @@ func (w *Watcher) signIf(block chain.Ref, check func() error) (_ *chain.Certific
 	if !certificate.SignedBy(w.Key.Public()) {
 		return nil, errors.New("the key did not make a valid Ed25519 signature")
 	}
-	if w.Dir != "" {
-		if err := w.save(certificate); err != nil {
-			return nil, fmt.Errorf("saving its certificate in %s: %w", w.Dir, err)
-		}
+	if err := check(); err != nil {
+		return nil, err
+	}
+	if err := w.keep(certificate); err != nil {
+		return nil, fmt.Errorf("saving its certificate in %s: %w", w.Dir, err)
 	}
 	w.Last = block
 	return certificate, nil
@@ -118,36 +154,40 @@ func (w *Watcher) lock() (io.Closer, error) {
 	return lock, nil
 }
 
-// load raises Last to the saved certificate's block. The signature serves as the file's checksum.
-func (w *Watcher) load() error {
+// load reads the saved certificate, if there is one. The signature serves as the file's checksum.
+func (w *Watcher) load() (*chain.Certificate, error) {
 	path := w.path(lastCertificateFile)
 	f, err := w.files().Open(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	defer f.Close()
 	encoded, err := io.ReadAll(f)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	saved, err := chain.DecodeCertificate(encoded)
 	if err != nil || saved.Network != w.Network || !saved.SignedBy(w.Key.Public()) {
-		return fmt.Errorf("%s is damaged, or is of another chain or key; remove it, and set Last to the last block that this key certified", path)
+		return nil, fmt.Errorf("%s is damaged, or is of another chain or key; remove it, and set Last to the last block that this key certified", path)
 	}
-	if saved.Block.Height >= w.Last.Height {
-		w.Last = saved.Block
-	}
-	return nil
+	return saved, nil
 }
 
-func (w *Watcher) save(c *chain.Certificate) error {
-	path := w.path(lastCertificateFile)
-	err := durable.Replace(w.files(), path+".tmp", path, func(f vfs.File) error {
-		_, err := f.Write(c.Encode())
-		return errors.Join(err, f.Sync())
-	})
+// keep durably makes a certificate, or none, the one in Dir.
+func (w *Watcher) keep(c *chain.Certificate) (err error) {
+	switch path := w.path(lastCertificateFile); {
+	case w.Dir == "":
+		return nil
+	case c == nil:
+		err = w.files().Remove(path)
+	default:
+		err = durable.Replace(w.files(), path+".tmp", path, func(f vfs.File) error {
+			_, err := f.Write(c.Encode())
+			return errors.Join(err, f.Sync())
+		})
+	}
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ import (
 
 func TestAnUpgradeAfterGoingBackKeepsWhatTheReleaseHasStoredSince(t *testing.T) {
 	testmark.Slow(t)
-	old, next, u := released(t), current(t), unpack(t, Stopped)
+	old, next, u := released(t, "d759740e"), current(t), unpack(t, Stopped)
 	for name, restores := range map[string]bool{"a backup over the directory": true, "only the binary": false} {
 		t.Run(name, func(t *testing.T) {
 			m := newMember(t, "node", newNetwork(t).genesis, "--allow-stale-start")

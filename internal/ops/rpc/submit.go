@@ -87,7 +87,7 @@ func (s *Server) checkCertifiable(ctx context.Context, p certifiableParams) (boo
 }
 
 func rejection(err error) error {
-	if err != nil && !errors.Is(err, api.ErrRejected) {
+	if err != nil && !errors.Is(err, api.ErrRejected) && !errors.Is(err, api.ErrOutcomeUnknown) {
 		rejected := api.ErrRejected.With("%v", err)
 		rejected.Data.Invalid = errors.Is(err, chain.ErrInvalid)
 		return rejected
