@@ -18,6 +18,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
@@ -251,7 +252,7 @@ func TestBugANodeBegunAtACheckpointIsStuckBesideAPeerFromWhichAnEmptyDiskSyncs(t
 	testmark.Long(t)
 	t.Parallel()
 	pruned := outsideConfig(t)
-	pruned.History = 30
+	pruned.History, seams.Of(&pruned).Policies = 30, seams.NoSlice
 	c := newOutsideChain(t, run(t, pruned))
 	c.growTo(20)
 	c.finalize(10)
@@ -263,7 +264,7 @@ func TestBugANodeBegunAtACheckpointIsStuckBesideAPeerFromWhichAnEmptyDiskSyncs(t
 	c.growTo(120)
 	c.finalize(110)
 	if _, err := c.source.Block(api.AtHeight(21)); err == nil {
-		t.Skip("the peer's slice of history happens to hold the node's next block")
+		t.Fatal("the peer has not pruned the node's next block")
 	}
 	empty := cfg
 	empty.DataDir = t.TempDir()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -118,7 +119,7 @@ func TestOfTwoRivalCertificatesThatRaceAReorgExactlyOneIsTaken(t *testing.T) {
 
 func TestACertificateForAPrunedBlockSucceeds(t *testing.T) {
 	cfg := config(vfs.NewMem())
-	cfg.History = 2
+	cfg.History, seams.Of(&cfg).Policies = 2, seams.NoSlice
 	n := run(t, cfg)
 	blocks := submitBranch(t, n, n.head(), 30, 1)
 	must(t, n.SubmitCertificate(t.Context(), certificateOf(blocks[28])))

@@ -34,6 +34,9 @@ type Seams struct {
 	Methods jsonrpc.Methods
 }
 
+// NoSlice is a Policies for a node that must prune its first blocks. One identity in 256 would keep them, as its slice of history.
+func NoSlice(c *core.Config, _ *p2p.Network) { c.Stages.Slice.Blocks = 0 }
+
 // Resolver looks up DNS names. A *net.Resolver is one.
 type Resolver interface {
 	LookupIPAddr(ctx context.Context, host string) ([]net.IPAddr, error)
