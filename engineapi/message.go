@@ -5,7 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"regexp"
+	"slices"
+	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/tessel-network/tessel/api"
@@ -17,13 +20,15 @@ var (
 	signingMethods = regexp.MustCompile(`^eth_(sign|sendTransaction|resend)`)
 
 	errClientDown = api.ErrNotLive.With("the execution client does not answer")
+	errNoCalls    = api.ErrInvalidRequest.With("expected a call, or a list of 1 to %d", maxBatchCalls)
 )
 
 // message is one call, or a batch.
 type message struct {
-	calls []call
-	batch bool
-	err   error
+	calls   []call
+	batch   bool
+	err     error
+	arrived time.Time
 }
 
 type call struct {
@@ -34,59 +39,76 @@ type call struct {
 }
 
 func parseMessage(text []byte) message {
-	m := message{calls: make([]call, 1), batch: bytes.HasPrefix(bytes.TrimSpace(text), []byte("["))}
-	var into any = &m.calls[0]
-	if m.batch {
-		into = &m.calls
+	if !json.Valid(text) {
+		return message{err: api.ErrParse}
 	}
-	err := json.Unmarshal(text, into)
-	if _, broken := errors.AsType[*json.SyntaxError](err); broken {
-		m.err = api.ErrParse
-	} else if err != nil || len(m.calls) == 0 || len(m.calls) > maxBatchCalls {
-		m.err = api.ErrInvalidRequest.With("expected a call, or a list of 1 to %d", maxBatchCalls)
+	m := message{batch: bytes.HasPrefix(bytes.TrimSpace(text), []byte("[")), arrived: time.Now()}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	if m.batch {
+		_, _ = decoder.Token() // the text is valid
+	}
+	for decoder.More() {
+		var c call
+		if len(m.calls) == maxBatchCalls || decoder.Decode(&c) != nil {
+			return message{err: errNoCalls}
+		}
+		m.calls = append(m.calls, c)
+	}
+	if len(m.calls) == 0 {
+		m.err = errNoCalls
 	}
 	return m
 }
 
 // encode writes what was parsed, and not what came, so that the client cannot read another method in it.
-func (m message) encode() (text []byte) {
+func (m message) encode() []byte {
 	if m.batch {
-		text, _ = json.Marshal(m.calls) // what was decoded always encodes
-	} else {
-		text, _ = json.Marshal(m.calls[0])
+		return encode(m.calls)
 	}
-	return text
+	return encode(m.calls[0])
 }
 
+// encode is for what has been decoded, and for errors, so it cannot fail. Escaping HTML could make it six times as long.
+func encode(value any) []byte {
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(value)
+	return bytes.TrimSpace(text.Bytes())
+}
+
+// isForClient reports whether the client can answer a message as it is.
 func (m message) isForClient() bool {
-	for _, c := range m.calls {
-		if !c.isServed() || c.Method == sendMethod || c.Method == sendAndWaitMethod {
-			return false
-		}
-	}
-	return m.err == nil
+	return m.onlyReads() && !slices.ContainsFunc(m.calls, func(c call) bool { return c.pendingNonceOf() != nil })
+}
+
+func (m message) onlyReads() bool {
+	return m.err == nil && !slices.ContainsFunc(m.calls, func(c call) bool { return !c.isServed() || c.sends() })
+}
+
+func (m message) needsReply() bool {
+	return m.err != nil || slices.ContainsFunc(m.calls, func(c call) bool { return c.ID != nil })
 }
 
 func (c call) isServed() bool {
 	return servedMethods.MatchString(c.Method) && !signingMethods.MatchString(c.Method)
 }
 
-// replyWith answers each call, in order.
-func (m message) replyWith(answer func(call) (any, error)) []byte {
-	if m.err != nil {
-		return replyTo(nil, nil, m.err)
+func (c call) sends() bool { return c.Method == sendMethod || c.Method == sendAndWaitMethod }
+
+// pendingNonceOf returns the account whose pending nonce a call asks for, if it does.
+func (c call) pendingNonceOf() (account *common.Address) {
+	var at rpc.BlockNumber
+	if c.Method != nonceMethod || !c.decodeParams(&account, &at) || at != rpc.PendingBlockNumber {
+		return nil
 	}
-	var replies [][]byte
-	for _, c := range m.calls {
-		if result, err := answer(c); c.ID != nil {
-			replies = append(replies, replyTo(c.ID, result, err))
-		}
-	}
-	joined := bytes.Join(replies, []byte(","))
-	if m.batch && len(replies) > 0 {
-		return []byte("[" + string(joined) + "]")
-	}
-	return joined
+	return account
+}
+
+// decodeParams reads a list of up to two parameters.
+func (c call) decodeParams(first, second any) bool {
+	var third json.RawMessage
+	return json.Unmarshal(c.Params, &[...]any{first, second, &third}) == nil && third == nil
 }
 
 func replyTo(id json.RawMessage, result any, err error) []byte {
@@ -100,6 +122,15 @@ func replyTo(id json.RawMessage, result any, err error) []byte {
 	} else {
 		reply["result"] = result
 	}
-	text, _ := json.Marshal(reply) // all of these encode
-	return text
+	return encode(reply)
 }
+
+// ethereumError is one of Ethereum's errors, which the proxy gives in the client's place.
+type ethereumError struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+	Data    any    `json:"data,omitempty"`
+}
+
+func (e ethereumError) Error() string  { return e.Message }
+func (e ethereumError) ErrorCode() int { return e.Code }

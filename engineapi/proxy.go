@@ -3,12 +3,14 @@ package engineapi
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
+	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
 
@@ -17,9 +19,12 @@ import (
 )
 
 const (
-	// maxMessageBytes and maxBatchCalls are geth's limits.
+	// These three are geth's limits.
 	maxMessageBytes = 5 << 20
 	maxBatchCalls   = 1000
+	maxReplyBytes   = 25_000_000
+	// messageTimeout is for a wallet to take a reply, or to finish a WebSocket's message. It bounds how long one holds memory.
+	messageTimeout = 2 * time.Minute
 	// idleConnections lets that many wallets call at once without redialling.
 	idleConnections = 256
 )
@@ -30,7 +35,7 @@ type ProxyConfig struct {
 	Node *client.Client
 	// HTTP and WebSocket are the URLs of the execution client's ordinary JSON-RPC. Without the second there are no subscriptions.
 	HTTP, WebSocket string
-	// Ready is Follower.Ready. It answers GET /readyz, and holds back reads until the client has caught up.
+	// Ready is Follower.Ready. It answers GET /readyz, and reads are refused while it gives api.ErrNotLive.
 	Ready func() error
 	Log   *slog.Logger
 }
@@ -41,6 +46,11 @@ type Proxy struct {
 	cfg  ProxyConfig
 	http *http.Client
 	rpc  *rpc.Client
+
+	budget     budget
+	head       sharedHead
+	ledger     ledger
+	recovering sync.Map // has the senders whose lost transactions are being sent again
 }
 
 // NewProxy connects when it is first used.
@@ -52,7 +62,7 @@ func NewProxy(cfg ProxyConfig) (_ *Proxy, err error) {
 
 func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	r = r.WithContext(client.OnBehalfOf(r.Context(), append(r.Header.Values("X-Forwarded-For"), host)...))
+	r = r.WithContext(context.WithValue(r.Context(), callersKey{}, strings.Join(append(r.Header.Values("X-Forwarded-For"), host), ", ")))
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	switch {
 	case r.Method == http.MethodPost:
@@ -74,33 +84,62 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (p *Proxy) servePost(w http.ResponseWriter, r *http.Request) {
-	text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxMessageBytes))
-	if err != nil {
+	ctx, held := r.Context(), &hold{account: &account{budget: &p.budget}}
+	defer held.release()
+	text, err := held.read(r.Body)
+	if err == errNoRoom {
+		respond(w, http.StatusServiceUnavailable, func() error { return p.reply(ctx, w, message{err: err}, nil) })
+		return
+	} else if err != nil {
 		http.Error(w, err.Error(), http.StatusRequestEntityTooLarge)
 		return
 	}
-	w.Header().Set("Content-Type", "application/json")
 	m := parseMessage(text)
-	if !m.isForClient() {
-		_, _ = w.Write(p.answer(r.Context(), m)) // if the caller has gone, nobody is left to tell
+	if m.isForClient() {
+		if err = p.passThrough(ctx, w, m); err == nil {
+			return
+		}
+	} else if m.onlyReads() && p.isCatchingUp() {
+		err = errCatchingUp
+	}
+	if err != nil { // on this status a balancer tries another, so it is never given once a transaction may have been sent
+		respond(w, http.StatusServiceUnavailable, func() error { return p.reply(ctx, w, m, refusing(m, err)) })
 		return
 	}
-	response, err := p.post(r.Context(), m)
-	if err != nil {
-		w.WriteHeader(http.StatusServiceUnavailable) // so that a balancer tries another
-		_, _ = w.Write(m.replyWith(func(call) (any, error) { return nil, err }))
-		return
-	}
-	defer response.Body.Close()
-	w.WriteHeader(response.StatusCode)
-	_, _ = io.Copy(w, response.Body)
+	answers := p.act(ctx, m)
+	p.awaitReceipts(ctx, answers, held)
+	respond(w, http.StatusOK, func() error { return p.reply(ctx, w, m, answers) })
 }
 
-func (p *Proxy) post(ctx context.Context, m message) (*http.Response, error) {
+// passThrough gives a wallet the client's reply to a whole message. After an error it has written nothing.
+func (p *Proxy) passThrough(ctx context.Context, w http.ResponseWriter, m message) error {
+	response, err := p.post(ctx, m.encode())
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	respond(w, response.StatusCode, func() error {
+		_, err := io.Copy(w, response.Body)
+		return err
+	})
+	return nil
+}
+
+// respond breaks the connection if the body cannot be finished, so that a part does not pass for the whole.
+func respond(w http.ResponseWriter, status int, writeBody func() error) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(messageTimeout)) // the write will fail too
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	if writeBody() != nil {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func (p *Proxy) post(ctx context.Context, text []byte) (*http.Response, error) {
 	if p.isCatchingUp() {
 		return nil, errCatchingUp
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.cfg.HTTP, bytes.NewReader(m.encode()))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.cfg.HTTP, bytes.NewReader(text))
 	if err != nil {
 		return nil, err
 	}
@@ -108,34 +147,4 @@ func (p *Proxy) post(ctx context.Context, m message) (*http.Response, error) {
 	return p.http.Do(request)
 }
 
-// answer takes the calls of a message one by one. It is for those that cannot go to the client as they are.
-func (p *Proxy) answer(ctx context.Context, m message) []byte {
-	return m.replyWith(func(c call) (any, error) { return p.call(ctx, c) })
-}
-
 func (p *Proxy) isCatchingUp() bool { return errors.Is(p.cfg.Ready(), api.ErrNotLive) }
-
-func (p *Proxy) call(ctx context.Context, c call) (result any, err error) {
-	var params []json.RawMessage
-	switch {
-	case !c.isServed():
-		return nil, api.ErrNoMethod.With("%.80q", c.Method)
-	case c.Params != nil && json.Unmarshal(c.Params, &params) != nil:
-		return nil, api.ErrInvalidParams.With("give them in a list")
-	case c.Method == sendMethod:
-		return p.sendRawTransaction(ctx, params)
-	case p.isCatchingUp():
-		return nil, errCatchingUp
-	case c.Method == sendAndWaitMethod:
-		if _, err := p.forward(ctx, params); err != nil {
-			return nil, err
-		}
-	}
-	args := make([]any, len(params))
-	for i, param := range params {
-		args[i] = param
-	}
-	var answer json.RawMessage
-	err = p.rpc.CallContext(ctx, &answer, c.Method, args...)
-	return answer, err
-}

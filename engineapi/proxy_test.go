@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/ethereum/go-ethereum/common"
@@ -36,8 +37,21 @@ func (fakeClient) ChainId() string { return "0x7" }
 func (fakeClient) Sign() string    { return "signed" }
 func (fakeClient) Call() error     { return revert{errors.New("reverted")} }
 
-func (fakeClient) SendRawTransaction(hexutil.Bytes) error      { return errors.New("the client is behind") }
-func (fakeClient) SendRawTransactionSync(hexutil.Bytes) string { return "a receipt" }
+func (fakeClient) SendRawTransaction(hexutil.Bytes) error { return errors.New("the client is behind") }
+
+// GetTransactionReceipt has one only for the transaction 0x01.
+func (fakeClient) GetTransactionReceipt(hash common.Hash) (string, error) {
+	if hash != crypto.Keccak256Hash([]byte{1}) {
+		return "", errors.New("the client is stopping")
+	}
+	return "a receipt", nil
+}
+
+func (fakeClient) GetBlockByNumber(rpc.BlockNumber, bool) any { return map[string]any{"number": "0x1"} }
+
+func (fakeClient) GetTransactionCount(common.Address, string) hexutil.Uint64 { return 9 }
+
+func (fakeClient) GetCode() string { return strings.Repeat("0", 9_000_000) }
 
 func (fakeClient) GetRawTransactionByHash(hash common.Hash) hexutil.Bytes { return hash[:1] }
 
@@ -62,24 +76,19 @@ type proxyRig struct {
 }
 
 func newProxyRig(t *testing.T) *proxyRig {
-	serve := func(h http.Handler) string {
-		server := httptest.NewServer(h)
-		t.Cleanup(server.Close)
-		return server.URL
-	}
 	r, geth := new(proxyRig), rpc.NewServer()
 	err := errors.Join(geth.RegisterName("eth", fakeClient{}), geth.RegisterName("txpool", fakeClient{}), geth.RegisterName("admin", fakeClient{}))
 	if err != nil {
 		t.Fatal(err)
 	}
 	r.Proxy, err = NewProxy(ProxyConfig{
-		Node: client.New(serve(http.HandlerFunc(r.serveNode))), HTTP: serve(geth), WebSocket: serve(geth.WebsocketHandler(nil)),
+		Node: client.New(serve(t, http.HandlerFunc(r.serveNode))), HTTP: serve(t, geth), WebSocket: serve(t, geth.WebsocketHandler(nil)),
 		Ready: r.ready, Log: slog.Default(),
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.url = serve(r.Proxy)
+	r.url = serve(t, r.Proxy)
 	return r
 }
 
@@ -149,14 +158,17 @@ func TestEachCallGoesToTheNodeOrToTheClientOrNowhere(t *testing.T) {
 		want    []string
 		taken   []byte
 	}{
-		"a read":               {callOf("eth_chainId", ""), []string{`"result":"0x7"`}, nil},
-		"a transaction":        {callOf(sendMethod, `"0x01"`), []string{hash}, []byte{1}},
-		"one that is awaited":  {callOf(sendAndWaitMethod, `"0x01"`), []string{"a receipt"}, []byte{1}},
-		"one that is rejected": {callOf(sendMethod, `"0xba"`), []string{`{"code":-32000,"message":"nonce too low"}`}, nil},
-		"one that is not hex":  {callOf(sendMethod, `1`), []string{"-32602"}, nil},
+		"a read":              {callOf("eth_chainId", ""), []string{`"result":"0x7"`}, nil},
+		"a transaction":       {callOf(sendMethod, `"0x01"`), []string{hash}, []byte{1}},
+		"one that is awaited": {callOf(sendAndWaitMethod, `"0x01"`), []string{"a receipt"}, []byte{1}},
+		"one whose receipt the client cannot give": {callOf(sendAndWaitMethod, `"0x02",50`), []string{`"code":4`, crypto.Keccak256Hash([]byte{2}).Hex()}, []byte{2}},
+		"one with a bad time to wait":              {callOf(sendAndWaitMethod, `"0x01","0x10"`), []string{"-32602"}, nil},
+		"a pending nonce":                          {callOf(nonceMethod, `"`+common.Address{}.Hex()+`","pending"`), []string{`"result":"0x9"`}, nil},
+		"one that is rejected":                     {callOf(sendMethod, `"0xba"`), []string{`{"code":-32000,"message":"nonce too low"}`}, nil},
+		"one that is not hex":                      {callOf(sendMethod, `1`), []string{"-32602"}, nil},
 		"a mixed batch": {
 			"[" + callOf("eth_call", "") + "," + callOf(sendMethod, `"0x01"`) + "," + callOf("admin_chainId", "") + "," + callOf("eth_chainId", "") + "]",
-			[]string{`[{"error":{"code":3,"message":"reverted","data":"0xdead"}`, hash, "-32601", `"result":"0x7"}]`}, []byte{1},
+			[]string{`[{"jsonrpc":"2.0","id":1,"error":{"code":3,"message":"reverted","data":"0xdead"}`, hash, "-32601", `"result":"0x7"}]`}, []byte{1},
 		},
 		"the pool":            {callOf("txpool_content", ""), []string{"-32601"}, nil},
 		"a key in the client": {callOf("eth_sign", ""), []string{"-32601"}, nil},
@@ -193,10 +205,11 @@ func TestATransactionOutlastsAnElectionAndCountsAsItsSenders(t *testing.T) {
 
 func TestOnlyTransactionsThatLingerAreSentAgainAndInOrder(t *testing.T) {
 	r := newProxyRig(t)
-	seen, err := r.resend(t.Context(), nil)
+	resending := resender{Proxy: r.Proxy}
+	err := resending.round(t.Context(), time.Now())
 	r.expectTaken(t)
 	if err == nil {
-		_, err = r.resend(t.Context(), seen)
+		err = resending.round(t.Context(), time.Now().Add(resendPeriod))
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -217,4 +230,56 @@ func TestAClientThatHasNotCaughtUpIsNotRead(t *testing.T) {
 		t.Fatal(response, err)
 	}
 	response.Body.Close()
+}
+
+func TestTransactionsHoldUpNoReadOnTheirWebSocketAndKeepTheirOrder(t *testing.T) {
+	r := newProxyRig(t)
+	conn, _, err := websocket.Dial(t.Context(), r.url, nil)
+	check(t, err)
+	defer conn.CloseNow()
+	expectReply := func(want string) {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if _, reply, err := conn.Read(ctx); !strings.Contains(string(reply), want) {
+			t.Errorf("got %s, %v; want %s in it", reply, err, want)
+		}
+	}
+	r.mu.Lock() // so the node hangs
+	for _, message := range []string{callOf(sendAndWaitMethod, `"0x02",60000`), callOf(sendAndWaitMethod, `"0x03",60000`), callOf(sendMethod, `"0x04"`), callOf("eth_chainId", "")} {
+		err = errors.Join(err, conn.Write(t.Context(), websocket.MessageText, []byte(message)))
+	}
+	expectReply(`"0x7"`)
+	r.mu.Unlock()
+	check(t, err)
+	expectReply(crypto.Keccak256Hash([]byte{4}).Hex())
+	r.expectTaken(t, 2, 3, 4)
+}
+
+func TestTheTransactionsOfABatchShareOneWaitForALeader(t *testing.T) {
+	r := newProxyRig(t)
+	r.elections = 4
+	m := parseMessage([]byte(batchOf(4, callOf(sendMethod, `"0x01"`))))
+	m.arrived = m.arrived.Add(-leaderWait)
+	for _, a := range r.act(t.Context(), m) {
+		if !errors.Is(a.err, api.ErrNotLive) {
+			t.Error(a.err)
+		}
+	}
+}
+
+func batchOf(times int, call string, more ...string) string {
+	return "[" + strings.Join(append(slices.Repeat([]string{call}, times), more...), ",") + "]"
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func serve(t *testing.T, h http.Handler) string {
+	server := httptest.NewServer(h)
+	t.Cleanup(server.Close)
+	return server.URL
 }

@@ -2,99 +2,114 @@ package engineapi
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"maps"
-	"slices"
 	"syscall"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/client"
 )
 
 const (
 	sendMethod        = "eth_sendRawTransaction"
 	sendAndWaitMethod = "eth_sendRawTransactionSync"
+	nonceMethod       = "eth_getTransactionCount"
 
-	// A transaction that nobody took is sent again after pauses that double from the first of these
-	// to the second. That outlasts an election, which wallets do not wait for by themselves.
-	firstPause, lastPause = 100 * time.Millisecond, 6400 * time.Millisecond
-
-	// resendPeriod is how often the client's pool is looked at, and maxResent how much of it is sent each time.
-	// That is half of what a node lets one address send.
-	resendPeriod = 3 * time.Second
-	maxResent    = 150
+	// A transaction that nobody took is sent again until leaderWait after its message arrived, with pauses that
+	// double from firstPause to longestPause. That outlasts an election, which wallets do not wait for by themselves.
+	leaderWait               = 13 * time.Second
+	firstPause, longestPause = 100 * time.Millisecond, 1600 * time.Millisecond
 )
 
-// sendRawTransaction puts an accepted transaction into the client's pool too, so that the sender's next nonce is right.
-func (p *Proxy) sendRawTransaction(ctx context.Context, params []json.RawMessage) (common.Hash, error) {
-	transaction, err := p.forward(ctx, params)
-	if err != nil {
-		return common.Hash{}, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, resendPeriod)
-	defer cancel()
-	_ = p.rpc.CallContext(ctx, nil, sendMethod, transaction) // only the sequencer's verdict counts
-	return crypto.Keccak256Hash(transaction), nil
-}
+var (
+	errTooLate    = api.ErrLimit.With("earlier calls have taken too long, and this transaction was not sent")
+	errRecovering = api.ErrLimit.With("the sender's earlier transactions are being sent again; this one was not sent, so send it later")
+)
 
-// forward has the node send the transaction that is the first parameter.
-func (p *Proxy) forward(ctx context.Context, params []json.RawMessage) (transaction hexutil.Bytes, _ error) {
-	if len(params) == 0 || json.Unmarshal(params[0], &transaction) != nil {
-		return nil, api.ErrInvalidParams.With("expected a signed transaction in hex")
-	}
-	for pause := firstPause; ; pause *= 2 {
-		err := p.cfg.Node.SendTransaction(ctx, transaction)
-		if _, answered := errors.AsType[*api.Error](err); errors.Is(err, syscall.ECONNREFUSED) {
-			err = api.ErrNotLive.With("the node is down, so the transaction was not sent")
-		} else if err != nil && !answered {
-			err = api.ErrOutcomeUnknown.With("the node did not answer, and may have sent the transaction")
-		}
-		if !errors.Is(err, api.ErrNotLive) || pause > lastPause {
-			return transaction, err
-		}
-		sleep(ctx, pause)
-	}
-}
+// callersKey is for the addresses that a wallet's call has come from, as in X-Forwarded-For.
+type callersKey struct{}
 
-// Resend sends the transactions that linger in the client's pool again, until ctx ends. A leader that fails loses
-// its pool, and a reorg drops transactions. The client still counts those, so their senders' later ones would wait for ever.
-func (p *Proxy) Resend(ctx context.Context) {
-	var seen map[common.Hash]bool
-	var err error
-	for sleep(ctx, resendPeriod); ctx.Err() == nil; sleep(ctx, resendPeriod) {
-		hadFailed := err != nil
-		if seen, err = p.resend(ctx, seen); err != nil && !hadFailed && ctx.Err() == nil {
-			p.cfg.Log.Warn("cannot read the execution client's pool, so lost transactions are not sent again; it must serve txpool_content", "error", err)
-		}
+// send returns a transaction's hash, or an awaited if the call wants its receipt. It fails only if the
+// sequencer has not accepted the transaction, or with api.ErrOutcomeUnknown: nothing that the client says counts.
+func (p *Proxy) send(ctx context.Context, c call, arrived time.Time) (any, error) {
+	var raw hexutil.Bytes
+	var waitMs uint64
+	waits := c.Method == sendAndWaitMethod
+	if !c.decodeParams(&raw, &waitMs) {
+		return nil, api.ErrInvalidParams.With("expected a signed transaction in hex, and for %s perhaps a number of milliseconds", sendAndWaitMethod)
+	} else if err := (api.Transaction{Transaction: []byte(raw)}).Check(); err != nil {
+		return nil, err
+	} else if waits && p.isCatchingUp() {
+		return nil, errCatchingUp
 	}
-}
-
-// resend returns what is in the pool, and sends what was there the last time too. It takes senders in a random order.
-func (p *Proxy) resend(ctx context.Context, before map[common.Hash]bool) (map[common.Hash]bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	var pool struct {
-		Pending map[common.Address]map[uint64]struct{ Hash common.Hash }
-	}
-	if err := p.rpc.CallContext(ctx, &pool, "txpool_content"); err != nil {
+	callers, _ := ctx.Value(callersKey{}).(string)
+	t := &transaction{raw: raw, hash: crypto.Keccak256Hash(raw), callers: callers}
+	known := t.decode()
+	if err := p.forward(ctx, t, arrived); err != nil {
 		return nil, err
 	}
-	seen, sent := map[common.Hash]bool{}, 0
-	for _, byNonce := range pool.Pending {
-		for _, nonce := range slices.Sorted(maps.Keys(byNonce)) {
-			hash := byNonce[nonce].Hash
-			seen[hash] = true
-			var transaction hexutil.Bytes
-			if before[hash] && sent < maxResent && p.rpc.CallContext(ctx, &transaction, "eth_getRawTransactionByHash", hash) == nil {
-				sent++
-				_ = p.cfg.Node.SendTransaction(ctx, transaction) // the sequencer may well have it
+	if known { // Resend finds any other type of transaction in the client's pool
+		p.ledger.keep(t)
+	}
+	_ = p.putInPool(ctx, t) // Resend tries again
+	if waits {
+		return newAwaited(t.hash, waitMs), nil
+	}
+	return t.hash, nil
+}
+
+// forward has the node send a new transaction.
+func (p *Proxy) forward(ctx context.Context, t *transaction, arrived time.Time) error {
+	if time.Since(arrived) > callTimeout {
+		return errTooLate
+	}
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		var err error = errRecovering
+		if _, recovering := p.recovering.Load(t.sender); !recovering {
+			if err = p.sendOnce(ctx, t.raw, t.callers); !errors.Is(err, api.ErrNotLive) {
+				return err
 			}
 		}
+		left := leaderWait - time.Since(arrived)
+		if sleep(ctx, min(pause, left)); left <= 0 || ctx.Err() != nil {
+			return err
+		}
 	}
-	return seen, nil
+}
+
+// sendOnce counts against the limits of some callers, or with none against the proxy's own.
+func (p *Proxy) sendOnce(ctx context.Context, raw []byte, callers string) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if callers != "" {
+		ctx = client.OnBehalfOf(ctx, callers)
+	}
+	err := p.cfg.Node.SendTransaction(ctx, raw)
+	if _, answered := errors.AsType[*api.Error](err); errors.Is(err, syscall.ECONNREFUSED) {
+		return api.ErrNotLive.With("the node is down, so the transaction was not sent")
+	} else if err != nil && !answered {
+		return api.ErrOutcomeUnknown.With("the node did not answer, and may have sent the transaction")
+	}
+	return err
+}
+
+// putInPool lets wallets see an accepted transaction in the client.
+func (p *Proxy) putInPool(ctx context.Context, t *transaction) error {
+	ctx, cancel := context.WithTimeout(ctx, resendPeriod)
+	defer cancel()
+	return p.rpc.CallContext(ctx, nil, sendMethod, t.raw)
+}
+
+// pendingNonce also counts the accepted transactions that the client's pool lacks, as when that is full or has restarted.
+func (p *Proxy) pendingNonce(ctx context.Context, account common.Address) (nonce hexutil.Uint64, _ error) {
+	if p.isCatchingUp() {
+		return 0, errCatchingUp
+	}
+	err := p.rpc.CallContext(ctx, &nonce, nonceMethod, account, rpc.PendingBlockNumber)
+	return hexutil.Uint64(p.ledger.firstFreeNonce(account, uint64(nonce))), err
 }

@@ -2,7 +2,9 @@ package engineapi
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/coder/websocket"
@@ -11,7 +13,16 @@ import (
 // pingPeriod keeps a quiet subscription open through proxies, as the client's own pings end here.
 const pingPeriod = 25 * time.Second
 
-// serveWebSocket joins a wallet to a connection of its own to the client, until either ends.
+// socket joins a wallet's WebSocket to one of its own to the client.
+type socket struct {
+	*Proxy
+	wallet, upstream *websocket.Conn
+	account          account
+	end              context.CancelFunc
+	sent             chan struct{} // closed once the transactions so far have their verdicts; nil before the first
+}
+
+// serveWebSocket goes on until either side ends.
 func (p *Proxy) serveWebSocket(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
@@ -28,6 +39,7 @@ func (p *Proxy) serveWebSocket(w http.ResponseWriter, r *http.Request) {
 	defer wallet.CloseNow()
 	upstream.SetReadLimit(-1)
 	wallet.SetReadLimit(maxMessageBytes)
+	s := &socket{Proxy: p, wallet: wallet, upstream: upstream, account: account{budget: &p.budget}, end: cancel}
 
 	go func() {
 		for sleep(ctx, pingPeriod); wallet.Ping(ctx) == nil; {
@@ -35,31 +47,76 @@ func (p *Proxy) serveWebSocket(w http.ResponseWriter, r *http.Request) {
 		}
 	}()
 	go func() {
-		eachMessage(ctx, upstream, func(text []byte) error { return write(ctx, wallet, text) })
+		s.eachMessage(ctx, upstream, func(from io.Reader) error {
+			return s.write(ctx, func(to io.Writer) error {
+				_, err := io.Copy(to, from)
+				return err
+			})
+		})
 		_ = wallet.Close(websocket.StatusTryAgainLater, "the execution client has hung up") // unless the wallet has
 	}()
-	eachMessage(ctx, wallet, func(text []byte) error {
-		m := parseMessage(text)
-		if m.isForClient() && !p.isCatchingUp() {
-			return write(ctx, upstream, m.encode())
-		} else if reply := p.answer(ctx, m); len(reply) > 0 {
-			return write(ctx, wallet, reply)
+	s.eachMessage(ctx, wallet, func(from io.Reader) error { return s.take(ctx, from) })
+}
+
+// take reads a wallet's message. It waits for no answer, so that a transaction holds up only those that follow it.
+func (s *socket) take(ctx context.Context, from io.Reader) error {
+	held := &hold{account: &s.account}
+	text, err := held.read(from)
+	if err != nil {
+		if held.release(); err == errNoRoom {
+			_ = s.wallet.Close(websocket.StatusTryAgainLater, "too many large requests are under way") // it ends either way
 		}
-		return nil
+		return err
+	}
+	m := parseMessage(text)
+	if m.isForClient() && !s.isCatchingUp() {
+		defer held.release()
+		return s.upstream.Write(ctx, websocket.MessageText, m.encode())
+	}
+	var turn chan struct{}
+	sent := make(chan struct{})
+	if slices.ContainsFunc(m.calls, call.sends) {
+		turn, s.sent = s.sent, sent
+	}
+	s.account.underWay.Go(func() {
+		defer held.release()
+		if turn != nil {
+			<-turn
+		}
+		answers := s.act(ctx, m)
+		close(sent)
+		if m.isForClient() { // by HTTP, the client would call a subscription unsupported
+			answers = refusing(m, errCatchingUp)
+		}
+		s.awaitReceipts(ctx, answers, held)
+		if m.needsReply() && s.write(ctx, func(to io.Writer) error { return s.reply(ctx, to, m, answers) }) != nil {
+			s.end()
+		}
 	})
+	return nil
 }
 
 // eachMessage returns once reading or handling fails.
-func eachMessage(ctx context.Context, from *websocket.Conn, handle func([]byte) error) {
-	for {
-		if _, text, err := from.Read(ctx); err != nil || handle(text) != nil {
-			return
+func (s *socket) eachMessage(ctx context.Context, from *websocket.Conn, handle func(io.Reader) error) {
+	for err := error(nil); err == nil; {
+		var message io.Reader
+		if _, message, err = from.Reader(ctx); err == nil {
+			late := time.AfterFunc(messageTimeout, s.end)
+			err = handle(message)
+			late.Stop()
 		}
 	}
 }
 
-func write(ctx context.Context, to *websocket.Conn, text []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return to.Write(ctx, websocket.MessageText, text)
+// write sends the wallet one message. After an error that is left unfinished, and the socket must end.
+func (s *socket) write(ctx context.Context, fill func(io.Writer) error) error {
+	defer time.AfterFunc(messageTimeout, s.end).Stop()
+	message, err := s.wallet.Writer(ctx, websocket.MessageText)
+	if err == nil {
+		err = fill(message)
+	}
+	if err != nil {
+		return err
+	}
+	return message.Close()
 }

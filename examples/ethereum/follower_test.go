@@ -264,7 +264,7 @@ func TestANodeThatIsBehindOrOnAnOldBranchNeverTakesGethBack(t *testing.T) {
 	for height := uint64(1); height < lost.Header.Height; height++ {
 		block, err := p.nodes[0].Block(api.AtHeight(height))
 		p.check(errors.Join(err, lonely.SubmitBlock(t.Context(), block)))
-		const callsOfAStep = 6
+		const callsOfAStep = 10
 		enough := p.toEngine.posts.Load() + callsOfAStep
 		p.await("the follower to look", func() error {
 			if p.toEngine.posts.Load() < enough {

@@ -27,6 +27,8 @@ import (
 const (
 	// readTimeout is for a wallet to send a request, and for its connection to be idle.
 	readTimeout = 2 * time.Minute
+	// maxHeaderBytes is what nginx passes on.
+	maxHeaderBytes = 32 << 10
 	// stopTimeout is for the calls that are under way when the program is told to stop.
 	stopTimeout = 5 * time.Second
 )
@@ -91,7 +93,7 @@ func (s settings) followAndServe(ctx context.Context, follower *engineapi.Follow
 		return fmt.Errorf("cannot listen for wallets (choose another address with --listen): %w", err)
 	}
 	follower.Log.Info("answering wallets", "url", "http://"+listener.Addr().String())
-	server := &http.Server{Handler: proxy, ReadTimeout: readTimeout}
+	server := &http.Server{Handler: proxy, ReadTimeout: readTimeout, MaxHeaderBytes: maxHeaderBytes}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var running sync.WaitGroup

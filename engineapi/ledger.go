@@ -1,0 +1,167 @@
+package engineapi
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+const (
+	// ledgerBytes holds about 100,000 transfers, since each transaction counts for entryBytes more than its size.
+	ledgerBytes, entryBytes = 64 << 20, 512
+	// lifetime is how long a transaction may wait for a block, as in geth's pool.
+	lifetime = 3 * time.Hour
+)
+
+// slot is where at most one transaction can be executed.
+type slot struct {
+	sender common.Address
+	nonce  uint64
+}
+
+type transaction struct {
+	slot
+	raw     hexutil.Bytes
+	hash    common.Hash
+	callers string // as in X-Forwarded-For; empty if it was found in the client's pool
+	keptAt  time.Time
+
+	// These two are the ledger's.
+	place   *list.Element
+	spentBy uint64 // a block of the client's chain by which its nonce was spent, or zero
+
+	// These are Resend's.
+	resent, poolRefuses bool
+	// unwanted says that the sequencer and the client both refused it when they were last asked.
+	unwanted atomic.Bool
+}
+
+// decode finds a transaction's slot, unless it is of a type that go-ethereum does not know.
+func (t *transaction) decode() bool {
+	var tx types.Transaction
+	if tx.UnmarshalBinary(t.raw) != nil {
+		return false
+	}
+	var signer types.Signer = types.HomesteadSigner{}
+	if id := tx.ChainId(); id.Sign() > 0 {
+		signer = types.LatestSignerForChainID(id)
+	}
+	sender, err := types.Sender(signer, &tx)
+	t.slot = slot{sender, tx.Nonce()}
+	return err == nil
+}
+
+func (t *transaction) size() int { return entryBytes + len(t.raw) + len(t.callers) }
+
+// ledger keeps the last accepted transaction of each slot in memory, until its nonce is spent in a final block.
+// The client's pool is no place for that: it drops transactions in a reorg, when it is full, and when it restarts.
+// A full ledger forgets the oldest, first of those that are in blocks. The zero value is empty, and it is safe for concurrent use.
+type ledger struct {
+	mu             sync.Mutex
+	slots          map[slot]*transaction
+	waiting, spent list.List // oldest first
+	bytes          int
+}
+
+func (l *ledger) at(s slot) *transaction {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.slots[s]
+}
+
+// keep never lets a transaction from the client's pool replace one from a wallet.
+func (l *ledger) keep(t *transaction) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if old := l.slots[t.slot]; old != nil && old.callers != "" && t.callers == "" {
+		return
+	} else if old != nil {
+		l.forget(old)
+	} else if l.slots == nil {
+		l.slots = map[slot]*transaction{}
+	}
+	t.keptAt, t.place = time.Now(), l.waiting.PushBack(t)
+	l.slots[t.slot], l.bytes = t, l.bytes+t.size()
+	for l.bytes > ledgerBytes {
+		l.forget(cmp.Or(l.spent.Front(), l.waiting.Front()).Value.(*transaction))
+	}
+}
+
+func (l *ledger) listOf(t *transaction) *list.List {
+	if t.spentBy == 0 {
+		return &l.waiting
+	}
+	return &l.spent
+}
+
+func (l *ledger) forget(t *transaction) {
+	l.listOf(t).Remove(t.place)
+	delete(l.slots, t.slot)
+	l.bytes -= t.size()
+}
+
+func (l *ledger) move(t *transaction, spentBy uint64) {
+	l.listOf(t).Remove(t.place)
+	t.spentBy = spentBy
+	t.place = l.listOf(t).PushBack(t)
+}
+
+// spend notes that a transaction's nonce has been spent by some block.
+func (l *ledger) spend(t *transaction, by uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.slots[t.slot] == t {
+		l.move(t, by)
+	}
+}
+
+// reorg has every transaction wait again, until its nonce is seen to be spent on the new branch.
+func (l *ledger) reorg() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.spent.Len() > 0 {
+		l.move(l.spent.Front().Value.(*transaction), 0)
+	}
+}
+
+// prune forgets what is final, and what has waited for its lifetime.
+func (l *ledger) prune(final uint64, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, t := range l.slots {
+		if waits := t.spentBy == 0; (waits && now.Sub(t.keptAt) > lifetime) || (!waits && t.spentBy <= final) {
+			l.forget(t)
+		}
+	}
+}
+
+// queues returns each sender's waiting transactions, by nonce.
+func (l *ledger) queues() map[common.Address][]*transaction {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	queues := map[common.Address][]*transaction{}
+	for e := l.waiting.Front(); e != nil; e = e.Next() {
+		t := e.Value.(*transaction)
+		queues[t.sender] = append(queues[t.sender], t)
+	}
+	for _, queue := range queues {
+		slices.SortFunc(queue, func(a, b *transaction) int { return cmp.Compare(a.nonce, b.nonce) })
+	}
+	return queues
+}
+
+// firstFreeNonce is the first, from some nonce on, for which a sender has no transaction that may yet be executed.
+func (l *ledger) firstFreeNonce(sender common.Address, nonce uint64) uint64 {
+	for ; ; nonce++ {
+		if t := l.at(slot{sender, nonce}); t == nil || t.unwanted.Load() {
+			return nonce
+		}
+	}
+}

@@ -1,0 +1,209 @@
+package engineapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessel-network/tessel/api"
+)
+
+const (
+	// resendPeriod is the time between two rounds, and the age at which a transaction is sent again.
+	resendPeriod = 3 * time.Second
+	// maxNeedless is how many transactions that were not lost a round may send. That is half of what a node lets one address send.
+	maxNeedless = 150
+	// sendersAtOnce is how many senders a round serves at a time.
+	sendersAtOnce = 16
+)
+
+// Resend sends accepted transactions again while they are in no block, until ctx ends. A leader that fails
+// loses its pool, and a reorg drops transactions. Their senders' later ones would then wait for ever.
+func (p *Proxy) Resend(ctx context.Context) {
+	r := resender{Proxy: p}
+	var err error
+	for sleep(ctx, resendPeriod); ctx.Err() == nil; sleep(ctx, resendPeriod) {
+		hadFailed := err != nil
+		if err = r.round(ctx, time.Now()); err != nil && !hadFailed && ctx.Err() == nil {
+			p.cfg.Log.Warn("some lost transactions may not be sent again", "error", err)
+		}
+	}
+}
+
+type resender struct {
+	*Proxy
+	seen     ref          // the client's head when the ledger was last compared with it
+	needless atomic.Int64 // in this round
+}
+
+func (r *resender) round(ctx context.Context, now time.Time) error {
+	if r.isCatchingUp() { // so it cannot say what is in a block
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	pool, poolErr := r.readPool(ctx)
+	if err := r.findSpent(ctx, now); err != nil {
+		return errors.Join(poolErr, err)
+	}
+	lingering := r.ledger.queues()
+	for sender, queue := range lingering {
+		if lingering[sender] = slices.DeleteFunc(queue, func(t *transaction) bool { return now.Sub(t.keptAt) < resendPeriod }); len(lingering[sender]) == 0 {
+			delete(lingering, sender)
+		}
+	}
+	// A sender's first transaction holds up its others, so that is sent in every round, and they only once.
+	r.needless.Store(0)
+	eachSender(lingering, func(queue []*transaction) {
+		if poolErr == nil {
+			r.refill(ctx, queue, pool)
+		}
+		r.resend(ctx, queue[0])
+	})
+	eachSender(lingering, func(queue []*transaction) {
+		for _, t := range queue[1:] {
+			if !t.resent {
+				r.resend(ctx, t)
+			}
+		}
+	})
+	return poolErr
+}
+
+// eachSender takes them in a random order.
+func eachSender(queues map[common.Address][]*transaction, serve func([]*transaction)) {
+	var serving errgroup.Group
+	serving.SetLimit(sendersAtOnce)
+	for _, queue := range queues {
+		serving.Go(func() error {
+			serve(queue)
+			return nil
+		})
+	}
+	_ = serving.Wait() // none fails
+}
+
+// readPool returns what is in the client's pool. The ledger gets the pending transactions that it lacks, as after a restart.
+func (r *resender) readPool(ctx context.Context) (map[common.Hash]bool, error) {
+	var content map[string]map[common.Address]map[uint64]struct{ Hash common.Hash }
+	if err := r.rpc.CallContext(ctx, &content, "txpool_content"); err != nil {
+		return nil, fmt.Errorf("reading the execution client's pool, for which it must serve txpool_content: %w", err)
+	}
+	pool := map[common.Hash]bool{}
+	for part, senders := range content {
+		for sender, byNonce := range senders {
+			for nonce, found := range byNonce {
+				if pool[found.Hash] = true; part == "pending" {
+					r.adopt(ctx, &transaction{slot: slot{sender, nonce}, hash: found.Hash})
+				}
+			}
+		}
+	}
+	return pool, nil
+}
+
+func (r *resender) adopt(ctx context.Context, t *transaction) {
+	if old := r.ledger.at(t.slot); old != nil && (old.callers != "" || old.hash == t.hash) {
+		return
+	}
+	if r.rpc.CallContext(ctx, &t.raw, "eth_getRawTransactionByHash", t.hash) == nil && len(t.raw) > 0 {
+		r.ledger.keep(t)
+	}
+}
+
+// findSpent brings the ledger up to date with the client's chain.
+func (r *resender) findSpent(ctx context.Context, now time.Time) error {
+	chain := Engine{r.rpc}
+	final, finalErr := chain.blockIfAny(ctx, rpc.FinalizedBlockNumber)
+	head, headErr := chain.blockAt(ctx, rpc.LatestBlockNumber)
+	same, err := chain.blockIfAny(ctx, rpc.BlockNumber(r.seen.number))
+	if err := errors.Join(finalErr, headErr, err); err != nil {
+		return err
+	}
+	if same != r.seen {
+		r.ledger.reorg()
+	}
+	r.seen = head
+	for queues := range slices.Chunk(slices.Collect(maps.Values(r.ledger.queues())), maxBatchCalls) {
+		calls, nonces := make([]rpc.BatchElem, len(queues)), make([]hexutil.Uint64, len(queues))
+		for i, queue := range queues {
+			calls[i] = rpc.BatchElem{Method: nonceMethod, Args: []any{queue[0].sender, head.hash}, Result: &nonces[i]}
+		}
+		err := r.rpc.BatchCallContext(ctx, calls)
+		for i, queue := range queues {
+			if err := errors.Join(err, calls[i].Error); err != nil {
+				return fmt.Errorf("asking the execution client for nonces: %w", err)
+			}
+			for _, t := range queue {
+				if t.nonce < uint64(nonces[i]) {
+					r.ledger.spend(t, head.number)
+				}
+			}
+		}
+	}
+	r.ledger.prune(final.number, now)
+	return nil
+}
+
+// refill puts a sender's transactions back into the client's pool, up to the first that it refuses.
+func (r *resender) refill(ctx context.Context, queue []*transaction, pool map[common.Hash]bool) {
+	for _, t := range queue {
+		var err error
+		if !pool[t.hash] {
+			err = r.putInPool(ctx, t)
+		}
+		if _, t.poolRefuses = errors.AsType[rpc.Error](err); err != nil {
+			return
+		}
+	}
+}
+
+// resend sends one transaction at the proxy's own cost. A sequencer rejects one that it has, so acceptance shows a loss.
+func (r *resender) resend(ctx context.Context, t *transaction) {
+	if r.needless.Add(1) > maxNeedless {
+		return
+	}
+	if r.sendAgain(ctx, t, "") == nil {
+		r.needless.Add(-1)
+		r.resendAfter(ctx, t)
+	}
+}
+
+// resendAfter sends all that follow a lost transaction, since a sequencer keeps few of those that wait behind a gap.
+// They count against their wallet's limit, and its new ones wait meanwhile, so the backlog shrinks however fast it sends.
+func (r *resender) resendAfter(ctx context.Context, lost *transaction) {
+	r.recovering.Store(lost.sender, nil)
+	defer r.recovering.Delete(lost.sender)
+	for next := (slot{lost.sender, lost.nonce + 1}); ctx.Err() == nil; {
+		t := r.ledger.at(next)
+		if t == nil {
+			return
+		}
+		switch err := r.sendAgain(ctx, t, t.callers); {
+		case err == nil || errors.Is(err, api.ErrRejected):
+			next.nonce++
+		case errors.Is(err, api.ErrLimit):
+			sleep(ctx, firstPause)
+		default:
+			return
+		}
+	}
+}
+
+func (r *resender) sendAgain(ctx context.Context, t *transaction, callers string) error {
+	err := r.sendOnce(ctx, t.raw, callers)
+	if rejected := errors.Is(err, api.ErrRejected); rejected || err == nil {
+		t.resent = true
+		t.unwanted.Store(rejected && t.poolRefuses)
+	}
+	return err
+}

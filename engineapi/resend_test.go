@@ -1,0 +1,201 @@
+package engineapi
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/big"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/sequencer/inbox"
+)
+
+var senderKey = crypto.ToECDSAUnsafe(common.Hash{1}.Bytes())
+
+// forgetfulRollup has one sender. It is both a sequencer, and an execution client whose pool keeps nothing.
+type forgetfulRollup struct {
+	t *testing.T
+	resender
+	wallet *rpc.Client
+
+	mu            sync.Mutex
+	pool          map[uint64]bool // the sequencer's, by nonce
+	nonce         hexutil.Uint64  // at the head
+	branch        byte
+	head, final   hexutil.Uint64
+	broke         bool         // so both refuse its transactions
+	ownLimit      int          // how many more the proxy may send under its own address
+	beforeVerdict func(uint64) // is given each nonce
+}
+
+var errBroke = errors.New("insufficient funds")
+
+func newForgetfulRollup(t *testing.T) *forgetfulRollup {
+	r, geth := &forgetfulRollup{t: t, pool: map[uint64]bool{}, head: 1, beforeVerdict: func(uint64) {}}, rpc.NewServer()
+	err := errors.Join(geth.RegisterName("eth", forgetfulClient{r}), geth.RegisterName("txpool", forgetfulClient{r}))
+	check(t, err)
+	r.Proxy, err = NewProxy(ProxyConfig{Node: client.New(serve(t, http.HandlerFunc(r.serveNode))), HTTP: serve(t, geth), Ready: func() error { return nil }, Log: slog.Default()})
+	check(t, err)
+	r.wallet, err = rpc.Dial(serve(t, r.Proxy))
+	check(t, err)
+	return r
+}
+
+func (r *forgetfulRollup) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+func (r *forgetfulRollup) serveNode(w http.ResponseWriter, request *http.Request) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	inbox.Handler{Accept: func(_ context.Context, raw []byte) error {
+		sent := transaction{raw: raw}
+		sent.decode()
+		r.beforeVerdict(sent.nonce)
+		if request.Header.Get("X-Forwarded-For") == "" {
+			if r.ownLimit--; r.ownLimit < 0 {
+				return api.ErrLimit
+			}
+		}
+		if r.broke {
+			return errBroke
+		} else if r.pool[sent.nonce] {
+			return errors.New("already known")
+		}
+		r.pool[sent.nonce] = true
+		return nil
+	}}.ServeHTTP(w, request)
+}
+
+type forgetfulClient struct{ r *forgetfulRollup }
+
+func (forgetfulClient) Content() any { return struct{}{} }
+
+func (c forgetfulClient) SendRawTransaction(hexutil.Bytes) (err error) {
+	c.r.locked(func() {
+		if c.r.broke {
+			err = errBroke
+		}
+	})
+	return err
+}
+
+func (c forgetfulClient) GetTransactionCount(common.Address, string) (nonce hexutil.Uint64) {
+	c.r.locked(func() { nonce = c.r.nonce })
+	return nonce
+}
+
+func (c forgetfulClient) GetBlockByNumber(at rpc.BlockNumber, _ bool) (block any) {
+	c.r.locked(func() {
+		number, named := map[rpc.BlockNumber]hexutil.Uint64{rpc.LatestBlockNumber: c.r.head, rpc.FinalizedBlockNumber: c.r.final}[at]
+		if !named {
+			number = hexutil.Uint64(at)
+		}
+		block = map[string]any{"number": number, "hash": common.Hash{c.r.branch, byte(number)}}
+	})
+	return block
+}
+
+func transfer(nonce uint64) hexutil.Bytes {
+	raw, _ := types.MustSignNewTx(senderKey, types.LatestSignerForChainID(big.NewInt(7)), &types.LegacyTx{Nonce: nonce}).MarshalBinary()
+	return raw
+}
+
+func (r *forgetfulRollup) sendFirst(count uint64) {
+	for nonce := range count {
+		check(r.t, r.wallet.Call(nil, sendMethod, transfer(nonce)))
+	}
+}
+
+// after has the sequencer lose its pool, makes some other change, and says how many transactions one round then gives it back.
+func (r *forgetfulRollup) after(what string, change func(), want int) {
+	r.t.Helper()
+	r.locked(func() {
+		clear(r.pool)
+		r.ownLimit = 2 * maxNeedless
+		change()
+	})
+	check(r.t, r.round(r.t.Context(), time.Now().Add(resendPeriod)))
+	r.locked(func() {
+		if len(r.pool) != want {
+			r.t.Errorf("after %s the sequencer has %d transactions, want %d", what, len(r.pool), want)
+		}
+	})
+}
+
+func (r *forgetfulRollup) expectPendingNonce(want hexutil.Uint64) {
+	r.t.Helper()
+	var got hexutil.Uint64
+	if err := r.wallet.Call(&got, nonceMethod, crypto.PubkeyToAddress(senderKey.PublicKey), "pending"); err != nil || got != want {
+		r.t.Errorf("the pending nonce is %d, %v; want %d", got, err, want)
+	}
+}
+
+func TestAnAcceptedTransactionIsSentAgainUntilItIsFinalThoughNoPoolHasIt(t *testing.T) {
+	r := newForgetfulRollup(t)
+	r.sendFirst(3)
+	r.after("a failover", func() {}, 3)
+	r.after("a block with two", func() { r.head, r.nonce = 2, 2 }, 1)
+	r.after("a reorg", func() { r.branch, r.nonce = 1, 0 }, 3)
+	r.after("a final block with all", func() { r.head, r.final, r.nonce = 3, 3, 3 }, 0)
+	if r.ledger.bytes != 0 {
+		t.Errorf("%d bytes are still kept", r.ledger.bytes)
+	}
+}
+
+func TestThePendingNonceCountsAcceptedTransactionsUnlessTheyCannotBeExecuted(t *testing.T) {
+	r := newForgetfulRollup(t)
+	r.sendFirst(3)
+	r.expectPendingNonce(3)
+	r.after("a reorg that takes the funds back", func() { r.broke = true }, 0)
+	r.expectPendingNonce(0)
+	r.after("the funds have come again", func() { r.broke = false }, 3)
+	r.expectPendingNonce(3)
+}
+
+func TestASendersWholeBacklogIsSentInOneRoundAndBeforeItsNewTransactions(t *testing.T) {
+	const backlog = 2*maxNeedless + 10
+	r := newForgetfulRollup(t)
+	r.sendFirst(backlog)
+	r.after("a handover", func() {
+		r.beforeVerdict = func(nonce uint64) {
+			if nonce != 1 {
+				return
+			}
+			next := call{Method: sendMethod, Params: encode([]any{transfer(backlog)})}
+			if _, err := r.send(t.Context(), next, time.Now().Add(-leaderWait)); err != errRecovering {
+				t.Error("a new transaction that could wait no longer got", err)
+			}
+		}
+	}, backlog)
+	check(t, r.wallet.Call(nil, sendMethod, transfer(backlog)))
+}
+
+func TestAFullLedgerFirstForgetsWhatIsInABlock(t *testing.T) {
+	var l ledger
+	raw := make([]byte, ledgerBytes/3-entryBytes)
+	for nonce := range uint64(5) {
+		l.keep(&transaction{slot: slot{nonce: nonce}, raw: raw})
+		if nonce == 2 {
+			l.spend(l.at(slot{nonce: 2}), 1)
+		}
+	}
+	for nonce, want := range []bool{false, true, false, true, true} {
+		if kept := l.at(slot{nonce: uint64(nonce)}) != nil; kept != want {
+			t.Errorf("transaction %d is kept: %t", nonce, kept)
+		}
+	}
+}
