@@ -62,7 +62,8 @@ func startGeth(dir string, genesis *core.Genesis, secret [32]byte) (*gethnode.No
 	const cacheMiB = 16
 	config := ethconfig.Defaults
 	config.Genesis, config.SyncMode = genesis, ethconfig.FullSync
-	config.DatabaseCache, config.TrieCleanCache, config.TrieDirtyCache, config.SnapshotCache = cacheMiB, cacheMiB, cacheMiB, cacheMiB
+	config.DatabaseCache, config.TrieCleanCache, config.SnapshotCache = cacheMiB, cacheMiB, cacheMiB
+	config.TrieDirtyCache = 0 // which is --cache.gc 0: a crash loses only the last 128 states
 	config.EngineMaxReorgDepth = 0
 	backend, err := eth.New(stack, &config)
 	if err == nil {

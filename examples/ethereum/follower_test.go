@@ -107,12 +107,16 @@ func (p *provider) Write(line []byte) (int, error) {
 	return p.log.Write(line)
 }
 
+func (p *provider) hasSaid(words string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return strings.Contains(p.log.String(), words)
+}
+
 func (p *provider) awaitComplaint(words string) {
 	p.Helper()
 	p.await("a complaint", func() error {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if !strings.Contains(p.log.String(), words) || p.follower.Ready() == nil {
+		if !p.hasSaid(words) || p.follower.Ready() == nil {
 			return fmt.Errorf("the follower is ready, or has not said %q", words)
 		}
 		return nil
@@ -144,6 +148,15 @@ func (p *provider) awaitFinal(number uint64) {
 	p.await("finality", func() error { return p.isAt(rpc.FinalizedBlockNumber, p.engine().chain.GetHeaderByNumber(number)) })
 }
 
+func (r *rig) stallFinality() {
+	r.order(func(*rollup, context.Context) error {
+		for _, signer := range r.signers {
+			signer.watcher.Last.Height = math.MaxUint64
+		}
+		return nil
+	})
+}
+
 func TestGethFollowsReorgsAndFinality(t *testing.T) {
 	p := newProvider(newRig(t, developmentGenesis()))
 	p.send(&payee, 1, nil)
@@ -159,12 +172,7 @@ func TestGethFollowsReorgsAndFinality(t *testing.T) {
 
 func TestGethFollowsAReorgDeeperThanItsStatesInMemory(t *testing.T) {
 	p := newProvider(newRig(t, developmentGenesis()))
-	p.order(func(*rollup, context.Context) error {
-		for _, signer := range p.signers {
-			signer.watcher.Last.Height = math.MaxUint64 // so finality stalls
-		}
-		return nil
-	})
+	p.stallFinality()
 	p.send(&payee, 1, nil)
 	p.send(&payee, 2, nil)
 	p.advance(135)

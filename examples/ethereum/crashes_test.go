@@ -1,0 +1,61 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+// statesInMemory is how many of its last states geth writes only at a clean stop.
+const statesInMemory = 128
+
+func TestACrashTakesGethBackOnlyByItsStatesInMemoryAlsoAfterADeepReorg(t *testing.T) {
+	if guide, err := os.ReadFile("../../docs/execution-clients.md"); !bytes.Contains(guide, []byte(" --cache.gc 0 ")) {
+		t.Fatal("the guide does not start geth as this test does", err)
+	}
+	p := newProvider(newRig(t, developmentGenesis()))
+	p.stallFinality()
+	p.send(&payee, 1, nil)
+	p.awaitBalance(1)
+	crash := p.saveState()
+	p.advance(statesInMemory + 10)
+	p.awaitBalance(1)
+	p.stopFollower()
+	crash()
+	p.startGeth("geth", p.ethereum)
+	if head, err := p.reader.BlockNumber(t.Context()); head < 10 {
+		t.Errorf("geth has come back at block %d, %v", head, err)
+	}
+	p.startFollower()
+	p.awaitBalance(1)
+
+	crash = p.saveState()
+	p.check(p.sequencer.Client().Call(nil, "dev_reorg", statesInMemory+5))
+	p.awaitBalance(1)
+	crash()
+	p.startGeth("geth", p.ethereum)
+	p.send(&payee, 1, nil)
+	p.awaitBalance(2)
+}
+
+func TestGethFollowsAgainAfterACrashBeforeItHasSavedAnyState(t *testing.T) {
+	testmark.KnownBug(t, "B1095")
+	p := newProvider(newRig(t, developmentGenesis()))
+	p.advance(2)
+	p.awaitBalance(0)
+	p.check(errors.Join(p.geth.Close(), os.Remove(filepath.Join(p.dir, "geth/geth/triedb/merkle.journal"))))
+	p.startGeth("geth", p.ethereum)
+	p.advance(1)
+	p.await("geth", func() error {
+		if p.hasSaid("stop it cleanly and start it again") {
+			t.Fatal("geth waits for a snap sync")
+		}
+		return p.isAt(rpc.LatestBlockNumber, p.engine().chain.CurrentBlock())
+	})
+}
