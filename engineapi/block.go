@@ -44,7 +44,7 @@ func fetchBlock(ctx context.Context, node *client.Client, at api.BlockID) (*bloc
 	if errors.Is(err, api.ErrPruned) {
 		return nil, fmt.Errorf("the execution client needs block %s, which the node lacks; use a node with more --history, or start the client from a newer copy of its data: %w", at, err)
 	} else if err != nil {
-		return nil, fmt.Errorf("asking the node for block %s: %w", at, err)
+		return nil, fmt.Errorf("asking the node for block %s: %w", at, markSilence(err))
 	}
 	b, err := decodeBlock(carrier.Transactions)
 	if err != nil {

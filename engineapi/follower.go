@@ -49,7 +49,7 @@ type Follower struct {
 
 var (
 	errNoBlockYet = errors.New("waiting for the node's first block")
-	errNodeSilent = errors.New("the node gives no status")
+	errNodeSilent = errors.New("the node does not answer")
 	errNodeBehind = errors.New("waiting for the node, which is behind the execution client")
 )
 
@@ -141,15 +141,12 @@ func (f *Follower) step(ctx context.Context) (api.Status, error) {
 	defer cancel()
 	node, err := f.Node.Status(asking)
 	f.gate.nodeSilent.Store(asking.Err() != nil)
-	if err != nil && !errors.Is(err, api.ErrNotLive) {
-		return node, fmt.Errorf("%w: %w", errNodeSilent, err)
-	}
-	if node.State != api.Live {
+	if err == nil && node.State != api.Live {
 		f.gate.open.Store(false) // before the client is given any of its blocks
 	}
 	switch {
 	case err != nil:
-		return node, fmt.Errorf("asking the node for its status: %w", err)
+		return node, fmt.Errorf("asking the node for its status: %w", markSilence(err))
 	case node.State == api.Halted || node.State == api.Unwinding:
 		return node, fmt.Errorf("the node is %s: %s", node.State, node.Reason)
 	case node.Head.Height == 0:

@@ -106,7 +106,7 @@ func (f *Follower) choose(ctx context.Context, head, final ref) error {
 // judge opens or closes the gate after a step.
 func (f *Follower) judge(step outcome) {
 	switch {
-	case errors.Is(step.err, errNodeSilent):
+	case errors.Is(step.err, errNodeSilent) && (f.at == nil || f.at.shared == f.at.head): // unless that has cut a reorg short
 	case step.err != nil || step.node.State != api.Live || time.Since(step.began) > readyFor:
 		f.gate.open.Store(false)
 	case f.gate.open.Load():
@@ -115,6 +115,14 @@ func (f *Follower) judge(step outcome) {
 		f.confirmed = f.at.head
 		f.gate.open.Store(true)
 	}
+}
+
+// markSilence wraps the error of a call to the node in errNodeSilent, if it says nothing of the node's state or chain.
+func markSilence(err error) error {
+	if _, answered := errors.AsType[*api.Error](err); answered && !errors.Is(err, api.ErrLimit) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errNodeSilent, err)
 }
 
 // isProved is false for a node that is live only by --allow-stale-start.

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-network/tessel/api"
@@ -94,8 +95,8 @@ func eachSender(queues map[common.Address][]*transaction, serve func([]*transact
 
 // readPool returns what is in the client's pool. The ledger gets the pending transactions that it lacks, as after a restart.
 func (r *resender) readPool(ctx context.Context) (map[common.Hash]bool, error) {
-	var content map[string]map[common.Address]map[uint64]struct{ Hash common.Hash }
-	if err := r.rpc.CallContext(ctx, &content, "txpool_content"); err != nil {
+	content, err := r.poolContent(ctx)
+	if err != nil {
 		return nil, fmt.Errorf("reading the execution client's pool, for which it must serve txpool_content: %w", err)
 	}
 	pool := map[common.Hash]bool{}
@@ -109,6 +110,28 @@ func (r *resender) readPool(ctx context.Context) (map[common.Hash]bool, error) {
 		}
 	}
 	return pool, nil
+}
+
+// poolContent has the hashes of the pending and the queued transactions, by sender and nonce.
+type poolContent map[string]map[common.Address]map[uint64]struct {
+	Hash common.Hash `json:"hash"`
+}
+
+// poolContent decodes the reply as it comes, since senders can make it hundreds of megabytes.
+func (r *resender) poolContent(ctx context.Context) (poolContent, error) {
+	response, err := r.post(ctx, []byte(`{"jsonrpc":"2.0","id":1,"method":"txpool_content","params":[]}`))
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	var reply struct {
+		Result poolContent    `json:"result"`
+		Error  *ethereumError `json:"error"`
+	}
+	if err = json.UnmarshalRead(response.Body, &reply); reply.Error != nil {
+		err = reply.Error
+	}
+	return reply.Result, err
 }
 
 func (r *resender) adopt(ctx context.Context, t *transaction) {

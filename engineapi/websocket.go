@@ -56,6 +56,9 @@ func (p *Proxy) serveWebSocket(w http.ResponseWriter, r *http.Request) {
 		_ = wallet.Close(websocket.StatusTryAgainLater, "the execution client has hung up") // unless the wallet has
 	}()
 	s.eachMessage(ctx, wallet, func(from io.Reader) error { return s.take(ctx, from) })
+	if s.sent != nil {
+		<-s.sent // a wallet may hang up without waiting for its verdicts
+	}
 }
 
 // take reads a wallet's message. It waits for no answer, so that a transaction holds up only those that follow it.

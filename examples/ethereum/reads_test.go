@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/engineapi"
 	"github.com/tessel-network/tessel/node"
 )
@@ -86,7 +87,7 @@ func TestWhileTheNodeIsDownWalletsGetItsLastHeadOrNothing(t *testing.T) {
 	wallet := p.wallet()
 	p.advance(2)
 	p.awaitHead(wallet)
-	p.awaitIdleFollower()
+	p.await("readiness", p.follower.Ready)
 	p.toNode.target.Store("http://127.0.0.1:0")
 	p.await("the follower to miss the node", func() error {
 		if p.follower.Ready() == nil {
@@ -99,21 +100,20 @@ func TestWhileTheNodeIsDownWalletsGetItsLastHeadOrNothing(t *testing.T) {
 	p.expectRefusal(wallet)
 }
 
-// awaitIdleFollower waits until the follower needs nothing of the node but its status.
-func (p *provider) awaitIdleFollower() {
-	p.awaitFinal(0)
-	p.await("readiness", p.follower.Ready)
-}
-
 func TestWalletsAreRefusedWhileTheNodeIsSyncing(t *testing.T) {
 	p := newProvider(newRig(t, developmentGenesis()))
 	wallet := p.wallet()
 	p.advance(2)
 	p.awaitHead(wallet)
-	p.awaitIdleFollower()
 	unproved, err := p.startNode("unproved", node.Config{RPC: loopback + ":0"})
 	p.check(err)
 	p.toNode.target.Store(unproved.RPCURL())
+	p.await("the follower to hear from that node", func() error { // a busy machine can make it silent for a while
+		if err := p.follower.Ready(); !errors.Is(err, api.ErrNotLive) {
+			return fmt.Errorf("it says %v", err)
+		}
+		return nil
+	})
 	p.expectRefusal(wallet)
 	p.await("a block that proves the node's head", func() error {
 		p.advance(1)
