@@ -61,6 +61,8 @@ type position struct {
 	shared  ref
 	carrier chain.Ref
 	version int // of a block near shared
+	// endsAtHead says that the client has been seen to have no block above its head.
+	endsAtHead bool
 
 	finalCarrier chain.Ref
 	finalizedAt  time.Time
@@ -208,13 +210,17 @@ func (f *Follower) resume(ctx context.Context, node api.Status) error {
 		}
 		f.Log.Info("following a reorg", "from", at.head.number, "depth", at.head.number-at.shared.number)
 	}
-	if err := f.dropBlocksAboveHead(ctx); err != nil {
+	// After a start geth ignores a choice of any block of its chain, until it has been told its own head.
+	if err := f.choose(ctx, at.head, at.final); err != nil {
 		return err
 	}
 	if at.shared != tip.ref {
 		err = f.advance(ctx, node.Head.Height)
 	} else if err = f.chooseShared(ctx); err == nil {
 		f.carried = tip.carrier
+	}
+	if err == nil {
+		err = f.dropBlocksAboveHead(ctx, ref{})
 	}
 	if err != nil {
 		return err
@@ -224,14 +230,14 @@ func (f *Follower) resume(ctx context.Context, node api.Status) error {
 
 // dropBlocksAboveHead is for a geth that has crashed. Its head is then back at its last saved state, but it goes on serving the later
 // blocks and their receipts, even once another branch has been put on that head. It forgets them only in a reorg, so it is given one.
-func (f *Follower) dropBlocksAboveHead(ctx context.Context) error {
+// It is left alone while the first of them is the node's next block.
+func (f *Follower) dropBlocksAboveHead(ctx context.Context, next ref) error {
 	at := f.at
-	above, err := f.Engine.blockIfAny(ctx, rpc.BlockNumber(at.head.number+1))
-	if err != nil {
-		return err
+	if at.endsAtHead || at.shared != at.head { // in which case a reorg is under way
+		return nil
 	}
-	// After a start geth ignores a choice of any block of its chain, until it has been told its own head.
-	if err := f.choose(ctx, at.head, at.final); err != nil || above == (ref{}) {
+	above, err := f.Engine.blockIfAny(ctx, rpc.BlockNumber(at.head.number+1))
+	if at.endsAtHead = above == (ref{}); at.endsAtHead || above == next {
 		return err
 	}
 	f.gate.open.Store(false)
@@ -293,6 +299,9 @@ func (f *Follower) advance(ctx context.Context, to uint64) error {
 	for b := range blocks {
 		if b.parent != at.shared.hash {
 			return fmt.Errorf("the Ethereum block in %s does not follow the one before, as during a reorg", b.carrier.Ref())
+		}
+		if err := f.dropBlocksAboveHead(ctx, b.ref); err != nil {
+			return err
 		}
 		if err := f.execute(ctx, b); err != nil {
 			return err
