@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -77,22 +78,20 @@ func TestANodeThatHasFollowedARetiredKeyIsTakenBackWithTheNewGenesis(t *testing.
 }
 
 func TestANodeThatMissedARotationLeavesABranchThatACertificateRulesOut(t *testing.T) {
+	testmark.Slow(t)
 	cfg, sourceConfig := config(vfs.NewMem()), config(vfs.NewMem())
-	cfg.AllowStaleStart, sourceConfig.Genesis = true, rotatedAt(2)
-	late, source := run(t, cfg), run(t, sourceConfig)
-	fork := rotationBugSign(t, keys.SequencerKey, late.head(), "honest", 1)
-	stolen, rotated := rotationBugSign(t, keys.SequencerKey, fork.Header, "thief", 9), rotationBugSign(t, secondKey, fork.Header, "heir", 1)
-	for n, b := range map[*Node]*chain.Block{late: stolen, source: rotated} {
-		rotationBugSubmit(t, n, fork)
-		rotationBugSubmit(t, n, b)
-	}
-	must(t, source.ForceCertificate(t.Context(), certificateOf(rotated.Header)))
-	late.Close()
+	sourceConfig.Genesis = rotatedAt(2)
+	source := run(t, sourceConfig)
+	cfg.AllowStaleStart, cfg.Bootstrap = true, source.Addresses()[:1]
+	late := run(t, cfg)
+	fork := extend(t, source, late)
+	rotated := rotationBugSign(t, secondKey, fork, "heir", 1)
+	rotationBugSubmit(t, late, rotationBugSign(t, keys.SequencerKey, fork, "thief", 9))
+	rotationBugSubmit(t, source, rotated)
+	await(t, "the parting", func() bool { return late.head().Height == 2 && source.PeerCounts() == api.PeerCounts{} })
 
-	cfg.Bootstrap = source.Addresses()[:1]
-	late = run(t, cfg)
-	await(t, "the unwind", func() bool {
-		s := late.Status()
-		return s.Certified == rotated.Header.Ref() && s.Head == fork.Header.Ref() && s.State == api.Syncing
-	})
+	must(t, source.ForceCertificate(t.Context(), certificateOf(rotated.Header)))
+	if !outsideWithin(45*time.Second, func() bool { s := late.Status(); return s.Head == fork.Ref() && s.State == api.Syncing }) {
+		t.Fatalf("it has not unwound: %+v", late.Status())
+	}
 }

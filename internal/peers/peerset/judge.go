@@ -105,7 +105,9 @@ func (j *judge) bans(now time.Time) (list []Ban) {
 
 func (j *judge) banned(now time.Time, id wire.PeerID) bool { return j.memory.Banned(now, id) }
 
-func (j *judge) suspected(now time.Time, id wire.PeerID) bool { return j.suspects.Refuses(now, id) }
+func (j *judge) suspected(now time.Time, id wire.PeerID) bool {
+	return j.suspects.Refuses(now, id, len(j.table.peers) == 0)
+}
 
 // shunned reports whether a host has had too many identities banned.
 func (j *judge) shunned(now time.Time, ip netip.Addr) bool { return j.memory.Shunned(now, ip) }

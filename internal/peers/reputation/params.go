@@ -76,6 +76,8 @@ const (
 const (
 	// suspectFor is how long a suspect is refused before it may connect again with other keys.
 	suspectFor = time.Minute
+	// lateSuspectFor is the same where one side may have no other way to hear of finality. It costs a handshake and two signature checks.
+	lateSuspectFor = 10 * time.Second
 	// maxSuspects is above the peers that a node has. One that is pushed out can
 	// come back early, as it could have with a new identity.
 	maxSuspects = 512

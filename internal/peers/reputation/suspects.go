@@ -53,6 +53,15 @@ func (s *Suspects) MaybeNewer() (count int) {
 }
 
 // Refuses reports whether a peer became a suspect too recently to connect again with other keys.
-func (s *Suspects) Refuses(now time.Time, id wire.PeerID) bool {
-	return slices.ContainsFunc(s.list, func(one suspect) bool { return one.id == id && now.Sub(one.at) < suspectFor })
+//
+// A node that has missed a rotation learns of certificates only when it connects anew. So the wait is
+// short for a peer that is known to be such a node, and for any peer while this node is alone, as it may be one.
+func (s *Suspects) Refuses(now time.Time, id wire.PeerID, alone bool) bool {
+	return slices.ContainsFunc(s.list, func(one suspect) bool {
+		wait := suspectFor
+		if one.late || alone {
+			wait = lateSuspectFor
+		}
+		return one.id == id && now.Sub(one.at) < wait
+	})
 }
