@@ -116,7 +116,7 @@ func (n *Node) open() error {
 	if err != nil {
 		return err
 	}
-	seed, err := n.openSeed(policies.State, policies.Stages.Checkpoint)
+	seed, err := n.openSeed(policies.Store, policies.State, policies.Stages.Checkpoint)
 	if err != nil {
 		return err
 	}
@@ -141,9 +141,7 @@ func (n *Node) open() error {
 		return err
 	}
 	n.followNames(names)
-	if seed != nil {
-		n.load(seed)
-	}
+	n.supplySeeds(seed, policies.Stages.Checkpoint)
 	// Answer no call until recovery has ended: the head may be lower than one that was reported before a crash.
 	select {
 	case <-n.core.Stages.View().Recovered():

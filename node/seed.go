@@ -22,12 +22,17 @@ const (
 	seedChunks = 16
 	// seedPause is how long to wait before the stages are asked again what they want.
 	seedPause = 20 * time.Millisecond
+	// seedPatience is how long a repair leaves to the peers, whose parts are recent and need few blocks to roll
+	// them forward. It doubles each time that the file has not helped, up to maxSeedPatience.
+	seedPatience    = 5 * time.Second
+	maxSeedPatience = 10 * time.Minute
 )
 
 // seed is the state that Config.Snapshot names, and the block that it is of.
 type seed struct {
 	chunks
 	header *chain.Header
+	spare  bool // the node can do without it
 }
 
 // chunks is a *statefile.Reader.
@@ -44,23 +49,41 @@ func (noKeys) ChunkAt(proof.Prefix) (*proof.Chunk, error) { return new(proof.Chu
 func (noKeys) Damaged(proof.Prefix) error                 { return chain.ErrMismatch }
 func (noKeys) Close()                                     {}
 
-// openSeed returns nil unless the node lacks a sound state, and has one to load.
-func (n *Node) openSeed(st storage.State, checkpoint chain.Ref) (*seed, error) {
-	_, importing := st.Importing()
-	switch {
-	case importing || st.Head().Height == 0:
-		return n.openStateFile(checkpoint)
-	case n.cfg.Snapshot == "":
-	case st.Damage() == nil:
-		n.cfg.Log.Info("ignoring --snapshot, since the node has a state")
-	default:
-		s, err := n.openStateFile(checkpoint)
-		if err == nil {
-			return s, nil
+// openSeed returns nil unless the node lacks a sound state, and has one to load. A file that cannot be
+// used fails only the start of a node that has never had a state. By the time of a repair it may be long gone, or too old.
+func (n *Node) openSeed(store storage.Store, st storage.State, checkpoint chain.Ref) (*seed, error) {
+	if _, importing := st.Importing(); !importing && st.Head().Height > 0 && (st.Damage() == nil || n.cfg.Snapshot == "") {
+		if n.cfg.Snapshot != "" {
+			n.cfg.Log.Info("ignoring --snapshot, since the node has a state")
 		}
-		n.cfg.Log.Warn("the damaged state will be repaired without --snapshot", "err", err) // the file may be long gone
+		return nil, nil
 	}
-	return nil, nil
+	if saved := store.Progress(); max(saved.Applied, saved.Checked.Height, st.Head().Height) > 0 {
+		return n.openSpareSeed(checkpoint), nil
+	}
+	return n.openStateFile(checkpoint)
+}
+
+// openSpareSeed is openStateFile for a repair, which goes on without a file that cannot be used.
+func (n *Node) openSpareSeed(checkpoint chain.Ref) *seed {
+	s, err := n.openStateFile(checkpoint)
+	if err != nil {
+		n.doWithoutSeed(err)
+	} else if s != nil {
+		s.spare = true
+	}
+	return s
+}
+
+func (n *Node) doWithoutSeed(why error) {
+	if n.ctx.Err() == nil {
+		n.cfg.Log.Warn("the state will be repaired without --snapshot", "err", why)
+	}
+}
+
+// hasSeed reports whether openStateFile has anything to open.
+func (c *Config) hasSeed() bool {
+	return c.Snapshot != "" || (c.Genesis.Moved() && c.Genesis.Block0.StateRoot == chain.Hash{})
 }
 
 func (n *Node) openStateFile(checkpoint chain.Ref) (*seed, error) {
@@ -69,7 +92,7 @@ func (n *Node) openStateFile(checkpoint chain.Ref) (*seed, error) {
 		if cfg.Genesis.Block0.StateRoot != (chain.Hash{}) {
 			cfg.Log.Info("the state will be fetched from peers; the first node of this chain needs --snapshot and the state file instead")
 		} else if cfg.Genesis.Moved() {
-			return &seed{noKeys{}, cfg.Genesis.Block().Header}, nil
+			return &seed{chunks: noKeys{}, header: cfg.Genesis.Block().Header}, nil
 		}
 		return nil, nil
 	}
@@ -83,7 +106,7 @@ func (n *Node) openStateFile(checkpoint chain.Ref) (*seed, error) {
 		file.Close()
 		return nil, configError{fmt.Errorf("the state file %s: %w", file.Name, err)}
 	}
-	return &seed{file, header}, nil
+	return &seed{chunks: file, header: header}, nil
 }
 
 // blockOfSeed finds which block a file's state is of, and refuses a file that the node could not use.
@@ -112,23 +135,65 @@ func blockOfSeed(file statefile.Head, genesis *chain.Genesis, checkpoint chain.R
 	return h, nil
 }
 
-// load gives the stages a seed's chunks in the background, until they want no more. A bad file stops
-// the node. What had been proved by then is kept, for a start with a sound file or with none.
-func (n *Node) load(s *seed) {
+// supplySeeds loads the seed that the start has opened, which may be nil, and from then on
+// turns to the file whenever the state lacks parts that no peer supplies. It works in the background.
+func (n *Node) supplySeeds(first *seed, checkpoint chain.Ref) {
 	var loading sync.WaitGroup
 	n.onClose(loading.Wait)
 	loading.Go(func() {
-		var err error
-		for err == nil {
-			err = n.loadMissing(s)
+		if first != nil {
+			n.load(first)
 		}
-		if errors.Is(err, stages.ErrSeedUnwanted) {
-			n.network.Call(n.core.Stages.EndSeed)
-			n.cfg.Log.Info("done with the state file", "block", s.header.Ref())
-		} else {
-			n.fail(err)
+		for wait := seedPatience; n.cfg.hasSeed() && n.awaitStarvedState(&wait) == nil; wait = min(2*wait, maxSeedPatience) {
+			s := n.openSpareSeed(checkpoint)
+			if s == nil {
+				continue
+			}
+			if n.call(func() error { n.core.Stages.BeginSeed(s.header.Height); return nil }) == nil {
+				n.load(s)
+			}
+			s.Close()
 		}
 	})
+}
+
+// awaitStarvedState returns once the state has lacked parts for a wait, and has got none. While it lacks none, the wait returns to seedPatience.
+func (n *Node) awaitStarvedState(wait *time.Duration) error {
+	var imported uint64
+	for since := time.Now(); time.Since(since) < *wait; {
+		if err := n.pause(seedPatience / 5); err != nil {
+			return err
+		}
+		_ = n.call(func() error { // the next pause fails too
+			counters := n.core.Stages.Status().Counters
+			if !n.core.Stages.AwaitsState() || counters.StateBytesImported != imported {
+				since, imported = time.Now(), counters.StateBytesImported
+			}
+			if n.core.Stages.HasState() {
+				*wait = seedPatience
+			}
+			return nil
+		})
+	}
+	return nil
+}
+
+// load gives the stages a seed's chunks until they want no more. A bad file stops the node, unless it
+// is a spare. What had been proved by then is kept, for a start with a sound file or with none.
+func (n *Node) load(s *seed) {
+	var err error
+	for err == nil {
+		err = n.loadMissing(s)
+	}
+	switch {
+	case errors.Is(err, stages.ErrSeedUnwanted):
+		n.cfg.Log.Info("done with the state file", "block", s.header.Ref())
+	case s.spare:
+		n.doWithoutSeed(err)
+	default:
+		n.fail(err)
+	}
+	_ = n.call(func() error { n.core.Stages.EndSeed(); return nil }) // unless the node has stopped
 }
 
 // loadMissing makes one pass over the parts that the stages lack.

@@ -101,6 +101,15 @@ func (s *Stages) MissingOfSeed(h *chain.Header) ([]proof.Prefix, error) {
 	return s.snapshot.MissingOfSeed()
 }
 
+// AwaitsState reports that parts of a lost or damaged state are missing, and that only peers are asked for them.
+func (s *Stages) AwaitsState() bool { return s.snapshot.AwaitsPeers() }
+
+// BeginSeed sets Config.Seed while the node runs.
+func (s *Stages) BeginSeed(height uint64) {
+	s.snapshot.BeginSeed(height)
+	s.loop.React()
+}
+
 // EndSeed leaves the rest of the state to the peers.
 func (s *Stages) EndSeed() {
 	s.snapshot.EndSeed()

@@ -233,9 +233,10 @@ func TestANodeThatLosesItsBlocksKeepsItsStateUnderANewerCheckpoint(t *testing.T)
 	n.sync(from, tip, 2*time.Minute)
 	n.wantHead(tip)
 	n.wantMode(stages.Live)
-	if _, blocks := n.Held(); n.Status().Counters.StateBytesImported > 0 || blocks[0].First <= 40 {
+	if _, blocks := n.Held(); n.Status().Counters.StateBytesImported > 0 || len(blocks) != 1 || blocks[0].First != 31 { // its base was 30
 		t.Fatal(n.Status().Counters, blocks)
 	}
+	n.wantBlocks(tip, 31, tip.Header.Height)
 }
 
 func TestAMistypedCheckpointCanBeCorrectedAfterTheBlocksWereLost(t *testing.T) {

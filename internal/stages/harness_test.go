@@ -236,24 +236,25 @@ type node struct {
 	*stages.Stages
 	*env
 	promises
-	t        testing.TB
-	world    *world
-	signer   signer
-	fs       vfs.FS
-	config   stages.Config
-	store    *blockstore.Store
-	state    *storage.OnDisk
-	plan     statedb.Plan // in place of the state's own, which is far too small to spill
-	spills   []uint64     // the size of each spilled window
-	size     int64        // if set, in place of the state's own
-	free     func() int64 // if set, the bytes of disk that the state finds free
-	noLinks  bool         // the state cannot make hard links
-	log      bytes.Buffer
-	changes  []stages.HeadChange
-	fatal    error
-	withheld map[chain.Ref]bool // payloads that the peer will not send
-	damaged  bool               // so saved data may be asked for again
-	sound    func(*block) bool  // if set, names the blocks that damage does not excuse
+	t          testing.TB
+	world      *world
+	signer     signer
+	fs         vfs.FS
+	config     stages.Config
+	store      *blockstore.Store
+	state      *storage.OnDisk
+	plan       statedb.Plan // in place of the state's own, which is far too small to spill
+	spills     []uint64     // the size of each spilled window
+	size       int64        // if set, in place of the state's own
+	free       func() int64 // if set, the bytes of disk that the state finds free
+	salvageErr error        // if set, every salvage fails with it
+	noLinks    bool         // the state cannot make hard links
+	log        bytes.Buffer
+	changes    []stages.HeadChange
+	fatal      error
+	withheld   map[chain.Ref]bool // payloads that the peer will not send
+	damaged    bool               // so saved data may be asked for again
+	sound      func(*block) bool  // if set, names the blocks that damage does not excuse
 	// The peer has no payload below firstBlock, and no header below firstHeader.
 	firstBlock, firstHeader uint64
 	announced               *chain.Header // the head, as a listener knows it

@@ -28,6 +28,7 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/applier"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/discard"
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/headers"
 	"github.com/tessel-network/tessel/internal/stages/history"
@@ -100,7 +101,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.payloads = payloads.New(shared, s.finality, s.repairer, s.headers)
 	s.liveness = liveness.New(shared, s.finality, s.headers, live)
 	s.applier = applier.New(shared, saved, s.payloads, s.liveness, applier.Config{Readers: config.Readers, ForkTime: config.ForkTime, StateHistory: config.StateHistory})
-	s.snapshot = snapshot.New(shared, s.finality, saved, s.applier, snapshot.Config{Genesis: s.genesis, Seed: config.Seed})
+	s.snapshot = snapshot.New(shared, s.finality, saved, s.applier, snapshot.Config{Genesis: s.genesis, Seed: config.Seed, MaySeed: config.MaySeed})
 	s.recovery = recovery.New(shared, s.finality, saved, s.headers, s.applier, s.snapshot)
 	s.Reader = reader.New(env, shared, saved, s.payloads)
 
@@ -135,7 +136,7 @@ func (s *Stages) work() {
 	if s.loop.Stopped() {
 		return
 	}
-	if err := cmp.Or(s.view.TakeDamage(), s.state.Damage()); err != nil && s.recovery.UsesState() {
+	if err := s.takeDamage(); err != nil && s.recovery.UsesState() {
 		s.handleError(err) // first, so that nothing is built on a damaged state
 	}
 	for _, st := range s.pipeline {
@@ -147,6 +148,15 @@ func (s *Stages) work() {
 	if !s.head.Recovered() && !s.loop.StateBusy() && !s.saver.Awaited() && !slices.ContainsFunc(s.pipeline, stage.Stage.Resuming) {
 		s.markRecovered()
 	}
+}
+
+// takeDamage is what readers have found in the blocks, or else any damage to the state. Only the state
+// itself is asked about that, as a reader may have been reading one that has been repaired since.
+func (s *Stages) takeDamage() error {
+	if err := s.view.TakeDamage(); err != nil && !errors.Is(err, statedb.ErrCorrupt) {
+		return err
+	}
+	return s.state.Damage()
 }
 
 // progress gathers what is saved besides the blocks.
@@ -177,13 +187,15 @@ func (s *Stages) publish() {
 func (s *Stages) handleError(err error) {
 	var lostHeaders *storage.LostHeaders
 	var lostPayload *storage.LostPayload
+	var unfit *discard.Proof
 	switch {
 	case errors.As(err, &lostHeaders):
 		s.repairer.LoseHeaders(lostHeaders)
 	case errors.As(err, &lostPayload):
 		s.repairer.LosePayload(*lostPayload)
-	case errors.Is(err, statedb.ErrCorrupt), errors.Is(err, statedb.ErrNotRetained):
-		// The state forgets only what is final, so the second means lost certificates.
+	case errors.As(err, &unfit):
+		s.recovery.StateUnfit(unfit)
+	case errors.Is(err, statedb.ErrCorrupt):
 		s.recovery.StateDamaged(err)
 	default:
 		s.loop.Fail(err)

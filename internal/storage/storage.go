@@ -70,6 +70,7 @@ type Store interface {
 type State interface {
 	Head() chain.Ref
 	Base() chain.Ref
+	Oldest() uint64
 	Apply(ctx context.Context, blocks statedb.Blocks) error
 	Speculate(attempt uint64, writes ...[]byte)
 	// Branch starts a private line of blocks at the head's ancestor at a height.

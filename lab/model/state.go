@@ -39,6 +39,9 @@ func (s *State) Head() chain.Ref { return s.head.Header.Ref() }
 // Base is zero, as this state takes no snapshots.
 func (s *State) Base() chain.Ref { return chain.Ref{} }
 
+// Oldest is the lowest height that it can go back to.
+func (s *State) Oldest() uint64 { return min(s.final, s.head.Header.Height) }
+
 // Durable is the head after a power cut.
 func (s *State) Durable() chain.Ref { return s.durable.Header.Ref() }
 
@@ -154,7 +157,7 @@ func (s *State) replay(ctx context.Context, at *block, blocks statedb.Blocks) (*
 }
 
 func (s *State) retained(height uint64) (*block, error) {
-	if top := s.head.Header.Height; height > top || height < min(s.final, top) {
+	if height > s.head.Header.Height || height < s.Oldest() {
 		return nil, statedb.ErrNotRetained
 	}
 	s.chain.mu.RLock()

@@ -108,7 +108,8 @@ func (d *Data) StateDamage() error {
 func (d *Data) progress() blockstore.Progress {
 	p := d.store.Progress()
 	if len(p.Final) == 0 {
-		p.Final = []blockstore.Run{{Hash: d.Genesis.Origin().Header.Hash()}}
+		first := d.Genesis.First()
+		p.Final = []blockstore.Run{{First: first.Height, Last: first.Height, Hash: first.Hash}}
 	}
 	return p
 }

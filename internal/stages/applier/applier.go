@@ -21,6 +21,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/discard"
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/stages/history"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
@@ -85,6 +86,7 @@ type Applier struct {
 	forkHeight, forkUntil uint64
 	forks                 forks
 	counters              Counters
+	refusedFork           chain.Ref     // the last that canUndoTo has warned of
 	stalled               bool          // finality is far below the head
 	formerTip             *chain.Header // the best of the high-water mark at the start; may be nil
 }
@@ -439,7 +441,9 @@ func (a *Applier) unwind() {
 	height := to.Height
 	var err error
 	a.loop.DoState(machine.Cost{StateWrites: writesToUndo(from, to)}, func() {
-		if err = a.state.Unwind(height); err != nil {
+		if err = a.state.Unwind(height); errors.Is(err, statedb.ErrNotRetained) {
+			err = discard.RuledOut(a.state.Head())
+		} else if err != nil {
 			err = fmt.Errorf("unwinding to height %d: %w", height, err)
 		}
 	}, func() {

@@ -52,7 +52,7 @@ func (a *Applier) validateEarly() {
 		return
 	}
 	fork := a.tree.Fork(at, tip)
-	if fork == nil || fork == at {
+	if fork == nil || fork == at || !a.canUndoTo(fork) {
 		return
 	}
 	done := a.validated(fork, tip)
@@ -66,6 +66,9 @@ func (a *Applier) validateEarly() {
 
 // switchTo validates a branch as far as the first block that wins, and moves the state there. A folded one takes a job for each page.
 func (a *Applier) switchTo(fork, target *node) {
+	if !a.canUndoTo(fork) {
+		return
+	}
 	at, done := a.head.Applied(), a.validated(fork, target)
 	path := a.tree.Stretch(done, target, target.Height)
 	winner := slices.IndexFunc(path, func(n *node) bool { return n.Beats(at.Header) })
@@ -78,6 +81,18 @@ func (a *Applier) switchTo(fork, target *node) {
 	a.NoteUnwind(at.Height, fork.Height)
 	a.keepFork(fork)
 	a.validate(done, path, winner >= 0)
+}
+
+// canUndoTo is false for a fork below the state's oldest block. The state forgets only what is final, so the
+// store has then lost a certificate that rules the branch out. The node stays where it is until one decides.
+func (a *Applier) canUndoTo(fork *node) bool {
+	oldest := a.state.Oldest()
+	if fork.Height < oldest && a.refusedFork != fork.Ref() {
+		a.refusedFork = fork.Ref()
+		a.loop.Log.Warn("a branch forks below a block that was final for the state, though its certificate is lost; the node will not follow it unless a certificate says so",
+			"fork", fork.Ref(), "final", oldest)
+	}
+	return fork.Height >= oldest
 }
 
 // validated is the last block on the way from a fork to a tip that needs no more work.

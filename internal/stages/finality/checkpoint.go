@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/discard"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -23,9 +24,15 @@ import (
 // forgotten run leaves on disk. Those are read into memory like any that are not final.
 const forgetHeights = 4096
 
-// givenCheckpoint lets the first block of a moved chain stand for none, unless the state was fetched under a later one.
-func givenCheckpoint(config Config, saved blockstore.Progress) (chain.Ref, error) {
-	if config.Checkpoint == (chain.Ref{}) && saved.Base.Height > 0 && saved.FetchedUnder.Height > config.Genesis.Block0.Height {
+// givenCheckpoint lets the first block of a moved chain stand for none, unless the state was, or is being, fetched under a later one.
+func givenCheckpoint(config Config, saved blockstore.Progress, st storage.State) (chain.Ref, error) {
+	under := uint64(0)
+	if _, importing := st.Importing(); saved.Base.Height > 0 {
+		under = saved.FetchedUnder.Height
+	} else if importing && len(saved.Final) > 0 {
+		under = saved.Final[0].First
+	}
+	if config.Checkpoint == (chain.Ref{}) && under > config.Genesis.Block0.Height {
 		return chain.Ref{}, nil
 	}
 	return config.Genesis.Checkpoint(config.Checkpoint)
@@ -37,6 +44,9 @@ func (p *Plan) fitCheckpoint() error {
 		p.Checkpoint, p.urgent = checkpoint, checkpoint != chain.Ref{}
 		p.Final = []blockstore.Run{p.firstRun()}
 		return nil
+	}
+	if err := p.dropOrigin(); err != nil {
+		return err
 	}
 	_, importing := p.state.Importing()
 	hasState := p.state.Head().Height > 0 && !importing
@@ -67,6 +77,34 @@ func (p *Plan) fitCheckpoint() error {
 	return nil
 }
 
+// dropOrigin repairs a store in which release 3a3940b7 has begun a moved chain at the placeholder of height 0.
+// No block follows that, so a conflict with it is none.
+func (p *Plan) dropOrigin() error {
+	isOrigin := func(r blockstore.Run) bool { return r.Last == 0 }
+	if !p.config.Genesis.Moved() || !slices.ContainsFunc(storage.LinkedRuns(p.Progress), isOrigin) {
+		return nil
+	}
+	if p.Finding.Cause == blockstore.ChainsConflict && p.Finding.Block.Height == 0 {
+		p.Finding = blockstore.Finding{}
+	}
+	p.urgent, p.Earlier = true, slices.DeleteFunc(slices.Clone(p.Earlier), isOrigin)
+	if !isOrigin(p.Final[0]) {
+		return nil
+	}
+	p.Final = p.Final[1:]
+	return p.beginWith(p.genesisRun())
+}
+
+// addFirstHeader plans to save a moved chain's first header, if the runs have come to begin with it. A checkpoint's is saved when it is first needed.
+func (p *Plan) addFirstHeader() error {
+	first, saved := p.config.Genesis.Block().Header, p.store.Progress().Final
+	begins := func(runs []blockstore.Run) bool { return len(runs) > 0 && runs[0].First == first.Height }
+	if first.Height > 0 && p.Checkpoint != first.Ref() && begins(p.Final) && !begins(saved) {
+		p.batch.Puts = append(p.batch.Puts, blockstore.Put{Header: first, Parts: blockstore.Header | blockstore.Final})
+	}
+	return nil
+}
+
 // nothingBuilt reports that the store knows of no snapshot that was completed, and of no replay that has
 // begun. After a crash the state alone may not show that, and neither may Applied.
 func (p *Plan) nothingBuilt() bool {
@@ -80,15 +118,14 @@ func (p *Plan) nothingBuilt() bool {
 // builtOn reports whether the node's state is, or was, at a block of its first run.
 func (p *Plan) builtOn() bool { return p.Final[0].First == 0 || !p.nothingBuilt() }
 
-func (p *Plan) genesisRun() blockstore.Run {
-	return blockstore.Run{Hash: p.config.Genesis.Origin().Header.Hash()}
-}
+// genesisRun is that of the chain's first block. On a moved chain nothing is ever linked below that.
+func (p *Plan) genesisRun() blockstore.Run { return runOf(p.config.Genesis.First()) }
 
 // firstRun is where a store on which nothing is built begins: at the checkpoint, unless
-// the node has a state that was replayed from block 0, or that is below the checkpoint.
+// the node has a state that was replayed from the first block, or that is below the checkpoint.
 func (p *Plan) firstRun() blockstore.Run {
 	at, head := p.Checkpoint, p.state.Head().Height
-	fetched := p.state.Base().Height > 0 && head >= at.Height
+	fetched := p.state.Base().Height > p.config.Genesis.Block0.Height && head >= at.Height
 	if at.Height > 0 && p.nothingBuilt() && (fetched || head == 0) {
 		return blockstore.Run{First: at.Height, Last: at.Height, Hash: at.Hash}
 	}
@@ -290,7 +327,7 @@ func (p *Plan) forget() (err error) {
 		return nil
 	}
 	if f.imported {
-		err = p.state.Reset()
+		err = discard.State(p.state, p.config.Log, discard.Disowned())
 	}
 	if err == nil {
 		err = p.state.DropIncoming()

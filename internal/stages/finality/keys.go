@@ -59,8 +59,8 @@ func (p *Plan) markBelowRetired(w blockstore.HighWater, retired []chain.Ref) (_ 
 
 // savedParent is nil if the header has been lost.
 func (p *Plan) savedParent(h *chain.Header) (*chain.Header, error) {
-	if h.Height == 1 {
-		return p.config.Genesis.Origin().Header, nil
+	if h.ParentRef() == p.config.Genesis.First() {
+		return p.config.Genesis.Block().Header, nil
 	}
 	entries, err := p.store.Entries(h.Height-1, h.Height-1)
 	for _, e := range entries {

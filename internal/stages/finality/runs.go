@@ -186,6 +186,17 @@ func (t *Tracker) SkipTo(index int) {
 	t.saver.Hurry()
 }
 
+// AddEarlier begins the earlier runs with a block that is known to be an ancestor of the first run. There must be none yet.
+func (t *Tracker) AddEarlier(block chain.Ref) {
+	t.earlier = []blockstore.Run{runOf(block)}
+	t.saver.SaveProgress()
+}
+
+// runOf is the run of one block.
+func runOf(block chain.Ref) blockstore.Run {
+	return blockstore.Run{First: block.Height, Last: block.Height, Hash: block.Hash}
+}
+
 // HasEarlier reports whether a skip has left runs below the first.
 func (t *Tracker) HasEarlier() bool { return len(t.earlier) > 0 }
 

@@ -42,7 +42,7 @@ type Plan struct {
 func Inspect(store storage.Store, st storage.State, config Config) (*Plan, error) {
 	saved := store.Progress()
 	var err error
-	if config.Checkpoint, err = givenCheckpoint(config, saved); err != nil {
+	if config.Checkpoint, err = givenCheckpoint(config, saved, st); err != nil {
 		return nil, err
 	}
 	config.RuleName = cmp.Or(config.RuleName, fmt.Sprintf("%T", config.Rule))
@@ -51,7 +51,7 @@ func Inspect(store storage.Store, st storage.State, config Config) (*Plan, error
 	if p.Kept.From <= 1 {
 		p.Kept.Slice = config.Slice // once anything is pruned, it is too late to choose another
 	}
-	for _, fit := range []func() error{p.fitKeys, p.fitRule, p.fitCheckpoint} {
+	for _, fit := range []func() error{p.fitKeys, p.fitRule, p.fitCheckpoint, p.addFirstHeader} {
 		if err := fit(); err != nil {
 			return nil, err
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/stage"
+	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/wire"
@@ -59,6 +60,7 @@ type deps struct {
 type History struct {
 	deps
 	blocks   uint64
+	first    uint64 // the height of the chain's first block
 	repairer *Repairer
 	scrubber *Scrubber
 	held     func() uint64 // the height above which readers need the blocks
@@ -74,7 +76,7 @@ type History struct {
 // New starts from the saver's durable progress.
 func New(s *stage.Shared, f *finality.Tracker, config Config) *History {
 	d, p := deps{s.Loop, s.Store, s.State, s.Tree, s.Head, s.Saver, f}, s.Saver.Durable()
-	h := &History{deps: d, blocks: config.Blocks, base: p.Base, under: p.FetchedUnder, start: p.Start, applied: p.Applied, checked: p.Checked, kept: p.Kept, held: s.View.LowestHeld}
+	h := &History{deps: d, blocks: config.Blocks, first: s.Genesis.Block0.Height, base: p.Base, under: p.FetchedUnder, start: p.Start, applied: p.Applied, checked: p.Checked, kept: p.Kept, held: s.View.LowestHeld}
 	h.repairer = &Repairer{deps: d, history: h, gaps: p.Gaps, lost: p.Lost, check: s.Check}
 	h.scrubber = &Scrubber{deps: d, history: h, repairer: h.repairer, bytesPerSecond: config.ScrubBytesPerSecond, position: p.Scrubbed}
 	return h
@@ -105,6 +107,11 @@ func (h *History) Base() chain.Ref { return h.base }
 // Start is the height above which the node has ever had payloads.
 func (h *History) Start() uint64 { return h.start }
 
+// SavedAbove is the height above which the node has neither pruned nor skipped any block.
+func (h *History) SavedAbove() uint64 {
+	return view.FirstKept(h.start, h.kept, h.repairer.gaps, h.base.Height) - 1
+}
+
 // Kept names the heights that have not been pruned.
 func (h *History) Kept() blockstore.Retention { return h.kept }
 
@@ -118,6 +125,13 @@ func (h *History) NoteApplied(height uint64) { h.applied = max(h.applied, height
 func (h *History) NoteHead() {
 	if h.head.Height() > h.applied {
 		h.checked = h.head.Node().Ref()
+	}
+}
+
+// RecallChecked is NoteHead for the head of a state that is ahead of the store's record.
+func (h *History) RecallChecked(head chain.Ref) {
+	if head.Height > h.CheckedHeight() {
+		h.checked = head
 	}
 }
 
@@ -155,10 +169,10 @@ func (h *History) ForgetChecked() {
 func (h *History) SetBase(base chain.Ref, skipped bool) {
 	if h.applied == 0 && !skipped {
 		h.finality.ForgetEarlier()
-		h.start = base.Height
-		h.kept.From = max(h.kept.From, base.Height+1)
+		h.beginAt(base.Height)
 	} else {
-		h.repairer.addSkipped(h.applied+1, base.Height)
+		h.beginAt(h.first)
+		h.repairer.addSkipped(max(h.applied, h.start)+1, base.Height)
 	}
 	if h.base.Height < base.Height && base.Height <= h.applied { // it was judged then
 		h.repairer.base.passed = base
@@ -171,6 +185,21 @@ func (h *History) SetBase(base chain.Ref, skipped bool) {
 	h.NoteApplied(base.Height)
 	h.saver.SaveProgress()
 	h.saver.Hurry()
+}
+
+// beginAt notes that the node wants no payload up to a height.
+func (h *History) beginAt(height uint64) {
+	if height > 0 {
+		h.start, h.kept.From = max(h.start, height), max(h.kept.From, height+1)
+	}
+}
+
+// RecallStart takes the base of a state that has outlived its store, and is below the new store's first header. The
+// node has had the blocks above that. So the next SetBase makes a gap of them, as if it had skipped from there.
+func (h *History) RecallStart(former chain.Ref) {
+	h.finality.AddEarlier(former)
+	h.beginAt(former.Height)
+	h.repairer.AddGap(former.Height, former.Height) // for its header
 }
 
 // SeekBelowBase makes a gap of the base's parent, whose payload a snapshot has waited for in vain.

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"syscall"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/discard"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -63,10 +65,19 @@ func (r *Recovery) patienceForState() time.Duration {
 }
 
 // awaitFinalHead holds up the next search until finality has reached a damaged state, or for long enough.
-func (r *Recovery) awaitFinalHead(height uint64) {
+// The wait goes on for as long as nothing could replace the state: neither the node's own blocks, nor a file, nor a peer.
+func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 	k, wait := &r.repair, r.patienceForState()
 	k.awaited, k.waited, r.verdict = height, true, damaged
-	k.timer = r.loop.After(wait, func() { k.awaited, k.timer = 0, nil })
+	var expire func()
+	expire = func() {
+		if !replayable && !r.snapshot.HasSource() && r.cutOff() {
+			k.timer = r.loop.After(wait, expire)
+			return
+		}
+		k.awaited, k.timer = 0, nil
+	}
+	k.timer = r.loop.After(wait, expire)
 	r.loop.Log.Warn("the damaged state can be read only at its head, and will be repaired once that is final", "height", height, "wait_at_most", wait)
 }
 
@@ -98,31 +109,68 @@ func (r *Recovery) describeRepair() string {
 	return ""
 }
 
-// planSalvage has a snapshot begin with the sound parts of a damaged state, or wait until it can. If it finds neither, nothing can be kept.
-func (s *search) planSalvage() (p point, found bool, err error) {
-	head := s.state.Head().Height
+// planSalvage has a snapshot begin with the sound parts of a damaged state, or wait until it can.
+// If nothing can be kept, its error is the *discard.Proof of that.
+func (s *search) planSalvage() (p point, err error) {
+	head := s.state.Head()
+	if s.isAhead() {
+		oldest := chain.Ref{Height: s.state.Oldest()}
+		if own, err := s.state.Ancestor(head, oldest.Height); err == nil {
+			oldest = own
+		}
+		return point{at: oldest, ahead: true, damaged: true}, nil
+	}
 	at, whole, err := s.salvageBlock()
 	if err != nil {
-		return p, false, err
+		return p, err
 	}
-	if _, bytes := s.state.Work(); !whole && !s.waited && head > s.progress.Final[0].Last {
-		if quick := s.isArchive() && head <= quickReplayBlocks && bytes <= quickReplayBytes; !quick {
-			return point{awaitsHead: head}, true, nil
+	if _, bytes := s.state.Work(); !whole && !s.waited && head.Height > s.progress.Final[0].Last {
+		if quick := s.isArchive() && head.Height <= quickReplayBlocks && bytes <= quickReplayBytes; !quick {
+			return point{awaitsHead: head.Height}, nil
 		}
 	}
-	if at == nil || at.Height < s.progress.Base.Height || s.prunedAbove(at.Height) {
-		return p, false, nil
+	if at == nil {
+		return p, discard.NoFinalBlock()
 	}
-	if p.vouched, err = s.stateVouchesFor(at.Height); err != nil {
-		return p, false, err
+	if at.Height < s.progress.Base.Height || s.prunedAbove(at.Height) {
+		return p, discard.Stranded(at.Height)
+	}
+	if p.vouched, err = s.stateVouchesFor(at.Height); p.vouched && err == nil {
+		if s.progress.Rule == "" {
+			p.at = head
+		}
+		p.lacksFrom, err = s.firstUnsaved(s.state.Base().Height, at.Height)
+	}
+	if err != nil {
+		return p, err
 	}
 	checked := p.vouched || at.Height <= s.checkedHeight
 	if !checked && (s.isArchive() || !s.mayMoveBase) {
-		return p, false, nil
+		return p, discard.Unchecked(at.Height)
 	}
 	p.root = at
-	p.snapshot = &snapshot.Start{Rooted: true, Damaged: true, Replayable: s.isArchive(), Imported: statedb.Progress{Lowest: at.Height, Highest: at.Height}}
-	return p, true, nil
+	p.snapshot = &snapshot.Start{
+		Rooted: true, Damaged: true, Replayable: s.isArchive() && p.lacksFrom == 0, Imported: statedb.Progress{Lowest: at.Height, Highest: at.Height},
+	}
+	return p, nil
+}
+
+// isAhead reports that the state has forgotten blocks which the store does not know to be final. So the store has lost certificates.
+func (s *search) isAhead() bool { return s.state.Oldest() > s.progress.Final[0].Last }
+
+// giveUpSalvage follows a salvage that has failed. That alone does not show that nothing is sound.
+func (s *search) giveUpSalvage() error {
+	if s.isArchive() {
+		return s.discard(discard.Replayable())
+	}
+	_, whole, err := s.salvageBlock()
+	switch {
+	case err != nil:
+		return err
+	case whole:
+		return unexplained(errors.New("it is damaged, and the search for its sound parts has failed"))
+	}
+	return s.discard(discard.NoFinalBlock())
 }
 
 // salvageBlock is the highest final block that the state can be read at, or nil. If the way back to it is
@@ -153,13 +201,15 @@ func (s *search) salvageBlock() (_ *chain.Header, whole bool, err error) {
 }
 
 // stateVouchesFor reports that every root from the node's base up to a final height has been checked, as the state shows.
-// The store's own record of that may lag. A sound state is trusted as far.
+// The store's own record of that may lag. A block that is not saved may have been spared an embedder's rule, so under one
+// the state is trusted only as far as a sound one is: for the blocks that it cannot undo.
 func (s *search) stateVouchesFor(height uint64) (bool, error) {
 	if s.state.Base().Height > s.progress.Base.Height {
 		return false, nil
 	}
+	oldest := s.state.Oldest()
 	lacking, err := s.firstWithout(max(s.applied, s.progress.Applied), height, func(e blockstore.Entry) bool {
-		return e.Parts.Has(blockstore.Whole) && !e.Parts.Has(blockstore.Invalid)
+		return (e.Parts.Has(blockstore.Whole) || e.Header.Height <= oldest || s.progress.Rule == "") && !e.Parts.Has(blockstore.Invalid)
 	})
 	return lacking == 0, err
 }
@@ -183,16 +233,19 @@ func (s *search) asideAbove(height uint64) *chain.Header {
 // SalvageOffline is the first step of a repair, for a node that is not running: the state that it leaves is sound,
 // and the node finishes it. One that cannot be read at a final block is kept at its head, which must then become final.
 func SalvageOffline(ctx context.Context, store storage.Store, st *storage.OnDisk, genesis *chain.Header, p blockstore.Progress) error {
-	s := search{store: store, state: st, genesis: genesis, progress: p}
+	s := search{store: store, state: st, genesis: genesis, progress: p, log: slog.New(slog.DiscardHandler)}
 	imported, importing := st.Importing()
 	height := imported.Highest
+	if !importing && s.isAhead() {
+		return errors.New("the damaged state is ahead of the saved certificates, and has been left as it is; start the node, which repairs it once it has them again")
+	}
 	if !importing {
 		at, whole, err := s.salvageBlock()
 		switch {
 		case err != nil:
 			return err
 		case whole && at == nil:
-			return st.Reset()
+			return s.discard(discard.NoFinalBlock())
 		case whole:
 			height = at.Height
 		default:

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/applier"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/discard"
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/headers"
 	"github.com/tessel-network/tessel/internal/stages/history"
@@ -49,9 +50,10 @@ type Recovery struct {
 	snapshot *snapshot.Syncer
 	genesis  *chain.Header
 
-	wasMissing bool    // the state, at the start
-	unvouched  bool    // the state is at a block that the store cannot vouch for
-	verdict    verdict // on the state, until a search has acted on it
+	wasMissing bool           // the state, at the start
+	unvouched  bool           // the state is at a block that the store cannot vouch for
+	verdict    verdict        // on the state, until a search has acted on it
+	proof      *discard.Proof // for the verdict unfit
 	// awaited is the height of a state that is ahead of the saved certificates, and
 	// cannot go back. It is kept, and waits until finality has reached it again.
 	awaited uint64
@@ -69,10 +71,11 @@ type Recovery struct {
 type verdict uint8
 
 const (
-	sound   verdict = iota
-	damaged         // what verifies is kept; see damage.go
-	unfit           // it is of no use to these blocks, and is emptied
-	futile          // it is a snapshot that only a checkpoint would let the node finish
+	sound      verdict = iota
+	damaged            // what verifies is kept; see damage.go
+	unsalvaged         // it is damaged, and the search for its sound parts has failed
+	unfit              // it is proved to be of no use, and is emptied
+	futile             // it is a snapshot that only a checkpoint would let the node finish
 )
 
 // New makes a Recovery. Call Resume once the saved headers are in the tree.
@@ -86,6 +89,9 @@ func New(s *stage.Shared, f *finality.Tracker, h *history.History, hs *headers.S
 // Resume looks for the recovery point at the start, and blocks while it does.
 func (r *Recovery) Resume() {
 	r.reportMissingState(r.saver.Durable())
+	if err := r.state.Damage(); err != nil && r.state.Oldest() > r.saver.FinalRun().Last {
+		r.StateDamaged(err) // now, or the search would undo the blocks at which peers can still supply what is lost
+	}
 	for r.due() && r.loop.Err() == nil {
 		run, done := r.attempt()
 		run()
@@ -109,14 +115,38 @@ func (r *Recovery) findState() {
 	}
 }
 
-// StateDamaged gives up a state that has failed a check. The next Step has it repaired, if the fault
-// is the disk's. If the state is sound in itself, or a salvage has failed, it is emptied.
+// StateDamaged leaves a state that has failed a check. The next Step has it repaired.
 func (r *Recovery) StateDamaged(err error) {
-	r.repairer.Report(err)
-	r.verdict = damaged
-	if r.state.Damage() == nil || r.snapshot.SalvageFailed() {
-		r.verdict = unfit
+	switch {
+	case r.snapshot.SalvageFailed():
+		r.leaveState(unsalvaged, err)
+	case r.state.Damage() != nil:
+		r.leaveState(damaged, err)
+	default:
+		r.loop.Fail(unexplained(err))
 	}
+}
+
+// StateUnfit leaves a state that is of no use, and the next Step empties it. If it is
+// damaged too, that may be what has misled the caller, and so it is repaired first.
+func (r *Recovery) StateUnfit(proof *discard.Proof) {
+	if r.state.Damage() != nil {
+		r.StateDamaged(proof)
+		return
+	}
+	r.proof = proof
+	r.leaveState(unfit, proof)
+}
+
+// unexplained stops a node that can neither use its state nor show that it is of no use. It wraps nothing, so that no repair is tried again.
+func unexplained(why error) error {
+	return fmt.Errorf("the state on disk cannot be used, and has been left as it is: %v; "+
+		"if another start fails too, move state/ away, and the node will build or fetch it again", why)
+}
+
+func (r *Recovery) leaveState(v verdict, why error) {
+	r.repairer.Report(why)
+	r.verdict = v
 	r.repair.waited = r.repair.waited && !r.head.HasState()
 	r.head.LoseState()
 	r.saver.SaveProgress() // with the last block that was checked
@@ -141,7 +171,7 @@ func (r *Recovery) due() bool {
 func (r *Recovery) attempt() (run, done func()) {
 	s := search{
 		store: r.store, state: r.state, genesis: r.genesis, progress: r.saver.Durable(),
-		verdict: r.verdict, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
+		log: r.loop.Log, verdict: r.verdict, proof: r.proof, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
 		mayMoveBase: r.history.MayMoveBase(), checkedHeight: r.history.CheckedHeight(), applied: r.history.Applied(),
 		waited:       r.repair.waited,
 		keepsHistory: r.applier.KeepsHistory(),
@@ -194,10 +224,13 @@ func (r *Recovery) resumeFrom(p point) {
 	if p.ahead {
 		r.repairer.Report(fmt.Errorf("the state is at the final block %s, but the saved blocks and certificates end below it", p.at))
 		r.awaited = p.at.Height
+		if p.damaged {
+			r.verdict = damaged
+		}
 		return
 	}
 	if p.awaitsHead > 0 {
-		r.awaitFinalHead(p.awaitsHead)
+		r.awaitFinalHead(p.awaitsHead, p.replayable)
 		return
 	}
 	if p.snapshot == nil && p.invalid.Height > 0 { // the state had left that block only in memory
@@ -213,7 +246,11 @@ func (r *Recovery) resumeFrom(p point) {
 		r.awaited = 0
 		if p.vouched {
 			r.history.NoteApplied(p.root.Height)
+			r.history.RecallChecked(p.at)
 			r.saver.SaveProgress()
+		}
+		if p.lacksFrom > 0 {
+			r.repairer.AddGap(p.lacksFrom, p.root.Height)
 		}
 		r.snapshot.Begin(*p.snapshot)
 		if p.invalid.Height > 0 {
@@ -237,6 +274,9 @@ func (r *Recovery) resumeFrom(p point) {
 	case p.base.Height > r.history.Base().Height && p.base.Height >= first: // the store has lost the record of a snapshot
 		r.history.SetBase(p.base, first == 0 || r.finality.HasEarlier())
 	case r.history.Base().Height < first: // the state is older than the store's headers
+		if r.history.Applied() == 0 && p.base.Height > 0 && !r.finality.HasEarlier() {
+			r.history.RecallStart(p.base)
+		}
 		r.history.SetBase(p.root.Ref(), r.finality.HasEarlier())
 	}
 	if why := r.describeRepair(); why != "" {

@@ -2,13 +2,14 @@ package recovery
 
 import (
 	"errors"
-	"fmt"
+	"log/slog"
 	"slices"
 	"sort"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/applier"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/discard"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -25,12 +26,14 @@ type search struct {
 	state    storage.State
 	genesis  *chain.Header
 	progress blockstore.Progress
+	log      *slog.Logger
 
-	verdict       verdict // act on this before searching
-	stepBack      bool    // before searching, undo the state's last block, or all that finality has ruled out
-	skippedFrom   *uint64 // before searching, set the state aside; see Recovery.skippedFrom
-	needsSnapshot bool    // a snapshot has been begun, so replay is no longer an option
-	waited        bool    // for finality to reach a damaged state
+	verdict       verdict        // act on this before searching
+	proof         *discard.Proof // for the verdict unfit
+	stepBack      bool           // before searching, undo the state's last block, or all that finality has ruled out
+	skippedFrom   *uint64        // before searching, set the state aside; see Recovery.skippedFrom
+	needsSnapshot bool           // a snapshot has been begun, so replay is no longer an option
+	waited        bool           // for finality to reach a damaged state
 
 	mayMoveBase   bool // see history.History for both
 	checkedHeight uint64
@@ -64,12 +67,15 @@ type point struct {
 	aside *chain.Header
 	// awaitsHead, if set, is the only height at which a damaged state can be read, and is not final yet.
 	awaitsHead uint64
-	vouched    bool // a damaged state shows that the roots up to root have been checked
+	replayable bool // with awaitsHead, the node needs no peer to build the state again
+	damaged    bool // with ahead, the state is to be repaired once finality has reached it
+	vouched    bool // a damaged state shows that the roots up to root have been checked, and up to at if that is set
 }
 
 func (s *search) run() (point, error) {
 	p, err := s.find()
 	if err != nil || p.ahead || p.awaitsHead > 0 {
+		p.replayable = s.isArchive()
 		return p, err
 	}
 	run := s.progress.Final[0]
@@ -87,18 +93,24 @@ func (s *search) run() (point, error) {
 func (s *search) find() (p point, err error) {
 	_, importing := s.state.Importing()
 	switch {
-	case s.verdict == damaged && importing: // locate resumes it
-	case s.verdict == damaged && s.skippedFrom == nil:
-		if p, found, err := s.planSalvage(); found || err != nil {
-			return p, err
-		}
-		err = s.state.Reset()
+	case s.verdict == unfit:
+		err = s.discard(s.proof)
 	case s.verdict == futile:
 		err = s.state.SetAside()
-	case s.verdict != sound:
-		err = s.state.Reset()
+	case s.verdict == unsalvaged:
+		err = s.giveUpSalvage()
+	case s.verdict == damaged && (importing || s.skippedFrom != nil): // locate resumes it, or the skip sets it aside
+	case s.verdict == damaged:
+		p, err := s.planSalvage()
+		useless, proved := errors.AsType[*discard.Proof](err)
+		if !proved {
+			return p, err
+		}
+		if err := s.discard(useless); err != nil {
+			return point{}, err
+		}
 	case !s.mayMoveBase && s.state.Base().Height > s.progress.Applied:
-		return p, fmt.Errorf("the state was fetched at block %s, under a checkpoint of which this directory has no record: %w", s.state.Base(), statedb.ErrCorrupt)
+		return p, discard.Unchecked(s.state.Base().Height)
 	case s.stepBack:
 		p, err = s.undoUnvouched()
 	}
@@ -113,6 +125,8 @@ func (s *search) find() (p point, err error) {
 	}
 	return s.locate()
 }
+
+func (s *search) discard(because *discard.Proof) error { return discard.State(s.state, s.log, because) }
 
 // undoUnvouched takes a state that has left the final chain back to the fork, and any other by whole pages or else by one block.
 // A search reads all the final headers that are yet to be applied, so one for each block could take an hour.
@@ -179,7 +193,22 @@ func (s *search) undoLastBlock() (point, error) {
 	case at.Height > s.progress.Final[0].Last:
 		return point{at: at, ahead: true}, nil
 	}
-	return point{}, s.state.Reset()
+	return point{}, s.discardIfRuledOut(at)
+}
+
+// discardIfRuledOut is for a state that cannot leave a block at a final height, for which the store does not vouch.
+func (s *search) discardIfRuledOut(at chain.Ref) error {
+	invalid, err := storage.FirstInvalid(s.store, s.progress.Final[0].First, at.Height)
+	if err != nil {
+		return err
+	}
+	if invalid.Height == 0 {
+		final, err := s.finalHeader(at.Height)
+		if err != nil || final.Ref() == at { // finality may have reached it since the last search
+			return err
+		}
+	}
+	return s.discard(discard.RuledOut(at))
 }
 
 // undoUnsaved takes the state back below any final block whose payload is not saved. A block
@@ -210,7 +239,7 @@ func (s *search) clearForSnapshot(height uint64) error {
 	}
 	imported, importing := s.state.Importing()
 	if importing && imported.Lowest <= height {
-		return s.state.Reset()
+		return s.discard(discard.Stranded(imported.Lowest))
 	}
 	return nil
 }
@@ -237,7 +266,7 @@ func (s *search) locate() (p point, err error) {
 	if importing && imported.Lowest < run.First { // it began before a skip
 		importing = false
 		p.snapshot = &snapshot.Start{}
-		if err := s.state.Reset(); err != nil {
+		if err := s.discard(discard.Stranded(imported.Lowest)); err != nil {
 			return p, err
 		}
 	}
@@ -245,7 +274,7 @@ func (s *search) locate() (p point, err error) {
 		if !s.waited {
 			return point{awaitsHead: imported.Highest}, nil
 		}
-		if err := s.state.Reset(); err != nil {
+		if err := s.discard(discard.NoFinalBlock()); err != nil {
 			return p, err
 		}
 		return s.locate()

@@ -41,8 +41,10 @@ func (s *Syncer) Height() uint64 {
 	}
 }
 
+// wouldBeNewBase is false below the base, which is never withdrawn. The node then replays its way back up there.
 func (s *Syncer) wouldBeNewBase(n *blocktree.Node) bool {
-	return s.movesBase() && s.history.Base() != n.Ref() && !s.history.HasCheckedFromBase(n)
+	base := s.history.Base()
+	return s.movesBase() && base != n.Ref() && base.Height <= n.Height && !s.history.HasCheckedFromBase(n)
 }
 
 // seekPayload asks for the payload of the first chunk's block at once. By the time of the last chunk

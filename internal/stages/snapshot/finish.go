@@ -2,12 +2,12 @@ package snapshot
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/discard"
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -60,6 +60,9 @@ func (s *Syncer) Finish() {
 	base := s.history.Base()
 	if s.saver.Durable().Base != base {
 		return // a restart must find the gap or the start that goes with the new base
+	}
+	if end.Height < base.Height {
+		base = end.Ref() // the state's own record of it
 	}
 	r, cost := s.newRoll(d.Lowest, top)
 	var progress statedb.Progress
@@ -145,7 +148,7 @@ func (s *Syncer) blame(r *roll, err error) {
 	var wrong *statedb.WrongRootError
 	if errors.As(err, &wrong) && s.download.inherited {
 		// Those chunks may have been checked under another checkpoint, or by another node.
-		err = fmt.Errorf("a snapshot that was begun earlier does not lead to the root of block %s: %w", wrong.Block, statedb.ErrCorrupt)
+		err = discard.WrongRoot(wrong.Block)
 	}
 	if r.parent != nil { // the block must be in the tree, to be rejected or fetched again
 		s.head.Reroot(r.parent)

@@ -17,6 +17,18 @@ var (
 	ErrOtherBlock = errors.New("another block is final at that height")
 )
 
+// HasSource reports that the operator has named a source of seeds.
+func (s *Syncer) HasSource() bool { return s.config.Seed > 0 || s.config.MaySeed }
+
+// AwaitsPeers reports that parts of a lost or damaged state are missing, and that only peers are asked for them.
+func (s *Syncer) AwaitsPeers() bool {
+	d := s.download
+	return d != nil && !d.unchecked && !d.replayable && d.above == 0 && len(d.Missing) > 0 && s.config.Seed == 0
+}
+
+// BeginSeed turns from the peers to a seed at a height.
+func (s *Syncer) BeginSeed(height uint64) { s.config.Seed = height }
+
 // EndSeed leaves what is still missing to the peers.
 func (s *Syncer) EndSeed() { s.config.Seed = 0 }
 
@@ -37,13 +49,17 @@ func (s *Syncer) MissingOfSeed() ([]proof.Prefix, error) {
 	return statedb.Without(d.Missing, d.importing...), nil
 }
 
-// lowestSeed is the snapshot's floor, unless the node has had a state there. Its saved blocks can then roll older parts forward.
+// lowestSeed is the snapshot's floor, unless the node has had a state there. Its saved blocks can then roll
+// older parts forward, as far down as it has neither pruned nor skipped any.
 func (s *Syncer) lowestSeed() uint64 {
-	floor := s.download.floor
-	if floor > s.history.CheckedHeight() {
+	floor, saved := s.download.floor, s.history.SavedAbove()
+	switch {
+	case floor > s.history.CheckedHeight():
 		return floor
+	case s.head.Importing():
+		return min(floor, saved)
 	}
-	return min(floor, max(s.history.Base().Height, max(s.history.Kept().From, 1)-1))
+	return saved
 }
 
 func (s *Syncer) wantsOfSeed(chunk *proof.Chunk) bool {

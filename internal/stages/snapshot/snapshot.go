@@ -47,6 +47,7 @@ var errChunkUnwanted = errors.New("the chunk is not wanted, or its block is not 
 type Config struct {
 	Genesis *chain.Header
 	Seed    uint64 // the height of a seed's block, or zero; see seed.go
+	MaySeed bool   // BeginSeed may be called
 }
 
 // Syncer owns the snapshot that is being fetched.

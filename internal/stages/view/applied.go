@@ -21,10 +21,15 @@ type Applied struct{ *View }
 // FirstDiff is the height from which the diff of every block on the head's chain is kept.
 func (a Applied) FirstDiff() uint64 {
 	p := a.latest.Load()
-	first := max(p.Start+1, p.Kept.From)
-	for _, gap := range p.Gaps {
-		if gap.First <= p.Base.Height { // it was skipped, and perhaps no peer has it
-			first = max(first, min(gap.Last, p.Base.Height)+1)
+	return FirstKept(p.Start, p.Kept, p.Gaps, p.Base.Height)
+}
+
+// FirstKept is the height from which a node has neither pruned nor skipped any block. blockstore.Progress explains its arguments.
+func FirstKept(start uint64, kept blockstore.Retention, gaps blockstore.Spans, base uint64) uint64 {
+	first := max(start+1, kept.From)
+	for _, gap := range gaps {
+		if gap.First <= base { // it was skipped, and perhaps no peer has it
+			first = max(first, min(gap.Last, base)+1)
 		}
 	}
 	return first
