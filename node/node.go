@@ -120,6 +120,7 @@ func (n *Node) open() error {
 	if err != nil {
 		return err
 	}
+	policies.Stages.MaySeed = cfg.hasSeed()
 	if seed != nil {
 		n.onClose(seed.Close)
 		policies.Stages.Seed = seed.header.Height

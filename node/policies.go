@@ -39,7 +39,7 @@ const marginHeaderBytes = 4 << 20
 func (c *Config) policies() (core.Config, error) {
 	p := core.Config{
 		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet, MaxPeers: c.MaxPeers},
-		Stages: stages.Config{Genesis: c.Genesis, MaxHeadAge: c.MaxHeadAge, AllowStaleStart: c.AllowStaleStart, MaySeed: c.hasSeed(),
+		Stages: stages.Config{Genesis: c.Genesis, MaxHeadAge: c.MaxHeadAge, AllowStaleStart: c.AllowStaleStart,
 			Rule: c.Rule, RuleName: c.RuleName, MemoryBytes: c.payloadBytes(), HeaderBytes: c.headerBytes(), Readers: 2 * c.Cores, ReaderTimeout: readerTimeout,
 			ScrubBytesPerSecond: stages.ScrubBytesPerSecond, ForkTime: stages.ForkTime, StateHistory: c.StateHistory, ScanTime: c.ScanTime},
 		UploadBytesPerSecond: c.UploadBytesPerSecond,
