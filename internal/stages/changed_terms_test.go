@@ -735,3 +735,88 @@ func TestANewRuleAsksForNoBlockBelowTheBase(t *testing.T) {
 	n.announce(tip)
 	n.wantHead(tip)
 }
+
+func TestADamagedFinalBlockThatWasSparedTheRuleIsFetchedAndJudgedBeforeAnyAnswer(t *testing.T) {
+	for _, refused := range []uint64{20, 99} {
+		for _, header := range []bool{false, true} {
+			n, tip := damagedAfterATool(t)
+			n.config.Rule = nil
+			n.mustBoot()
+			n.withheld[tip.at(20).ref()] = true
+			n.certify(tip.at(25))
+			tip = n.world.grow(tip, 1)
+			n.push(tip)
+			n.stop()
+			if header {
+				n.spoil("blocks", tip.at(20).Header.Encode())
+			}
+
+			n.config.Rule, n.config.History = notAtHeight(refused), 3
+			n.mustBoot()
+			n.neverLive()
+			n.announce(tip)
+			n.pass(time.Minute)
+			n.restartWith(chain.Ref{})
+			n.announce(tip)
+			n.wantWaiting("fetching block 20")
+
+			clear(n.withheld)
+			if refused == 20 {
+				n.neverLive()
+			}
+			n.fillGap(tip)
+			n.wantMode(map[uint64]stages.Mode{20: stages.Halted, 99: stages.Live}[refused])
+			if left := n.store.Progress().Unruled; (len(left) > 0) != (refused == 20) {
+				t.Errorf("blocks %v are still to be judged", left)
+			}
+		}
+	}
+}
+
+func TestAHaltThatADroppedRuleHasCausedNamesThatRule(t *testing.T) {
+	w := newWorld()
+	tip, n := w.grow(w.genesis, 30), start(t, w, stages.Config{Rule: notAtHeight(10), RuleName: "strict", AllowStaleStart: true})
+	n.announce(tip)
+	n.config.Rule = nil
+	n.restartWith(tip.at(20).ref())
+	n.announce(tip)
+	n.wantMode(stages.Halted)
+	if reason := n.Status().Reason; !strings.Contains(reason, `"strict"`) || !strings.Contains(n.log.String(), "keeps the verdicts") {
+		t.Errorf("it says %q, and has logged %s", reason, &n.log)
+	}
+
+	n.config.Rule, n.config.RuleName = anyBlock{}, "any"
+	n.restartWith(tip.at(20).ref())
+	n.announce(tip)
+	n.pass(stages.GatherTime)
+	n.wantHead(tip)
+}
+
+func TestAHaltForAMistypedCheckpointEndsWithItThoughTheBlocksAreLost(t *testing.T) {
+	_, n, tip := following(t, 20)
+	n.certify(tip.at(10))
+	mistyped := chain.Ref{Height: 5, Hash: chain.Hash{1}}
+	n.restartWith(mistyped)
+	n.pass(time.Second)
+	n.wantMode(stages.Halted)
+	n.restartWithoutBlocks(chain.Ref{})
+	tip = n.announceNewBlock(tip)
+	n.pass(stages.GatherTime)
+	n.wantHead(tip)
+	n.wantMode(stages.Live)
+}
+
+// The node has reported those blocks as final, and finality is never taken back.
+func TestBugAWrongCheckpointThatWasReachedCostsTheDirectory(t *testing.T) {
+	testmark.KnownBug(t, "B1136")
+	w, n, fork := following(t, 10)
+	lost, tip := w.grow(fork, 5), w.grow(fork, 10)
+	n.damaged = true
+	n.restartWith(lost.ref())
+	n.announce(lost)
+	n.wantHead(lost)
+	n.restartWith(tip.ref())
+	n.announce(tip)
+	n.pass(time.Minute)
+	n.wantHead(tip)
+}

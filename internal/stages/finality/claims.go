@@ -146,6 +146,8 @@ func (t *Tracker) Unchecked() string {
 		return fmt.Sprintf("checking that the final block %s is on its chain", t.open[0].block)
 	case t.owesComparison():
 		return "comparing old certificates with its headers"
+	case len(t.unjudged) > 0:
+		return fmt.Sprintf("fetching block %d again, which is damaged and has yet to meet its rule; if no peer has it, give a checkpoint at or above it that is known to", t.unjudged[len(t.unjudged)-1].Last)
 	}
 	return ""
 }

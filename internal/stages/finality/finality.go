@@ -65,6 +65,9 @@ type Tracker struct {
 	lookups    int // under way
 	uncompared uncompared
 
+	hasRule  bool
+	unjudged blockstore.Spans // see Unjudged
+
 	leaving []*blocktree.Node // final, and too far from the head to stay in memory
 	evicted Extent
 	loading bool
@@ -77,6 +80,9 @@ func New(s *stage.Shared) *Tracker {
 	t := &Tracker{
 		loop: s.Loop, store: s.Store, tree: s.Tree, head: s.Head, saver: s.Saver, window: s.Window, genesis: s.Genesis.Origin().Header.Hash(), terms: p.Terms,
 		runs: slices.Clone(p.Final), earlier: slices.Clone(p.Earlier), certificate: p.Certificate, evidence: p.Evidence,
+	}
+	if t.hasRule = s.Rule != nil; t.hasRule {
+		t.unjudged = p.Unruled.Without(0, p.Checkpoint.Height)
 	}
 	t.deriveHalt()
 	return t
@@ -108,7 +114,7 @@ func (t *Tracker) Record(p *blockstore.Progress) {
 	saved := t.saver.Durable()
 	p.Final, p.Earlier = slices.Clone(t.runs), slices.Clone(t.earlier)
 	p.Certificate, p.Evidence, p.Terms = t.certificate, t.evidence, t.terms
-	p.Unruled, p.RetiredUpTo = stillUnruled(saved.Unruled, t.Confirmed()), saved.RetiredUpTo
+	p.Unruled, p.RetiredUpTo = t.stillUnruled(), saved.RetiredUpTo
 	p.Pardoned = saved.Pardoned && !t.head.Recovered()
 }
 

@@ -12,16 +12,17 @@ import (
 type Halt struct {
 	blockstore.Finding
 	checkpoint chain.Ref
+	rule       string // the name of the last embedder's rule, if there has been one
 }
 
 // HaltOf is the one rule by which a node halts. Nothing saves its result, so a start under other terms has nothing
 // to take back. It compares the certificates, runs and marks again, and makes its own finding if they still conflict.
 func HaltOf(e blockstore.Evidence, terms blockstore.Terms) Halt {
 	if e.Finding.HoldsUnder(terms) {
-		return Halt{e.Finding, terms.Checkpoint}
+		return Halt{e.Finding, terms.Checkpoint, terms.Rule}
 	}
 	if block := e.Verdicts.Highest(); block.Height > terms.Checkpoint.Height { // it vouches for the others
-		return Halt{Finding: blockstore.Finding{Cause: blockstore.InvalidBlock, Block: block, Under: terms.ID()}}
+		return Halt{Finding: blockstore.Finding{Cause: blockstore.InvalidBlock, Block: block, Under: terms.ID()}, rule: terms.Rule}
 	}
 	return Halt{}
 }
@@ -44,13 +45,21 @@ func (h Halt) String() string {
 		return fmt.Sprintf("finality contradicts itself at height %d, where both %s and %s are final; check --checkpoint, and the parent chain",
 			h.Block.Height, h.Block.Hash.Short(), h.Rival.Short())
 	case blockstore.InvalidBlock:
-		return fmt.Sprintf("block %s is final, but is invalid or follows a block that is ruled out; the chain cannot go on without its operators", h.Block)
+		return fmt.Sprintf("block %s is final, but is invalid or follows a block that is ruled out; the chain cannot go on without its operators", h.Block) + h.blameRule()
 	case blockstore.InvalidOrExcluded:
-		return fmt.Sprintf("block %s is final, but is invalid or not on one chain with the checkpoint %s; check --checkpoint", h.Block, h.checkpoint)
+		return fmt.Sprintf("block %s is final, but is invalid or not on one chain with the checkpoint %s; check --checkpoint", h.Block, h.checkpoint) + h.blameRule()
 	case blockstore.EvidenceLost:
 		return "it had halted before its blocks were lost or replaced, and the evidence went with them; check --checkpoint and the parent chain, and then start it on an empty directory"
 	}
 	return string(h.Cause)
+}
+
+// blameRule ends the reason for a halt that a rule's verdict may have caused. A mark does not say whose verdict it is.
+func (h Halt) blameRule() string {
+	if h.rule == "" {
+		return ""
+	}
+	return fmt.Sprintf("; or the rule %q has refused it, whose verdicts stand, even without it, until a start with a rule of another name", h.rule)
 }
 
 // restsOn reports whether nothing but a checkpoint makes a run final at a height, which may be its parent's.

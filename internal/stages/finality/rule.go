@@ -13,7 +13,8 @@ import (
 )
 
 // A start with the embedder's rule applies it to every saved block that was spared it: those in Progress.Unruled, or
-// all if the rule has another name than before. If a final one is gone, only a checkpoint can vouch for it.
+// all if the rule has another name than before. A final one that a tool has applied, and that is damaged, is fetched again and
+// judged before any query is answered. If it has been pruned, or the rule is new, only a checkpoint can vouch for it.
 // A start with no rule, such as a tool's, adds to Unruled and leaves every verdict standing.
 
 // recheckHeights bounds the final headers that are in memory while a rule is applied to their blocks.
@@ -24,19 +25,38 @@ func (p *Plan) noteUnruled() {
 	if p.config.Rule != nil || p.Rule == "" {
 		return
 	}
+	p.config.Log.Warn("the node has no rule, but keeps the verdicts of its last one; to drop those, start it with a rule of another name that accepts every block", "rule", p.Rule)
 	p.Unruled = p.Unruled.With(p.Applied+1, math.MaxUint64)
 	for _, gap := range p.Gaps {
 		p.Unruled = p.Unruled.With(gap.First, min(gap.Last, p.Base.Height))
 	}
 }
 
-// stillUnruled is Progress.Unruled while the node runs. If that ends at the checkpoint, the start has had the
-// checkpoint vouch for those blocks, which counts once it is confirmed to be on their chain.
-func stillUnruled(unruled blockstore.Spans, confirmed chain.Ref) blockstore.Spans {
-	if len(unruled) > 0 && unruled[len(unruled)-1].Last == confirmed.Height {
-		return nil
+// stillUnruled is Progress.Unruled while the node runs. If all but the unjudged blocks end at the checkpoint, the start
+// has had the checkpoint vouch for them, which counts once it is confirmed to be on their chain.
+func (t *Tracker) stillUnruled() blockstore.Spans {
+	unruled := t.saver.Durable().Unruled
+	if t.hasRule {
+		unruled = unruled.Without(t.terms.Checkpoint.Height+1, math.MaxUint64)
+	}
+	if len(unruled) > 0 && unruled[len(unruled)-1].Last == t.Confirmed().Height {
+		unruled = nil
+	}
+	for _, span := range t.unjudged {
+		unruled = unruled.With(span.First, span.Last)
 	}
 	return unruled
+}
+
+// Unjudged lists the final blocks that were applied without the rule, and that the start could not read. It must not be changed.
+func (t *Tracker) Unjudged() blockstore.Spans { return t.unjudged }
+
+// NoteJudged takes out of Unjudged the blocks between two heights, which have met the rule.
+func (t *Tracker) NoteJudged(first, last uint64) {
+	if first <= last && len(t.unjudged) > 0 {
+		t.unjudged = t.unjudged.Without(first, last)
+		t.saver.SaveProgress()
+	}
 }
 
 // fitRule judges the blocks above the base now. Those up to it become a gap, and are judged as the repairer reads them back.
@@ -76,7 +96,7 @@ func (p *Plan) applyRule(first uint64, replaced bool) error {
 	for _, span := range p.spansToJudge(first) {
 		entries, err := p.store.Entries(span.First, span.Last)
 		if height, lost := p.lastLost(span, entries, applied); err == nil && lost && spared {
-			err = p.vouchFor(first, height)
+			err = p.judgeLater(first, span.First, height)
 		}
 		if err != nil {
 			return err
@@ -95,8 +115,8 @@ func (p *Plan) applyRule(first uint64, replaced bool) error {
 			case err != nil, marked && broken != nil:
 			case marked:
 				p.batch.Pardons = append(p.batch.Pardons, h.Ref())
-			case unjudged && final:
-				err = p.vouchFor(first, h.Height)
+			case unjudged && (final || h.Height <= p.state.Oldest()): // the store may have lost the record that it is final
+				err = p.judgeLater(first, h.Height, h.Height)
 			case unjudged && e.Parts.Has(blockstore.Whole): // recovery undoes any other
 				if p.vouchFor(first, h.Height) != nil {
 					p.unjudged = append(p.unjudged, h.Ref())
@@ -129,18 +149,35 @@ func (p *Plan) mayHaveApplied(block chain.Ref) bool {
 	return applied || err != nil
 }
 
+// judgeLater plans to fetch and judge the final blocks between two heights, of which some were applied and are
+// gone. Unless the checkpoint vouches for them, it fails if the node would not keep them. It also fails
+// for a new rule, which a start takes up only if no final block breaks it: the former terms can repair them first.
+func (p *Plan) judgeLater(first, lowest, highest uint64) error {
+	if checkpoint := p.config.Checkpoint.Height; lowest <= checkpoint {
+		if err := p.vouchFor(first, lowest); err != nil || highest <= checkpoint {
+			return err
+		}
+		lowest = checkpoint + 1
+	}
+	if lowest < p.Kept.From || p.store.Progress().Rule != p.config.RuleName {
+		return p.cannotJudge(highest)
+	}
+	p.Unruled = p.Unruled.With(lowest, highest)
+	return nil
+}
+
 // vouchFor has the checkpoint stand for a block that was applied and is gone, or fails if it is below that.
 func (p *Plan) vouchFor(first, height uint64) error {
 	if height > p.config.Checkpoint.Height {
 		return p.cannotJudge(height)
 	}
-	p.Unruled = blockstore.Spans{{First: first, Last: p.config.Checkpoint.Height}}
+	p.Unruled = p.Unruled.With(first, p.config.Checkpoint.Height)
 	return nil
 }
 
 func (p *Plan) cannotJudge(height uint64) error {
 	return fmt.Errorf("%w: block %d was applied without this node's rule, and has been pruned or damaged since; "+
-		"give a checkpoint that is known to meet the rule, at or above block %d, or sync again into an empty directory",
+		"give a checkpoint that is known to meet the rule, at or above block %d, let the node repair the damage under its former rule, or sync again into an empty directory",
 		blockstore.ErrIncompatible, height, max(height, p.Applied))
 }
 

@@ -96,10 +96,7 @@ func (p *Plan) Apply() error {
 // Recovery will meet a damaged state again, and deals with one that is on a block which is marked invalid.
 func (p *Plan) unwindState() error {
 	for _, block := range slices.Concat(p.unjudged, p.batch.Discards) {
-		switch err := storage.Leave(p.state, block); {
-		case errors.Is(err, statedb.ErrNotRetained) && slices.Contains(p.unjudged, block): // it is final, and the store has lost the record of that
-			return p.cannotJudge(block.Height)
-		case err != nil && !errors.Is(err, statedb.ErrNotRetained) && !errors.Is(err, statedb.ErrCorrupt):
+		if err := storage.Leave(p.state, block); err != nil && !errors.Is(err, statedb.ErrNotRetained) && !errors.Is(err, statedb.ErrCorrupt) {
 			return err
 		}
 	}

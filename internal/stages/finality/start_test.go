@@ -1,6 +1,7 @@
 package finality_test
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // restart reads the progress as a start with a checkpoint does, saves it, and returns where the node begins.
@@ -38,5 +41,21 @@ func TestACheckpointDoesNotMakeANodeForgetBlocksThatItsStateHasYetToShow(t *test
 	p.Offer(blocks[:2]...)
 	if first := restart(t, p, blocks.Tip()); first.First != 0 {
 		t.Fatalf("the node begins at %+v", first)
+	}
+}
+
+func TestAMovedChainsUnfinishedSnapshotKeepsItsCheckpointWithoutTheFlag(t *testing.T) {
+	p, moved := stagetest.New(t, stagetest.Config{}), refchain.NewNetwork(1).Genesis
+	moved.Block0.Height = 100
+	checkpoint := chain.Ref{Height: 150, Hash: chain.Hash{1}}
+	chunk, err := statedb.Verify(&proof.Chunk{Height: checkpoint.Height}, chain.Hash{})
+	for _, given := range []chain.Ref{checkpoint, {}} {
+		plan, failure := finality.Inspect(p.Store, p.State, finality.Config{Genesis: moved, Checkpoint: given, Log: slog.New(slog.DiscardHandler)})
+		if err := errors.Join(err, failure); err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(plan.Apply(), p.State.Import(chunk)); err != nil || plan.Checkpoint != checkpoint {
+			t.Fatalf("given %s, it starts under %s: %v", given, plan.Checkpoint, err)
+		}
 	}
 }

@@ -220,6 +220,9 @@ func (h *History) MayEndAt(end *chain.Header) bool { return h.repairer.judgeComi
 func (h *History) Prune() {
 	head, final := h.head.Height(), h.head.Final().Height
 	final = min(final, h.held())
+	if unjudged := h.finality.Unjudged(); len(unjudged) > 0 {
+		final = min(final, unjudged[0].First)
+	}
 	if h.blocks == 0 || head <= h.blocks {
 		return
 	}

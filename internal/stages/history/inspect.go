@@ -26,6 +26,7 @@ type inspection struct {
 	start       uint64          // with kept, which payloads there should be
 	kept        blockstore.Retention
 	base        uint64                   // the blocks up to it are judged, whatever the checkpoint
+	unjudged    blockstore.Spans         // and so are these
 	rule        func(*chain.Block) error // if set, it is given each such payload that matches its header
 
 	readBytes    int
@@ -142,9 +143,11 @@ func (in *inspection) judgeHeaders(store storage.Store, line []blockstore.Entry)
 	return errors.Join(errBelow, errAbove)
 }
 
+func (in *inspection) judges(height uint64) bool { return height <= in.base || in.unjudged.Has(height) }
+
 // convict notes why a block is invalid, unless that is nil.
 func (in *inspection) convict(h *chain.Header, why error) {
-	if why == nil || h.Height > in.base {
+	if why == nil || !in.judges(h.Height) {
 		return
 	}
 	i, known := slices.BinarySearchFunc(in.verdicts, h.Height, func(v verdict, height uint64) int { return cmp.Compare(height, v.block.Height) })
@@ -192,7 +195,7 @@ func (in *inspection) check(store storage.Store, e blockstore.Entry) error {
 		return nil
 	}
 	in.readBytes += h.PayloadBytes()
-	if err == nil && in.rule != nil && h.Height <= in.base {
+	if err == nil && in.rule != nil && in.judges(h.Height) {
 		in.convict(h, in.rule(b))
 	}
 	return err

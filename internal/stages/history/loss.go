@@ -30,6 +30,16 @@ func (r *Repairer) takeLosses() {
 	}
 }
 
+// seekUnjudged keeps in the gaps the blocks up to the head that have yet to meet the rule.
+func (r *Repairer) seekUnjudged() {
+	for _, span := range r.finality.Unjudged() {
+		last := min(span.Last, r.head.Height())
+		if r.head.HasState() && r.gaps.With(span.First, last).Count() > r.gaps.Count() {
+			r.AddGap(span.First, last)
+		}
+	}
+}
+
 // LoseHeaders has final headers fetched again: as a gap if the head has passed them,
 // and otherwise at once.
 func (r *Repairer) LoseHeaders(lost *storage.LostHeaders) {

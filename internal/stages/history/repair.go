@@ -120,6 +120,7 @@ func (r *Repairer) removeGap(first, last uint64) {
 func (r *Repairer) Step() {
 	r.judgeBase()
 	r.takeLosses()
+	r.seekUnjudged()
 	r.forgetUnwanted()
 	due := len(r.gaps) > 0 || r.finality.AboveCheckpoint()
 	hasTime := r.history.caughtUp() || (r.supplied && r.history.restored())
@@ -134,7 +135,7 @@ func (r *Repairer) Step() {
 	if in == nil {
 		return
 	}
-	r.reading, in.rule, in.base = true, r.check, r.history.base.Height
+	r.reading, in.rule, in.base, in.unjudged = true, r.check, r.history.base.Height, r.finality.Unjudged()
 	r.inspect(in, func(valid bool) {
 		if !valid {
 			r.loop.After(time.Second, func() { r.reading = false })
@@ -221,20 +222,26 @@ func (r *Repairer) repairFrom(in *inspection) {
 				r.saver.Lose(n, lost.Parts)
 			}
 			r.payloads = append(r.payloads, lost)
-			r.removeGap(sound, lost.Header.Height-1)
+			r.noteSound(sound, lost.Header.Height-1)
 			sound = lost.Header.Height + 1
 		}
-		r.removeGap(sound, in.last)
+		r.noteSound(sound, in.last)
 	}
 	if r.waiting() {
 		r.awaitPeers()
 	}
 }
 
+// noteSound is for blocks that a step has read back and judged.
+func (r *Repairer) noteSound(first, last uint64) {
+	r.removeGap(first, last)
+	r.finality.NoteJudged(first, last)
+}
+
 // convict saves the verdict on a block up to the base, and reports whether that halts the node.
 func (r *Repairer) convict(block chain.Ref, why error) (halts bool) {
 	if !r.finality.Vouches(block.Height) {
-		r.loop.Log.Error("a final block that was skipped is invalid", "block", block, "err", why)
+		r.loop.Log.Error("a final block that was skipped, or spared the rule, is invalid", "block", block, "err", why)
 	} else {
 		r.loop.Log.Warn("a block that the checkpoint vouches for is invalid, and is not served", "block", block, "err", why)
 	}

@@ -163,7 +163,7 @@ func (p *Progress) takeRecord(r *headRecord, highWater, halts bool) error {
 		p.Conflict, p.Verdicts = cmp.Or(p.Conflict, conflict), p.Verdicts.With(r.Verdict)
 		switch {
 		case r.Finding.Cause == "" || r.Finding == p.Finding || p.Finding.Permanent():
-		case r.Finding.Permanent():
+		case r.Finding.Permanent(), r.Finding.Cause == CheckpointConflicts: // the second goes with its checkpoint, whatever the blocks showed
 			p.Finding = r.Finding
 		default: // other terms would need the blocks that led to it
 			p.Finding = Finding{Cause: EvidenceLost}
