@@ -115,6 +115,7 @@ type Config struct {
 	Checkpoint *chain.Ref
 	// Snapshot is the path or the HTTP URL of a state file, which a node that has no state loads in place of fetching one. It is
 	// checked as a peer's chunks are, so its block must be a moved chain's first, or at or above the Checkpoint. AllowNet applies.
+	// A node that has lost its state, or a part of it, uses the file too if it can, and otherwise does without.
 	// It spares the peers, and starts the first node of a moved chain. It is empty because only the operator knows of
 	// a file. Set it if you have a recent one. See journal/moving-a-chain.md.
 	Snapshot string
@@ -141,7 +142,8 @@ type Config struct {
 	Cores int
 	// Rule is an embedder's own validity rule. Start first applies it to the saved blocks that
 	// were applied without one, as by `tessel db import`, and fails if a final one breaks it,
-	// or if one above the Checkpoint has been pruned or damaged since.
+	// or if one above the Checkpoint has been pruned since. One that has been damaged is fetched again, and
+	// judged before any query is answered. If the rule is new, such a block fails the start too.
 	Rule chain.Rule
 	// RuleName must change whenever what Rule accepts does. Start then judges the saved blocks
 	// again, as if they had met no rule. Empty is the name of Rule's type, as %T prints it.

@@ -120,7 +120,7 @@ func (n *Node) open() error {
 	if err != nil {
 		return err
 	}
-	policies.Stages.MaySeed = cfg.hasSeed()
+	policies.Stages.MaySeed = cfg.canReopenSeed()
 	if seed != nil {
 		n.onClose(seed.Close)
 		policies.Stages.Seed = seed.header.Height

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
@@ -81,8 +82,12 @@ func (n *Node) doWithoutSeed(why error) {
 	}
 }
 
-// hasSeed reports whether openStateFile has anything to open.
-func (c *Config) hasSeed() bool {
+// canReopenSeed reports whether openStateFile has anything to open while the node runs.
+// A pipe can be read only once, and opening it again would wait for a writer for ever.
+func (c *Config) canReopenSeed() bool {
+	if info, err := os.Stat(c.Snapshot); err == nil && !info.Mode().IsRegular() {
+		return false
+	}
 	return c.Snapshot != "" || (c.Genesis.Moved() && c.Genesis.Block0.StateRoot == chain.Hash{})
 }
 
@@ -144,7 +149,7 @@ func (n *Node) supplySeeds(first *seed, checkpoint chain.Ref) {
 		if first != nil {
 			n.load(first)
 		}
-		for wait := seedPatience; n.cfg.hasSeed() && n.awaitStarvedState(&wait) == nil; wait = min(2*wait, maxSeedPatience) {
+		for wait := seedPatience; n.cfg.canReopenSeed() && n.awaitStarvedState(&wait) == nil; wait = min(2*wait, maxSeedPatience) {
 			s := n.openSpareSeed(checkpoint)
 			if s == nil {
 				continue
