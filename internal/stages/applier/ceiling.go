@@ -39,5 +39,5 @@ func (a *Applier) ceilingAllows(at *node) bool {
 // Record fills in the applier's part of the progress.
 func (a *Applier) Record(p *blockstore.Progress) {
 	p.Ceiling = a.ceiling.height
-	p.StateHistory = &a.config.StateHistory
+	p.StateHistory = new(a.config.StateHistory)
 }
