@@ -42,6 +42,8 @@ type Block struct {
 // only a hint, with which streaming takes fewer bytes and signatures.
 func (s *Sequencer) Begin(ctx context.Context, sealBy time.Time) *Block {
 	s.abandon()
+	s.member.enter()
+	defer s.member.leave(sealBy)
 	attempt := rand.Uint64()
 	b := &Block{
 		sequencer: s,
@@ -154,6 +156,8 @@ func (b *Block) Abandon() {
 		b.sequencer.engine.disown()
 		b.stream.stop()
 		b.awaitState()
+		b.sequencer.member.enter()
+		b.sequencer.member.leave(time.Time{})
 	}
 }
 
@@ -164,7 +168,7 @@ func (b *Block) Abandon() {
 // it is signed, in the journal and the head, but the node has not confirmed it. The next
 // Seal, Extend or Open hands it over again. If none is returned it is abandoned, and nobody
 // has seen its header: the error may be ErrNodeBehind, or a failure of the key or the journal.
-// After the last, the block may be in the journal all the same, and Open then passes it to Replayed.
+// The last is an ErrUndecided: the block may be in the journal all the same, and Open then passes it to Replayed.
 //
 // In a group, a block that is returned is committed. If none is, the error may also be ErrNotLeader
 // or ErrUndecided. After any error, call Lead and carry on.

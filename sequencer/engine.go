@@ -14,11 +14,13 @@ import (
 	"github.com/tessel-network/tessel/seal"
 )
 
-// Engine is the caller's execution engine. Its methods are called only within Lead.
+// Engine is the caller's execution engine. These methods are called only within Lead.
 //
 // An engine has a head, which is always a block of the journal or the node's chain. A leader's engine also
 // executes blocks on top of that as it builds them. Those are provisional until Apply, and Rewind drops them.
 // Execute only after Begin, or just before Extend: Lead rewinds the engine if a block that it knows of is not committed.
+// An engine can lose provisional blocks, as when it restarts. So unless it is a ProvisionalEngine, which can be
+// asked, each Lead waits for the commit, rewinds it, and has it execute its own block again.
 //
 // In a group, an engine that fails is tried again, from whatever Head then says, and its member does not lead meanwhile.
 // A leader whose engine holds up one Lead for 8 to 10 s loses the lead.
@@ -29,6 +31,7 @@ type Engine interface {
 	Head(context.Context) (chain.Ref, error)
 	// Apply makes a child of the head the head. It is called for every block, including the engine's own.
 	// Executed says that the engine has built this one and has not been rewound since, so it need not execute it again.
+	// If it has lost that block after all, it must execute it or fail.
 	Apply(ctx context.Context, block *chain.Block, executed bool) error
 	// Rewind goes back to the head or to an ancestor of it, and drops all that is provisional.
 	// An engine that lacks that state, as below a Restore, empties itself and returns an error.
@@ -38,19 +41,59 @@ type Engine interface {
 	Restore(ctx context.Context, head *chain.Header, state iter.Seq2[chain.Write, error]) error
 }
 
+// ProvisionalEngine is an Engine that keeps the blocks that it has built, since it can say whether it still has them.
+type ProvisionalEngine interface {
+	Engine
+	// Provisional returns what Head would, and how many provisional blocks the engine holds above that. Ask the
+	// engine itself: a count that is kept beside it would outlast its restart. It is called within Lead, and
+	// within Seal, Propose and Extend before anything is signed. There it includes the blocks that are to be signed.
+	Provisional(context.Context) (head chain.Ref, count int, err error)
+}
+
 // restoreBytes is how much of the state is read at a time for Engine.Restore.
 const restoreBytes = 1 << 20
 
 // engineDriver remembers what an Engine, which may be nil, has executed provisionally.
 type engineDriver struct {
 	Engine
-	executed []chain.Ref // in order
+	counter  ProvisionalEngine // the same, or nil
+	at       chain.Ref         // where it was last left
+	executed []chain.Ref       // in order
 	// known is false if it may have executed anything else, as before Open or in an abandoned block.
 	known bool
 }
 
+func newEngineDriver(engine Engine) engineDriver {
+	counter, _ := engine.(ProvisionalEngine)
+	return engineDriver{Engine: engine, counter: counter}
+}
+
+// holds reports whether the engine has just what it is known to have applied and executed, and so many blocks more.
+func (e *engineDriver) holds(ctx context.Context, more int) (bool, error) {
+	if e.counter == nil || !e.known {
+		return e.known, nil
+	}
+	return promptly(ctx, func(ctx context.Context) (bool, error) {
+		head, count, err := e.counter.Provisional(ctx)
+		return (head == e.at || head == chain.Ref{} && e.at.Height == 0) && count == len(e.executed)+more, err
+	})
+}
+
+// checkBuilt comes before so many blocks are signed. It fails if the engine has lost what they were to be executed on.
+func (e *engineDriver) checkBuilt(ctx context.Context, blocks int) error {
+	if !e.known || blocks == 0 {
+		return nil
+	}
+	held, err := e.holds(ctx, blocks)
+	if err == nil && !held {
+		err = errors.New("not sealing, since the engine does not hold just the blocks that were built on it, as after a restart; call Lead")
+	}
+	return err
+}
+
 func (e *engineDriver) built(blocks []*seal.Sealed) {
 	for _, b := range blocks {
+		e.known = e.known && e.counter != nil
 		if e.known {
 			e.executed = append(e.executed, b.Header.Ref())
 		}
@@ -87,7 +130,7 @@ func (s *Sequencer) replayToEngine(ctx context.Context, tip *chain.Header) error
 	if head == (chain.Ref{}) {
 		head = s.cfg.Genesis.Origin().Header.Ref()
 	}
-	if head.Height > tip.Height && s.journal.Header(head) == nil && !s.isOwn(head) && !s.cfg.AllowRivals {
+	if head.Height > tip.Height && s.journal.Recall(head) == nil && !s.isOwn(head) && !s.cfg.AllowRivals {
 		return fmt.Errorf("%w: the engine is at block %s already", ErrNodeBehind, head) // which may be final
 	}
 	r := s.routeTo(tip, head)
@@ -95,8 +138,11 @@ func (s *Sequencer) replayToEngine(ctx context.Context, tip *chain.Header) error
 	if err != nil {
 		return err
 	}
-	lostData := len(e.executed) > 0 && e.executed[0].Height != at.Height+1
-	if at != head || !e.known || lostData {
+	held, err := e.holds(ctx, 0)
+	if err != nil {
+		return err
+	}
+	if at != head || !held {
 		if err := e.Rewind(ctx, at); err != nil {
 			return err
 		}
@@ -112,6 +158,7 @@ func (s *Sequencer) replayToEngine(ctx context.Context, tip *chain.Header) error
 		}
 		at, e.executed = block.Header.Ref(), e.executed[min(1, len(e.executed)):]
 	}
+	e.at = at
 	return nil
 }
 
@@ -121,7 +168,7 @@ func (s *Sequencer) restoreEngine(ctx context.Context, tip *chain.Header) error 
 		return err
 	}
 	defer view.Close()
-	s.engine.executed, s.engine.known = nil, true
+	s.engine.at, s.engine.executed, s.engine.known = tip.Ref(), nil, true
 	return s.engine.Restore(ctx, tip, pairsOf(view))
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
@@ -35,6 +36,8 @@ type batch struct {
 // propose is the one way by which a block is made: check the node, sign, save in the journal, hand over.
 // It fails if any draft is in none of the proposals.
 func (s *Sequencer) propose(ctx context.Context, b batch) (proposals []*Proposal, err error) {
+	s.member.enter()
+	defer s.member.leave(time.Time{})
 	switch {
 	case s.failed != nil:
 		err = s.failed
@@ -76,6 +79,9 @@ func (s *Sequencer) extendAlone(ctx context.Context, b batch) ([]*Proposal, erro
 	if nodeErr != nil && len(s.unconfirmed) >= maxUnconfirmed {
 		return nil, fmt.Errorf("not signing, since the node has yet to take the last %d blocks: %w", len(s.unconfirmed), nodeErr)
 	}
+	if err := s.recoverState(ctx, status.Finalized.Height); err != nil {
+		return nil, err
+	}
 	if nodeErr == nil && (s.cfg.NoJournal || s.cfg.Dir == "") {
 		s.state.Finalize(s.callerFinal) // no journal vouches for this state, or no Open will find it
 	}
@@ -85,7 +91,7 @@ func (s *Sequencer) extendAlone(ctx context.Context, b batch) ([]*Proposal, erro
 		// Nothing is known about what is on disk, so only Open can tell which blocks count.
 		s.failed = fmt.Errorf("saving block %s in the journal: %w; nobody has seen it, and the sequencer must be opened again", s.head.Ref(), saveErr)
 		s.head = parent
-		return nil, s.failed
+		return nil, fmt.Errorf("%w: %w", ErrUndecided, s.failed)
 	}
 	s.unconfirmed = append(s.unconfirmed, sealed...)
 	for _, block := range sealed {
@@ -112,6 +118,9 @@ func (s *Sequencer) produce(ctx context.Context, status api.Status, b batch) ([]
 		diffs[i] = d.Diff
 	}
 	defer s.member.beginStep()()
+	if err := s.engine.checkBuilt(ctx, len(b.drafts)); err != nil {
+		return nil, err
+	}
 	var sealed []*seal.Sealed
 	parent, highWater := s.head, s.highWater(status)
 	err := s.state.Produce(ctx, diffs, func(i int, root chain.Hash) (chain.Ref, error) {
@@ -128,6 +137,9 @@ func (s *Sequencer) produce(ctx context.Context, status api.Status, b batch) ([]
 		if err != nil {
 			return chain.Ref{}, err
 		}
+		if s.cfg.Genesis.VerifyHeader(block.Header) != nil { // not its ErrMismatch, which would blame the draft
+			return chain.Ref{}, fmt.Errorf("not sealing block %d: the key has returned a wrong signature", block.Header.Height)
+		}
 		sealed, parent = append(sealed, block), block.Header
 		return parent.Ref(), nil
 	})
@@ -138,7 +150,9 @@ func (s *Sequencer) produce(ctx context.Context, status api.Status, b batch) ([]
 		s.head = sealed[len(sealed)-1].Header
 	}
 	s.engine.built(sealed)
-	if errors.Is(err, statedb.ErrCorrupt) && s.member == nil { // a member replaces its state when it next follows
+	if isReadError(err) && s.member == nil { // a member sees to its state when it next follows
+		s.closeState()
+	} else if errors.Is(err, statedb.ErrCorrupt) && s.member == nil {
 		err = fmt.Errorf("%w; close the sequencer and remove %s, which Open builds again", err, s.cfg.Dir)
 	}
 	return sealed, err

@@ -41,14 +41,15 @@ type fakeGroup struct {
 // fakeMember is a journal.Log, and the sequencer that uses it.
 type fakeMember struct {
 	*sequencer.Sequencer
-	group    *fakeGroup
-	cfg      sequencer.Config
-	journal  *journal.Journal
-	node     *treeNode
-	engine   *mapEngine
-	key      *watchedKey
-	obstacle func() error
-	standing journal.Standing
+	group     *fakeGroup
+	cfg       sequencer.Config
+	journal   *journal.Journal
+	journalFS vfs.FS
+	node      *treeNode
+	engine    *mapEngine
+	key       *watchedKey
+	obstacle  func() error
+	standing  journal.Standing
 	// unaware makes it believe that it leads. Its entries still arrive, as if it had been elected again.
 	// With unsure it hears no outcome, and with mute its entries are lost too.
 	unaware, unsure, mute atomic.Bool
@@ -59,9 +60,9 @@ func withGroup(t *testing.T, stream bool, test func(g *fakeGroup, a, b, c *fakeM
 		g := &fakeGroup{T: t, changed: make(chan struct{}), last: make(chan struct{})}
 		close(g.last)
 		for range 3 {
-			m := &fakeMember{group: g, node: newTreeNode(), engine: newMapEngine(t), key: &watchedKey{Signer: network.SequencerKey}}
+			m := &fakeMember{group: g, journalFS: vfs.NewMem(), node: newTreeNode(), engine: newMapEngine(t), key: &watchedKey{Signer: network.SequencerKey}}
 			var err error
-			m.journal, err = journal.Open(vfs.NewMem(), "/", network.Genesis)
+			m.journal, err = journal.Open(m.journalFS, "/", network.Genesis)
 			g.check(err)
 			m.cfg = sequencer.Config{Genesis: network.Genesis, Key: m.key, Node: m.node, Group: fakeLog{m}, Engine: m.engine,
 				FS: vfs.NewMem(), Dir: "state", Stream: stream, Pace: pace}
@@ -376,6 +377,11 @@ func (e *mapEngine) Head(context.Context) (chain.Ref, error) {
 		return chain.Ref{}, errDown
 	}
 	return last(e.chain), nil
+}
+
+func (e *mapEngine) Provisional(ctx context.Context) (chain.Ref, int, error) {
+	head, err := e.Head(ctx)
+	return head, len(e.provisional), err
 }
 
 func (e *mapEngine) Apply(ctx context.Context, b *chain.Block, executed bool) error {

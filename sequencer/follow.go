@@ -13,55 +13,37 @@ import (
 var errLostBranch = errors.New("the state cannot be unwound from a branch that has lost")
 
 // follow brings the state to the end of a route, of which the node has finalized a height.
-// The state is derived data, so one that cannot be brought there is replaced.
+// The state is derived data, so one that is shown to be of no use is replaced.
 func (s *Sequencer) follow(ctx context.Context, r *route, final uint64) error {
-	source, first := s.source, s.cfg.Genesis.First()
-	if source == nil && s.cfg.Genesis.Moved() && final == first.Height { // that state passes over no block
-		source, _ = s.cfg.Node.(stateSource)
-	}
-	if _, interrupted := s.state.Importing(); !interrupted {
-		err := s.replay(ctx, r, final)
-		if errors.Is(err, errLostBranch) || s.state.Damage() != nil {
-			if s.member != nil {
-				s.member.forgetting.Lock() // so that no save meets a closed state
-				defer s.member.forgetting.Unlock()
-			}
-			_ = s.state.Close() // what it fails to save is not wanted
-			if err = s.resetState(); err == nil {
-				err = s.replay(ctx, r, final)
-			}
+	err := s.outlastReadErrors(ctx, func() error { return s.replayOrFetch(ctx, r, final) })
+	if proof := s.proofOfLoss(err); proof != nil {
+		if err = s.resetState(proof); err == nil {
+			err = s.replayOrFetch(ctx, r, final)
 		}
-		if !errors.Is(err, api.ErrPruned) || source == nil {
+	}
+	return err
+}
+
+func (s *Sequencer) replayOrFetch(ctx context.Context, r *route, final uint64) error {
+	first := s.cfg.Genesis.First()
+	maySkip := s.cfg.Replayed == nil || s.cfg.Engine != nil || s.cfg.Group != nil
+	mayFetch := s.chunks != nil && (maySkip || (s.cfg.Genesis.Moved() && final == first.Height)) // that state passes over no block
+	if _, interrupted := s.state.Importing(); !interrupted {
+		if err := s.replay(ctx, r, final); !errors.Is(err, api.ErrPruned) || !mayFetch {
 			return err
 		}
 	}
-	if source == nil {
+	if !mayFetch {
 		return fmt.Errorf("%s holds part of a fetched state, and these settings fetch none; remove it", s.cfg.Dir)
 	}
 	s.cfg.Log.Info("fetching the state, since the node lacks the blocks that lead to it")
-	if _, err := fetchState(ctx, source, s.cfg.Genesis, s.state); err != nil {
+	if _, err := fetchState(ctx, &holdingSource{Node: s.cfg.Node, chunks: s.chunks, at: api.Finalized}, s.cfg.Genesis, s.state); err != nil {
 		return err
 	}
-	if fetched := s.state.Head(); fetched.Height > r.end() || (s.source == nil && fetched != first) {
+	if fetched := s.state.Head(); fetched.Height > r.end() || (!maySkip && fetched != first) {
 		return fmt.Errorf("%w: block %s became final while the state was fetched", ErrNodeBehind, fetched)
 	}
 	return s.replay(ctx, r, final)
-}
-
-// resetState replaces a state that is not open by that of block 0.
-func (s *Sequencer) resetState() (err error) {
-	s.cfg.Log.Warn("building the state again, since it is damaged or of a branch that has lost")
-	if s.cfg.Dir != "" {
-		err = statedb.Reset(s.cfg.FS, s.cfg.Dir)
-	}
-	s.state, s.sharedFinal = nil, 0
-	if err == nil {
-		err = s.openState()
-	}
-	if err != nil {
-		s.failed = fmt.Errorf("emptying the state: %w; the sequencer must be opened again", err)
-	}
-	return s.failed
 }
 
 // replay unwinds the state until it is on a route, and applies the rest of that.

@@ -56,6 +56,11 @@ func (s *Sequencer) catchUp(ctx context.Context) error {
 		return err
 	}
 	s.confirmed = api.TipOf(s.head)
+	if disowned := s.journal.State().Disowned; disowned != nil && s.cfg.AllowRivals {
+		if err := s.record(journal.Entry{MoveTo: s.head, Invalid: disowned}); err != nil {
+			return err
+		}
+	}
 	return s.saveState() // the journal may lack the blocks that came from the node
 }
 
@@ -71,7 +76,10 @@ func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []journal.
 		}
 	}
 	if err == nil {
-		err = s.takeBackLastBatch(path)
+		err = s.outlastReadErrors(ctx, func() error { return s.takeBackLastBatch(path) })
+	}
+	if s.isDamage(err) {
+		err = s.resetState(err)
 	}
 	if err != nil {
 		return status, nil, err
@@ -110,9 +118,6 @@ func (s *Sequencer) takeBackLastBatch(path []journal.Signed) error {
 	switch {
 	case errors.Is(err, errNotAnAncestor), errors.Is(err, statedb.ErrNotRetained):
 		return nil // the state lacks them, or they have been final and so had not failed
-	case errors.Is(err, statedb.ErrCorrupt):
-		_ = s.state.Close() // what it fails to save is not wanted
-		return s.resetState()
 	case err != nil:
 		return err
 	}
@@ -191,7 +196,13 @@ func (s *Sequencer) nodeHeader(ctx context.Context, block chain.Ref) (*chain.Hea
 	if errors.Is(err, api.ErrUnknown) || (err == nil && h.Ref() != block) {
 		return nil, fmt.Errorf("%w: block %s is not on its chain, or is being replaced", ErrNodeBehind, block)
 	}
-	return h, err
+	if err != nil {
+		return nil, err
+	}
+	if err := journal.VerifyHeader(s.cfg.Genesis, h); err != nil {
+		return nil, fmt.Errorf("the sequencer's node has another genesis file, or is of another chain: %v", err)
+	}
+	return h, nil
 }
 
 // checkReplaced fails if handing over a path from the journal would replace another signer's
@@ -217,10 +228,15 @@ func (s *Sequencer) judge(status api.Status, head *chain.Header, confirmed api.T
 }
 
 func (s *Sequencer) isOwn(block chain.Ref) bool {
-	if s.member != nil {
+	if s.cfg.Group != nil {
 		return s.journal.Header(block) != nil
 	}
 	return slices.Contains(s.own, block)
+}
+
+// isRival reports whether a node's best header is another signer's, and must keep this one from building on a tip.
+func (s *Sequencer) isRival(best, tip api.Tip) bool {
+	return best.Weight > 0 && best.Beats(tip) && !s.cfg.AllowRivals && !s.isOwn(best.Ref())
 }
 
 // checkRivals fails if a node's status shows that a child of head might be a rival of another
@@ -232,7 +248,7 @@ func (s *Sequencer) checkRivals(status api.Status, head *chain.Header, confirmed
 		return fmt.Errorf("the sequencer's node has halted: %s", status.Reason)
 	case final.Height > head.Height, final.Height == head.Height && final.Height > 0 && final != head.Ref():
 		return fmt.Errorf("%w: block %s is final, and the sequencer would build on block %s", ErrNodeBehind, final, head.Ref())
-	case status.Best.Weight > 0 && status.Best.Beats(confirmed) && !s.cfg.AllowRivals && !s.isOwn(status.Best.Ref()):
+	case s.isRival(status.Best, confirmed):
 		return fmt.Errorf("%w: it knows of block %s, which beats the sequencer's block %s", ErrNodeBehind, status.Best.Ref(), confirmed.Ref())
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
@@ -42,13 +41,16 @@ func (m *member) lastProposal() *Proposal {
 
 // goOn is Lead for a leader with which all is well, and reports whether that is so.
 func (m *member) goOn(ctx context.Context) bool {
+	if m.engine.needsRewind() && m.drain(ctx, 0) != nil { // it is given only committed blocks
+		return false
+	}
 	defer m.beginStep()()
 	if m.reign.Load() != nil && m.unfit == nil {
 		d, _ := m.publisher.latest()
 		m.unfit = d.err
 	}
-	committed := m.journal.State().Tip
-	if !m.leads() || m.engine.needsRewind() || m.checkAncestor(committed.Ref()) != nil {
+	committed := m.journal.State().Base
+	if !m.leads() || committed == nil || m.fence.Met() != nil || m.checkAncestor(committed.Ref()) != nil {
 		return false
 	}
 	if err := m.settle(ctx, committed); err != nil {
@@ -129,7 +131,11 @@ func (m *member) extend(ctx context.Context, b batch) (proposals []*Proposal, _ 
 		m.blame(ctx, err)
 		return nil, err
 	}
+	status.Challenge = m.chooseChallenge(status.Challenge)
 	sealed, err := m.produce(ctx, status, b)
+	if len(sealed) > 0 {
+		m.lease.noteBlock()
+	}
 	if err != nil && !errors.Is(err, chain.ErrInvalid) && !errors.Is(err, chain.ErrMismatch) {
 		m.blame(ctx, err) // it is not the draft's fault, but the key's or the disk's
 	}
@@ -153,19 +159,15 @@ func entryLength(blocks []*seal.Sealed) int {
 }
 
 // checkFitness comes before each block. A node that hears no peer does not stop the signing, since the other
-// members publish too. But no starting node's nonce can reach it, so after a while another member is let try.
+// members publish too. But blocks and proofs then take longer, so after a while another member is let try.
 func (m *member) checkFitness(ctx context.Context) (api.Status, error) {
-	status, err := m.cfg.Node.Status(ctx)
+	status, err := m.askStatus(ctx)
 	if err != nil {
 		return status, err
 	}
-	if r := m.reign.Load(); !m.lacksContact(status) {
-		r.heardAt = time.Now()
-	} else if time.Since(r.heardAt) > patience {
-		m.unfit = errors.New("its node hears too few of its peers")
-	}
+	m.unfit = m.contact.check(m.lastReign.began)
 	m.noteFinalized(status.Finalized)
-	if m.isObsolete(m.journal.State().Tip, status) {
+	if m.isObsolete(m.journal.State().Base, status) {
 		return status, fmt.Errorf("%w: block %s is final, and the group's block %s does not follow it", ErrNodeBehind, status.Finalized, m.head.Ref())
 	}
 	return status, m.checkRivals(status, m.head, api.TipOf(m.head))
@@ -205,6 +207,13 @@ func (m *member) commit(e journal.Entry) error {
 // append proposes an entry after the last one. The function that it returns waits for the outcome.
 func (m *member) append(e journal.Entry) func() error {
 	e.After = m.end
+	err := e.Verify(m.cfg.Genesis)
+	if err == nil && e.MoveTo == nil && e.Blocks[0].Header.Parent != e.After.Tip {
+		err = fmt.Errorf("it is not a child of the journal's last block, %s", e.After.Tip.Short())
+	}
+	if err != nil {
+		return func() error { return fmt.Errorf("%w: %w", journal.ErrRejected, err) }
+	}
 	m.end = e.End()
 	outcome := m.log.Append(e)
 	return func() error {

@@ -15,15 +15,8 @@ import (
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
-const (
-	// retryPeriod is how often a standby looks at its node and its engine when the journal is still.
-	retryPeriod = 250 * time.Millisecond
-	// takeOverTime is how long a member that is elected has to catch up before it passes the lead on.
-	// If no member can build, the lead goes round once in that time.
-	takeOverTime = 2 * time.Second
-	// stepTime is how long a leader may wait for its engine, its key or its state before it loses the lead.
-	stepTime = 8 * time.Second
-)
+// retryPeriod is how often a standby looks at its node and its engine when the journal is still.
+const retryPeriod = 250 * time.Millisecond
 
 // member is a Sequencer's part in a group. It is a standby, whose state follows the journal, until
 // takeOver succeeds. It is then the leader (leader.go), whose state runs ahead, until anything fails.
@@ -42,36 +35,43 @@ type member struct {
 
 	stepBegan atomic.Pointer[time.Time] // nil between steps
 	lastTry   atomic.Pointer[try]
+	lease     lease
+	contact   contact
+
+	openedAt     time.Time
+	hasHeard     bool              // its node has had contact with its peers since then
+	checkedFinal chain.Ref         // the node's finalized block when it was last seen to be of this chain
+	challengedAt time.Time         // since when nonces have been waiting at its node
+	borrowed     []chain.Challenge // the standbys' present offers that have been put in a block
+	servedOwn    bool              // the last block had its own node's challenge
 
 	reign     atomic.Pointer[reign] // nil for a standby
-	reigns    atomic.Uint64         // how many have begun
-	end       journal.Position      // that the next entry follows
-	pending   []*Proposal           // in order; those that have succeeded are dropped
-	doubted   *Proposal             // the lowest whose outcome the caller may not know
-	unfit     error                 // why the lead is to be passed on
+	lastReign *reign
+	reigns    atomic.Uint64    // how many have begun
+	end       journal.Position // that the next entry follows
+	pending   []*Proposal      // in order; those that have succeeded are dropped
+	doubted   *Proposal        // the lowest whose outcome the caller may not know
+	unfit     error            // why the lead is to be passed on
 	passedAt  time.Time
 	complaint time.Time // when a failure was last logged
 }
 
-// try is how an attempt to follow or to lead has ended.
-type try struct {
-	at  time.Time
-	err error
-}
-
 // reign is a time as the leader.
 type reign struct {
-	term    uint64
-	heardAt time.Time // when it began, or the node last had contact with its peers
+	term  uint64
+	began time.Time // when the member first took over in that term
 }
+
+func (m *member) hasLed(term uint64) bool { return m.lastReign != nil && m.lastReign.term == term }
 
 func startMember(s *Sequencer) *member {
 	s.cfg.Node = promptNode{s.cfg.Node}
-	m := &member{Sequencer: s, log: s.cfg.Group}
+	m := &member{Sequencer: s, log: s.cfg.Group, openedAt: time.Now()}
 	m.publisher = &publisher{s: s, own: map[chain.Ref]*Proposal{}, changed: make(chan struct{})}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.noteTry(nil)
 	m.log.ShowObstacle(m.obstacle)
+	m.log.ShowStanding(journal.Standing{Listening: true})
 	m.running.Go(func() { m.publisher.run(m.ctx) })
 	m.running.Go(m.passUnusedLead)
 	return m
@@ -81,55 +81,6 @@ func (m *member) stop() {
 	m.cancel()
 	m.log.ShowObstacle(nil) // first, since a disk that hangs may hold up the rest
 	m.running.Wait()
-}
-
-// passUnusedLead keeps the chain from waiting for a member that is elected while it is far
-// behind, or while its caller is not in Lead, and for a leader that hangs.
-func (m *member) passUnusedLead() {
-	for {
-		lead, changed := m.log.Lead()
-		reigns, wasStandby := m.reigns.Load(), m.reign.Load() == nil
-		select {
-		case <-m.ctx.Done():
-			return
-		case <-changed:
-		case <-time.After(takeOverTime):
-			stayedStandby := wasStandby && m.reigns.Load() == reigns
-			if r := m.reign.Load(); lead.Mine && (m.hangs() || (r == nil && stayedStandby) || (r != nil && r.term != lead.Term)) {
-				_ = m.log.PassLead(m.ctx) // it is tried again
-			}
-		}
-	}
-}
-
-// beginStep times a wait that no context can be relied on to end. m may be nil.
-func (m *member) beginStep() (end func()) {
-	if m == nil {
-		return func() {}
-	}
-	m.stepBegan.Store(new(time.Now()))
-	return func() { m.stepBegan.Store(nil) }
-}
-
-func (m *member) hangs() bool {
-	began := m.stepBegan.Load()
-	return began != nil && time.Since(*began) >= stepTime
-}
-
-func (m *member) noteTry(err error) { m.lastTry.Store(&try{time.Now(), err}) }
-
-// obstacle is why this member could not build now. Any goroutine may call it.
-func (m *member) obstacle() error {
-	last := m.lastTry.Load()
-	lead, _ := m.log.Lead()
-	switch {
-	case m.ctx.Err() != nil:
-		return errors.New("its sequencer is closed")
-	case !lead.Mine && time.Since(last.at) > stepTime:
-		return fmt.Errorf("for %s its state or its engine has been catching up or hanging, or Lead has not been called", time.Since(last.at).Round(time.Second))
-	}
-	d, _ := m.publisher.latest()
-	return cmp.Or(last.err, d.err)
 }
 
 // lead is Sequencer.Lead.
@@ -147,15 +98,18 @@ func (m *member) lead(ctx context.Context) error {
 		err := m.unfit
 		m.unfit = nil
 		if err == nil && lead.Mine {
-			if err = m.takeOver(ctx, now); err == nil {
+			if err = m.takeOver(ctx, now, lead.Term); err == nil {
 				m.noteTry(nil)
-				m.reign.Store(&reign{lead.Term, time.Now()})
+				if !m.hasLed(lead.Term) {
+					m.lastReign = &reign{lead.Term, time.Now()}
+				}
+				m.reign.Store(m.lastReign)
 				m.reigns.Add(1)
 				m.cfg.Log.Info("leading the group of signers", "term", lead.Term, "head", m.head.Ref())
 				return m.failed
 			}
 		} else if err == nil {
-			err = m.standBy(ctx, now.Tip)
+			err = m.standBy(ctx, now)
 		}
 		if ctx.Err() == nil {
 			if m.noteTry(err); err != nil {
@@ -177,7 +131,7 @@ func (m *member) lead(ctx context.Context) error {
 
 // decline says why this member cannot build, and passes on the lead if it has that.
 func (m *member) decline(ctx context.Context, lead journal.Lead, reason error) {
-	if lead.Mine && time.Since(m.passedAt) >= takeOverTime {
+	if lead.Mine && time.Since(m.passedAt) >= takeOverTime && !errors.Is(reason, errAwaitsOthers) {
 		reason = errors.Join(reason, m.log.PassLead(ctx))
 		m.passedAt = time.Now()
 	}
@@ -188,8 +142,12 @@ func (m *member) decline(ctx context.Context, lead journal.Lead, reason error) {
 }
 
 // standBy follows the journal, which needs no node as long as the state keeps up.
-func (m *member) standBy(ctx context.Context, tip *chain.Header) error {
-	status, nodeErr := m.cfg.Node.Status(ctx)
+func (m *member) standBy(ctx context.Context, now journal.State) error {
+	tip := now.Base
+	status, nodeErr := m.askStatus(ctx)
+	if err := m.checkSigned(now.Disowned); err != nil {
+		return err
+	}
 	if nodeErr == nil && m.isObsolete(tip, status) {
 		tip, nodeErr = m.nodeHeader(ctx, status.Head)
 	}
@@ -199,15 +157,10 @@ func (m *member) standBy(ctx context.Context, tip *chain.Header) error {
 	return errors.Join(nodeErr, m.moveTo(ctx, tip, status))
 }
 
-// isObsolete reports whether a journal is empty, or ends at a block that finality has passed or ruled out.
-func (m *member) isObsolete(tip *chain.Header, status api.Status) bool {
-	return tip == nil || m.journal.Excludes(tip.Ref(), status.Finalized)
-}
-
 // moveTo brings the state and the engine to a block. The status is zero if the node is down.
 func (m *member) moveTo(ctx context.Context, tip *chain.Header, status api.Status) error {
 	if err := m.follow(ctx, m.routeTo(tip, m.state.Head()), status.Finalized.Height); err != nil {
-		if m.failed == nil {
+		if m.failed == nil && !m.stateClosed {
 			m.fail(m.state.Flush()) // which tells a state that has failed for good from one that only lacks blocks
 		}
 		return err
@@ -216,9 +169,9 @@ func (m *member) moveTo(ctx context.Context, tip *chain.Header, status api.Statu
 	return m.settle(ctx, tip)
 }
 
-// fail ends Lead for good, unless an error of the state is nil.
+// fail ends Lead for good, unless an error of the state is nil, or is one that follow deals with.
 func (m *member) fail(err error) {
-	if err != nil {
+	if err != nil && !isReadError(err) {
 		m.failed = fmt.Errorf("%w; the sequencer must be opened again", err)
 	}
 }
@@ -247,57 +200,4 @@ func (m *member) forget(store *statedb.Store, final uint64) {
 	if m.saveErr == nil {
 		m.journal.Forget(final)
 	}
-}
-
-// takeOver makes a member that has been elected ready to build.
-func (m *member) takeOver(ctx context.Context, now journal.State) error {
-	m.end = now.End
-	status, err := m.cfg.Node.Status(ctx)
-	if err != nil {
-		return err
-	}
-	tip := now.Tip
-	if m.isObsolete(tip, status) || m.isOvertaken(ctx, tip, status) {
-		if tip, err = m.adoptNodeHead(ctx, status); err != nil {
-			return err
-		}
-	}
-	d := m.publisher.await(ctx, m.end)
-	if d.invalid != nil && m.cfg.AllowRivals {
-		m.cfg.Log.Warn("giving up an invalid block and its descendants", "block", d.invalid.Ref(), "reason", d.err)
-		if err := m.giveUp(ctx, d.invalid); err != nil {
-			return err
-		}
-		return m.takeOver(ctx, m.journal.State())
-	}
-	if err := cmp.Or(m.checkRivals(status, tip, api.TipOf(tip)), d.err, m.checkKey(tip.Height+1)); err != nil {
-		return err
-	}
-	return m.moveTo(ctx, tip, status)
-}
-
-// isOvertaken reports whether the node's chain goes on from the tip with blocks that the journal has never
-// had. A signer outside the group has made those, or every member's disk is old.
-func (m *member) isOvertaken(ctx context.Context, tip *chain.Header, status api.Status) bool {
-	if status.Head.Height <= tip.Height || m.isOwn(status.Head) {
-		return false
-	}
-	_, err := m.nodeHeader(ctx, tip.Ref())
-	return err == nil
-}
-
-// adoptNodeHead commits the group to its node's chain. The journal cannot vouch for that, so the node
-// must be as fit as a lone signer's.
-func (m *member) adoptNodeHead(ctx context.Context, status api.Status) (*chain.Header, error) {
-	if status.State == api.Unwinding {
-		return nil, fmt.Errorf("%w: it is %s", ErrNodeBehind, status.Reason)
-	}
-	head, err := m.nodeHeader(ctx, status.Head)
-	if err == nil {
-		err = m.judge(status, head, api.TipOf(head))
-	}
-	if err == nil {
-		err = m.commit(journal.Entry{MoveTo: head})
-	}
-	return head, err
 }

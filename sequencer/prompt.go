@@ -2,6 +2,8 @@ package sequencer
 
 import (
 	"context"
+	"crypto"
+	"io"
 	"time"
 
 	"github.com/tessel-network/tessel/api"
@@ -31,4 +33,31 @@ func (n promptNode) Header(ctx context.Context, at api.BlockID) (*chain.Header, 
 
 func (n promptNode) Block(ctx context.Context, at api.BlockID) (*chain.Block, error) {
 	return promptly(ctx, func(ctx context.Context) (*chain.Block, error) { return n.Node.Block(ctx, at) })
+}
+
+// segmentTimeout is how long a key has to sign a segment that the block can do without. It leaves most of callTimeout for the whole block.
+const segmentTimeout = time.Second
+
+// promptKey is a key that is not waited for beyond segmentTimeout, or the end of a context. Its call may go on.
+type promptKey struct {
+	crypto.Signer
+	ctx context.Context
+}
+
+func (k promptKey) Sign(random io.Reader, digest []byte, options crypto.SignerOpts) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(k.ctx, segmentTimeout)
+	defer cancel()
+	var signature []byte
+	failure := make(chan error, 1)
+	go func() {
+		var err error
+		signature, err = k.Signer.Sign(random, digest, options)
+		failure <- err
+	}()
+	select {
+	case err := <-failure:
+		return signature, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }

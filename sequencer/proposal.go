@@ -15,6 +15,7 @@ var (
 	ErrNotLeader = errors.New("this signer does not lead its group; call Lead")
 	// ErrUndecided means that the group may yet commit the block. If it does, Lead passes it to
 	// Config.Engine and Config.Replayed. Once another block at that height has been committed, it never will.
+	// From a lone signer it means that its journal has failed, and that the next Open may find the block there.
 	ErrUndecided = journal.ErrUnknown
 )
 

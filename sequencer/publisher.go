@@ -3,10 +3,12 @@ package sequencer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer/journal"
@@ -37,10 +39,10 @@ type delivery struct {
 func (p *publisher) run(ctx context.Context) {
 	for ticks, check := time.Tick(checkPeriod), false; ; {
 		now := p.s.journal.State()
-		if now.Tip != nil {
-			d := p.deliver(ctx, now.Tip, false)
+		if now.Base != nil {
+			d := p.deliver(ctx, now.Base, false)
 			if errors.Is(d.err, chain.ErrInvalid) || (d.err == nil && check) {
-				d = p.deliver(ctx, now.Tip, true)
+				d = p.deliver(ctx, now.Base, true)
 			}
 			d.count = now.End.Count
 			p.report(d)
@@ -61,10 +63,17 @@ func (p *publisher) deliver(ctx context.Context, tip *chain.Header, check bool) 
 	base, path := p.s.journal.Path(p.handed, tip.Ref())
 	follows := base == p.handed
 	p.handed = chain.Ref{}
-	if check || !follows {
+	inDoubt := len(path) > 0 && !p.s.cfg.Group.Current()
+	if check || !follows || inDoubt {
 		status, err := p.s.cfg.Node.Status(ctx)
 		if err == nil && (!follows || !keepsUp(status, tip)) {
 			path, err = p.s.pathFromNode(ctx, status, tip)
+		}
+		if err == nil && inDoubt && p.s.isRival(status.Best, api.TipOf(tip)) {
+			// A majority may have lost that block, and have committed a deposed leader's in its place.
+			if path, err = p.s.pathFromNode(ctx, status, tip); len(path) > 0 {
+				err = fmt.Errorf("%w: it knows of block %s, which beats the group's block %s", ErrNodeBehind, status.Best.Ref(), tip.Ref())
+			}
 		}
 		if err != nil {
 			return delivery{err: err}
@@ -101,7 +110,7 @@ func (p *publisher) submit(ctx context.Context, ref chain.Ref, whole bool) error
 	}
 	if lead, _ := p.s.cfg.Group.Lead(); own == nil && lead.Elected {
 		// Its signer may have died before it was published. If the key fails, the block still goes whole.
-		sealed.Segments, _ = seal.Sequencer{Key: p.s.cfg.Key}.Segments(sealed.Block)
+		sealed.Segments, _ = seal.Sequencer{Key: promptKey{p.s.cfg.Key, ctx}}.Segments(sealed.Block)
 	}
 	return streamed.submit(ctx, p.s.cfg.Node, sealed)
 }

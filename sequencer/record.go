@@ -34,9 +34,9 @@ func blocksOf(sealed []*seal.Sealed) (blocks []*chain.Block) {
 	return blocks
 }
 
-// save returns once a lone signer's blocks are durable.
+// save returns once a lone signer's blocks are durable. With NoJournal they are kept only for an engine, as the node may not serve them yet.
 func (s *Sequencer) save(sealed []*seal.Sealed) error {
-	if s.cfg.NoJournal || len(sealed) == 0 {
+	if (s.cfg.NoJournal && s.cfg.Engine == nil) || len(sealed) == 0 {
 		return nil
 	}
 	return s.record(journal.Entry{Blocks: blocksOf(sealed)})
@@ -46,6 +46,9 @@ func (s *Sequencer) save(sealed []*seal.Sealed) error {
 func (s *Sequencer) record(e journal.Entry) error {
 	if s.member != nil {
 		return s.member.commit(e)
+	}
+	if err := e.Verify(s.cfg.Genesis); err != nil {
+		return err
 	}
 	e.After = s.journal.State().End
 	return s.journal.Append(e)

@@ -52,6 +52,9 @@ func (r *route) checkJunction(ctx context.Context) (err error) {
 func (r *route) end() uint64 { return r.shared + uint64(len(r.unadopted)) }
 
 func (r *route) at(ctx context.Context, height uint64) (step, error) {
+	if first := r.cfg.Genesis.First(); height < first.Height {
+		return step{}, api.ErrPruned.With("the chain begins at block %s, so it takes that block's state or a later one", first)
+	}
 	if height > r.shared {
 		e := r.unadopted[height-r.shared-1]
 		return step{e.Ref(), e.Header}, nil
@@ -99,7 +102,7 @@ func (r *route) traceDownTo(ctx context.Context, height uint64) error {
 
 // nextHeaderAbove is nil if the node has none that the journal could link to a height.
 func (r *route) nextHeaderAbove(ctx context.Context, height uint64) (*chain.Header, error) {
-	for last := min(r.shared, max(height, r.journal.Highest())+1); height < last; height++ {
+	for last := min(r.shared, r.journal.Reach(height)+1); height < last; height++ {
 		header, err := r.cfg.Node.Header(ctx, api.AtHeight(height+1))
 		if !errors.Is(err, api.ErrPruned) {
 			return header, err
@@ -117,7 +120,7 @@ func (r *route) forkOf(ctx context.Context, block chain.Ref) (chain.Ref, error) 
 				return block, err
 			}
 		}
-		h := r.journal.Header(block)
+		h := r.journal.Recall(block)
 		if h == nil {
 			var err error
 			if h, err = r.cfg.Node.Header(ctx, api.AtHash(block.Hash)); errors.Is(err, api.ErrUnknown) {

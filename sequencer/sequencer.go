@@ -70,6 +70,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/migrate"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/internal/util/outage"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/sequencer/journal"
@@ -78,7 +79,7 @@ import (
 const lockName = "LOCK"
 
 // Node is the sequencer's own node: a *client.Client of its --submit port or its
-// admin socket. Anything that wraps one should pass on its StateChunk method too, without
+// admin socket. Anything that wraps one should pass on its StateChunk and HeldStateChunk methods too, without
 // which a state cannot be fetched from a pruned node. It is used by several goroutines at once.
 type Node interface {
 	seal.Node
@@ -90,7 +91,7 @@ type Node interface {
 // Config is a sequencer's settings. Genesis, Key and Node are required, and so is one of Group, Journal and NoJournal.
 type Config struct {
 	Genesis *chain.Genesis
-	// Key is an Ed25519 key. It is used by two goroutines at once when streaming.
+	// Key is an Ed25519 key. It may be used by several goroutines at once. Each header's signature is checked.
 	Key  crypto.Signer
 	Node Node
 
@@ -151,8 +152,9 @@ type Config struct {
 type Sequencer struct {
 	cfg     Config
 	state   *statedb.Store
-	journal *journal.Journal // with NoJournal it is in memory, and gets no blocks
-	source  stateSource      // nil if no state may be fetched
+	fence   *outage.FS       // that the state is behind
+	journal *journal.Journal // with NoJournal it is in memory, and has blocks only for an engine
+	chunks  chunkSource      // nil if the node serves no state
 	member  *member          // nil for a lone signer
 	engine  engineDriver
 	locks   []io.Closer
@@ -161,6 +163,10 @@ type Sequencer struct {
 	// begunOn is the parent of the last block that was begun. If it is still the head,
 	// that block was not sealed.
 	begunOn *chain.Header
+
+	// stateClosed says that the state could not be read, and has yet to be opened again. That began at unreadableAt.
+	stateClosed  bool
+	unreadableAt time.Time
 
 	// own is the blocks above finality that this sequencer has signed or carried on from, on
 	// any branch, in that order. Every other block is another signer's.
@@ -198,10 +204,9 @@ func Open(ctx context.Context, cfg Config) (*Sequencer, error) {
 	if cfg.FS == nil {
 		cfg.FS = vfs.Default
 	}
-	s := &Sequencer{cfg: cfg, engine: engineDriver{Engine: cfg.Engine}}
-	if cfg.Replayed == nil || cfg.Engine != nil || cfg.Group != nil {
-		s.source, _ = cfg.Node.(stateSource)
-	}
+	s := &Sequencer{cfg: cfg, engine: newEngineDriver(cfg.Engine)}
+	s.chunks, _ = cfg.Node.(chunkSource)
+	s.cfg.Node = gaplessNode{cfg.Node}
 	if err := s.openDirs(ctx); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -241,36 +246,15 @@ func (s *Sequencer) openDirs(ctx context.Context) (err error) {
 		s.journal = s.cfg.Group.Journal()
 	case s.cfg.NoJournal:
 		s.journal, err = journal.Open(vfs.NewMem(), "/", s.cfg.Genesis)
+	case s.cfg.AllowRivals:
+		s.journal, err = journal.OpenSpoiled(s.cfg.FS, s.cfg.Journal, s.cfg.Genesis)
 	default:
 		s.journal, err = journal.Open(s.cfg.FS, s.cfg.Journal, s.cfg.Genesis)
 	}
 	if err != nil {
 		return fmt.Errorf("opening the sequencer's journal: %w", err)
 	}
-	if s.cfg.Dir != "" {
-		o := statedb.Options{FS: s.cfg.FS, Dir: s.cfg.Dir, Genesis: s.cfg.Genesis.Origin().Header.Ref(), Log: s.cfg.Log}
-		if damage, err := migrate.Run(ctx, o); err != nil {
-			return err
-		} else if damage != nil && len(statedb.Reached(o.FS, o.Dir)) == 0 { // it has holes
-			return s.resetState()
-		}
-	}
-	if err := s.openState(); !errors.Is(err, statedb.ErrCorrupt) {
-		return err
-	}
-	return s.resetState()
-}
-
-func (s *Sequencer) openState() error {
-	fs, dir := s.cfg.FS, s.cfg.Dir
-	if dir == "" {
-		fs, dir = vfs.NewMem(), "state"
-	}
-	store, err := statedb.Open(statedb.Options{FS: fs, Dir: dir, Genesis: s.cfg.Genesis.Origin().Header.Ref()})
-	if err == nil {
-		s.state = store
-	}
-	return err
+	return s.loadState(ctx)
 }
 
 // lock makes a directory, unless its name is empty, and keeps other sequencers out of it.
@@ -304,7 +288,7 @@ func (s *Sequencer) Close() (err error) {
 	if s.member != nil {
 		s.member.stop()
 	}
-	if s.state != nil {
+	if s.state != nil && !s.stateClosed {
 		err = s.state.Close()
 	}
 	for _, lock := range s.locks {
@@ -331,15 +315,26 @@ func (s *Sequencer) Head() *chain.Header { return s.head }
 // A standby stays in it, and follows the chain. A leader that cannot build, since its node, its key or its
 // engine has failed, passes the lead on and becomes a standby. In a group, Lead fails only if ctx ends or the sequencer
 // must be opened again. A lone signer never waits, and also gets its engine's errors.
+//
+// A leader's caller counts as hung once it has called nothing for 20 s, or is 8 s late for the
+// time that it gave to Begin. So one with nothing to build should call Lead every few seconds.
 func (s *Sequencer) Lead(ctx context.Context) error {
 	s.abandon()
 	if err := cmp.Or(s.failed, ctx.Err()); err != nil {
 		return err
 	}
 	if s.member != nil {
+		s.member.enter()
+		defer s.member.leave(time.Time{})
 		return s.member.lead(ctx)
 	}
-	return s.driveEngine(ctx, s.head)
+	if err := s.driveEngine(ctx, s.head); err != nil {
+		return err
+	}
+	if s.cfg.NoJournal && s.head.Height > maxUnconfirmed && s.HighWater() == s.head.Weight {
+		s.journal.Forget(s.head.Height - maxUnconfirmed)
+	}
+	return nil
 }
 
 // PassLead abandons any open block, waits for those that were proposed, and has another member lead.
@@ -365,6 +360,9 @@ func (s *Sequencer) Finalize(height uint64) {
 		return
 	}
 	s.callerFinal = max(s.callerFinal, height)
+	if s.needsRecovery() {
+		return
+	}
 	s.finalizeState()
 	final := min(s.callerFinal, s.sharedFinal)
 	if !s.cfg.NoJournal && final > s.state.Durable().Height {
@@ -398,9 +396,12 @@ var errNotAnAncestor = errors.New("not an ancestor of the sequencer's head")
 // to sign another branch. Nodes follow that once it is the heavier.
 //
 // In a group only the leader can, and it waits for a majority; the errors are as for Block.Seal.
-// The next Lead rewinds the engine.
+// Any but ErrUndecided means that nothing has changed. Once the group has committed it, Unwind
+// succeeds, and a failure of this member's state is left to the next Lead, which also rewinds the engine.
 func (s *Sequencer) Unwind(to *chain.Header) error {
 	s.abandon()
+	s.member.enter()
+	defer s.member.leave(time.Time{})
 	if s.failed != nil {
 		return s.failed
 	}
@@ -414,19 +415,23 @@ func (s *Sequencer) Unwind(to *chain.Header) error {
 		return err
 	}
 	s.engine.disown()
+	defer s.member.beginStep()()
 	moved, err := s.unwindState(to.Ref())
-	if err != nil {
-		return err
+	if err == nil && moved {
+		err = s.saveState() // or its height would say nothing of the blocks that it needs
+	}
+	if err != nil && s.member == nil { // no block will follow, so Open carries on from the old head
+		s.failed = fmt.Errorf("not unwinding to block %s: %w; the sequencer must be opened again", to.Ref(), err)
+		return s.failed
+	} else if err != nil {
+		s.member.unfit = err
 	}
 	s.head, s.sharedFinal = to, min(s.sharedFinal, to.Height)
 	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(b *seal.Sealed) bool { return b.Header.Height > to.Height })
 	if len(s.unconfirmed) == 0 {
 		s.confirmed = api.TipOf(to)
 	}
-	if !moved {
-		return nil
-	}
-	return s.saveState() // or its height would say nothing of the blocks that it needs
+	return nil
 }
 
 func (s *Sequencer) unwindState(to chain.Ref) (moved bool, _ error) {

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -17,6 +18,9 @@ type stream struct {
 	contents chan segment.Content // closed once the block is
 	cancel   context.CancelFunc
 	done     chan struct{}
+	// due is closed by release, once the block is to be handed over. The node then has its parent.
+	due     chan struct{}
+	release func()
 
 	// These may be read once done is closed.
 	segments  []*segment.Segment // nil if any could not be signed
@@ -27,6 +31,8 @@ type stream struct {
 // Until then no node knows the parent, and the node could no longer assemble that from its own segments.
 func startStream(ctx context.Context, cfg *Config, parent chain.Ref, attempt uint64, after *Proposal) *stream {
 	s := &stream{cfg: cfg, attempt: attempt, contents: make(chan segment.Content, segment.MaxPerAttempt), done: make(chan struct{})}
+	s.due = make(chan struct{})
+	s.release = sync.OnceFunc(func() { close(s.due) })
 	ctx, s.cancel = context.WithCancel(ctx)
 	go s.run(ctx, parent, after)
 	return s
@@ -35,7 +41,13 @@ func startStream(ctx context.Context, cfg *Config, parent chain.Ref, attempt uin
 func (s *stream) run(ctx context.Context, parent chain.Ref, after *Proposal) {
 	defer close(s.done)
 	if after != nil {
-		if _, err := after.wait(ctx); err != nil {
+		select {
+		case <-s.due:
+		case <-after.done:
+			if after.err != nil {
+				return
+			}
+		case <-ctx.Done():
 			return
 		}
 	}
@@ -44,7 +56,7 @@ func (s *stream) run(ctx context.Context, parent chain.Ref, after *Proposal) {
 	var refused error // after one gap the node could not use the others
 	for content := range s.contents {
 		fields.TimeMs = uint64(time.Now().UnixMilli())
-		signed, err := segment.Sign(s.cfg.Genesis.Network(), s.cfg.Key, fields, content)
+		signed, err := segment.Sign(s.cfg.Genesis.Network(), promptKey{s.cfg.Key, ctx}, fields, content)
 		if err != nil || ctx.Err() != nil {
 			return
 		}
@@ -64,6 +76,7 @@ func (s *stream) submit(ctx context.Context, node Node, block seal.Sealed) error
 	if s == nil {
 		return block.SubmitTo(ctx, node)
 	}
+	s.release()
 	select {
 	case <-s.done:
 	case <-ctx.Done():

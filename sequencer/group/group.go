@@ -178,7 +178,7 @@ func (g *Group) openDir() error {
 	g.lock = lock
 	g.replica = &replica{stop: g.stop}
 	if g.store, err = openStore(fs, logDir, owner, g.cfg.Log, g.stop); err == nil {
-		g.replica.journal, err = journal.Open(fs, journalDir, g.cfg.Genesis)
+		g.replica.journal, err = journal.OpenSpoiled(fs, journalDir, g.cfg.Genesis)
 	}
 	if err != nil {
 		return withAdvice(err)

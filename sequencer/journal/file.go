@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -97,7 +96,7 @@ func (j *Journal) readHeaders(f *file) error {
 			return err
 		}
 		h, err := chain.DecodeHeader(raw)
-		if err != nil || !j.signedWithAnyKey(h) {
+		if err != nil {
 			return j.damaged(f)
 		}
 		f.add(h)
@@ -106,17 +105,6 @@ func (j *Journal) readHeaders(f *file) error {
 		return j.damaged(f)
 	}
 	return nil
-}
-
-// signedWithAnyKey also passes a key that has since been retired, and block 0.
-func (j *Journal) signedWithAnyKey(h *chain.Header) bool {
-	hash, network := h.Hash(), j.genesis.Network()
-	if hash == network.GenesisHash || j.genesis.VerifyHeader(h) == nil {
-		return true
-	}
-	return h.Network == network && slices.ContainsFunc(j.genesis.Sequencers, func(s chain.Sequencer) bool {
-		return ed25519.Verify(ed25519.PublicKey(s.PublicKey), hash[:], h.Signature())
-	})
 }
 
 // readBlock returns a file's ith block.

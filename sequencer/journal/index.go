@@ -6,8 +6,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 )
 
-// index is the tree of a journal's headers. It leaves out those that were signed with a key after its
-// retirement, by a signer that missed the rotation: no node with this genesis takes them.
+// index is the tree of a journal's headers. It keeps the disowned ones apart.
 type index struct {
 	genesis *chain.Genesis
 	// places has each block, and each header that was moved to while its block was not held.
@@ -15,6 +14,9 @@ type index struct {
 	// leaves are the headers of which no child has been added, and the parents of invalid ones.
 	leaves  map[chain.Ref]*chain.Header
 	invalid map[chain.Ref]*file // and the move that says so
+
+	disowned map[chain.Ref]outcast
+	base     chain.Ref // the last tip, or the last before it that is not disowned
 }
 
 // place is a file's ith header.
@@ -26,10 +28,10 @@ type place struct {
 func (p place) header() *chain.Header { return p.file.headers[p.i] }
 
 func newIndex(genesis *chain.Genesis) index {
-	return index{genesis, map[chain.Ref]place{}, map[chain.Ref]*chain.Header{}, map[chain.Ref]*file{}}
+	return index{genesis, map[chain.Ref]place{}, map[chain.Ref]*chain.Header{}, map[chain.Ref]*file{}, map[chain.Ref]outcast{}, chain.Ref{}}
 }
 
-func (x index) add(f *file) {
+func (x *index) add(f *file) {
 	for i, h := range f.headers {
 		old, known := x.places[h.Ref()]
 		switch {
@@ -38,7 +40,7 @@ func (x index) add(f *file) {
 			if parent, ok := x.places[h.ParentRef()]; ok {
 				x.leaves[h.ParentRef()] = parent.header()
 			}
-		case x.genesis.VerifyHeader(h) != nil:
+		case x.disown(place{f, i}), h.Height == 0:
 		case !known:
 			x.places[h.Ref()], x.leaves[h.Ref()] = place{f, i}, h
 			delete(x.leaves, h.ParentRef())
@@ -48,11 +50,14 @@ func (x index) add(f *file) {
 	}
 }
 
-func (x index) remove(f *file) {
+func (x *index) remove(f *file) {
 	for _, h := range f.headers {
 		if x.places[h.Ref()].file == f {
 			delete(x.places, h.Ref())
 			delete(x.leaves, h.Ref())
+		}
+		if x.disowned[h.Ref()].file == f {
+			delete(x.disowned, h.Ref())
 		}
 		if x.invalid[h.Ref()] == f {
 			delete(x.invalid, h.Ref())
@@ -61,7 +66,7 @@ func (x index) remove(f *file) {
 }
 
 // excluded reports whether a block is known to be invalid, or not to descend from a final one.
-func (x index) excluded(block, final chain.Ref) bool {
+func (x *index) excluded(block, final chain.Ref) bool {
 	for block.Height > final.Height {
 		at, known := x.places[block]
 		if invalid := x.invalid[block] != nil; invalid || !known {
@@ -144,12 +149,18 @@ func (j *Journal) LastSigned() *chain.Header {
 	return nil
 }
 
-// Highest is the greatest height of any entry's tip, or zero.
-func (j *Journal) Highest() (height uint64) {
+// Reach is the greatest height up to which the journal holds a block of every height above a given one.
+func (j *Journal) Reach(height uint64) uint64 {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	for _, f := range j.files {
-		height = max(height, f.height)
+	held := map[uint64]bool{}
+	for ref, at := range j.index.places {
+		if at.file.hasBlocks() {
+			held[ref.Height] = true
+		}
+	}
+	for held[height+1] {
+		height++
 	}
 	return height
 }

@@ -6,6 +6,7 @@
 package journal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -35,21 +36,32 @@ type Journal struct {
 	exports int            // that are open, during which nothing is forgotten
 	readErr error          // the last of Block
 	changed chan struct{}
+	// suspects are the unsigned headers that were on disk at the start, and have not been given up.
+	suspects []place
 }
 
 // Open reads a directory that the caller has made and locked.
 func Open(fs vfs.FS, dir string, genesis *chain.Genesis) (*Journal, error) {
+	j, err := OpenSpoiled(fs, dir, genesis)
+	if err == nil {
+		err = j.checkUnspoiled()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return j, nil
+}
+
+// OpenSpoiled is Open for a caller that can give up State.Disowned. It also takes a journal
+// with a move to another chain, or whose last few blocks no key in the genesis has signed.
+func OpenSpoiled(fs vfs.FS, dir string, genesis *chain.Genesis) (*Journal, error) {
 	files, err := listFiles(fs, dir)
 	if err != nil {
 		return nil, err
 	}
-	j := &Journal{fs: fs, dir: dir, genesis: genesis, index: newIndex(genesis), changed: make(chan struct{})}
-	for _, f := range files {
-		if err := j.readHeaders(f); err != nil {
-			return nil, err
-		}
-		j.files = append(j.files, f)
-		j.index.add(f)
+	j, err := load(fs, dir, genesis, files)
+	if err != nil {
+		return nil, err
 	}
 	if len(j.files) > 0 {
 		last, err := j.readEntry(j.files[len(j.files)-1])
@@ -62,13 +74,30 @@ func Open(fs vfs.FS, dir string, genesis *chain.Genesis) (*Journal, error) {
 	return j, errors.Join(durable.SyncDir(fs, dir), durable.SyncDir(fs, fs.PathDir(dir)))
 }
 
+// load reads the headers of some files, and writes nothing.
+func load(fs vfs.FS, dir string, genesis *chain.Genesis, files []*file) (*Journal, error) {
+	j := &Journal{fs: fs, dir: dir, genesis: genesis, files: files, index: newIndex(genesis), changed: make(chan struct{})}
+	for _, f := range files {
+		if err := j.readHeaders(f); err != nil {
+			return nil, err
+		}
+		j.index.add(f)
+	}
+	return j, j.findSuspects()
+}
+
 // CheckChain fails as Open would on another chain's journal. It only reads, and needs no lock, nor any directory.
 func CheckChain(fs vfs.FS, dir string, genesis *chain.Genesis) error {
 	files, _ := listFiles(fs, dir) // whoever makes and opens the directory will meet any error again
-	if len(files) == 0 {
+	// A later move may be to another chain by mistake.
+	i := slices.IndexFunc(files, func(f *file) bool { return f.hasBlocks() || f.number == 0 })
+	if i < 0 {
 		return nil
 	}
-	err := (&Journal{fs: fs, dir: dir, genesis: genesis}).readHeaders(files[0])
+	j, err := load(fs, dir, genesis, files[i:i+1])
+	if err == nil {
+		err = j.checkNetwork()
+	}
 	if errors.Is(err, os.ErrNotExist) { // a running signer has forgotten it
 		return nil
 	}
@@ -89,9 +118,14 @@ func listFiles(fs vfs.FS, dir string) (files []*file, _ error) {
 
 // State is a journal at one moment.
 type State struct {
-	End     Position
-	Tip     *chain.Header   // of the last entry; nil if there has been none
-	Changed <-chan struct{} // is closed when there is another entry
+	End Position
+	Tip *chain.Header // of the last entry; nil if there has been none
+	// Base is the block to build on: Tip, or the last before it that a node with this genesis can take.
+	// It is nil if the journal does not have that.
+	Base *chain.Header
+	// Disowned is nil if Base is Tip. Otherwise it is the first header after Base, which has a wrong key or network.
+	Disowned *chain.Header
+	Changed  <-chan struct{} // is closed when there is another entry
 }
 
 // State says where the journal ends. Forget does not change that.
@@ -102,7 +136,15 @@ func (j *Journal) State() State {
 		return State{Changed: j.changed}
 	}
 	last := j.files[len(j.files)-1]
-	return State{Position{last.number + 1, last.tip().Hash()}, last.tip(), j.changed}
+	tip := last.tip()
+	now := State{End: Position{last.number + 1, tip.Hash()}, Tip: tip, Base: tip, Changed: j.changed}
+	if o, disowned := j.index.disowned[tip.Ref()]; disowned {
+		now.Base, now.Disowned = nil, o.first
+		if at, held := j.index.places[o.base]; held {
+			now.Base = at.header()
+		}
+	}
+	return now
 }
 
 // Append adds a lone signer's entry, which readers see only once it is durable. With ErrRejected
@@ -153,6 +195,7 @@ func (j *Journal) show(f *file, e Entry, unsaved bool) {
 	defer j.mu.Unlock()
 	j.files, j.newest, j.unsaved = append(j.files, f), e.Blocks, unsaved
 	j.index.add(f)
+	j.readErr = cmp.Or(j.readErr, j.checkSuspects())
 	close(j.changed)
 	j.changed = make(chan struct{})
 }
@@ -167,7 +210,7 @@ func (j *Journal) Forget(height uint64) {
 	if j.unsaved {
 		kept++
 	}
-	for j.exports == 0 && len(j.files) > kept && j.files[0].height <= height {
+	for j.exports == 0 && len(j.files) > kept && (j.files[0].height <= height || j.isForeign(j.files[0])) {
 		j.index.remove(j.files[0])
 		gone, j.files = append(gone, j.files[0]), j.files[1:]
 	}

@@ -11,7 +11,7 @@ var (
 	// ErrRejected means that an entry is not in the journal, and never will be.
 	ErrRejected = errors.New("the journal has rejected the entry")
 	// ErrUnknown means that an entry may yet be committed. If it is, it appears in every member's Journal.
-	ErrUnknown = errors.New("it is not known whether the group will commit the entry")
+	ErrUnknown = errors.New("it is not known whether the journal will have the entry")
 )
 
 // Log is one member's end of a replicated journal. Package group implements it, and package

@@ -101,6 +101,11 @@ func (e *engine) Head(context.Context) (chain.Ref, error) {
 	return chain.Ref{}, nil
 }
 
+func (e *engine) Provisional(ctx context.Context) (chain.Ref, int, error) {
+	head, err := e.Head(ctx)
+	return head, len(e.provisional), err
+}
+
 // Apply hangs for as long as a file named frozen is in the member's directory.
 func (e *engine) Apply(ctx context.Context, block *chain.Block, executed bool) error {
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {

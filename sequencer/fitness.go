@@ -1,0 +1,136 @@
+package sequencer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+const (
+	// takeOverTime is how long a member that is elected has to catch up before it passes the lead on.
+	// If no member can build, the lead goes round once in that time.
+	takeOverTime = 2 * time.Second
+	// stepTime is how long a leader may wait for its engine, its key or its state before it loses
+	// the lead, and how late its caller may be for the time that it gave to Begin.
+	stepTime = 8 * time.Second
+	// idleTime is how long a caller that has named no time may stay away. It exceeds the usual block intervals.
+	idleTime = 20 * time.Second
+)
+
+// lease is the time by which a leader's caller must be back. A caller that is slow but does come
+// back is given twice as long as it took, or a chain of such members would never get a block.
+type lease struct {
+	mu          sync.Mutex
+	leftAt, due time.Time // zero while the caller is within a call
+	// The longest that it has stayed away since the last block, and for that block.
+	longest, previous time.Duration
+}
+
+// leave says that a call returns, and that the next should come by a time, unless that is zero. m may be nil.
+func (m *member) leave(backBy time.Time) {
+	if m == nil {
+		return
+	}
+	l := &m.lease
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	allowed := idleTime
+	if !backBy.IsZero() {
+		allowed = max(time.Until(backBy.Add(stepTime)), stepTime)
+	}
+	l.leftAt = time.Now()
+	l.due = l.leftAt.Add(max(allowed, 2*l.longest, 2*l.previous))
+}
+
+// enter says that the caller is back. m may be nil.
+func (m *member) enter() {
+	if m == nil {
+		return
+	}
+	l := &m.lease
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.leftAt.IsZero() {
+		l.longest = max(l.longest, time.Since(l.leftAt))
+	}
+	l.leftAt, l.due = time.Time{}, time.Time{}
+}
+
+func (l *lease) noteBlock() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.longest, l.previous = 0, l.longest
+}
+
+func (l *lease) check() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.due.IsZero() || time.Now().Before(l.due) {
+		return nil
+	}
+	return fmt.Errorf("for %s its program has neither sealed a block nor called Lead", time.Since(l.leftAt).Round(time.Second))
+}
+
+// beginStep times a wait that no context can be relied on to end. m may be nil.
+func (m *member) beginStep() (end func()) {
+	if m == nil {
+		return func() {}
+	}
+	m.stepBegan.Store(new(time.Now()))
+	return func() { m.stepBegan.Store(nil) }
+}
+
+func (m *member) checkStep() error {
+	if began := m.stepBegan.Load(); began != nil && time.Since(*began) >= stepTime {
+		return fmt.Errorf("its engine, its key or its state has been hanging for %s", time.Since(*began).Round(time.Second))
+	}
+	return nil
+}
+
+// try is how an attempt to follow or to lead has ended.
+type try struct {
+	at  time.Time
+	err error
+}
+
+func (m *member) noteTry(err error) { m.lastTry.Store(&try{time.Now(), err}) }
+
+// obstacle is why this member could not build now. Any goroutine may call it.
+func (m *member) obstacle() error {
+	last := m.lastTry.Load()
+	if lead, _ := m.log.Lead(); !lead.Mine && time.Since(last.at) > stepTime {
+		return fmt.Errorf("for %s its state or its engine has been catching up or hanging, or Lead has not been called", time.Since(last.at).Round(time.Second))
+	}
+	d, _ := m.publisher.latest()
+	return cmp.Or(m.checkStep(), m.lease.check(), last.err, d.err, m.contact.check(time.Time{}))
+}
+
+// passUnusedLead keeps the chain from waiting for a member that is elected while it is far
+// behind, or while its caller is not in Lead, and for a leader that hangs.
+func (m *member) passUnusedLead() {
+	for {
+		lead, changed := m.log.Lead()
+		reigns, wasStandby := m.reigns.Load(), m.reign.Load() == nil
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-changed:
+		case <-time.After(takeOverTime):
+			r := m.reign.Load()
+			unused := (r == nil && wasStandby && m.reigns.Load() == reigns) || (r != nil && r.term != lead.Term)
+			if lead.Mine && (unused || m.checkStep() != nil || (m.lease.check() != nil && m.hasHeir())) {
+				_ = m.log.PassLead(m.ctx) // it is tried again
+			}
+		}
+	}
+}
+
+// hasHeir reports whether another member's caller waits in Lead.
+func (m *member) hasHeir() bool {
+	others, _ := m.log.Others()
+	return slices.ContainsFunc(others, func(s journal.Standing) bool { return s.Fit })
+}

@@ -1,0 +1,174 @@
+package sequencer_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/sequencer"
+)
+
+// leadsWithin is leads with a limit of its own.
+func (m *fakeMember) leadsWithin(d time.Duration) bool {
+	ctx, cancel := context.WithTimeout(m.group.Context(), d)
+	defer cancel()
+	return m.Lead(ctx) == nil
+}
+
+func TestALeaderWhoseProgramHangsSaysSoAndLosesTheLead(t *testing.T) {
+	for name, c := range map[string]struct {
+		last  func(*fakeMember)
+		keeps time.Duration
+	}{
+		"after Lead":              {func(*fakeMember) {}, 20 * time.Second},
+		"in a block with no time": {func(m *fakeMember) { m.build() }, 20 * time.Second},
+		"in a block that is due":  {func(m *fakeMember) { m.Begin(m.group.Context(), time.Now()) }, 8 * time.Second},
+		"in a block for a minute": {func(m *fakeMember) { m.Begin(m.group.Context(), time.Now().Add(time.Minute)) }, 68 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+				a.seal(1)
+				a.leads()
+				c.last(a)
+				if b.leadsWithin(c.keeps-time.Millisecond) || a.obstacle() != nil {
+					g.Fatal("it was given up too soon:", a.obstacle())
+				}
+				time.Sleep(time.Millisecond)
+				if a.obstacle() == nil || !b.leadsWithin(3*time.Second) {
+					g.Fatal("it keeps the lead, with the obstacle", a.obstacle())
+				}
+			})
+		})
+	}
+}
+
+func TestProgramsThatTakeMinutesForEachBlockStillMakeAChain(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+		const interval = 100 * time.Second
+		ctx, cancel := context.WithTimeout(g.Context(), 6*interval)
+		defer cancel()
+		var running sync.WaitGroup
+		for _, m := range g.members {
+			running.Go(func() {
+				for m.Lead(ctx) == nil {
+					block := m.engine.build(ctx, m.Sequencer)
+					time.Sleep(interval)
+					block.Seal(ctx)
+				}
+			})
+		}
+		running.Wait()
+		if tip := a.journal.State().Tip; tip.Height < 4 {
+			g.Error("the chain is at block", tip.Ref())
+		}
+	})
+}
+
+func TestABlockIsSealedThoughASegmentsSignatureHangs(t *testing.T) {
+	withEachSigner(t, true, func(g *fakeGroup, m *fakeMember) {
+		key := &faultyKey{Signer: network.SequencerKey}
+		m.cfg.Key = key
+		m.reopen()
+		m.seal(1)
+		hang, cancel := context.WithTimeout(g.Context(), time.Minute)
+		defer cancel()
+		key.hang.Store(&hang)
+		block := m.build()
+		g.check(block.Append(make([]byte, pace.MinBytes)))
+		time.Sleep(2 * pace.Period)
+		began := time.Now()
+		if _, err := block.Seal(g.Context()); err != nil || time.Since(began) > 2*time.Second {
+			g.Fatalf("after %s it returned %v", time.Since(began), err)
+		}
+		m.seal(1)
+	})
+}
+
+// slowNode takes longer to save a block than several take to commit.
+type slowNode struct{ *treeNode }
+
+func (n slowNode) SubmitHeader(ctx context.Context, h *chain.Header) error {
+	time.Sleep(50 * time.Millisecond)
+	return n.treeNode.SubmitHeader(ctx, h)
+}
+
+func TestStreamedBlocksThatCommitTogetherAreHandedOverAtOnce(t *testing.T) {
+	withGroup(t, true, func(g *fakeGroup, a, _, _ *fakeMember) {
+		a.cfg.Node = slowNode{a.node}
+		a.reopen()
+		var p *sequencer.Proposal
+		for range 5 {
+			var err error
+			p, err = a.build().Propose(g.Context())
+			g.check(err)
+		}
+		began := time.Now()
+		if _, err := p.Wait(g.Context()); err != nil || time.Since(began) > time.Second || a.node.counts.whole > 0 {
+			g.Errorf("after %s it returned %v, and %d blocks went whole", time.Since(began), err, a.node.counts.whole)
+		}
+	})
+}
+
+// peeredNode has a peer, and shows a challenge of its own.
+type peeredNode struct {
+	*treeNode
+	challenge chain.Challenge
+}
+
+func (n peeredNode) Status(ctx context.Context) (api.Status, error) {
+	status, err := n.treeNode.Status(ctx)
+	status.Peers.Outbound, status.Challenge = 1, n.challenge
+	return status, err
+}
+
+func TestALeaderWhoseNodeIsCutOffLosesTheLeadThoughItAbandonsBlocks(t *testing.T) {
+	for name, cut := range map[string]func(a, b *fakeMember){
+		"it has lost its peers": func(a, _ *fakeMember) { a.node.settling.Store(true) },
+		"it never had any": func(_, b *fakeMember) {
+			b.cfg.Node = peeredNode{treeNode: b.node}
+			b.reopen()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+				a.seal(1)
+				cut(a, b)
+				defer b.run(func(*seal.Sealed) {})()
+				for began, turn := time.Now(), 0; a.leads(); turn++ {
+					if time.Since(began) > 12*time.Second {
+						g.Fatal("it keeps the lead")
+					}
+					if block := a.engine.build(g.Context(), a.Sequencer); turn%2 == 0 {
+						block.Seal(g.Context())
+					}
+				}
+				if err := a.obstacle(); !strings.Contains(fmt.Sprint(err), "peers") {
+					g.Error("as a standby its obstacle is", err)
+				}
+			})
+		})
+	}
+}
+
+func TestNoncesThatReachOnlyAStandbysNodeAreCovered(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+		stranded := chain.Challenge{9, 9}
+		a.cfg.Node, b.cfg.Node = peeredNode{a.node, challenge}, peeredNode{b.node, stranded}
+		a.reopen()
+		b.reopen()
+		defer b.run(func(*seal.Sealed) { g.Error("the lead has moved") })()
+		covered := map[chain.Challenge]int{}
+		for range 20 {
+			covered[a.seal(1).Challenge]++
+		}
+		if covered[stranded] != 1 || covered[challenge] != 19 {
+			g.Error("the blocks carry", covered)
+		}
+	})
+}

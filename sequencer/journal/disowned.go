@@ -1,0 +1,147 @@
+package journal
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// A header is disowned if no node with this genesis takes it, for its own signature or network, or for an ancestor's.
+// A signer that has missed a rotation adds such headers in good faith. Release 3a3940b7 also added
+// those for which its key had returned a wrong signature, and moves to the head of another chain's node.
+
+// unsignedEntries is the most entries that a signer can have added from one with a wrong signature on,
+// before its node's refusal stopped it. A wrong signature further back is damage, unless it was given up.
+const unsignedEntries = 64
+
+// Verify fails unless every header that an entry builds on or adds is of a chain and signed for it, and its blocks follow each other.
+// It is the proposer's check, since a member with an older genesis file must still save what the others commit.
+func (e Entry) Verify(genesis *chain.Genesis) error {
+	if e.MoveTo != nil {
+		return VerifyHeader(genesis, e.MoveTo)
+	}
+	for i, b := range e.Blocks {
+		if err := genesis.VerifyHeader(b.Header); err != nil {
+			return err
+		}
+		if i > 0 && b.Header.ParentRef() != e.Blocks[i-1].Header.Ref() {
+			return fmt.Errorf("block %s is not a child of the one before it", b.Header.Ref())
+		}
+	}
+	return nil
+}
+
+// VerifyHeader is chain.Genesis.VerifyHeader, but also passes block 0.
+func VerifyHeader(genesis *chain.Genesis, h *chain.Header) error {
+	if h.Ref() == genesis.First() {
+		return nil
+	}
+	return genesis.VerifyHeader(h)
+}
+
+// Unsigned reports whether no key in the genesis has signed a header of its chain. That key may be in a later genesis file.
+func Unsigned(genesis *chain.Genesis, h *chain.Header) bool {
+	hash := h.Hash()
+	return h.Network == genesis.Network() && genesis.VerifyHeader(h) != nil && !slices.ContainsFunc(genesis.Sequencers, func(s chain.Sequencer) bool {
+		return ed25519.Verify(ed25519.PublicKey(s.PublicKey), hash[:], h.Signature())
+	})
+}
+
+// outcast is a disowned header.
+type outcast struct {
+	place
+	first *chain.Header // the lowest disowned one on its branch
+	base  chain.Ref     // the block that was built on before that
+}
+
+// disown notes a header if it is disowned, and reports whether it is.
+func (x *index) disown(at place) bool {
+	h := at.header()
+	o, found := x.disowned[h.Ref()]
+	if !found {
+		o, found = x.disowned[h.ParentRef()]
+	}
+	switch {
+	case found:
+	case VerifyHeader(x.genesis, h) == nil:
+		x.base = h.Ref()
+		return false
+	case h.Network == x.genesis.Network():
+		o = outcast{first: h, base: h.ParentRef()}
+	default:
+		o = outcast{first: h, base: x.base}
+	}
+	o.place, x.base = at, o.base
+	x.disowned[h.Ref()] = o
+	return true
+}
+
+// Recall is Header, but also finds a disowned one.
+func (j *Journal) Recall(ref chain.Ref) *chain.Header {
+	if h := j.Header(ref); h != nil {
+		return h
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if o, ok := j.index.disowned[ref]; ok {
+		return o.header()
+	}
+	return nil
+}
+
+// findSuspects lists the unsigned headers that were read from disk. A signature is a header's only checksum,
+// so it fails for any of which it can tell that it was not written so.
+func (j *Journal) findSuspects() error {
+	var previous *place // if that is unsigned
+	for _, f := range j.files {
+		for i, h := range f.headers {
+			switch {
+			case !f.hasBlocks():
+			case h.Network != j.genesis.Network():
+				return j.damaged(f)
+			case previous != nil && h.Height == previous.header().Height+1 && h.Parent != previous.header().Hash():
+				return j.damaged(previous.file)
+			}
+			previous = nil
+			if (f.hasBlocks() || h == f.tip()) && Unsigned(j.genesis, h) {
+				previous = &place{f, i}
+				j.suspects = append(j.suspects, *previous)
+			}
+		}
+	}
+	return j.checkSuspects()
+}
+
+// checkSuspects drops the suspects that have been given up, and fails if the chain has gone on from another.
+func (j *Journal) checkSuspects() error {
+	j.suspects = slices.DeleteFunc(j.suspects, func(at place) bool {
+		o, held := j.index.disowned[at.header().Ref()]
+		return !held || j.index.invalid[o.first.Ref()] != nil
+	})
+	if len(j.suspects) > 0 && j.files[len(j.files)-1].number-j.suspects[0].file.number >= unsignedEntries {
+		return j.damaged(j.suspects[0].file)
+	}
+	return nil
+}
+
+// checkUnspoiled fails if the journal has a header that is unsigned and not given up, or is of another chain.
+func (j *Journal) checkUnspoiled() error {
+	if len(j.suspects) > 0 {
+		return fmt.Errorf("%w; if its key made a wrong signature, open once with AllowRivals", j.damaged(j.suspects[0].file))
+	}
+	return j.checkNetwork()
+}
+
+func (j *Journal) checkNetwork() error {
+	if i := slices.IndexFunc(j.files, j.isForeign); i >= 0 {
+		return j.damaged(j.files[i])
+	}
+	return nil
+}
+
+// isForeign reports whether an entry ends on another chain.
+func (j *Journal) isForeign(f *file) bool {
+	return f.tip().Network != j.genesis.Network() && f.tip().Ref() != j.genesis.First()
+}

@@ -1,0 +1,103 @@
+package sequencer_test
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+// restart has all members start again, so that none can tell whether its disk is old.
+func (g *fakeGroup) restart() {
+	synctest.Wait()
+	g.restarted.Store(true)
+	for _, m := range g.members {
+		m.reopen()
+	}
+}
+
+func TestAGroupOnOldDisksSignsNoRivalOfABlockThatAPeerOfAnyOfItsNodesHas(t *testing.T) {
+	for witness := range 3 {
+		withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+			lost, hears := g.childOf(a.seal(2), network.SequencerKey), g.members[witness].node
+			hears.settling.Store(true)
+			g.restart()
+			var made atomic.Int64
+			for _, m := range g.members {
+				defer m.run(func(b *seal.Sealed) {
+					if made.Add(1); b.Header.Height <= lost.Header.Height {
+						g.Errorf("with member %d as the witness, block %s was signed", witness, b.Header.Ref())
+					}
+				})()
+			}
+			time.Sleep(4 * time.Second)
+			g.check(hears.SubmitBlock(g.Context(), lost))
+			time.Sleep(5 * time.Second)
+			hears.settling.Store(false)
+			time.Sleep(8 * time.Second)
+			if made.Load() == 0 {
+				g.Error("the chain does not go on")
+			}
+		})
+	}
+}
+
+// Every machine that ever had the block comes back without it.
+func TestAGroupOnOldDisksSignsNoRivalOfABlockThatNobodyHas(t *testing.T) {
+	testmark.KnownBug(t, "B1044")
+	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+		a.seal(1)
+		lost := a.seal(1)
+		g.wantNodesAt(lost)
+		for _, m := range g.members {
+			g.check(m.journalFS.Remove("/00000000000000000002-2.signed"))
+			m.node, m.engine = newTreeNode(), newMapEngine(g.T)
+			m.cfg.Node, m.cfg.Engine, m.cfg.FS = m.node, m.engine, vfs.NewMem()
+			m.restartWith(network.Genesis, m.key)
+		}
+		g.restart()
+		g.members[1].leads()
+		g.members[2].leads()
+		synctest.Wait()
+		g.elect(a)
+		if a.leads() && a.seal(1).Height == lost.Height {
+			g.Errorf("confirmed block %s has a rival", lost.Ref())
+		}
+	})
+}
+
+func TestADeposedLeadersBlockThatCommitsAfterAReleaseIsDroppedUnpublished(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
+		fork := a.seal(2)
+		c.leads()
+		g.wantNodesAt(fork)
+		stale, lost := g.childOf(fork, network.SequencerKey), g.childOf(fork, network.SequencerKey)
+		tip := g.childOf(lost.Header, network.SequencerKey)
+		g.restarted.Store(true)
+		for _, m := range g.members {
+			g.check(errors.Join(m.node.SubmitBlock(g.Context(), lost), m.node.SubmitBlock(g.Context(), tip)))
+			g.check(m.journal.Commit(journal.Entry{After: m.journal.State().End, Blocks: []*chain.Block{stale}}))
+		}
+		synctest.Wait()
+		g.elect(b)
+		if next := b.seal(1); next.ParentRef() != tip.Header.Ref() {
+			g.Error("it has built on block", next.ParentRef())
+		}
+		g.wantNodesAt(b.Head())
+		for i, m := range g.members {
+			m.node.set(func() {
+				if m.node.blocks[stale.Header.Ref()] != nil {
+					g.Errorf("node %d was handed the rival", i)
+				}
+			})
+		}
+	})
+}

@@ -1,0 +1,123 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+// strandedTime is how long nonces wait at a standby's node before it offers their challenge to the leader.
+// Those that have a way to the leader's node take far less.
+const strandedTime = 3 * time.Second
+
+var (
+	errFewPeers   = errors.New("its node hears too few of its peers, or has none; check its --pin or --bootstrap")
+	errOtherChain = errors.New("the sequencer's node is of another chain than its genesis; check the node's address")
+)
+
+// contact is since when a member's node has heard too few peers. Any goroutine may check it.
+type contact struct{ lostAt atomic.Pointer[time.Time] }
+
+// check fails if that has lasted for long, counting from no earlier than some time.
+func (c *contact) check(from time.Time) error {
+	if at := c.lostAt.Load(); at != nil && min(time.Since(*at), time.Since(from)) > patience {
+		return errFewPeers
+	}
+	return nil
+}
+
+// askStatus is the one way by which a member learns of its node. It tells the other members.
+func (m *member) askStatus(ctx context.Context) (api.Status, error) {
+	status, err := m.cfg.Node.Status(ctx)
+	if err == nil {
+		err = m.checkChain(ctx, status)
+	}
+	own := journal.Standing{Listening: !m.hasHeard}
+	if disowned := m.journal.State().Disowned; disowned != nil {
+		own.Disowned = disowned.Ref()
+	}
+	defer func() { m.log.ShowStanding(own) }()
+	if err != nil {
+		return api.Status{}, err
+	}
+
+	own.HasPeers, own.Best, own.BestWeight = status.Peers != api.PeerCounts{}, status.Best.Ref(), status.Best.Weight
+	hears := m.hearsPeers(status)
+	if hears {
+		m.hasHeard, own.Listening = true, false
+		m.contact.lostAt.Store(nil)
+	} else {
+		m.contact.lostAt.CompareAndSwap(nil, new(time.Now()))
+	}
+	switch {
+	case !hears || status.Challenge == chain.Challenge{}: // a challenge names the node's finality, which must not be old
+		m.challengedAt = time.Time{}
+	case m.challengedAt.IsZero():
+		m.challengedAt = time.Now()
+	case time.Since(m.challengedAt) >= strandedTime:
+		own.Challenge = status.Challenge
+	}
+	return status, nil
+}
+
+// hearsPeers also fails a node that takes itself for the chain's only one, while another member's has peers.
+func (m *member) hearsPeers(status api.Status) bool {
+	if m.lacksContact(status) {
+		return false
+	}
+	if !m.needsContact() || status.Peers != (api.PeerCounts{}) {
+		return true
+	}
+	others, _ := m.log.Others()
+	return !slices.ContainsFunc(others, func(s journal.Standing) bool { return s.HasPeers })
+}
+
+// checkChain fails unless a status is from a node of this chain. Mostly it names a block that shows that.
+func (m *member) checkChain(ctx context.Context, status api.Status) error {
+	genesis, final := m.cfg.Genesis, status.Finalized
+	switch {
+	case final == m.checkedFinal || final == genesis.First() || m.journal.Header(status.Head) != nil:
+	case final.Height == 0:
+		if final != genesis.Origin().Header.Ref() {
+			return errOtherChain
+		}
+	default:
+		h, err := m.cfg.Node.Header(ctx, api.AtHeight(final.Height))
+		if err != nil {
+			return err
+		} else if h.Network != genesis.Network() {
+			return errOtherChain
+		}
+	}
+	m.checkedFinal = final
+	return nil
+}
+
+// chooseChallenge is that of the leader's own node, or one that a standby offers. Each offer is taken once,
+// and never in place of the leader's own for two blocks running.
+func (m *member) chooseChallenge(own chain.Challenge) chain.Challenge {
+	others, _ := m.log.Others()
+	var taken, open []chain.Challenge
+	for _, s := range others {
+		if slices.Contains(m.borrowed, s.Challenge) {
+			taken = append(taken, s.Challenge)
+		} else if s.Challenge != (chain.Challenge{}) {
+			open = append(open, s.Challenge)
+		}
+	}
+	ownWaits := own != chain.Challenge{}
+	if len(open) == 0 || (ownWaits && !m.servedOwn) {
+		m.borrowed, m.servedOwn = taken, ownWaits
+		return own
+	}
+	chosen := open[rand.N(len(open))]
+	m.borrowed, m.servedOwn = append(taken, chosen), false
+	return chosen
+}

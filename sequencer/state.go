@@ -1,0 +1,168 @@
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/migrate"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/internal/util/outage"
+)
+
+const (
+	// A read that fails is tried again in each rereadPeriod. After badSectorTime it counts as damage, if the
+	// disk answers other reads. Building a large state again takes far longer than that.
+	rereadPeriod  = time.Second
+	badSectorTime = 30 * time.Second
+)
+
+// isReadError reports whether the disk has failed a read, which says nothing of what it holds.
+func isReadError(err error) bool {
+	return errors.Is(err, outage.Err) || (errors.Is(err, statedb.ErrCorrupt) && errors.Is(err, syscall.EIO))
+}
+
+// stateOptions puts the state behind a new fence, so that it gives up no file once the disk has dropped out.
+func (s *Sequencer) stateOptions() (statedb.Options, *outage.FS) {
+	fs, dir := s.cfg.FS, s.cfg.Dir
+	if dir == "" {
+		fs, dir = vfs.NewMem(), "state"
+	}
+	fence := outage.Fence(fs, dir)
+	return statedb.Options{FS: fence, Dir: dir, Genesis: s.cfg.Genesis.Origin().Header.Ref(), Log: s.cfg.Log}, fence
+}
+
+// loadState is the first opening of the state.
+func (s *Sequencer) loadState(ctx context.Context) error {
+	if s.cfg.Dir != "" {
+		o, fence := s.stateOptions()
+		damage, err := migrate.Run(ctx, o)
+		hasHoles := damage != nil && len(statedb.Reached(o.FS, o.Dir)) == 0
+		if err := cmp.Or(err, fence.Met()); err != nil {
+			return err
+		} else if hasHoles {
+			return s.resetState(damage)
+		}
+	}
+	s.stateClosed = true
+	err := s.outlastReadErrors(ctx, func() error { return nil })
+	if s.isDamage(err) {
+		return s.resetState(err)
+	}
+	return err
+}
+
+func (s *Sequencer) openState() error {
+	o, fence := s.stateOptions()
+	store, err := statedb.Open(o)
+	if err != nil {
+		return err
+	}
+	s.state, s.fence, s.stateClosed = store, fence, false
+	return fence.Met()
+}
+
+// closeState is for a state that has failed. What it does not save is in the journal or at the node.
+func (s *Sequencer) closeState() {
+	if m := s.member; m != nil {
+		m.forgetting.Lock() // so that no save meets a closed state
+		defer m.forgetting.Unlock()
+		m.saveErr = nil
+	}
+	if s.state != nil && !s.stateClosed {
+		_ = s.state.Close()
+	}
+	s.stateClosed, s.sharedFinal = true, 0
+}
+
+// outlastReadErrors does some work on the state. While reads fail it opens the state and does the work again, for up to badSectorTime.
+func (s *Sequencer) outlastReadErrors(ctx context.Context, work func() error) error {
+	for {
+		var err error
+		if s.stateClosed {
+			err = s.openState()
+		}
+		if err == nil {
+			err = work()
+			if met := cmp.Or(s.fence.Met(), s.state.Damage()); isReadError(met) {
+				err = met
+			}
+		}
+		if !isReadError(err) {
+			s.unreadableAt = time.Time{}
+			return err
+		}
+		s.closeState()
+		if s.unreadableAt.IsZero() {
+			s.cfg.Log.Warn("the state cannot be read, and is kept while that is tried again; check the disk", "error", err)
+			s.unreadableAt = time.Now()
+		}
+		if errors.Is(err, outage.Err) { // which may last for any time, and shows no bad sector
+			s.unreadableAt = time.Now()
+			return err
+		} else if s.isDamage(err) {
+			return err
+		}
+		if ended := pause(ctx, rereadPeriod); ended != nil {
+			return fmt.Errorf("%w, while the state could not be read: %v", ended, err)
+		}
+	}
+}
+
+func (s *Sequencer) needsRecovery() bool {
+	return s.stateClosed || s.fence.Met() != nil || s.state.Head() != s.head.Ref()
+}
+
+// recoverState brings a lone signer's state back to its head, after reads have failed.
+func (s *Sequencer) recoverState(ctx context.Context, final uint64) error {
+	if !s.needsRecovery() {
+		return nil
+	}
+	head, own, replayed := s.head, s.own, s.cfg.Replayed
+	defer func() { s.head, s.own, s.cfg.Replayed = head, own, replayed }()
+	s.cfg.Replayed = nil // the caller has all these blocks
+	s.closeState()
+	return s.follow(ctx, s.routeTo(head, chain.Ref{}), final)
+}
+
+// isDamage reports whether an error shows wrong or missing bytes, or a sector that has stayed unreadable.
+func (s *Sequencer) isDamage(err error) bool {
+	if isReadError(err) {
+		return !errors.Is(err, outage.Err) && !s.unreadableAt.IsZero() && time.Since(s.unreadableAt) >= badSectorTime
+	}
+	return errors.Is(err, statedb.ErrCorrupt)
+}
+
+// proofOfLoss is why the state is of no use, after work on it has ended with an error or none. It is nil if nothing shows that.
+func (s *Sequencer) proofOfLoss(err error) error {
+	switch {
+	case errors.Is(err, errLostBranch), s.isDamage(err):
+		return err
+	case !s.stateClosed && s.isDamage(s.state.Damage()):
+		return s.state.Damage()
+	}
+	return nil
+}
+
+// resetState is the one place that empties the state. It takes the proof that the state is of no use.
+func (s *Sequencer) resetState(proof error) (err error) {
+	s.cfg.Log.Warn("building the state again, since it is damaged or of a branch that has lost", "reason", proof)
+	s.closeState()
+	s.unreadableAt = time.Time{}
+	if s.cfg.Dir != "" {
+		err = statedb.Reset(s.cfg.FS, s.cfg.Dir)
+	}
+	if err == nil {
+		err = s.openState()
+	}
+	if err != nil {
+		s.failed = fmt.Errorf("emptying the state: %w; the sequencer must be opened again", err)
+	}
+	return s.failed
+}

@@ -1,0 +1,154 @@
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+// errAwaitsOthers is no reason to pass the lead on at once, since the next member would wait as well.
+var errAwaitsOthers = errors.New("it waits for the other members")
+
+// takeOver makes a member that has been elected ready to build.
+func (m *member) takeOver(ctx context.Context, now journal.State, term uint64) error {
+	m.end = now.End
+	status, err := m.askStatus(ctx)
+	if err != nil {
+		return err
+	}
+	inDoubt := !m.hasLed(term) && !m.log.Current()
+	if inDoubt && now.Tip != nil {
+		if err := m.checkWitnesses(status, cmp.Or(now.Base, m.cfg.Genesis.Block().Header)); err != nil {
+			return err
+		}
+	}
+	tip := now.Base
+	adopts := m.isObsolete(tip, status) || m.isOvertaken(ctx, tip, status, inDoubt)
+	if adopts {
+		if tip, err = m.nodeHead(ctx, status); err != nil {
+			return err
+		}
+	}
+	if now.Disowned != nil {
+		if err := cmp.Or(m.checkKey(tip.Height+1), m.checkRivals(status, tip, api.TipOf(tip)), m.checkDisowned(now.Disowned)); err != nil {
+			return err
+		}
+		m.cfg.Log.Warn("giving up a block that the genesis disowns, and its descendants", "block", now.Disowned.Ref())
+	}
+	if adopts || now.Disowned != nil {
+		if err := m.commit(journal.Entry{MoveTo: tip, Invalid: now.Disowned}); err != nil {
+			return err
+		}
+	}
+	d := m.publisher.await(ctx, m.end)
+	if d.invalid != nil && m.cfg.AllowRivals {
+		m.cfg.Log.Warn("giving up an invalid block and its descendants", "block", d.invalid.Ref(), "reason", d.err)
+		if err := m.giveUp(ctx, d.invalid); err != nil {
+			return err
+		}
+		return m.takeOver(ctx, m.journal.State(), term)
+	}
+	if err := cmp.Or(m.checkRivals(status, tip, api.TipOf(tip)), d.err, m.checkKey(tip.Height+1)); err != nil {
+		return err
+	}
+	return m.moveTo(ctx, tip, status)
+}
+
+// checkWitnesses is for a journal that may lack confirmed blocks, as a majority may be back on old disks.
+// Only the network can show that. So this node must have heard its peers, and the other members' nodes get some time to hear theirs.
+func (m *member) checkWitnesses(status api.Status, tip *chain.Header) error {
+	if !m.hearsPeers(status) {
+		return fmt.Errorf("%w: a majority of the group has restarted, perhaps on old disks, and the node has not been hearing its peers for %s; "+
+			"bring them back, or if no disk was restored, open with AllowIsolated", ErrNodeBehind, settleTime)
+	}
+	others, _ := m.log.Others()
+	for _, s := range others {
+		best := api.Tip{Height: s.Best.Height, Hash: s.Best.Hash, Weight: s.BestWeight}
+		switch {
+		case best.Beats(status.Best) && m.isRival(best, api.TipOf(tip)) && m.journal.Recall(s.Best) == nil:
+			return fmt.Errorf("%w: another member's node knows of block %s, which the journal lacks", ErrNodeBehind, s.Best)
+		case s.Listening && m.needsContact() && time.Since(m.openedAt) < patience+settleTime:
+			return fmt.Errorf("%w, whose nodes have yet to hear their peers", errAwaitsOthers)
+		}
+	}
+	return nil
+}
+
+// checkDisowned fails unless a committed block may be given up for its signature or its network.
+// One member's word is not enough, since its own genesis file may be the wrong one.
+func (m *member) checkDisowned(h *chain.Header) error {
+	if m.cfg.AllowRivals {
+		return nil
+	}
+	if err := m.checkSigned(h); err != nil {
+		return err
+	}
+	others, majority := m.log.Others()
+	agreeing := 1
+	for _, s := range others {
+		if s.Disowned == h.Ref() {
+			agreeing++
+		}
+	}
+	if agreeing < majority {
+		return fmt.Errorf("%w to find too that block %s is of a retired key or of another chain; give them all the same genesis file", errAwaitsOthers, h.Ref())
+	}
+	return nil
+}
+
+// checkSigned fails for a disowned header, which may be nil, that a later genesis file might make valid.
+func (m *member) checkSigned(h *chain.Header) error {
+	if h == nil || !journal.Unsigned(m.cfg.Genesis, h) {
+		return nil
+	}
+	return fmt.Errorf("no key in the genesis has signed the group's block %s; after a rotation, restart with the new genesis file; "+
+		"if no node takes that block, restart one member with AllowRivals", h.Ref())
+}
+
+// isObsolete reports whether a journal has no block to build on, or one that finality has passed or ruled out.
+func (m *member) isObsolete(tip *chain.Header, status api.Status) bool {
+	return tip == nil || m.journal.Excludes(tip.Ref(), status.Finalized)
+}
+
+// isOvertaken reports whether the node's chain goes on from the tip with blocks that the journal has never
+// had. A signer outside the group has made those, or a majority has lost them.
+//
+// A journal that is in doubt may also end with a deposed leader's blocks, which never left the group. Those do not count.
+func (m *member) isOvertaken(ctx context.Context, tip *chain.Header, status api.Status, inDoubt bool) bool {
+	if m.isOwn(status.Head) {
+		return false
+	}
+	if status.Head.Height > tip.Height {
+		if _, err := m.nodeHeader(ctx, tip.Ref()); err == nil {
+			return true
+		}
+	}
+	if !inDoubt || status.Best.Ref() != status.Head || !m.isRival(status.Best, api.TipOf(tip)) {
+		return false
+	}
+	path, err := m.pathFromNode(ctx, status, tip)
+	if err != nil || len(path) == 0 {
+		return false
+	}
+	_, err = m.cfg.Node.Header(ctx, api.AtHash(path[0].Hash()))
+	return errors.Is(err, api.ErrUnknown)
+}
+
+// nodeHead is the block to which the group may move. The journal cannot vouch for that, so the node
+// must be as fit as a lone signer's.
+func (m *member) nodeHead(ctx context.Context, status api.Status) (*chain.Header, error) {
+	if status.State == api.Unwinding {
+		return nil, fmt.Errorf("%w: it is %s", ErrNodeBehind, status.Reason)
+	}
+	head, err := m.nodeHeader(ctx, status.Head)
+	if err != nil {
+		return nil, err
+	}
+	return head, m.judge(status, head, api.TipOf(head))
+}

@@ -1,0 +1,81 @@
+package sequencer_test
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer"
+)
+
+// failing has some operations on a member's state fail while the result is set.
+func (m *fakeMember) failing(err error, affects func(errorfs.Op) bool) *atomic.Bool {
+	var fails atomic.Bool
+	m.cfg.FS = errorfs.Wrap(m.cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if fails.Load() && strings.HasPrefix(op.Path, m.cfg.Dir) && affects(op) {
+			return err
+		}
+		return nil
+	}))
+	m.reopen()
+	return &fails
+}
+
+func isSync(op errorfs.Op) bool {
+	return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+}
+func isRead(op errorfs.Op) bool {
+	return op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt
+}
+
+func TestAnUnwindOnAFailingDiskTakesEffectJustIfItSucceeds(t *testing.T) {
+	for name, affects := range map[string]func(errorfs.Op) bool{"syncs": isSync, "reads": isRead} {
+		t.Run(name, func(t *testing.T) {
+			withEachSigner(t, false, func(g *fakeGroup, m *fakeMember) {
+				fork, tip := m.seal(2), m.seal(3)
+				fails := m.failing(syscall.EIO, affects)
+				m.build()
+				fails.Store(true)
+				err := m.Unwind(fork)
+				fails.Store(false)
+				if !m.leads() {
+					m.Close()
+					m.open()
+					g.elect(m)
+				}
+				want := map[bool]*chain.Header{true: fork, false: tip}[err == nil]
+				if committed := m.journal.State().Tip; committed != nil && committed.Ref() != want.Ref() {
+					g.Errorf("Unwind returned %v, and the group is at block %s", err, committed.Ref())
+				}
+				if next := m.seal(1); next.ParentRef() != want.Ref() {
+					g.Errorf("Unwind returned %v, and the next block follows %s", err, next.ParentRef())
+				}
+			})
+		})
+	}
+}
+
+func TestALoneSignersBlockIsUndecidedIfItsJournalFails(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+		var fails atomic.Bool
+		a.cfg.FS = errorfs.Wrap(a.cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if fails.Load() && op.Path == "journal" && isSync(op) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		a.goAlone()
+		fails.Store(true)
+		sealed, err := a.build().Seal(g.Context())
+		fails.Store(false)
+		a.reopen()
+		if sealed != nil || !errors.Is(err, sequencer.ErrUndecided) || a.Head().Height != 1 {
+			g.Errorf("it returned %v and %v, and then opened at block %s", sealed, err, a.Head().Ref())
+		}
+	})
+}
