@@ -89,9 +89,11 @@ func run(ctx context.Context) error {
 		unsettled = append(unsettled, head.Ref())
 		if len(unsettled) > settlement {
 			if err := watcher.Certify(ctx, node, unsettled[0]); err != nil {
-				return err
+				// As while its node awaits an upgrade. The next certificate makes this block final too.
+				log.Println("finality waits:", err)
+			} else {
+				s.Finalize(unsettled[0].Height)
 			}
-			s.Finalize(unsettled[0].Height)
 			unsettled = unsettled[1:]
 		}
 	}
