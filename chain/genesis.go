@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+
+	"github.com/tessel-network/tessel/internal/util/textfile"
 )
 
 // Genesis defines a chain. It must not be changed once in use.
@@ -56,13 +58,19 @@ type Sequencer struct {
 	PublicKey  Bytes  `json:"publicKey"`
 }
 
-// ParseGenesis reads and validates a genesis file.
-func ParseGenesis(data []byte) (*Genesis, error) {
+// ParseGenesis reads and validates a genesis file, which may have a byte-order mark or be in UTF-16.
+func ParseGenesis(saved []byte) (*Genesis, error) {
+	data, err := textfile.Decode(saved)
+	if err != nil {
+		return nil, fmt.Errorf("malformed genesis: %w", err)
+	} else if len(bytes.TrimSpace(data)) == 0 {
+		return nil, errors.New("malformed genesis: the file is empty")
+	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	g := new(Genesis)
 	if err := decoder.Decode(g); err != nil {
-		return nil, fmt.Errorf("malformed genesis: %w", err)
+		return nil, fmt.Errorf("malformed genesis: %w", withLine(err, data))
 	}
 	if decoder.More() {
 		return nil, errors.New("malformed genesis: text follows the JSON object")
@@ -71,6 +79,19 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 		return nil, fmt.Errorf("malformed genesis: %w", err)
 	}
 	return g, nil
+}
+
+// withLine adds the line to an error of package json that names its place.
+func withLine(err error, text []byte) error {
+	var offset int64
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		offset = syntax.Offset
+	} else if mistyped, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		offset = mistyped.Offset
+	} else {
+		return err
+	}
+	return fmt.Errorf("line %d: %w", 1+bytes.Count(text[:min(int(offset), len(text))], []byte("\n")), err)
 }
 
 // Validate checks that every height has exactly one well-formed key.

@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+
+	"github.com/tessel-network/tessel/internal/util/textfile"
 )
 
 // GenerateKey writes a new key to a file that only its owner can read, as
@@ -43,17 +46,38 @@ func syncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// ReadKey reads what GenerateKey wrote.
+// ReadKey reads what GenerateKey wrote, even if it has been indented, or saved with a byte-order mark or in UTF-16.
 func ReadKey(path string) (ed25519.PrivateKey, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	if block, _ := pem.Decode(text); block != nil {
-		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
-		if key, ok := parsed.(ed25519.PrivateKey); ok {
-			return key, nil
-		}
+	key, err := parseKey(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not an Ed25519 key as `tessel keygen` writes them: %w", path, err)
 	}
-	return nil, fmt.Errorf("%s is not an Ed25519 key as `tessel keygen` writes them", path)
+	return key, nil
+}
+
+var indentation = regexp.MustCompile(`(?m)^[ \t]+`)
+
+func parseKey(text []byte) (ed25519.PrivateKey, error) {
+	block, _ := pem.Decode(indentation.ReplaceAll(text, nil))
+	switch {
+	case block == nil:
+		return nil, errors.New("it has no whole PEM block, which begins with -----BEGIN PRIVATE KEY-----")
+	case block.Type == "ENCRYPTED PRIVATE KEY":
+		return nil, errors.New("it is encrypted; decrypt it with `openssl pkey`")
+	case block.Type != "PRIVATE KEY":
+		return nil, fmt.Errorf("its PEM block is of the type %q, and not \"PRIVATE KEY\"", block.Type)
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("it is damaged, or of an unknown algorithm: %w", err)
+	}
+	key, ok := parsed.(ed25519.PrivateKey)
+	if !ok {
+		return nil, fmt.Errorf("it is of another algorithm (%T)", parsed)
+	}
+	return key, nil
 }

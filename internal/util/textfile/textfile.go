@@ -21,6 +21,11 @@ func Read(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return Decode(saved)
+}
+
+// Decode is Read for a file's contents.
+func Decode(saved []byte) ([]byte, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), saved)
 	return text, err
 }
