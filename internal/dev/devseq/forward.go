@@ -67,9 +67,14 @@ func forward(members *atomic.Pointer[[]*client.Client], method string, toAll boo
 				continue
 			}
 			var result jsontext.Value
-			if err := leader.Call(ctx, method, params, &result); !errors.Is(err, api.ErrNotLive) && !errors.Is(err, syscall.ECONNREFUSED) {
-				return result, err
+			err := leader.Call(ctx, method, params, &result)
+			if errors.Is(err, api.ErrNotLive) || errors.Is(err, syscall.ECONNREFUSED) {
+				continue
 			}
+			if _, answered := errors.AsType[*api.Error](err); err != nil && !answered {
+				err = api.ErrOutcomeUnknown.With("the leader has not answered, so the call may or may not take effect: %v", err)
+			}
+			return result, err
 		}
 		return nil, api.ErrNotLive.With("no signer leads the group")
 	})

@@ -48,6 +48,11 @@ func (s *Sequencer) generate(ctx context.Context, timeOf func(height uint64) tim
 	var making sync.WaitGroup
 	for i := range count {
 		workload, d := s.workload, &drafts[i]
+		if puts := s.puts.next(); len(puts.values) > 0 { // from before a restart
+			*d = s.draft(puts)
+			d.Time = timeOf(s.head().Height + 1 + i)
+			continue
+		}
 		s.workload.Skip(refchain.History)
 		*d = seal.Draft{Time: timeOf(s.head().Height + 1 + i), Uncoded: true}
 		making.Go(func() {

@@ -19,10 +19,14 @@ import (
 // farewell is how long a member that is told to stop may take to pass on the lead.
 const farewell = 3 * time.Second
 
+// idlePeriod is how often a leader that waits for its next block calls Lead, to show that it does not hang.
+const idlePeriod = 5 * time.Second
+
 var (
+	errNotDue = errors.New("the next block is not due yet")
 	// errStandby means that nothing was done.
 	errStandby = api.ErrNotLive.With("this signer does not lead its group")
-	errDeposed = api.ErrRejected.With("the lead has changed, so the call may or may not take effect")
+	errDeposed = api.ErrOutcomeUnknown.With("the lead has changed, so the call may or may not take effect")
 )
 
 // Member is the development sequencer as one of a group. It signs no finality.
@@ -64,7 +68,9 @@ func (m *Member) Run(ctx context.Context, cfg Config, node Node) error {
 		if time.Since(due) > cfg.Interval {
 			due = time.Now()
 		}
-		if err := m.step(ctx, due); err != nil && ctx.Err() == nil {
+		if err := m.step(ctx, due); err == errNotDue {
+			due = due.Add(-cfg.Interval)
+		} else if err != nil && ctx.Err() == nil {
 			m.log.Warn("a block was not signed", "error", err)
 		}
 	}
@@ -100,12 +106,15 @@ func tell(waiters []chan<- error, err error) {
 
 // step serves calls, and streams, until a block is due. It proposes that, and does not wait for the commit.
 func (m *Member) step(ctx context.Context, due time.Time) error {
-	s := m.s
+	s, began := m.s, time.Now()
 	for isDue := false; !isDue; isDue = time.Until(due) <= 0 {
 		if s.cfg.Stream && !m.paused.Load() {
 			if err := s.feed(ctx, due); err != nil {
 				return err
 			}
+		}
+		if s.open == nil && time.Since(began) > idlePeriod {
+			return errNotDue
 		}
 		select {
 		case call := <-m.calls:
@@ -172,12 +181,12 @@ func (m *Member) asLeader(ctx context.Context, call func(context.Context, chan<-
 	}
 }
 
-// put returns once the block is confirmed, since a put that waits is lost with its leader. A paused member cannot wait.
+// put returns once the block is confirmed, since a put that waits is lost with its leader.
 func (m *Member) put(ctx context.Context, p putParams) (any, error) {
 	var result putResult
 	return &result, m.asLeader(ctx, func(_ context.Context, outcome chan<- error) {
 		var err error
-		if result.Height, err = m.s.Put(p.Key, p.Value); err != nil || m.paused.Load() {
+		if result.Height, err = m.s.Put(p.Key, p.Value); err != nil {
 			outcome <- err
 			return
 		}

@@ -16,7 +16,7 @@ const (
 )
 
 // Put queues a write, or a delete if value is nil, and returns the height of
-// the block that will carry it.
+// the block that will carry it, even after a restart.
 func (s *Sequencer) Put(key, value []byte) (uint64, error) {
 	if len(key) == 0 || len(key) > chain.MaxKeyBytes {
 		return 0, api.ErrInvalidParams.With("a key has 1 to %d bytes", chain.MaxKeyBytes)
@@ -35,6 +35,9 @@ func (s *Sequencer) Put(key, value []byte) (uint64, error) {
 	height := s.head().Height + uint64(len(s.puts))
 	if s.open != nil {
 		height++ // the open block has its puts already
+	}
+	if s.failed = s.saved.save(height, key, value); s.failed != nil {
+		return 0, api.ErrOutcomeUnknown.With("saving the put: %v", s.failed)
 	}
 	return height, nil
 }

@@ -1,11 +1,12 @@
 // Package devseq is the development sequencer. It signs the reference chain
 // and its finality with keys that anyone can derive, and hands both to a node.
 //
-// It keeps nothing across a restart but what that node has saved.
+// It keeps nothing across a restart but what that node has saved, and the puts that it has answered.
 package devseq
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -35,7 +36,7 @@ type Config struct {
 	// Stream has Run publish each block while it builds it, through the interval.
 	// Off by default: see sequencer.Config.Stream and journal/streaming.md.
 	Stream bool
-	// FS and Dir are scratch space for the state, emptied by Open.
+	// FS and Dir are scratch space for the state, emptied by Open. Puts are saved beside it, in Dir+"-puts".
 	FS  vfs.FS
 	Dir string
 }
@@ -52,6 +53,7 @@ type Sequencer struct {
 	watcher  seal.Watcher
 	trail    []*chain.Header // from the final block to the head
 	puts     putQueue
+	saved    *savedPuts // nil in a group, where a put is answered only once it is confirmed
 	paused   bool
 	failed   error // a change stopped half-way, so nothing more may be signed
 }
@@ -90,6 +92,9 @@ func Open(ctx context.Context, cfg Config, node Node) (*Sequencer, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if s.saved, s.puts, err = openPuts(cfg.FS, cfg.Dir+"-puts", s.head().Height); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
@@ -182,7 +187,10 @@ func (s *Sequencer) finalize(ctx context.Context, certify func(context.Context, 
 	}
 	s.trail = s.trail[above-s.cfg.FinalityLag:]
 	s.chain.Finalize(s.trail[0].Height)
-	return certify(ctx, s.trail[0].Ref())
+	if err := certify(ctx, s.trail[0].Ref()); err != nil {
+		return err
+	}
+	return s.saved.forget(0, s.trail[0].Height)
 }
 
 // certify waits for the node however slow it is, so that a refusal means a mistake.
@@ -218,7 +226,13 @@ func (s *Sequencer) Reorg(ctx context.Context, depth uint64) (chain.Ref, error) 
 		}
 		s.failed = s.extend(ctx, d)
 	}
-	return s.head().Ref(), s.failed
+	if s.failed == nil {
+		s.failed = s.saved.forget(old.Height-depth+1, old.Height)
+	}
+	if s.failed != nil {
+		return chain.Ref{}, api.ErrOutcomeUnknown.With("the reorg has stopped half-way, and may or may not take effect: %v", s.failed)
+	}
+	return s.head().Ref(), nil
 }
 
 // Pause stops or restarts the making of blocks, and returns the head. An open block

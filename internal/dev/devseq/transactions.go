@@ -14,9 +14,6 @@ import (
 func SendTransaction(put jsonrpc.Method) jsonrpc.Method {
 	return jsonrpc.Typed(func(ctx context.Context, p api.Transaction) (bool, error) {
 		_, err := put(ctx, fmt.Appendf(nil, `{"key":"0x%x","value":"0x%x"}`, sha256.Sum256(p.Transaction), []byte(p.Transaction)))
-		if err != nil && *jsonrpc.ErrorOf(err) == *errDeposed {
-			err = api.ErrOutcomeUnknown.With("the lead has changed")
-		}
 		return true, err
 	})
 }
