@@ -73,7 +73,7 @@ func (r *twoSites) start(site byte, cfg node.Config) *node.Node {
 	if cfg.Submit == "" {
 		r.peerConfig = cfg
 	}
-	n, err := node.Start(seams.With(cfg, seams.Seams{ListenUDP: func(at netip.AddrPort) (net.PacketConn, error) {
+	n, err := node.Start(seams.With(cfg, seams.Seams{Policies: seams.NoSlice, ListenUDP: func(at netip.AddrPort) (net.PacketConn, error) {
 		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(at))
 		return siteSocket{socket, site, &r.cut}, err
 	}}))

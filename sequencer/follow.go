@@ -16,7 +16,16 @@ var errLostBranch = errors.New("the state cannot be unwound from a branch that h
 // The state is derived data, so one that is shown to be of no use is replaced.
 func (s *Sequencer) follow(ctx context.Context, r *route, final uint64) error {
 	err := s.outlastReadErrors(ctx, func() error { return s.replayOrFetch(ctx, r, final) })
-	if proof := s.proofOfLoss(err); proof != nil {
+	proof := s.proofOfLoss(err)
+	if proof != nil && !errors.Is(proof, errLostBranch) && s.chunks != nil && s.maySkipBlocks() {
+		if salvaged, silent := s.salvageState(ctx, proof); silent != nil {
+			return errors.Join(proof, silent)
+		} else if salvaged {
+			err = s.replayOrFetch(ctx, r, final)
+			proof = s.proofOfLoss(err)
+		}
+	}
+	if proof != nil {
 		if err = s.resetState(proof); err == nil {
 			err = s.replayOrFetch(ctx, r, final)
 		}
@@ -24,9 +33,12 @@ func (s *Sequencer) follow(ctx context.Context, r *route, final uint64) error {
 	return err
 }
 
+func (s *Sequencer) maySkipBlocks() bool {
+	return s.cfg.Replayed == nil || s.cfg.Engine != nil || s.cfg.Group != nil
+}
+
 func (s *Sequencer) replayOrFetch(ctx context.Context, r *route, final uint64) error {
-	first := s.cfg.Genesis.First()
-	maySkip := s.cfg.Replayed == nil || s.cfg.Engine != nil || s.cfg.Group != nil
+	first, maySkip := s.cfg.Genesis.First(), s.maySkipBlocks()
 	mayFetch := s.chunks != nil && (maySkip || (s.cfg.Genesis.Moved() && final == first.Height)) // that state passes over no block
 	if _, interrupted := s.state.Importing(); !interrupted {
 		if err := s.replay(ctx, r, final); !errors.Is(err, api.ErrPruned) || !mayFetch {

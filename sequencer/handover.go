@@ -57,6 +57,9 @@ func (s *Sequencer) catchUp(ctx context.Context) error {
 	}
 	s.confirmed = api.TipOf(s.head)
 	if disowned := s.journal.State().Disowned; disowned != nil && s.cfg.AllowRivals {
+		if err := s.checkUnpublished(ctx, disowned); err != nil {
+			return err
+		}
 		if err := s.record(journal.Entry{MoveTo: s.head, Invalid: disowned}); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tessel-network/tessel/api"
@@ -78,6 +79,18 @@ func (s *Sequencer) giveUp(ctx context.Context, invalid *chain.Header) (err erro
 		}
 	}
 	return s.record(journal.Entry{MoveTo: parent.Header, Invalid: invalid})
+}
+
+// checkUnpublished comes before a disowned block is given up. It fails if the node has taken that block after all.
+func (s *Sequencer) checkUnpublished(ctx context.Context, disowned *chain.Header) error {
+	h, err := s.cfg.Node.Header(ctx, api.AtHeight(disowned.Height))
+	switch {
+	case errors.Is(err, api.ErrUnknown), errors.Is(err, api.ErrPruned):
+		return nil
+	case err == nil && h.Ref() == disowned.Ref():
+		return fmt.Errorf("the node has taken block %s, whose signature fails here; give both the same genesis file, or if they have it, the journal is damaged", h.Ref())
+	}
+	return err
 }
 
 // heldBlock reads a block that the journal was found to hold.

@@ -10,10 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/migrate"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/outage"
+	"github.com/tessel-network/tessel/proof"
 )
 
 const (
@@ -148,6 +150,33 @@ func (s *Sequencer) proofOfLoss(err error) error {
 		return s.state.Damage()
 	}
 	return nil
+}
+
+// salvageState keeps what is sound in a damaged state as an unfinished fetch, and reports whether that could be done.
+// It fails, and gives up nothing, while the node cannot supply the rest but may later.
+func (s *Sequencer) salvageState(ctx context.Context, damage error) (bool, error) {
+	final, _, err := s.chunks.StateChunk(ctx, proof.Prefix{Len: proof.MaxPrefixBits})
+	if err != nil && (errors.Is(err, api.ErrNotLive) || !s.nodeAnswers(ctx)) {
+		return false, err
+	} else if err != nil || final.Height == 0 { // a node of the first release serves no state
+		return false, nil
+	}
+	if s.stateClosed {
+		err = s.openState()
+	}
+	var sound *statedb.Salvage
+	if err == nil {
+		sound, err = s.state.Salvage(ctx, min(s.state.Head().Height, final.Height), statedb.Each())
+	}
+	if err == nil {
+		err = sound.Commit()
+	}
+	if err != nil {
+		return false, cmp.Or(ctx.Err(), s.fence.Met())
+	}
+	s.cfg.Log.Warn("the state is damaged, and what is lost will be fetched from the node; check the disk", "error", damage)
+	s.unreadableAt, s.sharedFinal = time.Time{}, 0
+	return true, nil
 }
 
 // resetState is the one place that empties the state. It takes the proof that the state is of no use.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -117,6 +118,8 @@ type statelessSigner struct {
 	own  *node.Node
 	node *countedNode
 	fs   vfs.FS
+	dir  string // keeps the state after all
+	log  strings.Builder
 }
 
 func (r *twoSites) statelessSigner(cfg node.Config) *statelessSigner {
@@ -134,7 +137,8 @@ func (s *statelessSigner) restart() {
 	if s.Sequencer != nil {
 		s.r.must(s.Close())
 	}
-	opened, err := sequencer.Open(s.r.Context(), sequencer.Config{Genesis: s.r.genesis, Key: network.SequencerKey, Node: s.node, FS: s.fs, Journal: "journal"})
+	opened, err := sequencer.Open(s.r.Context(), sequencer.Config{Genesis: s.r.genesis, Key: network.SequencerKey, Node: s.node, FS: s.fs, Journal: "journal",
+		Dir: s.dir, Log: slog.New(slog.NewTextHandler(&s.log, nil))})
 	s.r.must(err)
 	s.r.Cleanup(func() { opened.Close() })
 	s.Sequencer = opened
@@ -218,5 +222,33 @@ func TestASignerFetchesTheStateWhileFinalityCatchesUpAndItsNodePrunes(t *testing
 	}
 	if s.restart(); s.Head().Ref() != last(steps) {
 		t.Fatal("it has opened at block", s.Head().Ref())
+	}
+}
+
+func TestASignerKeepsWhatIsSoundInADamagedState(t *testing.T) {
+	testmark.Slow(t)
+	r := newTwoSites(t)
+	s := r.statelessSigner(node.Config{})
+	s.dir = "state"
+	s.restart()
+	s.write(5)
+	s.forget()
+	tip := s.write(1)
+	r.must(s.Close())
+	names, err := s.fs.List(s.dir)
+	r.must(err)
+	for _, name := range names {
+		if strings.HasSuffix(name, ".values") {
+			r.must(s.fs.Remove(s.dir + "/" + name))
+		}
+	}
+	s.Sequencer = nil
+	if s.restart(); s.Head().Ref() != tip {
+		t.Fatal("it has opened at block", s.Head().Ref())
+	}
+	s.write(1) // whose root the node checks
+	r.must(s.Close())
+	if log := s.log.String(); !strings.Contains(log, "damaged") || strings.Contains(log, "building the state again") {
+		t.Error("it has logged:", log)
 	}
 }

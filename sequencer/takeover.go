@@ -36,7 +36,7 @@ func (m *member) takeOver(ctx context.Context, now journal.State, term uint64) e
 		}
 	}
 	if now.Disowned != nil {
-		if err := cmp.Or(m.checkKey(tip.Height+1), m.checkRivals(status, tip, api.TipOf(tip)), m.checkDisowned(now.Disowned)); err != nil {
+		if err := cmp.Or(m.checkKey(tip.Height+1), m.checkRivals(status, tip, api.TipOf(tip)), m.checkDisowned(now.Disowned), m.checkUnpublished(ctx, now.Disowned)); err != nil {
 			return err
 		}
 		m.cfg.Log.Warn("giving up a block that the genesis disowns, and its descendants", "block", now.Disowned.Ref())
