@@ -195,14 +195,14 @@ func (b *Block) Propose(ctx context.Context) (*Proposal, error) {
 	b.awaitState()
 
 	s := b.sequencer
-	sign := seal.Sequencer{Key: s.cfg.Key}.Seal
+	sign := s.sealWhole
 	if b.stream != nil {
 		sign = func(d seal.Draft) (*seal.Sealed, error) {
 			fields := d.Fields()
 			fields.TimeMs = uint64(signedAt.UnixMilli())
 			fields.Attempt = b.stream.attempt
 			fields.Segments = uint16(len(b.contents))
-			block, err := d.Sign(fields, s.cfg.Key)
+			block, err := d.Sign(fields, s.cfg.keyAt(fields.Height))
 			return &seal.Sealed{Block: block}, err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
 	"github.com/tessel-network/tessel/sequencer/journal"
@@ -55,6 +56,31 @@ func TestANewKeyCarriesOnBelowTheBlocksOfTheRetiredOne(t *testing.T) {
 		g.elect(a)
 		if next := a.seal(1); next.ParentRef() != valid.Ref() || next.Challenge != challenge {
 			g.Errorf("it has built on block %s, with challenge %x", next.ParentRef(), next.Challenge)
+		}
+	})
+}
+
+func TestASignerWithBothKeysBuildsAcrossARotation(t *testing.T) {
+	for _, stream := range []bool{false, true} {
+		withEachSigner(t, stream, func(g *fakeGroup, a *fakeMember) {
+			for _, m := range g.members {
+				m.cfg.NextKey = nextKey
+				m.restartWith(rotatedAt(3), m.key)
+			}
+			for range 4 {
+				g.check(errors.Join(a.cfg.Genesis.VerifyHeader(a.seal(1)), a.node.segments[0].Verify(a.cfg.Genesis)))
+			}
+		})
+	}
+}
+
+func TestAStandbyThatLacksTheNextBlocksKeySaysSo(t *testing.T) {
+	testmark.KnownBug(t, "B1060")
+	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+		a.seal(1)
+		b.restartWith(rotatedAt(100), nextKey)
+		if b.leads(); b.obstacle() == nil {
+			g.Error("it says that it could build")
 		}
 	})
 }

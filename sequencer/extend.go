@@ -21,9 +21,13 @@ import (
 // for Block.Seal. The last is the head. With no drafts, it only hands over what the node lacks.
 func (s *Sequencer) Extend(ctx context.Context, drafts ...seal.Draft) ([]*seal.Sealed, error) {
 	s.abandon()
-	proposals, err := s.propose(ctx, batch{drafts: drafts, sign: seal.Sequencer{Key: s.cfg.Key}.Seal})
+	proposals, err := s.propose(ctx, batch{drafts: drafts, sign: s.sealWhole})
 	sealed, outcome := s.await(ctx, proposals...)
 	return sealed, errors.Join(err, outcome)
+}
+
+func (s *Sequencer) sealWhole(d seal.Draft) (*seal.Sealed, error) {
+	return seal.Sequencer{Key: s.cfg.keyAt(d.Parent.Height + 1)}.Seal(d)
 }
 
 // batch is blocks that are to be signed together.
@@ -159,7 +163,7 @@ func (s *Sequencer) produce(ctx context.Context, status api.Status, b batch) ([]
 }
 
 func (s *Sequencer) checkKey(height uint64) error {
-	if !s.cfg.Genesis.SequencerKey(height).Equal(s.cfg.Key.Public()) {
+	if !s.cfg.Genesis.SequencerKey(height).Equal(s.cfg.keyAt(height).Public()) {
 		return fmt.Errorf("not sealing block %d: the genesis lists another key for that height", height)
 	}
 	return nil

@@ -166,6 +166,7 @@ func (m *member) checkFitness(ctx context.Context) (api.Status, error) {
 		return status, err
 	}
 	m.unfit = m.contact.check(m.lastReign.began)
+	defer m.beginStep()()
 	m.noteFinalized(status.Finalized)
 	if m.isObsolete(m.journal.State().Base, status) {
 		return status, fmt.Errorf("%w: block %s is final, and the group's block %s does not follow it", ErrNodeBehind, status.Finalized, m.head.Ref())

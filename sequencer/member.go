@@ -33,10 +33,11 @@ type member struct {
 	forgetting sync.Mutex // is held while forget runs, and guards saveErr
 	saveErr    error
 
-	stepBegan atomic.Pointer[time.Time] // nil between steps
-	lastTry   atomic.Pointer[try]
-	lease     lease
-	contact   contact
+	stepBegan   atomic.Pointer[time.Time] // nil between steps
+	lastTry     atomic.Pointer[try]
+	lease       lease
+	contact     contact
+	certificate atomic.Pointer[chain.Certificate] // its node's highest
 
 	openedAt     time.Time
 	hasHeard     bool              // its node has had contact with its peers since then
@@ -64,7 +65,7 @@ type reign struct {
 
 func (m *member) hasLed(term uint64) bool { return m.lastReign != nil && m.lastReign.term == term }
 
-func startMember(s *Sequencer) *member {
+func startMember(s *Sequencer, node Node) *member {
 	s.cfg.Node = promptNode{s.cfg.Node}
 	m := &member{Sequencer: s, log: s.cfg.Group, openedAt: time.Now()}
 	m.publisher = &publisher{s: s, own: map[chain.Ref]*Proposal{}, changed: make(chan struct{})}
@@ -74,6 +75,9 @@ func startMember(s *Sequencer) *member {
 	m.log.ShowStanding(journal.Standing{Listening: true})
 	m.running.Go(func() { m.publisher.run(m.ctx) })
 	m.running.Go(m.passUnusedLead)
+	if certified, ok := node.(certifiedNode); ok {
+		m.running.Go(func() { m.shareFinality(certified) })
+	}
 	return m
 }
 
@@ -99,13 +103,13 @@ func (m *member) lead(ctx context.Context) error {
 		m.unfit = nil
 		if err == nil && lead.Mine {
 			if err = m.takeOver(ctx, now, lead.Term); err == nil {
+				m.cfg.Log.Info("leading the group of signers", "term", lead.Term, "head", m.head.Ref()) // first, in case that hangs
 				m.noteTry(nil)
 				if !m.hasLed(lead.Term) {
 					m.lastReign = &reign{lead.Term, time.Now()}
 				}
 				m.reign.Store(m.lastReign)
 				m.reigns.Add(1)
-				m.cfg.Log.Info("leading the group of signers", "term", lead.Term, "head", m.head.Ref())
 				return m.failed
 			}
 		} else if err == nil {

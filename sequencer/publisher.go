@@ -110,7 +110,7 @@ func (p *publisher) submit(ctx context.Context, ref chain.Ref, whole bool) error
 	}
 	if lead, _ := p.s.cfg.Group.Lead(); own == nil && lead.Elected {
 		// Its signer may have died before it was published. If the key fails, the block still goes whole.
-		sealed.Segments, _ = seal.Sequencer{Key: promptKey{p.s.cfg.Key, ctx}}.Segments(sealed.Block)
+		sealed.Segments, _ = seal.Sequencer{Key: promptKey{p.s.cfg.keyAt(ref.Height), ctx}}.Segments(sealed.Block)
 	}
 	return streamed.submit(ctx, p.s.cfg.Node, sealed)
 }

@@ -58,7 +58,9 @@ func (s *Sequencer) record(e journal.Entry) error {
 // recordUnwind commits a group to an Unwind. A lone signer's takes effect with its next block, and needs
 // an entry only if the journal lacks the head, which must still count for the high-water mark.
 func (s *Sequencer) recordUnwind(to *chain.Header) error {
-	if err := s.checkAncestor(to.Ref()); err != nil {
+	endStep := s.member.beginStep()
+	err := s.checkAncestor(to.Ref())
+	if endStep(); err != nil {
 		return fmt.Errorf("unwinding to block %s: %w", to.Ref(), err)
 	}
 	if s.member != nil {

@@ -80,7 +80,8 @@ const lockName = "LOCK"
 
 // Node is the sequencer's own node: a *client.Client of its --submit port or its
 // admin socket. Anything that wraps one should pass on its StateChunk and HeldStateChunk methods too, without
-// which a state cannot be fetched from a pruned node. It is used by several goroutines at once.
+// which a state cannot be fetched from a pruned node, and in a group Certificate and ForceCertificate.
+// It is used by several goroutines at once.
 type Node interface {
 	seal.Node
 	Status(context.Context) (api.Status, error)
@@ -92,8 +93,10 @@ type Node interface {
 type Config struct {
 	Genesis *chain.Genesis
 	// Key is an Ed25519 key. It may be used by several goroutines at once. Each header's signature is checked.
-	Key  crypto.Signer
-	Node Node
+	Key crypto.Signer
+	// NextKey, if set, signs at the heights for which the genesis lists it. So every member of a group can build on both sides of a rotation.
+	NextKey crypto.Signer
+	Node    Node
 
 	// Group makes this sequencer a member of a group of signers. It is a *group.Group, which
 	// the caller closes after the sequencer.
@@ -211,13 +214,21 @@ func Open(ctx context.Context, cfg Config) (*Sequencer, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	if cfg.Group != nil {
-		s.member = startMember(s)
+		s.member = startMember(s, cfg.Node)
 		return s, nil
 	}
 	if err := s.catchUp(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("bringing the sequencer's state to its node's head: %w", err), s.Close())
 	}
 	return s, nil
+}
+
+// keyAt is the key with which to sign at a height.
+func (c *Config) keyAt(height uint64) crypto.Signer {
+	if c.NextKey != nil && c.Genesis.SequencerKey(height).Equal(c.NextKey.Public()) {
+		return c.NextKey
+	}
+	return c.Key
 }
 
 // checkDirs refuses directories of another chain or version, before either is written to.

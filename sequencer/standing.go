@@ -43,6 +43,9 @@ func (m *member) askStatus(ctx context.Context) (api.Status, error) {
 	if disowned := m.journal.State().Disowned; disowned != nil {
 		own.Disowned = disowned.Ref()
 	}
+	if c := m.certificate.Load(); c != nil {
+		own.Certificate = c.Encode()
+	}
 	defer func() { m.log.ShowStanding(own) }()
 	if err != nil {
 		return api.Status{}, err

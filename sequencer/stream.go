@@ -56,7 +56,7 @@ func (s *stream) run(ctx context.Context, parent chain.Ref, after *Proposal) {
 	var refused error // after one gap the node could not use the others
 	for content := range s.contents {
 		fields.TimeMs = uint64(time.Now().UnixMilli())
-		signed, err := segment.Sign(s.cfg.Genesis.Network(), promptKey{s.cfg.Key, ctx}, fields, content)
+		signed, err := segment.Sign(s.cfg.Genesis.Network(), promptKey{s.cfg.keyAt(parent.Height + 1), ctx}, fields, content)
 		if err != nil || ctx.Err() != nil {
 			return
 		}

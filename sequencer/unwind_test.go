@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -76,6 +78,27 @@ func TestALoneSignersBlockIsUndecidedIfItsJournalFails(t *testing.T) {
 		a.reopen()
 		if sealed != nil || !errors.Is(err, sequencer.ErrUndecided) || a.Head().Height != 1 {
 			g.Errorf("it returned %v and %v, and then opened at block %s", sealed, err, a.Head().Ref())
+		}
+	})
+}
+
+func TestALeaderWhoseStateHangsInUnwindLosesTheLead(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+		var hung atomic.Bool
+		hangs := a.failing(nil, func(op errorfs.Op) bool {
+			if isSync(op) && !hung.Swap(true) && !b.leadsWithin(11*time.Second) {
+				g.Error("the leader keeps the lead")
+			}
+			return false
+		})
+		fork := a.seal(1)
+		a.seal(2)
+		synctest.Wait()
+		hangs.Store(true)
+		g.check(a.Unwind(fork))
+		hangs.Store(false)
+		if !hung.Load() {
+			g.Error("Unwind has saved nothing")
 		}
 	})
 }

@@ -72,4 +72,6 @@ type Standing struct {
 	BestWeight uint64
 	// Challenge, unless it is zero, is of nonces that have reached its node and seem not to reach the leader's.
 	Challenge chain.Challenge
+	// Certificate is the highest that its node has saved, encoded, or is empty.
+	Certificate []byte
 }
