@@ -4,9 +4,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"log"
 	"os"
 	"os/signal"
@@ -14,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/seal"
@@ -88,8 +91,8 @@ func run(ctx context.Context) error {
 
 		unsettled = append(unsettled, head.Ref())
 		if len(unsettled) > settlement {
-			if err := watcher.Certify(ctx, node, unsettled[0]); err != nil {
-				// As while its node awaits an upgrade. The next certificate makes this block final too.
+			if err := certify(ctx, &watcher, node, unsettled[0]); err != nil {
+				// The next certificate makes this block final too.
 				log.Println("finality waits:", err)
 			} else {
 				s.Finalize(unsettled[0].Height)
@@ -97,6 +100,25 @@ func run(ctx context.Context) error {
 			unsettled = unsettled[1:]
 		}
 	}
+}
+
+// certify is Watcher.Certify. An upgrade begins with the signer, so it also works with a node that cannot yet check a block itself.
+func certify(ctx context.Context, watcher *seal.Watcher, node *client.Client, block chain.Ref) error {
+	if err := watcher.Certify(ctx, node, block); !errors.Is(err, api.ErrNoMethod) {
+		return err
+	}
+	for _, wanted := range []chain.Ref{cmp.Or(watcher.Last, block), block} {
+		if h, err := node.Header(ctx, api.AtHeight(wanted.Height)); err != nil {
+			return err
+		} else if h.Ref() != wanted {
+			return fmt.Errorf("block %s is not on the node's chain", wanted)
+		}
+	}
+	certificate, err := watcher.Finalize(block)
+	if err != nil {
+		return err
+	}
+	return node.SubmitCertificate(ctx, certificate)
 }
 
 // execute stands for a rollup's execution engine, which orders transactions,

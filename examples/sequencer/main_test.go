@@ -51,11 +51,11 @@ func TestTheChainGoesOnWhileItsNodeIsTooOldToCheckACertificate(t *testing.T) {
 	defer stop()
 	go func() {
 		defer stop()
-		for ctx.Err() == nil && own.Status().Head.Height < settlement+2 {
+		for ctx.Err() == nil && own.Status().Finalized.Height == 0 && own.Status().Head.Height < 4*settlement {
 			time.Sleep(50 * time.Millisecond)
 		}
 	}()
-	if err := run(ctx); ctx.Err() == nil || own.Status().Finalized.Height > 0 {
+	if err := run(ctx); ctx.Err() == nil || own.Status().Finalized.Height == 0 {
 		t.Fatalf("it ended with %v, and block %s is final", err, own.Status().Finalized)
 	}
 }
