@@ -10,19 +10,21 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/util/logqueue"
 )
 
 func TestALogWaitsOnceForAStalledReaderAndThenSaysWhatItDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader, pipe := io.Pipe()
 		w := &logWriter{out: pipe}
-		w.dropped = func(lines int) { fmt.Fprintln(w, "dropped", lines) }
-		const lineBytes, kept, dropped = 1024, 1 + logBacklogBytes/1024, 7
+		w.Dropped = func(lines int) { fmt.Fprintln(w, "dropped", lines) }
+		const lineBytes, kept, dropped = 1024, 1 + logqueue.BacklogBytes/1024, 7
 		began := time.Now()
 		for i := range kept + dropped {
 			fmt.Fprintf(w, "%*d\n", lineBytes-1, i)
 		}
-		if waited := time.Since(began); waited != logPatience {
+		if waited := time.Since(began); waited != logqueue.Patience {
 			t.Errorf("it waited for %s", waited)
 		}
 		lines := bufio.NewScanner(reader)
@@ -68,9 +70,9 @@ func (r *slowReader) read() []string {
 
 // floodedLog has had lines of 1 KiB, five times as fast as its reader takes them.
 func floodedLog(lines int) (*logWriter, *slowReader) {
-	reader := &slowReader{pause: 2 * logPatience}
+	reader := &slowReader{pause: 2 * logqueue.Patience}
 	w := &logWriter{out: reader}
-	w.dropped = func(lines int) { fmt.Fprintln(w, "dropped", lines) }
+	w.Dropped = func(lines int) { fmt.Fprintln(w, "dropped", lines) }
 	for i := range lines {
 		fmt.Fprintf(w, "%1023d\n", i)
 		time.Sleep(reader.pause / 5)

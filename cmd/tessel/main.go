@@ -59,14 +59,14 @@ func main() {
 // finish writes the last lines, and returns the exit code. Only a node gives up on their
 // reader, since its supervisor must be able to restart it.
 func finish(err error, args []string, stderr *logWriter) int {
-	defer stderr.flush()
+	defer stderr.Flush()
 	switch {
 	case err == nil:
 		return 0
 	case args[0] != "node":
 		return reportFailure(err, args, stderr.out)
 	}
-	stderr.makeWay()
+	stderr.MakeWay()
 	return reportFailure(err, args, stderr)
 }
 

@@ -42,7 +42,7 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources, stderr *logWriter)
 		screen = newScreen(stderr)
 		cfg.Log = slog.New(besideBars{slog.NewTextHandler(screen, &slog.HandlerOptions{Level: c.LogLevel, ReplaceAttr: timeOfDay})})
 	}
-	stderr.dropped = func(lines int) { cfg.Log.Warn("some of the log was dropped, because nothing read it", "lines", lines) }
+	stderr.Dropped = func(lines int) { cfg.Log.Warn("some of the log was dropped, because nothing read it", "lines", lines) }
 	for _, name := range from.strayVariables() {
 		cfg.Log.Warn("ignoring a variable that is not a setting", "name", name)
 	}
