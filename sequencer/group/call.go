@@ -133,8 +133,7 @@ func (g *Group) handle(ctx context.Context, r request) (reply response, err erro
 	case opReach:
 		reply.FallsShort = g.fallsShort(r.End)
 	case opFence:
-		err = g.spendVote(r.Decree.Term, r.Member)
-		reply.Report = g.report()
+		reply.Report, err = g.fence(r.Decree.Term, r.Member)
 	case opDecree:
 		err = g.enact(r.Decree)
 	case opProbe:

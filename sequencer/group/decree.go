@@ -50,6 +50,14 @@ func (g *Group) spendVote(term uint64, name string) error {
 	return err
 }
 
+// fence gives this member's vote to a release, and reports once no earlier leader can add to its log or its journal.
+func (g *Group) fence(term uint64, name string) (report, error) {
+	err := g.spendVote(term, name)
+	g.transport.importing.Lock()
+	defer g.transport.importing.Unlock()
+	return g.report(), err
+}
+
 // enact writes a decree after the end of this member's log.
 func (g *Group) enact(d decree) error {
 	last := g.store.last()

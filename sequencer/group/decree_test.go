@@ -2,13 +2,17 @@ package group
 
 import (
 	"crypto/x509"
+	"encoding/binary"
 	"fmt"
+	"io"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/hashicorp/raft"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 func TestAReleaseCanBeRepeatedAfterAPowerCutAtAnyOfItsSyncs(t *testing.T) {
@@ -83,5 +87,26 @@ func TestOnlyAMembersIntroductionByALaterLogIsFollowed(t *testing.T) {
 		if _, asked := judge.callers.seen.Load(fmt.Sprint(stranger.Member)); admitted || asked != (name == "sound") {
 			t.Errorf("%s: admitted is %t, and asked is %t", name, admitted, asked)
 		}
+	}
+}
+
+func TestWhatADeadLeaderLeftInItsConnectionIsNotSavedAfterARelease(t *testing.T) {
+	c := runningCluster(t, 3)
+	entries, _ := c.machines[0].group().Journal().Export(0)
+	defer entries.Close()
+	c.kill(c.machines...)
+	c.restartOn(c.machines[1], vfs.NewCrashableMem())
+	g := c.machines[1].group()
+	stream, sender := io.Pipe()
+	defer stream.Close()
+	go func() {
+		defer sender.Close()
+		_ = binary.Write(sender, binary.BigEndian, journal.Position{})
+		_, _ = g.fence(7, "a release")
+		_, _ = io.Copy(sender, entries)
+	}()
+	_, err := g.transport.importJournal(&raft.InstallSnapshotRequest{Term: 6}, stream)
+	if saved := g.report().Entries; err == nil || saved > 0 {
+		t.Errorf("it has saved %d entries: %v", saved, err)
 	}
 }

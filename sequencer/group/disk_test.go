@@ -100,17 +100,21 @@ func delayed(wait func()) vfs.FS {
 	}))
 }
 
+func hangingDisk(m *machine, hung *atomic.Pointer[machine]) vfs.FS {
+	return delayed(func() {
+		for hung.Load() == m {
+			time.Sleep(time.Millisecond)
+		}
+	})
+}
+
 // hangingCluster runs, and the disk of whichever machine is put in hung stops syncing.
 func hangingCluster(t *testing.T) (c *cluster, hung *atomic.Pointer[machine]) {
 	t.Parallel()
 	c, hung = newCluster(t, 3), new(atomic.Pointer[machine])
 	t.Cleanup(func() { hung.Store(nil) })
 	for _, m := range c.machines {
-		m.cfg.FS = delayed(func() {
-			for hung.Load() == m {
-				time.Sleep(time.Millisecond)
-			}
-		})
+		m.cfg.FS = hangingDisk(m, hung)
 	}
 	c.found()
 	return c, hung

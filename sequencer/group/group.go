@@ -28,6 +28,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/internal/util/logqueue"
 	"github.com/tessel-network/tessel/internal/util/unixsock"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
@@ -67,8 +68,9 @@ type Config struct {
 	Log     *slog.Logger // nil means slog.Default
 	FS      vfs.FS       // nil means the operating system's; with any other there is no socket
 
-	wrap      func(to Member, conn net.Conn) net.Conn // lets tests cut links
-	wrapInbox func(net.Conn) net.Conn                 // and lose datagrams
+	wrap      func(to Member, conn net.Conn) net.Conn         // lets tests cut links
+	wrapInbox func(net.Conn) net.Conn                         // and lose datagrams
+	lookup    func(context.Context, string) ([]string, error) // and play the name server
 }
 
 // Group is one member's end of a group. Its methods may be called by several goroutines at once.
@@ -82,6 +84,8 @@ type Group struct {
 	running sync.WaitGroup
 	lock    io.Closer
 	closed  sync.Once
+
+	logQueue *logqueue.Queue
 
 	store     *store
 	replica   *replica
@@ -117,6 +121,7 @@ func Open(cfg Config) (*Group, error) {
 	cfg.Listen, cfg.Timeout = cmp.Or(cfg.Listen, self.Address), cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.Log, cfg.FS = cmp.Or(cfg.Log, slog.Default()), cmp.Or(cfg.FS, vfs.Default)
 	g := &Group{cfg: cfg, self: self}
+	g.cfg.Log, g.logQueue = logqueue.Logger(cfg.Log) // or a leader whose log hangs would keep the lead
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.Control, g.metrics = Control{g.handle}, newMetrics(g)
 	g.recovery.obstacle = "it is asking the other members how far they are"
@@ -307,6 +312,7 @@ func (g *Group) Close() error {
 		if g.lock != nil {
 			g.lock.Close()
 		}
+		g.logQueue.Flush()
 	})
 	if err := g.Err(); err != ErrClosed {
 		return err

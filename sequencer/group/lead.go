@@ -54,10 +54,12 @@ func (g *Group) announce(lead journal.Lead) {
 func (g *Group) followLead() {
 	events := make(chan raft.Observation, 1)
 	g.raft.RegisterObserver(raft.NewObserver(events, false, nil))
-	for usable := time.Now(); ; {
+	for stuckSince := (time.Time{}); ; {
 		if err := g.confirmLead(); !errors.Is(err, raft.ErrLeadershipTransferInProgress) {
-			usable = time.Now()
-		} else if time.Since(usable) > commitTimeout {
+			stuckSince = time.Time{}
+		} else if stuckSince.IsZero() {
+			stuckSince = time.Now()
+		} else if time.Since(stuckSince) > commitTimeout+2*voteTimeouts*g.cfg.Timeout { // a handover has two steps, each as long as an election
 			// Raft can wait for ever for a member that failed in two handovers running.
 			g.stop(errors.New("a handover of the lead is stuck; start this member again"))
 		}

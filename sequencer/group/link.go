@@ -16,6 +16,8 @@ import (
 
 	"github.com/hashicorp/raft"
 	"golang.org/x/net/netutil"
+
+	"github.com/tessel-network/tessel/internal/util/namedial"
 )
 
 const (
@@ -31,6 +33,7 @@ type links struct {
 	ctx         context.Context // ends all connections
 	cfg         Config
 	listener    net.Listener
+	dialer      namedial.Dialer // whose last good address is safe to use, since keys are pinned
 	certificate tls.Certificate
 	raft, calls *lane
 	warned      sync.Once
@@ -64,6 +67,19 @@ func listen(ctx context.Context, cfg Config) (*links, error) {
 	}
 	l := &links{ctx: ctx, cfg: cfg, listener: netutil.LimitListener(listener, maxInbound)}
 	l.certificate = tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: cfg.Key}
+	l.dialer.Lookup = cfg.lookup
+	l.dialer.Net.Control = func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(socket uintptr) {
+			if err := tune(socket); err != nil {
+				l.warned.Do(func() {
+					l.cfg.Log.Warn("cannot use BBR, so a lossy link to another member may not carry full blocks; see docs/signers.md", "error", err)
+				})
+			}
+		})
+	}
+	if from := listener.Addr().(*net.TCPAddr).IP; !from.IsUnspecified() {
+		l.dialer.Net.LocalAddr = &net.TCPAddr{IP: from} // which is what the others' firewalls admit
+	}
 	named := func(name string) *lane {
 		return &lane{links: l, protocol: fmt.Sprintf("tessel-group/1/%s/%s", name, cfg.Genesis.Network().GenesisHash), accepted: make(chan net.Conn)}
 	}
@@ -170,19 +186,7 @@ func (c ownedConn) Close() error {
 func (l *lane) dial(ctx context.Context, to Member) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(socket uintptr) {
-			if err := tune(socket); err != nil {
-				l.warned.Do(func() {
-					l.cfg.Log.Warn("cannot use BBR, so a lossy link to another member may not carry full blocks; see docs/signers.md", "error", err)
-				})
-			}
-		})
-	}}
-	if from := l.Addr().(*net.TCPAddr).IP; !from.IsUnspecified() {
-		dialer.LocalAddr = &net.TCPAddr{IP: from} // which is what the others' firewalls admit
-	}
-	raw, err := dialer.DialContext(ctx, "tcp", to.Address)
+	raw, err := l.dialer.DialContext(ctx, "tcp", to.Address)
 	if err != nil {
 		return nil, err
 	}

@@ -290,3 +290,30 @@ func TestAFollowerGoesOnFromASnapshotWhereverItsOldTailEnds(t *testing.T) {
 		}
 	}
 }
+
+// To the two that run, this is the same as TestAMemberThatForgotABlockDoesNotElectOneThatLacksIt.
+func TestTwoOfThreeGoOnByThemselvesAfterOneRestartsOnItsSoundDisk(t *testing.T) {
+	testmark.KnownBug(t, "B1014")
+	c := runningCluster(t, 3)
+	c.kill(c.machines[:2]...)
+	c.start(c.machines[1])
+	for began := time.Now(); !c.machines[1].leads() && !c.machines[2].leads(); time.Sleep(c.timeout) {
+		if time.Since(began) > 10*time.Second {
+			t.Fatal("a majority runs, and nobody leads")
+		}
+	}
+}
+
+// To all three, this is the same as TestAWholeGroupComesBackFromAPowerCut.
+func TestNoConfirmedBlockIsLostWhenAMajorityReturnsOnOldDisks(t *testing.T) {
+	testmark.KnownBug(t, "B1013")
+	c := runningCluster(t, 3)
+	c.kill(c.machines[2])
+	old := []vfs.FS{c.machines[0].backup(), c.machines[1].backup()}
+	c.commit(3)
+	c.kill(c.machines...)
+	c.machines[0].cfg.FS, c.machines[1].cfg.FS = old[0], old[1]
+	c.start(c.machines...)
+	c.commit(1)
+	c.settle()
+}

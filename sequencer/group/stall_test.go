@@ -1,6 +1,9 @@
 package group
 
 import (
+	"io"
+	"log/slog"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -76,4 +79,62 @@ func TestAVoteCountsHoweverLongItsDiskTakes(t *testing.T) {
 	c.kill(leader)
 	c.cuts.Clear()
 	c.commit(1)
+}
+
+func TestMembersWhoseLogsHangStillElectAndPassTheLead(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	c := newCluster(t, 3)
+	unread, log := io.Pipe()
+	defer unread.Close()
+	defer time.AfterFunc(patience, func() {
+		t.Error("the members wait for their logs")
+		unread.Close()
+	}).Stop()
+	for _, m := range c.machines {
+		m.cfg.Log = slog.New(slog.NewTextHandler(log, nil))
+	}
+	c.found()
+	leader, others := c.roles()
+	c.eventually("the lead is passed", func() bool { return leader.group().Handover(t.Context(), others[0].Address) == nil })
+	c.commit(1)
+}
+
+func TestALongTimeoutDoesNotMakeAFailedHandoverLookStuck(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	c := newCluster(t, 3)
+	var hung atomic.Pointer[machine]
+	defer hung.Store(nil)
+	for _, m := range c.machines {
+		m.cfg.Timeout, m.cfg.FS = 3*time.Second, hangingDisk(m, &hung)
+	}
+	c.found()
+	leader, others := c.roles()
+	hung.Store(others[0])
+	c.commit(1)
+	c.refused(leader.group().Handover(t.Context(), others[0].Address), "")
+	c.eventually("it leads again, or stops", func() bool { return leader.leads() || others[1].leads() || leader.group().Err() != nil })
+	if err := leader.group().Err(); err != nil {
+		t.Fatal(err)
+	}
+	c.commit(1)
+}
+
+func TestAMemberWhosePortIsClosedDoesNotCallTheGroupHealthy(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	c := newCluster(t, 3)
+	walled := c.machines[0]
+	for _, m := range c.machines { // only the connections to it are cut
+		m.cfg.wrap = func(to Member, conn net.Conn) net.Conn { return cuttable{conn, c, to.Address, to.Address} }
+	}
+	c.found()
+	c.eventually("another leads", func() bool { return walled.group().Handover(t.Context(), c.machines[1].Address) == nil })
+	c.cut(walled, walled)
+	c.eventually("its status says so", func() bool {
+		_ = walled.group().PassLead(t.Context())
+		status, _ := walled.group().Status(t.Context())
+		return status.Problem == "the leader does not reach this member"
+	})
 }

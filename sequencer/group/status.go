@@ -84,6 +84,8 @@ func (g *Group) status(heard answers) Status {
 		status.Problem = members.checkMajority().Error()
 	case status.Leader == "":
 		status.Problem = "no member leads"
+	case status.Leader != status.Self && !g.follows():
+		status.Problem = "the leader does not reach this member"
 	case voting < len(members):
 		status.Problem = fmt.Sprintf("only %d of %d members vote", voting, len(members))
 	case len(unfit) > 0:

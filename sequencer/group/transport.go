@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/hashicorp/go-hclog"
@@ -41,6 +42,7 @@ type transport struct {
 	votes                  *raft.NetworkTransport // which wait for the voter's disk
 	group                  *Group
 	admitted               chan raft.RPC
+	importing              sync.Mutex // is held by a transfer of the journal, except while it reads
 }
 
 func newTransport(g *Group, log hclog.Logger) *transport {
@@ -50,7 +52,7 @@ func newTransport(g *Group, log hclog.Logger) *transport {
 		})
 	}
 	prompt := voteTimeouts * g.cfg.Timeout
-	return &transport{with(bulkTimeout), with(prompt), with(max(prompt, voteTimeout)), g, make(chan raft.RPC, 1)}
+	return &transport{NetworkTransport: with(bulkTimeout), urgent: with(prompt), votes: with(max(prompt, voteTimeout)), group: g, admitted: make(chan raft.RPC, 1)}
 }
 
 func (t *transport) Consumer() <-chan raft.RPC     { return t.admitted }
@@ -346,7 +348,9 @@ func (t *transport) importJournal(m *raft.InstallSnapshotRequest, stream io.Read
 	if err := binary.Read(io.TeeReader(stream, &snapshot), binary.BigEndian, &end); err != nil {
 		return nil, err
 	}
-	from := &watchedReader{Reader: stream}
+	t.importing.Lock()
+	defer t.importing.Unlock()
+	from := &watchedReader{Reader: transfer{t, m.Term, stream}}
 	if err := g.Journal().Import(from); err != nil {
 		if from.err == nil {
 			g.stop(fmt.Errorf("saving the leader's blocks in the journal: %w", err))
@@ -355,6 +359,24 @@ func (t *transport) importJournal(m *raft.InstallSnapshotRequest, stream io.Read
 	}
 	m.Size = int64(snapshot.Len())
 	return &snapshot, g.replica.checkHeld(end)
+}
+
+// transfer is a leader's journal on its way here. It ends with that leader's term, though the connection may
+// hold many more entries: a release goes by where the journal ended when the term changed.
+type transfer struct {
+	to     *transport
+	term   uint64
+	stream io.Reader
+}
+
+func (r transfer) Read(p []byte) (int, error) {
+	r.to.importing.Unlock()
+	n, err := r.stream.Read(p)
+	r.to.importing.Lock()
+	if r.term < r.to.group.raft.CurrentTerm() {
+		return 0, errors.New("the sender's term is over")
+	}
+	return n, err
 }
 
 // watchedReader tells a copy that failed in reading from one that failed in writing.
