@@ -101,6 +101,7 @@ type Group struct {
 	leadership leadership
 	succession succession
 	callers    callers
+	issued     sync.Map // by ID
 	lag        lag
 	fitness    fitness
 	heard      atomic.Pointer[answers] // in the last survey

@@ -6,6 +6,7 @@ import (
 	"crypto/x509/pkix"
 	"fmt"
 	"math/big"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -41,16 +42,29 @@ func (c *callers) recent() (members []Member) {
 // learn of that from the new member alone, though it answers no stranger.
 const positionFormat = "%d-%d"
 
+// issued is the last introduction for a member. It serves until the term or the roster changes.
+type issued struct {
+	term        uint64
+	members     roster
+	certificate []byte
+}
+
 // introduce returns nil for one who is not in this member's log.
 func (g *Group) introduce(m Member, own report) []byte {
 	i := own.Roster.index(m.ID())
 	if i < 0 {
 		return nil
 	}
+	if value, ok := g.issued.Load(m.ID()); ok {
+		if last := value.(issued); last.term == own.Last.Term && reflect.DeepEqual(last.members, own.Roster) {
+			return last.certificate
+		}
+	}
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{
 		CommonName: own.Roster[i].Member.String(), SerialNumber: fmt.Sprintf(positionFormat, own.Last.Term, own.Last.Index),
 	}}
 	signed, _ := x509.CreateCertificate(nil, template, &x509.Certificate{Subject: pkix.Name{CommonName: g.self.ID()}}, m.Key, g.cfg.Key)
+	g.issued.Store(m.ID(), issued{own.Last.Term, own.Roster, signed})
 	return signed
 }
 

@@ -269,6 +269,8 @@ func (t *transport) RequestPreVote(id raft.ServerID, to raft.ServerAddress, m *r
 	if !t.group.recovery.allows(own.log) {
 		return errNotVoting
 	}
+	// A winner's first heartbeat has no time for a handshake.
+	go t.urgent.AppendEntries(id, to, t.newPing(), new(raft.AppendEntriesResponse))
 	granted := t.group.timeVote()
 	if err := t.votes.RequestPreVote(id, to, m, reply); err != nil || !reply.Granted {
 		return err
