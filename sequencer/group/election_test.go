@@ -109,3 +109,12 @@ func TestAnHeirStandsOnceAtTheWordThatFollowsTheLastEntry(t *testing.T) {
 	})
 	c.settle()
 }
+
+func TestACandidateThatGetsADeadLeadersSnapshotMissesThatLeaderAgain(t *testing.T) {
+	t.Parallel()
+	s := newScripted(t)
+	s.sendSnapshot(4)
+	s.eventually("it stands", func() bool { return s.g.raft.State() == raft.Candidate })
+	s.sendSnapshot(5)
+	s.eventually("it votes for another", func() bool { return s.g.spendVote(3, "another") == nil })
+}

@@ -268,6 +268,15 @@ func (s scripted) append(m raft.AppendEntriesRequest) {
 	}
 }
 
+// sendSnapshot is of an empty journal, in term 2.
+func (s scripted) sendSnapshot(index uint64) {
+	contents, _ := binary.Append(nil, binary.BigEndian, journal.Position{})
+	s.send(&raft.InstallSnapshotRequest{
+		RPCHeader: s.leader, SnapshotVersion: 1, Term: 2, LastLogIndex: index, LastLogTerm: 2,
+		Configuration: raft.EncodeConfiguration(configurationOf(s.g.cfg.Members)), ConfigurationIndex: 1,
+	}, bytes.NewReader(contents))
+}
+
 func TestAnOldDisksTailIsNotTakenForCommitted(t *testing.T) {
 	s := newScripted(t)
 	s.append(raft.AppendEntriesRequest{Term: 2, PrevLogEntry: 1, PrevLogTerm: 1, LeaderCommitIndex: 9})
@@ -279,11 +288,7 @@ func TestAnOldDisksTailIsNotTakenForCommitted(t *testing.T) {
 func TestAFollowerGoesOnFromASnapshotWhereverItsOldTailEnds(t *testing.T) {
 	for index := uint64(2); index <= 4; index++ {
 		s := newScripted(t)
-		contents, _ := binary.Append(nil, binary.BigEndian, journal.Position{})
-		s.send(&raft.InstallSnapshotRequest{
-			RPCHeader: s.leader, SnapshotVersion: 1, Term: 2, LastLogIndex: index, LastLogTerm: 2,
-			Configuration: raft.EncodeConfiguration(configurationOf(s.g.cfg.Members)),
-		}, bytes.NewReader(contents))
+		s.sendSnapshot(index)
 		s.append(raft.AppendEntriesRequest{Term: 2, PrevLogEntry: index, PrevLogTerm: 2, Entries: []*raft.Log{{Index: index + 1, Term: 2, Type: raft.LogNoop}}})
 		if first, last := s.g.store.span(); first != index+1 || last != first {
 			t.Errorf("after a snapshot at %d its log is from %d to %d", index, first, last)

@@ -119,6 +119,8 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 			rpc.Respond(&raft.InstallSnapshotResponse{Term: g.raft.CurrentTerm(), Success: true}, nil)
 			return nil
 		}
+		// A candidate would take the sender for its leader, never miss it, and vote for no other. A heartbeat makes it a follower.
+		defer t.deliver(raft.RPC{Command: &raft.AppendEntriesRequest{RPCHeader: m.RPCHeader, Term: m.Term}, RespChan: make(chan raft.RPCResponse, 1)})
 	case *raft.AppendEntriesRequest:
 		if m.Term > 0 && m.Term == g.raft.CurrentTerm() {
 			g.election.hearLeader()
