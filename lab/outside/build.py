@@ -11,6 +11,7 @@ PROGRAMS = {
     "user": (".", "./lab/outside/user"),
     "user-race": (".", "-race", "./lab/outside/user"),
     "member": (".", "./lab/outside/member"),
+    "member-3a3940b7": ("{folder}/3a3940b7", "-buildvcs=false", "./lab/outside/member"),  # the first release with groups
     "sequencer": (".", "./examples/sequencer"),
     "embed": (".", "./examples/embed"),
     "mirror": ("examples/mirror", "."),
@@ -71,6 +72,10 @@ def write_rule_overlay(module, program):
         json.dump({"Replace": {original: f.name}}, overlay)
 
 
+def unpack(commit, folder, name):
+    subprocess.run(["tar", "-x"], input=subprocess.check_output(["git", "archive", f"--prefix={name}/", commit], cwd=CHECKOUT), cwd=folder, check=True)
+
+
 def build(folder, name):
     module, *words = [word.format(folder=folder) for word in (PROGRAMS | OTHERS)[name]]
     if name.startswith("tessel-rule"):
@@ -88,6 +93,8 @@ if __name__ == "__main__":
     os.makedirs(args.folder, exist_ok=True)
     write_clock_overlay(args.folder)
     if any(name.endswith("-old") for name in args.programs):
-        subprocess.run(["tar", "-x"], input=subprocess.check_output(["git", "archive", "--prefix=release/", RELEASE], cwd=CHECKOUT), cwd=args.folder, check=True)
+        unpack(RELEASE, args.folder, "release")
+    if "member-3a3940b7" in (args.programs or PROGRAMS):
+        unpack("3a3940b7", args.folder, "3a3940b7")
     with concurrent.futures.ThreadPoolExecutor(max(3, len(os.sched_getaffinity(0)) // 4)) as pool:
         list(pool.map(lambda name: build(args.folder, name), args.programs or PROGRAMS))

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Makes a group of signers fail under load, and judges the record with group_judge.py. See README.md."""
-import argparse, os, random, signal, subprocess, time
+import argparse, functools, os, random, signal, subprocess, time
 
 import group_judge, record
-from group_rig import PARTS, Group, Machine, Stalled
+from group_rig import PARTS, TIMERS, Group, Machine, Stalled, move_chain
 from rig import PEER_PORT, SUBMIT_PORT, Net, background, built, counts, isolate, run_and_exit, say, shell, spoil, violation, violations
 
 HARMS, STEPS = {}, {}
@@ -18,6 +18,16 @@ def harm(f):
 def step(f):
     STEPS[f.__name__.replace("_", "-")] = f
     return f
+
+
+def takes_majority(f):
+    """Marks a step that may leave no majority until its faults are ended."""
+    @functools.wraps(f)
+    def marked(g):
+        with g.outage(f.__name__):
+            f(g)
+            g.heal(wait=False)
+    return marked
 
 
 def power_cut(*machines):
@@ -62,11 +72,13 @@ def cut_from_node(g, m):
 
 @harm
 def cut_from_peers(g, m):
+    g.fault("a node without peers", TIMERS)
     g.drop(*(f"ip {side} {m.node.ip} meta l4proto {{ tcp, udp }} th {port} {PEER_PORT}" for side in ("saddr", "daddr") for port in ("sport", "dport")))
 
 
 @harm
 def lossy(g, m):
+    g.fault("a lossy link", TIMERS)
     g.drop(*(f"ip {side} {m.ip} numgen random mod 100 < {random.choice([5, 20, 50])}" for side in ("saddr", "daddr")))
 
 
@@ -114,10 +126,12 @@ def one_builder(g):
     builder, *unfit = random.sample(g.others(*few), len(few) + 1)
     for m in unfit:
         random.choice([m.node.stop, lambda: cut_from_node(g, m)])()
+    g.fault("members without nodes", TIMERS)
     g.goes_on("blocks, with one member that can build", by=[builder])
 
 
 @step
+@takes_majority
 def melee(g):
     """Harms any members in quick succession, and restarts them. Only a minority loses its group directories."""
     few = g.minority()
@@ -145,6 +159,7 @@ def backup(g):
 
 
 @step
+@takes_majority
 def blackout(g):
     """All lose power at once, and the leader its whole disk, so only what its followers had synced is left."""
     leader = g.leader()
@@ -154,6 +169,7 @@ def blackout(g):
 
 
 @step
+@takes_majority
 def amnesia(g):
     """A bare majority confirms blocks. One of it forgets them, and meets only those that never had them."""
     absent = random.sample(g.others(g.leader()), len(g.members) // 2)
@@ -178,7 +194,7 @@ def amnesia(g):
 def unwind(g):
     """Unwinds, and changes the leader while the new branch is the lighter and a node with an empty disk asks for a proof."""
     leader, m = g.leader(), random.choice(g.others(g.leader()))
-    leader.order("unwind", min(25, g.confirmed[-1][2] // 2))
+    leader.order("unwind", min(25, (g.confirmed[-1][2] - g.net.signer.genesis.height) // 2))
     m.node.wipe()
     m.start()
     g.goes_on("blocks, after an Unwind")
@@ -203,7 +219,9 @@ def deep_unwind(g):
         asker.node.start(bootstrap=g.until("the heir's node", heir.node.status)["addresses"][0])
         asker.start()
         g.operate(leader, "handover", heir.address)
+        g.fault("a leader whose node has few peers", TIMERS)
         g.goes_on("blocks, after a handover", 110)
+    asker.node.stop()  # it knows only the heir, whose identity a later step may wipe
 
 
 @step
@@ -243,6 +261,7 @@ def full_disk(g):
     """Fills the leader's disk. Its programs may exit, and the others must go on."""
     m = g.leader()
     subprocess.run(f"fallocate -l 2G {m.dir}/filler; cat /dev/zero > {m.dir}/filler2", shell=True, capture_output=True)
+    g.fault("a full disk")
     g.goes_on("blocks, beside a full disk", 20)
     m.kill()
     shell(f"rm -f {m.dir}/filler {m.dir}/filler2")
@@ -304,6 +323,7 @@ def clocks(g):
 def frozen_engine(g):
     """The leader's engine hangs in Apply, until its context ends."""
     shell(f"touch {(flag := g.leader().dir + '/frozen')}")
+    g.fault("a hung engine", TIMERS)
     g.goes_on("blocks, while the leader's engine hangs", 12)
     os.remove(flag)
 
@@ -341,19 +361,25 @@ def replace(g, old=None):
     old.kill()
 
 
+def await_advice(g, m):
+    g.until("a status that names the way out", lambda: "tessel group release" in m.command("status").stdout)
+
+
 @step
 def release(g):
     """One member of three is gone for good and another restarts. The runbook must get the group going, and lose nothing."""
     gone, restarted, *_ = [leader := g.leader()] + g.others(leader)
-    power_cut(gone, restarted)
-    restarted.start()
-    g.until("a status that names the way out", lambda: "tessel group release" in restarted.command("status").stdout)
-    g.operate(random.choice(g.others(gone)), "release")
+    with g.outage("a lost member and a restart"):
+        power_cut(gone, restarted)
+        restarted.start()
+        await_advice(g, restarted)
+        g.operate(random.choice(g.others(gone)), "release")
     g.goes_on("blocks, after a release")
     replace(g, gone)
 
 
 @step
+@takes_majority
 def move(g):
     """Gives the leader's key another machine while the first still runs, and parts the two. If that is refused, the first is stopped."""
     old = g.leader()
@@ -373,6 +399,7 @@ def move(g):
 
 
 @step
+@takes_majority
 def outgrown(g):
     """Three grow to five while one is cut off. The other two founders go back to their backups, and hear only that one."""
     founders, absent, added = list(g.members), g.members[-1], [Machine(g), Machine(g)]
@@ -414,10 +441,163 @@ def shrink(g):
         m.kill()
 
 
-STORM = ["minority"] * 4 + ["melee", "disks"] * 2 + "partition one-builder backup blackout amnesia unwind other-branch handover full-disk".split()
+def interrupt(g, victim, at, *words):
+    """Kills a member within 60 ms of a command's start, and starts it again."""
+    asking = background(at.command, *words)
+    time.sleep(0.06 * random.random())
+    say("  group", *words, "at", at, "meets a crash of", victim)
+    random.choice([lambda: power_cut(victim), lambda: victim.kill(node=False)])()
+    victim.start()
+    asking.join()
+
+
+@step
+def broken_move(g):
+    """Moves a member by the runbook. The leader is paused or cut off within 60 ms of the command, which is then repeated."""
+    m = random.choice(g.others(leader := g.leader()))
+    with g.outage("a move without its leader"):
+        m.readdress()
+        asking = background(leader.command, "add", m.entry)
+        time.sleep(0.06 * random.random())
+        random.choice([pause, cut])(g, leader)
+        time.sleep(1)
+        g.heal(wait=False)
+    asking.join()
+    g.operate(leader, "add", m.entry)
+
+
+@step
+def hasty_moves(g):
+    """Stops a majority, one by one, and adds each at a new address at once. Whichever commands are taken, the rest must confirm nothing."""
+    moved = random.sample(g.others(leader := g.leader()), len(g.members) // 2 + 1)
+    with g.outage("a majority is moving"):
+        for m in moved:
+            m.readdress()
+            say("  add", m, ":", leader.command("add", m.entry).stderr.strip() or "taken")
+        with g.outnumbered(g.others(*moved)):
+            time.sleep(2)
+        g.heal(wait=False)
+        for m in moved:
+            g.until("a moved member's status", lambda: m.status()["members"])
+        g.operate(leader, "release")
+
+
+@step
+def broken_release(g):
+    """All come back at new addresses. One crashes within 60 ms of the release, which is then repeated."""
+    with g.outage("all are moving"):
+        for m in g.members:
+            m.readdress()
+        g.heal(wait=False)
+        for m in g.members:
+            await_advice(g, m)
+        interrupt(g, random.choice(g.members), random.choice(g.members), "release")
+        for m in g.members:
+            g.until("a moved member's status", lambda: m.status()["members"])
+        g.operate(random.choice(g.members), "release")
+    g.goes_on("blocks, after a release")
+    for m in g.members:  # the first release may have gone on without the one that crashed
+        g.operate(g.leader(), "add", m.entry)
+
+
+@step
+def broken_replace(g):
+    """Replaces a member. The leader crashes within 60 ms of each command, which is then repeated."""
+    old, new = random.choice(g.members), Machine(g)
+    new.start(g.others(old) + [new])
+    interrupt(g, g.leader(), random.choice(g.members), "add", new.entry)
+    admit(g, new, g.others(old) + [new])
+    g.until("four or six that vote", lambda: "finish adding" in new.status()["problem"])
+    leader = g.leader()
+    g.members.remove(old)
+    interrupt(g, new if leader is old else leader, random.choice(g.members), "remove", old.address)
+    g.operate(new, "remove", old.address)
+    old.kill()
+
+
+def release_on_emptied(g, gone, emptied):
+    """Follows the runbook after some members have gone and others have lost their group directories. The gone come back empty."""
+    rest = g.others(*gone)
+    for m in gone + emptied:
+        m.kill(node=False)
+        m.lose("group", old=False)
+    g.reconnect()
+    for m in emptied:
+        m.start()
+    for m in emptied:
+        await_advice(g, m)
+    g.until("every node at the network's head", lambda: len({(m.node.status() or {"head": {"hash": m}})["head"]["hash"] for m in g.members}) == 1)
+    g.operate(random.choice(rest), "release")
+
+
+def halt_at_a_public_block(g, members):
+    """A release on emptied disks gives up what no node has."""
+    for m in members:
+        m.order("idle", 60)
+    time.sleep(1)
+    g.until("the last confirmed block at the source", lambda: (s := g.net.source.status()) and s["head"]["hash"] == g.confirmed[-1][3])
+    for m in members:
+        m.signal(signal.SIGSTOP, node=False)
+
+
+def renew_backups(g):
+    """Those from before a release on emptied disks have a log that was given up."""
+    g.goes_on("blocks, after a release")
+    g.heal()
+    for m in g.members:
+        m.back_up()
+
+
+@step
+def release_empty(g):
+    """A minority is gone, and all the rest lose their group directories. A release must carry on from their nodes' head."""
+    with g.outage("no disk is left"):
+        halt_at_a_public_block(g, g.members)
+        release_on_emptied(g, gone := g.minority(), g.others(*gone))
+    renew_backups(g)
+
+
+@step
+def release_behind(g):
+    """The leader of three is cut off with a block under way. The others go on, and lose their directories. That block must stay in the group."""
+    behind = g.leader()
+    g.cut([behind], rest := g.others(behind))
+    g.goes_on("blocks, beyond a partition", 20, by=rest)
+    with g.outage("the only disk is behind"):
+        halt_at_a_public_block(g, rest)
+        release_on_emptied(g, rest[:1], rest[1:])
+    renew_backups(g)
+
+
+@step
+def upgrade(g):
+    """Upgrades one member at a time from the program of --founded-by. Each keeps its journal, and the lead passes both ways between old and new."""
+    for m in random.sample(g.members, len(g.members)):
+        def height():
+            return next((s["height"] for s in m.status()["members"] if s["id"] == m.id), None)
+        before = g.until("a member's height", height)
+        m.kill(node=False)
+        g.cut([m], g.others(m))
+        m.program = None
+        m.start()
+        if g.until("an upgraded member's own blocks", height) < before - 1:  # the last may have been shown while it was being written
+            violation("P90 an upgraded member has lost blocks", m)
+        g.heal()
+        for heir in m, random.choice(g.others(m)):
+            g.operate(m, "handover", heir.address)
+            g.goes_on("blocks, in a mixed group", 10)
+        g.leader().kill(node=False)
+        g.goes_on("blocks, after a mixed group's election")
+        g.heal()
+
+
+CHANGES = "broken-move hasty-moves broken-release broken-replace".split()
+STORM = ["minority"] * 4 + ["melee", "disks"] * 2 + "partition one-builder backup blackout amnesia unwind other-branch handover full-disk".split() + CHANGES
 
 
 def play(g, args):
+    for m in g.members:
+        m.program = args.founded_by and built(g.net, args.founded_by)
     g.found()
     end, steps = time.time() + args.seconds, list(args.steps)
     while steps or time.time() < end:
@@ -432,7 +612,11 @@ def run(args):
     random.seed(args.seed)
     net = Net(os.path.abspath(args.program), os.path.abspath(args.dir))
     try:
-        play(g := Group(net, built(net, "member"), args), args)
+        first = args.height and move_chain(net, args.height)
+        g = Group(net, built(net, "member"), args)
+        if first:
+            g.record("moved", **first)
+        play(g, args)
     except Stalled:
         pass
     finally:
@@ -457,6 +641,8 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=int, default=0, help="until when steps are drawn at random")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--signers", type=int, default=3, choices=[3, 5])
+    parser.add_argument("--height", type=int, default=0, help="of the first block, for a chain that has moved here with a state")
+    parser.add_argument("--founded-by", metavar="PROGRAM", help="a release's member, such as member-3a3940b7, for the step upgrade")
     parser.add_argument("--stream", action="store_true")
     parser.add_argument("--interval-ms", type=int, default=100)
     parser.add_argument("--block-bytes", type=int, default=60_000, help="at most; half of it on average")

@@ -6,6 +6,7 @@ import model, record
 from rig import hexed, unhex
 
 KEYS = ["count", "id"] + [f"k{i}" for i in range(8)]
+UNEXPLAINED = 3  # seconds for which the chain may stand still beyond what faults explain
 
 
 def header_of(event):
@@ -29,11 +30,12 @@ class Judge:
             self.of[e["e"]].append(e)
         self.outcomes = {e["id"]: e["outcome"] for e in self.of["outcome"]}
         self.genesis = g = Block()
-        g.hash, g.height, g.weight, g.pairs, g.begun, g.released = model.Signer().genesis.hash, 0, 0, {}, 0, 0
+        first = next(iter(self.of["moved"]), {"hash": hexed(model.Signer().genesis.hash), "height": 0, "pairs": {}})
+        g.hash, g.height, g.weight, g.pairs, g.begun, g.released = unhex(first["hash"]), first["height"], first["height"], first["pairs"], 0, 0
         self.blocks, self.releases = {hexed(g.hash): g}, collections.defaultdict(dict)
         self.trace(events)
         self.order = sorted(self.blocks.values(), key=lambda b: b.begun)
-        for judge in self.succession, self.challenges, self.minorities, self.engines, self.answers:
+        for judge in self.succession, self.challenges, self.minorities, self.stops, self.engines, self.answers:
             judge()
 
     def rule(self, name, holds, *detail):
@@ -48,7 +50,7 @@ class Judge:
         for e in self.of["begin"]:
             children[e["parent"]].append(e)
         for e in events:
-            if found := header_of(e):
+            if (found := header_of(e)) and found[0] != hexed(self.genesis.hash):
                 first.setdefault(found[0], (found[1], e["t"]))
                 self.releases[found[0]].setdefault(e["who"], e["t"])
         for name, (h, t) in sorted(first.items(), key=lambda item: item[1][0].height):
@@ -90,11 +92,22 @@ class Judge:
                      for who, t in self.releases[hexed(b.hash)].items() if t < e["t"] and (who in e["members"] or not e.get("heard"))]
             self.rule("P90 P91 nothing is confirmed or leaves without a majority", not early, e, early)
 
+    def stops(self):
+        times = sorted(e["t"] for e in self.of["outcome"] if e["outcome"] == "confirmed")
+        faults = sorted((e["since"], e["t"] + e["seconds"], e["why"]) for e in self.of["fault"])
+        for began, ended in zip(times, times[1:]):
+            unexplained, reached, causes = 0, began, set()
+            for since, until, why in faults if ended - began > UNEXPLAINED else []:
+                if since < ended and until > reached:
+                    unexplained, reached, causes = unexplained + max(0, since - reached), until, causes | {why}
+            unexplained += max(0, ended - reached)
+            self.rule("P91 the chain stops only as long as a fault explains", unexplained <= UNEXPLAINED, f"{ended - began:.1f} s from {began:.1f}, after", sorted(causes))
+
     def engines(self):
         heads = {}
         for e in self.of["engine"]:
             if b := self.blocks.get(found[0]) if (found := header_of(e)) else self.genesis:
-                self.rule("P91 an engine has its block's state", (e["pairs"] or {}) == b.pairs, e)
+                self.rule("P91 an engine has its block's state", (e["pairs"] or {}) == (b.pairs if found else {}), e)
                 last, heads[e["who"]] = heads.get(e["who"]), b
                 if last and e["call"] in ("apply", "rewind"):
                     self.rule("P91 an engine gets a child or an ancestor", b.parent is last if e["call"] == "apply" else model.descends(last, b), last, e)
@@ -129,6 +142,7 @@ def doctored(events, judge):
         ("a challenge", unwind + child(tip.parent, b"\1")),
         ("without a majority", child(tip) + [{"e": "minority", "t": end + 3, "since": end, "members": ["m0"]}]),
         ("without a majority", child(tip) + [{"e": "minority", "t": end + 3, "since": end, "members": ["m0"], "heard": True}]),
+        ("a fault explains", [{"e": "fault", "t": end, "since": 0, "seconds": 60, "why": "planted"}, {"e": "outcome", "t": end + 61 + UNEXPLAINED, "id": "late", "outcome": "confirmed"}]),
         ("its block's state", [applied | {"pairs": {}}]),
         ("a child or an ancestor", [applied]),
         ("a node answers", [answer | {"values": []}]),

@@ -1,5 +1,5 @@
 """A group of signers: machines that each have a disk, a node and the program in member/, with clients and finality."""
-import contextlib, json, os, random, re, signal, socket, ssl, subprocess, threading, time
+import contextlib, itertools, json, os, random, re, signal, socket, ssl, subprocess, threading, time
 from datetime import datetime
 
 from cryptography import x509
@@ -8,15 +8,32 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from group_judge import KEYS, header_of
 from record import Record
-from rig import GONE, SUBMIT_PORT, Node, Refused, background, counts, hexed, nft, say, shell, unhex, violation
-from model import Block
+from rig import GONE, SUBMIT_PORT, Node, Refused, background, counts, hexed, nft, options, say, shell, unhex, violation
+from model import CHAIN_ID, Block
 
 GROUP_PORT, PARTS, PEM = 7350, ("group", "state", "engine", "node"), serialization.Encoding.PEM
-PATIENCE = 90  # seconds. This tells a stall from a busy machine, and measures no failover.
+PATIENCE = 90  # seconds, after which a run is given up. The judge holds each stop of the chain to the next two.
+FAILOVER = 5  # seconds of a stop that any fault or command explains
+TIMERS = 20  # the same for one that the signers find only by their timers of 8 to 10 s, or after which their nodes must find peers again
 
 
 class Stalled(Exception):
     pass
+
+
+def move_chain(net, height):
+    """Starts a new network again as a chain that has moved here, with a state, as docs/moving-a-chain.md says."""
+    pairs, state, signer = {"count": str(height), "moved": "here"}, net.dir + "/first.state", net.signer
+    lines = "".join(json.dumps({"key": hexed(k.encode()), "value": hexed(v.encode())}) + "\n" for k, v in pairs.items())
+    subprocess.run([net.program, "snapshot", "build", "--from", "-", "--out", state], input=lines, text=True, capture_output=True, check=True)
+    net.source.wipe()
+    with open(net.genesis, "w") as f:
+        flags = {"chain_id": CHAIN_ID, "sequencer": hexed(signer.sequencer.public), "finality": hexed(signer.finality.public), "height": height, "state": state}
+        subprocess.run([net.program, "genesis", *options(flags)], stdout=f, check=True)
+    net.bootstrap, net.source.flags["snapshot"] = None, state
+    status = net.source.start().until(60, lambda s: s["addresses"] and s["head"]["height"] == height)
+    net.bootstrap, signer.genesis.height, signer.genesis.hash = status["addresses"][0], height, unhex(status["head"]["hash"])
+    return {"height": height, "hash": status["head"]["hash"], "pairs": pairs}
 
 
 class Machine:
@@ -24,10 +41,11 @@ class Machine:
         i, net = len(group.machines), group.net
         self.group, self.name, self.ip, self.process = group, f"m{i}", f"127.{200 + i}.0.1", None
         self.dir, self.address = f"{net.dir}/{self.name}", f"{self.ip}:{GROUP_PORT}"
-        self.disk, self.node = net.disk(self.dir), Node(net, f"n{i}", history="all" if i % 3 == 2 else 16)
+        self.disk, self.node = net.disk(self.dir), Node(net, f"n{i}", history="all" if i % 3 == 2 else 16, snapshot=net.source.flags.get("snapshot"))
         self.node.dir, self.key = self.dir + "/node", key_of.key if key_of else self.dir + ".key"
         self.id = key_of.id if key_of else re.search("0x[0-9a-f]{64}", subprocess.check_output([net.program, "keygen", self.key], text=True))[0]
-        self.entry, self.clock = f"{self.id}@{self.address}", {}
+        self.entry, self.clock, self.program = f"{self.id}@{self.address}", {}, None
+        self.spare_ips = (f"127.{200 + i}.0.{n}" for n in itertools.cycle(range(2, 250)))
         group.machines.append(self)
         background(group.ask, self.node)
 
@@ -36,6 +54,13 @@ class Machine:
 
     def up(self):
         return self.process and self.process.poll() is None
+
+    def readdress(self):
+        """Stops the member, and gives it another address for its next start."""
+        self.kill(node=False)
+        self.ip = next(self.spare_ips)
+        self.address = f"{self.ip}:{GROUP_PORT}"
+        self.entry = f"{self.id}@{self.address}"
 
     def start(self, members=None):
         """Starts whichever of its two programs is not running."""
@@ -46,11 +71,12 @@ class Machine:
             settings = {"Name": self.name, "Genesis": g.net.genesis, "SigningKey": g.signing_key, "MemberKey": self.key, "Dir": self.dir, "Node": f"http://{self.node.ip}:{SUBMIT_PORT}",
                         "Members": [m.entry for m in members or g.members], "Stream": g.args.stream, "IntervalMs": g.args.interval_ms, "Bytes": g.args.block_bytes}
             with open(self.dir + ".log", "a") as log:
-                self.process = subprocess.Popen(["env", *(f"{k}={v}" for k, v in self.clock.items()), g.program, json.dumps(settings)],
+                self.process = subprocess.Popen(["env", *(f"{k}={v}" for k, v in self.clock.items()), self.program or g.program, json.dumps(settings)],
                                                 stdin=subprocess.PIPE, stdout=g.record.fd, stderr=log, bufsize=0)
             g.net.processes.append(self.process)
 
     def kill(self, node=True):
+        self.group.fault("kill")
         if process := self.process:
             self.process = None
             process.kill()
@@ -59,11 +85,14 @@ class Machine:
             self.node.stop()
 
     def signal(self, number, member=True, node=True):
+        if number == signal.SIGSTOP:
+            self.group.fault("pause")
         for process in [self.process] * member + [self.node.process] * node:
             if process:
                 process.send_signal(number)
 
     def order(self, op, n=0):
+        self.group.fault(op)
         if self.up():
             self.process.stdin.write(json.dumps({"Op": op, "N": n}).encode())
 
@@ -79,6 +108,8 @@ class Machine:
         counts[f"{'old' if old else 'empty'} {part}"] += 1
 
     def command(self, *words):
+        if words[0] in ("handover", "remove"):
+            self.group.fault(words[0])
         return subprocess.run([self.group.net.program, "group", *words, "--dir", self.dir + "/group"], capture_output=True, text=True)
 
     def status(self):
@@ -108,7 +139,7 @@ class Group:
             f.write(Ed25519PrivateKey.from_private_bytes(b"\1" * 32).private_bytes(PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()))
         self.members = [Machine(self) for _ in range(args.signers)]
         nft("table ip cuts { chain arriving { type filter hook input priority 0; }; }")
-        for work in self.follow, self.finalize:
+        for work in self.follow, self.finalize, self.watch_host:
             background(work)
 
     def found(self):
@@ -117,6 +148,30 @@ class Group:
         self.heal()
         for m in self.members:
             m.back_up()
+
+    def fault(self, why, seconds=FAILOVER, since=None):
+        """Tells the judge that the chain may stand still for some seconds from now, and since an earlier time."""
+        self.record("fault", why=why, since=since or time.time(), seconds=seconds)
+
+    @contextlib.contextmanager
+    def outage(self, why, seconds=TIMERS):
+        """No majority that could build is left meanwhile."""
+        since = time.time()
+        try:
+            yield
+        finally:
+            self.fault(why, seconds, since)
+
+    def watch_host(self):
+        """A host that starves this thread, or takes long over a sync, is a fault too."""
+        with open(self.net.dir + "/probe", "wb", buffering=0) as f:
+            while self.net.nodes:
+                since = time.time()
+                time.sleep(0.1)
+                os.pwrite(f.fileno(), b"x", 0)
+                os.fsync(f.fileno())
+                if (took := time.time() - since) > 0.4:
+                    self.fault("a busy host", took, since)
 
     def follow(self):
         begun, line = {}, ""
@@ -152,7 +207,7 @@ class Group:
 
     def finalize(self):
         """Certifies what is 30 blocks deep at a node outside the group, whatever the group is doing."""
-        self.final, source = 0, self.net.source
+        self.final, source = self.net.signer.genesis.height, self.net.source
         while source in self.net.nodes:
             with self.finality, contextlib.suppress(Refused, *GONE):
                 s = source.call("status")
@@ -177,7 +232,7 @@ class Group:
         def taken():
             done = at.command(*words)
             say("group", *words, "at", at, ":", (done.stdout + done.stderr).strip()[:200])
-            return done.returncode == 0 or words[0] == "remove" and "is not a member" in done.stderr or time.sleep(1)
+            return done.returncode == 0 or {"remove": "is not a member", "release": "is waiting"}.get(words[0], "\0") in done.stderr or time.sleep(1)
         self.until("tessel group " + words[0], taken)
 
     def goes_on(self, what, blocks=3, by=None):
@@ -197,6 +252,7 @@ class Group:
         return [first] + random.sample(self.others(first), len(self.members) // 2 - 1)
 
     def drop(self, *matches):
+        self.fault("a cut")
         nft("\n".join(f"add rule ip cuts arriving {match} drop" for match in matches))
 
     def cut(self, these, those, how="both"):

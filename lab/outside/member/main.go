@@ -108,6 +108,10 @@ func obey(ctx context.Context, s *sequencer.Sequencer, e *engine, o order) {
 		}
 	case "pass":
 		log.Println("passing the lead:", s.PassLead(ctx))
+	case "idle":
+		for began := time.Now(); time.Since(began) < time.Duration(o.N)*time.Second; time.Sleep(50 * time.Millisecond) {
+			must(0, s.Lead(ctx))
+		}
 	case "fail":
 		e.failsUntil = time.Now().Add(time.Duration(o.N) * time.Second)
 	case "forget":
