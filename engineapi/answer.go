@@ -30,6 +30,8 @@ func (p *Proxy) act(ctx context.Context, m message) []*answer {
 			a.result, a.err = p.send(ctx, c, m.arrived)
 		} else if account := c.pendingNonceOf(); account != nil {
 			a.result, a.err = p.pendingNonce(ctx, *account)
+		} else if c.Method == newFilterMethod {
+			a.result, a.err = p.newFilter(ctx, c)
 		} else {
 			continue
 		}
@@ -75,13 +77,18 @@ func (p *Proxy) reply(ctx context.Context, to io.Writer, m message, answers []*a
 
 // relay copies the client's reply to one call, and returns its size.
 func (p *Proxy) relay(ctx context.Context, to io.Writer, c call) (int64, error) {
-	response, refusal := p.post(ctx, encode(c))
+	epoch := p.cfg.Epoch()
+	response, refusal := p.post(ctx, encode(epoch.unmarked(c)))
 	if refusal == nil {
 		defer response.Body.Close()
-		if response.StatusCode == http.StatusOK {
+		switch {
+		case epoch.hasEnded():
+			refusal = errCatchingUp
+		case response.StatusCode != http.StatusOK:
+			refusal = errClientDown
+		default:
 			return io.Copy(to, response.Body)
 		}
-		refusal = errClientDown
 	}
 	_, err := to.Write(replyTo(c.ID, nil, refusal))
 	return 0, err

@@ -45,6 +45,7 @@ type Follower struct {
 	confirmed ref       // the last head that wallets were given
 	last      atomic.Pointer[outcome]
 	gate      gate
+	epoch     atomic.Pointer[Epoch]
 }
 
 var (
@@ -190,7 +191,9 @@ func (f *Follower) verify(ctx context.Context) error {
 // resume is carryOn from wherever the client is. A client that is only ahead of the node is left there.
 func (f *Follower) resume(ctx context.Context, node api.Status) error {
 	tip, err := fetchBlock(ctx, f.Node, api.AtHash(node.Head.Hash))
-	if err != nil {
+	if errors.Is(err, errEmpty) && node.Head == node.Base { // as a moved chain begins
+		return errNoBlockYet
+	} else if err != nil {
 		return err
 	}
 	if f.at, err = f.locate(ctx, tip); err != nil {
@@ -216,7 +219,7 @@ func (f *Follower) resume(ctx context.Context, node api.Status) error {
 	}
 	if at.shared != tip.ref {
 		err = f.advance(ctx, node.Head.Height)
-	} else if err = f.chooseShared(ctx); err == nil {
+	} else if err = f.rewind(ctx); err == nil {
 		f.carried = tip.carrier
 	}
 	if err == nil {
@@ -342,8 +345,7 @@ func (f *Follower) execute(ctx context.Context, b *block) error {
 	if !errors.Is(err, errNoState) || f.at.shared == f.at.head {
 		return err
 	}
-	f.gate.open.Store(false) // that block was never the node's head
-	if err := f.chooseShared(ctx); err != nil {
+	if err := f.rewind(ctx); err != nil {
 		return fmt.Errorf("going back to Ethereum block %d, for which geth needs --engine.maxreorgdepth 0: %w", f.at.shared.number, err)
 	}
 	return f.Engine.execute(ctx, b)

@@ -79,7 +79,7 @@ func encode(value any) []byte {
 
 // isForClient reports whether the client can answer a message as it is.
 func (m message) isForClient() bool {
-	return m.onlyReads() && !slices.ContainsFunc(m.calls, func(c call) bool { return c.pendingNonceOf() != nil })
+	return m.onlyReads() && !slices.ContainsFunc(m.calls, func(c call) bool { return c.pendingNonceOf() != nil || c.Method == newFilterMethod || c.namesFilter() })
 }
 
 func (m message) onlyReads() bool {

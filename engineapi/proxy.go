@@ -37,6 +37,8 @@ type ProxyConfig struct {
 	HTTP, WebSocket string
 	// Ready is Follower.Ready. It answers GET /readyz, and reads are refused while it gives api.ErrNotLive.
 	Ready func() error
+	// Epoch is Follower.Epoch. Without it a reorg can give a wallet some logs twice.
+	Epoch func() Epoch
 	Log   *slog.Logger
 }
 
@@ -55,6 +57,9 @@ type Proxy struct {
 
 // NewProxy connects when it is first used.
 func NewProxy(cfg ProxyConfig) (_ *Proxy, err error) {
+	if cfg.Epoch == nil {
+		cfg.Epoch = func() Epoch { return Epoch{} }
+	}
 	p := &Proxy{cfg: cfg, http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: callTimeout, DisableCompression: true}}}
 	p.rpc, err = rpc.DialOptions(context.Background(), cfg.HTTP, rpc.WithHTTPClient(p.http))
 	return p, err

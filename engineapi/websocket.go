@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -19,7 +20,8 @@ type socket struct {
 	wallet, upstream *websocket.Conn
 	account          account
 	end              context.CancelFunc
-	sent             chan struct{} // closed once the transactions so far have their verdicts; nil before the first
+	epoch            atomic.Pointer[Epoch] // of its first subscription to logs
+	sent             chan struct{}         // closed once the transactions so far have their verdicts; nil before the first
 }
 
 // serveWebSocket goes on until either side ends.
@@ -48,6 +50,9 @@ func (p *Proxy) serveWebSocket(w http.ResponseWriter, r *http.Request) {
 	}()
 	go func() {
 		s.eachMessage(ctx, upstream, func(from io.Reader) error {
+			if epoch := s.epoch.Load(); epoch != nil && epoch.hasEnded() {
+				return errCatchingUp
+			}
 			return s.write(ctx, func(to io.Writer) error {
 				_, err := io.Copy(to, from)
 				return err
@@ -71,9 +76,12 @@ func (s *socket) take(ctx context.Context, from io.Reader) error {
 		}
 		return err
 	}
-	m := parseMessage(text)
+	m, epoch := parseMessage(text), s.cfg.Epoch()
 	if m.isForClient() && !s.isCatchingUp() {
 		defer held.release()
+		if slices.ContainsFunc(m.calls, call.subscribesToLogs) && s.epoch.CompareAndSwap(nil, &epoch) {
+			go s.endWith(ctx, epoch)
+		}
 		return s.upstream.Write(ctx, websocket.MessageText, m.encode())
 	}
 	var turn chan struct{}
@@ -97,6 +105,14 @@ func (s *socket) take(ctx context.Context, from io.Reader) error {
 		}
 	})
 	return nil
+}
+
+func (s *socket) endWith(ctx context.Context, epoch Epoch) {
+	select {
+	case <-epoch.ended:
+		_ = s.wallet.Close(websocket.StatusTryAgainLater, "a reorg has ended the subscriptions to logs") // unless the wallet has gone
+	case <-ctx.Done():
+	}
 }
 
 // eachMessage returns once reading or handling fails.

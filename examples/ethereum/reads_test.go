@@ -7,11 +7,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
 
@@ -21,13 +24,15 @@ import (
 )
 
 // wallet puts a proxy in front of the present follower, and connects to it.
-func (p *provider) wallet() *ethclient.Client {
-	proxy, err := engineapi.NewProxy(engineapi.ProxyConfig{Node: p.follower.Node, HTTP: p.toHTTP.url, Ready: p.follower.Ready, Log: p.follower.Log})
+func (p *provider) wallet() *ethclient.Client { return p.dial(p.startProxy()) }
+
+func (p *provider) startProxy() (url string) {
+	proxy, err := engineapi.NewProxy(engineapi.ProxyConfig{Node: p.follower.Node, HTTP: p.toHTTP.url, WebSocket: p.geth.WSEndpoint(), Ready: p.follower.Ready, Epoch: p.follower.Epoch, Log: p.follower.Log})
 	p.check(err)
 	p.background(p.Context(), proxy.Resend)
-	url, err := p.serve(0, proxy)
+	url, err = p.serve(0, proxy)
 	p.check(err)
-	return p.dial(url)
+	return url
 }
 
 // awaitHead waits until a wallet is answered from the leader's head.
@@ -129,8 +134,15 @@ func TestGethFollowsAReorgToAHeavierBlockThatCarriesAnAncestorOfItsHead(t *testi
 	p.advance(2)
 	p.send(&payee, 1, nil)
 	p.awaitHead(wallet)
+	p.dropLastBlock()
+	p.awaitHead(wallet)
+	p.awaitBalance(0)
+}
+
+// dropLastBlock replaces the last two blocks by one that carries the same Ethereum block as the first of them.
+func (p *provider) dropLastBlock() {
 	p.order(func(leader *rollup, ctx context.Context) error {
-		same := leader.engine.chain.GetBlockByNumber(2)
+		same := leader.engine.chain.GetBlockByHash(leader.engine.chain.CurrentBlock().ParentHash)
 		if err := leader.unwind(ctx, 2); err != nil {
 			return err
 		}
@@ -139,6 +151,43 @@ func TestGethFollowsAReorgToAHeavierBlockThatCarriesAnAncestorOfItsHead(t *testi
 			return same, err
 		})
 	})
+}
+
+func TestNoFilterOrSubscriptionGetsALogAgainWhenGethGoesBackToItsBlock(t *testing.T) {
+	p := newProvider(newRig(t, developmentGenesis()))
+	url := p.startProxy()
+	wallet, subscriber := p.dial(url), p.dial(strings.Replace(url, "http", "ws", 1))
+	p.advance(1)
 	p.awaitHead(wallet)
-	p.awaitBalance(0)
+	pushed := make(chan types.Log)
+	subscription, err := subscriber.SubscribeFilterLogs(t.Context(), ethereum.FilterQuery{}, pushed)
+	p.check(err)
+	var filter string
+	var polled []types.Log
+	poll := func() error { return wallet.Client().Call(&polled, "eth_getFilterChanges", filter) }
+	filterOneLog := func() {
+		p.await("a filter", func() error { return wallet.Client().Call(&filter, "eth_newFilter", struct{}{}) })
+		p.send(nil, 0, program.New().Push(0).Push(0).Op(vm.LOG0).Bytes())
+		p.await("the log", func() error {
+			if err := poll(); err != nil || len(polled) != 1 {
+				return fmt.Errorf("the filter has %d, %v", len(polled), err)
+			}
+			return nil
+		})
+	}
+	filterOneLog()
+	<-pushed
+	p.advance(1)
+	p.awaitHead(wallet)
+	p.dropLastBlock()
+	p.awaitHead(wallet)
+	select {
+	case <-pushed:
+		t.Error("the subscription got the log twice")
+	case <-subscription.Err():
+	}
+	if err := poll(); err == nil {
+		t.Errorf("the filter goes on, with %d logs", len(polled))
+	}
+	filterOneLog()
 }
