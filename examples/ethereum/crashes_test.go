@@ -15,10 +15,14 @@ import (
 // statesInMemory is how many of its last states geth writes only at a clean stop.
 const statesInMemory = 128
 
-func TestACrashTakesGethBackOnlyByItsStatesInMemoryAlsoAfterADeepReorg(t *testing.T) {
-	if guide, err := os.ReadFile("../../docs/execution-clients.md"); !bytes.Contains(guide, []byte(" --cache.gc 0 ")) {
+func expectInGuide(t *testing.T, gethFlag string) {
+	if guide, err := os.ReadFile("../../docs/execution-clients.md"); !bytes.Contains(guide, []byte(" "+gethFlag+" ")) {
 		t.Fatal("the guide does not start geth as this test does", err)
 	}
+}
+
+func TestACrashTakesGethBackOnlyByItsStatesInMemoryAlsoAfterADeepReorg(t *testing.T) {
+	expectInGuide(t, "--cache.gc 0")
 	p := newProvider(newRig(t, developmentGenesis()))
 	p.stallFinality()
 	p.send(&payee, 1, nil)

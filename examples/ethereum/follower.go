@@ -64,6 +64,7 @@ func startGeth(dir string, genesis *core.Genesis, secret [32]byte) (*gethnode.No
 	config.Genesis, config.SyncMode = genesis, ethconfig.FullSync
 	config.DatabaseCache, config.TrieCleanCache, config.SnapshotCache = cacheMiB, cacheMiB, cacheMiB
 	config.TrieDirtyCache = 0 // which is --cache.gc 0: a crash loses only the last 128 states
+	config.NoPruning = true   // which is --gcmode archive: older states can be read
 	config.EngineMaxReorgDepth = 0
 	backend, err := eth.New(stack, &config)
 	if err == nil {

@@ -191,3 +191,23 @@ func TestNoFilterOrSubscriptionGetsALogAgainWhenGethGoesBackToItsBlock(t *testin
 	}
 	filterOneLog()
 }
+
+func TestWalletsReadTheFinalStateThoughItIsBelowThoseInMemory(t *testing.T) {
+	expectInGuide(t, "--gcmode archive")
+	p := newProvider(newRig(t, developmentGenesis()))
+	wallet := p.wallet()
+	p.stallFinality()
+	p.send(&payee, 1, nil)
+	p.awaitHead(wallet)
+	p.saveState() // as geth would otherwise take a minute to see that its head is recent
+	p.advance(statesInMemory + 5)
+	p.awaitHead(wallet)
+	p.await("a final balance", func() error {
+		var balance string
+		err := wallet.Client().Call(&balance, "eth_getBalance", payee, "finalized")
+		if err == nil && balance != "0x0" {
+			t.Errorf("the final balance is %s", balance)
+		}
+		return err
+	})
+}
