@@ -20,6 +20,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/engineapi"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -210,4 +211,15 @@ func TestWalletsReadTheFinalStateThoughItIsBelowThoseInMemory(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestWalletsReadTheFinalStateAsSoonAsANewGethHasCaughtUp(t *testing.T) {
+	testmark.KnownRace(t, "B1097") // it passes if catching up takes a minute
+	p := newProvider(newRig(t, developmentGenesis()))
+	p.stallFinality()
+	p.advance(statesInMemory + 5)
+	p.startGeth("empty", p.ethereum)
+	wallet := p.wallet()
+	p.awaitHead(wallet)
+	p.check(wallet.Client().Call(nil, "eth_getBalance", payee, "finalized"))
 }

@@ -31,6 +31,7 @@ type rollup struct {
 	node      *client.Client // this signer's own
 
 	applied []*chain.Header // the committed chain, by height, as far as the engine has it
+	begun   bool            // the block that carries Ethereum's genesis, which needs no executing, has been built or applied
 	orders  chan func()     // for run to carry out while it leads
 }
 
@@ -54,9 +55,17 @@ func (r *rollup) run(ctx context.Context, ticks <-chan time.Time) error {
 	}
 }
 
-// Head, Apply, Rewind and Restore implement sequencer.Engine.
+// Head, Provisional, Apply, Rewind and Restore implement sequencer.ProvisionalEngine.
 func (r *rollup) Head(context.Context) (chain.Ref, error) {
 	return r.applied[len(r.applied)-1].Ref(), nil
+}
+
+func (r *rollup) Provisional(ctx context.Context) (chain.Ref, int, error) {
+	head, err := r.Head(ctx)
+	if !r.begun {
+		return head, 0, err
+	}
+	return head, int(heightOf(r.engine.chain.CurrentBlock().Number.Uint64())) - int(head.Height), err
 }
 
 func (r *rollup) Apply(_ context.Context, block *chain.Block, executed bool) error {
@@ -65,12 +74,12 @@ func (r *rollup) Apply(_ context.Context, block *chain.Block, executed bool) err
 			return err
 		}
 	}
-	r.applied = append(r.applied, block.Header)
+	r.applied, r.begun = append(r.applied, block.Header), true
 	return nil
 }
 
 func (r *rollup) Rewind(_ context.Context, to chain.Ref) error {
-	r.applied = r.applied[:to.Height+1]
+	r.applied, r.begun = r.applied[:to.Height+1], to.Height > 0
 	return r.engine.rewind(numberAt(max(to.Height, heightOf(0))))
 }
 
@@ -81,6 +90,7 @@ func (r *rollup) Restore(context.Context, *chain.Header, iter.Seq2[chain.Write, 
 // advance has the engine build a block, and publishes it.
 func (r *rollup) advance(ctx context.Context) error {
 	if r.sequencer.Head().Height == 0 {
+		r.begun = true
 		return r.publish(ctx, func() (*types.Block, error) { return r.engine.chain.Genesis(), nil })
 	}
 	return r.publish(ctx, r.engine.build)
