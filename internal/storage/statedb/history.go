@@ -193,17 +193,6 @@ func (s *summaries) wayBack(from uint64, l links, to uint64, levels int) (p past
 	return p, nil
 }
 
-// leavesUnder lists what the keys under a prefix had, as far as that has changed.
-func (d *disk) leavesUnder(p past, at proof.Prefix) (leaves []leaf, err error) {
-	for l, err := range d.merge(p.leaves(), at.Bits, lastOf(at.Bits, at.Len)) {
-		if err != nil {
-			return nil, err
-		}
-		leaves = append(leaves, *l)
-	}
-	return leaves, nil
-}
-
 // marksUnder finds the marks of some positions at the next marked depth. One without a mark has not changed.
 func (d *disk) marksUnder(p past, at proof.Prefix, wanted uint32) (marks [1 << markEvery]*leaf, err error) {
 	for i := 0; i < len(p) && wanted != 0; i++ {

@@ -182,7 +182,7 @@ func (r *reader) openPast(top *node, topAt proof.Prefix, marked uint32) cell {
 		if n.isInner() {
 			return r.pair(unfold(n.child[0], at.Child(0)), unfold(n.child[1], at.Child(1)))
 		}
-		replaced, err := r.leavesUnder(r.past, at)
+		replaced, err := r.replacedIn(r.past, n, at, func(_ proof.Prefix, damage error) { r.failed(damage) })
 		r.failed(err)
 		return r.openPage(n, at, replaced)
 	}

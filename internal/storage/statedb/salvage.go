@@ -58,10 +58,12 @@ func (s *Store) Salvage(ctx context.Context, height uint64, saved Blocks) (*Salv
 			sv.past = view.past
 		}
 		root, err := sv.walk(head.root, proof.Prefix{})
+		if err == nil {
+			root, _ = s.writer.decode(s.disk.encode(nil, root, 0, proof.MaxPrefixBits), 0)
+		}
 		if err = cmp.Or(s.disk.flush(), err); err != nil {
 			return err
 		}
-		root, _ = s.writer.decode(s.disk.encode(nil, root, 0, proof.MaxPrefixBits), 0)
 		v := s.unfinished(root, nil, sv.height)
 		if head.Importing != nil {
 			v.Importing.Lowest, sv.holes = head.Importing.Lowest, append(sv.holes, head.Importing.Missing...)
@@ -204,7 +206,9 @@ func (s *salvager) walk(n *node, at proof.Prefix) (*node, error) {
 
 // page takes a sound page back to the height. Of a damaged one it makes a new page.
 func (s *salvager) page(n *node, at proof.Prefix) (*node, error) {
-	replaced, err := s.leavesUnder(s.past, at)
+	var unread []proof.Prefix
+	var damage error
+	replaced, err := s.replacedIn(s.past, n, at, func(bucket proof.Prefix, err error) { unread, damage = append(unread, bucket), err })
 	if err != nil {
 		return nil, err
 	}
@@ -213,7 +217,7 @@ func (s *salvager) page(n *node, at proof.Prefix) (*node, error) {
 	if slices.Contains(s.suspects.under(at), true) {
 		err = s.checkPage(n, at)
 	}
-	switch err := cmp.Or(err, s.checkValues(replaced)); {
+	switch err := cmp.Or(err, damage, s.checkValues(replaced)); {
 	case err == nil:
 		for _, l := range replaced {
 			edits = append(edits, edit{leaf: l, source: logged})
@@ -226,8 +230,8 @@ func (s *salvager) page(n *node, at proof.Prefix) (*node, error) {
 			own, replaced = cutLeaves(replaced, lastOf(b.at.Bits, b.at.Len))
 			b.leaves = overlay(nil, b.leaves, own)
 			entries, err := s.bucket(b)
-			if errors.Is(err, ErrCorrupt) {
-				s.holes = appendPrefix(s.holes, b.at)
+			if errors.Is(err, ErrCorrupt) || slices.Contains(unread, b.at) {
+				entries, s.holes = nil, appendPrefix(s.holes, b.at)
 			} else if err != nil {
 				return nil, err
 			}
