@@ -16,6 +16,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/ops/offline"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/outage"
 	"github.com/tessel-network/tessel/internal/util/units"
 	"github.com/tessel-network/tessel/node"
 )
@@ -54,7 +55,7 @@ func (d *dataDir) use(may access, f func(*offline.Data) error) error {
 	blocks := filepath.Join(d.Datadir, node.BlocksDir)
 	_, err = os.Stat(blocks)
 	exists := err == nil
-	if errors.Is(err, syscall.EIO) {
+	if errors.Is(outage.AsEIO(err), syscall.EIO) {
 		return err
 	}
 	checksALoss := (may == reads || may == repairs) && slices.ContainsFunc(blockstore.PathsBeside(blocks), func(path string) bool {

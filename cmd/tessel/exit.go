@@ -58,6 +58,9 @@ func classify(err error) (code int, advice string) {
 	if _, ok := errors.AsType[*net.DNSError](err); ok && errors.Is(err, node.ErrConfig) { // at boot, a name to listen on may not resolve yet
 		return exitInUse, ""
 	}
+	if _, ofSocket := errors.AsType[*net.OpError](err); !ofSocket {
+		err = outage.AsEIO(err)
+	}
 	for _, exit := range exits {
 		if slices.ContainsFunc(exit.causes, func(cause error) bool { return errors.Is(err, cause) }) {
 			return exit.code, exit.advice

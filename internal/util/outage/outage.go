@@ -19,6 +19,14 @@ import (
 // Err means that nothing could be read, which says nothing about any file. It is not EIO.
 var Err = errors.New("the disk has stopped answering reads")
 
+// AsEIO makes any other error with which a disk fails match EIO too. It is for the errors of files, and not of sockets.
+func AsEIO(err error) error {
+	if err != nil && !errors.Is(err, syscall.EIO) && slices.ContainsFunc(deviceErrors, func(e error) bool { return errors.Is(err, e) }) {
+		return fmt.Errorf("%w (%w)", err, syscall.EIO)
+	}
+	return err
+}
+
 // maxControls is how many files must fail before the disk counts as out. It is more than bad sectors take at once.
 const maxControls = 16
 
@@ -41,11 +49,12 @@ func Fence(files vfs.FS, dir string) *FS { return &FS{FS: files, dir: dir, fence
 // confirm runs a read, and runs it again if it fails with EIO while the disk answers.
 func confirm[T any](f *FS, read func() (T, error)) (T, error) {
 	result, err := read()
-	if !errors.Is(err, syscall.EIO) {
+	if !errors.Is(AsEIO(err), syscall.EIO) {
 		return result, err
 	}
 	if f.answers() {
-		return read()
+		result, err = read()
+		return result, AsEIO(err)
 	}
 	out := fmt.Errorf("%w in %s (%v); nothing has been given up for that", Err, f.dir, err)
 	f.met.CompareAndSwap(nil, &out)
@@ -170,7 +179,7 @@ func (f file) ReadAt(p []byte, offset int64) (int, error) {
 func (f file) Read(p []byte) (int, error) {
 	return confirm(f.fs, func() (int, error) {
 		n, err := f.File.Read(p)
-		if n > 0 && errors.Is(err, syscall.EIO) {
+		if n > 0 && errors.Is(AsEIO(err), syscall.EIO) {
 			err = nil // the position has moved, and the next read meets it again
 		}
 		return n, err
