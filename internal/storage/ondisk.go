@@ -54,7 +54,13 @@ func CheckChain(fs vfs.FS, blocksDir, stateDir string, genesis chain.Hash) error
 // OpenStore opens the block store of a state, and must have succeeded before OpenState is called.
 // Any file of a state then shows that there was a store, even if the state is still at block 0.
 func OpenStore(o blockstore.Options, stateDir string) (*blockstore.Store, error) {
-	o.Witness = func() (string, error) { return fileOfState(o.FS, stateDir) }
+	o.Witness = func() (string, error) {
+		// A state that has filled the disk gives back what it can, or the store would have no room to open.
+		if err := errors.Join(statedb.RemoveUnlisted(o.FS, stateDir), statedb.RemoveUnlisted(o.FS, o.FS.PathJoin(stateDir, incomingDir))); err != nil {
+			return "", fmt.Errorf("opening the state: %w", err)
+		}
+		return fileOfState(o.FS, stateDir)
+	}
 	return blockstore.Open(o)
 }
 

@@ -26,7 +26,7 @@ func (s *Store) Fork(height uint64) (*Branch, error) {
 		return nil, err
 	}
 	v := *from
-	v.isBranch, v.forkRedo = true, v.redo.bytes()
+	v.isBranch, v.forkRedo, v.forkExtentBytes = true, v.redo.bytes(), s.disk.logs[extentLog].diskBytes()
 	b := &Branch{writer: s.writer, last: &v, head: v.Block, ancestor: min(height, v.Block.Height), pin: pin}
 	if height >= v.Block.Height {
 		return b, nil
@@ -68,7 +68,7 @@ func (b *Branch) Apply(ctx context.Context, blocks Blocks) error {
 func (b *Branch) tip() *version { return b.last }
 
 func (b *Branch) advance(next change) error {
-	return b.writer.locked(func(*version, uint64) error {
+	err := b.writer.locked(func(*version, uint64) error {
 		v, err := next(b.last)
 		if v != nil {
 			b.last, b.head = v, v.Block
@@ -76,6 +76,10 @@ func (b *Branch) advance(next change) error {
 		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return b.writer.onBranch()
 }
 
 // Commit makes the branch the store's head, in one step, and ends it. It

@@ -37,6 +37,7 @@ type checkpoint struct {
 	sequence  uint64
 	needs     floors
 	made      floors // the ends of its version
+	listed    floors // no file of its manifest goes beyond these
 	written   uint64 // to all logs
 	blocks    int64
 	redoBytes int64
@@ -66,18 +67,22 @@ func (c *checkpointer) overdue() int64 {
 	last := c.last.Load()
 	head, blocks := c.versions.progress()
 	work := max(int64(sum(c.ends())-last.written), (blocks-last.blocks)*blockWeight)
-	due := max(head.extentBytes/checkpointShare, c.limits.minCheckpointBytes)
-	if work >= c.limits.minFileBytes {
-		if usage, err := c.fs.GetDiskUsage(c.dir); err == nil {
-			due = min(due, max(int64(usage.AvailBytes/crampedShare), c.limits.minFileBytes))
-		}
-	}
+	due := c.dueBytes(head, work)
 	if head.redo == nil || !head.redo.logged {
 		return work / due
 	}
 	// The work of unrecorded passes is no reason for the writer to wait.
 	soon := min(work/(maxCheckpointFactor*c.limits.minCheckpointBytes), 1)
 	return max(work/due, soon, (head.redo.total-last.redoBytes)/c.budget.redoBytes())
+}
+
+// dueBytes is how much work makes a checkpoint due. It looks at the free disk only once there has been some.
+func (c *checkpointer) dueBytes(head *version, work int64) int64 {
+	due := max(head.extentBytes/checkpointShare, c.limits.minCheckpointBytes)
+	if work >= c.limits.minFileBytes {
+		due = min(due, max(c.freeBytes()/crampedShare, c.limits.minFileBytes))
+	}
+	return due
 }
 
 func (c *checkpointer) flush() error {
@@ -140,6 +145,7 @@ func (c *checkpointer) save(v *version, pin *pin, blocks int64, afresh bool) (er
 	if err := c.writeManifests(m, c.overlap, syncs...); err != nil {
 		return err
 	}
+	next.listed = m.Ends
 	next.written, next.fileBytes = sum(m.Ends)+2*uint64(len(m.file)), int64(len(m.file))
 	c.last.Store(next)
 	return nil
@@ -218,18 +224,13 @@ func (c *checkpointer) recover(t trees) (*version, error) {
 			return nil, err
 		}
 		if damage != nil && (i == pageLog || i == mirrorLog) {
-			c.lostCopy(damage)
+			c.lostCopy(damage, 0)
 		} else {
 			_ = c.versions.note(damage)
 		}
 	}
-	listed := append(m.fileNames(), manifestNames[:]...)
-	for _, name := range names {
-		if IsOwnFile(name) && !slices.Contains(listed, name) {
-			if err := c.fs.Remove(c.path(name)); err != nil {
-				return nil, err
-			}
-		}
+	if err := c.removeUnlisted(names, m); err != nil {
+		return nil, err
 	}
 	for _, s := range m.Summaries {
 		c.summaries.known[s.spanID] = s.undo
@@ -243,7 +244,7 @@ func (c *checkpointer) recover(t trees) (*version, error) {
 	v = v.withRoot(root)
 	v.redo = &redo{saved: c.savedAs(root), root: root.hash}
 	c.last.Store(&checkpoint{
-		position: v.position, sequence: m.Sequence, needs: v.floors(), made: v.ends, written: sum(m.Ends), fileBytes: int64(len(m.file)),
+		position: v.position, sequence: m.Sequence, needs: v.floors(), made: v.ends, listed: m.Ends, written: sum(m.Ends), fileBytes: int64(len(m.file)),
 	})
 	return v, nil
 }

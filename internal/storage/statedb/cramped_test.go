@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // crampedDisk has so many bytes free, which writing takes and deleting gives back.
@@ -147,4 +150,40 @@ func TestAWindowThatIsPlannedToFitTheDiskDoesFit(t *testing.T) {
 		}
 	}
 	t.Error("the window fills the disk at every start")
+}
+
+func TestASpilledWindowOfTinyWritesStaysWithinTheBudget(t *testing.T) {
+	testmark.Long(t)
+	const budget = 32 << 20
+	a, disk := author{Rand: rand.New(rand.NewPCG(1, 1))}, newMeter()
+	s, err := statedb.Open(statedb.Options{FS: disk, Dir: t.TempDir(), Genesis: genesis.Ref, MemoryBytes: budget, Workers: 2, Inline: true})
+	must(t, err)
+	defer s.Close()
+	produce := func(diffs ...*chain.Diff) {
+		first := s.Head().Height + 1
+		s.Finalize(first + uint64(len(diffs)) - 1)
+		must(t, s.Produce(t.Context(), diffs, func(i int, root chain.Hash) (chain.Ref, error) {
+			return chain.Ref{Height: first + uint64(i), Hash: root}, nil
+		}))
+	}
+	produce(chain.NewDiff(a.writes(plainKeys(0, 600, 8), 60_000)))
+	var deletions []chain.Write
+	for i := 0; len(deletions) < 1000; i++ {
+		key := []byte{byte(i >> 16), byte(i >> 8), byte(i)}
+		if path := proof.PathOf(key); (proof.Prefix{Len: 10}).Holds(&path) {
+			deletions = append(deletions, chain.Write{Key: key})
+		}
+	}
+	before, peak, done := liveHeap(), int64(0), atomic.Bool{}
+	var sampling sync.WaitGroup
+	sampling.Go(func() {
+		for !done.Load() {
+			peak = max(peak, liveHeap())
+		}
+	})
+	produce(slices.Repeat([]*chain.Diff{chain.NewDiff(deletions)}, 2500)...)
+	done.Store(true)
+	if sampling.Wait(); peak-before > 2*budget {
+		t.Errorf("a budget of %d bytes took %d", budget, peak-before)
+	}
 }

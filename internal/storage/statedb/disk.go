@@ -39,7 +39,9 @@ type disk struct {
 	log *slog.Logger
 	// oneCopy says that only one copy of some pages is sound, since the last checkpoint.
 	oneCopy atomic.Bool
-	mended  atomic.Pointer[error] // see Store.Mended
+	// exposedBelow is an address of the page log, below which a record may have only one sound copy.
+	exposedBelow atomic.Uint64
+	mended       atomic.Pointer[error] // see Store.Mended
 
 	closing sync.RWMutex
 	closed  bool
@@ -109,12 +111,17 @@ func (d *disk) pageRecord(p pointer) ([]byte, error) {
 	if err != nil {
 		return nil, errors.Join(damage, err)
 	}
-	d.lostCopy(damage)
+	d.lostCopy(damage, p.At)
 	return data, nil
 }
 
-func (d *disk) lostCopy(damage error) {
+// lostCopy has all the pages written again, unless that is already due for the record at an address.
+func (d *disk) lostCopy(damage error, at uint64) {
 	d.mended.CompareAndSwap(nil, &damage)
+	if at < d.exposedBelow.Load() {
+		return
+	}
+	d.exposedBelow.Store(d.logs[pageLog].end.Load())
 	if !d.oneCopy.Swap(true) {
 		d.log.Error("one copy of the state's pages is damaged, and will be written again from the other; check the disk", "err", damage)
 	}
@@ -154,11 +161,10 @@ func (d *disk) readAll(kind int, wants []want, space *arena) error {
 	}
 	// A query reads one bucket or one value, often a popular one, which the page cache may as well keep.
 	query := len(wants) == 1 && wants[0].size <= maxBucketScale*d.limits.bucketBytes
-	err := d.readTogether(kind, wants, space, d.direct.Load() && !query)
-	if !errors.Is(err, ErrCorrupt) {
-		return err
+	if d.readTogether(kind, wants, space, d.direct.Load() && !query) == nil {
+		return nil
 	}
-	for i := range wants { // a bad sector may lie between them, or in the padding
+	for i := range wants { // a bad sector may lie between them, or in the padding of a direct read
 		if err := d.readTogether(kind, wants[i:i+1], space, false); err != nil {
 			return err
 		}

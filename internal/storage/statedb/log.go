@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/internal/util/outage"
 )
 
 // The logs. The tree points into the first three.
@@ -83,7 +84,7 @@ type segment struct {
 	sectorBytes int
 }
 
-// log is a sequence of bytes that grows at one end and is dropped from the other.
+// log is a sequence of bytes that grows at one end and is dropped from the other. Only a branch leaves gaps in one.
 //
 // Invariants: no record crosses two files. A record can be read after the next flush. A file
 // from an earlier run is never written to. After a failed write or sync nothing more is written.
@@ -190,6 +191,7 @@ func (l *log) acceptLosses() {
 
 // readError makes an ErrCorrupt of the errors that say that data is gone.
 func readError(name string, err error) error {
+	err = outage.AsEIO(err)
 	for _, loss := range []error{io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EIO} {
 		if errors.Is(err, loss) {
 			return fmt.Errorf("%w: %s: %w", ErrCorrupt, name, err)
@@ -351,16 +353,25 @@ func (l *log) syncs() (calls []func() error) {
 }
 
 // dropBelow removes the files that end at or below an address, except the last.
-func (l *log) dropBelow(floor uint64) (err error) {
+func (l *log) dropBelow(floor uint64) error {
+	return l.drop(func(s *segment) bool { return s.end.Load() <= floor })
+}
+
+// drop removes some files, except the last.
+func (l *log) drop(unneeded func(*segment) bool) (err error) {
 	l.mu.Lock()
-	all, n := *l.segments.Load(), 0
-	for n < len(all)-1 && all[n].end.Load() <= floor {
-		n++
+	var kept, dropped []*segment
+	all := *l.segments.Load()
+	for i, s := range all {
+		if i < len(all)-1 && unneeded(s) {
+			dropped = append(dropped, s)
+		} else {
+			kept = append(kept, s)
+		}
 	}
-	kept := all[n:]
 	l.segments.Store(&kept)
 	l.mu.Unlock()
-	for _, s := range all[:n] {
+	for _, s := range dropped {
 		err = errors.Join(err, s.close())
 		if removal := l.fs.Remove(s.name); !errors.Is(removal, fs.ErrNotExist) {
 			err = errors.Join(err, removal)
@@ -398,11 +409,24 @@ func (l *log) mismatch(at uint64) error {
 	return fmt.Errorf("%w: %s fails its checksum at offset %d", ErrCorrupt, s.name, at-s.start)
 }
 
-func (l *log) diskBytes() int64 {
+// start is the lowest address that has not been dropped.
+func (l *log) start() uint64 {
 	if all := *l.segments.Load(); len(all) > 0 {
-		return int64(l.end.Load() - all[0].start)
+		return all[0].start
 	}
-	return 0
+	return l.end.Load()
+}
+
+func (l *log) diskBytes() (bytes int64) {
+	all := *l.segments.Load()
+	for i, s := range all {
+		end := s.end.Load()
+		if i == len(all)-1 {
+			end = l.end.Load()
+		}
+		bytes += int64(end - s.start)
+	}
+	return bytes
 }
 
 func (s *segment) close() (err error) {

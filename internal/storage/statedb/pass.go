@@ -143,15 +143,33 @@ func (p *pass) inTwoSteps(n *node, at proof.Prefix, edits []edit, done func(*wor
 	if first == last {
 		return false
 	}
-	half := func(later bool) []edit {
-		return slices.DeleteFunc(slices.Clone(edits), func(e edit) bool { return e.block > (first+last)/2 != later })
-	}
-	if earlier, err := p.run(n, at, half(false)); err != nil {
+	upTo, above := cutAfterBlock(edits, (first+last)/2)
+	if earlier, err := p.run(n, at, upTo); err != nil {
 		p.fail(err)
 	} else {
-		p.visit(earlier.node, at, half(true), func(w *worker, later outcome) { done(w, earlier.then(later)) })
+		p.visit(earlier.node, at, above, func(w *worker, later outcome) { done(w, earlier.then(later)) })
 	}
 	return true
+}
+
+// cutAfterBlock divides edits in place, and keeps the order of each part.
+func cutAfterBlock(edits []edit, block int32) (upTo, above []edit) {
+	n := 0
+	for i := range edits {
+		if edits[i].block <= block {
+			n++
+		}
+	}
+	upTo, above = edits[:0], make([]edit, 0, len(edits)-n)
+	for _, e := range edits {
+		if e.block <= block {
+			upTo = append(upTo, e)
+		} else {
+			above = append(above, e)
+		}
+	}
+	copy(edits[n:], above)
+	return upTo, edits[n:]
 }
 
 // then adds what later blocks have made of an outcome.

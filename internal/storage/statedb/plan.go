@@ -27,9 +27,11 @@ type Plan struct {
 	LackingBytes int64
 }
 
-// WindowBytes of diffs are about what is applied in memory at once. It never waits.
+// WindowBytes of diffs are about what is applied in memory at once. The disk has room for that, and for
+// the blocks of a few such windows. It never waits.
 func (s *Store) WindowBytes() int {
-	return int(s.writer.budget.spareBytes(s.versions.latest().totals) / 2)
+	head := s.versions.latest().totals
+	return int(min(s.writer.budget.spareBytes(head)/2, s.writer.roomForDiffs(head)))
 }
 
 // Plan sizes the next Apply of a replay that is to reach a height.

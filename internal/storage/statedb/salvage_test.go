@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -140,4 +142,88 @@ func TestDamageIsFoundInABucketWhoseKeysAllWaitToBeDeleted(t *testing.T) {
 	}
 	_, err = repair(t, s, head.grow(random, 1, 20, 0), head.Ref.Height, false)
 	must(t, err)
+}
+
+func TestALostValueIsFoundAgainThoughItsPageSplitsInTheRepair(t *testing.T) {
+	random, fs, l := seeded(1), vfs.NewMem(), tiny
+	l.minSweepBytes = 1 << 40
+	s, err := open(tinyOptions(fs, 1<<20), l)
+	must(t, err)
+	head := genesis
+	// The first block fills the only page, and the second waits in it.
+	for _, keys := range [][][]byte{allKeys()[1:10], allKeys()[10:15]} {
+		var writes []chain.Write
+		for _, key := range keys {
+			writes = append(writes, chain.Write{Key: key, Value: randomBytes(random, 1+100*int(head.Ref.Height))})
+		}
+		head = head.child(random, writes)
+	}
+	must(t, resume(t, s, head))
+	if root := s.versions.latest().root; root.isInner() || root.waiting != 5 {
+		t.Fatal("the state is not one page with five waiting keys")
+	}
+	flipBit(t, fs, random, ".values")
+	missing, err := repair(t, s, head, head.Ref.Height, false)
+	if must(t, errors.Join(err, compare(t, s, head))); missing > 0 {
+		t.Errorf("%d bytes had to come from a peer", missing)
+	}
+}
+
+func TestALostCopyOfStoredPagesIsWrittenAgain(t *testing.T) {
+	head := genesis.grow(seeded(1), 5, modelKeys, 0)
+	for _, lost := range [][2]string{{".pages", ".mirror"}, {".mirror", ".pages"}} {
+		for _, importing := range []bool{false, true} {
+			fs := vfs.NewMem()
+			s := openTiny(t, fs, 1)
+			if importing {
+				must(t, s.Import(head.chunk(proof.Prefix{})))
+			} else {
+				must(t, resume(t, s, head))
+			}
+			must(t, s.Close())
+			others := filesOf(t, fs, lost[1])
+			removeAll(t, fs, filesOf(t, fs, lost[0])...)
+			must(t, openTiny(t, fs, 1).Close())
+			for _, path := range others {
+				must(t, fs.RemoveAll(path))
+			}
+			s = openTiny(t, fs, 1)
+			must(t, errors.Join(s.Mended(), s.Scrub(t.Context()), s.CompareCopies(t.Context())))
+			if importing {
+				must(t, finishImport(t, s, head, false))
+			}
+			must(t, compare(t, s, head))
+		}
+	}
+}
+
+func TestALostCopyOfThePagesIsWrittenAgainThoughNoBlockComes(t *testing.T) {
+	fs, _ := closedState(t)
+	removeAll(t, fs, filesOf(t, fs, ".pages")...)
+	synctest.Test(t, func(t *testing.T) {
+		o := tinyOptions(fs, 1<<20)
+		o.Inline = false
+		s, err := open(o, tiny)
+		must(t, err)
+		time.Sleep(4 * scrubInterval)
+		must(t, errors.Join(openTiny(t, fs.CrashClone(vfs.CrashCloneCfg{}), 1<<20).Mended(), s.Close()))
+	})
+}
+
+func TestABadSectorIsDamageWhateverTheDeviceCallsIt(t *testing.T) {
+	fs, head := closedState(t)
+	extents := filesOf(t, fs, ".extents")
+	for _, errno := range []error{syscall.ENODATA, syscall.EILSEQ, syscall.ENOLINK} {
+		s := openTiny(t, errorfs.Wrap(fs.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && op.Path == extents[len(extents)-5] {
+				return errno
+			}
+			return nil
+		})), 1<<20)
+		if err := s.Scrub(t.Context()); !errors.Is(err, ErrCorrupt) || !errors.Is(err, syscall.EIO) {
+			t.Fatal("the scrub said", err)
+		}
+		_, err := repair(t, s, head, s.Oldest(), false)
+		must(t, errors.Join(err, compare(t, s, head)))
+	}
 }

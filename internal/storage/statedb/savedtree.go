@@ -77,6 +77,7 @@ func (d *disk) newTreeSaver(v *version, afresh bool) *treeSaver {
 	t := &treeSaver{disk: d, changes: changes, bases: map[proof.Prefix]savedShard{}, saved: &savedTree{shards: map[proof.Prefix]savedShard{}}}
 	pages := d.logs[pageLog]
 	end := pages.end.Load()
+	lowest := max(pages.start(), d.exposedBelow.Load())
 	var chained []shard
 	grown := int64(end - last.logEnd)
 	for _, s := range shardsOf(nil, v.root, proof.Prefix{}, d.limits.residentLevels) {
@@ -86,7 +87,7 @@ func (d *disk) newTreeSaver(v *version, afresh bool) *treeSaver {
 		}
 		// An ancestor's checkpoint need not be the last, and then its files may be gone.
 		base, ok := last.shards[s.at]
-		if ok && !afresh && !s.stored && s.at.Len == d.limits.residentLevels && size < s.memoryBytes && base.floor >= end-uint64(pages.diskBytes()) {
+		if ok && !afresh && !s.stored && s.at.Len == d.limits.residentLevels && size < s.memoryBytes && base.floor >= lowest {
 			chained, t.bases[s.at] = append(chained, s), base
 			grown += max(size, min(size, 1)*min(deltaWeight, s.memoryBytes/4))
 		}

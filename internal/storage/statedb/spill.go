@@ -42,6 +42,11 @@ type spilledRecord struct {
 	first, last int32 // blocks
 }
 
+// memoryBytes is what a record takes with its edits, which for tiny writes are many times its size.
+func (r spilledRecord) memoryBytes() int64 {
+	return int64(r.Size) + max(int64(r.Size)*3/2, int64(r.Size-r.entryBytes)/4*windowBytesPerWrite)
+}
+
 // newSpill makes room for some bytes of diffs, of which loadBytes are in memory at a time.
 func (d directory) newSpill(diffBytes, loadBytes int64) (*spill, error) {
 	file, err := d.fs.Create(d.path(spillName), vfs.WriteCategoryUnspecified)
@@ -173,11 +178,11 @@ func (p *spilledPass) blocksBetween(n *node, at proof.Prefix, all []spilledRecor
 		if r.first < to && r.last >= from {
 			records = append(records, r)
 			if r.first >= from && r.last < to {
-				size += int64(r.Size)
+				size += r.memoryBytes()
 			}
 		}
 	}
-	if middle := (from + to) / 2; size > p.loadBytes && middle > from {
+	if middle := (from + to) / 2; size > p.loadBytes*5/2 && middle > from {
 		if o, err = p.blocksBetween(n, at, records, from, middle); err != nil {
 			return o, err
 		}

@@ -53,7 +53,7 @@ func open(o Options, l limits) (*Store, error) {
 	s.upkeep = &upkeep{store: s, inline: o.Inline}
 	s.writer = &writer{
 		trees: t, directory: s.checkpointer.directory, budget: b, versions: s.versions, workers: newWorkers(),
-		cores: o.Workers, inline: o.Inline, pageCacheBytes: o.PageCacheBytes, onMove: s.upkeep.headMoved,
+		cores: o.Workers, inline: o.Inline, pageCacheBytes: o.PageCacheBytes, onMove: s.upkeep.headMoved, onBranch: s.upkeep.branchMoved,
 	}
 	if o.Unbatched {
 		d.queuesTried = true
@@ -63,6 +63,7 @@ func open(o Options, l limits) (*Store, error) {
 		return nil, errors.Join(err, d.close())
 	}
 	s.versions.head = head
+	s.writer.measureRoom()
 	s.upkeep.start()
 	return s, nil
 }
@@ -81,7 +82,12 @@ func (s *Store) Close() error {
 
 // Flush makes the head durable. The store also does so by itself, in the background.
 // It may be called beside any other method.
-func (s *Store) Flush() error { return s.checkpointer.flush() }
+func (s *Store) Flush() error {
+	if err := s.writer.rewriteExposedPages(); err != nil && !errors.Is(err, ErrCorrupt) { // Damage reports that
+		return err
+	}
+	return s.checkpointer.flush()
+}
 
 // Durable is the head that Open would return after a power cut now. Keep the diffs above it.
 func (s *Store) Durable() chain.Ref { return s.checkpointer.last.Load().Block }

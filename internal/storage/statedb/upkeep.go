@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,6 +26,8 @@ type upkeep struct {
 	delay   *time.Timer // nil if it is inline
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+
+	reclaimedAt atomic.Uint64 // the end of the extent log at the last reclaimExtents
 }
 
 func (u *upkeep) jobs() []func(context.Context) error {
@@ -48,6 +51,9 @@ func (u *upkeep) start() {
 		defer ticker.Stop()
 		sweepIsAhead := u.watchSweep()
 		repeat(ctx, u, ticker.C, func(context.Context) error {
+			if u.store.disk.oneCopy.Load() { // a quiet chain would never make a checkpoint due
+				u.wakeAll()
+			}
 			if sweepIsAhead() {
 				return nil
 			}
@@ -129,6 +135,23 @@ func (u *upkeep) headMoved(window bool) error {
 	return nil
 }
 
+// branchMoved gives back disk as often as checkpoints would. They can give none while there is a branch,
+// since they cut the logs from the front, which the head still needs.
+func (u *upkeep) branchMoved() error {
+	c, w := u.store.checkpointer, u.store.writer
+	defer w.measureRoom()
+	end := c.logs[extentLog].end.Load()
+	written := int64(end - min(max(u.reclaimedAt.Load(), c.last.Load().listed[extentLog]), end))
+	if written < c.dueBytes(w.tip(), written) {
+		return nil
+	}
+	u.reclaimedAt.Store(end)
+	if err := u.store.reclaimExtents(); !errors.Is(err, ErrCorrupt) { // the branch may not need what is damaged
+		return err
+	}
+	return nil
+}
+
 func (u *upkeep) wakeAll() {
 	for _, wake := range u.wake {
 		select {
@@ -156,7 +179,7 @@ func (u *upkeep) summarize(ctx context.Context) error {
 }
 
 func (u *upkeep) checkpoint(context.Context) error {
-	if u.store.checkpointer.overdue() == 0 {
+	if u.store.checkpointer.overdue() == 0 && !u.store.disk.oneCopy.Load() {
 		return nil
 	}
 	return u.store.Flush()

@@ -26,6 +26,8 @@ type version struct {
 	isBranch    bool
 	// forkRedo is the total of a branch's redo when it began. No checkpoint lets go of what it adds.
 	forkRedo int64
+	// forkExtentBytes is the size of the extent log then.
+	forkExtentBytes int64
 }
 
 // position is what a manifest records of a version, beside its tree.

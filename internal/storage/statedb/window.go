@@ -22,15 +22,12 @@ const maxPartitions = 512
 
 // spillBytes is the most that a spill should hold. The disk must have room for it and for the whole state a second time.
 func (w *writer) spillBytes(root totals) int64 {
-	most := min(root.extentBytes, w.budget.spillLoadBytes(root)*maxPartitions)
-	if usage, err := w.directory.fs.GetDiskUsage(w.directory.dir); err == nil {
-		most = min(most, (int64(min(usage.AvailBytes, math.MaxInt64))/4*3-root.extentBytes)/2)
-	}
-	return most
+	return min(root.extentBytes, w.budget.spillLoadBytes(root)*maxPartitions, (w.directory.freeBytes()/4*3-root.extentBytes)/2)
 }
 
 // inWindows extends a line, a window at a time.
 func (w *writer) inWindows(ctx context.Context, l line, blocks Blocks, final uint64, maySpill bool, next func(*version, *window) (*version, error)) error {
+	w.measureRoom()
 	var win window
 	end := func(err error) error {
 		if err == nil && len(win.blocks) > 0 {
@@ -77,7 +74,8 @@ func (w *writer) reloaded(v *version) (*version, error) {
 func (w *writer) gather(win *window, b Block, root totals, coming uint64) (full bool, err error) {
 	win.blocks, win.writes, win.diffBytes = append(win.blocks, b), win.writes+b.Diff.Len(), win.diffBytes+len(b.Diff.Bytes())
 	if win.spill == nil {
-		if full := w.budget.windowIsFull(root, len(win.blocks), win.writes, win.diffBytes); !full || coming == 0 {
+		full := w.budget.windowIsFull(root, len(win.blocks), win.writes, win.diffBytes) || int64(win.diffBytes) > w.roomForDiffs(root)
+		if !full || coming == 0 {
 			return full, nil
 		}
 		blocks := min(int64(min(coming, math.MaxInt32))+int64(len(win.blocks)), w.budget.spillBlocks(root))
@@ -124,11 +122,12 @@ func (w *writer) passWindow(ctx context.Context, v *version, win *window, blocks
 	return next, roots, following, err
 }
 
+// due is what a window sweeps. Until the next checkpoint that is on disk twice, so it takes at most a part of the room.
 func (w *writer) due(v *version) int64 {
 	if v.SweepDebt < w.limits.minSweepBytes {
 		return 0
 	}
-	return v.SweepDebt
+	return min(v.SweepDebt, max(w.freeBytes.Load()/2, w.limits.minSweepBytes))
 }
 
 // applyWindow returns the version after the last block whose root, and all before it, are right.

@@ -24,6 +24,8 @@ type writer struct {
 	inline         bool
 	pageCacheBytes int64
 	onMove         func(window bool) error // called without mu
+	onBranch       func() error            // likewise, after a branch has moved
+	freeBytes      atomic.Int64            // of the disk, when it was last measured
 	prefetched     atomic.Pointer[prefetched]
 	tidiedDraft    atomic.Bool  // upkeep has come after the next block had been begun
 	workedBytes    atomic.Int64 // see Store.Work
@@ -59,6 +61,7 @@ func (w *writer) moveHead(next change, isSwitch bool) error {
 		}
 		return err
 	})
+	defer w.measureRoom()
 	return cmp.Or(err, w.onMove(window))
 }
 
@@ -110,18 +113,23 @@ func (w *writer) newPass(v *version, height uint64, sources [][]byte) *pass {
 // sweepStep is the most that is swept at a time between blocks. One that arrives meanwhile waits a few milliseconds.
 func (l *limits) sweepStep() int64 { return 4 * l.minSweepBytes }
 
-// collect may free any tree that is not published, pinned, the speculation's or among some to keep. With
+// roots lists the trees that are published, pinned or the speculation's.
+func (w *writer) roots() []*node {
+	roots := w.versions.roots()
+	if w.speculation != nil {
+		roots = append(roots, w.speculation.next.root)
+	}
+	return roots
+}
+
+// collect may free any tree that is not among the roots, or some to keep. With
 // beside set it waits only if that has fallen behind.
 func (w *writer) collect(beside bool, keep ...*node) {
 	overdue := w.heap.overdue(w.budget.versionBytes())
 	if overdue == 0 {
 		return
 	}
-	roots := append(w.versions.roots(), keep...)
-	if w.speculation != nil {
-		roots = append(roots, w.speculation.next.root)
-	}
-	if finish := w.heap.beginCollection(roots); beside && overdue == 1 && !w.inline {
+	if finish := w.heap.beginCollection(append(w.roots(), keep...)); beside && overdue == 1 && !w.inline {
 		go finish()
 	} else {
 		finish()
@@ -134,7 +142,7 @@ func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*v
 	if oldest := v.oldest[extentLog]; sweepBytes > 0 && oldest != noAddress {
 		p.extentFloor = oldest + uint64(sweepBytes)
 	}
-	p.pageFloor = w.budget.pageFloor(v.totals, w.logs[pageLog].end.Load(), len(edits))
+	p.pageFloor = max(p.pageFloor, w.budget.pageFloor(v.totals, w.logs[pageLog].end.Load(), len(edits)))
 	p.keepRedo = int64(len(edits)*writeBytes)+sweepBytes/int64(w.limits.bucketBytes)*int64(2*tileBytes) < 2*w.budget.redoBytes() &&
 		(!v.isBranch || v.redo.bytes()-v.forkRedo < 4*w.budget.redoBytes())
 	end := w.logs[extentLog].end.Load()
@@ -249,6 +257,32 @@ func (w *writer) tidy() (more bool, err error) {
 	return more, err
 }
 
+// rewriteExposedPages stores again those of the head's stored nodes that may have only one sound copy.
+// Blocks may come between its steps. The next checkpoint writes the nodes that are in memory.
+func (w *writer) rewriteExposedPages() (err error) {
+	for exposed := w.exposedBelow.Load(); err == nil && w.tip().oldest[pageLog] < exposed; {
+		err = w.locked(func(head *version, final uint64) error {
+			height := head.Block.Height
+			if head.Importing != nil {
+				height = head.Importing.Highest
+			}
+			p := w.newPass(head, height, nil)
+			p.pageFloor = min(min(head.oldest[pageLog], exposed)+growStep, exposed)
+			v, _, err := w.derive(head, p, nil, 0)
+			if err != nil {
+				return err
+			}
+			if v.root.hash != head.root.hash {
+				return wrongHash(proof.Prefix{})
+			}
+			w.speculation = nil
+			w.publish(v, final, true) // as a switch, since the head's ancestors have the old nodes
+			return nil
+		})
+	}
+	return err
+}
+
 // prefetchShare of the state has its waiting values read at a time. That takes so many reads for each pass, and a block may be several.
 const prefetchShare = 48
 
@@ -299,7 +333,12 @@ func (w *writer) rewound(v *version, to *View) (_ *version, err error) {
 
 // overdue is what a pass of some writes must sweep itself, because there has been no time between blocks. That
 // is about twice what it can make due, so the debt that a large window leaves does not hold up the next block.
+//
+// What a branch sweeps stays on disk for the head's sake, so it stops once it has taken half of the room.
 func (w *writer) overdue(v *version, writes int) int64 {
+	if v.isBranch && w.logs[extentLog].diskBytes()-v.forkExtentBytes > w.freeBytes.Load() {
+		return 0
+	}
 	late := max(v.SweepDebt-8*w.limits.sweepStep()-v.root.extentBytes/128, 0)
 	return min(late, max(2*int64(writes)*w.limits.maxSweepPerLeaf, late/64))
 }
