@@ -30,6 +30,9 @@ type snapshotCommand struct {
 // leastBuildMemory leaves room for the program and its buffers.
 const leastBuildMemory byteSize = 128 << 20
 
+// programMemory is for the program's own pages and threads, which Go's limit does not count.
+const programMemory byteSize = 48 << 20
+
 type snapshotBuildCommand struct {
 	From   string   `required:"" placeholder:"PAIRS" help:"The file of pairs, or - for standard input."`
 	Out    string   `required:"" type:"path" placeholder:"FILE" help:"The file to create."`
@@ -38,14 +41,15 @@ type snapshotBuildCommand struct {
 
 func (*snapshotBuildCommand) Help() string {
 	return `PAIRS has a line {"key": "0x…", "value": "0x…"} for each key, in any order. ` +
-		"The directory of FILE needs room for the keys and values, and about a fifth more."
+		"The directory of FILE needs room for the keys and values, and about a fifth more, or 12 bytes for each pair if that is more."
 }
 
 func (c *snapshotBuildCommand) Run(ctx context.Context, out io.Writer) error {
 	if c.Memory < leastBuildMemory {
 		return settingsError{fmt.Errorf("--memory must be at least %s", leastBuildMemory)}
 	}
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(c.Memory) / 8 * 7))
+	heapBytes := int64(c.Memory - max(c.Memory/8, programMemory))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(heapBytes))
 	pairs, err := openInput(ctx, c.From)
 	if err != nil {
 		return err
@@ -59,7 +63,7 @@ func (c *snapshotBuildCommand) Run(ctx context.Context, out io.Writer) error {
 			report("sorting and writing: %.1f%% of %s keys", 100*float64(written)/float64(read), units.Count(read))
 		}
 	}
-	built, err := statefile.Build(ctx, pairs, c.Out, statefile.BuildOptions{MemoryBytes: int64(c.Memory) / 2, Progress: progress})
+	built, err := statefile.Build(ctx, pairs, c.Out, statefile.BuildOptions{MemoryBytes: heapBytes / 2, Progress: progress})
 	if err != nil {
 		return fmt.Errorf("no state file was made from %s: %w", nameOfInput(c.From), err)
 	}

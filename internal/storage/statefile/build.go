@@ -26,6 +26,13 @@ type BuildOptions struct {
 	chunkBytes int64 // zero means as much as a chunk may have
 }
 
+// workerBytes of the memory pay for one worker's buffers, its thread and its garbage.
+const workerBytes = 16 << 20
+
+func (o BuildOptions) workers() int {
+	return min(runtime.GOMAXPROCS(0), max(int(o.MemoryBytes/workerBytes), 2))
+}
+
 // Summary describes a file that has been written.
 type Summary struct {
 	Root  chain.Hash
@@ -58,7 +65,7 @@ func Build(ctx context.Context, pairs io.Reader, path string, o BuildOptions) (S
 		return Summary{}, errors.New("there are no pairs; each line must be one " + lineForm)
 	}
 	sortings := func(yield func(job[[]hashedChunk], error) bool) { b.plan(proof.Prefix{}, piles.piles, yield) }
-	if err := inOrder(ctx, runtime.GOMAXPROCS(0), o.MemoryBytes, sortings, b.write); err != nil {
+	if err := inOrder(ctx, o.workers(), o.MemoryBytes, sortings, b.write); err != nil {
 		return Summary{}, err
 	}
 	root, err := b.link()
@@ -105,7 +112,7 @@ func (b *builder) deal(in io.Reader, onto *fan) error {
 			}
 		}
 	}
-	err := inOrder(b.ctx, runtime.GOMAXPROCS(0), b.MemoryBytes, jobs, func(count uint64) error {
+	err := inOrder(b.ctx, b.workers(), b.MemoryBytes, jobs, func(count uint64) error {
 		b.read += count
 		b.report()
 		return nil

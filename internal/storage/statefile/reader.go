@@ -1,6 +1,7 @@
 package statefile
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -14,8 +15,12 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
-// maxIndexBytes is enough for tens of terabytes.
-const maxIndexBytes = 1 << 29
+const (
+	// maxIndexBytes is enough for tens of terabytes.
+	maxIndexBytes = 1 << 29
+	// maxMarks of an index are kept in memory, evenly spaced. A chunk without one is found from the last before it.
+	maxMarks = 1 << 19
+)
 
 // Reader reads a file that nobody vouches for. It is for one goroutine at a time.
 type Reader struct {
@@ -25,6 +30,7 @@ type Reader struct {
 
 	in    *stream
 	index []mark // nil if the stream can only go forward
+	next  mark   // of the chunk after the last that was read
 }
 
 // Open reads the head of the file at a path, which may be a pipe's, or at an HTTP URL. Unless it can only be
@@ -120,17 +126,34 @@ func (r *Reader) readIndex() error {
 		return damaged("its index is not where it says")
 	}
 	r.in.seek(tail.Index)
-	r.index = make([]mark, (end-tail.Index)/markBytes)
-	err := binary.Read(r.in, binary.BigEndian, r.index)
-	r.in.seek(firstChunk)
-	return err
+	defer r.in.seek(firstChunk)
+	in, count := bufio.NewReader(r.in), (end-tail.Index)/markBytes
+	step := count/maxMarks + 1
+	var b [markBytes]byte
+	for i := range count {
+		if _, err := io.ReadFull(in, b[:]); err != nil {
+			return err
+		}
+		m := mark{binary.BigEndian.Uint64(b[:]), binary.BigEndian.Uint64(b[8:])}
+		if m.Offset >= uint64(tail.Index) {
+			return damaged("its index points outside of its chunks")
+		}
+		if i%step == 0 {
+			r.index = append(r.index, m)
+		}
+	}
+	return nil
 }
 
 // ChunkAt returns the chunk in which a subtree begins. The caller must verify it. Reading is
 // quickest in path order, and no other order is possible from a pipe.
 func (r *Reader) ChunkAt(p proof.Prefix) (*proof.Chunk, error) {
 	if i := sort.Search(len(r.index), func(i int) bool { return r.index[i].Bits > p.Bits }); i > 0 {
-		r.in.seek(int64(min(r.index[i-1].Offset, uint64(r.in.size))))
+		from := r.index[i-1]
+		if from.Bits < r.next.Bits && r.next.Bits <= p.Bits {
+			from = r.next
+		}
+		r.in.seek(int64(from.Offset))
 	}
 	for first := p.First(); ; {
 		record, err := r.readRecord()
@@ -142,6 +165,8 @@ func (r *Reader) ChunkAt(p proof.Prefix) (*proof.Chunk, error) {
 			return nil, r.Damaged(p)
 		}
 		if c.Prefix.Holds(&first) {
+			after, _ := c.Prefix.Next()
+			r.next = mark{after.Bits, uint64(r.in.offset)}
 			return c, nil
 		}
 	}

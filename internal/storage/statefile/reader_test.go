@@ -2,15 +2,21 @@ package statefile
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestAHarmedFileGivesAnErrorOrTheRightState(t *testing.T) {
@@ -58,6 +64,44 @@ func (w *breaking) Write(b []byte) (int, error) {
 	return n, err
 }
 
+// sendPart answers with at most 1,000 bytes of the range that is asked for.
+func sendPart(w http.ResponseWriter, r *http.Request, file []byte, size string) {
+	var first int
+	fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-", &first)
+	end := min(first+1000, len(file))
+	w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%s", first, end-1, size))
+	w.WriteHeader(http.StatusPartialContent)
+	w.Write(file[first:end])
+}
+
+func TestADownloadThatEndsTwiceAtOnePlaceIsCutShort(t *testing.T) {
+	_, file := mustBuild(t, strings.Join(linesOf(someState(400)), ""), tight)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(file[:len(file)/2]) }))
+	defer server.Close()
+	if _, err := readFrom(t, server.URL, 0); !errors.Is(err, errCut) {
+		t.Fatal(err)
+	}
+}
+
+func TestAHugeIndexTakesLittleMemoryAndStillLeadsToEveryChunk(t *testing.T) {
+	testmark.Slow(t)
+	const paddingBytes = 128 << 20
+	want := someState(400)
+	path, file := mustBuild(t, strings.Join(linesOf(want), ""), tight)
+	index := int64(binary.BigEndian.Uint64(file[int64(len(file))-tailBytes:]))
+	padding := bytes.Repeat(file[index:][:markBytes], paddingBytes/markBytes)
+	if err := os.WriteFile(path, slices.Concat(file[:index], padding, file[index:]), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	got, err := readFrom(t, path, 0)
+	runtime.ReadMemStats(&after)
+	if took := after.TotalAlloc - before.TotalAlloc; err != nil || !maps.EqualFunc(got, want, bytes.Equal) || took > paddingBytes/2 {
+		t.Fatalf("%d keys took %d bytes: %v", len(got), took, err)
+	}
+}
+
 func TestADownloadCarriesOnWhereItWas(t *testing.T) {
 	usual := patience
 	defer func() { patience = usual }()
@@ -80,6 +124,18 @@ func TestADownloadCarriesOnWhereItWas(t *testing.T) {
 		"no ranges": func(w http.ResponseWriter, r *http.Request) {
 			r.Header.Del("Range")
 			whole(&breaking{w, 5000 * int(requests.Load()), func() {}}, r)
+		},
+		"short ranges":                        func(w http.ResponseWriter, r *http.Request) { sendPart(w, r, file, fmt.Sprint(len(file))) },
+		"short ranges of a file with no size": func(w http.ResponseWriter, r *http.Request) { sendPart(w, r, file, "*") },
+		"answers with no length that end early": func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Transfer-Encoding", "identity")
+			w.Write(file[:min(len(file), 5000*int(requests.Load()))])
+		},
+		"connections that close before the answer": func(w http.ResponseWriter, r *http.Request) {
+			if w.Header().Set("Connection", "close"); requests.Load()%3 != 1 {
+				panic(http.ErrAbortHandler)
+			}
+			whole(w, r)
 		},
 		"a stall": func(w http.ResponseWriter, r *http.Request) {
 			if requests.Load() == 4 {

@@ -42,8 +42,9 @@ type source interface {
 func openStream(ctx context.Context, location string, client *http.Client) (*stream, error) {
 	if IsURL(location) {
 		d := &download{ctx: ctx, client: cmp.Or(client, http.DefaultClient), url: location}
-		size, err := d.connect(0)
-		return &stream{source: d, size: size}, err
+		var err error
+		d.size, err = d.connect(0)
+		return &stream{source: d, size: d.size}, err
 	}
 	f, err := os.Open(location)
 	if failure, ok := errors.AsType[*fs.PathError](err); ok {
@@ -93,13 +94,17 @@ type download struct {
 	ctx    context.Context
 	client *http.Client
 	url    string
+	size   int64 // -1 if the server has not told it
 
 	body   io.ReadCloser // nil between connections
 	offset int64         // of the body's next byte
 	cancel context.CancelFunc
 }
 
-var errStalled = errors.New("the server sends nothing")
+var (
+	errStalled = errors.New("the server sends nothing")
+	errHungUp  = errors.New("the server has closed the connection early")
+)
 
 // watch runs something that waits for the server, and breaks the connection if it waits too long.
 func (d *download) watch(wait func() error) error {
@@ -111,7 +116,7 @@ func (d *download) watch(wait func() error) error {
 	return err
 }
 
-// connect asks for the bytes from an offset on. It returns the file's size, or -1 if the server sends only whole files.
+// connect asks for the bytes from an offset on. It returns the file's size, or -1 if the server sends only whole files, or does not tell.
 func (d *download) connect(offset int64) (size int64, err error) {
 	ctx, cancel := context.WithCancel(d.ctx)
 	d.cancel = cancel
@@ -129,14 +134,18 @@ func (d *download) connect(offset int64) (size int64, err error) {
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		err = failure.Err // without the URL, which may be signed
 	}
-	var last int64
 	switch {
+	case err == io.EOF || err == io.ErrUnexpectedEOF:
+		err = errHungUp
 	case err != nil:
+	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		d.offset, err = offset, io.EOF
 	case response.StatusCode == http.StatusOK:
 		d.offset = 0
 		return -1, nil
 	case response.StatusCode == http.StatusPartialContent:
-		if _, err := fmt.Sscanf(response.Header.Get("Content-Range"), "bytes %d-%d/%d", &d.offset, &last, &size); err == nil && d.offset == offset {
+		size = -1 // it may be given as *
+		if n, _ := fmt.Sscanf(response.Header.Get("Content-Range"), "bytes %d-%d/%d", &d.offset, new(int64), &size); n >= 2 && d.offset == offset {
 			return size, nil
 		}
 		err = errors.New("the server answers with another range than was asked for")
@@ -153,6 +162,12 @@ func (d *download) readAt(b []byte, offset int64) (int, error) {
 	}
 	for try := 0; ; try++ {
 		n, err := d.readOnce(b, offset)
+		if n == 0 && err == io.EOF { // an answer may end before the file does, so only a second one is believed
+			d.close()
+			if n, err = d.readOnce(b, offset); err == io.EOF && (offset < d.size || d.offset < offset) {
+				err = errHungUp
+			}
+		}
 		if err != nil && err != io.EOF {
 			d.close()
 		}
