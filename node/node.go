@@ -155,8 +155,8 @@ func (n *Node) open() error {
 	return n.serve(server)
 }
 
-// openDisk opens the block store first: it takes the lock, and checks that the
-// directory is this chain's. Locked is called before anything that may take long.
+// openDisk writes nothing until the directory has been found to fit the chain, its keys and
+// the rule. Locked is called once the directory is locked, and before it is migrated or recovered.
 func (n *Node) openDisk(policies *core.Config, locked func() error) error {
 	cfg, fs := &n.cfg, seams.Of(&n.cfg).FS
 	genesis := cfg.Genesis.Origin().Header.Ref()
@@ -166,26 +166,25 @@ func (n *Node) openDisk(policies *core.Config, locked func() error) error {
 	if err := storage.CheckChain(fs, fs.PathJoin(cfg.DataDir, BlocksDir), fs.PathJoin(cfg.DataDir, StateDir), genesis.Hash); err != nil {
 		return err
 	}
-	store, err := storage.OpenStore(blockstore.Options{
-		FS: fs, Dir: fs.PathJoin(cfg.DataDir, BlocksDir), Genesis: genesis.Hash, Log: cfg.Log, Stopping: n.ctx.Done(), Locked: locked,
-	}, fs.PathJoin(cfg.DataDir, StateDir))
+	blocks := blockstore.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, BlocksDir), Genesis: genesis.Hash, Log: cfg.Log, Stopping: n.ctx.Done()}
+	state := statedb.Options{
+		FS: fs, Dir: fs.PathJoin(cfg.DataDir, StateDir), Genesis: genesis,
+		MemoryBytes: cfg.stateBytes(), PageCacheBytes: cfg.pageCacheBytes(systemBytes()), Workers: cfg.Cores, Log: cfg.Log,
+	}
+	if err := stages.CheckTerms(blocks, state, policies.Stages); err != nil {
+		return err
+	}
+	blocks.Locked = func() (err error) {
+		if err = locked(); err == nil && cfg.Key == nil {
+			cfg.Key, err = loadKey(file{fs, cfg.DataDir, keyFile}, cfg.Log)
+		}
+		return err
+	}
+	store, tree, err := storage.Open(n.ctx, blocks, state)
 	if err != nil {
 		return err
 	}
 	n.closers = append(n.closers, store.Close)
-	if cfg.Key == nil {
-		cfg.Key, err = loadKey(file{fs, cfg.DataDir, keyFile}, cfg.Log)
-		if err != nil {
-			return err
-		}
-	}
-	tree, err := storage.OpenStateContext(n.ctx, statedb.Options{
-		FS: fs, Dir: fs.PathJoin(cfg.DataDir, StateDir), Genesis: genesis,
-		MemoryBytes: cfg.stateBytes(), PageCacheBytes: cfg.pageCacheBytes(systemBytes()), Workers: cfg.Cores, Log: cfg.Log,
-	})
-	if err != nil {
-		return err
-	}
 	n.closers = append(n.closers, func() error { return n.closeState(tree) }, n.closeStages)
 	policies.Store = patientStore{timedStore{store, n.timeline}, n.ctx.Done(), &n.live}
 	policies.State = tree

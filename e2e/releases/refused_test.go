@@ -8,11 +8,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/ops/offline"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/node"
@@ -112,5 +117,45 @@ func expectUnchanged(t *testing.T, dir string, except ...string) func() {
 				t.Errorf("%+d %s", n, file)
 			}
 		}
+	}
+}
+
+// refusesAll is a rule that no block meets.
+type refusesAll struct{}
+
+func (refusesAll) Check(*chain.Block) error { return errors.New("it is a block") }
+
+func TestAStartThatIsRefusedForItsKeysOrItsRuleChangesNothing(t *testing.T) {
+	eachEnding(t, "archive", func(t *testing.T, u unpacked) {
+		rotated, ruled := u.nodeConfig("archive"), u.nodeConfig("archive")
+		keys := append(slices.Clone(u.Genesis.Sequencers), chain.Sequencer{FromHeight: 20, PublicKey: u.Genesis.FinalityKey})
+		rotated.Genesis = &chain.Genesis{ChainID: u.Genesis.ChainID, Block0: u.Genesis.Block0, Sequencers: keys, FinalityKey: u.Genesis.FinalityKey}
+		ruled.Rule = refusesAll{}
+		for range 2 { // before the migration, and after it
+			for _, cfg := range []node.Config{rotated, ruled} {
+				unchanged := expectUnchanged(t, u.path("archive"), "LOCK")
+				if _, err := node.Start(cfg); !errors.Is(err, blockstore.ErrIncompatible) {
+					t.Fatal("the start gave", err)
+				}
+				unchanged()
+			}
+			check(t, u.start(t, "archive").Close())
+		}
+	})
+}
+
+// fullDisk says that it has no room.
+type fullDisk struct{ vfs.FS }
+
+func (fullDisk) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{}, nil }
+
+func TestAMigrationThatIsRefusedForWantOfDiskChangesNothing(t *testing.T) {
+	u := unpack(t, Stopped)
+	defer expectUnchanged(t, u.path("archive"), "LOCK")()
+	cfg, o := u.nodeConfig("archive"), u.toolOptions("archive")
+	seams.Of(&cfg).FS, o.FS = fullDisk{vfs.Default}, fullDisk{vfs.Default}
+	_, nodeErr := node.Start(cfg)
+	if _, toolErr := offline.Open(o); !errors.Is(nodeErr, syscall.ENOSPC) || !errors.Is(toolErr, syscall.ENOSPC) {
+		t.Fatalf("the node gave %v, and the tool %v", nodeErr, toolErr)
 	}
 }

@@ -85,12 +85,24 @@ func OpenState(o statedb.Options) (*OnDisk, error) { return OpenStateContext(con
 
 // OpenStateContext is OpenState with a way to interrupt a migration from an earlier format.
 func OpenStateContext(ctx context.Context, o statedb.Options) (*OnDisk, error) {
-	files := outage.Fence(o.FS, o.Dir)
-	o.FS = files
-	damage, err := migrate.Run(ctx, o)
+	damage, err := migrateState(ctx, o)
 	if err != nil {
 		return nil, err
 	}
+	return openMigrated(o, damage)
+}
+
+func migrateState(ctx context.Context, o statedb.Options) (damage, err error) {
+	files := outage.Fence(o.FS, o.Dir)
+	o.FS = files
+	damage, err = migrate.Run(ctx, o)
+	return damage, cmp.Or(err, files.Met())
+}
+
+// openMigrated is told of any damage that the migration has logged.
+func openMigrated(o statedb.Options, damage error) (*OnDisk, error) {
+	files := outage.Fence(o.FS, o.Dir)
+	o.FS = files
 	d, err := openState(o)
 	if damage != nil {
 		d.logged.Store(true)

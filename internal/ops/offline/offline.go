@@ -60,23 +60,27 @@ func openChain(o Options, genesis chain.Ref) (*Data, error) {
 	if err := storage.CheckChain(o.FS, o.BlocksDir, o.StateDir, genesis.Hash); err != nil {
 		return nil, err
 	}
-	var pending error
-	if o.ReadOnly {
-		pending = migrate.Pending(o.FS, o.StateDir)
-		o.FS = newOverlay(o.FS, append([]string{o.BlocksDir, o.StateDir}, blockstore.PathsBeside(o.BlocksDir)...)...)
+	blocks := blockstore.Options{FS: o.FS, Dir: o.BlocksDir, Genesis: genesis.Hash, Log: o.Log}
+	state := statedb.Options{FS: o.FS, Dir: o.StateDir, Genesis: genesis, Log: o.Log}
+	if pending := migrate.Pending(o.FS, o.StateDir); pending != nil {
+		err := storage.Rehearse(blocks, state, func(store storage.Store, _ storage.State) error { return checkKeys(store, o.Genesis) })
+		if err != nil || o.ReadOnly {
+			return nil, cmp.Or(err, pending)
+		}
 	}
-	store, err := storage.OpenStore(blockstore.Options{FS: o.FS, Dir: o.BlocksDir, Genesis: genesis.Hash, Log: o.Log}, o.StateDir)
+	if o.ReadOnly {
+		o.FS = storage.Overlay(o.FS, o.BlocksDir, o.StateDir)
+		blocks.FS, state.FS = o.FS, o.FS
+	}
+	store, tree, err := storage.Open(context.Background(), blocks, state)
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkKeys(store, o.Genesis), pending); err != nil {
-		return nil, errors.Join(err, store.Close())
+	d := &Data{Options: o, store: store, state: tree, unfinalBlocks: unfinalBlocks}
+	if err := checkKeys(store, o.Genesis); err != nil {
+		return nil, errors.Join(err, d.Close())
 	}
-	tree, err := storage.OpenState(statedb.Options{FS: o.FS, Dir: o.StateDir, Genesis: genesis, Log: o.Log})
-	if err != nil {
-		return nil, errors.Join(err, store.Close())
-	}
-	return &Data{Options: o, store: store, state: tree, unfinalBlocks: unfinalBlocks}, nil
+	return d, nil
 }
 
 // checkKeys fails if the genesis disowns saved blocks. Only the node drops them, so that

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"encoding/json"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,4 +34,16 @@ func CheckCompatible(files vfs.FS, genesis chain.Hash, path string) error {
 		return fmt.Errorf("opening %s: %w", path, err)
 	}
 	return nil
+}
+
+// CheckpointedProgress reads the progress of a store's last checkpoint, if that is sound. It takes no lock.
+func CheckpointedProgress(files vfs.FS, path string) (_ Progress, ok bool) {
+	d := dir{fs: files, path: path}
+	file, _ := d.read(identityName)
+	found, _ := decodeIdentity(file)
+	d.salt = found.salt
+	var m manifest
+	data, err := d.readChecked(manifestName)
+	ok = err == nil && json.Unmarshal(data, &m) == nil
+	return m.Progress, ok
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -225,5 +226,23 @@ func TestABadSectorIsDamageWhateverTheDeviceCallsIt(t *testing.T) {
 		}
 		_, err := repair(t, s, head, s.Oldest(), false)
 		must(t, errors.Join(err, compare(t, s, head)))
+	}
+}
+
+func TestARecordThatIsBadInBothCopiesOfThePagesCostsAtMostAPage(t *testing.T) {
+	testmark.KnownBug(t, "B1177")
+	fs, head := closedState(t)
+	s := openTiny(t, fs, 1<<20)
+	record := s.versions.latest().redo.saved.shards[proof.Prefix{Len: tiny.residentLevels}]
+	for _, kind := range []int{pageLog, mirrorLog} {
+		file, err := s.disk.logs[kind].find(record.At)
+		must(t, err)
+		data, err := fs.UnsafeGetFileDataBuffer(file.name)
+		must(t, err)
+		data[record.At-file.start] ^= 1
+	}
+	missing, err := repair(t, openTiny(t, fs, 1<<20), head, s.Oldest(), false)
+	if must(t, err); missing > 2*tiny.extentBytes {
+		t.Errorf("two bad bits cost %d bytes of sound entries", missing)
 	}
 }

@@ -1,4 +1,4 @@
-package offline
+package storage
 
 import (
 	"bytes"
@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // overlay shows some files and directories of a disk, and keeps every change to them in memory.
@@ -27,7 +29,9 @@ type overlay struct {
 // maxPathBytes is the longest path that Linux takes.
 const maxPathBytes = 4096
 
-func newOverlay(disk vfs.FS, paths ...string) *overlay {
+// Overlay shows the files of a block store and its state, once the store has been opened on it. No change reaches the disk.
+func Overlay(disk vfs.FS, blocksDir, stateDir string) vfs.FS {
+	paths := append([]string{blocksDir, stateDir}, blockstore.PathsBeside(blocksDir)...)
 	return &overlay{MemFS: vfs.NewMem(), disk: disk, paths: paths, mark: []byte(rand.Text())}
 }
 
