@@ -34,25 +34,23 @@ func TestAMovedChainsExportBeginsAfterItsFirstBlock(t *testing.T) {
 	d, err := Open(Options{FS: vfs.NewMem(), BlocksDir: "blocks", StateDir: "state", Genesis: genesis})
 	must(t, err)
 	defer d.Close()
-	first := genesis.Block()
-	// Release 3a3940b7 could leave Start and Kept.From at zero.
-	must(t, d.store.Commit(&blockstore.Batch{
-		Puts: []blockstore.Put{{Header: first.Header, Body: first.Body, Diff: first.Diff, Parts: blockstore.Whole | blockstore.Final}},
-		Progress: &blockstore.Progress{
-			Final: []blockstore.Run{{First: 100, Last: 100, Hash: genesis.First().Hash}}, Terms: blockstore.Terms{Checkpoint: genesis.First()},
-			Base: genesis.First(), FetchedUnder: genesis.First(), Applied: 100,
-		},
-	}))
-	must(t, d.state.Store().Import(&proof.Chunk{Height: 100}))
-	must(t, d.state.FinishImport(t.Context(), statedb.Each(), genesis.First(), chain.Hash{}, genesis.First()))
-	r, err := d.run(t.Context())
-	must(t, err)
-	b, err := (&seal.Sequencer{Key: network.SequencerKey}).Seal(seal.Draft{Parent: first.Header, Body: first.Body, Diff: first.Diff, Uncoded: true})
-	must(t, err)
-	_, err = r.OfferBlock(b.Block)
-	must(t, errors.Join(err, r.settle(t.Context())))
+	// A node that fetched its state at block 103, and then the blocks below, need not have saved the first block.
+	first, batch := genesis.Block(), new(blockstore.Batch)
+	parent := first.Header
+	for range 3 {
+		b, err := (&seal.Sequencer{Key: network.SequencerKey}).Seal(seal.Draft{Parent: parent, Body: first.Body, Diff: first.Diff, Uncoded: true})
+		must(t, err)
+		parent, batch.Puts = b.Header, append(batch.Puts, blockstore.Put{Header: b.Header, Body: b.Body, Diff: b.Diff, Parts: blockstore.Whole | blockstore.Final})
+	}
+	base := parent.Ref()
+	batch.Progress = &blockstore.Progress{
+		Final: []blockstore.Run{{First: 101, Last: 103, Parent: genesis.First().Hash, Hash: base.Hash}},
+		Terms: blockstore.Terms{Checkpoint: base}, Base: base, FetchedUnder: base, Applied: 103,
+	}
+	must(t, errors.Join(d.store.Commit(batch), d.state.Store().Import(&proof.Chunk{Height: 103})))
+	must(t, d.state.FinishImport(t.Context(), statedb.Each(), base, chain.Hash{}, base))
 
-	if from, to, err := d.Export(t.Context(), io.Discard, 0, 0); err != nil || from != 101 || to != 101 {
+	if from, to, err := d.Export(t.Context(), io.Discard, 0, 0); err != nil || from != 101 || to != 103 {
 		t.Errorf("it exported %d to %d: %v", from, to, err)
 	}
 	if stats, err := d.Stats(); err != nil || stats.FirstBlock != 101 {

@@ -68,8 +68,8 @@ func (a Applied) Search(hashes []chain.Hash, lowest uint64) iter.Seq2[[]chain.Re
 
 // Parent reads a block's parent, or fails with ErrPruned.
 func (a Applied) Parent(h *chain.Header) (*chain.Header, error) {
-	if h.Parent == a.genesis.Header.Hash() {
-		return a.genesis.Header, nil
+	if first := cmp.Or(a.first, a.genesis).Header; h.Parent == first.Hash() {
+		return first, nil
 	}
 	entries, err := a.store.Entries(h.Height-1, h.Height-1)
 	if err != nil {
