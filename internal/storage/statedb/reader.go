@@ -65,7 +65,13 @@ func (d *disk) newReader(p past) *reader {
 	return r
 }
 
+// maxPooledParts are more than a full chunk of ordinary keys takes. A reader that has needed more gives its memory back.
+const maxPooledParts = 1 << 14
+
 func (r *reader) release() {
+	if cap(r.parts) > maxPooledParts {
+		return
+	}
 	r.disk, r.past, r.parts, r.checks = nil, nil, emptied(r.parts), r.checks[:0]
 	readers.Put(r)
 }

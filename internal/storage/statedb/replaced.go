@@ -36,8 +36,7 @@ func (d *disk) replacedIn(p past, n *node, at proof.Prefix, unread func(bucket p
 
 // pathsIn lists, as leaves, every path that a page's buckets or its waiting leaves have.
 func (d *disk) pathsIn(n *node, at proof.Prefix, unread func(bucket proof.Prefix, damage error)) ([]leaf, error) {
-	r := d.newReader(nil)
-	defer r.release()
+	r := &reader{disk: d}
 	var stored []leaf
 	for _, each := range bucketsOf(nil, n, at) {
 		b, err := r.readBucket(n.data, int(each.index), nil)
