@@ -8,11 +8,14 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -316,4 +319,25 @@ func TestCloseReturnsAnEarlierFailureToWrite(t *testing.T) {
 	if err := s.Close(); !errors.Is(err, syscall.EIO) {
 		t.Fatal("Close gave", err)
 	}
+}
+
+func TestASecondWithoutAFreeDescriptorOnlyDelaysTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var until time.Time
+		s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if !slices.Contains([]errorfs.OpKind{errorfs.OpOpen, errorfs.OpCreate, errorfs.OpOpenDir, errorfs.OpList}, op.Kind) || until.IsZero() {
+				return nil
+			}
+			if time.Now().Before(until) {
+				return syscall.EMFILE
+			}
+			until = time.Now().Add(time.Second) // so that every call meets it
+			return nil
+		})))
+		until = time.Now().Add(time.Second)
+		if puts := fill(t, s, 20, 1, keepAll); held(t, s, puts[0]) != Whole || s.FoundDamage() {
+			t.Error("a block is missing, or the shortage was taken for damage")
+		}
+		must(t, s.Close())
+	})
 }

@@ -108,7 +108,8 @@ func (f *FS) Stat(name string) (vfs.FileInfo, error) {
 
 // Open implements vfs.FS.
 func (f *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.watched(confirm(f, func() (vfs.File, error) { return f.FS.Open(name, options...) }))
+	open := func() (vfs.File, error) { return f.FS.Open(name, options...) }
+	return f.watched(confirm(f, func() (vfs.File, error) { return withDescriptor(open) }))
 }
 
 // Create implements vfs.FS.
@@ -116,7 +117,7 @@ func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, erro
 	if err := f.fence(); err != nil {
 		return nil, err
 	}
-	return f.watched(f.FS.Create(name, category))
+	return f.watched(withDescriptor(func() (vfs.File, error) { return f.FS.Create(name, category) }))
 }
 
 // Rename implements vfs.FS.
