@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -123,7 +124,10 @@ func TestAnotherGenesisChangesNothingWhereTheBlocksAreLost(t *testing.T) {
 	}
 }
 
-func TestAFileThatAStartCannotOpenIsNoLoss(t *testing.T) {
+// The stores wait a minute for a descriptor, so the clock is simulated.
+func TestAFileThatAStartCannotOpenIsNoLoss(t *testing.T) { synctest.Test(t, failEachOpen) }
+
+func failEachOpen(t *testing.T) {
 	for _, suffix := range []string{"manifest.spare", ".log", ".page"} {
 		for nth := range 4 {
 			d, _, _ := synced(t)
