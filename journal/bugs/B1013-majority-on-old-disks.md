@@ -13,7 +13,7 @@ At the next start every disk holds the same bytes in both, and so every message 
 
 ## Fix
 
-Only a witness outside those disks can tell the two apart. The peers of the members' nodes are one: after a majority has restarted, the sequencer waits to hear them, and carries on from any block that they have.
+Only a witness outside those disks can tell the two apart. The peers of the members' nodes are one: after a majority has restarted, the sequencer waits to hear them, and carries on from any block that they have ([B1044](B1044-old-disks-sign-rivals.md)).
 
 | Option for the rest | Why not |
 |---|---|

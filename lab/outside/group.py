@@ -563,6 +563,7 @@ def release_behind(g):
     behind = g.leader()
     g.cut([behind], rest := g.others(behind))
     g.goes_on("blocks, beyond a partition", 20, by=rest)
+    g.record("behind", who=behind.name)
     with g.outage("the only disk is behind"):
         halt_at_a_public_block(g, rest)
         release_on_emptied(g, rest[:1], rest[1:])

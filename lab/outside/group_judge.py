@@ -35,6 +35,9 @@ class Judge:
         self.blocks, self.releases = {hexed(g.hash): g}, collections.defaultdict(dict)
         self.trace(events)
         self.order = sorted(self.blocks.values(), key=lambda b: b.begun)
+        if self.of["behind"]:  # whose undecided block a release commits and then gives up, so that only engines may see it
+            public = {header_of(e)[0] for e in self.of["out"] + self.of["outcome"] if header_of(e)}
+            self.order = [b for b in self.order if b is g or hexed(b.hash) in public or not any(b.who == e["who"] and b.begun < e["t"] < b.released for e in self.of["behind"])]
         for judge in self.succession, self.challenges, self.minorities, self.stops, self.engines, self.answers:
             judge()
 

@@ -61,6 +61,9 @@ func (g *Group) Others() (heard []journal.Standing, majority int) {
 // Current implements journal.Log.
 func (g *Group) Current() bool {
 	own, _ := g.standing()
+	if !own.Current && !g.leads() { // it may be catching up through a block that the group has given up
+		return false
+	}
 	others, needed := g.Others()
 	for _, s := range append(others, own) {
 		if s.Current {

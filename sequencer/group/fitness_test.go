@@ -21,3 +21,19 @@ func TestAGroupIsNotCurrentFromAMajoritysRestartUntilItsNextEntry(t *testing.T) 
 		c.eventually("the group is current", m.group().Current)
 	}
 }
+
+// While it catches up, its journal may end at a block that the group has since given up.
+func TestAStandbyThatHasRestartedIsNotCurrentThoughTheOthersAre(t *testing.T) {
+	c := runningCluster(t, 3)
+	m := c.machines[0]
+	c.restartOn(m, m.backup())
+	c.eventually("it hears that the others are current", func() bool {
+		others, _ := m.group().Others()
+		_ = m.group().PassLead(t.Context())
+		return m.group().follows() && len(others) == 2 && others[0].Current && others[1].Current
+	})
+	term := m.group().raft.CurrentTerm()
+	if m.group().follows() && m.group().Current() && m.group().raft.CurrentTerm() == term {
+		t.Error("it would publish its journal's tip without asking its node")
+	}
+}

@@ -38,7 +38,7 @@ type Log interface {
 	// Others is the standing of the other voters that have answered in the last few seconds, and how many members are a majority.
 	Others() (heard []Standing, majority int)
 	// Current reports whether a majority is known to be Standing.Current. If not, a majority
-	// may have come back on old disks, and the journal may lack blocks that were confirmed.
+	// may have come back on old disks, and the journal may lack blocks that were confirmed. A standby must be current itself too.
 	Current() bool
 	// Err is nil until the member stops for good, as when its disk fails. That closes Lead's channel too.
 	Err() error
