@@ -64,9 +64,15 @@ func TestAPrereleaseSignerCarriesOnFromItsJournalOnceItsDirIsRemoved(t *testing.
 
 func TestASignerFetchesAStateWhileFinalityOutrunsItsNodesHistory(t *testing.T) {
 	testmark.Slow(t)
+	for _, holds := range []bool{false, true} {
+		t.Run(fmt.Sprint("holds=", holds), func(t *testing.T) { fetchWhileFinalityMoves(t, holds) })
+	}
+}
+
+func fetchWhileFinalityMoves(t *testing.T, holds bool) {
 	u := unpack(t, Stopped)
 	n := u.start(t, "pruned")
-	own := &chunkWatcher{Client: client.New(n.SubmitURL())}
+	own := &chunkWatcher{Client: client.New(n.SubmitURL()), holds: holds}
 	s, blocks := u.openSequencer(t, own), u.Blocks
 	for i := range 100 {
 		writes := []chain.Write{{Key: fmt.Append(nil, "large", i)}} // deletes an earlier block's
@@ -131,6 +137,7 @@ func TestANewGroupTakesOverAChainFromAPrunedNode(t *testing.T) {
 
 type chunkWatcher struct {
 	*client.Client
+	holds       bool // or else the node refuses to keep a state for its reader
 	beforeChunk func()
 }
 
@@ -156,4 +163,12 @@ func sealWrites(t *testing.T, s *sequencer.Sequencer, writes ...chain.Write) *ch
 	sealed, err := b.Seal(t.Context())
 	check(t, err)
 	return sealed.Block
+}
+
+func (c *chunkWatcher) HeldStateChunk(ctx context.Context, at api.BlockID, p proof.Prefix) (*chain.Header, *proof.Chunk, error) {
+	if !c.holds {
+		return nil, nil, api.ErrPruned
+	}
+	c.beforeChunk()
+	return c.Client.HeldStateChunk(ctx, at, p)
 }
