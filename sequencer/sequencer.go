@@ -70,6 +70,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/migrate"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/internal/util/logqueue"
 	"github.com/tessel-network/tessel/internal/util/outage"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/segment"
@@ -153,16 +154,17 @@ type Config struct {
 
 // Sequencer extends one chain. It and its open block are for one goroutine at a time.
 type Sequencer struct {
-	cfg     Config
-	state   *statedb.Store
-	fence   *outage.FS       // that the state is behind
-	journal *journal.Journal // with NoJournal it is in memory, and has blocks only for an engine
-	chunks  chunkSource      // nil if the node serves no state
-	member  *member          // nil for a lone signer
-	engine  engineDriver
-	locks   []io.Closer
-	head    *chain.Header // the block that the state is at
-	open    *Block        // nil unless a block is being built
+	cfg      Config
+	state    *statedb.Store
+	fence    *outage.FS       // that the state is behind
+	journal  *journal.Journal // with NoJournal it is in memory, and has blocks only for an engine
+	chunks   chunkSource      // nil if the node serves no state
+	member   *member          // nil for a lone signer
+	engine   engineDriver
+	locks    []io.Closer
+	logQueue *logqueue.Queue
+	head     *chain.Header // the block that the state is at
+	open     *Block        // nil unless a block is being built
 	// begunOn is the parent of the last block that was begun. If it is still the head,
 	// that block was not sealed.
 	begunOn *chain.Header
@@ -208,6 +210,7 @@ func Open(ctx context.Context, cfg Config) (*Sequencer, error) {
 		cfg.FS = vfs.Default
 	}
 	s := &Sequencer{cfg: cfg, engine: newEngineDriver(cfg.Engine)}
+	s.cfg.Log, s.logQueue = logqueue.Logger(cfg.Log) // or a log that hangs would stop the chain
 	s.chunks, _ = cfg.Node.(chunkSource)
 	s.cfg.Node = gaplessNode{cfg.Node}
 	if err := s.openDirs(ctx); err != nil {
@@ -306,6 +309,7 @@ func (s *Sequencer) Close() (err error) {
 		err = errors.Join(err, lock.Close())
 	}
 	s.locks = nil
+	s.logQueue.Flush()
 	s.failed = errors.New("the sequencer is closed")
 	return err
 }
