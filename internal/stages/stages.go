@@ -74,9 +74,7 @@ type Stages struct {
 // New recovers from the store and the state, blocking while it reads them, and
 // starts work through env, whose Now must be safe for concurrent use.
 func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logger, config Config) (*Stages, error) {
-	plan, err := finality.Inspect(store, st, finality.Config{
-		Genesis: config.Genesis, Checkpoint: config.Checkpoint, Rule: config.Rule, RuleName: config.RuleName, Slice: config.Slice, Log: log,
-	})
+	plan, err := finality.Inspect(store, st, config.terms(log))
 	if err == nil {
 		err = plan.Apply()
 	}

@@ -1,7 +1,6 @@
 package finality
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -45,7 +44,7 @@ func Inspect(store storage.Store, st storage.State, config Config) (*Plan, error
 	if config.Checkpoint, err = givenCheckpoint(config, saved, st); err != nil {
 		return nil, err
 	}
-	config.RuleName = cmp.Or(config.RuleName, fmt.Sprintf("%T", config.Rule))
+	config.RuleName = config.ruleName()
 	p := &Plan{Progress: saved, config: config, store: store, state: st}
 	p.Final = slices.Clone(p.Final)
 	if p.Kept.From <= 1 {
