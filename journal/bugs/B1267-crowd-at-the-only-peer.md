@@ -1,0 +1,23 @@
+# B1267. A crowd that drains a node's only honest peer keeps the node from the tip
+
+**Open.** The node falls ever further behind for as long as the crowd stays.
+
+## How it showed
+
+It is `K74` of [the known ways to fail](../fates.md), and was stated in the threat model. A developer (a model) wrote the test.
+
+A node's only honest peer has an uplink of five times the chain's rate. Twenty liars ask that peer for every block, and pass nothing on.
+After two minutes the node was 78 to 104 s behind, and refused queries for nearly all of the last minute, on three seeds of three (simulated). Without the liars it was at most 1.2 s behind.
+With ten times the rate and forty liars it was up to 15 s behind, on one seed. This breaks P41 and P42.
+
+## Cause
+
+The peer cannot tell the node from liars that behave like it, so it gives each an equal share of its uplink ([the attack](../attack-catalogue.md#what-is-not-defended)). That share is below the chain's rate.
+
+## Fix
+
+None has been tried, and none is known that needs no trust between the two.
+
+## Tests
+
+`steady.TestACrowdAtItsOnlyHonestPeerDoesNotKeepANodeFromTheTip` fails.

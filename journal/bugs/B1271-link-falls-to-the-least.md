@@ -1,0 +1,22 @@
+# B1271. A node whose downlink falls to 1.6 times the chain's rate is now and then 7 s behind
+
+**Open.** It is rare, and the node goes on answering.
+
+## How it showed
+
+It is `K50` of [the known ways to fail](../fates.md), and had been seen in simulation ([the trials](../thin-links.md)). A developer (a model) wrote the test.
+
+The downlinks of three nodes of twelve fall from 100 Mbit/s to 1.6 times the chain's rate. On one seed of eight, one of them was then 7.2 s behind (simulated), against P42. On the others none was over 2.2 s behind.
+Nine runs with larger blocks, more nodes or streaming all passed.
+
+## Cause
+
+This run has not been traced. The earlier trials saw such a lag when a node first had to leave the relay.
+
+## Fix
+
+None has been tried.
+
+## Tests
+
+`steady.TestANodeStaysAtTheTipAsItsLinkFallsNearlyToTheLeast` runs the eight seeds, and fails. It is marked as failing only sometimes, since any change of policy draws the runs anew.

@@ -1,0 +1,69 @@
+package steady_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/lab/sim"
+	"github.com/tessel-network/tessel/lab/simnet"
+)
+
+func scenarioAt(t *testing.T, path string) *scenario.Scenario {
+	t.Helper()
+	s, err := scenario.Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestACrowdAtItsOnlyHonestPeerDoesNotKeepANodeFromTheTip(t *testing.T) {
+	testmark.KnownBug(t, "B1267")
+	staysAtTheTip(t, scenarioAt(t, "testdata/crowd-at-the-only-peer.yaml").Plan(2))
+}
+
+func TestANodeStaysAtTheTipOnThinPathsThatTogetherSuffice(t *testing.T) {
+	testmark.KnownBug(t, "B1268")
+	for seed := range uint64(8) { // about three in four fail
+		staysAtTheTip(t, scenarioAt(t, "testdata/every-path-thin.yaml").Plan(1+seed))
+	}
+}
+
+func TestNodesStayAtTheTipBehindAThinPublisher(t *testing.T) {
+	testmark.KnownRace(t, "B1270") // it fails by a few nodes, and any change of policy draws that anew
+	s := scenarioAt(t, "../../scenarios/stalls/07-thin-publisher.yaml")
+	s.Blocks = 256 // so that the last minute is long after the start
+	staysAtTheTip(t, s.Plan(1))
+}
+
+func TestANodeStaysAtTheTipAsItsLinkFallsNearlyToTheLeast(t *testing.T) {
+	testmark.KnownRace(t, "B1271") // about one seed in eight fails
+	for seed := range uint64(8) {
+		staysAtTheTip(t, scenarioAt(t, "testdata/link-falls-to-the-least.yaml").Plan(1+seed))
+	}
+}
+
+// getsTheStateOnASlowDisk gives a new node five minutes of blocks, so far apart, to fetch a state of a few hundred keys.
+func getsTheStateOnASlowDisk(t *testing.T, interval time.Duration) {
+	s := scenarioAt(t, "testdata/snapshot-on-a-slow-disk.yaml")
+	s.Chain.Interval, s.Blocks = interval, int(5*time.Minute/interval)
+	run, err := sim.Run(t.Context(), s.Plan(1), sim.Options{Network: simnet.Options{Workers: 1}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if steps := run.Nodes[1].Steps; steps[len(steps)-1].Height == 0 {
+		t.Error("the node is still at block 0")
+	}
+}
+
+func TestASlowDiskGetsTheStateOfASlowChain(t *testing.T) {
+	testmark.Long(t)
+	getsTheStateOnASlowDisk(t, time.Second)
+}
+
+func TestASlowDiskGetsTheStateOfAFastChain(t *testing.T) {
+	testmark.KnownBug(t, "B1269")
+	getsTheStateOnASlowDisk(t, 100*time.Millisecond)
+}
