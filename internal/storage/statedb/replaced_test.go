@@ -11,7 +11,7 @@ import (
 )
 
 func TestReadingThePastKeepsNoKeysThatCameAndWent(t *testing.T) {
-	testmark.Slow(t)
+	testmark.Long(t)
 	const blocks, keysPerBlock = 64, 2000
 	s, first := openReal(t, Options{Workers: 1, Inline: true}, defaultLimits), genesis.grow(seeded(1), 3, modelKeys, 0)
 	must(t, resume(t, s, first))

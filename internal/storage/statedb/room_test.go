@@ -11,7 +11,7 @@ import (
 )
 
 func TestABranchGivesBackWhatItHasWrittenOverAndNothingElse(t *testing.T) {
-	testmark.Slow(t)
+	testmark.Long(t)
 	for _, memory := range tinyMemories {
 		random, fs, l := seeded(uint64(memory)), vfs.NewCrashableMem(), tiny
 		l.minCheckpointBytes = 16 << 10
