@@ -1,0 +1,21 @@
+# B1172. A start that was refused left a directory that the old release called damaged
+
+## How it showed
+
+Reports `tools/10` and `leads/03`, by two testers (models), and known before as `K56`. After exit 73 for want of disk, or 78 for wrong keys, `d759740e` said that it had lost data. A refused start must change nothing.
+
+## Cause
+
+Opening the block store migrates it, and that came before the state's check for room. The keys and the rule were checked after both.
+
+## Fix
+
+The state is migrated first, under the block store's lock. If a migration is due, or the keys or the rule differ from those of the store's last checkpoint, the check of the terms is rehearsed on an overlay that keeps all changes in memory.
+
+## Tests
+
+`TestAStartThatIsRefusedForItsKeysOrItsRuleChangesNothing` and `TestAMigrationThatIsRefusedForWantOfDiskChangesNothing`. Seen to fail without the fix.
+
+## Cost
+
+A start with new keys or a new rule judges the saved blocks twice. A node that was killed just after its terms changed, and is then refused under the former ones, has been recovered by then. A start that fails on its peer port has also opened the directory.
