@@ -26,21 +26,21 @@ Neither of the last two means that the fault is gone.
 | `K31` | Any caller can keep a scan going for a day, which holds 75 GB | Allowed by P96: a scan "outlasts finality and pruning for up to `--scan-time` (a day by default)" |
 | `K32` | Any peer can replay old certificates onto a node's disk | Allowed by P54, which forbids only what is "beyond the threat model's bounds". That states 160 bytes for each height |
 | `K33` | One cheap call can read the whole state or the whole index | [B1263](bugs/B1263-one-proof-reads-the-state.md) for the first proof. The search for an unknown hash is not yet tried |
-| `K34` | Sybils that turn during a reorg of 20 blocks hold nodes back for up to 23.5 s | Not yet tried |
+| `K34` | Sybils that turn during a reorg of 20 blocks hold nodes back for up to 23.5 s | Not reproduced at a small size. `betrayal-in-reorg` with a short warm-up recovered in 7.6 s on 120 simulated nodes and 7.7 s on 300, against its limit of 10. It was seen on 1,000, which is not yet tried again |
 | `K35` | An honest peer is refused if it shares an IP address with a liar. Whoever sees a connection's packets can end it. With few descriptors, callers keep TCP peers out | [B1261](bugs/B1261-liar-at-the-same-address.md) for the shared address. The other two are not yet tried |
 | `K36` | An attacker with many subnets, or over 70% of the nodes, keeps nodes seconds behind | Not reproduced. Among 180 Sybils, 20 simulated nodes with blocks of 50 KB were at most 1.6 s behind, on one seed. Full blocks, thousands of nodes and rented subnets are not yet tried |
 | `K37` | Nodes behind NAT are easier to starve | Not reproduced. `sybil-nat` on 100 simulated nodes met its limits on one seed, with a longest eclipse of 2.1 s. Hostile introducers and spent dial-backs are not yet tried |
 | `K38` | 512 connections keep a group's members from dialling each other. Their datagrams can be replayed. A removed member keeps the key | Not yet tried |
 | `K39` | Any peer can drain the uplink of the sequencer's node | Allowed by P54, which forbids only what is "beyond the threat model's bounds". That grants an attacker "All its spare upload, about 50 copies" |
-| `K40` | Crowds of callers get honest calls refused | Not yet tried |
+| `K40` | Crowds of callers get honest calls refused | [B1273](bugs/B1273-caller-amid-a-crowd-is-refused.md) for the unread answers. The other cases, a shared proxy and the rate of transactions, are not yet tried |
 | `K41` | Liars and invalid headers delay proofs of freshness | Among Sybils it is allowed by P88: the 24 s that were seen are within its "30 s among Sybils". The wait of 5 s a hop was not reproduced. Beside a heavier invalid branch, a simulated node four hops from the signer was live 0.7 to 2.7 s after its start, on three seeds |
 | `K42` | Several lies to the relay have no defence | Not yet tried |
 | `K43` | `--rpc` and `--submit` have no TLS or authentication, and whoever calls from a trusted proxy's address can pose as any caller | Allowed. No promise offers either. P57 says only "Nothing unsigned can be submitted", and P92 that "a `--trusted-proxy` can say who the caller is" |
 | `K46` | A whole region takes itself for a shared link, and falls behind | Not reproduced. In `stalls/06-false-site` with 256 blocks, no node was over 0.4 s behind in the last minute. In `thin/bursts` on seed 2 the worst was 6.5 s behind, which is [B40](bugs/B40-runs-of-large-blocks.md). Each was simulated once |
 | `K47` | A thin publisher is swamped, and may never recover | [B1270](bugs/B1270-thin-publisher.md) for the lag. A publisher that never recovers was not reproduced on its three seeds. World 7358 was not run again |
 | `K48` | A returning herd of real nodes did not catch up while the chain ran | Not reproduced. 80 simulated nodes on 2 Mbit/s down and 1 up returned together after a minute of 50 KB blocks, and were all at the tip a minute later, on one seed. Real processes are not yet tried again |
-| `K49` | Catching up can sink to a few KB a second, and a node whose every path is thin falls behind | [B1268](bugs/B1268-every-path-thin.md) for the thin paths. The slow catch-up beside a queue or jitter is not yet tried |
-| `K50` | A node on 1.5 times the chain's rate is 5 to 15 s behind in its first minute, and again when it leaves the relay | [B1271](bugs/B1271-link-falls-to-the-least.md) for a link that narrows. The first minute is not yet tried again |
+| `K49` | Catching up can sink to a few KB a second, and a node whose every path is thin falls behind | [B1274](bugs/B1274-jitter-stops-a-catch-up.md) for jitter, and [B1268](bugs/B1268-every-path-thin.md) for the thin paths. A queue at the sender is not yet tried |
+| `K50` | A node on 1.5 times the chain's rate is 5 to 15 s behind in its first minute, and again when it leaves the relay | [B1271](bugs/B1271-link-falls-to-the-least.md) for a link that narrows. Nodes that started on 1.55 times the rate reached the tip within 24 s and stayed there, on three simulated seeds |
 | `K51` | Peers that drip or lie keep nodes seconds behind | Not reproduced (simulated). In `stalls/narrow-path-sybils-at-the-node` with 110 blocks, the node was within 0.6 s in the last minute on three seeds. Nodes without UDP, on full blocks from far peers, were 6 to 19 s behind among twelve drippers, but 8 to 13 s without them, which is [B41](bugs/B41-no-udp.md) |
 | `K52` | Punched peers are lost for good, and a node that was once dialled never punches again | [B1262](bugs/B1262-once-dialled-never-punches.md) for the second. The first was not reproduced: a simulated node of 13 that was cut off from all but those behind NAT stayed at the tip, on three seeds |
 | `K53` | A small node refuses queries when finality moves through folded headers | Allowed by P23: a node refuses "while its head is not known to agree with finality". That is the reason that it gives, in the stages' harness, while it reads the folded header. For a lost header, P12 says "The node may refuse" |
@@ -52,7 +52,7 @@ Neither of the last two means that the fault is gone.
 | `K62` | `saved.headers` fell once in a thousand restarts | Allowed by P9 where it was reproduced: saved heights fall "when a reorg or damage removes those blocks". `stages.TestNoSavedHeightFallsInARestartOnAChainWithoutForks` holds the other case |
 | `K63` | A restarted node asks twice within 50 ms for the same headers | Allowed by P10, which says only "Saved data is never requested again". They were unsaved |
 | `K64` | A node cut 198 large replies short, each visibly | Not yet tried |
-| `K65` | Descriptors rose from 40 to 49 in an hour, and three ended connections stayed held | Not yet tried |
+| `K65` | Descriptors rose from 40 to 49 in an hour, and three ended connections stayed held | Not reproduced: `p2p.TestNothingKeepsAConnectionThatHasEnded` passed three times. The soak is not yet tried again |
 | `K67` | With three neighbours, blocks often arrive seconds late | Not reproduced. Four simulated nodes with full blocks were within 0.3 s in the last minute, on three seeds. Real processes, on which it was seen, are not yet tried again |
 | `K68` | A liar's true but old first chunk seemed to delay a new node by 29 to 46 s | Not yet tried |
 | `K69` | A crowd that never reads may delay a later caller on a starved machine | Allowed by P84: such a crowd "only delays the others" |

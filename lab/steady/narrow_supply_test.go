@@ -67,3 +67,22 @@ func TestASlowDiskGetsTheStateOfAFastChain(t *testing.T) {
 	testmark.KnownBug(t, "B1269")
 	getsTheStateOnASlowDisk(t, 100*time.Millisecond)
 }
+
+func catchesUpWithJitter(t *testing.T, jitter time.Duration) {
+	s := scenarioAt(t, "testdata/catch-up-with-jitter.yaml")
+	s.Network.Jitter = jitter
+	for seed := range uint64(3) {
+		staysAtTheTip(t, s.Plan(1+seed))
+	}
+}
+
+func TestANodeCatchesUpOverANarrowPathWithoutJitter(t *testing.T) {
+	testmark.Long(t)
+	catchesUpWithJitter(t, 0)
+}
+
+func TestANodeCatchesUpOverANarrowPathWithJitter(t *testing.T) {
+	testmark.KnownBug(t, "B1274")
+	catchesUpWithJitter(t, 20*time.Millisecond)
+	catchesUpWithJitter(t, 40*time.Millisecond)
+}
