@@ -44,9 +44,12 @@ func (n *Node) Get(at api.BlockID, keys ...[]byte) (*chain.Header, [][]byte, err
 	return answer.Header, answer.Values, err
 }
 
-// reading keeps the disk from being closed under a read.
+// reading keeps the disk from being closed under a read. It never waits for the lock:
+// only Close holds that against it, and Close waits for the calls that are in flight.
 func reading[R any](n *Node, read func(*stages.View) (R, error)) (result R, err error) {
-	n.reads.RLock()
+	if !n.reads.TryRLock() {
+		return result, ErrStopped
+	}
 	defer n.reads.RUnlock()
 	if n.ctx.Err() != nil {
 		return result, ErrStopped
