@@ -42,14 +42,22 @@ type dialError struct{ error }
 
 func (e dialError) Unwrap() error { return e.error }
 
-func subscribe[Event any](ctx context.Context, c *Client, params api.Subscription) (*Subscription[Event], error) {
+// dial opens a WebSocket that has subscribed to nothing yet.
+func dial[Event any](ctx context.Context, c *Client) (*Subscription[Event], error) {
 	conn, _, err := websocket.Dial(ctx, c.url, &websocket.DialOptions{HTTPClient: c.http})
 	if err != nil {
 		return nil, dialError{c.withoutURL(err)}
 	}
 	conn.SetReadLimit(maxEventBytes)
-	s := &Subscription[Event]{conn}
-	err = s.start(ctx, params)
+	return &Subscription[Event]{conn}, nil
+}
+
+func subscribe[Event any](ctx context.Context, c *Client, params api.Subscription) (*Subscription[Event], error) {
+	s, err := dial[Event](ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	err = s.call(ctx, "tessel_subscribe", params, new(any))
 	if err != nil {
 		s.Close()
 		return nil, err
@@ -61,8 +69,7 @@ func subscribe[Event any](ctx context.Context, c *Client, params api.Subscriptio
 // delete many large values. The subscription then fails, and a Follower rewinds instead.
 const maxEventBytes = 64 << 20
 
-func (s *Subscription[Event]) start(ctx context.Context, params api.Subscription) error {
-	const method = "tessel_subscribe"
+func (s *Subscription[Event]) call(ctx context.Context, method string, params, result any) error {
 	call, err := json.Marshal(request{"2.0", 1, method, params})
 	if err != nil {
 		return err
@@ -81,7 +88,7 @@ func (s *Subscription[Event]) start(ctx context.Context, params api.Subscription
 	case r.Error != nil:
 		return printableRefusal(r.Error)
 	}
-	return nil
+	return json.Unmarshal(r.Result, result)
 }
 
 // Next waits for the next event. After an error the subscription is over. If the node

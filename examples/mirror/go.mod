@@ -5,12 +5,12 @@ go 1.26.8
 replace github.com/tessel-network/tessel => ../../
 
 require (
+	github.com/coder/websocket v1.8.17
 	github.com/tessel-network/tessel v0.0.0
 	modernc.org/sqlite v1.63.0
 )
 
 require (
-	github.com/coder/websocket v1.8.17 // indirect
 	github.com/cosmos/gogoproto v1.7.0 // indirect
 	github.com/cosmos/ics23/go v0.11.0 // indirect
 	github.com/dustin/go-humanize v1.1.0 // indirect

@@ -81,12 +81,21 @@ func appliedOrCopied(ctx context.Context, db database, follower *client.Follower
 			return applied, err
 		}
 		var nodeErr error
+		var scanner *client.Scanner // which stays with one node, even behind a balancer
 		err = db.start(func(cursor *chain.Bytes) (page api.ScanPage, _ error) {
 			attempt, cancel := context.WithTimeout(ctx, cmp.Or(follower.Silence, client.DefaultSilence))
 			defer cancel()
-			page, nodeErr = follower.Nodes[turn%len(follower.Nodes)].ScanState(attempt, api.ScanQuery{Cursor: cursor, Limit: pageEntries})
+			if scanner == nil {
+				scanner, nodeErr = follower.Nodes[turn%len(follower.Nodes)].Scanner(attempt)
+			}
+			if nodeErr == nil {
+				page, nodeErr = scanner.ScanState(attempt, api.ScanQuery{Cursor: cursor, Limit: pageEntries})
+			}
 			return page, nodeErr
 		})
+		if scanner != nil {
+			scanner.Close()
+		}
 		if err == nil {
 			continue
 		}

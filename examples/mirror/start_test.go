@@ -13,6 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
@@ -48,16 +51,34 @@ func TestANewMirrorTriesEveryNodeUntilOneGivesAWholeState(t *testing.T) {
 		return 0
 	}
 	starting := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var call struct {
-			ID     json.RawMessage
-			Params api.ScanQuery
-		}
-		if json.NewDecoder(r.Body).Decode(&call) != nil { // it is the subscription
+		ws, err := websocket.Accept(w, r, nil)
+		if err != nil {
+			t.Error("a balancer could send this call to any node:", err)
 			cancel()
-		} else if page := pages[pageFor(call.Params.Cursor != nil)]; page.Height == 0 {
-			w.WriteHeader(http.StatusBadGateway)
-		} else {
-			_ = json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": page})
+			return
+		}
+		defer ws.CloseNow()
+		for first := true; ; first = false {
+			var call struct {
+				ID     json.RawMessage
+				Method string
+				Params struct{ Cursor *chain.Bytes }
+			}
+			if wsjson.Read(ctx, ws, &call) != nil {
+				return
+			}
+			if first && call.Params.Cursor != nil {
+				t.Error("a scan went on over another connection")
+			}
+			if call.Method == "tessel_subscribe" {
+				cancel()
+				return
+			}
+			page := pages[pageFor(call.Params.Cursor != nil)]
+			if page.Height == 0 {
+				return
+			}
+			_ = wsjson.Write(ctx, ws, map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": page})
 		}
 	}))
 	defer starting.Close()
