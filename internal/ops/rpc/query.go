@@ -140,6 +140,11 @@ func (s *Server) readInSteps(ctx context.Context, q api.Query, keys [][]byte, st
 		return found, feed.Refusal(err)
 	}
 	err = memory.add(ctx, found, first, len(keys))
+	if err != nil || first == len(keys) {
+		return found, err
+	}
+	readMore, release := s.node.Chain.Keep(found.Header)
+	defer release()
 	for some := range slices.Chunk(keys[first:], step) {
 		if err == nil {
 			err = jsonrpc.Yield(ctx)
@@ -147,8 +152,8 @@ func (s *Server) readInSteps(ctx context.Context, q api.Query, keys [][]byte, st
 		if err != nil {
 			break
 		}
-		part, failure := s.node.Chain.State(stages.Selector{Height: &found.Header.Height}, some, q.Proof)
-		if failure != nil || part.Header.Hash() != found.Header.Hash() {
+		part, failure := readMore(some, q.Proof)
+		if failure != nil {
 			return found, goneUnlessFailed(failure)
 		}
 		found.Values = append(found.Values, part.Values...)
@@ -160,7 +165,7 @@ func (s *Server) readInSteps(ctx context.Context, q api.Query, keys [][]byte, st
 
 // goneUnlessFailed gives the error for a later step that did not find the first step's block.
 func goneUnlessFailed(err error) error {
-	if err == nil || errors.Is(err, stages.ErrUnknown) || errors.Is(err, stages.ErrPruned) {
+	if errors.Is(err, stages.ErrPruned) {
 		return errBlockGone
 	}
 	return feed.Refusal(err)

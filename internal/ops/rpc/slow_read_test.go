@@ -24,6 +24,28 @@ func (c deepChain) State(_ stages.Selector, keys [][]byte, _ bool) (stages.Answe
 	return stages.Answer{Header: new(chain.Header), Values: keys, Proofs: [][]byte{make([]byte, chain.MaxValueBytes)}}, nil
 }
 
+func (c deepChain) Keep(*chain.Header) (func([][]byte, bool) (stages.Answer, error), func()) {
+	return func(keys [][]byte, prove bool) (stages.Answer, error) { return c.State(stages.Selector{}, keys, prove) }, func() {}
+}
+
+// fastChain has finalized a later block by the time that any is asked for by its height.
+type fastChain struct{ deepChain }
+
+func (c fastChain) State(at stages.Selector, keys [][]byte, prove bool) (stages.Answer, error) {
+	if at.Height != nil {
+		return stages.Answer{}, stages.ErrPruned
+	}
+	return c.deepChain.State(at, keys, prove)
+}
+
+func TestFinalityThatMovesDoesNotMakeAQueryBeginAgain(t *testing.T) {
+	s := &Server{node: Node{Chain: fastChain{}}}
+	found, err := s.readInSteps(t.Context(), api.Query{Block: api.BlockID{Finalized: true}}, make([][]byte, 100), valuesPerStep, &answerMemory{reserved: maxAnswerBytes})
+	if err != nil || len(found.Values) != 100 {
+		t.Errorf("it read %d values: %v", len(found.Values), err)
+	}
+}
+
 func TestOneKeyIsProvedHoweverLongThatTakes(t *testing.T) {
 	const budget = 400 * time.Millisecond
 	s := &Server{node: Node{Chain: deepChain{takes: 2 * budget}}}

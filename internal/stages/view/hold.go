@@ -27,6 +27,8 @@ const (
 type holds struct {
 	mu     sync.Mutex
 	blocks map[chain.Hash]*hold
+
+	valuesRead sync.Map // a set of heights, for TakeValuesRead
 }
 
 type hold struct {
@@ -94,6 +96,19 @@ func (w *Writer) LowestHeld() uint64 {
 	return lowest
 }
 
+// LowestScannable is LowestHeld, or the oldest block of Config.StateHistory if that is lower.
+// A scan may begin there at any time, and its caller then needs every later block.
+func (w *Writer) LowestScannable() uint64 {
+	held, p, history := w.LowestHeld(), w.view.latest.Load(), w.view.config.StateHistory
+	switch {
+	case history == 0:
+		return held
+	case p == nil:
+		return 0
+	}
+	return min(held, p.Finalized.Height-min(p.Finalized.Height, history))
+}
+
 // Held is Chunk for any block that has a state, with at most about so many bytes. That state then outlasts finality
 // for as long as the caller keeps asking by the block's hash. It fails with ErrPruned after a longer pause, and
 // after a reorg has removed the block. Unless the block is final, the caller must see to it that the node is live.
@@ -104,6 +119,31 @@ func (v *View) Held(at Selector, prefix proof.Prefix, maxBytes int) (*chain.Head
 	}
 	chunk, err := v.state.Export(h.Ref(), prefix, maxBytes)
 	return h, chunk, v.refusalOf(h, err)
+}
+
+// Keep lets a query that State has begun at a block go on there, although finality passes it. Until release
+// is called, read fails with ErrPruned only if the state was gone already, or a reorg has removed the block.
+func (v *View) Keep(h *chain.Header) (read func(keys [][]byte, prove bool) (Answer, error), release func()) {
+	release, err := v.state.Hold(h.Height)
+	if err != nil {
+		release = func() {} // read says what is wrong
+	}
+	return func(keys [][]byte, prove bool) (Answer, error) {
+		if p := v.latest.Load(); p.Mode != Live {
+			return Answer{}, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
+		}
+		values, proofs, err := v.state.Read(h.Ref(), keys, prove)
+		return Answer{Header: h, Values: values, Proofs: proofs}, v.refusalOf(h, err)
+	}, release
+}
+
+// TakeValuesRead returns the heights at which Applied.Values has read since the last call.
+func (w *Writer) TakeValuesRead() (heights []uint64) {
+	for height := range w.view.holds.valuesRead.Range {
+		w.view.holds.valuesRead.Delete(height)
+		heights = append(heights, height.(uint64))
+	}
+	return heights
 }
 
 // Renew keeps a block held, if it is, for a caller who is refused for now.
