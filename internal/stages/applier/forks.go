@@ -33,9 +33,10 @@ func (a *Applier) keepFork(at *node) {
 	}
 }
 
-// ageForks gives up those that have had their time. Each has all of it again after the node was not live.
+// ageForks gives up those that have had their time. Each has all of it again after the node was not live,
+// and after an undo was read from it, since a deep reorg can take longer than that to undo.
 func (a *Applier) ageForks() {
-	f := &a.forks
+	f, read := &a.forks, a.view.TakeValuesRead()
 	if len(f.kept) == 0 {
 		return
 	}
@@ -44,7 +45,7 @@ func (a *Applier) ageForks() {
 	}
 	now, shown := a.loop.Now(), a.view.Latest()
 	for i := range f.kept {
-		if shown != nil && shown.Mode != view.Live {
+		if (shown != nil && shown.Mode != view.Live) || slices.Contains(read, f.kept[i].height) {
 			f.kept[i].since = now
 		}
 	}

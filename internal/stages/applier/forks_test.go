@@ -97,3 +97,37 @@ func TestAForkIsGivenUpFarBelowFinalityThoughTheNodeIsNotLive(t *testing.T) {
 		})
 	}
 }
+
+func TestAForkIsKeptWhileUndosAreReadFromIt(t *testing.T) {
+	f := newForked(t)
+	for i := range 5 {
+		if _, err := (view.Applied{View: f.View.View()}).Values(f.fork.Header.Ref(), [][]byte{stagetest.Key}); err != nil {
+			t.Fatalf("read %d: %v", i, err)
+		}
+		f.advance(1, view.Live)
+		f.Pass(50 * time.Second)
+		f.advance(20, view.Live)
+	}
+	f.Pass(11 * time.Second)
+	f.advance(1, view.Live)
+	if f.hasFork() {
+		t.Error("it is still kept, though nobody reads")
+	}
+}
+
+func TestAQueryKeepsItsBlockThoughFinalityPassesIt(t *testing.T) {
+	f := newForked(t)
+	keys := [][]byte{stagetest.Key}
+	read, release := f.View.View().Keep(f.tip.Header)
+	f.advance(20, view.Live)
+	f.Pass(time.Hour)
+	f.advance(20, view.Live)
+	if _, err := read(keys, true); err != nil {
+		t.Fatal(err)
+	}
+	release()
+	f.advance(20, view.Live)
+	if _, err := read(keys, true); err == nil {
+		t.Error("it is still kept after the query")
+	}
+}

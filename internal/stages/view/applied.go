@@ -121,5 +121,6 @@ func (a Applied) Values(at chain.Ref, keys [][]byte) ([][]byte, error) {
 	if err != nil {
 		return nil, a.unknown(err)
 	}
+	a.holds.valuesRead.Store(at.Height, nil)
 	return values, nil
 }
