@@ -76,7 +76,7 @@ type History struct {
 // New starts from the saver's durable progress.
 func New(s *stage.Shared, f *finality.Tracker, config Config) *History {
 	d, p := deps{s.Loop, s.Store, s.State, s.Tree, s.Head, s.Saver, f}, s.Saver.Durable()
-	h := &History{deps: d, blocks: config.Blocks, first: s.Genesis.Block0.Height, base: p.Base, under: p.FetchedUnder, start: p.Start, applied: p.Applied, checked: p.Checked, kept: p.Kept, held: s.View.LowestHeld}
+	h := &History{deps: d, blocks: config.Blocks, first: s.Genesis.Block0.Height, base: p.Base, under: p.FetchedUnder, start: p.Start, applied: p.Applied, checked: p.Checked, kept: p.Kept, held: s.View.LowestScannable}
 	h.repairer = &Repairer{deps: d, history: h, gaps: p.Gaps, lost: p.Lost, check: s.Check}
 	h.scrubber = &Scrubber{deps: d, history: h, repairer: h.repairer, bytesPerSecond: config.ScrubBytesPerSecond, position: p.Scrubbed}
 	return h
