@@ -112,7 +112,12 @@ func (n *Node) open() error {
 	// The ports do not wait for the disk. But if a node runs already, that its directory is
 	// in use says more than that its port is, so a clash counts only once we have the lock.
 	portsErr := takePorts()
-	err = n.openDisk(&policies, func() error { return outwaitClash(portsErr, takePorts) })
+	err = n.openDisk(&policies, func() error {
+		if err := outwaitClash(portsErr, takePorts); err != nil {
+			return err
+		}
+		return n.serveAdmin(server)
+	})
 	if err != nil {
 		return err
 	}

@@ -72,17 +72,29 @@ func (n *Node) newForwarder() *forward.Forwarder {
 	return forwarder
 }
 
-// serve starts the monitor, lets calls through, and answers on the admin socket.
+// serveAdmin adds the admin socket to the ports, so that tools can tell a node that is starting
+// from one that is down. The data directory must be locked.
+func (n *Node) serveAdmin(server *rpc.Server) error {
+	if n.cfg.AdminSocket == "" {
+		return nil
+	}
+	socket, err := unixsock.Listen(n.cfg.AdminSocket)
+	if err != nil {
+		return configError{fmt.Errorf("cannot make the admin socket (choose another path with --admin-socket): %w", err)}
+	}
+	admin, stopOthers := server.ServeAdmin(socket), n.ports.stop
+	n.ports.stop = sync.OnceFunc(func() {
+		stopOthers()
+		admin.Close()
+	})
+	n.onClose(n.ports.stop)
+	return nil
+}
+
+// serve starts the monitor, and lets calls through.
 func (n *Node) serve(server *rpc.Server) error {
 	if err := n.startMonitor(); err != nil {
 		return err
-	}
-	if n.cfg.AdminSocket != "" {
-		socket, err := unixsock.Listen(n.cfg.AdminSocket)
-		if err != nil {
-			return configError{fmt.Errorf("cannot make the admin socket (choose another path with --admin-socket): %w", err)}
-		}
-		n.onClose(server.ServeAdmin(socket).Close)
 	}
 	n.onClose(n.ports.stop) // now before all that calls use is closed
 	n.network.Call(func() {

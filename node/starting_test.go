@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -25,6 +26,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/unixsock"
 )
 
 func TestANodeThatIsOpeningItsDiskIsAliveAndNotReadyAndReportsNoHead(t *testing.T) {
@@ -174,6 +176,23 @@ func TestANodeThatHasItsLockWaitsAMomentForItsPort(t *testing.T) {
 	caller := client.New(run(t, cfg).RPCURL())
 	defer caller.Close()
 	if _, err := caller.Status(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheAdminSocketIsThereWhileTheNodeRecovers(t *testing.T) {
+	cfg := config(vfs.NewMem())
+	cfg.AdminSocket = filepath.Join(t.TempDir(), "admin.sock")
+	seams.Of(&cfg).Policies = func(*core.Config, *p2p.Network) {
+		if conn, err := unixsock.Dial(t.Context(), cfg.AdminSocket); err != nil {
+			t.Error(err)
+		} else {
+			conn.Close()
+		}
+	}
+	admin := client.NewAdmin(run(t, cfg).cfg.AdminSocket)
+	defer admin.Close()
+	if _, err := admin.Status(t.Context()); err != nil {
 		t.Error(err)
 	}
 }
