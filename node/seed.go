@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -91,6 +93,32 @@ func (c *Config) canReopenSeed() bool {
 	return c.Snapshot != "" || (c.Genesis.Moved() && c.Genesis.Block0.StateRoot == chain.Hash{})
 }
 
+// seedIsFile reports whether Snapshot is set, and is neither a URL nor a pipe.
+func (c *Config) seedIsFile() bool {
+	info, err := os.Stat(c.Snapshot)
+	return c.Snapshot != "" && !statefile.IsURL(c.Snapshot) && (err != nil || info.IsDir() || info.Mode().IsRegular())
+}
+
+// CheckSnapshot finds why a node that has no state would refuse Snapshot. It is no part of Check, since a
+// node that has a state needs the file no longer. It reads neither a URL nor a pipe.
+func (c *Config) CheckSnapshot() error {
+	if !c.seedIsFile() {
+		return nil
+	}
+	file, err := statefile.Open(context.Background(), c.Snapshot, nil)
+	if err != nil {
+		return settingError{"snapshot", err}
+	}
+	defer file.Close()
+	if c.Genesis == nil {
+		return nil
+	}
+	if _, err := blockOfSeed(file.Head, c.Genesis, *cmp.Or(c.Checkpoint, new(chain.Ref))); err != nil {
+		return settingError{"snapshot", fmt.Errorf("the state file %s: %w", file.Name, err)}
+	}
+	return nil
+}
+
 func (n *Node) openStateFile(checkpoint chain.Ref) (*seed, error) {
 	cfg := &n.cfg
 	if cfg.Snapshot == "" {
@@ -103,7 +131,9 @@ func (n *Node) openStateFile(checkpoint chain.Ref) (*seed, error) {
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: forward.DialerWithin(cfg.AllowNet).DialContext, DisableKeepAlives: true}
 	file, err := statefile.Open(n.ctx, cfg.Snapshot, &http.Client{Transport: transport})
-	if err != nil {
+	if err != nil && cfg.seedIsFile() {
+		return nil, configError{err} // another start would find the same
+	} else if err != nil {
 		return nil, err
 	}
 	header, err := blockOfSeed(file.Head, cfg.Genesis, checkpoint)

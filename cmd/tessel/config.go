@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"reflect"
 	"strconv"
 	"strings"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/tessel-network/tessel/node"
 )
 
 type configCommand struct{ settings }
@@ -18,8 +22,14 @@ func (*configCommand) Help() string {
 }
 
 func (c *configCommand) Run(command *kong.Context, from *sources, out io.Writer) error {
-	if _, err := c.nodeConfig(); err != nil {
+	cfg, err := c.nodeConfig()
+	if err != nil {
 		return from.blame(err, "")
+	}
+	// A node that has been started before may have a state, and then ignores the file.
+	unusable := cfg.CheckSnapshot()
+	if _, err := os.Stat(filepath.Join(cfg.DataDir, node.StateDir)); unusable != nil && os.IsNotExist(err) {
+		return from.blame(unusable, "")
 	}
 	c.RPC = cmp.Or(c.RPC, off)
 	for _, path := range command.Path {
@@ -37,6 +47,9 @@ func (c *configCommand) Run(command *kong.Context, from *sources, out io.Writer)
 			fmt.Fprintf(out, "  # from %s", origin)
 		}
 		fmt.Fprintln(out)
+	}
+	if unusable != nil {
+		fmt.Fprintf(out, "\n# Unless the node has a state already, it will refuse %v.\n", unusable)
 	}
 	for _, name := range from.strayVariables() {
 		fmt.Fprintf(out, "\n# The variable %s is set, but is not a setting.\n", name)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io"
 	"os"
 	"strings"
 	"testing"
@@ -114,6 +115,22 @@ func TestNoCommandPrintsThePasswordOfAURL(t *testing.T) {
 	for _, command := range []string{"status", "doctor", "doctor --json", "peers", "config"} {
 		if said := s.run(command + " --rpc http://me:secret@127.0.0.1:1"); strings.Contains(said, "secret") || !strings.Contains(said, "127.0.0.1:1") {
 			t.Errorf("tessel %s said: %s", command, said)
+		}
+	}
+}
+
+func TestASnapshotInASettingsFileIsAPathLikeTheOthersUnlessItIsAURL(t *testing.T) {
+	s := newShell(t)
+	s.launchNetwork()
+	s.write("etc/t.toml", "datadir = 'data'\nsnapshot = 'http://127.0.0.1:1/first.state'\n")
+	s.expect("config -c etc/t.toml", `snapshot = "http://127.0.0.1:1/first.state"`)
+	s.write("etc/t.toml", "datadir = 'data'\nsnapshot = 'first.state'\n")
+	s.expect("config -c etc/t.toml", "error: ", "etc/first.state", "t.toml:2")
+	for _, command := range []string{"config", "node"} {
+		line := command + " -c etc/t.toml --genesis genesis.json --rpc off --listen /ip4/127.0.0.1/udp/0/quic-v1 --allow-net 127.0.0.0/8"
+		err := run(t.Context(), strings.Fields(line), io.Discard, &logWriter{out: os.Stderr})
+		if code, _ := classify(err); code != exitSettings {
+			t.Errorf("tessel %s exits with %d: %v", command, code, err)
 		}
 	}
 }

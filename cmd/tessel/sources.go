@@ -15,6 +15,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 
+	"github.com/tessel-network/tessel/internal/storage/statefile"
 	"github.com/tessel-network/tessel/internal/util/textfile"
 )
 
@@ -50,7 +51,8 @@ func (s *sources) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any
 		return nil, nil
 	}
 	text, origin, err := s.find(flag)
-	if err == nil && flag.Tag.Type == "path" && strings.IndexAny(text, `"'$`) == 0 {
+	isPath := flag.Tag.Type == "path" || (flag.Name == "snapshot" && !statefile.IsURL(text))
+	if err == nil && isPath && strings.IndexAny(text, `"'$`) == 0 {
 		err = fmt.Errorf("is %s, but neither quotes nor variables are expanded there", text)
 	}
 	if err != nil {
@@ -60,7 +62,7 @@ func (s *sources) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any
 		return nil, nil
 	}
 	s.origin[flag.Name] = origin
-	if origin == s.lineOf(flag.Name) && flag.Tag.Type == "path" && !filepath.IsAbs(text) && !strings.HasPrefix(text, "~") {
+	if origin == s.lineOf(flag.Name) && isPath && !filepath.IsAbs(text) && !strings.HasPrefix(text, "~") {
 		text = filepath.Join(filepath.Dir(s.path), text) // the file then works from any directory
 	}
 	return text, nil
