@@ -229,6 +229,9 @@ func Wait(ctx context.Context, done <-chan struct{}) error {
 	if !t.patient { // a subscription's connection has a reader, which notices a hang-up
 		t.account = t.heavy
 		defer t.conn.watchForHangUp()()
+		if sock, ok := ctx.Value(socketKey{}).(*socket); ok && t == &t.conn.task {
+			defer repeatEvery(hangUpCheckEvery, hangUpCheckEvery, sock.answerPings)()
+		}
 	}
 	began := time.Now()
 	err := t.conn.server.scheduler.acquireAfter(ctx, done, t.account)
