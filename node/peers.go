@@ -4,6 +4,8 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/internal/machine"
@@ -13,10 +15,14 @@ import (
 
 // Addresses are the multiaddrs, QUIC first, at which others can reach the node. There is at least one.
 func (n *Node) Addresses() []string {
-	if at, ok := n.network.Mapped(); ok {
-		return append(n.cfg.multiaddrs(n.network.Self().ID, at), n.listened...)
+	self, listened := n.network.Self(), n.listened
+	if n.cfg.Advertise == "" && self.At.Addr().IsUnspecified() { // the machine's addresses can change
+		listened = n.cfg.multiaddrs(self.ID, endpoints(self.At)...)
 	}
-	return slices.Clone(n.listened)
+	if at, ok := n.network.Mapped(); ok {
+		return append(n.cfg.multiaddrs(self.ID, at), listened...)
+	}
+	return slices.Clone(listened)
 }
 
 // PeerCounts counts the peers that have been admitted.
@@ -44,11 +50,33 @@ func (c *Config) multiaddrs(id wire.PeerID, endpoints ...netip.AddrPort) (all []
 
 // endpoints spells a wildcard out as this machine's addresses, loopback last.
 func endpoints(listen netip.AddrPort) []netip.AddrPort {
-	own, err := net.InterfaceAddrs()
-	if !listen.Addr().IsUnspecified() || err != nil {
+	if !listen.Addr().IsUnspecified() {
 		return []netip.AddrPort{listen}
 	}
-	return spellOut(listen, own)
+	return spellOut(listen, machineAddresses.get())
+}
+
+var machineAddresses = addressCache{list: net.InterfaceAddrs}
+
+// addressCache asks the system at most once a second, since anyone may call for the status.
+type addressCache struct {
+	mu     sync.Mutex
+	list   func() ([]net.Addr, error)
+	listed time.Time
+	own    []net.Addr
+}
+
+// get returns the last list that the system gave.
+func (c *addressCache) get() []net.Addr {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.listed) > time.Second {
+		if own, err := c.list(); err == nil {
+			c.own = own
+		}
+		c.listed = time.Now()
+	}
+	return c.own
 }
 
 // spellOut leaves the wildcard as it is on a machine that has no address yet.
