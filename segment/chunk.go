@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -165,6 +166,11 @@ func Rebuild(m *Manifest, held *[Chunks]*Chunk) (*Segment, error) {
 	// Defence: chunks that are no codeword are not coded again and passed on.
 	if s.commit(shards, held) != m.root {
 		return nil, fmt.Errorf("%w: the chunks are not a codeword", ErrInconsistent)
+	}
+	// A whole segment is sent without its padding, so its receiver would compute another root and blame the sender.
+	// Defence: a segment that is not padded with zeros is not passed on whole.
+	if padding := buffer[m.Bytes() : Needed*m.dataBytes()]; bytes.Count(padding, []byte{0}) != len(padding) {
+		return nil, fmt.Errorf("%w: a segment is not padded with zeros", ErrInconsistent)
 	}
 	var err error
 	s.Content, err = unpack(s.packed)

@@ -98,6 +98,23 @@ func TestChunksThatAreNoCodewordAreInconsistent(t *testing.T) {
 	}
 }
 
+// Passed on whole, such a segment would lose its padding, and its receiver would find the signature bad.
+func TestASegmentThatIsNotPaddedWithZerosIsInconsistent(t *testing.T) {
+	s := sign(0, Content{Transactions: noise(100)})
+	for _, at := range []int{s.Bytes(), Needed*s.dataBytes() - 1} {
+		buffer, shards := newShards(s.Manifest)
+		copy(buffer, s.packed)
+		buffer[at] = 1
+		if err := code().Encode(shards); err != nil {
+			t.Fatal(err)
+		}
+		s.root = s.commit(shards, new([Chunks]*Chunk))
+		if _, err := Rebuild(received(s, rand.Perm(Chunks)[:Needed])); !errors.Is(err, ErrInconsistent) {
+			t.Errorf("with a one at %d, after %d bytes of content, got %v", at, s.Bytes(), err)
+		}
+	}
+}
+
 func TestCompressionShortensASegmentAndIsBounded(t *testing.T) {
 	content := Content{Transactions: bytes.Repeat([]byte("transfer"), 20_000)}
 	s := must(Decode(sign(0, content).Encode()))

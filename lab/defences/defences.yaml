@@ -1112,6 +1112,9 @@
 - name: Chunks that are no codeword are not coded again and passed on
   never: 's.commit(shards, held) != m.root'
   test: TestChunksThatAreNoCodewordAreInconsistent
+- name: A segment that is not padded with zeros is not passed on whole
+  never: 'bytes.Count(padding, []byte{0}) != len(padding)'
+  test: TestASegmentThatIsNotPaddedWithZerosIsInconsistent
 - name: Announcing missed blocks does not keep them from being fetched
   old: 'r.giveUpStalled(now)'
   test: TestABlockIsNotGivenUpForHavingQueuedBehindAnother
