@@ -236,7 +236,7 @@ func (p *Prover) Starved() (length, answerTime time.Duration) {
 	now, u := p.env.Now(), &p.upstream
 	first, last := p.awaited()
 	asking := first != nil && now.Sub(last.madeAt) < 3*maxRedraw
-	flowing := now.Sub(u.newestAt) < max(u.answerTime(), starvedAfter) // a stale tip has a search of its own
+	flowing := u.flowing(now) // a stale tip has a search of its own
 	if asking && flowing && u.headers-first.headers >= starvedHeaders {
 		length = max(now.Sub(first.madeAt)-p.patience()-starvedAfter, 0)
 	}

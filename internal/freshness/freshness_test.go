@@ -110,6 +110,38 @@ func TestAnEchoDiesOutAlthoughNoBlockComes(t *testing.T) {
 	}
 }
 
+func TestAnEchoDiesOutAmongNodesThatEachHeardTheTipFromTheNext(t *testing.T) {
+	w := newWorld(t)
+	a, b, c := w.live(), w.live(), w.live()
+	line(a, b, c, a)
+	h := w.sign(chain.Challenge{})
+	a.Announced(a.links[1].peer, h)
+	b.Announced(b.links[2].peer, h)
+	c.Announced(c.links[2].peer, h)
+	connect(w.live(), a, latency).send(nonces(1))
+	w.run(time.Minute)
+	before := w.sent()
+	if w.run(time.Hour); w.sent() > before {
+		t.Errorf("%d messages were sent after the first minute", w.sent()-before)
+	}
+}
+
+func TestANodeIsProvedHoweverFarItIsFromTheSigner(t *testing.T) {
+	for _, distance := range []int{maxHops, maxHops + 1, 3 * maxHops} {
+		w := newWorld(t)
+		for range distance {
+			w.live()
+		}
+		line(w.nodes...)
+		w.produce(w.nodes[0], 3, 2*time.Second)
+		n := w.starting()
+		line(w.nodes[distance-1], n)
+		if w.produce(w.nodes[0], 10, 2*time.Second); !n.proved() {
+			t.Errorf("a node %d hops away has no proof", distance)
+		}
+	}
+}
+
 func TestARestartedNodeIsProvedInTimeAtAnyPaceOfBlocks(t *testing.T) {
 	for _, interval := range []time.Duration{100 * time.Millisecond, 2 * time.Second, time.Minute} {
 		w := newWorld(t)

@@ -19,7 +19,7 @@ const (
 	// maxShown bounds the challenges that a signer may yet use. They change with the tree and with finality.
 	maxShown = 4 * maxTrees
 
-	// maxHops is how far a nonce travels, and so how long its echo lasts in a cycle.
+	// maxHops is how far a nonce travels except back along the way that headers come, and so how long its echo lasts in a cycle.
 	maxHops = 32
 	// A path of up to shortPath hashes settles a request. It leaves room for 21 more hops
 	// with 512 requests at each, or for maxHops with 64. A longer one is only passed on.

@@ -44,6 +44,17 @@ func intervalBetween(earlier, h *chain.Header) time.Duration {
 // answerTime allows for a signer that reads its challenge a whole interval before it signs.
 func (u *upstream) answerTime() time.Duration { return roundTrip + 2*u.interval }
 
+// flowing reports that new headers keep coming.
+func (u *upstream) flowing(now time.Time) bool {
+	return now.Sub(u.newestAt) < max(u.answerTime(), starvedAfter)
+}
+
+// leadsToSigner reports that a recent header came first over a link. Its peer had that header sooner, so a path of such
+// links needs no limit on its length. Should a restart close a cycle of them, it lasts only while that header is the newest and recent.
+func (u *upstream) leadsToSigner(now time.Time, l *link) bool {
+	return !u.local && len(u.fastest) > 0 && u.fastest[0] == l && u.flowing(now)
+}
+
 func (u *upstream) answeredBy(l *link) {
 	if u.answerer != nil {
 		u.answerer.peer.Proves = false
@@ -141,7 +152,11 @@ func (p *Prover) ask(now time.Time, l *link) {
 		return
 	}
 	// Only the news counts towards the hops, so an echo does not live on the requests that it meets.
-	p.env.Send(l.peer, &wire.Nonces{Digest: p.trees[len(p.trees)-1].root, Hops: l.owed - 1})
+	hops := l.owed - 1
+	if p.upstream.leadsToSigner(now, l) {
+		hops = max(hops, 1)
+	}
+	p.env.Send(l.peer, &wire.Nonces{Digest: p.trees[len(p.trees)-1].root, Hops: hops})
 	l.owed, l.askedAt = 0, now
 	p.counters.DigestsSent++
 }
