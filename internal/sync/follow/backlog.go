@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"math"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -101,13 +102,13 @@ func (p *Policy) relaysWell(h *chain.Header) bool {
 //
 // Chunks go before answers on every link, so they can starve a backlog on a narrow path, where no estimate shows
 // it. With one supplier the relay has no paths to add up. The node stays away for as long as it gains on the chain, or
-// gets more than it did while it followed. Each trial that fails doubles the wait for the next.
+// gets more than it did while it followed. Each trial that fails doubles the wait for the next, and there is none while following gains.
 type catchUp struct {
 	on       bool
 	since    time.Time // it was last judged, or the node fell behind
 	answered int64     // Download.Answered at that time
 	saved    uint64    // and the bytes of blocks that had been saved
-	toBeat   float64   // bytes a second
+	followed float64   // bytes a second that were saved while it followed, or infinity if that was too brief to tell
 	rest     time.Duration
 }
 
@@ -116,10 +117,17 @@ func (p *Policy) catchesUp(now time.Time, b backlog, d Download, saved uint64) b
 	switch since := now.Sub(c.since); {
 	case !b.old || c.since.IsZero():
 		*c = catchUp{}
+	case !c.on && c.rest > 0 && !p.following: // the rest begins once it is back in the relay
 	case !c.on && since >= c.rest && b.stale > d.Intake*trialTime.Seconds() && p.mayLeaveFor(d.SoleSupplier()):
-		c.on, c.toBeat = true, gainingCopies*min(float64(saved-c.saved)/since.Seconds(), p.ChainRate())
+		// Just after an outage next to nothing has been saved, and any trickle would beat that.
+		c.on, c.followed = true, math.Inf(1)
+		if since >= trialTime {
+			c.followed = float64(saved-c.saved) / since.Seconds()
+			c.on = c.rest == 0 || c.followed < p.ChainRate()
+		}
 	case c.on && since >= trialTime:
-		if c.on = float64(d.Answered-c.answered) > c.toBeat*since.Seconds(); !c.on {
+		toBeat := gainingCopies * min(c.followed, p.ChainRate())
+		if c.on = float64(d.Answered-c.answered) > toBeat*since.Seconds(); !c.on {
 			c.rest = min(2*c.rest+trialTime, thinMemory)
 		}
 	default:
