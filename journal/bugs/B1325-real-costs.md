@@ -27,6 +27,7 @@ None was tried.
 ## Tests
 
 `simnet.TestHistoryFromGigabitSendersYieldsToTheTip` and `TestANodeWithoutDatagramsMeasuresItsLinkBesideGigabitSenders` are the existing tests at 8 µs for every packet, and are expected to fail. The third row has no such test.
+`swarm.TestANodeWithASlowDiskAndAThinLinkCatchesUpAtThreeFsyncsACommit` gives that newcomer fsyncs of 300 ms. It is then not live at the end, as expected.
 
 ## Cost
 
