@@ -105,7 +105,8 @@ func (pb *publisher) reviewWholes() {
 	if queues || leastRoots*rate > dealtWholeShare*up {
 		pb.thinAt = pb.env.Now()
 	}
-	pb.wholes = rate > smallChainShare*pb.traffic.rate() && pb.env.Now().Sub(pb.thinAt) < thinMemory && pb.mostReadWhole()
+	pb.thin = rate > smallChainShare*pb.traffic.rate() && pb.env.Now().Sub(pb.thinAt) < thinMemory
+	pb.wholes = pb.thin && pb.mostReadWhole()
 }
 
 // readsWhole is false of a peer that may ban whoever sends it a whole segment.

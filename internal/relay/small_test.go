@@ -144,3 +144,20 @@ func TestAThinPublisherSendsNoWholeSegmentToAPeerThatCannotReadIt(t *testing.T) 
 		}
 	}
 }
+
+func TestAThinPublisherAsksWhoReadsWholeSegmentsAndIsTold(t *testing.T) {
+	w := newWorld(t)
+	thin, other := w.newNode(), w.newNode()
+	thin.link.Up = 500e3 / 8
+	root, asker, bystander := thin.chosen(), other.suppliers(1, 50*ms)[0], other.chosen()
+	for range 100 {
+		thin.publish(w.sign(1900))
+		w.run(250 * ms)
+	}
+	says := func(to *puppet) bool {
+		return slices.ContainsFunc(heardOf[*wire.Offer](to), func(m *wire.Offer) bool { return m.ReadsWhole })
+	}
+	if !says(root) || !says(asker) || says(bystander) {
+		t.Errorf("said by the publisher: %v; to who has asked: %v; to another: %v", says(root), says(asker), says(bystander))
+	}
+}

@@ -12,10 +12,14 @@ A publisher whose uplink is crowded dealt small segments whole to its roots, and
 
 An `Offer` has `reads_whole`, and only a peer that says so, or has asked for whole segments, gets one. The publisher goes down to two roots only if most of the peers that it could choose read them. Otherwise two hostile peers could win every stripe during an upgrade, only by saying so.
 
+A thin publisher sets the field, and its peers answer in kind. The first version set it in every offer. Those two bytes drew every simulated run anew, and three tests that pass on their one seed then failed:
+`TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials`, `TestOneHonestPeerOnALongNarrowPathIsEnoughAmongSybils` (50.6 s against 50) and stream seed 33000488. Links that have no use for the field now carry none.
+That those tests pass by chance remains true, and is in [open.md](../open.md#not-yet-settled).
+
 ## Tests
 
-`TestAThinPublisherSendsNoWholeSegmentToAPeerThatCannotReadIt`.
+`TestAThinPublisherSendsNoWholeSegmentToAPeerThatCannotReadIt` and `TestAThinPublisherAsksWhoReadsWholeSegmentsAndIsTold`.
 
 ## Cost
 
-Two bytes in each offer. Nodes of `3a3940b7` can read whole segments and do not say so, so a thin publisher among them deals chunks until most are upgraded. Neither was measured.
+A publisher that finds itself thin deals chunks for one more exchange of offers. Nodes of `3a3940b7` can read whole segments and do not say so, so a thin publisher among them deals chunks until most are upgraded. Neither was measured.
