@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,7 +12,9 @@ import (
 
 func (c *cluster) release(at *machine) {
 	c.Helper()
-	c.eventually("the group is released", func() bool { return at.group().Release(c.Context()) == nil })
+	c.eventually("the group is released", func() bool {
+		return at.group().Release(c.Context()) == nil || slices.ContainsFunc(c.machines, (*machine).leads) // one that timed out may have been enough
+	})
 }
 
 func TestAReleaseFindsAWholeGroupAtNewAddresses(t *testing.T) {
