@@ -15,13 +15,13 @@ The client dropped the error of a status, and the judge took any missing status 
 
 ## Fix
 
-The record has the error of each refused status, and the bytes of the reply before it. Only `-32005` is excused, and only if its message names a limit that the record shows to be passed: 16 MiB of replies, or 2 s.
-Two other rules demanded a particular code of a call that can also run out of time (P30 and P56), and have the same excuse. A subscriber must have had the block that is due at some moment of the last 10 s, so one that stays amid its undos still fails.
-The lab allows a refusal once the rival is signed, if the node unwinds, or would undo a block that is over 6 s old. No workload, seed or limit has changed.
+The record has the error of each refused status, and the bytes of the reply before it. Only `-32005` for a batch's closing status is excused, and only if its message names a limit that the record shows to be passed: 16 MiB of replies, or 2 s.
+The rule for wrong calls (P30) has the same excuse, unless the method is unknown. A subscriber must have had the block that is due at some moment of the last 10 s, so one that stays amid its undos still fails.
+The lab allows a refusal in a reorg by P25's own terms. A review by another model found the first version of each excuse too wide. No workload, seed or limit has changed.
 
 ## Tests
 
-The job `selftest` doctors a record in nine more ways that must be caught, each just beyond the excuse, and in five lawful ways that must not be. `TestANodeMayRefuseInAReorgThatUndoesABlockOverSixSecondsOld`.
+The job `selftest` doctors a record in eleven more ways that must be caught, each just beyond the excuse, and in four lawful ways that must not be. `TestANodeMayRefuseInAReorgThatUndoesABlockOverSixSecondsOld`.
 
 ## Cost
 

@@ -99,9 +99,9 @@ class Caller:
             self.record("garbled", node=self.name, t0=began, body=body[:300].decode(errors="replace"))
             raise ConnectionError("garbled")
         before, after = (r.get("result") and shorten(r["result"], "status") for r in (replies[0], replies[-1]))
-        if refused := [{"error": replies[id]["error"], "after_bytes": body.find(b'"id":%d,' % id) if carry == self.batched else 0}
-                       for id in (0, len(asked) - 1) if "error" in replies[id]]:
-            notes["statuses_refused"] = refused
+        if not (before and after):
+            notes["status_errors"] = [r.get("error") for r in (replies[0], replies[-1])]
+            notes["batch_bytes"] = carry == self.batched and body.find(b'"id":%d,' % (len(asked) - 1))  # before the closing status
         pairs = list(zip(asked, replies))[1:-1]
         for (method, params), reply in [pair for i, pair in enumerate(pairs) if pair not in pairs[:i]]:
             if "result" in reply:

@@ -392,14 +392,14 @@ class Judge:
     def on_call(self, e):
         if (life := self.life(e)) and life.answered and life.answered < e["t0"]:
             ending = life.powerless or any(name == "TERM" for name, _ in life.signals)
-            excused = sum(passed_a_limit(e, **refusal) for refusal in e.get("statuses_refused", []))
-            self.expect(bool(e["before"]) + bool(e["after"]) + excused == 2 or ending, "P74 status refused", e.get("statuses_refused"), e.get("error"))
+            excused = e.get("batch_bytes") and passed_a_limit(e, e["status_errors"][1] or {}, e["batch_bytes"])  # a request's first call meets no such limit
+            self.expect(e["before"] and (e["after"] or excused) or ending, "P74 status refused", e.get("status_errors"), e.get("error"))
         for s in filter(None, (e["before"], e["after"])):
             self.status(e, s)
         code, s = e.get("error", {}).get("code"), self.steady(e, e["before"], e["after"])
         if "result" in e and not self.shaped(e["result"]):
             return
-        if passed_a_limit(e, e.get("error", {})):
+        if passed_a_limit(e, e.get("error", {})) and e.get("due", NO_METHOD) != NO_METHOD:  # an unknown method is refused before any limit
             self.counts["requests out of time"] += 1
         elif e["method"].startswith("submit"):
             self.expect(code == NO_METHOD or code == NOT_LIVE and not e["before"], "P56 submission on the public port", e)

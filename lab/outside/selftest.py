@@ -104,9 +104,9 @@ def long_after(e, seconds):
 TOO_LARGE, TOO_LONG = "over a limit: the batch's reply is too large", "over a limit: the node is busy, and the request has waited too long for its turn"
 
 
-def closed_by(e, code, message, after_bytes=0, seconds=0):
+def closed_by(e, code, message, after_bytes, seconds=0):
     """The status that ends a batch is refused."""
-    e.update(after=None, t=e["t0"] + seconds, statuses_refused=[{"error": {"code": code, "message": message}, "after_bytes": after_bytes}])
+    e.update(after=None, t=e["t0"] + seconds, status_errors=[None, {"code": code, "message": message}], batch_bytes=after_bytes)
 
 
 def out_of_time(e, seconds, **fields):
@@ -195,7 +195,9 @@ DOCTORINGS = [
     ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32005, TOO_LONG, 17 << 20, 1.9)),
     ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32005, "over a limit", 17 << 20, 3)),
     ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32005, TOO_LARGE, 17 << 20) or e.update(before=None)),
-    ("P56 submission on the public port", answer, lambda e: out_of_time(e, 1.9, method="submitBlock")),
+    ("P56 submission on the public port", answer, lambda e: out_of_time(e, 2.1, method="submitBlock")),
+    ("P30 code of a wrong call", answer, lambda e: out_of_time(e, 2.1, due=-32601)),
+    ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32005, TOO_LONG, False, 3)),  # a burst of single calls
     ("P30 code of a wrong call", answer, lambda e: out_of_time(e, 1.9, due=-32602)),
     ("P1 invalid block served", lambda e: answer(e) and last(e), lambda e: e["result"].update(ref(lambda b: not b.valid))),
     ("P2 live below the checkpoint", lambda e: steady(e) and last(e), lambda e: both(e, head=low()) or restarted(e, checkpoint=repr(tip.ancestor(9)))),
@@ -274,8 +276,7 @@ TIMELY_DOCTORINGS = [
 # What looks like a breach of a rule and is none. These must not be caught.
 LAWFUL = [
     ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32005, TOO_LARGE, 16 << 20)),
-    ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32005, TOO_LONG, 0, 2.1)),
-    ("P56 submission on the public port", answer, lambda e: out_of_time(e, 2.1, method="submitBlock")),
+    ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32005, TOO_LONG, 1000, 2.1)),
     ("P30 code of a wrong call", answer, lambda e: out_of_time(e, 2.1, due=-32602)),
     ("P32 a subscriber has not got a block", at_source_in_the_end, lambda e: undoing(e, 0.1, e["before"]["head"])),
 ]

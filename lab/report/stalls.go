@@ -19,6 +19,8 @@ const (
 	startLimit = 30 * time.Second
 	// refusalAge is how old a block that a node lacks, or would undo, must be for it to refuse queries.
 	refusalAge = 6 * time.Second
+	// refusalBlocks is how many blocks a reorg may need applied without a refusal.
+	refusalBlocks = 3
 )
 
 // Stalls lists the honest nodes that did not stay at the tip, which a percentile can hide. It makes no
@@ -108,15 +110,16 @@ func (t *timeline) refusesNeedlessly(s stint) bool {
 		}
 		head := t.known[step.Head]
 		lacked := sort.Search(len(t.canonical), func(i int) bool { return t.canonical[i].Height > head.reach })
-		if lacked == len(t.canonical) || !mayRefuse(step.State, from, t.canonical[lacked], head.forked) {
+		if lacked == len(t.canonical) || !mayRefuse(from, head, t.canonical[lacked:]) {
 			return true
 		}
 	}
 	return false
 }
 
-// mayRefuse goes by the first block that a node lacks, and the first that it must undo, if there is one.
-func mayRefuse(state record.State, at time.Duration, lacked, undone *record.Block) bool {
-	inReorg := undone != nil && lacked.SignedAt <= at
-	return at-lacked.SignedAt > refusalAge || inReorg && (state == record.Unwinding || at-undone.SignedAt > refusalAge)
+// mayRefuse goes by the first block that a node lacks, or in a reorg by the first that it must undo.
+func mayRefuse(at time.Duration, head known, lacked []*record.Block) bool {
+	return at-lacked[0].SignedAt > refusalAge || head.forked != nil && slices.ContainsFunc(lacked, func(tip *record.Block) bool {
+		return tip.SignedAt <= at && tip.Weight >= head.weight && tip.Height > head.reach+refusalBlocks && tip.SignedAt-head.forked.SignedAt > refusalAge
+	})
 }

@@ -105,8 +105,7 @@ func TestANodeMayRefuseInAReorgThatUndoesABlockOverSixSecondsOld(t *testing.T) {
 		{6, record.Syncing, reorgAt, 0},
 		{6, record.Syncing, reorgAt - ms, 1},
 		{7, record.Syncing, reorgAt, 1},
-		{7, record.Unwinding, reorgAt, 0},
-		{7, record.Unwinding, reorgAt - ms, 1},
+		{7, record.Unwinding, reorgAt, 1},
 	} {
 		run := tenBlocks()
 		for h, parent := c.fork+1, ref(0, c.fork); h <= 11; h, parent = h+1, ref(1, h) {
