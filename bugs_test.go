@@ -14,7 +14,6 @@ var (
 	knownIssue = regexp.MustCompile(`(?m)^- \[(B\d+)\]\(journal/`)
 	openBug    = regexp.MustCompile(`(?m)\A# (B\d+)\..*\n+\*\*(?:Partly o|O)pen\.\*\*`)
 	openLink   = regexp.MustCompile(`(?m)^\| \[(B\d+)\]`)
-	graveBug   = regexp.MustCompile(`(?m)^\| \[(B\d+)\].*\|[^|]* [1-4]:[^|]*\|$`) // against one of promises 1 to 4
 	bugName    = regexp.MustCompile(`"(B\d+)"`)
 )
 
@@ -41,22 +40,16 @@ func markedBugs(t *testing.T) (bugs []string) {
 
 func set(bugs []string) []string { return slices.Compact(slices.Sorted(slices.Values(bugs))) }
 
-func TestTheReadmeNamesTheOpenBugsThatLoseDataOrGiveAWrongAnswer(t *testing.T) {
-	named, grave := set(matches(t, "README.md", knownIssue)), set(matches(t, "journal/open.md", graveBug))
-	if !slices.Equal(named, grave) {
-		t.Errorf("the README's known issues are %v, but journal/open.md has %v against promises 1 to 4", named, grave)
-	}
-}
-
-func TestTheJournalAndTheExpectedFailuresNameTheSameOpenBugs(t *testing.T) {
+func TestTheReadmeTheJournalAndTheExpectedFailuresNameTheSameOpenBugs(t *testing.T) {
 	pages, _ := filepath.Glob("journal/bugs/B*.md") // a valid pattern
 	var open []string
 	for _, page := range pages {
 		open = append(open, matches(t, page, openBug)...)
 	}
 	for where, named := range map[string][]string{
-		"journal/open.md":       matches(t, "journal/open.md", openLink),
-		"the expected failures": markedBugs(t),
+		"the README's known issues": matches(t, "README.md", knownIssue),
+		"journal/open.md":           matches(t, "journal/open.md", openLink),
+		"the expected failures":     markedBugs(t),
 	} {
 		if !slices.Equal(set(named), set(open)) {
 			t.Errorf("%s name %v, but the journal's pages have %v as open", where, set(named), set(open))

@@ -120,7 +120,12 @@ One file for each key decision: the problem, the options with their numbers, the
 | [real-processes.md](real-processes.md) | Wide-area links and power cuts for real processes |
 | [many-machines.md](many-machines.md) | The peak, a failover and the reorgs on 100 to 4,000 real nodes, with every run |
 | [swarm.md](swarm.md) | Thousands of small random scenarios, and the bugs that they found |
+| **Kinds of bug, removed** | |
+| [group-membership.md](group-membership.md) | Keeping a majority one of the whole group while its members change |
+| [fitness-to-lead.md](fitness-to-lead.md) | A member keeps the lead only while it shows that it can build |
+| [emptying-a-state.md](emptying-a-state.md) | One place empties a state, and only on a named proof |
 
 ## Bugs
 
-[bugs/](bugs/README.md) has a page for each bug. [open.md](open.md) lists those that are left, with the limits and the missed goals.
+[bugs/](bugs/README.md) has a page for each bug. [open.md](open.md) lists those that are left, with the limits and the missed goals. [fates.md](fates.md) says what became of each report at `3a3940b7`.
+Later work on speed, which ended at `0f20fbfe`, failed CI and is not in this history. None of its fixes could be recovered.

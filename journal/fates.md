@@ -75,3 +75,165 @@ Neither of the last two means that the fault is gone.
 | `B851` (rest) | A live node did not move to an old branch that had won again, for want of one damaged body | Not reproduced. In the stages' harness, each of the ten bodies of a lost branch was damaged in turn, with and without a restart. The node moved back to that branch in all 20 runs |
 | `B942` (rest) | Certificates for blocks that nobody has make a node rest its honest peer | [B1264](bugs/B1264-early-certificates-rest-a-peer.md) |
 | `B996` (rest) | A thin publisher may drop honest roots | Not yet tried |
+
+## The reports
+
+Testers, all of them models, showed the numbered reports at `3a3940b7`. The K entries here went with them.
+
+| Id | Fate |
+|---|---|
+| `clients/01` | [B1206](bugs/B1206-refused-scan-fills-the-disk.md), fixed |
+| `clients/02` | [B1086](bugs/B1086-nginx-serves-a-syncing-nodes-blocks.md), fixed |
+| `clients/03` | [B1092](bugs/B1092-clean-stop-cuts-calls.md), fixed |
+| `clients/04` | [B1204](bugs/B1204-honest-nodes-called-liars.md), fixed |
+| `clients/05` | [B1231](bugs/B1231-scan-behind-a-balancer.md), fixed |
+| `clients/06` | [B1232](bugs/B1232-finality-starves-a-query.md), fixed |
+| `clients/07` | [B1234](bugs/B1234-slow-undo-loses-its-fork.md), fixed |
+| `clients/08` | [B1167](bugs/B1167-proof-of-the-past-memory.md), fixed |
+| `clients/09` | [B1206](bugs/B1206-refused-scan-fills-the-disk.md), fixed |
+| `clients/10` | [B1204](bugs/B1204-honest-nodes-called-liars.md), fixed |
+| `finality/01` | [B1230](bugs/B1230-stop-hangs-on-a-read.md), fixed |
+| `finality/02` | [B1210](bugs/B1210-reorg-during-certify.md), partly open |
+| `finality/03` | [B1120](bugs/B1120-old-disk-approves-a-certificate.md), fixed |
+| `finality/04` | [B1201](bugs/B1201-verifier-takes-any-age.md), fixed |
+| `finality/05` | [B1201](bugs/B1201-verifier-takes-any-age.md), fixed |
+| `finality/06` | [B1204](bugs/B1204-honest-nodes-called-liars.md), fixed |
+| `finality/07` | [B1202](bugs/B1202-server-writes-on-the-terminal.md), fixed |
+| `finality/08` | [B1203](bugs/B1203-one-reply-costs-a-gigabyte.md), fixed |
+| `finality/09` | [B1138](bugs/B1138-rule-judges-the-first-block.md), fixed |
+| `finality/10` | [B1139](bugs/B1139-node-publishes-what-its-rule-refuses.md), fixed |
+| `leads/01` | [B1122](bugs/B1122-retired-key-proves-freshness.md), partly open |
+| `leads/02` | [B1163](bugs/B1163-check-calls-a-lost-block-skipped.md), fixed |
+| `leads/03` | [B1172](bugs/B1172-refused-start-changes-the-directory.md), fixed |
+| `leads/05` | [B1123](bugs/B1123-rival-empties-a-sound-state.md), fixed |
+| `leads/06` | [B1056](bugs/B1056-pruning-outruns-a-signers-fetch.md), fixed |
+| `leads/07` | [B1124](bugs/B1124-final-block-confirmed-unsaved.md), fixed |
+| `leads/08` | [B1052](bugs/B1052-hung-program-keeps-the-lead.md), partly open |
+| `leads/10` | [B1042](bugs/B1042-read-error-empties-a-signers-state.md), fixed |
+| `leads/11` | [B1041](bugs/B1041-failed-unwind-has-committed.md), fixed |
+| `leads/12` | [B1012](bugs/B1012-crash-in-init.md), fixed |
+| `leads/13` | [B1134](bugs/B1134-damaged-imported-block-stops-a-start.md), fixed |
+| `members/01` | [B1001](bugs/B1001-old-machine-vouches-for-a-backup.md), fixed |
+| `members/02` | [B1002](bugs/B1002-removed-member-vouches-for-a-backup.md), fixed |
+| `members/03` | [B1003](bugs/B1003-release-publishes-a-rival.md), fixed |
+| `members/04` | [B1004](bugs/B1004-release-after-a-cut-transfer.md), fixed |
+| `members/05` | [B1005](bugs/B1005-absent-member-refuses-the-new-one.md), fixed |
+| `net/01` | [B1208](bugs/B1208-pin-gives-away-a-hidden-node.md), fixed |
+| `net/02` | [B1209](bugs/B1209-claims-never-renewed.md), fixed |
+| `net/03` | [B1209](bugs/B1209-claims-never-renewed.md), fixed |
+| `net/04` | [B1207](bugs/B1207-old-nodes-ban-the-publisher.md), fixed |
+| `net/05` | [B1209](bugs/B1209-claims-never-renewed.md), fixed |
+| `net/06` | [B1320](bugs/B1320-padded-segment.md), fixed |
+| `net/07` | [B1322](bugs/B1322-long-line.md), fixed |
+| `record/01` | [B1048](bugs/B1048-signer-asks-for-every-height.md), fixed |
+| `record/02` | [B1206](bugs/B1206-refused-scan-fills-the-disk.md), fixed |
+| `record/03` | [B1137](bugs/B1137-high-first-block-hangs.md), fixed |
+| `record/04` | [B1011](bugs/B1011-release-refuses-empty-disks.md), fixed |
+| `record/05` | [B1235](bugs/B1235-scan-that-cannot-be-followed.md), fixed |
+| `record/06` | [B1206](bugs/B1206-refused-scan-fills-the-disk.md), fixed |
+| `record/07` | [B1175](bugs/B1175-block-store-keeps-quiet.md), fixed |
+| `record/08` | [B1204](bugs/B1204-honest-nodes-called-liars.md), fixed |
+| `record/09` | [B1130](bugs/B1130-moved-chain-serves-block-0.md), fixed |
+| `record/10` | [B1140](bugs/B1140-certifiable-ignores-previous.md), fixed |
+| `record/11` | [B1132](bugs/B1132-old-state-file-stops-a-repair.md), fixed |
+| `record/12` | [B1204](bugs/B1204-honest-nodes-called-liars.md), fixed |
+| `record/13` | [B1161](bugs/B1161-tools-drop-state-history.md), fixed |
+| `record/21` | [B1014](bugs/B1014-restart-while-one-is-gone.md), open |
+| `record/22` | [B1013](bugs/B1013-majority-on-old-disks.md), partly open; [B1044](bugs/B1044-old-disks-sign-rivals.md), partly open |
+| `record/23` | [B1085](bugs/B1085-balancer-delivers-twice.md), fixed |
+| `record/24` | [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md), open |
+| `record/25` | [B1241](bugs/B1241-starting-node-and-balancer.md), fixed |
+| `record/26` | [B1043](bugs/B1043-queued-put-is-lost.md), fixed |
+| `record/27` | [B1133](bugs/B1133-archive-waits-beside-its-state-file.md), fixed |
+| `record/28` | [B1233](bugs/B1233-refusal-when-finality-jumps.md), open |
+| `record/29` | [B1054](bugs/B1054-no-proof-beyond-a-cut.md), fixed |
+| `reports/01` | [B1000](bugs/B1000-moves-shrink-the-quorum.md), fixed |
+| `reports/02` | [B1010](bugs/B1010-moved-members-never-meet.md), fixed |
+| `reports/03` | [B1009](bugs/B1009-silent-name-server-stops-a-group.md), fixed |
+| `reports/04` | [B1089](bugs/B1089-silent-name-server-stops-forwarding.md), fixed |
+| `reports/05` | [B1205](bugs/B1205-numbers-misread.md), fixed |
+| `reports/06` | [B1160](bugs/B1160-genesis-at-another-height.md), fixed |
+| `reports/07` | [B1059](bugs/B1059-signer-refuses-files-from-windows.md), fixed |
+| `reports/08` | [B1093](bugs/B1093-image-cannot-use-https.md), fixed |
+| `reports/09` | [B1174](bugs/B1174-state-file-memory.md), fixed |
+| `reports/10` | [B1053](bugs/B1053-cut-off-leader-keeps-the-lead.md), fixed |
+| `rollup/01` | [B1080](bugs/B1080-receipts-of-an-abandoned-branch.md), fixed |
+| `rollup/02` | [B1081](bugs/B1081-wallets-read-a-client-that-has-restarted.md), fixed |
+| `rollup/03` | [B1083](bugs/B1083-awaited-transaction-called-untaken.md), fixed |
+| `rollup/04` | [B1090](bugs/B1090-one-batch-takes-gigabytes.md), fixed |
+| `rollup/05` | [B1091](bugs/B1091-send-holds-up-its-websocket.md), fixed |
+| `rollup/06` | [B1087](bugs/B1087-reorg-loses-accepted-transactions.md), fixed |
+| `rollup/07` | [B1094](bugs/B1094-geth-loses-days-in-a-crash.md), fixed |
+| `rollup/08` | [B1088](bugs/B1088-busy-sender-never-recovers.md), fixed |
+| `signers/01` | [B1045](bugs/B1045-rotation-stops-a-group.md), fixed |
+| `signers/02` | [B1050](bugs/B1050-hung-segment-signature.md), fixed |
+| `signers/03` | [B1048](bugs/B1048-signer-asks-for-every-height.md), fixed |
+| `signers/04` | [B1007](bugs/B1007-status-hides-a-hung-member.md), fixed |
+| `signers/05` | [B1053](bugs/B1053-cut-off-leader-keeps-the-lead.md), fixed |
+| `signers/06` | [B1051](bugs/B1051-lead-without-a-sequencer.md), fixed |
+| `signers/07` | [B1011](bugs/B1011-release-refuses-empty-disks.md), fixed |
+| `signers/08` | [B1057](bugs/B1057-engine-without-a-journal.md), fixed |
+| `signers/09` | [B1055](bugs/B1055-gap-at-a-signers-node.md), fixed |
+| `signers/10` | [B1008](bugs/B1008-slow-disk-elects-nobody.md), fixed |
+| `signers/11` | [B1047](bugs/B1047-foreign-head-ruins-the-group.md), fixed |
+| `signers/12` | [B1046](bugs/B1046-one-bad-signature.md), fixed |
+| `signers/13` | [B1041](bugs/B1041-failed-unwind-has-committed.md), fixed |
+| `signers/14` | [B1000](bugs/B1000-moves-shrink-the-quorum.md), fixed |
+| `signers/15` | [B1040](bugs/B1040-engine-loses-provisional-blocks.md), fixed |
+| `signers/16` | [B1049](bugs/B1049-stream-and-propose-deadlock.md), fixed |
+| `spec/01` | [B1168](bugs/B1168-other-errors-of-the-disk.md), fixed |
+| `spec/02` | [B1173](bugs/B1173-download-called-cut-short.md), fixed |
+| `spec/03` | [B1084](bugs/B1084-error-page-taken-for-a-verdict.md), fixed |
+| `spec/04` | [B1081](bugs/B1081-wallets-read-a-client-that-has-restarted.md), fixed |
+| `spec/05` | [B1238](bugs/B1238-colon-in-cgroup-path.md), fixed |
+| `spec/06` | [B1007](bugs/B1007-status-hides-a-hung-member.md), fixed |
+| `spec/07` | [B1082](bugs/B1082-reorg-to-an-ancestor-is-ignored.md), fixed |
+| `spec/08` | [B1084](bugs/B1084-error-page-taken-for-a-verdict.md), fixed |
+| `spec/09` | [B1094](bugs/B1094-geth-loses-days-in-a-crash.md), fixed |
+| `spec/10` | [B1080](bugs/B1080-receipts-of-an-abandoned-branch.md), fixed |
+| `stages/01` | [B1121](bugs/B1121-missed-rotation-ignores-finality.md), fixed |
+| `stalls/01` | [B1324](bugs/B1324-torn-block.md), open |
+| `stalls/02` | [B1200](bugs/B1200-judge-calls-lawful-runs-broken.md), fixed |
+| `store/01` | [B1167](bugs/B1167-proof-of-the-past-memory.md), fixed |
+| `store/02` | [B1126](bugs/B1126-state-emptied-on-an-inference.md), fixed; [B1165](bugs/B1165-salvage-reads-unwritten-pages.md), fixed |
+| `store/03` | [B1169](bugs/B1169-reorg-fills-the-disk.md), fixed |
+| `store/04` | [B1171](bugs/B1171-spill-of-tiny-writes.md), fixed |
+| `store/05` | [B1166](bugs/B1166-lost-copy-of-stored-pages.md), fixed |
+| `store/06` | [B1170](bugs/B1170-replay-ignores-free-disk.md), fixed |
+| `tools/01` | [B1164](bugs/B1164-second-upgrade.md), fixed |
+| `tools/02` | [B1161](bugs/B1161-tools-drop-state-history.md), fixed |
+| `tools/03` | [B1236](bugs/B1236-starting-node-called-down.md), fixed |
+| `tools/04` | [B1237](bugs/B1237-snapshot-path-in-settings.md), fixed |
+| `tools/05` | [B1137](bugs/B1137-high-first-block-hangs.md), fixed |
+| `tools/06` | [B1129](bugs/B1129-old-state-file-lowers-the-base.md), fixed |
+| `tools/07` | [B1131](bugs/B1131-moved-chain-links-to-height-0.md), fixed |
+| `tools/08` | [B1128](bugs/B1128-archive-forgets-its-blocks.md), fixed; [B1162](bugs/B1162-export-and-import-of-a-moved-chain.md), fixed |
+| `tools/09` | [B1048](bugs/B1048-signer-asks-for-every-height.md), fixed |
+| `tools/10` | [B1172](bugs/B1172-refused-start-changes-the-directory.md), fixed |
+| `tools/11` | [B1058](bugs/B1058-example-exits-on-an-old-node.md), fixed |
+| `tools/12` | [B1173](bugs/B1173-download-called-cut-short.md), fixed |
+| `tools/13` | [B1174](bugs/B1174-state-file-memory.md), fixed |
+| `tools/14` | [B1174](bugs/B1174-state-file-memory.md), fixed |
+| `tools/15` | [B1128](bugs/B1128-archive-forgets-its-blocks.md), fixed; [B1162](bugs/B1162-export-and-import-of-a-moved-chain.md), fixed |
+| `K1` | [B1122](bugs/B1122-retired-key-proves-freshness.md), partly open |
+| `K2` | [B1126](bugs/B1126-state-emptied-on-an-inference.md), fixed; [B1177](bugs/B1177-damage-that-costs-sound-state.md), open |
+| `K3` | [B1177](bugs/B1177-damage-that-costs-sound-state.md), open |
+| `K4` | [B1081](bugs/B1081-wallets-read-a-client-that-has-restarted.md), fixed |
+| `K5` | [B1087](bugs/B1087-reorg-loses-accepted-transactions.md), fixed |
+| `K6` | [B1085](bugs/B1085-balancer-delivers-twice.md), fixed |
+| `K7` | [B1013](bugs/B1013-majority-on-old-disks.md), partly open; [B1044](bugs/B1044-old-disks-sign-rivals.md), partly open |
+| `K8` | [B1163](bugs/B1163-check-calls-a-lost-block-skipped.md), fixed |
+| `K14` | [B1200](bugs/B1200-judge-calls-lawful-runs-broken.md), fixed |
+| `K17` | [B1052](bugs/B1052-hung-program-keeps-the-lead.md), partly open |
+| `K18` | [B1054](bugs/B1054-no-proof-beyond-a-cut.md), fixed |
+| `K20` | [B1133](bugs/B1133-archive-waits-beside-its-state-file.md), fixed |
+| `K21` | [B1136](bugs/B1136-wrong-checkpoint-costs-the-directory.md), partly open |
+| `K22` | [B1135](bugs/B1135-dropped-rule-blames-the-checkpoint.md), fixed |
+| `K28` | [B1056](bugs/B1056-pruning-outruns-a-signers-fetch.md), fixed |
+| `K44` | [B1323](bugs/B1323-random-worlds.md), open |
+| `K45` | [B1324](bugs/B1324-torn-block.md), open |
+| `K56` | [B1172](bugs/B1172-refused-start-changes-the-directory.md), fixed |
+| `K59` | [B1043](bugs/B1043-queued-put-is-lost.md), fixed |
+| `K60` | [B1325](bugs/B1325-real-costs.md), open |
+| `K66` | [B1008](bugs/B1008-slow-disk-elects-nobody.md), fixed |
+| `K73` | [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md), partly open |

@@ -24,9 +24,44 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B240](bugs/B240-drippers-on-a-thin-link.md) | A node with only 1.5 times the chain's rate, among many peers that hold answers back, can now and then stay seconds behind and refuse queries for two minutes after its start. A wider link shortens that. | partly open | 5: P42 |
 | [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 128 kbit/s or less, dials and second copies can keep a node with several peers behind for as long as the chain runs: at 24 kbit/s, in half of the simulated runs. Fewer peers or a wider link avoid it. | partly open | 5: P41, P42 |
 | [B997](bugs/B997-liars-within-a-site.md) | If half of a site's nodes withhold, and claim to import every stripe, the others are up to 13 s behind. Share a narrow link only with nodes that you trust. | open | 5: P42 |
+| [B1122](bugs/B1122-retired-key-proves-freshness.md) | A thief with a retired key, if it is a starting node's only source, can make it answer from a forged chain. A `finalHeight` in the genesis, or a checkpoint past the rotation, prevents that. | partly open | 3: P24, P53 |
+| [B1013](bugs/B1013-majority-on-old-disks.md) | A group cannot detect that a majority has returned on old disks at once, and loses the confirmed blocks that no machine still has. | partly open | 2: P90 |
+| [B1044](bugs/B1044-old-disks-sign-rivals.md) | It then also signs rivals of confirmed blocks that only unreachable peers have. | partly open | 2: P90 |
+| [B1260](bugs/B1260-fold-drops-the-winner.md) | Beside a crowd of heavier branches that are withheld, a node can forget the one that should win, and stay live on a lighter chain. | open | 5: P39, P77 |
+| [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the whole chain for small damage, once finality has passed its head. | open | 2: P13, P18 |
+| [B1177](bugs/B1177-damage-that-costs-sound-state.md) | Two faults in one record, very wide damage, or damage just before an upgrade cost sound parts of the state too. | open | 2: P13 |
+| [B1136](bugs/B1136-wrong-checkpoint-costs-the-directory.md) | A node that has applied a losing branch under a wrong `--checkpoint` needs an empty directory. | partly open | P69 |
+| [B1014](bugs/B1014-restart-while-one-is-gone.md) | A group of three waits for its operator if one member is gone and another restarts. | open | P91 |
+| [B1052](bugs/B1052-hung-program-keeps-the-lead.md) | A committed invalid block, or a heavier header whose payload nobody has, stops the chain until an operator acts. | partly open | P91 |
+| [B1060](bugs/B1060-rotation-leaves-one-builder.md) | During a key rotation, the group's status does not name a standby that lacks the next key. | partly open | P91 |
+| [B1061](bugs/B1061-member-keeps-final-blocks.md) | A member's journal grows without bound while its node is down. | partly open | P91 |
+| [B1265](bugs/B1265-strangers-fill-a-members-port.md) | Silent connections to a member's port keep the other members from calling it. | open | P91 |
+| [B1210](bugs/B1210-reorg-during-certify.md) | If a certificate's submission goes unanswered and a reorg then removes its block, finality waits until the operator forces it. | partly open | P89 |
+| [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md) | A geth that is killed within its first 128 blocks follows nothing until it is restarted cleanly. | partly open | the guide to geth |
+| [B1274](bugs/B1274-jitter-stops-a-catch-up.md) | Jitter can keep a node from catching up over a link that is wide enough. It takes only plain use, and the node can fall ever further behind. | open | 5: P42 |
+| [B1269](bugs/B1269-slow-disk-never-begins-a-snapshot.md) | On a fast chain, a node with a very slow disk never begins to fetch the state. It stays at block 0 while a commit takes longer than about 64 blocks do. | open | 5: P41 |
+| [B1267](bugs/B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip. The node falls ever further behind for as long as the crowd stays. | open | 5: P41, P42 |
+| [B1323](bugs/B1323-random-worlds.md) | In about one simulated random network in five, some nodes are seconds late, are slow to go live, or never do. | open | 5: P42 |
+| [B1325](bugs/B1325-real-costs.md) | With a real node's costs in the simulator, history delays new blocks and a slow node catches up late. The simulated figures rest on older costs. | open | 5: P41, P42 |
+| [B1268](bugs/B1268-every-path-thin.md) | A node whose every path is thin falls half a minute behind, though together they suffice. It takes only plain use, and the node refuses queries meanwhile. | open | 5: P42 |
+| [B1264](bugs/B1264-early-certificates-rest-a-peer.md) | Certificates for blocks that nobody has yet delay the blocks that an honest peer does have. Each new block can wait 10 to 15 s while such certificates keep coming. | open | 5: P42 |
+| [B1324](bugs/B1324-torn-block.md) | On a heavy chain, most nodes are 4 to 7 s late after the publisher dies with a block half sent. | open | 5: P42 |
+| [B1270](bugs/B1270-thin-publisher.md) | Behind a thin publisher, runs of large blocks leave some nodes over 6 s behind. A few nodes are up to 8 s behind, and may refuse queries for a second. | open | 5: P42 |
+| [B1271](bugs/B1271-link-falls-to-the-least.md) | A node whose downlink falls to 1.6 times the chain's rate is now and then 7 s behind. It is rare, and the node goes on answering. | open | 5: P42 |
+| [B1263](bugs/B1263-one-proof-reads-the-state.md) | The cost of one proof at an early height grows with the whole state. On a young chain, one call for one key can hold a worker for as long as it takes to read a large part of the state. | open | P59 |
+| [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) | The addresses of one /16 can keep every new inbound peer out. The node keeps the peers that it has, and can still dial. | open | P55 |
+| [B1261](bugs/B1261-liar-at-the-same-address.md) | An honest peer is refused because a liar shares its IP address. After three bans at one address, every inbound peer from it is refused while the bans last. | open | P55 |
+| [B1266](bugs/B1266-credit-in-large-steps.md) | A slow TCP peer that gives credit in large steps is dropped. A peer that takes enough is cut off if its credit comes more than two minutes apart. | open | P83 |
+| [B1262](bugs/B1262-once-dialled-never-punches.md) | A node that was once dialled from outside never punches holes again. Only a restart makes the node find out that it is now behind NAT. | open | 5: P45 |
+| [B1273](bugs/B1273-caller-amid-a-crowd-is-refused.md) | A caller that arrives amid a crowd which never reads is refused. A call that must reserve memory fails with `-32005` after 4 s. Small calls need no reservation. | open | P84 |
+| [B1233](bugs/B1233-refusal-when-finality-jumps.md) | A node with little memory briefly refuses queries when finality jumps far below its head. | open | P26, P77 |
+| [B1097](bugs/B1097-no-state-at-finalized.md) | For up to a minute after geth starts, wallets cannot read state that is over 128 blocks old. | partly open | the guide to geth |
+| [B1239](bugs/B1239-pong-behind-a-wait.md) | A WebSocket ping that is sent behind two calls waits for the first. | partly open | the RPC's manual |
 
 ## Not yet settled
 
+- On starved processors a group elects leaders that then lose their lease ([B1008](bugs/B1008-slow-disk-elects-nobody.md)). That has no failing test.
+- With simulated fsyncs of 4 to 8 s, the lab once reported a refusal that had not lapsed after 11 s. One call in a storm of the store got `-32603`. Neither is traced.
 - With two more bytes in each offer, `stalls/narrow-path-sybils-at-the-peer` took over 35 s on 4 seeds of 14, where it does on one, and stream seed 33000488 left a node behind ([B1207](bugs/B1207-old-nodes-ban-the-publisher.md)). Their tests pass on one seed each. The slow runs are not traced.
 - Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Why is not known.
 - **Of 100 fresh random worlds, 19 broke promise 5** in their last minute, and one did not finish (`d759740e:results/worlds.md`). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](bugs/B39-sites.md#a-node-that-reaches-no-bootstrap).
@@ -44,7 +79,6 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## Limits by design
 
-- A moved chain's archive with no peer repairs its state from `--snapshot` only if the start finds the damage, or after `db check --repair`.
 - A genesis with a state begins at height 1 or above, since [height 0 stands for the empty state](moving-a-chain.md#a-first-block-at-any-height).
 - No one genesis file serves a verifying client on both sides of a key rotation. It refuses, and is never wrong: change files when the chain reaches the rotation ([B101](bugs/B101-retired-key-fools-clients.md)).
 - A lone signer with a new journal cannot know of blocks that none of its node's peers shows it, and may sign rivals of them. To fail over, run a group of signers ([why](bugs/B02-sequencer-signs-rivals.md)).
@@ -54,9 +88,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 ## The block store and the stages
 
 - A certificate for a height at which the head's own header is folded and lost has queries refused until a peer sends that header, or the next certificate comes.
-- On the fast chain, a node with under about 150 MiB refuses queries for one read whenever finality moves by over 512 blocks at once.
-- A pruned node without `--checkpoint` whose state is damaged beyond what its own diffs can mend replays the whole chain, unless it is repaired before finality passes its former head, which a large state cannot be ([state-salvage.md](state-salvage.md#the-base)).
-- A start with no rule keeps the last rule's verdicts, and so does `db check --repair` while the state is below the checkpoint. A halt then blames the checkpoint. Only a rule with a new name ends it ([found here](breaking-derived-finality.md#what-was-found)).
+- A start with no rule keeps the last rule's verdicts, and so does `db check --repair` while the state is below the checkpoint. A halt names that rule. Only a rule with a new name ends it ([found here](breaking-derived-finality.md#what-was-found)).
 - Swapped logs get their names back only at a start. Swapped files of the state are treated as lost.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
 - A node without `--checkpoint` whose next block nobody has stays stuck, since it may start only from genesis. One that restarts in mid-skip waits its 30 s again.
@@ -127,7 +159,6 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - The store alone takes more CPU than the node's limits leave it, and cold it writes 17 MB for a full block, against 10 for the node ([why](cheaper-state.md#what-is-missed)).
 - A restart at 300 GB is within its limit only by [a model](cheaper-state.md#the-cost-model), and with a disk that reads about 400 MB/s. One amid a replay loses up to a sixth of the state in work.
 - A node with all its blocks reads every one of them to build a lost bucket, though a peer could have supplied it at once.
-- Two cases of [B58](bugs/B58-repairs-of-the-state.md) remain, against P13, with no test that fails for them. Sound parts are given up [if `blocks/` is lost as well](../docs/state-on-disk.md#where-more-is-lost), and by a pruned node without a `--checkpoint` whose head finality passes before peers supply. That node can no longer mend a lost bucket from its recent diffs.
 - [Three of the old store's tests](review-of-changed-tests.md#the-new-store-and-the-new-relay) have no successor.
 - Taking a snapshot costs a node [a little more CPU](one-repair.md#taking-a-snapshot) than the limit of 8 s a GB, on a busy machine. It has not been measured on a quiet one, or cold.
 - A salvage reads the whole state, and is not resumed: a restart before its first lost part has come begins it again, once the damage is met. It has been run on 0.8 GB at most. [The rest of its limits](one-repair.md#what-is-missed).

@@ -4,7 +4,7 @@
 
 `devnet-damage` failed now and then, in two ways. A model that reviewed CI's failures traced both.
 
-- "P74 status refused". Three hot keys had values of 64 KiB, so a flood's batch passed the documented 16 MiB of replies, and its closing status rightly got `-32005`.
+- "P74 status refused" (`K14`). Three hot keys had values of 64 KiB, so a flood's batch passed the documented 16 MiB of replies, and its closing status rightly got `-32005`.
 - "P32 a subscriber has not got a block", on seed 78433. A reorg of 20 blocks came after 8 quiet seconds. The subscriber had every event 11 ms after it was judged.
 
 Report `stalls/02` is the same mistake in the lab's report, which listed a refusal as needless that P25 requires in a reorg.

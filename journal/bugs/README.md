@@ -375,4 +375,148 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B996](B996-roots-that-pass-nothing-on.md) | A thin publisher keeps roots that pass nothing on | fixed |
 | [B997](B997-liars-within-a-site.md) | Liars within a site keep its honest nodes seconds behind | open |
 | [B998](B998-feigned-crowding.md) | Liars that feign a queue slow the search for an honest peer | fixed |
-| [B999](B999-feigned-choke.md) | A repeated chunk keeps nodes out of the relay for 16 minutes | open |
+| [B999](B999-feigned-choke.md) | A repeated chunk keeps nodes out of the relay for 16 minutes | fixed |
+| [B1000](B1000-moves-shrink-the-quorum.md) | Moving members left one voter, which confirmed blocks alone | fixed |
+| [B1001](B1001-old-machine-vouches-for-a-backup.md) | A moved member's old machine let another member vote on an old backup | fixed |
+| [B1002](B1002-removed-member-vouches-for-a-backup.md) | A removed member on an empty disk let two others go on without the newest blocks | fixed |
+| [B1003](B1003-release-publishes-a-rival.md) | After a release the group published a rival of a confirmed block, and stopped | fixed |
+| [B1004](B1004-release-after-a-cut-transfer.md) | No release worked after a transfer of the journal was cut | fixed |
+| [B1005](B1005-absent-member-refuses-the-new-one.md) | A member that was cut off during a replacement made no majority with the new one | fixed |
+| [B1006](B1006-removed-member-is-sent-blocks.md) | A removed member was still sent each large block before it committed | fixed |
+| [B1007](B1007-status-hides-a-hung-member.md) | The status called a group healthy while a member saved nothing | fixed |
+| [B1008](B1008-slow-disk-elects-nobody.md) | With one slow disk, a group never elected another leader | fixed |
+| [B1009](B1009-silent-name-server-stops-a-group.md) | With one of two name servers silent, no restarted member rejoined | fixed |
+| [B1010](B1010-moved-members-never-meet.md) | After two members moved, no command got the group going | fixed |
+| [B1011](B1011-release-refuses-empty-disks.md) | A release refused a majority on empty disks, which the runbook told the operator to use | fixed |
+| [B1012](B1012-crash-in-init.md) | After a crash in `tessel group init`, no member took `init` | fixed |
+| [B1013](B1013-majority-on-old-disks.md) | A group replaces confirmed blocks if a majority returns on old disks and no peer has them | partly open |
+| [B1014](B1014-restart-while-one-is-gone.md) | A group of three stops until it is released if one member is gone and another restarts | open |
+| [B1015](B1015-blocked-log-keeps-the-lead.md) | A leader whose log output hung kept the lead, and the chain stopped | fixed |
+| [B1016](B1016-failed-handover-stops-the-leader.md) | With a long `Config.Timeout`, one failed handover stopped a sound leader | fixed |
+| [B1040](B1040-engine-loses-provisional-blocks.md) | A group confirmed a block that its engine had executed on the wrong state | fixed |
+| [B1041](B1041-failed-unwind-has-committed.md) | `Unwind` reported a failure after it had committed, or was undone in silence | fixed |
+| [B1042](B1042-read-error-empties-a-signers-state.md) | Three seconds of read errors made a signer empty its state | fixed |
+| [B1043](B1043-queued-put-is-lost.md) | A `dev_put` was lost at a stop, though it had named its block | fixed |
+| [B1044](B1044-old-disks-sign-rivals.md) | A group whose majority returned on old disks signed rivals of confirmed blocks | partly open |
+| [B1045](B1045-rotation-stops-a-group.md) | A key rotation stopped a group for good | fixed |
+| [B1046](B1046-one-bad-signature.md) | One wrong signature from the key stopped a group, and no member could start again | fixed |
+| [B1047](B1047-foreign-head-ruins-the-group.md) | One member with another chain's node ruined every member's journal | fixed |
+| [B1048](B1048-signer-asks-for-every-height.md) | On a moved chain, a signer without a state asked for every height from 1 | fixed |
+| [B1049](B1049-stream-and-propose-deadlock.md) | With `Stream` and `Propose`, a leader stopped for 3 s whenever two blocks committed together | fixed |
+| [B1050](B1050-hung-segment-signature.md) | One hung call to a streaming leader's key stopped the chain | fixed |
+| [B1051](B1051-lead-without-a-sequencer.md) | A member whose sequencer had not opened took the lead and kept it | fixed |
+| [B1052](B1052-hung-program-keeps-the-lead.md) | A leader that hung in its own program kept the lead | partly open |
+| [B1053](B1053-cut-off-leader-keeps-the-lead.md) | A leader kept the lead though its node had no peer | fixed |
+| [B1054](B1054-no-proof-beyond-a-cut.md) | A node with no path to the leader's node never went live | fixed |
+| [B1055](B1055-gap-at-a-signers-node.md) | A signer was stuck for good if the blocks that it lacked were a gap at its node | fixed |
+| [B1056](B1056-pruning-outruns-a-signers-fetch.md) | A signer could not fetch its state while finality caught up | fixed |
+| [B1057](B1057-engine-without-a-journal.md) | With an `Engine` and `NoJournal`, `Lead` failed within a few blocks | fixed |
+| [B1058](B1058-example-exits-on-an-old-node.md) | The example sequencer exited at the first step of an upgrade | fixed |
+| [B1059](B1059-signer-refuses-files-from-windows.md) | A signer refused a genesis that its node accepted, and a sound key | fixed |
+| [B1060](B1060-rotation-leaves-one-builder.md) | A rotation by the runbook left one member that could build | partly open |
+| [B1061](B1061-member-keeps-final-blocks.md) | A member whose node heard no peer kept every final block, and filled its disk | partly open |
+| [B1062](B1062-hung-unwind-keeps-the-lead.md) | A leader whose state hung in `Unwind` kept the lead | fixed |
+| [B1080](B1080-receipts-of-an-abandoned-branch.md) | After a crash of geth and a reorg, wallets got receipts of success for payments that were on no chain | fixed |
+| [B1081](B1081-wallets-read-a-client-that-has-restarted.md) | Wallets were answered from far below finality after geth restarted, and were not refused while the node was syncing | fixed |
+| [B1082](B1082-reorg-to-an-ancestor-is-ignored.md) | Wallets went on getting removed blocks after a reorg to a heavier block that carried an ancestor of geth's head | fixed |
+| [B1083](B1083-awaited-transaction-called-untaken.md) | `eth_sendRawTransactionSync` said that nobody had taken a payment which was then made | fixed |
+| [B1084](B1084-error-page-taken-for-a-verdict.md) | Behind a sequencer's proxy, an accepted transaction was reported as rejected, or was delivered twice | fixed |
+| [B1085](B1085-balancer-delivers-twice.md) | The shipped balancer files delivered a transaction twice when a node died on it | fixed |
+| [B1086](B1086-nginx-serves-a-syncing-nodes-blocks.md) | Behind the shipped nginx file, reads of blocks failed or went back to block 0 while a node was replaced | fixed |
+| [B1087](B1087-reorg-loses-accepted-transactions.md) | A reorg, or a failover while geth was down, lost accepted transactions for good | fixed |
+| [B1088](B1088-busy-sender-never-recovers.md) | After one handover a busy sender never caught up, and its pending nonce went wrong | fixed |
+| [B1089](B1089-silent-name-server-stops-forwarding.md) | With one of two name servers silent, a node forwarded no transaction | fixed |
+| [B1090](B1090-one-batch-takes-gigabytes.md) | One request of 13 KB made `tessel-engine` take over a gigabyte | fixed |
+| [B1091](B1091-send-holds-up-its-websocket.md) | A transaction held up every later call on its WebSocket, and each one of a batch waited for a leader anew | fixed |
+| [B1092](B1092-clean-stop-cuts-calls.md) | A clean stop closed calls in flight with no reply | fixed |
+| [B1093](B1093-image-cannot-use-https.md) | In the shipped image, no https URL worked for `--forward` or `--snapshot` | fixed |
+| [B1094](B1094-geth-loses-days-in-a-crash.md) | With the guide's command, one crash could leave geth behind the node's history, or unable to start | fixed |
+| [B1095](B1095-geth-waits-for-a-snap-sync.md) | A geth that is killed before it has saved any state waits for a snap sync, until it is restarted cleanly | partly open |
+| [B1096](B1096-deep-reorg-repeats-logs.md) | After a deep reorg, filters and subscriptions got the logs of the fork's block twice | fixed |
+| [B1097](B1097-no-state-at-finalized.md) | With the guide's geth, wallets could read no state at `finalized` once that trailed by over 128 blocks | partly open |
+| [B1120](B1120-old-disk-approves-a-certificate.md) | A node on an old disk approved a certificate for a dead branch, and nodes halted for good | fixed |
+| [B1121](B1121-missed-rotation-ignores-finality.md) | A node that had missed a key rotation answered from a branch that finality had ruled out | fixed |
+| [B1122](B1122-retired-key-proves-freshness.md) | With a retired key, a thief can make a starting node go live on a forged chain | partly open |
+| [B1123](B1123-rival-empties-a-sound-state.md) | After `blocks/` was restored, a rival branch made a node delete its state and go live below its former finality | fixed |
+| [B1124](B1124-final-block-confirmed-unsaved.md) | Submitting the finalized block succeeded before its lost payload was saved again | fixed |
+| [B1125](B1125-failed-commit-in-a-stop.md) | A write that failed while the node was stopping went unreported | fixed |
+| [B1126](B1126-state-emptied-on-an-inference.md) | A node emptied its whole state on a guess | fixed |
+| [B1127](B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the chain for one bad bucket, if finality has passed its head | open |
+| [B1128](B1128-archive-forgets-its-blocks.md) | An archive that had begun from a fetched state stopped being one when it lost `blocks/` | fixed |
+| [B1129](B1129-old-state-file-lowers-the-base.md) | An old `--snapshot` lowered the base, and the node claimed roots that it had never checked | fixed |
+| [B1130](B1130-moved-chain-serves-block-0.md) | Nodes of a moved chain served an unsigned block 0 | fixed |
+| [B1131](B1131-moved-chain-links-to-height-0.md) | On a moved chain, a lost `blocks/` and a right checkpoint halted a node for good, or cost its state | fixed |
+| [B1132](B1132-old-state-file-stops-a-repair.md) | A `--snapshot` that was left in the settings kept a damaged node from starting | fixed |
+| [B1133](B1133-archive-waits-beside-its-state-file.md) | A moved chain's only archive waited for peers beside the file that could repair it | fixed |
+| [B1134](B1134-damaged-imported-block-stops-a-start.md) | After `db import`, one damaged final block kept an embedder's node from starting | fixed |
+| [B1135](B1135-dropped-rule-blames-the-checkpoint.md) | After an embedder's rule was dropped, a node stalled in silence, or halted and blamed its checkpoint | fixed |
+| [B1136](B1136-wrong-checkpoint-costs-the-directory.md) | A wrong `--checkpoint` can halt a node until its directory is emptied | partly open |
+| [B1137](B1137-high-first-block-hangs.md) | A chain that had moved at a very great height hung every node | fixed |
+| [B1138](B1138-rule-judges-the-first-block.md) | An embedder's rule was given a moved chain's unsigned first block | fixed |
+| [B1139](B1139-node-publishes-what-its-rule-refuses.md) | `SubmitBlock` confirmed and published a block that the node's own rule refuses | fixed |
+| [B1140](B1140-certifiable-ignores-previous.md) | `tessel_checkCertifiable` ignored `previous` for a block that was certified already | fixed |
+| [B1141](B1141-moved-chain-forgets-its-checkpoint.md) | On a moved chain, a restart amid a snapshot forgot the checkpoint, and the node never answered | fixed |
+| [B1160](B1160-genesis-at-another-height.md) | `tessel genesis` took the state of one block for another's, so a relaunch dropped final writes | fixed |
+| [B1161](B1161-tools-drop-state-history.md) | `db export` and `db import` destroyed a node's state history | fixed |
+| [B1162](B1162-export-and-import-of-a-moved-chain.md) | A moved chain's archive could not be exported, and an import that restored nothing succeeded | fixed |
+| [B1163](B1163-check-calls-a-lost-block-skipped.md) | `db check` said that nothing was damaged, though a block below the base was lost | fixed |
+| [B1164](B1164-second-upgrade.md) | After going back to the old release, the next upgrade ignored its state, and the head fell | fixed |
+| [B1165](B1165-salvage-reads-unwritten-pages.md) | One bad bit made a repair fail, and the whole state was thrown away | fixed |
+| [B1166](B1166-lost-copy-of-stored-pages.md) | A lost copy of the state's pages was not written again, if the pages did not fit in memory | fixed |
+| [B1167](B1167-proof-of-the-past-memory.md) | One proof at the finalized block took a node far past its memory bound | fixed |
+| [B1168](B1168-other-errors-of-the-disk.md) | One bad sector in a large state stopped the node at every start | fixed |
+| [B1169](B1169-reorg-fills-the-disk.md) | A reorg filled a disk that was large enough, at every start | fixed |
+| [B1170](B1170-replay-ignores-free-disk.md) | A replay sized its download by memory alone, and filled the disk | fixed |
+| [B1171](B1171-spill-of-tiny-writes.md) | Replaying blocks of tiny writes passed the memory bound | fixed |
+| [B1172](B1172-refused-start-changes-the-directory.md) | A start that was refused left a directory that the old release called damaged | fixed |
+| [B1173](B1173-download-called-cut-short.md) | `--snapshot URL` called a whole file cut short, if one answer ended early | fixed |
+| [B1174](B1174-state-file-memory.md) | A bad state file, or a build on many cores, took more than `--memory` | fixed |
+| [B1175](B1175-block-store-keeps-quiet.md) | The block store said nothing of a deleted head record, nor at its close of a failed write | fixed |
+| [B1176](B1176-no-free-descriptor.md) | One second without a free descriptor stopped a node | fixed |
+| [B1177](B1177-damage-that-costs-sound-state.md) | Some kinds of damage cost sound parts of the state | open |
+| [B1200](B1200-judge-calls-lawful-runs-broken.md) | The outside check failed runs in which the node was right | fixed |
+| [B1201](B1201-verifier-takes-any-age.md) | Verifiers took an old, unsigned or post-dated block as the latest | fixed |
+| [B1202](B1202-server-writes-on-the-terminal.md) | A server could make `tessel get` show a forged value as proved | fixed |
+| [B1203](B1203-one-reply-costs-a-gigabyte.md) | One reply cost a verifier nearly a gigabyte | fixed |
+| [B1204](B1204-honest-nodes-called-liars.md) | Verifiers called honest nodes liars, or threw an error that is not documented | fixed |
+| [B1205](B1205-numbers-misread.md) | `history = 100.000` was read as 100, and the node deleted its blocks | fixed |
+| [B1206](B1206-refused-scan-fills-the-disk.md) | One refused `tessel_scanState` filled a syncing node's disk | fixed |
+| [B1207](B1207-old-nodes-ban-the-publisher.md) | During an upgrade, old nodes banned the sequencer's node for an hour | fixed |
+| [B1208](B1208-pin-gives-away-a-hidden-node.md) | A pin gave a hidden node's address to any stranger | fixed |
+| [B1209](B1209-claims-never-renewed.md) | A node stayed behind for good, because what it believed of a peer was out of date | fixed |
+| [B1210](B1210-reorg-during-certify.md) | A reorg during `Certify` stopped finality | partly open |
+| [B1211](B1211-published-certificate-called-refused.md) | A node that stopped called a certificate refused, though it had published it | fixed |
+| [B1212](B1212-tests-of-pruning-fail-by-chance.md) | Tests that wait for pruning failed in one run of 256 | fixed |
+| [B1230](B1230-stop-hangs-on-a-read.md) | A node never exited if it was stopped while it checked a certificate | fixed |
+| [B1231](B1231-scan-behind-a-balancer.md) | On a fast chain the mirror never finished its first scan behind a balancer | fixed |
+| [B1232](B1232-finality-starves-a-query.md) | While finality moved quickly, proved reads of over 64 keys at `finalized` were refused | fixed |
+| [B1233](B1233-refusal-when-finality-jumps.md) | A node with little memory briefly refuses queries when finality moves far below its head | open |
+| [B1234](B1234-slow-undo-loses-its-fork.md) | After a deep reorg, a subscriber that kept up lost its undos | fixed |
+| [B1235](B1235-scan-that-cannot-be-followed.md) | A scan within `--state-history` did not resume `changes` | fixed |
+| [B1236](B1236-starting-node-called-down.md) | `tessel status` and `tessel doctor` called a migrating node down | fixed |
+| [B1237](B1237-snapshot-path-in-settings.md) | `snapshot` in a settings file was not relative to the file, and went unchecked | fixed |
+| [B1238](B1238-colon-in-cgroup-path.md) | A container's memory limit was missed if its cgroup's path had a colon | fixed |
+| [B1239](B1239-pong-behind-a-wait.md) | A WebSocket answered no ping while a call waited | partly open |
+| [B1240](B1240-old-address-in-status.md) | The status offered the machine's old address after it had changed | fixed |
+| [B1241](B1241-starting-node-and-balancer.md) | Two promises disagreed on how a starting node treats a balancer's call | fixed |
+| [B1260](B1260-fold-drops-the-winner.md) | Beside a crowd of heavier tips that are withheld, a node forgets the branch that should win | open |
+| [B1261](B1261-liar-at-the-same-address.md) | An honest peer is refused because a liar shares its IP address | open |
+| [B1262](B1262-once-dialled-never-punches.md) | A node that was once dialled from outside never punches holes again | open |
+| [B1263](B1263-one-proof-reads-the-state.md) | The cost of one proof at an early height grows with the whole state | open |
+| [B1264](B1264-early-certificates-rest-a-peer.md) | Certificates for blocks that nobody has yet delay the blocks that an honest peer does have | open |
+| [B1265](B1265-strangers-fill-a-members-port.md) | Silent connections to a member's port keep the other members from calling it | open |
+| [B1266](B1266-credit-in-large-steps.md) | A slow TCP peer that gives credit in large steps is dropped | open |
+| [B1267](B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip | open |
+| [B1268](B1268-every-path-thin.md) | A node whose every path is thin falls half a minute behind, though together they suffice | open |
+| [B1269](B1269-slow-disk-never-begins-a-snapshot.md) | On a fast chain, a node with a very slow disk never begins to fetch the state | open |
+| [B1270](B1270-thin-publisher.md) | Behind a thin publisher, runs of large blocks leave some nodes over 6 s behind | open |
+| [B1271](B1271-link-falls-to-the-least.md) | A node whose downlink falls to 1.6 times the chain's rate is now and then 7 s behind | open |
+| [B1272](B1272-one-subnet-stalls-all-handshakes.md) | The addresses of one /16 can keep every new inbound peer out | open |
+| [B1273](B1273-caller-amid-a-crowd-is-refused.md) | A caller that arrives amid a crowd which never reads is refused | open |
+| [B1274](B1274-jitter-stops-a-catch-up.md) | Jitter can keep a node from catching up over a link that is wide enough | open |
+| [B1320](B1320-padded-segment.md) | A segment that was not padded with zeros got an honest relay banned | fixed |
+| [B1321](B1321-upload-limit-strands-a-node.md) | After a short stop, a node behind a peer with an upload limit fell ever further behind | fixed |
+| [B1322](B1322-long-line.md) | A node over 32 hops from the signer never answered after a restart | fixed |
+| [B1323](B1323-random-worlds.md) | In about one random network in five, some nodes are late or do not go live | open |
+| [B1324](B1324-torn-block.md) | Most nodes are seconds late after a block whose segments do not come | open |
+| [B1325](B1325-real-costs.md) | With a real node's costs, history delays new blocks, links are misjudged and a slow node is late | open |
