@@ -221,6 +221,7 @@ def deep_unwind(g):
         g.operate(leader, "handover", heir.address)
         g.fault("a leader whose node has few peers", TIMERS)
         g.goes_on("blocks, after a handover", 110)
+    g.heal()  # which checks that the asker has its proof
     asker.node.stop()  # it knows only the heir, whose identity a later step may wipe
 
 
@@ -593,7 +594,7 @@ def upgrade(g):
 
 
 CHANGES = "broken-move hasty-moves broken-release broken-replace".split()
-STORM = ["minority"] * 4 + ["melee", "disks"] * 2 + "partition one-builder backup blackout amnesia unwind other-branch handover full-disk".split() + CHANGES
+STORM = ["minority"] * 4 + ["melee", "disks"] * 2 + "partition one-builder backup blackout amnesia unwind other-branch handover full-disk".split()
 
 
 def play(g, args):
@@ -602,7 +603,7 @@ def play(g, args):
     g.found()
     end, steps = time.time() + args.seconds, list(args.steps)
     while steps or time.time() < end:
-        name = steps.pop(0) if steps else random.choice(STORM)
+        name = steps.pop(0) if steps else random.choice(STORM + CHANGES * args.changes)
         say(name, "at block", g.confirmed[-1][2], "of", g.leader())
         counts["step " + name] += 1
         STEPS[name](g)
@@ -640,6 +641,7 @@ if __name__ == "__main__":
     parser.add_argument("dir", help="a new folder, where the logs and the record stay")
     parser.add_argument("--steps", nargs="*", default=[], choices=STEPS, metavar="STEP", help="are taken first, in order")
     parser.add_argument("--seconds", type=int, default=0, help="until when steps are drawn at random")
+    parser.add_argument("--changes", action="store_true", help="draw steps that change the members too")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--signers", type=int, default=3, choices=[3, 5])
     parser.add_argument("--height", type=int, default=0, help="of the first block, for a chain that has moved here with a state")
