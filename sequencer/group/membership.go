@@ -98,6 +98,8 @@ func (g *Group) removable(ctx context.Context, name string) (Member, error) {
 		return Member{}, err
 	case i < 0:
 		return Member{}, fmt.Errorf("%s is not a member", name)
+	case len(members) == 3 && !members[i].Voter: // it may be lost in its move, and a block needs two either way
+		return members[i].Member, nil
 	case len(members.without(i).voters()) < 3:
 		return Member{}, errors.New("a group needs three voters; add the new member first, and wait until it votes")
 	case !members[i].Voter:
@@ -119,7 +121,7 @@ func (r roster) without(i int) roster { return slices.Delete(slices.Clone(r), i,
 func (r roster) checkAllVote() error {
 	for _, s := range r {
 		if !s.Voter {
-			return fmt.Errorf("%s has no vote yet, and members change one at a time; wait until the status shows it as following", s.Member.Address)
+			return fmt.Errorf("%s has no vote yet, and members change one at a time; wait until the status shows it as following, or remove it first if it is gone for good", s.Member.Address)
 		}
 	}
 	return nil

@@ -224,3 +224,22 @@ func TestARemovedMemberIsSentNoBlock(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestAMemberOfThreeThatIsLostInItsMoveIsReplaced(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	at, other, lost, added := c.machines[0], c.machines[1], c.twinOf(c.machines[2]), c.newMachine()
+	c.kill(c.machines[2])
+	c.add(at, lost)
+	c.remove(at, lost)
+	c.keepsRefusing("needs three voters", func() error { return at.group().Remove(t.Context(), other.Address) })
+	c.commit(1)
+	added.cfg.Members = membersOf(at, other, added)
+	c.start(added)
+	c.add(at, added)
+	c.awaitVote(added)
+	c.commit(1)
+	c.settle()
+	c.kill(other)
+	c.commit(1)
+}
