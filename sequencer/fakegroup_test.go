@@ -30,6 +30,8 @@ type fakeGroup struct {
 	members []*fakeMember
 	// restarted says that a majority has started since the last entry was committed.
 	restarted atomic.Bool
+	// released says that this is so only if one counts members that the operator has given up.
+	released atomic.Bool
 
 	mu      sync.Mutex
 	leader  int
@@ -121,6 +123,8 @@ func (l fakeLog) Others() (heard []journal.Standing, majority int) {
 }
 
 func (l fakeLog) Current() bool { return !l.group.restarted.Load() }
+
+func (l fakeLog) Released() bool { return l.group.released.Load() }
 
 func (l fakeLog) Err() error { return nil }
 

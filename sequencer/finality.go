@@ -19,13 +19,20 @@ type certifiedNode interface {
 // shareFinality brings certificates to a node that is cut off, as the group brings it blocks. Without them its
 // member could forget no block, and would fill its disk. Each has been published already, so it binds as a peer's would.
 func (m *member) shareFinality(node certifiedNode) {
+	var due uint64 // the height that another member's node had a period ago
 	for pause(m.ctx, finalityPeriod) == nil {
 		own, err := promptly(m.ctx, node.Certificate)
 		if err != nil {
 			continue
 		}
 		m.certificate.Store(own)
-		if highest := m.highestCertificate(own); highest != own && m.contact.lostAt.Load() != nil {
+		highest := m.highestCertificate(own)
+		if highest == own {
+			continue
+		}
+		// A node may hear peers that are cut off with it.
+		late := due > 0 && (own == nil || own.Block.Height < due)
+		if due = highest.Block.Height; late || m.contact.lostAt.Load() != nil {
 			ctx, cancel := context.WithTimeout(m.ctx, callTimeout)
 			_ = node.ForceCertificate(ctx, highest) // it is tried again
 			cancel()

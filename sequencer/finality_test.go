@@ -46,3 +46,7 @@ func TestAMemberWhoseNodeIsDownStillForgetsFinalBlocks(t *testing.T) {
 	testmark.KnownBug(t, "B1061")
 	wantFinalBlocksForgotten(t, func(n *treeNode) { n.down.Store(true) })
 }
+
+func TestAMemberWhoseNodeIsCutOffWithAPeerStillForgetsFinalBlocks(t *testing.T) {
+	wantFinalBlocksForgotten(t, func(*treeNode) {})
+}

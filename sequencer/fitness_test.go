@@ -187,3 +187,72 @@ func TestAGroupGoesOnByItselfAfterABlockThatEveryNodeFindsInvalid(t *testing.T) 
 		}
 	})
 }
+
+// coveredAmidFinality counts the blocks that carry a standby's challenge, while every so many blocks become final at the leader's node.
+// The standby's node takes certificates only if it is reachable.
+func coveredAmidFinality(t *testing.T, every int, reachable bool) (covered int) {
+	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+		a.cfg.Node, b.cfg.Node = certifyingNode{a.node}, strandedNode{certifyingNode{b.node}}
+		if !reachable {
+			b.cfg.Node = struct{ sequencer.Node }{b.cfg.Node}
+		}
+		a.reopen()
+		b.reopen()
+		defer b.run(func(*seal.Sealed) { g.Error("the lead has moved") })()
+		var final chain.Ref
+		for i := range 60 {
+			h := a.seal(1)
+			if h.Challenge != challenge {
+				if covered++; uint64(h.Challenge[1]) < final.Height {
+					g.Errorf("block %d names final block %d, though %d is final", h.Height, h.Challenge[1], final.Height)
+				}
+			}
+			if i%every == 0 {
+				final = h.Ref()
+				a.node.set(func() { a.node.final = final })
+			}
+		}
+	})
+	return covered
+}
+
+// strandedNode shows a challenge of its own, whose second byte is its final height.
+type strandedNode struct{ certifyingNode }
+
+func (n strandedNode) Status(ctx context.Context) (api.Status, error) {
+	status, err := n.treeNode.Status(ctx)
+	status.Challenge = chain.Challenge{9, byte(status.Certified.Height)}
+	return status, err
+}
+
+func TestAStandbysChallengeIsTakenOnlyWithTheLeadersFinality(t *testing.T) {
+	coveredAmidFinality(t, 1, true)
+	for _, reachable := range []bool{false, true} {
+		if covered := coveredAmidFinality(t, 30, reachable); (covered > 0) != reachable {
+			t.Errorf("%d blocks carry it; its node takes certificates: %t", covered, reachable)
+		}
+	}
+}
+
+func TestNoncesAtAStandbysNodeAreCoveredThoughEveryBlockIsCertified(t *testing.T) {
+	testmark.KnownBug(t, "B1054")
+	if coveredAmidFinality(t, 1, true) == 0 {
+		t.Error("no block covers them")
+	}
+}
+
+func TestAnIdleLeaderKeepsWatchingItsNodesPeers(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+		a.seal(1)
+		for _, cut := range []bool{true, false} {
+			a.node.settling.Store(cut)
+			for range 15 {
+				a.leads()
+				time.Sleep(time.Second)
+			}
+			if err := a.obstacle(); (err != nil) != cut {
+				g.Errorf("its obstacle is %v; its node is cut off: %t", err, cut)
+			}
+		}
+	})
+}

@@ -132,12 +132,7 @@ func (s *Sequencer) awaitNode(ctx context.Context, last *chain.Header) (api.Stat
 	for began := time.Now(); ; {
 		var unadopted []journal.Signed
 		status, err := s.cfg.Node.Status(ctx)
-		if err != nil || status.Isolated {
-			s.heardAt = time.Time{}
-		}
-		if err == nil && !status.Isolated && s.heardAt.IsZero() {
-			s.heardAt = time.Now()
-		}
+		s.noteHeard(err == nil && !status.Isolated)
 		if err == nil {
 			unadopted, err = s.planStart(ctx, status, last)
 		} else if errors.Is(err, api.ErrNotLive) { // it is still starting
@@ -149,6 +144,15 @@ func (s *Sequencer) awaitNode(ctx context.Context, last *chain.Header) (api.Stat
 		if ended := pause(ctx, pollPeriod); ended != nil {
 			return status, nil, errors.Join(err, ended)
 		}
+	}
+}
+
+// noteHeard keeps heardAt, given whether the node hears any peer now.
+func (s *Sequencer) noteHeard(hears bool) {
+	if !hears {
+		s.heardAt = time.Time{}
+	} else if s.heardAt.IsZero() {
+		s.heardAt = time.Now()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
@@ -16,6 +17,8 @@ const (
 	// maxPending bounds the entries that are under way, and maxEntryBytes the payloads in each.
 	maxPending    = 8
 	maxEntryBytes = 2 * chain.MaxPayloadBytes
+	// watchPeriod is how old a leader lets its node's status get, if its caller is in time.
+	watchPeriod = time.Second
 )
 
 // leads reports whether the member may still build on its head.
@@ -47,7 +50,9 @@ func (m *member) goOn(ctx context.Context) bool {
 	defer m.beginStep()()
 	if m.reign.Load() != nil && m.unfit == nil {
 		d, _ := m.publisher.latest()
-		m.unfit = d.err
+		if m.unfit = d.err; m.unfit == nil {
+			m.unfit = m.watchNode(ctx)
+		}
 	}
 	committed := m.journal.State().Base
 	if !m.leads() || committed == nil || m.fence.Met() != nil || m.checkAncestor(committed.Ref()) != nil {
@@ -59,6 +64,17 @@ func (m *member) goOn(ctx context.Context) bool {
 	}
 	// An engine that had lost data has been rewound, and lacks the blocks that are under way.
 	return m.engine.Engine == nil || committed.Height+uint64(len(m.engine.executed)) == m.head.Height
+}
+
+// watchNode keeps the standing of a leader current while it has nothing to build.
+func (m *member) watchNode(ctx context.Context) error {
+	if time.Since(m.askedAt) < watchPeriod {
+		return nil
+	}
+	if _, err := m.askStatus(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
 }
 
 // blame has the lead passed on for an error, unless that only says that the caller has given up.
@@ -131,7 +147,7 @@ func (m *member) extend(ctx context.Context, b batch) (proposals []*Proposal, _ 
 		m.blame(ctx, err)
 		return nil, err
 	}
-	status.Challenge = m.chooseChallenge(status.Challenge)
+	status.Challenge = m.chooseChallenge(status)
 	sealed, err := m.produce(ctx, status, b)
 	if len(sealed) > 0 {
 		m.lease.noteBlock()

@@ -42,6 +42,7 @@ type member struct {
 	openedAt     time.Time
 	hasHeard     bool              // its node has had contact with its peers since then
 	checkedFinal chain.Ref         // the node's finalized block when it was last seen to be of this chain
+	askedAt      time.Time         // when its node was last asked for its status
 	challengedAt time.Time         // since when nonces have been waiting at its node
 	borrowed     []chain.Challenge // the standbys' present offers that have been put in a block
 	servedOwn    bool              // the last block had its own node's challenge

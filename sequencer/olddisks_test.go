@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/seal"
@@ -98,6 +100,35 @@ func TestADeposedLeadersBlockThatCommitsAfterAReleaseIsDroppedUnpublished(t *tes
 					g.Errorf("node %d was handed the rival", i)
 				}
 			})
+		}
+	})
+}
+
+// pinnedNode has a peer, and hears no majority of its pins.
+type pinnedNode struct{ *treeNode }
+
+func (n pinnedNode) Status(ctx context.Context) (api.Status, error) {
+	status, err := n.treeNode.Status(ctx)
+	status.Settling, status.Peers.Outbound = true, 1
+	return status, err
+}
+
+func TestOnlyAReleaseEndsTheWaitForPinsThatAreGone(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+		a.seal(2)
+		for _, m := range g.members {
+			m.cfg.Node = pinnedNode{m.node}
+		}
+		g.restart()
+		var made atomic.Int64
+		for _, m := range g.members {
+			defer m.run(func(*seal.Sealed) { made.Add(1) })()
+		}
+		for _, released := range []bool{false, true} {
+			g.released.Store(released)
+			if time.Sleep(20 * time.Second); (made.Load() > 0) != released {
+				g.Errorf("%d blocks were made; released: %t", made.Load(), released)
+			}
 		}
 	})
 }

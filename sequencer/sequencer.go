@@ -187,7 +187,7 @@ type Sequencer struct {
 	// sharedFinal is the height of the last block of the head's chain that the node has reported as finalized.
 	sharedFinal uint64
 	nodeFinal   chain.Ref // the last that the node has reported as finalized, on any branch
-	// heardAt is since when Open has seen that the node is not isolated.
+	// heardAt is since when Open, or a member, has seen that the node is not isolated.
 	heardAt time.Time
 }
 

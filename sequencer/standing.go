@@ -35,6 +35,8 @@ func (c *contact) check(from time.Time) error {
 
 // askStatus is the one way by which a member learns of its node. It tells the other members.
 func (m *member) askStatus(ctx context.Context) (api.Status, error) {
+	m.askedAt = time.Now()
+	saved := m.certificate.Load() // first, so that the status's challenge names no older one
 	status, err := m.cfg.Node.Status(ctx)
 	if err == nil {
 		err = m.checkChain(ctx, status)
@@ -43,11 +45,12 @@ func (m *member) askStatus(ctx context.Context) (api.Status, error) {
 	if disowned := m.journal.State().Disowned; disowned != nil {
 		own.Disowned = disowned.Ref()
 	}
-	if c := m.certificate.Load(); c != nil {
-		own.Certificate = c.Encode()
+	if saved != nil {
+		own.Certificate = saved.Encode()
 	}
 	defer func() { m.log.ShowStanding(own) }()
 	if err != nil {
+		m.noteHeard(false)
 		return api.Status{}, err
 	}
 
@@ -59,13 +62,17 @@ func (m *member) askStatus(ctx context.Context) (api.Status, error) {
 	} else {
 		m.contact.lostAt.CompareAndSwap(nil, new(time.Now()))
 	}
+	m.noteHeard(!status.Isolated && own.HasPeers)
 	switch {
-	case !hears || status.Challenge == chain.Challenge{}: // a challenge names the node's finality, which must not be old
+	case !hears || status.Challenge == chain.Challenge{}:
 		m.challengedAt = time.Time{}
 	case m.challengedAt.IsZero():
 		m.challengedAt = time.Now()
 	case time.Since(m.challengedAt) >= strandedTime:
 		own.Challenge = status.Challenge
+		if saved != nil {
+			own.ChallengeFinal = min(saved.Block.Height, status.Certified.Height) // the node may have lost its disk since
+		}
 	}
 	return status, nil
 }
@@ -105,13 +112,15 @@ func (m *member) checkChain(ctx context.Context, status api.Status) error {
 
 // chooseChallenge is that of the leader's own node, or one that a standby offers. Each offer is taken once,
 // and never in place of the leader's own for two blocks running.
-func (m *member) chooseChallenge(own chain.Challenge) chain.Challenge {
+// One that names older finality than the leader's node has is left, since a new node would go live with that.
+func (m *member) chooseChallenge(status api.Status) chain.Challenge {
+	own := status.Challenge
 	others, _ := m.log.Others()
 	var taken, open []chain.Challenge
 	for _, s := range others {
 		if slices.Contains(m.borrowed, s.Challenge) {
 			taken = append(taken, s.Challenge)
-		} else if s.Challenge != (chain.Challenge{}) {
+		} else if s.Challenge != (chain.Challenge{}) && max(s.ChallengeFinal, m.cfg.Genesis.First().Height) >= status.Certified.Height {
 			open = append(open, s.Challenge)
 		}
 	}

@@ -63,9 +63,10 @@ func (m *member) takeOver(ctx context.Context, now journal.State, term uint64) e
 // checkWitnesses is for a journal that may lack confirmed blocks, as a majority may be back on old disks.
 // Only the network can show that. So this node must have heard its peers, and the other members' nodes get some time to hear theirs.
 func (m *member) checkWitnesses(status api.Status, tip *chain.Header) error {
-	if !m.hearsPeers(status) {
-		return fmt.Errorf("%w: a majority of the group has restarted, perhaps on old disks, and the node has not been hearing its peers for %s; "+
-			"bring them back, or if no disk was restored, open with AllowIsolated", ErrNodeBehind, settleTime)
+	hearsAny := !m.heardAt.IsZero() && time.Since(m.heardAt) >= settleTime
+	if !m.hearsPeers(status) && !(hearsAny && m.log.Released()) { // the machines that were given up may be among its pins
+		return fmt.Errorf("%w: a majority of the group has restarted or is silent, so its disks may be old, and the node has not been hearing its peers for %s; "+
+			"bring them back, take out a pin that is gone (tessel peers remove), or if no disk was restored, open with AllowIsolated", ErrNodeBehind, settleTime)
 	}
 	others, _ := m.log.Others()
 	for _, s := range others {

@@ -1,5 +1,7 @@
 # B1054. A node with no path to the leader's node never went live
 
+**Partly open.** It still waits while certificates come less than about 5 s apart, since [B1063](B1063-standby-names-old-finality.md) demands the leader's finality of it.
+
 ## How it showed
 
 Reports `record/29`, `K18`. Found by a tester (a model) on real processes. It followed the tip through the standbys' nodes, and stayed `syncing` (P88).
@@ -15,7 +17,7 @@ A node that hears too few peers offers none, since a challenge names its finalit
 
 ## Tests
 
-`TestNoncesThatReachOnlyAStandbysNodeAreCovered` was seen to fail without the fix.
+`TestNoncesThatReachOnlyAStandbysNodeAreCovered` was seen to fail without the fix. `TestNoncesAtAStandbysNodeAreCoveredThoughEveryBlockIsCertified` is expected to fail.
 
 ## Cost
 

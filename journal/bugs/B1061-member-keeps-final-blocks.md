@@ -12,7 +12,7 @@ A member forgets only what its own node has finalized, and that node heard no ce
 
 ## Fix
 
-Members tell each other their nodes' highest certificates. One whose node lacks contact verifies the highest, and hands it over.
+Members tell each other their nodes' highest certificates. One whose node lacks contact, or [is a second late](B1063-standby-names-old-finality.md), verifies the highest, and hands it over.
 A node that is down may need the journal's blocks when it returns, so those are kept. The status names that member meanwhile.
 
 ## Tests

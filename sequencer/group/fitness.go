@@ -73,6 +73,19 @@ func (g *Group) Current() bool {
 	return needed <= 0
 }
 
+// Released implements journal.Log.
+func (g *Group) Released() bool {
+	own, _ := g.standing()
+	others, majority := g.Others()
+	released, restarted := false, 0
+	for _, s := range append(others, own) {
+		if !s.Current {
+			released, restarted = released || s.Released, restarted+1
+		}
+	}
+	return released && restarted < majority && len(others)+1 >= majority
+}
+
 // standing is the sequencer's part of this member's report.
 func (g *Group) standing() (own journal.Standing, unfit string) {
 	f := &g.fitness
@@ -81,6 +94,7 @@ func (g *Group) standing() (own journal.Standing, unfit string) {
 	f.mu.Unlock()
 	bound, known := g.recovery.bound()
 	own.Current = known && g.replica.applied.Load() > bound.Index
+	own.Released = !own.Current && g.recovery.released.Load()
 	err := errNoSequencer
 	if own.Open = obstacle != nil; own.Open {
 		err = obstacle()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/raft"
 )
@@ -26,7 +27,8 @@ import (
 //
 // Neither relies on a clock. The bound may be an entry that only one member has, and then loses: see lowerBound.
 type recovery struct {
-	askedIn sync.Map // from a candidate's ID to the last term in which it has asked for a vote since this start
+	askedIn  sync.Map    // from a candidate's ID to the last term in which it has asked for a vote since this start
+	released atomic.Bool // by the operator, since this start
 
 	mu       sync.Mutex
 	known    bool

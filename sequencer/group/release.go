@@ -57,6 +57,7 @@ func (g *Group) askAll(ctx context.Context, members roster, r request) ([]report
 }
 
 // reseated gives each member that runs a vote, at the address where it runs. It fails unless those are a majority.
+// One that is still catching up gets none if the others can do without it, since every block might wait for it.
 func (r roster) reseated(heard answers) (roster, error) {
 	wanted := slices.Clone(r)
 	for i, s := range r {
@@ -70,7 +71,23 @@ func (r roster) reseated(heard answers) (roster, error) {
 			return nil, fmt.Errorf("%s and %s have the same key; stop one of them", elsewhere[0].Address, elsewhere[1].Address)
 		}
 	}
+	ready := slices.Clone(wanted)
+	for i, s := range r {
+		if theirs, answers := heard.from(s.Member); answers && !s.Voter && r.hasVoterAheadOf(theirs, heard) {
+			ready[i].Voter = false
+		}
+	}
+	if ready.checkAnswering(heard) == nil && ready.checkMajority() == nil {
+		return ready, nil
+	}
 	return wanted, wanted.checkAnswering(heard)
+}
+
+// hasVoterAheadOf compares both logs and journals, so that chooseHolder cannot choose the member that is behind.
+func (r roster) hasVoterAheadOf(theirs report, heard answers) bool {
+	return slices.ContainsFunc(r.voters(), func(s seat) bool {
+		return theirs.Last.before(heard.of(s).Last) && theirs.Entries < heard.of(s).Entries
+	})
 }
 
 func (r roster) checkAnswering(heard answers) error {
@@ -144,6 +161,7 @@ func (g *Group) trust(ctx context.Context) error {
 		return errors.New("every member that it hears has an empty disk")
 	}
 	g.cfg.Log.Warn("the operator has released this member")
+	g.recovery.released.Store(true)
 	g.setBound(term, bound)
 	return g.Err()
 }

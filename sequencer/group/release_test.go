@@ -117,3 +117,50 @@ func TestInitCanBeRepeatedAfterACrashThatSavedOnlyItsTerm(t *testing.T) {
 	c.kill(c.machines...)
 	c.found()
 }
+
+func TestAReleaseGivesAJoiningMemberAVoteOnlyIfTheGroupNeedsIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		voters, silent int
+		entries        uint64 // of the joining member; a voter has 10
+		votes          bool
+	}{
+		"it is behind":               {3, 1, 5, false},
+		"it is behind, among five":   {5, 2, 5, false},
+		"it has what the rest lack":  {3, 1, 11, true},
+		"it completes the majority":  {2, 1, 5, true},
+		"it completes three of five": {4, 2, 5, true},
+	} {
+		var members roster
+		heard := answers{}
+		for i := range c.voters + 1 {
+			s, entries := seat{Member{[]byte{byte(i)}, fmt.Sprint("member:", i)}, i < c.voters}, uint64(10)
+			if members = append(members, s); !s.Voter {
+				entries = c.entries
+			}
+			if i >= c.silent {
+				heard[s.Member.String()] = answer{report: report{Last: logPosition{1, entries}, Entries: entries}}
+			}
+		}
+		if wanted, err := members.reseated(heard); err != nil || wanted[c.voters].Voter != c.votes {
+			t.Errorf("%s: the roster is %v, with error %v", name, wanted, err)
+		}
+	}
+}
+
+func TestAGroupCountsAsReleasedOnlyUntilItsNextEntry(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	gone, restarted, steady := c.machines[0], c.machines[1], c.machines[2]
+	c.commit(1)
+	c.settle()
+	c.kill(gone, restarted)
+	c.start(restarted)
+	c.says(restarted, "tessel group release")
+	if steady.group().Released() || restarted.group().Released() {
+		t.Error("it counts as released before the command")
+	}
+	c.release(steady)
+	c.eventually("both know of the release", func() bool { return steady.group().Released() && restarted.group().Released() })
+	c.commit(1)
+	c.eventually("the release is over", func() bool { return !steady.group().Released() && !restarted.group().Released() })
+}

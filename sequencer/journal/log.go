@@ -40,6 +40,8 @@ type Log interface {
 	// Current reports whether a majority is known to be Standing.Current. If not, a majority
 	// may have come back on old disks, and the journal may lack blocks that were confirmed. A standby must be current itself too.
 	Current() bool
+	// Released reports whether the operator has given up the silent members, and too few of the others have restarted to be a majority.
+	Released() bool
 	// Err is nil until the member stops for good, as when its disk fails. That closes Lead's channel too.
 	Err() error
 }
@@ -61,6 +63,8 @@ type Standing struct {
 	// Open says that it has a sequencer, and Fit that this shows no obstacle. Current says that it
 	// has committed an entry which was made after its start. The Log fills in these three.
 	Open, Fit, Current bool
+	// Released says that the operator has released it, and that it is not Current yet. The Log fills in this too.
+	Released bool
 	// Disowned is State.Disowned of its journal, or zero.
 	Disowned chain.Ref
 	// Listening says that its node has yet to hear its peers for the first time since then.
@@ -72,6 +76,8 @@ type Standing struct {
 	BestWeight uint64
 	// Challenge, unless it is zero, is of nonces that have reached its node and seem not to reach the leader's.
 	Challenge chain.Challenge
+	// ChallengeFinal is at most the height of the final block that Challenge names.
+	ChallengeFinal uint64
 	// Certificate is the highest that its node has saved, encoded, or is empty.
 	Certificate []byte
 }
