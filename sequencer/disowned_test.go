@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -97,6 +98,39 @@ func TestOneMembersGenesisReplacesNoConfirmedBlock(t *testing.T) {
 			g.Error("the group has moved to block", c.journal.State().Tip.Ref())
 		}
 	})
+}
+
+func TestALeaderThatMissedARotationYieldsOnlyToAMajorityWhoseNodesHavePeers(t *testing.T) {
+	testmark.Slow(t)
+	for name, c := range map[string]struct {
+		rotated       int
+		alone, yields bool
+	}{
+		"both standbys have the file": {2, false, true},
+		"their nodes lose all peers":  {2, true, false},
+		"one standby has the file":    {1, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+				valid := a.seal(2)
+				g.wantNodesAt(a.seal(1))
+				var made atomic.Int64
+				for _, m := range g.members[1 : 1+c.rotated] {
+					m.node.dropAbove(valid)
+					m.node.settling.Store(c.alone)
+					m.restartWith(rotatedAt(3), nextKey)
+					defer m.run(func(*seal.Sealed) { made.Add(1) })()
+				}
+				defer a.run(func(*seal.Sealed) {})()
+				if time.Sleep(15 * time.Second); (a.obstacle() != nil) != c.yields {
+					g.Error("the leader's obstacle is", a.obstacle())
+				}
+				if time.Sleep(15 * time.Second); (made.Load() > 0) != c.yields {
+					g.Errorf("the new key has signed %d blocks", made.Load())
+				}
+			})
+		})
+	}
 }
 
 func TestAWrongSignatureEntersNoJournal(t *testing.T) {

@@ -36,6 +36,7 @@ func (c *contact) check(from time.Time) error {
 // askStatus is the one way by which a member learns of its node. It tells the other members.
 func (m *member) askStatus(ctx context.Context) (api.Status, error) {
 	m.askedAt = time.Now()
+	m.noteOutvoted()
 	saved := m.certificate.Load() // first, so that the status's challenge names no older one
 	status, err := m.cfg.Node.Status(ctx)
 	if err == nil {
