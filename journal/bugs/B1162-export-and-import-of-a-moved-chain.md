@@ -10,12 +10,12 @@ The export began at the pruning height alone. Once that was corrected, it failed
 
 ## Fix
 
-One function gives the lowest block that the node keeps, for the export, the import and the statistics. The first block's header comes from the genesis. An import names the blocks that it leaves out, and fails if it then saved or mended none.
+One function gives the lowest block that the node keeps, for the export, the import and the statistics. The first block's header comes from the genesis. An import names the blocks that it leaves out, and fails if that is all of them.
 
 ## Tests
 
-`TestAMovedChainsExportBeginsAfterItsFirstBlock` and `TestAnImportOfBlocksThatTheNodeDoesNotKeepSaysSo`, which had demanded the silent success. Seen to fail without the fix. `TestAnImportSaysWhichBlocksAreTooOldAndFailsIfItSavedNone` holds the list of blocks.
+`TestAMovedChainsExportBeginsAfterItsFirstBlock` and `TestAnImportOfBlocksThatTheNodeDoesNotKeepSaysSo`, which had demanded the silent success. Seen to fail without the fix. `TestAnImportSaysWhichBlocksAreTooOldAndCanBeRepeated` holds the list of blocks.
 
 ## Cost
 
-Importing a whole chain into a pruned node that is already up to date now exits with 1.
+At first an import failed if it left out any block and saved none. That was [B1145](B1145-repeated-import-fails.md).

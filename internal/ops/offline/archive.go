@@ -156,7 +156,7 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (Imported, error) {
 		err = d.shortfall(r, a.First, tip)
 	}
 	done := Imported{r.Head().Ref(), blockstore.Spans{}.With(a.First, min(a.Last, d.firstKept()-1))}
-	if s := r.Status(); err == nil && len(done.LeftOut) > 0 && s.Counters.PayloadBytesSaved == 0 && s.Gaps.Count() >= lacked {
+	if s := r.Status(); err == nil && done.LeftOut.Has(a.Last) && s.Counters.PayloadBytesSaved == 0 && s.Gaps.Count() >= lacked {
 		err = fmt.Errorf("nothing was imported: the file's blocks %s are older than the blocks that this node keeps; import it into an empty --datadir", done.LeftOut[0])
 	}
 	if err == nil {

@@ -1,6 +1,7 @@
 package offline
 
 import (
+	"bytes"
 	"math"
 	"strings"
 	"testing"
@@ -120,5 +121,7 @@ func TestAnImportOfBlocksThatTheNodeDoesNotKeepSaysSo(t *testing.T) {
 	p.Start, p.Kept.From = 30, 31
 	must(t, d.store.Commit(&blockstore.Batch{Progress: &p}))
 	wantImport(t, d, old, 50, "nothing was imported")
-	wantImport(t, d, all, 50, "blocks 1-30 are older")
+	if done, err := d.Import(t.Context(), bytes.NewReader(all)); err != nil || done.Height != 50 || done.LeftOut.Count() != 30 {
+		t.Fatalf("it reached %d, and left out %v: %v", done.Height, done.LeftOut, err)
+	}
 }

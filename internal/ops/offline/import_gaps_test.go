@@ -42,15 +42,16 @@ func TestAnImportFailsIfItLeavesAGapThatItsFileCovers(t *testing.T) {
 	wantSound(t, d)
 }
 
-func TestAnImportSaysWhichBlocksAreTooOldAndFailsIfItSavedNone(t *testing.T) {
+func TestAnImportSaysWhichBlocksAreTooOldAndCanBeRepeated(t *testing.T) {
 	from, _, longer := synced(t)
 	d, own := open(t, vfs.NewMem()), export(t, from, 1, 45)
 	wantImport(t, d, own, 45, "")
 	p := d.progress()
 	p.Kept.From = 11
 	must(t, d.store.Commit(&blockstore.Batch{Progress: &p}))
-	wantImport(t, d, own, 45, "nothing was imported: the file's blocks 1-10 are older")
-	if done, err := d.Import(t.Context(), bytes.NewReader(longer)); err != nil || done.Height != 50 || !slices.Equal(done.LeftOut, blockstore.Spans{{First: 1, Last: 10}}) {
-		t.Fatalf("it reached %d, and left out %v: %v", done.Height, done.LeftOut, err)
+	for range 2 {
+		if done, err := d.Import(t.Context(), bytes.NewReader(longer)); err != nil || done.Height != 50 || !slices.Equal(done.LeftOut, blockstore.Spans{{First: 1, Last: 10}}) {
+			t.Fatalf("it reached %d, and left out %v: %v", done.Height, done.LeftOut, err)
+		}
 	}
 }
