@@ -26,8 +26,8 @@ func TestAContainersLimitIsFoundThoughItsPathHasColons(t *testing.T) {
 	}))
 	again := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 	again.Env = append(os.Environ(), rootVariable+"="+root)
-	if os.Getuid() != 0 {
-		t.Skip("only root can change the root")
+	if os.Getuid() != 0 { // only root can change the root
+		again.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWUSER, UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}}
 	}
 	if out, err := again.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)
