@@ -24,6 +24,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/migrate"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
 )
@@ -109,11 +110,24 @@ func (n *Node) open() error {
 		n.onClose(n.ports.stop)
 		return nil
 	}
+	network := func() p2p.Config { // once the key is loaded
+		return p2p.Config{
+			Key: cfg.Key, Listen: listen, Advertise: policies.Peers.Advertise, Allow: cfg.AllowNet,
+			NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP, NoDatagrams: cfg.NoDatagrams, PortMapping: cfg.PortMapping,
+			MemoryBytes: cfg.peerBytes(), InboundSockets: peersPartOf(descriptors), ListenUDP: seams.Of(cfg).ListenUDP, Log: cfg.Log,
+		}
+	}
 	// The ports do not wait for the disk. But if a node runs already, that its directory is
 	// in use says more than that its port is, so a clash counts only once we have the lock.
 	portsErr := takePorts()
 	err = n.openDisk(&policies, func() error {
 		if err := outwaitClash(portsErr, takePorts); err != nil {
+			return err
+		}
+		if err := n.loadIdentity(); err != nil {
+			return err
+		}
+		if err := n.tryPeerPort(network()); err != nil {
 			return err
 		}
 		return n.serveAdmin(server)
@@ -125,17 +139,11 @@ func (n *Node) open() error {
 	if err != nil {
 		return err
 	}
-	policies.Stages.MaySeed = cfg.canReopenSeed()
 	if seed != nil {
 		n.onClose(seed.Close)
 		policies.Stages.Seed = seed.header.Height
 	}
-	n.network, err = p2p.Listen(p2p.Config{
-		Key: cfg.Key, Listen: listen, Advertise: policies.Peers.Advertise, Allow: cfg.AllowNet,
-		NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP, NoDatagrams: cfg.NoDatagrams, PortMapping: cfg.PortMapping,
-		MemoryBytes: cfg.peerBytes(), InboundSockets: peersPartOf(descriptors), ListenUDP: seams.Of(cfg).ListenUDP, Log: cfg.Log,
-	})
-	if err != nil {
+	if n.network, err = p2p.Listen(network()); err != nil {
 		return configError{err}
 	}
 	n.onClose(n.network.Shutdown)
@@ -160,6 +168,27 @@ func (n *Node) open() error {
 	return n.serve(server)
 }
 
+func (n *Node) loadIdentity() (err error) {
+	if cfg := &n.cfg; cfg.Key == nil {
+		cfg.Key, err = loadKey(file{seams.Of(cfg).FS, cfg.DataDir, keyFile}, cfg.Log)
+	}
+	return err
+}
+
+// tryPeerPort fails a start that could not listen before it migrates the directory, which the former release could then not open.
+// The port is given back, since peers that connected during the migration would get no answer.
+func (n *Node) tryPeerPort(config p2p.Config) error {
+	if fs := seams.Of(&n.cfg).FS; migrate.Pending(fs, fs.PathJoin(n.cfg.DataDir, StateDir)) == nil {
+		return nil
+	}
+	network, err := p2p.Listen(config)
+	if err != nil {
+		return configError{err}
+	}
+	network.Shutdown()
+	return nil
+}
+
 // openDisk writes nothing until the directory has been found to fit the chain, its keys and
 // the rule. Locked is called once the directory is locked, and before it is migrated or recovered.
 func (n *Node) openDisk(policies *core.Config, locked func() error) error {
@@ -179,12 +208,7 @@ func (n *Node) openDisk(policies *core.Config, locked func() error) error {
 	if err := stages.CheckTerms(blocks, state, policies.Stages); err != nil {
 		return err
 	}
-	blocks.Locked = func() (err error) {
-		if err = locked(); err == nil && cfg.Key == nil {
-			cfg.Key, err = loadKey(file{fs, cfg.DataDir, keyFile}, cfg.Log)
-		}
-		return err
-	}
+	blocks.Locked = locked
 	store, tree, err := storage.Open(n.ctx, blocks, state)
 	if err != nil {
 		return err

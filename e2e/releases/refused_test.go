@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/sequencer"
 )
@@ -158,4 +160,28 @@ func TestAMigrationThatIsRefusedForWantOfDiskChangesNothing(t *testing.T) {
 	if _, toolErr := offline.Open(o); !errors.Is(nodeErr, syscall.ENOSPC) || !errors.Is(toolErr, syscall.ENOSPC) {
 		t.Fatalf("the node gave %v, and the tool %v", nodeErr, toolErr)
 	}
+}
+
+// expectBusyPeerPortChangesNothing starts the archive on a port that is taken.
+func (u unpacked) expectBusyPeerPortChangesNothing(t *testing.T) {
+	taken, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	check(t, err)
+	defer taken.Close()
+	cfg := u.nodeConfig("archive")
+	cfg.Listen = fmt.Sprintf("/ip4/127.0.0.1/udp/%d/quic-v1", taken.LocalAddr().(*net.UDPAddr).Port)
+	defer expectUnchanged(t, u.path("archive"), "LOCK")()
+	if _, err := node.Start(cfg); !errors.Is(err, syscall.EADDRINUSE) {
+		t.Fatal("the start gave", err)
+	}
+}
+
+func TestAStartThatIsRefusedForItsPeerPortMigratesNothing(t *testing.T) {
+	unpack(t, Stopped).expectBusyPeerPortChangesNothing(t)
+}
+
+func TestBugAStartThatIsRefusedForItsPeerPortWritesToADirectoryThatNeedsNoMigration(t *testing.T) {
+	testmark.KnownBug(t, "B1172")
+	u := unpack(t, Stopped)
+	check(t, u.start(t, "archive").Close())
+	u.expectBusyPeerPortChangesNothing(t)
 }

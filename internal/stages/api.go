@@ -102,7 +102,8 @@ func (s *Stages) MissingOfSeed(h *chain.Header) ([]proof.Prefix, error) {
 }
 
 // AwaitsState reports that parts of a lost or damaged state are missing, and that only peers are asked for them.
-func (s *Stages) AwaitsState() bool { return s.snapshot.AwaitsPeers() }
+// So it does while a state that cannot be repaired yet has no peer to replace it.
+func (s *Stages) AwaitsState() bool { return s.snapshot.AwaitsPeers() || s.recovery.AwaitsSource() }
 
 // BeginSeed sets Config.Seed while the node runs.
 func (s *Stages) BeginSeed(height uint64) {

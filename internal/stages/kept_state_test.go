@@ -146,3 +146,31 @@ func TestAStateFileFromBelowTheBaseWithdrawsNoBase(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayFromAStateFileBelowTheBaseIsResumed(t *testing.T) {
+	n, from, tip := away(t, 100)
+	old := n.Status().Base
+	n.sync(from, tip, 3*time.Minute)
+	n.fillGap(tip)
+	base := n.Status().Base
+	n.stop()
+	n.loseState()
+	n.config.Seed = old.Height
+	n.mustBoot()
+	n.serve()
+	n.OfferChunk(old, wholeChunk(tip.at(old.Height)), func(error) {})
+	for i := 0; i < 1000 && n.state.Head() != old; i++ {
+		n.step()
+	}
+	if err := n.state.Flush(); err != nil || n.state.Head() != old {
+		t.Fatalf("the state is at %s: %v", n.state.Head(), err)
+	}
+
+	n.config.Seed = 0
+	n.cutPower()
+	n.pass(time.Minute)
+	n.wantHead(tip)
+	if now := n.Status().Base; now != base {
+		t.Errorf("the base went from %s to %s", base, now)
+	}
+}

@@ -99,8 +99,8 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.payloads = payloads.New(shared, s.finality, s.repairer, s.headers)
 	s.liveness = liveness.New(shared, s.finality, s.headers, live)
 	s.applier = applier.New(shared, saved, s.payloads, s.liveness, applier.Config{Readers: config.Readers, ForkTime: config.ForkTime, StateHistory: config.StateHistory})
-	s.snapshot = snapshot.New(shared, s.finality, saved, s.applier, snapshot.Config{Genesis: s.genesis, Seed: config.Seed, MaySeed: config.MaySeed})
-	s.recovery = recovery.New(shared, s.finality, saved, s.headers, s.applier, s.snapshot)
+	s.snapshot = snapshot.New(shared, s.finality, saved, s.applier, snapshot.Config{Genesis: s.genesis, Seed: config.Seed})
+	s.recovery = recovery.New(shared, s.finality, saved, s.headers, s.applier, s.snapshot, config.Offline)
 	s.Reader = reader.New(env, shared, saved, s.payloads)
 
 	// The state has one job at a time, and recovery must see whether the applier has one for it. Liveness

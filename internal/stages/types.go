@@ -29,8 +29,8 @@ type Config struct {
 	Checkpoint chain.Ref
 	// Seed, unless zero, is the height of a block whose state the caller will offer; see MissingOfSeed.
 	Seed uint64
-	// MaySeed says that the caller will try BeginSeed if peers do not supply a state that is lost or damaged.
-	MaySeed bool
+	// Offline says that no peer or certificate will ever come, so that a damaged state does not wait on for them.
+	Offline bool
 	// History is how many recent blocks are kept whole. Zero keeps all.
 	History uint64
 	// StateHistory is how many blocks below the finalized one the state can still be read at.

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -58,4 +59,20 @@ func DiffsDownFrom(store Store, run blockstore.Run, highest, lowest uint64) stat
 			}
 		}
 	}
+}
+
+// CheckFinalBlocks reads the final blocks from first to last, and fails at the first that is not whole.
+func CheckFinalBlocks(ctx context.Context, store Store, run blockstore.Run, first, last uint64) error {
+	for ; first <= last; first += savedDiffsPage {
+		line, err := ReadFinal(store, run, first, min(first+savedDiffsPage-1, last))
+		if err != nil {
+			return err
+		}
+		for _, e := range line {
+			if _, err := ReadBlock(store, e.Header, blockstore.Payload); err != nil || ctx.Err() != nil {
+				return errors.Join(err, ctx.Err())
+			}
+		}
+	}
+	return nil
 }

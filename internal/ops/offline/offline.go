@@ -266,7 +266,7 @@ func (d *Data) run(ctx context.Context) (*runner, error) {
 	var err error
 	r.Stages, err = stages.New(&r.env, d.store, sparingState{d.state, d.progress()}, slog.New(slog.DiscardHandler), stages.Config{
 		Genesis: d.Genesis, Checkpoint: p.Checkpoint, Slice: p.Kept.Slice, UnfinalHeaders: uint64(d.windowHeaders), WindowHeaders: d.windowHeaders,
-		MaySeed:      true, // as the node may have a state file. Otherwise a damaged state would wait for a peer, which a tool never has
+		Offline:      true,
 		StateHistory: d.stateHistory(p),
 	})
 	if err != nil {

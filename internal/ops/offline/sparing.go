@@ -24,7 +24,7 @@ type sparingState struct {
 func (s sparingState) Reset() error {
 	p := s.progress
 	_, importing := s.Importing()
-	replayable := p.Applied > 0 && p.Base.Height == 0 && p.Kept.From <= 1 && p.Final[0].First == 0 && p.Final[0].Last >= s.Oldest()
+	replayable := p.Applied > 0 && p.Base.Height == 0 && p.Kept.From <= 1 && len(p.Gaps) == 0 && p.Final[0].First == 0 && p.Final[0].Last >= s.Oldest()
 	if (importing || s.Head().Height > 0) && !(replayable && (importing || s.Damage() != nil)) {
 		return errNeedsNode
 	}

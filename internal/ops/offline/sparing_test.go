@@ -227,3 +227,14 @@ func TestAnotherGenesisChangesNothingInADamagedDirectory(t *testing.T) {
 		})
 	}
 }
+
+func TestAToolKeepsTheDamagedStateOfAnArchiveWithAGap(t *testing.T) {
+	d, head, _ := synced(t)
+	p := d.progress()
+	p.Gaps = p.Gaps.With(5, 5)
+	must(t, d.store.Commit(&blockstore.Batch{Progress: &p}))
+	d = reopened(t, d, func() { removeAll(t, d.FS, "state", ".history") })
+	if _, err := d.run(t.Context()); err == nil || d.state.Head() != head {
+		t.Fatalf("the state is at %s: %v", d.state.Head(), err)
+	}
+}

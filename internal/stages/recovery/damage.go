@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"syscall"
 	"time"
 
@@ -46,10 +47,11 @@ func patienceFor(stateBytes int64) time.Duration {
 
 // repair is what Recovery is doing about a damaged state.
 type repair struct {
-	awaited uint64 // the height that finality must reach, or zero
-	waited  bool
-	timer   machine.Timer // ends that wait, or has the state read again
-	aside   *chain.Header // see point
+	awaited    uint64 // the height that finality must reach, or zero
+	waited     bool
+	replayable bool          // see point
+	timer      machine.Timer // ends that wait, or has the state read again
+	aside      *chain.Header // see point
 }
 
 func (k *repair) stopWaiting() {
@@ -68,10 +70,10 @@ func (r *Recovery) patienceForState() time.Duration {
 // The wait goes on for as long as nothing could replace the state: neither the node's own blocks, nor a file, nor a peer.
 func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 	k, wait := &r.repair, r.patienceForState()
-	k.awaited, k.waited, r.verdict = height, true, damaged
+	k.awaited, k.waited, k.replayable, r.verdict = height, true, replayable, damaged
 	var expire func()
 	expire = func() {
-		if !replayable && !r.snapshot.HasSource() && r.cutOff() {
+		if r.AwaitsSource() && !r.snapshot.SeedReplacesState() {
 			k.timer = r.loop.After(wait, expire)
 			return
 		}
@@ -83,6 +85,11 @@ func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 
 // AwaitsFinalHead reports that the wait of awaitFinalHead is under way.
 func (r *Recovery) AwaitsFinalHead() bool { return r.repair.awaited > 0 && !r.loop.Stopped() }
+
+// AwaitsSource reports that this wait will go on, unless a seed can replace the state.
+func (r *Recovery) AwaitsSource() bool {
+	return r.AwaitsFinalHead() && !r.repair.replayable && !r.offline && r.cutOff()
+}
 
 // retryReads has the state read again now and then, while no peer supplies what read errors have hidden.
 func (r *Recovery) retryReads() {
@@ -132,7 +139,7 @@ func (s *search) planSalvage() (p point, err error) {
 	if at == nil {
 		return p, discard.NoFinalBlock()
 	}
-	if at.Height < s.progress.Base.Height || s.prunedAbove(at.Height) {
+	if s.cutOffFromBase(at.Height) || s.prunedAbove(at.Height) {
 		return p, discard.Stranded(at.Height)
 	}
 	if p.vouched, err = s.stateVouchesFor(at.Height); p.vouched && err == nil {
@@ -215,7 +222,16 @@ func (s *search) stateVouchesFor(height uint64) (bool, error) {
 }
 
 // isArchive reports that the node could replay its own blocks from block 1, and has not given that up.
+// Gaps are read, since they also list blocks that are saved and have yet to be read back or judged.
 func (s *search) isArchive() bool {
+	run := s.progress.Final[0]
+	return s.keepsEveryBlock() && !slices.ContainsFunc(s.progress.Gaps, func(gap blockstore.Span) bool {
+		return storage.CheckFinalBlocks(s.ctx, s.store, run, gap.First, min(gap.Last, run.Last)) != nil
+	})
+}
+
+// keepsEveryBlock is isArchive for a node that may have lost some.
+func (s *search) keepsEveryBlock() bool {
 	p := s.progress
 	return p.Base.Height == 0 && p.Final[0].First == 0 && p.Kept.From <= 1 && !s.needsSnapshot && s.skippedFrom == nil
 }
@@ -233,7 +249,7 @@ func (s *search) asideAbove(height uint64) *chain.Header {
 // SalvageOffline is the first step of a repair, for a node that is not running: the state that it leaves is sound,
 // and the node finishes it. One that cannot be read at a final block is kept at its head, which must then become final.
 func SalvageOffline(ctx context.Context, store storage.Store, st *storage.OnDisk, genesis *chain.Header, p blockstore.Progress) error {
-	s := search{store: store, state: st, genesis: genesis, progress: p, log: slog.New(slog.DiscardHandler)}
+	s := search{ctx: ctx, store: store, state: st, genesis: genesis, progress: p, log: slog.New(slog.DiscardHandler)}
 	imported, importing := st.Importing()
 	height := imported.Highest
 	if !importing && s.isAhead() {

@@ -49,6 +49,7 @@ type Recovery struct {
 	applier  *applier.Applier
 	snapshot *snapshot.Syncer
 	genesis  *chain.Header
+	offline  bool // no peer will ever be heard
 
 	wasMissing bool           // the state, at the start
 	unvouched  bool           // the state is at a block that the store cannot vouch for
@@ -79,10 +80,10 @@ const (
 )
 
 // New makes a Recovery. Call Resume once the saved headers are in the tree.
-func New(s *stage.Shared, f *finality.Tracker, h *history.History, hs *headers.Stage, a *applier.Applier, snap *snapshot.Syncer) *Recovery {
+func New(s *stage.Shared, f *finality.Tracker, h *history.History, hs *headers.Stage, a *applier.Applier, snap *snapshot.Syncer, offline bool) *Recovery {
 	return &Recovery{
 		loop: s.Loop, store: s.Store, state: s.State, tree: s.Tree, head: s.Head, saver: s.Saver, window: s.Window, view: s.View,
-		finality: f, history: h, repairer: h.Repairer(), headers: hs, applier: a, snapshot: snap, genesis: s.Genesis.Origin().Header,
+		finality: f, history: h, repairer: h.Repairer(), headers: hs, applier: a, snapshot: snap, genesis: s.Genesis.Origin().Header, offline: offline,
 	}
 }
 
@@ -109,6 +110,9 @@ func (r *Recovery) findState() {
 		r.verdict, r.cleanedUp = futile, false
 	}
 	r.retryReads()
+	if r.AwaitsSource() {
+		r.snapshot.SeedReplacesState() // so that the answer is known when the wait runs out
+	}
 	if r.due() {
 		run, done := r.attempt()
 		r.loop.DoState(machine.Cost{}, run, done)
@@ -170,7 +174,7 @@ func (r *Recovery) due() bool {
 // attempt is one search for the recovery point, as a job and what follows it.
 func (r *Recovery) attempt() (run, done func()) {
 	s := search{
-		store: r.store, state: r.state, genesis: r.genesis, progress: r.saver.Durable(),
+		ctx: r.loop.Context(), store: r.store, state: r.state, genesis: r.genesis, progress: r.saver.Durable(),
 		log: r.loop.Log, verdict: r.verdict, proof: r.proof, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
 		mayMoveBase: r.history.MayMoveBase(), checkedHeight: r.history.CheckedHeight(), applied: r.history.Applied(),
 		waited:       r.repair.waited,

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/discard"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
@@ -22,6 +24,7 @@ const scanHeights = 1024
 // search looks on disk for the recovery point. It runs in a job, and so holds nothing
 // that the policies change.
 type search struct {
+	ctx      context.Context
 	store    storage.Store
 	state    storage.State
 	genesis  *chain.Header
@@ -249,7 +252,7 @@ func (s *search) locate() (p point, err error) {
 	run := s.progress.Final[0]
 	p.at, p.base = s.state.Head(), s.state.Base()
 	height := min(p.at.Height, run.Last)
-	belowStart := height < max(run.First, s.progress.Base.Height)
+	belowStart := height < run.First || s.cutOffFromBase(height)
 	cannotReplay := s.needsSnapshot || s.skippedFrom != nil || belowStart || s.prunedAbove(height) || s.asideAbove(height) != nil
 	switch {
 	case cannotReplay && s.maySnapshot():
@@ -280,9 +283,10 @@ func (s *search) locate() (p point, err error) {
 		return s.locate()
 	}
 	if importing {
+		refilling := imported.Lowest == 0 && s.keepsEveryBlock()
 		p.snapshot = &snapshot.Start{
 			Rooted: true, Imported: imported, Damaged: s.state.Damage() != nil,
-			Replayable: s.isArchive() && imported.Highest <= s.checkedHeight,
+			Replayable: (refilling || s.isArchive()) && imported.Highest <= s.checkedHeight,
 		}
 		height = min(imported.Lowest, run.Last)
 	} else if p.snapshot != nil {
@@ -338,6 +342,14 @@ func (s *search) maySnapshot() bool {
 
 func (s *search) finalHeader(height uint64) (*chain.Header, error) {
 	return storage.ReadFinalHeader(s.store, s.genesis, s.progress.Final[0], height)
+}
+
+// cutOffFromBase reports that the state, at a height, is below the base and is not to be replayed up to it.
+// One that came from an older snapshot is, if the node has neither pruned nor skipped a block between.
+func (s *search) cutOffFromBase(height uint64) bool {
+	p := s.progress
+	replays := s.state.Base().Height > 0 && height+1 >= view.FirstKept(p.Start, p.Kept, p.Gaps, p.Base.Height)
+	return height < p.Base.Height && !replays
 }
 
 // prunedAbove reports whether the block after a height has been pruned.

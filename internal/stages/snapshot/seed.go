@@ -3,6 +3,9 @@ package snapshot
 import (
 	"errors"
 
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -17,8 +20,43 @@ var (
 	ErrOtherBlock = errors.New("another block is final at that height")
 )
 
-// HasSource reports that the operator has named a source of seeds.
-func (s *Syncer) HasSource() bool { return s.config.Seed > 0 || s.config.MaySeed }
+// seedWay is what has been found of the saved blocks from above a seed up to a height.
+type seedWay struct {
+	last        uint64
+	read, whole bool
+}
+
+// wayFromSeed has those blocks read, if they have not been. Sound parts of a state are staked on
+// a seed only after that, since one lost block that no peer has would strand them all.
+func (s *Syncer) wayFromSeed(last uint64) seedWay {
+	first, run := s.config.Seed+1, s.saver.FinalRun()
+	switch {
+	case last < first:
+		return seedWay{last, true, true}
+	case s.way != nil && s.way.last == last:
+		return *s.way
+	case s.loop.StateBusy():
+		return seedWay{}
+	}
+	way := &seedWay{last: last}
+	s.way = way
+	var err error
+	s.loop.DoState(machine.Cost{ReadBytes: int(last-first+1) * blocktree.UsualBlockBytes}, func() {
+		err = storage.CheckFinalBlocks(s.loop.Context(), s.store, run, first, last)
+	}, func() {
+		if way.read, way.whole = true, err == nil; err != nil {
+			s.loop.Log.Warn("the saved blocks cannot bring the state file forward, so it is not used", "err", err)
+		}
+	})
+	return *way
+}
+
+// SeedReplacesState reports that a seed is open, and that the saved blocks are known to lead
+// from it to the last final block that was applied. The first call begins to find that out.
+func (s *Syncer) SeedReplacesState() bool {
+	lowest := max(1, s.finality.Checkpoint().Height, s.saver.FinalRun().First, s.history.SavedAbove())
+	return lowest <= s.config.Seed && s.config.Seed <= s.saver.FinalRun().Last && s.wayFromSeed(s.history.Applied()).whole
+}
 
 // AwaitsPeers reports that parts of a lost or damaged state are missing, and that only peers are asked for them.
 func (s *Syncer) AwaitsPeers() bool {
@@ -27,13 +65,13 @@ func (s *Syncer) AwaitsPeers() bool {
 }
 
 // BeginSeed turns from the peers to a seed at a height.
-func (s *Syncer) BeginSeed(height uint64) { s.config.Seed = height }
+func (s *Syncer) BeginSeed(height uint64) { s.config.Seed, s.way = height, nil }
 
 // EndSeed leaves what is still missing to the peers.
 func (s *Syncer) EndSeed() { s.config.Seed = 0 }
 
 // MissingOfSeed lists, in path order, the parts that are neither imported nor being imported. It
-// lists none while the seed's block is not known to be final, nor once they have all come.
+// lists none while the seed's block is not known to be final or the blocks above it are being read, nor once they have all come.
 func (s *Syncer) MissingOfSeed() ([]proof.Prefix, error) {
 	d, height := s.download, s.config.Seed
 	switch {
@@ -45,6 +83,12 @@ func (s *Syncer) MissingOfSeed() ([]proof.Prefix, error) {
 		return nil, ErrSeedUnwanted
 	case height > s.saver.FinalRun().Last:
 		return nil, nil
+	case s.head.Importing() && len(d.Missing) > 0:
+		if way := s.wayFromSeed(d.floor); !way.read {
+			return nil, nil
+		} else if !way.whole {
+			return nil, ErrSeedUnwanted
+		}
 	}
 	return statedb.Without(d.Missing, d.importing...), nil
 }

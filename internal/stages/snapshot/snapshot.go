@@ -47,7 +47,6 @@ var errChunkUnwanted = errors.New("the chunk is not wanted, or its block is not 
 type Config struct {
 	Genesis *chain.Header
 	Seed    uint64 // the height of a seed's block, or zero; see seed.go
-	MaySeed bool   // BeginSeed may be called
 }
 
 // Syncer owns the snapshot that is being fetched.
@@ -73,6 +72,7 @@ type Syncer struct {
 	download   *download    // nil unless the state is being fetched
 	sample     *sample      // nil unless one is being taken
 	early      []earlyChunk // in order of arrival
+	way        *seedWay     // nil until it is asked for
 	unfinished bool
 	counters   Counters
 }

@@ -7,6 +7,9 @@ func (s *Syncer) Step() {
 	s.Advance(s.window.BaseHeaders() / 2)
 	s.Finish()
 	s.checkEarly()
+	if d := s.download; d != nil && 0 < s.config.Seed && s.config.Seed < d.floor && s.way == nil {
+		_, _ = s.MissingOfSeed() // which begins to read the blocks above the seed
+	}
 	s.window.Cover(s.Height())
 }
 

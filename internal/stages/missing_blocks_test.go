@@ -1,0 +1,130 @@
+package stages_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+// These tests are of a damaged state whose node lacks blocks that an older state would have to be brought forward with.
+
+func (n *node) spoilBlock(b *block) { n.spoil("blocks", b.Diff.Bytes()[100:200]) }
+
+func TestAStateFileEndsTheWaitForAFinalHeadOnlyIfItCanReplaceTheState(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		seed, badBlock uint64
+		replaces       bool
+	}{
+		"its later blocks are saved":   {seed: 20, replaces: true},
+		"its later blocks are skipped": {seed: 15},
+		"a later block is damaged":     {seed: 20, badBlock: 23},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, _, tip := pruned(t, 10)
+			n.stop()
+			n.removeAll(".history")
+			if c.badBlock > 0 {
+				n.spoilBlock(tip.at(c.badBlock))
+			}
+			n.config.Seed = c.seed
+			n.mustBoot()
+			n.pass(time.Hour)
+			if kept := n.state.Head() == tip.ref(); kept == c.replaces {
+				t.Fatalf("the state is at %s", n.state.Head())
+			}
+			if !c.replaces {
+				n.certify(tip)
+				n.wantState(tip)
+			}
+		})
+	}
+}
+
+func TestANodeThatAwaitsAFinalHeadWithNoPeerAsksForItsStateFile(t *testing.T) {
+	t.Parallel()
+	n, _, _ := pruned(t, 10)
+	n.stop()
+	n.removeAll(".history")
+	n.mustBoot()
+	n.pass(time.Minute)
+	if !n.AwaitsState() {
+		t.Fatal("it does not ask")
+	}
+	n.BeginSeed(20)
+	n.pass(time.Minute)
+	if n.AwaitsFinalHead() {
+		t.Error("it still waits")
+	}
+}
+
+func TestLostPartsAreLeftToPeersIfABlockAboveTheStateFileIsDamaged(t *testing.T) {
+	t.Parallel()
+	n, from, tip := pruned(t, 30)
+	n.stop()
+	keys := n.spoilValues(tip, 1)
+	n.spoilBlock(tip.at(23))
+	n.mustBoot()
+	n.wantRefused(keys)
+	n.serve()
+
+	n.BeginSeed(20)
+	n.serve()
+	if missing, err := n.MissingOfSeed(tip.at(20).Header); !errors.Is(err, stages.ErrSeedUnwanted) {
+		t.Fatalf("of the file it wants %v: %v", missing, err)
+	}
+	n.EndSeed()
+	if fetched := n.supply(from, tip, 20*time.Second); fetched > stateBytes(tip)/4 {
+		t.Errorf("it has fetched %d of %d bytes", fetched, stateBytes(tip))
+	}
+	n.wantState(tip)
+}
+
+// archiveWithAGap has pruned nothing, and knows that it has lost block 5, which no peer has. It is stopped.
+func archiveWithAGap(t *testing.T) (n, from *node, tip *block) {
+	n, tip = archive(t, 10)
+	n.spoilBlock(tip.at(5))
+	n.firstBlock = 40
+	n.mustBoot()
+	_, _ = n.View().Block(stages.Selector{Height: new(uint64(5))}) // which finds the damage
+	n.serve()
+	if gaps := n.Status().Gaps; !gaps.Has(5) {
+		t.Fatal("the gaps are", gaps)
+	}
+	n.stop()
+	return n, source(t, n.world, tip), tip
+}
+
+func TestAnArchiveWithAGapFetchesTheLostPartsOfItsState(t *testing.T) {
+	t.Parallel()
+	n, from, tip := archiveWithAGap(t)
+	n.removeAll(".extents")
+	n.mustBoot()
+	n.supply(from, tip, 20*time.Second)
+	n.wantState(tip)
+	n.wantBaseZero()
+}
+
+func TestAnArchiveWithAGapAndNoPeerKeepsAStateThatHasLostItsUndo(t *testing.T) {
+	t.Parallel()
+	n, _, tip := archiveWithAGap(t)
+	n.removeAll(".history")
+	n.mustBoot()
+	n.pass(time.Hour)
+	n.certify(tip)
+	n.wantState(tip)
+}
+
+func TestBugAnArchiveThatFindsABadBlockAmidItsRepairWaitsForIt(t *testing.T) {
+	testmark.KnownBug(t, "B1144")
+	n, tip := archive(t, 10)
+	n.spoilBlock(tip.at(5))
+	n.firstBlock = 40
+	n.removeAll(".extents")
+	n.mustBoot()
+	n.supply(source(t, n.world, tip), tip, 2*time.Minute)
+	n.wantState(tip)
+}

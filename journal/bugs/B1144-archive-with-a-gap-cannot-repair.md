@@ -1,0 +1,25 @@
+# B1144. A node that had lost an old block tried to repair its state from its own blocks
+
+**Partly open.** If the bad block is first found by the repair, and no peer has it, the repair still waits for it.
+
+## How it showed
+
+Report `t-stages/03`. Found by a tester (a model) of the newest fixes, on real processes. A node that had pruned nothing had a gap which no peer could fill. Its repair of a damaged state never ended, though the peer had the parts. With a lost `.history` file and no peer, it emptied its state (P13).
+
+## Cause
+
+A node counted as able to replay if it had pruned and skipped nothing. Its gaps were not looked at.
+
+## Fix
+
+It counts so only if the blocks in its gaps can be read. Otherwise it repairs its state as a pruned node does. The tools empty no damaged state while a gap is listed.
+
+A bad block that only the repair itself finds is fetched from peers. To turn to the peers' parts instead, the repair would have to take back the empty parts that it has committed, and the state store cannot do that yet.
+
+## Tests
+
+`TestAnArchiveWithAGapFetchesTheLostPartsOfItsState`, `TestAnArchiveWithAGapAndNoPeerKeepsAStateThatHasLostItsUndo` and `TestAToolKeepsTheDamagedStateOfAnArchiveWithAGap` were seen to fail without the fix. `TestBugAnArchiveThatFindsABadBlockAmidItsRepairWaitsForIt` shows what is left.
+
+## Cost
+
+An archive with a gap and a checkpoint may move its base in a repair. One without a checkpoint may have to replay, as in [B1127](B1127-pruned-node-replays-for-one-bucket.md).
