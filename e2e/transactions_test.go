@@ -122,3 +122,28 @@ func TestABalancerRepeatsAReadButNoTransactionThatANodeMayHaveSent(t *testing.T)
 		}
 	}
 }
+
+func TestNginxFindsTheOneLiveNodeThoughItHasSetAllAside(t *testing.T) {
+	testmark.Long(t)
+	needBalancers(t)
+	node := new(failingNodes)
+	server := httptest.NewServer(node)
+	defer server.Close()
+	front := startBalancer(t, "nginx", []place{newPlace(t, ""), newPlace(t, ""), {rpc: server.Listener.Addr().String()}})
+	node.follow("dies")
+	if err := front.SendTransaction(t.Context(), []byte{1}); !errors.Is(err, api.ErrOutcomeUnknown) {
+		t.Fatal("a transaction whose node died got", err)
+	}
+	var callers sync.WaitGroup
+	for range 24 {
+		callers.Go(func() {
+			for range 50 {
+				if err := front.SendTransaction(t.Context(), []byte{1}); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	callers.Wait()
+}
