@@ -144,6 +144,8 @@ const (
 	lingerBytes   = 8 << 20
 	// acceptPause follows a failure to accept, such as running out of descriptors.
 	acceptPause = 100 * time.Millisecond
+	// proxyGrace is how long a proxy's connections outlast the listener, after a drain.
+	proxyGrace = time.Second
 	// closeGrace is how long calls in flight may take once the server closes.
 	closeGrace = time.Second
 	// verdictGrace is the same for a message that has begun an unrepeatable method, which its caller cannot take to another node.

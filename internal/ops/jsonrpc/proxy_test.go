@@ -113,3 +113,26 @@ func TestADrainingServerAnswersAndSendsAwayAllButProxies(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterADrainAProxysConnectionOutlastsTheListenerAndEndsWithAReply(t *testing.T) {
+	f := serveWith(t, Config{TrustedProxies: trusted})
+	f.server.proxyGrace = time.Hour
+	f.server.Drain()
+	conn := f.connectFrom(1)
+	f.exchange(conn, rawPost("", repeat(1)))
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		f.server.Close()
+	}()
+	<-f.server.accepting.Done()
+	select {
+	case <-closed:
+		t.Fatal("the server hung up on a proxy, which may have been writing a request")
+	case <-time.After(100 * time.Millisecond):
+	}
+	if reply, body := f.exchange(conn, rawPost("", repeat(1))); !reply.Close || !strings.Contains(body, "result") {
+		t.Fatalf("the proxy got %+v: %s", reply, body)
+	}
+	<-closed
+}

@@ -96,7 +96,11 @@ func (w *response) begin() {
 	c := w.conn
 	c.onDismissal(nil)
 	c.restartDeadline(false)
-	if !w.hijacked && (c.interrupted.Load() || (c.server.draining.Load() && !c.proxied)) {
+	draining := c.server.draining.Load()
+	if draining && c.proxied {
+		c.server.proxyStays.Store(true)
+	}
+	if !w.hijacked && (c.interrupted.Load() || (draining && (!c.proxied || c.server.accepting.Err() != nil))) {
 		w.last = true
 	}
 	// A balancer reads only the status. Some clients read no body unless that is 200.

@@ -65,6 +65,7 @@ type Server struct {
 	betterIfLive []string
 	unrepeatable []string
 	pingEvery    time.Duration
+	proxyGrace   time.Duration
 	requestBytes int
 	timeout      time.Duration
 	limited      bool // in workers
@@ -78,6 +79,7 @@ type Server struct {
 	stalls    atomic.Uint64 // connections that were closed for holding memory
 
 	draining      atomic.Bool
+	proxyStays    atomic.Bool // a proxy has called during the drain
 	accepting     context.Context
 	stopAccepting context.CancelFunc
 	acceptor      sync.WaitGroup
@@ -95,6 +97,7 @@ func Serve(listener net.Listener, cfg Config) *Server {
 		betterIfLive: cfg.BetterIfLive,
 		unrepeatable: cfg.Unrepeatable,
 		pingEvery:    pingEvery,
+		proxyGrace:   proxyGrace,
 		requestBytes: cmp.Or(cfg.RequestBytes, MaxRequestBytes),
 		timeout:      cmp.Or(cfg.Timeout, defaultTimeout),
 		limited:      cfg.Workers > 0,
@@ -183,10 +186,24 @@ func (s *Server) Close() {
 	s.stopAccepting()
 	_ = s.listener.Close() // its owner may have done so
 	s.acceptor.Wait()
+	if s.proxyStays.Load() {
+		s.awaitHangUps()
+	}
 	s.callers.each(func(c *conn) { _ = c.Close() })
 	defer time.AfterFunc(closeGrace, func() { s.dismissAll(false) }).Stop()
 	defer time.AfterFunc(verdictGrace, func() { s.dismissAll(true) }).Stop()
 	s.routines.Wait()
+}
+
+// awaitHangUps lets a proxy use up its open connections, each of which now ends with its next reply. If an idle one were
+// closed just as the proxy wrote a transaction to it, the proxy could not know that it may take that to another node.
+func (s *Server) awaitHangUps() {
+	ctx, ended := context.WithTimeout(context.Background(), s.proxyGrace)
+	go func() {
+		defer ended()
+		s.routines.Wait()
+	}()
+	<-ctx.Done()
 }
 
 func (s *Server) dismissAll(evenIfOwedVerdict bool) {
