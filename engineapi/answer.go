@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"io"
-	"net/http"
 	"slices"
 
 	"github.com/tessel-network/tessel/api"
@@ -52,6 +51,8 @@ func (p *Proxy) reply(ctx context.Context, to io.Writer, m message, answers []*a
 	}
 	out := bufio.NewWriter(to) // which keeps its first error for Flush
 	separator, room := "[", int64(maxReplyBytes)
+	clients := p.relay(ctx, m, answers)
+	defer clients.close()
 	for i, c := range m.calls {
 		if c.ID == nil {
 			continue
@@ -63,7 +64,7 @@ func (p *Proxy) reply(ctx context.Context, to io.Writer, m message, answers []*a
 			_, _ = out.Write(replyTo(c.ID, a.result, a.err))
 		} else if room <= 0 {
 			_, _ = out.Write(replyTo(c.ID, nil, errReplyTooLarge))
-		} else if written, err := p.relay(ctx, out, c); err != nil {
+		} else if written, err := clients.copyNext(out, c); err != nil {
 			return err
 		} else {
 			room -= written
@@ -73,23 +74,4 @@ func (p *Proxy) reply(ctx context.Context, to io.Writer, m message, answers []*a
 		_ = out.WriteByte(']')
 	}
 	return out.Flush()
-}
-
-// relay copies the client's reply to one call, and returns its size.
-func (p *Proxy) relay(ctx context.Context, to io.Writer, c call) (int64, error) {
-	epoch := p.cfg.Epoch()
-	response, refusal := p.post(ctx, encode(epoch.unmarked(c)))
-	if refusal == nil {
-		defer response.Body.Close()
-		switch {
-		case epoch.hasEnded():
-			refusal = errCatchingUp
-		case response.StatusCode != http.StatusOK:
-			refusal = errClientDown
-		default:
-			return io.Copy(to, response.Body)
-		}
-	}
-	_, err := to.Write(replyTo(c.ID, nil, refusal))
-	return 0, err
 }

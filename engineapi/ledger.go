@@ -33,12 +33,15 @@ type transaction struct {
 	callers string // as in X-Forwarded-For; empty if it was found in the client's pool
 	keptAt  time.Time
 
-	// These two are the ledger's.
-	place   *list.Element
-	spentBy uint64 // a block of the client's chain by which its nonce was spent, or zero
+	// These are the ledger's.
+	waitingSince time.Time
+	place        *list.Element
+	spentBy      uint64 // a block of the client's chain by which its nonce was spent, or zero
 
 	// These are Resend's.
 	resent, poolRefuses bool
+	acceptedTwice       bool // when it was last sent, so the sequencer does not show what it has lost
+	firstLeftOut        bool // a round sent such a sequencer all before it, and then stopped
 	// unwanted says that the sequencer and the client both refused it when they were last asked.
 	unwanted atomic.Bool
 }
@@ -56,6 +59,12 @@ func (t *transaction) decode() bool {
 	sender, err := types.Sender(signer, &tx)
 	t.slot = slot{sender, tx.Nonce()}
 	return err == nil
+}
+
+// outbids reports whether both of a transaction's prices are above another's, as those of a replacement are.
+func (t *transaction) outbids(other *transaction) bool {
+	var a, b types.Transaction
+	return a.UnmarshalBinary(t.raw) == nil && b.UnmarshalBinary(other.raw) == nil && a.GasFeeCapCmp(&b) > 0 && a.GasTipCapCmp(&b) > 0
 }
 
 func (t *transaction) size() int { return entryBytes + len(t.raw) + len(t.callers) }
@@ -76,11 +85,11 @@ func (l *ledger) at(s slot) *transaction {
 	return l.slots[s]
 }
 
-// keep never lets a transaction from the client's pool replace one from a wallet.
+// keep lets a transaction from the client's pool replace one from a wallet only if it outbids that.
 func (l *ledger) keep(t *transaction) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if old := l.slots[t.slot]; old != nil && old.callers != "" && t.callers == "" {
+	if old := l.slots[t.slot]; old != nil && old.callers != "" && t.callers == "" && !t.outbids(old) {
 		return
 	} else if old != nil {
 		l.forget(old)
@@ -88,6 +97,7 @@ func (l *ledger) keep(t *transaction) {
 		l.slots = map[slot]*transaction{}
 	}
 	t.keptAt, t.place = time.Now(), l.waiting.PushBack(t)
+	t.waitingSince = t.keptAt
 	l.slots[t.slot], l.bytes = t, l.bytes+t.size()
 	for l.bytes > ledgerBytes {
 		l.forget(cmp.Or(l.spent.Front(), l.waiting.Front()).Value.(*transaction))
@@ -122,12 +132,23 @@ func (l *ledger) spend(t *transaction, by uint64) {
 	}
 }
 
+// drop forgets a transaction that another has replaced.
+func (l *ledger) drop(t *transaction) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.slots[t.slot] == t {
+		l.forget(t)
+	}
+}
+
 // reorg has every transaction wait again, until its nonce is seen to be spent on the new branch.
-func (l *ledger) reorg() {
+func (l *ledger) reorg(now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.spent.Len() > 0 {
-		l.move(l.spent.Front().Value.(*transaction), 0)
+		t := l.spent.Front().Value.(*transaction)
+		t.waitingSince = now
+		l.move(t, 0)
 	}
 }
 
@@ -136,7 +157,7 @@ func (l *ledger) prune(final uint64, now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, t := range l.slots {
-		if waits := t.spentBy == 0; (waits && now.Sub(t.keptAt) > lifetime) || (!waits && t.spentBy <= final) {
+		if waits := t.spentBy == 0; (waits && now.Sub(t.waitingSince) > lifetime) || (!waits && t.spentBy <= final) {
 			l.forget(t)
 		}
 	}

@@ -98,8 +98,8 @@ func (c call) sends() bool { return c.Method == sendMethod || c.Method == sendAn
 
 // pendingNonceOf returns the account whose pending nonce a call asks for, if it does.
 func (c call) pendingNonceOf() (account *common.Address) {
-	var at rpc.BlockNumber
-	if c.Method != nonceMethod || !c.decodeParams(&account, &at) || at != rpc.PendingBlockNumber {
+	var at rpc.BlockNumberOrHash
+	if c.Method != nonceMethod || !c.decodeParams(&account, &at) || at.BlockNumber == nil || *at.BlockNumber != rpc.PendingBlockNumber {
 		return nil
 	}
 	return account

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -51,9 +52,21 @@ func (fakeClient) GetBlockByNumber(rpc.BlockNumber, bool) any { return map[strin
 
 func (fakeClient) GetTransactionCount(common.Address, string) hexutil.Uint64 { return 9 }
 
+func (fakeClient) Echo(value any) any { return value }
+
 func (fakeClient) GetCode() string { return strings.Repeat("0", 9_000_000) }
 
 func (fakeClient) GetRawTransactionByHash(hash common.Hash) hexutil.Bytes { return hash[:1] }
+
+// NewHeads notifies at once.
+func (fakeClient) NewHeads(ctx context.Context) (*rpc.Subscription, error) {
+	notifier, ok := rpc.NotifierFromContext(ctx)
+	if !ok {
+		return nil, rpc.ErrNotificationsUnsupported
+	}
+	subscription := notifier.CreateSubscription()
+	return subscription, notifier.Notify(subscription.ID, "a head")
+}
 
 func (fakeClient) Content() any {
 	byNonce := map[byte]any{}
@@ -68,6 +81,7 @@ type proxyRig struct {
 	*Proxy
 	url        string
 	catchingUp atomic.Bool
+	checks     atomic.Int64 // of readiness
 
 	mu        sync.Mutex
 	elections int // how many more calls find no leader
@@ -93,6 +107,7 @@ func newProxyRig(t *testing.T) *proxyRig {
 }
 
 func (r *proxyRig) ready() error {
+	r.checks.Add(1)
 	if r.catchingUp.Load() {
 		return new(Follower).Ready()
 	}
@@ -170,11 +185,15 @@ func TestEachCallGoesToTheNodeOrToTheClientOrNowhere(t *testing.T) {
 			"[" + callOf("eth_call", "") + "," + callOf(sendMethod, `"0x01"`) + "," + callOf("admin_chainId", "") + "," + callOf("eth_chainId", "") + "]",
 			[]string{`[{"jsonrpc":"2.0","id":1,"error":{"code":3,"message":"reverted","data":"0xdead"}`, hash, "-32601", `"result":"0x7"}]`}, []byte{1},
 		},
-		"the pool":            {callOf("txpool_content", ""), []string{"-32601"}, nil},
-		"a key in the client": {callOf("eth_sign", ""), []string{"-32601"}, nil},
-		"two methods":         {`{"jsonrpc":"2.0","id":1,"method":"admin_sign","METHOD":"eth_chainId"}`, []string{`"0x7"`}, nil},
-		"an empty batch":      {`[]`, []string{"-32600"}, nil},
-		"no JSON":             {`{"`, []string{"-32700"}, nil},
+		"one with braces in strings": {
+			batchOf(2, callOf("eth_echo", `{"}\\":"\"}{{"}`), pendingNonceCall), []string{`{"}\\":"\"}{{"}},{"jsonrpc"`, `{"}\\":"\"}{{"}},{"id"`}, nil,
+		},
+		"a transaction with options": {callOf(sendMethod, `"0x01",{}`), []string{hash}, []byte{1}},
+		"the pool":                   {callOf("txpool_content", ""), []string{"-32601"}, nil},
+		"a key in the client":        {callOf("eth_sign", ""), []string{"-32601"}, nil},
+		"two methods":                {`{"jsonrpc":"2.0","id":1,"method":"admin_sign","METHOD":"eth_chainId"}`, []string{`"0x7"`}, nil},
+		"an empty batch":             {`[]`, []string{"-32600"}, nil},
+		"no JSON":                    {`{"`, []string{"-32700"}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, send := range []func(*proxyRig, *testing.T, string) (string, error){(*proxyRig).byHTTP, (*proxyRig).byWebSocket} {
@@ -214,7 +233,7 @@ func TestOnlyTransactionsThatLingerAreSentAgainAndInOrder(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.expectTaken(t, 9, 10, 11)
+	r.expectTaken(t, 9, 9, 10, 11) // the repeat shows that this sequencer accepts what it has
 }
 
 func TestAClientThatHasNotCaughtUpIsNotRead(t *testing.T) {
@@ -264,6 +283,39 @@ func TestTheTransactionsOfABatchShareOneWaitForALeader(t *testing.T) {
 		if !errors.Is(a.err, api.ErrNotLive) {
 			t.Error(a.err)
 		}
+	}
+}
+
+var pendingNonceCall = callOf(nonceMethod, `"`+common.Address{}.Hex()+`","pending"`)
+
+func TestABatchWithAPendingNonceCanSubscribeAndUnsubscribe(t *testing.T) {
+	conn, _, err := websocket.Dial(t.Context(), newProxyRig(t).url, nil)
+	check(t, err)
+	defer conn.CloseNow()
+	exchange := func(message, wantReply string) (id string) {
+		check(t, conn.Write(t.Context(), websocket.MessageText, []byte(message)))
+		for _, want := range []string{wantReply, `"subscription":("\w+").*a head`} {
+			_, got, err := conn.Read(t.Context())
+			found := regexp.MustCompile(want).FindSubmatch(got)
+			if found == nil {
+				t.Fatalf("got %s, %v; want %s", got, err, want)
+			}
+			id = string(found[1])
+		}
+		return id
+	}
+	subscribe := callOf("eth_subscribe", `"newHeads"`)
+	id := exchange(subscribe, `"result":("\w+")`)
+	for range 2 {
+		id = exchange(batchOf(1, callOf("eth_unsubscribe", id), pendingNonceCall, subscribe, callOf("eth_unsubscribe", id)), `"result":true.*"0x9".*"result":("\w+").*subscription not found`)
+	}
+}
+
+func TestTheReadsOfABatchWithAPendingNonceGoToTheClientTogether(t *testing.T) {
+	r := newProxyRig(t)
+	reply, err := r.byHTTP(t, batchOf(maxBatchCalls-1, callOf("eth_chainId", ""), pendingNonceCall))
+	if len(parseMessage([]byte(reply)).calls) != maxBatchCalls || strings.Count(reply, `"0x7"`) != maxBatchCalls-1 || r.checks.Load() > 3 {
+		t.Errorf("after %d checks of the client it got %.200s, %v", r.checks.Load(), reply, err)
 	}
 }
 

@@ -34,6 +34,7 @@ type gate struct {
 	mu        sync.Mutex
 	head      ref       // where the client was left; only Run's goroutine changes it
 	checkedAt time.Time // when the last check began
+	answered  bool      // the client did, in that check
 }
 
 // Ready fails unless the client was lately at the head of a node that is live and not stale. Its error is
@@ -65,11 +66,11 @@ func (f *Follower) isReadable() bool {
 	defer g.mu.Unlock()
 	if g.open.Load() && !g.checkedAt.After(arrived) {
 		g.checkedAt = time.Now()
-		if f.nodeObjects() || !f.clientIsAt(g.head) {
+		if f.nodeObjects() || f.clientHasMoved() {
 			g.open.Store(false)
 		}
 	}
-	return g.open.Load()
+	return g.open.Load() && g.answered
 }
 
 // nodeObjects reports whether the node is not live, or has left the client behind.
@@ -88,11 +89,13 @@ func (f *Follower) nodeObjects() bool {
 	return node.State != api.Live || (node.Head != last.node.Head && time.Since(last.began) > readyFor)
 }
 
-func (f *Follower) clientIsAt(want ref) bool {
+// clientHasMoved is false if the client does not answer, since it may come back where it was.
+func (f *Follower) clientHasMoved() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), readyFor)
 	defer cancel()
 	head, err := f.Engine.blockAt(ctx, rpc.LatestBlockNumber)
-	return err == nil && head == want
+	f.gate.answered = err == nil
+	return err == nil && head != f.gate.head
 }
 
 // choose sets the client's head, and its final block unless that is zero. Nothing else does.

@@ -1,6 +1,7 @@
 package engineapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +72,10 @@ func (r *resender) round(ctx context.Context, now time.Time) error {
 		r.resend(ctx, queue[0])
 	})
 	eachSender(lingering, func(queue []*transaction) {
+		if queue[0].acceptedTwice {
+			r.resendBlindly(ctx, queue[1:])
+			return
+		}
 		for _, t := range queue[1:] {
 			if !t.resent {
 				r.resend(ctx, t)
@@ -135,7 +140,7 @@ func (r *resender) poolContent(ctx context.Context) (poolContent, error) {
 }
 
 func (r *resender) adopt(ctx context.Context, t *transaction) {
-	if old := r.ledger.at(t.slot); old != nil && (old.callers != "" || old.hash == t.hash) {
+	if old := r.ledger.at(t.slot); old != nil && old.hash == t.hash {
 		return
 	}
 	if r.rpc.CallContext(ctx, &t.raw, "eth_getRawTransactionByHash", t.hash) == nil && len(t.raw) > 0 {
@@ -153,9 +158,10 @@ func (r *resender) findSpent(ctx context.Context, now time.Time) error {
 		return err
 	}
 	if same != r.seen {
-		r.ledger.reorg()
+		r.ledger.reorg(now)
 	}
 	r.seen = head
+	var newlySpent []*transaction
 	for queues := range slices.Chunk(slices.Collect(maps.Values(r.ledger.queues())), maxBatchCalls) {
 		calls, nonces := make([]rpc.BatchElem, len(queues)), make([]hexutil.Uint64, len(queues))
 		for i, queue := range queues {
@@ -168,36 +174,102 @@ func (r *resender) findSpent(ctx context.Context, now time.Time) error {
 			}
 			for _, t := range queue {
 				if t.nonce < uint64(nonces[i]) {
-					r.ledger.spend(t, head.number)
+					newlySpent = append(newlySpent, t)
 				}
 			}
+		}
+	}
+	for some := range slices.Chunk(newlySpent, maxBatchCalls) {
+		if err := r.settle(ctx, some, head); err != nil {
+			return err
 		}
 	}
 	r.ledger.prune(final.number, now)
 	return nil
 }
 
-// refill puts a sender's transactions back into the client's pool, up to the first that it refuses.
+// settle takes transactions whose nonces are spent at some head. It drops those that are in no block,
+// so that a reorg does not revive one which its sender has cancelled by another route.
+func (r *resender) settle(ctx context.Context, spent []*transaction, head ref) error {
+	calls, receipts := make([]rpc.BatchElem, len(spent)), make([]*struct{}, len(spent))
+	for i, t := range spent {
+		calls[i] = rpc.BatchElem{Method: "eth_getTransactionReceipt", Args: []any{t.hash}, Result: &receipts[i]}
+	}
+	if err := r.rpc.BatchCallContext(ctx, calls); err != nil {
+		return fmt.Errorf("asking the execution client for receipts: %w", err)
+	}
+	chain := Engine{r.rpc}
+	if same, err := chain.blockIfAny(ctx, rpc.BlockNumber(head.number)); same != head {
+		return cmp.Or(err, errors.New("a reorg has cut the round short"))
+	}
+	for i, t := range spent {
+		if receipts[i] != nil || calls[i].Error != nil {
+			r.ledger.spend(t, head.number)
+		} else {
+			r.ledger.drop(t)
+		}
+	}
+	return nil
+}
+
+// refill puts a sender's transactions back into the client's pool. Behind one that is refused, it offers none that was refused before.
 func (r *resender) refill(ctx context.Context, queue []*transaction, pool map[common.Hash]bool) {
+	blocked := false
 	for _, t := range queue {
 		var err error
 		if !pool[t.hash] {
+			if blocked && t.poolRefuses {
+				continue
+			}
 			err = r.putInPool(ctx, t)
 		}
-		if _, t.poolRefuses = errors.AsType[rpc.Error](err); err != nil {
+		_, refused := errors.AsType[rpc.Error](err)
+		switch {
+		case err == nil:
+			t.unwanted.Store(false)
+		case !refused:
 			return
+		case !t.poolRefuses:
+			t.resent = false // the sequencer's verdict may have changed too
 		}
+		t.poolRefuses, blocked = refused, blocked || refused
 	}
 }
 
-// resend sends one transaction at the proxy's own cost. A sequencer rejects one that it has, so acceptance shows a loss.
+// resend sends one transaction at the proxy's own cost. Acceptance shows a loss, unless the sequencer accepts a repeat too.
+// Then only blocks show one, by taking all that were sent again and no more.
 func (r *resender) resend(ctx context.Context, t *transaction) {
-	if r.needless.Add(1) > maxNeedless {
+	leftOut := t.firstLeftOut
+	t.acceptedTwice = false
+	if r.needless.Add(1) > maxNeedless || r.sendAgain(ctx, t, "") != nil {
 		return
 	}
-	if r.sendAgain(ctx, t, "") == nil {
-		r.needless.Add(-1)
-		r.resendAfter(ctx, t)
+	t.acceptedTwice = !leftOut && r.acceptsRepeat(ctx, t)
+	if t.acceptedTwice {
+		r.needless.Add(1)
+		return
+	}
+	r.needless.Add(-1)
+	r.resendAfter(ctx, t)
+}
+
+// acceptsRepeat sends a transaction that has just been accepted, within its wallet's limit or else the proxy's own.
+func (r *resender) acceptsRepeat(ctx context.Context, t *transaction) bool {
+	err := r.sendOnce(ctx, t.raw, t.callers)
+	if errors.Is(err, api.ErrLimit) {
+		err = r.sendOnce(ctx, t.raw, "")
+	}
+	return err == nil
+}
+
+// resendBlindly sends as many as the round may, to a sequencer that does not show which it has lost.
+func (r *resender) resendBlindly(ctx context.Context, queue []*transaction) {
+	for i, t := range queue {
+		if r.needless.Add(1) > maxNeedless {
+			t.firstLeftOut = i > 0
+			return
+		}
+		_ = r.sendAgain(ctx, t, "") // the next round tries again
 	}
 }
 
@@ -225,7 +297,7 @@ func (r *resender) resendAfter(ctx context.Context, lost *transaction) {
 func (r *resender) sendAgain(ctx context.Context, t *transaction, callers string) error {
 	err := r.sendOnce(ctx, t.raw, callers)
 	if rejected := errors.Is(err, api.ErrRejected); rejected || err == nil {
-		t.resent = true
+		t.resent, t.firstLeftOut = true, false
 		t.unwanted.Store(rejected && t.poolRefuses)
 	}
 	return err

@@ -29,14 +29,17 @@ type forgetfulRollup struct {
 	resender
 	wallet *rpc.Client
 
-	mu            sync.Mutex
-	pool          map[uint64]bool // the sequencer's, by nonce
-	nonce         hexutil.Uint64  // at the head
-	branch        byte
-	head, final   hexutil.Uint64
-	broke         bool         // so both refuse its transactions
-	ownLimit      int          // how many more the proxy may send under its own address
-	beforeVerdict func(uint64) // is given each nonce
+	mu             sync.Mutex
+	pool           map[uint64]bool // the sequencer's, by nonce
+	nonce          hexutil.Uint64  // at the head
+	branch         byte
+	head, final    hexutil.Uint64
+	broke          bool         // so both refuse its transactions
+	ownLimit       int          // how many more the proxy may send under its own address
+	beforeVerdict  func(uint64) // is given each nonce
+	acceptsRepeats bool
+	noReceipts     bool          // so other transactions have spent the nonces
+	pending        hexutil.Bytes // of nonce 0, which the client's pool has after all
 }
 
 var errBroke = errors.New("insufficient funds")
@@ -72,7 +75,7 @@ func (r *forgetfulRollup) serveNode(w http.ResponseWriter, request *http.Request
 		}
 		if r.broke {
 			return errBroke
-		} else if r.pool[sent.nonce] {
+		} else if r.pool[sent.nonce] && !r.acceptsRepeats {
 			return errors.New("already known")
 		}
 		r.pool[sent.nonce] = true
@@ -82,7 +85,27 @@ func (r *forgetfulRollup) serveNode(w http.ResponseWriter, request *http.Request
 
 type forgetfulClient struct{ r *forgetfulRollup }
 
-func (forgetfulClient) Content() any { return struct{}{} }
+func (c forgetfulClient) Content() any {
+	byNonce := map[int]any{}
+	if raw := c.GetRawTransactionByHash(common.Hash{}); raw != nil {
+		byNonce[0] = map[string]any{"hash": crypto.Keccak256Hash(raw)}
+	}
+	return map[string]any{"pending": map[common.Address]any{crypto.PubkeyToAddress(senderKey.PublicKey): byNonce}}
+}
+
+func (c forgetfulClient) GetRawTransactionByHash(common.Hash) (raw hexutil.Bytes) {
+	c.r.locked(func() { raw = c.r.pending })
+	return raw
+}
+
+func (c forgetfulClient) GetTransactionReceipt(common.Hash) (receipt *struct{}) {
+	c.r.locked(func() {
+		if !c.r.noReceipts {
+			receipt = &struct{}{}
+		}
+	})
+	return receipt
+}
 
 func (c forgetfulClient) SendRawTransaction(hexutil.Bytes) (err error) {
 	c.r.locked(func() {
@@ -138,9 +161,11 @@ func (r *forgetfulRollup) after(what string, change func(), want int) {
 
 func (r *forgetfulRollup) expectPendingNonce(want hexutil.Uint64) {
 	r.t.Helper()
-	var got hexutil.Uint64
-	if err := r.wallet.Call(&got, nonceMethod, crypto.PubkeyToAddress(senderKey.PublicKey), "pending"); err != nil || got != want {
-		r.t.Errorf("the pending nonce is %d, %v; want %d", got, err, want)
+	for _, pending := range []any{"pending", map[string]string{"blockNumber": "pending"}} {
+		var got hexutil.Uint64
+		if err := r.wallet.Call(&got, nonceMethod, crypto.PubkeyToAddress(senderKey.PublicKey), pending); err != nil || got != want {
+			r.t.Errorf("the nonce at %v is %d, %v; want %d", pending, got, err, want)
+		}
 	}
 }
 
@@ -198,4 +223,68 @@ func TestAFullLedgerFirstForgetsWhatIsInABlock(t *testing.T) {
 			t.Errorf("transaction %d is kept: %t", nonce, kept)
 		}
 	}
+}
+
+func TestAReorgRevivesNoTransactionWhoseNonceAnotherHadSpent(t *testing.T) {
+	r := newForgetfulRollup(t)
+	r.sendFirst(1)
+	r.after("a block with its cancellation", func() { r.head, r.nonce, r.noReceipts = 2, 1, true }, 0)
+	r.after("a reorg", func() { r.branch, r.nonce = 1, 0 }, 0)
+}
+
+func TestATransactionInThePoolReplacesAWalletsOnlyIfItBidsMore(t *testing.T) {
+	at := func(price int64) hexutil.Bytes {
+		raw, _ := types.MustSignNewTx(senderKey, types.HomesteadSigner{}, &types.LegacyTx{GasPrice: big.NewInt(price)}).MarshalBinary()
+		return raw
+	}
+	for inPool, want := range map[int64]int64{1: 5, 50: 50} {
+		r := newForgetfulRollup(t)
+		check(t, r.wallet.Call(nil, sendMethod, at(5)))
+		r.locked(func() { r.pending = at(inPool) })
+		check(t, r.round(t.Context(), time.Now()))
+		r.after("a reorg", func() {}, 1)
+		if kept := r.ledger.at(slot{sender: crypto.PubkeyToAddress(senderKey.PublicKey)}); kept.hash != crypto.Keccak256Hash(at(want)) {
+			t.Errorf("with a price of %d in the pool, the one of %d was not kept", inPool, want)
+		}
+	}
+}
+
+func TestThePendingNonceCountsNoDeadTransactionBehindOneThatIsReplaced(t *testing.T) {
+	r := newForgetfulRollup(t)
+	r.sendFirst(3)
+	r.after("a failover", func() {}, 3)
+	r.after("a reorg that takes the funds back", func() { r.broke = true }, 0)
+	r.locked(func() { r.broke = false }) // for a smaller transfer
+	r.sendFirst(1)
+	r.expectPendingNonce(1)
+}
+
+func TestASequencerThatAcceptsRepeatsGetsAWholeBacklogOnlyOnceBlocksShowALoss(t *testing.T) {
+	const backlog = 3 * maxNeedless
+	r := newForgetfulRollup(t)
+	r.sendFirst(backlog)
+	sent := 0
+	r.locked(func() { r.acceptsRepeats, r.ownLimit, r.beforeVerdict = true, backlog, func(uint64) { sent++ } })
+	for range 2 {
+		check(t, r.round(t.Context(), time.Now().Add(resendPeriod)))
+	}
+	r.locked(func() {
+		if sent > 2*maxNeedless {
+			t.Errorf("two rounds sent %d transactions, though none was lost", sent)
+		}
+	})
+	const first = maxNeedless - 1 // since one is sent twice
+	r.after("a failover", func() {}, first)
+	r.after("a block with just those", func() { r.head, r.nonce = 2, first }, backlog-first)
+}
+
+func TestATransactionsLifetimeBeginsAgainWhenAReorgRemovesIt(t *testing.T) {
+	r := newForgetfulRollup(t)
+	r.sendFirst(1)
+	r.after("a block", func() { r.head, r.nonce = 2, 1 }, 0)
+	r.locked(func() { r.branch, r.nonce = 1, 0 })
+	check(t, r.round(t.Context(), time.Now().Add(2*lifetime)))
+	r.expectPendingNonce(1)
+	check(t, r.round(t.Context(), time.Now().Add(4*lifetime)))
+	r.expectPendingNonce(0)
 }

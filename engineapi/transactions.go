@@ -2,6 +2,7 @@ package engineapi
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"syscall"
 	"time"
@@ -40,7 +41,11 @@ func (p *Proxy) send(ctx context.Context, c call, arrived time.Time) (any, error
 	var raw hexutil.Bytes
 	var waitMs uint64
 	waits := c.Method == sendAndWaitMethod
-	if !c.decodeParams(&raw, &waitMs) {
+	var second any = new(json.RawMessage) // which is ignored
+	if waits {
+		second = &waitMs
+	}
+	if !c.decodeParams(&raw, second) {
 		return nil, api.ErrInvalidParams.With("expected a signed transaction in hex, and for %s perhaps a number of milliseconds", sendAndWaitMethod)
 	} else if err := (api.Transaction{Transaction: []byte(raw)}).Check(); err != nil {
 		return nil, err

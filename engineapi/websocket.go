@@ -1,7 +1,9 @@
 package engineapi
 
 import (
+	"bufio"
 	"context"
+	"crypto/rand"
 	"io"
 	"net/http"
 	"slices"
@@ -22,6 +24,7 @@ type socket struct {
 	end              context.CancelFunc
 	epoch            atomic.Pointer[Epoch] // of its first subscription to logs
 	sent             chan struct{}         // closed once the transactions so far have their verdicts; nil before the first
+	detour           detour
 }
 
 // serveWebSocket goes on until either side ends.
@@ -42,6 +45,7 @@ func (p *Proxy) serveWebSocket(w http.ResponseWriter, r *http.Request) {
 	upstream.SetReadLimit(-1)
 	wallet.SetReadLimit(maxMessageBytes)
 	s := &socket{Proxy: p, wallet: wallet, upstream: upstream, account: account{budget: &p.budget}, end: cancel}
+	s.detour.mark, s.detour.replies, s.detour.passedOn = rand.Text(), make(chan []detourReply), make(chan struct{}, 1)
 
 	go func() {
 		for sleep(ctx, pingPeriod); wallet.Ping(ctx) == nil; {
@@ -49,16 +53,22 @@ func (p *Proxy) serveWebSocket(w http.ResponseWriter, r *http.Request) {
 		}
 	}()
 	go func() {
+		buffered := bufio.NewReaderSize(nil, markWithin)
 		s.eachMessage(ctx, upstream, func(from io.Reader) error {
 			if epoch := s.epoch.Load(); epoch != nil && epoch.hasEnded() {
 				return errCatchingUp
 			}
+			buffered.Reset(io.MultiReader(from)) // which may be read again after its end
+			if s.detour.owns(buffered) {
+				return s.detour.deliver(ctx, buffered)
+			}
 			return s.write(ctx, func(to io.Writer) error {
-				_, err := io.Copy(to, from)
+				_, err := io.Copy(to, buffered)
 				return err
 			})
 		})
 		_ = wallet.Close(websocket.StatusTryAgainLater, "the execution client has hung up") // unless the wallet has
+		close(s.detour.replies)
 	}()
 	s.eachMessage(ctx, wallet, func(from io.Reader) error { return s.take(ctx, from) })
 	if s.sent != nil {
@@ -79,9 +89,7 @@ func (s *socket) take(ctx context.Context, from io.Reader) error {
 	m, epoch := parseMessage(text), s.cfg.Epoch()
 	if m.isForClient() && !s.isCatchingUp() {
 		defer held.release()
-		if slices.ContainsFunc(m.calls, call.subscribesToLogs) && s.epoch.CompareAndSwap(nil, &epoch) {
-			go s.endWith(ctx, epoch)
-		}
+		s.joinEpoch(ctx, m, epoch)
 		return s.upstream.Write(ctx, websocket.MessageText, m.encode())
 	}
 	var turn chan struct{}
@@ -100,11 +108,18 @@ func (s *socket) take(ctx context.Context, from io.Reader) error {
 			answers = refusing(m, errCatchingUp)
 		}
 		s.awaitReceipts(ctx, answers, held)
-		if m.needsReply() && s.write(ctx, func(to io.Writer) error { return s.reply(ctx, to, m, answers) }) != nil {
+		if m.needsReply() && s.subscribeAndReply(ctx, m, answers) != nil {
 			s.end()
 		}
 	})
 	return nil
+}
+
+// joinEpoch ties the socket to an epoch, if a message has its first subscription to logs.
+func (s *socket) joinEpoch(ctx context.Context, m message, epoch Epoch) {
+	if slices.ContainsFunc(m.calls, call.subscribesToLogs) && s.epoch.CompareAndSwap(nil, &epoch) {
+		go s.endWith(ctx, epoch)
+	}
 }
 
 func (s *socket) endWith(ctx context.Context, epoch Epoch) {

@@ -102,6 +102,10 @@ func TestWhileTheNodeIsDownWalletsGetItsLastHeadOrNothing(t *testing.T) {
 		return nil
 	})
 	p.awaitHead(wallet)
+	p.check(p.geth.Close())
+	p.expectRefusal(wallet)
+	p.startGeth("geth", p.ethereum)
+	p.awaitHead(wallet)
 	p.startGeth("empty", p.ethereum) // with no moment at which nothing answers
 	p.expectRefusal(wallet)
 }

@@ -1,0 +1,16 @@
+# B1102. While the node was down, one read during a restart of geth had all later reads refused
+
+## How it showed
+Report `t-wallets/05`. Found by a tester (a model) of the newest fixes. geth came back at the confirmed head, which wallets are promised for as long as the client has it. This came with the fix of B1081, and was never released.
+
+## Cause
+A client that did not answer closed the gate just as one at another head did, and only a live node opens it.
+
+## Fix
+Silence refuses only the reads that share that check. The gate closes if the client answers with another head.
+
+## Tests
+`TestWhileTheNodeIsDownWalletsGetItsLastHeadOrNothing` now restarts geth, with a read in between.
+
+## Cost
+None.
