@@ -495,7 +495,7 @@ def broken_release(g):
         interrupt(g, random.choice(g.members), random.choice(g.members), "release")
         for m in g.members:
             g.until("a moved member's status", lambda: m.status()["members"])
-        g.operate(random.choice(g.members), "release")
+        g.operate(random.choice(g.members), "release", cut_short=True)
     g.goes_on("blocks, after a release")
     for m in g.members:  # the first release may have gone on without the one that crashed
         g.operate(g.leader(), "add", m.entry)

@@ -227,12 +227,15 @@ class Group:
         counts["longest wait"] = max(counts["longest wait"], round(time.time() - began))
         return result
 
-    def operate(self, at, *words):
-        """Repeats a command until it is taken, as one may meet an election."""
+    def operate(self, at, *words, cut_short=False):
+        """Repeats a command until it is taken, as one may meet an election. A release may find nothing to do only after a try that was cut short."""
         def taken():
+            nonlocal cut_short
             done = at.command(*words)
             say("group", *words, "at", at, ":", (done.stdout + done.stderr).strip()[:200])
-            return done.returncode == 0 or {"remove": "is not a member", "release": "is waiting"}.get(words[0], "\0") in done.stderr or time.sleep(1)
+            cut_short = cut_short or "no answer" in done.stderr or "others may have been" in done.stderr
+            done_before = words[0] == "remove" and "is not a member" in done.stderr or words[0] == "release" and cut_short and "is waiting" in done.stderr
+            return done.returncode == 0 or done_before or time.sleep(1)
         self.until("tessel group " + words[0], taken)
 
     def goes_on(self, what, blocks=3, by=None):

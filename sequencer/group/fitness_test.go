@@ -27,13 +27,16 @@ func TestAStandbyThatHasRestartedIsNotCurrentThoughTheOthersAre(t *testing.T) {
 	c := runningCluster(t, 3)
 	m := c.machines[0]
 	c.restartOn(m, m.backup())
+	var current bool
 	c.eventually("it hears that the others are current", func() bool {
-		others, _ := m.group().Others()
-		_ = m.group().PassLead(t.Context())
-		return m.group().follows() && len(others) == 2 && others[0].Current && others[1].Current
+		g := m.group()
+		_ = g.PassLead(t.Context())
+		others, _ := g.Others()
+		term, follows := g.raft.CurrentTerm(), g.follows()
+		current = g.Current()
+		return follows && g.raft.CurrentTerm() == term && len(others) == 2 && others[0].Current && others[1].Current
 	})
-	term := m.group().raft.CurrentTerm()
-	if m.group().follows() && m.group().Current() && m.group().raft.CurrentTerm() == term {
+	if current {
 		t.Error("it would publish its journal's tip without asking its node")
 	}
 }

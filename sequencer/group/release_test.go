@@ -3,6 +3,7 @@ package group
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,8 +13,14 @@ import (
 
 func (c *cluster) release(at *machine) {
 	c.Helper()
+	cutShort := false // such a try may have been enough
 	c.eventually("the group is released", func() bool {
-		return at.group().Release(c.Context()) == nil || slices.ContainsFunc(c.machines, (*machine).leads) // one that timed out may have been enough
+		err := at.group().Release(c.Context())
+		if err == nil {
+			return true
+		}
+		cutShort = cutShort || strings.Contains(err.Error(), "no answer") || strings.Contains(err.Error(), "others may have been")
+		return cutShort && slices.ContainsFunc(c.machines, (*machine).leads)
 	})
 }
 
