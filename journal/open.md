@@ -62,7 +62,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 - On starved processors a group elects leaders that then lose their lease ([B1008](bugs/B1008-slow-disk-elects-nobody.md)). That has no failing test.
 - With simulated fsyncs of 4 to 8 s, the lab once reported a refusal that had not lapsed after 11 s. One call in a storm of the store got `-32603`. Neither is traced.
-- With two more bytes in each offer, `stalls/narrow-path-sybils-at-the-peer` took over 35 s on 4 seeds of 14, where it does on one, and stream seed 33000488 left a node behind ([B1207](bugs/B1207-old-nodes-ban-the-publisher.md)). Their tests pass on one seed each. The slow runs are not traced.
 - Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Why is not known.
 - **Of 100 fresh random worlds, 19 broke promise 5** in their last minute, and one did not finish (`d759740e:results/worlds.md`). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](bugs/B39-sites.md#a-node-that-reaches-no-bootstrap).
 - Seen only in simulation, with no test yet: liars undo much of what [B766](bugs/B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.

@@ -14,7 +14,7 @@ An `Offer` has `reads_whole`, and only a peer that says so, or has asked for who
 
 A thin publisher sets the field, and its peers answer in kind. The first version set it in every offer. Those two bytes drew every simulated run anew, and three tests that pass on their one seed then failed:
 `TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials`, `TestOneHonestPeerOnALongNarrowPathIsEnoughAmongSybils` (50.6 s against 50) and stream seed 33000488. Links that have no use for the field now carry none.
-That those tests pass by chance remains true, and is in [open.md](../open.md#not-yet-settled).
+That cures none of what they showed, which is open as [B380](B380-upkeep-on-a-slow-downlink.md), [B1213](B1213-slow-catch-up-among-sybils.md) and [B1325](B1325-real-costs.md).
 
 ## Tests
 

@@ -407,7 +407,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1051](B1051-lead-without-a-sequencer.md) | A member whose sequencer had not opened took the lead and kept it | fixed |
 | [B1052](B1052-hung-program-keeps-the-lead.md) | A leader that hung in its own program kept the lead | partly open |
 | [B1053](B1053-cut-off-leader-keeps-the-lead.md) | A leader kept the lead though its node had no peer | fixed |
-| [B1054](B1054-no-proof-beyond-a-cut.md) | A node with no path to the leader's node never went live | fixed |
+| [B1054](B1054-no-proof-beyond-a-cut.md) | A node with no path to the leader's node never went live | partly open |
 | [B1055](B1055-gap-at-a-signers-node.md) | A signer was stuck for good if the blocks that it lacked were a gap at its node | fixed |
 | [B1056](B1056-pruning-outruns-a-signers-fetch.md) | A signer could not fetch its state while finality caught up | fixed |
 | [B1057](B1057-engine-without-a-journal.md) | With an `Engine` and `NoJournal`, `Lead` failed within a few blocks | fixed |
@@ -416,6 +416,12 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1060](B1060-rotation-leaves-one-builder.md) | A rotation by the runbook left one member that could build | partly open |
 | [B1061](B1061-member-keeps-final-blocks.md) | A member whose node heard no peer kept every final block, and filled its disk | partly open |
 | [B1062](B1062-hung-unwind-keeps-the-lead.md) | A leader whose state hung in `Unwind` kept the lead | fixed |
+| [B1063](B1063-standby-names-old-finality.md) | A new node beside a cut-off standby went live with old finality | fixed |
+| [B1064](B1064-member-lost-in-a-move.md) | A member of three that was lost in its move could be neither replaced nor removed | fixed |
+| [B1065](B1065-release-waits-for-dead-pins.md) | After a release the chain stayed stopped, if the members' nodes pinned each other | fixed |
+| [B1066](B1066-idle-leader-blames-its-node.md) | An idle leader's status said that its node had no peers, long after it had them | fixed |
+| [B1067](B1067-release-waits-for-a-joining-member.md) | After a release every block waited for a member that was still catching up | fixed |
+| [B1068](B1068-leader-misses-a-rotation.md) | A leader that had missed a rotation kept the lead, and the status was healthy | fixed |
 | [B1080](B1080-receipts-of-an-abandoned-branch.md) | After a crash of geth and a reorg, wallets got receipts of success for payments that were on no chain | fixed |
 | [B1081](B1081-wallets-read-a-client-that-has-restarted.md) | Wallets were answered from far below finality after geth restarted, and were not refused while the node was syncing | fixed |
 | [B1082](B1082-reorg-to-an-ancestor-is-ignored.md) | Wallets went on getting removed blocks after a reorg to a heavier block that carried an ancestor of geth's head | fixed |
@@ -434,6 +440,15 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1095](B1095-geth-waits-for-a-snap-sync.md) | A geth that is killed before it has saved any state waits for a snap sync, until it is restarted cleanly | partly open |
 | [B1096](B1096-deep-reorg-repeats-logs.md) | After a deep reorg, filters and subscriptions got the logs of the fork's block twice | fixed |
 | [B1097](B1097-no-state-at-finalized.md) | With the guide's geth, wallets could read no state at `finalized` once that trailed by over 128 blocks | partly open |
+| [B1098](B1098-reorg-revives-a-cancelled-payment.md) | After a reorg, `tessel-engine` sent a payment that its sender had cancelled | fixed |
+| [B1099](B1099-pending-nonce-counts-a-dead-transaction.md) | The pending nonce counted a transaction that no pool would take | fixed |
+| [B1100](B1100-mixed-batch-cannot-subscribe.md) | A batch with a pending nonce or a filter could not subscribe, and was slow | fixed |
+| [B1101](B1101-repeats-taken-for-losses.md) | With a sequencer that accepts repeats, a wallet's whole backlog was sent again in every round | fixed |
+| [B1102](B1102-one-failed-check-refuses-reads.md) | While the node was down, one read during a restart of geth had all later reads refused | fixed |
+| [B1103](B1103-nginx-skips-the-live-node.md) | nginx said that no node answers, without having tried the live one | fixed |
+| [B1104](B1104-rolling-restart-fails-transactions.md) | A clean rolling restart behind nginx gave `-32006` to transactions that no node had read | fixed |
+| [B1105](B1105-reorg-of-an-old-transaction.md) | A transaction that a reorg removed over three hours after it was accepted was not sent again | fixed |
+| [B1106](B1106-send-with-options-refused.md) | `eth_sendRawTransaction` with an object as its second parameter got `-32602` | fixed |
 | [B1120](B1120-old-disk-approves-a-certificate.md) | A node on an old disk approved a certificate for a dead branch, and nodes halted for good | fixed |
 | [B1121](B1121-missed-rotation-ignores-finality.md) | A node that had missed a key rotation answered from a branch that finality had ruled out | fixed |
 | [B1122](B1122-retired-key-proves-freshness.md) | With a retired key, a thief can make a starting node go live on a forged chain | partly open |
@@ -456,6 +471,11 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1139](B1139-node-publishes-what-its-rule-refuses.md) | `SubmitBlock` confirmed and published a block that the node's own rule refuses | fixed |
 | [B1140](B1140-certifiable-ignores-previous.md) | `tessel_checkCertifiable` ignored `previous` for a block that was certified already | fixed |
 | [B1141](B1141-moved-chain-forgets-its-checkpoint.md) | On a moved chain, a restart amid a snapshot forgot the checkpoint, and the node never answered | fixed |
+| [B1142](B1142-useless-state-file-costs-the-state.md) | A `--snapshot` that could not be used made a node empty the chain's only state | fixed |
+| [B1143](B1143-old-parts-strand-a-repair.md) | A short outage and one bad old block turned a small repair into the loss of the whole state | fixed |
+| [B1144](B1144-archive-with-a-gap-cannot-repair.md) | A node that had lost an old block tried to repair its state from its own blocks | partly open |
+| [B1145](B1145-repeated-import-fails.md) | Repeating a `db import` that had succeeded exited with 1 | fixed |
+| [B1146](B1146-replay-below-the-base-is-not-resumed.md) | A state that was loaded from below the base was not resumed after a kill | fixed |
 | [B1160](B1160-genesis-at-another-height.md) | `tessel genesis` took the state of one block for another's, so a relaunch dropped final writes | fixed |
 | [B1161](B1161-tools-drop-state-history.md) | `db export` and `db import` destroyed a node's state history | fixed |
 | [B1162](B1162-export-and-import-of-a-moved-chain.md) | A moved chain's archive could not be exported, and an import that restored nothing succeeded | fixed |
@@ -468,7 +488,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1169](B1169-reorg-fills-the-disk.md) | A reorg filled a disk that was large enough, at every start | fixed |
 | [B1170](B1170-replay-ignores-free-disk.md) | A replay sized its download by memory alone, and filled the disk | fixed |
 | [B1171](B1171-spill-of-tiny-writes.md) | Replaying blocks of tiny writes passed the memory bound | fixed |
-| [B1172](B1172-refused-start-changes-the-directory.md) | A start that was refused left a directory that the old release called damaged | fixed |
+| [B1172](B1172-refused-start-changes-the-directory.md) | A start that was refused left a directory that the old release called damaged | partly open |
 | [B1173](B1173-download-called-cut-short.md) | `--snapshot URL` called a whole file cut short, if one answer ended early | fixed |
 | [B1174](B1174-state-file-memory.md) | A bad state file, or a build on many cores, took more than `--memory` | fixed |
 | [B1175](B1175-block-store-keeps-quiet.md) | The block store said nothing of a deleted head record, nor at its close of a failed write | fixed |
@@ -487,6 +507,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1210](B1210-reorg-during-certify.md) | A reorg during `Certify` stopped finality | partly open |
 | [B1211](B1211-published-certificate-called-refused.md) | A node that stopped called a certificate refused, though it had published it | fixed |
 | [B1212](B1212-tests-of-pruning-fail-by-chance.md) | Tests that wait for pruning failed in one run of 256 | fixed |
+| [B1213](B1213-slow-catch-up-among-sybils.md) | Among Sybils, a catch-up over one long, narrow path now and then takes twice its time | open |
 | [B1230](B1230-stop-hangs-on-a-read.md) | A node never exited if it was stopped while it checked a certificate | fixed |
 | [B1231](B1231-scan-behind-a-balancer.md) | On a fast chain the mirror never finished its first scan behind a balancer | fixed |
 | [B1232](B1232-finality-starves-a-query.md) | While finality moved quickly, proved reads of over 64 keys at `finalized` were refused | fixed |

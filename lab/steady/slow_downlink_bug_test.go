@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -60,7 +61,7 @@ func TestBugUpkeepKeepsANodeOnASlowDownlinkAmongManyPeersFromALargeBlock(t *test
 }
 
 // amongManyPeers is that scenario with some of its text replaced.
-func amongManyPeers(t *testing.T, oldAndNew ...string) *scenario.Plan {
+func amongManyPeers(t *testing.T, oldAndNew ...string) *scenario.Scenario {
 	text, err := os.ReadFile("../../scenarios/thin/slow-downlink-many-peers.yaml")
 	if err != nil {
 		t.Fatal(err)
@@ -69,25 +70,46 @@ func amongManyPeers(t *testing.T, oldAndNew ...string) *scenario.Plan {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return s.Plan(1)
+	return s
 }
 
-// It dials faster than the replies can come, so that every dial times out.
+// It dials faster than the replies can come, so that every dial times out. Whether one seed passes is
+// chance, which any change of a message's size draws anew. So each bound is on the failures of 96 seeds.
 func TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials(t *testing.T) {
-	testmark.Slow(t)
-	endsAtTheTip(t, amongManyPeers(t, "64kbit", "24kbit", "count: 20", "count: 4", "bytes: 330000", "bytes: 200"))
+	failed := sync.OnceValue(func() (seeds []uint64) {
+		s := amongManyPeers(t, "64kbit", "24kbit", "count: 20", "count: 4", "bytes: 330000", "bytes: 200")
+		for seed := uint64(1); seed <= 96; seed++ {
+			if run, err := sim.Run(t.Context(), s.Plan(seed), sim.Options{}); err != nil || !steady.End(run).Passed() || len(run.Violations) > 0 {
+				seeds = append(seeds, seed)
+			}
+		}
+		return seeds
+	})
+	atMost := func(t *testing.T, most int) {
+		if t.Log("these seeds fail:", failed()); len(failed()) > most {
+			t.Errorf("that is more than %d", most)
+		}
+	}
+	t.Run("as often as 3a3940b7", func(t *testing.T) {
+		testmark.Long(t)
+		atMost(t, 41+10) // its count, and two standard deviations
+	})
+	t.Run("always", func(t *testing.T) {
+		testmark.KnownBug(t, "B380")
+		atMost(t, 0)
+	})
 }
 
 // The same with the large block, of which it then asks for too many copies.
 func TestItsOwnDialsDoNotKeepANodeOnASlowDownlinkFromEveryPeer(t *testing.T) {
 	testmark.KnownBug(t, "B380")
-	endsAtTheTip(t, amongManyPeers(t, "64kbit", "24kbit", "count: 20", "count: 4", "blocks: 200", "blocks: 900"))
+	endsAtTheTip(t, amongManyPeers(t, "64kbit", "24kbit", "count: 20", "count: 4", "blocks: 200", "blocks: 900").Plan(1))
 }
 
 // The link has 1.6 times the chain's rate.
 func TestBugUpkeepLeavesANodeOnASlowDownlinkTooLittleToCatchUp(t *testing.T) {
 	testmark.KnownBug(t, "B380")
-	endsAtTheTip(t, amongManyPeers(t, "64kbit", "128kbit", "blocks: 1000, bytes: 200", "blocks: 1000, bytes: 20000"))
+	endsAtTheTip(t, amongManyPeers(t, "64kbit", "128kbit", "blocks: 1000, bytes: 200", "blocks: 1000, bytes: 20000").Plan(1))
 }
 
 func endsAtTheTip(t *testing.T, plan *scenario.Plan) {

@@ -11,17 +11,27 @@ import (
 
 func TestOneHonestPeerOnALongNarrowPathIsEnoughAmongSybils(t *testing.T) {
 	testmark.Long(t)
-	for _, place := range []string{"node", "peer"} {
-		s, err := scenario.Load("../../../scenarios/stalls/narrow-path-sybils-at-the-" + place + ".yaml")
-		if err != nil {
-			t.Fatal(err)
-		}
-		recorded, err := sim.Run(t.Context(), s.Plan(2), sim.Options{})
-		if err == nil {
-			err = report.New(recorded, s).Err()
-		}
-		if err != nil {
-			t.Errorf("at the %s: %v", place, err)
-		}
+	catchesUpAmongSybils(t, "node", 2)
+	catchesUpAmongSybils(t, "peer", 2)
+}
+
+// About one seed in 25 fails, and a change of any message's size draws them anew.
+func TestOneHonestPeerOnALongNarrowPathIsEnoughOnUnluckySeedsToo(t *testing.T) {
+	testmark.KnownBug(t, "B1213")
+	catchesUpAmongSybils(t, "peer", 44)
+	catchesUpAmongSybils(t, "peer", 47)
+}
+
+func catchesUpAmongSybils(t *testing.T, place string, seed uint64) {
+	s, err := scenario.Load("../../../scenarios/stalls/narrow-path-sybils-at-the-" + place + ".yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	recorded, err := sim.Run(t.Context(), s.Plan(seed), sim.Options{})
+	if err == nil {
+		err = report.New(recorded, s).Err()
+	}
+	if err != nil {
+		t.Errorf("at the %s, on seed %d: %v", place, seed, err)
 	}
 }
