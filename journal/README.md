@@ -124,6 +124,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [group-membership.md](group-membership.md) | Keeping a majority one of the whole group while its members change |
 | [fitness-to-lead.md](fitness-to-lead.md) | A member keeps the lead only while it shows that it can build |
 | [emptying-a-state.md](emptying-a-state.md) | One place empties a state, and only on a named proof |
+| [cost-of-the-fixes.md](cost-of-the-fixes.md) | Tip lag, catch-up and failover beside `3a3940b7` |
+| [review-of-tests-since-3a3940b7.md](review-of-tests-since-3a3940b7.md) | Whether each test that changed with the fixes is as strict as before |
 
 ## Bugs
 

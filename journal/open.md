@@ -57,6 +57,10 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1233](bugs/B1233-refusal-when-finality-jumps.md) | A node with little memory briefly refuses queries when finality jumps far below its head. | open | P26, P77 |
 | [B1097](bugs/B1097-no-state-at-finalized.md) | For up to a minute after geth starts, wallets cannot read state that is over 128 blocks old. | partly open | the guide to geth |
 | [B1239](bugs/B1239-pong-behind-a-wait.md) | A WebSocket ping that is sent behind two calls waits for the first. | partly open | the RPC's manual |
+| [B1144](bugs/B1144-archive-with-a-gap-cannot-repair.md) | An archive whose repair of its state finds a bad old block waits for that block, even if peers have only the state. | partly open | 2: P18 |
+| [B1213](bugs/B1213-slow-catch-up-among-sybils.md) | Among Sybils, a catch-up over one long, narrow path now and then takes twice its time. | open | 5: P42 |
+| [B1054](bugs/B1054-no-proof-beyond-a-cut.md) | A starting node that reaches only a standby signer's node does not go live while certificates come every few seconds. | partly open | P88 |
+| [B1172](bugs/B1172-refused-start-changes-the-directory.md) | A start that is refused for its peer port or its `--snapshot` may already have written to the directory. Nothing is lost. | partly open | P20 |
 
 ## Not yet settled
 

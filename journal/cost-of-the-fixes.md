@@ -1,0 +1,22 @@
+# What the fixes since `3a3940b7` cost
+
+No cost in tip lag, catch-up or failover showed above the noise, which was large. Each bug's page has the costs that follow from its design.
+
+`3a3940b7` and `b29604ec` ran in turn, three times each, on 32 virtual cores of an AMD EPYC. The host took cores away in the second pair of runs and in the release's third. These ran side by side, on 28 cores and on 4:
+
+```sh
+tessel-lab run scenarios/herd-outage-48.yaml --backend local --nodes 24 --seed 1
+bottleneck --failovers 3 --mbit 1000 --warmup 3s --for 4s
+```
+
+| Each run, in order | `3a3940b7` | `b29604ec` |
+|---|---|---|
+| Tip lag, p50, ms | 189, 299, 230 | 207, 336, 182 |
+| Tip lag, p99, with the reorg, s | 5.4, 9.5, 11.5 | 5.0, 19.9, 4.9 |
+| A returning node's time to the tip, p50, s | 19.0, 26.6, 25.1 | 18.8, 20.8, 18.0 |
+| Recovery from a reorg of 20 blocks, s | 6.2, 11.0, 11.6 | 6.0, 21.4, 6.1 |
+| Gap at the loss of the far leader, ms | 459, 482, 487 | 440, 721, 462 |
+| Time that the cores waited for the host, s | 27, 845, 388 | 3, 994, 35 |
+
+The nodes were real processes on emulated links. The group ran in one process, with no state and no nodes. No run broke a promise.
+The share of answered queries was not measured, nor a long catch-up, nor the failover of whole signers.
