@@ -110,8 +110,12 @@ func (f *Follower) choose(ctx context.Context, head, final ref) error {
 func (f *Follower) judge(step outcome) {
 	switch {
 	case errors.Is(step.err, errNodeSilent) && (f.at == nil || f.at.shared == f.at.head): // unless that has cut a reorg short
-	case step.err != nil || step.node.State != api.Live || time.Since(step.began) > readyFor:
+	case step.err != nil || step.node.State != api.Live:
 		f.gate.open.Store(false)
+	case time.Since(step.began) > readyFor:
+		if f.at.head != f.confirmed { // or else the node has only paused, and each read checks that it is still there
+			f.gate.open.Store(false)
+		}
 	case f.gate.open.Load():
 		f.confirmed = f.at.head
 	case isProved(step.node) || f.at.head == f.confirmed: // a chain that has stopped gives no proof

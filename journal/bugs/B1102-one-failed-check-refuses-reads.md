@@ -9,8 +9,10 @@ A client that did not answer closed the gate just as one at another head did, an
 ## Fix
 Silence refuses only the reads that share that check. The gate closes if the client answers with another head.
 
+The report also saw a second of refusals after the node had paused for 7 s, since the pause counted as lag. A long step that ends at the confirmed head now leaves the gate as it is.
+
 ## Tests
-`TestWhileTheNodeIsDownWalletsGetItsLastHeadOrNothing` now restarts geth, with a read in between.
+`TestWhileTheNodeIsDownWalletsGetItsLastHeadOrNothing` now restarts geth, with a read in between. `TestALongStepClosesTheGateOnlyIfTheHeadHasMoved` covers the pause. Both were seen to fail without the fix.
 
 ## Cost
 None.
