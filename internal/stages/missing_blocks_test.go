@@ -128,3 +128,23 @@ func TestBugAnArchiveThatFindsABadBlockAmidItsRepairWaitsForIt(t *testing.T) {
 	n.supply(source(t, n.world, tip), tip, 2*time.Minute)
 	n.wantState(tip)
 }
+
+func TestAnArchiveWithNoPeerReadsItsBlocksBeforeItGivesUpAStateThatHasLostItsUndo(t *testing.T) {
+	testmark.Long(t)
+	t.Parallel()
+	for _, badBlock := range []bool{false, true} {
+		n, tip := archive(t, 300) // too large to be replayed at once
+		if badBlock {
+			n.spoilBlock(tip.at(5))
+		}
+		n.firstBlock = 40
+		n.removeAll(".history")
+		n.mustBoot()
+		n.pass(time.Hour)
+		if n.AwaitsFinalHead() != badBlock {
+			t.Fatalf("bad block %v: it is %s", badBlock, n.Status().Reason)
+		}
+		n.certify(tip)
+		n.wantHead(tip)
+	}
+}

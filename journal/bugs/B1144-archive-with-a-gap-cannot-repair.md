@@ -12,13 +12,13 @@ A node counted as able to replay if it had pruned and skipped nothing. Its gaps 
 
 ## Fix
 
-It counts so only if the blocks in its gaps can be read. Otherwise it repairs its state as a pruned node does. The tools empty no damaged state while a gap is listed.
+It counts so only if the blocks in its gaps can be read. Otherwise it repairs its state as a pruned node does. With no peer, it also reads all its blocks before it ends the wait for a final head. The tools empty no damaged state while a gap is listed.
 
 A bad block that only the repair itself finds is fetched from peers. To turn to the peers' parts instead, the repair would have to take back the empty parts that it has committed, and the state store cannot do that yet.
 
 ## Tests
 
-`TestAnArchiveWithAGapFetchesTheLostPartsOfItsState`, `TestAnArchiveWithAGapAndNoPeerKeepsAStateThatHasLostItsUndo` and `TestAToolKeepsTheDamagedStateOfAnArchiveWithAGap` were seen to fail without the fix. `TestBugAnArchiveThatFindsABadBlockAmidItsRepairWaitsForIt` shows what is left.
+`TestAnArchiveWithAGapFetchesTheLostPartsOfItsState`, `TestAnArchiveWithAGapAndNoPeerKeepsAStateThatHasLostItsUndo`, `TestAnArchiveWithNoPeerReadsItsBlocksBeforeItGivesUpAStateThatHasLostItsUndo` and `TestAToolKeepsTheDamagedStateOfAnArchiveWithAGap` were seen to fail without the fix. `TestBugAnArchiveThatFindsABadBlockAmidItsRepairWaitsForIt` shows what is left.
 
 ## Cost
 

@@ -71,13 +71,25 @@ func (r *Recovery) patienceForState() time.Duration {
 func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 	k, wait := &r.repair, r.patienceForState()
 	k.awaited, k.waited, k.replayable, r.verdict = height, true, replayable, damaged
+	unread := replayable && !r.offline
 	var expire func()
 	expire = func() {
-		if r.AwaitsSource() && !r.snapshot.SeedReplacesState() {
+		mustRead := unread && r.cutOff() // a block may be bad though the scrub has not found it yet
+		switch {
+		case mustRead && !r.loop.StateBusy():
+			var err error
+			run, applied := r.saver.FinalRun(), r.history.Applied()
+			r.loop.DoState(machine.Cost{}, func() {
+				err = storage.CheckFinalBlocks(r.loop.Context(), r.store, run, 1, min(applied, run.Last))
+			}, func() {
+				unread, k.replayable = false, err == nil
+				expire()
+			})
+		case mustRead || (r.AwaitsSource() && !r.snapshot.SeedReplacesState()):
 			k.timer = r.loop.After(wait, expire)
-			return
+		default:
+			k.awaited, k.timer = 0, nil
 		}
-		k.awaited, k.timer = 0, nil
 	}
 	k.timer = r.loop.After(wait, expire)
 	r.loop.Log.Warn("the damaged state can be read only at its head, and will be repaired once that is final", "height", height, "wait_at_most", wait)
