@@ -64,6 +64,8 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 ## Not yet settled
 
+- The job `phantoms` failed once on overloaded cores, on which its rig signed 3 blocks in 16 s. `stays_at_tip` counts from a block's date, also while the rig has yet to submit it.
+- Pipelined reads over one WebSocket of `tessel-engine` once took 7.1 s, where `3a3940b7` took 1.8.
 - On starved processors a group elects leaders that then lose their lease ([B1008](bugs/B1008-slow-disk-elects-nobody.md)). That has no failing test.
 - With simulated fsyncs of 4 to 8 s, the lab once reported a refusal that had not lapsed after 11 s. One call in a storm of the store got `-32603`. Neither is traced.
 - Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Why is not known.
