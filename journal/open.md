@@ -61,6 +61,9 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1213](bugs/B1213-slow-catch-up-among-sybils.md) | Among Sybils, a catch-up over one long, narrow path now and then takes twice its time. | open | 5: P42 |
 | [B1054](bugs/B1054-no-proof-beyond-a-cut.md) | A starting node that reaches only a standby signer's node does not go live while certificates come every few seconds. | partly open | P88 |
 | [B1172](bugs/B1172-refused-start-changes-the-directory.md) | A start that is refused for its peer port or its `--snapshot` may already have written to the directory. Nothing is lost. | partly open | P20 |
+| [B1068](bugs/B1068-leader-misses-a-rotation.md) | A leader that has missed a key rotation confirms blocks that are later given up, until its operator acts on the status. | partly open | P90, P91 |
+| [B1214](bugs/B1214-damaged-state-file-costs-the-state.md) | A node with no peer and a damaged state gives that state up for a `--snapshot` file that is damaged too. | open | 2: P13 |
+| [B1216](bugs/B1216-late-speed-up-leaves-a-nonce-gap.md) | After a speed-up that came too late, a deep reorg loses an accepted payment, and its sender's next ones wait. | open | the guide to geth |
 
 ## Not yet settled
 

@@ -106,7 +106,7 @@ func (m *member) obstacle() error {
 		return fmt.Errorf("for %s its state or its engine has been catching up or hanging, or Lead has not been called", time.Since(last.at).Round(time.Second))
 	}
 	d, _ := m.publisher.latest()
-	return cmp.Or(m.checkStep(), m.lease.check(), last.err, d.err, m.checkOutvoted(0), m.contact.check(time.Time{}))
+	return cmp.Or(m.checkStep(), m.lease.check(), last.err, d.err, m.checkOutvoted(), m.contact.check(time.Time{}))
 }
 
 // passUnusedLead keeps the chain from waiting for a member that is elected while it is far

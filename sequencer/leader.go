@@ -182,9 +182,6 @@ func (m *member) checkFitness(ctx context.Context) (api.Status, error) {
 		return status, err
 	}
 	m.unfit = m.contact.check(m.lastReign.began)
-	if m.unfit == nil && time.Since(m.lastReign.began) >= outvotedTime { // the lead comes back if no other can use it
-		m.unfit = m.checkOutvoted(outvotedTime)
-	}
 	defer m.beginStep()()
 	m.noteFinalized(status.Finalized)
 	if m.isObsolete(m.journal.State().Base, status) {

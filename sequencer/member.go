@@ -35,7 +35,7 @@ type member struct {
 
 	stepBegan   atomic.Pointer[time.Time] // nil between steps
 	lastTry     atomic.Pointer[try]
-	outvotedAt  atomic.Pointer[time.Time] // nil unless a majority disowns its blocks
+	outvoted    atomic.Bool // a majority disowns its blocks
 	lease       lease
 	contact     contact
 	certificate atomic.Pointer[chain.Certificate] // its node's highest

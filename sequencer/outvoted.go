@@ -2,14 +2,9 @@ package sequencer
 
 import (
 	"errors"
-	"time"
 
 	"github.com/tessel-network/tessel/chain"
 )
-
-// outvotedTime is how long a leader goes on against a majority's genesis. Members whose
-// nodes are alone with their file lose their peers within that time, and no longer count.
-const outvotedTime = 2*patience + settleTime
 
 var errOutvoted = errors.New("a majority of the members has a genesis file that disowns the group's last blocks; after a rotation, restart it and its node with the new file")
 
@@ -20,17 +15,18 @@ func (m *member) noteOutvoted() {
 	for _, s := range others {
 		if s.Fit && s.Disowned != (chain.Ref{}) && m.isOwn(s.Disowned) {
 			if votes[s.Disowned]++; votes[s.Disowned] >= majority {
-				m.outvotedAt.CompareAndSwap(nil, new(time.Now()))
+				m.outvoted.Store(true)
 				return
 			}
 		}
 	}
-	m.outvotedAt.Store(nil)
+	m.outvoted.Store(false)
 }
 
-// checkOutvoted fails if that has been so for some time. Any goroutine may call it.
-func (m *member) checkOutvoted(lasting time.Duration) error {
-	if at := m.outvotedAt.Load(); at != nil && time.Since(*at) >= lasting {
+// checkOutvoted is only for the status. The majority's file may be the wrong one, so the lead
+// stays until the operator has decided. Any goroutine may call it.
+func (m *member) checkOutvoted() error {
+	if m.outvoted.Load() {
 		return errOutvoted
 	}
 	return nil

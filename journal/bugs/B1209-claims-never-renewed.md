@@ -14,7 +14,7 @@ A node at the tip sends no status, and was polled only if headers stood still or
 
 ## Fix
 
-Whoever depends on a claim renews it. A node polls its peers in turn while none claims what it needs. One that is asked for the holders of an old block polls the peers whose claims are over 15 s old. A stuck node takes an archive first in every other search, which also works with old or lying peers.
+Whoever depends on a claim renews it. A node polls its peers in turn while none claims what it needs. One that is asked for the holders of an old block that it lacks itself polls the peers whose claims are over 15 s old. A stuck node takes an archive first in every other search, which also works with old or lying peers.
 A server sends its certificate ahead of a chunk that needs it. The asker gives that a moment to be checked, and polls a server that has sent none.
 
 ## Tests

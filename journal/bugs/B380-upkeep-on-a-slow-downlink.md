@@ -55,8 +55,8 @@ These show what is left, and are expected to fail. The first three passed with t
 - `steady.TestItsOwnDialsDoNotKeepANodeOnASlowDownlinkFromEveryPeer`
 - `steady.TestBugUpkeepLeavesANodeOnASlowDownlinkTooLittleToCatchUp`
 
-`steady.TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` ran one seed, which passed by chance (`W4`). The polls of [B1209](B1209-claims-never-renewed.md) drew that run anew, and it failed.
-It now runs 96 seeds. Of those, 41 fail at `3a3940b7`, and 48 with B1209, which is within chance but may be a real loss. That all pass is expected to fail, and that at most 51 fail must hold.
+`steady.TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` runs one seed, which passes by chance (`W4`). A first version of [B1209](B1209-claims-never-renewed.md), with more polls, drew that run anew and failed it.
+So `TestANodeOnASlowDownlinkFindsPeersOnManySeeds` runs 96. Of those, 41 fail at `3a3940b7`, 48 with that version, and 44 now. That all pass is expected to fail, and that at most 51 fail must hold.
 
 Another fix must also pass the tests of B875 and B876, and `fetch.TestLiarsThatNeverFinishDoNotKeepANodeFromASlowerHonestPeer`.
 

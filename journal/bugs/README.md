@@ -421,7 +421,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1065](B1065-release-waits-for-dead-pins.md) | After a release the chain stayed stopped, if the members' nodes pinned each other | fixed |
 | [B1066](B1066-idle-leader-blames-its-node.md) | An idle leader's status said that its node had no peers, long after it had them | fixed |
 | [B1067](B1067-release-waits-for-a-joining-member.md) | After a release every block waited for a member that was still catching up | fixed |
-| [B1068](B1068-leader-misses-a-rotation.md) | A leader that had missed a rotation kept the lead, and the status was healthy | fixed |
+| [B1068](B1068-leader-misses-a-rotation.md) | A leader that had missed a rotation kept the lead, and the status was healthy | partly open |
 | [B1080](B1080-receipts-of-an-abandoned-branch.md) | After a crash of geth and a reorg, wallets got receipts of success for payments that were on no chain | fixed |
 | [B1081](B1081-wallets-read-a-client-that-has-restarted.md) | Wallets were answered from far below finality after geth restarted, and were not refused while the node was syncing | fixed |
 | [B1082](B1082-reorg-to-an-ancestor-is-ignored.md) | Wallets went on getting removed blocks after a reorg to a heavier block that carried an ancestor of geth's head | fixed |
@@ -508,6 +508,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1211](B1211-published-certificate-called-refused.md) | A node that stopped called a certificate refused, though it had published it | fixed |
 | [B1212](B1212-tests-of-pruning-fail-by-chance.md) | Tests that wait for pruning failed in one run of 256 | fixed |
 | [B1213](B1213-slow-catch-up-among-sybils.md) | Among Sybils, a catch-up over one long, narrow path now and then takes twice its time | open |
+| [B1214](B1214-damaged-state-file-costs-the-state.md) | One bad bit in the `--snapshot` file costs a damaged node its only state | open |
+| [B1215](B1215-small-archive-empties-its-state.md) | A small archive with no peer emptied its state without reading its blocks | fixed |
+| [B1216](B1216-late-speed-up-leaves-a-nonce-gap.md) | After a speed-up that came too late, a deep reorg loses the payment and blocks its sender | open |
 | [B1230](B1230-stop-hangs-on-a-read.md) | A node never exited if it was stopped while it checked a certificate | fixed |
 | [B1231](B1231-scan-behind-a-balancer.md) | On a fast chain the mirror never finished its first scan behind a balancer | fixed |
 | [B1232](B1232-finality-starves-a-query.md) | While finality moved quickly, proved reads of over 64 keys at `finalized` were refused | fixed |

@@ -2,6 +2,7 @@ package steady_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"strings"
 	"sync"
@@ -73,24 +74,46 @@ func amongManyPeers(t *testing.T, oldAndNew ...string) *scenario.Scenario {
 	return s
 }
 
-// It dials faster than the replies can come, so that every dial times out. Whether one seed passes is
-// chance, which any change of a message's size draws anew. So each bound is on the failures of 96 seeds.
+// It dials faster than the replies can come, so that every dial times out.
 func TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials(t *testing.T) {
-	failed := sync.OnceValue(func() (seeds []uint64) {
-		s := amongManyPeers(t, "64kbit", "24kbit", "count: 20", "count: 4", "bytes: 330000", "bytes: 200")
+	testmark.Slow(t)
+	endsAtTheTip(t, dialsTooFast(t).Plan(1))
+}
+
+func dialsTooFast(t *testing.T) *scenario.Scenario {
+	return amongManyPeers(t, "64kbit", "24kbit", "count: 20", "count: 4", "bytes: 330000", "bytes: 200")
+}
+
+// Whether one seed passes is chance, which any change of a message's size draws anew.
+func TestANodeOnASlowDownlinkFindsPeersOnManySeeds(t *testing.T) {
+	failed := sync.OnceValues(func() (seeds []uint64, _ error) {
+		s := dialsTooFast(t)
 		for seed := uint64(1); seed <= 96; seed++ {
-			if run, err := sim.Run(t.Context(), s.Plan(seed), sim.Options{}); err != nil || !steady.End(run).Passed() || len(run.Violations) > 0 {
+			run, err := sim.Run(t.Context(), s.Plan(seed), sim.Options{})
+			if err != nil {
+				return nil, err
+			}
+			for _, v := range run.Violations {
+				if v.Promise != 5 {
+					return nil, fmt.Errorf("seed %d does worse than stall: %v", seed, v)
+				}
+			}
+			if !steady.End(run).Passed() || len(run.Violations) > 0 {
 				seeds = append(seeds, seed)
 			}
 		}
-		return seeds
+		return seeds, nil
 	})
 	atMost := func(t *testing.T, most int) {
-		if t.Log("these seeds fail:", failed()); len(failed()) > most {
+		seeds, err := failed()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if t.Log(len(seeds), "seeds fail:", seeds); len(seeds) > most {
 			t.Errorf("that is more than %d", most)
 		}
 	}
-	t.Run("as often as 3a3940b7", func(t *testing.T) {
+	t.Run("about as often as 3a3940b7", func(t *testing.T) {
 		testmark.Long(t)
 		atMost(t, 41+10) // its count, and two standard deviations
 	})

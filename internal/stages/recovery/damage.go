@@ -144,7 +144,8 @@ func (s *search) planSalvage() (p point, err error) {
 		return p, err
 	}
 	if _, bytes := s.state.Work(); !whole && !s.waited && head.Height > s.progress.Final[0].Last {
-		if quick := s.isArchive() && head.Height <= quickReplayBlocks && bytes <= quickReplayBytes; !quick {
+		quick, run := s.isArchive() && head.Height <= quickReplayBlocks && bytes <= quickReplayBytes, s.progress.Final[0]
+		if !quick || storage.CheckFinalBlocks(s.ctx, s.store, run, 1, min(s.progress.Applied, run.Last)) != nil {
 			return point{awaitsHead: head.Height}, nil
 		}
 	}
