@@ -80,14 +80,15 @@ def first_after_resuming(e):
     return id(e) in resumed and e.get("result", {}).get("type") == "apply" and e["result"]["hash"] not in resumed[id(e)]
 
 
-def resumes_at_source(e):
-    return e["e"] == "resume" and e["node"] == "source" and e["before"] and last(e)
+def refused_resumption(e, code):
+    """A call becomes a follower's attempt to resume at the node's head. Whether a true one falls there is chance."""
+    e.update(e="resume", follower=0, filter={}, named=True, after=[e["before"]["head"]["hash"]], error={"code": code}, status=e["before"])
 
 
 def refused_at_block_0(e):
     """Only a node with a checkpoint may do that."""
     e["before"].update(state="syncing", head=(first := ref(lambda b: b.height == 0)), finalized=first)
-    e.update(after=[first["hash"]], error={"code": -32001}, status=e["before"])
+    refused_resumption(e, -32001)
 
 
 def waiting(e, *harmed, **flags):
@@ -225,8 +226,8 @@ DOCTORINGS = [
     ("P32 finalized", lambda e: e is last_change, lambda e: e["result"].update(finalized=ref(lambda b: b is tip))),
     ("P32 final block undone", lambda e: notice(e, "apply") and e["result"]["finalized"]["height"] > 200 and e["follower"] < 6, lambda e: e["result"].update(low(), type="undo")),
     ("P33 resumed with nothing missed", first_after_resuming, lambda e: e["result"].update(type="undo")),
-    ("P33 resumption refused", resumes_at_source, lambda e: e.update(error={"code": -32004}, status=e["before"])),
-    ("P33 resumption refused", resumes_at_source, refused_at_block_0),
+    ("P33 resumption refused", at_source_in_the_end, lambda e: refused_resumption(e, -32004)),
+    ("P33 resumption refused", at_source_in_the_end, refused_at_block_0),
     ("P33 follower at the tip in the end", lambda e: e is last_change, drop),
     ("P35 head contains finalized", lambda e: steady(e) and last(e), lambda e: both(e, head=low())),
     ("P36 finalized is final", lambda e: steady(e) and last(e), lambda e: both(e, finalized=e["after"]["head"])),
