@@ -14,8 +14,10 @@ A node at the tip sends no status, and was polled only if headers stood still or
 
 ## Fix
 
-Whoever depends on a claim renews it. A node polls its peers in turn while none claims what it needs. One that is asked for the holders of an old block that it lacks itself polls the peers whose claims are over 15 s old. A stuck node takes an archive first in every other search, which also works with old or lying peers.
+Whoever depends on a claim renews it. A node that is stuck polls its peers in turn while none claims what it needs. One that is asked for the holders of an old block that it lacks itself polls the peers whose claims are over 15 s old. A stuck node takes an archive first in every other search, which also works with old or lying peers.
 A server sends its certificate ahead of a chunk that needs it. The asker gives that a moment to be checked, and polls a server that has sent none.
+
+At first a node polled whenever something was unclaimed, however briefly. Together with B1321, that held the node of `TestANodeKeepsAdvancingWhileLeechesThatStayFillItsOnlyPeersUplink` at one block for 30 s (simulated). How was not traced.
 
 ## Tests
 
