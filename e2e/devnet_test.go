@@ -98,7 +98,12 @@ func (n *network) provesAPut(t *testing.T) {
 			answer, err = node.State(t.Context(), api.Query{Keys: []chain.Bytes{key, absent}, Proof: true})
 			return err == nil && answer.Height >= result["height"]
 		})
-		signed, err := n.sequencer.Header(t.Context(), api.AtHash(answer.Hash))
+		var signed *chain.Header
+		var err error
+		await(t, "the sequencer's node, which may apply a block after its peers", func() bool {
+			signed, err = n.sequencer.Header(t.Context(), api.AtHash(answer.Hash))
+			return !errors.Is(err, api.ErrUnknown)
+		})
 		check(t, err)
 		var present, missing ics23.CommitmentProof
 		check(t, errors.Join(present.Unmarshal(answer.Proofs[0]), missing.Unmarshal(answer.Proofs[1])))

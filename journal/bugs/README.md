@@ -512,6 +512,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1215](B1215-small-archive-empties-its-state.md) | A small archive with no peer emptied its state without reading its blocks | fixed |
 | [B1216](B1216-late-speed-up-leaves-a-nonce-gap.md) | After a speed-up that came too late, a deep reorg loses the payment and blocks its sender | open |
 | [B1217](B1217-selftest-finds-no-place.md) | The judge's self-test failed if no follower happened to resume at the source | fixed |
+| [B1218](B1218-devnet-test-asks-too-soon.md) | `TestADevnet` failed if a node applied a block before the sequencer's own node | fixed |
 | [B1230](B1230-stop-hangs-on-a-read.md) | A node never exited if it was stopped while it checked a certificate | fixed |
 | [B1231](B1231-scan-behind-a-balancer.md) | On a fast chain the mirror never finished its first scan behind a balancer | fixed |
 | [B1232](B1232-finality-starves-a-query.md) | While finality moved quickly, proved reads of over 64 keys at `finalized` were refused | fixed |
