@@ -4,7 +4,9 @@ import argparse, concurrent.futures, json, os, subprocess
 
 CHECKOUT = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../..")
 
-# A program's module, and the arguments of `go build`.
+RELEASE = "d759740e"
+
+# A program's module, and the arguments of `go build`. The old ones are RELEASE's.
 PROGRAMS = {
     "tessel": (".", "./cmd/tessel"),
     "tessel-clock": (".", "-overlay={folder}/overlay.json", "./cmd/tessel"),
@@ -15,17 +17,14 @@ PROGRAMS = {
     "sequencer": (".", "./examples/sequencer"),
     "embed": (".", "./examples/embed"),
     "mirror": ("examples/mirror", "."),
-}
-
-# No job needs these, so they are built only by name. The old ones are the last release's.
-RELEASE = "d759740e"
-OTHERS = {
-    "member-clock": (".", "-overlay={folder}/overlay.json", "./lab/outside/member"),
     "tessel-old": ("{folder}/release", "-buildvcs=false", "./cmd/tessel"),
     "tessel-rule": (".", "-overlay={folder}/tessel-rule.json", "./cmd/tessel"),
     "tessel-rule-old": ("{folder}/release", "-buildvcs=false", "-overlay={folder}/tessel-rule-old.json", "./cmd/tessel"),
     "sequencer-old": ("{folder}/release", "-buildvcs=false", "./examples/sequencer"),
 }
+
+# No job needs this, so it is built only by name.
+OTHERS = {"member-clock": (".", "-overlay={folder}/overlay.json", "./lab/outside/member")}
 
 
 def write_clock_overlay(folder):
@@ -92,7 +91,7 @@ if __name__ == "__main__":
         parser.error("no such program: " + ", ".join(unknown))
     os.makedirs(args.folder, exist_ok=True)
     write_clock_overlay(args.folder)
-    if any(name.endswith("-old") for name in args.programs):
+    if any(name.endswith("-old") for name in args.programs or PROGRAMS):
         unpack(RELEASE, args.folder, "release")
     if "member-3a3940b7" in (args.programs or PROGRAMS):
         unpack("3a3940b7", args.folder, "3a3940b7")
