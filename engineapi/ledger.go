@@ -18,6 +18,8 @@ const (
 	ledgerBytes, entryBytes = 64 << 20, 512
 	// lifetime is how long a transaction may wait for a block, as in geth's pool.
 	lifetime = 3 * time.Hour
+	// maxReplaced is how many earlier versions of a transaction are kept. A block has one of the last that the sequencer accepted.
+	maxReplaced = 8
 )
 
 // slot is where at most one transaction can be executed.
@@ -36,7 +38,8 @@ type transaction struct {
 	// These are the ledger's.
 	waitingSince time.Time
 	place        *list.Element
-	spentBy      uint64 // a block of the client's chain by which its nonce was spent, or zero
+	spentBy      uint64         // a block of the client's chain by which its nonce was spent, or zero
+	replaced     []*transaction // earlier versions, oldest first, which a block may have all the same
 
 	// These are Resend's.
 	resent, poolRefuses bool
@@ -67,7 +70,18 @@ func (t *transaction) outbids(other *transaction) bool {
 	return a.UnmarshalBinary(t.raw) == nil && b.UnmarshalBinary(other.raw) == nil && a.GasFeeCapCmp(&b) > 0 && a.GasTipCapCmp(&b) > 0
 }
 
-func (t *transaction) size() int { return entryBytes + len(t.raw) + len(t.callers) }
+func (t *transaction) size() int {
+	size := entryBytes + len(t.raw) + len(t.callers)
+	for _, earlier := range t.replaced {
+		size += earlier.size()
+	}
+	return size
+}
+
+// versions returns those that a transaction has replaced, and then a copy of itself that has replaced none.
+func (t *transaction) versions() []*transaction {
+	return append(slices.Clone(t.replaced), &transaction{slot: t.slot, raw: t.raw, hash: t.hash, callers: t.callers})
+}
 
 // ledger keeps the last accepted transaction of each slot in memory, until its nonce is spent in a final block.
 // The client's pool is no place for that: it drops transactions in a reorg, when it is full, and when it restarts.
@@ -93,15 +107,21 @@ func (l *ledger) keep(t *transaction) {
 		return
 	} else if old != nil {
 		l.forget(old)
+		t.replaced = slices.DeleteFunc(old.versions(), func(v *transaction) bool { return v.hash == t.hash })
+		t.replaced = slices.Delete(t.replaced, 0, max(0, len(t.replaced)-maxReplaced))
 	} else if l.slots == nil {
 		l.slots = map[slot]*transaction{}
 	}
-	t.keptAt, t.place = time.Now(), l.waiting.PushBack(t)
-	t.waitingSince = t.keptAt
-	l.slots[t.slot], l.bytes = t, l.bytes+t.size()
+	l.add(t)
 	for l.bytes > ledgerBytes {
 		l.forget(cmp.Or(l.spent.Front(), l.waiting.Front()).Value.(*transaction))
 	}
+}
+
+func (l *ledger) add(t *transaction) {
+	t.keptAt, t.place = time.Now(), l.waiting.PushBack(t)
+	t.waitingSince = t.keptAt
+	l.slots[t.slot], l.bytes = t, l.bytes+t.size()
 }
 
 func (l *ledger) listOf(t *transaction) *list.List {
@@ -123,13 +143,19 @@ func (l *ledger) move(t *transaction, spentBy uint64) {
 	t.place = l.listOf(t).PushBack(t)
 }
 
-// spend notes that a transaction's nonce has been spent by some block.
-func (l *ledger) spend(t *transaction, by uint64) {
+// spend notes that some block has a version of a transaction, which then takes its place.
+func (l *ledger) spend(t, version *transaction, by uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.slots[t.slot] == t {
-		l.move(t, by)
+	if l.slots[t.slot] != t {
+		return
 	}
+	if version.hash != t.hash {
+		l.forget(t)
+		t = version
+		l.add(t)
+	}
+	l.move(t, by)
 }
 
 // drop forgets a transaction that another has replaced.

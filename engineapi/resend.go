@@ -179,7 +179,7 @@ func (r *resender) findSpent(ctx context.Context, now time.Time) error {
 			}
 		}
 	}
-	for some := range slices.Chunk(newlySpent, maxBatchCalls) {
+	for some := range slices.Chunk(newlySpent, maxBatchCalls/(1+maxReplaced)) {
 		if err := r.settle(ctx, some, head); err != nil {
 			return err
 		}
@@ -188,12 +188,16 @@ func (r *resender) findSpent(ctx context.Context, now time.Time) error {
 	return nil
 }
 
-// settle takes transactions whose nonces are spent at some head. It drops those that are in no block,
+// settle takes transactions whose nonces are spent at some head. It drops those of which no version is in a block,
 // so that a reorg does not revive one which its sender has cancelled by another route.
 func (r *resender) settle(ctx context.Context, spent []*transaction, head ref) error {
-	calls, receipts := make([]rpc.BatchElem, len(spent)), make([]*struct{}, len(spent))
-	for i, t := range spent {
-		calls[i] = rpc.BatchElem{Method: "eth_getTransactionReceipt", Args: []any{t.hash}, Result: &receipts[i]}
+	var versions []*transaction
+	for _, t := range spent {
+		versions = append(versions, t.versions()...)
+	}
+	calls, receipts := make([]rpc.BatchElem, len(versions)), make([]*struct{}, len(versions))
+	for i, v := range versions {
+		calls[i] = rpc.BatchElem{Method: "eth_getTransactionReceipt", Args: []any{v.hash}, Result: &receipts[i]}
 	}
 	if err := r.rpc.BatchCallContext(ctx, calls); err != nil {
 		return fmt.Errorf("asking the execution client for receipts: %w", err)
@@ -202,9 +206,17 @@ func (r *resender) settle(ctx context.Context, spent []*transaction, head ref) e
 	if same, err := chain.blockIfAny(ctx, rpc.BlockNumber(head.number)); same != head {
 		return cmp.Or(err, errors.New("a reorg has cut the round short"))
 	}
-	for i, t := range spent {
-		if receipts[i] != nil || calls[i].Error != nil {
-			r.ledger.spend(t, head.number)
+	executed, unknown := map[slot]*transaction{}, map[slot]bool{}
+	for i, v := range versions {
+		if receipts[i] != nil {
+			executed[v.slot] = v
+		} else if calls[i].Error != nil {
+			unknown[v.slot] = true
+		}
+	}
+	for _, t := range spent {
+		if v := executed[t.slot]; v != nil || unknown[t.slot] {
+			r.ledger.spend(t, cmp.Or(v, t), head.number)
 		} else {
 			r.ledger.drop(t)
 		}

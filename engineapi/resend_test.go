@@ -39,6 +39,7 @@ type forgetfulRollup struct {
 	beforeVerdict  func(uint64) // is given each nonce
 	acceptsRepeats bool
 	noReceipts     bool          // so other transactions have spent the nonces
+	executed       common.Hash   // has a receipt even so
 	pending        hexutil.Bytes // of nonce 0, which the client's pool has after all
 }
 
@@ -98,9 +99,9 @@ func (c forgetfulClient) GetRawTransactionByHash(common.Hash) (raw hexutil.Bytes
 	return raw
 }
 
-func (c forgetfulClient) GetTransactionReceipt(common.Hash) (receipt *struct{}) {
+func (c forgetfulClient) GetTransactionReceipt(hash common.Hash) (receipt *struct{}) {
 	c.r.locked(func() {
-		if !c.r.noReceipts {
+		if !c.r.noReceipts || hash == c.r.executed {
 			receipt = &struct{}{}
 		}
 	})
@@ -215,7 +216,7 @@ func TestAFullLedgerFirstForgetsWhatIsInABlock(t *testing.T) {
 	for nonce := range uint64(5) {
 		l.keep(&transaction{slot: slot{nonce: nonce}, raw: raw})
 		if nonce == 2 {
-			l.spend(l.at(slot{nonce: 2}), 1)
+			l.spend(l.at(slot{nonce: 2}), l.at(slot{nonce: 2}), 1)
 		}
 	}
 	for nonce, want := range []bool{false, true, false, true, true} {

@@ -1,6 +1,4 @@
-# B1216. After a speed-up that came too late, a deep reorg loses the payment and blocks its sender
-
-**Open.** The wallet must send that payment again.
+# B1216. After a speed-up that came too late, a deep reorg lost the payment and blocked its sender
 
 ## How it showed
 
@@ -8,16 +6,16 @@ Report `t-last/04`. Found by a tester (a model) of the latest fixes, on real pro
 
 ## Cause
 
-The speed-up replaces the first version in the ledger, and is then dropped for having no receipt.
+The speed-up replaced the first version in the ledger, and was then dropped for having no receipt.
 
 ## Fix
 
-None has been tried. An entry should keep the versions that it has replaced.
+An entry keeps the last eight versions that it has replaced. The one with a receipt takes the entry's place, since that is what the wallet has seen in a block. An entry is dropped only if none has one.
 
 ## Tests
 
-`TestAReorgLeavesNoGapWhereASpeedUpCameTooLate` is expected to fail.
+`TestAReorgLeavesNoGapWhereASpeedUpCameTooLate`, whose first case was seen to fail without the fix.
 
 ## Cost
 
-None.
+A receipt is read for each version, and the versions count against the ledger's 64 MiB.
