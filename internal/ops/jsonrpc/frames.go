@@ -6,8 +6,6 @@ import (
 	"encoding/binary"
 	"math"
 	"net"
-
-	"golang.org/x/sys/unix"
 )
 
 // This file makes a socket a framer. The library's own writer blocks, and keeps part of a frame in its
@@ -123,58 +121,4 @@ func (sock *socket) offer(p part) (int, error) {
 	taken, err := sock.conn.offer(p)
 	sock.unfinished = !p.last || taken < p.owed
 	return taken, err
-}
-
-// ping reports whether the socket is still open. One that has something to send needs no ping.
-func (sock *socket) ping() bool {
-	sock.mu.Lock()
-	defer sock.mu.Unlock()
-	if !sock.mute && !sock.unfinished && sock.conn.queuedAt.Load() == 0 {
-		_, _ = sock.conn.Write(frame(pingFrame|finalFrame, nil)) // the reader will fail too
-	}
-	return !sock.mute
-}
-
-// A caller's ping or pong has two bytes, a mask of four, and a short payload.
-const maskedBit, controlHeadBytes, maxControlBytes = 0x80, 6, 125
-
-// pingsAtOnce bounds the work of answerPings, for which nobody is charged.
-const pingsAtOnce = 8
-
-// answerPings takes the pings and pongs that are next in the input, and reports whether to go on. The library does
-// so only on its way to the next message. It may be called only while the socket's owner waits amid a call.
-func (sock *socket) answerPings() bool {
-	sock.mu.Lock()
-	defer sock.mu.Unlock()
-	for i := 0; i < pingsAtOnce && !sock.mute && sock.conn.queuedAt.Load() == 0; i++ {
-		kind, payload, ok := sock.takePingOrPong()
-		if !ok {
-			break
-		}
-		if kind == pingFrame|finalFrame {
-			_, _ = sock.conn.Write(frame(pongFrame|finalFrame, payload)) // the reader will fail too
-		}
-	}
-	return !sock.mute
-}
-
-// takePingOrPong reads the next frame if it is a sound ping or pong, and all of it has come. It never waits.
-func (sock *socket) takePingOrPong() (kind byte, payload []byte, ok bool) {
-	b := make([]byte, controlHeadBytes+maxControlBytes)
-	early, _ := sock.in.Peek(sock.in.Buffered()) // which cannot fail
-	buffered := copy(b, early)
-	come := buffered + max(sock.conn.receiveNow(b[buffered:], unix.MSG_PEEK), 0)
-	kind, size := b[0], controlHeadBytes+int(b[1]&lengthMask)
-	if come < size || b[1]&maskedBit == 0 || (kind != pingFrame|finalFrame && kind != pongFrame|finalFrame) {
-		return 0, nil, false
-	}
-	_, _ = sock.in.Discard(min(size, buffered)) // nor can this
-	if size > buffered {
-		sock.conn.receiveNow(b[buffered:size], 0)
-	}
-	mask, payload := b[2:controlHeadBytes], b[controlHeadBytes:size]
-	for i := range payload {
-		payload[i] ^= mask[i%len(mask)]
-	}
-	return kind, payload, true
 }

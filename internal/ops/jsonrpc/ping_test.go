@@ -29,8 +29,8 @@ func pingBehind(t *testing.T, calls int) {
 		t.Fatal(err)
 	}
 	defer ws.CloseNow()
-	for range calls {
-		if err := ws.Write(ctx, websocket.MessageText, []byte(call("wait", "null"))); err != nil {
+	for i := range calls {
+		if err := ws.Write(ctx, websocket.MessageText, []byte(call("wait", "null"+strings.Repeat(" ", 20*i)))); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -55,6 +55,7 @@ func TestAPingIsAnsweredWhileACallWaits(t *testing.T) {
 }
 
 func TestAPingIsAnsweredBehindACallThatIsYetToBeRead(t *testing.T) {
-	testmark.KnownBug(t, "B1239")
+	testmark.Slow(t)
 	pingBehind(t, 2)
+	pingBehind(t, 30)
 }

@@ -35,6 +35,7 @@ type socket struct {
 	unstarted     []*subscription // whose ids have yet to be sent
 	lastID        uint64
 	freeID        uint64 // of the last subscription that needed no reservation
+	pingsAhead    int    // unread ones that have been answered while this call waits
 
 	cutOff context.CancelCauseFunc // by a subscription that cannot go on
 }
@@ -124,6 +125,7 @@ func (s *Server) serveMessage(ctx context.Context, sock *socket) error {
 	if err != nil {
 		return err
 	}
+	sock.pingsAhead = 0 // answerPings does not run between calls
 	c.task.beginMessage()
 	s.answer(ctx, &out, request, new(outcome))
 	if out.length() == 0 {
