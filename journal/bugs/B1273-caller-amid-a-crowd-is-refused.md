@@ -1,6 +1,4 @@
-# B1273. A caller that arrives amid a crowd which never reads is refused
-
-**Open.** A call that must reserve memory fails with `-32005` after 4 s. Small calls need no reservation.
+# B1273. A caller that arrived amid a crowd which never reads was refused
 
 ## How it showed
 
@@ -11,12 +9,16 @@ P84 says that such a crowd only delays the others.
 
 ## Cause
 
-A caller that arrives amid the crowd may wait for a whole round of it, and a stalled reader keeps its memory for a second. The round took about 20 s, but a call waits only 4 s for memory (`memoryTimeout`).
+A caller that arrives amid the crowd may wait for a whole round of it, and a stalled reader keeps its memory for a second. The round took about 20 s, but a call waited only 4 s for memory.
 
 ## Fix
 
-None has been made. With a minute to wait, which the package's tests have by default, the caller was served after about 20 s in four runs of four. A larger crowd would outlast any fixed wait.
+The 4 s count only while the caller's turn comes no nearer: nobody else has had one, or its own address has its share. The rotation already bounds the wait to one round. A longer fixed wait would not do, since a larger crowd would outlast it.
 
 ## Tests
 
-`jsonrpc.TestACrowdThatNeverReadsOnlyDelaysOneWhoComesAmidIt` failed in three runs of three. It runs on the real clock, so it is marked as failing only sometimes.
+`jsonrpc.TestACrowdThatNeverReadsOnlyDelaysOneWhoComesAmidIt`, which failed in three runs of three without the fix.
+
+## Cost
+
+On an overloaded node, a large call waits where it was refused after 4 s. Its caller can still hang up.

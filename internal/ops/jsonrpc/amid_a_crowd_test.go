@@ -8,7 +8,7 @@ import (
 )
 
 func TestACrowdThatNeverReadsOnlyDelaysOneWhoComesAmidIt(t *testing.T) {
-	testmark.KnownRace(t, "B1273") // it runs on the real clock
+	testmark.Slow(t)
 	const half = 120
 	f := cramped(t)
 	f.server.timeout = defaultTimeout // as on --rpc

@@ -124,7 +124,8 @@ const (
 	progressShare   = 8
 	stallCheckAfter = 5 * time.Millisecond
 	stallCheckEvery = stalledAfter / 4
-	// memoryTimeout is how long a request waits for memory, in all. Each of its few turns may take stalledAfter.
+	// memoryTimeout is how long a request waits for memory while the queue stands still, or its address has its share.
+	// A turn of a caller that never reads takes stalledAfter.
 	memoryTimeout = 4 * stalledAfter
 )
 

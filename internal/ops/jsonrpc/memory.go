@@ -47,10 +47,11 @@ func (p *pool) usedBytes() int {
 // reservation is one holder's part of a pool. Its fields change under the pool's lock, and only
 // within calls by the holder or while that waits, so the holder may read them without.
 type reservation struct {
-	pool     *pool
-	address  netip.Prefix
-	bytes    int
-	standing standing
+	pool      *pool
+	address   netip.Prefix
+	bytes     int
+	standing  standing
+	turnsSeen int64 // the queue's, when it last asked or looked
 }
 
 // withinShare reports whether an address may have more. That does not depend on how much
@@ -86,9 +87,20 @@ func (r *reservation) ask(bytes int) <-chan struct{} {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	w := &waiter{reservation: r, wanted: min(bytes, p.size), granted: make(chan struct{})}
+	r.turnsSeen = p.queue.turns
 	p.queue.add(w)
 	p.grant()
 	return w.granted
+}
+
+// advances reports whether a waiter's turn has come nearer since it last looked: others have had theirs, and its address may have more.
+func (r *reservation) advances() bool {
+	p := r.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	moved := p.queue.turns != r.turnsSeen
+	r.turnsSeen = p.queue.turns
+	return moved && p.withinShare(r.address)
 }
 
 // giveUp undoes ask, and says why it was in vain.

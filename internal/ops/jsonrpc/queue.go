@@ -24,6 +24,7 @@ type queue struct {
 	first   *waiter // for whom all memory that comes free is kept, or nil
 	turn    order
 	clock   int64 // counts arrivals and turns
+	turns   int64
 
 	waiting   map[netip.Prefix]int // how many of waiters each address has
 	addresses *simplelru.LRU[netip.Prefix, *standing]
@@ -148,6 +149,7 @@ func (q *queue) remove(r *reservation) {
 // serve ends a wait, and sends the address and the connection to the back.
 func (q *queue) serve(w *waiter) {
 	q.clock++
+	q.turns++
 	w.ofAddress.served, w.standing.served = q.clock, q.clock
 	q.remove(w.reservation)
 	close(w.granted)

@@ -52,7 +52,7 @@ func beyondFree(bytes int) int {
 }
 
 // reserve waits without a worker, and with nothing of the same pool. It counts time in
-// steps, so that a pause of the process is one step.
+// steps, so that a pause of the process is one step, and only while its turn comes no nearer.
 func (t *task) reserve(ctx context.Context, r *reservation, bytes int) error {
 	if r.resize(beyondFree(bytes)) {
 		return nil
@@ -71,6 +71,9 @@ func (t *task) reserve(ctx context.Context, r *reservation, bytes int) error {
 			return nil
 		case <-ctx.Done():
 		case <-steps.C:
+			if r.advances() {
+				t.queued = 0
+			}
 			t.queued += longestSilence
 			if t.conn.hungUp() {
 				t.conn.abort()
