@@ -35,8 +35,7 @@ func newComputers(m scenario.Machines, now time.Duration) []computer {
 const timeSlice = 500 * time.Microsecond
 
 // stackThreads is how many threads a busy direction of the stack stands for. A
-// real node spends twice Costs.Packet on a packet and its ack, but on
-// the goroutines of many connections.
+// real node spends as much again as packetCost on acks, reports and waking up.
 const stackThreads = 2
 
 // slowed is how long some work takes if the host's cores stay as crowded as now.
@@ -88,14 +87,21 @@ func (h *Host) chargePolicies() {
 	h.policiesFree = max(h.policiesFree, h.now) + h.slowed(h.net.options.Costs.Policy)
 }
 
-// sealed returns when the host's stack can start on some packets that are to be
+// sealed returns when the host's stack can start on a train that is to be
 // sent. On idle cores the uplink's rate has allowed for that work.
-func (h *Host) sealed(packets int) time.Duration {
+func (h *Host) sealed(t *train) time.Duration {
 	ready := max(h.now, h.policiesFree)
 	if h.computer == nil {
 		return ready
 	}
 	start := max(ready, h.sendFree)
-	h.sendFree = start + h.slowed(h.net.options.Costs.Packet*time.Duration(packets))
+	h.sendFree = start + h.slowed(h.packetCost(t)*time.Duration(t.bytes/packetBytes))
 	return start
+}
+
+func (h *Host) packetCost(t *train) time.Duration {
+	if t.datagrams > 0 {
+		return h.net.options.Costs.Datagram
+	}
+	return h.net.options.Costs.Packet
 }

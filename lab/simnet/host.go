@@ -112,7 +112,7 @@ func (h *Host) Rename(id wire.PeerID) { h.id = id }
 // SetLink changes the host's access link.
 func (h *Host) SetLink(l scenario.Link) {
 	h.up.setRate(l.Up)
-	h.up.nsPerByte = max(h.up.nsPerByte, float64(h.net.options.Costs.Packet)/packetBytes)
+	h.up.nsPerByte = max(h.up.nsPerByte, float64(h.net.options.Costs.Datagram)/packetBytes)
 	h.down.setRate(l.Down)
 	h.up.depth, h.down.depth = l.Queue, l.Queue
 	h.loss, h.jitter = l.Loss, l.Jitter

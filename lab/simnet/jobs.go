@@ -18,10 +18,11 @@ type Costs struct {
 	Fsync      time.Duration
 	StateWrite time.Duration // spread over the cores
 
-	Packet time.Duration // in the network stack, which is serial each way
-	Wakeup time.Duration // from a writer's call to the socket, and from a socket to the policies
-	Policy time.Duration // for each message, timer or finished job; serial too
-	Query  time.Duration // of a core, which jobs then lack
+	Packet   time.Duration // of QUIC, in the network stack, which is serial each way
+	Datagram time.Duration // likewise
+	Wakeup   time.Duration // from a writer's call to the socket, and from a socket to the policies
+	Policy   time.Duration // for each message, timer or finished job; serial too
+	Query    time.Duration // of a core, which jobs then lack
 
 	// The times of jobs are log-normal about the figures above, with these
 	// standard deviations of the logarithm.
@@ -32,12 +33,13 @@ type Costs struct {
 var Measured = Costs{
 	Job:        100 * time.Microsecond,
 	Signature:  60 * time.Microsecond,
-	CodedMiB:   4 * time.Millisecond,
+	CodedMiB:   3 * time.Millisecond,
 	ReadMiB:    time.Millisecond,
 	SavedMiB:   2 * time.Millisecond,
-	Fsync:      2 * time.Millisecond,
-	StateWrite: 7 * time.Microsecond,
+	Fsync:      time.Millisecond,
+	StateWrite: 6 * time.Microsecond,
 	Packet:     20 * time.Microsecond,
+	Datagram:   8 * time.Microsecond,
 	Wakeup:     700 * time.Microsecond,
 	Policy:     5 * time.Microsecond,
 	Query:      120 * time.Microsecond,
@@ -48,6 +50,7 @@ var Measured = Costs{
 const (
 	parallelReads = 4
 	stateThreads  = 4 // on which StateWrite was measured
+	undosPerWrite = 5 // are undone in the time that one is applied
 )
 
 type jobQueue struct {
@@ -93,8 +96,9 @@ func (j *job) begin() {
 	costs, group := &h.net.options.Costs, h.Node.Group
 	perMiB := func(d time.Duration, bytes int) time.Duration { return d * time.Duration(bytes) >> 20 }
 	cores := time.Duration(group.Cores)
+	writes := c.StateWrites + c.UndoneWrites/undosPerWrite
 	cpu := costs.Signature*time.Duration(c.Signatures) + perMiB(costs.CodedMiB, c.CodedBytes) +
-		costs.StateWrite*time.Duration(c.StateWrites)*stateThreads/min(cores, stateThreads)
+		costs.StateWrite*time.Duration(writes)*stateThreads/min(cores, stateThreads)
 	j.cpu = costs.Job + cpu*max(time.Duration(len(j.process.working)), cores)/cores
 	copying := perMiB(costs.ReadMiB, c.ReadBytes) + perMiB(costs.SavedMiB, c.SavedBytes)
 	j.cpu, j.disk = j.cpu+copying, (costs.Fsync+group.Fsync)*time.Duration(c.Fsyncs)
@@ -105,7 +109,7 @@ func (j *job) begin() {
 		return
 	}
 	j.threads = 1
-	if c.StateWrites > 0 {
+	if writes > 0 {
 		j.threads = min(group.Cores, stateThreads)
 	}
 	j.advance()

@@ -88,7 +88,7 @@ func (c *conn) transmit(t *train, bytes int) {
 	if t.turnedAway(&h.up, h, (*uplinkRetry)(t)) {
 		return
 	}
-	start, dropped := h.up.pass(t, h.sealed(bytes/packetBytes))
+	start, dropped := h.up.pass(t, h.sealed(t))
 	h.Traffic.Sent += int64(t.bytes)
 	h.Traffic.Dropped += int64(dropped)
 	if t.savedAck {
@@ -206,7 +206,7 @@ func (t *train) fire(h *Host) {
 		return
 	}
 	costs := &h.net.options.Costs
-	h.stackFree = max(h.stackFree, h.now) + h.slowed(costs.Packet*time.Duration(bits.OnesCount64(t.mask)))
+	h.stackFree = max(h.stackFree, h.now) + h.slowed(h.packetCost(t)*time.Duration(bits.OnesCount64(t.mask)))
 	t.spread = through - start
 	h.schedule(max(through, h.stackFree, h.policiesFree)+h.slowed(costs.Wakeup), t)
 }

@@ -440,7 +440,7 @@ func (a *Applier) unwind() {
 	}
 	height := to.Height
 	var err error
-	a.loop.DoState(machine.Cost{StateWrites: writesToUndo(from, to)}, func() {
+	a.loop.DoState(machine.Cost{UndoneWrites: writesToUndo(from, to)}, func() {
 		if err = a.state.Unwind(height); errors.Is(err, statedb.ErrNotRetained) {
 			err = discard.RuledOut(a.state.Head())
 		} else if err != nil {

@@ -115,7 +115,7 @@ func (a *Applier) validate(after *node, path []*node, wins bool) {
 		branch = nil
 	}
 	if branch == nil {
-		cost.StateWrites += writesToUndo(from, after)
+		cost.UndoneWrites += writesToUndo(from, after)
 	}
 	a.move(path, a.forgettable(), cost, func() (err error) {
 		branch, err = a.advance(branch, height, blocks, wins)

@@ -187,7 +187,7 @@ func (s *Saver) Commit(progress blockstore.Progress, done func()) {
 		b.hurriedAt = s.loop.Now()
 	}
 	var err error
-	s.loop.Do(machine.Save, machine.Cost{SavedBytes: b.bytes, Fsyncs: 2}, func() { err = s.write(b) }, func() {
+	s.loop.Do(machine.Save, machine.Cost{SavedBytes: b.bytes, Fsyncs: 3}, func() { err = s.write(b) }, func() {
 		s.committing = nil
 		if err != nil {
 			s.loop.Fail(err)
