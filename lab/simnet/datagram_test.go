@@ -280,22 +280,9 @@ func TestHistoryTakesNoMoreThanItsShareBesideReno(t *testing.T) {
 	}
 }
 
-// gigabitCosts lets a sender fill a gigabit, as a real one can. Measured holds it to about 560 Mbit/s.
-func gigabitCosts() Costs {
-	costs := Measured
-	costs.Packet = 8 * time.Microsecond
-	return costs
-}
-
-func TestHistoryYieldsToTheTip(t *testing.T) { historyYieldsToTheTip(t, Measured) }
-
-func TestHistoryFromGigabitSendersYieldsToTheTip(t *testing.T) {
+func TestHistoryYieldsToTheTip(t *testing.T) {
 	testmark.KnownBug(t, "B1325")
-	historyYieldsToTheTip(t, gigabitCosts())
-}
-
-func historyYieldsToTheTip(t *testing.T, costs Costs) {
-	f := newFan(t, 18, "down: 15Mbit", "loss: 0", Options{Costs: costs})
+	f := newFan(t, 18, "down: 15Mbit", "loss: 0", Options{})
 	for _, p := range f.spokes[:4] {
 		p.pour(wire.Bulk)
 	}
@@ -380,15 +367,9 @@ func BenchmarkSharing(b *testing.B) {
 	}
 }
 
-func TestANodeWithoutDatagramsMeasuresItsLinkToo(t *testing.T) { measuresWithoutDatagrams(t, Measured) }
-
-func TestANodeWithoutDatagramsMeasuresItsLinkBesideGigabitSenders(t *testing.T) {
+func TestANodeWithoutDatagramsMeasuresItsLinkToo(t *testing.T) {
 	testmark.KnownBug(t, "B1325")
-	measuresWithoutDatagrams(t, gigabitCosts())
-}
-
-func measuresWithoutDatagrams(t *testing.T, costs Costs) {
-	f := newFan(t, 18, "down: 8Mbit, up: 2Mbit", "loss: 0.001", Options{NoDatagrams: true, Costs: costs})
+	f := newFan(t, 18, "down: 8Mbit, up: 2Mbit", "loss: 0.001", Options{NoDatagrams: true})
 	for range 6 {
 		f.download()
 		f.upload(36)

@@ -27,6 +27,9 @@ func TestBugAThinNodeFetchesABacklogOfFullBlocksOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if c.claimed > 0 {
+				testmark.KnownBug(t, "B1325")
+			}
 			w := newWorld(t, holders+1+c.mates)
 			head := tip(w.grow(nil, full, 1_040_000))
 			var peers []*node

@@ -17,7 +17,7 @@ func TestOneHonestPeerOnALongNarrowPathIsEnoughAmongSybils(t *testing.T) {
 
 // About one seed in 25 fails, and a change of any message's size draws them anew.
 func TestOneHonestPeerOnALongNarrowPathIsEnoughOnUnluckySeedsToo(t *testing.T) {
-	testmark.KnownBug(t, "B1213")
+	testmark.KnownRace(t, "B1213")
 	catchesUpAmongSybils(t, "peer", 44)
 	catchesUpAmongSybils(t, "peer", 47)
 }

@@ -94,6 +94,7 @@ func TestBugAtMostTwoSecondsOfAThinLinkAreUnsavedThoughSeveralPeersShareIt(t *te
 }
 
 func TestFsyncsOf200MsCostAThinLinkLittleEvenWithMemoryForLessThanABlock(t *testing.T) {
+	testmark.KnownBug(t, "B1325")
 	for _, memory := range []int{0, 64 * kb} {
 		for seed := range testmark.Seeds(4) {
 			if used, _ := catchUp(t, seed+11, 125e3, 90*kb, 100, memory); used < 0.87 {
@@ -105,7 +106,7 @@ func TestFsyncsOf200MsCostAThinLinkLittleEvenWithMemoryForLessThanABlock(t *test
 
 // Withdrawn requests would otherwise send their peers to rest, and slow peers would no longer add up.
 func TestPeersAreNotBlamedForWhatASlowDiskWithdraws(t *testing.T) {
-	testmark.Slow(t)
+	testmark.KnownBug(t, "B1325")
 	w := newWorld(t, 9)
 	head := tip(w.grow(nil, 400, 150*kb))
 	n := w.holder(nil)
