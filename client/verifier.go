@@ -20,7 +20,7 @@ var ErrUnverified = errors.New("the node's answer does not verify")
 //
 // That shows a value to be the one in a block that the sequencer signed. For api.Finalized it also
 // shows that the block is final, by a certificate or Checkpoint. It cannot show that a block is the
-// newest, final or not, nor that no heavier branch has replaced one that is not final: ask by hash, or set MaxAge.
+// newest, final or not, nor that no heavier branch has replaced one that is not final: ask by hash, or lower MaxAge.
 //
 // Whoever holds a retired key can still sign any root and time at the heights that were
 // its own. So only the last key that the genesis lists is believed, unless a block is asked
@@ -30,11 +30,28 @@ var ErrUnverified = errors.New("the node's answer does not verify")
 type Verifier struct {
 	Client  *Client
 	Genesis *chain.Genesis
-	// MaxAge, if set, refuses with api.ErrTooOld a block that is older by our clock, or is dated further ahead than that.
+	// MaxAge refuses with api.ErrTooOld a block that is older by our clock, or is dated further ahead than that. AnyAge refuses none.
+	// Zero is a minute for api.Latest, a day for api.Finalized, and any age for a height or a hash.
 	// Header and Block apply it only to api.Latest and api.Finalized.
 	MaxAge time.Duration
 	// Checkpoint, if set, is a block that the caller knows to be final. A node that started from it may have no certificate yet.
 	Checkpoint chain.Ref
+}
+
+// AnyAge, as Verifier.MaxAge, lets a node pass off any signed block as its latest.
+const AnyAge time.Duration = -1
+
+// maxAge is by default as much as an honest node's block can be expected to lag.
+func (v Verifier) maxAge(at api.BlockID) time.Duration {
+	switch {
+	case v.MaxAge != 0:
+		return v.MaxAge
+	case at.Height != nil || at.Hash != nil:
+		return AnyAge
+	case at.Finalized:
+		return 24 * time.Hour
+	}
+	return time.Minute
 }
 
 // Proved is values, nil for an absent key, with the header that commits to them.
@@ -88,13 +105,13 @@ func (v Verifier) checkHeader(h *chain.Header, at api.BlockID) error {
 	if h.Ref() == v.Genesis.First() && !(at.Finalized && h.Ref() == v.Checkpoint) {
 		return api.ErrUnknown.With("the node answers for block %d, which nobody signed; if the chain has no other yet, ask for that block by its height", h.Height)
 	}
-	return cmp.Or(v.checkKeyInUse(h), v.checkAge(h))
+	return cmp.Or(v.checkKeyInUse(h), v.checkAge(h, at))
 }
 
 // checkAge also refuses a block from a signer whose clock was ahead, which could otherwise be replayed until its date.
-func (v Verifier) checkAge(h *chain.Header) error {
-	switch age := time.Since(time.UnixMilli(int64(h.TimeMs))); {
-	case v.MaxAge <= 0 || age.Abs() <= v.MaxAge:
+func (v Verifier) checkAge(h *chain.Header, at api.BlockID) error {
+	switch age, limit := time.Since(time.UnixMilli(int64(h.TimeMs))), v.maxAge(at); {
+	case limit < 0 || age.Abs() <= limit:
 		return nil
 	case age < 0:
 		return api.ErrTooOld.With("block %s is dated %s ahead of this machine's clock, so its age is unknown", h.Ref(), age.Abs().Round(time.Millisecond))
@@ -137,7 +154,7 @@ func (v Verifier) signedValues(ctx context.Context, at api.BlockID, keys [][]byt
 		err = v.checkKeyInUse(header)
 	}
 	if err == nil {
-		err = v.checkAge(header)
+		err = v.checkAge(header, at)
 	}
 	if err != nil {
 		return Proved{}, err

@@ -106,7 +106,7 @@ func TestEveryLieIsCaught(t *testing.T) {
 func TestBlockZeroProvesNothingUnlessItWasAskedFor(t *testing.T) {
 	first := network.Genesis.Block()
 	v := story{api.BlockOf(first), api.Answer{Hash: first.Header.Hash(), Values: []*chain.Bytes{nil}, Proofs: []chain.Bytes{{}}}}.verifier(t)
-	v.MaxAge = 0
+	v.MaxAge = client.AnyAge
 	for _, at := range []api.BlockID{api.Latest, api.Finalized} {
 		expectOfEachRead(t, v, at, api.ErrUnknown)
 	}
@@ -137,6 +137,24 @@ func TestTheLatestBlockIsWithinMaxAgeOfOurClockEitherWay(t *testing.T) {
 			t.Errorf("by height, a header that is %s off: %v", off, err)
 		}
 	}
+}
+
+func TestAVerifierTakesNoOldBlockAsTheLatestUnlessItIsToldTo(t *testing.T) {
+	aged := func(age, limit time.Duration) client.Verifier {
+		v := tell(t, network, "true", time.Now().Add(-age)).verifier(t)
+		h, err := v.Header(t.Context(), api.AtHeight(1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		v.MaxAge, v.Checkpoint = limit, h.Ref()
+		return v
+	}
+	expectOfEachRead(t, aged(0, 0), api.Latest, nil)
+	expectOfEachRead(t, aged(2*time.Minute, 0), api.Latest, api.ErrTooOld)
+	expectOfEachRead(t, aged(23*time.Hour, 0), api.Finalized, nil)
+	expectOfEachRead(t, aged(25*time.Hour, 0), api.Finalized, api.ErrTooOld)
+	expectOfEachRead(t, aged(25*time.Hour, 0), api.AtHeight(1), nil)
+	expectOfEachRead(t, aged(25*time.Hour, client.AnyAge), api.Latest, nil)
 }
 
 func TestAVerifierAsksAgainIfOneCallOfAReadReachesANodeThatIsBehind(t *testing.T) {

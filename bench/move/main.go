@@ -133,7 +133,7 @@ func startNode(ctx context.Context, name string, i int, ready func(api.Status) b
 
 // checkAnswers reads keys that were there, keys that the sequencer has changed, and keys that are absent, all with proofs.
 func checkAnswers(ctx context.Context, node int) {
-	v := client.Verifier{Client: client.New(submitPort(node)), Genesis: readGenesis()}
+	v := client.Verifier{Client: client.New(submitPort(node)), Genesis: readGenesis(), MaxAge: client.AnyAge}
 	for batch := range uint64(checkedKeys / 100) {
 		var asked, want [][]byte
 		for j := range uint64(100) {

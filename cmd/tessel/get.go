@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,19 +31,6 @@ func (*getCommand) Help() string {
 		"No proof can show that a block is the newest, or that one which is not final has not been replaced, so --max-age bounds how old a block the node can pass off."
 }
 
-// maxAge is the flag's value, or else as much as an honest node's block can be expected to lag.
-func (c *getCommand) maxAge(at api.BlockID) time.Duration {
-	switch {
-	case c.MaxAge != nil:
-		return *c.MaxAge
-	case at == api.Latest:
-		return time.Minute
-	case at == api.Finalized:
-		return 24 * time.Hour
-	}
-	return 0
-}
-
 func (c *getCommand) Run(ctx context.Context, from *sources, out io.Writer) error {
 	genesis, err := readGenesis(c.Genesis)
 	if err != nil {
@@ -55,7 +43,10 @@ func (c *getCommand) Run(ctx context.Context, from *sources, out io.Writer) erro
 	if err != nil {
 		return fmt.Errorf("--block: %w", err)
 	}
-	verifier := client.Verifier{Genesis: genesis, MaxAge: c.maxAge(at)}
+	verifier := client.Verifier{Genesis: genesis}
+	if c.MaxAge != nil {
+		verifier.MaxAge = cmp.Or(*c.MaxAge, client.AnyAge)
+	}
 	if c.Checkpoint.block != nil {
 		verifier.Checkpoint = *c.Checkpoint.block
 	}

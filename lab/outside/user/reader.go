@@ -40,7 +40,7 @@ func (rd reader) obey(ctx context.Context, o order, _ reply) error {
 }
 
 func (rd reader) verify(ctx context.Context, c *client.Client, keys []chain.Bytes) {
-	for v := (client.Verifier{Client: c, Genesis: rd.genesis}); len(keys) > 0; time.Sleep(20 * time.Millisecond) {
+	for v := (client.Verifier{Client: c, Genesis: rd.genesis, MaxAge: client.AnyAge}); len(keys) > 0; time.Sleep(20 * time.Millisecond) {
 		key, at := keys[rand.N(len(keys))], []api.BlockID{api.Latest, api.Finalized}[rand.N(2)]
 		waiting, cancel := context.WithTimeout(ctx, time.Second)
 		proved, err := v.Get(waiting, at, key)
