@@ -14,14 +14,13 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/seams"
-	"github.com/tessel-network/tessel/internal/stages"
 )
 
 // Defaults for the fields of Config that are left zero.
 const (
 	DefaultListen      = "/ip4/0.0.0.0/udp/7340/quic-v1"
-	DefaultHistory     = 43_200 // a day of blocks
-	DefaultScanTime    = stages.DefaultScanTime
+	DefaultHistory     = 43_200           // a day of blocks
+	DefaultScanTime    = time.Duration(0) // no limit
 	DefaultMaxHeadAge  = time.Minute
 	DefaultMemoryBytes = 1 << 30
 )
@@ -127,6 +126,7 @@ type Config struct {
 	StateHistory uint64
 	// ScanTime is the longest that a scan of the state, or a copy of it for a signer or a file, outlasts finality.
 	// Any caller can have the node keep the state's history for that long, and its blocks for twice that.
+	// With zero it can until 1 GiB of disk is left.
 	ScanTime time.Duration
 	// MaxHeadAge is the age at which the head counts as stale.
 	MaxHeadAge time.Duration

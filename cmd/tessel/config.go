@@ -22,6 +22,10 @@ func (*configCommand) Help() string {
 }
 
 func (c *configCommand) Run(command *kong.Context, from *sources, out io.Writer) error {
+	strays, err := from.strayVariables()
+	if err != nil {
+		return from.blame(err, "")
+	}
 	cfg, err := c.nodeConfig()
 	if err != nil {
 		return from.blame(err, "")
@@ -51,7 +55,7 @@ func (c *configCommand) Run(command *kong.Context, from *sources, out io.Writer)
 	if unusable != nil {
 		fmt.Fprintf(out, "\n# Unless the node has a state already, it will refuse %v.\n", unusable)
 	}
-	for _, name := range from.strayVariables() {
+	for _, name := range strays {
 		fmt.Fprintf(out, "\n# The variable %s is set, but is not a setting.\n", name)
 	}
 	return nil

@@ -98,10 +98,10 @@ func TestAFlagBeatsAVariableWhichBeatsTheFile(t *testing.T) {
 	t.Setenv("TESSEL_CONFIG", "etc/tessel.toml")
 	t.Setenv("TESSEL_MEMORY", "3GiB")
 	t.Setenv("TESSEL_RPC", "variable:1")
-	t.Setenv("TESSEL_HISTROY", "9")
+	t.Setenv("TESSEL_SERVICE_HOST", "9")
 	s.expect("config --rpc flag:1",
 		`rpc = "flag:1"  # from --rpc`, `memory = "3GiB"  # from TESSEL_MEMORY`, `history = "7"  # from etc/tessel.toml`,
-		"no-udp = true", `allow-net = ["10.0.0.0/8", "::1/128"]`, filepath.Join("etc", `g.json"`), `max-head-age = "1m0s"`+"\n", "TESSEL_HISTROY")
+		"no-udp = true", `allow-net = ["10.0.0.0/8", "::1/128"]`, filepath.Join("etc", `g.json"`), `max-head-age = "1m0s"`+"\n", "TESSEL_SERVICE_HOST")
 }
 
 func TestWhatConfigPrintsIsASettingsFile(t *testing.T) {
@@ -137,7 +137,7 @@ func TestBadSettingsGetOneClearError(t *testing.T) {
 		"node --memory lots":            "such as 500MB",
 		"node --allow-net 10.0.0.1":     "such as 10.0.0.0/8",
 		"node --max-head-age 0s":        "above zero",
-		"node --scan-time 0s":           "above zero",
+		"node --scan-time=-1s":          "negative",
 		"devnet --nodes 0":              "--nodes",
 		"devnet --block-bytes 2000000":  "--block-bytes",
 	} {

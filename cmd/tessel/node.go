@@ -28,6 +28,10 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources, stderr *logWriter)
 	defer signal.Stop(hangups)
 	signal.Ignore(syscall.SIGPIPE) // or the next line of the log would end a node whose reader has gone
 
+	strays, err := from.strayVariables()
+	if err != nil {
+		return from.blame(err, "")
+	}
 	cfg, err := c.nodeConfig()
 	if err == nil && cfg.Genesis == nil {
 		err = errNoGenesis
@@ -43,7 +47,7 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources, stderr *logWriter)
 		cfg.Log = slog.New(besideBars{slog.NewTextHandler(screen, &slog.HandlerOptions{Level: c.LogLevel, ReplaceAttr: timeOfDay})})
 	}
 	stderr.Dropped = func(lines int) { cfg.Log.Warn("some of the log was dropped, because nothing read it", "lines", lines) }
-	for _, name := range from.strayVariables() {
+	for _, name := range strays {
 		cfg.Log.Warn("ignoring a variable that is not a setting", "name", name)
 	}
 	n, err := start(ctx, cfg, node.Start)

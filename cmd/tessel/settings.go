@@ -100,7 +100,7 @@ type settings struct {
 	AdminSocket string   `group:"Serving" type:"path" placeholder:"PATH" help:"The Unix socket for admin methods (default DATADIR/admin.sock)."`
 	// Off by default: see node.Config.TrustedProxies and journal/fleet.md.
 	TrustedProxy []cidr        `group:"Serving" placeholder:"CIDR" help:"Your proxies. A call from one counts against the client that its X-Forwarded-For names."`
-	ScanTime     time.Duration `group:"Serving" default:"${scan_time}" help:"The longest that a scan or a copy of the state may take. Any caller can have the node keep that much history."`
+	ScanTime     time.Duration `group:"Serving" default:"${scan_time}" help:"The longest that a scan or a copy of the state may take. Any caller can have the node keep that much history; with 0, until 1 GiB of disk is left."`
 	// With it, a balancer that polls /readyz moves its traffic before the port closes. It is off because it only
 	// delays the stop of a node that has none. See journal/fleet.md.
 	Drain time.Duration `group:"Serving" placeholder:"DURATION" help:"When told to stop, fail /readyz but go on answering for so long."`
@@ -113,9 +113,6 @@ type settings struct {
 func (s *settings) nodeConfig() (node.Config, error) {
 	if s.MaxHeadAge <= 0 {
 		return node.Config{}, errors.New("--max-head-age must be above zero")
-	}
-	if s.ScanTime <= 0 {
-		return node.Config{}, errors.New("--scan-time must be above zero")
 	}
 	if s.Drain < 0 {
 		return node.Config{}, errors.New("--drain cannot be negative")

@@ -134,3 +134,21 @@ func TestASnapshotInASettingsFileIsAPathLikeTheOthersUnlessItIsAURL(t *testing.T
 		}
 	}
 }
+
+func TestAMisspeltVariableIsAnErrorAndAnotherProgramsIsNot(t *testing.T) {
+	for name, right := range map[string]string{
+		"HISTROY": "HISTORY", "history": "HISTORY", "DEFAULT_HISTOR": "DEFAULT_HISTORY", "DATA_DIR": "DATADIR", "PINS": "PIN", "ALLOW-NET": "ALLOW_NET",
+		"PID": "", "BIN": "", "HOME": "", "VERSION": "", "PORT": "", "RPC_PORT": "", "SERVICE_HOST": "", "PORT_7340_UDP_ADDR": "",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShell(t)
+			t.Setenv("TESSEL_"+name, "all")
+			if right == "" {
+				s.expect("config", "# The variable TESSEL_"+name+" is set")
+				return
+			}
+			s.expect("config", "error: TESSEL_"+name, "rename it to TESSEL_"+right+",")
+			s.expect("node", "error: TESSEL_"+name, "rename it to TESSEL_"+right+",")
+		})
+	}
+}

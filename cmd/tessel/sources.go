@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/agnivade/levenshtein"
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -195,17 +196,34 @@ type settingError interface {
 
 // strayVariables lists TESSEL_ variables that mean nothing. They are worth a
 // warning but not an error, as Kubernetes sets some for a service named tessel.
-func (s *sources) strayVariables() (names []string) {
+// A misspelt setting is an error, since the default in its place may delete blocks.
+func (s *sources) strayVariables() (names []string, err error) {
+	settings := append(slices.Sorted(maps.Keys(s.known)), "config")
 	meant := map[string]bool{variableFor("config"): true}
 	for setting := range s.known {
 		meant[variableFor(setting)], meant[defaultVariableFor(setting)] = true, true
 	}
 	for _, variable := range os.Environ() {
-		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "TESSEL_") && !meant[name] {
-			names = append(names, name)
+		name, _, _ := strings.Cut(variable, "=")
+		if !strings.HasPrefix(name, "TESSEL_") || meant[name] {
+			continue
 		}
+		for _, setting := range settings {
+			for _, right := range []string{variableFor(setting), defaultVariableFor(setting)} {
+				if meant[right] && misspells(name, right, len(setting)) {
+					return nil, fmt.Errorf("%s is not a setting; rename it to %s, or unset it", name, right)
+				}
+			}
+		}
+		names = append(names, name)
 	}
-	return names
+	return names, nil
+}
+
+// misspells allows a plural, and a wrong letter for every three of the setting's beyond the first, up to two. TESSEL_PID is not for --pin.
+func misspells(name, right string, letters int) bool {
+	name = strings.ToUpper(name)
+	return name == right+"S" || levenshtein.ComputeDistance(name, right) <= min(2, (letters-1)/3)
 }
 
 // decimals has every flag read a whole number in base 10. The parser would take a leading zero for octal.

@@ -35,7 +35,7 @@ type Config struct {
 	History uint64
 	// StateHistory is how many blocks below the finalized one the state can still be read at.
 	StateHistory uint64
-	// ScanTime is the longest that a reader of the whole state keeps that from being forgotten. Zero is a day.
+	// ScanTime is the longest that a reader of the whole state keeps that from being forgotten. Zero is no limit.
 	ScanTime time.Duration
 	// Slice is the older history that is kept as well; see SliceFor.
 	Slice      blockstore.Slice
@@ -127,6 +127,3 @@ var Check = stage.Check
 
 // SalvageOffline cuts the damaged state of a node that is not running down to its sound parts. The node finishes the repair.
 var SalvageOffline = recovery.SalvageOffline
-
-// DefaultScanTime is what a zero Config.ScanTime means.
-const DefaultScanTime = view.DefaultScanTime

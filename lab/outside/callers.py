@@ -238,6 +238,7 @@ def operator(net, args):
         f.write('history = "11"\n')
     for want, words, variables in [(11, [], {}), (22, [], {"TESSEL_HISTORY": "22"}), (33, ["--history=33"], {"TESSEL_HISTORY": "22"})]:
         expect(re.search(f'^history = "?{want}', run("config", "--config", config, *words, **variables).stdout, re.M), "P49 precedence of settings", want)
+    expect((done := run("node", TESSEL_HISTROY="all")).returncode == 78 and "TESSEL_HISTORY" in done.stderr, "P49 a misspelt variable", done)
     with open(config, "a") as f:
         f.write("colour = 1\n")
     expect(run("node", "--config", config).returncode == 78, "P49 an unknown key in the file")

@@ -1,7 +1,6 @@
 package view
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -13,14 +12,9 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
-const (
-	// holdTime is for how long a block's state outlasts finality after it was last read by Held.
-	holdTime = 2 * time.Minute
-	// DefaultScanTime is enough to copy a state of full size over a slow link.
-	// A hold keeps all that later blocks replace, and any caller can have one. So it ends
-	// after Config.ScanTime, or once the disk is cramped.
-	DefaultScanTime = 24 * time.Hour
-)
+// holdTime is for how long a block's state outlasts finality after it was last read by Held. A hold keeps all that
+// later blocks replace, and any caller can have one. So it also ends once the disk is cramped, or after any Config.ScanTime.
+const holdTime = 2 * time.Minute
 
 // holds are the blocks whose states are being read from end to end. Their later blocks are kept too, and
 // for as long again as the reading took, so that the reader can catch up.
@@ -83,7 +77,8 @@ func (w *Writer) LowestHeld() uint64 {
 	defer hs.mu.Unlock()
 	for hash, h := range hs.blocks {
 		idle, tooDear := now.Sub(h.used), h.header.Height < w.view.latest.Load().Finalized.Height && cramped()
-		if h.release != nil && (tooDear || idle > holdTime || now.Sub(h.retained) > cmp.Or(w.view.config.ScanTime, DefaultScanTime)) {
+		tooLong := w.view.config.ScanTime > 0 && now.Sub(h.retained) > w.view.config.ScanTime
+		if h.release != nil && (tooDear || tooLong || idle > holdTime) {
 			h.release()
 			h.release = nil
 		}

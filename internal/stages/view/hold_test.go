@@ -8,11 +8,12 @@ import (
 	"github.com/tessel-network/tessel/chain"
 )
 
-func TestAHoldEndsWhenItsReaderStopsOrHasHadADay(t *testing.T) {
-	for _, reading := range []time.Duration{0, time.Hour, 2 * DefaultScanTime} {
-		start := time.Unix(0, 0)
+func TestAHoldEndsWhenItsReaderStopsOrHasHadTheTimeThatTheOperatorGives(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, c := range []struct{ limit, reading, lasts time.Duration }{{day, 0, 0}, {day, time.Hour, time.Hour}, {day, 2 * day, day + holdTime}, {0, 0, 0}, {0, 30 * day, 30 * day}} {
+		start, reading := time.Unix(0, 0), c.reading
 		now, released := start, 0
-		w := NewWriter(Config{Now: func() time.Time { return now }})
+		w := NewWriter(Config{Now: func() time.Time { return now }, ScanTime: c.limit})
 		w.view.latest.Store(&Picture{Status: Status{Finalized: new(chain.Header)}})
 		h := &chain.Header{Fields: chain.Fields{Height: 7}}
 		w.view.holds.add(&hold{h, now, now, now, func() { released++ }})
@@ -23,7 +24,7 @@ func TestAHoldEndsWhenItsReaderStopsOrHasHadADay(t *testing.T) {
 			}
 		}
 		read := now.Sub(start)
-		if read != min(reading, DefaultScanTime+holdTime) {
+		if read != c.lasts {
 			t.Fatalf("a reading of %s ended after %s", reading, read)
 		}
 		now = now.Add(holdTime + 1)

@@ -53,7 +53,7 @@ type Config struct {
 	Freshness Freshness
 	// StateHistory is how many blocks below the finalized one queries are answered at.
 	StateHistory uint64
-	// ScanTime is the longest that Held keeps one block's state. Zero is DefaultScanTime.
+	// ScanTime is the longest that Held keeps one block's state. Zero is no limit.
 	ScanTime time.Duration
 	// Timeout starts the timer until which a reader may wait for the next picture. If
 	// it is nil, none waits.
