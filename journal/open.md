@@ -188,7 +188,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - With three neighbours, `onenode` often sees blocks arrive seconds late, even without load. Whether `unread-changes` makes that worse is not settled.
 - A worker waits for the disk, so on a cold state three workers bound the rate of queries. Only 5,000 a second have been tried, on a fast disk.
 - The PROXY protocol is not spoken, so callers behind a balancer of TCP that hides their addresses share one. See [fleet.md](fleet.md).
-- By default any caller can keep a scan going for a day, which keeps 75 GB of history at full blocks. `--scan-time` lowers that, but also for a signer's copy and `snapshot save`.
+- By default any caller can keep a scan going until 1 GiB of disk is left, which keeps 75 GB of history a day at full blocks. `--scan-time` limits that, but also for a signer's copy and `snapshot save`.
 - A sequencer copies its first state, and `snapshot save` a running node's, one chunk at a time, which is slower than a node loads a file. On four shared cores a save [adds a little lag](../results/moving.md), where none was wanted.
 - A group adds [slightly more lag](../docs/signers.md#what-it-costs) than its target. On links of 250 to 400 Mbit/s that lose packets in runs, about one failover in four takes 2 to 3 s or more, each some 15 s after another. See [group-speed.md](group-speed.md), and [its commits on real machines](many-machines.md#what-is-left).
 - A search for an unknown hash goes through the whole index. It is charged, but has been measured only on 31,000 blocks.
