@@ -414,3 +414,21 @@ func TestASalvageThatIsResumedDoesNotPassAnInvalidBlockBeyondAGap(t *testing.T) 
 		})
 	}
 }
+
+// Each answer is on its way while 100 more blocks become final.
+func TestASnapshotBeginsThoughFinalityOutrunsEveryChunk(t *testing.T) {
+	t.Parallel()
+	w := newWorld()
+	tip := w.grow(w.genesis, 320)
+	from, n := source(t, w, tip), start(t, w, stages.Config{Checkpoint: tip.at(10).ref()})
+	n.certify(tip.at(20))
+	for final := uint64(20); final < 320; final += 100 {
+		at, chunk := from.chunk(final, proof.Prefix{})
+		n.certify(tip.at(final + 100))
+		n.OfferChunk(at, chunk, func(error) {})
+		n.serve()
+	}
+	n.serve()
+	n.pass(stages.GatherTime)
+	n.wantHead(tip)
+}

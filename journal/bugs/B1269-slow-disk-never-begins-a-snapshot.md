@@ -1,22 +1,28 @@
-# B1269. On a fast chain, a node with a very slow disk never begins to fetch the state
-
-**Open.** It stays at block 0 while a commit takes longer than about 64 blocks do.
+# B1269. On a fast chain, a node with a very slow disk never began to fetch the state
 
 ## How it showed
 
 It is the rest of `B403` of [the known ways to fail](../fates.md), and was foreseen in [that fix](B403-chunks-ahead-of-the-disk.md) but not run. A developer (a model) wrote the test.
 
-A new node with a checkpoint has fsyncs of 8 s. A block comes every 100 ms, and finality follows ten blocks behind. After five minutes the node is still at block 0 (simulated), against P41.
-So it was after three minutes with fsyncs of 1 s and a block every 20 ms. With fsyncs of 4 s and 100 ms, or 8 s and a block a second, it got the state, though it did not stay live.
+A new node with a checkpoint has fsyncs of 8 s. A block comes every 100 ms, and finality follows ten blocks behind. After five minutes the node was still at block 0 (simulated), against P41.
 
 ## Cause
 
-The first chunk is asked for only while the finality on the node's disk is within 64 blocks of the highest certificate (`slackBlocks` in `stages/snapshot`). More than that become final during each commit.
+The first chunk was asked for only while the finality on the node's disk was within 64 blocks of the highest certificate. More than that became final during each commit.
+
+A slow link had the same effect. The first chunk had to be within 64 blocks of finality when it was checked, so every answer was too old if more became final while it travelled.
 
 ## Fix
 
-None has been made. With a slack of 6,400 the test passes, but that limit also bounds the blocks that a hostile server can add to the download. It should count from the certificate that was known when the last commit began.
+The node asks once its headers in memory reach that far. And the lowest height for a first chunk is fixed when the first one of a final block arrives, so the answer to any later request is new enough.
+A hostile server gains nothing by that: the chunk that it may send later is one that would have been taken at that moment.
+
+A slack of 6,400 blocks also passed the first test, but would let such a server add as many to every download.
 
 ## Tests
 
-`steady.TestASlowDiskGetsTheStateOfAFastChain` fails. `TestASlowDiskGetsTheStateOfASlowChain` passes. They ask only that the head leave block 0.
+`steady.TestASlowDiskGetsTheStateOfAFastChain` was marked as failing, and passes. It asks only that the head leave block 0. `stages.TestASnapshotBeginsThoughFinalityOutrunsEveryChunk` was seen to fail without the fix.
+
+## Cost
+
+None was found.

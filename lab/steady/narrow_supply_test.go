@@ -64,7 +64,7 @@ func TestASlowDiskGetsTheStateOfASlowChain(t *testing.T) {
 }
 
 func TestASlowDiskGetsTheStateOfAFastChain(t *testing.T) {
-	testmark.KnownBug(t, "B1269")
+	testmark.Long(t)
 	getsTheStateOnASlowDisk(t, 100*time.Millisecond)
 }
 

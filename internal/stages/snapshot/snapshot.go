@@ -84,11 +84,12 @@ type download struct {
 	judged        uint64              // see judgeHeaders
 	vouchedFor    blockstore.Verdicts // the invalid blocks that it has found up to the checkpoint
 	wait          baseWait
-	inherited     bool // some chunks were checked before this download began
-	anchored      bool // a peer has supplied a chunk near the certificate
-	replayable    bool // see Start
-	salvaging     bool // it is of a damaged state, which has not been given up yet; see salvage.go
-	unchecked     bool // which of its parts are sound is not known yet
+	inherited     bool    // some chunks were checked before this download began
+	anchored      bool    // a peer has supplied a chunk near the certificate
+	lowestFirst   *uint64 // see noteFirstChunk; nil until one has come
+	replayable    bool    // see Start
+	salvaging     bool    // it is of a damaged state, which has not been given up yet; see salvage.go
+	unchecked     bool    // which of its parts are sound is not known yet
 	salvageFailed bool
 	importing     []proof.Prefix // verified, and on their way into the state
 	unsaved       unsaved
@@ -216,17 +217,40 @@ func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 		return s.sample.minHeight, s.sample.missing
 	}
 	d := s.download
-	if d == nil || d.unchecked || d.replayable || s.config.Seed > 0 || s.loop.Stopped() || s.finality.Halted() {
+	if !s.asksPeers() {
 		return 0, nil
 	}
 	minHeight = d.floor
 	if !d.anchored {
 		minHeight = s.saver.FinalRun().Last
-		if minHeight+slackBlocks < s.finality.Top().Height || minHeight < s.finality.Checkpoint().Height {
+		if !s.linked() {
 			return 0, nil
 		}
 	}
 	return minHeight, statedb.Without(d.Missing, d.importing...)
+}
+
+// asksPeers reports that there is a snapshot, and that its chunks are to come from peers.
+func (s *Syncer) asksPeers() bool {
+	d := s.download
+	return d != nil && !d.unchecked && !d.replayable && s.config.Seed == 0 && !s.loop.Stopped() && !s.finality.Halted()
+}
+
+// linked reports that final headers lead from the checkpoint to near the highest certificate. They
+// need not all be saved, which on a fast chain a slow disk never achieves.
+func (s *Syncer) linked() bool {
+	return s.finality.Runs()[0].Last+slackBlocks >= s.finality.Top().Height && s.saver.FinalRun().Last >= s.finality.Checkpoint().Height
+}
+
+// noteFirstChunk fixes how old a first chunk may be, when the first of a final block comes. If that moved
+// on with finality, a slow link or disk would make every one too old. A peer gains nothing by holding
+// its chunk back, as that would have been taken at this moment too.
+func (s *Syncer) noteFirstChunk() {
+	if d := s.download; s.asksPeers() && s.linked() && d.lowestFirst == nil {
+		top := s.finality.Top().Height
+		recent := max(s.saver.FinalRun().Last, top-min(top, slackBlocks))
+		d.lowestFirst = new(recent - min(recent, slackBlocks))
+	}
 }
 
 // earlyChunk has come while the finality of its block was still on its way to disk.
@@ -249,6 +273,9 @@ func (s *Syncer) Offer(at chain.Ref, chunk *proof.Chunk, done func(error)) {
 		})
 	}
 	_, final := storage.RunAt(s.finality.Runs(), at.Height)
+	if final {
+		s.noteFirstChunk()
+	}
 	if !final || at.Height <= s.savedRunFor(at).Last {
 		check()
 		return
@@ -314,14 +341,18 @@ func (s *Syncer) wants(chunk *proof.Chunk) bool {
 	if s.config.Seed > 0 {
 		return s.wantsOfSeed(chunk)
 	}
-	minHeight, missing := s.Missing()
-	if d := s.download; len(missing) > 0 && !d.anchored {
+	d := s.download
+	if !s.asksPeers() || (!d.anchored && d.lowestFirst == nil) {
+		return false
+	}
+	minHeight := d.floor
+	if !d.anchored {
 		// Defence: a peer cannot put the base below the checkpoint.
 		lowest := max(s.finality.Checkpoint().Height, s.saver.FinalRun().First, d.floor)
-		minHeight = max(minHeight-min(minHeight, slackBlocks), min(minHeight, d.above+1), lowest)
+		minHeight = max(*d.lowestFirst, min(s.saver.FinalRun().Last, d.above+1), lowest)
 	}
 	// A chunk may cover what others have brought, too. Rolling forward makes them agree.
-	return chunk.Height >= minHeight && overlaps(missing, chunk.Prefix)
+	return chunk.Height >= minHeight && overlaps(statedb.Without(d.Missing, d.importing...), chunk.Prefix)
 }
 
 func (s *Syncer) importChunk(h *chain.Header, chunk *statedb.Verified, done func(error)) {
