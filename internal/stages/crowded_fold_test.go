@@ -1,9 +1,12 @@
 package stages_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -36,6 +39,67 @@ func TestAnAnnouncedRivalIsFollowedBesideAFewHeavierFragments(t *testing.T) {
 }
 
 func TestAnAnnouncedRivalIsFollowedBesideACrowdOfHeavierFragments(t *testing.T) {
-	testmark.KnownBug(t, "B1260")
 	followsARivalBeside(t, 40)
+}
+
+// supplyOnly plays, for at most a minute, a peer that has one branch and does not announce it.
+func (n *node) supplyOnly(rival *block) {
+	for range 60 {
+		if slices.ContainsFunc(n.MissingHeaders(), func(g stages.Gap) bool { return g.Tip == rival.parent.ref() }) {
+			n.OfferHeaders(rival.parent.Header)
+		}
+		for _, need := range slices.Collect(n.MissingPayloads()) {
+			n.push(n.world.blocks[need.Header.Ref()])
+		}
+		if n.pass(time.Second); n.Head().Ref() == rival.ref() {
+			return
+		}
+	}
+}
+
+func TestEveryFragmentOfACrowdHasItsTurnInBoundedMemory(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	n, tip := onShortTrunk(t)
+	var rivals []*block
+	isRival := map[chain.Ref]bool{}
+	for i := range uint64(60) {
+		fork := tip.at(40 + i%3*8 + i%5) // no rival ends at the last height of a page
+		rival := n.world.grow(n.world.grow(fork, 1), 1, heavier(1000+100*i))
+		rivals, isRival[rival.ref()] = append(rivals, rival), true
+		n.OfferHeaders(rival.Header)
+		n.pass(time.Second)
+	}
+	for range 30 {
+		n.pass(time.Second)
+		n.wantInMemory(trunkWindow+trunkUnfinal, func(block chain.Ref) bool { return isRival[block] })
+	}
+	for i, rival := range rivals { // each is the lightest that is left
+		if i%20 == 10 {
+			n.cutPower()
+		}
+		n.supplyOnly(rival)
+		n.wantHead(rival)
+	}
+}
+
+func TestARivalFarBelowTheHeadIsKeptBesideACrowdOfHeavierFragments(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	n := newBare(t, stages.Config{})
+	genesis := n.Head()
+	n.extend(5000)
+	fragment := func(weight uint64) *chain.Header {
+		fields := tinyBranch(genesis, weight, 2)[1].Fields
+		fields.Weight = weight
+		return fields.Sign(network.SequencerKey)
+	}
+	for i := range uint64(300) {
+		n.OfferHeaders(fragment(20_000 + i))
+	}
+	rival := fragment(10_000)
+	n.OfferHeaders(rival)
+	if !slices.ContainsFunc(n.MissingHeaders(), func(g stages.Gap) bool { return g.Tip == rival.ParentRef() }) {
+		t.Fatal("its parent is not asked for")
+	}
 }

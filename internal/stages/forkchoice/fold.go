@@ -24,15 +24,16 @@ import (
 type pages struct {
 	pageHeights uint64
 	folded      map[uint64]struct{}
-	due         []uint64          // to be read, in this order
-	usedAt      map[uint64]uint64 // the round of the last use, for each page that has changed since it was folded
-	round       uint64            // see EndRound
-	pinned      [2]uint64         // see Pin
-	dropped     *chain.Header     // the best living block that was dropped for losing; may be nil
+	crowded     map[uint64]struct{} // the folded pages from which a tip that could win was dropped
+	due         []uint64            // to be read, in this order
+	usedAt      map[uint64]uint64   // the round of the last use, for each page that has changed since it was folded
+	round       uint64              // see EndRound
+	pinned      [2]uint64           // see Pin
+	dropped     *chain.Header       // the best living block that was dropped for losing; may be nil
 }
 
 func newPages(heights uint64) pages {
-	return pages{pageHeights: heights, folded: map[uint64]struct{}{}, usedAt: map[uint64]uint64{}}
+	return pages{pageHeights: heights, folded: map[uint64]struct{}{}, crowded: map[uint64]struct{}{}, usedAt: map[uint64]uint64{}}
 }
 
 func (p *pages) number(height uint64) uint64 { return (height - 1) / p.pageHeights }
@@ -116,6 +117,7 @@ func (t *Tree[T]) Unfolding() bool { return len(t.due) > 0 }
 func (t *Tree[T]) Unfolded(height uint64) {
 	page := t.number(height)
 	delete(t.folded, page)
+	delete(t.crowded, page)
 	t.due = slices.DeleteFunc(t.due, func(p uint64) bool { return p == page })
 	t.usedAt[page] = t.round
 	t.version++
@@ -126,6 +128,24 @@ func (t *Tree[T]) Unfolded(height uint64) {
 func (t *Tree[T]) Reconsider() {
 	if t.dropped != nil && !t.Unfolding() && t.dropped.Beats(t.BestReady().Header) {
 		t.dropped, t.due = nil, slices.Sorted(maps.Keys(t.folded))
+	}
+}
+
+// NextCrowded is the first height of a page that has, on disk only, a fragment that could win, or zero if
+// none has. It is the lowest such from a height on, or else the lowest of all.
+func (t *Tree[T]) NextCrowded(from uint64) uint64 {
+	if len(t.crowded) == 0 {
+		return 0
+	}
+	pages := slices.Sorted(maps.Keys(t.crowded))
+	i, _ := slices.BinarySearch(pages, t.number(from))
+	return pages[i%len(pages)]*t.pageHeights + 1
+}
+
+// Refold lets the page that has a height become Idle again, as Folding.Keep now spares less of it.
+func (t *Tree[T]) Refold(height uint64) {
+	if height > t.root.Height {
+		t.usedAt[t.number(height)] = t.round
 	}
 }
 
@@ -153,7 +173,7 @@ type Folding[T any] struct {
 	// Keep names the blocks that stay in any case.
 	Keep func(*Node[T]) bool
 	// A branch that ends in the page is dropped if Best beats it. So is one that does not attach, if more than
-	// MaxFragments such could win, and it is not the heaviest. No peer will tell of its tip again.
+	// MaxFragments such could win, and it is not the heaviest. NextCrowded then names the page.
 	Best         *chain.Header
 	MaxFragments int
 }
@@ -174,6 +194,9 @@ func (t *Tree[T]) Fold(height uint64, f Folding[T]) {
 				}
 				t.drop(n)
 			case crowded && !n.attached && n != heaviest && len(t.bottoms) > f.MaxFragments:
+				if !n.dead {
+					t.crowded[t.number(height)] = struct{}{}
+				}
 				t.drop(n)
 			}
 		}
@@ -246,6 +269,7 @@ func (t *Tree[T]) splice(n, child *Node[T]) {
 func (p *pages) forgetPages(from, to uint64) {
 	if lowest := p.number(to + 1); lowest > p.number(from+1) {
 		maps.DeleteFunc(p.folded, func(page uint64, _ struct{}) bool { return page < lowest })
+		maps.DeleteFunc(p.crowded, func(page uint64, _ struct{}) bool { return page < lowest })
 		maps.DeleteFunc(p.usedAt, func(page, _ uint64) bool { return page < lowest })
 		p.due = slices.DeleteFunc(p.due, func(page uint64) bool { return page < lowest })
 	}

@@ -54,6 +54,7 @@ type Stage struct {
 	seeking        bool                // see SeekNext
 	filling        uint64              // a height at which a header has lately been kept, or zero
 	reading        bool                // a page; see paging.go
+	turn           turn
 	invalid        uint64
 	invalidAtStart uint64
 	memo           memo
@@ -131,8 +132,9 @@ func (s *Stage) roomFor(headers []*chain.Header) bool {
 	return slices.ContainsFunc(headers, func(h *chain.Header) bool {
 		parent := s.tree.Get(h.ParentRef())
 		extends := parent != nil && parent.Attached() && h.Height <= s.window.Horizon()
-		nearTip := low < h.Height && h.Height <= high && crowd < crowdFactor*(room+tipLead)
-		worthRoom := !full || h.Beats(s.tree.BestReady().Header) // many branches in the pages that are in use can keep it full
+		wins := h.Beats(s.tree.BestReady().Header) // if it is far below the head, it is no replay of history
+		nearTip := (low < h.Height || (wins && final < h.Height)) && h.Height <= high && crowd < crowdFactor*(room+tipLead)
+		worthRoom := !full || wins // many branches in the pages that are in use can keep it full
 		return extends || (nearTip && worthRoom) || s.finality.Awaits(h.Ref())
 	})
 }

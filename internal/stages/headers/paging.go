@@ -72,7 +72,9 @@ func (s *Stage) Step() {
 	if s.head.HasState() && s.head.Recovered() && s.head.Height() >= s.saver.FinalRun().Last {
 		s.tree.Reconsider()
 	}
+	s.beginTurn()
 	awaitsCommit := s.fold(s.tree.BestReady().Header)
+	s.timeTurn()
 	if s.tree.Due() == 0 || s.reading || awaitsCommit || s.saver.SavingOutsideTree() {
 		return
 	}
@@ -115,12 +117,13 @@ func (s *Stage) fold(best *chain.Header) (awaitsCommit bool) {
 	if fits() {
 		return false
 	}
+	keep := func(n *blocktree.Node) bool { return hasOnePart(n) || s.turn.has(n) }
 	for _, height := range s.tree.Idle() {
 		if !s.isSaved(height) {
 			awaitsCommit = true
 			continue
 		}
-		s.tree.Fold(height, forkchoice.Folding[blocktree.Notes]{Keep: hasOnePart, Best: best, MaxFragments: min(maxFragments, s.window.Headers()) / 2})
+		s.tree.Fold(height, forkchoice.Folding[blocktree.Notes]{Keep: keep, Best: best, MaxFragments: s.foldedFragments()})
 		if fits() {
 			return false
 		}
