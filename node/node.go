@@ -57,6 +57,7 @@ type Node struct {
 	listened []string // the node's multiaddrs, except one from port mapping
 
 	submitted  submitted
+	progress   progress      // touched only within network.Call
 	hasSigner  bool          // touched only within network.Call; a new block has been submitted since the start
 	nextChange chan struct{} // touched only within network.Call; nil unless a submission waits
 

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -60,4 +61,35 @@ func TestACertifiedBlockIsNotApprovedAfterAPreviousOneOfAnotherBranch(t *testing
 	if err := n.CheckCertifiable(t.Context(), block.Ref(), chain.Ref{Height: 1, Hash: chain.Hash{1}}); !errors.Is(err, api.ErrRejected) {
 		t.Errorf("it got %v", err)
 	}
+}
+
+// quietPair is a node and its one neighbour, whose head is a block that one of them was given over maxSilence ago.
+func quietPair(t *testing.T, given func(n, neighbour *Node) *Node) (n, source *Node, head *chain.Header) {
+	neighbour, cfg := run(t, config(vfs.NewMem())), config(vfs.NewMem())
+	cfg.Bootstrap = neighbour.Addresses()[:1]
+	n = run(t, cfg)
+	source = given(n, neighbour)
+	await(t, "a proof", func() bool {
+		submitCovering(t, source, source.Status().Challenge)
+		return n.Status().State == api.Live
+	})
+	head = source.head()
+	await(t, "the last block", func() bool { return n.head().Ref() == head.Ref() })
+	time.Sleep(maxSilence + 4*hearingTick)
+	return n, source, head
+}
+
+func TestANodeThatIsCutOffWithANeighbourApprovesNoCertificate(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	n, source, head := quietPair(t, func(_, neighbour *Node) *Node { return neighbour })
+	wantRefusal(t, n, head.Ref(), "caught up")
+	submitCovering(t, source, source.Status().Challenge)
+	must(t, n.SubmitCertificate(t.Context(), certificateOf(head)))
+}
+
+func TestASignersNodeWithoutPinsThatIsCutOffWithANeighbourApprovesNoCertificate(t *testing.T) {
+	testmark.KnownBug(t, "B1543")
+	n, _, head := quietPair(t, func(n, _ *Node) *Node { return n })
+	wantRefusal(t, n, head.Ref(), "caught up")
 }

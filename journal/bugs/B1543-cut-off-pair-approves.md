@@ -1,0 +1,26 @@
+# B1543. A node that was cut off with a neighbour approved a certificate for a dead branch
+
+**Partly open.** A node that has been given blocks since its start, and has no pins, still does.
+
+## How it showed
+
+Report `t2-record/02`. Found by a tester (a model) of the core, on real processes. Two nodes lost their link to the rest, and a reorg removed their head. After 75 s one of them took a certificate for that head without `force`. When the link returned, nodes halted for good (P89).
+It takes a second watcher, or one from a backup. A single watcher with a current `Dir` signs no conflict.
+
+## Cause
+
+[B1120](B1120-old-disk-approves-a-certificate.md) let an old head pass if the node was hearing any peer.
+
+## Fix
+
+The head must have changed in the last 10 s, by the process's own clock, so a wrong wall clock stops no finality. Only a signer's node is excused, while it hears its peers.
+
+That node cannot tell a quiet signer from a group that has gone on without it, unless it has pins, of which it must hear a majority. Refusing there too would leave a stopped or idle chain with no way to finality but `force`, which checks nothing. That was judged the greater danger.
+
+## Tests
+
+`TestANodeThatIsCutOffWithANeighbourApprovesNoCertificate`, which was seen to fail without the fix. `TestASignersNodeWithoutPinsThatIsCutOffWithANeighbourApprovesNoCertificate` is expected to fail.
+
+## Cost
+
+A watcher at another node than the signer's is refused while no block comes, and must try again.
