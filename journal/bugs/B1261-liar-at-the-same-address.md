@@ -1,6 +1,6 @@
 # B1261. An honest peer is refused because a liar shares its IP address
 
-**Open.** After three bans at one address, every inbound peer from it is refused while the bans last.
+**Partly open.** A node that is at the tip still refuses a newcomer from an address with three bans, while those last.
 
 ## How it showed
 
@@ -15,8 +15,14 @@ Identities are free, so bans are also counted for each host, and three shut the 
 
 ## Fix
 
-None has been tried. Sparing identities that have supplied would pass the test, but would not help a newcomer at that address. `peerset.TestANewIdentityDoesNotWashARecordClean` requires that a newcomer be refused there.
+One rule now holds for dials and calls alike. An identity that has supplied the node in this run is judged by its own conduct, and a node whose tip is stale shuns nobody. So the liar can no longer keep a node from its supplier.
+
+It can still keep its neighbour from a node that needs nothing. That newcomer shows nothing that the liar's next identity cannot show. A limit on the rate would go to the liar, which asks far more often, and no limit would let one host lie twenty times a second.
 
 ## Tests
 
-`peerset.TestAnHonestPeerIsAdmittedThoughANeighbourKeepsLying` fails. `TestAnHonestPeerIsAdmittedThoughANeighbourHasLied`, with two lies, passes. It has not been run on real processes.
+`TestAnHonestPeerIsAdmittedThoughANeighbourKeepsLying`, which was seen to fail without the fix, and `TestANodeWithoutBlocksAdmitsANewcomerFromAnAddressOfLiars`. `TestANodeAtTheTipAdmitsANewcomerFromAnAddressOfLiarsInTheEnd` is expected to fail. All are among scripted peers.
+
+## Cost
+
+A host has one more lie for each identity under which it has supplied, and any number while the node's tip is stale. Such a peer displaces nobody.

@@ -1,6 +1,4 @@
-# B1262. A node that was once dialled from outside never punches holes again
-
-**Open.** Only a restart makes the node find out that it is now behind NAT.
+# B1262. A node that was once dialled from outside never punched holes again
 
 ## How it showed
 
@@ -15,8 +13,12 @@ It keeps the peers that it dials, but has none behind NAT. P45 says that a node 
 
 ## Fix
 
-None has been tried. The proof should lapse unless an inbound peer or a dial-back renews it. Peers that deny dial-backs must not thereby make a reachable node withdraw its port.
+A node that nobody has dialled for ten minutes asks for dial-backs again. If none has come after four and a half more, it punches holes, and reports that it does not know whether it is reachable. It goes on telling its port, so peers that deny dial-backs gain nothing by that.
 
 ## Tests
 
-`peerset.TestANodeThatCanNoLongerBeDialledPunchesHoles` fails, and was seen to pass without the one visit. It has not been run on real processes.
+`peerset.TestANodeThatCanNoLongerBeDialledPunchesHoles`, which was seen to fail without the fix. It is among scripted peers.
+
+## Cost
+
+One dial-back in ten minutes, for a node that has no new callers.

@@ -4,12 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
 func TestANodeThatCanNoLongerBeDialledPunchesHoles(t *testing.T) {
-	testmark.KnownBug(t, "B1262")
 	r, introducers, _ := behindNAT(t, 8)
 	visitor := r.crowd(1, 1, time.Millisecond)[0]
 	r.call(visitor, wire.ForRandom)
@@ -23,5 +21,8 @@ func TestANodeThatCanNoLongerBeDialledPunchesHoles(t *testing.T) {
 	})
 	if len(r.punched) <= requestsPerTick {
 		t.Errorf("nobody has dialled it for half an hour, but it is %v and has punched %d holes", r.Status().Reachability, len(r.punched))
+	}
+	if got := r.Status().Reachability; got != ReachUnknown || r.reach.port() == 0 {
+		t.Errorf("it is %v, and tells peers of port %d", got, r.reach.port())
 	}
 }

@@ -46,7 +46,7 @@ func (h *handshake) refuses(now time.Time, c *conn) (wire.Farewell, bool) {
 	case h.cfg.Hidden || c.ID == h.cfg.Self:
 		return wire.ByePrivate, true
 	}
-	return wire.ByeBanned, !c.Outbound && h.judge.shunned(now, c.Remote.Addr())
+	return wire.ByeBanned, !c.Outbound && h.judge.shunned(now, c.ID, c.Remote.Addr())
 }
 
 // bound makes room for an inbound handshake at the cost of its own host's oldest, or

@@ -42,7 +42,10 @@ func (j *judge) open(now time.Time, p *machine.Peer) reputation.Record {
 	return j.memory.Open(now, p.Remote.Addr())
 }
 
-func (j *judge) close(c *conn) { j.memory.Close(j.env.Now(), c.Remote.Addr(), &c.record) }
+func (j *judge) close(c *conn) {
+	j.memory.Close(j.env.Now(), c.Remote.Addr(), &c.record)
+	j.memory.Left(c.ID, &c.record)
+}
 
 func (j *judge) served(c *conn, bytes int) { c.record.Served(j.ticked, bytes) }
 
@@ -109,8 +112,11 @@ func (j *judge) suspected(now time.Time, id wire.PeerID) bool {
 	return j.suspects.Refuses(now, id, len(j.table.peers) == 0)
 }
 
-// shunned reports whether a host has had too many identities banned.
-func (j *judge) shunned(now time.Time, ip netip.Addr) bool { return j.memory.Shunned(now, ip) }
+// shunned reports whether a stranger's host has had too many identities banned. Such a host
+// may also be the home of the last honest node, so a node whose tip is stale shuns nobody.
+func (j *judge) shunned(now time.Time, id wire.PeerID, ip netip.Addr) bool {
+	return j.memory.Shunned(now, ip) && !j.memory.HasServed(id) && !j.tip.stale(now)
+}
 
 func (j *judge) doubted(now time.Time, a wire.Address) bool {
 	return j.memory.Doubted(now, a.At.Addr())

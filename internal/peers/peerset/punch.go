@@ -73,7 +73,7 @@ type punchState struct {
 func (p *puncher) tick(now time.Time) {
 	p.expected = slices.DeleteFunc(p.expected, func(e expectation) bool { return now.After(e.until) })
 	p.review(now)
-	if p.reach.provedOutside || now.Sub(p.started) < punchAfter {
+	if p.reach.provedOutside(now) || now.Sub(p.started) < punchAfter {
 		return
 	}
 	introducers := p.introducers()

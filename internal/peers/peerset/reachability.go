@@ -1,6 +1,7 @@
 package peerset
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -23,6 +24,10 @@ const (
 	// does, it asks only to notice that its port has been opened, or that peers have lied.
 	minAskGap = time.Second
 	maxAskGap = 45 * time.Second
+	// A node that nobody has dialled for askAgainAfter asks again, since a router's mapping may have lapsed.
+	// Several peers have been asked by the time that its proof does.
+	askAgainAfter = 10 * time.Minute
+	proofLasts    = askAgainAfter + 6*maxAskGap
 )
 
 // reachability finds out whether this node can be dialled, by asking its peers to dial it
@@ -32,28 +37,35 @@ type reachability struct {
 	table *table
 	own   *ownAddress
 
-	proved bool // another node has dialled this one
-	// provedOutside says that one did so from beyond this node's private network, if it is in one.
-	provedOutside bool
-	failures      int // of dial-backs to this node
-	asking        bool
-	askAt         time.Time
-	dialBacks     tokenbucket.Bucket
+	provedAt time.Time // when another node last dialled this one
+	// provedOutsideAt is when one last did so from beyond this node's private network, if it is in one.
+	provedOutsideAt time.Time
+	failures        int // of dial-backs to this node
+	asking          bool
+	askAt           time.Time
+	dialBacks       tokenbucket.Bucket
 }
 
 func (r *reachability) verdict() Reachability {
 	switch {
-	case r.proved:
+	case r.ticked.Sub(r.provedAt) < proofLasts:
 		return Reachable
+	// Peers that deny its dial-backs must not make a node withdraw a port that has worked.
+	case !r.provedAt.IsZero():
+		return ReachUnknown
 	case r.cfg.ListenPort == 0, r.failures >= unreachableFailures && r.ticked.Sub(r.started) > unreachableAfter:
 		return Unreachable
 	}
 	return ReachUnknown
 }
 
-// tick asks the peers that this node has dialled in turn, until it has been reached.
+func (r *reachability) provedOutside(now time.Time) bool {
+	return now.Sub(r.provedOutsideAt) < proofLasts
+}
+
+// tick asks the peers that this node has dialled in turn, unless it has lately been reached from as far as it ever was.
 func (r *reachability) tick(now time.Time) {
-	if r.proved || r.cfg.ListenPort == 0 || r.asking || now.Before(r.askAt) {
+	if now.Sub(cmp.Or(r.provedOutsideAt, r.provedAt)) < askAgainAfter || r.cfg.ListenPort == 0 || r.asking || now.Before(r.askAt) {
 		return
 	}
 	servers := r.table.that(func(c *conn) bool {
@@ -87,9 +99,9 @@ func (r *reachability) answered(server *conn, outcome machine.DialBack) {
 }
 
 func (r *reachability) dialledFrom(ip netip.Addr) {
-	r.proved = true
+	r.provedAt = r.env.Now()
 	if !ip.IsPrivate() || r.own.ip.IsPrivate() {
-		r.provedOutside = true
+		r.provedOutsideAt = r.provedAt
 	}
 }
 

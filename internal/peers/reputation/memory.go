@@ -27,6 +27,8 @@ type Memory struct {
 	bans    table[wire.PeerID, Ban]
 	ordered table[wire.PeerID, Ban] // by the operator, and so out of an attacker's reach
 	hosts   table[netip.Addr, hostRecord]
+	// suppliers have served this node. Each is known by its own conduct, and not by its host's.
+	suppliers table[wire.PeerID, bool]
 }
 
 // Host is the part of an address that its user cannot change for free.
@@ -70,6 +72,16 @@ func (m *Memory) Close(now time.Time, ip netip.Addr, r *Record) {
 		m.hosts.put(Host(ip), h)
 	}
 }
+
+// Left remembers an identity that has served.
+func (m *Memory) Left(id wire.PeerID, r *Record) {
+	if r.Total() > 0 {
+		m.suppliers.put(id, true)
+	}
+}
+
+// HasServed reports whether an identity served in an earlier connection.
+func (m *Memory) HasServed(id wire.PeerID) bool { return m.suppliers.values[id] }
 
 // Lied bans an identity for BanTime, and counts a strike against its host.
 func (m *Memory) Lied(now time.Time, id wire.PeerID, ip netip.Addr, reason string) {
