@@ -1,6 +1,4 @@
-# B1266. A slow TCP peer that gives credit in large steps is dropped
-
-**Open.** A peer that takes enough is cut off if its credit comes more than two minutes apart.
+# B1266. A slow TCP peer that gave credit in large steps was dropped
 
 ## How it showed
 
@@ -14,8 +12,12 @@ Each 64 KiB has a minute, and what earlier pieces left unused, but never more th
 
 ## Fix
 
-None has been tried. A longer limit would pass the test, but a peer that takes nothing would then hold its answer's memory for that much longer.
+A stream's writes may save up 16 minutes, which is the time that P83 gives a peer for a full answer anyway. A peer that falls silent is still dropped after half a minute, and one whose socket takes nothing after two.
 
 ## Tests
 
-`p2p.TestASlowTCPPeerThatGivesCreditInLargeStepsIsKept` fails. `TestASlowTCPPeerThatGivesCreditInSmallStepsIsKept`, with 128 KiB, passes. Both run the sender on a pipe and a false clock.
+`p2p.TestASlowTCPPeerThatGivesCreditInLargeStepsIsKept`, with steps of up to 1 MiB. Its first case was seen to fail without the fix. It runs the sender on a pipe and a false clock.
+
+## Cost
+
+A peer that has been reading, and then stops but goes on talking, holds its answer for up to 16 minutes, where it held it for two.

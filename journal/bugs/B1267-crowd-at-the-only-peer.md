@@ -16,7 +16,9 @@ The peer cannot tell the node from liars that behave like it, so it gives each a
 
 ## Fix
 
-None has been tried, and none is known that needs no trust between the two.
+None is possible without trust between the two. The liars can run the node's own code, and discard what they get. The peer then sees 21 askers that are alike, and its uplink carries five at the chain's rate.
+Whatever its rule, 16 get less, and the honest one may be any of them. Having each forward a part does not help, since the liars can vouch for each other.
+A pin is such trust.
 
 ## Tests
 

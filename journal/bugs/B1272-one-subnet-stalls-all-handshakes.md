@@ -1,6 +1,6 @@
-# B1272. The addresses of one /16 can keep every new inbound peer out
+# B1272. About 46,000 addresses can keep every new inbound peer out
 
-**Open.** The node keeps the peers that it has, and can still dial.
+**Partly open.** They must now be in over 380 different /16s. The node keeps the peers that it has, and can still dial.
 
 ## How it showed
 
@@ -15,8 +15,14 @@ The gate reserves 384 places for sources that have lately held one for next to n
 
 ## Fix
 
-None has been tried. A share for each /16 would pass the test, but would not stop as many addresses in many subnets.
+A subnet gets a reserved place only while it holds fewer than are free. So one takes at most half, and any number below 384 leave a place. A fixed share would only have asked for a few more subnets, or would have slowed a herd from one.
+
+With more subnets than places, nothing that is known before the handshake tells a newcomer from them.
 
 ## Tests
 
-`p2p.TestTheAddressesOfOneSubnetCannotKeepEveryNewcomerOut` fails. It drives the gate alone on a false clock, and the attacker always takes a free place first.
+`TestTheAddressesOfOneSubnetCannotKeepEveryNewcomerOut`, which was seen to fail without the fix, and `TestTheAddressesOfTwoHundredSubnetsLeaveAPlaceInTheReserve`. `TestTheAddressesOfAThousandSubnetsCannotKeepEveryNewcomerOut` is expected to fail. They drive the gate alone, and the attacker always takes a free place first.
+
+## Cost
+
+A herd from one /16 has 320 handshakes at a time, where it had 512.

@@ -590,7 +590,7 @@
   never: 's.handshakes >= maxSourceHandshakes'
   test: TestOneSourceOfSilentSocketsHoldsFewDescriptorsAndShutsNobodyOut
 - name: Places for handshakes are reserved for newcomers
-  always: 'taken.reserved >= reservedHandshakes'
+  always: 'taken.reserved+g.providers[provider] >= reservedHandshakes'
   test: TestHundredsOfAddressesThatStallHandshakesDoNotShutOutANewcomer
 - name: A source that has held one must rest
   always: 's.hold.Available(tokenbucket.At(now), holdLimit) > 0'

@@ -15,7 +15,8 @@ import (
 // are of two kinds. Anyone may take an open one. The rest are reserved for
 // sources that have proved their address and have lately held places for next
 // to no time, which is true of nearly every honest node. Keeping those full
-// takes reservedHandshakes * restFactor addresses, which is 46,000.
+// takes reservedHandshakes * restFactor addresses, which is 46,000. They must
+// be in hundreds of subnets, since each leaves as many places free as it holds.
 const (
 	// maxHandshakes bounds the inbound handshakes under way on each transport.
 	maxHandshakes      = openHandshakes + reservedHandshakes
@@ -102,10 +103,10 @@ func (g *gate) enter(from netip.Addr, verified bool, taken *places) (leave func(
 	defer g.mu.Unlock()
 	now, s := time.Now(), &source{}
 	g.sweep(now)
-	open := taken.open < openHandshakes
+	open, provider := taken.open < openHandshakes, providerOf(from)
 	// Defence: places for handshakes are reserved for newcomers.
 	// Defence: forged addresses cannot take the reserve.
-	if g.connections.Load() >= maxConnections || (!open && (!verified || taken.reserved >= reservedHandshakes)) {
+	if g.connections.Load() >= maxConnections || (!open && (!verified || taken.reserved+g.providers[provider] >= reservedHandshakes)) {
 		return nil, false
 	}
 	if verified {
@@ -124,11 +125,9 @@ func (g *gate) enter(from netip.Addr, verified bool, taken *places) (leave func(
 			return
 		}
 		taken.reserved += change
-		if provider := providerOf(from); from.Is6() {
-			g.providers[provider] += change
-			if g.providers[provider] == 0 {
-				delete(g.providers, provider)
-			}
+		g.providers[provider] += change
+		if g.providers[provider] == 0 {
+			delete(g.providers, provider)
 		}
 	}
 	count(1)
@@ -153,7 +152,7 @@ func (g *gate) admit(from netip.Addr, open bool, now time.Time) *source {
 	light := remembered && s.handshakes == 0 && s.hold.Available(tokenbucket.At(now), holdLimit) > 0
 	switch {
 	// Defence: one IPv6 provider cannot take the reserve.
-	case !open && !light, !open && g.providers[providerOf(from)] >= maxProviderHandshakes:
+	case !open && !light, !open && from.Is6() && g.providers[providerOf(from)] >= maxProviderHandshakes:
 		return nil
 	// Defence: one source holds few handshakes and descriptors.
 	// Defence: sources that keep calling share one rate limit.
@@ -195,4 +194,7 @@ func sourceOf(ip netip.Addr) netip.Prefix {
 	return netip.PrefixFrom(ip, min(ip.BitLen(), 56)).Masked()
 }
 
-func providerOf(ip netip.Addr) netip.Prefix { return netip.PrefixFrom(ip, 32).Masked() }
+// providerOf is an IPv4 /16, or an IPv6 /32.
+func providerOf(ip netip.Addr) netip.Prefix {
+	return netip.PrefixFrom(ip, min(ip.BitLen()/2, 32)).Masked()
+}

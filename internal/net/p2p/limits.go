@@ -70,9 +70,12 @@ const (
 	// reading.
 	writePiece   = 64 << 10
 	writeTimeout = time.Minute
-	// maxTCPStall is the longest that a write over TCP may wait. Buffers and credit make room
+	// maxTCPStall is the longest that a write to a TCP socket may wait. Buffers make room
 	// in steps, so at a steady pace one piece leaves at once and the next takes twice its time.
 	maxTCPStall = 2 * writeTimeout
+	// maxCreditStall is the same for a stream, whose reader chooses how much credit to give at a time.
+	// The slowest peer that is kept has this long for a full answer anyway.
+	maxCreditStall = (1 << 20) / writePiece * writeTimeout
 	// lingerTimeout is how long a goodbye has to arrive.
 	lingerTimeout = time.Second
 )

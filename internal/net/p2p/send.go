@@ -315,7 +315,7 @@ func (l *sendQueue) writeFrames(s Stream, batch []outgoing) error {
 func (l *sendQueue) nextDeadline() time.Time {
 	now, spare := time.Now(), time.Duration(0)
 	if l.conn.quic == nil && l.due.After(now) {
-		spare = min(l.due.Sub(now), maxTCPStall-writeTimeout)
+		spare = min(l.due.Sub(now), maxCreditStall-writeTimeout)
 	}
 	l.due = now.Add(writeTimeout + spare)
 	return l.due

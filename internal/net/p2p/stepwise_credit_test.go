@@ -6,8 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // creditedStream lets a write through only as fast as the far end of a pipe makes room.
@@ -26,7 +24,7 @@ func answerInSteps(t *testing.T, pieces int64) {
 		go func() {
 			defer near.Close()
 			var answer excerpt
-			answer.Size, answer.Bytes = 12*writePiece, make([]byte, 12*writePiece)
+			answer.Size, answer.Bytes = 48*writePiece, make([]byte, 48*writePiece)
 			began, l := time.Now(), &sendQueue{conn: &conn{session: &session{}}}
 			if err := l.writeFrames(creditedStream{pipe: near}, []outgoing{{message: answer, size: len(answer.Bytes)}}); err != nil {
 				t.Errorf("it was cut off after %v: %v", time.Since(began), err)
@@ -46,6 +44,7 @@ func TestASlowTCPPeerThatGivesCreditInSmallStepsIsKept(t *testing.T) {
 }
 
 func TestASlowTCPPeerThatGivesCreditInLargeStepsIsKept(t *testing.T) {
-	testmark.KnownBug(t, "B1266")
-	answerInSteps(t, 3)
+	for _, pieces := range []int64{3, 4, 16} {
+		answerInSteps(t, pieces)
+	}
 }
