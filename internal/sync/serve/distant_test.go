@@ -112,3 +112,9 @@ func TestPeersThatReadAndThenStopDoNotHoldADistantOneBelowTheChainsRate(t *testi
 		t.Errorf("it got %d blocks while the chain grew by %d", got, blocks)
 	}
 }
+
+func TestPeersThatReadAndThenStopLeaveADistantOneItsReserve(t *testing.T) {
+	if got := blocksBesideDecoys(600*time.Millisecond, 60, 30, 2); got < 18 {
+		t.Errorf("it got %d blocks while the chain grew by 30", got)
+	}
+}
