@@ -225,11 +225,11 @@ def protocol(net, args):
 
 
 def stays_at_tip(net, node, seconds, what):
-    """Asks the node until the time is up. It must always be live, and have every block that is 5 s old."""
+    """Asks the node until the time is up. It must always be live, and have every block that the rig began to submit 5 s ago."""
     deadline = time.time() + seconds
     while time.time() < deadline:
         s, b = node.status(), net.tip
-        while b.time > time.time() * 1000 - 5000:
+        while getattr(b, "submitted", b.time / 1000) > time.time() - 5:
             b = b.parent
         if not expect(s and s["state"] == "live" and s["head"]["height"] >= b.height, what, f"tip {net.tip.height}", node.brief()):
             return

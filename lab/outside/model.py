@@ -130,7 +130,7 @@ def proves(tree, key, proof):
 
 
 class Block:
-    __slots__ = "hash", "parent", "height", "weight", "time", "root", "tree", "keys", "valid", "diff_hash", "bytes", "segments", "far"
+    __slots__ = "hash", "parent", "height", "weight", "time", "root", "tree", "keys", "valid", "diff_hash", "bytes", "segments", "far", "submitted"
 
     def beats(self, other):
         return (self.weight, other.hash) > (other.weight, self.hash)

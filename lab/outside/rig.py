@@ -468,9 +468,12 @@ class Net:
         with self.lock:
             b, _ = self.mark.seal(self.final, parent or self.tip, writes, **how)
             self.keys += b.keys[:20]
+            b.submitted = float("inf")  # a rig that is short of processors may take seconds over the segments
             if b.valid and b.beats(self.tip):
                 self.tip = b
             for path, data in [("/segment", s) for s in b.segments] + [("/block", b.bytes)]:
+                if path == "/block":
+                    b.submitted = time.time()
                 if refusal := self.source.submit(path, data):
                     violation("submit-refused", b, refusal)
             b.bytes, b.segments = (keep or self.keep) and b.bytes, None
