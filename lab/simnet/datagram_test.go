@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -271,6 +270,15 @@ func TestHistoryFillsALongLossyPath(t *testing.T) {
 	}
 }
 
+func TestHistoryFillsAPathWithJitter(t *testing.T) {
+	for _, jitter := range []string{"20ms", "40ms"} {
+		n, hub := pouring(t, 1, 0, "down: 7Mbit", "loss: 0.001, jitter: "+jitter, 90, Options{})
+		if history, _ := rates(n, hub, time.Minute); history < 5.5 {
+			t.Errorf("with %s it got %.1f of 7 Mbit/s", jitter, history)
+		}
+	}
+}
+
 func TestHistoryTakesNoMoreThanItsShareBesideReno(t *testing.T) {
 	for _, queue := range []string{"10ms", "20ms", "50ms", "300ms"} {
 		n, hub := pouring(t, 1, 1, "down: 20Mbit, queue: "+queue, "loss: 0", 90, Options{})
@@ -281,7 +289,6 @@ func TestHistoryTakesNoMoreThanItsShareBesideReno(t *testing.T) {
 }
 
 func TestHistoryYieldsToTheTip(t *testing.T) {
-	testmark.KnownBug(t, "B1325")
 	f := newFan(t, 18, "down: 15Mbit", "loss: 0", Options{})
 	for _, p := range f.spokes[:4] {
 		p.pour(wire.Bulk)
@@ -368,7 +375,6 @@ func BenchmarkSharing(b *testing.B) {
 }
 
 func TestANodeWithoutDatagramsMeasuresItsLinkToo(t *testing.T) {
-	testmark.KnownBug(t, "B1325")
 	f := newFan(t, 18, "down: 8Mbit, up: 2Mbit", "loss: 0.001", Options{NoDatagrams: true})
 	for range 6 {
 		f.download()

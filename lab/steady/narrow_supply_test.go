@@ -82,7 +82,7 @@ func TestANodeCatchesUpOverANarrowPathWithoutJitter(t *testing.T) {
 }
 
 func TestANodeCatchesUpOverANarrowPathWithJitter(t *testing.T) {
-	testmark.KnownBug(t, "B1274")
+	testmark.Long(t)
 	catchesUpWithJitter(t, 20*time.Millisecond)
 	catchesUpWithJitter(t, 40*time.Millisecond)
 }

@@ -45,6 +45,10 @@ type Throughput struct {
 	evidence    Evidence
 	full        int // spans in a row
 
+	// A bunch that comes just after a span has ended makes the next look far too fast, so a peak is of two spans.
+	earlierStart time.Duration
+	earlierBytes int
+
 	peaks       [2]float64 // of this period and the last
 	periodStart time.Duration
 }
@@ -58,6 +62,7 @@ func (t *Throughput) Full(now time.Duration) bool {
 func (t *Throughput) Add(b *Bottleneck, now time.Duration, bytes int, e Evidence) {
 	if gap := now - t.last; gap < 0 || gap > 2*standingQueue || (gap > 2*throughputSpan && e != Standing) {
 		t.start, t.last, t.bytes, t.evidence, t.full = now, now, 0, Unknown, 0
+		t.earlierStart, t.earlierBytes = now, 0
 		return
 	}
 	t.last = now
@@ -70,7 +75,7 @@ func (t *Throughput) Add(b *Bottleneck, now time.Duration, bytes int, e Evidence
 		t.peaks, t.periodStart = [2]float64{0, t.peaks[0]}, now
 	}
 	rate := float64(t.bytes) / (now - t.start).Seconds()
-	t.peaks[0] = max(t.peaks[0], rate)
+	t.peaks[0] = max(t.peaks[0], float64(t.bytes+t.earlierBytes)/(now-t.earlierStart).Seconds())
 	t.full++
 	if t.evidence == Unknown || t.evidence == Clear || t.bytes < minSpanBytes {
 		t.full = 0
@@ -80,5 +85,6 @@ func (t *Throughput) Add(b *Bottleneck, now time.Duration, bytes int, e Evidence
 	} else {
 		b.Raise(rate)
 	}
+	t.earlierStart, t.earlierBytes = t.start, t.bytes
 	t.start, t.bytes, t.evidence = now, 0, Unknown
 }

@@ -39,6 +39,8 @@ const (
 	// The others are chance, and are remembered for about chanceMemory packets.
 	lossQueue    = 3 * time.Millisecond
 	chanceMemory = 4096
+	// catchUpRate, in bytes a second, is 1.5 times the rate of full blocks every two seconds, with their overhead.
+	catchUpRate = 825e3
 	// It is an overflow too once maxExcess more have been lost than chance can take. They
 	// are counted across reviews, since a small window never has so many in one.
 	maxExcess = lossSample / Quorum
@@ -86,6 +88,7 @@ type Window struct {
 	reno   int       // reviews for which it still grows as Reno does
 	excess float64   // packets lost beyond a share of overflowLoss, as a cumulative sum
 	chance lossCount // where there was no queue
+	jitter jitter
 
 	full   float64 // the window before it last shrank
 	fullAt time.Duration
@@ -114,7 +117,9 @@ func (w *Window) Limit(rtt time.Duration) tokenbucket.Limit {
 	f := &w.latest
 	rate := w.bytes / (max(rtt, time.Millisecond) + f.Queue).Seconds()
 	if f.Yield && f.Queue > f.target() {
-		rate *= max(float64(f.target())/float64(f.Queue), minYield)
+		// The tip's burst fills the queue within a round trip, so the first sign of it must cut deep.
+		share := float64(f.target()) / float64(f.Queue)
+		rate *= max(share*share, minYield)
 	}
 	rate = max(rate, leastPace)
 	return tokenbucket.Limit{Rate: rate, Burst: max(rate*burstTime.Seconds(), 2*PacketBytes)}
@@ -134,7 +139,7 @@ func (w *Window) Resume(now time.Duration) {
 	}
 	if halvings := (now - w.since) / idleHalfLife; halvings > 0 {
 		kept := max(math.Ldexp(w.bytes, -int(halvings)), min(w.bytes, initialWindow))
-		*w = Window{bytes: kept, since: now, chance: w.chance, excess: w.excess}
+		*w = Window{bytes: kept, since: now, chance: w.chance, excess: w.excess, jitter: w.jitter}
 	}
 }
 
@@ -147,7 +152,8 @@ func (w *Window) Add(now time.Duration, f Feedback) {
 		w.leastQueue = f.Queue
 	}
 	w.latest = f
-	if f.Queue < lossQueue {
+	w.jitter.add(f.Queue)
+	if f.Queue < w.overflowQueue() {
 		w.addChance(f)
 	} else {
 		w.queued.add(f)
@@ -163,6 +169,15 @@ func (w *Window) Add(now time.Duration, f Feedback) {
 	w.queued, w.excess = lossCount{}, min(w.excess, maxExcess)
 }
 
+// overflowQueue is the least delay at which a loss may be an overflow. Jitter looks much like a shallow
+// queue that another program fills, so it is allowed for only while the flow is too slow to catch up.
+func (w *Window) overflowQueue() time.Duration {
+	if w.bytes >= catchUpRate*(w.latest.RTT+w.latest.Queue).Seconds() {
+		return lossQueue
+	}
+	return max(lossQueue, w.jitter.explains())
+}
+
 func (w *Window) review(now time.Duration) {
 	rtt, queue := max(w.latest.RTT, time.Millisecond), w.leastQueue
 	target := w.latest.target()
@@ -174,6 +189,7 @@ func (w *Window) review(now time.Duration) {
 	default:
 		own := Time(ownQueue, rate)
 		target = max(target, own, min(own*time.Duration(1+w.latest.Portions), longestPortions))
+		target = max(target, 2*w.jitter.explains())
 	}
 	w.reno = max(w.reno-1, 0)
 	if w.cut { // which shows only in the review after next
