@@ -45,6 +45,9 @@ const (
 	// And since a link that is really full says so again at once, each verdict leaves leastKept of the estimate.
 	fullTarget = 0.7
 	leastKept  = 0.5
+	// SwampedQueue is longer than one block makes the queue of any parent that keeps up. A link
+	// with such a queue carries so little that verdicts are many seconds apart, so each counts in full.
+	SwampedQueue = 2 * time.Second
 
 	// Losses are judged lossSample packets at a time. With a queue, a share of
 	// overflowLoss is five times what chance takes on a bad path. Without one, as
@@ -543,7 +546,7 @@ func (b *Bottleneck) correct(rate float64) float64 {
 
 // damped bounds what one verdict takes from the estimate of a downlink.
 func (b *Bottleneck) damped(rate float64) float64 {
-	if b.Uplink {
+	if b.Uplink || max(b.queued.queue, b.losses.queue) >= SwampedQueue {
 		return rate
 	}
 	return max(rate, leastKept*b.rate)

@@ -49,10 +49,11 @@ type sender struct {
 	reads        tokenbucket.Bucket
 	spacing      time.Duration // between the peer's reports
 	reportFrom   time.Duration // the earliest that its next one is due
-	queue        time.Duration // on the path, as last reported, up to a second
+	queue        time.Duration // on the path, as last reported, up to a second; or as found by lateness
 	loss         float64       // the share of datagrams that have lately been lost, but for those that the peer blames on its downlink
-	claimed      time.Duration // the same without that bound
+	claimed      time.Duration // as last reported, without that bound
 	passage      passage
+	late         lateness
 	delayedSince time.Duration // every report has shown a queue; zero if the last did not
 	pollAt       time.Duration
 	polls        int // since the last report
