@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -42,6 +41,5 @@ func TestNewBlocksComeAtOnceWithNoCertificateAhead(t *testing.T) {
 }
 
 func TestCertificatesForBlocksThatNobodyHasDoNotDelayNewBlocks(t *testing.T) {
-	testmark.KnownBug(t, "B1264")
 	followsBeside(t, 60)
 }

@@ -80,7 +80,7 @@ func (r *round) askHeaders(gap stages.Gap, span wire.Span) bool {
 		switch {
 		case s.missed(gap.Tip, r.now):
 			return unfit
-		case gap.Loose && r.now.Before(s.looseUntil) && (!r.inTurn || r.backsUp):
+		case s.mayLack(gap, urgent) && r.now.Before(s.looseUntil) && (!r.inTurn || r.backsUp):
 			return unfit
 		case !s.claimsHeader(urgent) || slices.ContainsFunc(s.requests, func(q *request) bool { return !q.overdue && q.headers.Has(urgent) }):
 			return unfit
@@ -103,7 +103,7 @@ func (r *round) askHeaders(gap stages.Gap, span wire.Span) bool {
 		span.First = max(span.Last-count+1, min(s.headers.First, span.Last))
 	}
 	count = span.Last - span.First + 1
-	q := &request{supplier: s, tip: gap.Tip, loose: gap.Loose, headers: span, bytes: int(count) * chain.HeaderBytes}
+	q := &request{supplier: s, tip: gap.Tip, loose: s.mayLack(gap, urgent), headers: span, bytes: int(count) * chain.HeaderBytes}
 	r.assign(q)
 	r.env.Send(s.peer, &wire.GetHeaders{ID: q.id, Tip: gap.Tip, First: span.First, Count: uint32(count), Probe: gap.Forked})
 	return true
