@@ -81,7 +81,7 @@ func (c *clearance) note(now time.Time, p *machine.Peer, toll time.Duration) {
 	case p.Loss > max(slack*clearLoss, chanceLoss):
 		passed, least = -lossWeight*passed, -lossMemory
 	// Defence: a short queue on an honest peer's path does not pass for the long one that liars feign.
-	case p.Queue > max(clearQueue, time.Duration(slack*float64(min(toll, longToll)))/tollPerQueue), p.TCP && p.Queue == 0: // an idle stream is not timed
+	case p.Queue > max(clearQueue, time.Duration(slack*float64(min(toll, longToll)))/tollPerQueue):
 		passed *= -2
 	}
 	c.time, c.seenAt = min(max(c.time+passed, least), 2*clearTime), now

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -65,7 +64,6 @@ func TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWhosePathQueues(t *testing.
 }
 
 func TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWithoutUDP(t *testing.T) {
-	testmark.KnownBug(t, "B292")
 	amongFeigners(t, func(honest *machine.Peer) { honest.TCP, honest.Queue = true, 0 })
 }
 
@@ -86,7 +84,7 @@ func amongFeigners(t *testing.T, path func(honest *machine.Peer)) {
 	}
 	w.n.host.Call(queue)
 	w.pass(30 * time.Second)
-	if lag := w.pass(3 * time.Minute); lag > 10*time.Second {
+	if lag := w.pass(3 * time.Minute); lag > 7*time.Second {
 		t.Errorf("it was %v behind", lag)
 	}
 }
