@@ -27,9 +27,6 @@ func TestBugAThinNodeFetchesABacklogOfFullBlocksOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if c.claimed > 0 {
-				testmark.KnownBug(t, "B1325")
-			}
 			w := newWorld(t, holders+1+c.mates)
 			head := tip(w.grow(nil, full, 1_040_000))
 			var peers []*node
@@ -124,5 +121,10 @@ func TestBugJunkDoesNotPassForABacklogForLong(t *testing.T) {
 	}
 	if !w.until(3*time.Minute, func() bool { return !w.n.fetcher.SeemsToGain() }) {
 		t.Errorf("it still believes that it gains, and has taken in %d bytes of junk", w.n.received(wire.KindSnapshot))
+	}
+	stuck := w.n.stages.Head().Height
+	w.peers[0].tamper = nil
+	if !w.until(3*time.Minute, func() bool { return w.n.stages.Head().Height > stuck }) {
+		t.Error("its head stands still, though one peer would send the blocks")
 	}
 }

@@ -19,6 +19,7 @@ type budget struct {
 	widest    load // or more, where the peers are slow and the link seems to have room
 	proven    load // open at peers that have delivered before
 	all       load // and at strangers too
+	losing    bool // the download has long been slower than the chain
 	widen     bool // one more peer may be put to work, whatever the budget
 	exploring bool // a request to a peer drawn at random is open, or none may be
 }
@@ -38,6 +39,7 @@ func (f *Fetcher) newBudget(now time.Time) budget {
 	b.bytes, b.widest = int(f.inflow.rate(now)*budgetTime.Seconds()), f.inflow.widest()
 	// On a tight link, one answer that is held back and then sent all the same takes the room for catching up.
 	b.exploring, b.widen = f.tight || b.tooFullToExplore(), !f.tight && b.underused(f.requests)
+	b.losing = f.rotas[blockWork].fallsShort() && f.inflow.rate(now) < gainingPace*f.follow.ChainRate()
 	for _, q := range f.requests {
 		if !q.overdue || (q.flows(now) && f.inflow.inUse()) {
 			b.count(q)
@@ -93,6 +95,9 @@ func (b *budget) affords(s *supplier) bool {
 	if (len(s.requests) == 0 && b.widen && !s.ignoresCancel) || b.inflow.outpacedBy(s, b.now) {
 		return true
 	}
+	if len(s.requests) == 0 && b.needsMorePaths() {
+		return true
+	}
 	// However little memory there is, one answer may take wire.MaxAnswerBytes. Within that,
 	// work may wait at a peer that is sending, or the link would idle after each block.
 	if len(s.requests) > 0 && b.proven.bytes >= b.memory && b.proven.bytes < wire.MaxAnswerBytes {
@@ -117,4 +122,11 @@ func (b *budget) hasRoom(l load) bool {
 		return true
 	}
 	return l.bytes < b.widest.bytes && l.peers < b.widest.peers
+}
+
+// needsMorePaths reports that one more peer should be put to work, however full the link seems. Paths that are
+// each narrow or lossy look just like a full link, and a node that falls behind has little to lose by trying.
+// If they add up, answers take no longer for it. If not, they do, and that ends the widening.
+func (b *budget) needsMorePaths() bool {
+	return b.losing && b.all.peers < maxPaths && b.all.bytes < min(b.memory, int(b.inflow.rate(b.now)*slowestPath.Seconds()))
 }

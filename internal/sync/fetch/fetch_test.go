@@ -38,13 +38,10 @@ func TestCatchUpUsesEveryPeerAndFetchesEachByteOnce(t *testing.T) {
 		t.Errorf("the downlink has room for all peers, and one sent only %d bytes", least)
 	}
 	// Where any one peer fills the downlink, chance decides whose packets are lost there.
-	const seeds = 3
-	var total int64
-	for seed := range uint64(seeds) {
-		total += leastShareOfACatchUp(t, 1+seed, 100*scenario.Mbit)
-	}
-	if total < seeds*1000*kb {
-		t.Errorf("the peer that sent least sent only %d bytes on average", total/seeds)
+	for seed := uint64(1); seed <= 3; seed++ {
+		if least := leastShareOfACatchUp(t, seed, 100*scenario.Mbit); least < 1000*kb {
+			t.Errorf("seed %d: one peer sent only %d bytes", seed, least)
+		}
 	}
 }
 

@@ -30,6 +30,9 @@ const (
 	// arrives. One lossy connection carries only a few Mbit/s.
 	firstPeers   = 4
 	maxSlowPeers = 12
+	// A node that is losing ground may use up to maxPaths, while answers take under slowestPath. That is well within maxExcuse.
+	maxPaths    = 32
+	slowestPath = 20 * time.Second
 	// widening is above the overhead and the noise in a pace.
 	widening = 1.25
 	// maxBudgetBytes bounds the memory that answers can take before they are saved.

@@ -49,7 +49,7 @@ func TestBugAtMostTwoSecondsOfBlocksAreUnsavedThoughAPeerHasJustSlowedDown(t *te
 }
 
 // catchUp has a node with a slow disk download from four fast peers, through its own link. It returns the share of that link
-// that brought blocks, and the most that was unsaved, in seconds of the link. The disk's fsync takes 2 ms times slowDisk.
+// that brought blocks, and the most that was unsaved, in seconds of the link. A commit takes 4 ms times slowDisk.
 func catchUp(t *testing.T, seed uint64, bytesPerSecond float64, blockBytes, slowDisk, memory int) (used, unsaved float64) {
 	const start, step = 5 * time.Second, 50 * time.Millisecond
 	measured := min(100*time.Second, time.Duration(50e6/bytesPerSecond)*time.Second)
@@ -70,7 +70,7 @@ func catchUp(t *testing.T, seed uint64, bytesPerSecond float64, blockBytes, slow
 		unsaved = max(unsaved, float64(bytes)/bytesPerSecond)
 	}
 	used = float64(n.fetcher.Status().Counters.BytesKept-before) / bytesPerSecond / measured.Seconds()
-	t.Logf("seed %d, fsyncs of %d ms: it used %.2f of its link, and %.1f s were unsaved", seed, 2*slowDisk, used, unsaved)
+	t.Logf("seed %d, commits of %d ms: it used %.2f of its link, and %.1f s were unsaved", seed, 4*slowDisk, used, unsaved)
 	return used, unsaved
 }
 
@@ -93,8 +93,18 @@ func TestBugAtMostTwoSecondsOfAThinLinkAreUnsavedThoughSeveralPeersShareIt(t *te
 	}
 }
 
-func TestFsyncsOf200MsCostAThinLinkLittleEvenWithMemoryForLessThanABlock(t *testing.T) {
-	testmark.KnownBug(t, "B1325")
+// Each commit is then three fsyncs of 200 ms. A link with 1.5 times the chain's rate must still be enough.
+func TestCommitsOf600MsLeaveAThinLinkEnoughToCatchUp(t *testing.T) {
+	for _, memory := range []int{0, 64 * kb} {
+		for seed := range testmark.Seeds(4) {
+			if used, _ := catchUp(t, seed+11, 125e3, 90*kb, 150, memory); used <= 1/1.5 {
+				t.Fail()
+			}
+		}
+	}
+}
+
+func TestCommitsOf400MsCostAThinLinkLittleEvenWithMemoryForLessThanABlock(t *testing.T) {
 	for _, memory := range []int{0, 64 * kb} {
 		for seed := range testmark.Seeds(4) {
 			if used, _ := catchUp(t, seed+11, 125e3, 90*kb, 100, memory); used < 0.87 {
@@ -106,7 +116,7 @@ func TestFsyncsOf200MsCostAThinLinkLittleEvenWithMemoryForLessThanABlock(t *test
 
 // Withdrawn requests would otherwise send their peers to rest, and slow peers would no longer add up.
 func TestPeersAreNotBlamedForWhatASlowDiskWithdraws(t *testing.T) {
-	testmark.KnownBug(t, "B1325")
+	testmark.Slow(t)
 	w := newWorld(t, 9)
 	head := tip(w.grow(nil, 400, 150*kb))
 	n := w.holder(nil)

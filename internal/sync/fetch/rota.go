@@ -133,6 +133,9 @@ func (f *Fetcher) earn(s *supplier, w work, worth time.Duration) {
 // gaining reports that the download is well within its slack. The holder then keeps its turn without being favoured.
 func (t *rota) gaining() bool { return t.slack > maxSlack/2 }
 
+// fallsShort reports that the download is late, and is not gaining.
+func (t *rota) fallsShort() bool { return !t.lateSince.IsZero() && !t.gaining() }
+
 // noteRequest starts the holder's clock, however soon it answers.
 func (t *rota) noteRequest(s *supplier, now time.Time) {
 	if s == t.holder {

@@ -68,6 +68,8 @@ func (w *thinNetwork) until(limit time.Duration, done func() bool) bool {
 	return done()
 }
 
+func (w *thinNetwork) isAtTheTip() bool { return w.n.stages.Head().Hash() == tip(w.blocks).Hash() }
+
 // withhold has a peer never send a block.
 func withhold(p *node) {
 	p.tamper = func(m wire.Message, send sender) {

@@ -74,4 +74,8 @@ func TestBugANodeWithoutUDPStaysInAWorkingRelayWhileOneOldBlockIsSlowToCome(t *t
 	if w.until(12*time.Second, func() bool { return w.n.pruned }) {
 		t.Error("it has left")
 	}
+	w.peers[0].tamper = nil
+	if !w.until(20*time.Second, w.isAtTheTip) {
+		t.Error("it waits for good, though one peer would send the block")
+	}
 }

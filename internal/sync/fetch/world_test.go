@@ -111,7 +111,7 @@ type node struct {
 	stream     float64                               // the rate that following takes
 	copies     float64                               // of a block that following takes
 	peerUplink float64                               // that every peer claims
-	slowDisk   int                                   // each fsync takes so many times 2 ms
+	slowDisk   int                                   // unless zero, each commit takes so many times 4 ms
 	memory     int                                   // for unsaved blocks, from the next boot; zero is the default
 	upload     int                                   // the server's cap, from the next boot
 	chunkBytes int64                                 // that have come from each peer
@@ -239,7 +239,9 @@ type diskEnv struct {
 }
 
 func (e diskEnv) Do(job machine.Job, done func()) {
-	job.Cost.Fsyncs *= max(e.n.slowDisk*int(2*time.Millisecond/simnet.Measured.Fsync), 1)
+	if job.Cost.Fsyncs > 0 && e.n.slowDisk > 0 {
+		job.Cost.Fsyncs = e.n.slowDisk * int(4*time.Millisecond/simnet.Measured.Fsync)
+	}
 	e.Env.Do(job, done)
 }
 
