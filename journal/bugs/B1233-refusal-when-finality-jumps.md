@@ -1,6 +1,4 @@
-# B1233. A node with little memory briefly refuses queries when finality moves far below its head
-
-**Open.** The node still refuses until it has read one page from disk.
+# B1233. A node with little memory briefly refused queries when finality moved far below its head
 
 ## How it showed
 
@@ -8,16 +6,20 @@ Report `record/28`, known as `K53`. Found by a tester (a model). With `--memory 
 
 ## Cause
 
-The certificate's header is in a folded page. The node refuses until it has read that page, since the certificate might rule out its head.
+The certificate's header is in a folded page. The node refused until it had read that page, since the certificate might rule out its head.
 
 ## Fix
 
-None was attempted yet. Dropping the refusal would let the node answer from a chain that a known certificate rules out, which `TestACertificateThatRulesOutAFoldedChainEndsItsAnswersAtOnce` forbids. Reading the page before the certificate binds conflicts with that test too. Keeping each folded block's hash in memory would satisfy both, at 32 bytes for a block with no bound.
+A query, and `/readyz`, now wait for that read, as queries do for the end of a short reorg. They are refused if the certificate does rule out the head, or if the read takes over a second.
+`tessel_status` never waits, and may say `syncing` for that moment.
+
+Three other ways were not built. Reading the page before the certificate binds would answer from a chain that a known certificate rules out. A read on the policies' goroutine would let a slow disk stop the relay. And each folded block's hash would take 32 bytes, with no bound.
 
 ## Tests
 
-`TestACertificateDeepInAFoldedChainCostsNoRefusal` is expected to fail, and was seen to.
+`TestACertificateDeepInAFoldedChainCostsNoRefusal` was seen to fail without the wait. It first required that the status never leave `live`, with readers that cannot wait, which a node's always can.
+`TestAQueryThatWaitsForAFoldedHeaderIsRefusedUnlessThatIsTheCertifiedOne` holds the other side.
 
 ## Cost
 
-No answer is wrong.
+Those queries take one read of a page longer.

@@ -25,7 +25,7 @@ func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "not ready: "+startingReason, http.StatusServiceUnavailable)
 		return
 	}
-	status := s.node.Chain.Status()
+	status := s.node.Chain.DecidedStatus()
 	if reason := unready(status); reason != "" {
 		http.Error(w, "not ready: "+reason, http.StatusServiceUnavailable)
 		return
@@ -41,7 +41,7 @@ func (s *Server) notLive() error {
 	if !s.hasBegun() {
 		return api.ErrNotLive.With(startingReason)
 	}
-	if status := s.node.Chain.Status(); status.Mode != stages.Live {
+	if status := s.node.Chain.DecidedStatus(); status.Mode != stages.Live {
 		return api.ErrNotLive.With("%s: %s", status.Mode, status.Reason)
 	}
 	return nil

@@ -32,6 +32,7 @@ import (
 // Chain is what queries are answered from: a *stages.View.
 type Chain interface {
 	Status() stages.Status
+	DecidedStatus() stages.Status
 	Header(stages.Selector) (*chain.Header, error)
 	Block(stages.Selector) (*chain.Block, error)
 	State(at stages.Selector, keys [][]byte, prove bool) (stages.Answer, error)

@@ -101,6 +101,7 @@ func (m *Monitor) Report(p *view.Picture) {
 	}
 	m.dropRetiredProofs()
 	p.Mode, p.Reason = m.decide(p)
+	p.Deciding = p.Reason == readingCertified && m.tree.Folded(m.finality.Top().Height)
 	if p.Mode == view.Syncing && m.stuck != "" {
 		p.Reason += "; " + m.stuck
 	}

@@ -95,6 +95,8 @@ func (m *Monitor) behind(p *view.Picture) string {
 	return why
 }
 
+const readingCertified = "checking that the latest certificate is on its chain"
+
 // mayContradictFinality applies, for however long, while the head is not known to agree with a final block.
 func (m *Monitor) mayContradictFinality(*view.Picture) string {
 	switch {
@@ -102,7 +104,7 @@ func (m *Monitor) mayContradictFinality(*view.Picture) string {
 	case m.inDoubt() || m.unlinkedBlocks() > 0:
 		return "linking the head to the latest certificate"
 	case m.certificateIsFolded():
-		return "checking that the latest certificate is on its chain"
+		return readingCertified
 	}
 	return m.finality.Unchecked()
 }

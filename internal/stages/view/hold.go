@@ -124,7 +124,7 @@ func (v *View) Keep(h *chain.Header) (read func(keys [][]byte, prove bool) (Answ
 		release = func() {} // read says what is wrong
 	}
 	return func(keys [][]byte, prove bool) (Answer, error) {
-		if p := v.latest.Load(); p.Mode != Live {
+		if p := v.decided(); p.Mode != Live {
 			return Answer{}, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
 		}
 		values, proofs, err := v.state.Read(h.Ref(), keys, prove)

@@ -56,8 +56,22 @@ type View struct {
 }
 
 // Status describes the stages.
-func (v *View) Status() Status {
-	p := v.latest.Load()
+func (v *View) Status() Status { return v.statusOf(v.latest.Load()) }
+
+// DecidedStatus is Status as a query would find it; see decided.
+func (v *View) DecidedStatus() Status { return v.statusOf(v.decided()) }
+
+// decided is the latest picture. While that is Deciding it waits for the next, within the reader's timeout.
+func (v *View) decided() *Picture {
+	var deadline <-chan time.Time
+	for {
+		if p := v.latest.Load(); !p.Deciding || !v.awaitNext(p, &deadline) {
+			return p
+		}
+	}
+}
+
+func (v *View) statusOf(p *Picture) Status {
 	status := p.Status
 	status.HeadAge, status.Stale = v.age(p, p.Head), v.isStale(p)
 	// Neither wakes the stages when it finds damage by itself. That counts once if nothing
@@ -313,7 +327,7 @@ func (v *View) unknown(err error) error {
 func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 	var deadline <-chan time.Time
 	for {
-		p := v.latest.Load()
+		p := v.decided()
 		if p.Mode != Live {
 			return Answer{}, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
 		}

@@ -21,6 +21,8 @@ type Picture struct {
 	Kept     blockstore.Retention
 	Applied  uint64 // the highest final block that the node has ever applied
 	Doing    Doing
+	// Deciding says that the node refuses only until one read, which is due, shows whether it may answer.
+	Deciding bool
 
 	Unconfirmed blockstore.Spans // heights in Final that are not served; see storage.Unconfirmed
 
