@@ -43,7 +43,7 @@ Neither of the last two means that the fault is gone.
 | `K50` | A node on 1.5 times the chain's rate is 5 to 15 s behind in its first minute, and again when it leaves the relay | [B1271](bugs/B1271-link-falls-to-the-least.md) for a link that narrows. Nodes that started on 1.55 times the rate reached the tip within 24 s and stayed there, on three simulated seeds |
 | `K51` | Peers that drip or lie keep nodes seconds behind | Not reproduced (simulated). In `stalls/narrow-path-sybils-at-the-node` with 110 blocks, the node was within 0.6 s in the last minute on three seeds. Nodes without UDP, on full blocks from far peers, were 6 to 19 s behind among twelve drippers, but 8 to 13 s without them, which is [B41](bugs/B41-no-udp.md) |
 | `K52` | Punched peers are lost for good, and a node that was once dialled never punches again | [B1262](bugs/B1262-once-dialled-never-punches.md) for the second. The first was not reproduced: a simulated node of 13 that was cut off from all but those behind NAT stayed at the tip, on three seeds |
-| `K53` | A small node refuses queries when finality moves through folded headers | Allowed by P23: a node refuses "while its head is not known to agree with finality". That is the reason that it gives, in the stages' harness, while it reads the folded header. For a lost header, P12 says "The node may refuse" |
+| `K53` | A small node refuses queries when finality moves through folded headers | [B1233](bugs/B1233-refusal-when-finality-jumps.md), fixed. For a lost header, P12 says "The node may refuse" |
 | `K54` | `heads` ends at a very deep reorg, and `changes` without `finalized` ends in place of an `undo` | Allowed. Under P31 a subscriber to `heads` "never misses one without being told", and it is told. Under P32 a final block is never undone after a subscriber resumes, "with or without naming that block", so the node cannot send that `undo` |
 | `K55` | Damage can go unreported for a week | Allowed: P13 says that damage "is reported", and sets no time. P12 holds meanwhile. That swapped files of the state count as lost is not yet tried |
 | `K57` | A node bans an honest peer for a header of a later version. A lean node of `d759740e` may lag among upgraded peers | The ban is allowed for now by P55, under which a ban is "for what no honest node sends": no release signs a later version. It would break P55 as soon as one did. The lean node is not yet tried |
@@ -54,7 +54,7 @@ Neither of the last two means that the fault is gone.
 | `K64` | A node cut 198 large replies short, each visibly | Not yet tried |
 | `K65` | Descriptors rose from 40 to 49 in an hour, and three ended connections stayed held | Not reproduced: `p2p.TestNothingKeepsAConnectionThatHasEnded` passed three times. The soak is not yet tried again |
 | `K67` | With three neighbours, blocks often arrive seconds late | Not reproduced. Four simulated nodes with full blocks were within 0.3 s in the last minute, on three seeds. Real processes, on which it was seen, are not yet tried again |
-| `K68` | A liar's true but old first chunk seemed to delay a new node by 29 to 46 s | Not yet tried |
+| `K68` | A liar's true but old first chunk seemed to delay a new node by 29 to 46 s | [B1380](bugs/B1380-snapshot-waits-for-a-pruned-block.md). A liar that stays, and claims the blocks, still costs the 30 s that P43 allows |
 | `K69` | A crowd that never reads may delay a later caller on a starved machine | Allowed by P84: such a crowd "only delays the others" |
 | `K70` | A node without UDP on lossy paths left the relay, and then fetched more slowly than the chain | Not reproduced. Four simulated nodes without UDP, with 3% loss each way and blocks of 250 KB, were within 0.6 s in the last minute, on three seeds. World 9004 was not run again |
 | `K71` | Blocks that a node skipped are never judged | Allowed by P7: "The base's root and the blocks that were skipped rest on finality" |

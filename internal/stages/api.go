@@ -191,6 +191,9 @@ func (s *Stages) Heard() {
 	}
 }
 
+// AskPeersWith sets the function that says whether all peers claim to have pruned the block at a height.
+func (s *Stages) AskPeersWith(pruned func(height uint64) bool) { s.recovery.AskPeersWith(pruned) }
+
 // Stuck adds to a syncing node's reason why its download stands still, or with
 // an empty string, takes that back.
 func (s *Stages) Stuck(why string) {

@@ -120,9 +120,7 @@ def pruned_starts(net, args):
             node.start()
             time.sleep(random.random())
             node.stop()
-        node.start().news()
-        if not node.caught_up(50):  # A snapshot that lacks only a few blocks is given 60 s, and must then be begun again (P43).
-            expect(not node.expect_tip("from a checkpoint", 20) or "no peer has sent the next block" in node.news(), "P41 slow, though it needed no second snapshot", node.name)
+        node.start().expect_tip("from a checkpoint", 50)
         counts["recoveries"] += 1
         counts["longest, s"] = max(counts["longest, s"], int(time.time() - began))
     each_victim(net, args, 2, work)

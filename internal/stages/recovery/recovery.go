@@ -51,6 +51,8 @@ type Recovery struct {
 	genesis  *chain.Header
 	offline  bool // no peer will ever be heard
 
+	allHavePruned func(height uint64) bool // see AskPeersWith; may be nil
+
 	wasMissing bool           // the state, at the start
 	unvouched  bool           // the state is at a block that the store cannot vouch for
 	verdict    verdict        // on the state, until a search has acted on it

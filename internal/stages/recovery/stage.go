@@ -11,6 +11,7 @@ import (
 func (r *Recovery) Step() {
 	r.findState()
 	r.WatchNextBlock()
+	r.watchPruning()
 	r.headers.SeekNext(r.nextBlockOverdue())
 	if r.head.Recovered() && !r.corrupt() { // a salvage takes long, and would hold up the start
 		r.snapshot.Salvage()

@@ -1,0 +1,51 @@
+package stages_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+// givenAnOldChunk is a new node to which a first peer has shown a true but old certificate, and a part of
+// the state there. Its only peer now is at the tip, and has pruned the blocks that follow that part.
+func givenAnOldChunk(t *testing.T) (n *node, tip *block) {
+	w := newWorld()
+	tip = w.grow(w.genesis, 200)
+	n = start(t, w, stages.Config{Checkpoint: tip.at(10).ref()})
+	n.firstBlock = 190
+	n.certify(tip.at(20))
+	n.serveChunk(source(t, w, tip.at(20)))
+	n.certify(tip.at(195))
+	return n, tip
+}
+
+func TestASnapshotIsBegunAgainSoonOnceEveryPeerHasPrunedItsNextBlock(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		claimed    bool
+		stateBytes int64
+		soon       bool
+	}{
+		"all have pruned it": {soon: true},
+		"one claims it":      {claimed: true},
+		"much would be lost": {stateBytes: 350 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, tip := givenAnOldChunk(t)
+			n.size = c.stateBytes
+			n.AskPeersWith(func(height uint64) bool { return !c.claimed && height < n.firstBlock })
+			began := n.now
+			for n.Head().Ref() != tip.ref() && n.now.Sub(began) < 2*time.Minute {
+				n.OfferHeaders(tip.Header)
+				n.OfferChunk(tip.at(195).ref(), wholeChunk(tip.at(195)), func(error) {})
+				n.serve()
+			}
+			n.wantHead(tip)
+			t.Log(n.now.Sub(began))
+			if took := n.now.Sub(began); (took < 25*time.Second) != c.soon {
+				t.Fatalf("it took %s", took)
+			}
+		})
+	}
+}
