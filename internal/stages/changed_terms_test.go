@@ -22,7 +22,7 @@ import (
 // An operator tries checkpoints and rules at random, while the node loses its state, skips and replays. Some
 // checkpoints are on branches that lost, of which peers have only headers. So nothing can be built on those.
 func TestNoMixOfCheckpointsRulesAndSkipsKeepsANodeFromTheTip(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+max(*seeds, testmark.Seeds(16)); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+max(*seeds, testmark.Seeds(40)); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w, r := newWorld(), seeded(seed)
@@ -773,25 +773,6 @@ func TestADamagedFinalBlockThatWasSparedTheRuleIsFetchedAndJudgedBeforeAnyAnswer
 	}
 }
 
-func TestAHaltThatADroppedRuleHasCausedNamesThatRule(t *testing.T) {
-	w := newWorld()
-	tip, n := w.grow(w.genesis, 30), start(t, w, stages.Config{Rule: notAtHeight(10), RuleName: "strict", AllowStaleStart: true})
-	n.announce(tip)
-	n.config.Rule = nil
-	n.restartWith(tip.at(20).ref())
-	n.announce(tip)
-	n.wantMode(stages.Halted)
-	if reason := n.Status().Reason; !strings.Contains(reason, `"strict"`) || !strings.Contains(n.log.String(), "keeps the verdicts") {
-		t.Errorf("it says %q, and has logged %s", reason, &n.log)
-	}
-
-	n.config.Rule, n.config.RuleName = anyBlock{}, "any"
-	n.restartWith(tip.at(20).ref())
-	n.announce(tip)
-	n.pass(stages.GatherTime)
-	n.wantHead(tip)
-}
-
 func TestAHaltForAMistypedCheckpointEndsWithItThoughTheBlocksAreLost(t *testing.T) {
 	_, n, tip := following(t, 20)
 	n.certify(tip.at(10))
@@ -803,6 +784,26 @@ func TestAHaltForAMistypedCheckpointEndsWithItThoughTheBlocksAreLost(t *testing.
 	tip = n.announceNewBlock(tip)
 	n.pass(stages.GatherTime)
 	n.wantHead(tip)
+	n.wantMode(stages.Live)
+}
+
+// The node is given just what it is in the next test. Here it is the second checkpoint that is wrong.
+func TestAWrongCheckpointTakesNoFinalBlockFromANodeThatHadTheRightOne(t *testing.T) {
+	w, n, fork := following(t, 10)
+	final, lost := w.grow(fork, 5), w.grow(fork, 10)
+	n.damaged = true
+	n.restartWith(final.ref())
+	n.announce(final)
+	n.wantHead(final)
+	n.restartWith(lost.ref())
+	n.announce(lost)
+	n.pass(time.Minute)
+	n.wantMode(stages.Halted)
+	if s := n.Status(); s.Finalized.Ref() != final.ref() || !strings.Contains(s.Reason, "empty directory") {
+		t.Fatalf("%s is final, and it says %q", s.Finalized.Ref(), s.Reason)
+	}
+	n.restartWith(final.ref())
+	n.wantHead(n.announceNewBlock(w.grow(final, 10)))
 	n.wantMode(stages.Live)
 }
 

@@ -14,12 +14,18 @@ There are two cases. Blocks that the node has applied on the way to a checkpoint
 
 The second is fixed for a checkpoint that is not on the node's chain: the head record keeps that finding with its terms, so it ends with the checkpoint.
 
-The first cannot be fixed within the promises. The node has reported those blocks as final, and its clients may have acted on that. Leaving them is a reorg below finality, which promise 4 forbids also after a restart.
-Nor can the node tell which of two checkpoints is the wrong one. So it halts, and its operator decides by emptying the directory.
+The first has no fix within the promises. A node applies branch A under a checkpoint on it, reports A as final, and is then started under a checkpoint on branch B.
+Either the first checkpoint was wrong or the second is, and the node is given exactly the same in both stories. In the second, following B would undo true finality and answer from a losing branch, against P35 and P36. So it must halt in both.
+
+A certificate for B would tell the stories apart. But P36 makes the first checkpoint final too, P35 rejects a fork below it after a restart, and P38 keeps a node halted once a certificate has contradicted it.
+Clients may have acted on A, so leaving it is the operator's decision. Nor would much be saved: the undo of final blocks is gone, so the state would have to be fetched or built again in any case.
+
+The halt used to say only "check --checkpoint", to an operator who had just corrected it. It now names the remedy.
 
 ## Tests
 
-`TestAHaltForAMistypedCheckpointEndsWithItThoughTheBlocksAreLost` was seen to fail without the fix. `TestBugAWrongCheckpointThatWasReachedCostsTheDirectory` is expected to fail.
+`TestAHaltForAMistypedCheckpointEndsWithItThoughTheBlocksAreLost` was seen to fail without the fix. `TestBugAWrongCheckpointThatWasReachedCostsTheDirectory` is the first story, and is expected to fail.
+`TestAWrongCheckpointTakesNoFinalBlockFromANodeThatHadTheRightOne` is the second, with the same inputs, so no node can pass both.
 
 ## Cost
 

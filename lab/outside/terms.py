@@ -29,7 +29,6 @@ class Story:
     def begin_again(self):
         self.node.wipe()
         self.finalized = self.genesis  # the highest block of the true chain that the node has called final
-        self.too_strict = False  # it has run under a rule that the true chain may break
         self.misled = False  # it may have built on a wrong checkpoint, and then needs an empty directory
 
     def tell(self, *words):
@@ -78,7 +77,6 @@ class Story:
         n.stop(r.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM]))
         n.news()
         self.released_starts -= 1
-        self.too_strict |= rule == RULES[0]
         self.released, self.checkpoint, self.rule, self.file = self.released_starts >= 0, checkpoint, rule, file
         n.program, n.launcher = built(self.net, "tessel-rule" + "-old" * self.released), ["env", f"FORBIDDEN={rule}"]
         n.flags = {"allow_stale_start": True, "genesis": self.files[file], "checkpoint": checkpoint and repr(checkpoint), "history": r.choice(["all", "all", 3])}
@@ -142,7 +140,7 @@ class Story:
     def recover(self):
         """Under the right terms the node reaches the tip, whatever it was started with before."""
         self.grow()
-        rule = self.rand.choice(("z" * self.too_strict,) + RULES[1:])  # without a rule, the verdicts of the last one stand
+        rule = self.rand.choice(("",) + RULES[1:])
         self.start(self.final if self.pruned and self.final.height else self.true_checkpoint(), rule, "new")
         if not self.node.up() and "give a checkpoint that is known to meet the rule" in self.node.news():  # it has pruned what it would have to judge
             self.start(self.final, rule, "new")

@@ -12,17 +12,21 @@ import (
 type Halt struct {
 	blockstore.Finding
 	checkpoint chain.Ref
-	rule       string // the name of the last embedder's rule, if there has been one
+	rule       string // the name of an embedder's rule whose verdict may be the cause, or empty
 }
 
 // HaltOf is the one rule by which a node halts. Nothing saves its result, so a start under other terms has nothing
 // to take back. It compares the certificates, runs and marks again, and makes its own finding if they still conflict.
 func HaltOf(e blockstore.Evidence, terms blockstore.Terms) Halt {
 	if e.Finding.HoldsUnder(terms) {
-		return Halt{e.Finding, terms.Checkpoint, terms.Rule}
+		halt := Halt{Finding: e.Finding, checkpoint: terms.Checkpoint}
+		if terms.Rule == lastRule(terms) {
+			halt.rule = terms.Rule
+		}
+		return halt
 	}
 	if block := e.Verdicts.Highest(); block.Height > terms.Checkpoint.Height { // it vouches for the others
-		return Halt{Finding: blockstore.Finding{Cause: blockstore.InvalidBlock, Block: block, Under: terms.ID()}, rule: terms.Rule}
+		return Halt{Finding: blockstore.Finding{Cause: blockstore.InvalidBlock, Block: block, Under: terms.ID()}, rule: lastRule(terms)}
 	}
 	return Halt{}
 }
@@ -32,7 +36,8 @@ func (h Halt) Halted() bool { return h.Cause != "" }
 
 // String tells an operator what is wrong.
 func (h Halt) String() string {
-	const conflicts = "%s makes block %s final, but %s is already final at that height; check --checkpoint and --genesis, and the parent chain"
+	const formerCheckpoint = "; if the node has applied blocks under a wrong checkpoint, those stay final, and it needs an empty directory"
+	const conflicts = "%s makes block %s final, but %s is already final at that height; check --checkpoint and --genesis, and the parent chain" + formerCheckpoint
 	if h.Text != "" {
 		return h.Text
 	}
@@ -42,12 +47,12 @@ func (h Halt) String() string {
 	case blockstore.CheckpointConflicts:
 		return fmt.Sprintf(conflicts, "the checkpoint", h.Block, h.Rival.Short())
 	case blockstore.ChainsConflict:
-		return fmt.Sprintf("finality contradicts itself at height %d, where both %s and %s are final; check --checkpoint, and the parent chain",
+		return fmt.Sprintf("finality contradicts itself at height %d, where both %s and %s are final; check --checkpoint, and the parent chain"+formerCheckpoint,
 			h.Block.Height, h.Block.Hash.Short(), h.Rival.Short())
 	case blockstore.InvalidBlock:
 		return fmt.Sprintf("block %s is final, but is invalid or follows a block that is ruled out; the chain cannot go on without its operators", h.Block) + h.blameRule()
 	case blockstore.InvalidOrExcluded:
-		return fmt.Sprintf("block %s is final, but is invalid or not on one chain with the checkpoint %s; check --checkpoint", h.Block, h.checkpoint) + h.blameRule()
+		return fmt.Sprintf("block %s is final, but is invalid or not on one chain with the checkpoint %s; check --checkpoint"+formerCheckpoint, h.Block, h.checkpoint) + h.blameRule()
 	case blockstore.EvidenceLost:
 		return "it had halted before its blocks were lost or replaced, and the evidence went with them; check --checkpoint and the parent chain, and then start it on an empty directory"
 	}
@@ -59,7 +64,7 @@ func (h Halt) blameRule() string {
 	if h.rule == "" {
 		return ""
 	}
-	return fmt.Sprintf("; or the rule %q has refused it, whose verdicts stand, even without it, until a start with a rule of another name", h.rule)
+	return fmt.Sprintf("; or the rule %q has refused it; a start without that rule judges the block again, if the node still has it", h.rule)
 }
 
 // restsOn reports whether nothing but a checkpoint makes a run final at a height, which may be its parent's.

@@ -15,7 +15,7 @@ import (
 // A start with the embedder's rule applies it to every saved block that was spared it: those in Progress.Unruled, or
 // all if the rule has another name than before. A final one that a tool has applied, and that is damaged, is fetched again and
 // judged before any query is answered. If it has been pruned, or the rule is new, only a checkpoint can vouch for it.
-// A start with no rule, such as a tool's, adds to Unruled and leaves every verdict standing.
+// A start with no rule adds to Unruled. A node's also withdraws the verdicts (dropped.go); a tool's leaves them standing.
 
 // recheckHeights bounds the final headers that are in memory while a rule is applied to their blocks.
 const recheckHeights = 4096
@@ -25,7 +25,6 @@ func (p *Plan) noteUnruled() {
 	if p.config.Rule != nil || p.Rule == "" {
 		return
 	}
-	p.config.Log.Warn("the node has no rule, but keeps the verdicts of its last one; to drop those, start it with a rule of another name that accepts every block", "rule", p.Rule)
 	p.Unruled = p.Unruled.With(p.Applied+1, math.MaxUint64)
 	for _, gap := range p.Gaps {
 		p.Unruled = p.Unruled.With(gap.First, min(gap.Last, p.Base.Height))
@@ -62,8 +61,9 @@ func (t *Tracker) NoteJudged(first, last uint64) {
 // fitRule judges the blocks above the base now. Those up to it become a gap, and are judged as the repairer reads them back.
 func (p *Plan) fitRule() error {
 	if p.config.Rule == nil {
-		return nil
+		return p.dropRule()
 	}
+	p.Rule = lastRule(p.Terms)
 	unruled, replaced := p.Unruled, p.Rule != "" && p.Rule != p.config.RuleName
 	if p.Rule != p.config.RuleName {
 		unruled = blockstore.Spans{{Last: math.MaxUint64}}
@@ -159,7 +159,7 @@ func (p *Plan) judgeLater(first, lowest, highest uint64) error {
 		}
 		lowest = checkpoint + 1
 	}
-	if lowest < p.Kept.From || p.store.Progress().Rule != p.config.RuleName {
+	if lowest < p.Kept.From || lastRule(p.store.Progress().Terms) != p.config.RuleName {
 		return p.cannotJudge(highest)
 	}
 	p.Unruled = p.Unruled.With(lowest, highest)

@@ -18,6 +18,7 @@ type Config struct {
 	Checkpoint chain.Ref  // as it is given; may be zero
 	Rule       chain.Rule // may be nil
 	RuleName   string     // tells the rule from those of earlier starts; default the name of its type
+	Tool       bool       // it is no node that starts, so a nil Rule says nothing about the node's
 	Slice      blockstore.Slice
 	Log        *slog.Logger
 }
@@ -60,11 +61,11 @@ func Inspect(store storage.Store, st storage.State, config Config) (*Plan, error
 		config.Log.Warn("no checkpoint is given, so the node keeps the one under which its state was fetched; to check every block instead, start it on an empty directory",
 			"checkpoint", p.Checkpoint)
 	}
-	rejudged := (len(saved.Keys) > 0 && !saved.HasKeysOf(config.Genesis)) || (saved.Rule != "" && p.Rule != saved.Rule)
+	rejudged := (len(saved.Keys) > 0 && !saved.HasKeysOf(config.Genesis)) || (saved.Rule != "" && lastRule(p.Terms) != lastRule(saved.Terms))
 	if err := store.Unread(); rejudged && err != nil { // such a block would never be judged by these terms
 		return nil, fmt.Errorf("the saved blocks must be judged by the new keys or rule, but %w", err)
 	}
-	p.urgent = p.urgent || rejudged || p.Checked != saved.Checked || !p.HighWater.Equal(saved.HighWater) ||
+	p.urgent = p.urgent || rejudged || (saved.Rule != "" && p.Rule != saved.Rule) || p.Checked != saved.Checked || !p.HighWater.Equal(saved.HighWater) ||
 		!slices.Equal(p.Unruled, saved.Unruled) || !slices.Equal(p.Gaps, saved.Gaps)
 	return p, nil
 }
