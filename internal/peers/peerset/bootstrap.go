@@ -18,6 +18,8 @@ const (
 	// bootstrapWhenAlone is the longest gap for a node with no peers, or no proof.
 	// 16,000 of them then cost three bootstraps 17 Mbit/s each.
 	bootstrapWhenAlone = 15 * time.Second
+	// A refusal costs a bootstrap next to nothing, so after one the gap grows refusedPatience times more slowly.
+	refusedPatience = 8
 	// oldHeadGap is for a node whose head is old by its own clock, and grows with that age.
 	oldHeadGap = time.Minute
 	// The whole network waits for the publisher, and there is only one.
@@ -34,6 +36,7 @@ type bootstraps struct {
 	list     []*bootstrap
 	first    int // the entry that was visited first
 	visits   int
+	refused  bool      // the latest visit was promptly turned away, before any handshake
 	enoughAt time.Time // when the node last had enough peers, or else started
 }
 
@@ -75,7 +78,7 @@ func (bs *bootstraps) gap(now time.Time) time.Duration {
 		return least
 	}
 	alone := len(bs.table.peers) == 0
-	if alone {
+	if alone && !bs.refused {
 		least *= 2
 	}
 	// Defence: a node visits its bootstraps however fresh its tip looks.
@@ -86,7 +89,11 @@ func (bs *bootstraps) gap(now time.Time) time.Duration {
 		// Defence: lonely nodes do not knock the bootstraps to death.
 		gap = min(gap, most, max(lasted/time.Duration(max(len(bs.list), 2)), least))
 	}
-	if alone {
+	if alone && bs.refused {
+		// A busy bootstrap admits whoever dials oftenest, and nodes that have peers dial it too.
+		// Once dials overload its link, they go unanswered, and the next case applies.
+		need(now.Sub(bs.enoughAt)/refusedPatience, bootstrapWhenAlone)
+	} else if alone {
 		need(now.Sub(bs.enoughAt), bootstrapWhenAlone)
 	} else if bs.fewPeers() {
 		need(max(now.Sub(bs.enoughAt), staleRound), maxRetryWait)
@@ -164,6 +171,8 @@ func (bs *bootstraps) displaced(holders []*conn) *conn {
 // visit asks a bootstrap for addresses.
 func (bs *bootstraps) visit(now time.Time, b *bootstrap, d dial) {
 	d.to, d.name, d.configured, d.askForAddresses = b.addresses.current(), b.name, true, true
+	bs.refused = false
+	d.unreached = func() { bs.refused = d.holdsSlot(bs.env.Now()) }
 	bs.dialer.start(now, &d)
 	b.addresses.advance()
 }

@@ -54,6 +54,7 @@ type remote struct {
 	wire.Address
 	rtt       time.Duration
 	silent    bool
+	busy      bool // it refuses handshakes
 	full      bool
 	hidden    bool
 	retryAt   time.Time // that it names when it is full
@@ -263,6 +264,8 @@ func (r *rig) reachOut(to wire.Address, punched bool, done func(*machine.Peer, e
 	r.After(min(x.rtt, time.Second), func() {
 		if x.peer != nil {
 			done(nil, machine.ErrConnected)
+		} else if x.busy {
+			done(nil, errors.New("too many handshakes"))
 		} else {
 			done(r.attach(x, &machine.Peer{Outbound: true, Punched: punched}), nil)
 		}

@@ -228,6 +228,40 @@ func TestANodeWithNoPeersDoesNotHammerItsBootstraps(t *testing.T) {
 	}
 }
 
+func amongBusyBootstraps(t *testing.T) (*rig, []*remote) {
+	r := newRig(t)
+	bootstraps := r.crowd(3, 3, far)
+	for _, b := range bootstraps {
+		b.busy = true
+	}
+	r.boot(Config{}, bootstraps...)
+	return r, bootstraps
+}
+
+func TestANodeWithNoPeersSoonReturnsToABootstrapThatWasBusy(t *testing.T) {
+	r, bootstraps := amongBusyBootstraps(t)
+	r.run(30 * time.Second)
+	last := slices.IndexFunc(bootstraps, func(b *remote) bool { return b.Address == r.dialled[len(r.dialled)-1] })
+	r.run(far)
+	bootstraps[last].busy = false
+	r.run(10 * time.Second)
+	if len(bootstraps[last].heard) == 0 {
+		t.Error("it has not been back")
+	}
+}
+
+func TestBootstrapsThatKeepRefusingAreDialledEverLess(t *testing.T) {
+	r, _ := amongBusyBootstraps(t)
+	r.run(time.Minute)
+	first := r.Counters().Dials
+	r.run(5 * time.Minute)
+	before := r.Counters().Dials
+	r.run(5 * time.Minute)
+	if later := r.Counters().Dials - before; first > 60 || later > 25 {
+		t.Errorf("%d dials in the first minute, and %d in five later ones", first, later)
+	}
+}
+
 func TestAStarvedNodeKeepsAPeerThatIsAheadWhateverItWasDialledFor(t *testing.T) {
 	for _, purpose := range []wire.Purpose{wire.ForVisit, wire.ForRandom} {
 		r, _ := settled(t)
