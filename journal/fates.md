@@ -192,7 +192,7 @@ Testers, all of them models, showed the numbered reports at `3a3940b7`. The K en
 | `spec/09` | [B1094](bugs/B1094-geth-loses-days-in-a-crash.md), fixed |
 | `spec/10` | [B1080](bugs/B1080-receipts-of-an-abandoned-branch.md), fixed |
 | `stages/01` | [B1121](bugs/B1121-missed-rotation-ignores-finality.md), fixed |
-| `stalls/01` | [B1324](bugs/B1324-torn-block.md), open |
+| `stalls/01` | [B1324](bugs/B1324-torn-block.md) |
 | `stalls/02` | [B1200](bugs/B1200-judge-calls-lawful-runs-broken.md), fixed |
 | `store/01` | [B1167](bugs/B1167-proof-of-the-past-memory.md), fixed |
 | `store/02` | [B1126](bugs/B1126-state-emptied-on-an-inference.md), fixed; [B1165](bugs/B1165-salvage-reads-unwritten-pages.md), fixed |
@@ -231,7 +231,7 @@ Testers, all of them models, showed the numbered reports at `3a3940b7`. The K en
 | `K22` | [B1135](bugs/B1135-dropped-rule-blames-the-checkpoint.md), fixed |
 | `K28` | [B1056](bugs/B1056-pruning-outruns-a-signers-fetch.md), fixed |
 | `K44` | [B1323](bugs/B1323-random-worlds.md), open |
-| `K45` | [B1324](bugs/B1324-torn-block.md), open |
+| `K45` | [B1500](bugs/B1500-inherited-blocks.md), open |
 | `K56` | [B1172](bugs/B1172-refused-start-changes-the-directory.md), partly open |
 | `K59` | [B1043](bugs/B1043-queued-put-is-lost.md), fixed |
 | `K60` | [B1325](bugs/B1325-real-costs.md), open |

@@ -339,6 +339,8 @@ const (
 	pauseShare = 0.2
 	// A block that has made no progress for stallTimeout is left to be fetched.
 	stallTimeout = 2 * time.Second
+	// It is fetched as well after tornSilence, if a later block has begun and ended meanwhile.
+	tornSilence = 500 * time.Millisecond
 	// One that is not whole deliveryTimeout after its header is fetched as well. That leaves
 	// time to fetch it before the node would be three blocks behind.
 	deliveryTimeout = 4 * time.Second

@@ -199,7 +199,7 @@ func (s *repairState) requestOf(p *peer) *request {
 // progressed takes in some bytes of a segment that were needed.
 func (r *repair) progressed(pt *part, bytes int) {
 	now := r.env.Now()
-	r.progressAt, pt.attempt.usefulAt = now, now
+	r.progressAt, pt.attempt.usefulAt, pt.attempt.chunkAt = now, now, now
 	r.intake.add(now, float64(bytes), intakeTime)
 }
 

@@ -271,3 +271,34 @@ func TestSegmentsMayComeInAnyOrderAndTheHeaderByFetching(t *testing.T) {
 	}
 	n.w.await("the block has come", 5*flight, func() bool { return n.has(b) })
 }
+
+func TestATornBlockIsFetchedOnceALaterOneHasOvertakenIt(t *testing.T) {
+	for name, c := range map[string]struct{ overtaken, resumes, full, fetched bool }{
+		"a later block has come":      {overtaken: true, fetched: true},
+		"no later block has come":     {},
+		"its chunks are still coming": {overtaken: true, resumes: true},
+		"the downlink is full":        {overtaken: true, full: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			n := w.newNode()
+			p := n.chosen()
+			w.run(time.Minute) // a node that has just started fetches sooner
+			torn, next := w.sign(tiny), w.sign(tiny)
+			p.announce(torn)
+			p.supply(torn.segments[0], 0, segment.Needed/2)
+			w.run(time.Second)
+			if c.overtaken {
+				p.hand(next)
+			}
+			if c.resumes {
+				p.supply(torn.segments[0], segment.Needed/2, segment.Needed/2+1)
+			}
+			w.run(10 * flight)
+			n.link.DownBusy = c.full
+			if fetched := !n.Deliver(torn.Header); fetched != c.fetched {
+				t.Errorf("it is left to be fetched: %v", fetched)
+			}
+		})
+	}
+}

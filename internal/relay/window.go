@@ -22,15 +22,16 @@ type window struct {
 	repair *repair
 	uplink *uplink
 
-	attempts  []*attempt // in the order in which they were first heard of
-	byID      map[uint64]*attempt
-	dropped   recentSet[uint64, bool]
-	bytes     int
-	signed    meter         // payloads, by their headers
-	assembled *chain.Header // of the last block that was, or nil
-	sequence  uint64
-	patience  time.Duration // for a block that is cheap to fetch; see deadline
-	idleAt    time.Time     // when the node last had no peer, or did not follow
+	attempts    []*attempt // in the order in which they were first heard of
+	byID        map[uint64]*attempt
+	dropped     recentSet[uint64, bool]
+	bytes       int
+	signed      meter         // payloads, by their headers
+	assembled   *chain.Header // of the last block that was, or nil
+	overtakenAt time.Time     // when that block was first heard of
+	sequence    uint64
+	patience    time.Duration // for a block that is cheap to fetch; see deadline
+	idleAt      time.Time     // when the node last had no peer, or did not follow
 }
 
 // attempt is the segments of one block, which may not be sealed yet, or ever.
@@ -44,6 +45,7 @@ type attempt struct {
 	contentBytes int           // as far as is known before every segment is decompressed
 	bytes        int           // of memory
 	usefulAt     time.Time     // when it was noticed, or last got a chunk that it needed
+	chunkAt      time.Time     // when it last got one, whatever older attempts have got since
 	activeAt     time.Time
 	headerAt     time.Time // when its header came
 	state        attemptState
@@ -320,11 +322,15 @@ func (w *window) deliver(h *chain.Header) bool {
 	return a.state != closed && a.header.Hash() == h.Hash() && !overdue && !w.stallsUnproven(a) && !w.skipped(a)
 }
 
-// skipped reports that a block is overdue, and that a later one has come whole before any of it has. Its segments
-// were probably never published, as when a new leader hands over its predecessor's last blocks.
+// skipped reports that a block is overdue, and that all of a later one has come while none of it has. What it lacks was
+// probably never published, as when a publisher dies in mid-block, or a new leader hands over its predecessor's last blocks.
 func (w *window) skipped(a *attempt) bool {
-	overdue := len(a.parts) > 0 && !a.parts[0].repair.startedAt.IsZero()
-	return overdue && a.contentBytes == 0 && w.assembled != nil && w.assembled.Beats(a.header)
+	if a.state != collecting || w.assembled == nil || !w.assembled.Beats(a.header) {
+		return false
+	}
+	overdue := slices.ContainsFunc(a.parts, func(pt *part) bool { return !pt.complete() && !pt.repair.startedAt.IsZero() })
+	torn := a.chunkAt.Before(w.overtakenAt) && w.env.Now().Sub(a.chunkAt) > tornSilence+w.mesh.fetchToll() && !w.env.Link().DownBusy
+	return overdue && (a.contentBytes == 0 || torn)
 }
 
 // stallsUnproven reports that nothing is coming of a block that is cheap to fetch, from a relay that has yet to prove itself.
@@ -445,7 +451,7 @@ func (w *window) salvage(a *attempt) {
 }
 
 func (w *window) assemble(a *attempt) {
-	a.state, w.assembled = assembling, a.header
+	a.state, w.assembled, w.overtakenAt = assembling, a.header, a.parts[0].noticedAt
 	segments := make([]*segment.Segment, a.header.Segments)
 	for i := range segments {
 		segments[i] = a.parts[i].whole
