@@ -23,7 +23,7 @@ func TestANodeReturnsToTheTipBehindAPeerWithAnUploadLimit(t *testing.T) {
 
 // Each seed takes about 10 s of one core.
 func TestNodesKeepUpWhenThePublisherDiesWithABlockHalfSent(t *testing.T) {
-	testmark.KnownBug(t, "B1324")
+	testmark.Long(t)
 	for seed := uint64(1); seed <= 5 && !t.Failed(); seed++ {
 		meetsItsLimits(t, "torn-block", seed)
 	}
