@@ -16,6 +16,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/ops/offline"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/internal/util/outage"
 	"github.com/tessel-network/tessel/internal/util/units"
 	"github.com/tessel-network/tessel/node"
@@ -217,13 +218,17 @@ type dbExportCommand struct {
 
 func (c *dbExportCommand) Run(ctx context.Context, out io.Writer) error {
 	return c.use(changes, func(data *offline.Data) error {
-		f, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+		f, err := durable.NewDraft(c.File)
 		if err != nil {
 			return err
 		}
+		defer f.Discard()
 		first, last, err := data.Export(ctx, f, c.From, c.To)
-		if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-			return errors.Join(err, os.Remove(c.File))
+		if err == nil {
+			err = f.Commit()
+		}
+		if err != nil {
+			return err
 		}
 		fmt.Fprintf(out, "Wrote blocks %d to %d to %s.\n", first, last, c.File)
 		return nil

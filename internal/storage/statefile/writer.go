@@ -2,12 +2,6 @@ package statefile
 
 import (
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/proof"
@@ -21,8 +15,7 @@ const (
 
 // Writer makes a file. Nothing has the file's name until Commit.
 type Writer struct {
-	path           string
-	draft          *os.File
+	draft          *durable.Draft
 	size, unsynced int64
 	syncBytes      int64
 	index          []mark
@@ -30,14 +23,11 @@ type Writer struct {
 
 // Create begins a file. It fails if one of that name exists.
 func Create(path string, head Head) (*Writer, error) {
-	if _, err := os.Lstat(path); err == nil {
-		return nil, fmt.Errorf("%s exists, and was left alone", path)
-	}
-	draft, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
+	draft, err := durable.NewDraft(path)
 	if err != nil {
-		return nil, fmt.Errorf("cannot write %s: %w", path, err)
+		return nil, err
 	}
-	w := &Writer{path: path, draft: draft, syncBytes: buildSyncBytes}
+	w := &Writer{draft: draft, syncBytes: buildSyncBytes}
 	var header []byte
 	if head.Header != nil {
 		header = head.Header.Encode()
@@ -78,17 +68,8 @@ func (w *Writer) Commit() error {
 	if err := w.write(append(end, magic...)); err != nil {
 		return err
 	}
-	if err := errors.Join(w.draft.Chmod(0o644), w.draft.Sync()); err != nil {
-		return err
-	}
-	if err := os.Rename(w.draft.Name(), w.path); err != nil {
-		return err
-	}
-	return durable.SyncDir(vfs.Default, filepath.Dir(w.path))
+	return w.draft.Commit()
 }
 
 // Close removes a file that was not committed.
-func (w *Writer) Close() {
-	_ = w.draft.Close() // all that counts has been synced
-	_ = os.Remove(w.draft.Name())
-}
+func (w *Writer) Close() { w.draft.Discard() }
