@@ -450,7 +450,10 @@ def returning(net, args):
         node.flags = only(peer) | {"checkpoint": net.final}
         node.start()
     # The second waits 30 s before it skips. The third first waits twice as long as its state would take at 100 Mbit/s.
-    for thread in [background(reaches_tip_idling, *case) for case in [(fresh, 15, 45), (behind, 40, 90), (halfway, 68, 135)]]:
+    threads = [background(reaches_tip_idling, *case) for case in [(fresh, 15, 45), (behind, 40, 90), (halfway, 68, 135)]]
+    for node in (fresh, behind, halfway):
+        node.expect_tip("with a new checkpoint, after the one before it", 45)
+    for thread in threads:
         thread.join()
 
 
