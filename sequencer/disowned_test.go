@@ -76,7 +76,6 @@ func TestASignerWithBothKeysBuildsAcrossARotation(t *testing.T) {
 }
 
 func TestAStandbyThatLacksTheNextBlocksKeySaysSo(t *testing.T) {
-	testmark.KnownBug(t, "B1060")
 	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
 		a.seal(1)
 		b.restartWith(rotatedAt(100), nextKey)
@@ -107,14 +106,10 @@ func TestALeaderThatMissedARotationYieldsOnlyToAMajorityWhoseNodesHavePeers(t *t
 		alone, named, yields bool
 	}{
 		"both standbys have the file": {2, false, true, true},
-		"the status names it":         {2, false, true, false},
-		"their nodes lose all peers":  {2, true, false, false},
+		"their nodes lose all peers":  {2, true, true, false},
 		"one standby has the file":    {1, false, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if c.yields {
-				testmark.KnownBug(t, "B1068")
-			}
 			withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
 				valid := a.seal(2)
 				g.wantNodesAt(a.seal(1))

@@ -164,7 +164,10 @@ func (s *Sequencer) produce(ctx context.Context, status api.Status, b batch) ([]
 
 func (s *Sequencer) checkKey(height uint64) error {
 	if !s.cfg.Genesis.SequencerKey(height).Equal(s.cfg.keyAt(height).Public()) {
-		return fmt.Errorf("not sealing block %d: the genesis lists another key for that height", height)
+		return fmt.Errorf("not sealing block %d: the genesis lists another key for that height; around a rotation, give it both Key and NextKey", height)
+	}
+	if s.member != nil {
+		return s.member.checkAgreed(height)
 	}
 	return nil
 }

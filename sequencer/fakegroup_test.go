@@ -100,12 +100,13 @@ func (l fakeLog) Journal() *journal.Journal { return l.journal }
 func (l fakeLog) ShowObstacle(obstacle func() error) {
 	l.group.mu.Lock()
 	defer l.group.mu.Unlock()
-	l.obstacle, l.standing = obstacle, journal.Standing{}
+	l.obstacle, l.standing = obstacle, journal.Standing{Sequencers: l.cfg.Genesis.Sequencers}
 }
 
 func (l fakeLog) ShowStanding(own journal.Standing) {
 	l.group.mu.Lock()
 	defer l.group.mu.Unlock()
+	own.Sequencers = l.standing.Sequencers
 	l.standing = own
 }
 

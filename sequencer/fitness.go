@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -106,7 +107,7 @@ func (m *member) obstacle() error {
 		return fmt.Errorf("for %s its state or its engine has been catching up or hanging, or Lead has not been called", time.Since(last.at).Round(time.Second))
 	}
 	d, _ := m.publisher.latest()
-	return cmp.Or(m.checkStep(), m.lease.check(), last.err, d.err, m.checkOutvoted(), m.contact.check(time.Time{}))
+	return cmp.Or(m.checkStep(), m.lease.check(), last.err, d.err, m.contact.check(time.Time{}))
 }
 
 // passUnusedLead keeps the chain from waiting for a member that is elected while it is far
@@ -122,7 +123,8 @@ func (m *member) passUnusedLead() {
 		case <-time.After(takeOverTime):
 			r := m.reign.Load()
 			unused := (r == nil && wasStandby && m.reigns.Load() == reigns) || (r != nil && r.term != lead.Term)
-			if lead.Mine && (unused || m.checkStep() != nil || (m.lease.check() != nil && m.hasHeir())) {
+			contested := errors.Is(m.lastTry.Load().err, errContested)
+			if lead.Mine && !contested && (unused || m.checkStep() != nil || (m.lease.check() != nil && m.hasHeir())) {
 				_ = m.log.PassLead(m.ctx) // it is tried again
 			}
 		}

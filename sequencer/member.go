@@ -35,13 +35,13 @@ type member struct {
 
 	stepBegan   atomic.Pointer[time.Time] // nil between steps
 	lastTry     atomic.Pointer[try]
-	outvoted    atomic.Bool // a majority disowns its blocks
 	lease       lease
 	contact     contact
 	certificate atomic.Pointer[chain.Certificate] // its node's highest
 
 	openedAt     time.Time
 	hasHeard     bool              // its node has had contact with its peers since then
+	hasPeers     bool              // its node had some when it last answered
 	checkedFinal chain.Ref         // the node's finalized block when it was last seen to be of this chain
 	askedAt      time.Time         // when its node was last asked for its status
 	challengedAt time.Time         // since when nonces have been waiting at its node
@@ -137,7 +137,7 @@ func (m *member) lead(ctx context.Context) error {
 
 // decline says why this member cannot build, and passes on the lead if it has that.
 func (m *member) decline(ctx context.Context, lead journal.Lead, reason error) {
-	if lead.Mine && time.Since(m.passedAt) >= takeOverTime && !errors.Is(reason, errAwaitsOthers) {
+	if lead.Mine && time.Since(m.passedAt) >= takeOverTime && !errors.Is(reason, errAwaitsOthers) && !errors.Is(reason, errContested) {
 		reason = errors.Join(reason, m.log.PassLead(ctx))
 		m.passedAt = time.Now()
 	}
@@ -160,7 +160,7 @@ func (m *member) standBy(ctx context.Context, now journal.State) error {
 	if tip == nil {
 		return nodeErr
 	}
-	return errors.Join(nodeErr, m.moveTo(ctx, tip, status))
+	return errors.Join(nodeErr, m.moveTo(ctx, tip, status), m.checkKey(tip.Height+1))
 }
 
 // moveTo brings the state and the engine to a block. The status is zero if the node is down.

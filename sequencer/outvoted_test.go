@@ -2,11 +2,14 @@ package sequencer_test
 
 import (
 	"context"
+	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -37,9 +40,61 @@ func TestStandbysWhoseNodesHearOnlyEachOtherOustNoLeader(t *testing.T) {
 		a.cfg.Node = nodeWithPeers{a.node, api.PeerCounts{Outbound: 8}}
 		a.restartWith(a.cfg.Genesis, a.key)
 		g.elect(a)
-		defer a.run(func(*seal.Sealed) {})()
+		defer a.run(func(b *seal.Sealed) { g.Error("a majority disowns confirmed block", b.Header.Ref()) })()
 		if time.Sleep(40 * time.Second); made.Load() > 0 {
 			g.Errorf("%d blocks have been signed in place of confirmed ones", made.Load())
+		}
+	})
+}
+
+// giveFiles restarts the members with both keys and nodes that have peers. Those whose bits are set get a rotation at block 3.
+func (g *fakeGroup) giveFiles(rotated int) {
+	for i, m := range g.members {
+		m.cfg.Node, m.cfg.NextKey = nodeWithPeers{m.node, api.PeerCounts{Outbound: 8}}, nextKey
+		m.restartWith([]*chain.Genesis{network.Genesis, rotatedAt(3)}[rotated>>i&1], m.key)
+	}
+}
+
+func TestAGroupConfirmsOnlyBlocksThatTheGenesisOfAMajorityTakes(t *testing.T) {
+	old, rotated := network.Genesis, rotatedAt(3)
+	for files, majority := range []*chain.Genesis{old, old, old, rotated, old, rotated, rotated, rotated} {
+		t.Run(fmt.Sprintf("%03b", files), func(t *testing.T) {
+			withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+				a.seal(1)
+				g.giveFiles(files)
+				var confirmed sync.Map
+				for _, m := range g.members {
+					defer m.run(func(b *seal.Sealed) {
+						if _, twice := confirmed.Swap(b.Header.Height, true); twice || majority.VerifyHeader(b.Header) != nil {
+							g.Errorf("block %s was confirmed; it is a rival: %t", b.Header.Ref(), twice)
+						}
+					})()
+				}
+				time.Sleep(4 * time.Second)
+				if _, ok := confirmed.Load(uint64(8)); !ok {
+					g.Error("the chain does not go on")
+				}
+			})
+		})
+	}
+}
+
+func TestTwoMembersWhoseGenesisFilesDifferWaitForTheThird(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
+		a.seal(2)
+		g.giveFiles(0b110)
+		g.check(c.Close())
+		var made atomic.Int64
+		for _, m := range []*fakeMember{a, b} {
+			defer m.run(func(*seal.Sealed) { made.Add(1) })()
+		}
+		if time.Sleep(10 * time.Second); made.Load() > 0 || a.obstacle() == nil {
+			g.Errorf("%d blocks were confirmed, and the obstacle is %v", made.Load(), a.obstacle())
+		}
+		c.open()
+		defer c.run(func(*seal.Sealed) { made.Add(1) })()
+		if time.Sleep(5 * time.Second); made.Load() == 0 {
+			g.Error("the chain does not go on")
 		}
 	})
 }

@@ -36,7 +36,6 @@ func (c *contact) check(from time.Time) error {
 // askStatus is the one way by which a member learns of its node. It tells the other members.
 func (m *member) askStatus(ctx context.Context) (api.Status, error) {
 	m.askedAt = time.Now()
-	m.noteOutvoted()
 	saved := m.certificate.Load() // first, so that the status's challenge names no older one
 	status, err := m.cfg.Node.Status(ctx)
 	if err == nil {
@@ -56,6 +55,7 @@ func (m *member) askStatus(ctx context.Context) (api.Status, error) {
 	}
 
 	own.HasPeers, own.Best, own.BestWeight = status.Peers != api.PeerCounts{}, status.Best.Ref(), status.Best.Weight
+	m.hasPeers = own.HasPeers
 	hears := m.hearsPeers(status)
 	if hears {
 		m.hasHeard, own.Listening = true, false

@@ -1,26 +1,29 @@
-# B1068. A leader that had missed a rotation kept the lead, and the status was healthy
-
-**Partly open.** The status names that leader, but it confirms blocks of the retired key until the operator restarts it or hands over.
+# B1068. A leader that had missed a rotation confirmed blocks that the group later gave up
 
 ## How it showed
 
-Report `t-signers/06`. Found by a tester (a model) on real processes. Both standbys and the network had the new genesis file. The leader's machine and one of its peers did not. The network stood at block N − 1, while 334 blocks of the retired key were confirmed (P91, N64). `3a3940b7` stalls too, but its status names a problem.
+Report `t-signers/06`. Found by a tester (a model) on real processes. Both standbys and the network had the new genesis file. The leader's machine and one of its peers did not. The network stood at block N − 1, while 334 blocks of the retired key were confirmed (P90, P91, N64).
 
 ## Cause
 
-Only a member that was taking over acted on a disowned block. The standbys saved the blocks, and since B1045 they were fit to lead.
+A member saves every block, whatever its genesis file says. So the same two standbys first made up the majority that confirmed a block, and then the one that gave it up.
 
 ## Fix
 
-A member says that it cannot build once a majority is fit and disowns one of its blocks.
+Members tell each other the keys in their files. If one of them disowns the next block, the leader signs it only if a majority is known to take it. Otherwise it passes the lead on at block N − 1, and nothing is lost.
+If the files change only after block N, the leader stops confirming. While its node has peers it also keeps the lead, so that the operator chooses which blocks stay.
 
-At first the leader also passed the lead on after 25 s, in the belief that standbys with a wrong file would lose their peers by then. Another tester (a model) showed on real processes that their two nodes remain each other's peer (`t-last/01`).
-They then ousted a sound leader, and replaced about 200 confirmed blocks that the whole network had. That is worse than this bug, so it was undone. Left to try: count a standby only if its node has more peers than the group has other members.
+| Option | Why not |
+|---|---|
+| Go on, and pass the lead 25 s later | It was tried and undone. Two standbys with a file that the network lacked replaced about 200 confirmed blocks (`t-last/01`) |
+| Count a standby only if its node has many peers | Until block N is published, a peer with one file acts just as one with the other. The evidence comes after the confirmation |
+| Refuse to save a disowned block | A member with an old file would fall behind for good, and Raft would commit the entry later all the same |
 
 ## Tests
 
-`TestALeaderThatMissedARotationYieldsOnlyToAMajorityWhoseNodesHavePeers`, of which the case that yields is expected to fail, and `TestStandbysWhoseNodesHearOnlyEachOtherOustNoLeader`.
+`TestAGroupConfirmsOnlyBlocksThatTheGenesisOfAMajorityTakes` tries all eight ways to give three members two files. Others are `TestTwoMembersWhoseGenesisFilesDifferWaitForTheThird`, `TestStandbysWhoseNodesHearOnlyEachOtherOustNoLeader`, and `TestALeaderThatMissedARotationYieldsOnlyToAMajorityWhoseNodesHavePeers`, which failed before the fix.
 
 ## Cost
 
-None.
+The majority's file decides, also if the network lacks it, as in `t-last/01`. Those nodes then stop at block N − 1 until they get it, as after any rotation that they miss.
+Two members of three whose files differ wait for the third. A member of `3a3940b7` names no keys, and counts as agreeing. A change of file is heard of within about a second.

@@ -15,6 +15,8 @@ const (
 	standingTime = 2*surveyPeriod + dialTimeout
 	// returnTime is how soon a lead must come back to show that its heir could not build after all.
 	returnTime = 30 * time.Second
+	// shownKeys of the genesis file keep a report far below maxCallBytes.
+	shownKeys = 32
 )
 
 var errNoSequencer = errors.New("its sequencer is not open")
@@ -95,6 +97,8 @@ func (g *Group) standing() (own journal.Standing, unfit string) {
 	bound, known := g.recovery.bound()
 	own.Current = known && g.replica.applied.Load() > bound.Index
 	own.Released = !own.Current && g.recovery.released.Load()
+	keys := g.cfg.Genesis.Sequencers
+	own.Sequencers = keys[max(0, len(keys)-shownKeys):]
 	err := errNoSequencer
 	if own.Open = obstacle != nil; own.Open {
 		err = obstacle()

@@ -65,6 +65,8 @@ type Standing struct {
 	Open, Fit, Current bool
 	// Released says that the operator has released it, and that it is not Current yet. The Log fills in this too.
 	Released bool
+	// Sequencers are the last keys in its genesis file. The Log fills in these too.
+	Sequencers []chain.Sequencer
 	// Disowned is State.Disowned of its journal, or zero.
 	Disowned chain.Ref
 	// Listening says that its node has yet to hear its peers for the first time since then.
