@@ -105,7 +105,7 @@ func (m *member) checkDisowned(h *chain.Header) error {
 
 // checkSigned fails for a disowned header, which may be nil, that a later genesis file might make valid.
 func (m *member) checkSigned(h *chain.Header) error {
-	if h == nil || !journal.Unsigned(m.cfg.Genesis, h) {
+	if h == nil || !journal.Unsigned(m.cfg.Genesis, h) || journal.TakenBack(m.cfg.Genesis, h.Height) {
 		return nil
 	}
 	return fmt.Errorf("no key in the genesis has signed the group's block %s; after a rotation, restart with the new genesis file; "+

@@ -49,6 +49,12 @@ func Unsigned(genesis *chain.Genesis, h *chain.Header) bool {
 	})
 }
 
+// TakenBack reports whether the genesis lists again, from a height, the key that it has just below. That withdraws a rotation there.
+func TakenBack(genesis *chain.Genesis, height uint64) bool {
+	i := slices.IndexFunc(genesis.Sequencers, func(s chain.Sequencer) bool { return s.FromHeight == height })
+	return i > 0 && genesis.SequencerKey(height).Equal(genesis.SequencerKey(height-1))
+}
+
 // outcast is a disowned header.
 type outcast struct {
 	place
@@ -91,36 +97,62 @@ func (j *Journal) Recall(ref chain.Ref) *chain.Header {
 	return nil
 }
 
-// findSuspects lists the unsigned headers that were read from disk. A signature is a header's only checksum,
+// findSuspects lists the first of each run of unsigned headers that were read from disk. A signature is a header's only checksum,
 // so it fails for any of which it can tell that it was not written so.
 func (j *Journal) findSuspects() error {
-	var previous *place // if that is unsigned
+	var previous *place         // if that is unsigned
+	builtOn := map[place]bool{} // the runs that have a signed child
 	for _, f := range j.files {
 		for i, h := range f.headers {
+			follows := previous != nil && h.Parent == previous.header().Hash()
 			switch {
 			case !f.hasBlocks():
 			case h.Network != j.genesis.Network():
 				return j.damaged(f)
-			case previous != nil && h.Height == previous.header().Height+1 && h.Parent != previous.header().Hash():
+			case previous != nil && h.Height == previous.header().Height+1 && !follows:
 				return j.damaged(previous.file)
 			}
 			previous = nil
 			if (f.hasBlocks() || h == f.tip()) && Unsigned(j.genesis, h) {
-				previous = &place{f, i}
-				j.suspects = append(j.suspects, *previous)
+				if previous = (&place{f, i}); !follows {
+					j.suspects = append(j.suspects, *previous)
+				}
+			} else if follows {
+				builtOn[j.suspects[len(j.suspects)-1]] = true
 			}
 		}
 	}
+	j.suspects = slices.DeleteFunc(j.suspects, func(at place) bool { return !builtOn[at] && j.isExplained(j.index.disowned[at.header().Ref()].first) })
 	return j.checkSuspects()
 }
 
-// checkSuspects drops the suspects that have been given up, and fails if the chain has gone on from another.
+// isExplained reports whether the branch that begins with an unsigned header, which may be nil, is of a key that was taken back.
+// The oldest may also be what Forget has left of such a branch, or of one that was given up.
+func (j *Journal) isExplained(first *chain.Header) bool {
+	if first == nil || TakenBack(j.genesis, first.Height) {
+		return true
+	}
+	if first != j.files[0].headers[0] || first == j.State().Disowned {
+		return false
+	}
+	for invalid := range j.index.invalid {
+		if invalid.Height < first.Height {
+			return true
+		}
+	}
+	return slices.ContainsFunc(j.genesis.Sequencers, func(s chain.Sequencer) bool { return s.FromHeight < first.Height && TakenBack(j.genesis, s.FromHeight) })
+}
+
+// checkSuspects drops the suspects that have been given up, and fails if a listed key has gone on from another.
 func (j *Journal) checkSuspects() error {
 	j.suspects = slices.DeleteFunc(j.suspects, func(at place) bool {
 		o, held := j.index.disowned[at.header().Ref()]
 		return !held || j.index.invalid[o.first.Ref()] != nil
 	})
-	if len(j.suspects) > 0 && j.files[len(j.files)-1].number-j.suspects[0].file.number >= unsignedEntries {
+	if len(j.suspects) == 0 {
+		return nil
+	}
+	if last := j.files[len(j.files)-1]; last.number-j.suspects[0].file.number >= unsignedEntries && !Unsigned(j.genesis, last.tip()) {
 		return j.damaged(j.suspects[0].file)
 	}
 	return nil
