@@ -46,7 +46,7 @@ type fakeMember struct {
 	group     *fakeGroup
 	cfg       sequencer.Config
 	journal   *journal.Journal
-	journalFS vfs.FS
+	journalFS *sizedDisk
 	node      *treeNode
 	engine    *mapEngine
 	key       *watchedKey
@@ -57,12 +57,23 @@ type fakeMember struct {
 	unaware, unsure, mute atomic.Bool
 }
 
+// sizedDisk says how much of it is free.
+type sizedDisk struct {
+	vfs.FS
+	free atomic.Uint64
+}
+
+func (d *sizedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.free.Load()}, nil
+}
+
 func withGroup(t *testing.T, stream bool, test func(g *fakeGroup, a, b, c *fakeMember)) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &fakeGroup{T: t, changed: make(chan struct{}), last: make(chan struct{})}
 		close(g.last)
 		for range 3 {
-			m := &fakeMember{group: g, journalFS: vfs.NewMem(), node: newTreeNode(), engine: newMapEngine(t), key: &watchedKey{Signer: network.SequencerKey}}
+			m := &fakeMember{group: g, journalFS: &sizedDisk{FS: vfs.NewMem()}, node: newTreeNode(), engine: newMapEngine(t), key: &watchedKey{Signer: network.SequencerKey}}
+			m.journalFS.free.Store(1 << 40)
 			var err error
 			m.journal, err = journal.Open(m.journalFS, "/", network.Genesis)
 			g.check(err)

@@ -3,9 +3,9 @@ package sequencer_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/seal"
 )
 
@@ -23,17 +23,17 @@ func (n certifyingNode) ForceCertificate(_ context.Context, c *chain.Certificate
 }
 
 func TestAMemberWhoseNodeIsCutOffStillForgetsFinalBlocks(t *testing.T) {
-	wantFinalBlocksForgotten(t, func(n *treeNode) { n.settling.Store(true) })
+	wantFinalBlocksForgotten(t, func(m *fakeMember) { m.node.settling.Store(true) })
 }
 
-func wantFinalBlocksForgotten(t *testing.T, harm func(*treeNode)) {
+func wantFinalBlocksForgotten(t *testing.T, harm func(*fakeMember)) {
 	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
 		for _, m := range g.members {
 			m.cfg.Node = certifyingNode{m.node}
 			m.reopen()
 		}
 		final := a.seal(3)
-		harm(b.node)
+		harm(b)
 		a.node.set(func() { a.node.final = final.Ref() })
 		defer b.run(func(*seal.Sealed) {})()
 		if a.seal(20); b.journal.Header(final.Ref()) != nil {
@@ -43,10 +43,44 @@ func wantFinalBlocksForgotten(t *testing.T, harm func(*treeNode)) {
 }
 
 func TestAMemberWhoseNodeIsDownStillForgetsFinalBlocks(t *testing.T) {
-	testmark.KnownBug(t, "B1061")
-	wantFinalBlocksForgotten(t, func(n *treeNode) { n.down.Store(true) })
+	wantFinalBlocksForgotten(t, func(m *fakeMember) {
+		m.node.down.Store(true)
+		m.journalFS.free.Store(10_000)
+	})
+}
+
+func TestAMemberWhoseEngineIsDownStillForgetsFinalBlocks(t *testing.T) {
+	wantFinalBlocksForgotten(t, func(m *fakeMember) {
+		m.engine.down.Store(true)
+		m.journalFS.free.Store(10_000)
+	})
+}
+
+func TestAMemberLeadsOnceItsNodeIsBackWithTheBlocksThatThereWasNoRoomFor(t *testing.T) {
+	for _, room := range []bool{true, false} {
+		withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+			if b.node.down.Store(true); !room {
+				b.journalFS.free.Store(10_000)
+			}
+			final := a.seal(3)
+			a.node.set(func() { a.node.final = final.Ref() })
+			tip := a.seal(8)
+			b.leads()
+			if b.node.down.Store(false); !room {
+				a.node.set(func() { // it plays the peer
+					for _, block := range a.node.chain()[1 : final.Height+1] {
+						g.check(b.node.SubmitBlock(g.Context(), block))
+					}
+				})
+			}
+			time.Sleep(time.Second)
+			g.wantNodesAt(tip)
+			g.elect(b)
+			g.wantNodesAt(b.seal(1))
+		})
+	}
 }
 
 func TestAMemberWhoseNodeIsCutOffWithAPeerStillForgetsFinalBlocks(t *testing.T) {
-	wantFinalBlocksForgotten(t, func(*treeNode) {})
+	wantFinalBlocksForgotten(t, func(*fakeMember) {})
 }

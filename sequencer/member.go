@@ -35,6 +35,7 @@ type member struct {
 
 	stepBegan   atomic.Pointer[time.Time] // nil between steps
 	lastTry     atomic.Pointer[try]
+	lacksRoom   atomic.Bool // for blocks that another member's node has finalized
 	lease       lease
 	contact     contact
 	certificate atomic.Pointer[chain.Certificate] // its node's highest
@@ -77,6 +78,7 @@ func startMember(s *Sequencer, node Node) *member {
 	m.log.ShowStanding(journal.Standing{Listening: true})
 	m.running.Go(func() { m.publisher.run(m.ctx) })
 	m.running.Go(m.passUnusedLead)
+	m.running.Go(m.watchRoom)
 	if certified, ok := node.(certifiedNode); ok {
 		m.running.Go(func() { m.shareFinality(certified) })
 	}
@@ -183,8 +185,15 @@ func (m *member) fail(err error) {
 }
 
 // settle gives the engine the blocks up to a committed one, and only then forgets those that are final.
+// A node or an engine that is behind is waited for only while there is room.
 func (m *member) settle(ctx context.Context, tip *chain.Header) error {
-	if err := m.driveEngine(ctx, tip); err != nil {
+	err := m.driveEngine(ctx, tip)
+	if m.lacksRoom.Load() {
+		others, _ := m.log.Others()
+		for _, s := range others {
+			m.noteSharedFinal(s.Finalized)
+		}
+	} else if err != nil {
 		return err
 	}
 	m.callerFinal = max(m.callerFinal, min(m.sharedFinal, tip.Height))
@@ -194,7 +203,14 @@ func (m *member) settle(ctx context.Context, tip *chain.Header) error {
 		store, final := m.state, m.callerFinal
 		m.running.Go(func() { m.forget(store, final) })
 	}
-	return nil
+	return err
+}
+
+// watchRoom has a goroutine of its own, since a disk may hang.
+func (m *member) watchRoom() {
+	for pause(m.ctx, finalityPeriod) == nil {
+		m.lacksRoom.Store(!m.journal.HasRoom())
+	}
 }
 
 // forget saves the state if it must, and then drops the final blocks. That can outlast many blocks, so none waits for it.

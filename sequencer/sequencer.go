@@ -184,7 +184,7 @@ type Sequencer struct {
 	callerFinal uint64
 	refusal     error // why the node was unfit to build on when it last answered
 	failed      error // of the journal, after which nothing is signed
-	// sharedFinal is the height of the last block of the head's chain that the node has reported as finalized.
+	// sharedFinal is the height of the last block of the head's chain that a node has reported as finalized.
 	sharedFinal uint64
 	nodeFinal   chain.Ref // the last that the node has reported as finalized, on any branch
 	// heardAt is since when Open, or a member, has seen that the node is not isolated.
@@ -369,7 +369,7 @@ func (s *Sequencer) PassLead(ctx context.Context) error {
 // The height may be above the head. With NoJournal, Dir waits only until the node is next found fit to
 // be built on. That speeds up an import, but if a block up to the height is then replaced, Open must build the state again.
 //
-// A member of a group goes by its node's finality alone, and ignores this call.
+// A member of a group goes by the nodes' finality alone, and ignores this call.
 func (s *Sequencer) Finalize(height uint64) {
 	if s.failed != nil || s.member != nil {
 		return
@@ -399,6 +399,11 @@ func (s *Sequencer) noteFinalized(final chain.Ref) {
 	for len(s.own) > 0 && s.own[0].Height < final.Height {
 		s.own = s.own[1:]
 	}
+	s.noteSharedFinal(final)
+}
+
+// noteSharedFinal takes a block that some node has finalized, if that is of the head's chain.
+func (s *Sequencer) noteSharedFinal(final chain.Ref) {
 	if final.Height > s.sharedFinal && s.checkAncestor(final) == nil {
 		s.sharedFinal = final.Height
 		s.finalizeState()

@@ -220,6 +220,25 @@ func (j *Journal) Forget(height uint64) {
 	}
 }
 
+const (
+	// spareEntries are about three hours of the fastest chain. Each takes a file, and about 1 KB of memory.
+	spareEntries = 100_000
+	// fileBytes is what a file may take on disk beyond its length.
+	fileBytes = 4096
+)
+
+// HasRoom reports whether the journal is known to be smaller than its disk's free space, and of no great length.
+func (j *Journal) HasRoom() bool {
+	disk, err := j.fs.GetDiskUsage(j.dir)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	var size uint64
+	for _, f := range j.files {
+		size += uint64(f.size()) + fileBytes
+	}
+	return err == nil && size < disk.AvailBytes && len(j.files) < spareEntries
+}
+
 // Block returns a block, or nil if the journal does not hold it.
 func (j *Journal) Block(ref chain.Ref) (*chain.Block, error) {
 	j.mu.Lock()

@@ -80,6 +80,8 @@ type Standing struct {
 	Challenge chain.Challenge
 	// ChallengeFinal is at most the height of the final block that Challenge names.
 	ChallengeFinal uint64
+	// Finalized is the highest final block that its node has applied.
+	Finalized chain.Ref
 	// Certificate is the highest that its node has saved, encoded, or is empty.
 	Certificate []byte
 }
