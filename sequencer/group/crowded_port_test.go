@@ -4,8 +4,11 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -35,7 +38,7 @@ func holdSilently(t *testing.T, address string, connections int) {
 }
 
 func TestSilentStrangersDoNotKeepMembersFromCallingEachOther(t *testing.T) {
-	testmark.KnownBug(t, "B1265")
+	testmark.Long(t) // the strangers share the process, and dial thousands of times a second
 	c := runningCluster(t, 3)
 	from, to := c.machines[0], c.machines[1]
 	call := func() error {
@@ -46,5 +49,42 @@ func TestSilentStrangersDoNotKeepMembersFromCallingEachOther(t *testing.T) {
 	holdSilently(t, to.Address, 5*maxInbound)
 	if err := call(); err != nil {
 		t.Errorf("beside the strangers: %v", err)
+	}
+}
+
+func TestAFarMembersHandshakeOutlastsAFloodOfStrangers(t *testing.T) {
+	host := func(n int) netip.Prefix {
+		return netip.PrefixFrom(netip.AddrFrom4([4]byte{127, 1, byte(n >> 8), byte(n)}), 32)
+	}
+	for name, c := range map[string]struct {
+		first, hosts  int // of the strangers; the member is at 0
+		greet, proven bool
+	}{
+		"silent at its own address":     {0, 1, false, true},
+		"silent at many addresses":      {1, 5000, false, false},
+		"greeting from a few addresses": {1, 20, true, false},
+		"greeting from many addresses":  {1, 5000, true, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h := &handshakes{proven: map[string]netip.Prefix{}}
+			connect := func(from int, greet bool) *inbound {
+				conn, _ := net.Pipe()
+				in := &inbound{Conn: conn, from: host(from), greeted: greet}
+				for h.admit(in) > 0 {
+					time.Sleep(helloTime)
+				}
+				return in
+			}
+			if c.proven {
+				h.end(connect(0, true), "member")
+			}
+			member, began := connect(0, true), time.Now()
+			for i := range 4096 {
+				connect(c.first+i%c.hosts, c.greet)
+			}
+			if kept := slices.Contains(h.pending, member); !kept || len(h.pending) > maxInbound || time.Since(began) > dialTimeout/2 {
+				t.Errorf("%s: after %s, %d are open, and the member's: %t", name, time.Since(began), len(h.pending), kept)
+			}
+		})
 	}
 }

@@ -9,30 +9,26 @@ import (
 	"fmt"
 	"math/big"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/hashicorp/raft"
-	"golang.org/x/net/netutil"
 
 	"github.com/tessel-network/tessel/internal/util/namedial"
 )
 
-const (
-	// dialTimeout includes the handshake.
-	dialTimeout = 2 * time.Second
-	// maxInbound bounds the descriptors that strangers can hold, each for dialTimeout.
-	maxInbound = 512
-)
+// dialTimeout includes the handshake.
+const dialTimeout = 2 * time.Second
 
 // links makes and takes a member's connections: TLS 1.3 over TCP, on which each side proves a pinned key.
 // The protocol's name includes the genesis hash, so that groups of two chains cannot mix.
 type links struct {
 	ctx         context.Context // ends all connections
 	cfg         Config
-	listener    net.Listener
+	listener    *handshakes
 	dialer      namedial.Dialer // whose last good address is safe to use, since keys are pinned
 	certificate tls.Certificate
 	raft, calls *lane
@@ -65,7 +61,7 @@ func listen(ctx context.Context, cfg Config) (*links, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listening for the group's other members: %w", err)
 	}
-	l := &links{ctx: ctx, cfg: cfg, listener: netutil.LimitListener(listener, maxInbound)}
+	l := &links{ctx: ctx, cfg: cfg, listener: &handshakes{Listener: listener, proven: map[string]netip.Prefix{}}}
 	l.certificate = tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: cfg.Key}
 	l.dialer.Lookup = cfg.lookup
 	l.dialer.Net.Control = func(_, _ string, raw syscall.RawConn) error {
@@ -119,8 +115,7 @@ func (l *links) secure(admits admission, protocols ...string) *tls.Config {
 		SessionTicketsDisabled: true,
 		InsecureSkipVerify:     true, // no authority vouches for a member: its key is pinned instead
 		VerifyConnection: func(state tls.ConnectionState) error {
-			key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-			if id := (Member{Key: key}).ID(); !admits(id, state.PeerCertificates[1:]) {
+			if id := peerID(state); !admits(id, state.PeerCertificates[1:]) {
 				return fmt.Errorf("it has the key %s, which is not the member's", id)
 			}
 			return nil
@@ -128,18 +123,29 @@ func (l *links) secure(admits admission, protocols ...string) *tls.Config {
 	}
 }
 
+func peerID(state tls.ConnectionState) string {
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return Member{Key: key}.ID()
+}
+
 // accept returns once the listener is closed.
 func (l *links) accept(admits admission) {
-	secure := l.secure(admits, l.raft.protocol, l.calls.protocol)
 	serve(l.listener, func(raw net.Conn) {
+		in, secure := raw.(*inbound), l.secure(admits, l.raft.protocol, l.calls.protocol)
+		secure.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			l.listener.greet(in)
+			return nil, nil
+		}
 		conn := tls.Server(l.own(raw), secure)
 		ctx, cancel := context.WithTimeout(l.ctx, dialTimeout)
 		defer cancel()
 		if err := conn.HandshakeContext(ctx); err != nil {
 			l.cfg.Log.Debug("refused a connection to the group's port", "from", raw.RemoteAddr(), "error", err)
 			conn.Close()
+			l.listener.end(in, "")
 			return
 		}
+		l.listener.end(in, peerID(conn.ConnectionState()))
 		to := l.calls
 		if conn.ConnectionState().NegotiatedProtocol == l.raft.protocol {
 			to = l.raft
