@@ -27,7 +27,7 @@ func carry(t *testing.T, entry []byte, isLost func(piece, rows int) bool) []byte
 		if a, ok := openDatagram(datagram, sealer); !ok || len(datagram)+ipBytes > 1280 {
 			t.Fatalf("a datagram has %d bytes, and opens: %t", len(datagram), ok)
 		} else if !isLost(n/2, p.rows) {
-			in.add(a)
+			in.add(a, true)
 		}
 	}
 	if s := in.find(p.id[:]); s.isWhole() {

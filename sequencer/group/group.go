@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -257,7 +256,7 @@ func (g *Group) startBursts() {
 	g.closeAtStop(socket)
 	_ = socket.SetReadBuffer(maxEntryBytes) // with less, more bursts fail
 	g.bursts.socket = socket
-	rand.Read(g.inbox.key[:])
+	g.inbox.key.Store(newInboxKey())
 	var from net.Conn = socket
 	if g.cfg.wrapInbox != nil {
 		from = g.cfg.wrapInbox(from)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -19,8 +20,8 @@ var errParcelLost = errors.New("too few of an entry's datagrams have come")
 
 // inbox assembles the parcels that a leader's bursts bring.
 type inbox struct {
-	key      [32]byte      // is drawn at each start and told only to members; zero without a socket
-	patience time.Duration // for a parcel of which nothing more comes
+	key      atomic.Pointer[inboxKey] // nil without a socket
+	patience time.Duration            // for a parcel of which nothing more comes
 	bursts   *bursts
 
 	mu        sync.Mutex
@@ -35,24 +36,38 @@ func appendBounded[T any](list []T, last T) []T {
 
 // receive returns once the socket is closed.
 func (in *inbox) receive(socket net.Conn) {
-	for sealer, buffer := newSealer(in.key), make([]byte, maxDatagram); ; {
+	for buffer := make([]byte, maxDatagram); ; {
 		n, err := socket.Read(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if a, ok := openDatagram(buffer[:n], sealer); ok && a.index == requestIndex {
-			in.bursts.takeRequest(a.piece)
-		} else if ok {
-			in.add(a)
-		}
+		in.open(buffer[:n])
 	}
 }
 
-func (in *inbox) add(a arrival) {
+func (in *inbox) open(datagram []byte) {
+	key := in.key.Load()
+	a, ok := openDatagram(datagram, key.sealer)
+	if !ok {
+		return
+	}
+	if isNew := key.isNew(a.id); a.index != requestIndex {
+		in.add(a, isNew)
+	} else if isNew {
+		in.bursts.takeRequest(a.piece)
+	}
+	if len(key.seen) == idsPerKey {
+		in.key.Store(newInboxKey())
+	}
+}
+
+func (in *inbox) add(a arrival, mayBegin bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	s := in.find(a.id[:])
-	if s == nil {
+	if s == nil && !mayBegin {
+		return
+	} else if s == nil {
 		s = newAssembly(a)
 		in.parcels = appendBounded(in.parcels, s)
 	}

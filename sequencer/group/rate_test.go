@@ -67,7 +67,7 @@ func TestAProbeFailsIfItIsLostOrLeavesAQueue(t *testing.T) {
 	from.cfg.wrap = func(_ Member, conn net.Conn) net.Conn { return lateAnswers{conn} }
 	c.start(from, to)
 	passes := func(roundTrip time.Duration) bool {
-		r := receiver{at: to.group().bursts.socket.LocalAddr().(*net.UDPAddr).AddrPort(), key: to.group().inbox.key}
+		r := receiver{at: to.group().bursts.socket.LocalAddr().(*net.UDPAddr).AddrPort(), key: to.group().inbox.key.Load().secret}
 		return from.group().bursts.passes(to.Member, r.newBurst(make([]byte, chain.MaxPayloadBytes/16), leastMbit), roundTrip)
 	}
 	c.eventually("a probe passes on a long path", func() bool { return passes(time.Minute) })

@@ -14,7 +14,7 @@ import (
 // A request is a datagram with the index requestIndex. Its piece is the parcel's ID and a bit for each piece that is not needed.
 const (
 	requestIndex = math.MaxUint16
-	// maxRepairs of one parcel bound what is sent into a path that is too slow, or for a replayed request.
+	// maxRepairs of one parcel bound what is sent into a path that is too slow.
 	maxRepairs = 4
 	// reorderWindow is the silence after which the rest of a parcel counts as lost.
 	reorderWindow = 5 * time.Millisecond

@@ -101,7 +101,10 @@ func (g *Group) report() report {
 	if state.Tip != nil {
 		r.Height = state.Tip.Height
 	}
-	r.Waiting, r.BurstKey = g.recovery.explain(r), g.inbox.key
+	r.Waiting = g.recovery.explain(r)
+	if key := g.inbox.key.Load(); key != nil {
+		r.BurstKey = key.secret
+	}
 	r.Standing, r.Unfit = g.standing()
 	if err := cmp.Or(g.checkDisk(), g.lag.check(r.Entries)); err != nil {
 		r.Unfit = "it cannot build: " + err.Error()
