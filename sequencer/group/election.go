@@ -63,7 +63,7 @@ func (g *Group) follows() bool {
 // watchSilence has Raft look at its timer when that is due, which it does whenever its timeout is shortened.
 func (g *Group) watchSilence() {
 	for left := g.cfg.Timeout; g.pause(left); {
-		if left = g.cfg.Timeout - time.Since(g.silentSince()); left > 0 {
+		if left = g.raft.ReloadableConfig().HeartbeatTimeout - time.Since(g.silentSince()); left > 0 {
 			continue
 		}
 		if g.follows() {
@@ -83,9 +83,10 @@ func (g *Group) retime(edit func(*raft.ReloadableConfig)) {
 	_ = g.raft.ReloadConfig(config) // it is valid
 }
 
-// allowElection sets how many times Config.Timeout an election may take.
+// allowElection sets how many times Config.Timeout an election may take, and gives Raft the present pace.
 func (g *Group) allowElection(timeouts uint64) {
 	g.retime(func(c *raft.ReloadableConfig) {
+		_, c.HeartbeatTimeout = g.timeouts()
 		c.ElectionTimeout = max(time.Duration(min(timeouts, voteTimeouts))*g.cfg.Timeout, time.Duration(g.election.needed.Load()))
 	})
 }

@@ -97,6 +97,7 @@ type Group struct {
 
 	recovery   recovery
 	election   election
+	pace       pace
 	leadership leadership
 	succession succession
 	callers    callers

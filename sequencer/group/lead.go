@@ -87,6 +87,7 @@ func (g *Group) confirmLead() error {
 	}
 	if leader != "" {
 		g.election.needed.Store(0)
+		g.pace.noteLeader(lead.Elected)
 	}
 	g.allowElection(lead.Term - g.leadership.ledTerm) // or slow disks would fail every election
 	if told, _ := g.Lead(); lead.Elected && told.Mine && told.Term == lead.Term {

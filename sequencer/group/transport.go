@@ -103,6 +103,7 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 		}
 		m.ID = g.asKnownVoter(m.RPCHeader)
 	case *raft.RequestVoteRequest:
+		g.noteElection(m)
 		g.recovery.askedIn.Store(string(m.ID), m.Term)
 		standing, m.ID = logPosition{m.LastLogTerm, m.LastLogIndex}, g.asKnownVoter(m.RPCHeader)
 	case *raft.TimeoutNowRequest:
@@ -192,7 +193,7 @@ func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, m *ra
 		return err
 	}
 	if m.PrevLogEntry == 0 && len(m.Entries) == 0 {
-		return t.urgent.AppendEntries(id, to, m, reply)
+		return t.heartbeat(id, to, m, reply)
 	}
 	if m.PrevLogTerm < m.Term && len(m.Entries) == 0 { // it would hold up the term's first entry for a round trip
 		if g.succession.predecessor.CompareAndSwap(id, raft.ServerID("")) {
@@ -287,6 +288,7 @@ func (t *transport) RequestVote(id raft.ServerID, to raft.ServerAddress, m *raft
 	if !g.recovery.allows(logPosition{m.LastLogTerm, m.LastLogIndex}) {
 		return errNotVoting
 	}
+	g.noteElection(m)
 	granted := g.timeVote()
 	if err := t.votes.RequestVote(id, to, m, reply); err != nil || !reply.Granted {
 		return err
