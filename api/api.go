@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 )
@@ -40,6 +41,8 @@ type Status struct {
 	Unproved bool `json:"unproved,omitzero"`
 	// Challenge is what this node's signer, if it has one, is to put in its next header.
 	Challenge chain.Challenge `json:"challenge,omitzero"`
+	// AgedChallenge is Challenge for only the nonces that have waited for ChallengeAge. A group's leader can take it from a node whose finality lags.
+	AgedChallenge chain.Challenge `json:"agedChallenge,omitzero"`
 	// Isolated says that the node knows or has known of other nodes, but that no peer has told it
 	// its tip. So the chain may have gone beyond Best.
 	Isolated bool `json:"isolated,omitzero"`
@@ -52,6 +55,9 @@ type Status struct {
 	Peers     PeerCounts `json:"peers"`
 	Addresses []string   `json:"addresses"`
 }
+
+// ChallengeAge exceeds the time in which a group brings a certificate to a standby's node, and that node's challenge back.
+const ChallengeAge = 10 * time.Second
 
 // Tip is what fork choice needs of a header.
 type Tip struct {

@@ -15,14 +15,14 @@ import (
 func (n *Node) Status() api.Status {
 	// First, so that the rest includes whatever a peer has told.
 	isolated, settling := true, true
-	var challenge chain.Challenge
+	var challenge, aged chain.Challenge
 	_ = n.call(func() error {
 		isolated, settling = n.standing()
-		challenge = n.core.Prover.Challenge()
+		challenge, aged = n.core.Prover.Challenge(), n.core.Prover.AgedChallenge(api.ChallengeAge)
 		return nil
 	})
 	status := monitor.StatusOf(n.core.Stages.View().Status(), n.PeerCounts(), n.Addresses())
-	status.Isolated, status.Settling, status.Challenge = isolated, settling, challenge
+	status.Isolated, status.Settling, status.Challenge, status.AgedChallenge = isolated, settling, challenge, aged
 	return status
 }
 

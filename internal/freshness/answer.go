@@ -2,6 +2,7 @@ package freshness
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
@@ -21,22 +22,41 @@ func (p *Prover) Challenge() chain.Challenge {
 	if len(p.trees) == 0 {
 		return chain.Challenge{}
 	}
-	root, final := p.trees[len(p.trees)-1].root, p.cfg.Certified()
-	s := shown{ChallengeOf(root, final), root, final}
+	return p.show(&p.shown, p.trees[len(p.trees)-1])
+}
+
+// AgedChallenge is Challenge for the latest tree that has gone unanswered for some time. It names the present finality.
+func (p *Prover) AgedChallenge(age time.Duration) chain.Challenge {
+	for _, t := range slices.Backward(p.trees) {
+		if p.env.Now().Sub(t.madeAt) >= age {
+			return p.show(&p.shownAged, t)
+		}
+	}
+	return chain.Challenge{}
+}
+
+func (p *Prover) show(list *[]shown, t *tree) chain.Challenge {
+	final := p.cfg.Certified()
+	s := shown{ChallengeOf(t.root, final), t.root, final}
 	// Defence: reading the status often pushes out no challenge.
-	if len(p.shown) == 0 || p.shown[len(p.shown)-1] != s {
-		p.shown = appendBounded(p.shown, s, maxShown)
+	if len(*list) == 0 || (*list)[len(*list)-1] != s {
+		*list = appendBounded(*list, s, maxShown)
 	}
 	return s.challenge
 }
 
 // redeem answers the requests that a signed header covers, if its challenge is one of this node's.
 func (p *Prover) redeem(h *chain.Header) {
-	i := slices.IndexFunc(p.shown, func(s shown) bool { return s.challenge == h.Challenge })
+	p.redeemFrom(p.shown, h)
+	p.redeemFrom(p.shownAged, h)
+}
+
+func (p *Prover) redeemFrom(list []shown, h *chain.Header) {
+	i := slices.IndexFunc(list, func(s shown) bool { return s.challenge == h.Challenge })
 	if i < 0 {
 		return
 	}
-	s := p.shown[i]
+	s := list[i]
 	if t := p.treeOf(s.root); t != nil {
 		p.upstream.answeredBy(nil)
 		p.answer(t, &wire.NoncePath{Header: h, Final: s.final})

@@ -70,7 +70,8 @@ type Prover struct {
 	changed bool    // a request has come since the last was made
 	newHops uint8   // the most that any such has left
 	madeAt  time.Time
-	shown   []shown // oldest first
+
+	shown, shownAged []shown // oldest first
 
 	upstream upstream
 	others   tokenbucket.Bucket
@@ -193,7 +194,7 @@ func (p *Prover) work() {
 		p.route(now)
 		return
 	}
-	p.trees, p.shown, p.changed, p.newHops = nil, nil, false, 0
+	p.trees, p.shown, p.shownAged, p.changed, p.newHops = nil, nil, nil, false, 0
 	for _, l := range p.links {
 		l.owed = 0
 	}

@@ -51,6 +51,22 @@ func TestALoneNodeIsProvedByTheFirstBlockThatCarriesItsChallenge(t *testing.T) {
 	}
 }
 
+func TestAnAgedChallengeNamesThePresentFinalityAndCoversNoYoungNonce(t *testing.T) {
+	const age = 10 * time.Second
+	w := newWorld(t)
+	standby, n := w.live(), w.starting()
+	connect(standby, n, latency)
+	if w.run(age - time.Second); standby.AgedChallenge(age) != (chain.Challenge{}) {
+		t.Error("it shows one too soon")
+	}
+	w.run(age)
+	standby.final = chain.Ref{Height: 7}
+	standby.submit(w.sign(standby.AgedChallenge(age)))
+	if w.run(time.Second); len(n.proofs) != 1 || n.proofs[0].final != standby.final || n.proofs[0].at.Sub(n.proofs[0].drawn) < age {
+		t.Error("the proofs are", n.proofs)
+	}
+}
+
 func TestAChallengeFromAnEarlierRunProvesNothing(t *testing.T) {
 	w := newWorld(t)
 	earlier, n := w.starting().Challenge(), w.starting()

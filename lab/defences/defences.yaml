@@ -1310,7 +1310,7 @@
   new: 'if len(p.upstream.fastest) == 0 { p.askOthers(now) }'
   test: TestLiarsThatDeliverHeadersFirstDoNotKeepAProofAway
 - name: Reading the status often pushes out no challenge
-  always: 'len(p.shown) == 0'
+  always: 'len(*list) == 0'
   test: TestALoneNodeIsProvedByTheFirstBlockThatCarriesItsChallenge
 - name: A path that is no news costs no signature check
   never: 'len(m.Path) >= t.shortest'
