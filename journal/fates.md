@@ -30,7 +30,7 @@ Neither of the last two means that the fault is gone.
 | `K35` | An honest peer is refused if it shares an IP address with a liar. Whoever sees a connection's packets can end it. With few descriptors, callers keep TCP peers out | [B1261](bugs/B1261-liar-at-the-same-address.md) for the shared address. The other two are not yet tried |
 | `K36` | An attacker with many subnets, or over 70% of the nodes, keeps nodes seconds behind | Not reproduced. Among 180 Sybils, 20 simulated nodes with blocks of 50 KB were at most 1.6 s behind, on one seed. Full blocks, thousands of nodes and rented subnets are not yet tried |
 | `K37` | Nodes behind NAT are easier to starve | Not reproduced. `sybil-nat` on 100 simulated nodes met its limits on one seed, with a longest eclipse of 2.1 s. Hostile introducers and spent dial-backs are not yet tried |
-| `K38` | 512 connections keep a group's members from dialling each other. Their datagrams can be replayed. A removed member keeps the key | [B1265](bugs/B1265-strangers-fill-a-members-port.md) for the connections. Replayed datagrams are not yet tried. A hostile holder of the key is allowed by P90, whose members "do not lie" |
+| `K38` | 512 connections keep a group's members from dialling each other. Their datagrams can be replayed. A removed member keeps the key | [B1265](bugs/B1265-strangers-fill-a-members-port.md) for the connections. [B1341](bugs/B1341-replayed-datagrams.md) for the datagrams. Both are fixed. A hostile holder of the key is allowed by P90, whose members "do not lie" |
 | `K39` | Any peer can drain the uplink of the sequencer's node | Allowed by P54, which forbids only what is "beyond the threat model's bounds". That grants an attacker "All its spare upload, about 50 copies" |
 | `K40` | Crowds of callers get honest calls refused | [B1273](bugs/B1273-caller-amid-a-crowd-is-refused.md) for the unread answers. The other cases, a shared proxy and the rate of transactions, are not yet tried |
 | `K41` | Liars and invalid headers delay proofs of freshness | Among Sybils it is allowed by P88: the 24 s that were seen are within its "30 s among Sybils". The wait of 5 s a hop was not reproduced. Beside a heavier invalid branch, a simulated node four hops from the signer was live 0.7 to 2.7 s after its start, on three seeds |
@@ -64,7 +64,7 @@ Neither of the last two means that the fault is gone.
 | `K76`, second half | A node that is past its checkpoint can wait up to 64 minutes before it skips | Allowed. P43's 30 s are for a node "whose head is below its checkpoint". Above it, P82 says only that it "may skip ahead" |
 | `B04` (rest) | `tessel db unwind` can drop a certificate for a block that the node does not hold, or has found invalid | Not reproduced. `offline.TestAnUnwindKeepsACertificateWhoseBlockIsNotHeld` passes. With a certified block that was invalid, two unwinds below it were refused, and one to its height kept the certificate and the halt |
 | `B36` (rest) | A program that imports `node` shows its command line at `/debug/vars`, if it serves Go's default mux | Allowed: no promise covers an embedder's own server. P56 names only "The `--rpc` and `--metrics` ports" |
-| `B101` (rest) | No one genesis file serves a verifying client on both sides of a key rotation | Allowed by P62, which promises that a verifier will "accept only" what is proved, and not that it never refuses. That a lone signer does not notice pins that missed the rotation is not yet tried |
+| `B101` (rest) | No one genesis file serves a verifying client on both sides of a key rotation | Allowed by P62, which promises that a verifier will "accept only" what is proved, and not that it never refuses. A pin that missed the rotation drops the signer's node, which then reports `settling`. So a lone signer stops, with an error that names the genesis file, and loses no block (`TestALoneSignerLosesNoBlockThatItsPinRefusesUntilItIsUpdated`) |
 | `B160` (rest) | Turns may find the blocks of a withheld chain only by chance | Not yet tried again. The earlier attempts, which failed to show it, are in [B160](bugs/B160-stolen-turns.md) |
 | `B265` (rest) | TCP links of 16 to 32 kbit/s lose connections, or never get a block | Not yet tried |
 | `B372` (rest) | `db check` named sound blocks as damaged, just after a repair in which the index was lost too | Not yet tried |
@@ -235,5 +235,5 @@ Testers, all of them models, showed the numbered reports at `3a3940b7`. The K en
 | `K56` | [B1172](bugs/B1172-refused-start-changes-the-directory.md), partly open |
 | `K59` | [B1043](bugs/B1043-queued-put-is-lost.md), fixed |
 | `K60` | [B1325](bugs/B1325-real-costs.md), open |
-| `K66` | [B1008](bugs/B1008-slow-disk-elects-nobody.md), fixed |
+| `K66` | [B1008](bugs/B1008-slow-disk-elects-nobody.md) and [B1342](bugs/B1342-starved-leaders-lose-their-lease.md), fixed |
 | `K73` | [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md), partly open |

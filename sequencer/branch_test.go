@@ -28,7 +28,7 @@ func (n slowDiskNode) SubmitHeader(ctx context.Context, h *chain.Header) error {
 }
 
 func TestABranchIsHandedOverWithoutWaitingForEachBlock(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		node := newTreeNode()
 		r.cfg.Node = slowDiskNode{node}
 		r.journalled()

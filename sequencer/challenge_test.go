@@ -84,7 +84,7 @@ func TestTheHighWaterMarkSurvivesACrashAndForgetting(t *testing.T) {
 
 // The branch that was left becomes final, and then the node is put back to before it knew so.
 func TestTheHighWaterMarkSurvivesFinalityOnTheBranchThatWasLeft(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		r.challenged()
 		fork := r.wantCovered("#")
 		r.wantCovered("###")
@@ -150,7 +150,7 @@ type fullNode struct{ *moodyNode }
 func (fullNode) SubmitBlock(context.Context, *chain.Block) error { return api.ErrRejected }
 
 func TestValidBlocksThatWereLeftBehindStillHoldUpTheChallenge(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		node := r.challenged()
 		kept := r.wantCovered("#")
 		r.wantCovered("##")

@@ -31,7 +31,7 @@ func TestNoSignerTakesTheWordOfItsNodesFirstPeer(t *testing.T) {
 	for _, signedMeanwhile := range []bool{false, true} {
 		for _, reopen := range []bool{false, true} {
 			for _, after := range []time.Duration{0, 9 * time.Second, 11 * time.Second} {
-				withRig(t, false, func(r *rig) {
+				withLoneRig(t, false, func(r *rig) {
 					node, _ := r.withMoodyNode()
 					standby := api.Tip{Height: 1, Weight: 1}
 					if signedMeanwhile {
@@ -46,7 +46,7 @@ func TestNoSignerTakesTheWordOfItsNodesFirstPeer(t *testing.T) {
 						var err error
 						if reopen {
 							var s *sequencer.Sequencer
-							if s, err = sequencer.Open(r.Context(), r.cfg); err == nil {
+							if s, err = r.tryOpen(r.cfg); err == nil {
 								s.Close()
 							}
 						} else {
@@ -68,7 +68,7 @@ func TestNoSignerTakesTheWordOfItsNodesFirstPeer(t *testing.T) {
 }
 
 func TestASealWaitsForANodeThatFindsAPeerInTime(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		node.comeBack(9*time.Second, api.TipOf(r.Head()))
 		began := time.Now()
@@ -81,7 +81,7 @@ func TestASealWaitsForANodeThatFindsAPeerInTime(t *testing.T) {
 }
 
 func TestACallThatEndsWhileTheNodeIsIsolatedSignsNothing(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		node.report = func(s *api.Status) { s.Isolated = true }
 		for range 20 {
@@ -96,7 +96,7 @@ func TestACallThatEndsWhileTheNodeIsIsolatedSignsNothing(t *testing.T) {
 }
 
 func TestTheRefusalOfALoneNodeSaysWhatToDo(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		node.report = func(s *api.Status) { s.Isolated = true }
 		if _, err := r.sealEmpty(); err == nil || !strings.Contains(err.Error(), "only node") || !strings.Contains(err.Error(), "AllowIsolated") {

@@ -44,7 +44,7 @@ func (n *moodyNode) reportHeadAsBest(s *api.Status) {
 }
 
 func TestBlocksThatNobodyHasSeenDoNotReplaceThoseOfAStandby(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		node.report = node.reportHeadAsBest
 		standby := r.failOver(node)
@@ -55,7 +55,7 @@ func TestBlocksThatNobodyHasSeenDoNotReplaceThoseOfAStandby(t *testing.T) {
 		r.wantNodeAt(standby)
 
 		r.check(r.Close())
-		if s, err := sequencer.Open(r.Context(), r.cfg); err == nil {
+		if s, err := r.tryOpen(r.cfg); err == nil {
 			s.Close()
 		}
 		r.wantNodeAt(standby)
@@ -69,7 +69,7 @@ func TestBlocksThatNobodyHasSeenDoNotReplaceThoseOfAStandby(t *testing.T) {
 }
 
 func TestANodeThatComesBackIsHandedNothingUntilItHasHeardAPeer(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		standby, before := r.failOver(node), r.node.blocks[1]
 		connects := time.Now().Add(time.Second)
@@ -86,7 +86,7 @@ func TestANodeThatComesBackIsHandedNothingUntilItHasHeardAPeer(t *testing.T) {
 }
 
 func TestANodeThatStaysWithoutPeersDelaysNoBlockIfThatIsAllowed(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		r.cfg.AllowIsolated = true
 		node, _ := r.withMoodyNode()
 		r.failOver(node)
@@ -107,7 +107,7 @@ func TestANodeThatStaysWithoutPeersDelaysNoBlockIfThatIsAllowed(t *testing.T) {
 // The node may have saved a block whose confirmation was lost, and know it as its best.
 func TestItsOwnUnconfirmedBlockIsNotTakenForAStandbys(t *testing.T) {
 	for _, reopen := range []bool{false, true} {
-		withRig(t, false, func(r *rig) {
+		withLoneRig(t, false, func(r *rig) {
 			node, _ := r.withMoodyNode()
 			node.down = true
 			first, _ := r.sealEmpty()
@@ -133,7 +133,7 @@ func TestAnInvalidBlockInTheJournalCanBeLeftBehind(t *testing.T) {
 		r.check(r.Close())
 		r.node.blocks = slices.Clone(r.node.blocks[:1])
 		r.node.invalid = invalid.Header.Ref()
-		if s, err := sequencer.Open(r.Context(), r.cfg); err == nil {
+		if s, err := r.tryOpen(r.cfg); err == nil {
 			s.Close()
 			r.Error("it opened to sign a rival, though other nodes may have taken the block")
 		}
@@ -161,13 +161,15 @@ func TestASequencerThatMayNotSignStreamsNothing(t *testing.T) {
 		if count := r.node.segmentCount(); count > 0 {
 			r.Errorf("it published %d segments of a rival", count)
 		}
-		node.report = nil
+		if node.report = nil; r.inGroup { // Lead abandons the block
+			block, after = r.build()
+		}
 		r.seal(block, after)
 	})
 }
 
 func TestTheWaitForAPeerIsBoundedThoughEachCallEndsSooner(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		r.failOver(node)
 		node.comeBack(10*time.Second, api.TipOf(r.node.blocks[1].Header))
@@ -195,7 +197,7 @@ func TestANewSignerDoesNotTakeTheWordOfTheFirstPeer(t *testing.T) {
 				s.Best = api.Tip{Height: 9, Weight: 9}
 			}
 		}
-		if s, err := sequencer.Open(r.Context(), r.cfg); !errors.Is(err, sequencer.ErrNodeBehind) {
+		if s, err := r.tryOpen(r.cfg); !errors.Is(err, sequencer.ErrNodeBehind) {
 			r.Error("it opened at block 0 of a chain of 9:", err)
 			s.Close()
 		}
@@ -243,7 +245,7 @@ func TestAHangThatEndsInAnAnswerIsNoWaitForAPeer(t *testing.T) {
 }
 
 func checkWaitAfterHang(t *testing.T, answersLate bool) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		r.check(r.Close())
 		hanging := &hangingNode{Node: node, answersLate: answersLate}

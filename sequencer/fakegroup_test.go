@@ -67,10 +67,15 @@ func (d *sizedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: d.free.Load()}, nil
 }
 
+func newFakeGroup(t *testing.T) *fakeGroup {
+	g := &fakeGroup{T: t, changed: make(chan struct{}), last: make(chan struct{})}
+	close(g.last)
+	return g
+}
+
 func withGroup(t *testing.T, stream bool, test func(g *fakeGroup, a, b, c *fakeMember)) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &fakeGroup{T: t, changed: make(chan struct{}), last: make(chan struct{})}
-		close(g.last)
+		g := newFakeGroup(t)
 		for range 3 {
 			m := &fakeMember{group: g, journalFS: &sizedDisk{FS: vfs.NewMem()}, node: newTreeNode(), engine: newMapEngine(t), key: &watchedKey{Signer: network.SequencerKey}}
 			m.journalFS.free.Store(1 << 40)
@@ -131,7 +136,7 @@ func (l fakeLog) Others() (heard []journal.Standing, majority int) {
 			heard = append(heard, theirs)
 		}
 	}
-	return heard, 2
+	return heard, len(l.group.members)/2 + 1
 }
 
 func (l fakeLog) Current() bool { return !l.group.restarted.Load() }

@@ -10,14 +10,13 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/seal"
-	"github.com/tessel-network/tessel/sequencer"
 )
 
 // wantToOpenAt closes the sequencer, and opens it again.
 func (r *rig) wantToOpenAt(head *chain.Header) {
 	r.Helper()
 	r.check(r.Close())
-	again, err := sequencer.Open(r.Context(), r.cfg)
+	again, err := r.tryOpen(r.cfg)
 	r.check(err)
 	r.Sequencer = again
 	if r.Head().Ref() != head.Ref() {
@@ -41,7 +40,7 @@ func (r *rig) overtake(parent *chain.Header, height uint64) *chain.Header {
 func TestAnOvertakenSignerThatWasToldTheFinalHeightCanBeOpened(t *testing.T) {
 	for _, final := range []uint64{1, 2} { // the branches part after block 1
 		t.Run(fmt.Sprint("told ", final), func(t *testing.T) {
-			withRig(t, false, func(r *rig) {
+			withLoneRig(t, false, func(r *rig) {
 				node, _ := r.withMoodyNode()
 				node.report = node.reportHeadAsBest
 				standby := r.failOver(node)
@@ -86,7 +85,7 @@ func TestASignerWhoseConfirmedBlocksHaveLostCanBeOpened(t *testing.T) {
 }
 
 func TestASignerCanBeOpenedAfterUnwindingBelowWhatItsNodeHadFinalized(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		fork := r.sealBlocks(1)
 		r.sealBlocks(2)
@@ -112,7 +111,7 @@ func TestUndoIsGivenUpAsFinalityAdvances(t *testing.T) {
 		"in memory, and with no certificates": {journal: true, inMemory: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withRig(t, false, func(r *rig) {
+			withLoneRig(t, false, func(r *rig) {
 				if c.inMemory {
 					r.cfg.Dir = ""
 				}
@@ -136,13 +135,13 @@ func TestUndoIsGivenUpAsFinalityAdvances(t *testing.T) {
 }
 
 func TestOpenSaysWhatToDoWithAStateWhoseFinalBlocksAreLost(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		r.Finalize(100)
 		r.sealBlocks(3)
 		r.check(r.Close())
 		all := r.node.blocks
 		r.node.blocks = slices.Clone(all[:2])
-		if _, err := sequencer.Open(r.Context(), r.cfg); err == nil || !strings.Contains(err.Error(), "remove "+r.cfg.Dir) {
+		if _, err := r.tryOpen(r.cfg); err == nil || !strings.Contains(err.Error(), "remove "+r.cfg.Dir) {
 			r.Fatal(err)
 		}
 		r.node.blocks = all

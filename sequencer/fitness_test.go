@@ -159,6 +159,7 @@ func TestALeaderWhoseNodeIsCutOffLosesTheLeadThoughItAbandonsBlocks(t *testing.T
 
 func TestNoncesThatReachOnlyAStandbysNodeAreCovered(t *testing.T) {
 	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+		a.seal(1)
 		stranded := chain.Challenge{9, 9}
 		a.cfg.Node, b.cfg.Node = peeredNode{a.node, challenge}, peeredNode{b.node, stranded}
 		a.reopen()
@@ -234,10 +235,46 @@ func TestAStandbysChallengeIsTakenOnlyWithTheLeadersFinality(t *testing.T) {
 	}
 }
 
+// patientNode also shows an aged challenge, whose third byte is the second by which its nonces were drawn.
+type patientNode struct {
+	strandedNode
+	began time.Time
+}
+
+func (n patientNode) Status(ctx context.Context) (api.Status, error) {
+	status, err := n.strandedNode.Status(ctx)
+	if drawn := time.Since(n.began) - api.ChallengeAge; drawn >= 0 {
+		status.AgedChallenge = chain.Challenge{8, byte(status.Certified.Height), byte(drawn / time.Second)}
+	}
+	return status, err
+}
+
 func TestNoncesAtAStandbysNodeAreCoveredThoughEveryBlockIsCertified(t *testing.T) {
-	testmark.KnownBug(t, "B1054")
-	if coveredAmidFinality(t, 1, true) == 0 {
-		t.Error("no block covers them")
+	for _, reachable := range []bool{true, false} {
+		withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+			began := time.Now()
+			a.cfg.Node, b.cfg.Node = certifyingNode{a.node}, patientNode{strandedNode{certifyingNode{b.node}}, began}
+			if !reachable {
+				b.cfg.Node = struct{ sequencer.Node }{b.cfg.Node}
+			}
+			a.reopen()
+			b.reopen()
+			defer b.run(func(*seal.Sealed) { g.Error("the lead has moved") })()
+			finalAt, covered := map[byte]time.Duration{}, 0
+			for range 60 {
+				h := a.seal(1)
+				if c := h.Challenge; c != challenge {
+					if covered++; c[0] != 8 || finalAt[c[1]+1] <= time.Duration(c[2])*time.Second {
+						g.Errorf("block %d carries %v, though the next block was final after %s", h.Height, c[:3], finalAt[c[1]+1])
+					}
+				}
+				finalAt[byte(h.Height)] = time.Since(began)
+				a.node.set(func() { a.node.final = h.Ref() })
+			}
+			if reachable && covered < 5 {
+				g.Errorf("%d blocks cover them", covered)
+			}
+		})
 	}
 }
 

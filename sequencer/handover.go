@@ -34,7 +34,7 @@ const (
 var (
 	errRuledOut  = errors.New("finality has ruled out the sequencer's head; open it again, to carry on from the node's")
 	errNoContact = fmt.Errorf("%w: it has known other nodes, and for the last %s has not been hearing a majority of its pins, or any peer if it has no pins, "+
-		"so another signer may have gone on; bring them back, or take out a pin that is gone (tessel peers remove); "+
+		"so another signer may have gone on; bring them back, check that they have its genesis file, or take out a pin that is gone (tessel peers remove); "+
 		"if this is a chain's only node, or you are sure that no other signer has run, open with AllowIsolated",
 		ErrNodeBehind, settleTime)
 	errRefused = errors.New("the node has refused it")

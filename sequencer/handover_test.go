@@ -56,7 +56,7 @@ func (r *rig) sealEmpty() (*seal.Sealed, error) {
 
 func TestBlocksSignedWhileTheNodeWasDownAreHandedOverWithTheNext(t *testing.T) {
 	for _, stream := range []bool{false, true} {
-		withRig(t, stream, func(r *rig) {
+		withLoneRig(t, stream, func(r *rig) {
 			node, _ := r.withMoodyNode()
 			node.down = true
 			for range 3 {
@@ -108,7 +108,7 @@ func TestNothingIsSignedOnANodeThatKnowsBetter(t *testing.T) {
 			}
 			node.down = false
 			r.check(r.Close())
-			if s, err := sequencer.Open(r.Context(), r.cfg); err == nil {
+			if s, err := r.tryOpen(r.cfg); err == nil {
 				r.Errorf("it opened after %s", name)
 				s.Close()
 			}
@@ -125,7 +125,7 @@ func TestOpenWaitsForAnIsolatedNodeUnlessRivalsAreAllowed(t *testing.T) {
 		r.check(r.Close())
 		connects := time.Now().Add(15 * time.Second)
 		node.report = func(s *api.Status) { s.Isolated = time.Now().Before(connects) }
-		if _, err := sequencer.Open(r.Context(), r.cfg); !errors.Is(err, sequencer.ErrNodeBehind) {
+		if _, err := r.tryOpen(r.cfg); !errors.Is(err, sequencer.ErrNodeBehind) {
 			r.Fatal(err)
 		}
 		r.open()
@@ -139,11 +139,11 @@ func TestOpenWaitsForAnIsolatedNodeUnlessRivalsAreAllowed(t *testing.T) {
 }
 
 func TestOpenTakesANodeThatIsStartingForOneThatIsBehind(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		r.check(r.Close())
 		node.starts = time.Now().Add(15 * time.Second)
-		if _, err := sequencer.Open(r.Context(), r.cfg); !errors.Is(err, sequencer.ErrNodeBehind) {
+		if _, err := r.tryOpen(r.cfg); !errors.Is(err, sequencer.ErrNodeBehind) {
 			r.Fatal(err)
 		}
 		r.open()
@@ -152,7 +152,7 @@ func TestOpenTakesANodeThatIsStartingForOneThatIsBehind(t *testing.T) {
 
 func TestABlockThatTheJournalCouldNotSaveIsShownToNobody(t *testing.T) {
 	for _, stream := range []bool{false, true} {
-		withRig(t, stream, func(r *rig) {
+		withLoneRig(t, stream, func(r *rig) {
 			var full atomic.Bool
 			fs := r.journalled()
 			r.check(r.Close())
@@ -179,7 +179,7 @@ func TestABlockThatTheJournalCouldNotSaveIsShownToNobody(t *testing.T) {
 }
 
 func TestASequencerThatMissedAKeyRotationCarriesOnWithItsJournal(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		r.journalled()
 		first := r.seal(r.build()).Header
 		r.seal(r.build())

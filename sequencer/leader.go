@@ -27,6 +27,7 @@ func (m *member) leads() bool {
 		if m.pending[0].err != nil {
 			return false
 		}
+		m.noteUnheard(m.pending[0])
 		m.pending = slices.Delete(m.pending, 0, 1)
 	}
 	lead, _ := m.log.Lead()
@@ -91,6 +92,23 @@ func (m *member) doubt(p *Proposal) {
 	}
 }
 
+// noteUnheard takes a committed proposal. If its Wait has given ErrUndecided, the caller is owed its block.
+func (m *member) noteUnheard(p *Proposal) {
+	if p.unheard.Load() && m.cfg.Replayed != nil {
+		m.unheard = append(m.unheard, p)
+	}
+}
+
+// tellUnheard leaves out the blocks that stepDown takes back, since those are replayed anyway.
+func (m *member) tellUnheard() {
+	for _, p := range m.unheard {
+		if p.unheard.Swap(false) && (m.doubted == nil || p.Block().Height < m.doubted.Block().Height) {
+			m.cfg.Replayed(p.blocks[0].Block)
+		}
+	}
+	m.unheard = nil
+}
+
 // drain waits until no more than so many proposals are under way.
 func (m *member) drain(ctx context.Context, left int) error {
 	for _, p := range m.pending[:max(len(m.pending)-left, 0)] {
@@ -113,8 +131,11 @@ func (m *member) stepDown(ctx context.Context) error {
 	for _, p := range m.pending {
 		if !p.committed {
 			m.doubt(p)
+		} else {
+			m.noteUnheard(p)
 		}
 	}
+	m.tellUnheard()
 	m.engine.disown()
 	if m.doubted != nil {
 		// This fails if the block has become final. Any other failure comes again in follow.

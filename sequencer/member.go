@@ -47,7 +47,8 @@ type member struct {
 	askedAt      time.Time         // when its node was last asked for its status
 	challengedAt time.Time         // since when nonces have been waiting at its node
 	borrowed     []chain.Challenge // the standbys' present offers that have been put in a block
-	servedOwn    bool              // the last block had its own node's challenge
+	certified    certifiedHeights
+	servedOwn    bool // the last block had its own node's challenge
 
 	reign     atomic.Pointer[reign] // nil for a standby
 	lastReign *reign
@@ -55,6 +56,7 @@ type member struct {
 	end       journal.Position // that the next entry follows
 	pending   []*Proposal      // in order; those that have succeeded are dropped
 	doubted   *Proposal        // the lowest whose outcome the caller may not know
+	unheard   []*Proposal      // committed after their Wait had ended
 	unfit     error            // why the lead is to be passed on
 	passedAt  time.Time
 	complaint time.Time // when a failure was last logged
@@ -94,6 +96,7 @@ func (m *member) stop() {
 // lead is Sequencer.Lead.
 func (m *member) lead(ctx context.Context) error {
 	if m.goOn(ctx) {
+		m.tellUnheard()
 		m.noteTry(nil)
 		return m.failed
 	}
@@ -112,6 +115,7 @@ func (m *member) lead(ctx context.Context) error {
 				if !m.hasLed(lead.Term) {
 					m.lastReign = &reign{lead.Term, time.Now()}
 				}
+				m.certified = nil // its clock may have stood still meanwhile
 				m.reign.Store(m.lastReign)
 				m.reigns.Add(1)
 				return m.failed
@@ -129,7 +133,7 @@ func (m *member) lead(ctx context.Context) error {
 		}
 		select {
 		case <-ctx.Done():
-			return errors.Join(ctx.Err(), err)
+			return errors.Join(ctx.Err(), m.lastTry.Load().err)
 		case <-elected:
 		case <-now.Changed:
 		case <-time.After(retryPeriod):

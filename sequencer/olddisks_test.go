@@ -132,3 +132,24 @@ func TestOnlyAReleaseEndsTheWaitForPinsThatAreGone(t *testing.T) {
 		}
 	})
 }
+
+func TestAGroupWhoseNodesMayHearOnlyEachOtherWaitsLongerForAWitness(t *testing.T) {
+	for peers, waits := range map[int]bool{2: true, 3: false} {
+		withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+			a.seal(2)
+			for i, m := range g.members {
+				m.cfg.Node = nodeWithPeers{m.node, api.PeerCounts{Outbound: []int{2, 2, peers}[i]}}
+			}
+			g.restart()
+			var made atomic.Int64
+			for _, m := range g.members {
+				defer m.run(func(*seal.Sealed) { made.Add(1) })()
+			}
+			time.Sleep(14 * time.Second)
+			early := made.Load()
+			if time.Sleep(3 * time.Second); (early == 0) != waits || made.Load() == 0 {
+				g.Errorf("with %d peers, %d blocks came in 14 s, and %d in 17", peers, early, made.Load())
+			}
+		})
+	}
+}

@@ -23,7 +23,7 @@ func (m *member) checkAgreed(height uint64) error {
 	for _, s := range others {
 		if from, differs := firstDifference(m.cfg.Genesis, s.Sequencers); differs && from <= height {
 			against, contested = against+1, contested || from < height
-			if s.Fit {
+			if s.Fit && !s.Listening {
 				fit++
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/seal"
@@ -25,6 +26,8 @@ type Proposal struct {
 	blocks []*seal.Sealed // several only within Extend
 	stream *stream
 	done   chan struct{}
+	// unheard says that the last Wait has ended before the proposal, and that the caller has not been told since.
+	unheard atomic.Bool
 
 	// These may be read once done is closed.
 	committed bool
@@ -40,7 +43,13 @@ func (p *Proposal) Block() chain.Ref { return p.blocks[0].Header.Ref() }
 
 // Wait returns what Block.Seal would. Any goroutine may call it, any number of times.
 // If ctx ends first, it fails with ErrUndecided, and another call can learn more.
-func (p *Proposal) Wait(ctx context.Context) (*seal.Sealed, error) { return only(p.wait(ctx)) }
+func (p *Proposal) Wait(ctx context.Context) (*seal.Sealed, error) {
+	sealed, err := only(p.wait(ctx))
+	if p.unheard.Store(sealed == nil); p.ended() && p.unheard.Swap(false) { // Lead may have looked already
+		return only(p.wait(ctx))
+	}
+	return sealed, err
+}
 
 func (p *Proposal) wait(ctx context.Context) ([]*seal.Sealed, error) {
 	select {

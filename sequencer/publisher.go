@@ -38,11 +38,12 @@ type delivery struct {
 
 func (p *publisher) run(ctx context.Context) {
 	for ticks, check := time.Tick(checkPeriod), false; ; {
+		current := p.s.cfg.Group.Current() // first, since an entry that makes it so may also leave this tip
 		now := p.s.journal.State()
 		if now.Base != nil {
-			d := p.deliver(ctx, now.Base, false)
+			d := p.deliver(ctx, now.Base, current, false)
 			if errors.Is(d.err, chain.ErrInvalid) || (d.err == nil && check) {
-				d = p.deliver(ctx, now.Base, true)
+				d = p.deliver(ctx, now.Base, current, true)
 			}
 			d.count = now.End.Count
 			p.report(d)
@@ -59,11 +60,11 @@ func (p *publisher) run(ctx context.Context) {
 }
 
 // deliver hands over the blocks since the last. If there is no such path, or if check is set, it asks the node what it lacks.
-func (p *publisher) deliver(ctx context.Context, tip *chain.Header, check bool) (d delivery) {
+func (p *publisher) deliver(ctx context.Context, tip *chain.Header, current, check bool) (d delivery) {
 	base, path := p.s.journal.Path(p.handed, tip.Ref())
 	follows := base == p.handed
 	p.handed = chain.Ref{}
-	inDoubt := len(path) > 0 && !p.s.cfg.Group.Current()
+	inDoubt := len(path) > 0 && !current
 	if check || !follows || inDoubt {
 		status, err := p.s.cfg.Node.Status(ctx)
 		if err == nil && (!follows || !keepsUp(status, tip)) {

@@ -73,7 +73,7 @@ func TestASequencerCarriesOnAfterACrashThoughItsNodeHasPruned(t *testing.T) {
 				r.cfg.FS = r.cfg.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
 				r.check(r.Close())
 				r.node.final = last.Height
-				reopened, err := sequencer.Open(r.Context(), r.cfg)
+				reopened, err := r.tryOpen(r.cfg)
 				r.check(err)
 				r.Sequencer = reopened
 				if next := r.sealBlocks(1); next.ParentRef() != last.Ref() {
@@ -108,7 +108,7 @@ func TestAStandbysBlockStopsTheSigningThoughABranchThatWasLeftIsHeavier(t *testi
 }
 
 func TestOpenTellsOfABlockThatReachedTheJournalThoughSealFailed(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		var failing atomic.Bool
 		fs := r.journalled()
 		r.check(r.Close())

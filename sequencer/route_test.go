@@ -13,7 +13,6 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
-	"github.com/tessel-network/tessel/sequencer"
 )
 
 // rebuiltNode began at the block that it reports as finalized, and has no header between that and block 0.
@@ -34,7 +33,7 @@ func (r *rig) crash() {
 
 func (r *rig) wantToCarryOnFrom(last *chain.Header) {
 	r.Helper()
-	reopened, err := sequencer.Open(r.Context(), r.cfg)
+	reopened, err := r.tryOpen(r.cfg)
 	r.check(err)
 	r.Sequencer = reopened
 	if next := r.sealBlocks(1); next.ParentRef() != last.Ref() {
@@ -90,14 +89,14 @@ func TestAJournalOfAnotherBranchDoesNotStandInForANodesHeaders(t *testing.T) {
 		r.state = atFork
 		r.sealBlocks(5)
 		r.cfg.FS, r.cfg.Node, r.node.final = old, rebuiltNode{prunedNode{r.node}}, 4
-		if _, err := sequencer.Open(r.Context(), r.cfg); !errors.Is(err, api.ErrPruned) {
+		if _, err := r.tryOpen(r.cfg); !errors.Is(err, api.ErrPruned) {
 			r.Fatal(err)
 		}
 	})
 }
 
 func TestASequencerOpensAfterItsJournalFailedBelowAHeightThatWasCalledFinal(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		full := false
 		r.cfg.FS = errorfs.Wrap(r.journalled(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if full && strings.HasPrefix(op.Path, "journal") && op.Kind == errorfs.OpCreate {

@@ -19,10 +19,13 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/sequencer"
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 var (
@@ -150,15 +153,29 @@ type rig struct {
 	*testing.T
 	*sequencer.Sequencer
 	cfg      sequencer.Config
+	inGroup  bool
 	node     *fakeNode
 	key      *watchedKey
 	workload refchain.Workload
 	state    map[string][]byte
 }
 
+// withRig runs a test on a lone signer, and on a group's leader.
 func withRig(t *testing.T, stream bool, test func(*rig)) {
+	for name, inGroup := range map[string]bool{"alone": false, "in a group": true} {
+		t.Run(name, func(t *testing.T) { runRig(t, stream, inGroup, test) })
+	}
+}
+
+// withLoneRig is for what a member does otherwise by design: it signs without peers, does not sign without its node, and ignores Finalize.
+func withLoneRig(t *testing.T, stream bool, test func(*rig)) { runRig(t, stream, false, test) }
+
+func runRig(t *testing.T, stream, inGroup bool, test func(*rig)) {
+	if inGroup {
+		testmark.Long(t) // only the fake clock keeps its publisher and the test apart, which the race detector cannot see
+	}
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{T: t, workload: refchain.New(1, refchain.Reference), state: map[string][]byte{}}
+		r := &rig{T: t, inGroup: inGroup, workload: refchain.New(1, refchain.Reference), state: map[string][]byte{}}
 		r.node = &fakeNode{blocks: []*chain.Block{network.Genesis.Block()}}
 		r.key = &watchedKey{Signer: network.SequencerKey}
 		r.cfg = sequencer.Config{Genesis: network.Genesis, Key: r.key, Node: r.node, FS: vfs.NewMem(), Dir: "state", NoJournal: true, Stream: stream, Pace: pace}
@@ -178,8 +195,73 @@ func (r *rig) check(err error) {
 func (r *rig) open() {
 	r.Helper()
 	var err error
-	r.Sequencer, err = sequencer.Open(r.Context(), r.cfg)
+	r.Sequencer, err = r.tryOpen(r.cfg)
 	r.check(err)
+}
+
+// tryOpen gives a member the lead too, since that is when it does what a lone signer does in Open.
+// Its copy of the journal is where a lone signer's would be.
+func (r *rig) tryOpen(cfg sequencer.Config) (*sequencer.Sequencer, error) {
+	if !r.inGroup {
+		return sequencer.Open(r.Context(), cfg)
+	}
+	g := newFakeGroup(r.T)
+	g.restarted.Store(true)
+	r.check(durable.MakeDir(cfg.FS, "journal"))
+	j, err := journal.OpenSpoiled(cfg.FS, "journal", cfg.Genesis)
+	r.check(err)
+	m := &fakeMember{group: g, cfg: cfg, journal: j}
+	g.members, m.cfg.Group, m.cfg.Journal, m.cfg.NoJournal = []*fakeMember{m}, fakeLog{m}, "", false
+	m.open()
+	if err := r.awaitLead(m.Sequencer); err != nil {
+		return nil, errors.Join(err, m.Close())
+	}
+	return m.Sequencer, nil
+}
+
+// awaitLead waits for as long as a lone signer's calls do.
+func (r *rig) awaitLead(s *sequencer.Sequencer) error {
+	if !r.inGroup {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), 15*time.Second-time.Millisecond)
+	defer cancel()
+	defer synctest.Wait()
+	return s.Lead(ctx)
+}
+
+func (r *rig) Begin(ctx context.Context, sealBy time.Time) *sequencer.Block {
+	if r.inGroup {
+		time.Sleep(7 * time.Microsecond) // so that its timers never fire while the test changes the node
+	}
+	_ = r.awaitLead(r.Sequencer) // Seal then fails too
+	return r.Sequencer.Begin(ctx, sealBy)
+}
+
+func (r *rig) Extend(ctx context.Context, drafts ...seal.Draft) ([]*seal.Sealed, error) {
+	if len(drafts) == 0 {
+		r.letMemberLook()
+	}
+	defer synctest.Wait()
+	return r.Sequencer.Extend(ctx, drafts...)
+}
+
+func (r *rig) Unwind(to *chain.Header) error {
+	defer synctest.Wait()
+	return r.Sequencer.Unwind(to)
+}
+
+func (r *rig) Finalize(height uint64) {
+	r.Sequencer.Finalize(height)
+	r.letMemberLook()
+}
+
+// letMemberLook gives a member the time in which it looks at its node by itself.
+func (r *rig) letMemberLook() {
+	if r.inGroup {
+		time.Sleep(time.Second)
+		_ = r.awaitLead(r.Sequencer) // the next call then fails too
+	}
 }
 
 // build begins a block, and fills it over a second. It returns the state after it.
@@ -303,7 +385,7 @@ func TestABlockIsHandedOverEvenIfASegmentCouldNotBeSigned(t *testing.T) {
 }
 
 func TestOpenCarriesOnFromTheNodesChain(t *testing.T) {
-	withRig(t, true, func(r *rig) {
+	withLoneRig(t, true, func(r *rig) {
 		fork := r.seal(r.build()).Header
 		atFork := r.state
 		r.seal(r.build())
@@ -371,7 +453,7 @@ func TestTheJournalShrinksWithFinalityAndStopsASequencerWhoseNodeIsFarBehind(t *
 		r.check(r.Close())
 		cfg, all := r.cfg, r.node.blocks
 		cfg.Dir, r.node.blocks, r.node.final = "", all[:2], 0
-		if _, err := sequencer.Open(r.Context(), cfg); err == nil || !strings.Contains(err.Error(), "caught up") {
+		if _, err := r.tryOpen(cfg); err == nil || !strings.Contains(err.Error(), "caught up") {
 			r.Fatal(err)
 		}
 		r.node.blocks = all

@@ -3,7 +3,6 @@ package sequencer
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -55,7 +54,7 @@ func (m *member) askStatus(ctx context.Context) (api.Status, error) {
 	}
 
 	own.HasPeers, own.Best, own.BestWeight = status.Peers != api.PeerCounts{}, status.Best.Ref(), status.Best.Weight
-	m.hasPeers, own.Finalized = own.HasPeers, status.Finalized
+	m.hasPeers, own.Peers, own.Finalized = own.HasPeers, peerCount(status), status.Finalized
 	hears := m.hearsPeers(status)
 	if hears {
 		m.hasHeard, own.Listening = true, false
@@ -70,7 +69,7 @@ func (m *member) askStatus(ctx context.Context) (api.Status, error) {
 	case m.challengedAt.IsZero():
 		m.challengedAt = time.Now()
 	case time.Since(m.challengedAt) >= strandedTime:
-		own.Challenge = status.Challenge
+		own.Challenge, own.AgedChallenge = status.Challenge, status.AgedChallenge
 		if saved != nil {
 			own.ChallengeFinal = min(saved.Block.Height, status.Certified.Height) // the node may have lost its disk since
 		}
@@ -109,28 +108,4 @@ func (m *member) checkChain(ctx context.Context, status api.Status) error {
 	}
 	m.checkedFinal = final
 	return nil
-}
-
-// chooseChallenge is that of the leader's own node, or one that a standby offers. Each offer is taken once,
-// and never in place of the leader's own for two blocks running.
-// One that names older finality than the leader's node has is left, since a new node would go live with that.
-func (m *member) chooseChallenge(status api.Status) chain.Challenge {
-	own := status.Challenge
-	others, _ := m.log.Others()
-	var taken, open []chain.Challenge
-	for _, s := range others {
-		if slices.Contains(m.borrowed, s.Challenge) {
-			taken = append(taken, s.Challenge)
-		} else if s.Challenge != (chain.Challenge{}) && max(s.ChallengeFinal, m.cfg.Genesis.First().Height) >= status.Certified.Height {
-			open = append(open, s.Challenge)
-		}
-	}
-	ownWaits := own != chain.Challenge{}
-	if len(open) == 0 || (ownWaits && !m.servedOwn) {
-		m.borrowed, m.servedOwn = taken, ownWaits
-		return own
-	}
-	chosen := open[rand.N(len(open))]
-	m.borrowed, m.servedOwn = append(taken, chosen), false
-	return chosen
 }

@@ -28,6 +28,10 @@ func (m *member) takeOver(ctx context.Context, now journal.State, term uint64) e
 			return err
 		}
 	}
+	// A node that takes itself for the chain's first is never settling, so a new group listens as a new lone signer does.
+	if now.End.Count <= 1 && m.hasPeers && m.needsContact() && !m.hasListened() {
+		return fmt.Errorf("%w: it has had peers for under %s", ErrNodeBehind, settleTime)
+	}
 	tip := now.Base
 	adopts := m.isObsolete(tip, status) || m.isOvertaken(ctx, tip, status, inDoubt)
 	if adopts {
@@ -57,29 +61,43 @@ func (m *member) takeOver(ctx context.Context, now journal.State, term uint64) e
 	if err := cmp.Or(m.checkRivals(status, tip, api.TipOf(tip)), d.err, m.checkKey(tip.Height+1)); err != nil {
 		return err
 	}
-	return m.moveTo(ctx, tip, status)
+	if err = m.moveTo(ctx, tip, status); err == nil && adopts {
+		m.fail(m.saveState()) // the journal lacks the blocks that came from the node
+	}
+	return err
+}
+
+func (m *member) hasListened() bool {
+	return !m.heardAt.IsZero() && time.Since(m.heardAt) >= settleTime
 }
 
 // checkWitnesses is for a journal that may lack confirmed blocks, as a majority may be back on old disks.
 // Only the network can show that. So this node must have heard its peers, and the other members' nodes get some time to hear theirs.
 func (m *member) checkWitnesses(status api.Status, tip *chain.Header) error {
-	hearsAny := !m.heardAt.IsZero() && time.Since(m.heardAt) >= settleTime
-	if !m.hearsPeers(status) && !(hearsAny && m.log.Released()) { // the machines that were given up may be among its pins
+	if !m.hearsPeers(status) && !(m.hasListened() && m.log.Released()) { // the machines that were given up may be among its pins
 		return fmt.Errorf("%w: a majority of the group has restarted or is silent, so its disks may be old, and the node has not been hearing its peers for %s; "+
 			"bring them back, take out a pin that is gone (tessel peers remove), or if no disk was restored, open with AllowIsolated", ErrNodeBehind, settleTime)
 	}
 	others, _ := m.log.Others()
+	mayWait := m.needsContact() && time.Since(m.openedAt) < patience+settleTime
+	mostPeers := peerCount(status)
 	for _, s := range others {
+		mostPeers = max(mostPeers, s.Peers)
 		best := api.Tip{Height: s.Best.Height, Hash: s.Best.Hash, Weight: s.BestWeight}
 		switch {
 		case best.Beats(status.Best) && m.isRival(best, api.TipOf(tip)) && m.journal.Recall(s.Best) == nil:
 			return fmt.Errorf("%w: another member's node knows of block %s, which the journal lacks", ErrNodeBehind, s.Best)
-		case s.Listening && m.needsContact() && time.Since(m.openedAt) < patience+settleTime:
+		case s.Listening && mayWait:
 			return fmt.Errorf("%w, whose nodes have yet to hear their peers", errAwaitsOthers)
 		}
 	}
+	if mayWait && mostPeers > 0 && mostPeers <= len(others) && !m.log.Released() {
+		return fmt.Errorf("%w, whose nodes may have heard only each other", errAwaitsOthers)
+	}
 	return nil
 }
+
+func peerCount(status api.Status) int { return status.Peers.Inbound + status.Peers.Outbound }
 
 // checkDisowned fails unless a committed block may be given up for its signature or its network.
 // One member's word is not enough, since its own genesis file may be the wrong one.
@@ -125,7 +143,9 @@ func (m *member) isOvertaken(ctx context.Context, tip *chain.Header, status api.
 	if m.isOwn(status.Head) {
 		return false
 	}
-	if status.Head.Height > tip.Height {
+	// A node that is behind may be on its way to a block that the group has carried on from, and then left by an Unwind.
+	mayBeLeft := !inDoubt && status.Head.Height < m.journal.HighWater(tip, highestFinal(status)).Height
+	if status.Head.Height > tip.Height && !mayBeLeft {
 		if _, err := m.nodeHeader(ctx, tip.Ref()); err == nil {
 			return true
 		}

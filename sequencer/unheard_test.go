@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/sequencer"
 )
 
 // answerlessNode takes each block, and its answer is lost.
@@ -22,7 +21,7 @@ func (n answerlessNode) SubmitBlock(ctx context.Context, b *chain.Block) error {
 }
 
 func TestOpenTellsOfABlockThatAFailedOpenHandedOver(t *testing.T) {
-	withRig(t, false, func(r *rig) {
+	withLoneRig(t, false, func(r *rig) {
 		var failing atomic.Bool
 		fs := r.journalled()
 		r.check(r.Close())
@@ -44,7 +43,7 @@ func TestOpenTellsOfABlockThatAFailedOpenHandedOver(t *testing.T) {
 		var heard []chain.Ref
 		r.cfg.Replayed = func(b *chain.Block) { heard = append(heard, b.Header.Ref()) }
 		r.cfg.Node = answerlessNode{r.node}
-		if _, err := sequencer.Open(r.Context(), r.cfg); !errors.Is(err, syscall.ECONNRESET) {
+		if _, err := r.tryOpen(r.cfg); !errors.Is(err, syscall.ECONNRESET) {
 			r.Fatalf("the first Open returned %v", err)
 		}
 		r.cfg.Node = r.node
@@ -53,4 +52,24 @@ func TestOpenTellsOfABlockThatAFailedOpenHandedOver(t *testing.T) {
 			r.Errorf("the head has gone from %s to %s, and the caller has heard of %v", head.Ref(), r.Head().Ref(), heard)
 		}
 	})
+}
+
+func TestLeadTellsOfABlockThatCommitsAfterItsWaitHasEnded(t *testing.T) {
+	for waits, want := range []int{0, 1, 0} {
+		withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+			heard := 0
+			a.cfg.Replayed = func(*chain.Block) { heard++ }
+			a.reopen()
+			p, err := a.build().Propose(g.Context())
+			g.check(err)
+			for range waits {
+				ctx, cancel := context.WithTimeout(g.Context(), commitTime*2/3)
+				_, err = p.Wait(ctx)
+				cancel()
+			}
+			if a.seal(3); heard != want {
+				g.Errorf("the last of %d waits gave %v, and the caller has heard of %d blocks", waits, err, heard)
+			}
+		})
+	}
 }

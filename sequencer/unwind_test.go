@@ -102,3 +102,28 @@ func TestALeaderWhoseStateHangsInUnwindLosesTheLead(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaderWhoseNodeIsBehindDoesNotUndoAnUnwind(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+		earlier := []*chain.Block{network.Genesis.Block()} // a lone signer's
+		for range 4 {
+			earlier = append(earlier, g.childOf(last(earlier).Header, network.SequencerKey))
+		}
+		give := func(m *fakeMember, blocks []*chain.Block) {
+			for _, block := range blocks {
+				g.check(m.node.SubmitBlock(g.Context(), block))
+			}
+		}
+		give(a, earlier)
+		give(b, earlier[:4])
+		a.leads()
+		g.check(a.Unwind(earlier[1].Header))
+		g.elect(b)
+		b.leads()
+		give(b, earlier)
+		g.elect(b)
+		if next := b.seal(1); next.ParentRef() != earlier[1].Header.Ref() {
+			g.Error("it has built on block", next.ParentRef())
+		}
+	})
+}

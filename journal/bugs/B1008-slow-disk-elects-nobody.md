@@ -19,5 +19,5 @@ Doubling at each new term was rejected: terms do not grow when it is the pre-vot
 
 ## Cost
 
-One more connection between two members. `Config.Timeout` must still exceed twice the round trip. With 16 groups under the race detector on four cores it does not, and leaders are elected and then lose their lease.
+One more connection between two members. Leaders that were elected and then lost their lease are [B1342](B1342-starved-leaders-lose-their-lease.md).
 `K66` also names commits that were once slow for no known reason, which this does not explain.

@@ -14,8 +14,16 @@ The watcher bound itself by saving the certificate, and the node then judged it 
 
 A certificate binds only if it may have left. The watcher checks again after the key has signed, before it saves. If the node then refuses the first submission with `data.unpublished`, the watcher puts its former certificate back.
 
-Two other ways were considered for the unanswered case, and are unsafe. Dropping the certificate could give a pair that halts every node, since the node may have published it before it died.
-Forcing it by itself would undo confirmed blocks unasked, and would halt the network if a second watcher has certified the rival meanwhile. A fix would need the node to hold its branch from the check on, also across a crash and against a group's `Unwind`.
+The unanswered case has no safe fix. In one history the submission is lost on its way to the node. In another the node takes it, hands it to one peer that is then cut off, and comes back on a disk from a moment earlier.
+The same reorg follows in both, and the watcher and its node then hold the same bytes. So any rule does the same in both:
+
+| It could | But |
+|---|---|
+| Certify the new branch | In the second history that makes a conflicting pair, which halts every node once the peer is back (P38) |
+| Force the old certificate | In the first that publishes, without the operator's word, one for a block that is off the head's chain (P89), and undoes every block that was confirmed since |
+| Have the node hold its branch from the check on | Other nodes would still follow the reorg, so finishing the submission later is the same as forcing it |
+
+Only the operator knows which branch has settled, so the error leaves the choice to them.
 
 ## Tests
 

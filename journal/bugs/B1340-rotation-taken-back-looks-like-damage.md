@@ -2,8 +2,8 @@
 
 ## How it showed
 
-Report `t-runbooks/01`. Found by a tester (a model) on real processes. The new key had signed 80 blocks when the old one was listed again in its place. Every signer then exited at each start, also with `AllowRivals` (N75, P91).
-A standby that had missed a rotation did the same at its next restart, and was told to empty its disk.
+Reports `t-runbooks/01` and `t-runbooks/02`. Found by a tester (a model) on real processes. The new key had signed 80 blocks when the old one was listed again in its place. Every signer then exited at each start, also with `AllowRivals` (N75, P91).
+A standby that had missed a rotation did the same at its next restart, and was told to empty its disk. So did a signer that had given such blocks up, once finality had made it forget only the first of them.
 
 ## Cause
 

@@ -12,7 +12,7 @@ import (
 const lengthBytes = 8 // come before each exported entry
 
 // Export returns the entries that a journal of skip entries lacks and that are not forgotten, for Import, and their size in bytes.
-// They are read from disk as they are needed. Nothing is forgotten until the reader is closed.
+// They are read from disk as they are needed. Nothing is forgotten until all are read, or the reader is closed.
 func (j *Journal) Export(skip uint64) (_ io.ReadCloser, size int64) {
 	j.writing.Lock() // so that the last file is on disk
 	defer j.writing.Unlock()
@@ -43,6 +43,9 @@ func (x *export) Read(p []byte) (int, error) {
 		x.unread.Write(binary.BigEndian.AppendUint64(nil, uint64(len(data))))
 		x.unread.Write(data)
 		x.files = x.files[1:]
+	}
+	if len(x.files) == 0 { // the receiver may take hours to answer
+		_ = x.Close()
 	}
 	return x.unread.Read(p)
 }

@@ -3,6 +3,7 @@ package journal_test
 import (
 	"crypto/rand"
 	"errors"
+	"io"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -134,5 +135,18 @@ func TestForgettingDuringACommitLeavesADurableEntry(t *testing.T) {
 	err = r.Commit(r.next(first, 1))
 	if names, _ := r.fs.List("/"); err == nil || len(names) != 1 {
 		t.Errorf("the commit ended with %v, and left %v", err, names)
+	}
+}
+
+func TestAnExportThatHasBeenReadHoldsUpNoForgetting(t *testing.T) {
+	r := newRig(t)
+	first := r.commit(r.next(block0, 1))
+	r.commit(r.next(first, 1))
+	export, size := r.Export(0)
+	defer export.Close()
+	_, err := io.CopyN(io.Discard, export, size)
+	r.check(err)
+	if r.Forget(first.Height); r.Header(first.Ref()) != nil {
+		t.Error("it keeps block", first.Ref())
 	}
 }

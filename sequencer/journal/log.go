@@ -71,14 +71,17 @@ type Standing struct {
 	Disowned chain.Ref
 	// Listening says that its node has yet to hear its peers for the first time since then.
 	Listening bool
-	// HasPeers says that its node is connected to another.
+	// HasPeers says that its node is connected to another, and Peers to how many.
 	HasPeers bool
+	Peers    int
 	// Best is the heaviest header that its node knows of.
 	Best       chain.Ref
 	BestWeight uint64
 	// Challenge, unless it is zero, is of nonces that have reached its node and seem not to reach the leader's.
 	Challenge chain.Challenge
-	// ChallengeFinal is at most the height of the final block that Challenge names.
+	// AgedChallenge is its api.Status.AgedChallenge at that time.
+	AgedChallenge chain.Challenge
+	// ChallengeFinal is at most the height of the final block that both challenges name.
 	ChallengeFinal uint64
 	// Finalized is the highest final block that its node has applied.
 	Finalized chain.Ref

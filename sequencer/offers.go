@@ -1,0 +1,64 @@
+package sequencer
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+// clockSlack allows for clocks that run at different rates.
+const clockSlack = time.Second
+
+// chooseChallenge is that of the leader's own node, or one that a standby offers. Each offer is taken once,
+// and never in place of the leader's own for two blocks running.
+func (m *member) chooseChallenge(status api.Status) chain.Challenge {
+	m.certified.note(status.Certified.Height, m.askedAt)
+	own := status.Challenge
+	others, _ := m.log.Others()
+	var taken, open []chain.Challenge
+	for _, s := range others {
+		if offer := m.offerOf(s, status); slices.Contains(m.borrowed, offer) {
+			taken = append(taken, offer)
+		} else if offer != (chain.Challenge{}) {
+			open = append(open, offer)
+		}
+	}
+	ownWaits := own != chain.Challenge{}
+	if len(open) == 0 || (ownWaits && !m.servedOwn) {
+		m.borrowed, m.servedOwn = taken, ownWaits
+		return own
+	}
+	chosen := open[rand.N(len(open))]
+	m.borrowed, m.servedOwn = append(taken, chosen), false
+	return chosen
+}
+
+// offerOf is a standby's challenge, or zero. It must name all the finality that the leader's node
+// had when its last nonce was drawn, since a new node goes live with what it names.
+func (m *member) offerOf(s journal.Standing, status api.Status) chain.Challenge {
+	switch named := max(s.ChallengeFinal, m.cfg.Genesis.First().Height); {
+	case named >= status.Certified.Height:
+		return s.Challenge
+	case named >= m.certified[0].height:
+		return s.AgedChallenge
+	}
+	return chain.Challenge{}
+}
+
+// certifiedHeights are those that a leader's node has reported since the last nonce of any aged challenge was drawn, oldest first.
+type certifiedHeights []certifiedHeight
+
+type certifiedHeight struct {
+	height uint64
+	at     time.Time
+}
+
+func (h certifiedHeight) isAged() bool { return time.Since(h.at) > api.ChallengeAge-clockSlack }
+
+func (c *certifiedHeights) note(height uint64, askedAt time.Time) {
+	*c = append(slices.DeleteFunc(*c, certifiedHeight.isAged), certifiedHeight{height, askedAt})
+}
