@@ -28,10 +28,10 @@ func (m *member) checkAgreed(height uint64) error {
 			}
 		}
 	}
-	switch {
+	switch now := m.journal.State(); {
 	case against == 0 || 1+len(others)-against >= majority:
 		return nil
-	case contested && (m.hasPeers || fit < majority):
+	case contested && now.Tip != nil && now.Disowned == nil && (m.hasPeers || fit < majority):
 		return errContested
 	}
 	return fmt.Errorf("the members' genesis files list different keys for block %d, and no majority has this member's; give every member and its node the same file", height)

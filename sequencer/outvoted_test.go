@@ -98,3 +98,30 @@ func TestTwoMembersWhoseGenesisFilesDifferWaitForTheThird(t *testing.T) {
 		}
 	})
 }
+
+func TestAMemberThatMissedARotationLongAgoDoesNotKeepTheLead(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
+		retired := g.childOf(a.seal(2), network.SequencerKey)
+		g.giveFiles(0b110)
+		g.elect(b)
+		tip := b.seal(3)
+		time.Sleep(time.Second)
+		a.journal.Forget(tip.Height) // as if it had caught up from an empty disk
+		stale := newTreeNode()
+		b.node.set(func() {
+			for _, block := range append(b.node.chain()[:3:3], retired) {
+				g.check(stale.SubmitBlock(g.Context(), block))
+			}
+		})
+		a.cfg.Node = nodeWithPeers{stale, api.PeerCounts{Outbound: 8}}
+		a.reopen()
+		g.elect(a)
+		var made atomic.Int64
+		for _, m := range []*fakeMember{a, b, c} {
+			defer m.run(func(*seal.Sealed) { made.Add(1) })()
+		}
+		if time.Sleep(5 * time.Second); made.Load() == 0 {
+			g.Error("the chain does not go on:", a.obstacle())
+		}
+	})
+}

@@ -7,8 +7,8 @@ It is the rest of `K66`. A developer (a model) ran three members in one process,
 | Spinning goroutines | Before: blocks, terms | After |
 |---|---|---|
 | 5 | 220, 2 | 226, 2 |
-| 10 | 13, 35 | 89, 8 |
-| 30 | 0, 14 | 0, 10 |
+| 10 | 13, 35 | 96, 10 |
+| 30 | 0, 14 | 1, 13 |
 
 ## Cause
 
@@ -27,4 +27,4 @@ To stretch it after any late answer was rejected, since one pause would slow the
 
 ## Cost
 
-For up to two minutes after such a spell, a failover can take up to 5 s longer. Members whose every goroutine waits about half a second for a processor, as in the last row, still confirmed nothing within a minute.
+For up to two minutes after such a spell, a failover can take up to 5 s longer. Members whose every goroutine waits about half a second for a processor, as in the last row, still confirmed next to nothing within a minute.

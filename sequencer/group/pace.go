@@ -24,16 +24,17 @@ type pace struct {
 	term      uint64    // of the last election that was no handover
 	since     time.Time // that election, or the last halving
 	ledAt     time.Time // when a leader was last known
-	ledHere   bool      // it was this member
+	ledHere   bool      // it was this member, or this member has stood since
 
 	beats sync.Map // from a raft.ServerID to the *beat that is under way
 }
 
 // noteElection takes a request for a vote, from or to this member.
-func (g *Group) noteElection(m *raft.RequestVoteRequest) {
+func (g *Group) noteElection(m *raft.RequestVoteRequest, own bool) {
 	p := &g.pace
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.ledHere = own || (p.ledHere && m.Term <= p.term)
 	if m.LeadershipTransfer || m.Term <= p.term {
 		return
 	}
@@ -43,7 +44,7 @@ func (g *Group) noteElection(m *raft.RequestVoteRequest) {
 		p.doublings++
 		g.cfg.Log.Warn("leaders are lost as soon as they are elected, so this member waits longer for the next; check the members' processors and links", "timeout", g.cfg.Timeout<<p.doublings)
 	}
-	p.term, p.since, p.ledHere = m.Term, time.Now(), false
+	p.term, p.since = m.Term, time.Now()
 }
 
 // noteLeader is called regularly while one is known.
@@ -56,7 +57,7 @@ func (p *pace) noteLeader(isSelf bool) {
 }
 
 // timeouts are how long this member waits for a follower and for a leader. One that has lost its own lead
-// stands again as soon as ever, since the others may still be waiting for it.
+// stands again as soon as ever, since the others may still be waiting for it. Raft also spaces heartbeats by the second.
 func (g *Group) timeouts() (lease, silence time.Duration) {
 	g.pace.mu.Lock()
 	defer g.pace.mu.Unlock()

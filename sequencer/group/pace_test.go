@@ -35,6 +35,15 @@ func TestBlocksAreConfirmedThoughEveryAnswerComesAfterTheTimeout(t *testing.T) {
 	c.found()
 	wait.Store(int64(2 * c.timeout))
 	c.commit(10)
+	leader, others := c.roles()
+	for _, m := range others { // a leader must also last if it is elected at the longest timeout
+		p := &m.group().pace
+		p.mu.Lock()
+		p.doublings = maxDoublings
+		p.mu.Unlock()
+	}
+	c.kill(leader)
+	c.commit(3)
 	wait.Store(0)
 	c.settle()
 }
@@ -57,7 +66,7 @@ func TestTheTimeoutGrowsOnlyWhileLeadersAreLostAtOnce(t *testing.T) {
 		} {
 			for range step.leads {
 				term++
-				g.noteElection(&raft.RequestVoteRequest{Term: term, LeadershipTransfer: step.handover})
+				g.noteElection(&raft.RequestVoteRequest{Term: term, LeadershipTransfer: step.handover}, false)
 				for began := time.Now(); time.Since(began) <= step.each; time.Sleep(retryPause) {
 					g.pace.noteLeader(false)
 				}

@@ -103,7 +103,7 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 		}
 		m.ID = g.asKnownVoter(m.RPCHeader)
 	case *raft.RequestVoteRequest:
-		g.noteElection(m)
+		g.noteElection(m, false)
 		g.recovery.askedIn.Store(string(m.ID), m.Term)
 		standing, m.ID = logPosition{m.LastLogTerm, m.LastLogIndex}, g.asKnownVoter(m.RPCHeader)
 	case *raft.TimeoutNowRequest:
@@ -288,7 +288,8 @@ func (t *transport) RequestVote(id raft.ServerID, to raft.ServerAddress, m *raft
 	if !g.recovery.allows(logPosition{m.LastLogTerm, m.LastLogIndex}) {
 		return errNotVoting
 	}
-	g.noteElection(m)
+	g.noteElection(m, true)
+	g.retime(func(c *raft.ReloadableConfig) { c.HeartbeatTimeout = g.cfg.Timeout }) // or its first heartbeat would come after its lease
 	granted := g.timeVote()
 	if err := t.votes.RequestVote(id, to, m, reply); err != nil || !reply.Granted {
 		return err
