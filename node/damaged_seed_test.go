@@ -19,8 +19,27 @@ import (
 )
 
 func TestADamagedStateFileDoesNotEndTheWaitForAFinalHead(t *testing.T) {
-	testmark.KnownBug(t, "B1214")
+	testmark.Slow(t)
 	t.Parallel()
+	_, waits := awaitingAFinalHead(t, 1)
+	if time.Sleep(45 * time.Second); !waits() {
+		t.Error("it has given up the only state for a file that cannot be loaded")
+	}
+}
+
+func TestASoundStateFileEndsTheWaitForAFinalHead(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	hasState, _ := awaitingAFinalHead(t, 0)
+	for deadline := time.Now().Add(3 * time.Minute); !hasState(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it has not loaded the file")
+		}
+	}
+}
+
+// awaitingAFinalHead starts a node with no peer that has lost its history, after flipping some bits of its state file.
+func awaitingAFinalHead(t *testing.T, bits byte) (hasState, waits func() bool) {
 	ok := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -50,7 +69,7 @@ func TestADamagedStateFileDoesNotEndTheWaitForAFinalHead(t *testing.T) {
 
 	data, err := os.ReadFile(path)
 	ok(err)
-	data[len(data)/2] ^= 1
+	data[len(data)/2] ^= bits
 	ok(os.WriteFile(path, data, 0o644))
 	names, err := fs.List(fs.PathJoin(cfg.DataDir, StateDir))
 	ok(err)
@@ -60,12 +79,14 @@ func TestADamagedStateFileDoesNotEndTheWaitForAFinalHead(t *testing.T) {
 		}
 	}
 	n = run(t, cfg)
-	waits := func() (does bool) {
+	hasState = func() (has bool) {
+		ok(n.call(func() error { has = n.core.Stages.HasState(); return nil }))
+		return has
+	}
+	waits = func() (does bool) {
 		ok(n.call(func() error { does = n.core.Stages.AwaitsFinalHead(); return nil }))
 		return does
 	}
 	await(t, "the wait for a certificate", waits)
-	if time.Sleep(45 * time.Second); !waits() {
-		t.Error("it has given up the only state for a file that cannot be loaded")
-	}
+	return hasState, waits
 }

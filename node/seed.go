@@ -36,11 +36,13 @@ type seed struct {
 	chunks
 	header *chain.Header
 	spare  bool // the node can do without it
+	whole  bool // every chunk has been verified
 }
 
 // chunks is a *statefile.Reader.
 type chunks interface {
 	ChunkAt(proof.Prefix) (*proof.Chunk, error)
+	Verify(wanted func() bool) (whole bool, _ error)
 	Damaged(proof.Prefix) error
 	Close()
 }
@@ -49,6 +51,7 @@ type chunks interface {
 type noKeys struct{}
 
 func (noKeys) ChunkAt(proof.Prefix) (*proof.Chunk, error) { return new(proof.Chunk), nil }
+func (noKeys) Verify(func() bool) (bool, error)           { return true, nil }
 func (noKeys) Damaged(proof.Prefix) error                 { return chain.ErrMismatch }
 func (noKeys) Close()                                     {}
 
@@ -218,7 +221,9 @@ func (n *Node) awaitStarvedState(wait *time.Duration) error {
 func (n *Node) load(s *seed) {
 	var err error
 	for err == nil {
-		err = n.loadMissing(s)
+		if err = n.vouchFor(s); err == nil {
+			err = n.loadMissing(s)
+		}
 	}
 	switch {
 	case errors.Is(err, stages.ErrSeedUnwanted):
@@ -229,6 +234,21 @@ func (n *Node) load(s *seed) {
 		n.fail(err)
 	}
 	_ = n.call(func() error { n.core.Stages.EndSeed(); return nil }) // unless the node has stopped
+}
+
+// vouchFor reads a seed through, if the stages would give up a damaged state for it.
+func (n *Node) vouchFor(s *seed) (err error) {
+	wanted := func() (awaits bool) {
+		_ = n.call(func() error { awaits = n.core.Stages.AwaitsState(); return nil }) // unless the node has stopped
+		return awaits
+	}
+	if s.whole || !wanted() {
+		return nil
+	}
+	if s.whole, err = s.Verify(wanted); !s.whole {
+		return err
+	}
+	return n.call(func() error { n.core.Stages.VouchForSeed(); return nil })
 }
 
 // loadMissing makes one pass over the parts that the stages lack.

@@ -111,6 +111,12 @@ func (s *Stages) BeginSeed(height uint64) {
 	s.loop.React()
 }
 
+// VouchForSeed says that every chunk of the seed has been verified. Until then no state is given up for it.
+func (s *Stages) VouchForSeed() {
+	s.snapshot.VouchForSeed()
+	s.loop.React()
+}
+
 // EndSeed leaves the rest of the state to the peers.
 func (s *Stages) EndSeed() {
 	s.snapshot.EndSeed()

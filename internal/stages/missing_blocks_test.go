@@ -16,10 +16,11 @@ func (n *node) spoilBlock(b *block) { n.spoil("blocks", b.Diff.Bytes()[100:200])
 func TestAStateFileEndsTheWaitForAFinalHeadOnlyIfItCanReplaceTheState(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		seed, badBlock uint64
-		replaces       bool
+		seed, badBlock   uint64
+		unread, replaces bool
 	}{
 		"its later blocks are saved":   {seed: 20, replaces: true},
+		"it has not been read through": {seed: 20, unread: true},
 		"its later blocks are skipped": {seed: 15},
 		"a later block is damaged":     {seed: 20, badBlock: 23},
 	} {
@@ -32,6 +33,9 @@ func TestAStateFileEndsTheWaitForAFinalHeadOnlyIfItCanReplaceTheState(t *testing
 			}
 			n.config.Seed = c.seed
 			n.mustBoot()
+			if !c.unread {
+				n.VouchForSeed()
+			}
 			n.pass(time.Hour)
 			if kept := n.state.Head() == tip.ref(); kept == c.replaces {
 				t.Fatalf("the state is at %s", n.state.Head())
@@ -55,6 +59,7 @@ func TestANodeThatAwaitsAFinalHeadWithNoPeerAsksForItsStateFile(t *testing.T) {
 		t.Fatal("it does not ask")
 	}
 	n.BeginSeed(20)
+	n.VouchForSeed()
 	n.pass(time.Minute)
 	if n.AwaitsFinalHead() {
 		t.Error("it still waits")

@@ -51,11 +51,11 @@ func (s *Syncer) wayFromSeed(last uint64) seedWay {
 	return *way
 }
 
-// SeedReplacesState reports that a seed is open, and that the saved blocks are known to lead
+// SeedReplacesState reports that a seed has been vouched for, and that the saved blocks are known to lead
 // from it to the last final block that was applied. The first call begins to find that out.
 func (s *Syncer) SeedReplacesState() bool {
 	lowest := max(1, s.finality.Checkpoint().Height, s.saver.FinalRun().First, s.history.SavedAbove())
-	return lowest <= s.config.Seed && s.config.Seed <= s.saver.FinalRun().Last && s.wayFromSeed(s.history.Applied()).whole
+	return s.seedIsWhole && lowest <= s.config.Seed && s.config.Seed <= s.saver.FinalRun().Last && s.wayFromSeed(s.history.Applied()).whole
 }
 
 // AwaitsPeers reports that parts of a lost or damaged state are missing, and that only peers are asked for them.
@@ -65,7 +65,10 @@ func (s *Syncer) AwaitsPeers() bool {
 }
 
 // BeginSeed turns from the peers to a seed at a height.
-func (s *Syncer) BeginSeed(height uint64) { s.config.Seed, s.way = height, nil }
+func (s *Syncer) BeginSeed(height uint64) { s.config.Seed, s.way, s.seedIsWhole = height, nil, false }
+
+// VouchForSeed notes that every chunk of the seed has been verified.
+func (s *Syncer) VouchForSeed() { s.seedIsWhole = true }
 
 // EndSeed leaves what is still missing to the peers.
 func (s *Syncer) EndSeed() { s.config.Seed = 0 }

@@ -69,12 +69,13 @@ type Syncer struct {
 	applier  *applier.Applier
 	config   Config
 
-	download   *download    // nil unless the state is being fetched
-	sample     *sample      // nil unless one is being taken
-	early      []earlyChunk // in order of arrival
-	way        *seedWay     // nil until it is asked for
-	unfinished bool
-	counters   Counters
+	download    *download    // nil unless the state is being fetched
+	sample      *sample      // nil unless one is being taken
+	early       []earlyChunk // in order of arrival
+	way         *seedWay     // nil until it is asked for
+	seedIsWhole bool
+	unfinished  bool
+	counters    Counters
 }
 
 type download struct {

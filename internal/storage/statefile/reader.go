@@ -31,6 +31,7 @@ type Reader struct {
 	in    *stream
 	index []mark // nil if the stream can only go forward
 	next  mark   // of the chunk after the last that was read
+	first int64  // the offset of the first chunk
 }
 
 // Open reads the head of the file at a path, which may be a pipe's, or at an HTTP URL. Unless it can only be
@@ -43,7 +44,8 @@ func Open(ctx context.Context, location string, client *http.Client) (_ *Reader,
 	if r.in, err = openStream(ctx, location, client); err != nil {
 		return nil, r.explain(err)
 	}
-	if err = r.readHead(); err == nil && r.in.canSeek() {
+	err = r.readHead()
+	if r.first = r.in.offset; err == nil && r.in.canSeek() {
 		err = r.readIndex()
 	}
 	if err != nil {
@@ -170,6 +172,31 @@ func (r *Reader) ChunkAt(p proof.Prefix) (*proof.Chunk, error) {
 			return c, nil
 		}
 	}
+}
+
+// Verify reads every chunk, checks it against Root, and goes back to the first. It reports false with no error
+// if wanted does so before the end, and for a pipe, which could not be read again.
+func (r *Reader) Verify(wanted func() bool) (whole bool, _ error) {
+	if local, ok := r.in.source.(*localFile); ok && !local.regular {
+		return false, nil
+	}
+	rewind := func() { r.in.seek(r.first); r.next = mark{} }
+	rewind()
+	defer rewind()
+	for next, more := (proof.Prefix{}), true; more; {
+		if !wanted() {
+			return false, nil
+		}
+		c, err := r.ChunkAt(next)
+		if err != nil {
+			return false, err
+		}
+		if c.Verify(r.Root) != nil {
+			return false, r.Damaged(c.Prefix)
+		}
+		next, more = c.Prefix.Next()
+	}
+	return true, nil
 }
 
 // Damaged is the error for a part that is missing, or that fails to verify.
