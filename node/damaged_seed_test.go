@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -89,4 +90,16 @@ func awaitingAFinalHead(t *testing.T, bits byte) (hasState, waits func() bool) {
 	}
 	await(t, "the wait for a certificate", waits)
 	return hasState, waits
+}
+
+func TestAStartThatIsRefusedForItsFirstStateFileWritesNothing(t *testing.T) {
+	t.Parallel()
+	cfg := config(vfs.Default)
+	cfg.DataDir, cfg.Genesis, cfg.Snapshot = t.TempDir(), movedGenesis(chain.Hash{1}), filepath.Join(t.TempDir(), "gone")
+	if _, err := Start(cfg); !errors.Is(err, ErrConfig) || !errors.Is(err, os.ErrNotExist) {
+		t.Fatal("the start gave", err)
+	}
+	if left, err := os.ReadDir(cfg.DataDir); err != nil || len(left) > 0 {
+		t.Errorf("it has left %v: %v", left, err)
+	}
 }

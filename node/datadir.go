@@ -97,15 +97,25 @@ func createPrivate(fs vfs.FS, path string) (vfs.File, error) {
 	return fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 }
 
+// keyIn returns the key that a file's text has, or else a new one.
+func keyIn(text []byte) (key ed25519.PrivateKey, found bool) {
+	var seed chain.Bytes
+	if seed.UnmarshalText(bytes.TrimSpace(text)) == nil && len(seed) == ed25519.SeedSize {
+		return ed25519.NewKeyFromSeed(seed), true
+	}
+	_, key, _ = ed25519.GenerateKey(nil)
+	return key, false
+}
+
 // loadKey reads the node's identity, and makes one if it is missing or damaged.
 func loadKey(f file, log *slog.Logger) (ed25519.PrivateKey, error) {
 	text, err := f.Load()
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the node's identity: %w", err)
 	}
-	var seed chain.Bytes
-	if seed.UnmarshalText(bytes.TrimSpace(text)) == nil && len(seed) == ed25519.SeedSize {
-		return ed25519.NewKeyFromSeed(seed), nil
+	key, saved := keyIn(text)
+	if saved {
+		return key, nil
 	}
 	if text != nil {
 		kept := f.path() + ".damaged"
@@ -114,7 +124,6 @@ func loadKey(f file, log *slog.Logger) (ed25519.PrivateKey, error) {
 		}
 		log.Error("the node's identity is damaged, so it takes a new one; if others bootstrap from it or pin it, restore the file", "file", f.path(), "kept_as", kept)
 	}
-	_, key, _ := ed25519.GenerateKey(nil)
 	text, _ = chain.Bytes(key.Seed()).MarshalText()
 	if err := f.Save(append(text, '\n')); err != nil {
 		return nil, fmt.Errorf("cannot save the node's identity: %w", err)

@@ -24,7 +24,6 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/storage/migrate"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
 )
@@ -42,19 +41,20 @@ func (e configError) Unwrap() []error { return []error{e.error, ErrConfig} }
 
 // Node is a running full node. Its methods are safe for concurrent use.
 type Node struct {
-	cfg      Config
-	network  *p2p.Network
-	core     *core.Core // touched only within network.Call; nil if the Machine seam made none
-	metrics  *prometheus.Registry
-	timeline *monitor.Timeline
-	monitor  *monitor.Monitor
-	live     atomic.Bool // whether the node was live when its head last moved
-	feed     *feed.Feed  // nil if core is nil
-	server   *rpc.Server // touched only within network.Call; nil until it serves
-	hearing  hearing     // touched only within network.Call
-	names    nameFollowers
-	ports    ports
-	listened []string // the node's multiaddrs, except one from port mapping
+	cfg       Config
+	network   *p2p.Network
+	core      *core.Core // touched only within network.Call; nil if the Machine seam made none
+	metrics   *prometheus.Registry
+	timeline  *monitor.Timeline
+	monitor   *monitor.Monitor
+	live      atomic.Bool // whether the node was live when its head last moved
+	feed      *feed.Feed  // nil if core is nil
+	server    *rpc.Server // touched only within network.Call; nil until it serves
+	hearing   hearing     // touched only within network.Call
+	names     nameFollowers
+	ports     ports
+	firstSeed *seed    // nil unless openFirstSeed has opened one
+	listened  []string // the node's multiaddrs, except one from port mapping
 
 	submitted  submitted
 	progress   progress      // touched only within network.Call
@@ -111,7 +111,7 @@ func (n *Node) open() error {
 		n.onClose(n.ports.stop)
 		return nil
 	}
-	network := func() p2p.Config { // once the key is loaded
+	network := func() p2p.Config {
 		return p2p.Config{
 			Key: cfg.Key, Listen: listen, Advertise: policies.Peers.Advertise, Allow: cfg.AllowNet,
 			NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP, NoDatagrams: cfg.NoDatagrams, PortMapping: cfg.PortMapping,
@@ -125,10 +125,10 @@ func (n *Node) open() error {
 		if err := outwaitClash(portsErr, takePorts); err != nil {
 			return err
 		}
-		if err := n.loadIdentity(); err != nil {
+		if err := n.tryPeerPort(network()); err != nil {
 			return err
 		}
-		if err := n.tryPeerPort(network()); err != nil {
+		if err := n.loadIdentity(); err != nil {
 			return err
 		}
 		return n.serveAdmin(server)
@@ -141,7 +141,6 @@ func (n *Node) open() error {
 		return err
 	}
 	if seed != nil {
-		n.onClose(seed.Close)
 		policies.Stages.Seed = seed.header.Height
 	}
 	if n.network, err = p2p.Listen(network()); err != nil {
@@ -176,11 +175,15 @@ func (n *Node) loadIdentity() (err error) {
 	return err
 }
 
-// tryPeerPort fails a start that could not listen before it migrates the directory, which the former release could then not open.
-// The port is given back, since peers that connected during the migration would get no answer.
+// tryPeerPort fails a start that could not listen before it writes to the directory.
+// The port is given back, since peers that connected during a migration or a recovery would get no answer.
 func (n *Node) tryPeerPort(config p2p.Config) error {
-	if fs := seams.Of(&n.cfg).FS; migrate.Pending(fs, fs.PathJoin(n.cfg.DataDir, StateDir)) == nil {
-		return nil
+	if config.ListenUDP != nil {
+		return nil // the caller has the socket, and could not supply it twice
+	}
+	if config.Key == nil {
+		text, _ := file{seams.Of(&n.cfg).FS, n.cfg.DataDir, keyFile}.Load() // loadIdentity reports any error
+		config.Key, _ = keyIn(text)
 	}
 	network, err := p2p.Listen(config)
 	if err != nil {
@@ -207,6 +210,9 @@ func (n *Node) openDisk(policies *core.Config, locked func() error) error {
 		MemoryBytes: cfg.stateBytes(), PageCacheBytes: cfg.pageCacheBytes(systemBytes()), Workers: cfg.Cores, Log: cfg.Log,
 	}
 	if err := stages.CheckTerms(blocks, state, policies.Stages); err != nil {
+		return err
+	}
+	if err := n.openFirstSeed(blocks, state, policies.Stages.Checkpoint); err != nil {
 		return err
 	}
 	blocks.Locked = locked

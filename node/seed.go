@@ -16,6 +16,8 @@ import (
 	"github.com/tessel-network/tessel/internal/ops/forward"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/storage/statefile"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -57,17 +59,46 @@ func (noKeys) Close()                                     {}
 
 // openSeed returns nil unless the node lacks a sound state, and has one to load. A file that cannot be
 // used fails only the start of a node that has never had a state. By the time of a repair it may be long gone, or too old.
-func (n *Node) openSeed(store storage.Store, st storage.State, checkpoint chain.Ref) (*seed, error) {
+func (n *Node) openSeed(store storage.Store, st storage.State, checkpoint chain.Ref) (s *seed, err error) {
+	if n.firstSeed != nil {
+		return n.firstSeed, nil
+	}
 	if _, importing := st.Importing(); !importing && st.Head().Height > 0 && (st.Damage() == nil || n.cfg.Snapshot == "") {
 		if n.cfg.Snapshot != "" {
 			n.cfg.Log.Info("ignoring --snapshot, since the node has a state")
 		}
 		return nil, nil
 	}
-	if saved := store.Progress(); max(saved.Applied, saved.Checked.Height, st.Head().Height) > 0 {
-		return n.openSpareSeed(checkpoint), nil
+	if hasHadState(store, st) {
+		s = n.openSpareSeed(checkpoint)
+	} else {
+		s, err = n.openStateFile(checkpoint)
 	}
-	return n.openStateFile(checkpoint)
+	if s != nil {
+		n.onClose(s.Close)
+	}
+	return s, err
+}
+
+func hasHadState(store storage.Store, st storage.State) bool {
+	saved := store.Progress()
+	return max(saved.Applied, saved.Checked.Height, st.Head().Height) > 0
+}
+
+// openFirstSeed opens the file of a node that has never had a state, before anything is written to a directory that it may be refused for.
+func (n *Node) openFirstSeed(blocks blockstore.Options, state statedb.Options, checkpoint chain.Ref) error {
+	if n.cfg.Snapshot == "" || len(statedb.Reached(state.FS, state.Dir)) > 0 {
+		return nil
+	}
+	return storage.Rehearse(blocks, state, func(store storage.Store, st storage.State) (err error) {
+		if hasHadState(store, st) {
+			return nil
+		}
+		if n.firstSeed, err = n.openStateFile(checkpoint); err == nil {
+			n.onClose(n.firstSeed.Close)
+		}
+		return err
+	})
 }
 
 // openSpareSeed is openStateFile for a repair, which goes on without a file that cannot be used.
@@ -181,6 +212,7 @@ func (n *Node) supplySeeds(first *seed, checkpoint chain.Ref) {
 	loading.Go(func() {
 		if first != nil {
 			n.load(first)
+			first.Close() // so that deleting the file frees its disk
 		}
 		for wait := seedPatience; n.cfg.canReopenSeed() && n.awaitStarvedState(&wait) == nil; wait = min(2*wait, maxSeedPatience) {
 			s := n.openSpareSeed(checkpoint)

@@ -21,7 +21,6 @@ import (
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/sequencer"
 )
@@ -179,8 +178,7 @@ func TestAStartThatIsRefusedForItsPeerPortMigratesNothing(t *testing.T) {
 	unpack(t, Stopped).expectBusyPeerPortChangesNothing(t)
 }
 
-func TestBugAStartThatIsRefusedForItsPeerPortWritesToADirectoryThatNeedsNoMigration(t *testing.T) {
-	testmark.KnownBug(t, "B1172")
+func TestAStartThatIsRefusedForItsPeerPortLeavesADirectoryThatNeedsNoMigrationAsItWas(t *testing.T) {
 	u := unpack(t, Stopped)
 	check(t, u.start(t, "archive").Close())
 	u.expectBusyPeerPortChangesNothing(t)
