@@ -1,9 +1,16 @@
 package blockstore
 
 import (
+	"errors"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestASearchOfAVeryLongChainKeepsOnlySoManyPrints(t *testing.T) {
@@ -21,5 +28,45 @@ func TestASearchOfAVeryLongChainKeepsOnlySoManyPrints(t *testing.T) {
 	}
 	if pages := len(s.index.prints); pages > maxPrintPages {
 		t.Fatalf("it keeps the prints of %d pages", pages)
+	}
+}
+
+// pagesReadForAnUnknownHash counts them in a second search, of a chain with so many pages.
+func pagesReadForAnUnknownHash(t *testing.T, pages uint64) (read uint64) {
+	s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".page") {
+			atomic.AddUint64(&read, 1)
+		}
+		return nil
+	})))
+	for first := uint64(0); first < pages; first += 100 {
+		var batch Batch
+		for number := first; number < min(first+100, pages); number++ {
+			batch.Puts = append(batch.Puts, put(number*pageHeights+1, 0, 1))
+		}
+		must(t, s.Commit(&batch))
+	}
+	must(t, s.Close())
+	s = open(t, s.logs.fs)
+	defer s.Close()
+	for range 2 {
+		atomic.StoreUint64(&read, 0)
+		if _, err := s.Find(chain.Hash{1}); !errors.Is(err, ErrNotFound) {
+			t.Fatal(err)
+		}
+	}
+	return atomic.LoadUint64(&read)
+}
+
+func TestASearchForAnUnknownHashReadsNoPageOfTheLastTenMillionBlocks(t *testing.T) {
+	if read := pagesReadForAnUnknownHash(t, maxPrintPages+500); read > 500 {
+		t.Errorf("it has read %d pages", read)
+	}
+}
+
+func TestBugASearchForAnUnknownHashReadsEveryOlderPage(t *testing.T) {
+	testmark.KnownBug(t, "B1422")
+	if read := pagesReadForAnUnknownHash(t, maxPrintPages+500); read > 64 {
+		t.Errorf("it has read %d pages", read)
 	}
 }
