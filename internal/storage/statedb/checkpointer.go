@@ -218,6 +218,12 @@ func (c *checkpointer) recover(t trees) (*version, error) {
 			return nil, err
 		}
 	}
+	if damage, err = c.renameMisnamed(m, names); err != nil {
+		return nil, err
+	} else if damage != nil {
+		c.mended.Store(new(damage))
+		c.log.Error("files of the state had each other's names, and have been renamed", "err", damage)
+	}
 	for i, l := range c.logs {
 		damage, err := l.open(m.Files[i], m.Ends[i])
 		if err != nil {
