@@ -1,6 +1,4 @@
-# B1263. The cost of one proof at an early height grows with the whole state
-
-**Open.** On a young chain, one call for one key can hold a worker for as long as it takes to read a large part of the state.
+# B1263. The cost of one proof at an early height grew with the whole state
 
 ## How it showed
 
@@ -11,12 +9,21 @@ One key is answered however long it takes, so in a large state that passes the R
 
 ## Cause
 
-The store keeps no hashes for the former shape of a subtree that has since split. It computes them from all that the subtree now holds, and then caches them (`rehashed.go`).
+The store kept no hashes for the former shape of a subtree that has since split. It computed them from all that the subtree held by then, and cached them (`rehashed.go`).
 
 ## Fix
 
-None has been tried. Logging a page's leaves when it splits would end the cause, and would change the format of the state's history.
+When a page splits across a depth at which history has marks, its paths and hashes are logged as a table, and the next block's marks point to that (`splits.go`). A reader takes that table back through the blocks between, and looks up only the values that it returns.
+It does so once the subtree has grown to four pages. The marks have numbers that no earlier reader looks for, so the format's version stays.
+
+A table may be missing: in history that an earlier version wrote, if a restart came between the sweep and the next block, or if a reorg undid the block. The reader then goes five levels down, as before.
+So after a reorg that undoes a state's growth, a first proof still reads as much as was undone.
 
 ## Tests
 
-`statedb.TestTheCostOfOneProofDoesNotGrowWithTheWholeState` fails. It allows 256 reads, which is one for each level of the deepest tree.
+`statedb.TestTheCostOfOneProofDoesNotGrowWithTheWholeState` failed without the fix. It allows 256 reads, which is one for each level of the deepest tree. In a state of 6 MB the first proof now takes 25.
+The package's model tests split pages all the time, and check every proof and chunk.
+
+## Cost
+
+Each key takes 64 more bytes of history, and three more hashes, whenever the state grows 32-fold above finality.

@@ -124,9 +124,10 @@ func (w *writer) applyBlock(v *version, b *Block, seal sealer) (_ *version, err 
 		return nil, w.blame(v, b, next.root.hash)
 	}
 	next.Block, next.hints = b.Ref, v.hints.with(d.replaced.hints, w.budget.hintBytes(v.totals))
-	if next.History, err = w.extend(v, d.replaced); err != nil {
+	if next.History, err = w.extend(v, d.replaced, next.splits); err != nil {
 		return nil, err
 	}
+	next.splits = nil
 	return next, nil
 }
 

@@ -109,14 +109,14 @@ func (r blockRecord) floors() (values, undo uint64) {
 }
 
 // extend returns the history of a version's child.
-func (d *disk) extend(parent *version, replaced reverseDiff) (history, error) {
-	valueFloor, undoFloor := min(parent.root.oldest[valueLog], parent.ends[valueLog]), d.logs[undoLog].end.Load()
+func (d *disk) extend(parent *version, replaced reverseDiff, splits []split) (history, error) {
+	valueFloor, undoFloor := min(parent.root.oldest[valueLog], parent.ends[valueLog]), min(d.logs[undoLog].end.Load(), splitFloor(splits))
 	r := make(blockRecord, floorsOffset+16)
 	for i, link := range parent.History.Links {
 		link.put(r[i*pointerBytes:])
 	}
 	copy(r[parentOffset+copy(r[parentOffset:], parent.Block.Hash[:]):], parent.root.hash[:])
-	for i, leaves := range [][]leaf{replaced.leaves, replaced.marks} {
+	for i, leaves := range [][]leaf{replaced.leaves, withSplits(replaced.marks, splits, parent.Block.Height+1)} {
 		t, to := d.writeTable(leaves), r[tablesOffset+i*(pointerBytes+1):]
 		t.Root.put(to)
 		to[pointerBytes] = t.Levels

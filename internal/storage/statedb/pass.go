@@ -21,13 +21,13 @@ type pass struct {
 	window  bool   // the edits are of more than one block
 	height  uint64 // no edit is of a later block
 	// Extents and stored nodes below these addresses are written again.
-	extentFloor, pageFloor uint64
-	prefetched             *prefetched // may be nil
-	storeCopies            bool        // changed pages leave memory
-	patches                bool        // changed pages are not copied
-	bucketBytes            int         // of the pages that are rewritten; zero is the least
-	hints                  hints
-	keepUndo, keepRedo     bool
+	extentFloor, pageFloor         uint64
+	prefetched                     *prefetched // may be nil
+	storeCopies                    bool        // changed pages leave memory
+	patches                        bool        // changed pages are not copied
+	bucketBytes                    int         // of the pages that are rewritten; zero is the least
+	hints                          hints
+	keepUndo, keepRedo, keepSplits bool
 
 	// What it has done.
 	addedLeaves, overflowBytes, copiedBytes atomic.Int64
@@ -35,6 +35,7 @@ type pass struct {
 	replaced reverseDiff // each task fills in its share of the leaves and hints
 	mu       sync.Mutex
 	pieces   []piece
+	splits   []split
 	err      error
 }
 
@@ -59,7 +60,8 @@ func (p *pass) run(n *node, at proof.Prefix, edits []edit) (result outcome, err 
 
 // recordUndo is called before a pass of so many edits, and sortedUndo after it.
 func (p *pass) recordUndo(edits int) {
-	p.keepUndo, p.replaced = true, reverseDiff{make([]leaf, 0, edits), make([]leaf, 0, edits+edits/4), make(hints, 0, edits)}
+	p.keepUndo, p.keepSplits = true, true
+	p.replaced = reverseDiff{make([]leaf, 0, edits), make([]leaf, 0, edits+edits/4), make(hints, 0, edits)}
 }
 
 func (p *pass) sortedUndo() reverseDiff {

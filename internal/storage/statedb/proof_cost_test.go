@@ -28,7 +28,7 @@ func readsOfAnEarlyProof(t *testing.T, later int) int64 {
 }
 
 func TestTheCostOfOneProofDoesNotGrowWithTheWholeState(t *testing.T) {
-	testmark.KnownBug(t, "B1263")
+	testmark.Slow(t)
 	const levels = 256 // of the deepest tree
 	for _, megabytes := range []int{12, 24} {
 		if reads := readsOfAnEarlyProof(t, megabytes); reads > levels {

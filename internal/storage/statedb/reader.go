@@ -15,6 +15,7 @@ type reader struct {
 	circuit
 	*disk
 	past     past
+	view     *View      // of that height; may be nil
 	rootHash chain.Hash // at that height, once root has found it in the past
 	scanning bool       // a page's buckets will all be wanted
 	err      error
@@ -45,6 +46,7 @@ type partKind uint8
 const (
 	presentNode partKind = iota
 	pastNode
+	formerKey // of a split
 	bucketPart
 	groupPart
 	keyPart
@@ -72,7 +74,7 @@ func (r *reader) release() {
 	if cap(r.parts) > maxPooledParts {
 		return
 	}
-	r.disk, r.past, r.parts, r.checks = nil, nil, emptied(r.parts), r.checks[:0]
+	r.disk, r.past, r.view, r.parts, r.checks = nil, nil, nil, emptied(r.parts), r.checks[:0]
 	readers.Put(r)
 }
 
@@ -107,16 +109,21 @@ func (r *reader) add(hash *chain.Hash, keys count, p part) cell {
 func (r *reader) partOf(c cell) *part { return &r.parts[r.halves[c.gate][0].gate] }
 
 func (r *reader) root(n *node) cell {
-	top := pathAt(markIndex(proof.Prefix{}))
+	mark := r.earliestMark(pathAt(markIndex(proof.Prefix{})))
+	if mark != nil {
+		r.rootHash = mark.hash
+	}
+	return r.marked(n, proof.Prefix{}, mark)
+}
+
+// earliestMark is nil if the past has none at a path.
+func (r *reader) earliestMark(at path) *leaf {
 	for _, u := range r.past {
-		if mark, err := r.lookUp(u.Marks, &top); r.failed(err) || mark != nil {
-			if mark != nil {
-				r.rootHash = mark.hash
-			}
-			return r.marked(n, proof.Prefix{}, mark)
+		if mark, err := r.lookUp(u.Marks, &at); r.failed(err) || mark != nil {
+			return mark
 		}
 	}
-	return r.marked(n, proof.Prefix{}, nil)
+	return nil
 }
 
 // marked is a node as its mark has it, or as it is now if that is nil.
@@ -145,6 +152,8 @@ func (r *reader) openOnce(c cell) (inside cell) {
 		inside = r.openPresent(p.node, p.at)
 	case p.kind == pastNode:
 		inside = r.openPast(p.node, p.at, p.marked)
+	case p.kind == formerKey:
+		inside = r.openFormerKey(p)
 	case p.kind == bucketPart:
 		inside = r.openBucketPart(p)
 	default:
@@ -171,6 +180,11 @@ func (r *reader) openPresent(n *node, at proof.Prefix) cell {
 
 // openPast unfolds a node at a marked depth down to the next one.
 func (r *reader) openPast(top *node, topAt proof.Prefix, marked uint32) cell {
+	if marked == 0 {
+		if c, found := r.openSplit(top, topAt); found {
+			return c
+		}
+	}
 	marks, err := r.marksUnder(r.past, topAt, marked)
 	r.failed(err)
 	var unfold func(n *node, at proof.Prefix) cell
@@ -205,6 +219,7 @@ func (r *reader) unmarked(n *node, at proof.Prefix) cell {
 	if known == nil {
 		other := r.newReader(r.past)
 		defer other.release()
+		other.view = r.view
 		c := other.openPast(n, at, 0)
 		if r.failed(other.finish()) {
 			return cell{}

@@ -11,13 +11,17 @@ import (
 func TestOnlyTheFirstProofAtAHeightWhenTheStateWasFarSmallerReadsAllOfIt(t *testing.T) {
 	s, random := openReal(t, Options{Workers: 1, Inline: true}, defaultLimits), seeded(1)
 	var roots []chain.Hash
-	for block, count := range []int{50, 1000, 1000, 1000, 1000, 1000, 1000} {
+	var diffs []*chain.Diff
+	for block, count := range []int{50, 1, 1000, 1000, 1000, 1000, 1000, 1000} {
 		writes := make([]chain.Write, count)
 		for i := range writes {
 			writes[i] = chain.Write{Key: fmt.Append(nil, block, i), Value: randomBytes(random, 1000)}
 		}
-		roots = append(roots, produce(t, s, chain.NewDiff(writes)))
+		diffs = append(diffs, chain.NewDiff(writes))
+		roots = append(roots, produce(t, s, diffs[block]))
 	}
+	must(t, s.Unwind(2)) // so that history does not have the splits of the pages
+	produce(t, s, diffs[2:]...)
 	readsFor := func(proofs int) int64 {
 		before := s.Stats().Reads
 		for i := range proofs {

@@ -238,6 +238,9 @@ func (r *rewriter) cutPages(groups []newGroup, at proof.Prefix) *node {
 	if n == 0 {
 		return r.writePage(groups, at)
 	}
+	if r.pass.keepSplits && isMarked(at) {
+		r.logSplit(groups, at)
+	}
 	return r.hashedInner(*r.in, r.cutPages(groups[:n], at.Child(0)), r.cutPages(groups[n:], at.Child(1)), at.Len)
 }
 

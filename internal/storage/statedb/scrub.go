@@ -91,13 +91,16 @@ func (s *Store) scrubHistory(ctx context.Context) error {
 
 func (d *disk) checkUndo(u undo, withValues bool) error {
 	var leaves []leaf
-	for _, t := range []table{u.Leaves, u.Marks} {
+	for i, tables := 0, []table{u.Leaves, u.Marks}; i < len(tables); i++ {
+		t := tables[i]
 		for l, err := range d.merge([]table{t}, 0, math.MaxUint64) {
 			if err != nil {
 				return err
 			}
 			if withValues && t == u.Leaves {
 				leaves = append(leaves, *l)
+			} else if split, _ := l.split(); withValues && t == u.Marks && split.Levels > 0 {
+				tables = append(tables, split)
 			}
 		}
 	}

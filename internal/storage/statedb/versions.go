@@ -16,8 +16,9 @@ type version struct {
 	// Only the holder of a pin, or of the lock on changes, may follow root. Anybody may read its totals.
 	root *node
 	totals
-	hints recentHints
-	redo  *redo // nil if nothing of its tree is known to be saved
+	hints  recentHints
+	splits []split // since its block, for the next one's history
+	redo   *redo   // nil if nothing of its tree is known to be saved
 	// ends are those of the logs when it was made. Nothing that is derived from it is written below them.
 	ends floors
 	// copiedBytes of nodes and pages have been made on the way to it. So an ancestor that is kept
@@ -64,7 +65,7 @@ func lower(a, b floors) floors {
 // floors is the lowest addresses that the version, or any that is derived from it, can need.
 func (v *version) floors() floors {
 	oldest := v.oldest
-	return lower(v.ends, floors{oldest[extentLog], min(oldest[valueLog], v.History.ValueFloor), oldest[pageLog], v.History.UndoFloor, oldest[pageLog]})
+	return lower(v.ends, floors{oldest[extentLog], min(oldest[valueLog], v.History.ValueFloor), oldest[pageLog], min(v.History.UndoFloor, splitFloor(v.splits)), oldest[pageLog]})
 }
 
 func (v *version) oldestGiven(final uint64) uint64 {

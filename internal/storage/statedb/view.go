@@ -16,6 +16,7 @@ type View struct {
 
 	store *Store // nil once closed
 	tree  *node  // of the version that it looks back from
+	from  *version
 	past  past
 	links links
 	pin   *pin
@@ -39,7 +40,7 @@ func (s *Store) View(height uint64) (*View, error) {
 
 // lookBack returns a view that holds no pin.
 func (s *Store) lookBack(from *version, height uint64) (*View, error) {
-	v := &View{Block: from.Block, Root: from.root.hash, store: s, tree: from.root, links: from.History.Links}
+	v := &View{Block: from.Block, Root: from.root.hash, store: s, tree: from.root, from: from, links: from.History.Links}
 	if height >= from.Block.Height {
 		return v, nil
 	}
@@ -65,7 +66,7 @@ func (v *View) Close() {
 func (v *View) Get(key []byte) ([]byte, error) {
 	r := v.store.disk.newReader(v.past)
 	defer r.release()
-	entries, err := r.candidates(v.tree, pathOf(key))
+	entries, err := r.candidates(v.tree, 0, pathOf(key))
 	if err != nil {
 		return nil, v.store.versions.note(err)
 	}
@@ -78,8 +79,7 @@ func (v *View) Get(key []byte) ([]byte, error) {
 }
 
 // candidates returns a few entries, among which is that of a path if it has one.
-func (r *reader) candidates(n *node, p *path) (_ []byte, err error) {
-	depth := uint8(0)
+func (r *reader) candidates(n *node, depth uint8, p *path) (_ []byte, err error) {
 	for ; ; n, depth = n.child[p.side(int(depth))], depth+1 {
 		if n, err = r.aside().load(n, depth); err != nil {
 			return nil, err
@@ -116,6 +116,7 @@ func (r *reader) candidates(n *node, p *path) (_ []byte, err error) {
 func (v *View) Prove(key []byte) (value, encoded []byte, err error) {
 	r := v.store.disk.newReader(v.past)
 	defer r.release()
+	r.view = v
 	root, p := r.root(v.tree), pathOf(key)
 	var found [2]*neighbour
 	found[0] = r.nearest(root, p, 0, true, make([]cell, 0, 48))
@@ -189,6 +190,7 @@ func (v *View) Export(prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
 	}
 	r := v.store.disk.newReader(v.past)
 	defer r.release()
+	r.view = v
 	e := exporter{reader: r, prefix: prefix, maxBytes: min(maxBytes, proof.MaxChunkBytes)}
 	c, first := r.root(v.tree), pathAt(prefix.Bits)
 	for len(e.siblings) < int(prefix.Len) && c.keys == many {

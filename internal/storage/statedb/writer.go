@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -168,7 +169,10 @@ func (w *writer) conclude(v *version, p *pass, root *node, sweptBytes int64) (*v
 		return nil, err
 	}
 	next := v.withRoot(root)
-	next.redo = redoOf(p, v, root)
+	next.redo, next.splits = redoOf(p, v, root), nil
+	if p.keepSplits { // any other pass may change keys without history
+		next.splits = slices.Concat(v.splits, p.splits)
+	}
 	next.ends, next.copiedBytes = w.ends(), v.copiedBytes+p.copiedBytes.Load()
 	next.SweepDebt += w.budget.sweepDebt(next.totals, p, int64(next.ends[valueLog]-v.ends[valueLog])) - sweptBytes
 	next.SweepDebt = min(next.SweepDebt, next.extentBytes+w.limits.minSweepBytes) // after one round nothing waits
@@ -238,8 +242,9 @@ func (w *writer) tidy() (more bool, err error) {
 			if w.speculation != nil {
 				height++
 			}
-			root := v.root.hash
-			if v, _, err = w.derive(v, w.newPass(v, height, nil), nil, min(v.SweepDebt, w.limits.sweepStep())); err != nil {
+			root, p := v.root.hash, w.newPass(v, height, nil)
+			p.keepSplits = head.oldestGiven(final) < height
+			if v, _, err = w.derive(v, p, nil, min(v.SweepDebt, w.limits.sweepStep())); err != nil {
 				return err
 			}
 			if v.root.hash != root { // a hash has changed in memory, and those above it now fit it
