@@ -1,4 +1,4 @@
-"""A storm aimed at the state store, run by hand: a state several times --memory, busy and ground keys, reorgs, stalls of finality,
+"""A storm aimed at the state store: a state several times --memory, busy and ground keys, reorgs, stalls of finality,
 and readers of values, proofs, history, scans and changes, while nodes are killed, lose power, fill their disks and have their files spoilt.
 
     python3 store_storm.py PROGRAM --seed 1 --seconds 300 [--moved] [--release OLD_PROGRAM] [--faults kill,cut]
@@ -208,6 +208,8 @@ class Victim(rig.Node):
                 except Refused as e:
                     t = self.started_status()
                     counts[f"refusals {e.code}"] += 1
+                    if e.code == -32603:
+                        say(self.name, "has an internal error:", e)
                     steady = s["state"] == t["state"] == "live" and s["head"] == t["head"] and (life, epoch) == (self.life, self.epoch) and not self.damaged and not self.disk_fails
                     final = t["finalized"]["height"]
                     owed = type(at) is int and at >= min(final, max(t["certified"]["height"] - kept, lowest or final, t["base"]["height"]))
@@ -456,6 +458,7 @@ class Victim(rig.Node):
 def main():
     p = argparse.ArgumentParser(description=__doc__)
     p.add_argument("program")
+    p.add_argument("dir", nargs="?", help="for the logs and the disks; by default a new one in TMPDIR")
     p.add_argument("--release", help="nodes begin as this program, and are upgraded amid the faults")
     p.add_argument("--moved", action="store_true", help="begin from a state file")
     p.add_argument("--race", action="store_true", help="the program has the race detector, so its memory is not judged")
@@ -472,7 +475,9 @@ def main():
     rig.isolate()
     gc.disable()
     sys.setswitchinterval(0.001)  # or the readers starve the signer
-    net = Chain(args, tempfile.mkdtemp(prefix=f"store-storm-{args.seed}-"))
+    folder = args.dir or tempfile.mkdtemp(prefix=f"store-storm-{args.seed}-")
+    os.makedirs(folder, exist_ok=True)
+    net = Chain(args, folder)
     try:
         say("logs are in", net.dir)
         net.running, victims = True, []
