@@ -29,11 +29,10 @@ With a real node on 0.69 GB, 40 bits were flipped and a file of 8.4 MB was delet
 ## What is missed
 
 - **A lost bucket is not mended from the saved diffs**, except by a node that has them all. The old store could do that for a lost file of recent patches; recent writes are now values, which are found again by their hashes.
-- A pruned node without a checkpoint still replays if finality passes its head before peers supply. It need not always: a later chunk is also right for the earlier block if no saved diff has written under its prefix since, and by arithmetic seven buckets in eight are untouched after 1,000 full blocks on 300 GB.
-- A node with all its blocks that has also lost a block which no peer has waits for it. With a checkpoint it then skips, and fetches the whole state.
+- A pruned node without a checkpoint still replays if a lost value is overwritten before peers supply it ([B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md)).
 - A running node reads only one copy of the pages. `db check` compares the two.
 - Values that wait for the sweep are scattered over the whole state. If a file of them is lost and `--history` no longer has their blocks, each bucket of them is a request: by arithmetic up to a million at 300 GB. The list of parts is then copied for each, and saved with each checkpoint.
-- The old code had a model of scattered losses in 256 GiB. This has only its bound of 65,536 parts, and has not been run beyond it.
+- The old code had a model of scattered losses in 256 GiB. This has been run beyond its bound of 65,536 parts only by lowering that.
 
 ## Taking a snapshot
 

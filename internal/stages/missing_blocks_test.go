@@ -2,8 +2,11 @@ package stages_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -123,8 +126,8 @@ func TestAnArchiveWithAGapAndNoPeerKeepsAStateThatHasLostItsUndo(t *testing.T) {
 	n.wantState(tip)
 }
 
-func TestBugAnArchiveThatFindsABadBlockAmidItsRepairWaitsForIt(t *testing.T) {
-	testmark.KnownBug(t, "B1144")
+func TestAnArchiveThatFindsABadBlockAmidItsRepairFetchesTheLostParts(t *testing.T) {
+	t.Parallel()
 	n, tip := archive(t, 10)
 	n.spoilBlock(tip.at(5))
 	n.firstBlock = 40
@@ -132,6 +135,35 @@ func TestBugAnArchiveThatFindsABadBlockAmidItsRepairWaitsForIt(t *testing.T) {
 	n.mustBoot()
 	n.supply(source(t, n.world, tip), tip, 2*time.Minute)
 	n.wantState(tip)
+}
+
+func TestAPowerCutAnywhereWhileAnArchiveTurnsToItsPeersCostsNoSoundPart(t *testing.T) {
+	testmark.Long(t)
+	t.Parallel()
+	for _, checkpoint := range []uint64{0, 10} {
+		first, tip := archive(t, 30)
+		if checkpoint > 0 {
+			first.config.Checkpoint = tip.at(checkpoint).ref()
+		}
+		first.spoilBlock(tip.at(25))
+		first.cutShort(slices.Max(repairBugFiles(first, "state", ".extents")))
+		var cuts []cut
+		cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+		from := source(t, first.world, tip)
+		finish := func(n *node) {
+			n.damaged, n.firstBlock = true, 40
+			n.mustBoot()
+			if fetched := n.supply(from, tip, 2*time.Minute); fetched > stateBytes(tip)/8 {
+				t.Fatalf("it has fetched %d of %d bytes", fetched, stateBytes(tip))
+			}
+			n.wantState(tip)
+			n.wantBaseZero()
+		}
+		finish(first)
+		for _, c := range cuts {
+			finish(newNode(t, first.world, c.fs, first.config))
+		}
+	}
 }
 
 func TestAnArchiveWithNoPeerReadsItsBlocksBeforeItGivesUpAStateThatHasLostItsUndo(t *testing.T) {
@@ -151,5 +183,48 @@ func TestAnArchiveWithNoPeerReadsItsBlocksBeforeItGivesUpAStateThatHasLostItsUnd
 		}
 		n.certify(tip)
 		n.wantHead(tip)
+	}
+}
+
+// hear lets time pass with peers that send no chunk.
+func (n *node) hear(tip *block, d time.Duration) {
+	for end := n.env.Now().Add(d); n.env.Now().Before(end); {
+		n.announce(tip)
+	}
+}
+
+func TestAStateThatHasLostItsUndoIsKeptUntilAPeerShowsThatItHasOne(t *testing.T) {
+	t.Parallel()
+	for _, peerGetsOne := range []bool{false, true} {
+		n, from, tip := pruned(t, 10)
+		n.stop()
+		n.removeAll(".history")
+		n.mustBoot()
+		if n.hear(tip, 5*time.Minute); n.state.Head() != tip.ref() {
+			t.Fatal("the state is at", n.state.Head())
+		}
+		if peerGetsOne {
+			n.supply(from, tip, 20*time.Second)
+		} else {
+			n.certify(tip)
+		}
+		n.wantState(tip)
+	}
+}
+
+func TestAnArchiveReadsItsBlocksUpToItsHeadBeforeItGivesUpItsStateThoughItHasPeers(t *testing.T) {
+	t.Parallel()
+	for _, bad := range []uint64{5, 58} {
+		n, tip := archive(t, 10)
+		n.spoilBlock(tip.at(bad))
+		n.withheld[tip.at(bad).ref()] = true
+		n.removeAll(".history")
+		n.mustBoot()
+		if n.hear(tip, 5*time.Minute); n.state.Head() != tip.ref() {
+			t.Fatalf("with block %d bad, the state is at %s", bad, n.state.Head())
+		}
+		tip = n.world.grow(tip, 1)
+		n.certify(tip)
+		n.wantState(tip)
 	}
 }

@@ -601,15 +601,15 @@ func TestAStateThatHasLostItsUndoIsFetchedIfFinalityDoesNotCome(t *testing.T) {
 }
 
 // replayingBesideItsSalvage is a pruned node without a checkpoint, whose damaged state
-// finality has passed. Its peer has the blocks from a height on.
+// finality has passed, after a block overwrote the lost value. Its peer has the blocks from a height on.
 func replayingBesideItsSalvage(t *testing.T, firstBlock uint64) (n, from *node, tip *block) {
 	n, from, tip = prunedFromGenesis(t, goesOn)
-	keys := n.spoilValues(tip, 1)
+	keys := n.spoilOverwrittenValue(tip)
 	n.damaged, n.firstBlock = true, firstBlock
 	n.withheld[tip.at(20).ref()], n.withheld[tip.at(40).ref()] = true, true
 	n.mustBoot()
+	n.wantRefused(keys)
 	n.certify(tip.at(90))
-	_, _ = n.View().State(stages.Selector{}, keys, false) // which may find the damage
 	n.supply(from, tip, time.Minute)
 	n.wantMode(stages.Syncing)
 	return n, from, tip
@@ -670,14 +670,11 @@ func TestAPowerCutAnywhereWhileASalvageIsSetAsideLeavesItForACheckpoint(t *testi
 	testmark.Slow(t)
 	t.Parallel()
 	first, from, tip := prunedFromGenesis(t, goesOn)
-	keys := first.spoilValues(tip, 1)
+	keys := first.spoilOverwrittenValue(tip)
 	var cuts []cut
 	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
 	finish := func(n *node) (fetched int) {
-		n.damaged, n.firstBlock = true, 60
-		n.mustBoot()
-		n.certify(tip.at(90))
-		_, _ = n.View().State(stages.Selector{}, keys, false) // which may find the damage
+		n.startOvertaken(tip, keys)
 		return n.supply(from, tip, 20*time.Second)
 	}
 	finish(first)

@@ -213,8 +213,24 @@ func (d *OnDisk) FinishImport(ctx context.Context, blocks statedb.Blocks, end ch
 	if err := d.CommitSalvage(); err != nil {
 		return err
 	}
-	if err := d.Store().FinishImport(ctx, blocks, end, root, base); err != nil || !d.incoming {
+	if err := d.Store().FinishImport(ctx, blocks, end, root, base); err != nil {
 		return err
+	}
+	return d.takeOverIncoming()
+}
+
+// FinishImportBelow implements State.
+func (d *OnDisk) FinishImportBelow(ctx context.Context, blocks, saved statedb.Blocks, end statedb.Block, base chain.Ref) (bool, error) {
+	if finished, err := d.Store().FinishImportBelow(ctx, blocks, saved, end, base); err != nil || !finished {
+		return false, err
+	}
+	return true, d.takeOverIncoming()
+}
+
+// takeOverIncoming makes a finished import the state, if it was made beside that.
+func (d *OnDisk) takeOverIncoming() error {
+	if !d.incoming {
+		return nil
 	}
 	d.swap.Lock()
 	defer d.swap.Unlock()

@@ -1,10 +1,11 @@
 package storage
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"slices"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
@@ -41,6 +42,9 @@ func (d *OnDisk) Refill() error {
 	return d.Store().Refill()
 }
 
+// UndoRefill implements State.
+func (d *OnDisk) UndoRefill(ctx context.Context) error { return d.Store().UndoRefill(ctx) }
+
 // savedDiffsPage is how many headers DiffsDownFrom reads at once.
 const savedDiffsPage = 256
 
@@ -61,17 +65,30 @@ func DiffsDownFrom(store Store, run blockstore.Run, highest, lowest uint64) stat
 	}
 }
 
-// CheckFinalBlocks reads the final blocks from first to last, and fails at the first that is not whole.
-func CheckFinalBlocks(ctx context.Context, store Store, run blockstore.Run, first, last uint64) error {
-	for ; first <= last; first += savedDiffsPage {
-		line, err := ReadFinal(store, run, first, min(first+savedDiffsPage-1, last))
-		if err != nil {
-			return err
-		}
-		for _, e := range line {
-			if _, err := ReadBlock(store, e.Header, blockstore.Payload); err != nil || ctx.Err() != nil {
-				return errors.Join(err, ctx.Err())
+// FinalBlocks yields the final blocks from first to last, and fails at the first that is not whole.
+func FinalBlocks(store Store, run blockstore.Run, first, last uint64) statedb.Blocks {
+	return func(yield func(statedb.Block, error) bool) {
+		for first := first; first <= last; first += savedDiffsPage {
+			line, err := ReadFinal(store, run, first, min(first+savedDiffsPage-1, last))
+			for i := 0; i < len(line) && err == nil; i++ {
+				var b *chain.Block
+				if b, err = ReadBlock(store, line[i].Header, blockstore.Payload); err == nil && !yield(statedb.BlockOf(b.Header, b.Diff), nil) {
+					return
+				}
 			}
+			if err != nil {
+				yield(statedb.Block{}, err)
+				return
+			}
+		}
+	}
+}
+
+// CheckFinalBlocks reads all of FinalBlocks.
+func CheckFinalBlocks(ctx context.Context, store Store, run blockstore.Run, first, last uint64) error {
+	for _, err := range FinalBlocks(store, run, first, last) {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
 		}
 	}
 	return nil

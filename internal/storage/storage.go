@@ -100,6 +100,8 @@ type State interface {
 	// FinishImport or SetAside commits it. Until then the state is as it was.
 	Salvage(ctx context.Context, height uint64, saved statedb.Blocks) (statedb.Progress, error)
 	Refill() error
+	UndoRefill(ctx context.Context) error
+	FinishImportBelow(ctx context.Context, blocks, saved statedb.Blocks, end statedb.Block, base chain.Ref) (finished bool, _ error)
 
 	// Read answers at a block, with nil for an absent key and with proofs if
 	// asked, or fails with statedb.ErrNotRetained. So does Export.

@@ -1,29 +1,40 @@
-# B1127. A pruned node without a checkpoint replays the chain for one bad bucket, if finality has passed its head
+# B1127. A pruned node without a checkpoint replays the chain, if a value that it has lost is overwritten before its repair
 
-**Open.** It fetches and replays every block, or waits if no peer has them, until its operator gives it the checkpoint that it names.
+**Partly open.** If a lost value is in no saved block, and a final block above the node's head has replaced it, the node fetches and replays every block, or waits for them, until its operator gives it the checkpoint that it names.
 
 ## How it showed
 
-Report `record/24`, known as `B58` (a). Found by a tester (a model), on real processes. P71 allows the replay, but P13 and P18 promise more.
+Report `record/24`, known as `B58` (a). Found by a tester (a model), on real processes: one bad bit cost a replay whenever finality had passed the node's head. P71 allows the replay, but P13 and P18 promise more.
 
 ## Cause
 
-Without a checkpoint a node must check every root from block 0 (P3, P7). Peers have the state only from their finalized block up. Once that is above the node's former head, they have the lost part at no block whose root the node has checked.
+Without a checkpoint a node must check every root from block 0 (P3, P7). Peers have the state only from their finalized block up. Once that was above the node's former head, it gave the repair up without asking them.
 
 ## Fix
 
-None. The report proposed to fetch the part at a later block, and go on checking the roots of the rest. That cannot work. Each root between needs the lost part's hash at that height.
-If two of its keys are overwritten at different heights, the hash between them depends on the old value of the second, which neither the later chunk nor any kept diff holds.
-Only the pruned block that wrote it does. So the node must either fetch old blocks, which it does, or pass over roots, which only a checkpoint allows.
+The node now takes the later chunks, and tries to finish at its former head. It undoes the writes that the blocks between made to those chunks: each such key gets its last value in the saved diffs, or is taken to be new.
+The signed root of the former head proves or refutes that guess, so no root is passed over. A wrong guess is dropped, and the import is set aside as before, but now complete. So it is if peers send no chunk for as long as the state would take to fetch.
 
-A later chunk would do for a part that no block has written since. That was not built. It would often help a large state after a short outage, and seldom a small or busy one.
+The guess is right more often the less is fetched. A bad bit or sector used to cost its bucket, of some dozens of keys. It now costs its groups, of at most four keys each, and nothing if it lies in the bucket's list of groups.
 
-Nothing sound is deleted meanwhile: the node keeps it in `incoming/`, and its status names the `--checkpoint` that finishes the repair at once.
+A node that had also lost `blocks/` set its import aside, but did not name the checkpoint (P71). It does now.
+
+## What cannot be fixed
+
+Let a key's value be lost, and let a block above the node's head overwrite it. To check that block's root, the node must show that the state before it has the parent's root, which takes the hash of the old value.
+Neither a later chunk nor a saved diff has that. Only the pruned block that wrote it does, and nothing says which block that is. So the node must fetch old blocks, or pass over a root, which only a checkpoint allows.
+
+A lost `.extents` file is thousands of such chances. The earlier store could work out a lost file of recent patches from the saved diffs. Recent writes are now in `.values` files, which are found again in the same way; an `.extents` file has the only copy of old keys.
+
+Two cases could be narrowed further, and were not. A value that waited for the sweep leaves its hash behind, which would do for the check. And the node gives the guess up beyond 4,096 chunks.
 
 ## Tests
 
-`TestBugAPrunedNodeWithoutACheckpointReplaysIfFinalityPassesItsDamagedState` is expected to fail.
+`TestALostPartIsTakenFromALaterBlockIfTheRootProvesIt` is the case that was expected to fail before. `later_chunks_test.go` also cuts the power at every write of it, and loses `blocks/` too. In `statedb`, see `backdate_test.go` and `TestABadBitCostsAtMostAGroupOfItsBucket`.
+
+`TestBugAPrunedNodeWithoutACheckpointReplaysIfFinalityPassesItsDamagedState` and `TestBugAPrunedNodeWithoutACheckpointReplaysForALostFileOfBuckets` show what is left.
+`TestALostFileOfBucketsCostsANodeWithoutACheckpointAtMostAReplay` and `TestACheckpointFinishesARepairFromWhatAReplayHasKept` hold what it may cost.
 
 ## Cost
 
-None, as nothing has changed.
+A replay that is needed begins later, by the time to fetch the lost parts and the blocks up to them.

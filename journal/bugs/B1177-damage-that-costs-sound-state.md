@@ -1,14 +1,14 @@
 # B1177. Some kinds of damage cost sound parts of the state
 
-**Open.** Each case takes two faults, a very large one, or a fault just before an upgrade.
+**Partly open.** A record of the pages that is bad in both copies can still cost its keys, and a state that is migrated while damaged needs a peer for what the old store could work out alone.
 
 ## How it showed
 
 Known from the docs as `K2` and `K3`. P13 says that a repair discards nothing sound. No answer is wrong, and peers or a replay supply what is given up.
 
-- A record of the pages that is bad in both copies costs the keys below it, up to a 256th of the state.
-- Beyond 65,536 lost buckets, each further one costs its page.
-- A state of `d759740e` that is migrated while damaged needs a peer for a bucket that the old store could often work out alone. If its repair had become a replay, a `--checkpoint` cannot finish it from the old remains.
+1. A record of the pages that was bad in both copies cost the keys below it, up to a 256th of the state.
+2. Beyond 65,536 lost buckets, each further one cost its page.
+3. A state of `d759740e` that is migrated while damaged needs a peer for a bucket that the old store could often work out alone. If its repair had become a replay, a `--checkpoint` cannot finish it from the old remains.
 
 ## Cause
 
@@ -16,12 +16,22 @@ Only a page says where its buckets are, and which values wait for them. The list
 
 ## Fix
 
-None was written. Scanning the extents would find a lost page's buckets, but the values that waited for them have no frames in their log, and deletions have no bytes there at all. So the page's hash could not in general be reached without a change of format. The last case would need the old release's repair, of some 300 lines, to be ported. Its files are kept in `state/damaged-format-6`.
+1. The salvage scans the extent log for buckets, which describe themselves. It takes the newest under each prefix, puts the saved diffs over them, and undoes the blocks above finality with the history. It keeps that only if the whole state then has its root.
+2. Giving up pages hardly shortened the list, since a page seldom has two lost buckets. A page now always keeps its sound entries. Beyond 65,536 holes it lists up to three of its own, or else one that covers them, so the list is still bounded by the number of pages.
+3. A migrated state now counts as salvaged, so a node without a checkpoint can [take its lost parts from a later block](B1127-pruned-node-replays-for-one-bucket.md).
+
+## What is left
+
+The guess of the first case fails if a leaf has waited for longer than its diff was kept, if a page was last swept on a branch that lost, or if anything else is lost too.
+Waiting values have no frames in their log, and deletions have no bytes there at all, so with both copies of the page and the diff gone, nothing on the disk says that a key was deleted.
+
+The old release's repair, of some 300 lines, has not been ported. Its files are kept in `state/damaged-format-6`.
 
 ## Tests
 
-`TestARecordThatIsBadInBothCopiesOfThePagesCostsAtMostAPage` shows the first case, and is expected to fail. The others have no test.
+`TestARecordThatIsBadInBothCopiesOfThePagesCostsAtMostAPage` failed without the fix. `TestScatteredLossesInAVeryLargeStateCostOnlyThemselves` lowers the 65,536 to zero, on a state of 6 MB; no state of hundreds of gigabytes was tried.
+`TestBugABadRecordCostsItsKeysIfTheDiffsOfItsWaitingLeavesArePruned` shows what is left of the first case, and `TestABadRecordCostsNoKeyOutsideIt` bounds it. What is left of the third has no test.
 
 ## Cost
 
-None.
+After such a record is lost, the salvage reads the extent log and the saved diffs once more, and may write up to a quarter of the free disk for a guess. The list of holes can be three times as long as before.

@@ -204,6 +204,14 @@ func (s *State) Salvage(context.Context, uint64, statedb.Blocks) (statedb.Progre
 // Refill always fails.
 func (s *State) Refill() error { return errNoSnapshots }
 
+// UndoRefill always fails.
+func (s *State) UndoRefill(context.Context) error { return errNoSnapshots }
+
+// FinishImportBelow always fails.
+func (s *State) FinishImportBelow(context.Context, statedb.Blocks, statedb.Blocks, statedb.Block, chain.Ref) (bool, error) {
+	return false, errNoSnapshots
+}
+
 // SetAside always fails.
 func (s *State) SetAside() error { return errNoSnapshots }
 

@@ -49,58 +49,17 @@ func patienceFor(stateBytes int64) time.Duration {
 type repair struct {
 	awaited    uint64 // the height that finality must reach, or zero
 	waited     bool
+	probing    bool          // peers are being asked to show that they have a state
 	replayable bool          // see point
 	timer      machine.Timer // ends that wait, or has the state read again
 	aside      *chain.Header // see point
-}
-
-func (k *repair) stopWaiting() {
-	if k.timer != nil {
-		k.timer.Stop()
-	}
-	k.awaited, k.timer = 0, nil
+	stall      stall
+	checked    chain.Ref // the last head before the verdict futile
 }
 
 func (r *Recovery) patienceForState() time.Duration {
 	_, bytes := r.state.Work()
 	return patienceFor(bytes)
-}
-
-// awaitFinalHead holds up the next search until finality has reached a damaged state, or for long enough.
-// The wait goes on for as long as nothing could replace the state: neither the node's own blocks, nor a file, nor a peer.
-func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
-	k, wait := &r.repair, r.patienceForState()
-	k.awaited, k.waited, k.replayable, r.verdict = height, true, replayable, damaged
-	unread := replayable && !r.offline
-	var expire func()
-	expire = func() {
-		mustRead := unread && r.cutOff() // a block may be bad though the scrub has not found it yet
-		switch {
-		case mustRead && !r.loop.StateBusy():
-			var err error
-			run, applied := r.saver.FinalRun(), r.history.Applied()
-			r.loop.DoState(machine.Cost{}, func() {
-				err = storage.CheckFinalBlocks(r.loop.Context(), r.store, run, 1, min(applied, run.Last))
-			}, func() {
-				unread, k.replayable = false, err == nil
-				expire()
-			})
-		case mustRead || (r.AwaitsSource() && !r.snapshot.SeedReplacesState()):
-			k.timer = r.loop.After(wait, expire)
-		default:
-			k.awaited, k.timer = 0, nil
-		}
-	}
-	k.timer = r.loop.After(wait, expire)
-	r.loop.Log.Warn("the damaged state can be read only at its head, and will be repaired once that is final", "height", height, "wait_at_most", wait)
-}
-
-// AwaitsFinalHead reports that the wait of awaitFinalHead is under way.
-func (r *Recovery) AwaitsFinalHead() bool { return r.repair.awaited > 0 && !r.loop.Stopped() }
-
-// AwaitsSource reports that this wait will go on, unless a seed can replace the state.
-func (r *Recovery) AwaitsSource() bool {
-	return r.AwaitsFinalHead() && !r.repair.replayable && !r.offline && r.cutOff()
 }
 
 // retryReads has the state read again now and then, while no peer supplies what read errors have hidden.
@@ -144,8 +103,8 @@ func (s *search) planSalvage() (p point, err error) {
 		return p, err
 	}
 	if _, bytes := s.state.Work(); !whole && !s.waited && head.Height > s.progress.Final[0].Last {
-		quick, run := s.isArchive() && head.Height <= quickReplayBlocks && bytes <= quickReplayBytes, s.progress.Final[0]
-		if !quick || storage.CheckFinalBlocks(s.ctx, s.store, run, 1, min(s.progress.Applied, run.Last)) != nil {
+		quick := s.isArchive() && head.Height <= quickReplayBlocks && bytes <= quickReplayBytes
+		if !quick || checkAppliedBlocks(s.ctx, s.store, s.progress) != nil {
 			return point{awaitsHead: head.Height}, nil
 		}
 	}
@@ -249,10 +208,11 @@ func (s *search) keepsEveryBlock() bool {
 	return p.Base.Height == 0 && p.Final[0].First == 0 && p.Kept.From <= 1 && !s.needsSnapshot && s.skippedFrom == nil
 }
 
-// asideAbove is the block of a snapshot that was set aside, if a replay from a height needs pruned blocks to get there.
+// asideAbove is the block of a snapshot that was set aside, if a replay from a height needs pruned or lost blocks to get there.
 func (s *search) asideAbove(height uint64) *chain.Header {
 	aside, kept := s.state.Aside()
-	if !kept || height+1 >= s.progress.Kept.From || aside.Lowest <= height || aside.Highest > s.progress.Final[0].Last {
+	lost := slices.ContainsFunc(s.gaps, func(gap blockstore.Span) bool { return gap.Last > height && gap.First <= aside.Lowest })
+	if !kept || (height+1 >= s.progress.Kept.From && !lost) || aside.Lowest <= height || aside.Highest > s.progress.Final[0].Last {
 		return nil
 	}
 	h, _ := s.finalHeader(aside.Highest) // if it is lost, peers have it all

@@ -74,11 +74,12 @@ type Recovery struct {
 type verdict uint8
 
 const (
-	sound      verdict = iota
-	damaged            // what verifies is kept; see damage.go
-	unsalvaged         // it is damaged, and the search for its sound parts has failed
-	unfit              // it is proved to be of no use, and is emptied
-	futile             // it is a snapshot that only a checkpoint would let the node finish
+	sound        verdict = iota
+	damaged              // what verifies is kept; see damage.go
+	unsalvaged           // it is damaged, and the search for its sound parts has failed
+	unfit                // it is proved to be of no use, and is emptied
+	futile               // it is a snapshot that only a checkpoint would let the node finish at its highest block
+	unrefillable         // its lost parts were being built from the blocks, of which one is not to be had
 )
 
 // New makes a Recovery. Call Resume once the saved headers are in the tree.
@@ -105,16 +106,9 @@ func (r *Recovery) Resume() {
 
 // findState looks for it again in a job, if the node has lost its state.
 func (r *Recovery) findState() {
-	if r.snapshot.Futile() && !r.loop.StateBusy() {
-		r.snapshot.GiveUp()
-		r.history.ForgetChecked()
-		r.head.Unroot()
-		r.verdict, r.cleanedUp = futile, false
-	}
+	r.watchRepair()
 	r.retryReads()
-	if r.AwaitsSource() {
-		r.snapshot.SeedReplacesState() // so that the answer is known when the wait runs out
-	}
+	r.watchSources()
 	if r.due() {
 		run, done := r.attempt()
 		r.loop.DoState(machine.Cost{}, run, done)
@@ -178,14 +172,15 @@ func (r *Recovery) attempt() (run, done func()) {
 	s := search{
 		ctx: r.loop.Context(), store: r.store, state: r.state, genesis: r.genesis, progress: r.saver.Durable(),
 		log: r.loop.Log, verdict: r.verdict, proof: r.proof, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
-		mayMoveBase: r.history.MayMoveBase(), checkedHeight: r.history.CheckedHeight(), applied: r.history.Applied(),
+		mayMoveBase: r.history.MayMoveBase(), checkedHeight: r.history.CheckedHeight(), applied: r.history.Applied(), gaps: r.repairer.Gaps(),
 		waited:       r.repair.waited,
+		checked:      r.repair.checked,
 		keepsHistory: r.applier.KeepsHistory(),
 	}
 	if s.stepBack {
 		s.ready = r.readyBelow(r.state.Head().Height)
 	}
-	r.repair.stopWaiting()
+	r.stopWaiting()
 	r.repair.aside = nil
 	r.verdict, r.unvouched = sound, false
 	r.head.Unroot()

@@ -33,6 +33,7 @@ type search struct {
 
 	verdict       verdict        // act on this before searching
 	proof         *discard.Proof // for the verdict unfit
+	checked       chain.Ref      // for the verdict futile
 	stepBack      bool           // before searching, undo the state's last block, or all that finality has ruled out
 	skippedFrom   *uint64        // before searching, set the state aside; see Recovery.skippedFrom
 	needsSnapshot bool           // a snapshot has been begun, so replay is no longer an option
@@ -40,7 +41,8 @@ type search struct {
 
 	mayMoveBase   bool // see history.History for both
 	checkedHeight uint64
-	applied       uint64 // as progress.Applied, but with what has not been saved yet
+	applied       uint64           // as progress.Applied, but with what has not been saved yet
+	gaps          blockstore.Spans // likewise
 
 	keepsHistory bool // see settled
 
@@ -99,7 +101,9 @@ func (s *search) find() (p point, err error) {
 	case s.verdict == unfit:
 		err = s.discard(s.proof)
 	case s.verdict == futile:
-		err = s.state.SetAside()
+		err = s.finishOrSetAside()
+	case s.verdict == unrefillable:
+		err = s.state.UndoRefill(s.ctx)
 	case s.verdict == unsalvaged:
 		err = s.giveUpSalvage()
 	case s.verdict == damaged && (importing || s.skippedFrom != nil): // locate resumes it, or the skip sets it aside

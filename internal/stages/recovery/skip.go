@@ -78,7 +78,8 @@ func (r *Recovery) Heard() {
 	k, outage := &r.skipTimer, r.cutOff()
 	k.heardAt = r.loop.Now()
 	waiting, pacing := k.timer != nil && r.needsPeers(), r.pace.phase == measuring
-	if !outage || (!waiting && !pacing) {
+	repairing := r.snapshot.Refilling() || r.snapshot.AwaitsLaterChunks() // so watchRepair has a timer to set
+	if !outage || (!waiting && !pacing && !repairing) {
 		return
 	}
 	if waiting {
@@ -202,8 +203,13 @@ func (r *Recovery) lacksFewBlocks(whole uint64) bool {
 
 // skipTo gives up the state or snapshot in hand, for a snapshot in a run.
 func (r *Recovery) skipTo(target int, whole uint64, why string) {
-	r.loop.Log.Warn(why, "height", whole+1)
 	r.stopPacing()
+	if r.snapshot.Refilling() { // its sound parts do not need that block
+		r.giveUpRefill()
+		r.loop.React()
+		return
+	}
+	r.loop.Log.Warn(why, "height", whole+1)
 	if r.head.Importing() {
 		r.skipTimer.restarts++
 	} else if r.pastCheckpoint() {

@@ -25,6 +25,20 @@ func (s *Syncer) Salvage() {
 // Salvaging reports that the snapshot is of a damaged state that has not been given up yet.
 func (s *Syncer) Salvaging() bool { return s.download != nil && s.download.salvaging }
 
+// AwaitsLaterChunks reports that a repair lacks parts which peers have only at blocks where it may not end.
+func (s *Syncer) AwaitsLaterChunks() bool {
+	d := s.download
+	return d != nil && !d.unchecked && !d.replayable && len(d.Missing) > 0 && len(d.importing) == 0 && !s.movesBase() && s.overtaken()
+}
+
+// Refilling reports that lost parts are being built from the saved blocks.
+func (s *Syncer) Refilling() bool {
+	return s.download != nil && !s.download.unchecked && s.download.Refilling
+}
+
+// GiveUpRefill is Abandon for such a repair. When it is begun again, peers will be asked for those parts.
+func (s *Syncer) GiveUpRefill() { s.download, s.unfinished = nil, true }
+
 // SalvageFailed reports that not even the sound parts of such a state could be found.
 func (s *Syncer) SalvageFailed() bool { return s.download != nil && s.download.salvageFailed }
 

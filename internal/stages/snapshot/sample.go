@@ -23,6 +23,7 @@ type sample struct {
 	began     time.Time
 	minHeight uint64
 	missing   []proof.Prefix
+	answered  bool
 }
 
 // BeginSample has the state asked for at a final height or later, though none is imported. No
@@ -30,6 +31,15 @@ type sample struct {
 func (s *Syncer) BeginSample(minHeight uint64) {
 	s.sample = &sample{began: s.loop.Now(), minHeight: minHeight, missing: []proof.Prefix{{}}}
 }
+
+// BeginProbe is BeginSample for a 65,536th of the state, only to learn whether any peer has one.
+func (s *Syncer) BeginProbe() {
+	s.BeginSample(max(s.saver.FinalRun().Last, 1))
+	s.sample.missing = []proof.Prefix{{Len: 16}}
+}
+
+// ProbeIsAnswered reports that a chunk of that has been proved.
+func (s *Syncer) ProbeIsAnswered() bool { return s.sample != nil && s.sample.answered }
 
 // EndSample stops the asking, and says what has come.
 func (s *Syncer) EndSample() Sample {
@@ -51,7 +61,7 @@ func (p *sample) take(chunk *proof.Chunk, now time.Time) error {
 		return errChunkUnwanted
 	}
 	p.missing, p.Took = statedb.Without(p.missing, chunk.Prefix), now.Sub(p.began)
-	p.Bytes += len(chunk.Entries)
+	p.Bytes, p.answered = p.Bytes+len(chunk.Entries), true
 	return nil
 }
 

@@ -146,7 +146,8 @@ func (s *Syncer) movesBase() bool { return s.history.MayMoveBase() && !s.downloa
 func (s *Syncer) Abandon() { s.download = nil }
 
 // Futile reports that the node does not move its base, and that the snapshot cannot end at a
-// block that it has checked. Peers have no state below their finalized block.
+// block that it has checked. Peers have no state below their finalized block. A salvage
+// first takes their later chunks, with which package recovery may yet finish it at such a block.
 func (s *Syncer) Futile() bool {
 	d := s.download
 	switch {
@@ -156,10 +157,12 @@ func (s *Syncer) Futile() bool {
 	case d.unchecked || (d.replayable && len(d.Missing) > 0):
 		return false
 	case len(d.Missing) > 0:
-		return s.saver.FinalRun().Last > s.history.CheckedHeight()
+		return s.overtaken() && !d.Salvaged
 	}
 	return s.complete() && !s.history.HasChecked(s.tree.BestAt(d.Highest))
 }
+
+func (s *Syncer) overtaken() bool { return s.saver.FinalRun().Last > s.history.CheckedHeight() }
 
 // GiveUp is Abandon for a snapshot that nothing will replace.
 func (s *Syncer) GiveUp() { s.download, s.unfinished = nil, false }
@@ -174,6 +177,9 @@ func (s *Syncer) Unfinished() bool { return s.unfinished }
 func (s *Syncer) Fetched() bool {
 	return s.download != nil && !s.download.unchecked && len(s.download.Missing) == 0
 }
+
+// BytesImported counts the entries of all chunks since the start.
+func (s *Syncer) BytesImported() uint64 { return s.counters.BytesImported }
 
 // Floor is the lowest block that a chunk of an active snapshot may be of.
 func (s *Syncer) Floor() uint64 { return s.download.floor }

@@ -67,6 +67,9 @@ func (c *converter) fill(ctx context.Context, from *source) (err error) {
 	default:
 		err = c.convertImport(ctx, from.state, from.remains)
 	}
+	if _, incomplete := c.store.Importing(); err == nil && incomplete && (from.isWhole() || from.remains != nil) {
+		err = c.store.MarkSalvaged()
+	}
 	if err != nil {
 		return err
 	}

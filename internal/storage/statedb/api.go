@@ -97,11 +97,13 @@ type limits struct {
 	minSweepPerLeaf, maxSweepPerLeaf int64
 	// tableLeaves fill a record of a table.
 	tableLeaves int
+	// manyHoles of a salvage are listed however close together they are; see holesPerPage.
+	manyHoles int
 }
 
 var defaultLimits = limits{
 	groupEntries: 4, groupBytes: 2 << 10, bucketBytes: 10 << 10, extentBytes: 160 << 10, waitingLeaves: 384,
 	taskEdits: 96, crowdEdits: 1 << 13, taskBytes: 1 << 20, residentLevels: 2 * recordLevels,
 	minFileBytes: 8 << 20, minSweepBytes: 1 << 20, minCheckpointBytes: 64 << 20, minRedoBytes: 4 << 20, tableLeaves: 64,
-	minSweepPerLeaf: 1280, maxSweepPerLeaf: 4096,
+	minSweepPerLeaf: 1280, maxSweepPerLeaf: 4096, manyHoles: 1 << 16,
 }

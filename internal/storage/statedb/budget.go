@@ -64,6 +64,9 @@ func (b budget) spillLoadBytes(root totals) int64 {
 	return min(b.spareBytes(root)/8, 1<<30) + b.taskBytes
 }
 
+// lostKeys is how many keys a repair may remember while it looks for their values. Each takes up to 512 bytes.
+func (b budget) lostKeys() int64 { return b.bytes / 512 }
+
 // maxBucketScale times limits.bucketBytes is the largest that buckets get.
 const maxBucketScale = 4
 

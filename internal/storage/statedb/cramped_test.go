@@ -154,6 +154,26 @@ func TestAWindowThatIsPlannedToFitTheDiskDoesFit(t *testing.T) {
 
 func TestASpilledWindowOfTinyWritesStaysWithinTheBudget(t *testing.T) {
 	testmark.Long(t)
+	var deletions []chain.Write
+	for i := 0; len(deletions) < 1000; i++ {
+		key := []byte{byte(i >> 16), byte(i >> 8), byte(i)}
+		if path := proof.PathOf(key); (proof.Prefix{Len: 10}).Holds(&path) {
+			deletions = append(deletions, chain.Write{Key: key})
+		}
+	}
+	replayWithinTheBudget(t, chain.NewDiff(deletions))
+}
+
+func TestOneKeyThatGetsAllTheWritingIsLoadedALittleAtATime(t *testing.T) {
+	testmark.Long(t)
+	// A spill of these has 36 MB, which is more than the budget.
+	if peak := replayWithinTheBudget(t, chain.NewDiff([]chain.Write{{Key: []byte("busy"), Value: make([]byte, 60_000)}})); peak > 0.75 {
+		t.Errorf("it took %.2f of the budget", peak)
+	}
+}
+
+// replayWithinTheBudget applies a diff in many final blocks, and returns the most of the budget that this took.
+func replayWithinTheBudget(t *testing.T, diff *chain.Diff) float64 {
 	const budget = 32 << 20
 	a, disk := author{Rand: rand.New(rand.NewPCG(1, 1))}, newMeter()
 	s, err := statedb.Open(statedb.Options{FS: disk, Dir: t.TempDir(), Genesis: genesis.Ref, MemoryBytes: budget, Workers: 2, Inline: true})
@@ -167,13 +187,6 @@ func TestASpilledWindowOfTinyWritesStaysWithinTheBudget(t *testing.T) {
 		}))
 	}
 	produce(chain.NewDiff(a.writes(plainKeys(0, 600, 8), 60_000)))
-	var deletions []chain.Write
-	for i := 0; len(deletions) < 1000; i++ {
-		key := []byte{byte(i >> 16), byte(i >> 8), byte(i)}
-		if path := proof.PathOf(key); (proof.Prefix{Len: 10}).Holds(&path) {
-			deletions = append(deletions, chain.Write{Key: key})
-		}
-	}
 	before, peak, done := liveHeap(), int64(0), atomic.Bool{}
 	var sampling sync.WaitGroup
 	sampling.Go(func() {
@@ -181,9 +194,10 @@ func TestASpilledWindowOfTinyWritesStaysWithinTheBudget(t *testing.T) {
 			peak = max(peak, liveHeap())
 		}
 	})
-	produce(slices.Repeat([]*chain.Diff{chain.NewDiff(deletions)}, 2500)...)
+	produce(slices.Repeat([]*chain.Diff{diff}, 2500)...)
 	done.Store(true)
 	if sampling.Wait(); peak-before > 2*budget {
 		t.Errorf("a budget of %d bytes took %d", budget, peak-before)
 	}
+	return float64(peak-before) / budget
 }

@@ -19,6 +19,9 @@ var errNoImport = errors.New("no snapshot is being imported")
 type Progress struct {
 	Missing         []proof.Prefix // in path order; empty once all is here
 	Lowest, Highest uint64         // the heights of the chunks so far, as far as they have been rolled forward
+
+	// Salvaged says that FinishImportBelow may succeed, and Refilling that UndoRefill has something to undo.
+	Salvaged, Refilling bool `json:"-"`
 }
 
 // Without returns what is left of disjoint prefixes in path order, when some parts are taken
@@ -41,11 +44,18 @@ func Without(prefixes []proof.Prefix, parts ...proof.Prefix) []proof.Prefix {
 
 // Importing reports on an unfinished import, which survives a restart.
 func (s *Store) Importing() (Progress, bool) {
-	p := s.versions.latest().Importing
+	return s.versions.latest().importProgress()
+}
+
+func (v *version) importProgress() (Progress, bool) {
+	p := v.Importing
 	if p == nil {
 		return Progress{}, false
 	}
-	return Progress{Missing: slices.Clone(p.Missing), Lowest: p.Lowest, Highest: p.Highest}, true
+	return Progress{
+		Missing: slices.Clone(p.Missing), Lowest: p.Lowest, Highest: p.Highest,
+		Salvaged: v.Supplied != nil, Refilling: v.Refill != nil && p.Lowest < v.Refill.SoundAt,
+	}, true
 }
 
 // Import adds chunks that have passed Verify at final heights, in any order. The first replaces
@@ -86,6 +96,7 @@ func (s *Store) importChunks(chunks []*proof.Chunk, laid *Verified, afresh bool)
 		}
 		// Chunks do not come back to a page, and a tree that is on disk makes a Flush cheap.
 		next = next.withRoot(s.writer.shrink(next.root, 0, 0))
+		next.Supplied = v.Supplied.with(chunks)
 		if err := s.disk.flush(); err != nil {
 			return nil, err
 		}
@@ -153,13 +164,18 @@ func (s *Store) FinishImport(ctx context.Context, blocks Blocks, end chain.Ref, 
 		if v.root.hash != root {
 			return nil, cmp.Or(s.Scrub(ctx), error(&WrongRootError{Block: end, Signed: root, Computed: v.root.hash}))
 		}
-		v, err := s.writer.loaded(v, math.MaxInt64)
-		if err != nil {
-			return nil, err
-		}
-		done := *v
-		done.position = position{Block: end, Base: base, History: noHistory(end.Height), SweepDebt: v.SweepDebt}
-		return &done, nil
+		return s.writer.finished(v, end, base)
 	}, true)
 	return cmp.Or(err, s.Flush())
+}
+
+// finished makes a state of an import that has the root of a block.
+func (w *writer) finished(v *version, end, base chain.Ref) (*version, error) {
+	v, err := w.loaded(v, math.MaxInt64)
+	if err != nil {
+		return nil, err
+	}
+	done := *v
+	done.position = position{Block: end, Base: base, History: noHistory(end.Height), SweepDebt: v.SweepDebt}
+	return &done, nil
 }

@@ -150,7 +150,7 @@ func (w *life) snapshot() {
 			must(w, w.store.Flush())
 			w.reopen()
 		}
-		want = Progress{Without(want.Missing, c.Prefix), min(want.Lowest, c.Height), max(want.Highest, c.Height)}
+		want = Progress{Missing: Without(want.Missing, c.Prefix), Lowest: min(want.Lowest, c.Height), Highest: max(want.Highest, c.Height)}
 		if got, _ := w.store.Importing(); fmt.Sprint(got) != fmt.Sprint(want) {
 			w.Fatalf("the import has come to %v, not %v", got, want)
 		}

@@ -1,6 +1,8 @@
 package statedb
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"sort"
 
@@ -30,6 +32,38 @@ func (s *Store) Refill() error {
 	return errors.Join(err, s.Flush())
 }
 
+// UndoRefill durably empties the parts that have yet to catch up with the others, so that they are missing again.
+func (s *Store) UndoRefill(ctx context.Context) error {
+	err := s.writer.advance(func(v *version) (*version, error) {
+		if p, _ := v.importProgress(); !p.Refilling {
+			return nil, nil
+		}
+		built, progress := View{store: s, tree: v.root}, &Progress{Missing: v.Refill.Parts, Lowest: v.Refill.SoundAt, Highest: v.Importing.Highest}
+		for _, part := range progress.Missing {
+			for rest := []proof.Prefix{part}; len(rest) > 0; {
+				chunk, err := built.Export(rest[0], proof.MaxChunkBytes)
+				if err = cmp.Or(err, ctx.Err()); err != nil {
+					return nil, err
+				}
+				var deletions []byte
+				for w := range chain.WritesOf(chunk.Entries) {
+					if v.Refill.needs(w.Key) { // a chunk may show a neighbour
+						deletions = chain.Write{Key: w.Key}.Append(deletions)
+					}
+				}
+				if v, err = s.writer.withEntries(v, [][]byte{deletions}, progress, 0); err != nil {
+					return nil, err
+				}
+				rest = Without(rest, chunk.Prefix)
+			}
+		}
+		next := *v
+		next.Refill, next.Importing = nil, progress
+		return &next, nil
+	})
+	return errors.Join(err, s.Flush())
+}
+
 // narrow leaves out of some blocks the writes that no part needs. A nil refill leaves out none.
 func (f *refill) narrow(blocks Blocks) Blocks {
 	return func(yield func(Block, error) bool) {
@@ -50,8 +84,10 @@ func (f *refill) narrow(blocks Blocks) Blocks {
 	}
 }
 
-func (f *refill) needs(key []byte) bool {
-	bits := pathOf(key).bits()
-	i := sort.Search(len(f.Parts), func(i int) bool { return f.Parts[i].Bits > bits }) - 1
-	return i >= 0 && bits <= lastOf(f.Parts[i].Bits, f.Parts[i].Len)
+func (f *refill) needs(key []byte) bool { return anyHolds(f.Parts, pathOf(key).bits()) }
+
+// anyHolds reports whether a path is under one of some disjoint prefixes, which are in order.
+func anyHolds(parts []proof.Prefix, bits uint64) bool {
+	i := sort.Search(len(parts), func(i int) bool { return parts[i].Bits > bits }) - 1
+	return i >= 0 && bits <= lastOf(parts[i].Bits, parts[i].Len)
 }

@@ -86,7 +86,7 @@ func chainedState(t *testing.T) (*vfs.MemFS, *modelBlock, proof.Prefix, *segment
 	return fs, head, at, file, p
 }
 
-func TestALostDeltaCostsNothingInOneCopyAndItsShardInBoth(t *testing.T) {
+func TestALostDeltaCostsNothingInOneCopyAndAtMostItsShardInBoth(t *testing.T) {
 	for _, logs := range [][]int{{pageLog}, {mirrorLog}, {pageLog, mirrorLog}} {
 		fs, head, at, file, p := chainedState(t)
 		for _, log := range logs {
@@ -102,9 +102,14 @@ func TestALostDeltaCostsNothingInOneCopyAndItsShardInBoth(t *testing.T) {
 		} else if want = append(want, at); !errors.Is(s.Damage(), ErrCorrupt) {
 			t.Fatal("the damage is", s.Damage())
 		}
-		salvage, err := s.Salvage(t.Context(), head.Ref.Height, head.after(0))
+		salvage, err := s.Salvage(t.Context(), head.Ref.Height, Each())
 		if must(t, err); !slices.Equal(salvage.Missing, want) {
 			t.Errorf("%v is missing, not %v", salvage.Missing, want)
+		}
+		salvage.Discard()
+		salvage, err = s.Salvage(t.Context(), head.Ref.Height, head.after(0))
+		if must(t, err); len(salvage.Missing) > 0 {
+			t.Errorf("with the diffs, %v is missing", salvage.Missing)
 		}
 		must(t, errors.Join(salvage.Commit(), finishImport(t, s, head, false), compare(t, s, head)))
 	}

@@ -30,12 +30,8 @@ type Salvage struct {
 	Progress
 }
 
-const (
-	// Beyond maxHoles a damaged page is given up whole, so the list is bounded by the number of pages.
-	maxHoles = 1 << 16
-	// lostKeyBytes of the budget pay for remembering a key whose value is lost.
-	lostKeyBytes = 512
-)
+// holesPerPage bounds a list of more than limits.manyHoles. A page with more losses has one hole that covers them.
+const holesPerPage = 3
 
 // Salvage checks the whole state as it was at a height from Oldest to Head, which must be final by the time of
 // Commit. The head needs none of the history. An unfinished import stays at its own heights.
@@ -46,7 +42,7 @@ func (s *Store) Salvage(ctx context.Context, height uint64, saved Blocks) (*Salv
 	head, pin := s.versions.retainHead()
 	result := &Salvage{store: s, pin: pin}
 	err := s.writer.locked(func(_ *version, final uint64) error {
-		sv := salvager{writer: s.writer, ctx: ctx, height: height, suspects: suspects, lost: map[chain.Hash]lostKey{}}
+		sv := salvager{writer: s.writer, ctx: ctx, height: height, suspects: suspects, lost: map[chain.Hash]lostKey{}, unindexed: unindexed{oldest: noAddress}}
 		s.disk.cache.clear()
 		if head.Importing != nil {
 			sv.height = head.Importing.Highest
@@ -55,7 +51,7 @@ func (s *Store) Salvage(ctx context.Context, height uint64, saved Blocks) (*Salv
 		} else if view, err := s.lookBack(head, height); err != nil {
 			return err
 		} else {
-			sv.past = view.past
+			sv.past, sv.root = view.past, view.Root
 		}
 		root, err := sv.walk(head.root, proof.Prefix{})
 		if err == nil {
@@ -68,11 +64,18 @@ func (s *Store) Salvage(ctx context.Context, height uint64, saved Blocks) (*Salv
 		if head.Importing != nil {
 			v.Importing.Lowest, sv.holes = head.Importing.Lowest, append(sv.holes, head.Importing.Missing...)
 		}
-		if result.next, err = sv.findLost(v, saved); err == nil {
+		if v, err = sv.findLost(v, saved); err != nil {
+			return err
+		}
+		s.versions.movePin(pin, v.root)
+		if result.next, err = sv.findUnindexed(v, saved); err == nil {
 			s.versions.movePin(pin, result.next.root)
-			result.next.Importing.Missing = tidyPrefixes(sv.holes)
-			result.Progress = *result.next.Importing
-			result.Missing = slices.Clone(result.Missing)
+			missing := tidyPrefixes(sv.holes)
+			result.next.Importing.Missing, result.next.Supplied = missing, head.Supplied
+			if head.Importing == nil && !slices.Contains(missing, proof.Prefix{}) {
+				result.next.Supplied = new(supplied)
+			}
+			result.Progress, _ = result.next.importProgress()
 		}
 		return err
 	})
@@ -164,12 +167,14 @@ func (s *Store) findSuspects(ctx context.Context) *suspects {
 
 type salvager struct {
 	*writer
-	ctx      context.Context
-	height   uint64
-	past     past
-	suspects *suspects
-	holes    []proof.Prefix
-	lost     map[chain.Hash]lostKey // by the hashes of their leaves
+	ctx       context.Context
+	height    uint64
+	past      past
+	root      chain.Hash // at the height; zero for an import
+	suspects  *suspects
+	unindexed unindexed
+	holes     []proof.Prefix
+	lost      map[chain.Hash]lostKey // by the hashes of their leaves
 }
 
 type lostKey struct {
@@ -179,9 +184,11 @@ type lostKey struct {
 
 // walk returns what is sound in a subtree. All but its top is stored, as the head's tree is still in memory.
 func (s *salvager) walk(n *node, at proof.Prefix) (*node, error) {
+	stub := n
 	n, err := s.aside().load(n, at.Len)
 	switch {
 	case err != nil:
+		s.unindexed.add(stub, at)
 	case n.isInner():
 		var child [2]*node
 		for side := range child {
@@ -222,46 +229,33 @@ func (s *salvager) page(n *node, at proof.Prefix) (*node, error) {
 		for _, l := range replaced {
 			edits = append(edits, edit{leaf: l, source: logged})
 		}
-	case !errors.Is(err, ErrCorrupt) || len(s.holes) >= maxHoles:
+	case !errors.Is(err, ErrCorrupt):
 		return nil, err
 	default:
+		var holes []proof.Prefix
 		for _, b := range bucketsOf(nil, n, at) {
 			var own []leaf
 			own, replaced = cutLeaves(replaced, lastOf(b.at.Bits, b.at.Len))
-			b.leaves = overlay(nil, b.leaves, own)
-			entries, err := s.bucket(b)
+			entries, lost, err := s.bucket(b, own)
 			if errors.Is(err, ErrCorrupt) || slices.Contains(unread, b.at) {
-				entries, s.holes = nil, appendPrefix(s.holes, b.at)
+				entries, lost = nil, []proof.Prefix{b.at}
 			} else if err != nil {
 				return nil, err
 			}
-			p.sources = append(p.sources, entries)
+			if p.sources = append(p.sources, entries); len(lost) > 0 {
+				holes = appendPrefix(holes, covering(lost...)) // each is a request to a peer
+			}
+		}
+		if len(s.holes) >= s.limits.manyHoles && len(holes) > holesPerPage {
+			holes = []proof.Prefix{covering(holes...)}
+		}
+		for _, hole := range holes {
+			s.holes = appendPrefix(s.holes, hole)
 		}
 		n, edits = s.aside().emptyNode(at.Len), s.workers.prepare(p.sources, nil)
 	}
 	o, err := p.run(n, at, edits)
 	return o.node, err
-}
-
-// bucket returns the entries that can be read, and notes the keys of the others.
-func (s *salvager) bucket(b part) ([]byte, error) {
-	r := s.newReader(nil)
-	defer r.release()
-	var all listing
-	r.list(&all, r.openBucketPart(b), math.MaxInt, true)
-	if err := r.finish(); err != nil {
-		return nil, err
-	}
-	for i, l := range slices.Backward(all.leaves) {
-		raw, err := r.entryOf(&l)
-		if errors.Is(err, ErrCorrupt) && int64(len(s.lost)) < s.budget.bytes/lostKeyBytes {
-			raw, s.lost[l.hash] = nil, lostKey{l.path.bits(), b.at}
-		} else if err != nil {
-			return nil, err
-		}
-		all.entries = slices.Replace(all.entries, all.gaps[i], all.gaps[i]+l.size(), raw...)
-	}
-	return all.entries, nil
 }
 
 // findLost adds the lost values that some blocks have, and makes holes of the others.
@@ -292,7 +286,7 @@ func (s *salvager) findLost(v *version, saved Blocks) (*version, error) {
 	for _, key := range s.lost {
 		hole := proof.Prefix{Bits: key.bits, Len: proof.MaxPrefixBits}
 		if other, ok := holes[key.bucket]; ok {
-			hole = other.Truncate(min(other.Len, uint8(bits.LeadingZeros64(other.Bits^key.bits))))
+			hole = covering(hole, other)
 		}
 		holes[key.bucket] = hole
 	}
@@ -303,6 +297,15 @@ func (s *salvager) findLost(v *version, saved Blocks) (*version, error) {
 func (s *salvager) isLost(leaf chain.Hash) bool {
 	_, lost := s.lost[leaf]
 	return lost
+}
+
+// covering is the smallest prefix that covers some.
+func covering(prefixes ...proof.Prefix) proof.Prefix {
+	all := prefixes[0]
+	for _, p := range prefixes {
+		all = all.Truncate(min(all.Len, p.Len, uint8(bits.LeadingZeros64(all.Bits^p.Bits))))
+	}
+	return all
 }
 
 // appendPrefix adds to disjoint prefixes in path order, and joins siblings.

@@ -2,7 +2,9 @@ package statedb
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -229,20 +231,131 @@ func TestABadSectorIsDamageWhateverTheDeviceCallsIt(t *testing.T) {
 	}
 }
 
-func TestARecordThatIsBadInBothCopiesOfThePagesCostsAtMostAPage(t *testing.T) {
-	testmark.KnownBug(t, "B1177")
+// withABadRecord has a bit flipped in both copies of the record for a quarter of the state.
+func withABadRecord(t *testing.T) (*Store, *modelBlock) {
 	fs, head := closedState(t)
 	s := openTiny(t, fs, 1<<20)
 	record := s.versions.latest().redo.saved.shards[proof.Prefix{Len: tiny.residentLevels}]
-	for _, kind := range []int{pageLog, mirrorLog} {
-		file, err := s.disk.logs[kind].find(record.At)
-		must(t, err)
-		data, err := fs.UnsafeGetFileDataBuffer(file.name)
-		must(t, err)
-		data[record.At-file.start] ^= 1
-	}
-	missing, err := repair(t, openTiny(t, fs, 1<<20), head, s.Oldest(), false)
-	if must(t, err); missing > 2*tiny.extentBytes {
+	flipAt(t, fs, s, pageLog, record.At)
+	flipAt(t, fs, s, mirrorLog, record.At)
+	return openTiny(t, fs, 1<<20), head
+}
+
+func flipAt(t *testing.T, fs *vfs.MemFS, s *Store, kind int, address uint64) {
+	file, err := s.disk.logs[kind].find(address)
+	must(t, err)
+	data, err := fs.UnsafeGetFileDataBuffer(file.name)
+	must(t, err)
+	data[address-file.start] ^= 1
+}
+
+func TestARecordThatIsBadInBothCopiesOfThePagesCostsAtMostAPage(t *testing.T) {
+	s, head := withABadRecord(t)
+	missing, err := repair(t, s, head, s.Oldest(), false)
+	if must(t, errors.Join(err, compare(t, s, head))); missing > 2*tiny.extentBytes {
 		t.Errorf("two bad bits cost %d bytes of sound entries", missing)
+	}
+}
+
+func missingWithoutDiffs(t *testing.T) []proof.Prefix {
+	s, _ := withABadRecord(t)
+	salvage, err := s.Salvage(t.Context(), s.Oldest(), Each())
+	must(t, err)
+	return salvage.Missing
+}
+
+func TestBugABadRecordCostsItsKeysIfTheDiffsOfItsWaitingLeavesArePruned(t *testing.T) {
+	testmark.KnownBug(t, "B1177")
+	if missing := missingWithoutDiffs(t); len(missing) > 0 {
+		t.Errorf("%v is missing", missing)
+	}
+}
+
+func TestABadRecordCostsNoKeyOutsideIt(t *testing.T) {
+	if missing := missingWithoutDiffs(t); len(Without(missing, proof.Prefix{Len: tiny.residentLevels})) > 0 {
+		t.Errorf("%v is missing", missing)
+	}
+}
+
+// bucketsOnDisk lists those of the head that are not empty, by page.
+func bucketsOnDisk(s *Store) (pages [][]want) {
+	for _, each := range shardsOf(nil, s.versions.latest().root, proof.Prefix{}, proof.MaxPrefixBits) {
+		var buckets []want
+		for i := range page(each.data).bucketCount() {
+			if w := page(each.data).wantBucket(i); w.size > 0 {
+				buckets = append(buckets, w)
+			}
+		}
+		pages = append(pages, buckets)
+	}
+	return pages
+}
+
+// wideState has one block of many keys, in buckets and pages of the usual sizes.
+func wideState(t *testing.T, keys int, l limits) (*vfs.MemFS, *Store, *modelBlock) {
+	fs, random, writes := vfs.NewMem(), seeded(1), make([]chain.Write, keys)
+	s, err := open(tinyOptions(fs, 64<<20), l)
+	must(t, err)
+	for i := range writes {
+		writes[i] = chain.Write{Key: fmt.Append(nil, i), Value: randomBytes(random, 100)}
+	}
+	head := genesis.child(random, writes)
+	must(t, resume(t, s, head))
+	must(t, s.Flush())
+	return fs, s, head
+}
+
+func TestABadBitCostsAtMostAGroupOfItsBucket(t *testing.T) {
+	for place := range 20 {
+		fs, s, head := wideState(t, 1000, defaultLimits)
+		bucket := bucketsOnDisk(s)[0][1]
+		flipAt(t, fs, s, extentLog, bucket.at+uint64(bucket.size*place/20))
+		missing, err := repair(t, s, head, 1, false)
+		if must(t, errors.Join(err, s.Scrub(t.Context()))); missing > 110*defaultLimits.groupEntries || place < 2 && missing > 0 {
+			t.Errorf("a bit at %d/20 of a bucket cost %d bytes", place, missing)
+		}
+	}
+}
+
+func TestAFileThatIsCutShortCostsOnlyTheGroupsThatItHasLost(t *testing.T) {
+	fs, s, head := wideState(t, 1000, defaultLimits)
+	must(t, s.Close())
+	name := filesOf(t, fs, ".extents")[0]
+	data, err := fs.UnsafeGetFileDataBuffer(name)
+	must(t, err)
+	f, err := fs.Create(name, vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = f.Write(slices.Clone(data[:len(data)-1]))
+	must(t, errors.Join(err, f.Close()))
+	missing, err := repair(t, openTiny(t, fs, 1<<20), head, 1, false)
+	if must(t, err); missing == 0 || missing > 110*defaultLimits.groupEntries {
+		t.Errorf("one byte cost %d", missing)
+	}
+}
+
+// With no allowance of holes, this is what a state of any size does beyond the first 65,536.
+func TestScatteredLossesInAVeryLargeStateCostOnlyThemselves(t *testing.T) {
+	testmark.Slow(t)
+	l := defaultLimits
+	l.manyHoles = 0
+	for _, oneIn := range []int{64, 2} {
+		fs, s, head := wideState(t, 50_000, l)
+		random, pages, lost := seeded(2), bucketsOnDisk(s), 0
+		for _, bucket := range slices.Concat(pages...) {
+			if random.IntN(oneIn) == 0 {
+				flipAt(t, fs, s, extentLog, bucket.at)
+				flipAt(t, fs, s, extentLog, bucket.at+uint64(bucket.size)-1)
+				lost += bucket.size
+			}
+		}
+		salvage, err := s.Salvage(t.Context(), 1, Each())
+		if must(t, err); len(salvage.Missing) > holesPerPage*len(pages) {
+			t.Errorf("%d pages have %d holes", len(pages), len(salvage.Missing))
+		}
+		salvage.Discard()
+		missing, err := repair(t, s, head, 1, false)
+		if must(t, err); lost == 0 || missing > 2*lost {
+			t.Errorf("%d bytes were lost, and %d given up", lost, missing)
+		}
 	}
 }

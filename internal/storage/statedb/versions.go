@@ -35,7 +35,8 @@ type version struct {
 type position struct {
 	Block, Base chain.Ref
 	Importing   *Progress
-	Refill      *refill `json:",omitempty"` // of the import
+	Refill      *refill   `json:",omitempty"` // of the import
+	Supplied    *supplied `json:",omitempty"` // likewise
 	History     history
 	SweepDebt   int64 // bytes of the extent log
 }

@@ -1,0 +1,88 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+)
+
+// awaitFinalHead holds up the next search until finality has reached a damaged state, or for long enough. That search may
+// empty the state, so the wait goes on until something has been seen to replace it: the node's own blocks, a file, or a peer's state.
+func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
+	k, wait := &r.repair, r.patienceForState()
+	k.awaited, k.waited, k.replayable, r.verdict = height, true, replayable, damaged
+	unread := replayable && !r.offline // a block may be bad though the scrub has not found it yet
+	var expire func()
+	expire = func() {
+		switch {
+		case unread && r.loop.StateBusy():
+			k.timer = r.loop.After(wait, expire)
+		case unread:
+			var err error
+			saved := r.saver.Durable()
+			saved.Applied = r.history.Applied()
+			r.loop.DoState(machine.Cost{}, func() { err = checkAppliedBlocks(r.loop.Context(), r.store, saved) }, func() {
+				unread, k.replayable = false, err == nil
+				expire()
+			})
+		case k.replayable || r.offline || r.snapshot.SeedReplacesState():
+			r.stopWaiting()
+		default:
+			if !k.probing {
+				k.probing = true
+				r.snapshot.BeginProbe()
+			}
+			k.timer = r.loop.After(wait, expire)
+		}
+	}
+	k.timer = r.loop.After(wait, expire)
+	r.loop.Log.Warn("the damaged state can be read only at its head, and will be repaired once that is final", "height", height, "wait_at_most", wait)
+}
+
+// watchSources ends that wait once a peer has shown that it has a state.
+func (r *Recovery) watchSources() {
+	if r.repair.probing && r.snapshot.ProbeIsAnswered() {
+		r.stopWaiting()
+	}
+	if r.AwaitsSource() {
+		r.snapshot.SeedReplacesState() // so that the answer is known when the wait runs out
+	}
+}
+
+func (r *Recovery) stopWaiting() {
+	k := &r.repair
+	if k.timer != nil {
+		k.timer.Stop()
+	}
+	if k.probing {
+		r.snapshot.EndSample()
+	}
+	k.awaited, k.timer, k.probing = 0, nil, false
+}
+
+// AwaitsFinalHead reports that the wait of awaitFinalHead is under way.
+func (r *Recovery) AwaitsFinalHead() bool { return r.repair.awaited > 0 && !r.loop.Stopped() }
+
+// AwaitsSource reports that this wait may well go on, unless a seed can replace the state.
+func (r *Recovery) AwaitsSource() bool {
+	return r.AwaitsFinalHead() && !r.repair.replayable && !r.offline && (r.cutOff() || r.repair.probing)
+}
+
+// checkAppliedBlocks reads every block from block 1 to the last head, final or not, and fails at one that is not whole.
+func checkAppliedBlocks(ctx context.Context, store storage.Store, p blockstore.Progress) error {
+	final := min(p.Applied, p.Final[0].Last)
+	for tip := p.Checked; tip.Height > final; {
+		line, err := storage.ReadLine(store, tip, max(final, tip.Height-min(tip.Height, scanHeights))+1)
+		for i := 0; i < len(line) && err == nil; i++ {
+			_, err = storage.ReadBlock(store, line[i].Header, blockstore.Payload)
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		tip = line[0].Header.ParentRef()
+	}
+	return storage.CheckFinalBlocks(ctx, store, p.Final[0], 1, final)
+}

@@ -1,0 +1,88 @@
+package recovery
+
+import (
+	"errors"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+)
+
+// A repair has two sources for what is lost, the saved blocks and peers' chunks, and turns to the other if one fails it.
+//
+//   - A node that builds the lost parts from its blocks may find one of those damaged. If no peer sends it, the node asks for the parts.
+//   - A node without a checkpoint must end at a block whose root it has checked, and finality may have passed those. It takes later
+//     chunks, and tries to take them back. If that fails, or no peer sends them, it sets the repair aside and replays.
+
+// stall times a repair's wait for a block or a chunk.
+type stall struct {
+	timer    machine.Timer // nil unless it is waiting
+	progress uint64        // when that was set
+	expired  bool
+}
+
+// watchRepair gives up a source that has failed, or has supplied nothing for long enough though peers were heard.
+func (r *Recovery) watchRepair() {
+	k, idle := &r.repair.stall, !r.loop.StateBusy()
+	forBlock, forChunk := idle && r.snapshot.Refilling(), idle && r.snapshot.AwaitsLaterChunks()
+	progress := r.snapshot.BytesImported()
+	if forBlock {
+		progress = r.saver.WholeHeight()
+	}
+	waiting := (forBlock || forChunk) && !r.cutOff() && !r.finality.Halted()
+	if k.timer != nil && (!waiting || progress != k.progress) {
+		k.timer.Stop()
+		*k = stall{}
+	}
+	switch {
+	case (idle && r.snapshot.Futile()) || (forChunk && (k.expired || r.offline)):
+		r.snapshot.GiveUp()
+		r.repair.checked = r.saver.Durable().Checked
+		r.history.ForgetChecked()
+		r.head.Unroot()
+		r.verdict, r.cleanedUp = futile, false
+	case k.expired:
+		r.giveUpRefill()
+	case waiting && k.timer == nil:
+		k.timer, k.progress = r.loop.After(r.patienceForState(), func() { k.expired = true }), progress
+	}
+}
+
+func (r *Recovery) giveUpRefill() {
+	r.loop.Log.Warn("no peer has sent a block that the repair of the state needs, so the node will fetch the lost parts instead", "height", r.saver.WholeHeight()+1)
+	r.snapshot.GiveUpRefill()
+	r.head.Unroot()
+	r.verdict = unrefillable
+}
+
+// finishOrSetAside deals with a snapshot that cannot end at its highest block.
+func (s *search) finishOrSetAside() error {
+	finished, err := s.finishAtCheckedBlock()
+	lostBlock := storage.IsDamage(err) && !errors.Is(err, statedb.ErrCorrupt) // which the replay will fetch
+	if finished || (err != nil && !lostBlock) {
+		return err
+	}
+	return s.state.SetAside()
+}
+
+func (s *search) finishAtCheckedBlock() (bool, error) {
+	imported, _ := s.state.Importing()
+	if !imported.Salvaged || len(imported.Missing) > 0 {
+		return false, nil
+	}
+	end, err := s.finalHeader(min(max(s.applied, s.checked.Height), imported.Highest))
+	if err == nil && end.Height > s.applied && end.Ref() != s.checked { // its former head has lost
+		end, err = s.finalHeader(s.applied)
+	}
+	if err != nil {
+		return false, err
+	}
+	run := s.progress.Final[0]
+	blocks := storage.FinalBlocks(s.store, run, imported.Lowest+1, end.Height)
+	saved := storage.DiffsDownFrom(s.store, run, imported.Highest, min(s.progress.Kept.From, imported.Lowest+1))
+	finished, err := s.state.FinishImportBelow(s.ctx, blocks, saved, statedb.BlockOf(end, nil), s.progress.Base)
+	if finished {
+		s.log.Info("the state is complete", "at", end.Ref(), "base", s.progress.Base.Height)
+	}
+	return finished, err
+}

@@ -1,0 +1,124 @@
+package statedb
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// Peers have no state below their finalized block. So the parts that a salvage lacks may come only as they are at a
+// later block than the caller may end at. Most of their keys are the same at both, and the root shows whether all are.
+
+// supplied lists the chunks that an import has been given since it was salvaged from a whole state.
+type supplied struct{ Chunks []suppliedChunk }
+
+type suppliedChunk struct {
+	Prefix proof.Prefix
+	Height uint64
+}
+
+// maxSupplied bounds that list. Among more chunks, some key will have been overwritten for good.
+const maxSupplied = 1 << 12
+
+// with returns nil if the list is not kept, or would be too long.
+func (s *supplied) with(chunks []*proof.Chunk) *supplied {
+	if s == nil || len(s.Chunks)+len(chunks) > maxSupplied {
+		return nil
+	}
+	next := &supplied{slices.Clone(s.Chunks)}
+	for _, c := range chunks {
+		next.Chunks = append(next.Chunks, suppliedChunk{c.Prefix, c.Height})
+	}
+	return next
+}
+
+// MarkSalvaged durably says that an import is all that was sound of a state which another store had.
+func (s *Store) MarkSalvaged() error {
+	err := s.writer.advance(func(v *version) (*version, error) {
+		if v.Importing == nil {
+			return nil, errNoImport
+		}
+		next := *v
+		next.Supplied = new(supplied)
+		return &next, nil
+	})
+	return cmp.Or(err, s.Flush())
+}
+
+// heights returns a function that gives the highest block at which a key has been supplied, or zero.
+func (s *supplied) heights() func(key []byte) uint64 {
+	byPrefix, depths := map[proof.Prefix]uint64{}, []uint8(nil)
+	for _, c := range s.Chunks {
+		if byPrefix[c.Prefix] = max(byPrefix[c.Prefix], c.Height); !slices.Contains(depths, c.Prefix.Len) {
+			depths = append(depths, c.Prefix.Len)
+		}
+	}
+	return func(key []byte) (height uint64) {
+		path := proof.Prefix{Bits: pathOf(key).bits(), Len: proof.MaxPrefixBits}
+		for _, depth := range depths {
+			height = max(height, byPrefix[path.Truncate(depth)])
+		}
+		return height
+	}
+}
+
+// FinishImportBelow tries to finish a complete import at a block from Lowest up, and below some of its chunks. Blocks
+// are those up to end. Saved are any from Highest down, in that order, and end's diff is not used. It reports whether the
+// state then has end's root. If not, the import has only been rolled forward, and can still be finished at Highest.
+func (s *Store) FinishImportBelow(ctx context.Context, blocks, saved Blocks, end Block, base chain.Ref) (finished bool, _ error) {
+	if p, _ := s.Importing(); !p.Salvaged || len(p.Missing) > 0 || end.Ref.Height < p.Lowest {
+		return false, nil
+	}
+	if err := s.RollImport(ctx, blocks, end.Ref.Height); err != nil {
+		return false, err
+	}
+	err := s.writer.moveHead(func(v *version) (*version, error) {
+		v, err := s.writer.backdated(ctx, v, saved, end.Ref.Height)
+		if err != nil || v.root.hash != end.Root {
+			return nil, err
+		}
+		v, err = s.writer.finished(v, end.Ref, base)
+		finished = err == nil
+		return v, err
+	}, true)
+	return finished, cmp.Or(err, s.Flush())
+}
+
+// backdated takes the writes above a height out of an import's chunks. Each such key gets its last saved value
+// from up to there. One that has none is taken to be new, which is a guess.
+func (w *writer) backdated(ctx context.Context, v *version, saved Blocks, height uint64) (*version, error) {
+	suppliedAt, tooNew := v.Supplied.heights(), map[string]bool{}
+	for b, err := range saved {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		if b.Ref.Height <= height && len(tooNew) == 0 || int64(len(tooNew)) > w.budget.lostKeys() {
+			break
+		}
+		var older []byte
+		for write := range b.Diff.Writes() {
+			switch {
+			case b.Ref.Height > height && b.Ref.Height <= suppliedAt(write.Key):
+				tooNew[string(write.Key)] = true
+			case b.Ref.Height <= height && tooNew[string(write.Key)]:
+				older = write.Append(older)
+				delete(tooNew, string(write.Key))
+			}
+		}
+		if len(older) == 0 {
+			continue
+		}
+		if v, err = w.withEntries(v, [][]byte{older}, v.Importing, 0); err != nil {
+			return nil, err
+		}
+	}
+	var deletions []byte
+	for _, key := range slices.Sorted(maps.Keys(tooNew)) {
+		deletions = chain.Write{Key: []byte(key)}.Append(deletions)
+	}
+	return w.withEntries(v, [][]byte{deletions}, v.Importing, 0)
+}
