@@ -155,14 +155,29 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (Imported, error) {
 	if err = errors.Join(err, r.settle(ctx)); err == nil {
 		err = d.shortfall(r, a.First, tip)
 	}
-	done := Imported{r.Head().Ref(), blockstore.Spans{}.With(a.First, min(a.Last, d.firstKept()-1))}
-	if s := r.Status(); err == nil && done.LeftOut.Has(a.Last) && s.Counters.PayloadBytesSaved == 0 && s.Gaps.Count() >= lacked {
+	done := Imported{r.Head().Ref(), d.unkept(a.First, a.Last)}
+	if s := r.Status(); err == nil && done.LeftOut.Count() > a.Last-a.First && s.Counters.PayloadBytesSaved == 0 && s.Gaps.Count() >= lacked {
 		err = fmt.Errorf("nothing was imported: the file's blocks %s are older than the blocks that this node keeps; import it into an empty --datadir", done.LeftOut[0])
 	}
 	if err == nil {
 		err = unfilled(r.Status().Gaps, a.First, a.Last)
 	}
 	return done, err
+}
+
+// unkept lists the heights from first to last whose blocks the node does not keep.
+func (d *Data) unkept(first, last uint64) blockstore.Spans {
+	p := d.progress()
+	last = min(last, d.firstKept()-1)
+	heights := blockstore.Spans{}.With(first, last)
+	if slice := p.Kept.Slice; slice.Blocks > 0 {
+		for at := first - first%slice.Blocks; at <= last; at += slice.Blocks {
+			if end := at + slice.Blocks - 1; slice.Has(at) && end > p.Start {
+				heights = heights.Without(max(at, p.Start+1), end)
+			}
+		}
+	}
+	return heights
 }
 
 // unfilled fails if the node still lacks a block at a height that the file has.

@@ -125,3 +125,14 @@ func TestAnImportOfBlocksThatTheNodeDoesNotKeepSaysSo(t *testing.T) {
 		t.Fatalf("it reached %d, and left out %v: %v", done.Height, done.LeftOut, err)
 	}
 }
+
+func TestAnImportDoesNotCountTheNodesSliceAsLeftOut(t *testing.T) {
+	d, _, _ := synced(t)
+	old := export(t, d, 1, 20)
+	p := d.progress()
+	p.Kept = blockstore.Retention{From: 31, Slice: blockstore.Slice{Blocks: 8, Every: 4, Index: 1}}
+	must(t, d.store.Commit(&blockstore.Batch{Progress: &p}))
+	if done, err := d.Import(t.Context(), bytes.NewReader(old)); err != nil || done.LeftOut.Count() != 12 || done.LeftOut.Has(8) {
+		t.Fatalf("it left out %v: %v", done.LeftOut, err)
+	}
+}
