@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"github.com/tessel-network/tessel/chain"
 )
 
 const (
@@ -50,20 +48,6 @@ func (h *hearing) note(now time.Time, alone, tooFewPeers bool, wireIn uint64) {
 }
 
 func (h *hearing) settling(now time.Time) bool { return h.broken || now.Before(h.settlesAt) }
-
-// progress follows when the head last changed, by this process's clock alone.
-type progress struct {
-	head chain.Ref
-	at   time.Time
-}
-
-// stillFor is how long the head has been the same. It is called within a turn, at least every hearingTick.
-func (n *Node) stillFor(now time.Time) time.Duration {
-	if head := n.core.Stages.Status().Head.Ref(); head != n.progress.head {
-		n.progress = progress{head, now}
-	}
-	return now.Sub(n.progress.at)
-}
 
 // standing is api.Status.Isolated and Settling. It is called within a turn.
 func (n *Node) standing() (isolated, settling bool) {
@@ -115,7 +99,7 @@ func (n *Node) watchHearing() {
 			_ = n.call(func() error {
 				now := time.Now()
 				n.noteHearing(now, wireIn)
-				n.stillFor(now)
+				n.signersClock.age(now, n.core.Stages.Status().Head.TimeMs)
 				n.askTheSilent(now)
 				n.core.Peers.SaveKnownOthers()
 				return nil

@@ -56,10 +56,10 @@ type Node struct {
 	firstSeed *seed    // nil unless openFirstSeed has opened one
 	listened  []string // the node's multiaddrs, except one from port mapping
 
-	submitted  submitted
-	progress   progress      // touched only within network.Call
-	hasSigner  bool          // touched only within network.Call; a new block has been submitted since the start
-	nextChange chan struct{} // touched only within network.Call; nil unless a submission waits
+	submitted    submitted
+	signersClock signersClock  // touched only within network.Call
+	hasSigner    bool          // touched only within network.Call; a new block has been submitted since the start
+	nextChange   chan struct{} // touched only within network.Call; nil unless a submission waits
 
 	ctx     context.Context // ends when the node must stop
 	fail    context.CancelCauseFunc

@@ -128,9 +128,9 @@ func (n *Node) checkCaughtUp() error {
 		return fmt.Errorf("the node has not caught up: it is %s", s.Mode)
 	case settling && s.HeadAge > maxSilence:
 		return errors.New("the node may not have caught up: it has no recent block, and has not been hearing its peers")
-	// Peers that are cut off with the node are heard too. Only where the signer is can a still head mean a quiet chain.
-	case n.stillFor(time.Now()) > maxSilence && !followsOwnSigner:
-		return errors.New("the node may not have caught up: it has had no block for 10 s, so it may be cut off with its peers; if the chain is quiet, ask the signer's node")
+	// Peers that are cut off with the node are heard too. Only where the signer is can an old head mean a quiet chain.
+	case min(s.HeadAge, n.signersClock.age(time.Now(), s.Head.TimeMs)) > maxSilence && !n.hasSigner:
+		return errors.New("the node may not have caught up: it has no block of the last 10 s, so it may be cut off with its peers; if the chain is quiet, ask the signer's node")
 	}
 	return nil
 }

@@ -93,3 +93,26 @@ func TestASignersNodeWithoutPinsThatIsCutOffWithANeighbourApprovesNoCertificate(
 	n, _, head := quietPair(t, func(n, _ *Node) *Node { return n })
 	wantRefusal(t, n, head.Ref(), "caught up")
 }
+
+func TestOldBlocksThatComeLateDoNotLetANodeApproveACertificate(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	n, source, head := quietPair(t, func(_, neighbour *Node) *Node { return neighbour })
+	late := *child(head)
+	fields := late.Header.Fields
+	fields.TimeMs = head.TimeMs + 1
+	late.Header = fields.Sign(keys.SequencerKey)
+	must(t, source.SubmitBlock(t.Context(), &late))
+	await(t, "the late block", func() bool { return n.head().Ref() == late.Header.Ref() })
+	wantRefusal(t, n, head.Ref(), "caught up")
+}
+
+func TestASignersNodeApprovesACertificateOnAQuietChainBesideAHeaderThatNobodyCanLink(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	n, _, head := quietPair(t, func(n, _ *Node) *Node { return n })
+	stray := child(child(head).Header)
+	go n.SubmitBlock(t.Context(), stray)
+	await(t, "the header", func() bool { return n.Status().Best.Height == stray.Header.Height })
+	must(t, n.SubmitCertificate(t.Context(), certificateOf(head)))
+}
