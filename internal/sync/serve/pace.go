@@ -43,8 +43,8 @@ func (p *pace) allows(now time.Time, bytesPerSec int) bool {
 }
 
 // answerBytes bounds an answer, but for its first block.
-func (s *Server) answerBytes() int {
-	if s.config.UploadBytesPerSec <= 0 {
+func (s *Server) answerBytes(j *job) int {
+	if s.config.UploadBytesPerSec <= 0 || j.exempt {
 		return wire.MaxAnswerBytes
 	}
 	return min(max(int(float64(s.config.UploadBytesPerSec)*answerTime.Seconds()), leastReserveBytes), wire.MaxAnswerBytes)
@@ -54,7 +54,7 @@ func (s *Server) answerBytes() int {
 // short. It will ask for the rest again, which must not wait behind all those.
 func (s *Server) makeWayForRest(c *client, j *job, answer wire.Message) {
 	asked, ok := j.request.(*wire.GetPayloads)
-	if !ok || s.answerBytes() == wire.MaxAnswerBytes || wantsMet(asked, answer.(*wire.Payloads)) == len(asked.Wants) {
+	if !ok || s.answerBytes(j) == wire.MaxAnswerBytes || wantsMet(asked, answer.(*wire.Payloads)) == len(asked.Wants) {
 		return
 	}
 	for i := len(c.queue) - 1; i >= 0; i-- {

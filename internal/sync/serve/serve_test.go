@@ -37,6 +37,7 @@ type bench struct {
 	backlog    time.Duration // of the uplink
 	up         float64       // its rate, if not 1 GB a second
 	expected   uint64        // the height of a block that is on its way
+	segments   uint16        // of every block
 }
 
 type timer struct {
@@ -120,6 +121,10 @@ func (b *bench) Recall(p *machine.Peer, _ wire.Stream, match func(wire.Message) 
 func (b *bench) Head() *chain.Header                         { return b.head }
 func (b *bench) Best() *chain.Header                         { return b.best }
 func (b *bench) Holders(uint64, *machine.Peer) []wire.Holder { return nil }
+
+func (b *bench) Header(block chain.Ref) *chain.Header {
+	return &chain.Header{Fields: chain.Fields{Height: block.Height, Segments: b.segments}}
+}
 
 func (b *bench) ShowFinal(*machine.Peer, uint64) {}
 
