@@ -59,6 +59,7 @@ type conn struct {
 	farewellMu sync.Mutex
 	farewell   func(*conn, error) // tells the caller why; nil if it expects no message
 	acting     bool               // since farewell was set, an unrepeatable method has begun
+	answering  []byte             // the HTTP request's body, from when it is whole until farewell is next set
 
 	mu    sync.Mutex
 	queue []byte
@@ -157,7 +158,14 @@ func (c *conn) abort() {
 func (c *conn) onDismissal(farewell func(*conn, error)) {
 	c.farewellMu.Lock()
 	defer c.farewellMu.Unlock()
-	c.farewell, c.acting = farewell, false
+	c.farewell, c.acting, c.answering = farewell, false, nil
+}
+
+// setAnswering lets the farewell name the calls of a request. Nil takes that back, before its buffer is used again.
+func (c *conn) setAnswering(request []byte) {
+	c.farewellMu.Lock()
+	defer c.farewellMu.Unlock()
+	c.answering = request
 }
 
 // dismiss is abort after a last message, which reaches a caller that has read all the others.

@@ -11,6 +11,7 @@ package jsonrpc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -111,6 +112,38 @@ func (s *Server) answerBatch(ctx context.Context, out *message, calls []jsontext
 	}
 	if out.length() > 0 {
 		out.unsent.WriteByte(']')
+	}
+}
+
+// refuseEach writes the reply to a request all of whose calls fail in the same way.
+func refuseEach(out *bytes.Buffer, request jsontext.Value, why error) {
+	if nestsTooDeep(request) {
+		writeError(out, nil, why)
+		return
+	}
+	refuse := func(separator string, text jsontext.Value) {
+		if call, err := parseCall(text); err != nil || call.ID != nil {
+			out.WriteString(separator)
+			writeError(out, call.ID, cmp.Or(err, why))
+		}
+	}
+	if request.Kind() != '[' {
+		refuse("", request)
+		return
+	}
+	calls, err := splitBatch(request)
+	if err != nil {
+		writeError(out, nil, err)
+		return
+	}
+	separator := "["
+	for _, text := range calls {
+		if refuse(separator, text); out.Len() > 0 {
+			separator = ","
+		}
+	}
+	if out.Len() > 0 {
+		out.WriteByte(']')
 	}
 }
 

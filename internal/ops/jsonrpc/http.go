@@ -36,6 +36,7 @@ func (s *Server) serveRequest(c *conn, in *bufio.Reader, w *response, timeout ti
 	*w = response{conn: c, in: in, status: http.StatusOK, last: true}
 	w.body = message{task: &c.task, to: w, unsent: borrow()}
 	defer func() {
+		c.setAnswering(nil)
 		giveBack(w.body.unsent)
 		*w = response{}
 	}()
@@ -237,6 +238,7 @@ func (s *Server) route(w *response, r *http.Request, body []byte) {
 
 func (s *Server) serveCall(w *response, call []byte) {
 	w.isJSON = true
+	w.conn.setAnswering(call)
 	s.answer(w.conn.ctx, &w.body, call, &w.outcome)
 	if w.body.length() > 0 {
 		w.body.unsent.WriteByte('\n')
@@ -247,7 +249,15 @@ func (s *Server) serveCall(w *response, call []byte) {
 // is idle between two is closed without a word, as its client expects.
 func refuseRequest(c *conn, why error) {
 	if c.acting {
-		_, _ = c.Write(refusal(http.StatusOK, errMayHaveActed)) // which no balancer retries
+		_, _ = c.Write(refusalOfEach(c.answering, http.StatusOK, errMayHaveActed)) // which no balancer retries
+		return
+	}
+	if why == errStopping && c.answering != nil {
+		status := http.StatusOK
+		if c.proxied {
+			status = http.StatusServiceUnavailable
+		}
+		_, _ = c.Write(refusalOfEach(c.answering, status, why)) // the connection ends either way
 		return
 	}
 	if why == errFull && c.server.late.putOff(c) {

@@ -116,6 +116,13 @@ func refusal(status int, why error) []byte {
 	return w.whole()
 }
 
+// refusalOfEach is refusal for a request that has been read, so that each call's reply has its id.
+func refusalOfEach(request []byte, status int, why error) []byte {
+	w := response{status: status, isJSON: true, last: true, body: message{unsent: new(bytes.Buffer)}}
+	refuseEach(w.body.unsent, request, why)
+	return w.whole()
+}
+
 func (w *response) whole() []byte {
 	return append(w.appendHead(nil, w.body.unsent.Len()), w.body.unsent.Bytes()...)
 }
