@@ -54,6 +54,9 @@ func (c *Certificate) SignedBy(key crypto.PublicKey) bool {
 
 // DecodeCertificate reads what Encode wrote. It does not check the signature.
 func DecodeCertificate(b []byte) (*Certificate, error) {
+	if isLater(b, certificateDomain) {
+		return nil, ErrLaterVersion
+	}
 	if len(b) != CertificateBytes || string(b[:len(certificateDomain)]) != certificateDomain {
 		return nil, errors.New("not a version 2 finality certificate")
 	}

@@ -89,6 +89,9 @@ type Header struct {
 
 // DecodeHeader reads what Encode wrote. It does not check the signature.
 func DecodeHeader(b []byte) (*Header, error) {
+	if isLater(b, headerDomain) {
+		return nil, ErrLaterVersion
+	}
 	if len(b) != HeaderBytes {
 		return nil, fmt.Errorf("a header has %d bytes, not %d", HeaderBytes, len(b))
 	}

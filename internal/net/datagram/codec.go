@@ -10,6 +10,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -365,7 +366,9 @@ func (d Delivery) Decode(each func(m wire.Message, size int)) error {
 			return fmt.Errorf("%s: in the wrong class of datagram", kind)
 		}
 		m, err := wire.Decode(frame)
-		if err != nil {
+		if errors.Is(err, chain.ErrLaterVersion) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		each(m, len(frame))

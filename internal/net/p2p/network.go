@@ -79,8 +79,10 @@ type Network struct {
 	memory    *memoryBudget
 	surplus   *tokenbucket.Limiter // of control messages beyond each peer's own rate
 	traffic   meter
-	mapped    atomic.Pointer[netip.AddrPort]
-	udpMisses atomic.Int32 // dials in a row that failed over QUIC and succeeded over TCP
+
+	warnOfVersion sync.Once
+	mapped        atomic.Pointer[netip.AddrPort]
+	udpMisses     atomic.Int32 // dials in a row that failed over QUIC and succeeded over TCP
 
 	started  chan struct{}
 	ctx      context.Context

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
@@ -217,11 +218,21 @@ func (c *conn) readFrame(stream wire.Stream, r *bufio.Reader) (wire.Message, err
 		}
 	}
 	n.traffic.received[kind].add(size)
-	return decode(frame)
+	return c.decode(frame)
 }
 
-func decode(frame []byte) (wire.Message, error) {
+// decode skips a message with a header or certificate of a later version, which an honest peer may send. Such an answer counts as a refusal.
+func (c *conn) decode(frame []byte) (wire.Message, error) {
 	m, err := wire.Decode(frame)
+	if errors.Is(err, chain.ErrLaterVersion) {
+		c.network.warnOfVersion.Do(func() {
+			c.network.cfg.Log.Warn("a peer has sent a header or certificate of a later version; if this node stops following the chain, upgrade it", "from", c.remote)
+		})
+		if wire.Kind(frame[0]).IsAnswer() {
+			return &wire.Refusal{ID: wire.BegunAnswerID(frame), Why: wire.NotHeld}, nil
+		}
+		return nil, nil
+	}
 	if err != nil {
 		return nil, garbled{err}
 	}
@@ -250,7 +261,7 @@ func (c *conn) readAnswer(kind wire.Kind, size int, r *bufio.Reader) (wire.Messa
 	if frame == nil {
 		return inPlaceOf(id), nil
 	}
-	return decode(frame)
+	return c.decode(frame)
 }
 
 // readLength reads a varint of at most four bytes that is not zero.
