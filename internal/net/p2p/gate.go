@@ -72,7 +72,10 @@ type source struct {
 }
 
 // places counts one transport's handshakes. The gate guards it.
-type places struct{ open, reserved int }
+type places struct {
+	open, reserved int
+	withheld       int // of openHandshakes, for lack of sockets
+}
 
 func newGate() *gate {
 	return &gate{
@@ -103,7 +106,7 @@ func (g *gate) enter(from netip.Addr, verified bool, taken *places) (leave func(
 	defer g.mu.Unlock()
 	now, s := time.Now(), &source{}
 	g.sweep(now)
-	open, provider := taken.open < openHandshakes, providerOf(from)
+	open, provider := taken.open+taken.withheld < openHandshakes, providerOf(from)
 	// Defence: places for handshakes are reserved for newcomers.
 	// Defence: forged addresses cannot take the reserve.
 	if g.connections.Load() >= maxConnections || (!open && (!verified || taken.reserved+g.providers[provider] >= reservedHandshakes)) {

@@ -46,9 +46,18 @@ func (n *Network) watchStranger(c *conn) {
 		}
 		s.conns[i].cancel(errCrowded)
 	}
+	n.spareSockets()
 	if !s.trimming {
 		s.trimming = true
 		n.After(trimEvery, n.trimStrangers)
+	}
+}
+
+// spareSockets ends the oldest stranger that holds an inbound socket, if strangers have more than their part of those.
+func (n *Network) spareSockets() {
+	holders := slices.DeleteFunc(slices.Clone(n.strangers.conns), func(c *conn) bool { return c.quic != nil || c.peer.Outbound || c.ctx.Err() != nil })
+	if limit := n.scaledToSockets(maxStrangers); limit < maxStrangers && len(holders) > limit {
+		holders[0].cancel(errCrowded)
 	}
 }
 

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -29,6 +30,7 @@ const unsentBytes = 32 << 10
 // listenTCP adds libp2p's TCP with Noise and yamux, for where UDP is blocked.
 func (n *Network) listenTCP(connections *swarm.Swarm, key crypto.PrivKey) error {
 	n.tcp = &gatedUpgrader{gate: n.gate, maxSockets: n.cfg.InboundSockets}
+	n.tcp.handshakes.withheld = openHandshakes - n.scaledToSockets(openHandshakes)
 	t, err := n.newTCPTransport(key, connections.ResourceManager(), n.tcp)
 	if err != nil {
 		return err
@@ -49,6 +51,13 @@ func (n *Network) listenTCP(connections *swarm.Swarm, key crypto.PrivKey) error 
 		_ = connections.AddListenAddr(tcpMultiaddr(netip.AddrPortFrom(other, n.self.At.Port())))
 	}
 	return nil
+}
+
+// scaledToSockets cuts a number of places that a few addresses can fill in proportion to the limit
+// on inbound sockets, so that those leave some for a newcomer.
+func (n *Network) scaledToSockets(places int) int {
+	const ample = maxConnections + maxHandshakes
+	return max(places*min(cmp.Or(n.cfg.InboundSockets, ample), ample)/ample, maxSourceHandshakes)
 }
 
 // newTCPTransport makes libp2p's transport, and completes its upgrader.
