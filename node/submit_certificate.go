@@ -135,7 +135,7 @@ func (n *Node) checkCaughtUp() error {
 	return nil
 }
 
-// checkOnChain fails unless the head's chain has both blocks. Previous may be zero, or older than the node's headers.
+// checkOnChain fails unless the head's chain has both blocks. Previous may be zero, or from before the chain's first block.
 func (n *Node) checkOnChain(block, previous chain.Ref) error {
 	onChain := func(block chain.Ref) error {
 		h, err := reading(n, func(view *stages.View) (*chain.Header, error) {
@@ -149,10 +149,13 @@ func (n *Node) checkOnChain(block, previous chain.Ref) error {
 		}
 		return nil
 	}
-	if err := onChain(block); err != nil || previous == (chain.Ref{}) {
+	if err := onChain(block); err != nil || previous == (chain.Ref{}) || previous.Height < n.cfg.Genesis.Block0.Height {
 		return err
 	}
-	if err := onChain(previous); err != nil && !errors.Is(err, api.ErrPruned) {
+	switch err := onChain(previous); {
+	case errors.Is(err, api.ErrPruned):
+		return fmt.Errorf("block %s was certified before it, and is older than the node's headers; ask a node that has it, or start this one with that block as --checkpoint", previous)
+	case err != nil:
 		return fmt.Errorf("block %s was certified before it, but %w", previous, err)
 	}
 	return nil
