@@ -11,6 +11,9 @@ import (
 // HasCertificate reports whether a certificate that the node holds is known, without the disk, to make a block final.
 func (s *Stages) HasCertificate(block chain.Ref) bool { return s.finality.HasCertificate(block) }
 
+// Conflict is the certificate that has halted the node by contradicting another, or nil.
+func (s *Stages) Conflict() *chain.Certificate { return s.finality.Conflict() }
+
 // CanJudgeCertificate fails unless the head's chain has a block at a height, which is known to
 // agree with finality, and has not been replaced since an earlier status.
 func (s *Stages) CanJudgeCertificate(height uint64, since Status) error {

@@ -15,6 +15,8 @@ type finality struct {
 	alarm  alarm
 	latest *chain.Certificate
 	burst  int // peers that the next round goes to
+
+	conflicting bool // spreadConflict has begun
 }
 
 func (g *gossip) takeCertificate(s *supplier, c *chain.Certificate) {
