@@ -8,15 +8,13 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/rpc"
-
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // statesInMemory is how many of its last states geth writes only at a clean stop.
 const statesInMemory = 128
 
 func expectInGuide(t *testing.T, gethFlag string) {
-	if guide, err := os.ReadFile("../../docs/execution-clients.md"); !bytes.Contains(guide, []byte(" "+gethFlag+" ")) {
+	if guide, err := os.ReadFile("../../docs/execution-clients.md"); !bytes.Contains(guide, []byte(gethFlag)) {
 		t.Fatal("the guide does not start geth as this test does", err)
 	}
 }
@@ -49,12 +47,11 @@ func TestACrashTakesGethBackOnlyByItsStatesInMemoryAlsoAfterADeepReorg(t *testin
 }
 
 func TestGethFollowsAgainAfterACrashBeforeItHasSavedAnyState(t *testing.T) {
-	testmark.KnownBug(t, "B1095")
-	p := newProvider(newRig(t, developmentGenesis()))
-	p.advance(2)
+	p := newArchiveProvider(t)
+	p.advance(statesInMemory / 2) // enough for its database's log to reach the file
 	p.awaitBalance(0)
-	p.check(errors.Join(p.geth.Close(), os.Remove(filepath.Join(p.dir, "geth/geth/triedb/merkle.journal"))))
-	p.startGeth("geth", p.ethereum)
+	p.check(errors.Join(os.CopyFS(filepath.Join(p.dir, "killed"), os.DirFS(filepath.Join(p.dir, "geth"))), p.geth.Close()))
+	p.startGeth("killed", p.ethereum)
 	p.advance(1)
 	p.await("geth", func() error {
 		if p.hasSaid("stop it cleanly and start it again") {
@@ -62,4 +59,24 @@ func TestGethFollowsAgainAfterACrashBeforeItHasSavedAnyState(t *testing.T) {
 		}
 		return p.isAt(rpc.LatestBlockNumber, p.engine().chain.CurrentBlock())
 	})
+}
+
+func TestGethFollowsADeepReorgJustAfterARestart(t *testing.T) {
+	p := newArchiveProvider(t)
+	p.stallFinality()
+	p.advance(statesInMemory + 20)
+	readFinal := func() error { return p.reader.Client().Call(nil, "eth_getBalance", payee, "finalized") }
+	restart := func() {
+		p.awaitBalance(0)
+		p.check(p.geth.Close())
+		p.startGeth("geth", p.ethereum)
+	}
+	restart()
+	p.await("the final state", readFinal)
+	restart()
+	p.advance(3)
+	p.awaitBalance(0)
+	p.check(p.sequencer.Client().Call(nil, "dev_reorg", statesInMemory+12))
+	p.send(&payee, 1, nil)
+	p.awaitBalance(1)
 }

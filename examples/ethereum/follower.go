@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/eth"
 	"github.com/ethereum/go-ethereum/eth/catalyst"
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
@@ -25,7 +26,7 @@ import (
 func (n *network) addFollower(ctx context.Context, name, nodeURL string, port int) error {
 	var secret [32]byte
 	rand.Read(secret[:])
-	geth, err := startGeth(filepath.Join(n.dir, name), n.ethereum, secret)
+	geth, err := startGeth(filepath.Join(n.dir, name), n.ethereum, secret, rawdb.HashScheme)
 	if err != nil {
 		return err
 	}
@@ -48,7 +49,8 @@ func (n *network) addFollower(ctx context.Context, name, nodeURL string, port in
 }
 
 // startGeth starts the services that the geth command does, with no peers. It knows nothing of Tessel.
-func startGeth(dir string, genesis *core.Genesis, secret [32]byte) (*gethnode.Node, error) {
+// Scheme is its --state.scheme, and the other settings are those that the guide gives with that.
+func startGeth(dir string, genesis *core.Genesis, secret [32]byte, scheme string) (*gethnode.Node, error) {
 	settings := gethSettings("txpool")
 	settings.DataDir, settings.JWTSecret = dir, dir+".jwt"
 	settings.AuthAddr, settings.WSHost, settings.WSModules = loopback, loopback, settings.HTTPModules
@@ -63,8 +65,9 @@ func startGeth(dir string, genesis *core.Genesis, secret [32]byte) (*gethnode.No
 	config := ethconfig.Defaults
 	config.Genesis, config.SyncMode = genesis, ethconfig.FullSync
 	config.DatabaseCache, config.TrieCleanCache, config.SnapshotCache = cacheMiB, cacheMiB, cacheMiB
-	config.TrieDirtyCache = 0 // which is --cache.gc 0: a crash loses only the last 128 states
-	config.NoPruning = true   // which is --gcmode archive: older states can be read
+	config.StateScheme = scheme
+	config.TrieDirtyCache = 0                     // which is --cache.gc 0
+	config.NoPruning = scheme == rawdb.HashScheme // which is --gcmode archive: each block's state is saved
 	config.EngineMaxReorgDepth = 0
 	backend, err := eth.New(stack, &config)
 	if err == nil {

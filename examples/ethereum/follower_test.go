@@ -21,6 +21,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
 	gethnode "github.com/ethereum/go-ethereum/node"
@@ -37,6 +38,7 @@ import (
 type provider struct {
 	*rig
 	geth             *gethnode.Node
+	scheme           string
 	reader           *ethclient.Client
 	toNode, toEngine *steadyPort
 	toHTTP           *steadyPort
@@ -70,8 +72,17 @@ func (r *rig) steadyPort() *steadyPort {
 	return p
 }
 
-func newProvider(r *rig) *provider {
-	p := &provider{rig: r, toNode: r.steadyPort(), toEngine: r.steadyPort(), toHTTP: r.steadyPort()}
+// newProvider has a geth that keeps only its last states. That is the harder one to drive, since it loses those in a crash.
+func newProvider(r *rig) *provider { return newProviderWith(r, rawdb.PathScheme) }
+
+// newArchiveProvider has the geth of the guide's commands.
+func newArchiveProvider(t *testing.T) *provider {
+	expectInGuide(t, "--state.scheme hash --gcmode archive")
+	return newProviderWith(newRig(t, developmentGenesis()), rawdb.HashScheme)
+}
+
+func newProviderWith(r *rig, scheme string) *provider {
+	p := &provider{rig: r, scheme: scheme, toNode: r.steadyPort(), toEngine: r.steadyPort(), toHTTP: r.steadyPort()}
 	p.toNode.target.Store(r.nodes[0].RPCURL())
 	p.startGeth("geth", r.ethereum)
 	p.startFollower()
@@ -79,7 +90,7 @@ func newProvider(r *rig) *provider {
 }
 
 func (p *provider) startGeth(name string, genesis *core.Genesis) {
-	geth, err := startGeth(filepath.Join(p.dir, name), genesis, [32]byte{})
+	geth, err := startGeth(filepath.Join(p.dir, name), genesis, [32]byte{}, p.scheme)
 	p.check(err)
 	p.Cleanup(func() { geth.Close() })
 	p.geth, p.reader = geth, p.dial(geth.HTTPEndpoint())

@@ -20,7 +20,6 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/engineapi"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -198,13 +197,11 @@ func TestNoFilterOrSubscriptionGetsALogAgainWhenGethGoesBackToItsBlock(t *testin
 }
 
 func TestWalletsReadTheFinalStateThoughItIsBelowThoseInMemory(t *testing.T) {
-	expectInGuide(t, "--gcmode archive")
-	p := newProvider(newRig(t, developmentGenesis()))
+	p := newArchiveProvider(t)
 	wallet := p.wallet()
 	p.stallFinality()
 	p.send(&payee, 1, nil)
 	p.awaitHead(wallet)
-	p.saveState() // as geth would otherwise take a minute to see that its head is recent
 	p.advance(statesInMemory + 5)
 	p.awaitHead(wallet)
 	p.await("a final balance", func() error {
@@ -218,8 +215,7 @@ func TestWalletsReadTheFinalStateThoughItIsBelowThoseInMemory(t *testing.T) {
 }
 
 func TestWalletsReadTheFinalStateAsSoonAsANewGethHasCaughtUp(t *testing.T) {
-	testmark.KnownRace(t, "B1097") // it passes if catching up takes a minute
-	p := newProvider(newRig(t, developmentGenesis()))
+	p := newArchiveProvider(t)
 	p.stallFinality()
 	p.advance(statesInMemory + 5)
 	p.startGeth("empty", p.ethereum)

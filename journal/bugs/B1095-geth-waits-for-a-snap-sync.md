@@ -1,26 +1,24 @@
-# B1095. A geth that is killed before it has saved any state waits for a snap sync, until it is restarted cleanly
-
-**Partly open.** It still happens if geth is killed within its first 128 blocks, and has never been stopped cleanly.
+# B1095. A geth that was killed before it had saved any state waited for a snap sync, until it was restarted cleanly
 
 ## How it showed
 
-The known issue `K73`, found by the follower's author (a model) while killing the real programs. Wallets are refused meanwhile, and the log says what to do.
+The known issue `K73`, found by the follower's author (a model) while killing the real programs. Wallets were refused meanwhile, and the log said what to do.
 
 ## Cause
 
-geth 1.17.10 starts in snap sync, despite `--syncmode full`, if its head state is block 0 and it has later blocks. It then refuses every new block.
+geth 1.17.10 starts in snap sync, despite `--syncmode full`, if its head state is block 0 and it has later blocks. It then refuses new blocks. In its default scheme it saves no state before its 129th block.
 
 ## Fix
 
-With the setting of B1094, geth has a saved state from its 129th block on, so only a crash before that is left. Step 4 of the guide covers that time.
-By geth's source, only a finished snap sync ends that mode, and that needs a peer. So no call of the Engine API can cure it.
+With the guide's settings since [B1097](B1097-no-state-at-finalized.md), geth saves each block's state with the block. The guide's step of an early restart is now only for a geth of the default scheme.
 
 `K73` also says that geth refuses a reorg of over 32 blocks without `--engine.maxreorgdepth 0`. The guide's command has that flag, and since B1081 wallets are refused if it is missing.
 
 ## Tests
 
-`TestGethFollowsAgainAfterACrashBeforeItHasSavedAnyState` in `examples/ethereum` is expected to fail.
+`TestGethFollowsAgainAfterACrashBeforeItHasSavedAnyState` in `examples/ethereum` starts geth from a copy of its running directory. It was seen to fail with the former settings.
+The real geth was killed five times, 24 blocks apart, and followed again each time. With the former settings it got stuck.
 
 ## Cost
 
-None.
+That of B1097.

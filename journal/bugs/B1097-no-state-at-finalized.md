@@ -1,26 +1,25 @@
 # B1097. With the guide's geth, wallets could read no state at `finalized` once that trailed by over 128 blocks
 
-**Partly open.** Those reads are still refused until geth has built its index, for up to about a minute after its first start and for some seconds after later ones.
-
 ## How it showed
 
 Report `t-engine/03`. Found by a tester (a model) of the Ethereum connectors. `eth_getBalance` got "historical state is not available", while `/readyz` was 200.
 
 ## Cause
 
-geth reads older states only through an index, which it builds only with `--gcmode archive`.
+In its default scheme, geth keeps one state on disk and the last 128 in memory.
 
 ## Fix
 
-The guide's command and the example now have that flag. geth begins the index only if its head is under six hours old, which it looks at once a minute. That is why the flag did not help on the report's chain, whose blocks are dated 1970.
+The guide's commands and the example use `--state.scheme hash --gcmode archive`, with which geth saves the state of each block as it executes it.
+
+The first fix had `--gcmode archive` alone. geth then reads older states through an index, which it began up to a minute after its first start, and did not use for up to 15 s after later ones. That index also caused [B1576](B1576-geth-stuck-in-a-deep-reorg.md).
 
 ## Tests
 
-`TestWalletsReadTheFinalStateThoughItIsBelowThoseInMemory` in `examples/ethereum`, which was seen to fail without the flag. `TestWalletsReadTheFinalStateAsSoonAsANewGethHasCaughtUp` shows what is left.
+`TestWalletsReadTheFinalStateThoughItIsBelowThoseInMemory` and `TestWalletsReadTheFinalStateAsSoonAsANewGethHasCaughtUp` in `examples/ethereum`. The second was seen to fail with the first fix.
+The real geth answered at `finalized` at once after each of six restarts.
 
 ## Cost
 
-The index takes disk, which was not measured.
-
-In one of five storms of crashes and deep reorgs with the flag, geth got stuck in a reorg of 142 blocks, with the error `layer stale`. Wallets were refused. It did not in three storms without the flag.
-By geth's source, taking a state back can fail in that way while the index is still being built, and a restart would end it. Neither was confirmed, and no test shows it. The flag stays, since the fault that it cures needs only plain use.
+geth's disk grew by 352 kB a block, where with the first fix it grew by 95 kB. That is one run each, of 200 blocks with 300 new storage slots each, on a state of 60,000 to 120,000 slots. A larger state costs more, and nothing is pruned.
+A directory keeps its scheme, so an existing geth must be built again to gain this. One that is not is still driven as before, and the guide lists its limits.
