@@ -126,7 +126,8 @@ func (b *budget) hasRoom(l load) bool {
 
 // needsMorePaths reports that one more peer should be put to work, however full the link seems. Paths that are
 // each narrow or lossy look just like a full link, and a node that falls behind has little to lose by trying.
-// If they add up, answers take no longer for it. If not, they do, and that ends the widening.
+// If they add up, each keeps its pace. If not, each gets slower, and that ends the widening.
 func (b *budget) needsMorePaths() bool {
-	return b.losing && b.all.peers < maxPaths && b.all.bytes < min(b.memory, int(b.inflow.rate(b.now)*slowestPath.Seconds()))
+	rate := b.inflow.rate(b.now)
+	return b.losing && b.all.peers < min(int(rate/narrowestPath), maxPaths) && b.all.bytes < min(int(rate*slowestPath.Seconds()), b.memory)
 }

@@ -33,6 +33,8 @@ const (
 	// A node that is losing ground may use up to maxPaths, while answers take under slowestPath. That is well within maxExcuse.
 	maxPaths    = 32
 	slowestPath = 20 * time.Second
+	// They must also bring narrowestPath bytes a second on average, since many flows on a thin link starve one another.
+	narrowestPath = 16 << 10
 	// widening is above the overhead and the noise in a pace.
 	widening = 1.25
 	// maxBudgetBytes bounds the memory that answers can take before they are saved.
