@@ -47,13 +47,19 @@ type rateLimit struct {
 	sent    map[part]bool
 	saved   map[part]bool // as of the last kill
 	repeats []part
-	ceiling uint64 // above which it claims to have no bodies or diffs
+	headers int           // allowed on each connection
+	asker   *machine.Peer // that last asked for any
+	ceiling uint64        // above which it claims to have no bodies or diffs
 }
 
 func (r *rateLimit) Received(p *machine.Peer, m wire.Message) {
 	r.mu.Lock()
 	switch m := m.(type) {
 	case *wire.GetHeaders:
+		// After a restart both nodes dial, and an answer may be lost with the connection that gives way.
+		if p != r.asker {
+			r.asker, r.left["headers"] = p, r.headers
+		}
 		for i := uint64(0); i < uint64(m.Count) && !m.Probe; i++ {
 			r.asked(part{"header", m.First + i})
 		}
@@ -122,6 +128,7 @@ func (r *rateLimit) allow(headers, payloads int, ceiling uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.left, r.ceiling = map[string]int{"headers": headers, "payloads": payloads}, ceiling
+	r.headers = headers
 }
 
 func (r *rateLimit) spent(stage string) bool {
@@ -200,7 +207,7 @@ func TestANodeKilledInEachStageResumesAndRequestsNothingThatItSaved(t *testing.T
 		r.expect(last.Saved, true)
 	}
 	stall("headers", blocks/3, 0)
-	stall("payloads", 2*blocks, blocks/3)
+	stall("payloads", blocks, blocks/3)
 	if last.Saved.Headers != *history || last.Saved.Diffs >= *history {
 		t.Fatalf("it was to be killed amid bodies and diffs, and had saved %+v", last.Saved)
 	}

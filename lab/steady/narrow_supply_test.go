@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim"
 	"github.com/tessel-network/tessel/lab/simnet"
+	"github.com/tessel-network/tessel/lab/worlds"
 )
 
 func scenarioAt(t *testing.T, path string) *scenario.Scenario {
@@ -25,10 +26,37 @@ func TestACrowdAtItsOnlyHonestPeerDoesNotKeepANodeFromTheTip(t *testing.T) {
 }
 
 func TestANodeStaysAtTheTipOnThinPathsThatTogetherSuffice(t *testing.T) {
-	testmark.KnownBug(t, "B1268")
-	for seed := range uint64(8) { // about three in four fail
-		staysAtTheTip(t, scenarioAt(t, "testdata/every-path-thin.yaml").Plan(1+seed))
-	}
+	late := lateSeeds(t, "testdata/every-path-thin.yaml", 8, 100*time.Second)
+	t.Run("always", func(t *testing.T) {
+		testmark.KnownBug(t, "B1268")
+		if len(late) > 0 { // about five in six are
+			t.Errorf("seeds %v are late", late)
+		}
+	})
+}
+
+// lateSeeds returns those of eight on which some node does not stay at the tip. There may be mostLate, and no node may be more than most behind.
+func lateSeeds(t *testing.T, path string, mostLate int, most time.Duration) (late []uint64) {
+	testmark.Long(t)
+	t.Run("within bounds", func(t *testing.T) {
+		for seed := uint64(1); seed <= 8; seed++ {
+			plan := scenarioAt(t, path).Plan(seed)
+			if err := worlds.Feasible(plan); err != nil {
+				t.Fatalf("the scenario asks too much: %v", err)
+			}
+			verdict := judgedAtTheEnd(t, plan)
+			if !verdict.Passed() {
+				late = append(late, seed)
+			}
+			if t.Log(verdict); verdict[0].Most > most {
+				t.Errorf("on seed %d a node was more than %v behind", seed, most)
+			}
+		}
+		if len(late) > mostLate {
+			t.Errorf("seeds %v are late", late)
+		}
+	})
+	return late
 }
 
 func TestNodesStayAtTheTipBehindAThinPublisher(t *testing.T) {
@@ -39,10 +67,13 @@ func TestNodesStayAtTheTipBehindAThinPublisher(t *testing.T) {
 }
 
 func TestANodeStaysAtTheTipAsItsLinkFallsNearlyToTheLeast(t *testing.T) {
-	testmark.KnownRace(t, "B1271") // about one seed in eight fails
-	for seed := range uint64(8) {
-		staysAtTheTip(t, scenarioAt(t, "testdata/link-falls-to-the-least.yaml").Plan(1+seed))
-	}
+	late := lateSeeds(t, "testdata/link-falls-to-the-least.yaml", 1, 15*time.Second)
+	t.Run("always", func(t *testing.T) {
+		testmark.KnownRace(t, "B1271")
+		if len(late) > 0 {
+			t.Errorf("seeds %v are late", late)
+		}
+	})
 }
 
 // getsTheStateOnASlowDisk gives a new node five minutes of blocks, so far apart, to fetch a state of a few hundred keys.

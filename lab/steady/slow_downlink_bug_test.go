@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -53,12 +54,7 @@ func TestANodeWithOnePeerOnASlowDownlinkStaysAtTheTip(t *testing.T) {
 
 // The link needs 42 s for the large block.
 func TestBugUpkeepKeepsANodeOnASlowDownlinkAmongManyPeersFromALargeBlock(t *testing.T) {
-	testmark.KnownBug(t, "B380")
-	s, err := scenario.Load("../../scenarios/thin/slow-downlink-many-peers.yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
-	endsAtTheTip(t, s.Plan(1))
+	onlyTheSlowNodeStalls(t, amongManyPeers(t).Plan(1))
 }
 
 // amongManyPeers is that scenario with some of its text replaced.
@@ -74,18 +70,13 @@ func amongManyPeers(t *testing.T, oldAndNew ...string) *scenario.Scenario {
 	return s
 }
 
-// It dials faster than the replies can come, so that every dial times out.
-func TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials(t *testing.T) {
-	testmark.Slow(t)
-	endsAtTheTip(t, dialsTooFast(t).Plan(1))
-}
-
+// dialsTooFast has a node dial faster than the replies can come, so that every dial times out.
 func dialsTooFast(t *testing.T) *scenario.Scenario {
 	return amongManyPeers(t, "64kbit", "24kbit", "count: 20", "count: 4", "bytes: 330000", "bytes: 200")
 }
 
 // Whether one seed passes is chance, which any change of a message's size draws anew.
-func TestANodeOnASlowDownlinkFindsPeersOnManySeeds(t *testing.T) {
+func TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials(t *testing.T) {
 	failed := sync.OnceValues(func() (seeds []uint64, _ error) {
 		s := dialsTooFast(t)
 		for seed := uint64(1); seed <= 96; seed++ {
@@ -104,35 +95,70 @@ func TestANodeOnASlowDownlinkFindsPeersOnManySeeds(t *testing.T) {
 		}
 		return seeds, nil
 	})
-	atMost := func(t *testing.T, most int) {
+	atMost := func(t *testing.T, most int, of uint64) {
 		seeds, err := failed()
 		if err != nil {
 			t.Fatal(err)
 		}
+		seeds = slices.DeleteFunc(slices.Clone(seeds), func(seed uint64) bool { return seed > of })
 		if t.Log(len(seeds), "seeds fail:", seeds); len(seeds) > most {
 			t.Errorf("that is more than %d", most)
 		}
 	}
-	t.Run("about as often as 3a3940b7", func(t *testing.T) {
+	t.Run("mostly", func(t *testing.T) {
 		testmark.Long(t)
-		atMost(t, 41+10) // its count, and two standard deviations
+		atMost(t, 6, 24)
+		atMost(t, 24, 96)
 	})
 	t.Run("always", func(t *testing.T) {
 		testmark.KnownBug(t, "B380")
-		atMost(t, 0)
+		atMost(t, 0, 96)
 	})
 }
 
 // The same with the large block, of which it then asks for too many copies.
 func TestItsOwnDialsDoNotKeepANodeOnASlowDownlinkFromEveryPeer(t *testing.T) {
-	testmark.KnownBug(t, "B380")
-	endsAtTheTip(t, amongManyPeers(t, "64kbit", "24kbit", "count: 20", "count: 4", "blocks: 200", "blocks: 900").Plan(1))
+	onlyTheSlowNodeStalls(t, amongManyPeers(t, "64kbit", "24kbit", "count: 20", "count: 4", "blocks: 200", "blocks: 900").Plan(1))
 }
 
 // The link has 1.6 times the chain's rate.
 func TestBugUpkeepLeavesANodeOnASlowDownlinkTooLittleToCatchUp(t *testing.T) {
-	testmark.KnownBug(t, "B380")
-	endsAtTheTip(t, amongManyPeers(t, "64kbit", "128kbit", "blocks: 1000, bytes: 200", "blocks: 1000, bytes: 20000").Plan(1))
+	onlyTheSlowNodeStalls(t, amongManyPeers(t, "64kbit", "128kbit", "blocks: 1000, bytes: 200", "blocks: 1000, bytes: 20000").Plan(1))
+}
+
+// onlyTheSlowNodeStalls expects the slow node to be behind, and requires that it holds back no other, and breaks no other promise.
+func onlyTheSlowNodeStalls(t *testing.T, plan *scenario.Plan) {
+	testmark.Long(t)
+	var verdict steady.Verdict
+	t.Run("alone", func(t *testing.T) {
+		if verdict = judgedAtTheEnd(t, plan); verdict.Failures() > 1 {
+			t.Error(verdict)
+		}
+	})
+	t.Run("at the tip", func(t *testing.T) {
+		testmark.KnownBug(t, "B380")
+		if !verdict.Passed() {
+			t.Error(verdict)
+		}
+	})
+}
+
+// judgedAtTheEnd runs a plan in which nodes may be late, and nothing worse may happen.
+func judgedAtTheEnd(t *testing.T, plan *scenario.Plan) steady.Verdict {
+	t.Helper()
+	run, err := sim.Run(t.Context(), plan, sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range run.Violations {
+		if v.Promise != 5 {
+			t.Errorf("seed %d does worse than stall: %v", plan.Seed, v)
+		}
+	}
+	if len(run.Bans) > 0 {
+		t.Errorf("seed %d has bans: %v", plan.Seed, run.Bans)
+	}
+	return steady.End(run)
 }
 
 func endsAtTheTip(t *testing.T, plan *scenario.Plan) {

@@ -3,7 +3,6 @@ package swarm
 import (
 	"fmt"
 	"reflect"
-	"strings"
 	"testing"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -56,15 +55,5 @@ func TestARollForwardFetchesARunOfLostBlocksTogether(t *testing.T) {
 	t.Parallel()
 	if _, err := Run(t.Context(), 173, sim.Options{}); err != nil {
 		t.Errorf("tessel-lab swarm --seed 173: %v", err)
-	}
-}
-
-// The simulator charges two fsyncs for a commit that has three, so here the newcomer's take half as long again.
-func TestANodeWithASlowDiskAndAThinLinkCatchesUpAtThreeFsyncsACommit(t *testing.T) {
-	testmark.KnownBug(t, "B1325")
-	const seed = 33000488
-	text := strings.ReplaceAll(StreamedScenario(seed), "fsync: 200ms", "fsync: 300ms")
-	if _, err := run(t.Context(), text, seed, sim.Options{}); err != nil {
-		t.Error(err)
 	}
 }

@@ -1,18 +1,21 @@
 package fetch_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim"
+	"github.com/tessel-network/tessel/lab/steady"
 )
 
 // A case of TestOneAndAHalfTimesTheChainsRateKeepsANodeAtTheTip, on more seeds. About one in
 // fifteen fails, and any change of policy draws them anew.
 func TestBugDrippersKeepAThinNodeBehindForOverAMinuteAndAHalf(t *testing.T) {
-	testmark.KnownRace(t, "B240")
+	testmark.Long(t)
 	s, err := scenario.Parse([]byte(`
 warmup: 20s
 blocks: 90
@@ -25,13 +28,28 @@ limits: [{metric: tip_lag_ms.max, max: 6000, group: thin, from: 80s}]`))
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, seed := range []uint64{117, 215, 238, 244, 23, 6, 40, 47, 53, 55, 96} {
-		recorded, err := sim.Run(t.Context(), s.Plan(seed), sim.Options{})
-		if err == nil {
-			err = report.New(recorded, s).Err()
+	var late []error
+	t.Run("mostly", func(t *testing.T) {
+		for _, seed := range []uint64{117, 215, 238, 244, 23, 6, 40, 47, 53, 55, 96} {
+			recorded, err := sim.Run(t.Context(), s.Plan(seed), sim.Options{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if worst := steady.Judge(recorded, 80*time.Second, recorded.End)[0].Most; worst > 45*time.Second || len(recorded.Violations) > 0 {
+				t.Errorf("seed %d: a node was %v behind; violations: %v", seed, worst, recorded.Violations)
+			}
+			if err := report.New(recorded, s).Err(); err != nil {
+				late = append(late, fmt.Errorf("seed %d: %w", seed, err))
+			}
 		}
-		if err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
+		if len(late) > 3 {
+			t.Errorf("too many seeds fail: %v", late)
 		}
-	}
+	})
+	t.Run("always", func(t *testing.T) {
+		testmark.KnownRace(t, "B240")
+		if len(late) > 0 {
+			t.Error(late)
+		}
+	})
 }

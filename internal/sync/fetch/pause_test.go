@@ -93,6 +93,15 @@ func TestBugAtMostTwoSecondsOfAThinLinkAreUnsavedThoughSeveralPeersShareIt(t *te
 	}
 }
 
+// This bounds what the test above shows: two seconds of the link, and one block from each peer.
+func TestAtMostOneMoreBlockFromEachPeerIsUnsavedOnAThinLink(t *testing.T) {
+	for seed := range testmark.Seeds(4) {
+		if _, unsaved := catchUp(t, 1+seed, 125e3, 90*kb, 350, 0); unsaved > 2+4*90*kb/125e3 {
+			t.Fail()
+		}
+	}
+}
+
 // Each commit is then three fsyncs of 200 ms. A link with 1.5 times the chain's rate must still be enough.
 func TestCommitsOf600MsLeaveAThinLinkEnoughToCatchUp(t *testing.T) {
 	for _, memory := range []int{0, 64 * kb} {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/model"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
@@ -151,6 +152,25 @@ func TestLostBranchesWhoseBlocksNobodyHasDoNotWasteTheHonestPeersTurns(t *testin
 	w.refusers(liars, head, n, wire.KindPayloads)
 	w.add(model.Start{Head: head}).dial(n)
 	t.Log(w.reach(head, 2*time.Minute, n))
+}
+
+// Its own best header is on a heavier branch whose blocks nobody has, so a turn for that chain is futile too.
+func TestLostBranchesDoNotWasteTheTurnsOfAnHonestPeerWhoseBestHeaderIsWithheld(t *testing.T) {
+	const liars = 20
+	for seed := range testmark.Seeds(3) {
+		w := newSeededWorld(t, 2+liars, 1+seed)
+		head, withheld := tip(w.grow(nil, 8, kb)), w.grow(nil, 12, kb)
+		n, honest := w.holder(nil), w.add(model.Start{Head: head})
+		for _, b := range withheld {
+			honest.isReplayed(b.Header)
+		}
+		for range 100 {
+			n.isReplayed(tip(w.grow(nil, 1, kb)))
+		}
+		w.refusers(liars, head, n, wire.KindPayloads)
+		honest.dial(n)
+		t.Log(w.reach(head, 2*time.Minute, n))
+	}
 }
 
 // The queue takes minutes, and the honest peer stays for 15 s each time that it is dialled.

@@ -15,6 +15,13 @@ import (
 // The link needs 80 s for the block.
 func TestCopiesDoNotKeepABlockFromCrossingAVeryThinLink(t *testing.T) {
 	testmark.KnownBug(t, "B380")
+	crossesInFiveMinutes(t, 32e3)
+}
+
+func TestCopiesDoNotKeepABlockFromCrossingAThinLink(t *testing.T) { crossesInFiveMinutes(t, 192e3) }
+
+// crossesInFiveMinutes has a node with a downlink fetch one block of 300 KB, which twelve peers have.
+func crossesInFiveMinutes(t *testing.T, down scenario.Rate) {
 	for _, tcp := range []bool{false, true} {
 		t.Run(fmt.Sprint("TCP ", tcp), func(t *testing.T) {
 			w := newWorld(t, 13)
@@ -26,7 +33,7 @@ func TestCopiesDoNotKeepABlockFromCrossingAVeryThinLink(t *testing.T) {
 				holder.host.Node.BlockedUDP = tcp
 				n.dial(holder)
 			}
-			n.host.SetLink(scenario.Link{Down: 32e3, Up: 1e6})
+			n.host.SetLink(scenario.Link{Down: down, Up: 1e6})
 			t.Log(w.reach(head, 5*time.Minute, n))
 		})
 	}
@@ -80,4 +87,20 @@ func TestALiarThatBeginsFastDoesNotKeepANodeFromASlowHonestPeer(t *testing.T) {
 	if worst > w.interval {
 		t.Errorf("it was %v behind", worst)
 	}
+}
+
+// The liars' answers look just like copies that share a very thin link.
+func TestDrippersDoNotTieANodeToOneOfTheirCopies(t *testing.T) {
+	const liars = 6
+	w := newWorld(t, 2+liars)
+	head := tip(w.grow(nil, 1, 1_000_000))
+	n, honest := w.add(model.Start{}), w.holder(head)
+	for range liars {
+		liar := w.holder(head)
+		liar.host.SetLink(scenario.Link{Down: 1e6, Up: 20e3})
+		n.dial(liar)
+	}
+	w.run(100 * time.Second)
+	n.dial(honest)
+	t.Log(w.reach(head, 45*time.Second, n))
 }
