@@ -65,8 +65,8 @@ Neither of the last two means that the fault is gone.
 | `B04` (rest) | `tessel db unwind` can drop a certificate for a block that the node does not hold, or has found invalid | Not reproduced. `offline.TestAnUnwindKeepsACertificateWhoseBlockIsNotHeld` passes. With a certified block that was invalid, two unwinds below it were refused, and one to its height kept the certificate and the halt |
 | `B36` (rest) | A program that imports `node` shows its command line at `/debug/vars`, if it serves Go's default mux | Allowed: no promise covers an embedder's own server. P56 names only "The `--rpc` and `--metrics` ports" |
 | `B101` (rest) | No one genesis file serves a verifying client on both sides of a key rotation | Allowed by P62, which promises that a verifier will "accept only" what is proved, and not that it never refuses. A pin that missed the rotation drops the signer's node, which then reports `settling`. So a lone signer stops, with an error that names the genesis file, and loses no block (`TestALoneSignerLosesNoBlockThatItsPinRefusesUntilItIsUpdated`) |
-| `B160` (rest) | Turns may find the blocks of a withheld chain only by chance | Not yet tried again. The earlier attempts, which failed to show it, are in [B160](bugs/B160-stolen-turns.md) |
-| `B265` (rest) | TCP links of 16 to 32 kbit/s lose connections, or never get a block | Not yet tried |
+| `B160` (rest) | Turns may find the blocks of a withheld chain only by chance | Not shown. With 20 liars and 100 lost branches such a peer supplies its blocks in 31 s, on three simulated seeds: `fetch.TestLostBranchesDoNotWasteTheTurnsOfAnHonestPeerWhoseBestHeaderIsWithheld`. Earlier attempts are in [B160](bugs/B160-stolen-turns.md) |
+| `B265` (rest) | TCP links of 16 to 32 kbit/s lose connections, or never get a block | With one peer, 24 simulated runs of 24 on those links ended at the tip. Not tried again on real processes. With 12 kbit/s, or many peers, it is [B380](bugs/B380-upkeep-on-a-slow-downlink.md) |
 | `B372` (rest) | `db check` named sound blocks as damaged, just after a repair in which the index was lost too | Not yet tried |
 | `B403` (rest) | A slow disk can keep a snapshot from ever beginning | [B1269](bugs/B1269-slow-disk-never-begins-a-snapshot.md) |
 | `B521` (rest) | Slow peers that give credit in large steps are dropped | [B1266](bugs/B1266-credit-in-large-steps.md). A reader that sends nothing for 30 s is not yet tried again |
@@ -234,6 +234,6 @@ Testers, all of them models, showed the numbered reports at `3a3940b7`. The K en
 | `K45` | [B1500](bugs/B1500-inherited-blocks.md), open |
 | `K56` | [B1172](bugs/B1172-refused-start-changes-the-directory.md), partly open |
 | `K59` | [B1043](bugs/B1043-queued-put-is-lost.md), fixed |
-| `K60` | [B1325](bugs/B1325-real-costs.md), open |
+| `K60` | [B1325](bugs/B1325-real-costs.md), partly open |
 | `K66` | [B1008](bugs/B1008-slow-disk-elects-nobody.md) and [B1342](bugs/B1342-starved-leaders-lose-their-lease.md), fixed |
 | `K73` | [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md), partly open |

@@ -178,5 +178,6 @@ The trimming of superseded tails in `repair` has had a second reader. It removes
 
 `TestANodeKilledInEachStage…` failed its own setup in about one loaded run in fourteen. A restarted node asked twice for 111 unsaved headers, which used up the source's allowance of 300.
 The allowance is now 600. A second reader found the test as strict about promise 2 even with none, but it bounds duplicates less tightly.
+It has since gone back to 300, for each connection (`W7`). Both nodes dial after a restart, so the first request probably went over a connection that gave way. That is from reading: 92 logged runs under load showed no duplicate.
 
 `TestSegmentsThatAreNeverSealed…` warmed as many of the signer's four compressors as there were threads. With two threads it counted the others as the relay's memory. It now warms four, as it did with four threads. That has had no second reader.

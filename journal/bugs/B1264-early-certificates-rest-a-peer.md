@@ -1,7 +1,5 @@
 # B1264. Certificates for blocks that nobody has yet delay the blocks that an honest peer does have
 
-**Open.** Each new block can wait 10 to 15 s while such certificates keep coming.
-
 ## How it showed
 
 It is the rest of `B942` of [the known ways to fail](../fates.md), and had been seen in a simulation that was not kept. A developer (a model) wrote the test.
@@ -15,8 +13,12 @@ The node asks the peer for the headers below each certificate. [B942](B942-fragm
 
 ## Fix
 
-None has been tried. A miss at a certified gap could rest the peer from requests for headers alone.
+A gap counts as loose for a peer whose best header is below what it is asked for (`supplier.mayLack`). A miss there rests the peer only from such gaps. One that fails to send what it has shown still rests from all work.
 
 ## Tests
 
-`fetch.TestCertificatesForBlocksThatNobodyHasDoNotDelayNewBlocks` fails. `TestNewBlocksComeAtOnceWithNoCertificateAhead` passes.
+`fetch.TestCertificatesForBlocksThatNobodyHasDoNotDelayNewBlocks` failed, and passes.
+
+## Cost
+
+None is known.

@@ -1,6 +1,6 @@
 # B1325. With a real node's costs, history delays new blocks, links are misjudged and a slow node is late
 
-**Open.** The simulator's default costs are still the old ones, and every simulated figure rests on them.
+**Partly open.** The simulator has the measured costs, and three of the four failures are fixed. A node with 1 Mbit/s and commits of 600 ms uses only three quarters of its link, and can be late for the end of its run.
 
 ## How it showed
 
@@ -13,22 +13,30 @@
 | the same | A node on 1 Mbit/s takes three answers that are on their way for overdue |
 | three fsyncs for a commit, not two | The newcomer of streamed swarm seed 33000488 is not at the tip when the run ends (P41) |
 
-## Cause
+## Cause and fix
 
-The old cost of a packet holds every uplink to about 560 Mbit/s, so the first three may need a sender that fills a gigabit. They are not traced.
+The measured costs are back in the simulator. The simulated figures in `results/` have not been measured again.
 
-The last is the node of [B164](B164-slow-disk-thin-link.md), which has 1 Mbit/s, fsyncs of 200 ms, memory for about one block, and 18 MB to fetch. It has little time to spare even with two fsyncs:
-it went live after 208 s at `3a3940b7`, and after 246 s, as the run ended, at `0836aefc`. It advanced all the while. Without the new flag `ReadsWhole` in offers the run gives the earlier figures again, so the difference is probably chance.
+**History beside the tip.** The cost was not the cause. At any cost from 6 to 20 µs a block took 862 to 871 ms, against a limit of 869, so the test had passed by chance.
+History slowed only in proportion to the queue, and each block's burst then overflowed it by 60 packets. It now slows by the square, which gives 847 to 856 ms.
+A lower floor for history, and half the burst, gained at most 5 ms. Reporting the first delay at once gained 15 ms more, and was not needed.
 
-## Fix
+**The link without datagrams.** The estimate was the best span of 150 ms, and reports come in bunches: spans on 2 Mbit/s read from 0.6 to 3.1. It is now the best pair of spans.
 
-None was tried.
+**Answers taken for overdue.** Twelve full blocks shared 1 Mbit/s. Three were 85 to 93% done after the two minutes that an answer gets, and only one within an eighth of its end got 30 s more. Now one within a quarter does. The longest wait is as before.
+
+**The slow node** is that of [B164](B164-slow-disk-thin-link.md), with 18 MB to fetch and memory for about one block. A commit of 600 ms is over the wait from which the fetcher withdraws requests ([B61](B61-unsaved-chunks.md)), so it does that at each commit.
+Such a node uses 0.76 to 0.81 of its link, where it uses over 0.87 with commits of 400 ms. That is enough for P42. But its scenario ended too soon on two draws of four.
+Withdrawing only after 1.3 s, on a disk that had just taken less, gave 0.78 to 0.88. It was dropped, since it could leave more unsaved.
 
 ## Tests
 
-`simnet.TestHistoryFromGigabitSendersYieldsToTheTip` and `TestANodeWithoutDatagramsMeasuresItsLinkBesideGigabitSenders` are the existing tests at 8 µs for every packet, and are expected to fail. The third row has no such test.
-`swarm.TestANodeWithASlowDiskAndAThinLinkCatchesUpAtThreeFsyncsACommit` gives that newcomer fsyncs of 300 ms. It is then not live at the end, as expected.
+`simnet.TestHistoryYieldsToTheTip`, `TestANodeWithoutDatagramsMeasuresItsLinkToo` and `fetch.TestBugAThinNodeFetchesABacklogOfFullBlocksOnce` failed with the measured costs, and pass with their limits unchanged.
+
+`swarm.TestBugASlowDiskKeepsANodeOnAThinLinkFromCatchingUpInTime` may fail. `TestANodeWithASlowDiskAndAThinLinkCatchesUpWithinAMinuteMore` and `fetch.TestCommitsOf600MsLeaveAThinLinkEnoughToCatchUp` must pass.
+
+The fetcher's other tests of slow disks keep the time that a commit took in them. With three fsyncs of 200 ms in place of two, two of them miss their limits: the one of 0.87 above, and eight slow peers, which need 83 s for a limit of 78.
 
 ## Cost
 
-None.
+History gives way a little sooner when a block begins.

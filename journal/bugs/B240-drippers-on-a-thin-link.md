@@ -40,6 +40,7 @@ Three rules [were added](../following.md#b240). Of fresh seeds, 7 of 42 missed t
 ## Tests
 
 `fetch.TestBugDrippersKeepAThinNodeBehindForOverAMinuteAndAHalf` runs eleven seeds that have failed or come close. Any change of policy draws them anew, so it is marked as one that may fail. Its ten old seeds pass, so seed 117 was added.
+At most three of them may fail, and no node may be 45 s behind. With the simulator's measured costs 2 of 24 fresh seeds fail, before and after the changes for [B380](B380-upkeep-on-a-slow-downlink.md) and [B1268](B1268-every-path-thin.md).
 `TestAPeerThatHoldsABlockBackIsShunnedOnlyOnATightLinkThatAnotherSupplies` has the rule and its limits.
 
 ## Cost

@@ -1,6 +1,8 @@
 # B292. A false leader and feigned losses keep a lean node behind for minutes
 
-**Partly open.** A node can still fall a minute behind if its one honest peer is reached over TCP. An idle stream is not timed, so the node cannot tell it from one across a full link (`TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWithoutUDP`).
+The last case was an honest peer that is reached over TCP (`W3`). An idle stream is not timed, and an untimed path never counted as clear, so it was never used and never timed. It is now tried like an idle path of datagrams, and then judged by what its answer shows.
+`TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWithoutUDP` failed, and passes with the old bound of 7 s. The cost is that a node at a full site may try one more such peer. In `thin/small-site` the worst lag was 1.8 to 2.1 s before and 1.9 to 2.8 after, in six simulated runs each, of which three had half of the site without UDP.
+
 A queue on the honest peer's path no longer has that effect, if it is under about a quarter of the one that the liars feign (`TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWhosePathQueues`).
 There is no leader any more, and a peer with a clear path pays no toll, whatever others feign (`TestPeersThatFeignAFullLinkDoNotKeepANodeFromOneWithAClearPath`).
 The rest of this page is from before [the modes were deleted](../one-relay.md).

@@ -25,6 +25,21 @@ The second is fixed. From within it looks just like a dead book, for which the c
 It makes **one dial at a time** (`peerset/lull.go`) for 20 s after each 40 s in which 16 dials have failed and none was answered within a second. Slow answers prolong that up to 5 minutes, and a quick one ends it.
 That lull has since been [replaced](../one-search.md#the-lull) by a wait between retries that grows to 30 s, which does as well.
 
+**Polls and the estimate** (`W4`). On 24 kbit/s the link's queue is 8 s long. A sender allowed one second for it at most, and nothing for the way back, so polls and their reports offered over half of the link's rate.
+A link whose last two reports each took 2 s now waits as long before it polls (`datagram/swamped.go`). And each verdict could only halve the estimate, which so needed 50 s to fall from its first guess. Behind a queue of 2 s a verdict now counts in full.
+Of 24 seeds with tiny blocks, 15 failed before, and 2 with both. Of 30 others, 10 failed without the second rule, and 3 with it. Sending only one run at a time on such a link gained nothing more, and was dropped.
+
+**Tried, and dropped: one copy.** When three copies of the next block were arriving at under 16 KB a second in all, the node withdrew all but the furthest, for a bounded time, and for at most a fifth of all time.
+With 64 kbit/s and twenty peers, 6 runs of 6 then ended at the tip. But six peers that drip look the same. What should tell them apart did not (simulated):
+
+| The link is not thin if | Runs at the tip, of 6 | An honest peer that joins the drippers has sent the block after |
+|---|---|---|
+| (no such rule, as now) | | 1.3 s |
+| any peer's datagrams show no queue | 1, since a standing queue soon passes for part of the path | 21 s |
+| any answer came promptly | 5 | over 45 s, since it was never asked |
+
+Left to try: ask each peer for one header before withdrawing anything, and time the answers. With UDP on 32 kbit/s the rule failed anyway: what the withdrawn senders had already begun took the link over four minutes.
+
 **Tried, and undone: one supplier** (`5a1ea8f1`). If the head had stood still for 20 s, under 32 KiB a second arrived, and copies of the next block were among it, the node kept to the peer that was furthest with that block.
 It withdrew all other requests, left the relay and did not dial, for 3 minutes or more. Simulated, with a block of 330 KB, that gave the figures below. Without it, none of six runs on any of these links had the block in 400 to 600 s.
 
@@ -40,13 +55,12 @@ Also tried, and dropped: spells of one minute, after which the copies undid most
 
 **What is left.** The copies, and the upkeep: announcements, statuses and the handshakes of peers that dial the node take most of such a link.
 At 24 kbit/s with two or four peers, a simulated node also stalled after about 17 minutes on tiny blocks alone, with or without the rule of one supplier. That was not traced.
+At 12 kbit/s over TCP, with one peer, 7 simulated runs of 8 ended far behind, five of them with no block at all.
 Left to try: let an operator state the link's width, so that the node need not guess it, and keep fewer peers on a thin one.
 
 ## Tests
 
-`steady.TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` holds that.
-It uses seed 1. On 9 of the seeds from 1 to 40 the slow node is still not at the tip all through the last minute, before the fix of [B901](B901-restart-beside-the-only-peer.md) and after it. So any change that alters a node's draws may fail that test.
-Since [the rule for a choked link was deleted](../last-modes.md#a-choked-downlink) that is 12 of the seeds from 1 to 24, where it was 6.
+`steady.TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` runs 96 seeds, of which 41 failed at `3a3940b7`, and 10 do now. At most 6 of the first 24 may fail, and 24 of all. That all pass is expected to fail.
 
 These show what is left, and are expected to fail. The first three passed with the rule of one supplier.
 
@@ -55,10 +69,9 @@ These show what is left, and are expected to fail. The first three passed with t
 - `steady.TestItsOwnDialsDoNotKeepANodeOnASlowDownlinkFromEveryPeer`
 - `steady.TestBugUpkeepLeavesANodeOnASlowDownlinkTooLittleToCatchUp`
 
-`steady.TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` runs one seed, which passes by chance (`W4`). A first version of [B1209](B1209-claims-never-renewed.md), with more polls, drew that run anew and failed it.
-So `TestANodeOnASlowDownlinkFindsPeersOnManySeeds` runs 96. Of those, 41 fail at `3a3940b7`, 48 with that version, and 44 now. That all pass is expected to fail, and that at most 51 fail must hold.
+In the last three no other node may be late, and no other promise broken. `fetch.TestCopiesDoNotKeepABlockFromCrossingAThinLink` is the first on 192 kbit/s, and must pass.
 
-Another fix must also pass the tests of B875 and B876, and `fetch.TestLiarsThatNeverFinishDoNotKeepANodeFromASlowerHonestPeer`.
+Another fix must also pass the tests of B875 and B876, `fetch.TestDrippersDoNotTieANodeToOneOfTheirCopies` and `fetch.TestLiarsThatNeverFinishDoNotKeepANodeFromASlowerHonestPeer`.
 
 ## Cost
 

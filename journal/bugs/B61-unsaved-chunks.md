@@ -61,13 +61,24 @@ None kept the bound, and none was kept. With fsyncs of 200 ms, simulated:
 
 The rule limited only ordinary requests. Turns, trials and second copies still passed it, and which of those broke the bound was not traced.
 
+A fourth attempt closed those ways. For 30 s after a wait of a second for the disk, no ordinary request, turn or second copy could take what was unsaved or asked for beyond 1.8 s of the best recent pace, or two blocks.
+It did not keep the bound either, and was dropped. Why was not traced; what is asked for before the disk has shown itself slow still passes it. With commits of 1.4 s, simulated:
+
+| Rule | Unsaved on 1 Mbit/s, five seeds | Share of that link used | Eight slow peers send 60 MB in blocks of 150 KB; of 1 MB |
+|---|---|---|---|
+| The one in use | 3.7 to 4.4 s | 0.50 to 0.64 | 163 s; 86 s |
+| The limit, lifted for 30 s whenever the pace falls by 30% | 3.0 to 4.4 s | 0.41 to 0.58 | 178 s; 142 s |
+| The limit, never lifted | 2.2 to 3.7 s | 0.36 to 0.44 | 581 s; 242 s |
+
+With commits of 600 ms, which three fsyncs of 200 ms take, the rule in use leaves 2.2 to 3.7 s unsaved on that link.
+
 ## Tests
 
 `TestBugAtMostTwoSecondsOfChunksAreUnsaved`, which showed it, now measures 0.8 to 1.2 s (four runs, on a disk in memory). It takes half a minute, so it is marked long. It also passes the genesis to the state, which that now needs; its limit is the same.
 `TestBugAtMostTwoSecondsOfBlocksAreUnsavedThoughAPeerHasJustSlowedDown` now measures 1.8 s. `TestAtMostTwoSecondsOfAWideLinkAreUnsavedHoweverSlowTheDisk` measures 1.2 to 1.6 s, with fsyncs of up to 4 s.
 `TestAPauseWithdrawsTheBlocksThatASlowedPeerHasYetToSend`, `TestPeersAreNotBlamedForWhatASlowDiskWithdraws`, `TestPausesDoNotKeepASlowPeerFromEverFinishingAnAnswer`, `TestTheTimeThatABlockWaitedForAnEarlierCommitCountsAsUnsaved`.
 
-`TestBugAtMostTwoSecondsOfAThinLinkAreUnsavedThoughSeveralPeersShareIt` shows what is open, and is expected to fail.
+`TestBugAtMostTwoSecondsOfAThinLinkAreUnsavedThoughSeveralPeersShareIt` shows what is open, and is expected to fail. `TestAtMostOneMoreBlockFromEachPeerIsUnsavedOnAThinLink` bounds it, and must pass.
 
 ## Cost
 
