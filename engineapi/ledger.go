@@ -152,7 +152,9 @@ func (l *ledger) spend(t, version *transaction, by uint64) {
 	}
 	if version.hash != t.hash {
 		l.forget(t)
+		others := slices.DeleteFunc(t.versions(), func(v *transaction) bool { return v.hash == version.hash })
 		t = version
+		t.replaced = others // another branch may have one of them
 		l.add(t)
 	}
 	l.move(t, by)

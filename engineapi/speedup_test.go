@@ -29,6 +29,9 @@ func TestAReorgLeavesNoGapWhereASpeedUpCameTooLate(t *testing.T) {
 		if kept := r.ledger.at(slot{crypto.PubkeyToAddress(senderKey.PublicKey), 0}); kept == nil || !bytes.Equal(kept.raw, executed) {
 			t.Errorf("%+v: the version whose receipt the wallet saw is not the one that is sent again", c)
 		}
+		last := crypto.Keccak256Hash(versions[len(versions)-1])
+		r.after("a block with the last version", func() { r.nonce, r.executed = 1, last }, 1)
+		r.after("another deep reorg", func() { r.branch, r.nonce = 2, 0 }, 2)
 		r.after("a final block with both", func() { r.head, r.final, r.nonce = 3, 3, 2 }, 0)
 		if r.ledger.bytes != 0 {
 			t.Errorf("%+v: %d bytes are still kept", c, r.ledger.bytes)

@@ -137,7 +137,7 @@ func TestASnapshotInASettingsFileIsAPathLikeTheOthersUnlessItIsAURL(t *testing.T
 
 func TestAMisspeltVariableIsAnErrorAndAnotherProgramsIsNot(t *testing.T) {
 	for name, right := range map[string]string{
-		"HISTROY": "HISTORY", "history": "HISTORY", "DEFAULT_HISTOR": "DEFAULT_HISTORY", "DATA_DIR": "DATADIR", "PINS": "PIN", "ALLOW-NET": "ALLOW_NET",
+		"CONFGI": "CONFIG", "RCP": "RPC", "HISTROY": "HISTORY", "history": "HISTORY", "DEFAULT_HISTOR": "DEFAULT_HISTORY", "DATA_DIR": "DATADIR", "PINS": "PIN", "ALLOW-NET": "ALLOW_NET",
 		"PID": "", "BIN": "", "HOME": "", "VERSION": "", "PORT": "", "RPC_PORT": "", "SERVICE_HOST": "", "PORT_7340_UDP_ADDR": "",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -220,10 +220,11 @@ func (s *sources) strayVariables() (names []string, err error) {
 	return names, nil
 }
 
-// misspells allows a plural, and a wrong letter for every three of the setting's beyond the first, up to two. TESSEL_PID is not for --pin.
+// misspells allows a plural, letters in another order, and a wrong letter for every three of the setting's beyond the first, up to two. TESSEL_PID is not for --pin.
 func misspells(name, right string, letters int) bool {
 	name = strings.ToUpper(name)
-	return name == right+"S" || levenshtein.ComputeDistance(name, right) <= min(2, (letters-1)/3)
+	sorted := func(s string) []byte { return slices.Sorted(slices.Values([]byte(s))) }
+	return name == right+"S" || slices.Equal(sorted(name), sorted(right)) || levenshtein.ComputeDistance(name, right) <= min(2, (letters-1)/3)
 }
 
 // decimals has every flag read a whole number in base 10. The parser would take a leading zero for octal.

@@ -22,3 +22,4 @@ The 4 s count only while the caller's turn comes no nearer: nobody else has had 
 ## Cost
 
 On an overloaded node, a large call waits where it was refused after 4 s. Its caller can still hang up.
+A crowd waits too, so one burst delays others for longer. A tester (a model) saw 300 connections from three addresses do so for a minute (`t-first/04`). An address that has stalled therefore gets no more time. A burst from 300 addresses still cut others' calls in that minute from 8,600 to 3,300.

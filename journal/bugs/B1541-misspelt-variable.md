@@ -10,7 +10,7 @@ Kubernetes sets variables such as `TESSEL_PORT` for a service named `tessel`, so
 
 ## Fix
 
-One that is within a letter or two of a setting's is refused, and the message names both. The others stay warnings, as the manual promised.
+One that is within a letter or two of a setting's, or has its letters in another order, is refused, and the message names both. The others stay warnings, as the manual promised.
 
 ## Tests
 

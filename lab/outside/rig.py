@@ -468,12 +468,11 @@ class Net:
         with self.lock:
             b, _ = self.mark.seal(self.final, parent or self.tip, writes, **how)
             self.keys += b.keys[:20]
-            b.submitted = float("inf")  # a rig that is short of processors may take seconds over the segments
+            b.submitted = time.time()
             if b.valid and b.beats(self.tip):
                 self.tip = b
             for path, data in [("/segment", s) for s in b.segments] + [("/block", b.bytes)]:
-                if path == "/block":
-                    b.submitted = time.time()
+                b.submitted = time.time()  # a starved rig may take seconds over all the parts, but a source that stalls on one is late
                 if refusal := self.source.submit(path, data):
                     violation("submit-refused", b, refusal)
             b.bytes, b.segments = (keep or self.keep) and b.bytes, None

@@ -1,6 +1,7 @@
 package jsonrpc
 
 import (
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -22,5 +23,23 @@ func TestACrowdThatNeverReadsOnlyDelaysOneWhoComesAmidIt(t *testing.T) {
 	}
 	if _, reply := f.exchange(honest, ""); !strings.Contains(reply, "result") {
 		t.Errorf("it got %.200s", reply)
+	}
+}
+
+func TestTheWaitersOfAnAddressThatHasStalledGetNoMoreTime(t *testing.T) {
+	p := newPool(crampedBytes)
+	ask := func(address string) *reservation {
+		r := &reservation{pool: p, address: netip.MustParsePrefix(address)}
+		r.ask(crampedBytes)
+		return r
+	}
+	holder, crowd, honest := ask("127.0.0.2/32"), ask("127.0.0.2/32"), ask("127.0.0.3/32")
+	next := &reservation{pool: p}
+	next.ask(1)
+	holder.note(staller)
+	p.queue.serve(p.queue.waiters[len(p.queue.waiters)-1])
+	p.set(holder, 0)
+	if crowd.advances() || !honest.advances() {
+		t.Error("only the caller whose address has not stalled should wait on")
 	}
 }

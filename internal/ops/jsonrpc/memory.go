@@ -94,13 +94,14 @@ func (r *reservation) ask(bytes int) <-chan struct{} {
 }
 
 // advances reports whether a waiter's turn has come nearer since it last looked: others have had theirs, and its address may have more.
+// An address that has stalled never advances, or each of its waiters would stay to stall in its turn.
 func (r *reservation) advances() bool {
 	p := r.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	moved := p.queue.turns != r.turnsSeen
 	r.turnsSeen = p.queue.turns
-	return moved && p.withinShare(r.address)
+	return moved && p.withinShare(r.address) && p.queue.standingOf(r.address).conduct != staller
 }
 
 // giveUp undoes ask, and says why it was in vain.
