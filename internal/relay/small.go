@@ -109,6 +109,28 @@ func (pb *publisher) reviewWholes() {
 	pb.wholes = pb.thin && pb.mostReadWhole()
 }
 
+// replaceQueuedChunks sends whole the small segments whose chunks still wait at a publisher that has just found its uplink thin.
+// The chunks take ten times the bytes, and no answer leaves while any wait, so nobody could fetch a block that only it has.
+func (u *uplink) replaceQueuedChunks() {
+	recalled := make(map[segment.ID]bool)
+	for _, p := range u.peers {
+		u.recall(p, func(c *segment.Chunk) bool {
+			if c.IsWhole() || !c.IsSmall() || !readsWhole(p) {
+				return false
+			}
+			recalled[c.ID] = true
+			return true
+		})
+	}
+	for _, a := range u.mesh.window.attempts {
+		for _, pt := range a.parts {
+			if recalled[pt.id] && pt.whole != nil {
+				u.publisher.pushWhole(pt, pt.whole)
+			}
+		}
+	}
+}
+
 // readsWhole is false of a peer that may ban whoever sends it a whole segment.
 func readsWhole(p *peer) bool {
 	return p.child.wholes || (p.parent.offer != nil && p.parent.offer.ReadsWhole)

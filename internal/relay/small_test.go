@@ -161,3 +161,25 @@ func TestAThinPublisherAsksWhoReadsWholeSegmentsAndIsTold(t *testing.T) {
 		t.Errorf("said by the publisher: %v; to who has asked: %v; to another: %v", says(root), says(asker), says(bystander))
 	}
 }
+
+func TestAPublisherThatFindsItsUplinkThinTakesBackTheQueuedChunksOfSmallBlocks(t *testing.T) {
+	w := newWorld(t)
+	n := w.newNode()
+	peers := n.suppliers(3, 50*ms)
+	reader, old := peers[0], peers[1]
+	old.offer.ReadsWhole = false
+	old.sendOffer()
+	large, small := w.sign(100_000).segments[0], w.sign(1900).segments[0]
+	n.link.Up = 500e3 / 8
+	for range 20 {
+		n.publish(w.sign(1900))
+		w.run(250 * ms)
+	}
+	recalls := func(p *puppet, c *segment.Chunk) bool { return p.recalled != nil && p.recalled(&wire.Chunk{Chunk: c}) }
+	if !recalls(reader, small.Chunk(0)) {
+		t.Error("it leaves them in the queue")
+	}
+	if recalls(reader, small.Whole()) || recalls(reader, large.Chunk(0)) || recalls(old, small.Chunk(0)) {
+		t.Error("it takes back what no whole segment replaces")
+	}
+}

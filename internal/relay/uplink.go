@@ -111,7 +111,10 @@ func (u *uplink) publishing() bool { return u.publisher.active }
 func (u *uplink) tick() {
 	u.goingQueue = u.mesh.goingQueue()
 	if u.publishing() {
-		u.publisher.deal()
+		dealtWholes := u.publisher.wholes
+		if u.publisher.deal(); u.publisher.wholes && !dealtWholes {
+			u.replaceQueuedChunks()
+		}
 	}
 	forSeniors := u.earnedBySeniors()
 	for _, p := range u.peers {
@@ -449,9 +452,10 @@ func (h *host) push(p *peer, m *wire.Chunk, priority uint64) {
 // takePull sends what is here of a segment, which may be nil, and keeps the rest of
 // the request for when more comes.
 func (u *uplink) takePull(p *peer, m *wire.Pull, pt *part) {
-	// A publisher is the last resort, so it spares a shared link only while its roots' chunks queue there.
+	// A shared link is spared only while chunks queue there. The memory of one is no reason, since it may
+	// be the way into the peer's own site, which then has nobody else to ask.
 	link := u.env.Link()
-	spares := link.QueuesAtFullLink(p.Peer) || (!u.publishing() && link.CrossesFullLink(p.Peer))
+	spares := link.QueuesAtFullLink(p.Peer)
 	// Defence: few pulls wait for one neighbour.
 	if p.child.pulls >= maxWaitingPulls || spares || u.shuns(p, link) {
 		u.env.Send(p.Peer, &wire.Decline{Segment: m.Segment})

@@ -472,3 +472,20 @@ func TestANodeGrantsNoStripesThroughAFullLinkThatItShares(t *testing.T) {
 		t.Errorf("the near child has %d stripes, and the far one %d", kept, across)
 	}
 }
+
+func TestAPullAcrossASharedLinkIsDeclinedOnlyWhileThatHasAQueue(t *testing.T) {
+	for queue, want := range map[time.Duration]int{0: 1, 200 * ms: 0} {
+		n := newWorld(t).newNode()
+		parent, far := n.chosen(), n.stranger()
+		far.end.peer.RTT, far.end.peer.Delayed = 100*ms, queue > 0
+		n.link.FullBeyond, n.link.SharedQueue = 10*ms, queue
+		b := n.w.sign(tiny)
+		parent.hand(b)
+		n.w.run(10 * flight)
+		far.pull(b.segments[0].ID, 1)
+		n.w.run(10 * flight)
+		if got := len(heardOf[*wire.Chunk](far)); got != want {
+			t.Errorf("with a queue of %v it was sent %d chunks", queue, got)
+		}
+	}
+}
