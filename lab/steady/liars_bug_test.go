@@ -1,6 +1,7 @@
 package steady_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim"
 	"github.com/tessel-network/tessel/lab/simnet"
+	"github.com/tessel-network/tessel/lab/steady"
 )
 
 // underAttack runs a scenario, and shows watch, unless it is nil, the group "victim" before each signing.
@@ -41,10 +43,30 @@ func TestAThinPublisherDropsRootsThatPassNothingOn(t *testing.T) {
 }
 
 func TestBugLiarsWithinASiteDoNotKeepItBehind(t *testing.T) {
-	testmark.KnownBug(t, "B997")
-	if err := underAttack(t, "false-imports", nil).Err(); err != nil {
-		t.Error(err)
-	}
+	testmark.Long(t)
+	const seeds = 6 // about one in four meets the scenario's limit
+	s := scenarioAt(t, "../../scenarios/attacks/false-imports.yaml")
+	var missed error
+	t.Run("within its bound", func(t *testing.T) {
+		var meanLag time.Duration
+		for seed := range uint64(seeds) {
+			run := simulateAny(t, s.Plan(1+seed))
+			verdict := steady.End(run)
+			t.Log(verdict)
+			shortfall{meanLag: 4, worstLag: 30, refusing: 15}.bound(t, run, verdict)
+			meanLag += verdict.MeanLag() / seeds
+			missed = errors.Join(missed, report.New(run, s).Err())
+		}
+		if meanLag > 1500*time.Millisecond {
+			t.Errorf("the mean lag of all seeds is %v", meanLag)
+		}
+	})
+	t.Run("as promised", func(t *testing.T) {
+		testmark.KnownBug(t, "B997")
+		if missed != nil {
+			t.Error(missed)
+		}
+	})
 }
 
 func TestBugAFeignedQueueDoesNotStopTheSearchForAnHonestPeer(t *testing.T) {

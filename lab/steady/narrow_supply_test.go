@@ -60,10 +60,10 @@ func lateSeeds(t *testing.T, path string, mostLate int, most time.Duration) (lat
 }
 
 func TestNodesStayAtTheTipBehindAThinPublisher(t *testing.T) {
-	testmark.KnownRace(t, "B1270") // it fails by a few nodes, and any change of policy draws that anew
+	testmark.Long(t)
 	s := scenarioAt(t, "../../scenarios/stalls/07-thin-publisher.yaml")
 	s.Blocks = 256 // so that the last minute is long after the start
-	staysAtTheTip(t, s.Plan(1))
+	shortfall{bug: "B1270", meanLag: 1.8, worstLag: 18, refusing: 1.5}.run(t, s.Plan(1))
 }
 
 func TestANodeStaysAtTheTipAsItsLinkFallsNearlyToTheLeast(t *testing.T) {

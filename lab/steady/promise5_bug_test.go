@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim"
-	"github.com/tessel-network/tessel/lab/steady"
 	"github.com/tessel-network/tessel/lab/worlds"
 )
 
@@ -17,18 +17,26 @@ func TestBugNodesReachTheTipAndStayThere(t *testing.T) {
 	testmark.Long(t)
 	// In these a node or two fail in one run of three to fifteen, and any change of policy draws that anew.
 	// In crowded-site the whole site fails if it reaches the tip too late.
-	sometimes := map[string]string{"bursts": "B40", "sequencer-site-thin": "B765", "leeches": "B170", "narrowing": "B41", "no-udp-large": "B41", "small-site": "B39", "crowded-site": "B39", "runs-on-own-links": "B40", "runs-fill-downlinks": "B40", "too-thin-for-chunks": "B40"}
+	sometimes := map[string]shortfall{
+		"bursts":              {bug: "B40", meanLag: 2.6, worstLag: 16, refusing: 6.8},
+		"sequencer-site-thin": {bug: "B765", meanLag: 1.5, worstLag: 25, refusing: 3},
+		"leeches":             {bug: "B170", meanLag: 3, worstLag: 25, refusing: 8},
+		"narrowing":           {bug: "B41", meanLag: 0.4, worstLag: 25, refusing: 1.5},
+		"no-udp-large":        {bug: "B41", meanLag: 0.5, worstLag: 15, refusing: 1.5},
+		"small-site":          {bug: "B39", meanLag: 0.5, worstLag: 15, refusing: 1},
+		"crowded-site":        {bug: "B39", meanLag: 10, worstLag: 130, refusing: 25},
+		"runs-on-own-links":   {bug: "B40", meanLag: 0.7, worstLag: 12, refusing: 1},
+		"runs-fill-downlinks": {bug: "B40", meanLag: 1, worstLag: 12, refusing: 1},
+		"too-thin-for-chunks": {bug: "B40", meanLag: 1.3, worstLag: 22, refusing: 3},
+	}
 	for _, name := range []string{"uplinks-40", "uplinks", "quick", "large-site", "small-site", "crowded-site", "sequencer-site", "bursts", "few-listeners", "no-udp", "narrowing", "no-udp-large", "leeches", "cold-backlog", "thin-publisher-runs", "runs-on-own-links", "runs-fill-downlinks", "too-thin-for-chunks", "sequencer-site-thin"} {
 		t.Run(name, func(t *testing.T) {
-			if bug := sometimes[name]; bug != "" {
-				testmark.KnownRace(t, bug)
-			}
 			t.Parallel()
 			s, err := scenario.Load("../../scenarios/thin/" + name + ".yaml")
 			if err != nil {
 				t.Fatal(err)
 			}
-			staysAtTheTip(t, s.Plan(1))
+			sometimes[name].run(t, s.Plan(1))
 		})
 	}
 }
@@ -39,37 +47,46 @@ func TestBugNodesOfRandomWorldsReachTheTipAndStayThere(t *testing.T) {
 	testmark.Long(t)
 	for _, c := range []struct {
 		seed uint64
-		bug  string
-	}{{9171, "B38"}, {20159, "B39"}, {9041, "B41"}, {9186, "B200"}} {
+		shortfall
+	}{
+		// A node that starts slowly may still lack its first block, so the worst lag is mostly the time that a start takes.
+		{9171, shortfall{bug: "B38", meanLag: 12, worstLag: 90, refusing: 70}},
+		{20159, shortfall{bug: "B39", meanLag: 2, worstLag: 90, refusing: 4}},
+		{9041, shortfall{bug: "B41", meanLag: 0.3, worstLag: 25, refusing: 0.5}},
+		{9186, shortfall{bug: "B200", meanLag: 0.8, worstLag: 70, refusing: 1.3}},
+	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
-			testmark.KnownRace(t, c.bug) // each fails only by a few nodes, and not in every run
 			t.Parallel()
 			s, err := scenario.Load(fmt.Sprintf("testdata/world-%d.yaml", c.seed))
 			if err != nil {
 				t.Fatal(err)
 			}
-			staysAtTheTip(t, s.Plan(c.seed))
+			c.run(t, s.Plan(c.seed))
 		})
 	}
 }
 
 func staysAtTheTip(t *testing.T, plan *scenario.Plan) {
 	t.Helper()
+	shortfall{}.run(t, plan)
+}
+
+// simulate runs a plan that must be feasible.
+func simulate(t *testing.T, plan *scenario.Plan) *record.Run {
+	t.Helper()
 	if err := worlds.Feasible(plan); err != nil {
 		t.Fatalf("the scenario asks too much: %v", err)
 	}
+	return simulateAny(t, plan)
+}
+
+func simulateAny(t *testing.T, plan *scenario.Plan) *record.Run {
+	t.Helper()
 	var options sim.Options
 	options.Network.Workers = max(1, len(plan.Nodes)/30-1) // the outcome is the same, and the largest would end long after the rest
 	run, err := sim.Run(t.Context(), plan, options)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(run.Violations)+len(run.Bans) > 0 {
-		t.Errorf("violations %v, bans %v", run.Violations, run.Bans)
-	}
-	if verdict := steady.End(run); verdict.Passed() {
-		t.Log(verdict)
-	} else {
-		t.Error(verdict)
-	}
+	return run
 }

@@ -5,29 +5,23 @@ import (
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/report"
-	"github.com/tessel-network/tessel/lab/scenario"
-	"github.com/tessel-network/tessel/lab/sim"
-	"github.com/tessel-network/tessel/lab/worlds"
+	"github.com/tessel-network/tessel/lab/steady"
 )
 
 // Any change of policy draws anew which nodes are late, so it asks of all what a random world does. It takes 30 s of one core.
 func TestNodesOfARandomWorldWithThinUplinksGoLiveAndKeepUp(t *testing.T) {
-	s, err := scenario.Load("testdata/world-5518215-small.yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
-	plan := s.Plan(5518215)
-	if err := worlds.Feasible(plan); err != nil {
-		t.Fatalf("the scenario asks too much: %v", err)
-	}
-	testmark.KnownBug(t, "B1323")
-	var options sim.Options
-	options.Network.Workers = 1
-	run, err := sim.Run(t.Context(), plan, options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if stalls := report.New(run, s).Stalls; stalls.Count() > 0 {
-		t.Error(stalls)
-	}
+	testmark.Long(t)
+	s := scenarioAt(t, "testdata/world-5518215-small.yaml")
+	run := simulate(t, s.Plan(5518215))
+	t.Run("within its bound", func(t *testing.T) {
+		verdict := steady.End(run)
+		t.Log(verdict)
+		shortfall{meanLag: 2.5, worstLag: 45, refusing: 10}.bound(t, run, verdict)
+	})
+	t.Run("as promised", func(t *testing.T) {
+		testmark.KnownBug(t, "B1323")
+		if stalls := report.New(run, s).Stalls; stalls.Count() > 0 {
+			t.Error(stalls)
+		}
+	})
 }

@@ -29,21 +29,21 @@ func thin(t *testing.T, name string) *scenario.Plan {
 
 // A node is seconds late before it leaves the relay, and what was on its way is then of no use.
 func TestBugNodesWithoutUDPStayAtTheTipWhenTheirDownlinksNarrow(t *testing.T) {
-	testmark.KnownRace(t, "B41")
+	testmark.Long(t)
 	t.Parallel()
-	staysAtTheTip(t, thin(t, "no-udp-downlink"))
+	shortfall{bug: "B41", meanLag: 0.4, worstLag: 12, refusing: 1}.run(t, thin(t, "no-udp-downlink"))
 }
 
 // Reports and acknowledgements for the chain would take about half of what is left.
 func TestBugNodesStayAtTheTipWhileTheirUplinksAreSqueezed(t *testing.T) {
-	testmark.KnownBug(t, "B782")
+	testmark.Long(t)
 	t.Parallel()
-	staysAtTheTip(t, thin(t, "squeezed"))
+	shortfall{bug: "B782", always: true, meanLag: 0.4, worstLag: 25, refusing: 2}.run(t, thin(t, "squeezed"))
 }
 
 // A few far streams cannot carry a run.
 func TestBugNodesWithoutUDPStayAtTheTipInRunsOfLargeBlocks(t *testing.T) {
-	testmark.KnownBug(t, "B41")
+	testmark.Long(t)
 	t.Parallel()
-	staysAtTheTip(t, thin(t, "no-udp-runs"))
+	shortfall{bug: "B41", meanLag: 1.2, worstLag: 16.4, refusing: 5}.run(t, thin(t, "no-udp-runs"))
 }

@@ -1,0 +1,48 @@
+package steady_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/lab/report"
+	"github.com/tessel-network/tessel/lab/steady"
+)
+
+// These are random worlds in small, each of which once stalled. They are judged by promise 5 from 40 s after
+// their cold start, and not by their limits on speed. Each takes 10 to 60 s of one core. Number 07 has a test of its own.
+func TestNodesStayAtTheTipInWorldsThatOnceStalled(t *testing.T) {
+	testmark.Long(t)
+	for name, allowed := range map[string]shortfall{
+		"01-site-inbound":         {},
+		"02-runs-on-thin-uplinks": {},
+		"03-run-on-own-downlink":  {bug: "B40", meanLag: 1, worstLag: 12, refusing: 1.5},
+		"04-no-udp":               {bug: "B41", meanLag: 0.8, worstLag: 60, refusing: 2},
+		"05-squeezed-uplink":      {bug: "B782", always: true, meanLag: 0.4, worstLag: 20, refusing: 1.5},
+		"06-false-site":           {},
+		"08-clump-refusal":        {},
+		"09-unfair-run":           {meanLag: 1.5, worstLag: 18, refusing: 10}, // its links allow no lag under 6 s
+		"10-site-outbound":        {bug: "B765", meanLag: 1.5, worstLag: 25, refusing: 3},
+		"11-pull-storm-over-tcp":  {},
+		"12-tiny-blocks":          {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run := simulateAny(t, scenarioAt(t, "../../scenarios/stalls/"+name+".yaml").Plan(1))
+			allowed.judge(t, run, steady.Judge(run, 40*time.Second, run.End))
+		})
+	}
+}
+
+func TestNodesKeepUpWhenAStandbyInheritsWholeBlocks(t *testing.T) {
+	testmark.Long(t)
+	s := scenarioAt(t, "../../scenarios/stalls/inherited-blocks.yaml")
+	run := simulateAny(t, s.Plan(1))
+	t.Run("within its bound", func(t *testing.T) { shortfall{}.judge(t, run, steady.Judge(run, run.From, run.End)) })
+	t.Run("within its limit", func(t *testing.T) {
+		testmark.KnownRace(t, "B1500")
+		if err := report.New(run, s).Err(); err != nil {
+			t.Error(err)
+		}
+	})
+}
