@@ -11,11 +11,20 @@ With 256 blocks, 2, 0 and 5 of 75 nodes failed in the last minute on seeds 1 to 
 
 ## Cause
 
-It has not been traced. It may be that of [B40](B40-runs-of-large-blocks.md).
+In a trace of seed 1 the late nodes had thin uplinks and idle downlinks, and held 27 to 30 of a segment's 32 chunks for seconds. They and their neighbours took their region for a site behind a full link, and so waited before they pulled or fetched from anyone else.
 
 ## Fix
 
-None has been tried.
+None.
+
+| Tried, and dropped | Nodes that fail | Worst lag, s |
+|---|---|---|
+| Nothing, seeds 1 to 3 | 9; 4; 2 | 8.4; 8.0; 8.2 |
+| The last few chunks of a late segment are pulled whatever the budget, if the downlink has room | 0; 5; 9 | 5.6; 7.8; 6.4 |
+| No block is fetched as well for 2 s after the downlink was full, seed 1 | 3 | 7.6 |
+| No node ever believes in a shared link, seed 1 | 0 | 4.0 |
+
+The last is no fix, since real sites need that belief, and it took the median lag from 0.4 s to 1.7. It shows where to look.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # B1323. In about one random network in five, some nodes are late or do not go live
 
-**Open.** No wrong answer or loss has been seen in them, and the causes are not traced.
+**Open.** No wrong answer or loss has been seen in them, and the causes are only partly fixed.
 
 ## How it showed
 
@@ -9,7 +9,7 @@ In these two a node never went live. All are feasible, so that breaks P42.
 
 ## Cause
 
-Not known. Both were printed and run again at `0836aefc`, where unrelated changes had drawn their chances anew:
+Both were printed and run again at `0836aefc`, where unrelated changes had drawn their chances anew:
 
 | World | Nodes | Late | Over 30 s to go live | Slowest to the tip |
 |---|---|---|---|---|
@@ -24,9 +24,28 @@ So the stuck node of 5518206 is a matter of chance. Nothing was done for it, and
 In 5518215 half of the network starts slowly. Of its nodes, 264 have 2 Mbit/s up and 8 down. The chain takes 3.3 on average, and 10.6 in its runs of large blocks, so twenty wide nodes must supply much of it.
 That resembles [B38](B38-thin-uplinks.md) and [B40](B40-runs-of-large-blocks.md) together.
 
+### Later traces
+
+**Node 27 of 5518206,** at `3a3940b7`, has no UDP, and its peers are about 200 ms away over paths that lose 1.9%. Each stream then carries about 60 KB/s of a chain of 800. The relay, which spreads its stripes over many peers, nearly kept pace.
+But the transport took the streams' stalls for a full downlink, and its estimate fell to 0.4 MB/s of the real 15. The node left the relay, and fetched from only two to five of its 30 peers, at under half of the chain's rate.
+The fetcher now uses more paths while it loses ground. The estimate has not been changed for this, and the draw cannot be replayed on today's code.
+
+**The thin nodes of 5518215,** traced at a third of its size, start into a run of large blocks that exceeds their downlinks. Their first blocks come by fetching, at 20 to 50 KB/s each beside the relay's stream, and take up to 20 s.
+Later they fetch whole copies of blocks that lack only a few chunks, and keep as little as 40% of what they fetch. They also take their own full downlink for a shared link.
+
+**World 780006** passed as a whole at `941b9c16`, but for its limits on speed. Its cause is in [B39](B39-sites.md).
+
 ## Fix
 
-None was tried. Earlier cures for single worlds made others worse.
+These were tried on 5518215 with 40 nodes and seed 1, and dropped. With none of them 4 nodes failed, and the worst was 9.2 s behind.
+
+| Tried | Nodes that fail | Worst lag, s |
+|---|---|---|
+| The last few chunks of a late segment are pulled whatever the budget | 17 | 8.6 |
+| The same, even on a full downlink | 14 | 11.3 |
+| The same, only if the downlink has room | 7 | 11.4 |
+| No block is fetched as well for 2 s after the downlink was full | 12 | 10.4 |
+| No node ever believes in a shared link | 4 | 27.3 |
 
 ## Tests
 

@@ -3,7 +3,16 @@
 **Partly open.** If some hundreds of nodes start together, and all their bootstraps have about 1 Mbit/s up, some have no peer for up to a minute, and refuse queries meanwhile. They then reach the tip and stay there.
 One bootstrap with a wide uplink should avoid it, and so should starting the nodes over a minute.
 
-The fix below has been deleted with its test. With [one search](../one-search.md#the-launch) it gained nothing, and about a third as many nodes are slow to start. Those are turned away by full listeners.
+The fix below has been deleted with its test. With [one search](../one-search.md#the-launch) it gained nothing, and about a third as many nodes are slow to start.
+
+## Visits that are refused
+
+A later trace of world 9186 found nodes with no peer at all for up to 55 s. A crowded bootstrap refuses most handshakes, and a node that was alone then backed off to one visit in 15 s, while nodes that had peers went on dialling.
+
+After a prompt refusal the gap now starts at 1 s and grows eight times more slowly, to the same 15 s. A dial that goes unanswered backs off as before, so a bootstrap whose link is overloaded gets no more dials than it did. One that refuses gets up to eight times as many, in a node's first six minutes.
+
+In one simulated run each, 33 nodes had no peer after 23 s before the change. With a first form of it, which kept the gap at 1 s, 3 had none, and nine failed visits in ten were refusals.
+`peerset.TestANodeWithNoPeersSoonReturnsToABootstrapThatWasBusy` was seen to fail without the fix. `TestBootstrapsThatKeepRefusingAreDialledEverLess` bounds its cost.
 
 ## How it showed
 

@@ -3,6 +3,12 @@
 **Partly open.** Among hundreds of nodes whose uplinks have under three times the rate of a chain of blocks of 10 to 50 KB, nearly all can be 10 to 40 s behind for minutes after a cold start. A hundred such nodes keep up. Uplinks of over three times what the relay takes avoid it.
 The rest of this page is from before [the modes were deleted](../one-relay.md).
 
+## World 9171 with one relay
+
+In a simulated trace, all 266 nodes fall about 10 s behind in the first 20 s. They fetch the blocks that were signed before they had peers, and dial, while the relay already takes about two thirds of every uplink. Some still grant stripes by an estimate that is several times too high.
+The backlog then drains by what is left, and all are on time from about 50 s after the start. The judged minute begins at 40 s, so 265 nodes fail, by a median of 8.7 s. At `d759740e` three failed, but the network stayed 3 s behind for good, where it is now 1.6 s.
+Pulling the last chunks of late segments outside the budget changed nothing.
+
 ## How it showed
 
 Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.

@@ -1,6 +1,6 @@
 # B997. Liars within a site keep its honest nodes seconds behind
 
-**Open.** If half of the nodes behind a shared link withhold, some of the others are 5 to 12 s behind. If the liars also claim to import every stripe, it is usually all of them. Share a narrow link only with nodes that you trust.
+**Partly open.** If half of the nodes behind a shared link withhold, the others can be up to 12 s behind. If the liars also claim to import every stripe, it is usually all of them. Share a narrow link only with nodes that you trust.
 
 ## How it showed
 
@@ -17,13 +17,25 @@ At `d759740e` withholding alone gave a p99 of 3.4, 57 and 30 s, so this is not n
 
 ## Cause
 
-Not traced. The liars import for themselves and share nothing, and the honest nodes then see 40 to 340 ms of queue at the link.
+In a trace of one long stall, every honest node of the site held 31 of a segment's 32 chunks for ten seconds. They asked each other and the liars a thousand times, and the nodes outside 17 times. Those declined 16.
+A node outside had once seen the queue on the way into the site, took it for a link of its own, and declined all pulls from there for ten minutes.
+
+The liars import for themselves and share nothing, and the honest nodes then see 40 to 340 ms of queue at the link.
 By reading, a peer that states depths counts as a mate whether or not it has delivered. Each mate makes a node import more seldom (`graftChance`) and wait longer (`waitFor`), and so does each that claims a wider uplink (`blockToll`).
 
 ## Fix
 
-None tried. Counting only the mates that have lately delivered is the first thing to try.
+A pull across a shared link is now declined only while that link has a queue, which the asker reports too.
+
+| p99 over seeds 1 to 10, s | Mean | Worst |
+|---|---|---|
+| Before | 8.9 | 18.9 |
+| The fix | 5.3 | 9.8 |
+| Without it: peers that have only failed count as no mates, and pay more for a route (dropped) | 5.2 | 13.4 |
+| Both (dropped, as no better) | 5.0 | 9.5 |
+
+What is left is the wait before each pull across the link, which is over 2 s on average.
 
 ## Tests
 
-`TestBugLiarsWithinASiteDoNotKeepItBehind` in `lab/steady` is expected to fail. It passes if the liars relay honestly.
+`TestBugLiarsWithinASiteDoNotKeepItBehind` in `lab/steady` is expected to miss the scenario's limit on some of six seeds, and must stay within [a bound](../bounds-on-open-stalls.md). `relay.TestAPullAcrossASharedLinkIsDeclinedOnlyWhileThatHasAQueue` has the fix.

@@ -50,10 +50,10 @@ func TestBugNodesOfRandomWorldsReachTheTipAndStayThere(t *testing.T) {
 		shortfall
 	}{
 		// A node that starts slowly may still lack its first block, so the worst lag is mostly the time that a start takes.
-		{9171, shortfall{bug: "B38", meanLag: 12, worstLag: 90, refusing: 70}},
+		{9171, shortfall{bug: "B38", meanLag: 6, worstLag: 75, refusing: 35}},
 		{20159, shortfall{bug: "B39", meanLag: 2, worstLag: 90, refusing: 4}},
 		{9041, shortfall{bug: "B41", meanLag: 0.3, worstLag: 25, refusing: 0.5}},
-		{9186, shortfall{bug: "B200", meanLag: 0.8, worstLag: 70, refusing: 1.3}},
+		{9186, shortfall{bug: "B200", meanLag: 0.8, worstLag: 59, refusing: 1.3}},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			t.Parallel()

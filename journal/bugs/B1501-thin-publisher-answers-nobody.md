@@ -1,0 +1,30 @@
+# B1501. Behind a thin publisher of tiny blocks, no node of a new network went live
+
+## How it showed
+
+Found by a developer (a model) who was adding `scenarios/stalls/12-tiny-blocks.yaml` to CI. The publisher has 500 kbit/s up, which is eight times the chain's rate. With seed 1 none of the other 59 nodes was live after a minute. That breaks P42. All of this is simulated.
+
+## Cause
+
+Until it has measured its uplink, a publisher deals every segment in chunks, which for a block of 1.9 KB take ten times its size. It queued 320 to 400 KB of them in its first six seconds.
+It then sent new segments whole, but the old chunks stayed in the queue, and drained only by what the chain and the upkeep left. Answers wait behind all chunks, so none left for 20 s or more.
+The nodes had the newest blocks, but lacked a few early ones that only the publisher held.
+
+## Fix
+
+When a publisher begins to send small segments whole, it takes back their queued chunks and sends those segments whole too (`uplink.replaceQueuedChunks`). Chunks for a peer that cannot read whole segments stay.
+
+| The last node is live after, s | Seed 1 | 2 | 3 |
+|---|---|---|---|
+| Before | over 35 | 25 | 28 |
+| The publisher declines pulls while it has a backlog (dropped) | 34 | 27 | |
+| It declines all pulls (dropped) | over 35 | 27 | |
+| The fix | 20 | 19 | 13 |
+
+## Tests
+
+`relay.TestAPublisherThatFindsItsUplinkThinTakesBackTheQueuedChunksOfSmallBlocks` has the rule, and `steady.TestNodesStayAtTheTipInWorldsThatOnceStalled` the scenario.
+
+## Cost
+
+A segment of which only a few chunks were still queued is sent again, once.
