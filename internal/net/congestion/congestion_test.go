@@ -187,3 +187,36 @@ func TestASmallWindowBacksOffFromLossesThoughItSeesNoQueue(t *testing.T) {
 		t.Errorf("it loses half of its packets, and still sends %.0f bytes a second", rate)
 	}
 }
+
+func TestChanceLossesBesideJitterAreNoOverflowOfADeepQueue(t *testing.T) {
+	const rtt, every = 200 * time.Millisecond, 25 * time.Millisecond
+	var w Window
+	var now time.Duration
+	w.Resume(now)
+	report := func(lost int, queue time.Duration) {
+		now += every
+		w.Held()
+		w.Add(now, Feedback{Delivered: 25, Lost: lost, Sent: now - rtt, RTT: rtt, Queue: queue})
+	}
+	for w.Limit(rtt).Rate < 5*catchUpRate {
+		report(0, 0)
+	}
+	for range 2 * rtt / every {
+		report(0, 40*time.Millisecond)
+	}
+	jitter := func(lost int) {
+		for range 20 {
+			report(0, 3100*time.Microsecond)
+			report(0, 4*time.Millisecond)
+		}
+		report(lost, 4*time.Millisecond)
+	}
+	jitter(0)
+	before := w.Bytes()
+	for range 20 {
+		jitter(1)
+	}
+	if w.Bytes() < before {
+		t.Errorf("one loss in a thousand took the window from %.0f to %.0f bytes", before, w.Bytes())
+	}
+}

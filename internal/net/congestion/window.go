@@ -89,6 +89,8 @@ type Window struct {
 	excess float64   // packets lost beyond a share of overflowLoss, as a cumulative sum
 	chance lossCount // where there was no queue
 	jitter jitter
+	// deepest is the longest queue that has lasted for a whole review.
+	deepest time.Duration
 
 	full   float64 // the window before it last shrank
 	fullAt time.Duration
@@ -169,17 +171,19 @@ func (w *Window) Add(now time.Duration, f Feedback) {
 	w.queued, w.excess = lossCount{}, min(w.excess, maxExcess)
 }
 
-// overflowQueue is the least delay at which a loss may be an overflow. Jitter looks much like a shallow
-// queue that another program fills, so it is allowed for only while the flow is too slow to catch up.
+// overflowQueue is the least delay at which a loss may be an overflow. Jitter looks much like a shallow queue that
+// another program fills. So it is allowed for only if the path has held a far longer queue, or the flow is too slow to catch up.
 func (w *Window) overflowQueue() time.Duration {
-	if w.bytes >= catchUpRate*(w.latest.RTT+w.latest.Queue).Seconds() {
-		return lossQueue
+	jitter := w.jitter.explains()
+	if w.deepest > 2*jitter || w.bytes < catchUpRate*(w.latest.RTT+w.latest.Queue).Seconds() {
+		return max(lossQueue, jitter)
 	}
-	return max(lossQueue, w.jitter.explains())
+	return lossQueue
 }
 
 func (w *Window) review(now time.Duration) {
 	rtt, queue := max(w.latest.RTT, time.Millisecond), w.leastQueue
+	w.deepest = max(w.deepest, queue)
 	target := w.latest.target()
 	rate := w.bytes / (rtt + queue).Seconds()
 	switch {

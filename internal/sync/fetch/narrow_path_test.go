@@ -15,9 +15,9 @@ func TestOneHonestPeerOnALongNarrowPathIsEnoughAmongSybils(t *testing.T) {
 	catchesUpAmongSybils(t, "peer", 2)
 }
 
-// About one seed in 25 fails, and a change of any message's size draws them anew.
+// These seeds have taken twice the usual time.
 func TestOneHonestPeerOnALongNarrowPathIsEnoughOnUnluckySeedsToo(t *testing.T) {
-	testmark.KnownRace(t, "B1213")
+	testmark.Long(t)
 	catchesUpAmongSybils(t, "peer", 44)
 	catchesUpAmongSybils(t, "peer", 47)
 }
