@@ -19,6 +19,9 @@ const (
 	fewestShares, mostShares = 10, 1000
 	// forgetPeriod is how often callers that owe nothing are forgotten.
 	forgetPeriod = time.Second
+	// Amid a crowd, the last reserveUnits of the node's burst open to a caller bit by bit, over longestWait from its last turn.
+	reserveUnits = 120
+	longestWait  = time.Minute
 )
 
 var (
@@ -31,18 +34,28 @@ var (
 // quota shares what a node may forward between its callers.
 //
 // One share is spare, and a caller may have no more under way than it leaves free.
-// So fewer than mostShares addresses cannot use up the rate, and keep a newcomer out. Only a caller that
+// So fewer than mostShares addresses cannot use up the rate, and keep a newcomer out. Among more,
+// those that have waited longest come first, which is an equal share again. Only a caller that
 // has been admitted gets an entry, so the node's own rate bounds the table.
 type quota struct {
 	mu       sync.Mutex
 	node     account
 	callers  map[netip.Prefix]*account
 	forgotAt time.Time
+	turns    lastTurns
 }
 
 type account struct {
 	tokenbucket.Bucket
 	underWay int
+}
+
+// withheld is how much of the node's burst a caller must leave for those that have waited longer.
+func (q *quota) withheld(now time.Time, from netip.Prefix) float64 {
+	if len(q.callers) < mostShares/2 {
+		return 0
+	}
+	return reserveUnits * max(0, 1-q.turns.waited(now, from).Seconds()/longestWait.Seconds())
 }
 
 // admit charges for a transaction. The caller must call done once that has its verdict.
@@ -61,7 +74,7 @@ func (q *quota) admit(now time.Time, from netip.Prefix, bytes int) (done func(),
 		caller = new(account)
 	}
 	switch free := maxUnderWay - q.node.underWay; {
-	case free == 0 || q.node.Available(at, nodeLimit) < units:
+	case free == 0 || q.node.Available(at, nodeLimit) < units+q.withheld(now, from):
 		return nil, errNodeTooBusy
 	case caller.underWay >= free || caller.Available(at, share) < 1: // a large one may overdraw a small share
 		return nil, errCallerTooFast
@@ -72,6 +85,7 @@ func (q *quota) admit(now time.Time, from netip.Prefix, bytes int) (done func(),
 	q.callers[from] = caller
 	caller.Spend(units)
 	q.node.Spend(units)
+	q.turns.note(now, from)
 	caller.underWay++
 	q.node.underWay++
 	return func() {

@@ -79,3 +79,25 @@ func TestSlowVerdictsBoundWhatIsUnderWay(t *testing.T) {
 		t.Errorf("under way, by caller: %v", underWay)
 	}
 }
+
+func TestThousandsOfAddressesLeaveLightCallersTheirShares(t *testing.T) {
+	const lightCallers = 100 // each sends once in 10 s, which is below its share
+	for _, crowd := range []int{1100, 5000} {
+		var q quota
+		start, passed, sent := time.Unix(1e9, 0), 0, 0
+		for ms := range 40_000 {
+			now := start.Add(time.Duration(ms) * time.Millisecond)
+			for i := range 3 {
+				q.passes(now, (3*ms+i)%crowd, 100)
+			}
+			if ms >= 10_000 && ms%100 == 0 {
+				passed += q.passes(now, crowd+sent%lightCallers, 100)
+				sent++
+			}
+		}
+		// About one in fifty shares both of its slots in lastTurns with the larger crowd.
+		if t.Logf("beside %d addresses, %d of %d passed", crowd, passed, sent); passed < sent*85/100 {
+			t.Fail()
+		}
+	}
+}
