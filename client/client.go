@@ -43,8 +43,8 @@ const (
 
 // Client calls one node. It is safe for concurrent use.
 type Client struct {
-	url  string // may hold credentials, so messages use String
-	http *http.Client
+	url, query string // may hold credentials, so messages use String
+	http       *http.Client
 }
 
 // New returns a client of the node at a URL, or at HOST:PORT. It connects when
@@ -54,7 +54,8 @@ func New(address string) *Client {
 		address = "http://" + address
 	}
 	transport := &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleTimeout}
-	return &Client{strings.TrimSuffix(address, "/"), &http.Client{Transport: transport}}
+	base, _, _ := strings.Cut(address, "?")
+	return &Client{strings.TrimSuffix(base, "/"), address[len(base):], &http.Client{Transport: transport}}
 }
 
 // NewAdmin returns a client of a node's admin socket.
@@ -67,7 +68,7 @@ func NewAdmin(socket string) *Client {
 }
 
 // String is the node's address, without any password or key that it holds.
-func (c *Client) String() string { return redact.URL(c.url) }
+func (c *Client) String() string { return redact.URL(c.url + c.query) }
 
 // withoutURL takes out of an error the URL that net/http puts in. A failure to connect names the host anyway.
 func (c *Client) withoutURL(err error) error {
@@ -130,7 +131,7 @@ func (c *Client) Call(ctx context.Context, method string, params, result any) er
 }
 
 func (c *Client) post(ctx context.Context, path, contentType string, body []byte) (status int, _ []byte, _ error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+path, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+path+c.query, bytes.NewReader(body))
 	if err != nil {
 		return 0, nil, c.withoutURL(err)
 	}

@@ -44,7 +44,7 @@ func (e dialError) Unwrap() error { return e.error }
 
 // dial opens a WebSocket that has subscribed to nothing yet.
 func dial[Event any](ctx context.Context, c *Client) (*Subscription[Event], error) {
-	conn, _, err := websocket.Dial(ctx, c.url, &websocket.DialOptions{HTTPClient: c.http})
+	conn, _, err := websocket.Dial(ctx, c.url+c.query, &websocket.DialOptions{HTTPClient: c.http})
 	if err != nil {
 		return nil, dialError{c.withoutURL(err)}
 	}
