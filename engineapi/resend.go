@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -310,7 +311,13 @@ func (r *resender) sendAgain(ctx context.Context, t *transaction, callers string
 	err := r.sendOnce(ctx, t.raw, callers)
 	if rejected := errors.Is(err, api.ErrRejected); rejected || err == nil {
 		t.resent, t.firstLeftOut = true, false
-		t.unwanted.Store(rejected && t.poolRefuses)
+		t.unwanted.Store(rejected && !showsSlotTaken(err) && t.poolRefuses)
 	}
 	return err
 }
+
+// slotTaken has the words in which Ethereum's clients say that a nonce is in use. They have no code for that, so wallets go by these too.
+var slotTaken = regexp.MustCompile(`(?i)already ?(known|imported)|\bknown transaction|nonce too low|old ?nonce|replacement`)
+
+// showsSlotTaken reports whether the sequencer has rejected a transaction because it has that, or another with its nonce.
+func showsSlotTaken(rejection error) bool { return slotTaken.MatchString(rejection.Error()) }

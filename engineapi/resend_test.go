@@ -35,6 +35,7 @@ type forgetfulRollup struct {
 	branch         byte
 	head, final    hexutil.Uint64
 	broke          bool         // so both refuse its transactions
+	unfunded       bool         // at the client, which is behind
 	ownLimit       int          // how many more the proxy may send under its own address
 	beforeVerdict  func(uint64) // is given each nonce
 	acceptsRepeats bool
@@ -110,7 +111,7 @@ func (c forgetfulClient) GetTransactionReceipt(hash common.Hash) (receipt *struc
 
 func (c forgetfulClient) SendRawTransaction(hexutil.Bytes) (err error) {
 	c.r.locked(func() {
-		if c.r.broke {
+		if c.r.broke || c.r.unfunded {
 			err = errBroke
 		}
 	})
@@ -288,4 +289,14 @@ func TestATransactionsLifetimeBeginsAgainWhenAReorgRemovesIt(t *testing.T) {
 	r.expectPendingNonce(1)
 	check(t, r.round(t.Context(), time.Now().Add(4*lifetime)))
 	r.expectPendingNonce(0)
+}
+
+func TestThePendingNonceCountsWhatTheSequencerHoldsThoughTheClientRefusesIt(t *testing.T) {
+	r := newForgetfulRollup(t)
+	r.locked(func() { r.unfunded, r.ownLimit = true, maxNeedless })
+	r.sendFirst(2)
+	for range 3 {
+		check(t, r.round(t.Context(), time.Now().Add(resendPeriod)))
+		r.expectPendingNonce(2)
+	}
 }
