@@ -178,6 +178,9 @@ func (c *dbCheckCommand) print(out io.Writer, r offline.Report) {
 	if r.DamagedBlocks > 0 {
 		fmt.Fprintf(out, "Damaged or missing blocks: %d, starting with %v.\n", r.DamagedBlocks, r.Heights[:min(len(r.Heights), listed)])
 	}
+	if r.Unmarked > 0 {
+		fmt.Fprintf(out, "Of those, whole blocks that lack only the record that marks them final: %d.\n", r.Unmarked)
+	}
 	if r.Faults > 0 {
 		fmt.Fprintf(out, "Files and records of the blocks that are lost or unreadable: %d.\n", r.Faults)
 	}

@@ -29,4 +29,4 @@ It answered for every key again after 4.3 to 4.5 s, and after 15.1 to 15.8 s wit
 
 22 more repairs had up to 6,000 blocks, lost in runs, by turns, at the top or with their log or index. Some had a checkpoint, twelve kills, reorgs, a stopped chain or a supplier that was 45 s late. All ended with every value right, block 0 as the base and no gap.
 
-Where the index was lost too, `db check` just afterwards named four or five blocks in 4 of 8 runs, and in 2 of 3 without the fix, though it verified their headers and payloads. They have probably lost only their marks of finality, which the scrub writes again. That was not traced.
+Where the index was lost too, `db check` just afterwards named four or five blocks in 4 of 8 runs, and in 2 of 3 without the fix, though it verified their headers and payloads. A later run traced that: all 34 blocks that were named had lost the records that mark them final. That is damage, and `--repair` and a start mended it in six runs of six. The check now says how many blocks lack only that.

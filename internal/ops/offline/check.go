@@ -23,6 +23,8 @@ type Report struct {
 	Invalid       int `json:"invalid"`       // blocks that the node has judged invalid
 	DamagedBlocks int `json:"damagedBlocks"` // or missing
 	Skipped       int `json:"skipped"`       // blocks up to the base that the node has yet to fetch
+	// Unmarked counts those of the damaged blocks that are whole, and have lost only the record that marks them final.
+	Unmarked int `json:"unmarked,omitempty"`
 	// Heights covers the damaged blocks. If they are very scattered, it covers some sound ones too.
 	Heights      blockstore.Spans `json:"damagedHeights"`
 	DamagedState bool             `json:"damagedState"`
@@ -83,6 +85,9 @@ func (d *Data) Check(ctx context.Context) (r Report, err error) {
 				r.count(e, errs[0])
 			}
 			if slices.ContainsFunc(runs, func(run blockstore.Run) bool { return run.Has(height) }) {
+				if sound && whole && final == nil {
+					r.Unmarked++
+				}
 				sound = sound && final != nil && (parent == nil || final.Parent == parent.Hash())
 				parent = final
 			} else {
