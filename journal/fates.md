@@ -18,14 +18,14 @@ Neither of the last two means that the fault is gone.
 | `K19` | A node without a checkpoint is stuck if nobody has its next block. One that restarts amid a skip begins its wait again | Allowed by P41, which needs "one honest peer that holds the data", and by P7: "Without `--checkpoint` the base is block 0". P43 does not say that its 30 s outlast a restart |
 | `K23` | While the chain is stopped, no node that starts answers | Allowed by P24: "After a start, on any disk, a node is `syncing` until it has a proof" |
 | `K24` | Among over 128 fragments that could win, a fold drops the tip that should | [B1260](bugs/B1260-fold-drops-the-winner.md) |
-| `K25` | The repair of a large state may never end, since a salvage is not resumed and lost parts are fetched one by one | Not reproduced on a state of 70 KB, in the stages' harness. Each of five restarts forgot the damage until a query met it again, and the repair then fetched a tenth of the state. A large state is not yet tried |
+| `K25` | The repair of a large state may never end, since a salvage is not resumed and lost parts are fetched one by one | [B1424](bugs/B1424-many-lost-parts-take-quadratic-time.md). A repair of 20,000 parts in 600 MB ended, through a kill. A restart before the first part has come repeats the salvage, which costs only time. No state of full size was tried |
 | `K26` | The disk fills while finality stalls | Allowed by P17: a node keeps "its finalized block and all above it". P11 says how it stops on a full disk |
 | `K27` | No budget counts quic-go's tables, the peers' reserves, segments or a catch-up's window | Not yet tried. No siege has passed the bound of P50, but none has run on a state that fills its share |
 | `K29` | A valid block can make a node read gigabytes. Entries whose paths share 64 bits may not fit a snapshot's chunk | The reads are allowed: P16 bounds "buckets" and "memory", and not time. The chunk is not yet tried, since finding such keys takes about 2^64 hashes |
 | `K30` | Handshakes from new hosts have no limit on processor time, and about 46,000 addresses that stall them keep new inbound peers out | [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) for the stalled handshakes. Processor time is allowed by P54, which forbids only what is "beyond the threat model's bounds", and that sets none here |
 | `K31` | Any caller can keep a scan going for a day, which holds 75 GB | Allowed by P96: a scan "outlasts finality and pruning for as long as its caller asks", while the node has 1 GiB of disk free |
 | `K32` | Any peer can replay old certificates onto a node's disk | Allowed by P54, which forbids only what is "beyond the threat model's bounds". That states 160 bytes for each height |
-| `K33` | One cheap call can read the whole state or the whole index | [B1263](bugs/B1263-one-proof-reads-the-state.md) for the first proof. The search for an unknown hash is not yet tried |
+| `K33` | One cheap call can read the whole state or the whole index | [B1263](bugs/B1263-one-proof-reads-the-state.md), fixed; [B1422](bugs/B1422-unknown-hash-reads-the-index.md), open |
 | `K34` | Sybils that turn during a reorg of 20 blocks hold nodes back for up to 23.5 s | Not reproduced at a small size. `betrayal-in-reorg` with a short warm-up recovered in 7.6 s on 120 simulated nodes and 7.7 s on 300, against its limit of 10. It was seen on 1,000, which is not yet tried again |
 | `K35` | An honest peer is refused if it shares an IP address with a liar. Whoever sees a connection's packets can end it. With few descriptors, callers keep TCP peers out | [B1261](bugs/B1261-liar-at-the-same-address.md) for the shared address. The other two are not yet tried |
 | `K36` | An attacker with many subnets, or over 70% of the nodes, keeps nodes seconds behind | Not reproduced. Among 180 Sybils, 20 simulated nodes with blocks of 50 KB were at most 1.6 s behind, on one seed. Full blocks, thousands of nodes and rented subnets are not yet tried |
@@ -45,7 +45,7 @@ Neither of the last two means that the fault is gone.
 | `K52` | Punched peers are lost for good, and a node that was once dialled never punches again | [B1262](bugs/B1262-once-dialled-never-punches.md) for the second. The first was not reproduced: a simulated node of 13 that was cut off from all but those behind NAT stayed at the tip, on three seeds |
 | `K53` | A small node refuses queries when finality moves through folded headers | [B1233](bugs/B1233-refusal-when-finality-jumps.md), fixed. For a lost header, P12 says "The node may refuse" |
 | `K54` | `heads` ends at a very deep reorg, and `changes` without `finalized` ends in place of an `undo` | Allowed. Under P31 a subscriber to `heads` "never misses one without being told", and it is told. Under P32 a final block is never undone after a subscriber resumes, "with or without naming that block", so the node cannot send that `undo` |
-| `K55` | Damage can go unreported for a week | Allowed: P13 says that damage "is reported", and sets no time. P12 holds meanwhile. That swapped files of the state count as lost is not yet tried |
+| `K55` | Damage can go unreported for a week | Allowed: P13 says that damage "is reported", and sets no time. P12 holds meanwhile. Swapped files of the state are [B1421](bugs/B1421-swapped-files-of-the-state.md) |
 | `K57` | A node bans an honest peer for a header of a later version. A lean node of `d759740e` may lag among upgraded peers | The ban is allowed for now by P55, under which a ban is "for what no honest node sends": no release signs a later version. It would break P55 as soon as one did. The lean node is not yet tried |
 | `K58` | A new leader can sign a rival of a published segment | Allowed by P5: "Lost, replayed or contradictory segments cost only time" |
 | `K61` | Two nodes took 429 and 456 MiB where the run gave 429 | Allowed by P50, which held: "within `--memory` + 256 MiB". Whether the manual's size for a container is enough is not yet tried |
@@ -67,7 +67,7 @@ Neither of the last two means that the fault is gone.
 | `B101` (rest) | No one genesis file serves a verifying client on both sides of a key rotation | Allowed by P62, which promises that a verifier will "accept only" what is proved, and not that it never refuses. A pin that missed the rotation drops the signer's node, which then reports `settling`. So a lone signer stops, with an error that names the genesis file, and loses no block (`TestALoneSignerLosesNoBlockThatItsPinRefusesUntilItIsUpdated`) |
 | `B160` (rest) | Turns may find the blocks of a withheld chain only by chance | Not shown. With 20 liars and 100 lost branches such a peer supplies its blocks in 31 s, on three simulated seeds: `fetch.TestLostBranchesDoNotWasteTheTurnsOfAnHonestPeerWhoseBestHeaderIsWithheld`. Earlier attempts are in [B160](bugs/B160-stolen-turns.md) |
 | `B265` (rest) | TCP links of 16 to 32 kbit/s lose connections, or never get a block | With one peer, 24 simulated runs of 24 on those links ended at the tip. Not tried again on real processes. With 12 kbit/s, or many peers, it is [B380](bugs/B380-upkeep-on-a-slow-downlink.md) |
-| `B372` (rest) | `db check` named sound blocks as damaged, just after a repair in which the index was lost too | Not yet tried |
+| `B372` (rest) | `db check` named sound blocks as damaged, just after a repair in which the index was lost too | Reproduced on real processes. The blocks had lost the records that mark them final, which is damage, and `--repair` mends it (P19). The check now says so |
 | `B403` (rest) | A slow disk can keep a snapshot from ever beginning | [B1269](bugs/B1269-slow-disk-never-begins-a-snapshot.md) |
 | `B521` (rest) | Slow peers that give credit in large steps are dropped | [B1266](bugs/B1266-credit-in-large-steps.md). A reader that sends nothing for 30 s is not yet tried again |
 | `B561` (rest) | A follower on a slow link had no event after 90 s | Not yet tried again. It did not show in [36 more runs](bugs/B561-long-list-that-fails-otherwise.md) |

@@ -60,7 +60,8 @@ func (s *Syncer) keepSoundParts(d *download) {
 		if d.salvageFailed = err != nil; !s.loop.Succeeded(err) {
 			return
 		}
-		d.Progress, d.unchecked = progress, false
+		d.advance(progress)
+		d.unchecked = false
 		s.counters.Salvages++
 		s.loop.Log.Info("the sound parts of the damaged state are kept", "height", d.Highest, "share", d.share(), "lost_parts", len(d.Missing))
 	})
@@ -75,7 +76,8 @@ func (s *Syncer) refill(d *download) {
 		progress, _ = s.state.Importing()
 	}, func() {
 		if s.loop.Succeeded(err) {
-			d.Progress, d.salvaging = progress, false
+			d.advance(progress)
+			d.salvaging = false
 		}
 	})
 }
