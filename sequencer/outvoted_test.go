@@ -125,3 +125,30 @@ func TestAMemberThatMissedARotationLongAgoDoesNotKeepTheLead(t *testing.T) {
 		}
 	})
 }
+
+// outrunNode knows of a certificate for a block that it cannot take.
+type outrunNode struct {
+	*treeNode
+	certified chain.Ref
+}
+
+func (n outrunNode) Status(ctx context.Context) (api.Status, error) {
+	status, err := n.treeNode.Status(ctx)
+	status.Certified = n.certified
+	return status, err
+}
+
+func TestStandbysWhoseGenesisDisownsAFinalBlockSaySo(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
+		valid, final := a.seal(2), a.seal(1)
+		g.wantNodesAt(final)
+		for _, m := range []*fakeMember{b, c} {
+			m.node.dropAbove(valid)
+			m.cfg.Node = outrunNode{m.node, final.Ref()}
+			m.restartWith(rotatedAt(3), nextKey)
+		}
+		if b.leads(); b.obstacle() == nil {
+			g.Error("it says that it could build")
+		}
+	})
+}

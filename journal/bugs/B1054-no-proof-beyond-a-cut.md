@@ -19,7 +19,7 @@ To hold a block back until the standby's node has caught up was rejected, since 
 
 ## Tests
 
-`TestNoncesThatReachOnlyAStandbysNodeAreCovered` was seen to fail without the fix. `TestNoncesAtAStandbysNodeAreCoveredThoughEveryBlockIsCertified` and `TestAnAgedChallengeNamesThePresentFinalityAndCoversNoYoungNonce` hold the two halves of the aged challenge.
+`TestNoncesThatReachOnlyAStandbysNodeAreCovered` was seen to fail without the fix. `TestNoncesAtAStandbysNodeAreCoveredThoughEveryBlockIsCertified` and `TestAnAgedChallengeNamesThePresentFinalityAndCoversNoYoungNonce` hold the two halves of the aged challenge. In the script of `t-signers/01`, on real processes, the new node now goes live, with later finality than there was at its start.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 Report `t-signers/06`. Found by a tester (a model) on real processes. Both standbys and the network had the new genesis file. The leader's machine and one of its peers did not. The network stood at block N − 1, while 334 blocks of the retired key were confirmed (P90, P91, N64).
+In `t-runbooks/03` those blocks became final, and the status called the two stranded standbys healthy.
 
 ## Cause
 
@@ -12,6 +13,7 @@ A member saves every block, whatever its genesis file says. So the same two stan
 
 Members tell each other the keys in their files. If one of them disowns the next block, the leader signs it only if a majority is known to take it. Otherwise it passes the lead on at block N − 1, and nothing is lost.
 If the files change only after block N, the leader stops confirming. While its node has peers it also keeps the lead, so that the operator chooses which blocks stay.
+A standby whose file disowns a block at a final height says so (`TestStandbysWhoseGenesisDisownsAFinalBlockSaySo`).
 
 | Option | Why not |
 |---|---|

@@ -21,7 +21,7 @@ func (g *Group) release(ctx context.Context) error {
 	members, heard := g.surveyLatest(ctx)
 	amended := false
 	if !slices.ContainsFunc(members, func(s seat) bool { return heard.of(s).Leads }) {
-		wanted, err := members.reseated(heard)
+		wanted, err := members.withoutSpare(heard, g.cfg.Members).reseated(heard)
 		if err == nil {
 			amended, err = g.amend(ctx, wanted, heard)
 		}
@@ -54,6 +54,21 @@ func (g *Group) askAll(ctx context.Context, members roster, r request) ([]report
 		})
 	}
 	return reports, asking.Wait()
+}
+
+// withoutSpare drops one silent member from four or six voters of whom just half answer. Those are a majority of the group's
+// three or five, and one of them was in every majority of these voters. It prefers one that is not in a list.
+func (r roster) withoutSpare(heard answers, listed []Member) roster {
+	silent := slices.DeleteFunc(slices.Clone(r), func(s seat) bool {
+		_, answers := heard.from(s.Member)
+		return answers || len(heard.elsewhere(s.Member)) > 0
+	})
+	if len(r) < 4 || 2*len(silent) != len(r) || r.checkAllVote() != nil {
+		return r
+	}
+	list := rosterOf(configurationOf(listed))
+	spare := max(0, slices.IndexFunc(silent, func(s seat) bool { return list.index(s.Member.ID()) < 0 }))
+	return r.without(r.index(silent[spare].Member.ID()))
 }
 
 // reseated gives each member that runs a vote, at the address where it runs. It fails unless those are a majority.
@@ -92,7 +107,8 @@ func (r roster) hasVoterAheadOf(theirs report, heard answers) bool {
 
 func (r roster) checkAnswering(heard answers) error {
 	if count := len(r.voters().answering(heard)); count < max(r.majority(), (len(r)+1)/2) {
-		return fmt.Errorf("only %d of %d members answer, and a release needs a majority; start the others, on empty disks if need be", count, len(r))
+		return fmt.Errorf("only %d of %d members answer, and a release needs a majority; start the others, on empty disks if need be; "+
+			"if they run, their logs may be from before this member joined, so give the command to one of them", count, len(r))
 	}
 	return nil
 }

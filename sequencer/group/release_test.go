@@ -171,3 +171,21 @@ func TestAGroupCountsAsReleasedOnlyUntilItsNextEntry(t *testing.T) {
 	c.commit(1)
 	c.eventually("the release is over", func() bool { return !steady.group().Released() && !restarted.group().Released() })
 }
+
+func TestTwoOfThreeAreReleasedIfALostMembersReplacementIsLostToo(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	a, b, lost, replacement := c.machines[0], c.machines[1], c.machines[2], c.newMachine()
+	c.kill(lost)
+	replacement.cfg.Members = membersOf(a, b, replacement)
+	c.start(replacement)
+	c.add(a, replacement)
+	c.eventually("it votes", func() bool { return len(a.group().ownRoster().voters()) == 4 })
+	c.commit(2)
+	c.kill(replacement)
+	c.eventually("the leader steps down", func() bool { return !a.group().report().Leads && !b.group().report().Leads })
+	c.release(b)
+	c.commit(1)
+	c.restartOn(lost, vfs.NewCrashableMem())
+	c.settle()
+}
