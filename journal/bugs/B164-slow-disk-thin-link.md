@@ -31,3 +31,5 @@ Up to 2 MiB more may be in memory than the budget says. A much slower disk still
 ## Review
 
 Someone who did not write the fix read it, and ran the first case again. That test has its seed and limit as before, and CI runs it. See [B61](B61-unsaved-chunks.md) for what was tried on the rule that came with it.
+
+The figures on this page are for two fsyncs in a commit. With the three that it has, see [B1325](B1325-real-costs.md).

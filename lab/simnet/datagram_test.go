@@ -374,8 +374,16 @@ func BenchmarkSharing(b *testing.B) {
 	}
 }
 
-func TestANodeWithoutDatagramsMeasuresItsLinkToo(t *testing.T) {
-	f := newFan(t, 18, "down: 8Mbit, up: 2Mbit", "loss: 0.001", Options{NoDatagrams: true})
+func TestANodeWithoutDatagramsMeasuresItsLinkToo(t *testing.T) { measuresWithoutDatagrams(t, Measured) }
+
+func TestANodeWithoutDatagramsMeasuresItsLinkBesideGigabitSenders(t *testing.T) {
+	costs := Measured
+	costs.Packet = costs.Datagram
+	measuresWithoutDatagrams(t, costs)
+}
+
+func measuresWithoutDatagrams(t *testing.T, costs Costs) {
+	f := newFan(t, 18, "down: 8Mbit, up: 2Mbit", "loss: 0.001", Options{NoDatagrams: true, Costs: costs})
 	for range 6 {
 		f.download()
 		f.upload(36)

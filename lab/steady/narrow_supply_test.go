@@ -77,8 +77,9 @@ func TestANodeStaysAtTheTipAsItsLinkFallsNearlyToTheLeast(t *testing.T) {
 }
 
 // getsTheStateOnASlowDisk gives a new node five minutes of blocks, so far apart, to fetch a state of a few hundred keys.
-func getsTheStateOnASlowDisk(t *testing.T, interval time.Duration) {
+func getsTheStateOnASlowDisk(t *testing.T, interval, fsync time.Duration) {
 	s := scenarioAt(t, "testdata/snapshot-on-a-slow-disk.yaml")
+	s.Nodes[1].Fsync = fsync
 	s.Chain.Interval, s.Blocks = interval, int(5*time.Minute/interval)
 	run, err := sim.Run(t.Context(), s.Plan(1), sim.Options{Network: simnet.Options{Workers: 1}})
 	if err != nil {
@@ -91,12 +92,17 @@ func getsTheStateOnASlowDisk(t *testing.T, interval time.Duration) {
 
 func TestASlowDiskGetsTheStateOfASlowChain(t *testing.T) {
 	testmark.Long(t)
-	getsTheStateOnASlowDisk(t, time.Second)
+	getsTheStateOnASlowDisk(t, time.Second, 8*time.Second)
 }
 
 func TestASlowDiskGetsTheStateOfAFastChain(t *testing.T) {
 	testmark.Long(t)
-	getsTheStateOnASlowDisk(t, 100*time.Millisecond)
+	getsTheStateOnASlowDisk(t, 100*time.Millisecond, 16*time.Second/3) // a commit has three fsyncs
+}
+
+func TestAnEvenSlowerDiskGetsTheStateOfAFastChain(t *testing.T) {
+	testmark.KnownBug(t, "B1325")
+	getsTheStateOnASlowDisk(t, 100*time.Millisecond, 8*time.Second)
 }
 
 func catchesUpWithJitter(t *testing.T, jitter time.Duration) {

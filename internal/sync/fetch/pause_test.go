@@ -103,20 +103,21 @@ func TestAtMostOneMoreBlockFromEachPeerIsUnsavedOnAThinLink(t *testing.T) {
 }
 
 // Each commit is then three fsyncs of 200 ms. A link with 1.5 times the chain's rate must still be enough.
-func TestCommitsOf600MsLeaveAThinLinkEnoughToCatchUp(t *testing.T) {
-	for _, memory := range []int{0, 64 * kb} {
-		for seed := range testmark.Seeds(4) {
-			if used, _ := catchUp(t, seed+11, 125e3, 90*kb, 150, memory); used <= 1/1.5 {
-				t.Fail()
-			}
-		}
-	}
-}
+func TestCommitsOf600MsLeaveAThinLinkEnoughToCatchUp(t *testing.T) { usesOfAThinLink(t, 150, 0.67) }
 
 func TestCommitsOf400MsCostAThinLinkLittleEvenWithMemoryForLessThanABlock(t *testing.T) {
+	usesOfAThinLink(t, 100, 0.87)
+}
+
+func TestFsyncsOf200MsCostAThinLinkLittleEvenWithMemoryForLessThanABlock(t *testing.T) {
+	testmark.KnownBug(t, "B1325")
+	usesOfAThinLink(t, 150, 0.87)
+}
+
+func usesOfAThinLink(t *testing.T, slowDisk int, least float64) {
 	for _, memory := range []int{0, 64 * kb} {
 		for seed := range testmark.Seeds(4) {
-			if used, _ := catchUp(t, seed+11, 125e3, 90*kb, 100, memory); used < 0.87 {
+			if used, _ := catchUp(t, seed+11, 125e3, 90*kb, slowDisk, memory); used < least {
 				t.Fail()
 			}
 		}
