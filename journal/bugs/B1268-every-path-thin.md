@@ -20,9 +20,10 @@ A sibling kept a node falling behind for good. The fetcher used at most twelve p
 
 ## Fix
 
-The sibling is fixed. A download that is losing ground uses up to 32 peers, while they bring 16 KB a second each and answers take under 20 s (`budget.needsMorePaths`).
-With thirty paths of a fifteenth of the chain's rate, a node was 167 s behind after four minutes, and now stays at 29 s (simulated).
+The sibling is fixed for chains of over 1 Mbit/s. A download that is losing ground uses up to 32 peers, while they bring 16 KB a second each and answers take under 20 s (`budget.needsMorePaths`).
+With thirty paths of a fifteenth of the chain's rate, a node was 167 s behind after four minutes, and now stays at 34 s (simulated).
 Without the least pace, a node on a full link of 128 kbit/s ended 310 to 400 s behind in place of 70 to 320.
+A first version also acted on slower chains, on any dip of the intake, and on an intake that left out the relay's chunks. On a full link of 1 Mbit/s among drippers it took two runs from 2 and 8 s behind to 25 and 26.
 
 For the bug itself, each sender cut its path's limit at 12% loss in place of 35%, and also remembered that for 70 s in place of 10. Both failed on 12 seeds of 12, where 10 had, and were dropped.
 Left to try: fetch parts of one block from several peers.

@@ -1,6 +1,6 @@
 # B240. Drippers can keep a thin node behind for two minutes after its start
 
-**Partly open.** In about one run of fifteen, a node whose link has only 1.5 times the chain's rate, and half of whose peers hold each answer back for seconds, can still be 6 to 26 s behind 100 s after its start, and refuses queries while it is.
+**Partly open.** In about one run of fifteen, a node whose link has only 1.5 times the chain's rate, and half of whose peers hold each answer back for seconds, can still be 6 to 18 s behind 100 s after its start, and refuses queries while it is.
 In the runs that were traced it was gaining, and reached the tip within 150 s. It gives no wrong answer. A wider link, which leaves more room for waste, shortens it.
 
 ## How it showed
@@ -40,7 +40,7 @@ Three rules [were added](../following.md#b240). Of fresh seeds, 7 of 42 missed t
 ## Tests
 
 `fetch.TestBugDrippersKeepAThinNodeBehindForOverAMinuteAndAHalf` runs eleven seeds that have failed or come close. Any change of policy draws them anew, so it is marked as one that may fail. Its ten old seeds pass, so seed 117 was added.
-Seed 8806 has joined them from `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo`, where it had passed by chance. At most three of the twelve may fail, and no node may be 45 s behind. With the simulator's measured costs 3 of 48 fresh seeds failed, and 4 do after the changes for [B380](B380-upkeep-on-a-slow-downlink.md) and [B1268](B1268-every-path-thin.md). The worst lag in the last minute was 11 s, and is 26.
+Seed 8806 has joined them from `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo`, where it had passed by chance. At most three of the twelve may fail, and no node may be 45 s behind. With the simulator's measured costs 3 of 48 fresh seeds failed, and 4 did after the first changes for [B380](B380-upkeep-on-a-slow-downlink.md) and [B1268](B1268-every-path-thin.md). The worst lag in the last minute was 11 s, and then 26. The rule that caused that no longer acts on so slow a chain; the 48 seeds have not been run since.
 `TestAPeerThatHoldsABlockBackIsShunnedOnlyOnATightLinkThatAnotherSupplies` has the rule and its limits.
 
 ## Cost

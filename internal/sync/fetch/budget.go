@@ -39,7 +39,7 @@ func (f *Fetcher) newBudget(now time.Time) budget {
 	b.bytes, b.widest = int(f.inflow.rate(now)*budgetTime.Seconds()), f.inflow.widest()
 	// On a tight link, one answer that is held back and then sent all the same takes the room for catching up.
 	b.exploring, b.widen = f.tight || b.tooFullToExplore(), !f.tight && b.underused(f.requests)
-	b.losing = f.rotas[blockWork].fallsShort() && f.inflow.rate(now) < gainingPace*f.follow.ChainRate()
+	b.losing = f.losesGround(now)
 	for _, q := range f.requests {
 		if !q.overdue || (q.flows(now) && f.inflow.inUse()) {
 			b.count(q)
@@ -124,10 +124,23 @@ func (b *budget) hasRoom(l load) bool {
 	return l.bytes < b.widest.bytes && l.peers < b.widest.peers
 }
 
+// losesGround reports that the download is late, and that for seconds too few bytes have come to gain on the chain.
+// If enough come and are wasted, on chunks or on copies, more peers would only add to the waste.
+func (f *Fetcher) losesGround(now time.Time) bool {
+	rate := f.inflow.rate(now)
+	if f.follow.Following() {
+		rate += f.config.Relay.Rate()
+	}
+	if rate >= gainingPace*f.follow.ChainRate() {
+		f.ampleAt = now
+	}
+	return f.rotas[blockWork].fallsShort() && now.Sub(f.ampleAt) > backlogTime
+}
+
 // needsMorePaths reports that one more peer should be put to work, however full the link seems. Paths that are
 // each narrow or lossy look just like a full link, and a node that falls behind has little to lose by trying.
 // If they add up, each keeps its pace. If not, each gets slower, and that ends the widening.
 func (b *budget) needsMorePaths() bool {
 	rate := b.inflow.rate(b.now)
-	return b.losing && b.all.peers < min(int(rate/narrowestPath), maxPaths) && b.all.bytes < min(int(rate*slowestPath.Seconds()), b.memory)
+	return b.losing && b.follow.ChainRate() > leastToWiden && b.all.peers < min(int(rate/narrowestPath), maxPaths) && b.all.bytes < min(int(rate*slowestPath.Seconds()), b.memory)
 }

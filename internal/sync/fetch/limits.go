@@ -35,6 +35,8 @@ const (
 	slowestPath = 20 * time.Second
 	// They must also bring narrowestPath bytes a second on average, since many flows on a thin link starve one another.
 	narrowestPath = 16 << 10
+	// For a chain below leastToWiden, about 1 Mbit/s, firstPeers of 40 KB a second are enough.
+	leastToWiden = 2 * thinnestLink
 	// widening is above the overhead and the noise in a pace.
 	widening = 1.25
 	// maxBudgetBytes bounds the memory that answers can take before they are saved.
