@@ -20,7 +20,7 @@ That was a wrong guess. Most users ask only whether a block is attached, ready o
 
 [storage.md](../docs/storage.md#a-long-stall-of-finality) has the rules. Four choices keep it small:
 
-- **No link skips a page's last height.** So a page is read back with no help from its neighbours, by the ordinary `Add`, and hashes decide which saved header belongs to which chain. Skipping those too would take the state's word for it, which covers only one chain.
+- **No link skips a page's last height.** So a page is read back with no help from its neighbours, by the ordinary `Add`, and hashes decide which saved header belongs to which chain. Only in a stall of millions of blocks are pages [joined](bugs/B1381-headers-grow-in-a-stall.md).
 - **Any change to a folded page makes it due.** The first block that a chain lacks is never folded, so it is asked for, and its arrival brings in its page. A withheld rival costs nothing, and there are no turns among rivals.
 - **Short branches that have lost are dropped,** and only the best of them is remembered. If that could win again, because finality has ruled out the head, every page is read once.
 - **Each node remembers one distant ancestor,** at the height that a Fenwick tree would use, once that is asked for. Pointers that are set on insertion, as in Bitcoin Core, would not do: our fragments grow downwards.

@@ -28,9 +28,7 @@ func followsARivalBeside(t *testing.T, fragments uint64) {
 		delete(n.world.blocks, b.parent.ref())
 		n.withheld[b.ref()] = true
 	}
-	for range 40 {
-		n.serve()
-	}
+	n.supplyOnly(rival)
 	n.wantHead(rival)
 }
 

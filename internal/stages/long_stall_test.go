@@ -17,11 +17,17 @@ import (
 
 const (
 	trunkWindow, trunkUnfinal = 16, 20
-	// trunkMemory is the tree's limit and the pages that are in use. It leaves out the last header of each page, which always stays.
+	// trunkMemory is the tree's limit and the pages that are in use. It leaves out the last header of each page, which trunkTotal counts too.
 	trunkMemory = trunkUnfinal + 5*trunkWindow
+	trunkTotal  = 152
 )
 
 func isFoldable(block chain.Ref) bool { return block.Height%(trunkWindow/2) != 0 }
+
+func (n *node) watchTrunkMemory() {
+	n.watchMemoryOf(trunkMemory, isFoldable)
+	n.watchMemory(trunkTotal)
+}
 
 // onTrunk is a node at block 400, with 10 final and about 20 headers in memory.
 func onTrunk(t *testing.T) (n *node, tip *block) { return onTrunkKeeping(t, 5) }
@@ -33,7 +39,7 @@ func onTrunkKeeping(t *testing.T, history uint64) (n *node, tip *block) {
 	n = start(t, w, stages.Config{WindowHeaders: trunkWindow, UnfinalHeaders: trunkUnfinal, History: history, AllowStaleStart: true})
 	n.push(tip.at(10).after(0)...)
 	n.certify(tip.at(10))
-	n.watchMemoryOf(trunkMemory, isFoldable)
+	n.watchTrunkMemory()
 	n.pour(tip.after(10))
 	n.wantHead(tip)
 	return n, tip
@@ -54,7 +60,7 @@ func (n *node) pour(blocks []*block) {
 func (n *node) cutPowerOnTrunk() {
 	n.t.Helper()
 	n.cutPower()
-	n.watchMemoryOf(trunkMemory, isFoldable)
+	n.watchTrunkMemory()
 }
 
 // wantChain reads a chain from its finalized block up, as clients and peers do.
@@ -106,6 +112,16 @@ func TestEveryHeightOfAFoldedChainIsAnsweredAndServed(t *testing.T) {
 		}
 		flush(n)
 	}
+}
+
+func TestTheHeadersInMemoryDoNotGrowWithTheStall(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	n, tip := onTrunk(t)
+	tip = n.world.grow(tip, 1000, everyTwoSeconds)
+	n.pour(tip.after(400))
+	n.certify(tip.at(1300))
+	n.wantChain(tip, 1300)
 }
 
 func TestFinalityMovesUpThroughAFoldedChainWithoutAnyPeer(t *testing.T) {
@@ -415,6 +431,7 @@ func TestAWholeRivalIsFoundAmongMoreFragmentsThanAreRemembered(t *testing.T) {
 	n.submitBlocks(fragments[16:]...)
 	n.pass(time.Second)
 	n.wantInMemory(trunkMemory, isFoldable)
+	n.wantInMemory(trunkTotal, func(chain.Ref) bool { return true })
 	n.submitBlocks(rival)
 	n.submitBlocks(fragments[:16]...)
 	n.pass(time.Second)

@@ -1,6 +1,6 @@
 # B931. A full tree of headers does not fit beside a crowd of peers and callers
 
-**Partly open.** The tree fits its share beside a few long rivals, but not beside tens of signed branches at the same heights, nor after 5 million blocks without finality in the smallest node. No stranger can cause either.
+**Partly open.** The tree fits its share beside a few long rivals, but not beside tens of signed branches at the same heights. No stranger can cause that.
 
 ## How it showed
 
@@ -30,6 +30,9 @@ The tree now has a share of `--memory`, and is [folded](../folded-headers.md) to
 An earlier attempt failed. It made room by cutting the least budget for peers from 96 MiB to 32, and that of each port's calls from 24 to 12. The third row still took 303 MiB.
 Eight tests of `p2p` then failed, in which an honest peer behind a crowd must get its answers through. Lending the same memory only while the tree is full would do that in a stall.
 The least window of headers was not lowered: a rival that does not fit is fetched very slowly ([B907](B907-headers-in-a-small-budget.md#review)).
+
+A later attempt at the second cause failed too. With neither the pages next to finality nor the one being filled held in memory, the 80 branches below still took 17.4 MiB, since any change to a page reads all of it.
+A fix must read a page in part. But finality deletes rivals only as it finds them in memory, and a branch that has lost must be found again if the head is ruled out. That was not built.
 
 ## Tests
 

@@ -14,10 +14,10 @@ import (
 // whole, and the tips that could win. That is usually one header for each chain.
 //
 // Whoever wants the others calls Need, and tries again after the next event. The tree's owner
-// then reads the page from disk, gives its headers to Add, highest first, and calls Unfolded.
+// then reads the page from disk, and gives its headers to Add within Unfold.
 //
 // Invariants:
-//   - no link skips the last height of a page, so a page unfolds without its neighbours;
+//   - no link skips the last height of a page, unless that is joined to the next (join.go);
 //   - whatever is added or changed in a folded page makes that page due.
 
 // pages says which heights are folded. Page p is the heights above p*heights, up to (p+1)*heights.
@@ -25,6 +25,8 @@ type pages struct {
 	pageHeights uint64
 	folded      map[uint64]struct{}
 	crowded     map[uint64]struct{} // the folded pages from which a tip that could win was dropped
+	joined      map[uint64]struct{} // the lower pages of the joins
+	passing     map[uint64]struct{} // the pages that are due only for the sake of a lower one
 	due         []uint64            // to be read, in this order
 	usedAt      map[uint64]uint64   // the round of the last use, for each page that has changed since it was folded
 	round       uint64              // see EndRound
@@ -33,7 +35,10 @@ type pages struct {
 }
 
 func newPages(heights uint64) pages {
-	return pages{pageHeights: heights, folded: map[uint64]struct{}{}, crowded: map[uint64]struct{}{}, usedAt: map[uint64]uint64{}}
+	return pages{
+		pageHeights: heights, usedAt: map[uint64]uint64{},
+		folded: map[uint64]struct{}{}, crowded: map[uint64]struct{}{}, joined: map[uint64]struct{}{}, passing: map[uint64]struct{}{},
+	}
 }
 
 func (p *pages) number(height uint64) uint64 { return (height - 1) / p.pageHeights }
@@ -90,6 +95,7 @@ func (t *Tree[T]) NeedUpTo(above, last uint64) uint64 {
 func (t *Tree[T]) Pin(first, last uint64) { t.pinned = [2]uint64{first, last} }
 
 func (p *pages) makeDue(height uint64) {
+	delete(p.passing, p.number(height))
 	if !slices.Contains(p.due, p.number(height)) {
 		p.due = append(p.due, p.number(height))
 	}
@@ -107,15 +113,15 @@ func (t *Tree[T]) Due() uint64 {
 	if len(t.due) == 0 {
 		return 0
 	}
+	t.putJoinedFirst()
 	return t.due[0]*t.pageHeights + 1
 }
 
 // Unfolding reports whether a page is due, so that the tree may not show what is missing, or which chain is best.
 func (t *Tree[T]) Unfolding() bool { return len(t.due) > 0 }
 
-// Unfolded notes that all the saved headers of the page that has a height have been added.
-func (t *Tree[T]) Unfolded(height uint64) {
-	page := t.number(height)
+// unfolded notes that all the saved headers of a page have been added.
+func (t *Tree[T]) unfolded(page uint64) {
 	delete(t.folded, page)
 	delete(t.crowded, page)
 	t.due = slices.DeleteFunc(t.due, func(p uint64) bool { return p == page })
@@ -182,12 +188,14 @@ type Folding[T any] struct {
 func (t *Tree[T]) Fold(height uint64, f Folding[T]) {
 	first, last := t.Page(height)
 	before, heaviest, crowded := t.size, t.Heaviest(), t.winningFragments(f.Best) > f.MaxFragments
-	for height := last - 1; height >= max(first, t.root.Height+1); height-- {
+	for height := last; height >= max(first, t.root.Height+1); height-- {
 		for n := range t.At(height) {
 			switch {
 			case f.Keep(n):
+			case height == last && (n.child != nil || n.dead || !n.Beats(f.Best)):
 			case n.child != nil:
 				t.hide(n)
+			case n.Skips() && n.parent.Height+1 < first: // its link stands for blocks of other pages too
 			case f.Best.Beats(n.Header):
 				if !n.dead && (t.dropped == nil || n.Beats(t.dropped)) {
 					t.dropped = n.Header
@@ -268,8 +276,9 @@ func (t *Tree[T]) splice(n, child *Node[T]) {
 // forgetPages is for a root that moves up from one height to another.
 func (p *pages) forgetPages(from, to uint64) {
 	if lowest := p.number(to + 1); lowest > p.number(from+1) {
-		maps.DeleteFunc(p.folded, func(page uint64, _ struct{}) bool { return page < lowest })
-		maps.DeleteFunc(p.crowded, func(page uint64, _ struct{}) bool { return page < lowest })
+		for _, set := range []map[uint64]struct{}{p.folded, p.crowded, p.joined, p.passing} {
+			maps.DeleteFunc(set, func(page uint64, _ struct{}) bool { return page < lowest })
+		}
 		maps.DeleteFunc(p.usedAt, func(page, _ uint64) bool { return page < lowest })
 		p.due = slices.DeleteFunc(p.due, func(page uint64) bool { return page < lowest })
 	}

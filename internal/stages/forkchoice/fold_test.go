@@ -14,19 +14,20 @@ type twins struct{ full, folded *Tree[int] }
 
 func (w twins) unfold() {
 	for w.folded.Reconsider(); w.folded.Unfolding(); w.folded.Reconsider() {
-		first, last := w.folded.Page(w.folded.Due())
-		for height := last; height >= max(first, w.full.Root().Height+1); height-- {
-			for saved := range w.full.At(height) {
-				n := w.folded.Get(saved.Ref())
-				if n == nil {
-					n = w.folded.Add(saved.Header)
-				}
-				if w.folded.SetWhole(n, saved.whole); saved.dead {
-					w.folded.Kill(n)
+		first, last := w.folded.ToRead(w.folded.Due())
+		w.folded.Unfold(last, func() {
+			for height := last; height >= max(first, w.full.Root().Height+1); height-- {
+				for saved := range w.full.At(height) {
+					n := w.folded.Get(saved.Ref())
+					if n == nil {
+						n = w.folded.Add(saved.Header)
+					}
+					if w.folded.SetWhole(n, saved.whole); saved.dead {
+						w.folded.Kill(n)
+					}
 				}
 			}
-		}
-		w.folded.Unfolded(first)
+		})
 	}
 }
 
@@ -65,6 +66,21 @@ func (w twins) check(t *rapid.T) {
 }
 
 func TestAFoldedTreeChoosesAsOneThatIsNot(t *testing.T) {
+	compareTwins(t, 8, func(*Tree[int], Folding[int]) {})
+}
+
+func TestATreeWithJoinedPagesChoosesAsOneThatIsNotFolded(t *testing.T) {
+	compareTwins(t, 3, func(tree *Tree[int], f Folding[int]) {
+		tree.EndRound()
+		for _, height := range tree.Idle() {
+			tree.Fold(height, f)
+		}
+		tree.Join(2, f.Keep)
+	})
+}
+
+// compareTwins folds a page after each change, and then calls foldMore.
+func compareTwins(t *testing.T, pageHeights uint64, foldMore func(*Tree[int], Folding[int])) {
 	rapid.Check(t, func(t *rapid.T) {
 		all := []*chain.Header{new(chain.Fields).Sign(key)}
 		for i := range 50 {
@@ -72,7 +88,7 @@ func TestAFoldedTreeChoosesAsOneThatIsNot(t *testing.T) {
 			weight := rapid.SampledFrom([]uint64{1, 1, 1, 1, 2, 9}).Draw(t, "weight")
 			all = append(all, (&chain.Fields{Height: p.Height + 1, Parent: p.Hash(), Weight: p.Weight + weight, BodyLen: uint32(i)}).Sign(key))
 		}
-		w := twins{New[int](all[0], 8), New[int](all[0], 8)}
+		w := twins{New[int](all[0], pageHeights), New[int](all[0], pageHeights)}
 		for range 100 {
 			from, action := rapid.IntRange(1, len(all)-1).Draw(t, "block"), rapid.IntRange(0, 19).Draw(t, "action")
 			blocks := all[from : from+1]
@@ -96,7 +112,9 @@ func TestAFoldedTreeChoosesAsOneThatIsNot(t *testing.T) {
 					}
 				}
 				w.unfold()
-				w.folded.Fold(h.Height, Folding[int]{Keep: func(*Node[int]) bool { return false }, Best: w.folded.BestReady().Header, MaxFragments: len(all)})
+				f := Folding[int]{Keep: func(*Node[int]) bool { return false }, Best: w.folded.BestReady().Header, MaxFragments: len(all)}
+				w.folded.Fold(h.Height, f)
+				foldMore(w.folded, f)
 			}
 			w.check(t)
 		}

@@ -19,6 +19,9 @@ import (
 // tree that were used least recently are then folded, and read back when some stage needs them.
 // While finality keeps up, only a small node on a fast chain folds any.
 
+// lastHeadersShare divides the tree's limit, to give the room for the last headers of one chain's folded pages.
+const lastHeadersShare = 3
+
 // page is what is saved at some heights.
 type page struct {
 	entries  []blockstore.Entry
@@ -79,7 +82,7 @@ func (s *Stage) Step() {
 		return
 	}
 	s.reading = true
-	first, last := s.tree.Page(s.tree.Due())
+	first, last := s.tree.ToRead(s.tree.Due())
 	var p page
 	var err error
 	s.loop.Do(machine.Read, machine.Cost{ReadBytes: int(last-first+1) * chain.HeaderBytes}, func() {
@@ -96,7 +99,7 @@ func (s *Stage) Step() {
 // UnfoldNow reads all the pages that are due, and blocks while it does. It is for the start.
 func (s *Stage) UnfoldNow() error {
 	for s.tree.Unfolding() {
-		first, last := s.tree.Page(s.tree.Due())
+		first, last := s.tree.ToRead(s.tree.Due())
 		p, err := readPage(s.store, first, last)
 		if err != nil {
 			return err
@@ -124,6 +127,7 @@ func (s *Stage) fold(best *chain.Header) (awaitsCommit bool) {
 			continue
 		}
 		s.tree.Fold(height, forkchoice.Folding[blocktree.Notes]{Keep: keep, Best: best, MaxFragments: s.foldedFragments()})
+		s.tree.Join(s.window.Limit()/lastHeadersShare, func(n *blocktree.Node) bool { return keep(n) || !isOnDisk(n) })
 		if fits() {
 			return false
 		}
@@ -172,12 +176,16 @@ func hasOnePart(n *blocktree.Node) bool {
 	return n.Notes.Saved().Has(blockstore.Body) != n.Notes.Saved().Has(blockstore.Diff)
 }
 
+func isOnDisk(n *blocktree.Node) bool {
+	return n.Notes.Held() == n.Notes.Saved() && !n.Notes.Checking()
+}
+
 // isSaved reports whether the disk has all that is known about the blocks of the page that has a height.
 func (s *Stage) isSaved(height uint64) bool {
 	first, last := s.tree.Page(height)
 	for height := last; height >= first; height-- {
 		for n := range s.tree.At(height) {
-			if n.Notes.Held() != n.Notes.Saved() || n.Notes.Checking() {
+			if !isOnDisk(n) {
 				return false
 			}
 		}
@@ -187,10 +195,11 @@ func (s *Stage) isSaved(height uint64) bool {
 
 func (s *Stage) unfold(first, last uint64, p page) {
 	maps.Copy(s.headless, p.headless)
-	for _, e := range slices.Backward(p.entries) {
-		s.takeSaved(e)
-	}
-	s.tree.Unfolded(first)
+	s.tree.Unfold(last, func() {
+		for _, e := range slices.Backward(p.entries) {
+			s.takeSaved(e)
+		}
+	})
 	for height := last; height >= first; height-- {
 		for n := range s.tree.At(height) {
 			if !n.Notes.Saved().Has(blockstore.Whole) && s.tree.OnBest(n) && height <= s.saver.WholeHeight() {
@@ -198,6 +207,7 @@ func (s *Stage) unfold(first, last uint64, p page) {
 			}
 			switch {
 			case !n.Skips() || n.Dead(): // finality may have discarded a dead one's parent
+			case s.tree.Folded(height): // it ends the page below
 			case s.head.RestsOn(n):
 				s.repairer.LoseApplied(&storage.LostHeaders{Tip: n.ParentRef(), First: n.Previous().Height + 1, Last: height - 1})
 			default:

@@ -131,6 +131,9 @@ func (r *Reader) ReadHeaders(tip chain.Ref, first uint64, count int, done func([
 	inMemory := len(above) > 0 && above[0].Height == first
 	memoryHasAll := inMemory && (len(above) == count || top.Height >= run.Last)
 	_, pageEnd := r.tree.Page(min(last, top.Height))
+	for r.tree.Joined(pageEnd) {
+		_, pageEnd = r.tree.Page(pageEnd + 1)
+	}
 	anchor := r.tree.Ancestor(top, min(pageEnd, top.Height)) // never folded
 	folded := !saved && r.tree.HasFolds() && anchor != nil && anchor.Attached() && !anchor.Dead() && r.tree.Root().Height < first && first <= anchor.Height
 	if memoryHasAll || (!saved && !folded) {

@@ -209,6 +209,9 @@ func (r *Recovery) attempt() (run, done func()) {
 
 func (r *Recovery) readyBelow(height uint64) (pages []readyAt) {
 	for _, last := r.tree.Page(r.tree.Root().Height + 1); last < height && r.tree.HasFolds(); _, last = r.tree.Page(last + 1) {
+		if r.tree.Joined(last) {
+			continue
+		}
 		page := readyAt{height: last}
 		for n := range r.tree.At(last) {
 			if n.Ready() {

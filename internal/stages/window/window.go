@@ -30,7 +30,7 @@ const (
 	nodeBytes, recentBytes = 520, 360
 	// Slack is how many headers are taken beyond Limit, while folding waits for the disk.
 	Slack = 4096
-	// pageHeights headers take under a millisecond to read back, and leave a byte each in memory once they are folded.
+	// pageHeights headers take under a millisecond to read back, and leave at most a byte each in memory once they are folded.
 	pageHeights = 512
 )
 
