@@ -37,7 +37,7 @@ A fix must read a page in part. But finality deletes rivals only as it finds the
 ## Tests
 
 `node.TestTheBudgetsTogetherFitUnderTheLimitOnTheHeap` now counts the headers. `stages.TestTheHeadersOfLongRivalChainsFitTheirBudget` measures them: 6.4 MiB of 8.
-The outside check's `many-rivals` is the third row with the crowd of `crowds`, and not the harder one. It took 143 MiB before the crowd, and 183 and 196 with it, in two runs. It lasts three minutes, and so is no job of CI. The last row was not run again.
+The outside check's `many-rivals` is the third row with the crowd of `crowds`, and not the harder one. It took 143 MiB before the crowd, and 183 and 196 with it, in two runs. CI runs it with branches of 2,048 blocks. The last row was not run again.
 
 A page that is in use holds every branch, so the second cause remains. In `stages.TestBugTheHeadersOfManyRivalsInOnePageFitTheirBudget`, which is expected to fail, 80 branches of 500 blocks take 22 MiB of 8.
 By that rate, the last row's blocks in a thousand such branches would still take a node past its bound.
