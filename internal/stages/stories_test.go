@@ -282,6 +282,7 @@ func TestStoriesOfADeepReorgThatOnceWentWrong(t *testing.T) {
 		"B303 a sound disk has lost data":        {40, false, 454},
 		"B303 a final block is asked for again":  {40, true, 2314},
 		"B303 the root goes down during a start": {40, false, 1890},
+		"B1382 a repair marks a loser as final":  {110, true, 491},
 	} {
 		t.Run(name, func(t *testing.T) { tellStory(t, c.length, c.damage, c.seed) })
 	}

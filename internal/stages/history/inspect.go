@@ -29,6 +29,8 @@ type inspection struct {
 	unjudged    blockstore.Spans         // and so are these
 	rule        func(*chain.Block) error // if set, it is given each such payload that matches its header
 
+	reorgs uint64 // as counted when it began
+
 	readBytes    int
 	lowest       *chain.Header        // the one at first, unless lostHeaders is set
 	lostHeaders  *storage.LostHeaders // if set, nothing else was checked
@@ -71,13 +73,19 @@ func (h *History) newInspection(last, count uint64, maxBytes int) *inspection {
 func (d *deps) inspect(in *inspection, done func(valid bool)) {
 	var err error
 	cost := machine.Cost{ReadBytes: min(in.maxBytes, int(in.last-in.first+1)*blocktree.UsualBlockBytes)}
-	reorgs := d.head.Reorgs()
+	in.reorgs = d.head.Reorgs()
 	d.loop.Do(machine.Chore, cost, func() { err = in.run(d.store, d.state) }, func() {
 		if err != nil && !errors.Is(err, statedb.ErrNotRetained) { // finality or a reorg has overtaken it
 			d.loop.Log.Error("saved blocks could not be checked", "err", err)
 		}
-		done(err == nil && reorgs == d.head.Reorgs() && d.head.HasState())
+		done(err == nil && in.reorgs == d.head.Reorgs() && d.head.HasState() && !d.mayHaveLost(in))
 	})
+}
+
+// mayHaveLost reports that an inspection was of blocks above finality, on a chain that the head has left or must leave.
+func (d *deps) mayHaveLost(in *inspection) bool {
+	unfinal := in.recent != nil || in.below != chain.Ref{}
+	return unfinal && (in.reorgs != d.head.Reorgs() || !d.head.HasState() || d.head.Node().Dead())
 }
 
 func (in *inspection) run(store storage.Store, st storage.State) error {

@@ -40,6 +40,7 @@ type Repairer struct {
 	resumeAt uint64 // the count of commits at which what has arrived is saved
 
 	headers  *storage.LostHeaders // wanted now
+	foundBy  *inspection          // of headers
 	payloads []storage.LostPayload
 	timeout  machine.Timer // runs while anything is wanted
 
@@ -146,8 +147,12 @@ func (r *Repairer) Step() {
 	})
 }
 
-// forgetUnwanted stops wanting the payloads that would not be kept anyway.
+// forgetUnwanted stops wanting the payloads that would not be kept anyway, and the headers of a
+// chain that may have lost. At a final height, those would be saved as final.
 func (r *Repairer) forgetUnwanted() {
+	if r.headers != nil && r.mayHaveLost(r.foundBy) {
+		r.headers = nil
+	}
 	r.payloads = slices.DeleteFunc(r.payloads, func(lost storage.LostPayload) bool {
 		n := r.tree.Get(lost.Header.Ref())
 		return (n != nil && n.Dead()) || !r.history.keeps(lost.Header.Height)
@@ -211,7 +216,7 @@ func (r *Repairer) repairFrom(in *inspection) {
 		if !in.linking {
 			lost.First = max(lost.First, lost.Last+1-min(lost.Last, repairHeights))
 		}
-		r.headers = &lost
+		r.headers, r.foundBy = &lost, in
 	case in.linking:
 		r.linkDown(in)
 	default:
