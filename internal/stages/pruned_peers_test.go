@@ -49,3 +49,16 @@ func TestASnapshotIsBegunAgainSoonOnceEveryPeerHasPrunedItsNextBlock(t *testing.
 		})
 	}
 }
+
+func TestAWaitThatShrinksAsFinalityMovesAwayIsNotBegunAgain(t *testing.T) {
+	n, _, tip := away(t, 30)
+	began := n.now
+	for n.now.Sub(began) < 20*time.Second {
+		n.serve()
+	}
+	n.certify(n.world.grow(tip, 70))
+	n.serveUntilSkip()
+	if waited := n.now.Sub(began); waited < 25*time.Second || waited > 35*time.Second {
+		t.Fatalf("it waited %v, not 30 s", waited)
+	}
+}

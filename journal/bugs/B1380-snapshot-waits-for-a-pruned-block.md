@@ -15,9 +15,11 @@ A snapshot that could not be finished waited 30 or 60 s for its next block, thou
 A sixth of the wait is enough while no peer claims that block and some claim later ones. One honest peer's claim thus keeps the whole wait.
 The node still waits for as long as its parts would take to fetch again, and twice as long each time. A repair of its own state is never given up on claims.
 
+Two starts in 387 then still took 39 s. In the one that was traced, the node had been killed with a whole state, and its 30 s began anew once finality was 64 blocks away. The time that has passed now counts there too.
+
 ## Tests
 
-`TestASnapshotIsBegunAgainSoonOnceEveryPeerHasPrunedItsNextBlock` takes 12 s of simulated time with such claims, and 33 without. `pruned-starts` allows 50 s again.
+`TestASnapshotIsBegunAgainSoonOnceEveryPeerHasPrunedItsNextBlock` takes 12 s of simulated time with such claims, and 33 without. `TestAWaitThatShrinksAsFinalityMovesAwayIsNotBegunAgain` holds the second case. `pruned-starts` allows 50 s again, and CI runs it.
 `TestNoMixOfCheckpointsRulesAndSkipsKeepsANodeFromTheTip` has its 40 seeds back.
 
 ## Cost

@@ -133,10 +133,10 @@ func (r *Recovery) WatchNextBlock() {
 	whole := r.saver.WholeHeight()
 	wait, least := r.patience(whole)
 	switch {
-	case k.timer == nil || whole < k.whole || whole >= k.whole+least || wait < k.wait:
+	case k.timer == nil || whole < k.whole || whole >= k.whole+least:
 		k.whole, k.began = whole, r.loop.Now()
 		r.awaitNextBlock(wait)
-	case wait > k.wait: // as a snapshot grows. The time that has passed still counts
+	case wait != k.wait: // as a snapshot grows, or finality moves away. The time that has passed still counts
 		r.awaitNextBlock(wait)
 	case k.expired && r.needsPeers() && r.cutOff():
 		// The node is cut off, so no other snapshot would do better.
