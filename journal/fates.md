@@ -27,18 +27,18 @@ Neither of the last two means that the fault is gone.
 | `K32` | Any peer can replay old certificates onto a node's disk | Allowed by P54, which forbids only what is "beyond the threat model's bounds". That states 160 bytes for each height |
 | `K33` | One cheap call can read the whole state or the whole index | [B1263](bugs/B1263-one-proof-reads-the-state.md), fixed; [B1422](bugs/B1422-unknown-hash-reads-the-index.md), open |
 | `K34` | Sybils that turn during a reorg of 20 blocks hold nodes back for up to 23.5 s | Not reproduced at a small size. `betrayal-in-reorg` with a short warm-up recovered in 7.6 s on 120 simulated nodes and 7.7 s on 300, against its limit of 10. It was seen on 1,000, which is not yet tried again |
-| `K35` | An honest peer is refused if it shares an IP address with a liar. Whoever sees a connection's packets can end it. With few descriptors, callers keep TCP peers out | [B1261](bugs/B1261-liar-at-the-same-address.md) for the shared address. The other two are not yet tried |
+| `K35` | An honest peer is refused if it shares an IP address with a liar. Whoever sees a connection's packets can end it. With few descriptors, callers keep TCP peers out | [B1261](bugs/B1261-liar-at-the-same-address.md) for the shared address, and [B1575](bugs/B1575-few-addresses-take-every-socket.md) for the descriptors. Copies of packets need someone on the path, and P55 speaks of peers and callers. The node takes them for changes of port, after which it bans nobody and the peer dials again (`p2p.TestANATMayChangeItsPortAnyNumberOfTimes`). The copying itself was not run |
 | `K36` | An attacker with many subnets, or over 70% of the nodes, keeps nodes seconds behind | Not reproduced. Among 180 Sybils, 20 simulated nodes with blocks of 50 KB were at most 1.6 s behind, on one seed. Full blocks, thousands of nodes and rented subnets are not yet tried |
 | `K37` | Nodes behind NAT are easier to starve | Not reproduced. `sybil-nat` on 100 simulated nodes met its limits on one seed, with a longest eclipse of 2.1 s. Hostile introducers and spent dial-backs are not yet tried |
 | `K38` | 512 connections keep a group's members from dialling each other. Their datagrams can be replayed. A removed member keeps the key | [B1265](bugs/B1265-strangers-fill-a-members-port.md) for the connections. [B1341](bugs/B1341-replayed-datagrams.md) for the datagrams. Both are fixed. A hostile holder of the key is allowed by P90, whose members "do not lie" |
 | `K39` | Any peer can drain the uplink of the sequencer's node | Allowed by P54, which forbids only what is "beyond the threat model's bounds". That grants an attacker "All its spare upload, about 50 copies" |
-| `K40` | Crowds of callers get honest calls refused | [B1273](bugs/B1273-caller-amid-a-crowd-is-refused.md) for the unread answers. The other cases, a shared proxy and the rate of transactions, are not yet tried |
+| `K40` | Crowds of callers get honest calls refused | [B1273](bugs/B1273-caller-amid-a-crowd-is-refused.md) for the unread answers, and [B1577](bugs/B1577-crowd-takes-the-rate-of-transactions.md) for the rate of transactions. An untrusted proxy is one caller by P92: "only a `--trusted-proxy` can say who the caller is". To believe any other would let each caller choose its address |
 | `K41` | Liars and invalid headers delay proofs of freshness | Among Sybils it is allowed by P88: the 24 s that were seen are within its "30 s among Sybils". The wait of 5 s a hop was not reproduced. Beside a heavier invalid branch, a simulated node four hops from the signer was live 0.7 to 2.7 s after its start, on three seeds |
 | `K42` | Several lies to the relay have no defence | Not yet tried |
 | `K43` | `--rpc` and `--submit` have no TLS or authentication, and whoever calls from a trusted proxy's address can pose as any caller | Allowed. No promise offers either. P57 says only "Nothing unsigned can be submitted", and P92 that "a `--trusted-proxy` can say who the caller is" |
 | `K46` | A whole region takes itself for a shared link, and falls behind | Not reproduced. In `stalls/06-false-site` with 256 blocks, no node was over 0.4 s behind in the last minute. In `thin/bursts` on seed 2 the worst was 6.5 s behind, which is [B40](bugs/B40-runs-of-large-blocks.md). Each was simulated once |
 | `K47` | A thin publisher is swamped, and may never recover | [B1270](bugs/B1270-thin-publisher.md) for the lag. A publisher that never recovers was not reproduced on its three seeds. World 7358 was not run again |
-| `K48` | A returning herd of real nodes did not catch up while the chain ran | Not reproduced. 80 simulated nodes on 2 Mbit/s down and 1 up returned together after a minute of 50 KB blocks, and were all at the tip a minute later, on one seed. Real processes are not yet tried again |
+| `K48` | A returning herd of real nodes did not catch up while the chain ran | Not reproduced. 80 simulated nodes were all at the tip a minute after they returned, on one seed. In one run of `narrow.py`'s `herd` with 24 real nodes on three saturated cores, half were at the tip by 77 s and all by 160 s, and from 165 s none was over 2 s behind. 80 real nodes were not run again |
 | `K49` | Catching up can sink to a few KB a second, and a node whose every path is thin falls behind | [B1274](bugs/B1274-jitter-stops-a-catch-up.md) for jitter, and [B1268](bugs/B1268-every-path-thin.md) for the thin paths. A queue at the sender is not yet tried |
 | `K50` | A node on 1.5 times the chain's rate is 5 to 15 s behind in its first minute, and again when it leaves the relay | [B1271](bugs/B1271-link-falls-to-the-least.md) for a link that narrows. Nodes that started on 1.55 times the rate reached the tip within 24 s and stayed there, on three simulated seeds |
 | `K51` | Peers that drip or lie keep nodes seconds behind | Not reproduced (simulated). In `stalls/narrow-path-sybils-at-the-node` with 110 blocks, the node was within 0.6 s in the last minute on three seeds. Nodes without UDP, on full blocks from far peers, were 6 to 19 s behind among twelve drippers, but 8 to 13 s without them, which is [B41](bugs/B41-no-udp.md) |
@@ -46,14 +46,14 @@ Neither of the last two means that the fault is gone.
 | `K53` | A small node refuses queries when finality moves through folded headers | [B1233](bugs/B1233-refusal-when-finality-jumps.md), fixed. For a lost header, P12 says "The node may refuse" |
 | `K54` | `heads` ends at a very deep reorg, and `changes` without `finalized` ends in place of an `undo` | Allowed. Under P31 a subscriber to `heads` "never misses one without being told", and it is told. Under P32 a final block is never undone after a subscriber resumes, "with or without naming that block", so the node cannot send that `undo` |
 | `K55` | Damage can go unreported for a week | Allowed: P13 says that damage "is reported", and sets no time. P12 holds meanwhile. Swapped files of the state are [B1421](bugs/B1421-swapped-files-of-the-state.md) |
-| `K57` | A node bans an honest peer for a header of a later version. A lean node of `d759740e` may lag among upgraded peers | The ban is allowed for now by P55, under which a ban is "for what no honest node sends": no release signs a later version. It would break P55 as soon as one did. The lean node is not yet tried |
+| `K57` | A node bans an honest peer for a header of a later version. A lean node of `d759740e` may lag among upgraded peers | [B1574](bugs/B1574-ban-for-a-later-version.md) for the ban, and [B1578](bugs/B1578-old-lean-node-lags-among-upgraded-peers.md) for the lean node |
 | `K58` | A new leader can sign a rival of a published segment | Allowed by P5: "Lost, replayed or contradictory segments cost only time" |
-| `K61` | Two nodes took 429 and 456 MiB where the run gave 429 | Allowed by P50, which held: "within `--memory` + 256 MiB". Whether the manual's size for a container is enough is not yet tried |
+| `K61` | Two nodes took 429 and 456 MiB where the run gave 429 | Allowed by P50, which held: "within `--memory` + 256 MiB". That run had no cgroup, and so a budget of 286 MiB. In a container of 429 a node takes 173, and limits its heap to 343 ([B967](bugs/B967-small-containers.md), which has the figures under crowds). Given those two, four real nodes on full blocks and a small state peaked at 164 MiB. No enforced limit was tried |
 | `K62` | `saved.headers` fell once in a thousand restarts | Allowed by P9 where it was reproduced: saved heights fall "when a reorg or damage removes those blocks". `stages.TestNoSavedHeightFallsInARestartOnAChainWithoutForks` holds the other case |
 | `K63` | A restarted node asks twice within 50 ms for the same headers | Allowed by P10, which says only "Saved data is never requested again". They were unsaved |
-| `K64` | A node cut 198 large replies short, each visibly | Not yet tried |
+| `K64` | A node cut 198 large replies short, each visibly | Traced, with a build that printed each cause. In 70 s of `pieces`, readers saw 44 cuts. The node closed 35 slow connections whose memory others needed, and broke off 10 replies whose state it no longer had, amid 25 reorgs. The manual gives both. No cut reply looked whole, and no answer was wrong |
 | `K65` | Descriptors rose from 40 to 49 in an hour, and three ended connections stayed held | Not reproduced: `p2p.TestNothingKeepsAConnectionThatHasEnded` passed three times. The soak is not yet tried again |
-| `K67` | With three neighbours, blocks often arrive seconds late | Not reproduced. Four simulated nodes with full blocks were within 0.3 s in the last minute, on three seeds. Real processes, on which it was seen, are not yet tried again |
+| `K67` | With three neighbours, blocks often arrive seconds late | Not reproduced. Four simulated nodes with full blocks were within 0.3 s, on three seeds. Four real nodes on 100 Mbit/s were at worst 0.2 s behind in the last minute of one run of 150 s. `onenode`, whose neighbours are its own, and the slow query beside too many subscribers were not run again |
 | `K68` | A liar's true but old first chunk seemed to delay a new node by 29 to 46 s | [B1380](bugs/B1380-snapshot-waits-for-a-pruned-block.md). A liar that stays, and claims the blocks, still costs the 30 s that P43 allows |
 | `K69` | A crowd that never reads may delay a later caller on a starved machine | Allowed by P84: such a crowd "only delays the others" |
 | `K70` | A node without UDP on lossy paths left the relay, and then fetched more slowly than the chain | Not reproduced. Four simulated nodes without UDP, with 3% loss each way and blocks of 250 KB, were within 0.6 s in the last minute, on three seeds. World 9004 was not run again |
@@ -69,8 +69,8 @@ Neither of the last two means that the fault is gone.
 | `B265` (rest) | TCP links of 16 to 32 kbit/s lose connections, or never get a block | With one peer, 24 simulated runs of 24 on those links ended at the tip. Not tried again on real processes. With 12 kbit/s, or many peers, it is [B380](bugs/B380-upkeep-on-a-slow-downlink.md) |
 | `B372` (rest) | `db check` named sound blocks as damaged, just after a repair in which the index was lost too | Reproduced on real processes. The blocks had lost the records that mark them final, which is damage, and `--repair` mends it (P19). The check now says so |
 | `B403` (rest) | A slow disk can keep a snapshot from ever beginning | [B1269](bugs/B1269-slow-disk-never-begins-a-snapshot.md) |
-| `B521` (rest) | Slow peers that give credit in large steps are dropped | [B1266](bugs/B1266-credit-in-large-steps.md). A reader that sends nothing for 30 s is not yet tried again |
-| `B561` (rest) | A follower on a slow link had no event after 90 s | Not yet tried again. It did not show in [36 more runs](bugs/B561-long-list-that-fails-otherwise.md) |
+| `B521` (rest) | Slow peers that give credit in large steps are dropped | [B1266](bugs/B1266-credit-in-large-steps.md). A reader that sends nothing for 30 s, and whose kernel takes under 4 KiB in that time, is dropped for silence, as [the protocol](../docs/protocol/README.md) says, and not for its pace. On the wire it is the same as a frozen program, so no rule can keep the one and drop the other |
+| `B561` (rest) | A follower on a slow link had no event after 90 s | Not reproduced in [91 more runs](bugs/B561-long-list-that-fails-otherwise.md), and not traced. That follower had not failed, and had missed and repeated no block, which is what P63 promises |
 | `B583` (rest) | A node that has skipped refuses the lowest block above its gap | Allowed by P1, under which no block "that breaks a rule of validity" is served: this one cannot be checked without its parent's header. A lasting refusal was not reproduced. In the stages' harness, with `--history` of 25, 40 and 60, every kept block was served once a peer had the headers |
 | `B851` (rest) | A live node did not move to an old branch that had won again, for want of one damaged body | Not reproduced. In the stages' harness, each of the ten bodies of a lost branch was damaged in turn, with and without a restart. The node moved back to that branch in all 20 runs |
 | `B942` (rest) | Certificates for blocks that nobody has make a node rest its honest peer | [B1264](bugs/B1264-early-certificates-rest-a-peer.md) |
