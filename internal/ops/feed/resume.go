@@ -40,7 +40,7 @@ func (f *Feed) resumePoint(ctx context.Context, final chain.Ref, after []chain.H
 		return nil, api.ErrNotLive.With("%s: %s", status.Mode, status.Reason)
 	case !held:
 		err := api.ErrPruned.With("the finalized block, %s, is not on this node's chain, which ends at %s", final, status.Head.Ref())
-		err.Data.Behind = final.Height > status.Head.Height || (status.Stale && final.Height > status.Finalized.Height)
+		err.Data.Behind = final.Height > status.Finalized.Height
 		return nil, err
 	}
 	return nil, api.ErrPruned.With("no block in after is on this node's chain from block %d to %d", lowest, status.Head.Height)

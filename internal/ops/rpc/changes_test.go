@@ -326,7 +326,7 @@ func TestAFollowerNeitherRepeatsNorMissesABlockAcrossNodesThatDiffer(t *testing.
 
 func TestAFollowerGivesUpOnBlocksThatNoNodeRetains(t *testing.T) {
 	r := start(t)
-	r.step(1)
+	r.step(20) // so that a rival of the follower's block is final; until then the node may yet get it
 	follower := &client.Follower{Nodes: []*client.Client{r.Client}, Applied: []chain.Ref{{Height: 1, Hash: chain.Hash{1}}}, Silence: time.Second}
 	if _, err := follower.Next(t.Context()); !errors.Is(err, api.ErrPruned) {
 		t.Error(err)

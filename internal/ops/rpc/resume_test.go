@@ -315,3 +315,18 @@ func TestAFollowerWaitsForANodeThatIsOnlyBehind(t *testing.T) {
 		t.Errorf("after %d refusals it got %+v, %v", refusals, event, err)
 	}
 }
+
+func TestANodeOnARivalOfASubscribersFinalBlockIsBehindUntilThatRivalIsFinal(t *testing.T) {
+	r := start(t)
+	tr, genesis := newTree(r)
+	trunk := tr.sign(genesis, 4, 1)
+	give(r, trunk...)
+	final := tr.sign(trunk[1], 1, 5)[0]
+	for _, behind := range []bool{true, false} {
+		_, err := r.ResumeChanges(t.Context(), api.Filter{}, final.Header.Ref(), final.hash())
+		if refusal, ok := errors.AsType[*api.Error](err); !ok || !refusal.Is(api.ErrPruned) || refusal.Data.Behind != behind {
+			t.Errorf("it got %#v, but behind should be %v", refusal, behind)
+		}
+		finalize(r, trunk[2])
+	}
+}
