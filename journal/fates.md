@@ -104,7 +104,7 @@ Testers, all of them models, showed the numbered reports at `3a3940b7`. The K en
 | `finality/10` | [B1139](bugs/B1139-node-publishes-what-its-rule-refuses.md), fixed |
 | `leads/01` | [B1122](bugs/B1122-retired-key-proves-freshness.md), partly open |
 | `leads/02` | [B1163](bugs/B1163-check-calls-a-lost-block-skipped.md), fixed |
-| `leads/03` | [B1172](bugs/B1172-refused-start-changes-the-directory.md), partly open |
+| `leads/03` | [B1172](bugs/B1172-refused-start-changes-the-directory.md), fixed |
 | `leads/05` | [B1123](bugs/B1123-rival-empties-a-sound-state.md), fixed |
 | `leads/06` | [B1056](bugs/B1056-pruning-outruns-a-signers-fetch.md), fixed |
 | `leads/07` | [B1124](bugs/B1124-final-block-confirmed-unsaved.md), fixed |
@@ -141,12 +141,12 @@ Testers, all of them models, showed the numbered reports at `3a3940b7`. The K en
 | `record/21` | [B1014](bugs/B1014-restart-while-one-is-gone.md), open |
 | `record/22` | [B1013](bugs/B1013-majority-on-old-disks.md), partly open; [B1044](bugs/B1044-old-disks-sign-rivals.md), partly open |
 | `record/23` | [B1085](bugs/B1085-balancer-delivers-twice.md), fixed |
-| `record/24` | [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md), open |
+| `record/24` | [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md), partly open |
 | `record/25` | [B1241](bugs/B1241-starting-node-and-balancer.md), fixed |
 | `record/26` | [B1043](bugs/B1043-queued-put-is-lost.md), fixed |
 | `record/27` | [B1133](bugs/B1133-archive-waits-beside-its-state-file.md), fixed |
-| `record/28` | [B1233](bugs/B1233-refusal-when-finality-jumps.md), open |
-| `record/29` | [B1054](bugs/B1054-no-proof-beyond-a-cut.md), partly open |
+| `record/28` | [B1233](bugs/B1233-refusal-when-finality-jumps.md), fixed |
+| `record/29` | [B1054](bugs/B1054-no-proof-beyond-a-cut.md), fixed |
 | `reports/01` | [B1000](bugs/B1000-moves-shrink-the-quorum.md), fixed |
 | `reports/02` | [B1010](bugs/B1010-moved-members-never-meet.md), fixed |
 | `reports/03` | [B1009](bugs/B1009-silent-name-server-stops-a-group.md), fixed |
@@ -209,15 +209,15 @@ Testers, all of them models, showed the numbered reports at `3a3940b7`. The K en
 | `tools/07` | [B1131](bugs/B1131-moved-chain-links-to-height-0.md), fixed |
 | `tools/08` | [B1128](bugs/B1128-archive-forgets-its-blocks.md), fixed; [B1162](bugs/B1162-export-and-import-of-a-moved-chain.md), fixed |
 | `tools/09` | [B1048](bugs/B1048-signer-asks-for-every-height.md), fixed |
-| `tools/10` | [B1172](bugs/B1172-refused-start-changes-the-directory.md), partly open |
+| `tools/10` | [B1172](bugs/B1172-refused-start-changes-the-directory.md), fixed |
 | `tools/11` | [B1058](bugs/B1058-example-exits-on-an-old-node.md), fixed |
 | `tools/12` | [B1173](bugs/B1173-download-called-cut-short.md), fixed |
 | `tools/13` | [B1174](bugs/B1174-state-file-memory.md), fixed |
 | `tools/14` | [B1174](bugs/B1174-state-file-memory.md), fixed |
 | `tools/15` | [B1128](bugs/B1128-archive-forgets-its-blocks.md), fixed; [B1162](bugs/B1162-export-and-import-of-a-moved-chain.md), fixed |
 | `K1` | [B1122](bugs/B1122-retired-key-proves-freshness.md), partly open |
-| `K2` | [B1126](bugs/B1126-state-emptied-on-an-inference.md), fixed; [B1177](bugs/B1177-damage-that-costs-sound-state.md), open |
-| `K3` | [B1177](bugs/B1177-damage-that-costs-sound-state.md), open |
+| `K2` | [B1126](bugs/B1126-state-emptied-on-an-inference.md), fixed; [B1177](bugs/B1177-damage-that-costs-sound-state.md), partly open |
+| `K3` | [B1177](bugs/B1177-damage-that-costs-sound-state.md), partly open |
 | `K4` | [B1081](bugs/B1081-wallets-read-a-client-that-has-restarted.md), fixed |
 | `K5` | [B1087](bugs/B1087-reorg-loses-accepted-transactions.md), fixed |
 | `K6` | [B1085](bugs/B1085-balancer-delivers-twice.md), fixed |
@@ -225,15 +225,15 @@ Testers, all of them models, showed the numbered reports at `3a3940b7`. The K en
 | `K8` | [B1163](bugs/B1163-check-calls-a-lost-block-skipped.md), fixed |
 | `K14` | [B1200](bugs/B1200-judge-calls-lawful-runs-broken.md), fixed |
 | `K17` | [B1052](bugs/B1052-hung-program-keeps-the-lead.md), partly open |
-| `K18` | [B1054](bugs/B1054-no-proof-beyond-a-cut.md), partly open |
+| `K18` | [B1054](bugs/B1054-no-proof-beyond-a-cut.md), fixed |
 | `K20` | [B1133](bugs/B1133-archive-waits-beside-its-state-file.md), fixed |
 | `K21` | [B1136](bugs/B1136-wrong-checkpoint-costs-the-directory.md), partly open |
 | `K22` | [B1135](bugs/B1135-dropped-rule-blames-the-checkpoint.md), fixed |
 | `K28` | [B1056](bugs/B1056-pruning-outruns-a-signers-fetch.md), fixed |
 | `K44` | [B1323](bugs/B1323-random-worlds.md), open |
 | `K45` | [B1500](bugs/B1500-inherited-blocks.md), open |
-| `K56` | [B1172](bugs/B1172-refused-start-changes-the-directory.md), partly open |
+| `K56` | [B1172](bugs/B1172-refused-start-changes-the-directory.md), fixed |
 | `K59` | [B1043](bugs/B1043-queued-put-is-lost.md), fixed |
 | `K60` | [B1325](bugs/B1325-real-costs.md), partly open |
 | `K66` | [B1008](bugs/B1008-slow-disk-elects-nobody.md) and [B1342](bugs/B1342-starved-leaders-lose-their-lease.md), fixed |
-| `K73` | [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md), partly open |
+| `K73` | [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md), fixed |

@@ -7,63 +7,42 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 | | What is left, and how to avoid it | State | Promise |
 |---|---|---|---|
-| [B38](bugs/B38-thin-uplinks.md) | Among hundreds of nodes whose uplinks have under three times the rate of a chain of blocks of 10 to 50 KB, nearly all can be 10 to 40 s behind for minutes after a cold start. A hundred such nodes keep up. Uplinks of over three times what the relay takes avoid it. | partly open | 5: P42 |
-| [B39](bugs/B39-sites.md) | A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain. | partly open | 5: P42 |
-| [B765](bugs/B765-thin-neighbours-of-the-sequencer.md) | If the sequencer shares a link with nodes on thin uplinks, a node or two outside are now and then 10 s behind. Give the sequencer a link of its own. | partly open | 5: P42 |
-| [B292](bugs/B292-false-leader-and-feigned-losses.md) | Peers that feign a full link can keep a node a minute behind, if its one honest peer is reached over TCP (simulated, with the toll set by the test). | partly open | 5: P42 |
-| [B40](bugs/B40-runs-of-large-blocks.md) | While a run of large blocks exceeds the links or nearly fills them, nodes are up to 6 s behind, and a few are 9 s behind and refuse some queries. Size links for the runs, and not for the mean. | partly open | 5: P42 |
-| [B41](bugs/B41-no-udp.md) | A node without UDP whose uplink narrows to 0.3 Mbit/s is sometimes 8 s behind for a while. With runs of large blocks and only far peers, one is 6 to 9 s behind in each run. A steady 1 Mbit/s up and a near peer avoid it. | partly open | 5: P42 |
-| [B782](bugs/B782-squeezed-uplink.md) | While other traffic leaves a node only about 60 kbit/s of its uplink, it can fall 6 to 23 s behind. Keep 0.5 Mbit/s free for it. | open | 5: P42 |
-| [B170](bugs/B170-leeches-on-thin-uplinks.md) | Where honest uplinks have under three times the chain's rate, hostile leeches delay a cold start by about a minute. The others then kept within 3 s in three runs, and in a fourth 15 of 40 were 6 to 11 s behind. | partly open | 5: P42 |
-| [B200](bugs/B200-thin-bootstraps.md) | If hundreds of nodes start at once, and the few that listen are all thin, one in twenty-five is not live for 30 to 60 s. Give them a listener with a wide uplink as a bootstrap. | partly open | 5: P41 |
-| [B140](bugs/B140-room-for-answers.md) | About 45 hostile peers that take an answer and then stop reading can hold a server's other peers to about 256 KiB a round trip, which beyond 300 ms is less than full blocks need. Have nearer suppliers, or several. | partly open | 5: P42, P83 |
-| [B141](bugs/B141-asked-crowd.md) | About 100 hostile peers that leave answers unfinished can keep a node from taking full blocks from a peer that dialled it: for 16 minutes if that needs 30 s for one, and for hours if it is far slower. Pin a peer that can be dialled. | partly open | 5: P41, P55, P83 |
-| [B931](bugs/B931-headers-beside-a-crowd.md) | Headers pass their share of memory if the sequencer signs tens of long branches side by side, and a thousand can take a node past its bound. After 5 million blocks without finality, the smallest node's also grow by a byte a block [(figures)](../docs/storage.md#a-long-stall-of-finality). Leave it more memory then. | partly open | P50, P54, P77 |
-| [B310](bugs/B310-appointments-with-a-stranger.md) | Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
-| [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
-| [B240](bugs/B240-drippers-on-a-thin-link.md) | A node with only 1.5 times the chain's rate, among many peers that hold answers back, can now and then stay seconds behind and refuse queries for two minutes after its start. A wider link shortens that. | partly open | 5: P42 |
-| [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 128 kbit/s or less, dials and second copies can keep a node with several peers behind for as long as the chain runs: at 24 kbit/s, in half of the simulated runs. Fewer peers or a wider link avoid it. | partly open | 5: P41, P42 |
-| [B997](bugs/B997-liars-within-a-site.md) | If half of a site's nodes withhold, and claim to import every stripe, the others are up to 13 s behind. Share a narrow link only with nodes that you trust. | open | 5: P42 |
 | [B1122](bugs/B1122-retired-key-proves-freshness.md) | A thief with a retired key, if it is a starting node's only source, can make it answer from a forged chain. A `finalHeight` in the genesis, or a checkpoint past the rotation, prevents that. | partly open | 3: P24, P53 |
 | [B1013](bugs/B1013-majority-on-old-disks.md) | A group cannot detect that a majority has returned on old disks at once, and loses the confirmed blocks that no machine still has. | partly open | 2: P90 |
 | [B1044](bugs/B1044-old-disks-sign-rivals.md) | It then also signs rivals of confirmed blocks that only unreachable peers have. | partly open | 2: P90 |
-| [B1260](bugs/B1260-fold-drops-the-winner.md) | Beside a crowd of heavier branches that are withheld, a node can forget the one that should win, and stay live on a lighter chain. | open | 5: P39, P77 |
-| [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the whole chain for small damage, once finality has passed its head. | open | 2: P13, P18 |
-| [B1177](bugs/B1177-damage-that-costs-sound-state.md) | Two faults in one record, very wide damage, or damage just before an upgrade cost sound parts of the state too. | open | 2: P13 |
+| [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the whole chain, if a value that it has lost is overwritten before its repair. | partly open | 2: P13, P18 |
+| [B1177](bugs/B1177-damage-that-costs-sound-state.md) | Two faults in one record, or damage just before an upgrade, can cost sound parts of the state too. | partly open | 2: P13 |
 | [B1136](bugs/B1136-wrong-checkpoint-costs-the-directory.md) | A node that has applied a losing branch under a wrong `--checkpoint` needs an empty directory. | partly open | P69 |
+| [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
 | [B1014](bugs/B1014-restart-while-one-is-gone.md) | A group of three waits for its operator if one member is gone and another restarts. | open | P91 |
 | [B1052](bugs/B1052-hung-program-keeps-the-lead.md) | A committed invalid block, or a heavier header whose payload nobody has, stops the chain until an operator acts. | partly open | P91 |
-| [B1060](bugs/B1060-rotation-leaves-one-builder.md) | During a key rotation, the group's status does not name a standby that lacks the next key. | partly open | P91 |
-| [B1061](bugs/B1061-member-keeps-final-blocks.md) | A member's journal grows without bound while its node is down. | partly open | P91 |
-| [B1265](bugs/B1265-strangers-fill-a-members-port.md) | Silent connections to a member's port keep the other members from calling it. | open | P91 |
 | [B1210](bugs/B1210-reorg-during-certify.md) | If a certificate's submission goes unanswered and a reorg then removes its block, finality waits until the operator forces it. | partly open | P89 |
-| [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md) | A geth that is killed within its first 128 blocks follows nothing until it is restarted cleanly. | partly open | the guide to geth |
-| [B1274](bugs/B1274-jitter-stops-a-catch-up.md) | Jitter can keep a node from catching up over a link that is wide enough. It takes only plain use, and the node can fall ever further behind. | open | 5: P42 |
-| [B1269](bugs/B1269-slow-disk-never-begins-a-snapshot.md) | On a fast chain, a node with a very slow disk never begins to fetch the state. It stays at block 0 while a commit takes longer than about 64 blocks do. | open | 5: P41 |
+| [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node without pins, if it is cut off with a neighbour, approves a certificate for a dead branch. With a second watcher, that halts nodes. | partly open | P89 |
+| [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 64 kbit/s or less, a node with several peers can stay behind a large block for good. | partly open | 5: P41, P42 |
 | [B1267](bugs/B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip. The node falls ever further behind for as long as the crowd stays. | open | 5: P41, P42 |
+| [B310](bugs/B310-appointments-with-a-stranger.md) | Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
+| [B141](bugs/B141-asked-crowd.md) | About 100 hostile peers that leave answers unfinished can keep a node from taking full blocks from a peer that dialled it: for 16 minutes if that needs 30 s for one, and for hours if it is far slower. Pin a peer that can be dialled. | partly open | 5: P41, P55, P83 |
 | [B1323](bugs/B1323-random-worlds.md) | In about one simulated random network in five, some nodes are seconds late, are slow to go live, or never do. | open | 5: P42 |
-| [B1325](bugs/B1325-real-costs.md) | With a real node's costs in the simulator, history delays new blocks and a slow node catches up late. The simulated figures rest on older costs. | open | 5: P41, P42 |
+| [B1325](bugs/B1325-real-costs.md) | A node with a slow disk and a thin link, or with a very slow disk, catches up late. | partly open | 5: P41, P42 |
 | [B1268](bugs/B1268-every-path-thin.md) | A node whose every path is thin falls half a minute behind, though together they suffice. It takes only plain use, and the node refuses queries meanwhile. | open | 5: P42 |
-| [B1264](bugs/B1264-early-certificates-rest-a-peer.md) | Certificates for blocks that nobody has yet delay the blocks that an honest peer does have. Each new block can wait 10 to 15 s while such certificates keep coming. | open | 5: P42 |
-| [B1324](bugs/B1324-torn-block.md) | On a heavy chain, most nodes are 4 to 7 s late after the publisher dies with a block half sent. | open | 5: P42 |
+| [B38](bugs/B38-thin-uplinks.md) | Among hundreds of nodes whose uplinks have under three times the rate of a chain of blocks of 10 to 50 KB, nearly all can be 10 to 40 s behind for minutes after a cold start. A hundred such nodes keep up. Uplinks of over three times what the relay takes avoid it. | partly open | 5: P42 |
+| [B39](bugs/B39-sites.md) | A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain. | partly open | 5: P42 |
+| [B200](bugs/B200-thin-bootstraps.md) | If hundreds of nodes start at once, and the few that listen are all thin, one in twenty-five is not live for 30 to 60 s. Give them a listener with a wide uplink as a bootstrap. | partly open | 5: P41 |
+| [B170](bugs/B170-leeches-on-thin-uplinks.md) | Where honest uplinks have under three times the chain's rate, hostile leeches delay a cold start by about a minute. The others then kept within 3 s in three runs, and in a fourth 15 of 40 were 6 to 11 s behind. | partly open | 5: P42 |
+| [B240](bugs/B240-drippers-on-a-thin-link.md) | A node with only 1.5 times the chain's rate, among many peers that hold answers back, can now and then stay seconds behind and refuse queries for two minutes after its start. A wider link shortens that. | partly open | 5: P42 |
+| [B140](bugs/B140-room-for-answers.md) | About 45 hostile peers that take an answer and then stop reading can hold a server's other peers to about 256 KiB a round trip, which beyond 300 ms is less than full blocks need. Have nearer suppliers, or several. | partly open | 5: P42, P83 |
+| [B782](bugs/B782-squeezed-uplink.md) | While other traffic leaves a node only about 60 kbit/s of its uplink, it can fall 6 to 23 s behind. Keep 0.5 Mbit/s free for it. | open | 5: P42 |
+| [B997](bugs/B997-liars-within-a-site.md) | If half of a site's nodes withhold, and claim to import every stripe, the others are up to 13 s behind. Share a narrow link only with nodes that you trust. | partly open | 5: P42 |
+| [B40](bugs/B40-runs-of-large-blocks.md) | While a run of large blocks exceeds the links or nearly fills them, nodes are up to 6 s behind, and a few are 9 s behind and refuse some queries. Size links for the runs, and not for the mean. | partly open | 5: P42 |
+| [B41](bugs/B41-no-udp.md) | A node without UDP whose uplink narrows to 0.3 Mbit/s is sometimes 8 s behind for a while. With runs of large blocks and only far peers, one is 6 to 9 s behind in each run. A steady 1 Mbit/s up and a near peer avoid it. | partly open | 5: P42 |
+| [B765](bugs/B765-thin-neighbours-of-the-sequencer.md) | If the sequencer shares a link with nodes on thin uplinks, a node or two outside are now and then 10 s behind. Give the sequencer a link of its own. | partly open | 5: P42 |
 | [B1270](bugs/B1270-thin-publisher.md) | Behind a thin publisher, runs of large blocks leave some nodes over 6 s behind. A few nodes are up to 8 s behind, and may refuse queries for a second. | open | 5: P42 |
+| [B1500](bugs/B1500-inherited-blocks.md) | Nodes are over 3 s late after a standby inherits a second's worth of full blocks. | open | 5: P42 |
 | [B1271](bugs/B1271-link-falls-to-the-least.md) | A node whose downlink falls to 1.6 times the chain's rate is now and then 7 s behind. It is rare, and the node goes on answering. | open | 5: P42 |
-| [B1263](bugs/B1263-one-proof-reads-the-state.md) | The cost of one proof at an early height grows with the whole state. On a young chain, one call for one key can hold a worker for as long as it takes to read a large part of the state. | open | P59 |
-| [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) | The addresses of one /16 can keep every new inbound peer out. The node keeps the peers that it has, and can still dial. | open | P55 |
-| [B1261](bugs/B1261-liar-at-the-same-address.md) | An honest peer is refused because a liar shares its IP address. After three bans at one address, every inbound peer from it is refused while the bans last. | open | P55 |
-| [B1266](bugs/B1266-credit-in-large-steps.md) | A slow TCP peer that gives credit in large steps is dropped. A peer that takes enough is cut off if its credit comes more than two minutes apart. | open | P83 |
-| [B1262](bugs/B1262-once-dialled-never-punches.md) | A node that was once dialled from outside never punches holes again. Only a restart makes the node find out that it is now behind NAT. | open | 5: P45 |
-| [B1273](bugs/B1273-caller-amid-a-crowd-is-refused.md) | A caller that arrives amid a crowd which never reads is refused. A call that must reserve memory fails with `-32005` after 4 s. Small calls need no reservation. | open | P84 |
-| [B1233](bugs/B1233-refusal-when-finality-jumps.md) | A node with little memory briefly refuses queries when finality jumps far below its head. | open | P26, P77 |
-| [B1097](bugs/B1097-no-state-at-finalized.md) | For up to a minute after geth starts, wallets cannot read state that is over 128 blocks old. | partly open | the guide to geth |
-| [B1239](bugs/B1239-pong-behind-a-wait.md) | A WebSocket ping that is sent behind two calls waits for the first. | partly open | the RPC's manual |
-| [B1144](bugs/B1144-archive-with-a-gap-cannot-repair.md) | An archive whose repair of its state finds a bad old block waits for that block, even if peers have only the state. | partly open | 2: P18 |
-| [B1213](bugs/B1213-slow-catch-up-among-sybils.md) | Among Sybils, a catch-up over one long, narrow path now and then takes twice its time. | open | 5: P42 |
-| [B1054](bugs/B1054-no-proof-beyond-a-cut.md) | A starting node that reaches only a standby signer's node does not go live while certificates come every few seconds. | partly open | P88 |
-| [B1172](bugs/B1172-refused-start-changes-the-directory.md) | A start that is refused for its peer port or its `--snapshot` may already have written to the directory. Nothing is lost. | partly open | P20 |
-| [B1068](bugs/B1068-leader-misses-a-rotation.md) | A leader that has missed a key rotation confirms blocks that are later given up, until its operator acts on the status. | partly open | P90, P91 |
-| [B1214](bugs/B1214-damaged-state-file-costs-the-state.md) | A node with no peer and a damaged state gives that state up for a `--snapshot` file that is damaged too. | open | 2: P13 |
-| [B1216](bugs/B1216-late-speed-up-leaves-a-nonce-gap.md) | After a speed-up that came too late, a deep reorg loses an accepted payment, and its sender's next ones wait. | open | the guide to geth |
+| [B931](bugs/B931-headers-beside-a-crowd.md) | Tens of long signed branches side by side take headers past their share of memory, and a thousand can take a node past its bound. | partly open | P50, P54, P77 |
+| [B1422](bugs/B1422-unknown-hash-reads-the-index.md) | Beyond some 45 million blocks, one call for an unknown hash takes more than its 2 s. | open | P59 |
+| [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) | About 46,000 addresses in hundreds of subnets can keep every new inbound peer out. | partly open | P55 |
+| [B1261](bugs/B1261-liar-at-the-same-address.md) | A node at the tip refuses a newcomer if a banned liar shares its IP address. | partly open | P55 |
 
 ## Not yet settled
 

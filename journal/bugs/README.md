@@ -42,10 +42,10 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B36](B36-smaller-stops.md) | Smaller stops and holes: SIGPIPE, the exit code after a scrub, pprof, the lock, a panic and the key's mode | fixed |
 | [B36](B36-state-files.md) | A garbled spill stopped the node, and the tree's log wrapped at 52 bits | fixed |
 | [B37](B37-herd.md) | An honest herd livelocked its server | fixed |
-| [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | **partly open** |
-| [B39](B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | **partly open** |
-| [B40](B40-runs-of-large-blocks.md) | After a run of large blocks, a thin network never reached the tip again | **partly open** |
-| [B41](B41-no-udp.md) | A node without UDP on a thin uplink fell behind for good | **partly open** |
+| [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | partly open |
+| [B39](B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | partly open |
+| [B40](B40-runs-of-large-blocks.md) | After a run of large blocks, a thin network never reached the tip again | partly open |
+| [B41](B41-no-udp.md) | A node without UDP on a thin uplink fell behind for good | partly open |
 | [B42](B42-slow-refusals.md) | Ten peers that refused slowly froze a node beside twenty honest ones | fixed |
 | [B43](B43-orphan-probes.md) | Replayed headers of a lost branch stopped the download | fixed |
 | [B44](B44-besieged-friend.md) | Liars that churn the only honest peer's inbound slots shut a node out | fixed |
@@ -65,7 +65,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | fixed |
 | [B59](B59-repairs-of-blocks.md) | Repairs of the blocks discarded what was sound | fixed |
 | [B60](B60-tail-not-synced.md) | A loss in the newest log after a power cut was not reported | fixed |
-| [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | **partly open** |
+| [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open |
 | [B62](B62-refusal-on-headers-alone.md) | Headers alone kept a node refusing queries | fixed |
 | [B63](B63-resuming-refused.md) | `changes` refused to resume where it should | fixed |
 | [B64](B64-tools.md) | Two tools gave the wrong verdict, and a node skipped without asking | fixed |
@@ -84,8 +84,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B114](B114-base-from-other-blocks.md) | The `blocks/` of a checkpointed directory moves the base of a state that was replayed | fixed |
 | [B120](B120-idle-after-recovery.md) | What waits for the end of recovery began only at the next event | fixed |
 | [B121](B121-lost-certificate.md) | A loss in the newest log took back finality, or a halt | fixed |
-| [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | **partly open** |
-| [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | **partly open** |
+| [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | partly open |
+| [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | partly open |
 | [B150](B150-long-yamux-frames.md) | A peer built on js-libp2p was dropped when it sent a large message over TCP | fixed |
 | [B151](B151-stalled-log.md) | A node hung while nothing read its log | fixed |
 | [B152](B152-unread-changes.md) | Subscribers that never read kept other callers from `getBlock` | fixed |
@@ -96,11 +96,11 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B164](B164-slow-disk-thin-link.md) | A slow disk kept a node on a thin link from catching up in time | fixed |
 | [B165](B165-stale-votes.md) | One liar that keeps connecting could hide a thin uplink long after it had stopped | fixed |
 | [B166](B166-two-blocks-behind.md) | Liars that hold all of a node's slots can keep it two blocks behind for good | fixed |
-| [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | **partly open** |
+| [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | partly open |
 | [B175](B175-thin-askers.md) | Askers with thin downlinks made a wide server take its own uplink for thin | fixed |
 | [B176](B176-fresh-names.md) | One network group could take all of a supplier's invitations | fixed |
 | [B177](B177-lean-and-held.md) | Feeders could hold a lean node where none of its rules saw it | fixed |
-| [B200](B200-thin-bootstraps.md) | When a whole network starts at once, thin bootstraps leave some nodes without a peer | **partly open** |
+| [B200](B200-thin-bootstraps.md) | When a whole network starts at once, thin bootstraps leave some nodes without a peer | partly open |
 | [B210](B210-read-races-a-commit.md) | A peer's read that raced a commit had a sound disk reported as damaged | fixed |
 | [B211](B211-saved-heights-fall.md) | `saved.diffs` or `saved.bodies` fell in a restart, on a chain without forks | fixed |
 | [B220](B220-slice-in-a-test.md) | A test of resuming failed in one run of 256 | fixed |
@@ -108,7 +108,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B235](B235-headers-among-strangers.md) | Strangers that withheld headers passed them among themselves while an honest peer was idle | fixed |
 | [B236](B236-foreseen-visits.md) | Liars could tell when a node would visit its bootstraps, and be on time only then | fixed |
 | [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | fixed |
-| [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | **partly open** |
+| [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | partly open |
 | [B245](B245-no-floor-after-a-snapshot.md) | A node that had just fetched its state kept no record of its head | fixed |
 | [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | fixed |
 | [B250](B250-keys-that-share-a-prefix.md) | A crowded server could not export two large values whose paths share 64 bits | fixed |
@@ -119,7 +119,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B262](B262-capped-archive.md) | Beside an archive with an upload limit, the next block did not come in time | fixed |
 | [B265](B265-slow-tcp-peer.md) | A peer on a slow TCP link was dropped as silent in the middle of every large block | fixed |
 | [B266](B266-relay-starves-history.md) | On a very slow downlink the relay's chunks keep a node from a large block for good | fixed |
-| [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | **partly open** |
+| [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | partly open |
 | [B267](B267-panic-at-a-stop-amid-a-dial.md) | A node that was stopped amid a dial could panic | fixed |
 | [B275](B275-left-out-of-the-queue.md) | Some nodes that needed a besieged listener never got their turn in its queue | fixed |
 | [B276](B276-hostile-appointments.md) | Liars could make a node miss every appointment with its honest peer | fixed |
@@ -132,7 +132,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B286](B286-misdated-header-after-a-loss.md) | A misdated header that was ruled out kept a damaged node refusing | fixed |
 | [B290](B290-feigned-shared-link.md) | Liars that feigned a shared link kept an honest node from answering | fixed |
 | [B291](B291-feigned-queue.md) | Liars that feigned a queue could halt the sequencer's uplink | fixed |
-| [B292](B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | **partly open** |
+| [B292](B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | fixed |
 | [B295](B295-lean-after-an-outage.md) | One short outage took every node without UDP out of the relay | fixed |
 | [B296](B296-seldom-on-time.md) | Feeders that were seldom on time kept a node without UDP out of the relay for good | fixed |
 | [B297](B297-false-launch.md) | One subnet could make a node that had just started drop the peer that supplied it | fixed |
@@ -155,7 +155,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B330](B330-refuted-head-comes-back.md) | After a skip, a node could refuse for a former head that it had already refuted | fixed |
 | [B331](B331-checkpoint-replaced-amid-a-reorg.md) | A checkpoint that is replaced amid a deep reorg can leave a sound disk looking as if it had lost data | fixed |
 | [B315](B315-closed-for-a-call.md) | A subscriber that made a small call could be closed as stalled | fixed |
-| [B310](B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | **partly open** |
+| [B310](B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | partly open |
 | [B311](B311-reads-that-look-like-a-full-uplink.md) | Peers that kept old blocks being read kept recent ones from the others | fixed |
 | [B335](B335-loss-mended-unnoted.md) | A start that could not note a loss mended it all the same, and the next forgot it | fixed |
 | [B350](B350-halt-forgotten-beside-a-damaged-state.md) | A node with a damaged state that halted at an invalid final block went live beyond it after a restart | fixed |
@@ -268,7 +268,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B762](B762-given-up-for-queueing.md) | The whole network gave up blocks that were only queued at the publisher | fixed |
 | [B763](B763-probes-for-one-chunk.md) | When a segment was late for all, every neighbour answered a probe with the same chunk | fixed |
 | [B764](B764-own-links-taken-for-a-site.md) | Neighbours that were late on their own downlinks took themselves for a site | fixed |
-| [B765](B765-thin-neighbours-of-the-sequencer.md) | Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that | **partly open** |
+| [B765](B765-thin-neighbours-of-the-sequencer.md) | Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that | partly open |
 | [B766](B766-tiers-before-age.md) | On a full downlink a parent sent new chunks before the old ones that its child waited for | fixed |
 | [B767](B767-answers-starved-by-chunks.md) | Beside chunks that filled a downlink, the block that held up the head came at 0.1 Mbit/s | fixed |
 | [B768](B768-leaving-in-mid-run.md) | Nodes left the relay in the middle of a run of large blocks, and threw away seconds of chunks | fixed |
@@ -280,7 +280,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B745](B745-lost-blocks-and-a-tool.md) | With `blocks/` lost, an import deleted a sound state, and a wrong genesis spoilt the directory | fixed |
 | [B780](B780-lean-over-far-streams.md) | A node without UDP turned lean on a wide link, and then fell behind for good | fixed |
 | [B781](B781-answers-behind-chunks.md) | On a heavy chain, the one block that a node without UDP lacked took half a minute | fixed |
-| [B782](B782-squeezed-uplink.md) | A node falls behind while other traffic takes nearly all of a thin uplink | **open** |
+| [B782](B782-squeezed-uplink.md) | A node falls behind while other traffic takes nearly all of a thin uplink | open |
 | [B746](B746-unopened-file-taken-for-a-loss.md) | A start that merely could not open a file saved a loss | fixed |
 | [B701](B701-dead-branch-in-the-tree.md) | Beside a long dead branch, a node asked for headers for ever and dropped them | fixed |
 | [B691](B691-finality-between-two-reads.md) | A subscription to `changes` ended if finality passed its block between two reads | fixed |
@@ -329,7 +329,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B907](B907-headers-in-a-small-budget.md) | Beside a very long dead branch, a node with a small `--memory` went over its bound | fixed |
 | [B908](B908-late-block-after-a-loss.md) | A new block that comes late does not end the wait after a loss | fixed |
 | [B930](B930-crowds-beyond-the-bound.md) | Peers and callers together took a node over its bound on memory | fixed |
-| [B931](B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | **partly open** |
+| [B931](B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | partly open |
 | [B883](B883-certificate-behind-two-bad-sectors.md) | Two read errors that passed cost a confirmed certificate | fixed |
 | [B920](B920-swarm-timed-a-rebuild.md) | The swarm wanted answers from a node that was building its state again | fixed |
 | [B921](B921-second-refusal-after-a-rebuild.md) | A node that had rebuilt its state answered, and refused again for one commit | fixed |
@@ -373,7 +373,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B995](B995-epilogue-and-slow-disks.md) | The swarm failed a waiting node for a lag that it allows a live one | fixed |
 | [B970](B970-slow-refusals-of-a-clump.md) | Peers that refuse slowly keep a node from a clump of blocks for over a minute | fixed |
 | [B996](B996-roots-that-pass-nothing-on.md) | A thin publisher keeps roots that pass nothing on | fixed |
-| [B997](B997-liars-within-a-site.md) | Liars within a site keep its honest nodes seconds behind | open |
+| [B997](B997-liars-within-a-site.md) | Liars within a site keep its honest nodes seconds behind | partly open |
 | [B998](B998-feigned-crowding.md) | Liars that feign a queue slow the search for an honest peer | fixed |
 | [B999](B999-feigned-choke.md) | A repeated chunk keeps nodes out of the relay for 16 minutes | fixed |
 | [B1000](B1000-moves-shrink-the-quorum.md) | Moving members left one voter, which confirmed blocks alone | fixed |
@@ -407,21 +407,21 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1051](B1051-lead-without-a-sequencer.md) | A member whose sequencer had not opened took the lead and kept it | fixed |
 | [B1052](B1052-hung-program-keeps-the-lead.md) | A leader that hung in its own program kept the lead | partly open |
 | [B1053](B1053-cut-off-leader-keeps-the-lead.md) | A leader kept the lead though its node had no peer | fixed |
-| [B1054](B1054-no-proof-beyond-a-cut.md) | A node with no path to the leader's node never went live | partly open |
+| [B1054](B1054-no-proof-beyond-a-cut.md) | A node with no path to the leader's node never went live | fixed |
 | [B1055](B1055-gap-at-a-signers-node.md) | A signer was stuck for good if the blocks that it lacked were a gap at its node | fixed |
 | [B1056](B1056-pruning-outruns-a-signers-fetch.md) | A signer could not fetch its state while finality caught up | fixed |
 | [B1057](B1057-engine-without-a-journal.md) | With an `Engine` and `NoJournal`, `Lead` failed within a few blocks | fixed |
 | [B1058](B1058-example-exits-on-an-old-node.md) | The example sequencer exited at the first step of an upgrade | fixed |
 | [B1059](B1059-signer-refuses-files-from-windows.md) | A signer refused a genesis that its node accepted, and a sound key | fixed |
-| [B1060](B1060-rotation-leaves-one-builder.md) | A rotation by the runbook left one member that could build | partly open |
-| [B1061](B1061-member-keeps-final-blocks.md) | A member whose node heard no peer kept every final block, and filled its disk | partly open |
+| [B1060](B1060-rotation-leaves-one-builder.md) | A rotation by the runbook left one member that could build | fixed |
+| [B1061](B1061-member-keeps-final-blocks.md) | A member whose node heard no peer kept every final block, and filled its disk | fixed |
 | [B1062](B1062-hung-unwind-keeps-the-lead.md) | A leader whose state hung in `Unwind` kept the lead | fixed |
 | [B1063](B1063-standby-names-old-finality.md) | A new node beside a cut-off standby went live with old finality | fixed |
 | [B1064](B1064-member-lost-in-a-move.md) | A member of three that was lost in its move could be neither replaced nor removed | fixed |
 | [B1065](B1065-release-waits-for-dead-pins.md) | After a release the chain stayed stopped, if the members' nodes pinned each other | fixed |
 | [B1066](B1066-idle-leader-blames-its-node.md) | An idle leader's status said that its node had no peers, long after it had them | fixed |
 | [B1067](B1067-release-waits-for-a-joining-member.md) | After a release every block waited for a member that was still catching up | fixed |
-| [B1068](B1068-leader-misses-a-rotation.md) | A leader that had missed a rotation kept the lead, and the status was healthy | partly open |
+| [B1068](B1068-leader-misses-a-rotation.md) | A leader that had missed a rotation confirmed blocks that the group later gave up | fixed |
 | [B1080](B1080-receipts-of-an-abandoned-branch.md) | After a crash of geth and a reorg, wallets got receipts of success for payments that were on no chain | fixed |
 | [B1081](B1081-wallets-read-a-client-that-has-restarted.md) | Wallets were answered from far below finality after geth restarted, and were not refused while the node was syncing | fixed |
 | [B1082](B1082-reorg-to-an-ancestor-is-ignored.md) | Wallets went on getting removed blocks after a reorg to a heavier block that carried an ancestor of geth's head | fixed |
@@ -437,9 +437,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1092](B1092-clean-stop-cuts-calls.md) | A clean stop closed calls in flight with no reply | fixed |
 | [B1093](B1093-image-cannot-use-https.md) | In the shipped image, no https URL worked for `--forward` or `--snapshot` | fixed |
 | [B1094](B1094-geth-loses-days-in-a-crash.md) | With the guide's command, one crash could leave geth behind the node's history, or unable to start | fixed |
-| [B1095](B1095-geth-waits-for-a-snap-sync.md) | A geth that is killed before it has saved any state waits for a snap sync, until it is restarted cleanly | partly open |
+| [B1095](B1095-geth-waits-for-a-snap-sync.md) | A geth that was killed before it had saved any state waited for a snap sync, until it was restarted cleanly | fixed |
 | [B1096](B1096-deep-reorg-repeats-logs.md) | After a deep reorg, filters and subscriptions got the logs of the fork's block twice | fixed |
-| [B1097](B1097-no-state-at-finalized.md) | With the guide's geth, wallets could read no state at `finalized` once that trailed by over 128 blocks | partly open |
+| [B1097](B1097-no-state-at-finalized.md) | With the guide's geth, wallets could read no state at `finalized` once that trailed by over 128 blocks | fixed |
 | [B1098](B1098-reorg-revives-a-cancelled-payment.md) | After a reorg, `tessel-engine` sent a payment that its sender had cancelled | fixed |
 | [B1099](B1099-pending-nonce-counts-a-dead-transaction.md) | The pending nonce counted a transaction that no pool would take | fixed |
 | [B1100](B1100-mixed-batch-cannot-subscribe.md) | A batch with a pending nonce or a filter could not subscribe, and was slow | fixed |
@@ -456,7 +456,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1124](B1124-final-block-confirmed-unsaved.md) | Submitting the finalized block succeeded before its lost payload was saved again | fixed |
 | [B1125](B1125-failed-commit-in-a-stop.md) | A write that failed while the node was stopping went unreported | fixed |
 | [B1126](B1126-state-emptied-on-an-inference.md) | A node emptied its whole state on a guess | fixed |
-| [B1127](B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the chain for one bad bucket, if finality has passed its head | open |
+| [B1127](B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the chain, if a value that it has lost is overwritten before its repair | partly open |
 | [B1128](B1128-archive-forgets-its-blocks.md) | An archive that had begun from a fetched state stopped being one when it lost `blocks/` | fixed |
 | [B1129](B1129-old-state-file-lowers-the-base.md) | An old `--snapshot` lowered the base, and the node claimed roots that it had never checked | fixed |
 | [B1130](B1130-moved-chain-serves-block-0.md) | Nodes of a moved chain served an unsigned block 0 | fixed |
@@ -473,7 +473,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1141](B1141-moved-chain-forgets-its-checkpoint.md) | On a moved chain, a restart amid a snapshot forgot the checkpoint, and the node never answered | fixed |
 | [B1142](B1142-useless-state-file-costs-the-state.md) | A `--snapshot` that could not be used made a node empty the chain's only state | fixed |
 | [B1143](B1143-old-parts-strand-a-repair.md) | A short outage and one bad old block turned a small repair into the loss of the whole state | fixed |
-| [B1144](B1144-archive-with-a-gap-cannot-repair.md) | A node that had lost an old block tried to repair its state from its own blocks | partly open |
+| [B1144](B1144-archive-with-a-gap-cannot-repair.md) | A node that had lost an old block tried to repair its state from its own blocks | fixed |
 | [B1145](B1145-repeated-import-fails.md) | Repeating a `db import` that had succeeded exited with 1 | fixed |
 | [B1146](B1146-replay-below-the-base-is-not-resumed.md) | A state that was loaded from below the base was not resumed after a kill | fixed |
 | [B1160](B1160-genesis-at-another-height.md) | `tessel genesis` took the state of one block for another's, so a relaunch dropped final writes | fixed |
@@ -488,12 +488,12 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1169](B1169-reorg-fills-the-disk.md) | A reorg filled a disk that was large enough, at every start | fixed |
 | [B1170](B1170-replay-ignores-free-disk.md) | A replay sized its download by memory alone, and filled the disk | fixed |
 | [B1171](B1171-spill-of-tiny-writes.md) | Replaying blocks of tiny writes passed the memory bound | fixed |
-| [B1172](B1172-refused-start-changes-the-directory.md) | A start that was refused left a directory that the old release called damaged | partly open |
+| [B1172](B1172-refused-start-changes-the-directory.md) | A start that was refused left a directory that the old release called damaged | fixed |
 | [B1173](B1173-download-called-cut-short.md) | `--snapshot URL` called a whole file cut short, if one answer ended early | fixed |
 | [B1174](B1174-state-file-memory.md) | A bad state file, or a build on many cores, took more than `--memory` | fixed |
 | [B1175](B1175-block-store-keeps-quiet.md) | The block store said nothing of a deleted head record, nor at its close of a failed write | fixed |
 | [B1176](B1176-no-free-descriptor.md) | One second without a free descriptor stopped a node | fixed |
-| [B1177](B1177-damage-that-costs-sound-state.md) | Some kinds of damage cost sound parts of the state | open |
+| [B1177](B1177-damage-that-costs-sound-state.md) | Some kinds of damage cost sound parts of the state | partly open |
 | [B1200](B1200-judge-calls-lawful-runs-broken.md) | The outside check failed runs in which the node was right | fixed |
 | [B1201](B1201-verifier-takes-any-age.md) | Verifiers took an old, unsigned or post-dated block as the latest | fixed |
 | [B1202](B1202-server-writes-on-the-terminal.md) | A server could make `tessel get` show a forged value as proved | fixed |
@@ -507,42 +507,77 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1210](B1210-reorg-during-certify.md) | A reorg during `Certify` stopped finality | partly open |
 | [B1211](B1211-published-certificate-called-refused.md) | A node that stopped called a certificate refused, though it had published it | fixed |
 | [B1212](B1212-tests-of-pruning-fail-by-chance.md) | Tests that wait for pruning failed in one run of 256 | fixed |
-| [B1213](B1213-slow-catch-up-among-sybils.md) | Among Sybils, a catch-up over one long, narrow path now and then takes twice its time | open |
-| [B1214](B1214-damaged-state-file-costs-the-state.md) | One bad bit in the `--snapshot` file costs a damaged node its only state | open |
+| [B1213](B1213-slow-catch-up-among-sybils.md) | Among Sybils, a catch-up over one long, narrow path now and then takes twice its time | fixed |
+| [B1214](B1214-damaged-state-file-costs-the-state.md) | One bad bit in the `--snapshot` file cost a damaged node its only state | fixed |
 | [B1215](B1215-small-archive-empties-its-state.md) | A small archive with no peer emptied its state without reading its blocks | fixed |
-| [B1216](B1216-late-speed-up-leaves-a-nonce-gap.md) | After a speed-up that came too late, a deep reorg loses the payment and blocks its sender | open |
+| [B1216](B1216-late-speed-up-leaves-a-nonce-gap.md) | After a speed-up that came too late, a deep reorg lost the payment and blocked its sender | fixed |
 | [B1217](B1217-selftest-finds-no-place.md) | The judge's self-test failed if no follower happened to resume at the source | fixed |
 | [B1218](B1218-devnet-test-asks-too-soon.md) | `TestADevnet` failed if a node applied a block before the sequencer's own node | fixed |
 | [B1230](B1230-stop-hangs-on-a-read.md) | A node never exited if it was stopped while it checked a certificate | fixed |
 | [B1231](B1231-scan-behind-a-balancer.md) | On a fast chain the mirror never finished its first scan behind a balancer | fixed |
 | [B1232](B1232-finality-starves-a-query.md) | While finality moved quickly, proved reads of over 64 keys at `finalized` were refused | fixed |
-| [B1233](B1233-refusal-when-finality-jumps.md) | A node with little memory briefly refuses queries when finality moves far below its head | open |
+| [B1233](B1233-refusal-when-finality-jumps.md) | A node with little memory briefly refused queries when finality moved far below its head | fixed |
 | [B1234](B1234-slow-undo-loses-its-fork.md) | After a deep reorg, a subscriber that kept up lost its undos | fixed |
 | [B1235](B1235-scan-that-cannot-be-followed.md) | A scan within `--state-history` did not resume `changes` | fixed |
 | [B1236](B1236-starting-node-called-down.md) | `tessel status` and `tessel doctor` called a migrating node down | fixed |
 | [B1237](B1237-snapshot-path-in-settings.md) | `snapshot` in a settings file was not relative to the file, and went unchecked | fixed |
 | [B1238](B1238-colon-in-cgroup-path.md) | A container's memory limit was missed if its cgroup's path had a colon | fixed |
-| [B1239](B1239-pong-behind-a-wait.md) | A WebSocket answered no ping while a call waited | partly open |
+| [B1239](B1239-pong-behind-a-wait.md) | A WebSocket answered no ping while a call waited | fixed |
 | [B1240](B1240-old-address-in-status.md) | The status offered the machine's old address after it had changed | fixed |
 | [B1241](B1241-starting-node-and-balancer.md) | Two promises disagreed on how a starting node treats a balancer's call | fixed |
-| [B1260](B1260-fold-drops-the-winner.md) | Beside a crowd of heavier tips that are withheld, a node forgets the branch that should win | open |
-| [B1261](B1261-liar-at-the-same-address.md) | An honest peer is refused because a liar shares its IP address | open |
-| [B1262](B1262-once-dialled-never-punches.md) | A node that was once dialled from outside never punches holes again | open |
-| [B1263](B1263-one-proof-reads-the-state.md) | The cost of one proof at an early height grows with the whole state | open |
-| [B1264](B1264-early-certificates-rest-a-peer.md) | Certificates for blocks that nobody has yet delay the blocks that an honest peer does have | open |
-| [B1265](B1265-strangers-fill-a-members-port.md) | Silent connections to a member's port keep the other members from calling it | open |
-| [B1266](B1266-credit-in-large-steps.md) | A slow TCP peer that gives credit in large steps is dropped | open |
+| [B1260](B1260-fold-drops-the-winner.md) | Beside a crowd of heavier tips that are withheld, a node forgot the branch that should win | fixed |
+| [B1261](B1261-liar-at-the-same-address.md) | An honest peer is refused because a liar shares its IP address | partly open |
+| [B1262](B1262-once-dialled-never-punches.md) | A node that was once dialled from outside never punched holes again | fixed |
+| [B1263](B1263-one-proof-reads-the-state.md) | The cost of one proof at an early height grew with the whole state | fixed |
+| [B1264](B1264-early-certificates-rest-a-peer.md) | Certificates for blocks that nobody has yet delay the blocks that an honest peer does have | fixed |
+| [B1265](B1265-strangers-fill-a-members-port.md) | Silent connections to a member's port kept the other members from calling it | fixed |
+| [B1266](B1266-credit-in-large-steps.md) | A slow TCP peer that gave credit in large steps was dropped | fixed |
 | [B1267](B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip | open |
 | [B1268](B1268-every-path-thin.md) | A node whose every path is thin falls half a minute behind, though together they suffice | open |
-| [B1269](B1269-slow-disk-never-begins-a-snapshot.md) | On a fast chain, a node with a very slow disk never begins to fetch the state | open |
+| [B1269](B1269-slow-disk-never-begins-a-snapshot.md) | On a fast chain, a node with a very slow disk never began to fetch the state | fixed |
 | [B1270](B1270-thin-publisher.md) | Behind a thin publisher, runs of large blocks leave some nodes over 6 s behind | open |
 | [B1271](B1271-link-falls-to-the-least.md) | A node whose downlink falls to 1.6 times the chain's rate is now and then 7 s behind | open |
-| [B1272](B1272-one-subnet-stalls-all-handshakes.md) | The addresses of one /16 can keep every new inbound peer out | open |
-| [B1273](B1273-caller-amid-a-crowd-is-refused.md) | A caller that arrives amid a crowd which never reads is refused | open |
-| [B1274](B1274-jitter-stops-a-catch-up.md) | Jitter can keep a node from catching up over a link that is wide enough | open |
+| [B1272](B1272-one-subnet-stalls-all-handshakes.md) | About 46,000 addresses can keep every new inbound peer out | partly open |
+| [B1273](B1273-caller-amid-a-crowd-is-refused.md) | A caller that arrived amid a crowd which never reads was refused | fixed |
+| [B1274](B1274-jitter-stops-a-catch-up.md) | Jitter can keep a node from catching up over a link that is wide enough | fixed |
 | [B1320](B1320-padded-segment.md) | A segment that was not padded with zeros got an honest relay banned | fixed |
 | [B1321](B1321-upload-limit-strands-a-node.md) | After a short stop, a node behind a peer with an upload limit fell ever further behind | fixed |
 | [B1322](B1322-long-line.md) | A node over 32 hops from the signer never answered after a restart | fixed |
 | [B1323](B1323-random-worlds.md) | In about one random network in five, some nodes are late or do not go live | open |
-| [B1324](B1324-torn-block.md) | Most nodes are seconds late after a block whose segments do not come | open |
-| [B1325](B1325-real-costs.md) | With a real node's costs, history delays new blocks, links are misjudged and a slow node is late | open |
+| [B1324](B1324-torn-block.md) | Most nodes were seconds late after the publisher died with a block half sent | fixed |
+| [B1325](B1325-real-costs.md) | With a real node's costs, history delays new blocks, links are misjudged and a slow node is late | partly open |
+| [B1340](B1340-rotation-taken-back-looks-like-damage.md) | Taking a rotation back, as the guide says, made every signer call its journal damaged | fixed |
+| [B1341](B1341-replayed-datagrams.md) | Replayed datagrams forced a group's blocks onto TCP, and drew repairs | fixed |
+| [B1342](B1342-starved-leaders-lose-their-lease.md) | On starved processors a group elected one leader after another, and confirmed next to nothing | fixed |
+| [B1343](B1343-group-starts-otherwise-than-a-lone-signer.md) | A new group took the word of its node's first peer, which a lone signer does not | fixed |
+| [B1344](B1344-lagging-leader-undoes-an-unwind.md) | A leader whose node was behind undid a committed `Unwind` | fixed |
+| [B1345](B1345-undecided-block-is-never-replayed.md) | `Replayed` never heard of a block that committed after `Proposal.Wait` had given `ErrUndecided` | fixed |
+| [B1346](B1346-finished-transfer-holds-the-journal.md) | A member that hung at the end of a transfer kept the leader from forgetting final blocks | fixed |
+| [B1347](B1347-replacement-lost-before-the-removal.md) | Two sound members of three could not be released if the third's replacement was lost too | fixed |
+| [B1380](B1380-snapshot-waits-for-a-pruned-block.md) | A new node idled for a minute beside a peer that had pruned its next block | fixed |
+| [B1381](B1381-headers-grow-in-a-stall.md) | The headers in memory grew for as long as finality stalled | fixed |
+| [B1382](B1382-repair-marks-a-loser-as-final.md) | A repair amid a deep reorg saved a losing block's header as final, and the node halted | fixed |
+| [B1420](B1420-any-peer-cost-the-only-state.md) | Any peer, even one with no state, made a node empty the only state | fixed |
+| [B1421](B1421-swapped-files-of-the-state.md) | Two files of the state that had each other's names counted as lost | fixed |
+| [B1422](B1422-unknown-hash-reads-the-index.md) | On a very long chain, one call for an unknown hash reads most of the index | open |
+| [B1423](B1423-import-into-a-slice-misreported.md) | An import said that it had left out the blocks of the node's slice | fixed |
+| [B1424](B1424-many-lost-parts-take-quadratic-time.md) | A repair of very many lost parts went through all of them for each chunk | fixed |
+| [B1500](B1500-inherited-blocks.md) | Nodes are over 3 s late after a standby inherits a second's worth of full blocks | open |
+| [B1501](B1501-thin-publisher-answers-nobody.md) | Behind a thin publisher of tiny blocks, no node of a new network went live | fixed |
+| [B1540](B1540-verifier-takes-any-age-by-default.md) | By default, `client.Verifier` took a block of any age as the latest | fixed |
+| [B1541](B1541-misspelt-variable.md) | A misspelt variable was only a warning, so `TESSEL_HISTROY=all` had an archive prune its blocks | fixed |
+| [B1542](B1542-scan-ends-after-a-day.md) | A scan or a copy of the state ended after a day, though its caller went on | fixed |
+| [B1543](B1543-cut-off-pair-approves.md) | A node that was cut off with a neighbour approved a certificate for a dead branch | partly open |
+| [B1544](B1544-killed-export-leaves-a-cut-file.md) | A `db export` that was killed left a cut file under its final name | fixed |
+| [B1545](B1545-pending-nonce-forgets-a-payment.md) | The pending nonce forgot an accepted payment, and the next one replaced it | fixed |
+| [B1546](B1546-client-spoils-a-key-in-the-url.md) | The Go client spoiled a key in a URL's query | fixed |
+| [B1547](B1547-follower-gives-up-on-a-cut-off-node.md) | A `Follower` gave up because the one node that answered was cut off on a losing branch | fixed |
+| [B1570](B1570-upload-limit-caps-new-blocks.md) | `--upload-limit` held back new blocks that were fetched by hash | fixed |
+| [B1571](B1571-one-error-for-a-batch-at-a-stop.md) | A batch that a stop cut short got one error, with a null id | fixed |
+| [B1572](B1572-conflict-reaches-only-neighbours.md) | A conflict of certificates halted only the nodes next to it, and the rest went on answering | fixed |
+| [B1573](B1573-old-previous-taken-on-trust.md) | `tessel_checkCertifiable` approved any `previous` that was older than the node's headers | fixed |
+| [B1574](B1574-ban-for-a-later-version.md) | A node would ban an honest peer for a header of a later version | fixed |
+| [B1575](B1575-few-addresses-take-every-socket.md) | Under a low limit on open files, a few addresses kept new TCP peers out | fixed |
+| [B1576](B1576-geth-stuck-in-a-deep-reorg.md) | With `--gcmode archive` alone, geth got stuck in a deep reorg soon after a start | fixed |
+| [B1577](B1577-crowd-takes-the-rate-of-transactions.md) | Over a thousand addresses left others no share of the rate for transactions | fixed |
+| [B1578](B1578-old-lean-node-lags-among-upgraded-peers.md) | A node of `d759740e` on a thin link fell behind once its peers were upgraded | fixed |
