@@ -89,11 +89,18 @@ func (s *Store) Salvage(ctx context.Context, height uint64, saved Blocks) (*Salv
 // CheckHistory reads the way back from the head to a height. If that is damaged, a Salvage there loses more than one at the head.
 func (s *Store) CheckHistory(height uint64) error {
 	s.disk.cache.clear()
-	v, err := s.View(height)
+	near, err := s.View(height)
 	if err != nil {
 		return err
 	}
-	defer v.Close()
+	defer near.Close()
+	// That view may be of a version in memory, but a salvage goes back from the head.
+	head, pin := s.versions.retainHead()
+	defer s.versions.release(pin)
+	v, err := s.lookBack(head, height)
+	if err != nil {
+		return s.versions.note(err)
+	}
 	for _, err := range s.disk.merge(v.past.leaves(), 0, math.MaxUint64) {
 		if err != nil {
 			return s.versions.note(err)

@@ -359,3 +359,21 @@ func TestScatteredLossesInAVeryLargeStateCostOnlyThemselves(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWayBackIsCheckedOnDiskThoughItsBlocksAreStillInMemory(t *testing.T) {
+	fs, head := vfs.NewMem(), genesis.grow(seeded(1), 4, 50, 0.1)
+	s := openTiny(t, fs, 1<<20)
+	must(t, resume(t, s, head))
+	must(t, errors.Join(s.Flush(), s.CheckHistory(3)))
+	if len(s.versions.recent) == 0 {
+		t.Fatal("no earlier version is in memory")
+	}
+	for _, path := range filesOf(t, fs, ".history") {
+		data, err := fs.UnsafeGetFileDataBuffer(path)
+		must(t, err)
+		clear(data)
+	}
+	if err := s.CheckHistory(3); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("the check gave %v, though no salvage can go back there", err)
+	}
+}
