@@ -17,6 +17,7 @@ A stream's writes may save up 16 minutes, which is the time that P83 gives a pee
 ## Tests
 
 `p2p.TestASlowTCPPeerThatGivesCreditInLargeStepsIsKept`, with steps of up to 1 MiB. Its first case was seen to fail without the fix. It runs the sender on a pipe and a false clock.
+`TestOverTCPAPieceHasTheTimeThatOthersLeftUnused` had demanded the limit of two minutes, and now demands the new one.
 
 ## Cost
 

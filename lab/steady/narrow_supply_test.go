@@ -101,7 +101,7 @@ func TestASlowDiskGetsTheStateOfAFastChain(t *testing.T) {
 }
 
 func TestAnEvenSlowerDiskGetsTheStateOfAFastChain(t *testing.T) {
-	testmark.KnownBug(t, "B1325")
+	testmark.KnownBug(t, "B1269")
 	getsTheStateOnASlowDisk(t, 100*time.Millisecond, 8*time.Second)
 }
 

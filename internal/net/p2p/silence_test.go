@@ -95,11 +95,17 @@ func TestATCPPeerThatTalksAndNeverReadsIsEnded(t *testing.T) {
 func TestOverTCPAPieceHasTheTimeThatOthersLeftUnused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &sendQueue{conn: &conn{session: &session{}}}
-		for i, step := range []struct{ has, takes time.Duration }{{60, 0}, {120, 0}, {120, 90}, {90, 90}, {60, 0}} {
+		for i, step := range []struct{ has, takes time.Duration }{{60, 0}, {120, 0}, {180, 150}, {90, 90}, {60, 0}} {
 			if has := time.Until(l.nextDeadline()); has != step.has*time.Second {
 				t.Errorf("piece %d has %v", i, has)
 			}
 			time.Sleep(step.takes * time.Second)
+		}
+		for range 100 {
+			l.nextDeadline()
+		}
+		if has := time.Until(l.nextDeadline()); has != 16*time.Minute {
+			t.Errorf("after many quick pieces, one has %v", has)
 		}
 	})
 }
