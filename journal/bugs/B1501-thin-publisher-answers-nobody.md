@@ -1,5 +1,7 @@
 # B1501. Behind a thin publisher of tiny blocks, no node of a new network went live
 
+**Partly open.** In one draw of five the network still took 42 s to go live.
+
 ## How it showed
 
 Found by a developer (a model) who was adding `scenarios/stalls/12-tiny-blocks.yaml` to CI. The publisher has 500 kbit/s up, which is eight times the chain's rate. With seed 1 none of the other 59 nodes was live after a minute. That breaks P42. All of this is simulated.
@@ -20,6 +22,8 @@ When a publisher begins to send small segments whole, it takes back their queued
 | The publisher declines pulls while it has a backlog (dropped) | 34 | 27 | |
 | It declines all pulls (dropped) | over 35 | 27 | |
 | The fix | 20 | 19 | 13 |
+
+In two more draws of seed 1 it was 22 and 42 s. In the second the publisher had measured its uplink early, yet 3 to 7 s of segments stayed queued for 20 s, and again no answer left. A full cure would give answers a share of an uplink that chunks fill.
 
 ## Tests
 

@@ -19,12 +19,12 @@ func TestNodesStayAtTheTipInWorldsThatOnceStalled(t *testing.T) {
 		"03-run-on-own-downlink":  {bug: "B40", meanLag: 1, worstLag: 12, refusing: 1.5},
 		"04-no-udp":               {bug: "B41", meanLag: 0.8, worstLag: 60, refusing: 2},
 		"05-squeezed-uplink":      {bug: "B782", always: true, meanLag: 0.4, worstLag: 20, refusing: 1.5},
-		"06-false-site":           {},
-		"08-clump-refusal":        {},
+		"06-false-site":           {bug: "B38", meanLag: 0.8, worstLag: 20, refusing: 2},
+		"08-clump-refusal":        {bug: "B1502", meanLag: 0.4, worstLag: 4, refusing: 0.5},
 		"09-unfair-run":           {meanLag: 1.5, worstLag: 18, refusing: 10}, // its links allow no lag under 6 s
 		"10-site-outbound":        {bug: "B765", meanLag: 1.5, worstLag: 25, refusing: 3},
 		"11-pull-storm-over-tcp":  {},
-		"12-tiny-blocks":          {},
+		"12-tiny-blocks":          {bug: "B1501", meanLag: 30, worstLag: 56, refusing: 80},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

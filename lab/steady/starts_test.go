@@ -6,6 +6,7 @@ import (
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/steady"
+	"github.com/tessel-network/tessel/lab/worlds"
 )
 
 // Any change of policy draws anew which nodes are late, so it asks of all what a random world does. It takes 30 s of one core.
@@ -24,4 +25,16 @@ func TestNodesOfARandomWorldWithThinUplinksGoLiveAndKeepUp(t *testing.T) {
 			t.Error(stalls)
 		}
 	})
+}
+
+// Some of its nodes have no UDP, and downlinks of under twice the chain's rate. It takes a minute of one core.
+func TestNodesWithoutUDPGoLiveOnDownlinksThatTheChainNearlyFills(t *testing.T) {
+	testmark.Long(t)
+	world, err := worlds.Generate(6100002)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := world.Plan.Scenario
+	s.Scale(50)
+	shortfall{bug: "B1323", meanLag: 2.5, worstLag: 90, refusing: 8}.run(t, s.Plan(6100002))
 }
