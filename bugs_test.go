@@ -27,7 +27,7 @@ func markedBugs(t *testing.T) (bugs []string) {
 			return err
 		}
 		text, err := os.ReadFile(name)
-		if strings.Contains(string(text), "\ttestmark.Known") {
+		if strings.Contains(string(text), "\ttestmark.Known") || strings.Contains(string(text), "{bug: \"") { // lab/steady marks its cases from tables
 			bugs = append(bugs, matches(t, name, bugName)...)
 		}
 		return err

@@ -35,6 +35,11 @@ Later they fetch whole copies of blocks that lack only a few chunks, and keep as
 
 **World 780006** passed as a whole at `941b9c16`, but for its limits on speed. Its cause is in [B39](B39-sites.md).
 
+**A hundred fresh worlds,** from seed 6100000 and each cut to 50 nodes, were run after the fixes of B1324, B200 and B997. In nine, some node failed `lab/steady` or took over 30 s to start.
+In 6100002 and 6100063 one node never went live, and in 6100031 and 6100081 one fell behind for good. All four have no UDP.
+The first has a downlink of 1.5 times the chain's rate, whose estimate stayed at its first guess, nearly five times too high. So it never left the relay, and filled its link with chunks and fetched copies of the same blocks.
+`steady.TestNodesWithoutUDPGoLiveOnDownlinksThatTheChainNearlyFills` shows that.
+
 ## Fix
 
 These were tried on 5518215 with 40 nodes and seed 1, and dropped. With none of them 4 nodes failed, and the worst was 9.2 s behind.

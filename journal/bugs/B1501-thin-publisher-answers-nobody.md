@@ -1,6 +1,6 @@
 # B1501. Behind a thin publisher of tiny blocks, no node of a new network went live
 
-**Partly open.** In one draw of five the network still took 42 s to go live.
+**Partly open.** In two draws of eleven the network still took over 35 s to go live.
 
 ## How it showed
 
@@ -25,9 +25,11 @@ When a publisher begins to send small segments whole, it takes back their queued
 
 In two more draws of seed 1 it was 22 and 42 s. In the second the publisher had measured its uplink early, yet 3 to 7 s of segments stayed queued for 20 s, and again no answer left. A full cure would give answers a share of an uplink that chunks fill.
 
+In six further draws it was 17 to 25 s in five, and over 35 s in one. With pulls declined in a backlog as well, two of those six were over 35 s, so that was dropped again.
+
 ## Tests
 
-`relay.TestAPublisherThatFindsItsUplinkThinTakesBackTheQueuedChunksOfSmallBlocks` has the rule, and `steady.TestNodesStayAtTheTipInWorldsThatOnceStalled` the scenario.
+`relay.TestAPublisherThatFindsItsUplinkThinTakesBackTheQueuedChunksOfSmallBlocks` has the rule, and `steady.TestANetworkGoesLiveBehindAThinPublisherOfTinyBlocks` the scenario.
 
 ## Cost
 

@@ -52,11 +52,16 @@ func (s shortfall) judge(t *testing.T, run *record.Run, verdict steady.Verdict) 
 	})
 }
 
-func (s shortfall) bound(t *testing.T, run *record.Run, verdict steady.Verdict) {
+func onlyStalls(t *testing.T, run *record.Run) {
 	t.Helper()
 	if len(run.Bans) > 0 || slices.ContainsFunc(run.Violations, func(v record.Violation) bool { return v.Promise != 5 }) {
 		t.Errorf("it does worse than stall: violations %v, bans %v", run.Violations, run.Bans)
 	}
+}
+
+func (s shortfall) bound(t *testing.T, run *record.Run, verdict steady.Verdict) {
+	t.Helper()
+	onlyStalls(t, run)
 	if verdict.MeanLag().Seconds() > s.meanLag || verdict[0].Most.Seconds() > s.worstLag || 100*verdict.RefusingShare() > s.refusing {
 		t.Errorf("%v; that is beyond %+v", verdict, s)
 	}

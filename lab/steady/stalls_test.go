@@ -10,7 +10,7 @@ import (
 )
 
 // These are random worlds in small, each of which once stalled. They are judged by promise 5 from 40 s after
-// their cold start, and not by their limits on speed. Each takes 10 to 60 s of one core. Number 07 has a test of its own.
+// their cold start, and not by their limits on speed. Each takes 10 to 60 s of one core. Numbers 07 and 12 have tests of their own.
 func TestNodesStayAtTheTipInWorldsThatOnceStalled(t *testing.T) {
 	testmark.Long(t)
 	for name, allowed := range map[string]shortfall{
@@ -24,7 +24,6 @@ func TestNodesStayAtTheTipInWorldsThatOnceStalled(t *testing.T) {
 		"09-unfair-run":           {meanLag: 1.5, worstLag: 18, refusing: 10}, // its links allow no lag under 6 s
 		"10-site-outbound":        {bug: "B765", meanLag: 1.5, worstLag: 25, refusing: 3},
 		"11-pull-storm-over-tcp":  {},
-		"12-tiny-blocks":          {bug: "B1501", meanLag: 30, worstLag: 56, refusing: 80},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -43,6 +42,30 @@ func TestNodesKeepUpWhenAStandbyInheritsWholeBlocks(t *testing.T) {
 		testmark.KnownRace(t, "B1500")
 		if err := report.New(run, s).Err(); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+// About one draw in five fails as a whole, so the bound is on how many do.
+func TestANetworkGoesLiveBehindAThinPublisherOfTinyBlocks(t *testing.T) {
+	testmark.Long(t)
+	s := scenarioAt(t, "../../scenarios/stalls/12-tiny-blocks.yaml")
+	var failed []uint64
+	t.Run("on two seeds of five", func(t *testing.T) {
+		for seed, passed := uint64(1), 0; passed < 2; seed++ {
+			run := simulateAny(t, s.Plan(seed))
+			onlyStalls(t, run)
+			if steady.Judge(run, 40*time.Second, run.End).Passed() {
+				passed++
+			} else if failed = append(failed, seed); len(failed) > 3 {
+				t.Fatalf("seeds %v fail", failed)
+			}
+		}
+	})
+	t.Run("as promised", func(t *testing.T) {
+		testmark.KnownRace(t, "B1501")
+		if len(failed) > 0 {
+			t.Errorf("seeds %v fail", failed)
 		}
 	})
 }
