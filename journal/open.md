@@ -46,15 +46,11 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 ## Not yet settled
 
-- The job `phantoms` failed once on overloaded cores, on which its rig signed 3 blocks in 16 s. `stays_at_tip` counts from a block's date, also while the rig has yet to submit it.
-- Pipelined reads over one WebSocket of `tessel-engine` once took 7.1 s, where `3a3940b7` took 1.8.
-- On starved processors a group elects leaders that then lose their lease ([B1008](bugs/B1008-slow-disk-elects-nobody.md)). That has no failing test.
 - With simulated fsyncs of 4 to 8 s, the lab once reported a refusal that had not lapsed after 11 s. One call in a storm of the store got `-32603`. Neither is traced.
-- Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Why is not known.
+- Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Two dials that cross are the likely cause, but it did not show in 92 more runs.
 - **Of 100 fresh random worlds, 19 broke promise 5** in their last minute, and one did not finish (`d759740e:results/worlds.md`). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](bugs/B39-sites.md#a-node-that-reaches-no-bootstrap).
 - Seen only in simulation, with no test yet: liars undo much of what [B766](bugs/B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.
 - One real run of three of [B561](bugs/B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.
-- A liar's true but old first chunk of state seemed to delay a new node by 29 to 46 s (real). The runs were inconclusive.
 - The herd of 80 real nodes on shaped links was run once, short of processors, and 18 reached the tip only after the chain had stopped (`d759740e:results/promises.md`). That has no test.
 - Not run since the fixes: worlds 9018 and 610018, and the siege on a state that fills its share of memory.
 - `jsonrpc.TestACrowdThatNeverReadsDoesNotDelayOneWhoComesLater` and `TestACrowdOnBothSides…` run on the real clock, and failed once under `-race` on a machine with four times more work than cores. Starved on purpose, the first fails at `13df39dc` too. Neither was changed.
@@ -75,8 +71,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 ## The block store and the stages
 
 - A certificate for a height at which the head's own header is folded and lost has queries refused until a peer sends that header, or the next certificate comes.
-- A start with no rule keeps the last rule's verdicts, and so does `db check --repair` while the state is below the checkpoint. A halt names that rule. Only a rule with a new name ends it ([found here](breaking-derived-finality.md#what-was-found)).
-- Swapped logs get their names back only at a start. Swapped files of the state are treated as lost.
+- Swapped logs get their names back only at a start. Swapped files of the state are treated as lost if their lengths are equal.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
 - A node without `--checkpoint` whose next block nobody has stays stuck, since it may start only from genesis. One that restarts in mid-skip waits its 30 s again.
 - `harm-files` works only in the simulator. The scrub's effect on tip lag was [measured](damaged-files.md#the-scrub-and-tip-lag) only on a state that fits in the page cache.
@@ -91,10 +86,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The lab
 
-- `thin/crowded-site` fails in every run but is marked as failing sometimes. CI does not notice when a scenario with that mark gets worse, as `narrowing` and world 9171 have.
-- No test that must pass bounds how long a late node without UDP stays in a relay that fails it. That of junk which passes for a backlog checks only the node's belief.
 - Package `segment` has no test of a whole segment's encoding.
-- A lean node of `d759740e` among upgraded peers has not been measured. It gets no invitations, and may lag until it is upgraded.
 - The simulator's median for whole blocks is a fifth to a third below that of 100 real machines, though its p99 is within 7%. It takes all machines to be equally quick, and lets no datagram overtake another.
 - An attack on 4,000 simulated nodes can need more than 32 GB, and so can `tip-16000`.
 - In an hour's soak, descriptors rose from 40 to 49.
@@ -112,7 +104,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - A thin publisher still takes half a minute to recover once every node wants history from it, and world 7358 sometimes never does ([handshake-storms.md](handshake-storms.md)). A listener does not limit handshakes to a share of its uplink.
 - Introducers pass on the listening address of a node behind NAT until it has learned that it is unreachable, and the book keeps it. Where most nodes are behind NAT, many dials probably go to such addresses: a node in world 7358 makes two random dials a second.
 - When all peers are late because the publisher is, a node blames them, and leaves near and punched slots empty for as long as the doubt lasts.
-- Sybils that have supplied a node behind NAT can give it tens of inbound peers ([hole-punching.md](hole-punching.md)). A node that has once been dialled from outside never punches again until it restarts.
+- Sybils that have supplied a node behind NAT can give it tens of inbound peers ([hole-punching.md](hole-punching.md)).
 - `--max-peers` has been tried only in small tests, and what few peers cost in lag has not been measured. `--advertise` takes no DNS name, and has not met a real router.
 - `--asmap` decides network groups, but the lottery for inbound slots still gives tickets to each /16, since every node must compute the same numbers.
 - Splitting `Set` into owning types took the package from 3,200 lines to 3,900. Its tests still drive the whole `Set`.
@@ -146,13 +138,11 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - The store alone takes more CPU than the node's limits leave it, and cold it writes 17 MB for a full block, against 10 for the node ([why](cheaper-state.md#what-is-missed)).
 - A restart at 300 GB is within its limit only by [a model](cheaper-state.md#the-cost-model), and with a disk that reads about 400 MB/s. One amid a replay loses up to a sixth of the state in work.
 - A node with all its blocks reads every one of them to build a lost bucket, though a peer could have supplied it at once.
-- [Three of the old store's tests](review-of-changed-tests.md#the-new-store-and-the-new-relay) have no successor.
 - Taking a snapshot costs a node [a little more CPU](one-repair.md#taking-a-snapshot) than the limit of 8 s a GB, on a busy machine. It has not been measured on a quiet one, or cold.
 - A salvage reads the whole state, and is not resumed: a restart before its first lost part has come begins it again, once the damage is met. It has been run on 0.8 GB at most. [The rest of its limits](one-repair.md#what-is-missed).
 - A node that is damaged and has also been away for longer than peers keep blocks salvages its state first, and only then finds that it cannot use it.
 - A write reads its bucket, which may be one value of 64 KiB. In a state of such values, a block of 100,000 deletions of absent keys reads gigabytes.
 - Over a megabyte of entries whose paths share 64 bits cannot be cut into snapshot chunks. Finding such keys takes about 2^64 hashes.
-- While the state is many times what it was at a retained height, as in a chain's first blocks, the first proof or chunk at that height reads all of it ([why](swept-state.md#what-is-missed)).
 - Blocks above finality are applied one by one, so the end of a catch-up costs what it does at the tip: cold, 80 ms for each of the peak's 18,000 on a disk of 90,000 reads a second ([why](cheaper-state.md#tried-and-not-kept)). A replay from genesis [slows down](swept-state.md#the-switch) once the disk has no room for a second copy of the state.
 - The scrub's progress is in `Stats`, but not in the metrics.
 
@@ -162,7 +152,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - A query costs 64 to 92 µs of CPU against 60, and 93 to 119 with a proof against 80. Over a third of that is [Go waking threads](reserving-memory.md#what-a-query-costs).
 - A flood of ordinary queries may keep three cores of four while a block is applied. The load `ordinary-queries` delayed no block, but reached only 1.3 cores.
 - With more subscribers than the node has places for, an honest query now and then takes 200 ms. The cause is not known.
-- Beside a crowd of stalled uploads or unread answers, a request of over 3 KiB or an answer of over 8 KiB waits about a second, and is now and then refused after four. While others wait for memory, one that is itself slow may be closed.
+- Beside a crowd of stalled uploads or unread answers, a request of over 3 KiB or an answer of over 8 KiB waits about a second. While others wait for memory, one that is itself slow may be closed.
 - When more different blocks or wide filters are being sent than the caches hold, each piece is read or planned again. That has been tried with 40 blocks, and with 60 filters in a reorg of 30.
 - With three neighbours, `onenode` often sees blocks arrive seconds late, even without load. Whether `unread-changes` makes that worse is not settled.
 - A worker waits for the disk, so on a cold state three workers bound the rate of queries. Only 5,000 a second have been tried, on a fast disk.
@@ -170,7 +160,6 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - By default any caller can keep a scan going until 1 GiB of disk is left, which keeps 75 GB of history a day at full blocks. `--scan-time` limits that, but also for a signer's copy and `snapshot save`.
 - A sequencer copies its first state, and `snapshot save` a running node's, one chunk at a time, which is slower than a node loads a file. On four shared cores a save [adds a little lag](../results/moving.md), where none was wanted.
 - A group adds [slightly more lag](../docs/signers.md#what-it-costs) than its target. On links of 250 to 400 Mbit/s that lose packets in runs, about one failover in four takes 2 to 3 s or more, each some 15 s after another. See [group-speed.md](group-speed.md), and [its commits on real machines](many-machines.md#what-is-left).
-- A search for an unknown hash goes through the whole index. It is charged, but has been measured only on 31,000 blocks.
 
 ## The libp2p host
 
@@ -189,7 +178,6 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - Nothing paces handshakes, probes of the MTU or streams, and they alone can fill an uplink of 500 kbit/s.
 - A node may replace a peer that it dialled although it is that peer's only supplier, which then loses its seniority. Among Sybils a node was 15 s behind soon after that, in one run of twelve.
 - History yields only after a round trip. Beside four senders on 50 Mbit/s a block took 429 ms instead of 226, and overflowed the queue each time (real).
-- With 20 ms of jitter history gets a third of a 10 Mbit/s path (simulated), and on a machine whose processes stall it got a third of a gigabit. Both look like a queue.
 - A dialled peer with false timestamps can hide the queue of a node's downlink, and so keep its estimate from falling ([whose-queue.md](whose-queue.md#what-a-liar-gains)).
 - A node that sends little keeps the guess of 25 Mbit/s, however thin its uplink. One with only TCP can be wrong by a factor of two or more either way.
 - A queue of 10 ms still overflows: about 4% of a block's packets at 8 and at 50 Mbit/s.
@@ -244,7 +232,6 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 See [congestion-collapse.md](congestion-collapse.md).
 
-- A node whose every path carries under a third of the chain's rate can fall half a minute behind.
 - When most of its peers are seconds behind too, as at the start of `thin-all`, two in three of a node's requests are refused, because "following" is taken to cover the newest blocks. Each costs a round trip.
 - In `overload` the slow nodes use 0.60 to 0.65 of their link, down from 0.70 ([left-behind.md](left-behind.md#what-it-cost)), and 0.8 is wanted ([thin-links.md](thin-links.md#overload)). At full size the others' p99 is 423 ms, against a limit of 398.
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
@@ -254,13 +241,13 @@ See [congestion-collapse.md](congestion-collapse.md).
 
 ## Operations
 
+- The simulated figures in `results/` were measured before the simulator had [the node's present costs](bugs/B1325-real-costs.md).
 - The whole CI took 13 minutes at `46819997`, on 32 cores with a warm build cache. It has yet to pass three times in a row within 15 ([quick-ci.md](quick-ci.md)).
-- The simulator charges two fsyncs for a commit that has three, and the old store's time for a write. **With the real costs, [four tests fail](cheaper-packets.md#the-simulators-costs)**, which may show faults of the node's.
 - Outside the state a full block takes [about four times the CPU](cheaper-packets.md#the-roofline) that it needs.
 - A peer's rest still grows to 8 s for refusing blocks that nobody has, and the block that it does have waits for that. A withheld *chain* of over eight blocks can still take each turn by chance.
-- Replayed fragments of a heavier branch rest a peer from loose gaps for up to 8 s. Headers that it does have wait for that, if no certificate leads to them: up to 9 s (simulated). A stream of certificates for blocks that nobody has still rests it from all work, and held up a block for 15 s (simulated). See [B942](bugs/B942-fragments-rest-the-only-peer.md).
+- Replayed fragments of a heavier branch rest a peer from loose gaps for up to 8 s. Headers that it does have wait for that, if no certificate leads to them: up to 9 s (simulated). See [B942](bugs/B942-fragments-rest-the-only-peer.md).
 - The forecast of disk for an archive's catch-up starts low, because the state grows after its blocks have been saved. It has been tried only on 1.8 GB, and for a snapshot only in a unit test.
-- No release has spoken two protocol versions, so [the rules for an overlap](../docs/upgrading.md#versions) are untried. A node that meets a header of a later version bans its sender, and no finding says "upgrade".
+- No release has spoken two protocol versions, so [the rules for an overlap](../docs/upgrading.md#versions) are untried. A node logs a header of a later version, but no finding says "upgrade".
 - `SECURITY.md` names no address of its own, and relies on the host's private reporting being switched on.
 - The systemd unit has never been run by systemd, nor the Dockerfile by Docker. IPv6 has been tried on loopback only.
 - go-ethereum from 1.17.11 cannot be linked into one program with package `node` ([ethereum.md](ethereum.md)).
