@@ -3,6 +3,8 @@
 **Partly open.** A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain.
 [The budget for upkeep](../upkeep.md) has the latest figures. The rest of this page is from before [the modes were deleted](../one-relay.md).
 
+The later fixes of [B200](B200-thin-bootstraps.md) and B997 seem to help. With both, the last node of `crowded-site` was live after 67 and 97 s in two simulated draws. With neither, 43 nodes never were, in two draws; in a third, on a slightly earlier build, it took 74 s.
+
 ## How it showed
 
 Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.

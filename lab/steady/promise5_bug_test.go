@@ -11,9 +11,9 @@ import (
 	"github.com/tessel-network/tessel/lab/worlds"
 )
 
-// Each scenario is a feasible world that runs for 100 to 150 s. In its last minute every node must be
-// live all the time, and no block may take over 6 s. Each takes 10 to 150 s of one core.
-func TestBugNodesReachTheTipAndStayThere(t *testing.T) {
+// thinCases runs scenarios that are feasible worlds of 100 to 150 s. In the last minute every node must be
+// live all the time, and no block may take over 6 s. They are spread over several tests, which CI runs side by side.
+func thinCases(t *testing.T, names ...string) {
 	testmark.Long(t)
 	// In these a node or two fail in one run of three to fifteen, and any change of policy draws that anew.
 	// In crowded-site the whole site fails if it reaches the tip too late.
@@ -29,7 +29,7 @@ func TestBugNodesReachTheTipAndStayThere(t *testing.T) {
 		"runs-fill-downlinks": {bug: "B40", meanLag: 1, worstLag: 12, refusing: 1},
 		"too-thin-for-chunks": {bug: "B40", meanLag: 1.3, worstLag: 22, refusing: 3},
 	}
-	for _, name := range []string{"uplinks-40", "uplinks", "quick", "large-site", "small-site", "crowded-site", "sequencer-site", "bursts", "few-listeners", "no-udp", "narrowing", "no-udp-large", "leeches", "cold-backlog", "thin-publisher-runs", "runs-on-own-links", "runs-fill-downlinks", "too-thin-for-chunks", "sequencer-site-thin"} {
+	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, err := scenario.Load("../../scenarios/thin/" + name + ".yaml")
@@ -41,29 +41,71 @@ func TestBugNodesReachTheTipAndStayThere(t *testing.T) {
 	}
 }
 
-// These random worlds run for 100 s, so their last minute begins 40 s after a cold start.
-// Each takes about two minutes of one core. They are files, since the generator rejects uplinks as thin as two of them have.
-func TestBugNodesOfRandomWorldsReachTheTipAndStayThere(t *testing.T) {
+func TestNodesReachTheTipAndStayThereOnThinUplinks(t *testing.T) {
+	thinCases(t, "uplinks-40", "uplinks")
+}
+
+func TestNodesReachTheTipAndStayThereOnAQuickChain(t *testing.T) {
+	thinCases(t, "quick")
+}
+
+func TestNodesReachTheTipAndStayThereAmongFewListeners(t *testing.T) {
+	thinCases(t, "few-listeners")
+}
+
+func TestNodesReachTheTipAndStayThereAmongLeeches(t *testing.T) {
+	thinCases(t, "leeches")
+}
+
+func TestNodesReachTheTipAndStayThereAfterAColdBacklog(t *testing.T) {
+	thinCases(t, "cold-backlog")
+}
+
+func TestNodesReachTheTipAndStayThereInASite(t *testing.T) {
+	thinCases(t, "large-site", "small-site")
+}
+
+func TestNodesReachTheTipAndStayThereInACrowdedSite(t *testing.T) {
+	thinCases(t, "crowded-site")
+}
+
+func TestNodesReachTheTipAndStayThereWithTheSequencerInASite(t *testing.T) {
+	thinCases(t, "sequencer-site", "sequencer-site-thin")
+}
+
+func TestNodesReachTheTipAndStayThereWithoutUDP(t *testing.T) {
+	thinCases(t, "no-udp", "narrowing", "no-udp-large")
+}
+
+func TestNodesReachTheTipAndStayThereInBursts(t *testing.T) {
+	thinCases(t, "bursts", "thin-publisher-runs")
+}
+
+func TestNodesReachTheTipAndStayThereOnFullDownlinks(t *testing.T) {
+	thinCases(t, "runs-on-own-links", "runs-fill-downlinks", "too-thin-for-chunks")
+}
+
+// randomWorld runs for 100 s, so its last minute begins 40 s after a cold start. A node that starts slowly may still lack its first block,
+// so the worst lag is mostly the time that a start takes. The worlds are files, since the generator rejects uplinks as thin as two of them have.
+func randomWorld(t *testing.T, seed uint64, allowed shortfall) {
 	testmark.Long(t)
-	for _, c := range []struct {
-		seed uint64
-		shortfall
-	}{
-		// A node that starts slowly may still lack its first block, so the worst lag is mostly the time that a start takes.
-		{9171, shortfall{bug: "B38", meanLag: 6, worstLag: 75, refusing: 35}},
-		{20159, shortfall{bug: "B39", meanLag: 2, worstLag: 90, refusing: 4}},
-		{9041, shortfall{bug: "B41", meanLag: 0.3, worstLag: 25, refusing: 0.5}},
-		{9186, shortfall{bug: "B200", meanLag: 0.8, worstLag: 59, refusing: 1.3}},
-	} {
-		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
-			t.Parallel()
-			s, err := scenario.Load(fmt.Sprintf("testdata/world-%d.yaml", c.seed))
-			if err != nil {
-				t.Fatal(err)
-			}
-			c.run(t, s.Plan(c.seed))
-		})
-	}
+	allowed.run(t, scenarioAt(t, fmt.Sprintf("testdata/world-%d.yaml", seed)).Plan(seed))
+}
+
+func TestNodesOfWorld9171ReachTheTipAndStayThere(t *testing.T) {
+	randomWorld(t, 9171, shortfall{bug: "B38", meanLag: 6, worstLag: 75, refusing: 35})
+}
+
+func TestNodesOfWorld20159ReachTheTipAndStayThere(t *testing.T) {
+	randomWorld(t, 20159, shortfall{bug: "B39", meanLag: 2, worstLag: 90, refusing: 4})
+}
+
+func TestNodesOfWorld9041ReachTheTipAndStayThere(t *testing.T) {
+	randomWorld(t, 9041, shortfall{bug: "B41", meanLag: 0.3, worstLag: 25, refusing: 0.5})
+}
+
+func TestNodesOfWorld9186ReachTheTipAndStayThere(t *testing.T) {
+	randomWorld(t, 9186, shortfall{bug: "B200", meanLag: 0.8, worstLag: 59, refusing: 1.3})
 }
 
 func staysAtTheTip(t *testing.T, plan *scenario.Plan) {

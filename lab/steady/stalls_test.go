@@ -9,28 +9,37 @@ import (
 	"github.com/tessel-network/tessel/lab/steady"
 )
 
-// These are random worlds in small, each of which once stalled. They are judged by promise 5 from 40 s after
+// onceStalled runs random worlds in small, each of which once stalled. They are judged by promise 5 from 40 s after
 // their cold start, and not by their limits on speed. Each takes 10 to 60 s of one core. Numbers 07 and 12 have tests of their own.
-func TestNodesStayAtTheTipInWorldsThatOnceStalled(t *testing.T) {
+func onceStalled(t *testing.T, cases map[string]shortfall) {
 	testmark.Long(t)
-	for name, allowed := range map[string]shortfall{
-		"01-site-inbound":         {},
-		"02-runs-on-thin-uplinks": {},
-		"03-run-on-own-downlink":  {bug: "B40", meanLag: 1, worstLag: 12, refusing: 1.5},
-		"04-no-udp":               {bug: "B41", meanLag: 0.8, worstLag: 60, refusing: 2},
-		"05-squeezed-uplink":      {bug: "B782", always: true, meanLag: 0.4, worstLag: 20, refusing: 1.5},
-		"06-false-site":           {bug: "B38", meanLag: 0.8, worstLag: 20, refusing: 2},
-		"08-clump-refusal":        {bug: "B1502", meanLag: 0.4, worstLag: 4, refusing: 0.5},
-		"09-unfair-run":           {meanLag: 1.5, worstLag: 18, refusing: 10}, // its links allow no lag under 6 s
-		"10-site-outbound":        {bug: "B765", meanLag: 1.5, worstLag: 25, refusing: 3},
-		"11-pull-storm-over-tcp":  {},
-	} {
+	for name, allowed := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			run := simulateAny(t, scenarioAt(t, "../../scenarios/stalls/"+name+".yaml").Plan(1))
 			allowed.judge(t, run, steady.Judge(run, 40*time.Second, run.End))
 		})
 	}
+}
+
+func TestNodesStayAtTheTipInWorldsThatOnceStalled(t *testing.T) {
+	onceStalled(t, map[string]shortfall{
+		"01-site-inbound":         {},
+		"02-runs-on-thin-uplinks": {},
+		"03-run-on-own-downlink":  {bug: "B40", meanLag: 1, worstLag: 12, refusing: 1.5},
+		"04-no-udp":               {bug: "B41", meanLag: 0.8, worstLag: 60, refusing: 2},
+		"05-squeezed-uplink":      {bug: "B782", always: true, meanLag: 0.4, worstLag: 20, refusing: 1.5},
+	})
+}
+
+func TestNodesStayAtTheTipInMoreWorldsThatOnceStalled(t *testing.T) {
+	onceStalled(t, map[string]shortfall{
+		"06-false-site":          {bug: "B38", meanLag: 0.8, worstLag: 20, refusing: 2},
+		"08-clump-refusal":       {bug: "B1502", meanLag: 0.4, worstLag: 4, refusing: 0.5},
+		"09-unfair-run":          {meanLag: 1.5, worstLag: 18, refusing: 10}, // its links allow no lag under 6 s
+		"10-site-outbound":       {bug: "B765", meanLag: 1.5, worstLag: 25, refusing: 3},
+		"11-pull-storm-over-tcp": {},
+	})
 }
 
 func TestNodesKeepUpWhenAStandbyInheritsWholeBlocks(t *testing.T) {
