@@ -1,5 +1,7 @@
 # B1342. On starved processors a group elected one leader after another, and confirmed next to nothing
 
+**Partly open.** At three times the starvation that the fix copes with, next to nothing is confirmed.
+
 ## How it showed
 
 It is the rest of `K66`. A developer (a model) ran three members in one process, on one thread beside goroutines that spin, and counted the blocks that were confirmed in a minute (P91). Each figure is of one run on a busy machine.
@@ -24,6 +26,7 @@ To stretch it after any late answer was rejected, since one pause would slow the
 ## Tests
 
 `TestBlocksAreConfirmedThoughEveryAnswerComesAfterTheTimeout` was seen to fail without the fix. `TestTheTimeoutGrowsOnlyWhileLeadersAreLostAtOnce` holds the rule.
+`TestBugAGroupOnOneThreadBesideThirtySpinningGoroutinesConfirmsBlocks` shows what is left, and is expected to fail.
 
 ## Cost
 
