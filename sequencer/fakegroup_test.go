@@ -55,6 +55,8 @@ type fakeMember struct {
 	// unaware makes it believe that it leads. Its entries still arrive, as if it had been elected again.
 	// With unsure it hears no outcome, and with mute its entries are lost too.
 	unaware, unsure, mute atomic.Bool
+	// deaf keeps the others' standing from it, though they save its entries.
+	deaf atomic.Bool
 }
 
 // sizedDisk says how much of it is free.
@@ -131,7 +133,7 @@ func (l fakeLog) Others() (heard []journal.Standing, majority int) {
 		l.group.mu.Lock()
 		theirs, obstacle := m.standing, m.obstacle
 		l.group.mu.Unlock()
-		if m != l.fakeMember && obstacle != nil {
+		if m != l.fakeMember && obstacle != nil && !l.deaf.Load() {
 			theirs.Open, theirs.Fit = true, obstacle() == nil
 			heard = append(heard, theirs)
 		}

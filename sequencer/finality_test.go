@@ -84,3 +84,20 @@ func TestAMemberLeadsOnceItsNodeIsBackWithTheBlocksThatThereWasNoRoomFor(t *test
 func TestAMemberWhoseNodeIsCutOffWithAPeerStillForgetsFinalBlocks(t *testing.T) {
 	wantFinalBlocksForgotten(t, func(*fakeMember) {})
 }
+
+// Each call to its node takes so long that finality has passed its own head by then.
+func TestAMemberWhoseNodeHangsStillForgetsFinalBlocks(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+		first := a.seal(1)
+		b.node.hung.Store(true)
+		b.journalFS.free.Store(10_000)
+		defer b.run(func(*seal.Sealed) {})()
+		for range 50 {
+			final := a.seal(1)
+			a.node.set(func() { a.node.final = final.Ref() })
+		}
+		if b.journal.Header(first.Ref()) != nil {
+			g.Error("it keeps block", first.Ref())
+		}
+	})
+}

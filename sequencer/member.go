@@ -41,9 +41,12 @@ type member struct {
 	certificate atomic.Pointer[chain.Certificate] // its node's highest
 
 	openedAt     time.Time
-	hasHeard     bool              // its node has had contact with its peers since then
-	hasPeers     bool              // its node had some when it last answered
-	checkedFinal chain.Ref         // the node's finalized block when it was last seen to be of this chain
+	hasHeard     bool          // its node has had contact with its peers since then
+	hasPeers     bool          // its node had some when it last answered
+	checkedFinal chain.Ref     // the node's finalized block when it was last seen to be of this chain
+	lastFinal    *chain.Header // see finalHeader
+	finalAhead   chain.Ref     // a block that another member's node had finalized before the head reached it
+	quorum       quorum
 	askedAt      time.Time         // when its node was last asked for its status
 	challengedAt time.Time         // since when nonces have been waiting at its node
 	borrowed     []chain.Challenge // the standbys' present offers that have been put in a block
@@ -196,10 +199,7 @@ func (m *member) fail(err error) {
 func (m *member) settle(ctx context.Context, tip *chain.Header) error {
 	err := m.driveEngine(ctx, tip)
 	if m.lacksRoom.Load() {
-		others, _ := m.log.Others()
-		for _, s := range others {
-			m.noteSharedFinal(s.Finalized)
-		}
+		m.noteOthersFinal()
 	} else if err != nil {
 		return err
 	}
@@ -211,6 +211,18 @@ func (m *member) settle(ctx context.Context, tip *chain.Header) error {
 		m.running.Go(func() { m.forget(store, final) })
 	}
 	return err
+}
+
+// noteOthersFinal takes what the other members' nodes have finalized. A slow member's head may
+// always be below that, so it keeps one such block in mind until it gets there.
+func (m *member) noteOthersFinal() {
+	m.noteSharedFinal(m.finalAhead)
+	others, _ := m.log.Others()
+	for _, s := range others {
+		if m.noteSharedFinal(s.Finalized); m.finalAhead.Height <= m.state.Head().Height {
+			m.finalAhead = s.Finalized
+		}
+	}
 }
 
 // watchRoom has a goroutine of its own, since a disk may hang.

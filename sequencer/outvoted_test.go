@@ -152,3 +152,99 @@ func TestStandbysWhoseGenesisDisownsAFinalBlockSaySo(t *testing.T) {
 		}
 	})
 }
+
+// confirms runs some members for a time, and counts their blocks.
+func confirms(d time.Duration, members ...*fakeMember) int64 {
+	var made atomic.Int64
+	for _, m := range members {
+		defer m.run(func(*seal.Sealed) { made.Add(1) })()
+	}
+	time.Sleep(d)
+	return made.Load()
+}
+
+func TestMembersThatAreNotHeardDoNotCountAsAgreeing(t *testing.T) {
+	for name, story := range map[string]func(g *fakeGroup, a *fakeMember){
+		"it never heard them": func(g *fakeGroup, a *fakeMember) {
+			a.seal(2)
+			g.giveFiles(0b110)
+		},
+		"it heard them before the rotation": func(g *fakeGroup, a *fakeMember) {
+			g.giveFiles(0b110)
+			for !a.leads() { // a new group listens first
+				g.elect(a)
+			}
+			a.seal(2)
+		},
+		"they agreed in an earlier term": func(g *fakeGroup, a *fakeMember) {
+			a.seal(2)
+			for _, m := range g.members[1:] {
+				m.restartWith(rotatedAt(3), nextKey)
+			}
+			g.elect(a)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+				story(g, a)
+				a.deaf.Store(true)
+				if made := confirms(3*time.Second, a); made > 0 {
+					g.Errorf("%d blocks were confirmed that a majority disowns", made)
+				}
+			})
+		})
+	}
+}
+
+func TestALeaderGoesOnWhileMembersThatAgreedAreNotHeard(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+		a.seal(1)
+		a.deaf.Store(true)
+		a.seal(20)
+	})
+}
+
+// finalize has every node follow the first member's, and finalize a block.
+func (g *fakeGroup) finalize(h *chain.Header) {
+	var blocks []*chain.Block
+	first := g.members[0].node
+	first.set(func() { blocks = first.chain() })
+	for _, m := range g.members {
+		for _, b := range blocks {
+			g.check(m.node.SubmitBlock(g.Context(), b))
+		}
+		m.node.set(func() { m.node.final = h.Ref() })
+	}
+}
+
+func TestAFileThatDiffersOnlyAboutFinalBlocksStopsNoChain(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
+		g.finalize(a.seal(6))
+		a.seal(4)
+		stale := rotatedAt(3)
+		stale.Sequencers = append(stale.Sequencers, chain.Sequencer{FromHeight: 5, PublicKey: stale.Sequencers[0].PublicKey})
+		a.cfg.Node = nodeWithPeers{a.node, api.PeerCounts{Outbound: 8}}
+		a.restartWith(stale, a.key)
+		if confirms(5*time.Second, a, b, c) == 0 {
+			g.Error("the chain does not go on:", a.obstacle())
+		}
+	})
+}
+
+func TestAStandbyThatMissedAFinalRotationStillMakesAMajority(t *testing.T) {
+	for elected := range 2 {
+		withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
+			a.seal(2)
+			g.giveFiles(0b011)
+			g.finalize(a.seal(3))
+			a.seal(2)
+			g.check(b.Close())
+			defer b.open()
+			g.elect([]*fakeMember{a, c}[elected])
+			defer c.run(func(b *seal.Sealed) { g.Error("the retired key has confirmed block", b.Header.Ref()) })()
+			if confirms(5*time.Second, a) == 0 {
+				g.Error("the chain does not go on:", a.obstacle())
+			}
+		})
+	}
+}

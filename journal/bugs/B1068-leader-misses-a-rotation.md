@@ -11,7 +11,7 @@ A member saves every block, whatever its genesis file says. So the same two stan
 
 ## Fix
 
-Members tell each other the keys in their files. If one of them disowns the next block, the leader signs it only if a majority is known to take it. Otherwise it passes the lead on at block N − 1, and nothing is lost.
+Members tell each other the keys in their files. The leader signs a block only if a majority [is known to take it](B1350-unheard-members-count-as-agreeing.md), [final blocks aside](B1351-files-that-differ-about-final-blocks.md). Otherwise it passes the lead on at block N − 1, and nothing is lost.
 If the files change only after block N, the leader stops confirming. While its node has peers it also keeps the lead, so that the operator chooses which blocks stay.
 A standby whose file disowns a block at a final height says so (`TestStandbysWhoseGenesisDisownsAFinalBlockSaySo`).
 
@@ -28,4 +28,4 @@ A standby whose file disowns a block at a final height says so (`TestStandbysWho
 ## Cost
 
 The majority's file decides, also if the network lacks it, as in `t-last/01`. Those nodes then stop at block N − 1 until they get it, as after any rotation that they miss.
-Two members of three whose files differ wait for the third. A member of `3a3940b7` names no keys, and counts as agreeing. A change of file is heard of within about a second.
+Two members of three whose files differ wait for the third, until block N is final. A member of `3a3940b7` names no keys, and counts as agreeing. A change of file is heard of within about a second.
