@@ -101,3 +101,29 @@ func TestAMemberWhoseNodeHangsStillForgetsFinalBlocks(t *testing.T) {
 		}
 	})
 }
+
+func TestAMemberThatMissedARotationStillForgetsFinalBlocksAndLeadsWithTheNewFile(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, _, c *fakeMember) {
+		a.seal(2)
+		g.giveFiles(0b011)
+		c.journalFS.free.Store(10_000)
+		final := a.seal(3)
+		a.node.set(func() { a.node.final = final.Ref() })
+		tip := a.seal(8)
+		if c.leads(); c.journal.Recall(final.Ref()) != nil {
+			g.Fatal("it keeps block", final.Ref())
+		}
+		for range 2 {
+			if g.elect(c); c.leads() || c.obstacle() == nil {
+				g.Fatal("it would build with the old file")
+			}
+			c.restartWith(network.Genesis, c.key)
+		}
+		g.finalize(final)
+		c.restartWith(rotatedAt(3), c.key)
+		g.elect(c)
+		if next := c.seal(1); next.ParentRef() != tip.Ref() {
+			g.Error("it has built on block", next.ParentRef())
+		}
+	})
+}

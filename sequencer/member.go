@@ -160,6 +160,9 @@ func (m *member) decline(ctx context.Context, lead journal.Lead, reason error) {
 func (m *member) standBy(ctx context.Context, now journal.State) error {
 	tip := now.Base
 	status, nodeErr := m.askStatus(ctx)
+	if now.Disowned != nil && m.lacksRoom.Load() {
+		m.forgetDisowned()
+	}
 	if err := m.checkSigned(now.Disowned); err != nil {
 		return err
 	}
@@ -221,6 +224,16 @@ func (m *member) noteOthersFinal() {
 	for _, s := range others {
 		if m.noteSharedFinal(s.Finalized); m.finalAhead.Height <= m.state.Head().Height {
 			m.finalAhead = s.Finalized
+		}
+	}
+}
+
+// forgetDisowned drops the blocks up to one that another member's node has finalized, and that the state cannot reach with this genesis file.
+func (m *member) forgetDisowned() {
+	others, _ := m.log.Others()
+	for _, s := range others {
+		if m.journal.Header(s.Finalized) == nil && m.journal.Recall(s.Finalized) != nil {
+			m.journal.Forget(s.Finalized.Height)
 		}
 	}
 }
