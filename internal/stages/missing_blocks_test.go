@@ -228,3 +228,106 @@ func TestAnArchiveReadsItsBlocksUpToItsHeadBeforeItGivesUpItsStateThoughItHasPee
 		n.wantState(tip)
 	}
 }
+
+func TestAnArchiveReadsItsHeadBlockThoughItsRecordOfCheckedRootsLags(t *testing.T) {
+	t.Parallel()
+	n, tip := archive(t, 10)
+	n.mustBoot()
+	n.serve()
+	tip = n.world.grow(tip, 1)
+	n.push(tip)
+	n.wantHead(tip)
+	flush(n)
+	n.stop()
+	n.spoilBlock(tip)
+	n.withheld[tip.ref()] = true
+	n.removeAll(".history")
+	n.mustBoot()
+	if n.pass(5 * time.Minute); n.state.Head() != tip.ref() {
+		t.Fatal("the state is at", n.state.Head())
+	}
+	tip = n.world.grow(tip, 1)
+	n.certify(tip)
+	n.wantState(tip)
+}
+
+func TestAnArchiveWithABadBlockAndNoCheckpointKeepsItsStateThoughAPeerHasOne(t *testing.T) {
+	t.Parallel()
+	n, tip := archive(t, 10)
+	n.spoilBlock(tip.at(5))
+	n.firstBlock = 40
+	n.removeAll(".history")
+	n.mustBoot()
+	if n.supply(source(t, n.world, tip), tip, 2*time.Minute); n.state.Head() != tip.ref() {
+		t.Fatal("the state is at", n.state.Head())
+	}
+	n.certify(tip)
+	n.wantState(tip)
+	n.wantBaseZero()
+}
+
+// answerProbe is a peer that sends the first chunk that is asked for within two minutes, and no other.
+func (n *node) answerProbe(from *node, tip *block) {
+	for end := n.env.Now().Add(2 * time.Minute); n.env.Now().Before(end); {
+		n.announce(tip)
+		if minHeight, missing := n.MissingState(); len(missing) > 0 {
+			at, chunk := from.chunk(minHeight, missing[0])
+			n.OfferChunk(at, chunk, func(error) {})
+			n.serve()
+			return
+		}
+	}
+}
+
+func TestANodeWithoutACheckpointGivesUpNoStateForADownloadThatFinalityCanOvertake(t *testing.T) {
+	t.Parallel()
+	n, from, tip := prunedFromGenesis(t, goesOn)
+	n.removeAll(".history")
+	n.firstBlock = 60
+	n.mustBoot()
+	n.answerProbe(from, tip.at(80))
+	n.certify(tip.at(90))
+	if fetched := n.supply(from, tip, 20*time.Second); fetched > 0 {
+		t.Errorf("it has fetched %d bytes", fetched)
+	}
+	n.wantState(tip)
+	n.wantBaseZero()
+}
+
+// leftAfterOneChunk has a checkpoint and has lost its history. A peer has proved one chunk, and then its head has become final.
+func leftAfterOneChunk(t *testing.T) (n, from *node, tip *block) {
+	n, from, tip = pruned(t, 10)
+	n.stop()
+	n.removeAll(".history")
+	n.mustBoot()
+	n.answerProbe(from, tip)
+	n.certify(tip)
+	n.pass(time.Minute)
+	return n, from, tip
+}
+
+func TestBugAPeerThatProvesOneChunkAndLeavesCostsAStateThatHasLostItsUndo(t *testing.T) {
+	testmark.KnownBug(t, "B1420")
+	t.Parallel()
+	n, _, tip := leftAfterOneChunk(t)
+	n.wantState(tip)
+}
+
+func TestAStateThatWasGivenUpForAPeerThatLeftIsFetchedFromTheNext(t *testing.T) {
+	t.Parallel()
+	n, from, tip := leftAfterOneChunk(t)
+	n.supply(from, tip, 20*time.Second)
+	n.wantState(tip)
+}
+
+func TestAnArchiveWithABadBlockAndACheckpointGetsAPeersStateIfFinalityDoesNotCome(t *testing.T) {
+	t.Parallel()
+	n, tip := archive(t, 10)
+	n.config.Checkpoint = tip.at(10).ref()
+	n.spoilBlock(tip.at(25))
+	n.firstBlock = 40
+	n.removeAll(".history")
+	n.mustBoot()
+	n.supply(source(t, n.world, tip), tip, 2*time.Minute)
+	n.wantState(tip)
+}

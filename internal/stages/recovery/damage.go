@@ -104,7 +104,7 @@ func (s *search) planSalvage() (p point, err error) {
 	}
 	if _, bytes := s.state.Work(); !whole && !s.waited && head.Height > s.progress.Final[0].Last {
 		quick := s.isArchive() && head.Height <= quickReplayBlocks && bytes <= quickReplayBytes
-		if !quick || checkAppliedBlocks(s.ctx, s.store, s.progress) != nil {
+		if !quick || checkAppliedBlocks(s.ctx, s.store, s.progress, head) != nil {
 			return point{awaitsHead: head.Height}, nil
 		}
 	}

@@ -3,7 +3,9 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"slices"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -11,6 +13,9 @@ import (
 
 // awaitFinalHead holds up the next search until finality has reached a damaged state, or for long enough. That search may
 // empty the state, so the wait goes on until something has been seen to replace it: the node's own blocks, a file, or a peer's state.
+//
+// A peer's state is no replacement for a node that may not move its base. Its download is of use only until finality
+// passes the head, which is just when the node's own state can be repaired.
 func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 	k, wait := &r.repair, r.patienceForState()
 	k.awaited, k.waited, k.replayable, r.verdict = height, true, replayable, damaged
@@ -24,14 +29,14 @@ func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 			var err error
 			saved := r.saver.Durable()
 			saved.Applied = r.history.Applied()
-			r.loop.DoState(machine.Cost{}, func() { err = checkAppliedBlocks(r.loop.Context(), r.store, saved) }, func() {
+			r.loop.DoState(machine.Cost{}, func() { err = checkAppliedBlocks(r.loop.Context(), r.store, saved, r.state.Head()) }, func() {
 				unread, k.replayable = false, err == nil
 				expire()
 			})
 		case k.replayable || r.offline || r.snapshot.SeedReplacesState():
 			r.stopWaiting()
 		default:
-			if !k.probing {
+			if !k.probing && r.history.MayMoveBase() {
 				k.probing = true
 				r.snapshot.BeginProbe()
 			}
@@ -72,9 +77,19 @@ func (r *Recovery) AwaitsSource() bool {
 }
 
 // checkAppliedBlocks reads every block from block 1 to the last head, final or not, and fails at one that is not whole.
-func checkAppliedBlocks(ctx context.Context, store storage.Store, p blockstore.Progress) error {
-	final := min(p.Applied, p.Final[0].Last)
-	for tip := p.Checked; tip.Height > final; {
+// The saved record of that head may lag behind the state's own, which counts if the store knows its block.
+func checkAppliedBlocks(ctx context.Context, store storage.Store, p blockstore.Progress, stateHead chain.Ref) error {
+	final, tip := min(p.Applied, p.Final[0].Last), p.Checked
+	if stateHead.Height > final && stateHead.Height >= tip.Height {
+		entries, err := store.Entries(stateHead.Height, stateHead.Height)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(entries, func(e blockstore.Entry) bool { return e.Header.Ref() == stateHead }) {
+			tip = stateHead
+		}
+	}
+	for tip.Height > final {
 		line, err := storage.ReadLine(store, tip, max(final, tip.Height-min(tip.Height, scanHeights))+1)
 		for i := 0; i < len(line) && err == nil; i++ {
 			_, err = storage.ReadBlock(store, line[i].Header, blockstore.Payload)
