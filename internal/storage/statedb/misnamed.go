@@ -1,7 +1,9 @@
 package statedb
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,13 +25,19 @@ func (d directory) renameMisnamed(m *manifest, names []string) (damage, _ error)
 			wanted[fileName(s.Start, suffixes[i])] = int64(s.End - s.Start)
 		}
 	}
+	for _, i := range []int{pageLog, mirrorLog} { // the manifest's copy may have begun a file
+		wanted[fileName(m.Ends[i], suffixes[i])] = 0
+	}
+	fits := func(file string, size int64, name string) bool {
+		ofPages := strings.HasSuffix(name, suffixes[pageLog]) || strings.HasSuffix(name, suffixes[mirrorLog])
+		return size > 0 && size == wanted[name] || ofPages && d.endsInManifest(file, wanted[name], size)
+	}
 	for _, name := range names {
-		found := strings.HasSuffix(name, foundSuffix)
-		if wanted[name] == 0 && !found {
+		if _, listed := wanted[name]; !listed && !strings.HasSuffix(name, foundSuffix) {
 			continue
 		}
 		info, err := d.fs.Stat(d.path(name))
-		if err != nil || info.Size() == wanted[name] { // opening the log reports an error
+		if err != nil || fits(name, info.Size(), name) { // opening the log reports an error
 			delete(wanted, name)
 		} else {
 			sizes[name] = info.Size()
@@ -38,7 +46,7 @@ func (d directory) renameMisnamed(m *manifest, names []string) (damage, _ error)
 	sourceOf := map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(wanted)) {
 		for _, other := range slices.Sorted(maps.Keys(sizes)) {
-			if sizes[other] == wanted[name] {
+			if fits(other, sizes[other], name) {
 				sourceOf[name] = other
 				delete(sizes, other)
 				break
@@ -47,7 +55,7 @@ func (d directory) renameMisnamed(m *manifest, names []string) (damage, _ error)
 	}
 	for name, source := range sourceOf {
 		// A file may be longer than its manifest says, and a short one still has its start. So none is replaced, or taken for good.
-		if _, stays := sizes[name]; stays || (sourceOf[source] == "" && wanted[source] > 0) {
+		if _, stays := sizes[name]; stays || (sourceOf[source] == "" && !strings.HasSuffix(source, foundSuffix)) {
 			return nil, nil
 		}
 	}
@@ -66,4 +74,21 @@ func (d directory) renameMisnamed(m *manifest, names []string) (damage, _ error)
 		}
 	}
 	return damage, nil
+}
+
+// endsInManifest reports whether all of a file from an offset on is one manifest. A checkpoint
+// appends its manifest to the pages, so the last file of each run is longer by that than it is listed.
+func (d directory) endsInManifest(name string, offset, size int64) bool {
+	if size <= offset {
+		return false
+	}
+	file, err := d.fs.Open(d.path(name))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	want := binary.BigEndian.AppendUint32([]byte(magic), uint32(size-offset))
+	got := make([]byte, len(want))
+	_, err = file.ReadAt(got, offset)
+	return err == nil && bytes.Equal(got, want)
 }

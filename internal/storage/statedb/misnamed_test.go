@@ -32,3 +32,20 @@ func TestSwappedFilesGetTheirNamesBackThoughThatIsInterrupted(t *testing.T) {
 		}
 	}
 }
+
+func TestFilesOfEveryKindGetTheirNamesBackFromAFileOfBuckets(t *testing.T) {
+	sound, head := closedState(t)
+	s := openTiny(t, sound, 1<<20) // so that some pages end in an earlier manifest
+	head = head.grow(seeded(3), 1, 2, 0)
+	must(t, errors.Join(resume(t, s, head), s.Close()))
+	a := slices.Max(filesOf(t, sound, ".extents"))
+	for _, b := range slices.Concat(filesOf(t, sound, ".pages"), filesOf(t, sound, ".mirror"), filesOf(t, sound, ".values")[:1], filesOf(t, sound, ".history")[:1]) {
+		fs := sound.CrashClone(vfs.CrashCloneCfg{})
+		must(t, errors.Join(fs.Rename(a, "other"), fs.Rename(b, a), fs.Rename("other", b)))
+		s := openTiny(t, fs, 1<<20)
+		if err := errors.Join(s.Damage(), s.Scrub(t.Context())); err != nil {
+			t.Fatalf("%s: %v", b, err)
+		}
+		must(t, compare(t, s, head))
+	}
+}
