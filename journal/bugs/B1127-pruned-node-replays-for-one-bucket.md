@@ -26,7 +26,7 @@ Neither a later chunk nor a saved diff has that. Only the pruned block that wrot
 
 A lost `.extents` file is thousands of such chances. The earlier store could work out a lost file of recent patches from the saved diffs. Recent writes are now in `.values` files, which are found again in the same way; an `.extents` file has the only copy of old keys.
 
-Two cases could be narrowed further, and were not. A value that waited for the sweep leaves its hash behind, which would do for the check. And the node gives the guess up beyond 4,096 chunks.
+Two cases could be narrowed further, and were not. A value that waited for the sweep leaves its hash behind, which would do for the check. And the node gives the guess up beyond 4,096 chunks, and keeps only 256 KiB of [the sound values that they replace](B1433-later-chunk-replaces-a-sound-value.md).
 
 ## Tests
 

@@ -14,7 +14,11 @@ import (
 // later block than the caller may end at. Most of their keys are the same at both, and the root shows whether all are.
 
 // supplied lists the chunks that an import has been given since it was salvaged from a whole state.
-type supplied struct{ Chunks []suppliedChunk }
+type supplied struct {
+	Chunks []suppliedChunk
+	// Replaced has the sound entries that were under those chunks, as encoded writes.
+	Replaced []byte `json:",omitempty"`
+}
 
 type suppliedChunk struct {
 	Prefix proof.Prefix
@@ -24,16 +28,37 @@ type suppliedChunk struct {
 // maxSupplied bounds that list. Among more chunks, some key will have been overwritten for good.
 const maxSupplied = 1 << 12
 
-// with returns nil if the list is not kept, or would be too long.
-func (s *supplied) with(chunks []*proof.Chunk) *supplied {
+// maxReplacedBytes bounds those entries, which are in every manifest.
+const maxReplacedBytes = 256 << 10
+
+// with returns nil if the list is not kept, or would be too long. The view is of the import without the chunks.
+func (s *supplied) with(chunks []*proof.Chunk, before *View) *supplied {
 	if s == nil || len(s.Chunks)+len(chunks) > maxSupplied {
 		return nil
 	}
-	next := &supplied{slices.Clone(s.Chunks)}
+	next := &supplied{slices.Clone(s.Chunks), slices.Clip(s.Replaced)}
 	for _, c := range chunks {
 		next.Chunks = append(next.Chunks, suppliedChunk{c.Prefix, c.Height})
+		next.Replaced = s.appendReplaced(next.Replaced, c, before)
 	}
 	return next
+}
+
+// appendReplaced adds the salvaged entries under a chunk, as far as they fit.
+// They serve only a guess, so any may be left out.
+func (s *supplied) appendReplaced(replaced []byte, c *proof.Chunk, before *View) []byte {
+	sound, err := before.Export(c.Prefix, proof.MaxChunkBytes)
+	if err != nil || len(sound.Entries) == 0 {
+		return replaced
+	}
+	suppliedAt := s.heights()
+	for w := range chain.WritesOf(sound.Entries) {
+		salvaged := c.Prefix.Holds(new(proof.PathOf(w.Key))) && suppliedAt(w.Key) == 0 // an export may show a neighbour
+		if salvaged && len(replaced)+w.EncodedBytes() <= maxReplacedBytes {
+			replaced = w.Append(replaced)
+		}
+	}
+	return replaced
 }
 
 // MarkSalvaged durably says that an import is all that was sound of a state which another store had.
@@ -89,7 +114,7 @@ func (s *Store) FinishImportBelow(ctx context.Context, blocks, saved Blocks, end
 }
 
 // backdated takes the writes above a height out of an import's chunks. Each such key gets its last saved value
-// from up to there. One that has none is taken to be new, which is a guess.
+// from up to there. One that has none gets its salvaged value, or else is taken to be new, which is a guess.
 func (w *writer) backdated(ctx context.Context, v *version, saved Blocks, height uint64) (*version, error) {
 	suppliedAt, tooNew := v.Supplied.heights(), map[string]bool{}
 	for b, err := range saved {
@@ -116,9 +141,13 @@ func (w *writer) backdated(ctx context.Context, v *version, saved Blocks, height
 			return nil, err
 		}
 	}
-	var deletions []byte
-	for _, key := range slices.Sorted(maps.Keys(tooNew)) {
-		deletions = chain.Write{Key: []byte(key)}.Append(deletions)
+	salvaged := map[string][]byte{}
+	for write := range chain.WritesOf(v.Supplied.Replaced) {
+		salvaged[string(write.Key)] = write.Value
 	}
-	return w.withEntries(v, [][]byte{deletions}, v.Importing, 0)
+	var rest []byte
+	for _, key := range slices.Sorted(maps.Keys(tooNew)) {
+		rest = chain.Write{Key: []byte(key), Value: salvaged[key]}.Append(rest)
+	}
+	return w.withEntries(v, [][]byte{rest}, v.Importing, 0)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // withLaterChunks is a salvage at block 30 that had lost a file of buckets, and has been given them as they are at a later block.
@@ -69,4 +70,20 @@ func TestARefillThatIsUndoneLacksJustWhatWasLost(t *testing.T) {
 		must(t, s.FinishImport(t.Context(), head.after(30), head.Ref, head.Root, chain.Ref{}))
 		must(t, compare(t, s, head))
 	}
+}
+
+func TestSoundValuesThatALaterChunkReplacesAreTakenBackWithoutTheirDiffs(t *testing.T) {
+	fs, head := closedState(t)
+	s, later := openTiny(t, fs, 1<<20), head.grow(seeded(3), 10, 100, 0.3)
+	salvage, err := s.Salvage(t.Context(), 30, Each())
+	must(t, err)
+	must(t, salvage.Commit())
+	part := proof.Prefix{Len: 2}
+	must(t, errors.Join(s.Import(later.parent.chunk(part.Child(0))), s.Import(later.chunk(part)), s.Close()))
+	s = openTiny(t, fs, 1<<20)
+	finished, err := s.FinishImportBelow(t.Context(), head.after(30), later.downTo(30), head.Block, chain.Ref{})
+	if must(t, err); !finished {
+		t.Fatal("it has not finished")
+	}
+	must(t, errors.Join(s.Scrub(t.Context()), compare(t, s, head), resume(t, s, later)))
 }

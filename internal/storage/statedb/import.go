@@ -87,6 +87,7 @@ func (s *Store) importChunks(chunks []*proof.Chunk, laid *Verified, afresh bool)
 			progress.Lowest, progress.Highest = min(progress.Lowest, c.Height), max(progress.Highest, c.Height)
 		}
 		progress.Missing = Without(progress.Missing, parts...)
+		supplied := v.Supplied.with(chunks, &View{store: s, tree: v.root})
 		next, err := s.writer.withPages(v, laid, &progress)
 		if next == nil && err == nil {
 			next, err = s.writer.withEntries(v, sources, &progress, 0)
@@ -96,7 +97,7 @@ func (s *Store) importChunks(chunks []*proof.Chunk, laid *Verified, afresh bool)
 		}
 		// Chunks do not come back to a page, and a tree that is on disk makes a Flush cheap.
 		next = next.withRoot(s.writer.shrink(next.root, 0, 0))
-		next.Supplied = v.Supplied.with(chunks)
+		next.Supplied = supplied
 		if err := s.disk.flush(); err != nil {
 			return nil, err
 		}
