@@ -30,7 +30,8 @@ The old release's repair, of some 300 lines, has not been ported. Its files are 
 ## Tests
 
 `TestARecordThatIsBadInBothCopiesOfThePagesCostsAtMostAPage` failed without the fix. `TestScatteredLossesInAVeryLargeStateCostOnlyThemselves` lowers the 65,536 to zero, on a state of 6 MB; no state of hundreds of gigabytes was tried.
-`TestBugABadRecordCostsItsKeysIfTheDiffsOfItsWaitingLeavesArePruned` shows what is left of the first case, and `TestABadRecordCostsNoKeyOutsideIt` bounds it. What is left of the third has no test.
+`TestBugABadRecordCostsItsKeysIfTheDiffsOfItsWaitingLeavesArePruned` shows what is left of the first case, and `TestABadRecordCostsNoKeyOutsideIt` bounds it.
+In package `migrate`, `TestBugAMigratedStateNeedsAPeerForALostBucketThatItsSavedDiffsHave` shows what is left of the third, and `TestABadBitCostsOnlyWhatIsUnderIt` bounds it.
 
 ## Cost
 

@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/faultfs"
+	"github.com/tessel-network/tessel/proof"
 )
 
 var (
@@ -201,6 +202,39 @@ func TestABadBitCostsOnlyWhatIsUnderIt(t *testing.T) {
 		if len(losses) < 2 || slices.Max(losses) > 1.0/16 {
 			t.Fatalf("it lost %v of the state", losses)
 		}
+	}, "life2")
+}
+
+// The released store worked out such a bucket alone, on a node that had pruned its first blocks.
+func TestBugAMigratedStateNeedsAPeerForALostBucketThatItsSavedDiffsHave(t *testing.T) {
+	testmark.KnownBug(t, "B1177")
+	eachFixture(t, func(t *testing.T, f *fixture) {
+		const pruned = 1
+		for _, name := range slices.Sorted(maps.Keys(f.files)) {
+			for at := 0; strings.HasSuffix(name, ".tree") && at < len(f.files[name]); at += 500 {
+				s, _ := migrateHarmed(t, diskOf(t, flipped(f.files, name, at)))
+				p, _ := s.Importing()
+				saved, unsaved := f.between(pruned, p.Highest), f.values(pruned)
+				for b := range saved {
+					for w := range b.Diff.Writes() {
+						delete(unsaved, string(w.Key))
+					}
+				}
+				maps.DeleteFunc(unsaved, func(key string, _ []byte) bool {
+					return !slices.ContainsFunc(p.Missing, func(lost proof.Prefix) bool { return lost.Holds(new(proof.PathOf([]byte(key)))) })
+				})
+				if len(p.Missing) == 0 || len(unsaved) > 0 {
+					continue
+				}
+				salvage, err := s.Salvage(t.Context(), p.Highest, saved)
+				must(t, err)
+				if salvage.Discard(); len(salvage.Missing) > 0 {
+					t.Errorf("it lacks %v, though the saved diffs have every key there", salvage.Missing)
+				}
+				return
+			}
+		}
+		t.Skip("the fixture has no such bucket")
 	}, "life2")
 }
 
