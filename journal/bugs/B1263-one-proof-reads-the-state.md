@@ -1,5 +1,7 @@
 # B1263. The cost of one proof at an early height grew with the whole state
 
+**Partly open.** After a reorg has undone a state's growth, or in history that an earlier version wrote, the cost of a first proof at an early height still grows with the state.
+
 ## How it showed
 
 It is the first case of `K33` of [the known ways to fail](../fates.md), and had been seen on small chains ([the figures](../swept-state.md#what-is-missed)). A developer (a model) wrote the test.
@@ -23,6 +25,7 @@ So after a reorg that undoes a state's growth, a first proof still reads as much
 
 `statedb.TestTheCostOfOneProofDoesNotGrowWithTheWholeState` failed without the fix. It allows 256 reads, which is one for each level of the deepest tree. In a state of 6 MB the first proof now takes 25.
 The package's model tests split pages all the time, and check every proof and chunk.
+`TestBugTheCostOfOneProofGrowsWithWhatAReorgHasUndone` shows what is left, and `TestOneProofAfterAReorgTakesAtMost64ReadsForEachMegabyteUndone` bounds it. With 11 and 23 MB undone and applied again, a first proof took 365 and 1,020 reads.
 
 ## Cost
 
