@@ -17,3 +17,15 @@ func TestAHeadsAgeIsFoundWhateverTheSignersClockIsOffBy(t *testing.T) {
 		}
 	}
 }
+
+func TestASignersClockThatHasFallenBehindIsLearntAnew(t *testing.T) {
+	var c signersClock
+	start := time.Now()
+	c.age(start, uint64(start.UnixMilli()))
+	for at := 2 * time.Second; at < time.Minute; at += 2 * time.Second {
+		got := c.age(start.Add(at), uint64(start.Add(at-15*time.Second).UnixMilli()))
+		if learnt := at > relearnAfter; (got == 0) != learnt || (!learnt && got != 15*time.Second) {
+			t.Errorf("after %v a new block is %v old", at, got)
+		}
+	}
+}

@@ -68,7 +68,9 @@ func (n *Node) ifCertifiable(ctx context.Context, block, previous chain.Ref, the
 		if err := n.call(func() error {
 			changed, before = n.changed(), n.core.Stages.Status()
 			obstacle = n.core.Stages.CanJudgeCertificate(block.Height, before)
-			held = n.core.Stages.HasCertificate(block) && (previous == chain.Ref{} || n.core.Stages.HasCertificate(previous))
+			// A halted node may hold two certificates that conflict.
+			agrees := previous == chain.Ref{} || previous == block || (before.Mode != stages.Halted && n.core.Stages.HasCertificate(previous))
+			held = agrees && n.core.Stages.HasCertificate(block)
 			if held {
 				then()
 			}
@@ -120,16 +122,17 @@ func (n *Node) checkCaughtUp() error {
 	_, settling := n.standing()
 	// A signer that covers no nonces can give its node no proof. That node goes by what the signer itself goes by.
 	followsOwnSigner := n.hasSigner && !settling && !s.Heaviest.Beats(s.Head)
+	signedAgo := n.signersClock.age(time.Now(), s.Head.TimeMs)
 	switch {
 	case s.Unproved && followsOwnSigner:
 	case s.Unproved:
 		return errors.New("the node has not caught up: no block has proved that since its start")
 	case s.Mode != stages.Live:
 		return fmt.Errorf("the node has not caught up: it is %s", s.Mode)
-	case settling && s.HeadAge > maxSilence:
+	case settling && max(s.HeadAge, signedAgo) > maxSilence:
 		return errors.New("the node may not have caught up: it has no recent block, and has not been hearing its peers")
 	// Peers that are cut off with the node are heard too. Only where the signer is can an old head mean a quiet chain.
-	case min(s.HeadAge, n.signersClock.age(time.Now(), s.Head.TimeMs)) > maxSilence && !n.hasSigner:
+	case signedAgo > maxSilence && !n.hasSigner:
 		return errors.New("the node may not have caught up: it has no block of the last 10 s, so it may be cut off with its peers; if the chain is quiet, ask the signer's node")
 	}
 	return nil

@@ -75,6 +75,7 @@ func quietPair(t *testing.T, given func(n, neighbour *Node) *Node) (n, source *N
 	})
 	head = source.head()
 	await(t, "the last block", func() bool { return n.head().Ref() == head.Ref() })
+	must(t, n.CheckCertifiable(t.Context(), head.Ref(), chain.Ref{}))
 	time.Sleep(maxSilence + 4*hearingTick)
 	return n, source, head
 }
@@ -98,12 +99,21 @@ func TestOldBlocksThatComeLateDoNotLetANodeApproveACertificate(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
 	n, source, head := quietPair(t, func(_, neighbour *Node) *Node { return neighbour })
-	late := *child(head)
-	fields := late.Header.Fields
-	fields.TimeMs = head.TimeMs + 1
-	late.Header = fields.Sign(keys.SequencerKey)
-	must(t, source.SubmitBlock(t.Context(), &late))
-	await(t, "the late block", func() bool { return n.head().Ref() == late.Header.Ref() })
+	extendBy := func(later time.Duration) {
+		b := *child(n.head())
+		fields := b.Header.Fields
+		fields.TimeMs = n.head().TimeMs + uint64(later.Milliseconds())
+		b.Header = fields.Sign(keys.SequencerKey)
+		must(t, source.SubmitBlock(t.Context(), &b))
+		await(t, "the block", func() bool { return n.head().Ref() == b.Header.Ref() })
+	}
+	extendBy(time.Millisecond)
+	wantRefusal(t, n, head.Ref(), "caught up")
+
+	extendBy(time.Hour) // so by the wall clock no block is old
+	must(t, n.CheckCertifiable(t.Context(), head.Ref(), chain.Ref{}))
+	time.Sleep(maxSilence + time.Second)
+	extendBy(time.Millisecond)
 	wantRefusal(t, n, head.Ref(), "caught up")
 }
 
@@ -115,4 +125,17 @@ func TestASignersNodeApprovesACertificateOnAQuietChainBesideAHeaderThatNobodyCan
 	go n.SubmitBlock(t.Context(), stray)
 	await(t, "the header", func() bool { return n.Status().Best.Height == stray.Header.Height })
 	must(t, n.SubmitCertificate(t.Context(), certificateOf(head)))
+}
+
+func TestAHaltedNodeDoesNotSayThatABlockDescendsFromItsRival(t *testing.T) {
+	n := run(t, config(vfs.NewMem()))
+	block, rival := extend(t, n).Ref(), chain.Ref{Height: 1, Hash: chain.Hash{1}}
+	must(t, n.SubmitCertificate(t.Context(), certificateFor(block)))
+	_ = n.ForceCertificate(t.Context(), certificateFor(rival)) // which halts it
+	await(t, "the halt to be saved", func() bool {
+		return n.Status().State == api.Halted && n.CheckCertifiable(t.Context(), rival, chain.Ref{}) == nil
+	})
+	if err := n.CheckCertifiable(t.Context(), block, rival); !errors.Is(err, api.ErrRejected) {
+		t.Errorf("it got %v", err)
+	}
 }
