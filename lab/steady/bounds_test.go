@@ -62,7 +62,11 @@ func onlyStalls(t *testing.T, run *record.Run) {
 func (s shortfall) bound(t *testing.T, run *record.Run, verdict steady.Verdict) {
 	t.Helper()
 	onlyStalls(t, run)
-	if verdict.MeanLag().Seconds() > s.meanLag || verdict[0].Most.Seconds() > s.worstLag || 100*verdict.RefusingShare() > s.refusing {
+	if !s.allows(verdict) {
 		t.Errorf("%v; that is beyond %+v", verdict, s)
 	}
+}
+
+func (s shortfall) allows(v steady.Verdict) bool {
+	return v.MeanLag().Seconds() <= s.meanLag && v[0].Most.Seconds() <= s.worstLag && 100*v.RefusingShare() <= s.refusing
 }
