@@ -20,3 +20,21 @@ bottleneck --failovers 3 --mbit 1000 --warmup 3s --for 4s
 
 The nodes were real processes on emulated links. The group ran in one process, with no state and no nodes. No run broke a promise.
 The share of answered queries was not measured, nor a long catch-up, nor the failover of whole signers.
+
+## With the later fixes
+
+`3a3940b7` and `d7819401` ran in the same way, on a host that took no cores away. In place of the herd ran eight real nodes that are killed and lose power under queries:
+
+```sh
+tessel-lab run scenarios/small-standby.yaml --backend local --seed 1
+```
+
+| Each run, in order | `3a3940b7` | `d7819401` |
+|---|---|---|
+| Tip lag, p50, ms | 96, 95, 95 | 96, 102, 96 |
+| Tip lag, p99, ms | 425, 316, 323 | 336, 288, 307 |
+| A restarted node's time to the tip, p50, s | 1.75, 1.74, 1.75 | 1.77, 1.72, 1.75 |
+| Share of queries answered | 1, 1, 1 | 1, 1, 1 |
+| Longest gap in a planned handover to the far signer, ms | 340, 277, 280 | 273, 334, 276 |
+
+The gap at the loss of a leader was not kept from these runs.

@@ -46,3 +46,19 @@ A second such model reviewed the later changes, up to `5ce1c13b`. The first row 
 | `forgetfulRollup` in `engineapi/resend_test.go` | The fake gains receipts, a pool and repeats, with the old defaults. The nonce is checked in both spellings. | Stricter. |
 | `ethereum.TestWhileTheNodeIsDownWalletsGetItsLastHeadOrNothing` | A restart of geth is added before the old last step. | Stricter. |
 | `e2e/releases/refused_test.go`, `e2e/transactions_test.go`, `jsonrpc/proxy_test.go`, `offline/sparing_test.go`, `stages/kept_state_test.go`, `stages/missing_blocks_test.go`, `sequencer/disowned_test.go` | New tests only. | As strict. |
+
+Four more such models reviewed the changes from there up to `47047b0e`, by reading. Most were as strict or stricter, those of B1217 and B1218 among them. These were not:
+
+| Test or promise | Change | Verdict |
+|---|---|---|
+| `swarm`, seed 33000488 | It had to pass. With the real costs it may fail, and must pass with 60 s more | **Weaker.** Open as B1325 |
+| `fetch`, fsyncs of 200 ms | The case that needs 0.87 of the link is marked, since a commit now has three | **Weaker.** Open as B1325 |
+| `steady.TestASlowDiskGetsTheStateOfAFastChain` | It keeps commits of 16 s, and the case with fsyncs of 8 s is marked | **Weaker.** Open as B1269 |
+| `fetch`, seed 8806 among drippers | It had to meet 6 s, and is now one of a sweep in which three may fail | **Weaker.** Open as B240 |
+| `e2e`, a kill in each stage | 300 headers for each connection, where it was 600 in all | Stricter on one connection, and unbounded over several |
+| `examples/ethereum`, B1095 and B1097 | They run on the guide's geth, which now has the hash scheme | As strict for that. The path scheme's failures have no marked test |
+| `group`, a member whose node is down | It forgets final blocks only on a nearly full disk | A changed workload, by B1061's design |
+| `stays_at_tip` | It counts from the rig's submission, and not from the block's date | Was wrong. A first version also excused a source that stalls, and was narrowed |
+| The manual | A proof of the past may hash 128 pages, and not 16. A large reply may be cut if its block goes. An observer can force a redial | **New exceptions,** for what the code already did |
+
+Nobody has reviewed what changed after that commit. That includes `too-thin-for-chunks`, whose new bound was widened for one draw of three.

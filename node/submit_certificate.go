@@ -33,12 +33,12 @@ func (n *Node) ForceCertificate(ctx context.Context, c *chain.Certificate) error
 // submitCertificate leaves it to admit to call take, in a turn of the policies, or else to fail.
 func (n *Node) submitCertificate(ctx context.Context, c *chain.Certificate, admit func(take func()) error) error {
 	if err := n.cfg.Genesis.VerifyCertificate(c); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", unpublished(api.ErrRejected), err)
 	}
 	var submitted *stages.Submission
 	if err := admit(func() { submitted = n.core.Stages.SubmitCertificate(c) }); err != nil {
 		if refusal, ok := errors.AsType[*api.Error](err); ok {
-			return &api.Error{Code: refusal.Code, Message: refusal.Message, Data: api.ErrorData{Unpublished: true}}
+			return unpublished(refusal)
 		}
 		return err
 	}
@@ -47,6 +47,10 @@ func (n *Node) submitCertificate(ctx context.Context, c *chain.Certificate, admi
 		return fmt.Errorf("%w: %w", api.ErrOutcomeUnknown.With("the certificate may have been published, so submit it again"), err)
 	}
 	return err
+}
+
+func unpublished(refusal *api.Error) error {
+	return &api.Error{Code: refusal.Code, Message: refusal.Message, Data: api.ErrorData{Unpublished: true}}
 }
 
 // CheckCertifiable fails unless a block is on the head's chain and agrees with all that the node knows to be final, or

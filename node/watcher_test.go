@@ -97,3 +97,14 @@ func TestASubmissionThatIsCutShortIsNotCalledARefusal(t *testing.T) {
 	}
 	t.Error("no submission was cut short")
 }
+
+func TestACertificateThatIsRefusedForItsKeyDoesNotBindTheWatcher(t *testing.T) {
+	n, dir := run(t, config(vfs.NewMem())), t.TempDir()
+	block := extend(t, n).Ref()
+	mistaken := seal.Watcher{Network: keys.Genesis.Network(), Key: keys.SequencerKey, Dir: dir}
+	if err := mistaken.Certify(t.Context(), n, block); !errors.Is(err, chain.ErrMismatch) {
+		t.Fatalf("the wrong key got %v", err)
+	}
+	right := seal.Watcher{Network: keys.Genesis.Network(), Key: keys.FinalityKey, Dir: dir}
+	must(t, right.Certify(t.Context(), n, block))
+}
