@@ -528,13 +528,13 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1260](B1260-fold-drops-the-winner.md) | Beside a crowd of heavier tips that are withheld, a node forgot the branch that should win | fixed |
 | [B1261](B1261-liar-at-the-same-address.md) | An honest peer is refused because a liar shares its IP address | partly open |
 | [B1262](B1262-once-dialled-never-punches.md) | A node that was once dialled from outside never punched holes again | fixed |
-| [B1263](B1263-one-proof-reads-the-state.md) | The cost of one proof at an early height grew with the whole state | fixed |
+| [B1263](B1263-one-proof-reads-the-state.md) | The cost of one proof at an early height grew with the whole state | partly open |
 | [B1264](B1264-early-certificates-rest-a-peer.md) | Certificates for blocks that nobody has yet delay the blocks that an honest peer does have | fixed |
 | [B1265](B1265-strangers-fill-a-members-port.md) | Silent connections to a member's port kept the other members from calling it | fixed |
 | [B1266](B1266-credit-in-large-steps.md) | A slow TCP peer that gave credit in large steps was dropped | fixed |
 | [B1267](B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip | open |
 | [B1268](B1268-every-path-thin.md) | A node whose every path is thin falls half a minute behind, though together they suffice | open |
-| [B1269](B1269-slow-disk-never-begins-a-snapshot.md) | On a fast chain, a node with a very slow disk never began to fetch the state | fixed |
+| [B1269](B1269-slow-disk-never-begins-a-snapshot.md) | On a fast chain, a node with a very slow disk never began to fetch the state | partly open |
 | [B1270](B1270-thin-publisher.md) | Behind a thin publisher, runs of large blocks leave some nodes over 6 s behind | open |
 | [B1271](B1271-link-falls-to-the-least.md) | A node whose downlink falls to 1.6 times the chain's rate is now and then 7 s behind | open |
 | [B1272](B1272-one-subnet-stalls-all-handshakes.md) | About 46,000 addresses can keep every new inbound peer out | partly open |
@@ -548,22 +548,31 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1325](B1325-real-costs.md) | With a real node's costs, history delays new blocks, links are misjudged and a slow node is late | partly open |
 | [B1340](B1340-rotation-taken-back-looks-like-damage.md) | Taking a rotation back, as the guide says, made every signer call its journal damaged | fixed |
 | [B1341](B1341-replayed-datagrams.md) | Replayed datagrams forced a group's blocks onto TCP, and drew repairs | fixed |
-| [B1342](B1342-starved-leaders-lose-their-lease.md) | On starved processors a group elected one leader after another, and confirmed next to nothing | fixed |
+| [B1342](B1342-starved-leaders-lose-their-lease.md) | On starved processors a group elected one leader after another, and confirmed next to nothing | partly open |
 | [B1343](B1343-group-starts-otherwise-than-a-lone-signer.md) | A new group took the word of its node's first peer, which a lone signer does not | fixed |
 | [B1344](B1344-lagging-leader-undoes-an-unwind.md) | A leader whose node was behind undid a committed `Unwind` | fixed |
 | [B1345](B1345-undecided-block-is-never-replayed.md) | `Replayed` never heard of a block that committed after `Proposal.Wait` had given `ErrUndecided` | fixed |
 | [B1346](B1346-finished-transfer-holds-the-journal.md) | A member that hung at the end of a transfer kept the leader from forgetting final blocks | fixed |
 | [B1347](B1347-replacement-lost-before-the-removal.md) | Two sound members of three could not be released if the third's replacement was lost too | fixed |
+| [B1350](B1350-unheard-members-count-as-agreeing.md) | After a cut, a leader that had missed a rotation confirmed blocks that the majority gave up | fixed |
+| [B1351](B1351-files-that-differ-about-final-blocks.md) | One member's stale genesis file stopped the chain, though the blocks in question were final | fixed |
+| [B1352](B1352-hung-node-fills-the-disk.md) | A member whose node hung forgot no block while finality was prompt, and filled its disk | fixed |
+| [B1353](B1353-stale-member-fills-the-disk.md) | A member that had missed a rotation forgot no block, and would fill its disk | fixed |
 | [B1380](B1380-snapshot-waits-for-a-pruned-block.md) | A new node idled for a minute beside a peer that had pruned its next block | fixed |
 | [B1381](B1381-headers-grow-in-a-stall.md) | The headers in memory grew for as long as finality stalled | fixed |
 | [B1382](B1382-repair-marks-a-loser-as-final.md) | A repair amid a deep reorg saved a losing block's header as final, and the node halted | fixed |
-| [B1420](B1420-any-peer-cost-the-only-state.md) | Any peer, even one with no state, made a node empty the only state | fixed |
+| [B1420](B1420-any-peer-cost-the-only-state.md) | Any peer, even one with no state, made a node empty the only state | partly open |
 | [B1421](B1421-swapped-files-of-the-state.md) | Two files of the state that had each other's names counted as lost | fixed |
 | [B1422](B1422-unknown-hash-reads-the-index.md) | On a very long chain, one call for an unknown hash reads most of the index | open |
 | [B1423](B1423-import-into-a-slice-misreported.md) | An import said that it had left out the blocks of the node's slice | fixed |
 | [B1424](B1424-many-lost-parts-take-quadratic-time.md) | A repair of very many lost parts went through all of them for each chunk | fixed |
+| [B1430](B1430-state-given-up-for-a-useless-download.md) | A node without a checkpoint gave up a whole state for a peer's, which it could not use | fixed |
+| [B1431](B1431-head-block-not-read.md) | An archive emptied its state without having read its head block | fixed |
+| [B1432](B1432-swapped-pages-cost-the-buckets.md) | A file of buckets that was swapped with one of pages was deleted | fixed |
+| [B1433](B1433-later-chunk-replaces-a-sound-value.md) | One bad bit cost a replay if a later block had overwritten a sound neighbour | fixed |
 | [B1500](B1500-inherited-blocks.md) | Nodes are over 3 s late after a standby inherits a second's worth of full blocks | open |
-| [B1501](B1501-thin-publisher-answers-nobody.md) | Behind a thin publisher of tiny blocks, no node of a new network went live | fixed |
+| [B1501](B1501-thin-publisher-answers-nobody.md) | Behind a thin publisher of tiny blocks, no node of a new network went live | partly open |
+| [B1502](B1502-refusal-at-a-clump.md) | A node can refuse queries for a moment at the start of a clump of blocks | open |
 | [B1540](B1540-verifier-takes-any-age-by-default.md) | By default, `client.Verifier` took a block of any age as the latest | fixed |
 | [B1541](B1541-misspelt-variable.md) | A misspelt variable was only a warning, so `TESSEL_HISTROY=all` had an archive prune its blocks | fixed |
 | [B1542](B1542-scan-ends-after-a-day.md) | A scan or a copy of the state ended after a day, though its caller went on | fixed |
@@ -572,6 +581,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1545](B1545-pending-nonce-forgets-a-payment.md) | The pending nonce forgot an accepted payment, and the next one replaced it | fixed |
 | [B1546](B1546-client-spoils-a-key-in-the-url.md) | The Go client spoiled a key in a URL's query | fixed |
 | [B1547](B1547-follower-gives-up-on-a-cut-off-node.md) | A `Follower` gave up because the one node that answered was cut off on a losing branch | fixed |
+| [B1548](B1548-salvage-fails-on-recent-history.md) | Damage to the history of the last few blocks stopped a running node | fixed |
+| [B1549](B1549-halted-node-approves-rivals.md) | A halted node said that a block descends from its rival | fixed |
+| [B1550](B1550-wrong-key-binds-the-watcher.md) | After one run with the wrong finality key, a watcher refused to work with the right one | fixed |
 | [B1570](B1570-upload-limit-caps-new-blocks.md) | `--upload-limit` held back new blocks that were fetched by hash | fixed |
 | [B1571](B1571-one-error-for-a-batch-at-a-stop.md) | A batch that a stop cut short got one error, with a null id | fixed |
 | [B1572](B1572-conflict-reaches-only-neighbours.md) | A conflict of certificates halted only the nodes next to it, and the rest went on answering | fixed |
