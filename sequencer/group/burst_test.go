@@ -185,10 +185,23 @@ func (s secondCopies) Read(p []byte) (int, error) {
 }
 
 func TestAParcelThatIsLostInPartOrWholeIsRepairedWithoutTCP(t *testing.T) {
+	testmark.Long(t) // under the race detector, a busy machine seldom repairs a probe in time
+	wantParcelsRepaired(t, func(*rate) {})
+}
+
+func TestAParcelIsRepairedWithoutTCPAtAGivenRate(t *testing.T) {
 	testmark.Slow(t)
+	wantParcelsRepaired(t, giveRate)
+}
+
+// giveRate sets the least rate, and puts off the probes.
+func giveRate(r *rate) { *r = rate{mbit: leastMbit, failedAt: time.Now().Add(time.Hour)} }
+
+func wantParcelsRepaired(t *testing.T, edit func(*rate)) {
 	for _, pieces := range []uint16{rowPieces / 2, rowPieces} {
 		t.Run(fmt.Sprint(pieces), func(t *testing.T) {
 			c, _ := newBurstingCluster(t, 3, someLosses)
+			c.keepSetting(edit)
 			for _, m := range c.machines {
 				m.cfg.wrapInbox = func(socket net.Conn) net.Conn { return secondCopies{socket, pieces, map[[nonceBytes]byte]bool{}} }
 			}
@@ -215,8 +228,22 @@ func TestAStandbyWithoutDatagramsTakesItsConnectionOutOfSlowStart(t *testing.T) 
 }
 
 func TestBlocksGoInBurstsDespiteLossesAndByTCPOnceDatagramsAreBlocked(t *testing.T) {
+	testmark.Long(t) // under the race detector, a busy machine cannot keep up with the probes
+	wantTCPOnlyWhileBlocked(t, func(*rate) {})
+}
+
+func TestAtAGivenRateBlocksGoByTCPOnlyWhileDatagramsAreBlocked(t *testing.T) {
 	testmark.Slow(t)
+	wantTCPOnlyWhileBlocked(t, giveRate)
+}
+
+func wantTCPOnlyWhileBlocked(t *testing.T, edit func(*rate)) {
 	c, lossEvery := newBurstingCluster(t, 3, someLosses)
+	c.keepSetting(func(r *rate) {
+		if lossEvery.Load() == someLosses {
+			edit(r)
+		}
+	})
 	withoutTCP := c.foundMetered()
 	c.awaitRates()
 	c.eventually("blocks reach every member without TCP", withoutTCP)
