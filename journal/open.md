@@ -52,6 +52,8 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 ## Not yet settled
 
+- By reading, a group may still give up a confirmed block if a majority's genesis files change in the second before a rotation, or while the leader cannot ask them ([B1350](bugs/B1350-unheard-members-count-as-agreeing.md)). Nobody has tried to reproduce that.
+- While a small node reads a folded header, its status says `syncing`, so `tessel-engine` may refuse wallets for that moment ([B1233](bugs/B1233-refusal-when-finality-jumps.md)).
 - With simulated fsyncs of 4 to 8 s, the lab once reported a refusal that had not lapsed after 11 s. One call in a storm of the store got `-32603`. Neither is traced.
 - Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Two dials that cross are the likely cause, but it did not show in 92 more runs.
 - **Of 100 fresh random worlds, 19 broke promise 5** in their last minute, and one did not finish (`d759740e:results/worlds.md`). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](bugs/B39-sites.md#a-node-that-reaches-no-bootstrap).

@@ -61,4 +61,4 @@ Four more such models reviewed the changes from there up to `47047b0e`, by readi
 | `stays_at_tip` | It counts from the rig's submission, and not from the block's date | Was wrong. A first version also excused a source that stalls, and was narrowed |
 | The manual | A proof of the past may hash 128 pages, and not 16. A large reply may be cut if its block goes. An observer can force a redial | **New exceptions,** for what the code already did |
 
-Nobody has reviewed what changed after that commit. That includes `too-thin-for-chunks`, whose new bound was widened for one draw of three.
+Nobody has reviewed what changed after that commit. That includes `too-thin-for-chunks`, whose new bound was widened for one draw of three, and B1354's two tests, which now run under the race detector only at a given rate.
