@@ -24,8 +24,6 @@ Any other failure of a state that shows no damage stops the node, with the files
 A proof about a state that is also damaged is not believed, as the damage may have caused it. That state is repaired first.
 A reader's report of damage is not believed either, unless the state itself has recorded it: the reader may have been reading a state that has been repaired since.
 
-A state that has lost only its history is whole at its head, and finality repairs it for nothing. So it is given up sooner only for a replacement that finality cannot make useless: the node's own blocks, or with a checkpoint a file or a peer's state ([B1430](bugs/B1430-state-given-up-for-a-useless-download.md)).
-
 ## What it leaves out
 
 Opening a state whose every manifest is unreadable still empties it, in package `storage`. `tessel db check --repair` empties one whose root is not its block's.

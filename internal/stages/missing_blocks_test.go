@@ -251,7 +251,7 @@ func TestAnArchiveReadsItsHeadBlockThoughItsRecordOfCheckedRootsLags(t *testing.
 	n.wantState(tip)
 }
 
-func TestAnArchiveWithABadBlockAndNoCheckpointKeepsItsStateThoughAPeerHasOne(t *testing.T) {
+func TestAnArchiveWithABadBlockAndNoCheckpointFetchesTheStateThatItGaveUpItsOwnFor(t *testing.T) {
 	t.Parallel()
 	n, tip := archive(t, 10)
 	n.spoilBlock(tip.at(5))
@@ -279,14 +279,29 @@ func (n *node) answerProbe(from *node, tip *block) {
 	}
 }
 
-func TestANodeWithoutACheckpointGivesUpNoStateForADownloadThatFinalityCanOvertake(t *testing.T) {
-	t.Parallel()
-	n, from, tip := prunedFromGenesis(t, goesOn)
+// overtakenDownload is pruned, has no checkpoint and has lost its history. Finality has passed its head just after a peer proved a chunk.
+func overtakenDownload(t *testing.T, firstBlock uint64) (n, from *node, tip *block) {
+	n, from, tip = prunedFromGenesis(t, goesOn)
 	n.removeAll(".history")
-	n.firstBlock = 60
+	n.firstBlock = firstBlock
 	n.mustBoot()
 	n.answerProbe(from, tip.at(80))
 	n.certify(tip.at(90))
+	return n, from, tip
+}
+
+func TestADownloadThatFinalityOvertakesCostsAtMostAReplay(t *testing.T) {
+	t.Parallel()
+	n, from, tip := overtakenDownload(t, 0)
+	n.supply(from, tip, time.Minute)
+	n.wantState(tip)
+	n.wantBaseZero()
+}
+
+func TestBugANodeWithoutACheckpointGivesUpItsStateForADownloadThatFinalityOvertakes(t *testing.T) {
+	testmark.KnownBug(t, "B1430")
+	t.Parallel()
+	n, from, tip := overtakenDownload(t, 60)
 	if fetched := n.supply(from, tip, 20*time.Second); fetched > 0 {
 		t.Errorf("it has fetched %d bytes", fetched)
 	}

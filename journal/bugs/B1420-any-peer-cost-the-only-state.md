@@ -1,6 +1,6 @@
 # B1420. Any peer, even one with no state, made a node empty the only state
 
-**Partly open.** A node with a checkpoint still gives up such a state for a peer that proves one chunk and then leaves, and has none until another peer or a file supplies it.
+**Partly open.** A node still gives up such a state for a peer that proves one chunk and then leaves, and has none until another peer or a file supplies it.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ The wait for a final head took any message from a peer for a sign that the state
 
 ## Fix
 
-The wait ends only on evidence. An archive reads every block up to its last head. A node with a checkpoint ([and no other](B1430-state-given-up-for-a-useless-download.md)) asks its peers for a 65,536th of the state, and waits until a chunk of that has passed its proof, or [a file has been verified](B1214-damaged-state-file-costs-the-state.md).
+The wait ends only on evidence. An archive reads every block up to its last head. Any other node asks its peers for a 65,536th of the state, and waits until a chunk of that has passed its proof, or [a file has been verified](B1214-damaged-state-file-costs-the-state.md).
 
 Fetching the new state beside the old would need no evidence, but [needs room for two](../emptying-a-state.md). So a peer that proves one chunk and then leaves for good can still cost the state.
 

@@ -19,4 +19,4 @@ A first attempt lacked that last condition, and made an archive wait for finalit
 
 ## Cost
 
-If a crash has left only the header of the state's last block, the archive now waits for finality instead of replaying.
+If a crash has left only the header of the state's last block, the archive now waits for finality or a peer's state instead of replaying.

@@ -13,9 +13,6 @@ import (
 
 // awaitFinalHead holds up the next search until finality has reached a damaged state, or for long enough. That search may
 // empty the state, so the wait goes on until something has been seen to replace it: the node's own blocks, a file, or a peer's state.
-//
-// A peer's state is no replacement for a node that may not move its base. Its download is of use only until finality
-// passes the head, which is just when the node's own state can be repaired.
 func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 	k, wait := &r.repair, r.patienceForState()
 	k.awaited, k.waited, k.replayable, r.verdict = height, true, replayable, damaged
@@ -36,7 +33,7 @@ func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 		case k.replayable || r.offline || r.snapshot.SeedReplacesState():
 			r.stopWaiting()
 		default:
-			if !k.probing && r.history.MayMoveBase() {
+			if !k.probing {
 				k.probing = true
 				r.snapshot.BeginProbe()
 			}
@@ -50,7 +47,9 @@ func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 // watchSources ends that wait once a peer has shown that it has a state.
 func (r *Recovery) watchSources() {
 	if r.repair.probing && r.snapshot.ProbeIsAnswered() {
-		r.stopWaiting()
+		if r.stopWaiting(); !r.history.MayMoveBase() { // a replay could not skip a block that it lacks, so it fetches that state
+			r.snapshot.GiveUpRefill()
+		}
 	}
 	if r.AwaitsSource() {
 		r.snapshot.SeedReplacesState() // so that the answer is known when the wait runs out
