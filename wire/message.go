@@ -12,6 +12,8 @@ import (
 	"net/netip"
 
 	"github.com/mr-tron/base58"
+
+	"github.com/tessel-network/tessel/chain"
 )
 
 // PeerID is a node's Ed25519 public key.
@@ -110,6 +112,9 @@ func Decode(b []byte) (Message, error) {
 		return nil, ErrUnknownKind
 	}
 	if len(b) > spec.MaxBytes {
+		if BeginsLaterVersion(b) {
+			return nil, fmt.Errorf("%s: %w", spec.Name, chain.ErrLaterVersion)
+		}
 		return nil, fmt.Errorf("%s: %d bytes, above the limit of %d", spec.Name, len(b), spec.MaxBytes)
 	}
 	m := spec.New()

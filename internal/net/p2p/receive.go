@@ -199,7 +199,7 @@ func (c *conn) readFrame(stream wire.Stream, r *bufio.Reader) (wire.Message, err
 		return nil, err
 	// Defence: a frame's length allocates nothing above its kind's limit (CVE-2024-32972).
 	case size > spec.MaxBytes:
-		return nil, garbled{fmt.Errorf("%s: %d bytes, above its limit", kind, size)}
+		return c.skipOverlong(kind, size, r)
 	case spec.Stream != stream:
 		return nil, garbled{fmt.Errorf("%s: in the wrong stream", kind)}
 	}
@@ -221,22 +221,44 @@ func (c *conn) readFrame(stream wire.Stream, r *bufio.Reader) (wire.Message, err
 	return c.decode(frame)
 }
 
-// decode skips a message with a header or certificate of a later version, which an honest peer may send. Such an answer counts as a refusal.
+// decode skips a message with a header or certificate of a later version, which an honest peer may send.
 func (c *conn) decode(frame []byte) (wire.Message, error) {
 	m, err := wire.Decode(frame)
 	if errors.Is(err, chain.ErrLaterVersion) {
-		c.network.warnOfVersion.Do(func() {
-			c.network.cfg.Log.Warn("a peer has sent a header or certificate of a later version; if this node stops following the chain, upgrade it", "from", c.remote)
-		})
-		if wire.Kind(frame[0]).IsAnswer() {
-			return &wire.Refusal{ID: wire.BegunAnswerID(frame), Why: wire.NotHeld}, nil
-		}
-		return nil, nil
+		return c.inPlaceOfLater(frame), nil
 	}
 	if err != nil {
 		return nil, garbled{err}
 	}
 	return m, nil
+}
+
+// skipOverlong passes over a frame that is above its kind's limit, if a later version may be why. Any other is garbled.
+func (c *conn) skipOverlong(kind wire.Kind, size int, r *bufio.Reader) (wire.Message, error) {
+	if kind.IsVersioned() && size <= maxUnknownBytes {
+		start, err := r.Peek(min(size, wire.VersionBytes))
+		if err != nil {
+			return nil, err
+		}
+		if wire.BeginsLaterVersion(start) {
+			m := c.inPlaceOfLater(start)
+			c.network.traffic.received[kind].add(size)
+			_, err := r.Discard(size)
+			return m, err
+		}
+	}
+	return nil, garbled{fmt.Errorf("%s: %d bytes, above its limit", kind, size)}
+}
+
+// inPlaceOfLater takes the start of a frame of a later version. An answer counts as a refusal, and any other as nothing.
+func (c *conn) inPlaceOfLater(frame []byte) wire.Message {
+	c.network.warnOfVersion.Do(func() {
+		c.network.cfg.Log.Warn("a peer has sent a header or certificate of a later version; if this node stops following the chain, upgrade it", "from", c.remote)
+	})
+	if wire.Kind(frame[0]).IsAnswer() {
+		return &wire.Refusal{ID: wire.BegunAnswerID(frame), Why: wire.NotHeld}
+	}
+	return nil
 }
 
 // readAnswer leaves what has come with the account, so that the budget can free it while the peer is silent.
