@@ -3,6 +3,7 @@ package serve
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
@@ -12,6 +13,9 @@ import (
 // spareCopies is how many peers may fetch a block outside the cap, though the relay carries it.
 const spareCopies = 4
 
+// verdictTime is how long a waiting request goes without being judged again. Every turn looks at all of them.
+const verdictTime = 500 * time.Millisecond
+
 // exemptions records which new blocks have been sent outside the operator's cap. A block is new to a
 // peer if it is among the liveBlocks, and above the best header of the time when that peer joined.
 //
@@ -19,26 +23,46 @@ const spareCopies = 4
 // chain's own rate, and nothing by dialling again.
 type exemptions struct {
 	joinedAt map[*machine.Peer]uint64 // a height; empty without a cap
-	sentTo   map[part][]*machine.Peer
+	sentTo   map[place][]exemption
+}
+
+// place is the body, or the diff, of any block at a height.
+type place struct {
+	height uint64
+	isDiff bool
 }
 
 // part is a block's body, or its diff.
 type part struct {
-	block  chain.Ref
-	isDiff bool
+	place
+	hash chain.Hash
+}
+
+// exemption is one copy of a part.
+type exemption struct {
+	peer  *machine.Peer
+	hash  chain.Hash
+	spare bool // it is one of the spareCopies
 }
 
 func partsOf(wants []wire.Want) (parts []part) {
 	for _, w := range wants {
 		if w.Body {
-			parts = append(parts, part{w.Block, false})
+			parts = append(parts, part{place{w.Block.Height, false}, w.Block.Hash})
 		}
 		if w.Diff {
-			parts = append(parts, part{w.Block, true})
+			parts = append(parts, part{place{w.Block.Height, true}, w.Block.Hash})
 		}
 	}
 	return parts
 }
+
+func (s *Server) headerOf(p part) *chain.Header {
+	return s.chain.Header(chain.Ref{Height: p.height, Hash: p.hash})
+}
+
+// mayBeRelayed reports whether a block has segments. One whose header has left memory is taken to have them.
+func mayBeRelayed(h *chain.Header) bool { return h == nil || h.Segments > 0 }
 
 // mayExempt reports whether a request is only for new blocks, of which its peer has had no copy.
 func (s *Server) mayExempt(c *client, j *job) bool {
@@ -48,21 +72,56 @@ func (s *Server) mayExempt(c *client, j *job) bool {
 	}
 	parts := partsOf(j.request.(*wire.GetPayloads).Wants)
 	for i, p := range parts {
-		h, sentTo := s.chain.Header(p.block), s.exemptions.sentTo[p]
-		if h == nil || slices.Contains(sentTo, c.peer) || slices.Contains(parts[:i], p) || (h.Segments > 0 && len(sentTo) >= spareCopies) {
+		if !s.hasCopyFor(c.peer, p) || slices.ContainsFunc(parts[:i], func(other part) bool { return other.place == p.place }) {
 			return false
 		}
 	}
 	return len(parts) > 0
 }
 
+// hasCopyFor reports whether a peer may still have a part of a new block outside the cap.
+// A block below the finalized one has no header in memory, and is known by its height alone.
+func (s *Server) hasCopyFor(peer *machine.Peer, p part) bool {
+	h, spares := s.headerOf(p), 0
+	if h == nil && p.height > s.chain.Finalized().Height {
+		return false
+	}
+	for _, e := range s.exemptions.sentTo[p.place] {
+		switch {
+		case h != nil && e.hash != p.hash:
+		case e.peer == peer:
+			return false
+		case e.spare:
+			spares++
+		}
+	}
+	return !mayBeRelayed(h) || spares < spareCopies
+}
+
+// verdict is what mayExempt last said of a request.
+type verdict struct {
+	exempt bool
+	until  time.Time
+}
+
+// judge renews a request's verdict, and returns it.
+func (s *Server) judge(c *client, j *job, now time.Time) bool {
+	j.verdict = verdict{s.mayExempt(c, j), now.Add(verdictTime)}
+	return j.verdict.exempt
+}
+
 // nextIsExempt reports whether the peer's next turn is outside the cap. It first moves
 // such a request to the front, so that no new block waits behind the same peer's history.
-func (s *Server) nextIsExempt(c *client) bool {
+func (s *Server) nextIsExempt(c *client, now time.Time) bool {
 	if c.begun != nil {
 		return c.begun.exempt
 	}
-	i := slices.IndexFunc(c.queue, func(j *job) bool { return s.mayExempt(c, j) })
+	i := slices.IndexFunc(c.queue, func(j *job) bool {
+		if now.Before(j.verdict.until) {
+			return j.verdict.exempt
+		}
+		return s.judge(c, j, now)
+	})
 	if i > 0 {
 		j := c.queue[i]
 		c.queue = slices.Insert(slices.Delete(c.queue, i, i+1), 0, j)
@@ -70,21 +129,22 @@ func (s *Server) nextIsExempt(c *client) bool {
 	return i >= 0
 }
 
-// use records a peer's copies, and forgets those of blocks that are no longer new.
-func (e *exemptions) use(peer *machine.Peer, wants []wire.Want, best uint64) {
-	maps.DeleteFunc(e.sentTo, func(p part, _ []*machine.Peer) bool { return p.block.Height+liveBlocks <= best })
+// exempt records a peer's copies, and forgets those of blocks that are no longer new.
+func (s *Server) exempt(peer *machine.Peer, wants []wire.Want) {
+	e, best := &s.exemptions, s.chain.Best().Height
+	maps.DeleteFunc(e.sentTo, func(p place, _ []exemption) bool { return p.height+liveBlocks <= best })
 	for _, p := range partsOf(wants) {
-		e.sentTo[p] = append(e.sentTo[p], peer)
+		e.sentTo[p.place] = append(e.sentTo[p.place], exemption{peer, p.hash, mayBeRelayed(s.headerOf(p))})
 	}
 }
 
-// refund undoes use for the blocks that an answer, which may be nil, does not have.
+// refund undoes exempt for the blocks that an answer, which may be nil, does not have.
 func (e *exemptions) refund(peer *machine.Peer, asked *wire.GetPayloads, answer wire.Message) {
 	unmet := asked.Wants
 	if payloads, ok := answer.(*wire.Payloads); ok {
 		unmet = unmet[wantsMet(asked, payloads):]
 	}
 	for _, p := range partsOf(unmet) {
-		e.sentTo[p] = slices.DeleteFunc(e.sentTo[p], func(other *machine.Peer) bool { return other == peer })
+		e.sentTo[p.place] = slices.DeleteFunc(e.sentTo[p.place], func(sent exemption) bool { return sent.peer == peer && sent.hash == p.hash })
 	}
 }

@@ -76,3 +76,52 @@ func TestNoPeerEscapesTheCapWithoutBound(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsThatWaitForTheCapAreNotJudgedAgainAtEveryTurn(t *testing.T) {
+	const each = 50
+	b, peers := spentCap(20)
+	b.segments = 1
+	b.moveTo(topHeight)
+	for range each {
+		for _, p := range peers {
+			b.ask(p, topHeight, true)
+		}
+	}
+	if b.run(time.Second); b.lookups > 5*each*len(peers) || b.answers(peers...) != spareCopies {
+		t.Errorf("%d requests cost %d lookups, and had %d answers", each*len(peers), b.lookups, b.answers(peers...))
+	}
+}
+
+func TestRequestsThatWaitTogetherShareOneExemption(t *testing.T) {
+	b, peers := spentCap(20)
+	b.moveTo(topHeight)
+	for range 10 {
+		for _, p := range peers {
+			b.ask(p, topHeight, true)
+		}
+	}
+	if b.run(2 * time.Second); b.answers(peers...) != len(peers) {
+		t.Errorf("%d peers had %d copies", len(peers), b.answers(peers...))
+	}
+}
+
+func TestANewBlockThatIsAlreadyFinalIsExemptForAFewPeersThatLackIt(t *testing.T) {
+	for segments, want := range []int{spareCopies, 0} {
+		b, peers := spentCap(20)
+		prompt, late := peers[:10], peers[10:]
+		b.segments = uint16(segments)
+		b.moveTo(topHeight)
+		for _, p := range prompt {
+			b.ask(p, topHeight-5, true)
+		}
+		b.run(time.Second)
+		before := b.answers(prompt...)
+		b.final = topHeight - 1
+		for _, p := range peers {
+			b.ask(p, topHeight-5, true)
+		}
+		if b.run(time.Second); b.answers(prompt...) != before || b.answers(late...) != want {
+			t.Errorf("with %d segments: %d second copies, and %d first ones, want %d", segments, b.answers(prompt...)-before, b.answers(late...), want)
+		}
+	}
+}

@@ -38,6 +38,8 @@ type bench struct {
 	up         float64       // its rate, if not 1 GB a second
 	expected   uint64        // the height of a block that is on its way
 	segments   uint16        // of every block
+	final      uint64        // if set, the finalized height, below which Header finds nothing
+	lookups    int           // calls of Header
 }
 
 type timer struct {
@@ -123,6 +125,9 @@ func (b *bench) Best() *chain.Header                         { return b.best }
 func (b *bench) Holders(uint64, *machine.Peer) []wire.Holder { return nil }
 
 func (b *bench) Header(block chain.Ref) *chain.Header {
+	if b.lookups++; block.Height < b.final {
+		return nil
+	}
 	return &chain.Header{Fields: chain.Fields{Height: block.Height, Segments: b.segments}}
 }
 
@@ -131,7 +136,7 @@ func (b *bench) ShowFinal(*machine.Peer, uint64) {}
 func (b *bench) Expects(block chain.Ref) bool { return block.Height == b.expected }
 
 func (b *bench) Finalized() *chain.Header {
-	return &chain.Header{Fields: chain.Fields{Height: topHeight - 900}}
+	return &chain.Header{Fields: chain.Fields{Height: cmp.Or(b.final, topHeight-900)}}
 }
 
 func (b *bench) ReadHeaders(_ chain.Ref, _ uint64, _ int, done func([]*chain.Header)) {

@@ -83,7 +83,7 @@ func (s *Server) next(now time.Time) (best *client, whole bool) {
 	full, room, mayResume := s.uplinkFull(), s.room(), s.mayResume()
 	sharedFull := s.sharedLinkFull()
 	for _, c := range s.clients {
-		if exempt := s.config.UploadBytesPerSec > 0 && s.nextIsExempt(c); !exempt && !withinCap {
+		if exempt := s.config.UploadBytesPerSec > 0 && s.nextIsExempt(c, now); !exempt && !withinCap {
 			continue
 		}
 		j := c.head()
@@ -119,6 +119,10 @@ func (s *Server) next(now time.Time) (best *client, whole bool) {
 		if best == nil || c.group.bytes < best.group.bytes || (c.group.bytes == best.group.bytes && c.served < best.served) {
 			best, whole = c, fitsWhole
 		}
+	}
+	// Nothing passes the cap on an old verdict: another request may have taken the copy since.
+	if best != nil && !withinCap && best.begun == nil && !s.judge(best, best.queue[0], now) {
+		return s.next(now)
 	}
 	return best, whole
 }
@@ -175,7 +179,7 @@ func (s *Server) start(c *client, j *job, whole bool) {
 	j.owed = j.recent && c.arrears.due()
 	j.senior = j.recent && !j.owed && !s.yields(c, j)
 	if j.exempt = s.mayExempt(c, j); j.exempt {
-		s.exemptions.use(c.peer, j.request.(*wire.GetPayloads).Wants, s.chain.Best().Height)
+		s.exempt(c.peer, j.request.(*wire.GetPayloads).Wants)
 	}
 	s.beginReading(c, j, whole)
 }
