@@ -14,6 +14,12 @@ func (s *Stages) HasCertificate(block chain.Ref) bool { return s.finality.HasCer
 // Conflict is the certificate that has halted the node by contradicting another, or nil.
 func (s *Stages) Conflict() *chain.Certificate { return s.finality.Conflict() }
 
+// EndsRun reports whether a final block has no final child yet.
+func (s *Stages) EndsRun(block chain.Ref) bool { return s.finality.EndsRun(block) }
+
+// PassedBy reports whether the node has halted for good because a higher final chain does not have a final block.
+func (s *Stages) PassedBy(block chain.Ref) bool { return s.finality.PassedBy(block) }
+
 // CanJudgeCertificate fails unless the head's chain has a block at a height, which is known to
 // agree with finality, and has not been replaced since an earlier status.
 func (s *Stages) CanJudgeCertificate(height uint64, since Status) error {

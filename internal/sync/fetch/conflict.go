@@ -15,11 +15,31 @@ const conflictGap = 2 * time.Second
 // certificate, and only the highest spreads by itself. One that an operator has forced on this node
 // alone has been final for nobody, so it stays here.
 func (g *gossip) noteConflict() {
-	c := g.chain.Conflict()
-	if c != nil && !g.finality.conflicting && slices.ContainsFunc(g.suppliers, func(s *supplier) bool { return s.lowerCertified == c.Block }) {
+	if c := g.publicConflict(); c != nil && !g.finality.conflicting {
 		g.finality.conflicting = true
 		g.spreadConflict(c, g.chain.Certificate())
 	}
+}
+
+// publicConflict is the lower of the certificates that have halted the node, if a peer has brought it.
+func (g *gossip) publicConflict() *chain.Certificate {
+	if c := g.chain.Conflict(); c != nil && slices.ContainsFunc(g.suppliers, func(s *supplier) bool { return s.lowerCertified == c.Block }) {
+		return c
+	}
+	for _, c := range g.finality.brought {
+		if g.chain.PassedBy(c.Block) {
+			return c
+		}
+	}
+	return nil
+}
+
+// noteBrought keeps a peer's certificate until a higher one has been linked down to it. Only then does a conflict between them show.
+func (g *gossip) noteBrought(c *chain.Certificate) {
+	f := &g.finality
+	f.brought = append(slices.DeleteFunc(f.brought, func(old *chain.Certificate) bool {
+		return old.Block == c.Block || !g.chain.EndsRun(old.Block)
+	}), c)
 }
 
 // spreadConflict sends every peer two certificates in turn, for as long as the node runs.

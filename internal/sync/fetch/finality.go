@@ -16,7 +16,8 @@ type finality struct {
 	latest *chain.Certificate
 	burst  int // peers that the next round goes to
 
-	conflicting bool // spreadConflict has begun
+	brought     []*chain.Certificate // by peers, for blocks that end a run of final headers
+	conflicting bool                 // spreadConflict has begun
 }
 
 func (g *gossip) takeCertificate(s *supplier, c *chain.Certificate) {
