@@ -28,6 +28,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1323](bugs/B1323-random-worlds.md) | In about one simulated random network in ten, some nodes are seconds late or slow to go live. On a heavy chain, one without UDP may never go live, or stay behind. | open | 5: P41, P42 |
 | [B1325](bugs/B1325-real-costs.md) | A node with a slow disk and a thin link, or with a very slow disk, catches up late. | partly open | 5: P41, P42 |
 | [B1268](bugs/B1268-every-path-thin.md) | A node whose every path is thin falls half a minute behind, though together they suffice. It takes only plain use, and the node refuses queries meanwhile. | open | 5: P42 |
+| [B1581](bugs/B1581-cap-strands-a-returning-peer.md) | A peer that falls 32 blocks behind never catches up, if its only source has an `--upload-limit` below the chain's rate. A limit above that rate avoids it. | partly open | The help of `--upload-limit` |
 | [B38](bugs/B38-thin-uplinks.md) | Among hundreds of nodes whose uplinks have under three times the rate of a chain of blocks of 10 to 50 KB, nearly all can be 10 to 40 s behind for minutes after a cold start. A hundred such nodes keep up. Uplinks of over three times what the relay takes avoid it. | partly open | 5: P42 |
 | [B39](bugs/B39-sites.md) | A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain. | partly open | 5: P42 |
 | [B200](bugs/B200-thin-bootstraps.md) | If hundreds of nodes start at once, and the few that listen are all thin, one in twenty-five is not live for 30 to 60 s. Give them a listener with a wide uplink as a bootstrap. | partly open | 5: P41 |

@@ -21,5 +21,5 @@ A lower certificate that an operator forces on one node still halts only that no
 
 ## Cost
 
-Availability: once the finality key has contradicted itself in public, the whole network now halts, where a part of it could go on by luck. An emptied node halts again while any node that spreads the conflict is running.
+Availability: once the finality key has contradicted itself in public, the whole network now halts, where a part of it could go on by luck. An emptied node halts again while any node that spreads the conflict is running, unless it has a checkpoint above the conflict.
 A node that restarts stays halted, and spreads it again only if a peer brings it again.

@@ -593,3 +593,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1576](B1576-geth-stuck-in-a-deep-reorg.md) | With `--gcmode archive` alone, geth got stuck in a deep reorg soon after a start | fixed |
 | [B1577](B1577-crowd-takes-the-rate-of-transactions.md) | Over a thousand addresses left others no share of the rate for transactions | fixed |
 | [B1578](B1578-old-lean-node-lags-among-upgraded-peers.md) | A node of `d759740e` on a thin link fell behind once its peers were upgraded | fixed |
+| [B1580](B1580-queued-requests-fill-a-capped-loop.md) | Queued requests took a whole core of a node with `--upload-limit` | fixed |
+| [B1581](B1581-cap-strands-a-returning-peer.md) | A peer of a node with `--upload-limit` fell behind for good after a restart of 5 s | partly open |
+| [B1582](B1582-longer-later-version-is-banned.md) | A later version's certificate still got its sender banned if it was longer | fixed |
+| [B1583](B1583-catching-up-node-keeps-a-conflict.md) | A node that met conflicting certificates while it caught up did not spread them | fixed |
