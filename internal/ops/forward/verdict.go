@@ -15,7 +15,7 @@ func verdictOf(status int, body []byte) error {
 	var reply struct {
 		Version string         `json:"jsonrpc"`
 		Result  jsontext.Value `json:"result"`
-		Error   struct {
+		Error   *struct {
 			Code    int    `json:"code"`
 			Message string `json:"message"`
 		} `json:"error"`
@@ -23,13 +23,13 @@ func verdictOf(status int, body []byte) error {
 	isJSON := json.Unmarshal(body, &reply) == nil
 	switch {
 	case !isJSON:
-	case reply.Error.Code != 0:
+	case reply.Error != nil && reply.Error.Code != 0:
 		if isVerdict(status, reply.Version, reply.Error.Code) {
 			return refusalOf(&api.Error{Code: reply.Error.Code, Message: fmt.Sprintf("%.500s", reply.Error.Message)})
 		}
 	case status == http.StatusOK && reply.Result.Kind() == 'f':
 		return api.ErrRejected
-	case status == http.StatusOK && len(reply.Result) > 0:
+	case status == http.StatusOK && len(reply.Result) > 0 && reply.Error == nil:
 		return nil
 	}
 	return &failure{summary: fmt.Sprintf("gave HTTP %d and no verdict", status), cause: fmt.Errorf("HTTP %d: %.200q", status, body), maybeTaken: !turnsAway(status), status: status}
