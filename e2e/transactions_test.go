@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tessel-network/tessel/api"
@@ -146,4 +147,32 @@ func TestNginxFindsTheOneLiveNodeThoughItHasSetAllAside(t *testing.T) {
 		})
 	}
 	callers.Wait()
+}
+
+func TestHAProxyPassesCallsOnWhileEveryNodeIsStale(t *testing.T) {
+	testmark.Long(t)
+	t.Parallel()
+	needBalancers(t)
+	var probes atomic.Int32
+	node := new(failingNodes)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/readyz" {
+			node.ServeHTTP(w, r)
+		} else if probes.Add(1) > 2 {
+			http.Error(w, "stale", http.StatusServiceUnavailable)
+		}
+	}))
+	defer server.Close()
+	front := startBalancer(t, "haproxy", []place{newPlace(t, ""), newPlace(t, ""), {rpc: server.Listener.Addr().String()}})
+	await(t, "more failed checks than take a node out", func() bool { return probes.Load() > 7 })
+	for _, method := range []string{"tessel_sendTransaction", "tessel_getState"} {
+		for range 6 {
+			if err := front.Call(t.Context(), method, nil, nil); err != nil {
+				t.Fatal(method, "got", err)
+			}
+		}
+		if calls := node.follow(""); calls != 6 {
+			t.Errorf("6 calls of %s were made %d times", method, calls)
+		}
+	}
 }
