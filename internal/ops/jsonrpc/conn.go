@@ -45,6 +45,9 @@ type conn struct {
 
 	ctx    context.Context // ends when the connection is aborted
 	cancel context.CancelFunc
+	// calls is what methods get over HTTP. A stop ends it before ctx, so that a reply which has begun can be finished.
+	calls     context.Context
+	stopCalls context.CancelCauseFunc
 
 	lasting     atomic.Int32 // its subscriptions, and tasks that wait for news
 	answered    atomic.Bool  // something has been written
@@ -85,6 +88,7 @@ func (s *Server) newConn(socket socketConn) (*conn, error) {
 	})
 	c := &conn{socketConn: socket, raw: raw, server: s, farewell: refuseRequest}
 	c.ctx, c.cancel = context.WithCancel(context.WithValue(context.Background(), taskKey{}, &c.task))
+	c.calls, c.stopCalls = context.WithCancelCause(c.ctx)
 	c.activeAt.Store(time.Now().UnixNano())
 	s.callers.add(c)
 	c.task.conn = c
@@ -175,6 +179,19 @@ func (c *conn) dismiss(why error) {
 	if c.farewell != nil {
 		c.farewell(c, why)
 	}
+	c.abort()
+}
+
+// stop dismisses the connection, unless an HTTP reply has begun. Then it fails the calls that are left, and allows time to send their errors.
+func (c *conn) stop() {
+	c.farewellMu.Lock()
+	defer c.farewellMu.Unlock()
+	if c.farewell == nil {
+		c.stopCalls(errStopping)
+		time.AfterFunc(closeGrace, c.abort)
+		return
+	}
+	c.farewell(c, errStopping)
 	c.abort()
 }
 

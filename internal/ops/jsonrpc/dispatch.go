@@ -231,6 +231,7 @@ func (s *Server) answerOne(ctx context.Context, out *message, separator string, 
 		return
 	}
 	var result any
+	calls := cmp.Or(out.calls, ctx)
 	method, unrepeatable := s.methods[call.Method], slices.Contains(s.unrepeatable, call.Method)
 	switch {
 	case method == nil:
@@ -242,7 +243,7 @@ func (s *Server) answerOne(ctx context.Context, out *message, separator string, 
 	case unrepeatable && s.accepting.Err() != nil:
 		err = errStopping
 	case !first: // yielding before the first call would count a query that was merely paused as heavy
-		err = Yield(ctx)
+		err = Yield(calls)
 	}
 	if err == nil {
 		if unrepeatable {
@@ -251,14 +252,28 @@ func (s *Server) answerOne(ctx context.Context, out *message, separator string, 
 		if out.task.conn.relayed && slices.Contains(s.betterIfLive, call.Method) && s.unavailable() != nil {
 			all.notLive = true
 		}
-		result, err = method(ctx, call.Params.of(text))
+		result, err = method(calls, call.Params.of(text))
 		all.acted = all.acted || (unrepeatable && !errors.Is(err, api.ErrNotLive))
+	}
+	if err != nil && context.Cause(calls) == errStopping {
+		err = cutShort(err, unrepeatable)
 	}
 	if call.ID != nil {
 		out.unsent.WriteString(separator)
 		err = out.writeReply(ctx, call.ID, result, err)
 	}
 	all.notLive = all.notLive || errors.Is(err, api.ErrNotLive)
+}
+
+// cutShort returns the error of a call that a stop has cancelled. An unrepeatable method's own verdict stands.
+func cutShort(err error, unrepeatable bool) error {
+	switch {
+	case !unrepeatable:
+		return errStopping
+	case errors.Is(err, context.Canceled):
+		return errMayHaveActed
+	}
+	return err
 }
 
 // writeReply returns the error that the caller is told of, if any.

@@ -237,7 +237,7 @@ func (s *Server) route(w *response, r *http.Request, body []byte) {
 }
 
 func (s *Server) serveCall(w *response, call []byte) {
-	w.isJSON = true
+	w.isJSON, w.body.calls = true, w.conn.calls
 	w.conn.setAnswering(call)
 	s.answer(w.conn.ctx, &w.body, call, &w.outcome)
 	if w.body.length() > 0 {

@@ -55,6 +55,8 @@ type message struct {
 	sent   int
 	broken error // why it cannot be finished
 
+	calls context.Context // if not nil, methods get it in place of the context of the sending
+
 	// The newest frame has frameBytes of text, of which some are owed.
 	frameBytes, owed int
 	lastFrame        bool

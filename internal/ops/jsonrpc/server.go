@@ -209,7 +209,7 @@ func (s *Server) awaitHangUps() {
 func (s *Server) dismissAll(evenIfOwedVerdict bool) {
 	s.callers.each(func(c *conn) {
 		if evenIfOwedVerdict || !c.owesVerdict.Load() {
-			c.dismiss(errStopping)
+			c.stop()
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
@@ -36,6 +37,37 @@ func TestEachCallThatAStopCutsShortGetsItsOwnReply(t *testing.T) {
 			f.server.Close()
 			if reply, body := f.exchange(conn, ""); reply.StatusCode != c.status || strings.TrimSpace(body) != c.reply {
 				t.Errorf("it got %s: %s", reply.Status, body)
+			}
+		})
+	}
+}
+
+func TestAStopFinishesABatchWhoseReplyHasBegun(t *testing.T) {
+	testmark.Slow(t)
+	for name, c := range map[string]struct {
+		unrepeatable []string
+		want         error
+	}{
+		"a query":       {nil, errStopping},
+		"a transaction": {[]string{"wait"}, errMayHaveActed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, begun := serveWith(t, Config{Unrepeatable: c.unrepeatable}), make(chan struct{})
+			f.server.methods["wait"] = Typed(func(ctx context.Context, _ None) (bool, error) {
+				close(begun)
+				return false, Wait(ctx, make(chan struct{}))
+			})
+			conn := f.connectFrom(1)
+			_, _ = io.WriteString(conn, rawPost("", "["+repeat(2*FreeBytes)+","+call("wait", "null")+","+repeat(1)+"]"))
+			<-begun
+			f.server.Close()
+			_ = conn.SetDeadline(time.Time{}) // the stop may have outlasted it
+			const open = `{"jsonrpc":"2.0","id":1,`
+			answered := "[" + open + `"result":"` + strings.Repeat("x", 2*FreeBytes) + `"},`
+			rest := open + `"error":` + string(encodeError(c.want)) + "}," + open + `"error":` + string(encodeError(errStopping)) + "}]"
+			if _, body := f.exchange(conn, ""); strings.TrimSpace(body) != answered+rest {
+				t.Errorf("after the first answer came %.300q", strings.TrimPrefix(body, answered[:len(answered)-1]))
 			}
 		})
 	}
