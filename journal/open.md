@@ -13,6 +13,8 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the whole chain, if a value that it has lost is overwritten before its repair. | partly open | 2: P13, P18 |
 | [B1177](bugs/B1177-damage-that-costs-sound-state.md) | Two faults in one record, or damage just before an upgrade, can cost sound parts of the state too. | partly open | 2: P13 |
 | [B1420](bugs/B1420-any-peer-cost-the-only-state.md) | A node with a checkpoint gives up a state whose history is lost for a peer that proves one chunk and then leaves. It has none until another supplies it. | partly open | 2: P13 |
+| [B1430](bugs/B1430-state-given-up-for-a-useless-download.md) | A node without a checkpoint that has lost its state's history may give that state up for a peer's which it then cannot use. It must replay the chain, or be given a checkpoint. | partly open | 2: P13, P18 |
+| [B1548](bugs/B1548-salvage-fails-on-recent-history.md) | After damage to several of its files, a node can stop where it should repair its state. Moving `state/` away has it build or fetch that again. | partly open | P13 |
 | [B1136](bugs/B1136-wrong-checkpoint-costs-the-directory.md) | A node that has applied a losing branch under a wrong `--checkpoint` needs an empty directory. | partly open | P69 |
 | [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
 | [B1014](bugs/B1014-restart-while-one-is-gone.md) | A group of three waits for its operator if one member is gone and another restarts. | open | P91 |
@@ -22,13 +24,13 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node without pins, if it is cut off with a neighbour, approves a certificate for a dead branch. With a second watcher, that halts nodes. | partly open | P89 |
 | [B1269](bugs/B1269-slow-disk-never-begins-a-snapshot.md) | A node with a very slow disk may never begin to fetch the state, if over 128 blocks come during each of its commits. | partly open | 5: P41 |
 | [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 64 kbit/s or less, a node with several peers can stay behind a large block for good. | partly open | 5: P41, P42 |
+| [B1581](bugs/B1581-cap-strands-a-returning-peer.md) | A peer that falls 32 blocks behind never catches up, if its only source has an `--upload-limit` below the chain's rate. A limit above that rate avoids it. | partly open | The help of `--upload-limit` |
 | [B1267](bugs/B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip. The node falls ever further behind for as long as the crowd stays. | open | 5: P41, P42 |
 | [B310](bugs/B310-appointments-with-a-stranger.md) | Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
 | [B141](bugs/B141-asked-crowd.md) | About 100 hostile peers that leave answers unfinished can keep a node from taking full blocks from a peer that dialled it: for 16 minutes if that needs 30 s for one, and for hours if it is far slower. Pin a peer that can be dialled. | partly open | 5: P41, P55, P83 |
 | [B1323](bugs/B1323-random-worlds.md) | In about one simulated random network in ten, some nodes are seconds late or slow to go live. On a heavy chain, one without UDP may never go live, or stay behind. | open | 5: P41, P42 |
 | [B1325](bugs/B1325-real-costs.md) | A node with a slow disk and a thin link, or with a very slow disk, catches up late. | partly open | 5: P41, P42 |
 | [B1268](bugs/B1268-every-path-thin.md) | A node whose every path is thin falls half a minute behind, though together they suffice. It takes only plain use, and the node refuses queries meanwhile. | open | 5: P42 |
-| [B1581](bugs/B1581-cap-strands-a-returning-peer.md) | A peer that falls 32 blocks behind never catches up, if its only source has an `--upload-limit` below the chain's rate. A limit above that rate avoids it. | partly open | The help of `--upload-limit` |
 | [B38](bugs/B38-thin-uplinks.md) | Among hundreds of nodes whose uplinks have under three times the rate of a chain of blocks of 10 to 50 KB, nearly all can be 10 to 40 s behind for minutes after a cold start. A hundred such nodes keep up. Uplinks of over three times what the relay takes avoid it. | partly open | 5: P42 |
 | [B39](bugs/B39-sites.md) | A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain. | partly open | 5: P42 |
 | [B200](bugs/B200-thin-bootstraps.md) | If hundreds of nodes start at once, and the few that listen are all thin, one in twenty-five is not live for 30 to 60 s. Give them a listener with a wide uplink as a bootstrap. | partly open | 5: P41 |

@@ -258,9 +258,16 @@ func TestHarmedStatesAreSalvaged(t *testing.T) {
 func TestHarmedStatesAreMended(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
-	harmStates(t, nil, func(r *rand.Rand, _ chain.Ref) stages.Config {
-		return stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(3) / 2 * r.Uint64N(12)}
-	})
+	harmStates(t, nil, replayedFromBlockZero)
+}
+
+func replayedFromBlockZero(r *rand.Rand, _ chain.Ref) stages.Config {
+	return stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(3) / 2 * r.Uint64N(12)}
+}
+
+func TestBugASalvageThatMeetsDamagedHistoryStopsTheNode(t *testing.T) {
+	testmark.KnownRace(t, "B1548") // any change to the files draws the harms anew
+	harmStatesOfSeeds(t, 98, 1, nil, replayedFromBlockZero)
 }
 
 // TestHarmedStatesAreRepairedOnASmallDisk is either of those, with little room and no hard links.
@@ -275,7 +282,11 @@ func TestHarmedStatesAreRepairedOnASmallDisk(t *testing.T) {
 func withNeitherRoomNorLinks(n *node) { n.free, n.noLinks = func() int64 { return 50 << 20 }, true }
 
 func harmStates(t *testing.T, setDisk func(*node), configure func(r *rand.Rand, final chain.Ref) stages.Config) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	harmStatesOfSeeds(t, *firstSeed, *seeds, setDisk, configure)
+}
+
+func harmStatesOfSeeds(t *testing.T, first, count uint64, setDisk func(*node), configure func(r *rand.Rand, final chain.Ref) stages.Config) {
+	for seed := first; seed < first+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w, r := newWorld(), seeded(seed)

@@ -558,6 +558,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1351](B1351-files-that-differ-about-final-blocks.md) | One member's stale genesis file stopped the chain, though the blocks in question were final | fixed |
 | [B1352](B1352-hung-node-fills-the-disk.md) | A member whose node hung forgot no block while finality was prompt, and filled its disk | fixed |
 | [B1353](B1353-stale-member-fills-the-disk.md) | A member that had missed a rotation forgot no block, and would fill its disk | fixed |
+| [B1354](B1354-repair-test-waits-for-a-probe.md) | Two tests of bursts failed now and then under the race detector | fixed |
 | [B1380](B1380-snapshot-waits-for-a-pruned-block.md) | A new node idled for a minute beside a peer that had pruned its next block | fixed |
 | [B1381](B1381-headers-grow-in-a-stall.md) | The headers in memory grew for as long as finality stalled | fixed |
 | [B1382](B1382-repair-marks-a-loser-as-final.md) | A repair amid a deep reorg saved a losing block's header as final, and the node halted | fixed |
@@ -566,7 +567,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1422](B1422-unknown-hash-reads-the-index.md) | On a very long chain, one call for an unknown hash reads most of the index | open |
 | [B1423](B1423-import-into-a-slice-misreported.md) | An import said that it had left out the blocks of the node's slice | fixed |
 | [B1424](B1424-many-lost-parts-take-quadratic-time.md) | A repair of very many lost parts went through all of them for each chunk | fixed |
-| [B1430](B1430-state-given-up-for-a-useless-download.md) | A node without a checkpoint gave up a whole state for a peer's, which it could not use | fixed |
+| [B1430](B1430-state-given-up-for-a-useless-download.md) | A node without a checkpoint gave up a whole state for a peer's, which it could not use | partly open |
 | [B1431](B1431-head-block-not-read.md) | An archive emptied its state without having read its head block | fixed |
 | [B1432](B1432-swapped-pages-cost-the-buckets.md) | A file of buckets that was swapped with one of pages was deleted | fixed |
 | [B1433](B1433-later-chunk-replaces-a-sound-value.md) | One bad bit cost a replay if a later block had overwritten a sound neighbour | fixed |
@@ -581,7 +582,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1545](B1545-pending-nonce-forgets-a-payment.md) | The pending nonce forgot an accepted payment, and the next one replaced it | fixed |
 | [B1546](B1546-client-spoils-a-key-in-the-url.md) | The Go client spoiled a key in a URL's query | fixed |
 | [B1547](B1547-follower-gives-up-on-a-cut-off-node.md) | A `Follower` gave up because the one node that answered was cut off on a losing branch | fixed |
-| [B1548](B1548-salvage-fails-on-recent-history.md) | Damage to the history of the last few blocks stopped a running node | fixed |
+| [B1548](B1548-salvage-fails-on-recent-history.md) | Damage to the history of the last few blocks stopped a running node | partly open |
 | [B1549](B1549-halted-node-approves-rivals.md) | A halted node said that a block descends from its rival | fixed |
 | [B1550](B1550-wrong-key-binds-the-watcher.md) | After one run with the wrong finality key, a watcher refused to work with the right one | fixed |
 | [B1570](B1570-upload-limit-caps-new-blocks.md) | `--upload-limit` held back new blocks that were fetched by hash | fixed |
@@ -597,3 +598,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1581](B1581-cap-strands-a-returning-peer.md) | A peer of a node with `--upload-limit` fell behind for good after a restart of 5 s | partly open |
 | [B1582](B1582-longer-later-version-is-banned.md) | A later version's certificate still got its sender banned if it was longer | fixed |
 | [B1583](B1583-catching-up-node-keeps-a-conflict.md) | A node that met conflicting certificates while it caught up did not spread them | fixed |
+| [B1600](B1600-refusal-reported-as-accepted.md) | A refused transaction was reported as accepted, if the error had no code | fixed |
+| [B1601](B1601-haproxy-on-a-quiet-chain.md) | The HAProxy file passed no call on once the chain had been quiet | fixed |
+| [B1602](B1602-stop-cuts-off-a-begun-batch.md) | A clean stop cut off a batch whose reply had begun | fixed |
