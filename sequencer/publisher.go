@@ -38,8 +38,11 @@ type delivery struct {
 
 func (p *publisher) run(ctx context.Context) {
 	for ticks, check := time.Tick(checkPeriod), false; ; {
-		current := p.s.cfg.Group.Current() // first, since an entry that makes it so may also leave this tip
+		// The group must be current on both sides of this read. An entry that makes it so may
+		// also leave this tip, and one that commits once it no longer is may be a rival.
+		current := p.s.cfg.Group.Current()
 		now := p.s.journal.State()
+		current = current && p.s.cfg.Group.Current()
 		if now.Base != nil {
 			d := p.deliver(ctx, now.Base, current, false)
 			if errors.Is(d.err, chain.ErrInvalid) || (d.err == nil && check) {
