@@ -10,8 +10,10 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1122](bugs/B1122-retired-key-proves-freshness.md) | A thief with a retired key, if it is a starting node's only source, can make it answer from a forged chain. A `finalHeight` in the genesis, or a checkpoint past the rotation, prevents that. | partly open | 3: P24, P53 |
 | [B1013](bugs/B1013-majority-on-old-disks.md) | A group cannot detect that a majority has returned on old disks at once, and loses the confirmed blocks that no machine still has. | partly open | 2: P90 |
 | [B1044](bugs/B1044-old-disks-sign-rivals.md) | It then also signs rivals of confirmed blocks that only unreachable peers have. | partly open | 2: P90 |
+| [B1350](bugs/B1350-unheard-members-count-as-agreeing.md) | If a majority gets a rotation's genesis file only a second before it, and the leader lacks that file, a few confirmed blocks are replaced. | partly open | 2: P90 |
 | [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the whole chain, if a value that it has lost is overwritten before its repair. | partly open | 2: P13, P18 |
 | [B1177](bugs/B1177-damage-that-costs-sound-state.md) | Two faults in one record, or damage just before an upgrade, can cost sound parts of the state too. | partly open | 2: P13 |
+| [B1432](bugs/B1432-swapped-pages-cost-the-buckets.md) | If two files of the state are swapped after a crash, the node deletes sound parts of it. | partly open | 2: P13 |
 | [B1420](bugs/B1420-any-peer-cost-the-only-state.md) | A node with a checkpoint gives up a state whose history is lost for a peer that proves one chunk and then leaves. It has none until another supplies it. | partly open | 2: P13 |
 | [B1430](bugs/B1430-state-given-up-for-a-useless-download.md) | A node without a checkpoint that has lost its state's history may give that state up for a peer's which it then cannot use. It must replay the chain, or be given a checkpoint. | partly open | 2: P13, P18 |
 | [B1548](bugs/B1548-salvage-fails-on-recent-history.md) | After damage to several of its files, a node can stop where it should repair its state. Moving `state/` away has it build or fetch that again. | partly open | P13 |
@@ -55,7 +57,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 ## Not yet settled
 
-- By reading, a group may still give up a confirmed block if a majority's genesis files change in the second before a rotation, or while the leader cannot ask them ([B1350](bugs/B1350-unheard-members-count-as-agreeing.md)). Nobody has tried to reproduce that.
+- By reading, a group may give up confirmed blocks if its members have three different genesis files, and the one with the right file is away ([B1351](bugs/B1351-files-that-differ-about-final-blocks.md)). Nobody has tried to reproduce that.
 - While a small node reads a folded header, its status says `syncing`, so `tessel-engine` may refuse wallets for that moment ([B1233](bugs/B1233-refusal-when-finality-jumps.md)).
 - With simulated fsyncs of 4 to 8 s, the lab once reported a refusal that had not lapsed after 11 s. One call in a storm of the store got `-32603`. Neither is traced.
 - Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Two dials that cross are the likely cause, but it did not show in 92 more runs.

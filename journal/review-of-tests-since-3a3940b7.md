@@ -61,4 +61,10 @@ Four more such models reviewed the changes from there up to `47047b0e`, by readi
 | `stays_at_tip` | It counts from the rig's submission, and not from the block's date | Was wrong. A first version also excused a source that stalls, and was narrowed |
 | The manual | A proof of the past may hash 128 pages, and not 16. A large reply may be cut if its block goes. An observer can force a redial | **New exceptions,** for what the code already did |
 
-Nobody has reviewed what changed after that commit. That includes `too-thin-for-chunks`, whose new bound was widened for one draw of three, and B1354's two tests, which now run under the race detector only at a given rate.
+Another reviewed the rest, up to `f1085920`. It accepted that B1354's two tests run under the race detector only at a given rate. It found these weaker, all of which had only just been added to CI:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `too-thin-for-chunks` | Its new bound must hold in two draws of three, and a wider one in all | **Widened after a failure that was not traced,** and that may be a regression |
+| `stalls/06-false-site`, `stalls/08-clump-refusal` | They may fail, within bounds | **Weaker.** Open as B38 and B1502 |
+| `stalls/12-tiny-blocks` | Two seeds of five must pass, where seed 1 had to | **Weaker.** Open as B1501 |

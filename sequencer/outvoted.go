@@ -55,7 +55,7 @@ func (m *member) checkAgreed(height uint64) error {
 		}
 	}
 	switch now := m.journal.State(); {
-	case agreeing+refuted >= majority && refuted < majority: // they can never build by their files, and they save what the others build
+	case refuted == len(against) && agreeing+refuted >= majority && refuted < majority: // they can never build by their files, and they save what the others build
 		return nil
 	case contested && now.Tip != nil && now.Disowned == nil && (m.hasPeers || fit < majority):
 		return errContested

@@ -1,5 +1,7 @@
 # B1350. After a cut, a leader that had missed a rotation confirmed blocks that the majority gave up
 
+**Partly open.** If a majority gets the new file within about a second before the rotation, and the leader lacks it, a few confirmed blocks are still replaced.
+
 ## How it showed
 
 Found by a tester (a model) of the fix of [B1068](B1068-leader-misses-a-rotation.md), on real processes. Only the leader lacked the rotation at block N. The members were cut off for 6 s just before it.
@@ -25,3 +27,8 @@ Agreement takes evidence. A leader signs only if it has heard, in its own term, 
 ## Cost
 
 After a cut, the first block can come about 3 s later. A member's word stands until it is next heard, so a block that is signed while a majority's files are being changed counts as signed before the change.
+
+## What a later tester found
+
+Report `t-final/02`, by a tester (a model), on real processes. A member that has restarted with the new file saves blocks while the leader still counts its old one. Three confirmed blocks were replaced.
+`TestAMemberThatHasRestartedDoesNotCountWithItsOldFile` is expected to fail. The fix to try is that a restarted member saves no block until the leader has asked it again.

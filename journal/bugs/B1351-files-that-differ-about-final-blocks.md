@@ -24,3 +24,8 @@ The leader checks that block's signature against its own file. Its node's word a
 ## Cost
 
 A member that lacks a majority asks its node for each new finalized header. Until block N is final, two members of three whose files differ there still wait for the third, since its file decides.
+
+## What a later tester found
+
+Report `t-final/01`, by a tester (a model), on real processes. This fix let a member that had missed one rotation make a majority for a leader that missed the next, and 29 heights were confirmed twice.
+Such a member now counts only if no other is against the block. `TestAMemberThatMissedAFinalRotationMakesNoMajorityForALeaderThatMissedTheNext` was seen to fail without that. By reading, the case remains while the one member with the right file is away.

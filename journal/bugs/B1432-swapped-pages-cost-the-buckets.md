@@ -1,5 +1,7 @@
 # B1432. A file of buckets that was swapped with one of pages was deleted
 
+**Partly open.** A swapped file that has a tail from a crash is not recognised, and its sound buckets are deleted.
+
 ## How it showed
 
 Report `t-store/02`. Found by a tester (a model) of the repair of the state, on real processes. A `.pages` and an `.extents` file had each other's names. The node took one copy of the pages for damaged, wrote them anew, and deleted the file that held all its buckets (P13).
@@ -19,3 +21,8 @@ A file also counts as one of pages if all that follows the listed length is one 
 ## Cost
 
 A start reads a few bytes of each such file.
+
+## What a later tester found
+
+Report `t-final/03`, by a tester (a model), on real processes. After a kill and a swap, a node lost from a third to nearly all of its state, since a file is known only by its exact length.
+`TestSwappedFilesGetTheirNamesBackThoughACrashHasLeftATail` is expected to fail. The fix to try is to know a file by a checksum.

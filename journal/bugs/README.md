@@ -554,7 +554,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1345](B1345-undecided-block-is-never-replayed.md) | `Replayed` never heard of a block that committed after `Proposal.Wait` had given `ErrUndecided` | fixed |
 | [B1346](B1346-finished-transfer-holds-the-journal.md) | A member that hung at the end of a transfer kept the leader from forgetting final blocks | fixed |
 | [B1347](B1347-replacement-lost-before-the-removal.md) | Two sound members of three could not be released if the third's replacement was lost too | fixed |
-| [B1350](B1350-unheard-members-count-as-agreeing.md) | After a cut, a leader that had missed a rotation confirmed blocks that the majority gave up | fixed |
+| [B1350](B1350-unheard-members-count-as-agreeing.md) | After a cut, a leader that had missed a rotation confirmed blocks that the majority gave up | partly open |
 | [B1351](B1351-files-that-differ-about-final-blocks.md) | One member's stale genesis file stopped the chain, though the blocks in question were final | fixed |
 | [B1352](B1352-hung-node-fills-the-disk.md) | A member whose node hung forgot no block while finality was prompt, and filled its disk | fixed |
 | [B1353](B1353-stale-member-fills-the-disk.md) | A member that had missed a rotation forgot no block, and would fill its disk | fixed |
@@ -569,7 +569,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1424](B1424-many-lost-parts-take-quadratic-time.md) | A repair of very many lost parts went through all of them for each chunk | fixed |
 | [B1430](B1430-state-given-up-for-a-useless-download.md) | A node without a checkpoint gave up a whole state for a peer's, which it could not use | partly open |
 | [B1431](B1431-head-block-not-read.md) | An archive emptied its state without having read its head block | fixed |
-| [B1432](B1432-swapped-pages-cost-the-buckets.md) | A file of buckets that was swapped with one of pages was deleted | fixed |
+| [B1432](B1432-swapped-pages-cost-the-buckets.md) | A file of buckets that was swapped with one of pages was deleted | partly open |
 | [B1433](B1433-later-chunk-replaces-a-sound-value.md) | One bad bit cost a replay if a later block had overwritten a sound neighbour | fixed |
 | [B1500](B1500-inherited-blocks.md) | Nodes are over 3 s late after a standby inherits a second's worth of full blocks | open |
 | [B1501](B1501-thin-publisher-answers-nobody.md) | Behind a thin publisher of tiny blocks, no node of a new network went live | partly open |
