@@ -179,8 +179,10 @@ func (l fakeLog) Append(e journal.Entry) <-chan error {
 		for _, m := range g.members {
 			if err == nil && !mute {
 				err = m.journal.Commit(decoded)
-				g.restarted.Store(false)
 			}
+		}
+		if !mute {
+			g.restarted.Store(false) // only now, since a real standby is current once it has the entry itself
 		}
 		if mute || unsure {
 			err = journal.ErrUnknown

@@ -67,7 +67,7 @@ func (p *publisher) deliver(ctx context.Context, tip *chain.Header, current, che
 	base, path := p.s.journal.Path(p.handed, tip.Ref())
 	follows := base == p.handed
 	p.handed = chain.Ref{}
-	inDoubt := len(path) > 0 && !current
+	inDoubt := (len(path) > 0 || !follows) && !current
 	if check || !follows || inDoubt {
 		status, err := p.s.cfg.Node.Status(ctx)
 		if err == nil && (!follows || !keepsUp(status, tip)) {
@@ -81,6 +81,10 @@ func (p *publisher) deliver(ctx context.Context, tip *chain.Header, current, che
 		}
 		if err != nil {
 			return delivery{err: err}
+		}
+		// The journal may have left this tip for the node's meanwhile, which then passes for its own.
+		if moved := p.s.journal.State().Base; inDoubt && moved != nil && moved.Ref() != tip.Ref() {
+			return p.deliver(ctx, moved, current, check)
 		}
 	}
 	taken, err := submitBranch(len(path), func(i int, whole bool) error { return p.submit(ctx, path[i].Ref(), whole) })

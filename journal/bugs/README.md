@@ -585,6 +585,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1548](B1548-salvage-fails-on-recent-history.md) | Damage to the history of the last few blocks stopped a running node | partly open |
 | [B1549](B1549-halted-node-approves-rivals.md) | A halted node said that a block descends from its rival | fixed |
 | [B1550](B1550-wrong-key-binds-the-watcher.md) | After one run with the wrong finality key, a watcher refused to work with the right one | fixed |
+| [B1551](B1551-publisher-races-a-move.md) | After a majority's restart, a member could still publish a rival of a lost block | fixed |
 | [B1570](B1570-upload-limit-caps-new-blocks.md) | `--upload-limit` held back new blocks that were fetched by hash | fixed |
 | [B1571](B1571-one-error-for-a-batch-at-a-stop.md) | A batch that a stop cut short got one error, with a null id | fixed |
 | [B1572](B1572-conflict-reaches-only-neighbours.md) | A conflict of certificates halted only the nodes next to it, and the rest went on answering | fixed |

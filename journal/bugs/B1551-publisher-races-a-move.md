@@ -1,0 +1,22 @@
+# B1551. After a majority's restart, a member could still publish a rival of a lost block
+
+## How it showed
+
+Found by CI, in which `TestADeposedLeadersBlockThatCommitsAfterAReleaseIsDroppedUnpublished` failed once under the race detector.
+
+## Cause
+
+The publisher read the journal's tip, and judged it later. If the journal had moved to the node's block by then, that block passed for the group's own, so the old tip no longer looked like its rival.
+The fake log also called a standby current before it had the entry, which a real one does not.
+
+## Fix
+
+While the group is in doubt, the publisher reads the tip again after its check, and starts anew if that has moved. The group must be current both before and after the first read. The fake is current only once all its members have the entry.
+
+## Tests
+
+That test, which then passed 1,800 times under the race detector. Nobody has reviewed the change to the fake.
+
+## Cost
+
+None.
