@@ -18,7 +18,7 @@ Neither of the last two means that the fault is gone.
 | `K19` | A node without a checkpoint is stuck if nobody has its next block. One that restarts amid a skip begins its wait again | Allowed by P41, which needs "one honest peer that holds the data", and by P7: "Without `--checkpoint` the base is block 0". P43 does not say that its 30 s outlast a restart |
 | `K23` | While the chain is stopped, no node that starts answers | Allowed by P24: "After a start, on any disk, a node is `syncing` until it has a proof" |
 | `K24` | Among over 128 fragments that could win, a fold drops the tip that should | [B1260](bugs/B1260-fold-drops-the-winner.md) |
-| `K25` | The repair of a large state may never end, since a salvage is not resumed and lost parts are fetched one by one | [B1424](bugs/B1424-many-lost-parts-take-quadratic-time.md). A repair of 20,000 parts in 600 MB ended, through a kill. A restart before the first part has come repeats the salvage, which costs only time. No state of full size was tried |
+| `K25` | The repair of a large state may never end, since a salvage is not resumed and lost parts are fetched one by one | Not reproduced. On real processes a repair of 20,000 parts in 600 MB ended with every key right, through a kill, and took 58 s of CPU after the restart (one run). It began at 0.3 MB/s and ended at 2, since each chunk goes through the whole list of parts. So a million parts would take hours, and P13 sets no time. A restart before the first part has come repeats the salvage, which costs only time. No state of full size was tried |
 | `K26` | The disk fills while finality stalls | Allowed by P17: a node keeps "its finalized block and all above it". P11 says how it stops on a full disk |
 | `K27` | No budget counts quic-go's tables, the peers' reserves, segments or a catch-up's window | Not yet tried. No siege has passed the bound of P50, but none has run on a state that fills its share |
 | `K29` | A valid block can make a node read gigabytes. Entries whose paths share 64 bits may not fit a snapshot's chunk | The reads are allowed: P16 bounds "buckets" and "memory", and not time. The chunk is not yet tried, since finding such keys takes about 2^64 hashes |

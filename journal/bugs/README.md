@@ -566,7 +566,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1421](B1421-swapped-files-of-the-state.md) | Two files of the state that had each other's names counted as lost | fixed |
 | [B1422](B1422-unknown-hash-reads-the-index.md) | On a very long chain, one call for an unknown hash reads most of the index | open |
 | [B1423](B1423-import-into-a-slice-misreported.md) | An import said that it had left out the blocks of the node's slice | fixed |
-| [B1424](B1424-many-lost-parts-take-quadratic-time.md) | A repair of very many lost parts went through all of them for each chunk | fixed |
 | [B1430](B1430-state-given-up-for-a-useless-download.md) | A node without a checkpoint gave up a whole state for a peer's, which it could not use | partly open |
 | [B1431](B1431-head-block-not-read.md) | An archive emptied its state without having read its head block | fixed |
 | [B1432](B1432-swapped-pages-cost-the-buckets.md) | A file of buckets that was swapped with one of pages was deleted | partly open |

@@ -77,7 +77,7 @@ func (s *Syncer) Finish() {
 			if progress.Highest > d.Highest {
 				d.wait = baseWait{}
 			}
-			d.advance(progress) // the next try need not read the same blocks
+			d.Progress = progress // the next try need not read the same blocks
 		}
 		if err != nil {
 			s.blame(r, err)

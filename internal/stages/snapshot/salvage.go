@@ -60,8 +60,7 @@ func (s *Syncer) keepSoundParts(d *download) {
 		if d.salvageFailed = err != nil; !s.loop.Succeeded(err) {
 			return
 		}
-		d.advance(progress)
-		d.unchecked = false
+		d.Progress, d.unchecked = progress, false
 		s.counters.Salvages++
 		s.loop.Log.Info("the sound parts of the damaged state are kept", "height", d.Highest, "share", d.share(), "lost_parts", len(d.Missing))
 	})
@@ -76,8 +75,7 @@ func (s *Syncer) refill(d *download) {
 		progress, _ = s.state.Importing()
 	}, func() {
 		if s.loop.Succeeded(err) {
-			d.advance(progress)
-			d.salvaging = false
+			d.Progress, d.salvaging = progress, false
 		}
 	})
 }

@@ -37,8 +37,6 @@ const (
 	// slackBlocks is how far below the certificate a peer's first chunk may be. It
 	// bounds the blocks that a hostile server can add to the download.
 	slackBlocks = 64
-	// listedParts are asked for at a time. A salvage may lack a million, and the list is gone through for each chunk.
-	listedParts = 1024
 	// chunkEntryBytes converts a chunk's size into writes, for its cost.
 	chunkEntryBytes = 128
 )
@@ -82,7 +80,6 @@ type Syncer struct {
 
 type download struct {
 	statedb.Progress
-	imported      float64             // the share outside Missing, which is long after a salvage
 	floor         uint64              // see Floor
 	above         uint64              // see Start
 	judged        uint64              // see judgeHeaders
@@ -124,11 +121,7 @@ type Start struct {
 
 // Begin starts a snapshot, or resumes one.
 func (s *Syncer) Begin(from Start) {
-	d := &download{floor: s.tree.Root().Height, above: from.Above}
-	if !from.Rooted {
-		from.Imported.Missing = []proof.Prefix{{}}
-	}
-	d.advance(from.Imported)
+	d := &download{Progress: from.Imported, floor: s.tree.Root().Height, above: from.Above}
 	// If the node has had a state, what is imported below the checkpoint may all have been salvaged from it.
 	maybeSalvaged := s.history.CheckedHeight() > 0 && from.Imported.Highest < s.finality.Checkpoint().Height
 	d.anchored = from.Rooted && !from.Damaged && !maybeSalvaged
@@ -137,6 +130,8 @@ func (s *Syncer) Begin(from Start) {
 	s.download = d
 	if from.Rooted {
 		s.head.BeginImport()
+	} else {
+		d.Missing = []proof.Prefix{{}}
 	}
 	s.unfinished = !d.replayable
 	if frozen := s.view.Frozen(); frozen != nil && !frozen.HasState {
@@ -196,11 +191,8 @@ func (d *download) share() float64 {
 	if d.unchecked {
 		return 0
 	}
-	return d.imported
+	return shareWithout(d.Missing)
 }
-
-// advance takes up the state's progress.
-func (d *download) advance(p statedb.Progress) { d.Progress, d.imported = p, shareWithout(p.Missing) }
 
 // describe says, for an operator, what the snapshot is doing. It is empty if there is none.
 func (s *Syncer) describe() string {
@@ -225,7 +217,7 @@ func (s *Syncer) describe() string {
 	return "fetching the state"
 }
 
-// Missing lists the first parts of a snapshot that are neither imported nor being
+// Missing lists the parts of a snapshot that are neither imported nor being
 // imported, and the lowest height at which a chunk will do.
 func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 	if s.sample != nil && !s.loop.Stopped() {
@@ -242,7 +234,7 @@ func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 			return 0, nil
 		}
 	}
-	return minHeight, statedb.Without(d.Missing[:min(len(d.Missing), listedParts+len(d.importing))], d.importing...)
+	return minHeight, statedb.Without(d.Missing, d.importing...)
 }
 
 // asksPeers reports that there is a snapshot, and that its chunks are to come from peers.
@@ -389,8 +381,7 @@ func (s *Syncer) importChunk(h *chain.Header, chunk *statedb.Verified, done func
 	}, func() {
 		d.importing = d.importing[1:]
 		if s.loop.Succeeded(err) {
-			d.advance(progress)
-			d.salvaging = false
+			d.Progress, d.salvaging = progress, false
 			s.saveSoon(d)
 			s.counters.BytesImported += uint64(len(chunk.Entries))
 		}

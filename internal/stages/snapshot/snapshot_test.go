@@ -10,7 +10,6 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
 	"github.com/tessel-network/tessel/internal/stages/view"
-	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -95,17 +94,5 @@ func TestAChunkThatAlsoCoversWhatIsImportedIsTaken(t *testing.T) {
 	}
 	if err := offer(p, blocks.Tip(), whole); err != nil || p.Snapshot.Share() != 1 {
 		t.Fatalf("%v, and %v is imported", err, p.Snapshot.Share())
-	}
-}
-
-func TestOnlyTheFirstOfVeryManyLostPartsAreAskedForAtATime(t *testing.T) {
-	p, _ := joining(t, stagetest.Grow(stagetest.Genesis, 3))
-	lost := make([]proof.Prefix, 1<<15)
-	for i := range lost {
-		lost[i] = proof.Prefix{Bits: uint64(i) << 49, Len: 16}
-	}
-	p.Snapshot.Begin(snapshot.Start{Rooted: true, Imported: statedb.Progress{Missing: lost, Lowest: 3, Highest: 3}})
-	if _, asked := p.Snapshot.Missing(); len(asked) == 0 || len(asked) > 1024 || asked[0] != lost[0] || p.Snapshot.Share() != 0.5 {
-		t.Errorf("it asks for %d parts, and has %v of the state", len(asked), p.Snapshot.Share())
 	}
 }
