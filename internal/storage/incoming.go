@@ -45,18 +45,7 @@ func (d *OnDisk) KeepAside() error {
 	if d.incoming || importing || (d.Head().Height == 0 && d.aside.Load() == nil) {
 		return nil
 	}
-	d.aside.Store(nil)
-	d.closed = true
-	if err := d.Store().Close(); err != nil && !errors.Is(err, statedb.ErrCorrupt) {
-		return err
-	}
-	d.incoming = true
-	err := d.open()
-	if errors.Is(err, statedb.ErrCorrupt) {
-		d.report(incomingDamaged, err)
-		return d.reset()
-	}
-	return err
+	return d.use(true)
 }
 
 // aside describes the incoming state while it is not in use.

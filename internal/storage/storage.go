@@ -115,6 +115,11 @@ type State interface {
 	// which is empty or a part of a snapshot. FinishImport replaces the old one with
 	// that, and until then a restart finds the old one.
 	KeepAside() error
+	// KeepIfRoom is KeepAside for an unfinished import too. If the disk has no room for
+	// another state of that size, it does nothing, and says how much is lacking.
+	KeepIfRoom() (lackingBytes int64, _ error)
+	// TakeBack undoes either. The incoming state stays aside.
+	TakeBack() error
 	// SetAside makes an unfinished import the incoming state, and goes over to an empty one.
 	SetAside() error
 	// Aside reports, without waiting, on an incoming state that is not in use. Apply deletes that if it needs the room.

@@ -221,6 +221,12 @@ func (s *State) Aside() (statedb.Progress, bool) { return statedb.Progress{}, fa
 // KeepAside does nothing, as no snapshot will come.
 func (s *State) KeepAside() error { return nil }
 
+// KeepIfRoom always fails.
+func (s *State) KeepIfRoom() (int64, error) { return 0, errNoSnapshots }
+
+// TakeBack has nothing to take back.
+func (s *State) TakeBack() error { return nil }
+
 // DropIncoming has nothing to drop.
 func (s *State) DropIncoming() error { return nil }
 
