@@ -1,7 +1,5 @@
 # B1581. A peer of a node with `--upload-limit` fell behind for good after a restart of 5 s
 
-**Partly open.** A peer that falls 32 blocks behind never catches up, if its only source has an `--upload-limit` below the chain's rate. A limit above that rate avoids it.
-
 ## How it showed
 
 Report `t-net/03`. Found by a tester (a model) of the fix for B1570.
@@ -16,12 +14,20 @@ A block was exempt only if its header was in memory, which those below the final
 
 Copies are recorded by height. A final block among the last 32 is exempt for a peer that has had none at its height. Whether it has segments is no longer known, so at most four peers get it that way.
 
-A peer that falls more than 32 blocks behind is still held to the cap. Crediting it with the chain's bytes since it joined would mend that, but would let newcomers fetch history beyond the cap. That has not been tried.
+That left a peer that fell more than 32 blocks behind held to the cap for good. Now the spare copies that nobody uses are saved, up to 128, and spent on such peers (`serve/stragglers.go`).
+They pay only for blocks signed since the peer connected, and for each once. So only what it had missed by then comes at the cap's rate, which takes a finite time, and a newcomer gets no history beyond the cap.
+Half of the saved copies are kept for the peer that last spent one. Five peers that shared four copies equally would all lose ground; this way they catch up one after another.
+
+A credit of bytes for each peer was considered. A peer that had followed the relay for a day could have spent all of it at once.
 
 ## Tests
 
-`serve.TestANewBlockThatIsAlreadyFinalIsExemptForAFewPeersThatLackIt`, which was seen to fail without the fix. `TestBugAPeerThatIsFarBehindCatchesUpUnderACapBelowTheChainsRate` shows what is left.
+`serve.TestANewBlockThatIsAlreadyFinalIsExemptForAFewPeersThatLackIt` and `TestPeersThatAreFarBehindCatchUpUnderACapBelowTheChainsRate` were each seen to fail without their fix.
+`TestStragglersGetOnlyTheSpareCopiesThatWentUnused` and `TestAStragglerGetsEachBlockOnce` hold the bounds.
+
+One case of `TestNoPeerEscapesTheCapWithoutBound` demanded the bug: that no block passes the cap once it is 32 old. It now demands that of the blocks from before the peer connected.
 
 ## Cost
 
-The bounds on what is sent beyond the cap are those of B1570. If more than four peers return at once, the others may stay behind.
+Beyond the cap a node still sends four blocks for each new one, as in B1570. But peers now choose those among all that were signed since they connected, so a crowd can pick the largest.
+Four hostile peers can use up the spare copies, and leave an honest one to the cap ([B1267](B1267-crowd-at-the-only-peer.md)).

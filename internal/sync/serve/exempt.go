@@ -16,8 +16,8 @@ const spareCopies = 4
 // verdictTime is how long a waiting request goes without being judged again. Every turn looks at all of them.
 const verdictTime = 500 * time.Millisecond
 
-// exemptions records which new blocks have been sent outside the operator's cap. A block is new to a
-// peer if it is among the liveBlocks, and above the best header of the time when that peer joined.
+// exemptions records which of the liveBlocks have been sent outside the operator's cap. They must be new to
+// the peer, which is to be above the best header of the time when it joined. For older ones, see stragglers.
 //
 // Invariant: a peer gets each part of a new block that way at most once. So it gains no more than the
 // chain's own rate, and nothing by dialling again.
@@ -67,7 +67,13 @@ func mayBeRelayed(h *chain.Header) bool { return h == nil || h.Segments > 0 }
 // mayExempt reports whether a request is only for new blocks, of which its peer has had no copy.
 func (s *Server) mayExempt(c *client, j *job) bool {
 	joinedAt, capped := s.exemptions.joinedAt[c.peer]
-	if !capped || j.wants == 0 || j.wants > liveBlocks || j.lowest <= joinedAt || s.classOf(j) != ofTip {
+	if !capped || j.wants == 0 || j.lowest <= joinedAt {
+		return false
+	}
+	if s.classOf(j) != ofTip {
+		return s.mayStraggle(c, j)
+	}
+	if j.wants > liveBlocks {
 		return false
 	}
 	parts := partsOf(j.request.(*wire.GetPayloads).Wants)
@@ -138,12 +144,19 @@ func (s *Server) exempt(peer *machine.Peer, wants []wire.Want) {
 	}
 }
 
-// refund undoes exempt for the blocks that an answer, which may be nil, does not have.
-func (e *exemptions) refund(peer *machine.Peer, asked *wire.GetPayloads, answer wire.Message) {
-	unmet := asked.Wants
+// settle accounts for the answer, which may be nil, to a request that passed the cap. It undoes exempt for the blocks that are not in it.
+func (s *Server) settle(c *client, j *job, answer wire.Message) {
+	asked, met := j.request.(*wire.GetPayloads), 0
 	if payloads, ok := answer.(*wire.Payloads); ok {
-		unmet = unmet[wantsMet(asked, payloads):]
+		met = wantsMet(asked, payloads)
 	}
+	s.spendCopies(c, j, asked.Wants[:met])
+	if !j.straggles {
+		s.exemptions.refund(c.peer, asked.Wants[met:])
+	}
+}
+
+func (e *exemptions) refund(peer *machine.Peer, unmet []wire.Want) {
 	for _, p := range partsOf(unmet) {
 		e.sentTo[p.place] = slices.DeleteFunc(e.sentTo[p.place], func(sent exemption) bool { return sent.peer == peer && sent.hash == p.hash })
 	}

@@ -50,8 +50,8 @@ func TestNoPeerEscapesTheCapWithoutBound(t *testing.T) {
 		ask  func(b *bench, first, each *machine.Peer)
 		want int
 	}{
-		"by asking again":   {func(b *bench, p, _ *machine.Peer) { b.ask(p, topHeight, true) }, 1},
-		"with older blocks": {func(b *bench, _, p *machine.Peer) { b.ask(p, topHeight-liveBlocks, true) }, 0},
+		"by asking again":                   {func(b *bench, p, _ *machine.Peer) { b.ask(p, topHeight, true) }, 1},
+		"with blocks from before it joined": {func(b *bench, _, p *machine.Peer) { b.ask(p, topHeight-100, true) }, 0},
 		"by naming a block twice": {func(b *bench, _, p *machine.Peer) {
 			b.Received(p, &wire.GetPayloads{ID: 1, Wants: []wire.Want{newest, newest}})
 		}, 0},

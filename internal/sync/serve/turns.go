@@ -178,7 +178,9 @@ func (s *Server) start(c *client, j *job, whole bool) {
 	j.recent = s.isRecent(j)
 	j.owed = j.recent && c.arrears.due()
 	j.senior = j.recent && !j.owed && !s.yields(c, j)
-	if j.exempt = s.mayExempt(c, j); j.exempt {
+	j.exempt = s.mayExempt(c, j)
+	j.straggles = j.exempt && s.classOf(j) != ofTip
+	if j.exempt && !j.straggles {
 		s.exempt(c.peer, j.request.(*wire.GetPayloads).Wants)
 	}
 	s.beginReading(c, j, whole)
@@ -273,7 +275,7 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 	s.reading[j.class]--
 	c.reading = slices.DeleteFunc(c.reading, func(other *job) bool { return other == j })
 	if j.exempt && j.partial.size == 0 {
-		s.exemptions.refund(c.peer, j.request.(*wire.GetPayloads), answer)
+		s.settle(c, j, answer)
 	}
 	size, sent := 0, 0
 	if answer != nil {
