@@ -49,6 +49,7 @@ type rateLimit struct {
 	repeats []part
 	headers int           // allowed on each connection
 	asker   *machine.Peer // that last asked for any
+	askers  int           // connections that have, since the last start
 	ceiling uint64        // above which it claims to have no bodies or diffs
 }
 
@@ -57,8 +58,9 @@ func (r *rateLimit) Received(p *machine.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.GetHeaders:
 		// After a restart both nodes dial, and an answer may be lost with the connection that gives way.
-		if p != r.asker {
+		if p != r.asker && r.askers < 2 {
 			r.asker, r.left["headers"] = p, r.headers
+			r.askers++
 		}
 		for i := uint64(0); i < uint64(m.Count) && !m.Probe; i++ {
 			r.asked(part{"header", m.First + i})
@@ -128,7 +130,7 @@ func (r *rateLimit) allow(headers, payloads int, ceiling uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.left, r.ceiling = map[string]int{"headers": headers, "payloads": payloads}, ceiling
-	r.headers = headers
+	r.headers, r.askers = headers, 0
 }
 
 func (r *rateLimit) spent(stage string) bool {
