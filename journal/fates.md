@@ -236,4 +236,4 @@ Testers, all of them models, showed the numbered reports at `3a3940b7`. The K en
 | `K59` | [B1043](bugs/B1043-queued-put-is-lost.md), fixed |
 | `K60` | [B1325](bugs/B1325-real-costs.md), partly open |
 | `K66` | [B1008](bugs/B1008-slow-disk-elects-nobody.md), fixed; [B1342](bugs/B1342-starved-leaders-lose-their-lease.md), partly open |
-| `K73` | [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md), fixed |
+| `K73` | [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md), partly open |

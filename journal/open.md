@@ -24,6 +24,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1342](bugs/B1342-starved-leaders-lose-their-lease.md) | On processors that are badly starved, a group confirms next to nothing. | partly open | P91 |
 | [B1210](bugs/B1210-reorg-during-certify.md) | If a certificate's submission goes unanswered and a reorg then removes its block, finality waits until the operator forces it. | partly open | P89 |
 | [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node without pins, if it is cut off with a neighbour, approves a certificate for a dead branch. With a second watcher, that halts nodes. | partly open | P89 |
+| [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md) | A geth of the default scheme that is killed within a chain's first 129 blocks follows again only after a clean restart. The guide's scheme avoids it. | partly open | docs/execution-clients.md |
 | [B1269](bugs/B1269-slow-disk-never-begins-a-snapshot.md) | A node with a very slow disk may never begin to fetch the state, if over 128 blocks come during each of its commits. | partly open | 5: P41 |
 | [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 64 kbit/s or less, a node with several peers can stay behind a large block for good. | partly open | 5: P41, P42 |
 | [B1581](bugs/B1581-cap-strands-a-returning-peer.md) | A peer that falls 32 blocks behind never catches up, if its only source has an `--upload-limit` below the chain's rate. A limit above that rate avoids it. | partly open | The help of `--upload-limit` |
@@ -54,6 +55,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) | About 46,000 addresses in hundreds of subnets can keep every new inbound peer out. | partly open | P55 |
 | [B1261](bugs/B1261-liar-at-the-same-address.md) | A node at the tip refuses a newcomer if a banned liar shares its IP address. | partly open | P55 |
 | [B1502](bugs/B1502-refusal-at-a-clump.md) | A node can refuse queries for a moment when a burst of blocks follows a gap of over 6 s. | open | P26 |
+| [B1097](bugs/B1097-no-state-at-finalized.md) | With such a geth, wallets can read no state at `finalized` while that trails by over 128 blocks. | partly open | docs/execution-clients.md |
 
 ## Not yet settled
 

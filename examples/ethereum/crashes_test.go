@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // statesInMemory is how many of its last states geth writes only at a clean stop.
@@ -47,7 +49,15 @@ func TestACrashTakesGethBackOnlyByItsStatesInMemoryAlsoAfterADeepReorg(t *testin
 }
 
 func TestGethFollowsAgainAfterACrashBeforeItHasSavedAnyState(t *testing.T) {
-	p := newArchiveProvider(t)
+	followsAfterAnEarlyCrash(t, newArchiveProvider(t))
+}
+
+func TestBugAGethThatPrunesFollowsAgainAfterACrashBeforeItHasSavedAnyState(t *testing.T) {
+	testmark.KnownBug(t, "B1095")
+	followsAfterAnEarlyCrash(t, newProvider(newRig(t, developmentGenesis())))
+}
+
+func followsAfterAnEarlyCrash(t *testing.T, p *provider) {
 	p.advance(statesInMemory / 2) // enough for its database's log to reach the file
 	p.awaitBalance(0)
 	p.check(errors.Join(os.CopyFS(filepath.Join(p.dir, "killed"), os.DirFS(filepath.Join(p.dir, "geth"))), p.geth.Close()))

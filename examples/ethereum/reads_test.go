@@ -20,6 +20,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/engineapi"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -215,7 +216,15 @@ func TestWalletsReadTheFinalStateThoughItIsBelowThoseInMemory(t *testing.T) {
 }
 
 func TestWalletsReadTheFinalStateAsSoonAsANewGethHasCaughtUp(t *testing.T) {
-	p := newArchiveProvider(t)
+	readsTheFinalStateOfANewGeth(newArchiveProvider(t))
+}
+
+func TestBugWalletsReadTheFinalStateOfAGethThatPrunes(t *testing.T) {
+	testmark.KnownBug(t, "B1097")
+	readsTheFinalStateOfANewGeth(newProvider(newRig(t, developmentGenesis())))
+}
+
+func readsTheFinalStateOfANewGeth(p *provider) {
 	p.stallFinality()
 	p.advance(statesInMemory + 5)
 	p.startGeth("empty", p.ethereum)

@@ -1,5 +1,7 @@
 # B1095. A geth that was killed before it had saved any state waited for a snap sync, until it was restarted cleanly
 
+**Partly open.** With geth's default scheme, which the released guide had, that still happens. It needs a crash within a chain's first 129 blocks.
+
 ## How it showed
 
 The known issue `K73`, found by the follower's author (a model) while killing the real programs. Wallets were refused meanwhile, and the log said what to do.
@@ -18,6 +20,8 @@ With the guide's settings since [B1097](B1097-no-state-at-finalized.md), geth sa
 
 `TestGethFollowsAgainAfterACrashBeforeItHasSavedAnyState` in `examples/ethereum` starts geth from a copy of its running directory. It was seen to fail with the former settings.
 The real geth was killed five times, 24 blocks apart, and followed again each time. With the former settings it got stuck.
+
+`TestBugAGethThatPrunesFollowsAgainAfterACrashBeforeItHasSavedAnyState` is expected to fail. The Engine API has no call that ends geth's wait.
 
 ## Cost
 

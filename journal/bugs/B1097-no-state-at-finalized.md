@@ -1,5 +1,7 @@
 # B1097. With the guide's geth, wallets could read no state at `finalized` once that trailed by over 128 blocks
 
+**Partly open.** With geth's default scheme, which the released guide had, they still cannot.
+
 ## How it showed
 
 Report `t-engine/03`. Found by a tester (a model) of the Ethereum connectors. `eth_getBalance` got "historical state is not available", while `/readyz` was 200.
@@ -18,6 +20,8 @@ The first fix had `--gcmode archive` alone. geth then reads older states through
 
 `TestWalletsReadTheFinalStateThoughItIsBelowThoseInMemory` and `TestWalletsReadTheFinalStateAsSoonAsANewGethHasCaughtUp` in `examples/ethereum`. The second was seen to fail with the first fix.
 The real geth answered at `finalized` at once after each of six restarts.
+
+`TestBugWalletsReadTheFinalStateOfAGethThatPrunes` is expected to fail. Such a geth no longer has that state.
 
 ## Cost
 

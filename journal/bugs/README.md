@@ -437,9 +437,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1092](B1092-clean-stop-cuts-calls.md) | A clean stop closed calls in flight with no reply | fixed |
 | [B1093](B1093-image-cannot-use-https.md) | In the shipped image, no https URL worked for `--forward` or `--snapshot` | fixed |
 | [B1094](B1094-geth-loses-days-in-a-crash.md) | With the guide's command, one crash could leave geth behind the node's history, or unable to start | fixed |
-| [B1095](B1095-geth-waits-for-a-snap-sync.md) | A geth that was killed before it had saved any state waited for a snap sync, until it was restarted cleanly | fixed |
+| [B1095](B1095-geth-waits-for-a-snap-sync.md) | A geth that was killed before it had saved any state waited for a snap sync, until it was restarted cleanly | partly open |
 | [B1096](B1096-deep-reorg-repeats-logs.md) | After a deep reorg, filters and subscriptions got the logs of the fork's block twice | fixed |
-| [B1097](B1097-no-state-at-finalized.md) | With the guide's geth, wallets could read no state at `finalized` once that trailed by over 128 blocks | fixed |
+| [B1097](B1097-no-state-at-finalized.md) | With the guide's geth, wallets could read no state at `finalized` once that trailed by over 128 blocks | partly open |
 | [B1098](B1098-reorg-revives-a-cancelled-payment.md) | After a reorg, `tessel-engine` sent a payment that its sender had cancelled | fixed |
 | [B1099](B1099-pending-nonce-counts-a-dead-transaction.md) | The pending nonce counted a transaction that no pool would take | fixed |
 | [B1100](B1100-mixed-batch-cannot-subscribe.md) | A batch with a pending nonce or a filter could not subscribe, and was slow | fixed |
