@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -170,6 +171,10 @@ func (l fakeLog) Append(e journal.Entry) <-chan error {
 	g, outcome, done := l.group, make(chan error, 1), make(chan struct{})
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if !g.runsWith(e.Files) {
+		time.AfterFunc(commitTime, func() { outcome <- journal.ErrRejected })
+		return outcome
+	}
 	previous, mute, unsure := g.last, l.mute.Load(), l.unsure.Load()
 	g.last = done
 	time.AfterFunc(commitTime, func() {
@@ -190,6 +195,17 @@ func (l fakeLog) Append(e journal.Entry) <-chan error {
 		outcome <- err
 	})
 	return outcome
+}
+
+// runsWith is the check of journal.Entry.Files. A member saves entries even while its sequencer is closed.
+func (g *fakeGroup) runsWith(files [][]chain.Sequencer) bool {
+	count := 0
+	for _, m := range g.members {
+		if slices.ContainsFunc(files, func(keys []chain.Sequencer) bool { return reflect.DeepEqual(keys, m.standing.Sequencers) }) {
+			count++
+		}
+	}
+	return len(files) == 0 || count > len(g.members)/2
 }
 
 func (m *fakeMember) open() {

@@ -245,6 +245,9 @@ func (m *member) commit(e journal.Entry) error {
 // append proposes an entry after the last one. The function that it returns waits for the outcome.
 func (m *member) append(e journal.Entry) func() error {
 	e.After = m.end
+	if e.MoveTo == nil || e.Invalid != nil {
+		e.Files = m.files
+	}
 	err := e.Verify(m.cfg.Genesis)
 	if err == nil && e.MoveTo == nil && e.Blocks[0].Header.Parent != e.After.Tip {
 		err = fmt.Errorf("it is not a child of the journal's last block, %s", e.After.Tip.Short())

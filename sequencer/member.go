@@ -47,9 +47,10 @@ type member struct {
 	lastFinal    *chain.Header // see finalHeader
 	finalAhead   chain.Ref     // a block that another member's node had finalized before the head reached it
 	quorum       quorum
-	askedAt      time.Time         // when its node was last asked for its status
-	challengedAt time.Time         // since when nonces have been waiting at its node
-	borrowed     []chain.Challenge // the standbys' present offers that have been put in a block
+	files        [][]chain.Sequencer // of the members that counted when checkAgreed last passed
+	askedAt      time.Time           // when its node was last asked for its status
+	challengedAt time.Time           // since when nonces have been waiting at its node
+	borrowed     []chain.Challenge   // the standbys' present offers that have been put in a block
 	certified    certifiedHeights
 	servedOwn    bool // the last block had its own node's challenge
 

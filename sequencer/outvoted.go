@@ -21,6 +21,7 @@ type quorum struct {
 
 // checkAgreed fails unless a majority has been heard, in this term, to stand by this member's block at a height.
 // Members save a block whatever their files say, so without this a majority could confirm one that it gives up at the next failover.
+// A member may have restarted since it was heard, so the log checks the files again once the block is signed.
 // A standby signs nothing, so it fails only for a difference that it knows of.
 func (m *member) checkAgreed(height uint64) error {
 	if m.cfg.AllowRivals {
@@ -37,6 +38,7 @@ func (m *member) checkAgreed(height uint64) error {
 	agreeing := 1 + len(others) - len(against)
 	switch {
 	case agreeing >= majority, len(against) == 0 && !lead.Mine && m.reign.Load() == nil:
+		m.relyOn(slices.DeleteFunc(slices.Clone(others), func(s journal.Standing) bool { return m.opposes(s, height) }))
 		return nil
 	case len(against) == 0:
 		return fmt.Errorf("%w to say which key their genesis files list for block %d", errAwaitsOthers, height)
@@ -56,6 +58,7 @@ func (m *member) checkAgreed(height uint64) error {
 	}
 	switch now := m.journal.State(); {
 	case refuted == len(against) && agreeing+refuted >= majority && refuted < majority: // they can never build by their files, and they save what the others build
+		m.relyOn(others)
 		return nil
 	case contested && now.Tip != nil && now.Disowned == nil && (m.hasPeers || fit < majority):
 		return errContested
@@ -66,11 +69,24 @@ func (m *member) checkAgreed(height uint64) error {
 // opponents are those of some members whose files would have them give up this member's block at a height.
 func (m *member) opponents(others []journal.Standing, height uint64) (against []journal.Standing) {
 	for _, s := range others {
-		if from, differs := m.openDifference(s, height); differs && from <= height {
+		if m.opposes(s, height) {
 			against = append(against, s)
 		}
 	}
 	return against
+}
+
+func (m *member) opposes(s journal.Standing, height uint64) bool {
+	from, differs := m.openDifference(s, height)
+	return differs && from <= height
+}
+
+// relyOn has the next entries go only to a majority that still has this member's file, or that of one of some others.
+func (m *member) relyOn(others []journal.Standing) {
+	m.files = [][]chain.Sequencer{m.cfg.Genesis.Sequencers}
+	for _, s := range others {
+		m.files = append(m.files, s.Sequencers)
+	}
 }
 
 // openDifference is where another member's file first differs, leaving out the final blocks below a height, which nobody can give up.

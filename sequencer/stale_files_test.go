@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestAMemberThatMissedAFinalRotationMakesNoMajorityForALeaderThatMissedTheNext(t *testing.T) {
@@ -25,7 +24,6 @@ func TestAMemberThatMissedAFinalRotationMakesNoMajorityForALeaderThatMissedTheNe
 }
 
 func TestAMemberThatHasRestartedDoesNotCountWithItsOldFile(t *testing.T) {
-	testmark.KnownBug(t, "B1350")
 	withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
 		b.restartWith(rotatedAt(3), nextKey)
 		a.seal(2)

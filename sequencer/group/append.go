@@ -7,6 +7,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -20,13 +21,20 @@ const (
 
 // proposal is an entry on its way to Raft.
 type proposal struct {
-	data   []byte
-	future chan raft.ApplyFuture
+	data     []byte
+	files    [][]chain.Sequencer // see journal.Entry
+	future   chan raft.ApplyFuture
+	withheld chan error // why Raft is not given it
 }
 
 // Error implements raft.Future.
 func (p proposal) Error() error {
-	future := <-p.future
+	var future raft.ApplyFuture
+	select {
+	case future = <-p.future:
+	case err := <-p.withheld:
+		return fmt.Errorf("%w: %w", journal.ErrRejected, err)
+	}
 	switch err := future.Error(); err {
 	case nil:
 		err, _ = future.Response().(error)
@@ -48,7 +56,7 @@ func (g *Group) Append(e journal.Entry) <-chan error {
 		g.metrics.appended(err, time.Since(began))
 		outcome <- err
 	}
-	p := proposal{e.Encode(), make(chan raft.ApplyFuture, 1)}
+	p := proposal{e.Encode(), e.Files, make(chan raft.ApplyFuture, 1), make(chan error, 1)}
 	if err := g.enqueue(p); err != nil {
 		finish(fmt.Errorf("%w: %w", journal.ErrRejected, err))
 		return outcome
@@ -78,10 +86,15 @@ func (g *Group) enqueue(p proposal) error {
 	previous := g.lastGiven.Swap(&given)
 	g.queued.Add(1)
 	go func() {
+		err := g.callRoll(members, p.files)
 		if previous != nil {
 			<-*previous
 		}
-		p.future <- g.raft.Apply(p.data, commitTimeout)
+		if err != nil {
+			p.withheld <- err
+		} else {
+			p.future <- g.raft.Apply(p.data, commitTimeout)
+		}
 		g.queued.Add(-1)
 		close(given)
 	}()

@@ -97,8 +97,7 @@ func (g *Group) standing() (own journal.Standing, unfit string) {
 	bound, known := g.recovery.bound()
 	own.Current = known && g.replica.applied.Load() > bound.Index
 	own.Released = !own.Current && g.recovery.released.Load()
-	keys := g.cfg.Genesis.Sequencers
-	own.Sequencers = keys[max(0, len(keys)-shownKeys):]
+	own.Sequencers = lastKeys(g.cfg.Genesis.Sequencers)
 	err := errNoSequencer
 	if own.Open = obstacle != nil; own.Open {
 		err = obstacle()

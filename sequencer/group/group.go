@@ -102,6 +102,7 @@ type Group struct {
 	succession succession
 	callers    callers
 	issued     sync.Map // by ID
+	rollCalls  sync.Map // from a member, as text, to its *rollCall
 	lag        lag
 	fitness    fitness
 	heard      atomic.Pointer[answers] // in the last survey

@@ -27,6 +27,9 @@ type Entry struct {
 	// Invalid, which may go with MoveTo, gives up a block that no node can take, and its
 	// descendants. They no longer count for the high-water mark.
 	Invalid *chain.Header
+	// Files, if there are any, are the keys of the genesis files that take the entry, as in Standing.Sequencers.
+	// A Log rejects it unless a majority, asked after Append is called, runs with one of those. They are not saved.
+	Files [][]chain.Sequencer
 }
 
 // Tip is the block to build on after the entry.
