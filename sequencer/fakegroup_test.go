@@ -53,6 +53,7 @@ type fakeMember struct {
 	key       *watchedKey
 	obstacle  func() error
 	standing  journal.Standing
+	lastHeard sync.Map // from another member to its standing
 	// unaware makes it believe that it leads. Its entries still arrive, as if it had been elected again.
 	// With unsure it hears no outcome, and with mute its entries are lost too.
 	unaware, unsure, mute atomic.Bool
@@ -137,9 +138,21 @@ func (l fakeLog) Others() (heard []journal.Standing, majority int) {
 		if m != l.fakeMember && obstacle != nil && !l.deaf.Load() {
 			theirs.Open, theirs.Fit = true, obstacle() == nil
 			heard = append(heard, theirs)
+			l.lastHeard.Store(m, theirs)
 		}
 	}
 	return heard, len(l.group.members)/2 + 1
+}
+
+func (l fakeLog) Absent() (last []journal.Standing) {
+	l.group.mu.Lock()
+	defer l.group.mu.Unlock()
+	for _, m := range l.group.members {
+		if theirs, answered := l.lastHeard.Load(m); answered && (m.obstacle == nil || l.deaf.Load()) {
+			last = append(last, theirs.(journal.Standing))
+		}
+	}
+	return last
 }
 
 func (l fakeLog) Current() bool { return !l.group.restarted.Load() }

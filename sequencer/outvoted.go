@@ -50,14 +50,19 @@ func (m *member) checkAgreed(height uint64) error {
 		from, _ := m.openDifference(s, height)
 		contested = contested || from < height
 		if m.refutes(final, s) {
-			refuted, contested = refuted+1, true
+			if contested = true; !m.opposes(m.corrected(final, s), height) {
+				refuted++
+			}
 		}
 		if s.Fit && !s.Listening {
 			fit++
 		}
 	}
+	// Refuted members can never build by their files, so they stand in for absent ones that agreed, and for no others.
+	absent := m.log.Absent()
+	standIns := min(refuted, len(absent)-len(m.opponents(absent, height)))
 	switch now := m.journal.State(); {
-	case refuted == len(against) && agreeing+refuted >= majority && refuted < majority: // they can never build by their files, and they save what the others build
+	case refuted == len(against) && agreeing+standIns >= majority:
 		m.relyOn(others)
 		return nil
 	case contested && now.Tip != nil && now.Disowned == nil && (m.hasPeers || fit < majority):
@@ -103,6 +108,17 @@ func (m *member) refutes(final *chain.Header, s journal.Standing) bool {
 	}
 	from, differs := firstDifference(m.cfg.Genesis, s.Sequencers, final.Height)
 	return differs && from == final.Height && m.cfg.Genesis.VerifyHeader(final) == nil
+}
+
+// corrected is another member with this one's keys up to a final header, and its own rotations above that.
+func (m *member) corrected(final *chain.Header, s journal.Standing) journal.Standing {
+	above := func(key chain.Sequencer) bool { return key.FromHeight > final.Height }
+	keys := slices.DeleteFunc(slices.Clone(m.cfg.Genesis.Sequencers), above)
+	if i := slices.IndexFunc(s.Sequencers, above); i >= 0 {
+		keys = append(keys, s.Sequencers[i:]...)
+	}
+	s.Sequencers = keys
+	return s
 }
 
 // finalHeader is that of the node's finalized block. If the node does not give it, it is an earlier one, or nil.

@@ -32,8 +32,10 @@ type fitness struct {
 
 type heardStanding struct {
 	journal.Standing
-	askedAt time.Time
+	askedAt time.Time // zero once it has failed to answer
 }
+
+func (s heardStanding) counts() bool { return time.Since(s.askedAt) < standingTime }
 
 // ShowObstacle implements journal.Log.
 func (g *Group) ShowObstacle(obstacle func() error) {
@@ -58,6 +60,19 @@ func (g *Group) Others() (heard []journal.Standing, majority int) {
 		}
 	}
 	return heard, members.majority()
+}
+
+// Absent implements journal.Log.
+func (g *Group) Absent() (last []journal.Standing) {
+	voters := g.ownRoster().voters()
+	g.fitness.mu.Lock()
+	defer g.fitness.mu.Unlock()
+	for _, s := range voters {
+		if theirs, answered := g.fitness.others[s.Member.String()]; answered && !theirs.counts() {
+			last = append(last, theirs.Standing)
+		}
+	}
+	return last
 }
 
 // Current implements journal.Log.
@@ -113,7 +128,9 @@ func (f *fitness) learn(m Member, got answer, askedAt time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if got.err != nil {
-		delete(f.others, m.String())
+		if last, answered := f.others[m.String()]; answered {
+			f.others[m.String()] = heardStanding{Standing: last.Standing}
+		}
 		return
 	}
 	if f.others == nil {
@@ -126,7 +143,7 @@ func (f *fitness) learn(m Member, got answer, askedAt time.Time) {
 func (f *fitness) of(m Member) (_ journal.Standing, heard bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if theirs := f.others[m.String()]; time.Since(theirs.askedAt) < standingTime {
+	if theirs := f.others[m.String()]; theirs.counts() {
 		return theirs.Standing, true
 	}
 	return journal.Standing{}, false

@@ -12,8 +12,9 @@ import (
 
 func TestAnEntryIsProposedOnlyWhileAMajorityRunsWithAFileThatTakesIt(t *testing.T) {
 	testmark.Slow(t)
-	c, rotated := runningCluster(t, 3), *network.Genesis
-	rotated.Sequencers = append(slices.Clone(rotated.Sequencers), chain.Sequencer{FromHeight: 1000, PublicKey: rotated.FinalityKey})
+	c, old := runningCluster(t, 3), network.Genesis
+	rotated := chain.Genesis{ChainID: old.ChainID, Block0: old.Block0, FinalityKey: old.FinalityKey}
+	rotated.Sequencers = append(slices.Clone(old.Sequencers), chain.Sequencer{FromHeight: 1000, PublicKey: rotated.FinalityKey})
 	var rejected []chain.Ref
 	// decide tries until the files have decided the outcome, and not a change of leader.
 	decide := func(files ...[]chain.Sequencer) (err error) {
@@ -47,4 +48,16 @@ func TestAnEntryIsProposedOnlyWhileAMajorityRunsWithAFileThatTakesIt(t *testing.
 			t.Error("the journal has the rejected block", block)
 		}
 	}
+}
+
+func TestTheFileOfAMemberThatIsAwayIsRemembered(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	g := c.machines[0].group()
+	c.kill(c.machines[1])
+	c.eventually("one member is heard and one is absent", func() bool {
+		others, _ := g.Others()
+		absent := g.Absent()
+		return len(others) == 1 && len(absent) == 1 && digestOf(absent[0].Sequencers) == digestOf(network.Genesis.Sequencers)
+	})
 }

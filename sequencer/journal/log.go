@@ -37,6 +37,8 @@ type Log interface {
 	ShowStanding(Standing)
 	// Others is the standing of the other voters that have answered in the last few seconds, and how many members are a majority.
 	Others() (heard []Standing, majority int)
+	// Absent is the last standing of each voter that is not among Others, if it has answered since this member's start.
+	Absent() []Standing
 	// Current reports whether a majority is known to be Standing.Current. If not, a majority
 	// may have come back on old disks, and the journal may lack blocks that were confirmed. A standby must be current itself too.
 	Current() bool
