@@ -49,6 +49,8 @@ type Status struct {
 	// Settling says that the node is isolated, or has had nothing from any peer for 10 s, or hears
 	// no majority of its pins, or that one of these was so in the last 5 s. So the peers that it has heard may not be all.
 	Settling bool `json:"settling,omitzero"`
+	// Neighbours is for the node's signer. The public port leaves it out.
+	Neighbours *Neighbours `json:"neighbours,omitempty"`
 	// Gaps is the heights up to the head whose blocks were skipped or damaged, and
 	// have yet to be fetched.
 	Gaps      []Span     `json:"gaps,omitempty"`
@@ -97,6 +99,15 @@ type Saved struct {
 type PeerCounts struct {
 	Inbound  int `json:"inbound"`
 	Outbound int `json:"outbound"`
+}
+
+// Neighbours names a few nodes by their public keys. It shows a group of signers whether its nodes hear only each other.
+type Neighbours struct {
+	Self chain.Hash `json:"self"`
+	// Known are the last eight nodes to have become its peers, also before a restart.
+	Known []chain.Hash `json:"known,omitempty"`
+	// Heard are up to eight that have been its peers for the last 5 s, and have told it their tips.
+	Heard []chain.Hash `json:"heard,omitempty"`
 }
 
 // BlockID selects a block. At most one field is set; none selects the head.

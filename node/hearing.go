@@ -4,6 +4,9 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
 )
 
 const (
@@ -17,6 +20,8 @@ const (
 	maxSilence = 10 * time.Second
 
 	hearingTick = 500 * time.Millisecond
+	// shownPeers exceeds the size of any group of signers.
+	shownPeers = 8
 )
 
 // hearing follows whether the node would have heard of a block that was signed elsewhere. Only
@@ -74,6 +79,20 @@ func (n *Node) hearsPins(now time.Time) bool {
 		}
 	}
 	return needed <= 0
+}
+
+// neighbours is called within a turn.
+func (n *Node) neighbours() *api.Neighbours {
+	near := &api.Neighbours{Self: chain.Hash(n.network.Self().ID)}
+	for _, a := range n.core.Peers.LastJoined() {
+		near.Known = append(near.Known, chain.Hash(a.ID))
+	}
+	for p := range n.core.Peers.Present {
+		if len(near.Heard) < shownPeers && time.Since(p.JoinedAt) >= settleTime && n.core.Fetcher.HasHeardTipOf(p.Peer) {
+			near.Heard = append(near.Heard, chain.Hash(p.Peer.ID))
+		}
+	}
+	return near
 }
 
 // askTheSilent has peers say something before their silence counts. It is called within a turn.

@@ -16,13 +16,16 @@ func (n *Node) Status() api.Status {
 	// First, so that the rest includes whatever a peer has told.
 	isolated, settling := true, true
 	var challenge, aged chain.Challenge
+	var neighbours *api.Neighbours
 	_ = n.call(func() error {
 		isolated, settling = n.standing()
+		neighbours = n.neighbours()
 		challenge, aged = n.core.Prover.Challenge(), n.core.Prover.AgedChallenge(api.ChallengeAge)
 		return nil
 	})
 	status := monitor.StatusOf(n.core.Stages.View().Status(), n.PeerCounts(), n.Addresses())
 	status.Isolated, status.Settling, status.Challenge, status.AgedChallenge = isolated, settling, challenge, aged
+	status.Neighbours = neighbours
 	return status
 }
 

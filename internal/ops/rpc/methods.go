@@ -14,7 +14,7 @@ const reportBytes = 512 << 10
 
 func (s *Server) publicMethods() jsonrpc.Methods {
 	return jsonrpc.Methods{
-		"tessel_status":          jsonrpc.Typed(s.status),
+		"tessel_status":          jsonrpc.Typed(s.publicStatus),
 		"tessel_report":          s.report(false),
 		"tessel_getHeader":       jsonrpc.Typed(s.getHeader),
 		"tessel_getBlock":        jsonrpc.Typed(s.getBlock),
@@ -29,6 +29,13 @@ func (s *Server) publicMethods() jsonrpc.Methods {
 
 func (s *Server) status(context.Context, jsonrpc.None) (api.Status, error) {
 	return s.cfg.Backend.Status(), nil
+}
+
+// publicStatus names no peer, since that might be a hidden signer's node.
+func (s *Server) publicStatus(context.Context, jsonrpc.None) (api.Status, error) {
+	status := s.cfg.Backend.Status()
+	status.Neighbours = nil
+	return status, nil
 }
 
 func (s *Server) getCertificate(context.Context, jsonrpc.None) (*api.Certificate, error) {

@@ -19,6 +19,7 @@ const maxSubmissionBytes = 5 << 20
 
 func (s *Server) submitMethods() jsonrpc.Methods {
 	return jsonrpc.Methods{
+		"tessel_status":            jsonrpc.Typed(s.status),
 		"tessel_getStateChunk":     jsonrpc.Typed(s.getStateChunk),
 		"tessel_submitBlock":       jsonrpc.Typed(s.submitBlock),
 		"tessel_submitSegment":     jsonrpc.Typed(s.submitSegment),

@@ -46,6 +46,7 @@ type saved struct {
 	Keys    chain.Hash // under which the bans were given
 	// KnewOthers says that the node is not the first of its network, though the book may be empty.
 	KnewOthers bool
+	LastJoined []wire.Address
 }
 
 func (s *saver) hasKnownOthers() bool { return s.knewOthers || s.counters.Joins > 0 }
@@ -75,7 +76,7 @@ func (s *saver) save(done func()) {
 		}
 		return
 	}
-	state := saved{Book: s.book.Encode(), Anchors: s.chooseAnchors(), Bans: s.judge.bans(now), Keys: s.cfg.Keys, KnewOthers: s.knewOthers}
+	state := saved{Book: s.book.Encode(), Anchors: s.chooseAnchors(), Bans: s.judge.bans(now), Keys: s.cfg.Keys, KnewOthers: s.knewOthers, LastJoined: s.table.lastJoined}
 	var err error
 	store := s.cfg.Store
 	s.saving++
@@ -169,7 +170,7 @@ func (s *saver) load() (anchors []wire.Address) {
 		s.knewOthers = true // it may have said so
 		return nil
 	}
-	s.anchors, s.knewOthers = state.Anchors, state.KnewOthers
+	s.anchors, s.knewOthers, s.table.lastJoined = state.Anchors, state.KnewOthers, state.LastJoined
 	for _, b := range state.Bans {
 		// What was a lie under other keys may be the truth under these.
 		// Defence: bans for lying end when the keys change.

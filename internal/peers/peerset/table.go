@@ -87,6 +87,8 @@ type table struct {
 	opening []*conn     // not joined yet, oldest first
 	peers   []*conn     // joined, oldest first
 	joins   []time.Time // the latest, oldest first
+
+	lastJoined []wire.Address // the latest last
 }
 
 func (t *table) add(now time.Time, p *machine.Peer, record reputation.Record) *conn {
@@ -104,6 +106,7 @@ func (t *table) join(now time.Time, c *conn) {
 	c.phase, c.since, c.announced = joined, now, true
 	c.Random, c.Stranger = c.holds(wire.ForRandom), false
 	t.counters.Joins++
+	t.remember(wire.Address{ID: c.ID, At: c.Remote})
 	t.joins = appendRecent(t.joins, now, rememberedJoins)
 	early := c.early
 	c.early = nil
