@@ -153,3 +153,85 @@ func TestAGroupWhoseNodesMayHearOnlyEachOtherWaitsLongerForAWitness(t *testing.T
 		})
 	}
 }
+
+// namedNode has the key that begins with its number. The members' nodes are 0 to 2.
+type namedNode struct {
+	nodeWithPeers
+	number byte
+	known  []byte
+	heard  *atomic.Pointer[[]byte]
+}
+
+func (n namedNode) Status(ctx context.Context) (api.Status, error) {
+	others := func(numbers []byte) (keys []chain.Hash) {
+		for _, number := range numbers {
+			if number != n.number {
+				keys = append(keys, chain.Hash{number})
+			}
+		}
+		return keys
+	}
+	status, err := n.nodeWithPeers.Status(ctx)
+	status.Neighbours = &api.Neighbours{Self: chain.Hash{n.number}, Known: others(n.known), Heard: others(*n.heard.Load())}
+	return status, err
+}
+
+// restartAmong is restart, on nodes that have known some others. It returns those that they hear, which at first are each other.
+func (g *fakeGroup) restartAmong(known ...byte) *atomic.Pointer[[]byte] {
+	heard := new(atomic.Pointer[[]byte])
+	heard.Store(&[]byte{0, 1, 2})
+	for i, m := range g.members {
+		m.cfg.Node = namedNode{nodeWithPeers{m.node, api.PeerCounts{Outbound: 2}}, byte(i), known, heard}
+	}
+	g.restart()
+	return heard
+}
+
+func TestAGroupThatHearsOnlyItselfWaitsForAFormerPeerHoweverLongThatIsSilent(t *testing.T) {
+	testmark.Slow(t)
+	withGroup(t, false, func(g *fakeGroup, a, _, c *fakeMember) {
+		lost := g.childOf(a.seal(2), network.SequencerKey)
+		heard := g.restartAmong(0, 1, 2, 9)
+		var made, rivals atomic.Int64
+		for _, m := range g.members {
+			defer m.run(func(b *seal.Sealed) {
+				if made.Add(1); b.Header.Height <= lost.Header.Height {
+					rivals.Add(1)
+				}
+			})()
+		}
+		for began := time.Now(); time.Since(began) < 10*time.Minute && made.Load() == 0; {
+			time.Sleep(time.Second)
+		}
+		g.check(c.node.SubmitBlock(g.Context(), lost))
+		heard.Store(&[]byte{0, 1, 2, 9})
+		if time.Sleep(8 * time.Second); made.Load() == 0 || rivals.Load() > 0 {
+			g.Errorf("%d blocks were confirmed, of which %d are rivals", made.Load(), rivals.Load())
+		}
+	})
+}
+
+func TestAGroupWaitsForNoPeerOutsideItUnlessItHasHadOne(t *testing.T) {
+	testmark.Slow(t)
+	for name, restart := range map[string]func(g *fakeGroup){
+		"it has had none": func(g *fakeGroup) { g.restartAmong(0, 1, 2) },
+		"a member's node stays down": func(g *fakeGroup) {
+			g.members[2].node.down.Store(true)
+			g.restartAmong(0, 1, 2).Store(&[]byte{0, 1})
+		},
+		"it hears another in its place": func(g *fakeGroup) { g.restartAmong(0, 1, 2, 9).Store(&[]byte{0, 1, 2, 8}) },
+		"it may be isolated": func(g *fakeGroup) {
+			g.members[1].cfg.AllowIsolated = true
+			g.restartAmong(0, 1, 2, 9)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+				a.seal(2)
+				if restart(g); confirms(18*time.Second, g.members...) == 0 {
+					g.Error("the chain does not go on:", a.obstacle())
+				}
+			})
+		})
+	}
+}

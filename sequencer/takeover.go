@@ -71,34 +71,6 @@ func (m *member) hasListened() bool {
 	return !m.heardAt.IsZero() && time.Since(m.heardAt) >= settleTime
 }
 
-// checkWitnesses is for a journal that may lack confirmed blocks, as a majority may be back on old disks.
-// Only the network can show that. So this node must have heard its peers, and the other members' nodes get some time to hear theirs.
-func (m *member) checkWitnesses(status api.Status, tip *chain.Header) error {
-	if !m.hearsPeers(status) && !(m.hasListened() && m.log.Released()) { // the machines that were given up may be among its pins
-		return fmt.Errorf("%w: a majority of the group has restarted or is silent, so its disks may be old, and the node has not been hearing its peers for %s; "+
-			"bring them back, take out a pin that is gone (tessel peers remove), or if no disk was restored, open with AllowIsolated", ErrNodeBehind, settleTime)
-	}
-	others, _ := m.log.Others()
-	mayWait := m.needsContact() && time.Since(m.openedAt) < patience+settleTime
-	mostPeers := peerCount(status)
-	for _, s := range others {
-		mostPeers = max(mostPeers, s.Peers)
-		best := api.Tip{Height: s.Best.Height, Hash: s.Best.Hash, Weight: s.BestWeight}
-		switch {
-		case best.Beats(status.Best) && m.isRival(best, api.TipOf(tip)) && m.journal.Recall(s.Best) == nil:
-			return fmt.Errorf("%w: another member's node knows of block %s, which the journal lacks", ErrNodeBehind, s.Best)
-		case s.Listening && mayWait:
-			return fmt.Errorf("%w, whose nodes have yet to hear their peers", errAwaitsOthers)
-		}
-	}
-	if mayWait && mostPeers > 0 && mostPeers <= len(others) && !m.log.Released() {
-		return fmt.Errorf("%w, whose nodes may have heard only each other", errAwaitsOthers)
-	}
-	return nil
-}
-
-func peerCount(status api.Status) int { return status.Peers.Inbound + status.Peers.Outbound }
-
 // checkDisowned fails unless a committed block may be given up for its signature or its network.
 // One member's word is not enough, since its own genesis file may be the wrong one.
 func (m *member) checkDisowned(h *chain.Header) error {

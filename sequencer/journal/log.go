@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 )
 
@@ -76,6 +77,8 @@ type Standing struct {
 	// HasPeers says that its node is connected to another, and Peers to how many.
 	HasPeers bool
 	Peers    int
+	// Neighbours are its node's. They are nil if that has not answered, or is of an earlier release.
+	Neighbours *api.Neighbours
 	// Best is the heaviest header that its node knows of.
 	Best       chain.Ref
 	BestWeight uint64

@@ -1,0 +1,65 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+var errNoWitness = fmt.Errorf("%w: a majority of the group has restarted, so its disks may be old, and its nodes hear only each other, though they have had other peers; "+
+	"start any other node of the network, or if no disk was restored, open with AllowIsolated", ErrNodeBehind)
+
+// checkWitnesses is for a journal that may lack confirmed blocks, as a majority may be back on old disks.
+// Only the network can show that. So this node must have heard its peers, and the other members' nodes get some time to hear theirs.
+// One of them must hear a node outside the group, however long that takes, unless they have never had such a peer.
+func (m *member) checkWitnesses(status api.Status, tip *chain.Header) error {
+	if !m.hearsPeers(status) && !(m.hasListened() && m.log.Released()) { // the machines that were given up may be among its pins
+		return fmt.Errorf("%w: a majority of the group has restarted or is silent, so its disks may be old, and the node has not been hearing its peers for %s; "+
+			"bring them back, take out a pin that is gone (tessel peers remove), or if no disk was restored, open with AllowIsolated", ErrNodeBehind, settleTime)
+	}
+	others, majority := m.log.Others()
+	mayWait := m.needsContact() && time.Since(m.openedAt) < patience+settleTime
+	mostPeers := peerCount(status)
+	for _, s := range others {
+		mostPeers = max(mostPeers, s.Peers)
+		best := api.Tip{Height: s.Best.Height, Hash: s.Best.Hash, Weight: s.BestWeight}
+		switch {
+		case best.Beats(status.Best) && m.isRival(best, api.TipOf(tip)) && m.journal.Recall(s.Best) == nil:
+			return fmt.Errorf("%w: another member's node knows of block %s, which the journal lacks", ErrNodeBehind, s.Best)
+		case s.Listening && mayWait:
+			return fmt.Errorf("%w, whose nodes have yet to hear their peers", errAwaitsOthers)
+		}
+	}
+	if mayWait && mostPeers > 0 && mostPeers <= len(others) && !m.log.Released() {
+		return fmt.Errorf("%w, whose nodes may have heard only each other", errAwaitsOthers)
+	}
+	if m.needsContact() && !m.log.Released() && missesTheNetwork(append(others, journal.Standing{Neighbours: status.Neighbours}), 2*majority-1) {
+		return errNoWitness
+	}
+	return nil
+}
+
+func peerCount(status api.Status) int { return status.Peers.Inbound + status.Peers.Outbound }
+
+// missesTheNetwork reports whether the nodes of some members of a group hear no node but each other, and are sure to have had another peer.
+func missesTheNetwork(members []journal.Standing, size int) bool {
+	var own, heard []chain.Hash
+	strangers := map[chain.Hash]bool{}
+	for _, s := range members {
+		if n := s.Neighbours; n != nil {
+			own, heard = append(own, n.Self), append(heard, n.Heard...)
+			for _, id := range n.Known {
+				strangers[id] = true
+			}
+		}
+	}
+	for _, id := range own {
+		delete(strangers, id)
+	}
+	unnamed := size - len(own) // so many of the strangers may be the other members' nodes
+	return len(strangers) > unnamed && !slices.ContainsFunc(heard, func(id chain.Hash) bool { return !slices.Contains(own, id) })
+}
