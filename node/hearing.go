@@ -118,7 +118,9 @@ func (n *Node) watchHearing() {
 			_ = n.call(func() error {
 				now := time.Now()
 				n.noteHearing(now, wireIn)
-				n.signersClock.age(now, n.core.Stages.Status().Head.TimeMs)
+				head := n.core.Stages.Status().Head
+				n.signersClock.age(now, head.TimeMs)
+				n.noteUsualPeers(head.Ref())
 				n.askTheSilent(now)
 				n.core.Peers.SaveKnownOthers()
 				return nil

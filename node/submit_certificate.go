@@ -128,6 +128,8 @@ func (n *Node) checkCaughtUp() error {
 	followsOwnSigner := n.hasSigner && !settling && !s.Heaviest.Beats(s.Head)
 	signedAgo := n.signersClock.age(time.Now(), s.Head.TimeMs)
 	switch {
+	case n.hasSigner && signedAgo > maxSilence && !n.hearsUsualPeers():
+		return errors.New("the node may not have caught up: it has no block of the last 10 s, and has lost over half of its peers since then, so its group may have gone on without it")
 	case s.Unproved && followsOwnSigner:
 	case s.Unproved:
 		return errors.New("the node has not caught up: no block has proved that since its start")

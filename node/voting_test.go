@@ -139,3 +139,30 @@ func TestAHaltedNodeDoesNotSayThatABlockDescendsFromItsRival(t *testing.T) {
 		t.Errorf("it got %v", err)
 	}
 }
+
+func TestASignersNodeThatHasLostMostOfItsPeersSinceItsLastBlockApprovesNoCertificate(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	n := run(t, config(vfs.NewMem()))
+	addPeer := func() *Node {
+		cfg := config(vfs.NewMem())
+		cfg.Pinned, cfg.Hidden = n.Addresses()[:1], true
+		return run(t, cfg)
+	}
+	peers := []*Node{addPeer(), addPeer(), addPeer()}
+	await(t, "a proof among three peers", func() bool {
+		before := n.Status()
+		submitCovering(t, n, before.Challenge)
+		return before.Peers.Inbound == len(peers) && before.State == api.Live && !before.Settling
+	})
+	head := n.head()
+	time.Sleep(maxSilence + 4*hearingTick)
+	must(t, n.CheckCertifiable(t.Context(), head.Ref(), chain.Ref{}))
+
+	peers[0].Close()
+	peers[1].Close()
+	await(t, "two peers to leave", func() bool { return n.PeerCounts().Inbound == 1 })
+	wantRefusal(t, n, head.Ref(), "caught up")
+	addPeer()
+	await(t, "an approval among two peers", func() bool { return n.CheckCertifiable(t.Context(), head.Ref(), chain.Ref{}) == nil })
+}

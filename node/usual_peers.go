@@ -1,0 +1,38 @@
+package node
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// usualPeers is how many peers the node had when its head came. They stand in for pins while the chain is quiet.
+// Only their number counts, so that peers which come and go stop no finality.
+type usualPeers struct {
+	head  chain.Ref
+	count int
+}
+
+// noteUsualPeers is called within a turn.
+func (n *Node) noteUsualPeers(head chain.Ref) {
+	if head != n.usualPeers.head {
+		c := n.core.Peers.Counters()
+		n.usualPeers = usualPeers{head, c.Inbound + c.Outbound}
+	}
+}
+
+// hearsUsualPeers is false for a node without pins that may be on the smaller side of a cut: with the peers
+// that it hears, it is no majority of itself and its usual ones. It then asks them all. It is called within a turn.
+func (n *Node) hearsUsualPeers() bool {
+	heard := 0
+	for p := range n.core.Peers.Present {
+		if time.Since(p.HeardAt) <= askAfter { // less than maxSilence, so that they are missed before the head is old
+			heard++
+		}
+	}
+	if _, pins := n.core.Peers.Pins(); pins > 0 || 2*(1+heard) > 1+n.usualPeers.count {
+		return true
+	}
+	n.core.Fetcher.PollAll()
+	return false
+}
