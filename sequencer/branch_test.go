@@ -28,14 +28,14 @@ func (n slowDiskNode) SubmitHeader(ctx context.Context, h *chain.Header) error {
 }
 
 func TestABranchIsHandedOverWithoutWaitingForEachBlock(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		node := newTreeNode()
 		r.cfg.Node = slowDiskNode{node}
 		r.journalled()
 		began := time.Now()
 		_, err := r.Extend(r.Context(), slices.Repeat([]seal.Draft{emptyDraft()}, 200)...)
 		r.check(err)
-		if status, _ := node.Status(r.Context()); status.Head != r.Head().Ref() || time.Since(began) > 26*saveTime {
+		if status, _ := node.Status(r.Context()); status.Head != r.Head().Ref() || time.Since(began) > 26*saveTime+r.commits(1) {
 			r.Errorf("after %s the node is at block %s", time.Since(began), status.Head)
 		}
 	})

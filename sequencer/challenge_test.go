@@ -84,7 +84,7 @@ func TestTheHighWaterMarkSurvivesACrashAndForgetting(t *testing.T) {
 
 // The branch that was left becomes final, and then the node is put back to before it knew so.
 func TestTheHighWaterMarkSurvivesFinalityOnTheBranchThatWasLeft(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		r.challenged()
 		fork := r.wantCovered("#")
 		r.wantCovered("###")
@@ -95,6 +95,10 @@ func TestTheHighWaterMarkSurvivesFinalityOnTheBranchThatWasLeft(t *testing.T) {
 		r.Extend(r.Context())
 		r.Finalize(4)
 		r.node.blocks, r.node.final = left[:2], 0
+		if r.inGroup { // it has moved to the final block, and waits for its node to have that again
+			r.wantNoBlockAfterARestart()
+			return
+		}
 		r.wantToOpenAt(last)
 		r.wantCovered("..#")
 	})
@@ -149,12 +153,30 @@ type fullNode struct{ *moodyNode }
 
 func (fullNode) SubmitBlock(context.Context, *chain.Block) error { return api.ErrRejected }
 
+// headerlessNode takes no block in segments either.
+type headerlessNode struct{ fullNode }
+
+func (headerlessNode) SubmitHeader(context.Context, *chain.Header) error { return api.ErrRejected }
+
+func (r *rig) wantNoBlockAfterARestart() {
+	r.Helper()
+	r.relyOnPeers()
+	if sealed, _ := r.sealEmpty(); sealed != nil {
+		r.Error("it has signed block", sealed.Header.Ref())
+	}
+}
+
 func TestValidBlocksThatWereLeftBehindStillHoldUpTheChallenge(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		node := r.challenged()
 		kept := r.wantCovered("#")
 		r.wantCovered("##")
 		r.node.blocks, r.cfg.Node, r.cfg.AllowRivals = r.node.blocks[:2], fullNode{node}, true
+		if r.inGroup { // it leaves no valid block behind
+			r.cfg.Node = headerlessNode{fullNode{node}}
+			r.wantNoBlockAfterARestart()
+			return
+		}
 		r.wantToOpenAt(kept)
 		r.wantCovered("..#")
 	})

@@ -31,7 +31,7 @@ func TestNoSignerTakesTheWordOfItsNodesFirstPeer(t *testing.T) {
 	for _, signedMeanwhile := range []bool{false, true} {
 		for _, reopen := range []bool{false, true} {
 			for _, after := range []time.Duration{0, 9 * time.Second, 11 * time.Second} {
-				withLoneRig(t, false, func(r *rig) {
+				withRig(t, false, func(r *rig) {
 					node, _ := r.withMoodyNode()
 					standby := api.Tip{Height: 1, Weight: 1}
 					if signedMeanwhile {
@@ -41,6 +41,8 @@ func TestNoSignerTakesTheWordOfItsNodesFirstPeer(t *testing.T) {
 					node.comeBack(after, standby)
 					if reopen {
 						r.check(r.Close())
+					} else {
+						r.relyOnPeers()
 					}
 					for range 2 {
 						var err error
@@ -68,27 +70,29 @@ func TestNoSignerTakesTheWordOfItsNodesFirstPeer(t *testing.T) {
 }
 
 func TestASealWaitsForANodeThatFindsAPeerInTime(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		node.comeBack(9*time.Second, api.TipOf(r.Head()))
+		r.relyOnPeers()
 		began := time.Now()
 		_, err := r.sealEmpty()
 		r.check(err)
-		if waited := time.Since(began); waited != 14*time.Second {
+		if waited := time.Since(began); waited < 14*time.Second || waited > 14*time.Second+r.commits(1) {
 			r.Error("it waited", waited)
 		}
 	})
 }
 
 func TestACallThatEndsWhileTheNodeIsIsolatedSignsNothing(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		node.report = func(s *api.Status) { s.Isolated = true }
+		r.relyOnPeers()
 		for range 20 {
 			ctx, cancel := context.WithTimeout(r.Context(), 2*time.Second)
 			sealed, err := r.Begin(ctx, time.Time{}).Seal(ctx)
 			cancel()
-			if sealed != nil || !errors.Is(err, sequencer.ErrNodeBehind) {
+			if sealed != nil || !errors.Is(errors.Join(r.leadErr, err), sequencer.ErrNodeBehind) {
 				r.Fatalf("it returned %v and %v", sealed, err)
 			}
 		}
@@ -96,10 +100,11 @@ func TestACallThatEndsWhileTheNodeIsIsolatedSignsNothing(t *testing.T) {
 }
 
 func TestTheRefusalOfALoneNodeSaysWhatToDo(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		node.report = func(s *api.Status) { s.Isolated = true }
-		if _, err := r.sealEmpty(); err == nil || !strings.Contains(err.Error(), "only node") || !strings.Contains(err.Error(), "AllowIsolated") {
+		r.relyOnPeers()
+		if _, err := r.sealEmpty(); err == nil || !strings.Contains(err.Error(), map[bool]string{false: "only node", true: "no disk was restored"}[r.inGroup]) || !strings.Contains(err.Error(), "AllowIsolated") {
 			r.Error("it failed with", err)
 		}
 	})

@@ -20,9 +20,7 @@ func (r *rig) failOver(node *moodyNode) *chain.Block {
 	r.check(err)
 	node.down = true
 	for range 3 {
-		if sealed, _ := r.sealEmpty(); sealed == nil {
-			r.Fatal("it signed nothing while the node was down")
-		}
+		r.sealWhileDown()
 	}
 	node.down = false
 	diff := chain.NewDiff(nil)
@@ -44,11 +42,16 @@ func (n *moodyNode) reportHeadAsBest(s *api.Status) {
 }
 
 func TestBlocksThatNobodyHasSeenDoNotReplaceThoseOfAStandby(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		node.report = node.reportHeadAsBest
 		standby := r.failOver(node)
 		r.node.blocks = append(r.node.blocks, standby)
+		if r.inGroup { // it has signed none, so it carries on
+			r.wantToOpenAt(standby.Header)
+			r.wantNodeAt(standby)
+			return
+		}
 		if sealed, err := r.sealEmpty(); sealed != nil || !errors.Is(err, sequencer.ErrNodeBehind) {
 			r.Errorf("it returned %v and %v", sealed, err)
 		}
@@ -69,7 +72,7 @@ func TestBlocksThatNobodyHasSeenDoNotReplaceThoseOfAStandby(t *testing.T) {
 }
 
 func TestANodeThatComesBackIsHandedNothingUntilItHasHeardAPeer(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		standby, before := r.failOver(node), r.node.blocks[1]
 		connects := time.Now().Add(time.Second)
@@ -78,6 +81,7 @@ func TestANodeThatComesBackIsHandedNothingUntilItHasHeardAPeer(t *testing.T) {
 				s.Best = api.TipOf(standby.Header)
 			}
 		}
+		r.relyOnPeers()
 		if sealed, err := r.sealEmpty(); sealed != nil || !errors.Is(err, sequencer.ErrNodeBehind) {
 			r.Errorf("it returned %v and %v", sealed, err)
 		}
@@ -86,11 +90,12 @@ func TestANodeThatComesBackIsHandedNothingUntilItHasHeardAPeer(t *testing.T) {
 }
 
 func TestANodeThatStaysWithoutPeersDelaysNoBlockIfThatIsAllowed(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		r.cfg.AllowIsolated = true
 		node, _ := r.withMoodyNode()
 		r.failOver(node)
 		node.report = func(s *api.Status) { s.Isolated, s.Settling = true, true }
+		r.letMemberLook()
 		began := time.Now()
 		_, err := r.sealEmpty()
 		r.check(err)
@@ -98,7 +103,7 @@ func TestANodeThatStaysWithoutPeersDelaysNoBlockIfThatIsAllowed(t *testing.T) {
 		r.open()
 		_, err = r.sealEmpty()
 		r.check(err)
-		if waited := time.Since(began); waited > 0 {
+		if waited := time.Since(began); waited > r.commits(2) {
 			r.Error("it waited", waited)
 		}
 	})
@@ -107,11 +112,12 @@ func TestANodeThatStaysWithoutPeersDelaysNoBlockIfThatIsAllowed(t *testing.T) {
 // The node may have saved a block whose confirmation was lost, and know it as its best.
 func TestItsOwnUnconfirmedBlockIsNotTakenForAStandbys(t *testing.T) {
 	for _, reopen := range []bool{false, true} {
-		withLoneRig(t, false, func(r *rig) {
+		withRig(t, false, func(r *rig) {
 			node, _ := r.withMoodyNode()
-			node.down = true
+			node.down = !r.inGroup
 			first, _ := r.sealEmpty()
 			r.sealEmpty()
+			r.node.blocks = r.node.blocks[:1]
 			node.down, node.report = false, func(s *api.Status) { s.Best = api.TipOf(first.Header) }
 			if reopen {
 				r.check(r.Close())
@@ -169,7 +175,7 @@ func TestASequencerThatMayNotSignStreamsNothing(t *testing.T) {
 }
 
 func TestTheWaitForAPeerIsBoundedThoughEachCallEndsSooner(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		r.failOver(node)
 		node.comeBack(10*time.Second, api.TipOf(r.node.blocks[1].Header))
@@ -245,7 +251,7 @@ func TestAHangThatEndsInAnAnswerIsNoWaitForAPeer(t *testing.T) {
 }
 
 func checkWaitAfterHang(t *testing.T, answersLate bool) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		r.check(r.Close())
 		hanging := &hangingNode{Node: node, answersLate: answersLate}

@@ -24,6 +24,14 @@ func (r *rig) wantToOpenAt(head *chain.Header) {
 	}
 }
 
+// finalizeAtNode is how a member learns what a lone signer is told by Finalize.
+func (r *rig) finalizeAtNode(height uint64) {
+	if r.inGroup {
+		r.node.final = height
+		r.letMemberLook()
+	}
+}
+
 // overtake has the node follow a standby's empty blocks from a parent up to a height.
 func (r *rig) overtake(parent *chain.Header, height uint64) *chain.Header {
 	diff := chain.NewDiff(nil)
@@ -40,7 +48,7 @@ func (r *rig) overtake(parent *chain.Header, height uint64) *chain.Header {
 func TestAnOvertakenSignerThatWasToldTheFinalHeightCanBeOpened(t *testing.T) {
 	for _, final := range []uint64{1, 2} { // the branches part after block 1
 		t.Run(fmt.Sprint("told ", final), func(t *testing.T) {
-			withLoneRig(t, false, func(r *rig) {
+			withRig(t, false, func(r *rig) {
 				node, _ := r.withMoodyNode()
 				node.report = node.reportHeadAsBest
 				standby := r.failOver(node)
@@ -85,17 +93,17 @@ func TestASignerWhoseConfirmedBlocksHaveLostCanBeOpened(t *testing.T) {
 }
 
 func TestASignerCanBeOpenedAfterUnwindingBelowWhatItsNodeHadFinalized(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		fork := r.sealBlocks(1)
 		r.sealBlocks(2)
 		r.node.final = 3
 		tip := r.sealBlocks(1)
-		r.check(r.Unwind(fork))
-		node.down = true
-		if sealed, _ := r.sealEmpty(); sealed == nil {
-			r.Fatal("it signed nothing while the node was down")
+		if err := r.Unwind(fork); !r.inGroup { // a member may know better already
+			r.check(err)
 		}
+		node.down = true
+		r.sealWhileDown()
 		r.Finalize(3)
 		node.down = false
 		r.wantToOpenAt(tip)
@@ -111,7 +119,7 @@ func TestUndoIsGivenUpAsFinalityAdvances(t *testing.T) {
 		"in memory, and with no certificates": {journal: true, inMemory: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withLoneRig(t, false, func(r *rig) {
+			withRig(t, false, func(r *rig) {
 				if c.inMemory {
 					r.cfg.Dir = ""
 				}
@@ -120,7 +128,7 @@ func TestUndoIsGivenUpAsFinalityAdvances(t *testing.T) {
 				}
 				r.sealBlocks(2)
 				for final := uint64(1); final < 6; final++ {
-					if c.nodeHears {
+					if c.nodeHears || r.inGroup { // a member goes by its node's finality alone
 						r.node.final = final
 					}
 					r.Finalize(final)
@@ -135,10 +143,13 @@ func TestUndoIsGivenUpAsFinalityAdvances(t *testing.T) {
 }
 
 func TestOpenSaysWhatToDoWithAStateWhoseFinalBlocksAreLost(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		r.Finalize(100)
 		r.sealBlocks(3)
+		r.finalizeAtNode(3)
 		r.check(r.Close())
+		r.check(r.cfg.FS.RemoveAll("journal")) // which only a member has here
+		r.node.final = 0
 		all := r.node.blocks
 		r.node.blocks = slices.Clone(all[:2])
 		if _, err := r.tryOpen(r.cfg); err == nil || !strings.Contains(err.Error(), "remove "+r.cfg.Dir) {

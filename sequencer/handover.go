@@ -135,8 +135,8 @@ func (s *Sequencer) awaitNode(ctx context.Context, last *chain.Header) (api.Stat
 		s.noteHeard(err == nil && !status.Isolated)
 		if err == nil {
 			unadopted, err = s.planStart(ctx, status, last)
-		} else if errors.Is(err, api.ErrNotLive) { // it is still starting
-			err = fmt.Errorf("%w: %w", ErrNodeBehind, err)
+		} else {
+			err = behindIfStarting(err)
 		}
 		if !errors.Is(err, ErrNodeBehind) || waitedEnough(began, status) {
 			return status, unadopted, err
@@ -145,6 +145,14 @@ func (s *Sequencer) awaitNode(ctx context.Context, last *chain.Header) (api.Stat
 			return status, nil, errors.Join(err, ended)
 		}
 	}
+}
+
+// behindIfStarting takes the error of a call for the node's status.
+func behindIfStarting(err error) error {
+	if errors.Is(err, api.ErrNotLive) {
+		return fmt.Errorf("%w: %w", ErrNodeBehind, err)
+	}
+	return err
 }
 
 // noteHeard keeps heardAt, given whether the node hears any peer now.

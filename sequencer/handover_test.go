@@ -51,21 +51,29 @@ func (r *rig) withMoodyNode() (*moodyNode, *vfs.MemFS) {
 }
 
 func (r *rig) sealEmpty() (*seal.Sealed, error) {
-	return r.Begin(r.Context(), time.Time{}).Seal(r.Context())
+	sealed, err := r.Begin(r.Context(), time.Time{}).Seal(r.Context())
+	return sealed, errors.Join(r.leadErr, err)
+}
+
+// sealWhileDown fails unless a lone signer signs without its node, and a member does not. It returns the head.
+func (r *rig) sealWhileDown() *chain.Header {
+	r.Helper()
+	if sealed, err := r.sealEmpty(); (sealed == nil) != r.inGroup || !errors.Is(err, errDown) {
+		r.Fatalf("with the node down: %v, %v", sealed, err)
+	}
+	return r.Head()
 }
 
 func TestBlocksSignedWhileTheNodeWasDownAreHandedOverWithTheNext(t *testing.T) {
 	for _, stream := range []bool{false, true} {
-		withLoneRig(t, stream, func(r *rig) {
+		withRig(t, stream, func(r *rig) {
 			node, _ := r.withMoodyNode()
 			node.down = true
 			for range 3 {
-				if sealed, err := r.sealEmpty(); sealed == nil || !errors.Is(err, errDown) {
-					r.Fatalf("with the node down: %v, %v", sealed, err)
-				}
+				r.sealWhileDown()
 			}
 			node.down = false
-			if height := r.seal(r.build()).Header.Height; height != 4 {
+			if height := r.seal(r.build()).Header.Height; height != map[bool]uint64{false: 4, true: 1}[r.inGroup] {
 				r.Fatal("it signed block", height)
 			}
 		})
@@ -139,7 +147,7 @@ func TestOpenWaitsForAnIsolatedNodeUnlessRivalsAreAllowed(t *testing.T) {
 }
 
 func TestOpenTakesANodeThatIsStartingForOneThatIsBehind(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		r.check(r.Close())
 		node.starts = time.Now().Add(15 * time.Second)
@@ -152,7 +160,7 @@ func TestOpenTakesANodeThatIsStartingForOneThatIsBehind(t *testing.T) {
 
 func TestABlockThatTheJournalCouldNotSaveIsShownToNobody(t *testing.T) {
 	for _, stream := range []bool{false, true} {
-		withLoneRig(t, stream, func(r *rig) {
+		withRig(t, stream, func(r *rig) {
 			var full atomic.Bool
 			fs := r.journalled()
 			r.check(r.Close())
@@ -166,8 +174,12 @@ func TestABlockThatTheJournalCouldNotSaveIsShownToNobody(t *testing.T) {
 			r.open()
 			head := r.seal(r.build()).Header
 			for _, isFull := range []bool{true, false} {
-				full.Store(isFull)
-				if sealed, err := r.sealEmpty(); sealed != nil || err == nil || r.Head() != head || len(r.node.blocks) != 2 {
+				if r.inGroup { // whose journal is written only after a majority's logs
+					r.member.mute.Store(true)
+				} else {
+					full.Store(isFull)
+				}
+				if sealed, err := r.sealEmpty(); sealed != nil || err == nil || (r.Head() != head && !r.inGroup) || len(r.node.blocks) != 2 {
 					r.Fatalf("it returned %v and %v, and is at %s", sealed, err, r.Head().Ref())
 				}
 			}
@@ -179,7 +191,7 @@ func TestABlockThatTheJournalCouldNotSaveIsShownToNobody(t *testing.T) {
 }
 
 func TestASequencerThatMissedAKeyRotationCarriesOnWithItsJournal(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		r.journalled()
 		first := r.seal(r.build()).Header
 		r.seal(r.build())
@@ -189,9 +201,14 @@ func TestASequencerThatMissedAKeyRotationCarriesOnWithItsJournal(t *testing.T) {
 		r.cfg.Genesis = &chain.Genesis{ChainID: old.ChainID, Block0: old.Block0, FinalityKey: old.FinalityKey,
 			Sequencers: append(slices.Clone(old.Sequencers), chain.Sequencer{FromHeight: 2, PublicKey: chain.Bytes(newKey.Public().(ed25519.PublicKey))})}
 		r.node.blocks = r.node.blocks[:2]
-		r.open()
-		if sealed, err := r.sealEmpty(); sealed != nil || err == nil || r.Head().Ref() != first.Ref() {
+		if r.inGroup { // which does not lead without the key
+			r.Sequencer = r.openMember(r.cfg)
+		} else {
+			r.open()
+		}
+		if sealed, err := r.sealEmpty(); sealed != nil || err == nil || (!r.inGroup && r.Head().Ref() != first.Ref()) {
 			r.Fatalf("with the retired key it returned %v and %v, and is at %s", sealed, err, r.Head().Ref())
 		}
+		r.wantNodeAt(r.node.blocks[1])
 	})
 }

@@ -67,12 +67,14 @@ func (m *member) goOn(ctx context.Context) bool {
 	return m.engine.Engine == nil || committed.Height+uint64(len(m.engine.executed)) == m.head.Height
 }
 
-// watchNode keeps the standing of a leader current while it has nothing to build.
+// watchNode keeps the standing and the finality of a leader current while it has nothing to build.
 func (m *member) watchNode(ctx context.Context) error {
 	if time.Since(m.askedAt) < watchPeriod {
 		return nil
 	}
-	if _, err := m.askStatus(ctx); ctx.Err() == nil {
+	if status, err := m.askStatus(ctx); err == nil {
+		m.noteFinalized(status.Finalized)
+	} else if ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -137,12 +139,27 @@ func (m *member) stepDown(ctx context.Context) error {
 	}
 	m.tellUnheard()
 	m.engine.disown()
-	if m.doubted != nil {
+	m.takeBackDoubted()
+	return nil
+}
+
+// takeBackUnheard is for Close. Only a state that lacks a block makes the next Lead tell the caller of it.
+func (m *member) takeBackUnheard() {
+	for _, p := range slices.Concat(m.unheard, m.pending) {
+		if !p.committed || p.unheard.Load() {
+			m.doubt(p)
+		}
+	}
+	m.unheard = nil
+	m.takeBackDoubted()
+}
+
+func (m *member) takeBackDoubted() {
+	if m.doubted != nil && !m.stateClosed {
 		// This fails if the block has become final. Any other failure comes again in follow.
 		_, _ = m.unwindState(m.doubted.blocks[0].Header.ParentRef())
 	}
 	m.pending, m.doubted = nil, nil
-	return nil
 }
 
 // handOver is Sequencer.PassLead.

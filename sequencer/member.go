@@ -95,6 +95,7 @@ func (m *member) stop() {
 	m.cancel()
 	m.log.ShowObstacle(nil) // first, since a disk that hangs may hold up the rest
 	m.running.Wait()
+	m.takeBackUnheard()
 }
 
 // lead is Sequencer.Lead.

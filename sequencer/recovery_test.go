@@ -108,7 +108,7 @@ func TestAStandbysBlockStopsTheSigningThoughABranchThatWasLeftIsHeavier(t *testi
 }
 
 func TestOpenTellsOfABlockThatReachedTheJournalThoughSealFailed(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		var failing atomic.Bool
 		fs := r.journalled()
 		r.check(r.Close())

@@ -96,7 +96,7 @@ func TestAJournalOfAnotherBranchDoesNotStandInForANodesHeaders(t *testing.T) {
 }
 
 func TestASequencerOpensAfterItsJournalFailedBelowAHeightThatWasCalledFinal(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		full := false
 		r.cfg.FS = errorfs.Wrap(r.journalled(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if full && strings.HasPrefix(op.Path, "journal") && op.Kind == errorfs.OpCreate {
@@ -108,12 +108,16 @@ func TestASequencerOpensAfterItsJournalFailedBelowAHeightThatWasCalledFinal(t *t
 		r.open()
 		r.Finalize(100)
 		first, last := r.sealBlocks(1), r.sealBlocks(1)
+		r.finalizeAtNode(last.Height)
 		if r.Unwind(first) == nil {
 			r.Fatal("it unwound a block that was called final")
 		}
 		full = true
 		if _, err := r.sealEmpty(); !errors.Is(err, syscall.ENOSPC) {
 			r.Fatal(err)
+		}
+		if r.inGroup { // a majority had saved it before the journal failed
+			last = r.Head()
 		}
 		r.check(r.Close())
 		full = false

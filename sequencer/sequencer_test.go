@@ -154,6 +154,8 @@ type rig struct {
 	*sequencer.Sequencer
 	cfg      sequencer.Config
 	inGroup  bool
+	member   *fakeMember // nil for a lone signer
+	leadErr  error       // of a member's last Begin
 	node     *fakeNode
 	key      *watchedKey
 	workload refchain.Workload
@@ -166,9 +168,6 @@ func withRig(t *testing.T, stream bool, test func(*rig)) {
 		t.Run(name, func(t *testing.T) { runRig(t, stream, inGroup, test) })
 	}
 }
-
-// withLoneRig is for what a member does otherwise by design: it signs without peers, does not sign without its node, and ignores Finalize.
-func withLoneRig(t *testing.T, stream bool, test func(*rig)) { runRig(t, stream, false, test) }
 
 func runRig(t *testing.T, stream, inGroup bool, test func(*rig)) {
 	if inGroup {
@@ -205,6 +204,30 @@ func (r *rig) tryOpen(cfg sequencer.Config) (*sequencer.Sequencer, error) {
 	if !r.inGroup {
 		return sequencer.Open(r.Context(), cfg)
 	}
+	s := r.openMember(cfg)
+	if err := r.awaitLead(s); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// relyOnPeers restarts a group, which only then depends on its node's peers as a lone signer always does.
+func (r *rig) relyOnPeers() {
+	if r.inGroup {
+		r.check(r.Close())
+		r.Sequencer = r.openMember(r.cfg)
+	}
+}
+
+// commits is how much longer a group needs for some entries.
+func (r *rig) commits(count time.Duration) time.Duration {
+	if !r.inGroup {
+		return 0
+	}
+	return count * (commitTime + time.Millisecond)
+}
+
+func (r *rig) openMember(cfg sequencer.Config) *sequencer.Sequencer {
 	g := newFakeGroup(r.T)
 	g.restarted.Store(true)
 	r.check(durable.MakeDir(cfg.FS, "journal"))
@@ -213,10 +236,8 @@ func (r *rig) tryOpen(cfg sequencer.Config) (*sequencer.Sequencer, error) {
 	m := &fakeMember{group: g, cfg: cfg, journal: j}
 	g.members, m.cfg.Group, m.cfg.Journal, m.cfg.NoJournal = []*fakeMember{m}, fakeLog{m}, "", false
 	m.open()
-	if err := r.awaitLead(m.Sequencer); err != nil {
-		return nil, errors.Join(err, m.Close())
-	}
-	return m.Sequencer, nil
+	r.member = m
+	return m.Sequencer
 }
 
 // awaitLead waits for as long as a lone signer's calls do.
@@ -234,7 +255,7 @@ func (r *rig) Begin(ctx context.Context, sealBy time.Time) *sequencer.Block {
 	if r.inGroup {
 		time.Sleep(7 * time.Microsecond) // so that its timers never fire while the test changes the node
 	}
-	_ = r.awaitLead(r.Sequencer) // Seal then fails too
+	r.leadErr = r.awaitLead(r.Sequencer)
 	return r.Sequencer.Begin(ctx, sealBy)
 }
 
@@ -385,7 +406,7 @@ func TestABlockIsHandedOverEvenIfASegmentCouldNotBeSigned(t *testing.T) {
 }
 
 func TestOpenCarriesOnFromTheNodesChain(t *testing.T) {
-	withLoneRig(t, true, func(r *rig) {
+	withRig(t, true, func(r *rig) {
 		fork := r.seal(r.build()).Header
 		atFork := r.state
 		r.seal(r.build())
@@ -398,6 +419,7 @@ func TestOpenCarriesOnFromTheNodesChain(t *testing.T) {
 		r.seal(r.build())
 		r.check(r.Close())
 		r.node.blocks, r.state = kept, atKept
+		r.check(r.cfg.FS.RemoveAll("journal")) // which only a member has here
 		replayed := 0
 		r.cfg.Replayed = func(*chain.Block) { replayed++ }
 		r.open()

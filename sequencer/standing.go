@@ -50,7 +50,7 @@ func (m *member) askStatus(ctx context.Context) (api.Status, error) {
 	defer func() { m.log.ShowStanding(own) }()
 	if err != nil {
 		m.noteHeard(false)
-		return api.Status{}, err
+		return api.Status{}, behindIfStarting(err)
 	}
 
 	own.HasPeers, own.Best, own.BestWeight = status.Peers != api.PeerCounts{}, status.Best.Ref(), status.Best.Weight

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -21,7 +22,7 @@ func (n answerlessNode) SubmitBlock(ctx context.Context, b *chain.Block) error {
 }
 
 func TestOpenTellsOfABlockThatAFailedOpenHandedOver(t *testing.T) {
-	withLoneRig(t, false, func(r *rig) {
+	withRig(t, false, func(r *rig) {
 		var failing atomic.Bool
 		fs := r.journalled()
 		r.check(r.Close())
@@ -43,7 +44,9 @@ func TestOpenTellsOfABlockThatAFailedOpenHandedOver(t *testing.T) {
 		var heard []chain.Ref
 		r.cfg.Replayed = func(b *chain.Block) { heard = append(heard, b.Header.Ref()) }
 		r.cfg.Node = answerlessNode{r.node}
-		if _, err := r.tryOpen(r.cfg); !errors.Is(err, syscall.ECONNRESET) {
+		if s, err := r.tryOpen(r.cfg); err == nil && r.inGroup { // a member asks its node again
+			r.check(s.Close())
+		} else if !errors.Is(err, syscall.ECONNRESET) {
 			r.Fatalf("the first Open returned %v", err)
 		}
 		r.cfg.Node = r.node
@@ -69,6 +72,28 @@ func TestLeadTellsOfABlockThatCommitsAfterItsWaitHasEnded(t *testing.T) {
 			}
 			if a.seal(3); heard != want {
 				g.Errorf("the last of %d waits gave %v, and the caller has heard of %d blocks", waits, err, heard)
+			}
+		})
+	}
+}
+
+func TestAMemberThatIsClosedBeforeItsCallerHearsOfABlockTellsOfItWhenOpened(t *testing.T) {
+	for _, closesAfter := range []time.Duration{0, time.Second} { // before the commit, and after it
+		withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+			var heard []chain.Ref
+			a.cfg.Replayed = func(b *chain.Block) { heard = append(heard, b.Header.Ref()) }
+			a.reopen()
+			a.seal(1)
+			p, err := a.build().Propose(g.Context())
+			g.check(err)
+			ctx, cancel := context.WithTimeout(g.Context(), commitTime/2)
+			defer cancel()
+			_, err = p.Wait(ctx)
+			time.Sleep(closesAfter)
+			a.reopen()
+			time.Sleep(commitTime)
+			if a.seal(1); !slices.Equal(heard, []chain.Ref{p.Block()}) {
+				g.Errorf("the wait gave %v, and the caller has heard of %v", err, heard)
 			}
 		})
 	}
