@@ -1,6 +1,6 @@
 # B1044. A group whose majority returned on old disks signed rivals of confirmed blocks
 
-**Partly open.** A confirmed block that no reachable peer of the members' nodes still has gets a rival.
+**Partly open.** A confirmed block gets a rival if no node has it, or if all that have it are silent while another peer, which lacks it, answers.
 
 ## How it showed
 
@@ -15,14 +15,25 @@ A new leader trusted the journal, and signed before its node had heard any peer.
 A member is *current* once it has committed an entry that was made after its start. Unless a majority is, the journal is in doubt. A leader then needs its own node to have heard its peers for 5 s.
 It gives the other members' nodes 15 s from its own start to hear theirs, and signs nothing while any knows of a better block. The member whose node has that block carries on from it. [The design](../fitness-to-lead.md) has the options.
 
-What is left cannot be fixed. If no reachable machine has the block, every input of the group is the same as after a plain restart, after which it must go on. A standby's node that hears its peers only after those 15 s is too late in the same way.
-Nodes without pins count each other as peers, so a peer that was paused for 12 s once came too late. The leader therefore takes all 15 s unless some member's node has more peers than the group has other members.
-No wait is long enough: until a silent peer speaks, the group's inputs are the same as if that were gone for good, and then P91 requires it to go on. Nodes with pins wait for a majority of those, however long that takes.
+The members' nodes are no witnesses for each other. Each node saves the identities of its last eight peers, and tells its signer those and the ones that it hears.
+If they have had a peer outside the group and hear none, the leader waits without a limit, and the status says so. A release or `AllowIsolated` ends that wait.
+If they remember no such peer, or are of an earlier release, the leader takes all 15 s unless some node has more peers than the group has other members.
+
+What is left cannot be fixed.
+
+- If no machine has the block, every input of the group is the same as after a plain restart, after which it must go on.
+- Let one outside peer answer without the block, while another is silent. In one history the silent one has a lost block. In another the disks are current, and it has left for good. The group's inputs are the same for as long as the silence lasts.
+  To wait in both would let any stranger that was once a peer stop the chain at the next restart, against P91 and promise 5.
+- Even that would not be enough. A node that first became a peer after the backup is on no disk of the group, so nothing says to wait for it.
+
+Pins name the peers that will not leave, so nodes with pins wait for a majority of those, however long that takes.
 
 ## Tests
 
-`TestAGroupOnOldDisksSignsNoRivalOfABlockThatAPeerOfAnyOfItsNodesHas` was seen to fail without the fix. `TestAGroupIsNotCurrentFromAMajoritysRestartUntilItsNextEntry` holds the evidence, and `TestAGroupWhoseNodesMayHearOnlyEachOtherWaitsLongerForAWitness` the longer wait. `TestAGroupOnOldDisksSignsNoRivalOfABlockThatNobodyHas` is expected to fail.
+`TestAGroupOnOldDisksSignsNoRivalOfABlockThatAPeerOfAnyOfItsNodesHas` was seen to fail without the fix. `TestAGroupIsNotCurrentFromAMajoritysRestartUntilItsNextEntry` holds the evidence, and `TestAGroupWhoseNodesMayHearOnlyEachOtherWaitsLongerForAWitness` the longer wait.
+`TestAGroupThatHearsOnlyItselfWaitsForAFormerPeerHoweverLongThatIsSilent` was seen to fail without the unlimited wait. `TestAGroupWaitsForNoPeerOutsideItUnlessItHasHadOne` holds the other side, and `TestANodeTellsOnlyItsSignerOfAPeerThatItHadBeforeARestart` the node's part.
+`TestAGroupOnOldDisksSignsNoRivalOfABlockThatNobodyHas` is expected to fail.
 
 ## Cost
 
-After a majority has restarted with its nodes, the first block comes about 5 s later, or 15 s if a member's node stays down or none has more than two peers (four in a group of five). A group whose nodes have lost all peers then needs `AllowIsolated`.
+After a majority has restarted with its nodes, the first block comes about 5 s later, or 15 s if a member's node stays down or none has more than two peers (four in a group of five). A group whose nodes have lost all their outside peers then needs a new one, or `AllowIsolated`.

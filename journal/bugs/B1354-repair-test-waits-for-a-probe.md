@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In CI on a busy machine, `TestAParcelThatIsLostInPartOrWholeIsRepairedWithoutTCP` waited 90 s in vain. Its blocks were confirmed, by TCP.
+Found by a developer (a model) in a run of the whole CI. On that busy machine, `TestAParcelThatIsLostInPartOrWholeIsRepairedWithoutTCP` waited 90 s in vain. Its blocks were confirmed, by TCP.
 So did `TestBlocksGoInBurstsDespiteLossesAndByTCPOnceDatagramsAreBlocked`, which probes too; its cause was not measured.
 
 ## Cause

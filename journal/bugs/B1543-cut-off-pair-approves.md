@@ -1,6 +1,6 @@
 # B1543. A node that was cut off with a neighbour approved a certificate for a dead branch
 
-**Partly open.** A node that has been given blocks since its start, and has no pins, still does.
+**Partly open.** A signer's node without pins still does, if at least half of its peers are cut off with it.
 
 ## How it showed
 
@@ -19,12 +19,18 @@ A tester (a model) broke a first version in two ways. It asked only that the hea
 Another broke the second version, which took the lesser of that age and the wall clock's. A slow wall clock let late blocks pass again (`t-verify/01`), and a signer's clock that fell behind stopped finality for good (`t-verify/02`).
 So the wall clock no longer excuses a head, and blocks that are equally late for 30 s set the difference anew. A node that trails a cut-off neighbour at exactly the chain's pace would be fooled by that. No tester has seen this third version.
 
-That node cannot tell a quiet signer from a group that has gone on without it, unless it has pins, of which it must hear a majority. Refusing there too would leave a stopped or idle chain with no way to finality but `force`, which checks nothing. That was judged the greater danger.
+A signer's node with pins must hear a majority of them. For one without, the peers that it had when its head came stand in: once the head is 10 s old, it must hear at least half as many.
+Only their number counts, so new peers make up for those that leave.
+
+The rest has no fix that keeps finality on a stopped chain. If the cut lies beyond most of the node's peers, and its own member is down, it receives the same as when the whole group has stopped.
+Refusing in both cases would leave a stopped or idle chain with no way to finality but `force`, which checks nothing. That was judged the greater danger.
+A member that runs could tell its node that it has no majority. That takes a new call, and was not tried.
 
 ## Tests
 
-`TestANodeThatIsCutOffWithANeighbourApprovesNoCertificate`, `TestOldBlocksThatComeLateDoNotLetANodeApproveACertificate` and `TestASignersNodeApprovesACertificateOnAQuietChainBesideAHeaderThatNobodyCanLink`. Each was seen to fail before its part of the fix. `TestASignersNodeWithoutPinsThatIsCutOffWithANeighbourApprovesNoCertificate` is expected to fail.
+`TestANodeThatIsCutOffWithANeighbourApprovesNoCertificate`, `TestASignersNodeThatHasLostMostOfItsPeersSinceItsLastBlockApprovesNoCertificate`, `TestOldBlocksThatComeLateDoNotLetANodeApproveACertificate` and `TestASignersNodeApprovesACertificateOnAQuietChainBesideAHeaderThatNobodyCanLink`. Each was seen to fail before its part of the fix. `TestASignersNodeWithoutPinsThatIsCutOffWithANeighbourApprovesNoCertificate` is expected to fail.
 
 ## Cost
 
 A watcher at another node than the signer's is refused while no block comes, and must try again.
+So is one at a signer's node without pins that has lost over half of its peers since the last block.
