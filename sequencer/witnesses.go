@@ -11,7 +11,7 @@ import (
 )
 
 var errNoWitness = fmt.Errorf("%w: a majority of the group has restarted, so its disks may be old, and its nodes hear only each other, though they have had other peers; "+
-	"start any other node of the network, or if no disk was restored, open with AllowIsolated", ErrNodeBehind)
+	"bring those back, or if no disk was restored, start any other node or open with AllowIsolated", ErrNodeBehind)
 
 // checkWitnesses is for a journal that may lack confirmed blocks, as a majority may be back on old disks.
 // Only the network can show that. So this node must have heard its peers, and the other members' nodes get some time to hear theirs.
