@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -42,6 +43,7 @@ type Watcher struct {
 //
 // The call may be repeated after any error. Last is then this block only if its certificate may have been published.
 // One that is known to have reached nobody is destroyed, so that a reorg during the call does not bind the watcher.
+// To learn that, it gives the node 12 s to answer the submission, even if ctx ends sooner.
 func (w *Watcher) Certify(ctx context.Context, node WatcherNode, block chain.Ref) error {
 	unlock, kept, err := w.open()
 	if err != nil {
@@ -56,7 +58,7 @@ func (w *Watcher) Certify(ctx context.Context, node WatcherNode, block chain.Ref
 	} else if err != nil {
 		return notFinalizing(block, err)
 	}
-	err = node.SubmitCertificate(ctx, certificate)
+	err = submitPatiently(ctx, node, certificate)
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Data.Unpublished && block != before {
 		if err := w.keep(kept); err != nil {
 			return fmt.Errorf("destroying the certificate for block %s, which the node has refused: %w", block, err)
@@ -67,6 +69,28 @@ func (w *Watcher) Certify(ctx context.Context, node WatcherNode, block chain.Ref
 		return fmt.Errorf("the certificate for block %s is signed, and must be submitted again: %w", block, err)
 	}
 	return nil
+}
+
+// verdictTime exceeds the 10 s for which a node amid a reorg may wait before it refuses a certificate.
+const verdictTime = 12 * time.Second
+
+// submitPatiently lets ctx end a submission only after verdictTime.
+func submitPatiently(ctx context.Context, node WatcherNode, c *chain.Certificate) error {
+	patient, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	overdue := time.AfterFunc(verdictTime, func() {
+		select {
+		case <-ctx.Done():
+			cancel()
+		case <-patient.Done():
+		}
+	})
+	defer overdue.Stop()
+	err := node.SubmitCertificate(patient, c)
+	if errors.Is(err, context.Canceled) {
+		return errors.Join(err, ctx.Err())
+	}
+	return err
 }
 
 // Finalize signs without asking any node, so that the block exists and descends from Last is the caller's

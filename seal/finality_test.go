@@ -9,10 +9,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -129,4 +132,32 @@ func TestTwoWatchersWithOneDirectorySignNoRivals(t *testing.T) {
 		t.Fatal(err)
 	}
 	tryRival()
+}
+
+// reorgingNode approves any block, and then takes a while to refuse its certificate.
+type reorgingNode struct{ refusesAfter time.Duration }
+
+func (reorgingNode) CheckCertifiable(context.Context, chain.Ref, chain.Ref) error { return nil }
+
+func (n reorgingNode) SubmitCertificate(ctx context.Context, _ *chain.Certificate) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(n.refusesAfter):
+		return &api.Error{Code: api.ErrRejected.Code, Data: api.ErrorData{Unpublished: true}}
+	}
+}
+
+func TestADeadlineAmidAReorgBindsTheWatcherOnlyIfItsNodeNeverAnswers(t *testing.T) {
+	for refusesAfter, want := range map[time.Duration]chain.Ref{10 * time.Second: {}, time.Hour: settled} {
+		synctest.Test(t, func(t *testing.T) {
+			w := seal.Watcher{Network: network.Genesis.Network(), Key: network.FinalityKey}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			began := time.Now()
+			if err := w.Certify(ctx, reorgingNode{refusesAfter}, settled); err == nil || w.Last != want || time.Since(began) > 12*time.Second {
+				t.Errorf("after %s its last block is %s: %v", time.Since(began), w.Last, err)
+			}
+		})
+	}
 }

@@ -14,7 +14,9 @@ The watcher bound itself by saving the certificate, and the node then judged it 
 
 A certificate binds only if it may have left. The watcher checks again after the key has signed, before it saves. If the node then refuses the first submission with `data.unpublished`, the watcher puts its former certificate back.
 
-The unanswered case has no safe fix. In one history the submission is lost on its way to the node. In another the node takes it, hands it to one peer that is then cut off, and comes back on a disk from a moment earlier.
+A node amid a reorg may wait 10 s before it refuses, so the caller's deadline could leave just that submission unanswered. The watcher therefore gives the node 12 s, whatever its context says.
+
+A submission that stays unanswered, as when the node dies, has no safe fix. In one history the submission is lost on its way to the node. In another the node takes it, hands it to one peer that is then cut off, and comes back on a disk from a moment earlier.
 The same reorg follows in both, and the watcher and its node then hold the same bytes. So any rule does the same in both:
 
 | It could | But |
@@ -27,8 +29,8 @@ Only the operator knows which branch has settled, so the error leaves the choice
 
 ## Tests
 
-`TestAReorgDuringCertifyDoesNotStopFinality`. `TestAWatcherSignsNoRivalOfACertificateThatMayBePublic` holds the other side. `TestFinalityGoesOnByItselfAfterAnUnansweredCertificateAndAReorg` is expected to fail.
+`TestAReorgDuringCertifyDoesNotStopFinality`. `TestADeadlineAmidAReorgBindsTheWatcherOnlyIfItsNodeNeverAnswers` was seen to fail without that wait. `TestAWatcherSignsNoRivalOfACertificateThatMayBePublic` holds the other side. `TestFinalityGoesOnByItselfAfterAnUnansweredCertificateAndAReorg` is expected to fail.
 
 ## Cost
 
-One more call to the node for each certificate.
+One more call to the node for each certificate. `Certify` can outlast its context by up to 12 s.
