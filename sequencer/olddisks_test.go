@@ -204,6 +204,7 @@ func TestAGroupThatHearsOnlyItselfWaitsForAFormerPeerHoweverLongThatIsSilent(t *
 			time.Sleep(time.Second)
 		}
 		g.check(c.node.SubmitBlock(g.Context(), lost))
+		time.Sleep(5 * time.Second) // for which a node has had a peer before it names that as heard
 		heard.Store(&[]byte{0, 1, 2, 9})
 		if time.Sleep(8 * time.Second); made.Load() == 0 || rivals.Load() > 0 {
 			g.Errorf("%d blocks were confirmed, of which %d are rivals", made.Load(), rivals.Load())

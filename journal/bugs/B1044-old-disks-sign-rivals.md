@@ -6,6 +6,8 @@
 
 Reports `record/22`, `K7`. Found by a tester (a model) on real processes. Two of three machines were restored from backups, and the group signed other blocks at heights that it had confirmed (P90).
 
+A developer (a model) later restored all three while their one outside peer was paused for 40 s, and saw 35 heights confirmed twice. With the present rule that run had none.
+
 ## Cause
 
 A new leader trusted the journal, and signed before its node had heard any peer.

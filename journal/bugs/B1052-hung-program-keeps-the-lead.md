@@ -18,6 +18,7 @@ The other two parts of `K17` have no safe fix.
 
 - **An invalid block.** In one history the block breaks a rule that every node has. In another the members' nodes alone have been given a wrong rule, which rejects a block that they have already published, and the network keeps that block.
   Peers do not report verdicts, so the members see the same in both. To go on would replace a valid confirmed block in the second (P90). A majority of the members' nodes is no evidence, since they run one program. The guide also promises that none builds until `AllowRivals` (N75), which `TestACommittedInvalidBlockIsGivenUpOnlyIfThatIsAllowed` holds.
+  A leader that gives up such a block by itself was tried. It passes the test that is expected to fail, and fails that one.
 - **A heavier header.** In one history nobody has its payload. In another it is of a confirmed block that [a majority has lost](B1044-old-disks-sign-rivals.md), and its holder is paused. They look alike for as long as that pause lasts, and to go on would sign a rival in the second.
 
 ## Tests

@@ -23,10 +23,22 @@ Raft's lease cannot be changed while it runs. So a leader's transport gives it a
 
 To stretch it after any late answer was rejected, since one pause would slow the next failover. A long fixed lease would need as long a timeout for elections, by the library's own check.
 
+These were tried for the last row, in one run of 30 s each on a busy machine. None was kept.
+
+| Attempt | Blocks |
+|---|---|
+| The lease stretched 64 times from the start, which bounds what faster doubling could gain | 1 |
+| The same, with each refusal given at once | 0 |
+| `Config.Timeout` of 10 s | 27 |
+| The same, with the [check of the members' files](B1350-unheard-members-count-as-agreeing.md) that a sequencer asks for | 10 |
+
+Stretching fails because the goroutine that hands Raft the refusal is starved too, for longer than the lease. A long fixed timeout makes every failover that slow.
+In the last run no member's report arrived in time either, and without those a real sequencer begins no term. So a fix needs a Raft whose lease can change, and limits on calls that grow with it.
+
 ## Tests
 
 `TestBlocksAreConfirmedThoughEveryAnswerComesAfterTheTimeout` was seen to fail without the fix. `TestTheTimeoutGrowsOnlyWhileLeadersAreLostAtOnce` holds the rule.
-`TestBugAGroupOnOneThreadBesideThirtySpinningGoroutinesConfirmsBlocks` shows what is left, and is expected to fail.
+`TestAGroupOnOneThreadBesideThirtySpinningGoroutinesConfirmsBlocks` shows what is left, and is expected to fail.
 
 ## Cost
 

@@ -5,6 +5,7 @@
 ## How it showed
 
 Report `t2-record/02`. Found by a tester (a model) of the core, on real processes. Two nodes lost their link to the rest, and a reorg removed their head. After 75 s one of them took a certificate for that head without `force`. When the link returned, nodes halted for good (P89).
+A developer (a model) saw the same, on real processes, at a member's node that was cut off with one of its four peers.
 It takes a second watcher, or one from a backup. A single watcher with a current `Dir` signs no conflict.
 
 ## Cause

@@ -10,7 +10,7 @@ import (
 )
 
 // Beside 10 spinning goroutines a group confirms about 48 blocks in this time, so its share beside 30 would be 16.
-func TestBugAGroupOnOneThreadBesideThirtySpinningGoroutinesConfirmsBlocks(t *testing.T) {
+func TestAGroupOnOneThreadBesideThirtySpinningGoroutinesConfirmsBlocks(t *testing.T) {
 	testmark.KnownBug(t, "B1342")
 	const spell, wanted = 30 * time.Second, 10
 	c := newCluster(t, 3)
