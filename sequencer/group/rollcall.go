@@ -28,11 +28,8 @@ type rollCall struct {
 // lastKeys are those of a genesis file that members show each other.
 func lastKeys(keys []chain.Sequencer) []chain.Sequencer { return keys[max(0, len(keys)-shownKeys):] }
 
-// digestOf stands for a file's keys in the answer to a ping. An earlier release shows no keys, and answers zero.
+// digestOf stands for a file's keys in the answer to a ping.
 func digestOf(keys []chain.Sequencer) uint64 {
-	if len(keys) == 0 {
-		return 0
-	}
 	var listed []byte
 	for _, s := range lastKeys(keys) {
 		listed = append(binary.BigEndian.AppendUint64(listed, s.FromHeight), s.PublicKey...)
@@ -64,7 +61,8 @@ func (g *Group) callRoll(members roster, files [][]chain.Sequencer) error {
 	for needed, ticks := members.majority(), time.Tick(commitNotice); needed > 0; {
 		select {
 		case keys := <-answers:
-			if slices.ContainsFunc(files, func(file []chain.Sequencer) bool { return digestOf(file) == keys }) {
+			// An earlier release answers zero, and counts as agreeing.
+			if keys == 0 || slices.ContainsFunc(files, func(file []chain.Sequencer) bool { return digestOf(file) == keys }) {
 				needed--
 			} else {
 				failure = errOtherFiles
