@@ -7,7 +7,7 @@ Found by CI, in which `TestADeposedLeadersBlockThatCommitsAfterAReleaseIsDropped
 ## Cause
 
 The publisher read the journal's tip, and judged it later. If the journal had moved to the node's block by then, that block passed for the group's own, so the old tip no longer looked like its rival.
-The fake log also called a standby current before it had the entry, which a real one does not.
+The fake log also called a standby current before it had the entry.
 
 ## Fix
 
@@ -15,7 +15,7 @@ While the group is in doubt, the publisher reads the tip again after its check, 
 
 ## Tests
 
-That test, which then passed 1,800 times under the race detector. Nobody has reviewed the change to the fake.
+That test, which then passed 1,800 times under the race detector. A review of the change to the fake found that a real standby could do what the old fake did, which is [B1612](B1612-standby-current-without-the-entry.md). With that fixed, the fake is faithful.
 
 ## Cost
 

@@ -32,7 +32,8 @@ type fitness struct {
 
 type heardStanding struct {
 	journal.Standing
-	askedAt time.Time // zero once it has failed to answer
+	bound   logPosition // see recovery
+	askedAt time.Time   // zero once it has failed to answer
 }
 
 func (s heardStanding) counts() bool { return time.Since(s.askedAt) < standingTime }
@@ -56,7 +57,7 @@ func (g *Group) Others() (heard []journal.Standing, majority int) {
 	members := g.ownRoster()
 	for _, s := range members.voters() {
 		if theirs, ok := g.fitness.of(s.Member); ok {
-			heard = append(heard, theirs)
+			heard = append(heard, theirs.Standing)
 		}
 	}
 	return heard, members.majority()
@@ -81,9 +82,15 @@ func (g *Group) Current() bool {
 	if !own.Current && !g.leads() { // it may be catching up through a block that the group has given up
 		return false
 	}
-	others, needed := g.Others()
-	for _, s := range append(others, own) {
-		if s.Current {
+	members := g.ownRoster()
+	needed := members.majority()
+	if own.Current {
+		needed--
+	}
+	// The entry that made another member current may have left the tip that this one still has.
+	applied := g.applied()
+	for _, s := range members.voters() {
+		if theirs, _ := g.fitness.of(s.Member); theirs.Current && applied > theirs.bound.Index {
 			needed--
 		}
 	}
@@ -137,16 +144,16 @@ func (f *fitness) learn(m Member, got answer, askedAt time.Time) {
 		f.others = map[string]heardStanding{}
 	}
 	got.Standing.Fit = got.Unfit == ""
-	f.others[m.String()] = heardStanding{got.Standing, askedAt}
+	f.others[m.String()] = heardStanding{got.Standing, got.Bound, askedAt}
 }
 
-func (f *fitness) of(m Member) (_ journal.Standing, heard bool) {
+func (f *fitness) of(m Member) (_ heardStanding, heard bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if theirs := f.others[m.String()]; theirs.counts() {
-		return theirs.Standing, true
+		return theirs, true
 	}
-	return journal.Standing{}, false
+	return heardStanding{}, false
 }
 
 // fitFirst puts the heirs that could build before the others. A member can be wrong about that, as about its key.

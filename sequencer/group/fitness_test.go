@@ -1,6 +1,12 @@
 package group
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
 
 func TestAGroupIsNotCurrentFromAMajoritysRestartUntilItsNextEntry(t *testing.T) {
 	c := runningCluster(t, 3)
@@ -39,4 +45,28 @@ func TestAStandbyThatHasRestartedIsNotCurrentThoughTheOthersAre(t *testing.T) {
 	if current {
 		t.Error("it would publish its journal's tip without asking its node")
 	}
+}
+
+func TestAStandbyThatNeverRestartedIsInDoubtUntilItHasTheEntryThatMadeTheOthersCurrent(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	leader, other, standby := c.machines[0], c.machines[1], c.machines[2]
+	c.kill(leader, other)
+	c.eventually("the standby is in doubt", func() bool { return !standby.group().Current() })
+	c.start(leader, other)
+	c.eventually("a restarted member leads", func() bool { return leader.group().Handover(c.Context(), leader.Address) == nil && leader.leads() })
+	c.settle()
+	c.cut(leader, standby)
+	c.cut(standby, leader)
+	c.commit(1)
+	g := standby.group()
+	c.eventually("the standby hears of a current member", func() bool {
+		others, _ := g.Others()
+		return slices.ContainsFunc(others, func(s journal.Standing) bool { return s.Current })
+	})
+	if g.Current() && g.Journal().Header(c.confirmed[len(c.confirmed)-1].Ref()) == nil {
+		t.Error("it vouches for a tip that the group may have left")
+	}
+	c.cuts.Clear()
+	c.eventually("the standby is current", g.Current)
 }

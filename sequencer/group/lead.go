@@ -130,9 +130,14 @@ func (g *Group) awaitEarlierEntries(term uint64) error {
 	return g.await(g.raft.Barrier(commitTimeout))
 }
 
-func (g *Group) hasAppliedAll() bool {
+// applied is the index in the log up to which the journal has been given every entry.
+func (g *Group) applied() uint64 {
 	snapshot, _, _ := g.store.Open(stateName)
-	for index := g.store.last().Index; index > max(g.replica.applied.Load(), snapshot.Index); index-- {
+	return max(g.replica.applied.Load(), snapshot.Index)
+}
+
+func (g *Group) hasAppliedAll() bool {
+	for index := g.store.last().Index; index > g.applied(); index-- {
 		if entry := new(raft.Log); g.store.GetLog(index, entry) != nil || entry.Type == raft.LogCommand {
 			return false
 		}
