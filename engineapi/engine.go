@@ -20,7 +20,8 @@ const callTimeout = 30 * time.Second
 var (
 	errNoState = errors.New("the execution client lacks the state to execute it, or waits for a sync of its own; " +
 		"stop it cleanly and start it again, with --syncmode full if it is geth")
-	errNoBlock = errors.New("the execution client has no such block")
+	errUnanswered = errors.New("it does not answer")
+	errNoBlock    = errors.New("the execution client has no such block")
 )
 
 // Engine is an execution client's Engine API.
@@ -49,7 +50,7 @@ func (e *Engine) call(ctx context.Context, result any, method string, params ...
 	if detailed, ok := errors.AsType[rpc.DataError](err); ok && detailed.ErrorData() != nil {
 		err = fmt.Errorf("%w: %v", err, detailed.ErrorData())
 	} else if !ok {
-		err = fmt.Errorf("it does not answer: %w", err)
+		err = fmt.Errorf("%w: %w", errUnanswered, err)
 	}
 	return fmt.Errorf("calling the execution client's %s: %w", method, err)
 }
@@ -66,6 +67,16 @@ func (e *Engine) blockAt(ctx context.Context, at rpc.BlockNumber) (ref, error) {
 		return ref{}, fmt.Errorf("%w: %s", errNoBlock, at)
 	}
 	return ref{uint64(found.Number), found.Hash}, nil
+}
+
+func (e *Engine) parentOf(ctx context.Context, b ref) (ref, error) {
+	var found *struct{ ParentHash common.Hash }
+	if err := e.call(ctx, &found, "eth_getBlockByHash", b.hash, false); err != nil {
+		return ref{}, err
+	} else if found == nil || b.number == 0 {
+		return ref{}, fmt.Errorf("%w: the parent of %s", errNoBlock, b.hash)
+	}
+	return ref{b.number - 1, found.ParentHash}, nil
 }
 
 // blockIfAny is zero if the client has no such block, which some say with null and some with an error.

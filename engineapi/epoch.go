@@ -41,11 +41,15 @@ func (f *Follower) rewind(ctx context.Context) error {
 	if f.at.shared == f.at.head {
 		return nil
 	}
+	f.endEpoch()
+	return f.chooseShared(ctx)
+}
+
+func (f *Follower) endEpoch() {
 	f.gate.open.Store(false) // first, so that nothing joins the new epoch too soon
 	if old := f.epoch.Swap(newEpoch()); old != nil {
 		close(old.ended)
 	}
-	return f.chooseShared(ctx)
 }
 
 const newFilterMethod = "eth_newFilter"

@@ -49,9 +49,10 @@ type Follower struct {
 }
 
 var (
-	errNoBlockYet = errors.New("waiting for the node's first block")
-	errNodeSilent = errors.New("the node does not answer")
-	errNodeBehind = errors.New("waiting for the node, which is behind the execution client")
+	errNoBlockYet    = errors.New("waiting for the node's first block")
+	errNodeSilent    = errors.New("the node does not answer")
+	errChangedBranch = errors.New("the node has changed branch")
+	errNodeBehind    = errors.New("waiting for the node, which is behind the execution client")
 )
 
 // position is what is known of the client.
@@ -166,9 +167,9 @@ func (f *Follower) step(ctx context.Context) (api.Status, error) {
 // carryOn fails after a reorg, and if the client is no longer where it was left.
 func (f *Follower) carryOn(ctx context.Context, head chain.Ref) error {
 	if head.Height <= f.at.carrier.Height && head != f.at.carrier {
-		return errors.New("the node has changed branch")
+		return errChangedBranch
 	}
-	if err := f.advance(ctx, head.Height); err != nil {
+	if err := f.advance(ctx, head); err != nil {
 		return err
 	}
 	return f.verify(ctx)
@@ -176,7 +177,7 @@ func (f *Follower) carryOn(ctx context.Context, head chain.Ref) error {
 
 // verify asks the client whether its chain ends at the head that it was given. A VALID answer to that choice does not show it.
 func (f *Follower) verify(ctx context.Context) error {
-	head, err := f.Engine.blockAt(ctx, rpc.LatestBlockNumber)
+	head, err := f.Engine.soundHead(ctx)
 	if err != nil {
 		return err
 	}
@@ -196,12 +197,17 @@ func (f *Follower) resume(ctx context.Context, node api.Status) error {
 	} else if err != nil {
 		return err
 	}
-	if f.at, err = f.locate(ctx, tip); err != nil {
+	if err := f.mendTornReorg(ctx, tip.version); err != nil {
+		return err
+	}
+	if f.at, err = f.locate(ctx, tip, node.Base); err != nil {
 		return err
 	}
 	at := f.at
 	if at.head != f.gate.head {
 		f.gate.open.Store(false)
+	} else if at.final.number < f.gate.final.number {
+		at.final = f.gate.final
 	}
 	if at.shared != at.head {
 		// Fork choice goes by weight, so a head that is lower may still be the better one.
@@ -218,7 +224,7 @@ func (f *Follower) resume(ctx context.Context, node api.Status) error {
 		return err
 	}
 	if at.shared != tip.ref {
-		err = f.advance(ctx, node.Head.Height)
+		err = f.advance(ctx, node.Head)
 	} else if err = f.rewind(ctx); err == nil {
 		f.carried = tip.carrier
 	}
@@ -252,7 +258,7 @@ func (f *Follower) dropBlocksAboveHead(ctx context.Context, next ref) error {
 
 // locate finds the newest block that the two chains share. It knows each of the node's blocks by its
 // child, so the node need not have the client's head, as when a chain has moved here.
-func (f *Follower) locate(ctx context.Context, tip *block) (*position, error) {
+func (f *Follower) locate(ctx context.Context, tip *block, base chain.Ref) (*position, error) {
 	nodeHead := tip.carrier.Ref()
 	head, err := f.Engine.blockAt(ctx, rpc.LatestBlockNumber)
 	if err != nil {
@@ -268,10 +274,12 @@ func (f *Follower) locate(ctx context.Context, tip *block) (*position, error) {
 	at := &position{head: head, final: final, shared: tip.ref, carrier: nodeHead, version: tip.version}
 	for number := min(head.number, tip.number); ; number-- {
 		if below := tip.number - number; below > nodeHead.Height {
-			return nil, fmt.Errorf("the execution client needs Ethereum block %d, which is from before this chain; start it from a newer copy of its data", number+1)
+			return nil, errBeforeTheChain(number + 1)
 		} else if below > 0 {
 			child, err := fetchBlock(ctx, f.Node, api.AtHeight(nodeHead.Height-below+1))
-			if err != nil {
+			if errors.Is(err, errEmpty) && nodeHead.Height-below < base.Height {
+				return nil, errBeforeTheChain(number + 1)
+			} else if err != nil {
 				return nil, err
 			}
 			at.shared, at.carrier, at.version = ref{number, child.parent}, chain.Ref{Height: nodeHead.Height - below}, child.version
@@ -286,22 +294,29 @@ func (f *Follower) locate(ctx context.Context, tip *block) (*position, error) {
 	}
 }
 
-// advance gives the client the node's blocks up to a height. In a reorg the client's
+func errBeforeTheChain(number uint64) error {
+	return fmt.Errorf("the execution client needs Ethereum block %d, which is from before this chain; start it from a newer copy of its data", number)
+}
+
+// advance gives the client the node's blocks up to its head. In a reorg the client's
 // head stays until the new branch is as long or is complete, so that its readers see one change.
-func (f *Follower) advance(ctx context.Context, to uint64) error {
+func (f *Follower) advance(ctx context.Context, to chain.Ref) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	at, blocks := f.at, make(chan *block, readAhead)
 	var fetchErr error
 	go func(from uint64) {
 		defer close(blocks)
-		fetchErr = f.fetchRange(ctx, from, to, blocks)
+		fetchErr = f.fetchRange(ctx, from, to.Height, blocks)
 	}(at.carrier.Height + 1)
 
 	loggedAt := time.Now()
 	for b := range blocks {
 		if b.parent != at.shared.hash {
 			return fmt.Errorf("the Ethereum block in %s does not follow the one before, as during a reorg", b.carrier.Ref())
+		}
+		if b.carrier.Height == to.Height && b.carrier.Ref() != to && b.number < at.head.number { // it may be an ancestor of the client's head
+			return errChangedBranch
 		}
 		if err := f.dropBlocksAboveHead(ctx, b.ref); err != nil {
 			return err
@@ -310,7 +325,7 @@ func (f *Follower) advance(ctx context.Context, to uint64) error {
 			return err
 		}
 		at.shared, at.carrier, at.version = b.ref, b.carrier.Ref(), b.version
-		if b.number >= at.head.number || b.carrier.Height == to {
+		if b.number >= at.head.number || b.carrier.Height == to.Height {
 			if err := f.chooseShared(ctx); err != nil {
 				return err
 			}
@@ -318,7 +333,7 @@ func (f *Follower) advance(ctx context.Context, to uint64) error {
 		}
 		if time.Since(loggedAt) >= logPeriod {
 			loggedAt = time.Now()
-			f.Log.Info("catching up", "block", b.number, "left", to-b.carrier.Height)
+			f.Log.Info("catching up", "block", b.number, "left", to.Height-b.carrier.Height)
 		}
 	}
 	return fetchErr
@@ -363,12 +378,25 @@ func (f *Follower) finalize(ctx context.Context, final chain.Ref) error {
 		return nil
 	}
 	at.finalCarrier, at.finalizedAt = final, time.Now()
-	b, err := fetchBlock(ctx, f.Node, api.AtHash(final.Hash))
-	if errors.Is(err, errEmpty) || (err == nil && b.number < at.final.number) {
-		return nil // the chain's first block, or a node that is behind
-	} else if err != nil {
+	b, err := f.carriedBy(ctx, final)
+	if err != nil || b.number < at.final.number { // as on a node that is behind
 		return err
 	}
-	at.final = b.ref
+	at.final = b
 	return f.choose(ctx, at.head, at.final)
+}
+
+// carriedBy names the Ethereum block that a final block stands for. The chain's first has none, and stands for the parent of the next.
+func (f *Follower) carriedBy(ctx context.Context, final chain.Ref) (ref, error) {
+	b, err := fetchBlock(ctx, f.Node, api.AtHash(final.Hash))
+	if err == nil {
+		return b.ref, nil
+	}
+	if errors.Is(err, errEmpty) {
+		b, err = fetchBlock(ctx, f.Node, api.AtHeight(final.Height+1))
+	}
+	if err != nil {
+		return ref{}, err
+	}
+	return ref{b.number - 1, b.parent}, nil
 }

@@ -31,8 +31,12 @@ type gate struct {
 	nodeSilent atomic.Bool // so that only one read waits for a node that hangs
 
 	// mu is held while the client's head is moved, and while it is checked.
-	mu        sync.Mutex
-	head      ref       // where the client was left; only Run's goroutine changes it
+	mu sync.Mutex
+
+	// These are the last choice. Only Run's goroutine changes them.
+	head, final ref
+	version     int
+
 	checkedAt time.Time // when the last check began
 	answered  bool      // the client did, in that check
 }
@@ -93,23 +97,52 @@ func (f *Follower) nodeObjects() bool {
 func (f *Follower) clientHasMoved() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), readyFor)
 	defer cancel()
-	head, err := f.Engine.blockAt(ctx, rpc.LatestBlockNumber)
+	head, err := f.Engine.soundHead(ctx)
+	if err == nil && head == f.gate.head {
+		err = f.restoreFinality(ctx)
+	}
 	f.gate.answered = err == nil
 	return err == nil && head != f.gate.head
 }
 
-// choose sets the client's head, and its final block unless that is zero. Nothing else does.
+// restoreFinality repeats the last choice to a client that has crashed, and has kept its head but lost its final block.
+func (f *Follower) restoreFinality(ctx context.Context) error {
+	g := &f.gate
+	if final, err := f.Engine.blockIfAny(ctx, rpc.FinalizedBlockNumber); err != nil || final.number >= g.final.number {
+		return err
+	}
+	return f.sendChoice(ctx, g.final)
+}
+
+// choose sets the client's head, and its final block unless that is zero. Nothing else moves either.
 func (f *Follower) choose(ctx context.Context, head, final ref) error {
 	f.gate.mu.Lock()
 	defer f.gate.mu.Unlock()
-	f.gate.head = head
-	return f.Engine.choose(ctx, f.at.version, head, final)
+	if head != f.gate.head {
+		f.gate.final = final
+	}
+	f.gate.head, f.gate.version = head, f.at.version
+	err := f.sendChoice(ctx, final)
+	if err == nil {
+		f.gate.final = final
+	}
+	return err
+}
+
+// sendChoice ends the epoch if it gets no answer. The client may yet carry the choice out, and a later one may then take it back.
+func (f *Follower) sendChoice(ctx context.Context, final ref) error {
+	err := f.Engine.choose(ctx, f.gate.version, f.gate.head, final)
+	if errors.Is(err, errUnanswered) {
+		f.endEpoch()
+	}
+	return err
 }
 
 // judge opens or closes the gate after a step.
 func (f *Follower) judge(step outcome) {
 	switch {
 	case errors.Is(step.err, errNodeSilent) && (f.at == nil || f.at.shared == f.at.head): // unless that has cut a reorg short
+	case step.err != nil && step.node.State == api.Live && step.node.Head == f.carried.Ref(): // the client may come back as it was
 	case step.err != nil || step.node.State != api.Live:
 		f.gate.open.Store(false)
 	case time.Since(step.began) > readyFor:

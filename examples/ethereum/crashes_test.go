@@ -3,10 +3,14 @@ package main
 import (
 	"bytes"
 	"errors"
+	"math/big"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/core/rawdb"
+	"github.com/ethereum/go-ethereum/ethdb"
+	"github.com/ethereum/go-ethereum/ethdb/pebble"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -89,4 +93,64 @@ func TestGethFollowsADeepReorgJustAfterARestart(t *testing.T) {
 	p.check(p.sequencer.Client().Call(nil, "dev_reorg", statesInMemory+12))
 	p.send(&payee, 1, nil)
 	p.awaitBalance(1)
+}
+
+// crashGeth restarts geth with a database that has lost its last write.
+func (p *provider) crashGeth(lose func(ethdb.Database)) {
+	p.check(p.geth.Close())
+	db, err := pebble.New(filepath.Join(p.dir, "geth/geth/chaindata"), 0, 0, "", false)
+	p.check(err)
+	lose(rawdb.NewDatabase(db))
+	p.check(db.Close())
+	p.startGeth("geth", p.ethereum)
+}
+
+func TestGethFollowsAgainAfterACrashAmidAReorg(t *testing.T) {
+	for name, reorg := range map[string]bool{"to the new branch": true, "back on the old branch": false} {
+		t.Run(name, func(t *testing.T) {
+			p := newArchiveProvider(t)
+			wallet := p.wallet()
+			p.stallFinality()
+			p.advance(5)
+			p.awaitHead(wallet)
+			top := p.engine().chain.CurrentBlock().Number.Uint64()
+			p.crashGeth(func(db ethdb.Database) {
+				for number := top - 2; number <= top; number++ {
+					rawdb.DeleteCanonicalHash(db, number)
+				}
+				if reorg {
+					p.check(p.sequencer.Client().Call(nil, "dev_reorg", 3))
+				}
+				p.awaitTip()
+			})
+			wallet = p.wallet()
+			p.awaitHead(wallet)
+			for number := range top + 1 {
+				got, err := p.reader.HeaderByNumber(t.Context(), new(big.Int).SetUint64(number))
+				if want := p.engine().chain.GetHeaderByNumber(number); (got == nil) != (want == nil) || (got != nil && got.Hash() != want.Hash()) {
+					t.Errorf("block %d is not the leader's: %v", number, err)
+				}
+			}
+		})
+	}
+}
+
+func TestTheFinalBlockDoesNotGoBackWhenGethLosesItInACrash(t *testing.T) {
+	p := newArchiveProvider(t)
+	wallet := p.wallet()
+	p.advance(settlementBlocks + 2)
+	p.awaitFinal(2)
+	p.awaitHead(wallet)
+	for _, node := range []string{p.nodes[0].RPCURL(), "http://127.0.0.1:0"} {
+		p.await("readiness", p.follower.Ready)
+		p.toNode.target.Store(node)
+		p.crashGeth(func(db ethdb.Database) { rawdb.WriteFinalizedBlockHash(db, p.engine().chain.GetCanonicalHash(1)) })
+		p.await("the final block", func() error {
+			final, err := wallet.HeaderByNumber(t.Context(), big.NewInt(int64(rpc.FinalizedBlockNumber)))
+			if err == nil && final.Number.Uint64() != 2 {
+				t.Errorf("with the node at %s, the final block has gone from 2 to %d", node, final.Number)
+			}
+			return err
+		})
+	}
 }

@@ -1,13 +1,19 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -108,6 +114,97 @@ func TestWhileTheNodeIsDownWalletsGetItsLastHeadOrNothing(t *testing.T) {
 	p.awaitHead(wallet)
 	p.startGeth("empty", p.ethereum) // with no moment at which nothing answers
 	p.expectRefusal(wallet)
+}
+
+func TestWalletsGetTheLastHeadThoughGethHasStoppedBeforeTheNode(t *testing.T) {
+	p := newArchiveProvider(t)
+	wallet := p.wallet()
+	p.advance(2)
+	p.awaitHead(wallet)
+	p.await("readiness", p.follower.Ready)
+	p.mu.Lock()
+	p.log.Reset()
+	p.mu.Unlock()
+	p.check(p.geth.Close())
+	p.awaitComplaint("cannot follow the node")
+	p.toNode.target.Store("http://127.0.0.1:0")
+	p.startGeth("geth", p.ethereum)
+	p.awaitHead(wallet)
+}
+
+// intercept lets a function answer the calls to a port, but for those for which it returns nil.
+func (p *provider) intercept(port *steadyPort, answer func(method string) any) {
+	behind, _ := url.Parse(port.target.Load().(string))
+	front, err := p.serve(0, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		var call struct {
+			ID     json.RawMessage
+			Method string
+		}
+		_ = json.Unmarshal(body, &call) // a WebSocket has none
+		if result := answer(call.Method); result != nil {
+			_ = json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": result})
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		httputil.NewSingleHostReverseProxy(behind).ServeHTTP(w, r)
+	}))
+	p.check(err)
+	port.target.Store(front)
+}
+
+// A geth that has stalled carries such a choice out later, and would repeat logs when it is then told its former head.
+func TestNoFilterOutlastsAChoiceOfHeadThatGethHasNotAnswered(t *testing.T) {
+	p := newArchiveProvider(t)
+	wallet := p.wallet()
+	p.advance(1)
+	var filter string
+	p.await("a filter", func() error { return wallet.Client().Call(&filter, "eth_newFilter", struct{}{}) })
+	var cut atomic.Bool
+	p.intercept(p.toEngine, func(method string) any {
+		if strings.HasPrefix(method, "engine_forkchoiceUpdated") && !cut.Swap(true) {
+			panic(http.ErrAbortHandler)
+		}
+		return nil
+	})
+	p.advance(1)
+	p.awaitHead(wallet)
+	if err := wallet.Client().Call(nil, "eth_getFilterChanges", filter); err == nil {
+		t.Error("the filter goes on")
+	}
+}
+
+// The node has been on a shorter branch, and has left it again between giving its status and giving its blocks.
+func TestGethDoesNotGoBackForAReorgThatTheNodeHasTakenBack(t *testing.T) {
+	p := newArchiveProvider(t)
+	p.stallFinality()
+	p.advance(2)
+	p.send(&payee, 1, nil)
+	p.awaitBalance(1)
+	left := p.nodes[0].Status()
+	p.check(p.sequencer.Client().Call(nil, "dev_reorg", 1))
+	p.advance(3)
+	p.awaitBalance(0)
+	heads := make(chan *types.Header, 16)
+	_, err := p.dial(p.geth.WSEndpoint()).SubscribeNewHead(t.Context(), heads)
+	p.check(err)
+
+	var statuses atomic.Int32
+	p.intercept(p.toNode, func(method string) any {
+		if method == "tessel_status" && statuses.Add(1) == 1 {
+			return left
+		}
+		return nil
+	})
+	p.await("two more steps", func() error {
+		if statuses.Load() < 3 {
+			return errors.New("the follower has not asked again")
+		}
+		return nil
+	})
+	if len(heads) > 0 {
+		t.Errorf("geth has announced block %d again", (<-heads).Number)
+	}
 }
 
 func TestWalletsAreRefusedWhileTheNodeIsSyncing(t *testing.T) {

@@ -1,0 +1,46 @@
+package engineapi
+
+import (
+	"encoding/json"
+	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/beacon/engine"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
+)
+
+func TestAMovedChainsFirstBlockMakesTheOldChainsLastOneFinal(t *testing.T) {
+	last := ref{150, common.Hash{1}}
+	next, _ := rlp.EncodeToBytes([]any{&types.Header{Number: big.NewInt(151), ParentHash: last.hash}, []any{}, []any{}})
+	nodeAndClient := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var call struct {
+			ID, Params json.RawMessage
+			Method     string
+		}
+		_ = json.NewDecoder(r.Body).Decode(&call)
+		var result any = struct{}{}
+		if strings.HasPrefix(call.Method, "engine_") {
+			result = engine.ForkChoiceResponse{PayloadStatus: engine.PayloadStatusV1{Status: engine.VALID}}
+		} else if strings.Contains(string(call.Params), "9000001") {
+			result = map[string]any{"transactions": []chain.Bytes{next}}
+		}
+		_ = json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": result})
+	}))
+	defer nodeAndClient.Close()
+	e, err := NewEngine(nodeAndClient.URL, [32]byte{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &Follower{Node: client.New(nodeAndClient.URL), Engine: e, at: &position{version: 3}}
+	if err := f.finalize(t.Context(), chain.Ref{Height: 9_000_000, Hash: chain.Hash{2}}); err != nil || f.at.final != last {
+		t.Errorf("the final block is %v: %v", f.at.final, err)
+	}
+}

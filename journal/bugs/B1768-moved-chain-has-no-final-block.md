@@ -1,0 +1,21 @@
+# B1768. On a moved chain, wallets had no `finalized` block until the first certificate
+
+## How it showed
+
+Report `t-engine/07` of the third search. Found by a tester (a model) of the Ethereum connectors, with a real geth. A geth that was one block short of the move was also told that its node might be another rollup's.
+
+## Cause
+
+The chain's first block carries no Ethereum block, and the follower passed it over. Its advice took height 0 for the chain's start.
+
+## Fix
+
+The first block stands for the parent of the next one's Ethereum block. The advice is given too when the search reaches the first block.
+
+## Tests
+
+`engineapi.TestAMovedChainsFirstBlockMakesTheOldChainsLastOneFinal`, which was seen to fail without the fix. The advice has no test.
+
+## Cost
+
+None.
