@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	retryPause  = 200 * time.Millisecond
-	pageEntries = 10_000
+	retryPause   = 200 * time.Millisecond
+	pageEntries  = 10_000
+	maxDoublings = 6
 )
 
 func main() {
@@ -75,6 +76,7 @@ func mirror(ctx context.Context, path string, follower *client.Follower, committ
 // appliedOrCopied gives a new mirror the finalized state. It tries the follower's nodes in turn, as
 // the follower will, until one has given all of it or ctx ends.
 func appliedOrCopied(ctx context.Context, db database, follower *client.Follower) ([]chain.Ref, error) {
+	doublings := 0 // of a page's time, since the link may only be slow
 	for turn := 0; ; turn++ {
 		applied, err := db.applied()
 		if err != nil || len(applied) > 0 {
@@ -83,7 +85,7 @@ func appliedOrCopied(ctx context.Context, db database, follower *client.Follower
 		var nodeErr error
 		var scanner *client.Scanner // which stays with one node, even behind a balancer
 		err = db.start(func(cursor *chain.Bytes) (page api.ScanPage, _ error) {
-			attempt, cancel := context.WithTimeout(ctx, cmp.Or(follower.Silence, client.DefaultSilence))
+			attempt, cancel := context.WithTimeout(ctx, cmp.Or(follower.Silence, client.DefaultSilence)<<doublings)
 			defer cancel()
 			if scanner == nil {
 				scanner, nodeErr = follower.Nodes[turn%len(follower.Nodes)].Scanner(attempt)
@@ -101,6 +103,9 @@ func appliedOrCopied(ctx context.Context, db database, follower *client.Follower
 		}
 		if nodeErr == nil {
 			return nil, err
+		}
+		if errors.Is(nodeErr, context.DeadlineExceeded) {
+			doublings = min(doublings+1, maxDoublings)
 		}
 		if follower.Retrying != nil && ctx.Err() == nil {
 			follower.Retrying(err)

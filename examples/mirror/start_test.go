@@ -102,3 +102,31 @@ func TestANewMirrorTriesEveryNodeUntilOneGivesAWholeState(t *testing.T) {
 		t.Fatalf("it has %q: %v", keys, err)
 	}
 }
+
+func TestANewMirrorGetsAPageThatTakesLongerThanItsSilence(t *testing.T) {
+	const silence = 20 * time.Millisecond
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ws, err := websocket.Accept(w, r, nil)
+		if err != nil {
+			return
+		}
+		defer ws.CloseNow()
+		var call struct{ ID json.RawMessage }
+		for wsjson.Read(ctx, ws, &call) == nil {
+			time.Sleep(3 * silence)
+			_ = wsjson.Write(ctx, ws, map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": api.ScanPage{Height: 5}})
+		}
+	}))
+	defer slow.Close()
+	db, err := open(filepath.Join(t.TempDir(), "mirror.db"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	applied, err := appliedOrCopied(ctx, db, &client.Follower{Nodes: []*client.Client{client.New(slow.URL)}, Silence: silence})
+	if err != nil || len(applied) != 1 || applied[0].Height != 5 {
+		t.Errorf("it has %v: %v", applied, err)
+	}
+}
