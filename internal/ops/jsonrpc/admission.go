@@ -75,10 +75,10 @@ func (t *callerTable) findPlace(c *conn, webSocket bool) (victim *conn, found bo
 		return nil, false // it has been evicted, and is about to be closed
 	}
 	if c.entry.candidate && t.isFull() {
-		var allLasting bool
-		victim, allLasting = t.leastDeserving()
-		// Subscribers may stay for ever, so they must not shut out plain calls from their own address.
-		if !victim.yieldsTo(c) && (webSocket || !allLasting) {
+		var fewPlain bool
+		victim, fewPlain = t.leastDeserving()
+		// Subscribers may stay for ever, so they must not shut out plain calls.
+		if !victim.yieldsTo(c) && (webSocket || !fewPlain) {
 			return nil, false
 		}
 		t.evict(victim)
@@ -98,25 +98,42 @@ func (c *conn) yieldsTo(newcomer *conn) bool {
 	if c.stalled(now) || (!c.entry.used && !c.hasInput()) {
 		return true
 	}
+	return c.isIdle(now)
+}
+
+func (c *conn) isIdle(now time.Time) bool {
 	return c.lasting.Load() == 0 && now.Sub(time.Unix(0, c.activeAt.Load())) >= stalledAfter
 }
 
 // leastDeserving samples the connections that are not candidates. Of the caller that has most, it picks
-// the one that has been quiet longest. AllLasting says that the whole sample subscribes or waits.
-func (t *callerTable) leastDeserving() (worst *conn, allLasting bool) {
-	allLasting = true
+// the one that has been quiet longest. While plain connections are few, it spares those that are at work.
+func (t *callerTable) leastDeserving() (worst *conn, fewPlain bool) {
+	fewPlain, now := t.hasFewPlain(), time.Now()
+	spared := func(c *conn) bool { return fewPlain && c.lasting.Load() == 0 && !c.stalled(now) && !c.isIdle(now) }
 	for drawn := 0; drawn <= evictionSample; {
 		c := t.connections[rand.N(len(t.connections))]
 		if c.entry.candidate {
 			continue
 		}
 		drawn++
-		allLasting = allLasting && c.lasting.Load() > 0
-		if worst == nil || ranksWorse(c, worst) {
+		if worst == nil || spared(worst) || (!spared(c) && ranksWorse(c, worst)) {
 			worst = c
 		}
 	}
-	return worst, allLasting
+	return worst, fewPlain
+}
+
+// plainShare is the part of the places that plain calls may take from connections that subscribe or wait.
+const plainShare = 8
+
+func (t *callerTable) hasFewPlain() bool {
+	plain := 0
+	for _, c := range t.connections {
+		if !c.entry.candidate && c.lasting.Load() == 0 {
+			plain++
+		}
+	}
+	return plain*plainShare < len(t.connections)-len(t.candidates)
 }
 
 // move gives a connection to another caller. None of its tasks may be running or waiting, or have memory.

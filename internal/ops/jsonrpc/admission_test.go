@@ -105,6 +105,17 @@ func TestExcessSubscribersAreRefusedButShutOutNoPlainCall(t *testing.T) {
 	f.expectStatus(f.connectFrom(1), "", http.StatusOK)
 }
 
+func TestPlainCallsGetTheirShareOfThePlacesFromSubscribers(t *testing.T) {
+	f := serveWith(t, Config{Connections: 80, RefuseExcess: true})
+	places := f.server.callers.maxConnections
+	for range places {
+		f.hear(f.dial(), call("sub", "null"), `"result":1`)
+	}
+	for range places / 8 { // each stays connected
+		f.expectStatus(f.connectFrom(1), "", http.StatusOK)
+	}
+}
+
 func TestARequestWhoseConnectionIsDisplacedIsToldSo(t *testing.T) {
 	f := serveWith(t, Config{Connections: 1})
 	conn := f.connectFrom(2)
