@@ -134,13 +134,13 @@ func launchOn(t *testing.T, cores, program string, args ...string) *process {
 	return launchWith(t, "taskset", append([]string{"-c", cores, program}, args...)...)
 }
 
-func (o orders) launch(t *testing.T) *process {
+func (o orders) launch(t *testing.T, lasting time.Duration) *process {
 	text, err := json.Marshal(o)
 	check(t, err)
 	path := filepath.Join(t.TempDir(), "orders.json")
 	check(t, os.WriteFile(path, text, 0o600))
 	return launchOn(t, *attackerCores, "env", ordersVariable+"="+path, "GOMAXPROCS=8", "nice", "-n", "19",
-		os.Args[0], "-test.run", "TestTheBesiegers", "-program", program, "-siege", siegeFor.String(), "-siege-crowd", fmt.Sprint(*siegeCrowd))
+		os.Args[0], "-test.run", "TestTheBesiegers", "-program", program, "-siege", lasting.String(), "-siege-crowd", fmt.Sprint(*siegeCrowd))
 }
 
 // attackAsPeers returns when ctx has ended. Every connection has a subnet of its own.
@@ -233,6 +233,15 @@ func (s lagSummary) String() string {
 	return fmt.Sprintf("p50 %d ms, worst %d, of %d", s.median.Milliseconds(), s.worst.Milliseconds(), s.blocks)
 }
 
+func everyThirdBlock(t *testing.T, node *client.Client, top uint64) (blocks []chain.Ref) {
+	for height := uint64(1); height <= top; height += 3 {
+		header, err := node.Header(t.Context(), api.AtHeight(height))
+		check(t, err)
+		blocks = append(blocks, header.Ref())
+	}
+	return blocks
+}
+
 // TestASiege holds a node on full blocks to its two promises under load: callers add
 // at most 50 ms of lag, and peers take it at most 256 MiB above its budget. A node
 // that is left alone shows how much of any change is the machine's.
@@ -253,12 +262,7 @@ func TestASiege(t *testing.T) {
 		return launchOn(t, *siegeCores, program, args...)
 	}, "--memory", fmt.Sprint(*siegeMemory), "--metrics", metricsAt)
 	read := func(name string) float64 { return metric(t, "http://"+metricsAt, name) }
-	var blocks []chain.Ref
-	for height := uint64(1); height <= *history; height += 3 {
-		header, err := n.sequencer.Header(t.Context(), api.AtHeight(height))
-		check(t, err)
-		blocks = append(blocks, header.Ref())
-	}
+	blocks := everyThirdBlock(t, n.sequencer, *history)
 	besieged, spared := probeLags(t, v.Client), probeLags(t, n.nodes[1])
 
 	var calm lagSummary
@@ -268,7 +272,7 @@ func TestASiege(t *testing.T) {
 		spared.take()
 		const in, out = `tessel_network_bytes_total{direction="in"}`, `tessel_network_bytes_total{direction="out"}`
 		cpu, received, sent := read("process_cpu_seconds_total"), read(in), read(out)
-		attackers := orders{v.address, v.network, v.rpc, blocks, phase}.launch(t)
+		attackers := orders{v.address, v.network, v.rpc, blocks, phase}.launch(t, *siegeFor)
 		resident, charged := 0.0, 0.0
 		for end := time.Now().Add(*siegeFor); time.Now().Before(end); time.Sleep(250 * time.Millisecond) {
 			resident, charged = max(resident, read("process_resident_memory_bytes")), max(charged, read("tessel_peer_memory_bytes"))
@@ -315,7 +319,7 @@ func TestASiegeOfANodeThatIsCatchingUp(t *testing.T) {
 			v := n.newVictimThat(t, func(s api.Status) bool { return len(s.Addresses) > 0 }, func(args ...string) *process {
 				return launchOn(t, *siegeCores, program, args...)
 			}, "--memory", fmt.Sprint(*siegeMemory))
-			orders{v.address, v.network, v.rpc, []chain.Ref{first.Ref()}, phase}.launch(t)
+			orders{v.address, v.network, v.rpc, []chain.Ref{first.Ref()}, phase}.launch(t, *siegeFor)
 			resident := 0.0
 			for arrived := false; !arrived; time.Sleep(250 * time.Millisecond) {
 				status, err := v.Status(t.Context())

@@ -12,18 +12,21 @@ import (
 // budgetedBytes is what a node holds when its state, headers, blocks, peers and callers each have all that they may.
 func budgetedBytes(cfg *Config) int {
 	const (
-		leastPeerBytes = 96 << 20 // of package p2p
-		idleBytes      = 32 << 20 // an allowance for a node that has none of these in use
+		idleBytes = 32 << 20 // an allowance for a node that has none of these in use
+		// These were measured on full blocks (B1760).
+		segmentBytes, chunkBytes = 32 << 20, 16 << 20
+		mostChunks               = 3 // that package serve cuts at once
 	)
+	serving := segmentBytes + min(cfg.servingCores()/2, mostChunks)*chunkBytes
 	connections, calls := jsonrpc.Allowance(cfg.MemoryBytes)
 	callers := (connections+rpc.MetricsConnections)*jsonrpc.ConnectionBytes + calls + rpc.MetricsBytes + rpc.BlockCacheBytes(cfg.MemoryBytes) + feed.UndoCacheBytes
-	return idleBytes + cfg.stateBytes() + cfg.headerBytes() + cfg.payloadBytes() + max(cfg.peerBytes(), leastPeerBytes) + callers
+	return idleBytes + cfg.stateBytes() + cfg.headerBytes() + cfg.payloadBytes() + cfg.connectionBytes() + callers + serving
 }
 
 // The limit on the heap is soft, so it holds only while all that is in use fits under it (B930).
 func TestTheBudgetsTogetherFitUnderTheLimitOnTheHeap(t *testing.T) {
 	for mib := 32; mib <= 64<<10; mib += 32 {
-		cfg := Config{MemoryBytes: mib << 20}
+		cfg := Config{MemoryBytes: mib << 20, Cores: 64}
 		if heap, sum := int(cfg.fitMemory(0)), budgetedBytes(&cfg); sum > heap {
 			t.Fatalf("with %d MiB the budgets come to %d, and the heap may have %d", mib, sum>>20, heap>>20)
 		}
@@ -32,7 +35,7 @@ func TestTheBudgetsTogetherFitUnderTheLimitOnTheHeap(t *testing.T) {
 
 func wantBudgetsToFitInContainer(t *testing.T, mib int) {
 	t.Helper()
-	var cfg Config
+	cfg := Config{Cores: 64}
 	cfg.fitMemory(uint64(mib) << 20)
 	if sum := budgetedBytes(&cfg) + marginBytes - heapMarginBytes; sum > mib<<20 {
 		t.Fatalf("in a container of %d MiB the budgets and the code come to %d", mib, sum>>20)

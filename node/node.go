@@ -116,7 +116,7 @@ func (n *Node) open() error {
 		return p2p.Config{
 			Key: cfg.Key, Listen: listen, Advertise: policies.Peers.Advertise, Allow: cfg.AllowNet,
 			NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP, NoDatagrams: cfg.NoDatagrams, PortMapping: cfg.PortMapping,
-			MemoryBytes: cfg.peerBytes(), InboundSockets: peersPartOf(descriptors), ListenUDP: seams.Of(cfg).ListenUDP, Log: cfg.Log,
+			MemoryBytes: cfg.connectionBytes(), InboundSockets: peersPartOf(descriptors), ListenUDP: seams.Of(cfg).ListenUDP, Log: cfg.Log,
 		}
 	}
 	// The ports do not wait for the disk. But if a node runs already, that its directory is

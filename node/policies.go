@@ -19,10 +19,21 @@ import (
 // as much, which they reach only under attack. An eighth is for garbage that awaits collection. The
 // state gets the rest, as the more writes can wait in memory, the less it rewrites on disk.
 func (c *Config) stateBytes() int {
-	return c.MemoryBytes/8*7 - c.payloadBytes() - c.peerBytes() - (c.headerBytes() - marginHeaderBytes)
+	return c.MemoryBytes/8*7 - c.payloadBytes() - c.peerBytes() - (c.headerBytes() - marginHeaderBytes) - c.servingBytes()
 }
+
+// servingBytes is for the relay's segments and for cutting chunks of state. A small node has room for those in its margin.
+func (c *Config) servingBytes() int { return min(max(c.MemoryBytes-256<<20, 0)/8, 80<<20) }
+
 func (c *Config) payloadBytes() int { return min(c.MemoryBytes/8, maxShareBytes) }
 func (c *Config) peerBytes() int    { return min(c.MemoryBytes/8, maxShareBytes) }
+
+// connectionBytes is what all peers' connections may hold. What that is beyond peerBytes comes out of the margin, which a
+// small node needs for other things too. 96 MiB has room for a download at a gigabit.
+func (c *Config) connectionBytes() int { return max(c.peerBytes(), min(32<<20+c.peerBytes(), 96<<20)) }
+
+// servingCores has a small node cut one chunk of state at a time, since each takes about 16 MiB.
+func (c *Config) servingCores() int { return min(c.Cores, max(2, c.MemoryBytes/(128<<20))) }
 
 // maxShareBytes is some 500 full blocks.
 const maxShareBytes = 512 << 20
@@ -43,7 +54,7 @@ func (c *Config) policies() (core.Config, error) {
 			Rule: c.Rule, RuleName: c.RuleName, MemoryBytes: c.payloadBytes(), HeaderBytes: c.headerBytes(), Readers: 2 * c.Cores, ReaderTimeout: readerTimeout,
 			ScrubBytesPerSecond: stages.ScrubBytesPerSecond, ForkTime: stages.ForkTime, StateHistory: c.StateHistory, ScanTime: c.ScanTime},
 		UploadBytesPerSecond: c.UploadBytesPerSecond,
-		Cores:                c.Cores,
+		Cores:                c.servingCores(),
 		Log:                  c.Log,
 	}
 	if c.History != AllHistory {

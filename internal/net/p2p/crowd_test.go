@@ -48,7 +48,7 @@ func TestACrowdThatWasAskedDoesNotEndASlowInboundPeer(t *testing.T) {
 		budget := newMemoryBudget(0)
 		honest := budget.holder(asked, wire.MaxAnswerBytes)
 		time.Sleep(time.Minute)
-		for range leastMemoryBytes / answerReserveBytes {
+		for range defaultMemoryBytes / answerReserveBytes {
 			budget.holder(asked, answerReserveBytes)
 		}
 		if err := endedFor(honest); err != nil {
@@ -68,7 +68,7 @@ func TestAVerySlowPeerIsNotEndedWhileOthersFillTheRoomForAnswers(t *testing.T) {
 		return c
 	}
 	owed, others := admit(), admit()
-	others.account.chargeAnswer(leastMemoryBytes/8*answerEighths - maxNoteBytes)
+	others.account.chargeAnswer(defaultMemoryBytes/8*answerEighths - maxNoteBytes)
 	node.Call(func() { node.Send(owed.peer, &note{stream: wire.Bulk, Data: make([]byte, maxNoteBytes)}) })
 	select {
 	case <-owed.account.ended.Done():
@@ -79,11 +79,11 @@ func TestAVerySlowPeerIsNotEndedWhileOthersFillTheRoomForAnswers(t *testing.T) {
 
 // squeeze fills a budget, and has a crowd that was not asked pass its share with bytes that are new.
 func squeeze(b *memoryBudget) {
-	b.holder(unasked, 0).chargeAnswer(leastMemoryBytes / 8 * answerEighths)
-	for range leastMemoryBytes / 8 * askedEighths / answerReserveBytes {
+	b.holder(unasked, 0).chargeAnswer(defaultMemoryBytes / 8 * answerEighths)
+	for range defaultMemoryBytes / 8 * askedEighths / answerReserveBytes {
 		b.holder(asked, answerReserveBytes)
 	}
-	for range 2 * leastMemoryBytes / 8 * unaskedEighths / peerReserveBytes {
+	for range 2 * defaultMemoryBytes / 8 * unaskedEighths / peerReserveBytes {
 		b.holder(unasked, peerReserveBytes)
 	}
 }
@@ -191,7 +191,7 @@ func TestACrowdThatBeginsAnswersDoesNotEndAnHonestPeer(t *testing.T) {
 	victim := start(t, cfg)
 	honest := intrude(t, cfg, victim)
 	var crowd []Stream
-	for range leastMemoryBytes / maxNoteBytes {
+	for range defaultMemoryBytes / maxNoteBytes {
 		crowd = append(crowd, intrude(t, cfg, victim).mustOpen(t, streamProtocols[wire.Bulk]))
 	}
 	phantomAmidAnAnswer(t, victim, honest, "four bytes from each of a crowd", func() {

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -11,9 +12,9 @@ import (
 )
 
 const (
-	// leastMemoryBytes is the smallest budget for all connections together. The share
+	// defaultMemoryBytes is the budget for all connections together, if none is given. The share
 	// of peers that were asked then has room for a download at a gigabit.
-	leastMemoryBytes = 96 << 20
+	defaultMemoryBytes = 96 << 20
 	// answerReserveBytes holds the largest message. It is for a peer that has been asked, and
 	// one that this node dialled. However slow the one honest peer is, strangers and those
 	// who send unasked then cannot have it dropped.
@@ -100,7 +101,7 @@ type account struct {
 }
 
 func newMemoryBudget(limit int) *memoryBudget {
-	return &memoryBudget{limit: int64(max(limit, leastMemoryBytes)), accounts: map[*account]struct{}{}}
+	return &memoryBudget{limit: int64(cmp.Or(limit, defaultMemoryBytes)), accounts: map[*account]struct{}{}}
 }
 
 // open makes the account of a stranger.

@@ -140,7 +140,7 @@ func begunAnswer(bytes int) []byte {
 
 func TestMessagesThatAreBegunAndNeverFinishedStayWithinTheBudget(t *testing.T) {
 	testmark.Slow(t)
-	const crowd, excess = leastMemoryBytes/maxNoteBytes + 16, 16
+	const crowd, excess = defaultMemoryBytes/maxNoteBytes + 16, 16
 	overBoth(t, func(t *testing.T, cfg Config) {
 		victim := start(t, cfg)
 		begun := begunAnswer(maxNoteBytes/2 + 128<<10)

@@ -167,7 +167,7 @@ func TestAnAnswerThatIsGivenUpIsStillTimed(t *testing.T) {
 func TestACrowdOfUnfinishedAnswersDoesNotEndASlowInboundPeer(t *testing.T) {
 	testmark.Slow(t)
 	overBoth(t, func(t *testing.T, honestCfg Config) {
-		const crowd = leastMemoryBytes/wire.MaxAnswerBytes + 16
+		const crowd = defaultMemoryBytes/wire.MaxAnswerBytes + 16
 		victim, answer := start(t, Config{}), fullAnswer(1)
 		frame := frameOf(answer)
 		honest := intrude(t, honestCfg, victim).mustOpen(t, streamProtocols[wire.Bulk])
@@ -185,7 +185,7 @@ func TestACrowdOfUnfinishedAnswersDoesNotEndASlowInboundPeer(t *testing.T) {
 			}
 			return true
 		})
-		if used := victim.memory.used(); used > leastMemoryBytes {
+		if used := victim.memory.used(); used > defaultMemoryBytes {
 			t.Errorf("%d bytes are held", used)
 		}
 		honest.Write(frame[len(frame)-1:])
@@ -243,8 +243,8 @@ func getsAPlaceBehindAnyCrowd(t *testing.T, parts int, patience time.Duration) {
 	const size, stay = 100, 20
 	synctest.Test(t, func(t *testing.T) {
 		budget := newMemoryBudget(0)
-		budget.holder(unasked, 0).chargeAnswer(leastMemoryBytes / 8 * answerEighths)
-		budget.holder(unasked, leastMemoryBytes/8*unaskedEighths)
+		budget.holder(unasked, 0).chargeAnswer(defaultMemoryBytes / 8 * answerEighths)
+		budget.holder(unasked, defaultMemoryBytes/8*unaskedEighths)
 		crowd := newAskedCrowd(budget, size)
 		for range 12 * time.Hour / (5 * time.Minute) {
 			crowd.press()
@@ -272,8 +272,8 @@ func keepsUpBesideACrowd(t *testing.T, parts, blocks int, crowdSupplies int64) {
 	const places, others, tick, blockTicks, ticks = 16, 84, 100 * time.Millisecond, 20, 3000
 	synctest.Test(t, func(t *testing.T) {
 		budget := newMemoryBudget(0)
-		budget.holder(unasked, 0).chargeAnswer(leastMemoryBytes / 8 * answerEighths)
-		budget.holder(unasked, leastMemoryBytes/8*unaskedEighths)
+		budget.holder(unasked, 0).chargeAnswer(defaultMemoryBytes / 8 * answerEighths)
+		budget.holder(unasked, defaultMemoryBytes/8*unaskedEighths)
 		first := newAskedCrowd(budget, places)
 		time.Sleep(time.Second)
 		crowd := newAskedCrowd(budget, others)
@@ -307,8 +307,8 @@ func TestAQuickInboundPeerKeepsItsPlaceBetweenBlocks(t *testing.T) {
 	for _, blockTicks := range []int{50, 150} {
 		synctest.Test(t, func(t *testing.T) {
 			budget := newMemoryBudget(0)
-			budget.holder(unasked, 0).chargeAnswer(leastMemoryBytes / 8 * answerEighths)
-			budget.holder(unasked, leastMemoryBytes/8*unaskedEighths)
+			budget.holder(unasked, 0).chargeAnswer(defaultMemoryBytes / 8 * answerEighths)
+			budget.holder(unasked, defaultMemoryBytes/8*unaskedEighths)
 			first := newAskedCrowd(budget, places)
 			time.Sleep(time.Second)
 			crowd := newAskedCrowd(budget, others)
@@ -351,11 +351,11 @@ func TestEvenTheBriefestHoldUsesUpATurn(t *testing.T) {
 		newcomer := budget.holder(asked, 1)
 		for range 2 { // its own, and the one that it has earned
 			u.resize(wire.MaxAnswerBytes)
-			budget.giveTurns(leastMemoryBytes)
+			budget.giveTurns(defaultMemoryBytes)
 			u.resize(0)
 			time.Sleep(time.Minute)
 		}
-		if budget.giveTurns(leastMemoryBytes); u.account.turn.queuedAt.Before(newcomer.turn.queuedAt) {
+		if budget.giveTurns(defaultMemoryBytes); u.account.turn.queuedAt.Before(newcomer.turn.queuedAt) {
 			t.Error("it is still ahead")
 		}
 	})
@@ -384,8 +384,8 @@ func waitBehindACunningCrowd(t *testing.T, size, seconds int) (waited time.Durat
 	const blocks, perLevel = 10, allPlaces / len(turnLengths)
 	synctest.Test(t, func(t *testing.T) {
 		budget := newMemoryBudget(0)
-		budget.holder(unasked, 0).chargeAnswer(leastMemoryBytes / 8 * answerEighths)
-		budget.holder(unasked, leastMemoryBytes/8*unaskedEighths)
+		budget.holder(unasked, 0).chargeAnswer(defaultMemoryBytes / 8 * answerEighths)
+		budget.holder(unasked, defaultMemoryBytes/8*unaskedEighths)
 		crowd, began := newAskedCrowd(budget, size), time.Now()
 		honest, part := budget.holder(asked, 1).newUnfinished(nil), make([]byte, wire.MaxAnswerBytes/seconds)
 		for kept := 0; kept < blocks && time.Since(began) < time.Hour; {

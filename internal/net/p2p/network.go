@@ -51,8 +51,7 @@ type Config struct {
 	// NoDatagrams leaves every connection to its streams.
 	NoDatagrams bool
 	PortMapping bool
-	// MemoryBytes is what all connections together may make the node hold. Less
-	// than 96 MiB counts as that.
+	// MemoryBytes is what all connections together may make the node hold. Zero is 96 MiB.
 	MemoryBytes int
 	// InboundSockets bounds the TCP sockets that others open, in a handshake or after it. Zero
 	// leaves that to the limits on handshakes and connections.

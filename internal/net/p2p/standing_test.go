@@ -58,7 +58,7 @@ func TestHoardersThatWereAskedDoNotEndOtherPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := newMemoryBudget(0)
 		parent, served := budget.holder(unasked, 1<<20), budget.holder(unasked, 0)
-		served.chargeAnswer(leastMemoryBytes / 8 * answerEighths)
+		served.chargeAnswer(defaultMemoryBytes / 8 * answerEighths)
 		for range 300 {
 			budget.holder(asked, answerReserveBytes)
 			time.Sleep(100 * time.Millisecond)
@@ -113,7 +113,7 @@ func TestACrowdThatSendsUnaskedAnswersDoesNotEndAPeerThatWasAsked(t *testing.T) 
 	honest := intrude(t, cfg, victim).mustOpen(t, streamProtocols[wire.Bulk])
 	honest.Write(answer[:len(answer)-1])
 	victim.await("most of the answer", func() bool { victim.unasked = true; return victim.memory.used() > maxNoteBytes })
-	for range leastMemoryBytes / maxNoteBytes {
+	for range defaultMemoryBytes / maxNoteBytes {
 		intrude(t, cfg, victim).mustOpen(t, streamProtocols[wire.Bulk]).Write(begunAnswer(maxNoteBytes - 2))
 	}
 	victim.await("one to go", func() bool { return victim.left > 0 })
