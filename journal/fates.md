@@ -20,7 +20,7 @@ Neither of the last two means that the fault is gone.
 | `K24` | Among over 128 fragments that could win, a fold drops the tip that should | [B1260](bugs/B1260-fold-drops-the-winner.md) |
 | `K25` | The repair of a large state may never end, since a salvage is not resumed and lost parts are fetched one by one | Not reproduced. On real processes a repair of 20,000 parts in 600 MB ended with every key right, through a kill, and took 58 s of CPU after the restart (one run). It began at 0.3 MB/s and ended at 2, since each chunk goes through the whole list of parts. So a million parts would take hours, and P13 sets no time. A restart before the first part has come repeats the salvage, which costs only time. No state of full size was tried |
 | `K26` | The disk fills while finality stalls | Allowed by P17: a node keeps "its finalized block and all above it". P11 says how it stops on a full disk |
-| `K27` | No budget counts quic-go's tables, the peers' reserves, segments or a catch-up's window | Not yet tried. No siege has passed the bound of P50, but none has run on a state that fills its share |
+| `K27` | No budget counts quic-go's tables, the peers' reserves, segments or a catch-up's window | [B1760](bugs/B1760-siege-passes-the-memory-bound.md), fixed |
 | `K29` | A valid block can make a node read gigabytes. Entries whose paths share 64 bits may not fit a snapshot's chunk | The reads are allowed: P16 bounds "buckets" and "memory", and not time. The chunk is not yet tried, since finding such keys takes about 2^64 hashes |
 | `K30` | Handshakes from new hosts have no limit on processor time, and about 46,000 addresses that stall them keep new inbound peers out | [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) for the stalled handshakes. Processor time is allowed by P54, which forbids only what is "beyond the threat model's bounds", and that sets none here |
 | `K31` | Any caller can keep a scan going for a day, which holds 75 GB | Allowed by P96: a scan "outlasts finality and pruning for as long as its caller asks", while the node has 1 GiB of disk free |
@@ -60,7 +60,7 @@ Neither of the last two means that the fault is gone.
 | `K71` | Blocks that a node skipped are never judged | Allowed by P7: "The base's root and the blocks that were skipped rest on finality" |
 | `K72` | A new node waits for a base whose payload no peer has | Allowed by P41, "To hold a state includes its block's payload", and by P7, under which it waits and says which checkpoint would release it |
 | `K74` | A crowd at a node's only honest peer keeps it from the tip | [B1267](bugs/B1267-crowd-at-the-only-peer.md) |
-| `K75` | A node with a cold state on a virtual disk cannot keep up with the peak | Not yet tried |
+| `K75` | A node with a cold state on a virtual disk cannot keep up with the peak | Not tried again, as it needs 17 GB of state on a virtual disk. The peak is twenty times the chain's rate. A disk that is too slow for the chain is [B1325](bugs/B1325-real-costs.md) |
 | `K76`, second half | A node that is past its checkpoint can wait up to 64 minutes before it skips | Allowed. P43's 30 s are for a node "whose head is below its checkpoint". Above it, P82 says only that it "may skip ahead" |
 | `B04` (rest) | `tessel db unwind` can drop a certificate for a block that the node does not hold, or has found invalid | Not reproduced. `offline.TestAnUnwindKeepsACertificateWhoseBlockIsNotHeld` passes. With a certified block that was invalid, two unwinds below it were refused, and one to its height kept the certificate and the halt |
 | `B36` (rest) | A program that imports `node` shows its command line at `/debug/vars`, if it serves Go's default mux | Allowed: no promise covers an embedder's own server. P56 names only "The `--rpc` and `--metrics` ports" |

@@ -10,7 +10,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1122](bugs/B1122-retired-key-proves-freshness.md) | A thief with a retired key, if it is a starting node's only source, can make it answer from a forged chain. A `finalHeight` in the genesis, or a checkpoint past the rotation, prevents that. | partly open | 3: P24, P53 |
 | [B1013](bugs/B1013-majority-on-old-disks.md) | A group cannot detect that a majority has returned on old disks at once, and loses the confirmed blocks that no machine still has. | partly open | 2: P90 |
 | [B1044](bugs/B1044-old-disks-sign-rivals.md) | It then also signs rivals of confirmed blocks that only unreachable peers have. | partly open | 2: P90 |
-| [B1350](bugs/B1350-unheard-members-count-as-agreeing.md) | If a majority gets a rotation's genesis file only a second before it, and the leader lacks that file, a few confirmed blocks are replaced. | partly open | 2: P90 |
 | [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the whole chain, if a value that it has lost is overwritten before its repair. | partly open | 2: P13, P18 |
 | [B1177](bugs/B1177-damage-that-costs-sound-state.md) | Two faults in one record, or damage just before an upgrade, can cost sound parts of the state too. | partly open | 2: P13 |
 | [B1432](bugs/B1432-swapped-pages-cost-the-buckets.md) | If two files of the state are swapped after a crash, the node deletes sound parts of it. | partly open | 2: P13 |
@@ -27,7 +26,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md) | A geth of the default scheme that is killed within a chain's first 129 blocks follows again only after a clean restart. The guide's scheme avoids it. | partly open | docs/execution-clients.md |
 | [B1269](bugs/B1269-slow-disk-never-begins-a-snapshot.md) | A node with a very slow disk may never begin to fetch the state, if over 128 blocks come during each of its commits. | partly open | 5: P41 |
 | [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 64 kbit/s or less, a node with several peers can stay behind a large block for good. | partly open | 5: P41, P42 |
-| [B1581](bugs/B1581-cap-strands-a-returning-peer.md) | A peer that falls 32 blocks behind never catches up, if its only source has an `--upload-limit` below the chain's rate. A limit above that rate avoids it. | partly open | The help of `--upload-limit` |
 | [B1267](bugs/B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip. The node falls ever further behind for as long as the crowd stays. | open | 5: P41, P42 |
 | [B310](bugs/B310-appointments-with-a-stranger.md) | Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
 | [B141](bugs/B141-asked-crowd.md) | About 100 hostile peers that leave answers unfinished can keep a node from taking full blocks from a peer that dialled it: for 16 minutes if that needs 30 s for one, and for hours if it is far slower. Pin a peer that can be dialled. | partly open | 5: P41, P55, P83 |
@@ -56,6 +54,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1261](bugs/B1261-liar-at-the-same-address.md) | A node at the tip refuses a newcomer if a banned liar shares its IP address. | partly open | P55 |
 | [B1502](bugs/B1502-refusal-at-a-clump.md) | A node can refuse queries for a moment when a burst of blocks follows a gap of over 6 s. | open | P26 |
 | [B1097](bugs/B1097-no-state-at-finalized.md) | With such a geth, wallets can read no state at `finalized` while that trails by over 128 blocks. | partly open | docs/execution-clients.md |
+| [B1769](bugs/B1769-no-state-at-height-0.md) | A chain cannot begin with a state at height 0, or above height 2^52. Such a genesis is refused with the reason, so begin at height 1. | open | The contract's "any height" |
 
 ## Not yet settled
 
@@ -63,21 +62,48 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 - While a small node reads a folded header, its status says `syncing`, so `tessel-engine` may refuse wallets for that moment ([B1233](bugs/B1233-refusal-when-finality-jumps.md)).
 - With simulated fsyncs of 4 to 8 s, the lab once reported a refusal that had not lapsed after 11 s. One call in a storm of the store got `-32603`. Neither is traced.
 - Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Two dials that cross are the likely cause, but it did not show in 92 more runs.
-- **Of 100 fresh random worlds, 19 broke promise 5** in their last minute, and one did not finish (`d759740e:results/worlds.md`). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](bugs/B39-sites.md#a-node-that-reaches-no-bootstrap).
 - Seen only in simulation, with no test yet: liars undo much of what [B766](bugs/B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.
 - One real run of three of [B561](bugs/B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.
 - The herd of 80 real nodes on shaped links was run once, short of processors, and 18 reached the tip only after the chain had stopped (`d759740e:results/promises.md`). That has no test.
-- Not run since the fixes: worlds 9018 and 610018, and the siege on a state that fills its share of memory.
+- Not run since the fixes: worlds 9018 and 610018.
 - `jsonrpc.TestACrowdThatNeverReadsDoesNotDelayOneWhoComesLater` and `TestACrowdOnBothSides…` run on the real clock, and failed once under `-race` on a machine with four times more work than cores. Starved on purpose, the first fails at `13df39dc` too. Neither was changed.
 - [B160](bugs/B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.
 - `go run ./lab/defences` reports "A rival at the tip does not hide that the download is late" as not seen to fail, with and without the fix of [B942](bugs/B942-fragments-rest-the-only-peer.md). Its test passes without that defence, so it no longer shows that the defence is needed. Why has not been traced.
 - History yields to a queue at its sender while its receiver is getting chunks, and can sink to a few KB a second. That was cured only for senior peers ([B45](bugs/B45-drained-friend.md)).
 
-The rest of this page lists limits and missed goals. Its figures are from before `d759740e`, unless it says otherwise.
+## Older sightings of broken promises
+
+Each belongs to an open bug, or to [a known way to fail](fates.md) that later trials have not settled. The figures from here on are from before `d759740e`, unless they say otherwise.
+
+- [B1323](bugs/B1323-random-worlds.md): Of 100 fresh random worlds, 19 broke promise 5 in their last minute, and one did not finish (`d759740e:results/worlds.md`). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](bugs/B39-sites.md#a-node-that-reaches-no-bootstrap).
+- [B1323](bugs/B1323-random-worlds.md): The target on random worlds is missed (`d759740e:results/worlds.md`): of 200, 101 were close and 35 failed, 27 of them with a shared bottleneck. That was before the fixes for thin networks, and before worlds were judged by `lab/steady` too.
+- [B1323](bugs/B1323-random-worlds.md): Four of the six worlds that failed among seeds 930000 to 930029 still do, mostly by one to four late nodes ([late-nodes.md](late-nodes.md#what-is-left)). `fast-day` meets its limits after the failover [only narrowly](new-publisher.md#result).
+- [B1500](bugs/B1500-inherited-blocks.md): Eight full blocks that are handed over without segments at the peak stall nearly every node for 6 s or more. That, the mode `Relay.Strained`, and a publisher that can send three times what its uplink carries are in [last-modes.md](last-modes.md#what-is-left).
+- [B1270](bugs/B1270-thin-publisher.md): A thin publisher still takes half a minute to recover once every node wants history from it, and world 7358 sometimes never does ([handshake-storms.md](handshake-storms.md)). A listener does not limit handshakes to a share of its uplink.
+- [B1270](bugs/B1270-thin-publisher.md): Behind a thin publisher a lost chunk near a root still costs a pull or a chain of rebuilding. Such worlds stay at 1.0 to 1.2 times their limit.
+- [B782](bugs/B782-squeezed-uplink.md): A node whose uplink falls to under 0.1 Mbit/s keeps the parents that it has, but cannot replace those that fail meanwhile (world 9181).
+  Its parents also stop sending when its reports do not come, and over TCP its acknowledgements stop them. Both fresh worlds that failed in [the last trial](critical-paths.md), 7020 and 7068, are of this kind.
+- [B1271](bugs/B1271-link-falls-to-the-least.md): Where cross traffic leaves under 2 Mbit/s down, the coding of small blocks alone fills the link (world 9187, at four times its limit).
+- [B1271](bugs/B1271-link-falls-to-the-least.md): On one and a half times the chain's rate a node can be 5 to 15 s behind in its first minute, and once more when it first has to leave the relay ([thin-links.md](thin-links.md)).
+  Peers that send whole answers long after a `Cancel` can prolong that, by one answer each.
+- [B240](bugs/B240-drippers-on-a-thin-link.md): Among 24 Sybils that drip, a node that has caught up over a long, narrow path stays up to 5 s behind, and once 6.6, since it waits for the relay before it fetches ([following.md](following.md)).
+- [B1501](bugs/B1501-thin-publisher-answers-nobody.md): Nothing paces handshakes, probes of the MTU or streams, and they alone can fill an uplink of 500 kbit/s.
+- [B1325](bugs/B1325-real-costs.md): A cold node does not hold the peak on a virtual disk, and in a container of 890 MB the pages of 17 GB no longer all fit, so a write takes 1.14 reads ([the runs](cheaper-state.md#in-a-real-node)).
+- [B39](bugs/B39-sites.md): Among eight real nodes a small site takes 20 to 36 s to come back from a power cut ([lying-to-the-relay.md](lying-to-the-relay.md#on-real-processes)).
+- [B170](bugs/B170-leeches-on-thin-uplinks.md): A leech that has once sent a useful chunk is not shunned on a thin uplink.
+- `K70`: A node without UDP on lossy paths can leave the relay and then fetch more slowly than the chain (world 9004 at `df930d4`). Later runs have not shown it, but nothing was changed for it.
+- `K37`: `sybil-nat` met its limits in its one full run, but in a shorter one a node went 11.5 s without a fresh head, against 10. A few nodes behind NAT live on one honest peer, and need hundreds of dials to find another.
+  If that peer is punched it cannot introduce them ([hole-punching.md](hole-punching.md#sybils-use-up-the-introductions)).
+- `K52`: A node with eight or more peers still drops a punched peer that fails only because it has been cut off, and that peer cannot dial it again. The relay should withdraw stripes that it cannot supply, and so not be blamed.
+- `K67`: With three neighbours, `onenode` often sees blocks arrive seconds late, even without load. Whether `unread-changes` makes that worse is not settled.
+- `K34`: `betrayal-in-reorg` takes 15 s on 1,000 nodes, against its limit of 10, and under 8 on 128 ([backlog.md](backlog.md)). A third of what a slow node receives in a backlog is waste from moving routes.
+  Offers are out of date in a backlog. The penalty that spreads stripes over parents only limits the harm of that, and has been priced only on 100 to 128 nodes.
+- `K42`: Depths in offers are believed ([what that and other lies gain](lying-to-the-relay.md)). Liars can lengthen tolls, put off a search for peers for two minutes, or have a thin publisher blame an honest root ([the review](review-of-changed-tests.md#the-deletion-of-the-modes)).
+
+The rest of this page lists limits and missed goals of speed. A model read each against the list of promises, and found that it breaks none. [The limits that the manual states](limits-against-promises.md) were read in the same way.
 
 ## Limits by design
 
-- A genesis with a state begins at height 1 or above, since [height 0 stands for the empty state](moving-a-chain.md#a-first-block-at-any-height).
 - No one genesis file serves a verifying client on both sides of a key rotation. It refuses, and is never wrong: change files when the chain reaches the rotation ([B101](bugs/B101-retired-key-fools-clients.md)).
 - A lone signer with a new journal cannot know of blocks that none of its node's peers shows it, and may sign rivals of them. To fail over, run a group of signers ([why](bugs/B02-sequencer-signs-rivals.md)).
 - While the chain is stopped, a node that has lost both copies of its head record waits for its operator. An older directory that is started with `--allow-stale-start` answers from its old head, as stale ([why](head-record.md#the-two-cases-that-have-no-other-fix)).
@@ -86,7 +112,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 ## The block store and the stages
 
 - A certificate for a height at which the head's own header is folded and lost has queries refused until a peer sends that header, or the next certificate comes.
-- Swapped logs get their names back only at a start. Swapped files of the state are treated as lost if their lengths are equal.
+- Swapped logs get their names back only at a start.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
 - A node without `--checkpoint` whose next block nobody has stays stuck, since it may start only from genesis. One that restarts in mid-skip waits its 30 s again.
 - `harm-files` works only in the simulator. The scrub's effect on tip lag was [measured](damaged-files.md#the-scrub-and-tip-lag) only on a state that fits in the page cache.
@@ -115,8 +141,6 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The peer set
 
-- A node with eight or more peers still drops a punched peer that fails only because it has been cut off, and that peer cannot dial it again. The relay should withdraw stripes that it cannot supply, and so not be blamed.
-- A thin publisher still takes half a minute to recover once every node wants history from it, and world 7358 sometimes never does ([handshake-storms.md](handshake-storms.md)). A listener does not limit handshakes to a share of its uplink.
 - Introducers pass on the listening address of a node behind NAT until it has learned that it is unreachable, and the book keeps it. Where most nodes are behind NAT, many dials probably go to such addresses: a node in world 7358 makes two random dials a second.
 - When all peers are late because the publisher is, a node blames them, and leaves near and punched slots empty for as long as the doubt lasts.
 - Sybils that have supplied a node behind NAT can give it tens of inbound peers ([hole-punching.md](hole-punching.md)).
@@ -127,7 +151,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 ## What peers cost
 
 - `TestASiege` still fails with callers and hostile peers together: they add 82 ms at p50 and 800 to the worst block (`d759740e:results/one-node.md`). Callers alone now add next to nothing.
-  Costly calls and the serving of history wait for a block, but what peers cost in the transport does not. Memory holds, though the siege has not run on a state that fills its share, which at the tip is now 55% of `--memory` and not 25%.
+  Costly calls and the serving of history wait for a block, but what peers cost in the transport does not. The node stays at the tip, as P59 asks. For its memory, see [B1760](bugs/B1760-siege-passes-the-memory-bound.md).
 - The intruder now lies in reports and floods with sealed datagrams, and `TestASiegeOfANodeThatIsCatchingUp` attacks a new node. In one run on 2,000 blocks and two busy cores (`1f214d2`), that took 15.8 s and 373 MiB to reach the tip, against 7.3 s and 183 MiB in calm. What those lies cost a node at the tip is not recorded.
 - A hundred peers that send the relay's messages and subscribe anew for each draw 44 Mbit/s, and add about 50 ms of lag on two cores. All the peers' attacks together add 100 ms.
 - History that nobody asked for is put together like any other.
@@ -149,7 +173,6 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The state
 
-- A cold node does not hold the peak on a virtual disk, and in a container of 890 MB the pages of 17 GB no longer all fit, so a write takes 1.14 reads ([the runs](cheaper-state.md#in-a-real-node)).
 - The store alone takes more CPU than the node's limits leave it, and cold it writes 17 MB for a full block, against 10 for the node ([why](cheaper-state.md#what-is-missed)).
 - A restart at 300 GB is within its limit only by [a model](cheaper-state.md#the-cost-model), and with a disk that reads about 400 MB/s. One amid a replay loses up to a sixth of the state in work.
 - A node with all its blocks reads every one of them to build a lost bucket, though a peer could have supplied it at once.
@@ -169,7 +192,6 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - With more subscribers than the node has places for, an honest query now and then takes 200 ms. The cause is not known.
 - Beside a crowd of stalled uploads or unread answers, a request of over 3 KiB or an answer of over 8 KiB waits about a second. While others wait for memory, one that is itself slow may be closed.
 - When more different blocks or wide filters are being sent than the caches hold, each piece is read or planned again. That has been tried with 40 blocks, and with 60 filters in a reorg of 30.
-- With three neighbours, `onenode` often sees blocks arrive seconds late, even without load. Whether `unread-changes` makes that worse is not settled.
 - A worker waits for the disk, so on a cold state three workers bound the rate of queries. Only 5,000 a second have been tried, on a fast disk.
 - The PROXY protocol is not spoken, so callers behind a balancer of TCP that hides their addresses share one. See [fleet.md](fleet.md).
 - By default any caller can keep a scan going until 1 GiB of disk is left, which keeps 75 GB of history a day at full blocks. `--scan-time` limits that, but also for a signer's copy and `snapshot save`.
@@ -189,8 +211,6 @@ The rest of this page lists limits and missed goals. Its figures are from before
 ## The datagram transport
 
 - History is still meek beside a flow that keeps a queue at its *sender's* uplink, or if the sender has no other peer. Behind a queue of 10 ms it takes more than Reno does ([whose-queue.md](whose-queue.md)).
-- Among 24 Sybils that drip, a node that has caught up over a long, narrow path stays up to 5 s behind, and once 6.6, since it waits for the relay before it fetches ([following.md](following.md)).
-- Nothing paces handshakes, probes of the MTU or streams, and they alone can fill an uplink of 500 kbit/s.
 - A node may replace a peer that it dialled although it is that peer's only supplier, which then loses its seniority. Among Sybils a node was 15 s behind soon after that, in one run of twelve.
 - History yields only after a round trip. Beside four senders on 50 Mbit/s a block took 429 ms instead of 226, and overflowed the queue each time (real).
 - A dialled peer with false timestamps can hide the queue of a node's downlink, and so keep its estimate from falling ([whose-queue.md](whose-queue.md#what-a-liar-gains)).
@@ -204,22 +224,11 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The relay
 
-- **Eight full blocks that are handed over without segments at the peak stall nearly every node for 6 s or more.** That, the mode `Relay.Strained`, and a publisher that can send three times what its uplink carries are in [last-modes.md](last-modes.md#what-is-left).
 - What is left since the modes were deleted is in [one-relay.md](one-relay.md#what-is-left). Most lines below are older, and have not been measured again.
-- **The target on random worlds is missed** (`d759740e:results/worlds.md`): of 200, 101 were close and 35 failed, 27 of them with a shared bottleneck. That was before the fixes for thin networks, and before worlds were judged by `lab/steady` too.
-- Four of the six worlds that failed among seeds 930000 to 930029 still do, mostly by one to four late nodes ([late-nodes.md](late-nodes.md#what-is-left)). `fast-day` meets its limits after the failover [only narrowly](new-publisher.md#result).
-- **On thin networks and at sites, promise 5 can still break:** see [B38](bugs/B38-thin-uplinks.md), [B39](bugs/B39-sites.md), [B40](bugs/B40-runs-of-large-blocks.md), [B41](bugs/B41-no-udp.md) and [B170](bugs/B170-leeches-on-thin-uplinks.md).
-- A node without UDP on lossy paths can leave the relay and then fetch more slowly than the chain (world 9004 at `df930d4`). Later runs have not shown it, but nothing was changed for it.
-- A node whose uplink falls to under 0.1 Mbit/s keeps the parents that it has, but cannot replace those that fail meanwhile (world 9181).
-  Its parents also stop sending when its reports do not come, and over TCP its acknowledgements stop them. Both fresh worlds that failed in [the last trial](critical-paths.md), 7020 and 7068, are of this kind.
 - On a thin downlink each parent keeps to its own share, so in a clump the one that began last ends last, though the link has room. World 9086 is at 1.3 times its limit even with true rates.
-- Behind a thin publisher a lost chunk near a root still costs a pull or a chain of rebuilding. Such worlds stay at 1.0 to 1.2 times their limit.
-- Where cross traffic leaves under 2 Mbit/s down, the coding of small blocks alone fills the link (world 9187, at four times its limit).
 - An uplink that has queued and then grows is found out by 5% at a time for a minute, unless a burst lasts 400 ms. No adversary has tried to raise a site's penalty on imports.
 - **On real machines, a betrayal during a reorg, 4,000 nodes and a failover at the peak all miss their limits** ([many-machines.md](many-machines.md#what-is-left)).
 - `thin-all` missed its p99 on one seed of three, with 3,120 ms against 2,000.
-- `sybil-nat` met its limits in its one full run, but in a shorter one a node went 11.5 s without a fresh head, against 10. A few nodes behind NAT live on one honest peer, and need hundreds of dials to find another.
-  If that peer is punched it cannot introduce them ([hole-punching.md](hole-punching.md#sybils-use-up-the-introductions)).
 - `tip-bursty`'s first full block takes 627 ms on 4,000 nodes, against 520. It has not been traced.
 - It has 116 constants in 3,700 lines, and the transport under it 172 in 4,500. The first relay had 163 in 3,300, on 1,300 lines of transport. So it has fewer modes, but the whole is not smaller, and the few dozen constants that were meant are far off.
 - Of the 205 rules of both, 48 have neither a test nor a measured gain, and 23 more have shown one only as a group ([relay-rules.md](relay-rules.md)). None has been switched off on more than 700 nodes.
@@ -227,17 +236,12 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - A peer has the peer set's one score, but the relay also keeps its lateness, window and earned stripes.
 - New trees are random, and take 30 to 45 s to become good on thin links.
 - `tip-crash` gives about 550 ms, against a limit of 600, and single runs differ by 100. In the block after the crash a node receives nearly twice what it needs, since pulls and parents all answer at once.
-- Among eight real nodes a small site takes 20 to 36 s to come back from a power cut ([lying-to-the-relay.md](lying-to-the-relay.md#on-real-processes)).
 - In a network of three or four nodes the first block after a start takes over 2 s, since strangers may pull little, and copies are 1.4 to 1.8, since the publisher deals more stripes than its peers subscribe to.
 - Nodes use about a tenth more CPU for a block than the first version, and more still when it is streamed (real, 1 GB of state).
 
 ## The relay under attack
 
-- Depths in offers are believed ([what that and other lies gain](lying-to-the-relay.md)). Liars can lengthen tolls, put off a search for peers for two minutes, or have a thin publisher blame an honest root ([the review](review-of-changed-tests.md#the-deletion-of-the-modes)).
-- A leech that has once sent a useful chunk is not shunned on a thin uplink.
 - A forged whole segment of 132 bytes takes 20 µs to decode, which is about four times what the limits on messages assume.
-- `betrayal-in-reorg` takes 15 s on 1,000 nodes, against its limit of 10, and under 8 on 128 ([backlog.md](backlog.md)). A third of what a slow node receives in a backlog is waste from moving routes.
-  Offers are out of date in a backlog. The penalty that spreads stripes over parents only limits the harm of that, and has been priced only on 100 to 128 nodes.
 - A leech that asks only for what it is offered cannot be told from an honest child. `modest-leech` gives 655 ms against the 450 of `sybil-30`. About 100 ms of that is the price of granting a child's first stripes however long the queue is.
 - Any peer can fetch every new block from the sequencer's node by hash: 49 copies in `starve`, against a limit of 10, or 13.5 with `--upload-limit` at 4 Mbit/s. [A default limit would break promise 5](relay-attacks.md#what-the-sequencer-uploads).
 - A new connection may again borrow 16 chunks, and subscribe from the oldest segment that is held.
@@ -251,8 +255,6 @@ See [congestion-collapse.md](congestion-collapse.md).
 - In `overload` the slow nodes use 0.60 to 0.65 of their link, down from 0.70 ([left-behind.md](left-behind.md#what-it-cost)), and 0.8 is wanted ([thin-links.md](thin-links.md#overload)). At full size the others' p99 is 423 ms, against a limit of 398.
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
 - Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers a minute. No adversary does this yet.
-- On one and a half times the chain's rate a node can be 5 to 15 s behind in its first minute, and once more when it first has to leave the relay ([thin-links.md](thin-links.md)).
-  Peers that send whole answers long after a `Cancel` can prolong that, by one answer each.
 
 ## Operations
 

@@ -12,7 +12,7 @@ A reader (a model) compared `d759740e` with `3a3940b7`, and found sixteen tests 
 | `W4` | At most 6 failures in 24 seeds on a slow downlink | Restored. Two fail |
 | `W5` | Any limit on the scenarios that may fail | Each has a second bound, but some are [looser than `d759740e`'s results](bounds-on-open-stalls.md) |
 | `W6` | Every header counts against the limit of 152 | Restored, by the fix of B1381 |
-| `W7` | 300 headers after a restart | **In part:** 300 for each connection. Why some are asked twice is inferred, and was not reproduced |
+| `W7` | 300 headers after a restart | 300 for each connection, on two at most, so a repeated request on one fails the test. Why some were asked twice is inferred, and was not reproduced |
 | `W8` | That the head advances, in two tests | Restored |
 | `W9` | 45 s between returning nodes | Restored, beside the newer limits |
 | `W10` | A dropped rule's blocks are judged again | Fixed ([B1135](bugs/B1135-dropped-rule-blames-the-checkpoint.md)), and `changed-terms` is in CI. That **withdraws** the manual's word that a node without a rule keeps the verdicts. The tools still do |
@@ -27,12 +27,12 @@ A reader (a model) compared `d759740e` with `3a3940b7`, and found sixteen tests 
 
 | Id | About | Now |
 |---|---|---|
-| `X44` | Limits that the list of promises lacks | **Not finished.** Many are open bugs, but the limits in [open.md](open.md) have yet to be read against the list |
+| `X44` | Limits that the list of promises lacks | [Each has a verdict](limits-against-promises.md) |
 | `X45` | What a refused start changes | [B1172](bugs/B1172-refused-start-changes-the-directory.md) |
 | `X46` | How long a save may take | [B1542](bugs/B1542-scan-ends-after-a-day.md) |
 | `X47` | Which keys the Go verifier believes | The manual now has the package's words: an old header or block by height may have that height's key |
 | `X48` | The verifiers' default age | [B1540](bugs/B1540-verifier-takes-any-age-by-default.md) |
-| `X49` | How a `Follower` can fail | **Not settled.** It also fails if every node calls its request invalid, which P63 does not name. Waiting for ever would hide a caller's mistake |
+| `X49` | How a `Follower` can fail | Both releases understand its call, so a node refuses that only for an invalid filter, which P63 names. A server that is older is no node that could supply the blocks. A `Rewind` is an event, and no failure |
 | `X50` | The base without `--checkpoint` | P7 now says what a checkpoint is, as P69 and the contract have it |
 | `X51` | Directories of another version | P20 now says that a release's is opened |
 | `X52` | The codes of errors | P30 lists them all |

@@ -554,7 +554,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1345](B1345-undecided-block-is-never-replayed.md) | `Replayed` never heard of a block that committed after `Proposal.Wait` had given `ErrUndecided` | fixed |
 | [B1346](B1346-finished-transfer-holds-the-journal.md) | A member that hung at the end of a transfer kept the leader from forgetting final blocks | fixed |
 | [B1347](B1347-replacement-lost-before-the-removal.md) | Two sound members of three could not be released if the third's replacement was lost too | fixed |
-| [B1350](B1350-unheard-members-count-as-agreeing.md) | After a cut, a leader that had missed a rotation confirmed blocks that the majority gave up | partly open |
+| [B1350](B1350-unheard-members-count-as-agreeing.md) | After a cut, a leader that had missed a rotation confirmed blocks that the majority gave up | fixed |
 | [B1351](B1351-files-that-differ-about-final-blocks.md) | One member's stale genesis file stopped the chain, though the blocks in question were final | fixed |
 | [B1352](B1352-hung-node-fills-the-disk.md) | A member whose node hung forgot no block while finality was prompt, and filled its disk | fixed |
 | [B1353](B1353-stale-member-fills-the-disk.md) | A member that had missed a rotation forgot no block, and would fill its disk | fixed |
@@ -595,9 +595,22 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1577](B1577-crowd-takes-the-rate-of-transactions.md) | Over a thousand addresses left others no share of the rate for transactions | fixed |
 | [B1578](B1578-old-lean-node-lags-among-upgraded-peers.md) | A node of `d759740e` on a thin link fell behind once its peers were upgraded | fixed |
 | [B1580](B1580-queued-requests-fill-a-capped-loop.md) | Queued requests took a whole core of a node with `--upload-limit` | fixed |
-| [B1581](B1581-cap-strands-a-returning-peer.md) | A peer of a node with `--upload-limit` fell behind for good after a restart of 5 s | partly open |
+| [B1581](B1581-cap-strands-a-returning-peer.md) | A peer of a node with `--upload-limit` fell behind for good after a restart of 5 s | fixed |
 | [B1582](B1582-longer-later-version-is-banned.md) | A later version's certificate still got its sender banned if it was longer | fixed |
 | [B1583](B1583-catching-up-node-keeps-a-conflict.md) | A node that met conflicting certificates while it caught up did not spread them | fixed |
 | [B1600](B1600-refusal-reported-as-accepted.md) | A refused transaction was reported as accepted, if the error had no code | fixed |
 | [B1601](B1601-haproxy-on-a-quiet-chain.md) | The HAProxy file passed no call on once the chain had been quiet | fixed |
 | [B1602](B1602-stop-cuts-off-a-begun-batch.md) | A clean stop cut off a batch whose reply had begun | fixed |
+| [B1610](B1610-closed-member-never-tells-of-a-block.md) | A member that was closed after an undecided block never told its caller that it had committed | fixed |
+| [B1611](B1611-idle-leader-unwinds-below-finality.md) | A leader with nothing to build committed an `Unwind` below its node's finalized block | fixed |
+| [B1612](B1612-standby-current-without-the-entry.md) | After a majority's restart, the one member that had kept running could vouch for a tip that the group had left | fixed |
+| [B1760](B1760-siege-passes-the-memory-bound.md) | Hostile peers and callers took a small node on full blocks past its memory bound | fixed |
+| [B1761](B1761-reorg-taken-back-repeats-logs.md) | A reorg that was taken back while geth stalled gave wallets a block's logs twice | fixed |
+| [B1762](B1762-crash-amid-a-reorg-strands-geth.md) | A kill of geth soon after a reorg left `tessel-engine` stuck for good | fixed |
+| [B1763](B1763-final-block-goes-back.md) | After a kill of geth, wallets' `finalized` block went back | fixed |
+| [B1764](B1764-geth-stops-before-the-node.md) | If geth stopped before the node, reads stayed refused though geth came back at the confirmed head | fixed |
+| [B1765](B1765-subscribers-shut-out-plain-calls.md) | When subscribers filled `--rpc`, 3 to 13% of plain calls got 503 | fixed |
+| [B1766](B1766-unanswered-choice-repeats-logs.md) | A stall of geth for over 30 s gave wallets a block's logs twice | fixed |
+| [B1767](B1767-mirror-never-starts-on-a-thin-link.md) | A new mirror never started over a link of under about 1.7 Mbit/s | fixed |
+| [B1768](B1768-moved-chain-has-no-final-block.md) | On a moved chain, wallets had no `finalized` block until the first certificate | fixed |
+| [B1769](B1769-no-state-at-height-0.md) | A chain cannot begin with a state at height 0 | open |
