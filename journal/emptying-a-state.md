@@ -11,7 +11,7 @@ But a pruned node needs peers and hours to get a state back, and a moved chain's
 | Option | Why not, or why |
 |---|---|
 | Mend each place | The default would stay, and the next unforeseen error would cost a state again |
-| Never delete: always build the new state beside the old | It needs room for two. A node whose disk is over half full would stop at every start, where it now recovers. A skip does this already, as its old state is sound and usable |
+| Never delete: always build the new state beside the old | It needs room for two. A node whose disk is over half full would stop at every start, where it now recovers. A skip does this already, as its old state is sound and usable. So does [a state that only waits for finality](fetching-beside-a-kept-state.md) |
 | One function, which needs a proof | Chosen |
 
 None of these was measured. The choice is about what happens in cases that nobody has thought of.

@@ -298,8 +298,7 @@ func TestADownloadThatFinalityOvertakesCostsAtMostAReplay(t *testing.T) {
 	n.wantBaseZero()
 }
 
-func TestBugANodeWithoutACheckpointGivesUpItsStateForADownloadThatFinalityOvertakes(t *testing.T) {
-	testmark.KnownBug(t, "B1430")
+func TestANodeWithoutACheckpointGoesBackToItsStateIfFinalityOvertakesTheDownload(t *testing.T) {
 	t.Parallel()
 	n, from, tip := overtakenDownload(t, 60)
 	if fetched := n.supply(from, tip, 20*time.Second); fetched > 0 {
@@ -321,8 +320,7 @@ func leftAfterOneChunk(t *testing.T) (n, from *node, tip *block) {
 	return n, from, tip
 }
 
-func TestBugAPeerThatProvesOneChunkAndLeavesCostsAStateThatHasLostItsUndo(t *testing.T) {
-	testmark.KnownBug(t, "B1420")
+func TestAPeerThatProvesOneChunkAndLeavesDoesNotCostAStateThatHasLostItsUndo(t *testing.T) {
 	t.Parallel()
 	n, _, tip := leftAfterOneChunk(t)
 	n.wantState(tip)

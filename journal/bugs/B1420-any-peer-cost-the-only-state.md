@@ -1,7 +1,5 @@
 # B1420. Any peer, even one with no state, made a node empty the only state
 
-**Partly open.** A node still gives up such a state for a peer that proves one chunk and then leaves, and has none until another peer or a file supplies it.
-
 ## How it showed
 
 Reports `t-record/01` and `t-record/03`. Found by a tester (a model), on real processes. A moved chain's only node with a state lost its `.history` file. It had one new peer, so after 30 s it emptied its state, and both were stuck (P13).
@@ -9,19 +7,21 @@ An archive did the same though one of its blocks was bad, if it had a peer or th
 
 ## Cause
 
-The wait for a final head took any message from a peer for a sign that the state could be replaced. An archive read its blocks only if it had no peer, and only the final ones.
+The wait for a final head took any message from a peer for a sign that the state could be replaced, and the state was emptied before the download began. An archive read its blocks only if it had no peer, and only the final ones.
 
 ## Fix
 
-The wait ends only on evidence. An archive reads every block up to its last head. Any other node asks its peers for a 65,536th of the state, and waits until a chunk of that has passed its proof, or [a file has been verified](B1214-damaged-state-file-costs-the-state.md).
+An archive reads every block up to its last head before it replays. Any other node [fetches the new state beside the old](../fetching-beside-a-kept-state.md), and goes back to the old one if its head becomes final first.
 
-Fetching the new state beside the old would need no evidence, but [needs room for two](../emptying-a-state.md). So a peer that proves one chunk and then leaves for good can still cost the state.
+A first fix only asked for better evidence: a proved chunk from a peer, or [a verified file](B1214-damaged-state-file-costs-the-state.md). A peer that proved one chunk and then left still cost the state. That evidence now only decides when the download begins.
 
 ## Tests
 
 `TestAStateThatHasLostItsUndoIsKeptUntilAPeerShowsThatItHasOne` and `TestAnArchiveReadsItsBlocksUpToItsHeadBeforeItGivesUpItsStateThoughItHasPeers`.
-`TestBugAPeerThatProvesOneChunkAndLeavesCostsAStateThatHasLostItsUndo` shows what is left, and `TestAStateThatWasGivenUpForAPeerThatLeftIsFetchedFromTheNext` bounds it.
+`TestAPeerThatProvesOneChunkAndLeavesDoesNotCostAStateThatHasLostItsUndo`, `TestAFinalHeadRepairsAStateThoughHalfOfAnotherHasBeenFetched`, `TestAPowerCutAnywhereInADownloadLeavesAStateThatNeedsNoPeer`
+and `TestWithoutRoomForTwoStatesANodeKeepsItsOwnAndSaysWhatItNeeds` failed with the first fix alone.
 
 ## Cost
 
-An archive reads its blocks twice before such a replay. On a chain with no certificate yet, peers have no state to show, so an archive that has lost both its history and a block waits for the first.
+An archive reads its blocks twice before such a replay. The download needs room for a second state; without it the node waits for finality, and says how much is lacking.
+On a chain with no certificate yet, peers have no state to show, so an archive that has lost both its history and a block waits for the first.

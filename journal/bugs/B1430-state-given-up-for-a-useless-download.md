@@ -1,7 +1,5 @@
 # B1430. A node without a checkpoint gave up a whole state for a peer's, which it could not use
 
-**Partly open.** If finality passes its former head while it fetches the state that it has given up its own for, a node without a checkpoint must replay the chain, or be given a checkpoint.
-
 ## How it showed
 
 Reports `t-store/01` and `t-store/03`. Found by a tester (a model) of the repair of the state, on real processes. Each node had lost its `.history` file, and emptied its state once a peer had proved a chunk (P13).
@@ -14,15 +12,14 @@ The archive never asked for the state, as the search that followed knew nothing 
 
 ## Fix
 
-Once a peer's chunk has ended the wait, an archive without a checkpoint fetches the state too.
+The node [keeps its state beside the download](../fetching-beside-a-kept-state.md). The certificate that makes the download useless is the one that makes the old head final, so the node then goes back to that. An archive with a bad block fetches the state too.
 
-An attempt at the rest let only a node with a checkpoint ask its peers. Any other waited for finality, and both reports' scripts passed. But while finality stalls, such a node never answers again, though peers have all that it needs.
-That failed 5 more of 150 seeds of `TestHarmedStatesAreMended`, and 4 more when it was limited to pruned nodes, so it was undone. Keeping the old state beside the download [needs room for two](../emptying-a-state.md), and has not been tried.
+An earlier attempt let only a node with a checkpoint ask its peers. But while finality stalls, any other then never answers again, though peers have all that it needs.
+That failed 5 more of 150 seeds of `TestHarmedStatesAreMended`, and was undone.
 
 ## Tests
 
-`TestAnArchiveWithABadBlockAndNoCheckpointFetchesTheStateThatItGaveUpItsOwnFor` failed without the fix.
-`TestBugANodeWithoutACheckpointGivesUpItsStateForADownloadThatFinalityOvertakes` shows what is left, and `TestADownloadThatFinalityOvertakesCostsAtMostAReplay` bounds it.
+`TestAnArchiveWithABadBlockAndNoCheckpointFetchesTheStateThatItGaveUpItsOwnFor` and `TestANodeWithoutACheckpointGoesBackToItsStateIfFinalityOvertakesTheDownload` each failed without its part of the fix.
 
 ## Cost
 

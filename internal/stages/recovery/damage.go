@@ -16,13 +16,14 @@ import (
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/internal/util/units"
 )
 
 // A damaged state is repaired in one way: what verifies is kept, as an unfinished snapshot at a final
 // block, and the rest is fetched or built from the saved blocks. This file chooses that block.
 //
 // A state that has lost its history can be read only at its head. The node then waits for that
-// to become final, for about as long as a download would take.
+// to become final, for about as long as a download would take, and then fetches another beside it; see kept.go.
 //
 // A pruned node without a checkpoint may have to replay instead. It sets the snapshot aside until
 // replay has passed it, so that a checkpoint which is given meanwhile finishes the repair from it.
@@ -47,14 +48,16 @@ func patienceFor(stateBytes int64) time.Duration {
 
 // repair is what Recovery is doing about a damaged state.
 type repair struct {
-	awaited    uint64 // the height that finality must reach, or zero
-	waited     bool
-	probing    bool          // peers are being asked to show that they have a state
-	replayable bool          // see point
-	timer      machine.Timer // ends that wait, or has the state read again
-	aside      *chain.Header // see point
-	stall      stall
-	checked    chain.Ref // the last head before the verdict futile
+	awaited      uint64 // the height that finality must reach, or zero
+	waited       bool
+	probing      bool          // peers are being asked to show that they have a state
+	replayable   bool          // see point
+	timer        machine.Timer // ends that wait, or has the state read again
+	aside        *chain.Header // see point
+	stall        stall
+	kept         uint64    // keptState.height
+	lackingBytes int64     // see point
+	checked      chain.Ref // the last head before the verdict futile
 }
 
 func (r *Recovery) patienceForState() time.Duration {
@@ -79,7 +82,11 @@ func (r *Recovery) retryReads() {
 func (r *Recovery) describeRepair() string {
 	k := &r.repair
 	if k.awaited > 0 {
-		return fmt.Sprintf("waiting for a certificate at height %d, at which the damaged state can be read", k.awaited)
+		why := fmt.Sprintf("waiting for a certificate at height %d, at which the damaged state can be read", k.awaited)
+		if k.lackingBytes > 0 {
+			why += fmt.Sprintf("; with %s more free disk it would fetch another meanwhile", units.Bytes(k.lackingBytes))
+		}
+		return why
 	}
 	if _, kept := r.state.Aside(); kept && k.aside != nil && r.head.Height() < k.aside.Height {
 		return fmt.Sprintf("building its state again from old blocks, which it must fetch; with --checkpoint %d:%s it would finish at once from the damaged state", k.aside.Height, k.aside.Hash())
@@ -106,6 +113,11 @@ func (s *search) planSalvage() (p point, err error) {
 		quick := s.isArchive() && head.Height <= quickReplayBlocks && bytes <= quickReplayBytes
 		if !quick || checkAppliedBlocks(s.ctx, s.store, s.progress, head) != nil {
 			return point{awaitsHead: head.Height}, nil
+		}
+	}
+	if !whole && s.waited && head.Height > s.progress.Final[0].Last {
+		if p, ok, err := s.fetchBeside(head.Height); ok || err != nil {
+			return p, err
 		}
 	}
 	if at == nil {

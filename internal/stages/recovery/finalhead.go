@@ -11,12 +11,13 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-// awaitFinalHead holds up the next search until finality has reached a damaged state, or for long enough. That search may
-// empty the state, so the wait goes on until something has been seen to replace it: the node's own blocks, a file, or a peer's state.
+// awaitFinalHead holds up the next search until finality has reached a damaged state, or for long enough. It then goes on
+// until something has been seen that can replace the state: the node's own blocks, a file, a peer's state, or a download that has begun.
 func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 	k, wait := &r.repair, r.patienceForState()
 	k.awaited, k.waited, k.replayable, r.verdict = height, true, replayable, damaged
 	unread := replayable && !r.offline // a block may be bad though the scrub has not found it yet
+	_, begun := r.state.Aside()
 	var expire func()
 	expire = func() {
 		switch {
@@ -30,8 +31,10 @@ func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 				unread, k.replayable = false, err == nil
 				expire()
 			})
-		case k.replayable || r.offline || r.snapshot.SeedReplacesState():
+		case k.replayable || r.offline:
 			r.stopWaiting()
+		case begun || r.snapshot.SeedReplacesState():
+			r.turnToDownload()
 		default:
 			if !k.probing {
 				k.probing = true
@@ -40,20 +43,28 @@ func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 			k.timer = r.loop.After(wait, expire)
 		}
 	}
-	k.timer = r.loop.After(wait, expire)
+	first := wait
+	if begun && !replayable && k.lackingBytes == 0 { // a restart carries on with it
+		first = 0
+	}
+	k.timer = r.loop.After(first, expire)
 	r.loop.Log.Warn("the damaged state can be read only at its head, and will be repaired once that is final", "height", height, "wait_at_most", wait)
 }
 
 // watchSources ends that wait once a peer has shown that it has a state.
 func (r *Recovery) watchSources() {
 	if r.repair.probing && r.snapshot.ProbeIsAnswered() {
-		if r.stopWaiting(); !r.history.MayMoveBase() { // a replay could not skip a block that it lacks, so it fetches that state
-			r.snapshot.GiveUpRefill()
-		}
+		r.turnToDownload()
 	}
 	if r.AwaitsSource() {
 		r.snapshot.SeedReplacesState() // so that the answer is known when the wait runs out
 	}
+}
+
+// turnToDownload ends the wait, and leaves the next search no option of a replay.
+func (r *Recovery) turnToDownload() {
+	r.stopWaiting()
+	r.snapshot.GiveUpRefill()
 }
 
 func (r *Recovery) stopWaiting() {
@@ -88,15 +99,27 @@ func checkAppliedBlocks(ctx context.Context, store storage.Store, p blockstore.P
 			tip = stateHead
 		}
 	}
-	for tip.Height > final {
-		line, err := storage.ReadLine(store, tip, max(final, tip.Height-min(tip.Height, scanHeights))+1)
+	_, err := walkDown(ctx, store, tip, final, func(e blockstore.Entry) error {
+		_, err := storage.ReadBlock(store, e.Header, blockstore.Payload)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return storage.CheckFinalBlocks(ctx, store, p.Final[0], 1, final)
+}
+
+// walkDown visits the saved headers of a tip's chain that are above a height, and names the block below them.
+func walkDown(ctx context.Context, store storage.Store, tip chain.Ref, height uint64, visit func(blockstore.Entry) error) (chain.Ref, error) {
+	for tip.Height > height {
+		line, err := storage.ReadLine(store, tip, max(height, tip.Height-min(tip.Height, scanHeights))+1)
 		for i := 0; i < len(line) && err == nil; i++ {
-			_, err = storage.ReadBlock(store, line[i].Header, blockstore.Payload)
+			err = visit(line[i])
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return err
+			return tip, err
 		}
 		tip = line[0].Header.ParentRef()
 	}
-	return storage.CheckFinalBlocks(ctx, store, p.Final[0], 1, final)
+	return tip, nil
 }

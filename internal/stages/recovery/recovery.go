@@ -106,6 +106,7 @@ func (r *Recovery) Resume() {
 
 // findState looks for it again in a job, if the node has lost its state.
 func (r *Recovery) findState() {
+	r.watchKeptState()
 	r.watchRepair()
 	r.retryReads()
 	r.watchSources()
@@ -177,6 +178,9 @@ func (r *Recovery) attempt() (run, done func()) {
 		checked:      r.repair.checked,
 		keepsHistory: r.applier.KeepsHistory(),
 	}
+	if s.takeBack = r.keptStateIsDue(); s.takeBack { // any other verdict was on the download
+		s.verdict, s.stepBack, r.repair.kept = damaged, false, 0
+	}
 	if s.stepBack {
 		s.ready = r.readyBelow(r.state.Head().Height)
 	}
@@ -225,6 +229,9 @@ func (r *Recovery) readyBelow(height uint64) (pages []readyAt) {
 
 // resumeFrom builds on what a search has found, or leaves another due.
 func (r *Recovery) resumeFrom(p point) {
+	if p.kept.height > 0 {
+		r.noteKept(p.kept)
+	}
 	if p.ahead {
 		r.repairer.Report(fmt.Errorf("the state is at the final block %s, but the saved blocks and certificates end below it", p.at))
 		r.awaited = p.at.Height
@@ -234,6 +241,7 @@ func (r *Recovery) resumeFrom(p point) {
 		return
 	}
 	if p.awaitsHead > 0 {
+		r.repair.lackingBytes = p.lackingBytes
 		r.awaitFinalHead(p.awaitsHead, p.replayable)
 		return
 	}

@@ -37,6 +37,8 @@ type search struct {
 	stepBack      bool           // before searching, undo the state's last block, or all that finality has ruled out
 	skippedFrom   *uint64        // before searching, set the state aside; see Recovery.skippedFrom
 	needsSnapshot bool           // a snapshot has been begun, so replay is no longer an option
+	takeBack      bool           // before all else, go back to the state that was kept; see kept.go
+	beside        bool           // this search has kept a state, and gone over to the incoming one
 	waited        bool           // for finality to reach a damaged state
 
 	mayMoveBase   bool // see history.History for both
@@ -71,10 +73,12 @@ type point struct {
 	// aside is the block of a snapshot that has been set aside for a replay, or nil.
 	aside *chain.Header
 	// awaitsHead, if set, is the only height at which a damaged state can be read, and is not final yet.
-	awaitsHead uint64
-	replayable bool // with awaitsHead, the node needs no peer to build the state again
-	damaged    bool // with ahead, the state is to be repaired once finality has reached it
-	vouched    bool // a damaged state shows that the roots up to root have been checked, and up to at if that is set
+	awaitsHead   uint64
+	lackingBytes int64 // with awaitsHead, for a download beside that state
+	kept         keptState
+	replayable   bool // with awaitsHead, the node needs no peer to build the state again
+	damaged      bool // with ahead, the state is to be repaired once finality has reached it
+	vouched      bool // a damaged state shows that the roots up to root have been checked, and up to at if that is set
 }
 
 func (s *search) run() (point, error) {
@@ -96,6 +100,11 @@ func (s *search) run() (point, error) {
 
 // find acts on what the search has been told about the state, and then locates what is left.
 func (s *search) find() (p point, err error) {
+	if s.takeBack {
+		if err := s.state.TakeBack(); err != nil {
+			return p, err
+		}
+	}
 	_, importing := s.state.Importing()
 	switch {
 	case s.verdict == unfit:
@@ -277,9 +286,12 @@ func (s *search) locate() (p point, err error) {
 			return p, err
 		}
 	}
-	if importing && run.Last < imported.Highest && imported.Highest <= s.checkedHeight { // see SalvageOffline
+	if importing && run.Last < imported.Highest && (imported.Highest <= s.checkedHeight || s.takeBack) { // see SalvageOffline
 		if !s.waited {
 			return point{awaitsHead: imported.Highest}, nil
+		}
+		if p, ok, err := s.fetchBeside(imported.Highest); ok || err != nil {
+			return p, err
 		}
 		if err := s.discard(discard.NoFinalBlock()); err != nil {
 			return p, err
