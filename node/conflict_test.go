@@ -74,3 +74,29 @@ func TestAConflictThatShowsOnlyOnceHeadersAreLinkedIsSpreadToo(t *testing.T) {
 	far = onlyWith(t, farDisk, bridge)
 	await(t, "the far node to halt", func() bool { return far.Status().State == api.Halted })
 }
+
+func TestAHaltedNodeSparesAPeerThatHasRecoveredFromACheckpointAboveTheConflict(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	disk := vfs.NewMem()
+	island := run(t, config(disk))
+	must(t, island.ForceCertificate(t.Context(), certificateOf(submitBranch(t, island, island.head(), 1, 5)[0])))
+	island.Close()
+	halted := run(t, config(vfs.NewMem()))
+	branch := submitBranch(t, halted, halted.head(), 3, 4)
+	must(t, halted.ForceCertificate(t.Context(), certificateOf(branch[0])))
+	onlyWith(t, disk, halted)
+	await(t, "the halt", func() bool { return halted.Status().State == api.Halted })
+
+	cfg := config(vfs.NewMem())
+	cfg.Pinned, cfg.Hidden, cfg.Checkpoint = halted.Addresses()[:1], true, new(branch[2].Ref())
+	recovered := run(t, cfg)
+	await(t, "a certificate", func() bool { return recovered.Certificate() != nil })
+	for range 3 { // each needs a later round of sending than the last
+		fromGenesis := onlyWith(t, vfs.NewMem(), halted)
+		await(t, "a node without a checkpoint to halt", func() bool { return fromGenesis.Status().State == api.Halted })
+	}
+	if status := recovered.Status(); status.State == api.Halted {
+		t.Error(status.Reason)
+	}
+}

@@ -42,10 +42,19 @@ func (g *gossip) noteBrought(c *chain.Certificate) {
 	}), c)
 }
 
-// spreadConflict sends every peer two certificates in turn, for as long as the node runs.
+// spreadConflict sends every peer two certificates in turn, for as long as the node runs. Two for one height would
+// halt even a node that has recovered from a checkpoint above them, so they go only to peers whose headers begin no higher.
 func (g *gossip) spreadConflict(c, next *chain.Certificate) {
+	height := c.Block.Height
 	for _, s := range g.suppliers {
-		g.env.Send(s.peer, &wire.Finality{Certificate: c})
+		if height != next.Block.Height || s.reachesDownTo(height) {
+			g.env.Send(s.peer, &wire.Finality{Certificate: c})
+		}
 	}
 	g.env.After(conflictGap, func() { g.spreadConflict(next, c) })
+}
+
+// reachesDownTo reports that the peer's headers begin at or below a height. One that follows the tip and named none began at block 0.
+func (s *supplier) reachesDownTo(height uint64) bool {
+	return s.headers.First <= height && (s.headers.Last > 0 || s.following)
 }
