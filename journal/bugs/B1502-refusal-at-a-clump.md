@@ -1,6 +1,4 @@
-# B1502. A node can refuse queries for a moment at the start of a clump of blocks
-
-**Open.** The refusal that was traced lasted 55 ms.
+# B1502. A node refused queries for a moment in a clump of blocks
 
 ## How it showed
 
@@ -8,12 +6,20 @@ Found by a developer (a model) who was adding `scenarios/stalls/08-clump-refusal
 
 ## Cause
 
-It is only partly traced. When a node refused, it had saved no header above its head, and 55 ms later it had three. Probably it had heard a later header of the clump before the first, and so could not tell that the earliest block which it lacked was new.
+A header of the clump overtook the one before it. For a tip that was not attached, the node counted the 6 s from its head, which was from before the quiet spell. It did so although it held the header of the first block that it lacked.
+That was so in all 26 refusals of 24 draws. The first guess had been that the first header was the missing one.
 
 ## Fix
 
-None has been tried.
+A tip that only lacks some headers above the best chain is taken to continue that chain, until a header shows otherwise.
+
+If the first header itself is missing, the node still counts from its head. It then sees the same as a node whose first missing block is old, and P25 has that one refuse.
 
 ## Tests
 
-`08-clump-refusal` in `steady.TestNodesStayAtTheTipInWorldsThatOnceStalled` may fail, and must stay within [a bound](../bounds-on-open-stalls.md).
+`TestABurstIsNoReasonToRefuseThoughItsHeadersComeOutOfOrder` failed without the fix. `TestANewHeaderDoesNotDateAChainThatIsKnownToPassItBy` holds the other side.
+`08-clump-refusal` in `steady.TestNodesStayAtTheTipInMoreWorldsThatOnceStalled` must pass again. Four of its 24 draws had refusals before, and NOW (simulated).
+
+## Cost
+
+If such a tip is in fact on a rival branch, the refusal begins only when its headers have come down to the best chain's height.

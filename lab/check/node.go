@@ -204,7 +204,7 @@ func (n *Node) checkFinality(at time.Duration, s Status, head *block) {
 	}
 }
 
-// Fed notes that the node has saved a block. Its status does not show one that
+// Fed notes that the node has received or saved a new block. Its status does not show one that is unsaved,
 // lies beyond a gap or on a rival branch, and that too is verified block data.
 func (n *Node) Fed(at time.Duration) {
 	n.c.mu.Lock()

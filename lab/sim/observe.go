@@ -46,6 +46,9 @@ type pass struct {
 
 func (n *node) passed(step core.Step, h *chain.Header) {
 	const repeatsWithin = 32
+	if step == core.Complete && !n.core.Stages.Holds(h.Ref()) && h.Beats(n.core.Stages.Head()) {
+		n.check.Fed(n.now()) // a slow disk may not save it for a long time
+	}
 	signed := time.UnixMilli(int64(h.TimeMs)).Sub(simnet.Epoch)
 	p := pass{step, record.IDOf(h.Hash()), int((n.host.Now() - signed).Milliseconds())}
 	again := slices.ContainsFunc(n.passes[max(0, len(n.passes)-repeatsWithin):], func(old pass) bool {

@@ -35,7 +35,7 @@ func TestNodesStayAtTheTipInWorldsThatOnceStalled(t *testing.T) {
 func TestNodesStayAtTheTipInMoreWorldsThatOnceStalled(t *testing.T) {
 	onceStalled(t, map[string]shortfall{
 		"06-false-site":          {bug: "B38", meanLag: 0.8, worstLag: 20, refusing: 2},
-		"08-clump-refusal":       {bug: "B1502", meanLag: 0.4, worstLag: 4, refusing: 0.5},
+		"08-clump-refusal":       {},
 		"09-unfair-run":          {meanLag: 1.5, worstLag: 18, refusing: 10}, // its links allow no lag under 6 s
 		"10-site-outbound":       {bug: "B765", meanLag: 1.5, worstLag: 25, refusing: 3},
 		"11-pull-storm-over-tcp": {},

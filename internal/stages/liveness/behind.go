@@ -30,9 +30,14 @@ func isFar(tip *chain.Header, forkHeight, earliestMs uint64) bool {
 
 // earliestMs dates the earlier of the two blocks that follow a fork, on a tip's chain and on the head's.
 // The fork stands in for one whose header has yet to come, so that withholding that gains nothing.
+// A tip that only lacks some headers above the best chain is taken to continue it.
 func (m *Monitor) earliestMs(tip *blocktree.Node, fork *chain.Header) uint64 {
 	if !tip.Attached() {
-		return fork.TimeMs
+		best := m.tree.Best()
+		if !m.tree.OnBest(m.head.Node()) || bottomOf(tip).Height <= best.Height+1 {
+			return fork.TimeMs
+		}
+		tip = best
 	}
 	earliest := tip.TimeMs
 	for _, end := range []*blocktree.Node{tip, m.head.Node()} {
@@ -53,14 +58,20 @@ func (m *Monitor) latestFork(n *blocktree.Node) *chain.Header {
 	if n.Attached() {
 		fork = m.tree.Fork(head, n)
 	} else {
-		bottom := n
-		for bottom.Previous() != nil && n.Height-bottom.Height < distantBlocks {
-			bottom = bottom.Previous()
-		}
+		bottom := bottomOf(n)
 		// The parent of the bottom is not held, so it is not on the head's chain either.
 		fork = m.tree.Ancestor(head, min(head.Height, bottom.Height-min(bottom.Height, 2)))
 	}
 	return cmp.Or(fork, m.tree.Root()).Header
+}
+
+// bottomOf is the lowest header of a fragment, as far down as matters.
+func bottomOf(n *blocktree.Node) *blocktree.Node {
+	bottom := n
+	for bottom.Previous() != nil && n.Height-bottom.Height < distantBlocks {
+		bottom = bottom.Previous()
+	}
+	return bottom
 }
 
 // distant reports whether a tip beats the head, and is far enough from it for
@@ -143,6 +154,9 @@ type budget struct {
 	spentOn uint64        // the highest header that the node has been behind since it last caught up
 	timer   machine.Timer
 
+	commits  uint64 // see onlyAwaitsDisk for both
+	applying bool
+
 	lastBlock *blocktree.Node // whose data last filled it, while the node is behind
 	endedAt   time.Time       // what endsAt was before that
 	// withheld is the first block that was missing when it last ran out.
@@ -180,7 +194,9 @@ func (m *Monitor) awaitsHeavierChain() bool {
 	b.begin(now)
 	b.spentOn = max(b.spentOn, m.headers.Heaviest().Height)
 	if m.distant(m.tree.BestReady()) {
-		b.endsAt = now.Add(DataTimeout) // the data is here, and being applied
+		if !m.onlyAwaitsDisk() {
+			b.endsAt = now.Add(DataTimeout) // the data is here, and being applied
+		}
 	} else if m.onlyWithheldIsLeft() {
 		b.endsAt = now
 	}
@@ -190,6 +206,15 @@ func (m *Monitor) awaitsHeavierChain() bool {
 	}
 	// Defence: a withheld chain costs 10 s of refusals.
 	return left > 0
+}
+
+// onlyAwaitsDisk reports that the state is idle, and that the same commit is under way as at the last call.
+// That can take any time, and is no block data.
+func (m *Monitor) onlyAwaitsDisk() bool {
+	b, commits := &m.budget, m.saver.Counters().Commits
+	same := b.commits == commits && !b.applying
+	b.commits, b.applying = commits, m.loop.StateBusy()
+	return same && m.saver.Committing() && !b.applying
 }
 
 // keepBudget stops the budget of a node that is not behind. A chain that the head
