@@ -1,7 +1,5 @@
 # B1269. On a fast chain, a node with a very slow disk never began to fetch the state
 
-**Partly open.** A node can still stay at block 0 if over 128 blocks come during each of its commits.
-
 ## How it showed
 
 It is the rest of `B403` of [the known ways to fail](../fates.md), and was foreseen in [that fix](B403-chunks-ahead-of-the-disk.md) but not run. A developer (a model) wrote the test.
@@ -21,11 +19,14 @@ A hostile server gains nothing by that: the chunk that it may send later is one 
 
 A slack of 6,400 blocks also passed the first test, but would let such a server add as many to every download.
 
-Headers that pile up during a commit still pause downloads, beyond 128 of them (`maxTrickleBytes`). The simulator now charges three fsyncs for a commit, and with 8 s for each, five seeds of six stay at block 0. With 1,024 one of six did. That only moves the limit, and leaves more unsaved, so it was not kept.
+There was a third cause. Downloads run for the first second of a commit, unless its batch has waited for the last one and has over 128 headers. That counted the headers of new blocks and the marks of finality, which no pause stops.
+So with commits of 24 s the node never asked for anything again. Only headers that were fetched now count, so the rule holds at any rate of blocks. A limit of 1,024 had been tried, and only moved the problem.
+
+Five seeds of six now have the state after 185 to 221 s, where one had within five minutes. The sixth draws commits of 30 to 70 s, and is rolling its state forward when the run ends. A start from a checkpoint takes about eight commits in a row.
 
 ## Tests
 
-`steady.TestAnEvenSlowerDiskGetsTheStateOfAFastChain` is expected to fail. `steady.TestASlowDiskGetsTheStateOfAFastChain` was marked as failing, and passes with commits of 16 s. That is near the limit, and it has failed on other draws. It asks only that the head leave block 0. `stages.TestASnapshotBeginsThoughFinalityOutrunsEveryChunk` was seen to fail without the fix.
+`steady.TestASlowDiskGetsTheStateOfAFastChain` has its fsyncs of 8 s again. It, `saver.TestOnlyFetchedHeadersKeepDownloadsPausedFromOneSlowCommitToTheNext` and `stages.TestASnapshotBeginsThoughFinalityOutrunsEveryChunk` failed without their fixes.
 
 ## Cost
 

@@ -38,9 +38,6 @@ Withdrawing only after 1.3 s, on a disk that had just taken less, gave 0.78 to 0
 The fetcher's other tests of slow disks keep the time that a commit took in them. With three fsyncs of 200 ms in place of two, two of them miss their limits: the one of 0.87 above, and eight slow peers, which need 83 s for a limit of 78.
 The first is `TestFsyncsOf200MsCostAThinLinkLittleEvenWithMemoryForLessThanABlock`, and is expected to fail.
 
-The node of [B1269](B1269-slow-disk-never-begins-a-snapshot.md) also misses its five minutes with three fsyncs of 8 s. It has the state after 593 s, and after 157 s if a commit takes 16 s as before. Why the difference is so large has not been traced.
-`steady.TestASlowDiskGetsTheStateOfAFastChain` keeps commits of 16 s, and `TestAnEvenSlowerDiskGetsTheStateOfAFastChain` is expected to fail, as the rest of B1269.
-
 ## Cost
 
 History gives way a little sooner when a block begins.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim"
 	"github.com/tessel-network/tessel/lab/simnet"
@@ -77,7 +78,7 @@ func TestANodeStaysAtTheTipAsItsLinkFallsNearlyToTheLeast(t *testing.T) {
 }
 
 // getsTheStateOnASlowDisk gives a new node five minutes of blocks, so far apart, to fetch a state of a few hundred keys.
-func getsTheStateOnASlowDisk(t *testing.T, interval, fsync time.Duration) {
+func getsTheStateOnASlowDisk(t *testing.T, interval, fsync time.Duration) *record.Run {
 	s := scenarioAt(t, "testdata/snapshot-on-a-slow-disk.yaml")
 	s.Nodes[1].Fsync = fsync
 	s.Chain.Interval, s.Blocks = interval, int(5*time.Minute/interval)
@@ -88,6 +89,12 @@ func getsTheStateOnASlowDisk(t *testing.T, interval, fsync time.Duration) {
 	if steps := run.Nodes[1].Steps; steps[len(steps)-1].Height == 0 {
 		t.Error("the node is still at block 0")
 	}
+	return run
+}
+
+func TestASlowDiskBreaksNoPromiseOnQueries(t *testing.T) {
+	testmark.Long(t)
+	onlyStalls(t, getsTheStateOnASlowDisk(t, time.Second, 4*time.Second))
 }
 
 func TestASlowDiskGetsTheStateOfASlowChain(t *testing.T) {
@@ -97,11 +104,6 @@ func TestASlowDiskGetsTheStateOfASlowChain(t *testing.T) {
 
 func TestASlowDiskGetsTheStateOfAFastChain(t *testing.T) {
 	testmark.Long(t)
-	getsTheStateOnASlowDisk(t, 100*time.Millisecond, 16*time.Second/3) // a commit has three fsyncs
-}
-
-func TestAnEvenSlowerDiskGetsTheStateOfAFastChain(t *testing.T) {
-	testmark.KnownBug(t, "B1269")
 	getsTheStateOnASlowDisk(t, 100*time.Millisecond, 8*time.Second)
 }
 

@@ -29,7 +29,7 @@ const (
 	// maxUnsavedAge is when a slow disk pauses downloads, however little is unsaved.
 	// The fetcher bounds the answers that are then on their way; see Unsaved.
 	maxUnsavedAge = time.Second
-	// maxTrickleBytes is the headers that the tip may bring during one slow commit.
+	// maxTrickleBytes of fetched headers are too few to be worth a pause.
 	maxTrickleBytes = 128 * chain.HeaderBytes
 	// inFlightBytes is more than can have been asked for when downloads pause.
 	// Only what arrives beyond that is dropped.
@@ -67,6 +67,7 @@ type batch struct {
 	blockstore.Batch
 	nodes      []*blocktree.Node // of each Put; nil for a block that is not in the tree
 	bytes      int
+	oldBytes   int // of headers that are neither the newest nor saved again with a mark, and so were asked for
 	progressed bool
 	urgent     bool
 	hurriedAt  time.Time // when it became urgent
@@ -76,10 +77,10 @@ type batch struct {
 
 func (b *batch) empty() bool { return len(b.Puts) == 0 && !b.progressed }
 
-// trickle reports that the batch has only a few headers and the progress, which come however long downloads pause.
+// trickle reports that the batch has little but new headers, marks and the progress, which come however long downloads pause.
 func (b *batch) trickle() bool {
 	hasPayload := func(p blockstore.Put) bool { return p.Parts&blockstore.Payload != 0 }
-	return b.bytes <= maxTrickleBytes && !slices.ContainsFunc(b.Puts, hasPayload)
+	return b.oldBytes <= maxTrickleBytes && !slices.ContainsFunc(b.Puts, hasPayload)
 }
 
 // Counters count since the start.
@@ -114,6 +115,9 @@ func (s *Saver) Put(n *blocktree.Node, p blockstore.Put) {
 	s.next.Puts = append(s.next.Puts, p)
 	s.next.nodes = append(s.next.nodes, n)
 	s.next.bytes += Size(p)
+	if n == nil || (n != s.tree.Heaviest() && !n.Notes.Held().Has(blockstore.Header)) {
+		s.next.oldBytes += Size(p)
+	}
 	if n == nil || p.Parts&blockstore.Payload != 0 {
 		s.Hurry()
 	}

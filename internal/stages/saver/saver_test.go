@@ -187,3 +187,24 @@ func TestACommitThatFailsDuringAStopIsReported(t *testing.T) {
 		t.Fatalf("the stop ends with %v", err)
 	}
 }
+
+func TestOnlyFetchedHeadersKeepDownloadsPausedFromOneSlowCommitToTheNext(t *testing.T) {
+	for _, fetched := range []bool{false, true} {
+		p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 2000)
+		p.Stuck[machine.Save] = true
+		p.Offer(blocks[0])
+		if fetched {
+			p.Headers.Offer(blocks.Tip())
+		}
+		for _, h := range blocks.Headers() {
+			p.Headers.Offer(h)
+		}
+		p.Saver.Hurry() // as a certificate does
+		p.Pass(2 * time.Second)
+		p.Stuck[machine.Save] = false
+		p.Loop.Listen(loop.Listener{Saved: func(*chain.Header) { p.Stuck[machine.Save] = true }})
+		if p.Pass(0); !p.Saver.Committing() || p.Saver.Busy() != fetched {
+			t.Errorf("fetched: %v; committing: %v; busy: %v", fetched, p.Saver.Committing(), p.Saver.Busy())
+		}
+	}
+}
