@@ -52,6 +52,8 @@ type Stages struct {
 	*reader.Reader
 
 	pipeline []stage.Stage
+	// newSettings says that the tools would not find this start's settings in the saved progress.
+	newSettings bool
 
 	genesis *chain.Header
 	state   storage.State
@@ -82,7 +84,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 		return nil, err
 	}
 
-	s := &Stages{state: st}
+	s := &Stages{state: st, newSettings: !config.Offline && config.StateHistory != *cmp.Or(plan.Progress.StateHistory, new(uint64))}
 	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
 	live := liveness.Config{MaxHeadAge: cmp.Or(config.MaxHeadAge, time.Minute), AllowStaleStart: config.AllowStaleStart}
 	shared := &stage.Shared{Genesis: config.Genesis, Rule: config.Rule, Store: store, State: st, Loop: s.loop}
@@ -204,7 +206,7 @@ func (s *Stages) handleError(err error) {
 func (s *Stages) markRecovered() {
 	if !s.head.Recovered() {
 		s.head.MarkRecovered()
-		if s.saver.Durable().Pardoned {
+		if s.saver.Durable().Pardoned || s.newSettings {
 			s.saver.SaveProgress()
 		}
 		s.publish()
