@@ -23,7 +23,7 @@ func (n *Node) Status() api.Status {
 		challenge, aged = n.core.Prover.Challenge(), n.core.Prover.AgedChallenge(api.ChallengeAge)
 		return nil
 	})
-	status := monitor.StatusOf(n.core.Stages.View().Status(), n.PeerCounts(), n.Addresses())
+	status := monitor.StatusOf(n.core.Stages.View().DecidedStatus(), n.PeerCounts(), n.Addresses())
 	status.Isolated, status.Settling, status.Challenge, status.AgedChallenge = isolated, settling, challenge, aged
 	status.Neighbours = neighbours
 	return status

@@ -11,14 +11,14 @@ The certificate's header is in a folded page. The node refused until it had read
 ## Fix
 
 A query, and `/readyz`, now wait for that read, as queries do for the end of a short reorg. They are refused if the certificate does rule out the head, or if the read takes over a second.
-`tessel_status` never waits, and may say `syncing` for that moment.
+So does `tessel_status`. At first it did not, and said `syncing` for that moment, on which `tessel-engine` would refuse wallets.
 
 Three other ways were not built. Reading the page before the certificate binds would answer from a chain that a known certificate rules out. A read on the policies' goroutine would let a slow disk stop the relay. And each folded block's hash would take 32 bytes, with no bound.
 
 ## Tests
 
 `TestACertificateDeepInAFoldedChainCostsNoRefusal` was seen to fail without the wait. It first required that the status never leave `live`, with readers that cannot wait, which a node's always can.
-`TestAQueryThatWaitsForAFoldedHeaderIsRefusedUnlessThatIsTheCertifiedOne` holds the other side.
+`TestAQueryThatWaitsForAFoldedHeaderIsRefusedUnlessThatIsTheCertifiedOne` holds the other side. `node.TestTheStatusStaysLiveWhileAFoldedHeaderIsRead` failed while the status did not wait.
 
 ## Cost
 
