@@ -68,7 +68,7 @@ Neither of the last two means that the fault is gone.
 | `B160` (rest) | Turns may find the blocks of a withheld chain only by chance | Not shown. With 20 liars and 100 lost branches such a peer supplies its blocks in 31 s, on three simulated seeds: `fetch.TestLostBranchesDoNotWasteTheTurnsOfAnHonestPeerWhoseBestHeaderIsWithheld`. Earlier attempts are in [B160](bugs/B160-stolen-turns.md) |
 | `B265` (rest) | TCP links of 16 to 32 kbit/s lose connections, or never get a block | With one peer, 24 simulated runs of 24 on those links ended at the tip. Not tried again on real processes. With 12 kbit/s, or many peers, it is [B380](bugs/B380-upkeep-on-a-slow-downlink.md) |
 | `B372` (rest) | `db check` named sound blocks as damaged, just after a repair in which the index was lost too | Reproduced on real processes. The blocks had lost the records that mark them final, which is damage, and `--repair` mends it (P19). The check now says so |
-| `B403` (rest) | A slow disk can keep a snapshot from ever beginning | [B1269](bugs/B1269-slow-disk-never-begins-a-snapshot.md) |
+| `B403` (rest) | A slow disk can keep a snapshot from ever beginning | [B1269](bugs/B1269-slow-disk-never-begins-a-snapshot.md), fixed |
 | `B521` (rest) | Slow peers that give credit in large steps are dropped | [B1266](bugs/B1266-credit-in-large-steps.md). A reader that sends nothing for 30 s, and whose kernel takes under 4 KiB in that time, is dropped for silence, as [the protocol](../docs/protocol/README.md) says, and not for its pace. On the wire it is the same as a frozen program, so no rule can keep the one and drop the other |
 | `B561` (rest) | A follower on a slow link had no event after 90 s | Not reproduced in [91 more runs](bugs/B561-long-list-that-fails-otherwise.md), and not traced. That follower had not failed, and had missed and repeated no block, which is what P63 promises |
 | `B583` (rest) | A node that has skipped refuses the lowest block above its gap | Allowed by P1, under which no block "that breaks a rule of validity" is served: this one cannot be checked without its parent's header. A lasting refusal was not reproduced. In the stages' harness, with `--history` of 25, 40 and 60, every kept block was served once a peer had the headers |

@@ -19,7 +19,7 @@ Two starts in 387 then still took 39 s. In the one that was traced, the node had
 
 ## Tests
 
-`TestASnapshotIsBegunAgainSoonOnceEveryPeerHasPrunedItsNextBlock` takes 12 s of simulated time with such claims, and 33 without. `TestAWaitThatShrinksAsFinalityMovesAwayIsNotBegunAgain` holds the second case. `pruned-starts` allows 50 s again, and CI runs it.
+`TestASnapshotIsBegunAgainSoonOnceEveryPeerHasPrunedItsNextBlock` takes 12 s of simulated time with such claims, and 33 without. `TestAWaitThatShrinksAsFinalityMovesAwayIsNotBegunAgain` holds the second case. With their fixes taken out both failed, after 33 s and 51 s. `pruned-starts` allows 50 s again, and CI runs it.
 `TestNoMixOfCheckpointsRulesAndSkipsKeepsANodeFromTheTip` has its 40 seeds back.
 
 ## Cost

@@ -17,7 +17,7 @@ A first fix only asked for better evidence: a proved chunk from a peer, or [a ve
 
 ## Tests
 
-`TestAStateThatHasLostItsUndoIsKeptUntilAPeerShowsThatItHasOne` and `TestAnArchiveReadsItsBlocksUpToItsHeadBeforeItGivesUpItsStateThoughItHasPeers`.
+`TestAStateThatHasLostItsUndoIsKeptUntilAPeerShowsThatItHasOne` and `TestAnArchiveReadsItsBlocksUpToItsHeadBeforeItGivesUpItsStateThoughItHasPeers` failed without the first fix.
 `TestAPeerThatProvesOneChunkAndLeavesDoesNotCostAStateThatHasLostItsUndo`, `TestAFinalHeadRepairsAStateThoughHalfOfAnotherHasBeenFetched`, `TestAPowerCutAnywhereInADownloadLeavesAStateThatNeedsNoPeer`
 and `TestWithoutRoomForTwoStatesANodeKeepsItsOwnAndSaysWhatItNeeds` failed with the first fix alone.
 

@@ -18,7 +18,7 @@ If the first header itself is missing, the node still counts from its head. It t
 ## Tests
 
 `TestABurstIsNoReasonToRefuseThoughItsHeadersComeOutOfOrder` failed without the fix. `TestANewHeaderDoesNotDateAChainThatIsKnownToPassItBy` holds the other side.
-`08-clump-refusal` in `steady.TestNodesStayAtTheTipInMoreWorldsThatOnceStalled` must pass again. Four of its 24 draws had refusals before, and NOW (simulated).
+`08-clump-refusal` in `steady.TestNodesStayAtTheTipInMoreWorldsThatOnceStalled` must pass again. Four of its 24 draws had refusals before, and those four have none now (simulated).
 
 ## Cost
 

@@ -72,6 +72,9 @@ It did not keep the bound either, and was dropped. Why was not traced; what is a
 
 With commits of 600 ms, which three fsyncs of 200 ms take, the rule in use leaves 2.2 to 3.7 s unsaved on that link.
 
+A fifth attempt took the pace over 3 s, in case a short burst had misled the others, and held back requests only where two blocks fit the bound. On six seeds it left 3.0 to 3.7 s unsaved with commits of 1.4 s, and used 0.38 to 0.55 of the link.
+With commits of 600 ms it left 1.5 to 3.7 s, and used 0.72 to 0.78. Eight slow peers supplied 111 blocks of 400 in the time allowed, or 365 if it applied only while the downlink queued, which then bounded nothing. It was dropped.
+
 ## Tests
 
 `TestBugAtMostTwoSecondsOfChunksAreUnsaved`, which showed it, now measures 0.8 to 1.2 s (four runs, on a disk in memory). It takes half a minute, so it is marked long. It also passes the genesis to the state, which that now needs; its limit is the same.

@@ -34,6 +34,9 @@ The least window of headers was not lowered: a rival that does not fit is fetche
 A later attempt at the second cause failed too. With neither the pages next to finality nor the one being filled held in memory, the 80 branches below still took 17.4 MiB, since any change to a page reads all of it.
 A fix must read a page in part. But finality deletes rivals only as it finds them in memory, and a branch that has lost must be found again if the head is ruled out. That was not built.
 
+A third attempt made the pages smaller. With 64 heights in place of 512 the 80 branches took 10.2 MiB, and with 16 they took 7.1, which passes the test. But 1,000 branches of 40 blocks then took 33.8 MiB.
+So that only moves the limit, and has every small node read 32 times as many pages. It was not kept.
+
 ## Tests
 
 `node.TestTheBudgetsTogetherFitUnderTheLimitOnTheHeap` now counts the headers. `stages.TestTheHeadersOfLongRivalChainsFitTheirBudget` measures them: 6.4 MiB of 8.
