@@ -29,6 +29,21 @@ A lower floor for history, and half the burst, gained at most 5 ms. Reporting th
 Such a node uses 0.76 to 0.81 of its link, where it uses over 0.87 with commits of 400 ms. That is enough for P42. But its scenario ended too soon on two draws of four.
 Withdrawing only after 1.3 s, on a disk that had just taken less, gave 0.78 to 0.88. It was dropped, since it could leave more unsaved.
 
+A second attempt traced the loss. Withdrawals cause nearly all of it: the peer has already sent some 40 KB of the next block, or falls idle. But only two of these blocks fit P10's 2 s, and a third of the commits outlast a block.
+Some forty rules were tried, and each that came near the limit of 0.87 left more unsaved. None was kept. The share is of 12 seeds or more with memory for one block, and the unsaved time is the mean of six seeds' worst, from one peer:
+
+| Rule | Share of the link, mean and least | Unsaved with commits of 0.6 s and 1.4 s | The same on 8 Mbit/s with blocks of 900 KB |
+|---|---|---|---|
+| The one in use | 0.78, 0.72 | 1.6 s, 2.2 s | 1.8 s, 1.8 s |
+| Withdraw the first block too many only just before it would be whole | 0.86, 0.75 | 2.2, 2.2 | 1.8, 1.8 |
+| Withdraw once the bytes that have arrived reach the bound | 0.89, 0.85 | 2.2, 2.2 | 1.8, 2.5 |
+| Withdraw large blocks only after 1.8 s | 0.91, 0.86 | 2.2, 3.0 | 2.2, 2.8 |
+| Withdraw every block only just before it would be whole | 0.96, 0.94 | 2.8, 4.4 | 2.5, 3.7 |
+
+Asking only for what fits the bound gave 0.78 to 0.80. So the limit of 0.87 seems to need a third unsaved block, which is 2.2 s. That is not proved. The three fsyncs are the log's and those of the head record's two copies.
+
+The swarm's newcomer needs 216 to 230 s in three draws, and has about 221. Sparing a whole mebibyte of its memory, or pausing only after 1.8 s, changed nothing.
+
 ## Tests
 
 `simnet.TestHistoryYieldsToTheTip`, `TestANodeWithoutDatagramsMeasuresItsLinkToo` and `fetch.TestBugAThinNodeFetchesABacklogOfFullBlocksOnce` failed with the measured costs, and pass with their limits unchanged.
