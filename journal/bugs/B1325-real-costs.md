@@ -43,6 +43,8 @@ Some forty rules were tried, and each that came near the limit of 0.87 left more
 Asking only for what fits the bound gave 0.78 to 0.80. So the limit of 0.87 seems to need a third unsaved block, which is 2.2 s. That is not proved. The three fsyncs are the log's and those of the head record's two copies.
 
 The swarm's newcomer needs 216 to 230 s in three draws, and has about 221. Sparing a whole mebibyte of its memory, or pausing only after 1.8 s, changed nothing.
+It needed 200 to 201 s in all three with two rules together: a block of up to 128 KiB that only partly fits the bound is not withdrawn, nor is a queued one until it is due within a second.
+Those use 0.89 of the link, and at least 0.83. But one peer then always leaves 2.2 s unsaved with commits of 600 ms, where it now does in one seed of six, so they trade P10 for P42.
 
 ## Tests
 
