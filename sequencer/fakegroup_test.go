@@ -338,6 +338,12 @@ func (n *treeNode) Block(ctx context.Context, at api.BlockID) (block *chain.Bloc
 			block = path[*at.Height]
 			return nil
 		}
+		for ref, b := range n.blocks {
+			if at.Hash != nil && ref.Hash == *at.Hash {
+				block = b
+				return nil
+			}
+		}
 		return api.ErrUnknown
 	})
 	return block, err

@@ -106,8 +106,7 @@ func (m *member) obstacle() error {
 	if lead, _ := m.log.Lead(); !lead.Mine && time.Since(last.at) > stepTime {
 		return fmt.Errorf("for %s its state or its engine has been catching up or hanging, or Lead has not been called", time.Since(last.at).Round(time.Second))
 	}
-	d, _ := m.publisher.latest()
-	return cmp.Or(m.checkStep(), m.lease.check(), last.err, d.err, m.contact.check(time.Time{}))
+	return cmp.Or(m.checkStep(), m.lease.check(), last.err, m.publisher.failure(), m.contact.check(time.Time{}))
 }
 
 // passUnusedLead keeps the chain from waiting for a member that is elected while it is far

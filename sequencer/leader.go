@@ -50,8 +50,7 @@ func (m *member) goOn(ctx context.Context) bool {
 	}
 	defer m.beginStep()()
 	if m.reign.Load() != nil && m.unfit == nil {
-		d, _ := m.publisher.latest()
-		if m.unfit = d.err; m.unfit == nil {
+		if m.unfit = m.publisher.failure(); m.unfit == nil {
 			m.unfit = m.watchNode(ctx)
 		}
 	}

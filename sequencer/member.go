@@ -77,7 +77,7 @@ func (m *member) hasLed(term uint64) bool { return m.lastReign != nil && m.lastR
 func startMember(s *Sequencer, node Node) *member {
 	s.cfg.Node = promptNode{s.cfg.Node}
 	m := &member{Sequencer: s, log: s.cfg.Group, openedAt: time.Now()}
-	m.publisher = &publisher{s: s, own: map[chain.Ref]*Proposal{}, changed: make(chan struct{})}
+	m.publisher = &publisher{s: s, woken: make(chan struct{}, 1), own: map[chain.Ref]*Proposal{}, changed: make(chan struct{})}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.noteTry(nil)
 	m.log.ShowObstacle(m.obstacle)

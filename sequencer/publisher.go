@@ -17,14 +17,22 @@ import (
 // checkPeriod is how often a member makes sure that its node still has what it was handed.
 const checkPeriod = 500 * time.Millisecond
 
+// errWithheld is no fault of the member's.
+var errWithheld = errors.New("a majority of the group has restarted or is silent, so the node is handed no block until a leader has checked the journal against the network")
+
 // publisher is the goroutine that hands a member's node each committed block, whoever leads and whatever the
 // caller is doing. It reads only the journal, so no other block can leave the group.
+//
+// A journal that is in doubt may end with a deposed leader's rivals of confirmed blocks. Only takeOver can tell,
+// so a leader's publisher waits for that, and a standby's until the group is current.
 type publisher struct {
-	s      *Sequencer // of which it uses only the journal and the settings
-	handed chain.Ref  // the last block that the node has taken; zero after an error
+	s      *Sequencer    // of which it uses only the journal and the settings
+	handed chain.Ref     // the last block that the node has taken; zero after an error
+	woken  chan struct{} // holds one call to look again
 
 	mu      sync.Mutex
 	own     map[chain.Ref]*Proposal // whose blocks have segments, which spread faster
+	vouched journal.Position        // an end of the journal that may be published even in doubt
 	last    delivery
 	changed chan struct{}
 }
@@ -43,10 +51,13 @@ func (p *publisher) run(ctx context.Context) {
 		current := p.s.cfg.Group.Current()
 		now := p.s.journal.State()
 		current = current && p.s.cfg.Group.Current()
+		if current {
+			p.vouch(now.End)
+		}
 		if now.Base != nil {
-			d := p.deliver(ctx, now.Base, current, false)
+			d := p.deliver(ctx, now, current, false)
 			if errors.Is(d.err, chain.ErrInvalid) || (d.err == nil && check) {
-				d = p.deliver(ctx, now.Base, current, true)
+				d = p.deliver(ctx, now, current, true)
 			}
 			d.count = now.End.Count
 			p.report(d)
@@ -56,6 +67,8 @@ func (p *publisher) run(ctx context.Context) {
 			return
 		case <-now.Changed:
 			check = false
+		case <-p.woken:
+			check = false
 		case <-ticks:
 			check = true
 		}
@@ -63,7 +76,8 @@ func (p *publisher) run(ctx context.Context) {
 }
 
 // deliver hands over the blocks since the last. If there is no such path, or if check is set, it asks the node what it lacks.
-func (p *publisher) deliver(ctx context.Context, tip *chain.Header, current, check bool) (d delivery) {
+func (p *publisher) deliver(ctx context.Context, now journal.State, current, check bool) (d delivery) {
+	tip := now.Base
 	base, path := p.s.journal.Path(p.handed, tip.Ref())
 	follows := base == p.handed
 	p.handed = chain.Ref{}
@@ -83,8 +97,11 @@ func (p *publisher) deliver(ctx context.Context, tip *chain.Header, current, che
 			return delivery{err: err}
 		}
 		// The journal may have left this tip for the node's meanwhile, which then passes for its own.
-		if moved := p.s.journal.State().Base; inDoubt && moved != nil && moved.Ref() != tip.Ref() {
+		if moved := p.s.journal.State(); inDoubt && moved.Base != nil && moved.Base.Ref() != tip.Ref() {
 			return p.deliver(ctx, moved, current, check)
+		}
+		if inDoubt && len(path) > 0 && !p.isVouched(now) {
+			return delivery{err: errWithheld}
 		}
 	}
 	taken, err := submitBranch(len(path), func(i int, whole bool) error { return p.submit(ctx, path[i].Ref(), whole) })
@@ -94,6 +111,42 @@ func (p *publisher) deliver(ctx context.Context, tip *chain.Header, current, che
 		d.invalid = path[taken].Header
 	}
 	return d
+}
+
+func (p *publisher) vouch(end journal.Position) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.vouched = end
+}
+
+func (p *publisher) isVouched(now journal.State) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.vouched == now.End || p.own[now.Base.Ref()] != nil
+}
+
+// release is await, for an end of the journal that a leader has checked.
+func (p *publisher) release(ctx context.Context, end journal.Position) delivery {
+	p.vouch(end)
+	return p.awaitThat(ctx, func(d delivery) bool {
+		if d.count != end.Count || d.err != errWithheld {
+			return d.count >= end.Count
+		}
+		p.vouch(end) // again, in case the publisher has since vouched for an end that it read earlier
+		select {
+		case p.woken <- struct{}{}:
+		default:
+		}
+		return false
+	})
+}
+
+// failure is the error of the latest delivery, unless that was only withheld.
+func (p *publisher) failure() error {
+	if d, _ := p.latest(); d.err != errWithheld {
+		return d.err
+	}
+	return nil
 }
 
 func (p *publisher) submit(ctx context.Context, ref chain.Ref, whole bool) error {
@@ -152,9 +205,13 @@ func (p *publisher) latest() (delivery, <-chan struct{}) {
 
 // await returns the latest delivery, once that covers a position.
 func (p *publisher) await(ctx context.Context, end journal.Position) delivery {
+	return p.awaitThat(ctx, func(d delivery) bool { return d.count >= end.Count })
+}
+
+func (p *publisher) awaitThat(ctx context.Context, wanted func(delivery) bool) delivery {
 	for {
 		d, changed := p.latest()
-		if d.count >= end.Count {
+		if wanted(d) {
 			return d
 		}
 		select {

@@ -24,7 +24,7 @@ func (m *member) takeOver(ctx context.Context, now journal.State, term uint64) e
 	}
 	inDoubt := !m.hasLed(term) && !m.log.Current()
 	if inDoubt && now.Tip != nil {
-		if err := m.checkWitnesses(status, cmp.Or(now.Base, m.cfg.Genesis.Block().Header)); err != nil {
+		if err := m.checkWitnesses(status); err != nil {
 			return err
 		}
 	}
@@ -33,7 +33,12 @@ func (m *member) takeOver(ctx context.Context, now journal.State, term uint64) e
 		return fmt.Errorf("%w: it has had peers for under %s", ErrNodeBehind, settleTime)
 	}
 	tip := now.Base
-	adopts := m.isObsolete(tip, status) || m.isOvertaken(ctx, tip, status, inDoubt)
+	adopts := m.isObsolete(tip, status)
+	if !adopts {
+		if adopts, err = m.isOvertaken(ctx, tip, status, inDoubt); err != nil {
+			return err
+		}
+	}
 	if adopts {
 		if tip, err = m.nodeHead(ctx, status); err != nil {
 			return err
@@ -50,7 +55,7 @@ func (m *member) takeOver(ctx context.Context, now journal.State, term uint64) e
 			return err
 		}
 	}
-	d := m.publisher.await(ctx, m.end)
+	d := m.publisher.release(ctx, m.end)
 	if d.invalid != nil && m.cfg.AllowRivals {
 		m.cfg.Log.Warn("giving up an invalid block and its descendants", "block", d.invalid.Ref(), "reason", d.err)
 		if err := m.giveUp(ctx, d.invalid); err != nil {
@@ -110,27 +115,27 @@ func (m *member) isObsolete(tip *chain.Header, status api.Status) bool {
 // isOvertaken reports whether the node's chain goes on from the tip with blocks that the journal has never
 // had. A signer outside the group has made those, or a majority has lost them.
 //
-// A journal that is in doubt may also end with a deposed leader's blocks, which never left the group. Those do not count.
-func (m *member) isOvertaken(ctx context.Context, tip *chain.Header, status api.Status, inDoubt bool) bool {
+// A journal that is in doubt may also end with a deposed leader's blocks, or on a branch that a lost Unwind has left.
+// So it yields to any such head that is not an ancestor of its tip, whichever is the heavier.
+func (m *member) isOvertaken(ctx context.Context, tip *chain.Header, status api.Status, inDoubt bool) (bool, error) {
 	if m.isOwn(status.Head) {
-		return false
+		return false, nil
 	}
 	// A node that is behind may be on its way to a block that the group has carried on from, and then left by an Unwind.
 	mayBeLeft := !inDoubt && status.Head.Height < m.journal.HighWater(tip, highestFinal(status)).Height
 	if status.Head.Height > tip.Height && !mayBeLeft {
 		if _, err := m.nodeHeader(ctx, tip.Ref()); err == nil {
-			return true
+			return true, nil
 		}
 	}
-	if !inDoubt || status.Best.Ref() != status.Head || !m.isRival(status.Best, api.TipOf(tip)) {
-		return false
+	if !inDoubt || status.Best.Ref() != status.Head || !m.mayBeLost(status.Best) {
+		return false, nil
+	}
+	if status.Best.Beats(api.TipOf(tip)) {
+		return true, nil
 	}
 	path, err := m.pathFromNode(ctx, status, tip)
-	if err != nil || len(path) == 0 {
-		return false
-	}
-	_, err = m.cfg.Node.Header(ctx, api.AtHash(path[0].Hash()))
-	return errors.Is(err, api.ErrUnknown)
+	return len(path) > 0 && path[0].ParentRef() != status.Head, err
 }
 
 // nodeHead is the block to which the group may move. The journal cannot vouch for that, so the node

@@ -16,10 +16,13 @@ var errNoWitness = fmt.Errorf("%w: a majority of the group has restarted, so its
 // checkWitnesses is for a journal that may lack confirmed blocks, as a majority may be back on old disks.
 // Only the network can show that. So this node must have heard its peers, and the other members' nodes get some time to hear theirs.
 // One of them must hear a node outside the group, however long that takes, unless they have never had such a peer.
-func (m *member) checkWitnesses(status api.Status, tip *chain.Header) error {
+func (m *member) checkWitnesses(status api.Status) error {
 	if !m.hearsPeers(status) && !(m.hasListened() && m.log.Released()) { // the machines that were given up may be among its pins
 		return fmt.Errorf("%w: a majority of the group has restarted or is silent, so its disks may be old, and the node has not been hearing its peers for %s; "+
 			"bring them back, take out a pin that is gone (tessel peers remove), or if no disk was restored, open with AllowIsolated", ErrNodeBehind, settleTime)
+	}
+	if status.Best.Ref() != status.Head && m.mayBeLost(status.Best) {
+		return fmt.Errorf("%w: it knows of block %s, which the journal lacks, and has not applied it", ErrNodeBehind, status.Best.Ref())
 	}
 	others, majority := m.log.Others()
 	mayWait := m.needsContact() && time.Since(m.openedAt) < patience+settleTime
@@ -28,7 +31,7 @@ func (m *member) checkWitnesses(status api.Status, tip *chain.Header) error {
 		mostPeers = max(mostPeers, s.Peers)
 		best := api.Tip{Height: s.Best.Height, Hash: s.Best.Hash, Weight: s.BestWeight}
 		switch {
-		case best.Beats(status.Best) && m.isRival(best, api.TipOf(tip)) && m.journal.Recall(s.Best) == nil:
+		case best.Beats(status.Best) && m.mayBeLost(best):
 			return fmt.Errorf("%w: another member's node knows of block %s, which the journal lacks", ErrNodeBehind, s.Best)
 		case s.Listening && mayWait:
 			return fmt.Errorf("%w, whose nodes have yet to hear their peers", errAwaitsOthers)
@@ -41,6 +44,11 @@ func (m *member) checkWitnesses(status api.Status, tip *chain.Header) error {
 		return errNoWitness
 	}
 	return nil
+}
+
+// mayBeLost reports whether a node's best header may be that of a confirmed block which the journal has lost.
+func (m *member) mayBeLost(best api.Tip) bool {
+	return best.Weight > 0 && !m.cfg.AllowRivals && m.journal.Recall(best.Ref()) == nil
 }
 
 func peerCount(status api.Status) int { return status.Peers.Inbound + status.Peers.Outbound }
