@@ -119,7 +119,7 @@ func (n *Node) watchHearing() {
 				now := time.Now()
 				n.noteHearing(now, wireIn)
 				head := n.core.Stages.Status().Head
-				n.signersClock.age(now, head.TimeMs)
+				n.headAge(now, head.TimeMs)
 				n.noteUsualPeers(head.Ref())
 				n.askTheSilent(now)
 				n.core.Peers.SaveKnownOthers()

@@ -58,6 +58,7 @@ type Node struct {
 
 	submitted    submitted
 	signersClock signersClock  // touched only within network.Call
+	pauses       pauses        // touched only within network.Call
 	usualPeers   usualPeers    // touched only within network.Call
 	hasSigner    bool          // touched only within network.Call; a new block has been submitted since the start
 	nextChange   chan struct{} // touched only within network.Call; nil unless a submission waits

@@ -31,3 +31,39 @@ func (c *signersClock) age(now time.Time, dateMs uint64) time.Duration {
 	c.date = date
 	return now.Sub(c.signedBy)
 }
+
+// minPause between two ticks shows that the process has stood still.
+const minPause = 4 * hearingTick
+
+// pauses dates the blocks that may have waited in a socket while the process stood still. A signersClock takes
+// one of those for new if it has yet to learn the difference between the clocks, as after a start or a failover.
+type pauses struct {
+	tickedAt     time.Time
+	began, ended time.Time // the last pause
+	dateMs       uint64    // the head's
+	waitedSince  time.Time // zero unless the head came within settleTime of a pause
+}
+
+// age takes the head's date at each tick, and returns how long ago the head may have come, or zero if no pause hides that.
+func (p *pauses) age(now time.Time, dateMs uint64) time.Duration {
+	if !p.tickedAt.IsZero() && now.Sub(p.tickedAt) > minPause {
+		if p.tickedAt.Sub(p.ended) > settleTime { // or else the backlog of the last one may still be there
+			p.began = p.tickedAt
+		}
+		p.ended = now
+	}
+	if p.tickedAt = now; dateMs != p.dateMs {
+		if p.dateMs, p.waitedSince = dateMs, (time.Time{}); now.Sub(p.ended) <= settleTime {
+			p.waitedSince = p.began
+		}
+	}
+	if p.waitedSince.IsZero() {
+		return 0
+	}
+	return now.Sub(p.waitedSince)
+}
+
+// headAge is how long ago the head counts as signed. It is called within a turn, and at each tick.
+func (n *Node) headAge(now time.Time, dateMs uint64) time.Duration {
+	return max(n.signersClock.age(now, dateMs), n.pauses.age(now, dateMs))
+}

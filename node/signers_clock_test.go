@@ -29,3 +29,17 @@ func TestASignersClockThatHasFallenBehindIsLearntAnew(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockThatWaitedDuringAPauseIsNotNewThoughTheSignersClockIsUnknown(t *testing.T) {
+	var n Node
+	start := time.Now()
+	for _, step := range []struct{ signed, asked, age time.Duration }{
+		{-30, 0, 0}, {-30, 1, 0}, // the head on its disk, and then a pause of 20 s
+		{-30, 21, 21}, {2, 22, 21}, {2, 24, 23}, {2, 26, 25}, {2, 28, 27}, {29, 29, 0},
+	} {
+		got := n.headAge(start.Add(step.asked*time.Second), uint64(start.Add(step.signed*time.Second).UnixMilli()))
+		if got < step.age*time.Second || got > (step.age+1)*time.Second {
+			t.Errorf("at second %d, the block of second %d is %v old", step.asked, step.signed, got)
+		}
+	}
+}

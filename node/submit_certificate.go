@@ -126,7 +126,7 @@ func (n *Node) checkCaughtUp() error {
 	_, settling := n.standing()
 	// A signer that covers no nonces can give its node no proof. That node goes by what the signer itself goes by.
 	followsOwnSigner := n.hasSigner && !settling && !s.Heaviest.Beats(s.Head)
-	signedAgo := n.signersClock.age(time.Now(), s.Head.TimeMs)
+	signedAgo := n.headAge(time.Now(), s.Head.TimeMs)
 	switch {
 	case n.hasSigner && signedAgo > maxSilence && !n.hearsUsualPeers():
 		return errors.New("the node may not have caught up: it has no block of the last 10 s, and has lost over half of its peers since then, so its group may have gone on without it")
