@@ -18,7 +18,8 @@ The head must have been signed in the last 10 s, by the signer's clock as the no
 
 A tester (a model) broke a first version in two ways. It asked only that the head had changed, so a paused node was fooled by the old blocks that waited for it (`t-first/01`). It also did not excuse a signer's node that knew of a heavier header which nobody could link (`t-first/02`).
 Another broke the second version, which took the lesser of that age and the wall clock's. A slow wall clock let late blocks pass again (`t-verify/01`), and a signer's clock that fell behind stopped finality for good (`t-verify/02`).
-So the wall clock no longer excuses a head, and blocks that are equally late for 30 s set the difference anew. A node that trails a cut-off neighbour at exactly the chain's pace would be fooled by that. No tester has seen this third version.
+So the wall clock no longer excuses a head, and blocks that are equally late for 30 s set the difference anew. A node that trails a cut-off neighbour at exactly the chain's pace would be fooled by that.
+A third (`t-ops/05`) paused a node that had yet to learn that difference, and the block that waited passed for new. So a head that comes within 5 s after a pause counts as signed when the pause began.
 
 A signer's node with pins must hear a majority of them. For one without, the peers that it had when its head came stand in: once the head is 10 s old, it must hear at least half as many.
 Only their number counts, so new peers make up for those that leave.
@@ -29,7 +30,7 @@ A member that runs could tell its node that it has no majority. That takes a new
 
 ## Tests
 
-`TestANodeThatIsCutOffWithANeighbourApprovesNoCertificate`, `TestASignersNodeThatHasLostMostOfItsPeersSinceItsLastBlockApprovesNoCertificate`, `TestOldBlocksThatComeLateDoNotLetANodeApproveACertificate` and `TestASignersNodeApprovesACertificateOnAQuietChainBesideAHeaderThatNobodyCanLink`. Each was seen to fail before its part of the fix. `TestASignersNodeWithoutPinsThatIsCutOffWithANeighbourApprovesNoCertificate` is expected to fail.
+`TestANodeThatIsCutOffWithANeighbourApprovesNoCertificate`, `TestASignersNodeThatHasLostMostOfItsPeersSinceItsLastBlockApprovesNoCertificate`, `TestOldBlocksThatComeLateDoNotLetANodeApproveACertificate` and `TestASignersNodeApprovesACertificateOnAQuietChainBesideAHeaderThatNobodyCanLink`. Each was seen to fail before its part of the fix. `TestABlockThatWaitedDuringAPauseIsNotNewThoughTheSignersClockIsUnknown` holds the rule for pauses. `TestASignersNodeWithoutPinsThatIsCutOffWithANeighbourApprovesNoCertificate` is expected to fail.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 A developer (a model) ran the rest of the lone signer's tests against a member. `Seal` gave `ErrUndecided`, the sequencer was closed and opened again, and it built on that block without passing it to `Replayed` (P91).
+A tester (a model) found the same on real processes, after a SIGTERM amid a commit (`t-ops/01`).
 
 ## Cause
 
