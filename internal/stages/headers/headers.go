@@ -58,6 +58,7 @@ type Stage struct {
 	invalid        uint64
 	invalidAtStart uint64
 	memo           memo
+	askedState     [2]chain.Ref // the certified block and the state's, at the last checkBelowHole
 }
 
 // New makes the stage. Call Resume before anything is offered.
@@ -72,7 +73,7 @@ func (s *Stage) Offer(headers ...*chain.Header) int {
 		return 0
 	}
 	kept := s.finality.Restore(headers)
-	kept += s.repairer.TakeHeaders(headers)
+	kept += s.takeRepairs(headers)
 	overflow := s.overflow
 	// Defence: headers that attach to nothing are bounded.
 	asked := s.continuesGap(headers)
@@ -96,6 +97,22 @@ func (s *Stage) Offer(headers ...*chain.Header) int {
 	s.finality.Link()
 	s.loop.React()
 	return kept
+}
+
+// takeRepairs passes on the headers that the disk has lost, and counts them. The highest goes into the
+// tree too, so that its page is read again, and the link that skips it is given back to the blocks below.
+func (s *Stage) takeRepairs(headers []*chain.Header) int {
+	var highest chain.Ref
+	if lost := s.repairer.WantedHeaders(); lost != nil {
+		highest = lost.Tip
+	}
+	count := s.repairer.TakeHeaders(headers)
+	for _, h := range headers {
+		if count > 0 && h.Ref() == highest && s.tree.Folded(h.Height) && s.lacks(h) {
+			s.keep(h, false)
+		}
+	}
+	return count
 }
 
 // IsNew reports whether a header is worth keeping. At a folded height it takes a read to tell whether

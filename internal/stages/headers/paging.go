@@ -78,6 +78,7 @@ func (s *Stage) Step() {
 	s.beginTurn()
 	awaitsCommit := s.fold(s.tree.BestReady().Header)
 	s.timeTurn()
+	s.checkBelowHole()
 	if s.tree.Due() == 0 || s.reading || awaitsCommit || s.saver.SavingOutsideTree() {
 		return
 	}
