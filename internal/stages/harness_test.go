@@ -248,6 +248,7 @@ type node struct {
 	size       int64        // if set, in place of the state's own
 	free       func() int64 // if set, the bytes of disk that the state finds free
 	salvageErr error        // if set, every salvage fails with it
+	onSalvage  func()       // if set, is called before each
 	noLinks    bool         // the state cannot make hard links
 	log        bytes.Buffer
 	changes    []stages.HeadChange

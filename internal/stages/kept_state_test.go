@@ -12,6 +12,9 @@ import (
 )
 
 func (p planned) Salvage(ctx context.Context, height uint64, saved statedb.Blocks) (statedb.Progress, error) {
+	if p.node.onSalvage != nil {
+		p.node.onSalvage()
+	}
 	if err := p.node.salvageErr; err != nil {
 		return statedb.Progress{}, err
 	}

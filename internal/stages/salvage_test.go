@@ -265,9 +265,34 @@ func replayedFromBlockZero(r *rand.Rand, _ chain.Ref) stages.Config {
 	return stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(3) / 2 * r.Uint64N(12)}
 }
 
-func TestBugASalvageThatMeetsDamagedHistoryStopsTheNode(t *testing.T) {
-	testmark.KnownRace(t, "B1548") // any change to the files draws the harms anew
-	harmStatesOfSeeds(t, 98, 1, nil, replayedFromBlockZero)
+func TestASalvageThatMeetsNewDamageIsPlannedAgain(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(*node){
+		"to the history": func(n *node) {
+			for _, path := range repairBugFiles(n, "state", ".history") {
+				data, _ := n.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer(path)
+				clear(data)
+			}
+		},
+		"that the next plan does not meet": func(n *node) {
+			n.salvageErr, n.onSalvage = statedb.ErrCorrupt, func() { n.salvageErr = nil }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, tip := pruned(t, 100)
+			n.stop()
+			keys := n.spoilValues(tip, 1)
+			n.onSalvage = func() { harm(n) }
+			n.mustBoot()
+			n.wantRefused(keys)
+			n.serve()
+			n.certify(tip)
+			if fetched := n.supply(from, tip, 20*time.Second); fetched > stateBytes(tip)/4 {
+				t.Errorf("it has fetched %d of %d bytes", fetched, stateBytes(tip))
+			}
+			n.wantState(tip)
+		})
+	}
 }
 
 // TestHarmedStatesAreRepairedOnASmallDisk is either of those, with little room and no hard links.
@@ -282,11 +307,7 @@ func TestHarmedStatesAreRepairedOnASmallDisk(t *testing.T) {
 func withNeitherRoomNorLinks(n *node) { n.free, n.noLinks = func() int64 { return 50 << 20 }, true }
 
 func harmStates(t *testing.T, setDisk func(*node), configure func(r *rand.Rand, final chain.Ref) stages.Config) {
-	harmStatesOfSeeds(t, *firstSeed, *seeds, setDisk, configure)
-}
-
-func harmStatesOfSeeds(t *testing.T, first, count uint64, setDisk func(*node), configure func(r *rand.Rand, final chain.Ref) stages.Config) {
-	for seed := first; seed < first+count; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w, r := newWorld(), seeded(seed)

@@ -60,6 +60,8 @@ type Recovery struct {
 	// awaited is the height of a state that is ahead of the saved certificates, and
 	// cannot go back. It is kept, and waits until finality has reached it again.
 	awaited uint64
+	// unsalvagedAt is the height of a salvage, if its failure is the last damage that was met.
+	unsalvagedAt *uint64
 	// skippedFrom is the height whose next block never came. An import that
 	// needs that block is of no use. It is nil unless the node has just skipped.
 	skippedFrom *uint64
@@ -117,9 +119,16 @@ func (r *Recovery) findState() {
 }
 
 // StateDamaged leaves a state that has failed a check. The next Step has it repaired.
+//
+// A salvage may meet damage that has come since it was planned, and another block may then do. So one
+// that fails is planned again, and is given up only if it fails twice in a row at one height.
 func (r *Recovery) StateDamaged(err error) {
+	last := r.unsalvagedAt
+	if r.unsalvagedAt = nil; r.snapshot.SalvageFailed() {
+		r.unsalvagedAt = new(r.snapshot.Floor())
+	}
 	switch {
-	case r.snapshot.SalvageFailed():
+	case last != nil && r.unsalvagedAt != nil && *last == *r.unsalvagedAt:
 		r.leaveState(unsalvaged, err)
 	case r.state.Damage() != nil:
 		r.leaveState(damaged, err)
