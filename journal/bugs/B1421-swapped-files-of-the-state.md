@@ -12,7 +12,7 @@ A file's name is its address in its log, and nothing in the file says what that 
 
 A start compares the files' lengths with the manifest's. If some have exactly each other's, it renames them, through names that end in `.found`, and reports that. Every read still has its checksum, so a wrong guess gives no wrong answer.
 
-Files of equal length, and those that a crash has left longer than the manifest says, are not recognised. They are repaired as damaged ones.
+Files of equal length, and those that a crash has left longer than the manifest says, were left to [B1432](B1432-swapped-pages-cost-the-buckets.md).
 
 ## Tests
 

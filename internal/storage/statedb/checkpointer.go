@@ -213,16 +213,19 @@ func (c *checkpointer) recover(t trees) (*version, error) {
 		c.mended.Store(new(damage))
 		c.log.Error("the state's manifest is damaged, and is being written again from another copy; check the disk", "err", damage)
 	}
-	if !same {
-		if err := c.writeManifests(m, c.overlap); err != nil {
-			return nil, err
-		}
-	}
 	if damage, err = c.renameMisnamed(m, names); err != nil {
 		return nil, err
 	} else if damage != nil {
 		c.mended.Store(new(damage))
 		c.log.Error("files of the state had each other's names, and have been renamed", "err", damage)
+		if names, err = c.list(); err != nil {
+			return nil, err
+		}
+	}
+	if !same {
+		if err := c.writeManifests(m, c.overlap); err != nil {
+			return nil, err
+		}
 	}
 	for i, l := range c.logs {
 		damage, err := l.open(m.Files[i], m.Ends[i])

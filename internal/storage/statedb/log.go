@@ -66,7 +66,14 @@ func pointerIn(b []byte) pointer {
 }
 
 // span is the addresses that one file holds.
-type span struct{ Start, End uint64 }
+type span struct {
+	Start, End uint64
+	// Sample is a few of the file's bytes, by which it is known under another name. An earlier release lists none.
+	Sample *pointer `json:",omitempty"`
+}
+
+// sampleBytes from the start of a record have a key, or some hashes.
+const sampleBytes = 256
 
 // segment is one file of a log.
 type segment struct {
@@ -76,6 +83,8 @@ type segment struct {
 	name   string
 	file   vfs.File // nil if it is lost
 	writer vfs.File // nil unless it was written past the page cache
+	// sample is of the last record that has been written, or nil.
+	sample atomic.Pointer[pointer]
 
 	writingBack sync.Mutex
 
@@ -104,6 +113,7 @@ type log struct {
 	buffer  []byte
 	direct  directWriter // in place of the buffer, if the active file has a writer
 	started uint64       // writeback has been started up to here
+	sample  pointer      // of the last record that was appended
 	err     error
 }
 
@@ -127,8 +137,22 @@ func (l *log) open(spans []span, end uint64) (damage, err error) {
 			return nil, err
 		}
 		damage = cmp.Or(damage, err, l.checkName(s))
+		if sp.Sample == nil && s.file != nil {
+			size := min(sp.End-sp.Start, sampleBytes)
+			sp.Sample = readSample(s.file, sp.Start, sp.End-size, uint32(size))
+		}
+		s.sample.Store(sp.Sample)
 	}
 	return damage, nil
+}
+
+// readSample returns the pointer to some bytes, if a file begins at an address. It is nil if they cannot be read.
+func readSample(file vfs.File, start, at uint64, size uint32) *pointer {
+	data := make([]byte, size)
+	if n, _ := file.ReadAt(data, int64(at-start)); n < len(data) {
+		return nil
+	}
+	return &pointer{at, size, checksum(data)}
 }
 
 // checkName notices a file that has been deleted or cut short.
@@ -184,6 +208,7 @@ func (l *log) acceptLosses() {
 			l.retire(s)
 			if info, err := s.file.Stat(); err == nil && s.start+uint64(info.Size()) < want {
 				s.end.Store(s.start + uint64(info.Size()))
+				s.sample.Store(nil)
 			}
 		}
 	}
@@ -214,9 +239,17 @@ func (l *log) append(data []byte) uint64 {
 		l.startFile()
 	}
 	at := l.end.Add(uint64(len(data))) - uint64(len(data))
+	l.put(data)
+	sample := data[:min(len(data), sampleBytes)]
+	l.sample = pointer{at, uint32(len(sample)), checksum(sample)}
+	return at
+}
+
+// put adds to the active file, or to its buffer.
+func (l *log) put(data []byte) {
 	if l.isDirect() {
 		l.direct.append(data)
-		return at
+		return
 	}
 	if len(l.buffer)+len(data) > appendBufferBytes {
 		l.writeBuffer()
@@ -226,7 +259,6 @@ func (l *log) append(data []byte) uint64 {
 	} else {
 		l.buffer = append(l.buffer, data...)
 	}
-	return at
 }
 
 func (l *log) appendRecord(data []byte) pointer {
@@ -276,6 +308,10 @@ func (l *log) writeBuffer() {
 	}
 	l.write(l.buffer)
 	l.buffer = l.buffer[:0]
+	if l.err == nil && l.active != nil && l.sample.Size > 0 {
+		l.active.sample.Store(new(l.sample))
+		l.sample = pointer{}
+	}
 }
 
 func (l *log) write(data []byte) {
@@ -333,7 +369,7 @@ func (l *log) flush() error {
 func (l *log) spans(floor, end uint64) (spans []span) {
 	for _, s := range *l.segments.Load() {
 		if upTo := min(s.end.Load(), end); upTo > max(s.start, floor) {
-			spans = append(spans, span{s.start, upTo})
+			spans = append(spans, span{s.start, upTo, s.sample.Load()})
 		}
 	}
 	return spans

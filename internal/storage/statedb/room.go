@@ -1,7 +1,9 @@
 package statedb
 
 import (
+	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -75,6 +77,11 @@ func RemoveUnlisted(fs vfs.FS, dir string) error {
 		return err
 	}
 	slices.Sort(names)
+	var misnamed []string
+	for _, m := range slices.CompactFunc(slices.Clone(manifests), func(a, b *manifest) bool { return bytes.Equal(a.file, b.file) }) {
+		misnamed = slices.AppendSeq(misnamed, maps.Values(d.findMisnamed(m, names)))
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(misnamed, name) })
 	return d.removeUnlisted(names, manifests...)
 }
 
