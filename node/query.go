@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/ops/feed"
@@ -34,7 +36,9 @@ func (n *Node) Report() api.Report { return n.monitor.Report(true, false) }
 
 // Block reads a saved block.
 func (n *Node) Block(at api.BlockID) (*chain.Block, error) {
-	return reading(n, func(view *stages.View) (*chain.Block, error) { return view.Block(stages.Selector(at)) })
+	return reading(n, func(view *stages.View) (*chain.Block, error) {
+		return view.Block(feed.Select(context.Background(), at))
+	})
 }
 
 // Certificate is the highest that the node has saved, or nil. The node may not have its block.
@@ -43,7 +47,9 @@ func (n *Node) Certificate() *chain.Certificate { return n.core.Stages.View().St
 // Get reads keys at a block whose state root this node has checked, and names
 // that block. The value of an absent key is nil.
 func (n *Node) Get(at api.BlockID, keys ...[]byte) (*chain.Header, [][]byte, error) {
-	answer, err := reading(n, func(view *stages.View) (stages.Answer, error) { return view.State(stages.Selector(at), keys, false) })
+	answer, err := reading(n, func(view *stages.View) (stages.Answer, error) {
+		return view.State(feed.Select(context.Background(), at), keys, false)
+	})
 	return answer.Header, answer.Values, err
 }
 

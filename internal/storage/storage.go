@@ -32,7 +32,8 @@ type Store interface {
 	// Headless lists the payloads between two heights whose headers Entries has left out.
 	Headless(first, last uint64) (blockstore.Headless, error)
 	// Find looks up the height of a block of which anything is saved, or fails with ErrNotFound.
-	Find(hash chain.Hash) (uint64, error)
+	// Between short steps it calls yield, which may be nil, and ends with any error of that.
+	Find(hash chain.Hash, yield func() error) (uint64, error)
 	// Search is Find for many blocks, of which it may leave out those below a height.
 	// It takes short steps, from the highest blocks down.
 	Search(hashes []chain.Hash, lowest uint64) iter.Seq2[[]chain.Ref, error]

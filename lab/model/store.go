@@ -132,7 +132,7 @@ func (s *Store) find(hash chain.Hash, parts blockstore.Parts) (chain.Block, erro
 }
 
 // Find looks up the height of a saved header.
-func (s *Store) Find(hash chain.Hash) (uint64, error) {
+func (s *Store) Find(hash chain.Hash, _ func() error) (uint64, error) {
 	b, err := s.find(hash, blockstore.Header)
 	if err != nil {
 		return 0, err
@@ -145,7 +145,7 @@ func (s *Store) Search(hashes []chain.Hash, _ uint64) iter.Seq2[[]chain.Ref, err
 	return func(yield func([]chain.Ref, error) bool) {
 		var found []chain.Ref
 		for _, hash := range hashes {
-			if height, err := s.Find(hash); err == nil {
+			if height, err := s.Find(hash, nil); err == nil {
 				found = append(found, chain.Ref{Height: height, Hash: hash})
 			}
 		}

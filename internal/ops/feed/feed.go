@@ -7,12 +7,14 @@
 package feed
 
 import (
+	"context"
 	"errors"
 	"iter"
 	"sync"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/util/bytecache"
 )
@@ -97,6 +99,11 @@ func wake(changed *chan struct{}) {
 	// Waking thousands of goroutines takes milliseconds, which the policies cannot spare.
 	go func(old chan struct{}) { close(old) }(*changed)
 	*changed = make(chan struct{})
+}
+
+// Select names a block for a caller, whose turns and budget a search for its hash then keeps to.
+func Select(ctx context.Context, block api.BlockID) stages.Selector {
+	return stages.Selector{Height: block.Height, Hash: block.Hash, Finalized: block.Finalized, Yield: func() error { return jsonrpc.Yield(ctx) }}
 }
 
 // Refusal turns an error of the stages into an *api.Error with the matching code.

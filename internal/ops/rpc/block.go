@@ -31,7 +31,7 @@ func (s *Server) getBlock(ctx context.Context, p blockParams) (*blockInPieces, e
 	if err != nil {
 		return nil, err
 	}
-	block, err := s.node.Chain.Block(stages.Selector(p.Block)) // not from the cache, which knows nothing of what may be served
+	block, err := s.node.Chain.Block(feed.Select(ctx, p.Block)) // not from the cache, which knows nothing of what may be served
 	if err != nil {
 		return nil, feed.Refusal(err)
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/internal/ops/feed"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
-	"github.com/tessel-network/tessel/internal/stages"
 )
 
 // reportBytes is reserved for a report, the metrics or a file of the status page. None comes near it.
@@ -76,7 +75,7 @@ func (s *Server) getHeader(ctx context.Context, p blockParams) (api.Header, erro
 			return api.Header{}, err
 		}
 	}
-	header, err := s.node.Chain.Header(stages.Selector(p.Block))
+	header, err := s.node.Chain.Header(feed.Select(ctx, p.Block))
 	if err != nil {
 		return api.Header{}, feed.Refusal(err)
 	}

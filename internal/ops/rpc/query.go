@@ -135,7 +135,7 @@ var (
 func (s *Server) readInSteps(ctx context.Context, q api.Query, keys [][]byte, step int, memory *answerMemory) (stages.Answer, error) {
 	memory.size, memory.slices = 0, 0
 	first := min(step, len(keys))
-	found, err := s.node.Chain.State(stages.Selector(q.Block), keys[:first], q.Proof)
+	found, err := s.node.Chain.State(feed.Select(ctx, q.Block), keys[:first], q.Proof)
 	if err != nil {
 		return found, feed.Refusal(err)
 	}

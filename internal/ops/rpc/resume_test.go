@@ -135,9 +135,9 @@ type countingStore struct {
 	searches atomic.Int64
 }
 
-func (s *countingStore) Find(hash chain.Hash) (uint64, error) {
+func (s *countingStore) Find(hash chain.Hash, yield func() error) (uint64, error) {
 	s.searches.Add(1)
-	return s.Store.Find(hash)
+	return s.Store.Find(hash, yield)
 }
 
 func TestResumingDoesNotSearchAllOfHistoryForEachUnknownHash(t *testing.T) {

@@ -40,23 +40,23 @@ type cursor struct {
 func (c cursor) encode() []byte { return slices.Concat(c.block[:], c.from[:], c.prefix) }
 
 // startOf returns where a query begins, and its block.
-func startOf(q api.ScanQuery) (cursor, stages.Selector, error) {
+func startOf(q api.ScanQuery) (cursor, api.BlockID, error) {
 	const hashBytes = len(chain.Hash{})
 	if len(q.Prefix) > chain.MaxKeyBytes {
-		return cursor{}, stages.Selector{}, api.ErrInvalidParams.With("a prefix has at most %d bytes", chain.MaxKeyBytes)
+		return cursor{}, api.BlockID{}, api.ErrInvalidParams.With("a prefix has at most %d bytes", chain.MaxKeyBytes)
 	}
 	if q.Cursor == nil {
-		return cursor{prefix: q.Prefix}, stages.Selector(*cmp.Or(q.Block, &api.Finalized)), nil
+		return cursor{prefix: q.Prefix}, *cmp.Or(q.Block, &api.Finalized), nil
 	}
 	raw := *q.Cursor
 	if len(raw) < 2*hashBytes {
-		return cursor{}, stages.Selector{}, api.ErrInvalidParams.With("the cursor is not one that tessel_scanState has returned")
+		return cursor{}, api.BlockID{}, api.ErrInvalidParams.With("the cursor is not one that tessel_scanState has returned")
 	}
 	c := cursor{chain.Hash(raw), chain.Hash(raw[hashBytes:]), raw[2*hashBytes:]}
 	if len(q.Prefix) > 0 && !bytes.Equal(q.Prefix, c.prefix) {
-		return c, stages.Selector{}, api.ErrInvalidParams.With("the cursor is of a scan with another prefix")
+		return c, api.BlockID{}, api.ErrInvalidParams.With("the cursor is of a scan with another prefix")
 	}
-	return c, stages.Selector{Hash: &c.block}, nil
+	return c, api.BlockID{Hash: &c.block}, nil
 }
 
 func (s *Server) scanState(ctx context.Context, q api.ScanQuery) (*scanPage, error) {
@@ -74,7 +74,7 @@ func (s *Server) scanState(ctx context.Context, q api.ScanQuery) (*scanPage, err
 		s.node.Chain.Renew(c.block)
 		return nil, feed.Refusal(err)
 	}
-	h, _, err := s.node.Chain.Held(at, page.at.nextSubtree(), bytesPerEntry)
+	h, _, err := s.node.Chain.Held(feed.Select(ctx, at), page.at.nextSubtree(), bytesPerEntry)
 	if q.Cursor != nil && errors.Is(err, stages.ErrUnknown) { // the node once had the block, so waiting will not help
 		err = fmt.Errorf("%w: the scan's block is not on this node's chain; begin again", stages.ErrPruned)
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/ops/feed"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
-	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -54,18 +53,18 @@ func (s *Server) encodedChunk(ctx context.Context, q api.ChunkQuery) (*chain.Hea
 	if err := jsonrpc.Reserve(ctx, 4*proof.MaxChunkBytes); err != nil { // as it is, encoded, and twice that as hex
 		return nil, nil, err
 	}
-	header, chunk, err := s.chunk(q.Block, prefix)
+	header, chunk, err := s.chunk(ctx, q.Block, prefix)
 	if err != nil {
 		return nil, nil, feed.Refusal(err)
 	}
 	return header, chunk.Encode(), nil
 }
 
-func (s *Server) chunk(at *api.BlockID, prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
+func (s *Server) chunk(ctx context.Context, at *api.BlockID, prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
 	if at == nil {
 		return s.node.Chain.Chunk(prefix)
 	}
-	header, chunk, err := s.node.Chain.Held(stages.Selector(*at), prefix, proof.MaxChunkBytes)
+	header, chunk, err := s.node.Chain.Held(feed.Select(ctx, *at), prefix, proof.MaxChunkBytes)
 	if err == nil && header.Height > s.node.Chain.Status().Finalized.Height {
 		err = api.ErrUnknown.With("block %s is not final", header.Ref())
 	}

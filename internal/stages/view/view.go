@@ -28,6 +28,8 @@ type Selector struct {
 	Height    *uint64
 	Hash      *chain.Hash
 	Finalized bool
+	// Yield, if set, is called between the steps of a search for the hash, and its error ends that.
+	Yield func() error
 }
 
 // Answer is the result of a state query.
@@ -198,7 +200,7 @@ func (v *View) header(p *Picture, at Selector) (*chain.Header, error) {
 	if at.Height != nil {
 		height = *at.Height
 	} else if *at.Hash != v.genesis.Header.Hash() {
-		height, err = v.store.Find(*at.Hash)
+		height, err = v.store.Find(*at.Hash, at.Yield)
 		if err != nil {
 			return nil, v.unknown(err)
 		}

@@ -1,7 +1,9 @@
 package blockstore
 
 import (
+	"context"
 	"errors"
+	"math"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestASearchOfAVeryLongChainKeepsOnlySoManyPrints(t *testing.T) {
@@ -22,7 +23,7 @@ func TestASearchOfAVeryLongChainKeepsOnlySoManyPrints(t *testing.T) {
 	}
 	must(t, s.Commit(&batch))
 	for range 2 {
-		if height, err := s.Find(batch.Puts[0].Header.Hash()); height != 1 || err != nil {
+		if height, err := s.Find(batch.Puts[0].Header.Hash(), nil); height != 1 || err != nil {
 			t.Fatal(height, err)
 		}
 	}
@@ -31,8 +32,8 @@ func TestASearchOfAVeryLongChainKeepsOnlySoManyPrints(t *testing.T) {
 	}
 }
 
-// pagesReadForAnUnknownHash counts them in a second search, of a chain with so many pages.
-func pagesReadForAnUnknownHash(t *testing.T, pages uint64) (read uint64) {
+// pagesReadForAnUnknownHash counts them in a second search, of a chain with so many pages, which its caller ends after the most.
+func pagesReadForAnUnknownHash(t *testing.T, pages, most uint64) (read uint64, err error) {
 	s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".page") {
 			atomic.AddUint64(&read, 1)
@@ -51,22 +52,24 @@ func pagesReadForAnUnknownHash(t *testing.T, pages uint64) (read uint64) {
 	defer s.Close()
 	for range 2 {
 		atomic.StoreUint64(&read, 0)
-		if _, err := s.Find(chain.Hash{1}); !errors.Is(err, ErrNotFound) {
-			t.Fatal(err)
-		}
+		_, err = s.Find(chain.Hash{1}, func() error {
+			if atomic.LoadUint64(&read) >= most {
+				return context.Canceled
+			}
+			return nil
+		})
 	}
-	return atomic.LoadUint64(&read)
+	return atomic.LoadUint64(&read), err
 }
 
 func TestASearchForAnUnknownHashReadsNoPageOfTheLastTenMillionBlocks(t *testing.T) {
-	if read := pagesReadForAnUnknownHash(t, maxPrintPages+500); read > 500 {
-		t.Errorf("it has read %d pages", read)
+	if read, err := pagesReadForAnUnknownHash(t, maxPrintPages+500, math.MaxUint64); read > 500 || !errors.Is(err, ErrNotFound) {
+		t.Errorf("it has read %d pages: %v", read, err)
 	}
 }
 
-func TestBugASearchForAnUnknownHashReadsEveryOlderPage(t *testing.T) {
-	testmark.KnownBug(t, "B1422")
-	if read := pagesReadForAnUnknownHash(t, maxPrintPages+500); read > 64 {
-		t.Errorf("it has read %d pages", read)
+func TestASearchThatItsCallerEndsDoesNotCallTheHashUnknown(t *testing.T) {
+	if read, err := pagesReadForAnUnknownHash(t, maxPrintPages+500, 64); read > 64 || !errors.Is(err, context.Canceled) {
+		t.Errorf("it has read %d pages: %v", read, err)
 	}
 }

@@ -14,14 +14,20 @@ import (
 const maxPrintPages = 2560
 
 // Find looks up the height of a block of which anything is saved, even if its header has
-// been lost, or fails with ErrNotFound. Recent blocks are found soonest.
-func (s *Store) Find(hash chain.Hash) (uint64, error) {
-	for found, err := range s.Search([]chain.Hash{hash}, 0) {
-		if err != nil {
-			return 0, err
-		}
+// been lost, or fails with ErrNotFound. Recent blocks are found soonest. An unknown one takes a pass through
+// the whole index, so between two pages it calls any yield, and ends with an error of that.
+func (s *Store) Find(hash chain.Hash, yield func() error) (uint64, error) {
+	blocks, numbers := newSought([]chain.Hash{hash}), s.index.between(0, math.MaxUint64)
+	for left, number := range slices.Backward(numbers) {
+		found, err := s.index.search(number, blocks)
 		if len(found) > 0 {
 			return found[0].Height, nil
+		}
+		if err == nil && yield != nil && left > 0 {
+			err = yield()
+		}
+		if err != nil {
+			return 0, err
 		}
 	}
 	return 0, ErrNotFound

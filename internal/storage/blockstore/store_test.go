@@ -98,13 +98,13 @@ func TestEverythingCommittedSurvivesAPowerCutAndALostIndex(t *testing.T) {
 		}
 		s := open(t, fs)
 		for _, p := range puts {
-			if height, err := s.Find(p.Header.Hash()); held(t, s, p) != Whole || height != p.Header.Height {
+			if height, err := s.Find(p.Header.Hash(), nil); held(t, s, p) != Whole || height != p.Header.Height {
 				t.Fatalf("without %q, block %d: %v", lose, p.Header.Height, err)
 			}
 		}
 		progress.Recorded = s.Progress().Recorded // which the store fills in
 		all, _ := s.Entries(0, math.MaxUint64)
-		_, err := s.Find(rival.Header.Hash())
+		_, err := s.Find(rival.Header.Hash(), nil)
 		if len(all) != 121 || !errors.Is(err, ErrNotFound) || held(t, s, rival) != 0 || held(t, s, invalid) != Header|Invalid || !reflect.DeepEqual(s.Progress(), progress) {
 			t.Fatalf("without %q: %d entries, %+v", lose, len(all), s.Progress())
 		}
