@@ -206,10 +206,10 @@ class Victim(rig.Node):
                         self.lowest = min(at, lowest or at)
                         counts["answers below finality"] += at < low
                 except Refused as e:
+                    if e.code == -32603:
+                        violation("P30 error code", self.name, e)
                     t = self.started_status()
                     counts[f"refusals {e.code}"] += 1
-                    if e.code == -32603:
-                        say(self.name, "has an internal error:", e)
                     steady = s["state"] == t["state"] == "live" and s["head"] == t["head"] and (life, epoch) == (self.life, self.epoch) and not self.damaged and not self.disk_fails
                     final = t["finalized"]["height"]
                     owed = type(at) is int and at >= min(final, max(t["certified"]["height"] - kept, lowest or final, t["base"]["height"]))

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/util/bytecache"
+	"github.com/tessel-network/tessel/internal/util/outage"
 )
 
 // Chain is what events are made from: a stages.Applied.
@@ -111,6 +112,8 @@ func Refusal(err error) error {
 	switch {
 	case errors.Is(err, stages.ErrNotLive):
 		return &api.Error{Code: api.ErrNotLive.Code, Message: err.Error()}
+	case errors.Is(err, outage.Err): // the rest of its text names files, which are not for callers
+		return api.ErrNotLive.With("%v", outage.Err)
 	case errors.Is(err, stages.ErrUnknown):
 		return &api.Error{Code: api.ErrUnknown.Code, Message: err.Error()}
 	case errors.Is(err, stages.ErrPruned):
