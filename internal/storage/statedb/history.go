@@ -176,6 +176,13 @@ func (p past) leaves() (tables []table) {
 	return tables
 }
 
+func (p past) marks() (tables []table) {
+	for i := range p {
+		tables = append(tables, p[i].Marks)
+	}
+	return tables
+}
+
 // wayBack lists the longest spans, below some level, that lead from one height to another.
 func (s *summaries) wayBack(from uint64, l links, to uint64, levels int) (p past, err error) {
 	for from > to {

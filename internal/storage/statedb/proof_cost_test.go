@@ -48,16 +48,9 @@ func TestTheCostOfOneProofDoesNotGrowWithTheWholeState(t *testing.T) {
 	}
 }
 
-func TestBugTheCostOfOneProofGrowsWithWhatAReorgHasUndone(t *testing.T) {
-	testmark.KnownBug(t, "B1263")
-	if reads := readsOfAnEarlyProof(t, 24, true); reads > deepestLevels {
-		t.Errorf("one proof took %d reads", reads)
-	}
-}
-
-func TestOneProofAfterAReorgTakesAtMost64ReadsForEachMegabyteUndone(t *testing.T) {
+func TestTheCostOfOneProofDoesNotGrowWithWhatAReorgHasUndone(t *testing.T) {
 	testmark.Slow(t)
-	if reads := readsOfAnEarlyProof(t, 24, true); reads > 24*64 {
+	if reads := readsOfAnEarlyProof(t, 24, true); reads > deepestLevels {
 		t.Errorf("one proof took %d reads", reads)
 	}
 }

@@ -20,7 +20,8 @@ func TestOnlyTheFirstProofAtAHeightWhenTheStateWasFarSmallerReadsAllOfIt(t *test
 		diffs = append(diffs, chain.NewDiff(writes))
 		roots = append(roots, produce(t, s, diffs[block]))
 	}
-	must(t, s.Unwind(2)) // so that history does not have the splits of the pages
+	must(t, s.Unwind(2))
+	s.versions.latest().splits = nil // so that history does not have the splits of the pages
 	produce(t, s, diffs[2:]...)
 	readsFor := func(proofs int) int64 {
 		before := s.Stats().Reads

@@ -2,6 +2,9 @@ package statedb
 
 import (
 	"encoding/binary"
+	"errors"
+	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -10,7 +13,7 @@ import (
 
 // A page may grow into a subtree of any size, among whose keys it would be costly to find those that it once had. So when
 // a page splits across a marked depth, its leaves are logged as a table, and the next block's marks point to that.
-// Any of these may be missing, as after a restart or a reorg. A reader then looks five levels further down.
+// Any of these may be missing, as after a restart, or in the history of an earlier release. A reader then looks five levels further down.
 
 // split is such a table. Its leaves have hashes, but no addresses.
 type split struct {
@@ -19,8 +22,17 @@ type split struct {
 	floor  uint64 // of the undo log, before it was written
 }
 
-// splitPath is beyond every markIndex of a marked depth.
-func splitPath(at proof.Prefix) path { return pathAt(1<<63 | markIndex(at)) }
+// splitBit puts a path beyond every markIndex of a marked depth.
+const splitBit = 1 << 63
+
+func splitPath(at proof.Prefix) path { return pathAt(splitBit | markIndex(at)) }
+
+// splitAt is the inverse of splitPath.
+func (l *leaf) splitAt() proof.Prefix {
+	index := l.path.bits() &^ splitBit
+	depth := bits.Len64(index) - 1
+	return proof.Prefix{Bits: index << (64 - depth), Len: uint8(depth)}
+}
 
 // markFor records a split in the shape of a leaf. Its table has any of a block's writes, and none of a later one's.
 func (s split) markFor(height uint64) leaf {
@@ -86,8 +98,8 @@ func (r *reader) openSplit(n *node, at proof.Prefix) (_ cell, found bool) {
 	if mark == nil {
 		return cell{}, r.err != nil
 	}
-	leaves, err := r.view.leavesBefore(mark, at)
-	if r.failed(err) {
+	var leaves []leaf
+	if r.failed(r.view.leavesBefore(mark, func(l *leaf) { leaves = append(leaves, *l) })) {
 		return cell{}, true
 	}
 	r.keyed = r.keyed[:0]
@@ -98,26 +110,60 @@ func (r *reader) openSplit(n *node, at proof.Prefix) (_ cell, found bool) {
 	return r.subtree(r.keyed, int(at.Len)).first, true
 }
 
-// leavesBefore takes the leaves of a split back to the view's block.
-func (v *View) leavesBefore(mark *leaf, at proof.Prefix) (leaves []leaf, _ error) {
+// leavesBefore takes the leaves of a split back to the view's block, and hands them over in order.
+func (v *View) leavesBefore(mark *leaf, take func(*leaf)) error {
 	atSplit, height := mark.split()
 	then, err := v.store.lookBack(v.from, height)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	between, err := v.store.summaries.wayBack(height, then.links, v.Block.Height, spanLevels)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	at := mark.splitAt()
 	for l, err := range v.store.disk.merge(append(between.leaves(), atSplit), at.Bits, lastOf(at.Bits, at.Len)) {
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if l.hash != (chain.Hash{}) {
-			leaves = append(leaves, *l)
+			take(l)
 		}
 	}
-	return leaves, nil
+	return nil
+}
+
+// undoneSplits logs again, as of the view's block, the splits that have come since. A reorg to that
+// block leaves the pages split, and the history that had the tables goes with the blocks that it undoes.
+func (v *View) undoneSplits() (splits []split, _ error) {
+	d, logged := v.store.disk, map[proof.Prefix]bool{}
+	logAgain := func(mark *leaf) error {
+		at, w, floor := mark.splitAt(), tableWriter{disk: d}, d.logs[undoLog].end.Load()
+		if logged[at] {
+			return nil
+		}
+		err := v.leavesBefore(mark, func(l *leaf) { w.add(0, &leaf{path: l.path, hash: l.hash}) })
+		if err == nil {
+			splits, logged[at] = append(splits, split{at, w.finish(), floor}), true
+		}
+		return err
+	}
+	var err error
+	for mark, readErr := range d.merge(v.past.marks(), splitBit, math.MaxUint64) {
+		if err = readErr; err == nil {
+			err = logAgain(mark)
+		}
+		if err != nil {
+			break
+		}
+	}
+	for i := 0; i < len(v.from.splits) && err == nil; i++ {
+		err = logAgain(new(v.from.splits[i].markFor(v.from.Block.Height)))
+	}
+	if errors.Is(err, ErrCorrupt) { // the reorg needs none of them
+		err = nil
+	}
+	return splits, err
 }
 
 // openFormerKey finds the entry of such a leaf. Another reader does that, and keeps nothing else of its bucket.

@@ -103,14 +103,10 @@ func (s *summaries) summarize(ctx context.Context, span summary) error {
 	if err != nil {
 		return err
 	}
-	var marks []table
-	for _, part := range parts {
-		marks = append(marks, part.Marks)
-	}
 	if span.Leaves, err = s.mergeTables(ctx, parts.leaves()); err != nil {
 		return err
 	}
-	if span.Marks, err = s.mergeTables(ctx, marks); err != nil {
+	if span.Marks, err = s.mergeTables(ctx, parts.marks()); err != nil {
 		return err
 	}
 	s.mu.Lock()

@@ -306,6 +306,10 @@ func (w *writer) lookAhead() {
 // rewound returns a version as a view of it sees it.
 func (w *writer) rewound(v *version, to *View) (_ *version, err error) {
 	var edits []edit
+	splits, err := to.undoneSplits()
+	if err != nil {
+		return nil, err
+	}
 	earlier, hints := v.hints.cut(v.Block.Height - to.Block.Height)
 	undo := func() {
 		p := w.newPass(v, v.Block.Height, nil)
@@ -329,7 +333,7 @@ func (w *writer) rewound(v *version, to *View) (_ *version, err error) {
 	if v.root.hash != to.Root {
 		return nil, fmt.Errorf("%w: its history does not lead back to the root of block %s", ErrCorrupt, to.Block)
 	}
-	v.Block, v.History.Links, v.hints = to.Block, to.links, earlier
+	v.Block, v.History.Links, v.hints, v.splits = to.Block, to.links, earlier, splits
 	if v.History.Oldest == v.Block.Height {
 		v.History = noHistory(v.Block.Height)
 	}
