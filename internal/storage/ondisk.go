@@ -272,6 +272,7 @@ func (d *OnDisk) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [
 		proofs = make([][]byte, len(keys))
 	}
 	err = d.view(at, func(v *statedb.View) (err error) {
+		v.InSteps = true
 		for i := 0; i < len(keys) && err == nil; i++ {
 			if prove {
 				values[i], proofs[i], err = v.Prove(keys[i])
@@ -288,8 +289,18 @@ func (d *OnDisk) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [
 }
 
 // Export implements State.
-func (d *OnDisk) Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (chunk *proof.Chunk, err error) {
+func (d *OnDisk) Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
+	return d.export(at, prefix, maxBytes, false)
+}
+
+// ExportInSteps implements State.
+func (d *OnDisk) ExportInSteps(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
+	return d.export(at, prefix, maxBytes, true)
+}
+
+func (d *OnDisk) export(at chain.Ref, prefix proof.Prefix, maxBytes int, inSteps bool) (chunk *proof.Chunk, err error) {
 	err = d.view(at, func(v *statedb.View) (err error) {
+		v.InSteps = inSteps
 		chunk, err = v.Export(prefix, maxBytes)
 		return err
 	})

@@ -66,7 +66,7 @@ type Store interface {
 // as the last final one. OnDisk is the real one; methods without a comment are
 // those of statedb.Store.
 //
-// Read, Export, Ancestor, Hold, Cramped, Head, Durable, FoundDamage, WindowBytes and Work are called by any
+// Read, Export, ExportInSteps, Ancestor, Hold, Cramped, Head, Durable, FoundDamage, WindowBytes and Work are called by any
 // goroutine at any time, and the rest by one at a time.
 type State interface {
 	Head() chain.Ref
@@ -105,9 +105,10 @@ type State interface {
 	FinishImportBelow(ctx context.Context, blocks, saved statedb.Blocks, end statedb.Block, base chain.Ref) (finished bool, _ error)
 
 	// Read answers at a block, with nil for an absent key and with proofs if
-	// asked, or fails with statedb.ErrNotRetained. So does Export.
+	// asked, or fails with statedb.ErrNotRetained. So does Export. A proof and ExportInSteps may also fail with statedb.ErrUnfinished.
 	Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error)
 	Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error)
+	ExportInSteps(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error)
 	// Ancestor names the block at a height on the chain of another. It fails with
 	// statedb.ErrNotRetained unless the state could be read at both.
 	Ancestor(of chain.Ref, height uint64) (chain.Ref, error)

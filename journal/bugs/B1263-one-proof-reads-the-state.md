@@ -1,7 +1,5 @@
 # B1263. The cost of one proof at an early height grew with the whole state
 
-**Partly open.** After a reorg has undone a state's growth, or in history that an earlier version wrote, the cost of a first proof at an early height still grows with the state.
-
 ## How it showed
 
 It is the first case of `K33` of [the known ways to fail](../fates.md), and had been seen on small chains ([the figures](../swept-state.md#what-is-missed)). A developer (a model) wrote the test.
@@ -18,15 +16,20 @@ The store kept no hashes for the former shape of a subtree that has since split.
 When a page splits across a depth at which history has marks, its paths and hashes are logged as a table, and the next block's marks point to that (`splits.go`). A reader takes that table back through the blocks between, and looks up only the values that it returns.
 It does so once the subtree has grown to four pages. The marks have numbers that no earlier reader looks for, so the format's version stays.
 
-A table may be missing: in history that an earlier version wrote, if a restart came between the sweep and the next block, or if a reorg undid the block. The reader then goes five levels down, as before.
-So after a reorg that undoes a state's growth, a first proof still reads as much as was undone.
+A reorg leaves the pages split, so it logs the tables of the undone blocks again, as of the fork.
+
+History that `3a3940b7` wrote has no tables, and a restart before the next block loses the newest. Nothing else says which keys are the old ones, so the reader must then go through all that has been added.
+It now does that in steps of 256 pages, whose results stay in the cache. The RPC gives way between two steps, stops at a hang-up, and refuses with `-32005` once the request's time is used. The same call then goes on from there.
+The store does not call back to give way, since a caller that waited for its turn under the state's lock could hold up all the others.
 
 ## Tests
 
-`statedb.TestTheCostOfOneProofDoesNotGrowWithTheWholeState` failed without the fix. It allows 256 reads, which is one for each level of the deepest tree. In a state of 6 MB the first proof now takes 25.
-The package's model tests split pages all the time, and check every proof and chunk.
-`TestBugTheCostOfOneProofGrowsWithWhatAReorgHasUndone` shows what is left, and `TestOneProofAfterAReorgTakesAtMost64ReadsForEachMegabyteUndone` bounds it. With 11 and 23 MB undone and applied again, a first proof took 365 and 1,020 reads.
+`statedb.TestTheCostOfOneProofDoesNotGrowWithTheWholeState` and `TestTheCostOfOneProofDoesNotGrowWithWhatAReorgHasUndone` each failed without its fix; the second took 1,020 reads. They allow 256, which is one for each level of the deepest tree.
+The package's model tests split pages and reorganise all the time, and check every proof and chunk.
+
+`TestALongReadInThePastIsDoneInShortSteps` and `rpc.TestALongReadEndsWithItsCallersBudgetAndTheNextCallGoesOn` failed with the steps, and the budget, taken out.
 
 ## Cost
 
-Each key takes 64 more bytes of history, and three more hashes, whenever the state grows 32-fold above finality.
+Each key takes 64 more bytes of history, and three more hashes, whenever the state grows 32-fold above finality. A reorg reads the undone history of each subtree that has split once more.
+At a height without tables, the first proof or scan may take many calls, where it took one long one.

@@ -243,3 +243,8 @@ func (s *State) Importing() (statedb.Progress, bool) { return statedb.Progress{}
 func (s *State) FinishImport(context.Context, statedb.Blocks, chain.Ref, chain.Hash, chain.Ref) error {
 	return errNoSnapshots
 }
+
+// ExportInSteps is Export, which takes only one.
+func (s *State) ExportInSteps(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
+	return s.Export(at, prefix, maxBytes)
+}

@@ -135,7 +135,8 @@ var (
 func (s *Server) readInSteps(ctx context.Context, q api.Query, keys [][]byte, step int, memory *answerMemory) (stages.Answer, error) {
 	memory.size, memory.slices = 0, 0
 	first := min(step, len(keys))
-	found, err := s.node.Chain.State(feed.Select(ctx, q.Block), keys[:first], q.Proof)
+	at := feed.Select(ctx, q.Block)
+	found, err := s.node.Chain.State(at, keys[:first], q.Proof)
 	if err != nil {
 		return found, feed.Refusal(err)
 	}
@@ -143,7 +144,7 @@ func (s *Server) readInSteps(ctx context.Context, q api.Query, keys [][]byte, st
 	if err != nil || first == len(keys) {
 		return found, err
 	}
-	readMore, release := s.node.Chain.Keep(found.Header)
+	readMore, release := s.node.Chain.Keep(found.Header, at.Yield)
 	defer release()
 	for some := range slices.Chunk(keys[first:], step) {
 		if err == nil {

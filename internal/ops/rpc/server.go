@@ -36,7 +36,7 @@ type Chain interface {
 	Header(stages.Selector) (*chain.Header, error)
 	Block(stages.Selector) (*chain.Block, error)
 	State(at stages.Selector, keys [][]byte, prove bool) (stages.Answer, error)
-	Keep(*chain.Header) (read func(keys [][]byte, prove bool) (stages.Answer, error), release func())
+	Keep(h *chain.Header, yield func() error) (read func(keys [][]byte, prove bool) (stages.Answer, error), release func())
 	Held(at stages.Selector, prefix proof.Prefix, maxBytes int) (*chain.Header, *proof.Chunk, error)
 	Renew(held chain.Hash)
 	Chunk(proof.Prefix) (*chain.Header, *proof.Chunk, error)

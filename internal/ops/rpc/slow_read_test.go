@@ -24,7 +24,7 @@ func (c deepChain) State(_ stages.Selector, keys [][]byte, _ bool) (stages.Answe
 	return stages.Answer{Header: new(chain.Header), Values: keys, Proofs: [][]byte{make([]byte, chain.MaxValueBytes)}}, nil
 }
 
-func (c deepChain) Keep(*chain.Header) (func([][]byte, bool) (stages.Answer, error), func()) {
+func (c deepChain) Keep(*chain.Header, func() error) (func([][]byte, bool) (stages.Answer, error), func()) {
 	return func(keys [][]byte, prove bool) (stages.Answer, error) { return c.State(stages.Selector{}, keys, prove) }, func() {}
 }
 

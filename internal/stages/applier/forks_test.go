@@ -118,7 +118,7 @@ func TestAForkIsKeptWhileUndosAreReadFromIt(t *testing.T) {
 func TestAQueryKeepsItsBlockThoughFinalityPassesIt(t *testing.T) {
 	f := newForked(t)
 	keys := [][]byte{stagetest.Key}
-	read, release := f.View.View().Keep(f.tip.Header)
+	read, release := f.View.View().Keep(f.tip.Header, nil)
 	f.advance(20, view.Live)
 	f.Pass(time.Hour)
 	f.advance(20, view.Live)

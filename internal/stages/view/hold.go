@@ -112,13 +112,21 @@ func (v *View) Held(at Selector, prefix proof.Prefix, maxBytes int) (*chain.Head
 	if err != nil {
 		return nil, nil, err
 	}
-	chunk, err := v.state.Export(h.Ref(), prefix, maxBytes)
+	export := v.state.Export
+	if at.Yield != nil {
+		export = v.state.ExportInSteps
+	}
+	var chunk *proof.Chunk
+	err = inSteps(at.Yield, func() (err error) {
+		chunk, err = export(h.Ref(), prefix, maxBytes)
+		return err
+	})
 	return h, chunk, v.refusalOf(h, err)
 }
 
 // Keep lets a query that State has begun at a block go on there, although finality passes it. Until release
-// is called, read fails with ErrPruned only if the state was gone already, or a reorg has removed the block.
-func (v *View) Keep(h *chain.Header) (read func(keys [][]byte, prove bool) (Answer, error), release func()) {
+// is called, read fails with ErrPruned only if the state was gone already, or a reorg has removed the block. Yield is as in a Selector.
+func (v *View) Keep(h *chain.Header, yield func() error) (read func(keys [][]byte, prove bool) (Answer, error), release func()) {
 	release, err := v.state.Hold(h.Height)
 	if err != nil {
 		release = func() {} // read says what is wrong
@@ -127,7 +135,7 @@ func (v *View) Keep(h *chain.Header) (read func(keys [][]byte, prove bool) (Answ
 		if p := v.decided(); p.Mode != Live {
 			return Answer{}, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
 		}
-		values, proofs, err := v.state.Read(h.Ref(), keys, prove)
+		values, proofs, err := v.read(h, keys, prove, yield)
 		return Answer{Header: h, Values: values, Proofs: proofs}, v.refusalOf(h, err)
 	}, release
 }

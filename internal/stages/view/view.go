@@ -28,7 +28,7 @@ type Selector struct {
 	Height    *uint64
 	Hash      *chain.Hash
 	Finalized bool
-	// Yield, if set, is called between the steps of a search for the hash, and its error ends that.
+	// Yield, if set, is called between the steps of a search for the hash, or of a long read, and its error ends that.
 	Yield func() error
 }
 
@@ -340,7 +340,7 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 		if err != nil {
 			return Answer{}, err
 		}
-		values, proofs, err := v.state.Read(h.Ref(), keys, prove)
+		values, proofs, err := v.read(h, keys, prove, at.Yield)
 		switch {
 		case err == nil:
 			return Answer{h, v.age(p, h), v.isStale(p), values, proofs}, nil
@@ -355,6 +355,30 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 			return Answer{}, fmt.Errorf("%w: %s: the head is being replaced", ErrNotLive, Unwinding)
 		default:
 			return Answer{}, ErrPruned
+		}
+	}
+}
+
+// read is storage.State.Read, in as many steps as it takes.
+func (v *View) read(h *chain.Header, keys [][]byte, prove bool, yield func() error) (values, proofs [][]byte, _ error) {
+	err := inSteps(yield, func() (err error) {
+		values, proofs, err = v.state.Read(h.Ref(), keys, prove)
+		return err
+	})
+	return values, proofs, err
+}
+
+// inSteps repeats a read until it is finished, or a yield fails. That may be nil.
+func inSteps(yield, read func() error) error {
+	for {
+		if err := read(); !errors.Is(err, statedb.ErrUnfinished) {
+			return err
+		}
+		if yield == nil {
+			continue
+		}
+		if err := yield(); err != nil {
+			return fmt.Errorf("%w; the state has grown much since that block, and the same call will go on from where this one has stopped", err)
 		}
 	}
 }

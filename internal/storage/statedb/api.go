@@ -26,6 +26,8 @@ var (
 	ErrSpillDamaged = errors.New("the file " + spillName + " did not read back as it was written; the state is unharmed, but check the disk")
 	// ErrNotRetained means a height outside Oldest to Head.
 	ErrNotRetained = errors.New("no state is retained at that height")
+	// ErrUnfinished means that a view with InSteps has done a part of a long read. The same read, on any view of that block, goes on from there.
+	ErrUnfinished = errors.New("the read has yet to be finished")
 )
 
 // WrongRootError says that a block's diff does not lead to its header's root.

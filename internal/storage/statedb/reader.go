@@ -16,6 +16,7 @@ type reader struct {
 	*disk
 	past     past
 	view     *View      // of that height; may be nil
+	step     readStep   // of a read of that view, with what its helpers have done
 	rootHash chain.Hash // at that height, once root has found it in the past
 	scanning bool       // a page's buckets will all be wanted
 	err      error
@@ -74,7 +75,7 @@ func (r *reader) release() {
 	if cap(r.parts) > maxPooledParts {
 		return
 	}
-	r.disk, r.past, r.view, r.parts, r.checks = nil, nil, nil, emptied(r.parts), r.checks[:0]
+	r.disk, r.past, r.view, r.step, r.parts, r.checks = nil, nil, nil, readStep{}, emptied(r.parts), r.checks[:0]
 	readers.Put(r)
 }
 
@@ -202,6 +203,7 @@ func (r *reader) openPast(top *node, topAt proof.Prefix, marked uint32) cell {
 		if n.isInner() {
 			return r.pair(unfold(n.child[0], at.Child(0)), unfold(n.child[1], at.Child(1)))
 		}
+		r.step.pages++
 		replaced, err := r.replacedIn(r.past, n, at, func(_ proof.Prefix, damage error) { r.failed(damage) })
 		r.failed(err)
 		return r.openPage(n, at, replaced)
@@ -217,15 +219,19 @@ func (r *reader) unmarked(n *node, at proof.Prefix) cell {
 	}
 	known := r.rehashed.find(r.rootHash, at)
 	if known == nil {
+		if r.step.mayEnd && r.step.over {
+			r.failed(ErrUnfinished)
+			return cell{}
+		}
 		other := r.newReader(r.past)
 		defer other.release()
-		other.view = r.view
+		other.view, other.step = r.view, r.step
 		c := other.openPast(n, at, 0)
-		if r.failed(other.finish()) {
+		if r.step = other.step; r.failed(other.finish()) {
 			return cell{}
 		}
 		known = &rehashed{root: r.rootHash, at: at, hash: other.hashes[c.gate], keys: c.keys}
-		r.rehashed.keep(known)
+		r.step.over = r.rehashed.keep(known) && r.step.pages >= stepPages
 	}
 	return r.add(&known.hash, known.keys, part{kind: pastNode, node: n, at: at})
 }

@@ -1,15 +1,18 @@
 package statedb
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
-func TestOnlyTheFirstProofAtAHeightWhenTheStateWasFarSmallerReadsAllOfIt(t *testing.T) {
-	s, random := openReal(t, Options{Workers: 1, Inline: true}, defaultLimits), seeded(1)
+// grownWithoutSplits has history as an earlier release wrote it. It returns the root of block 1, which has 50 keys.
+func grownWithoutSplits(t *testing.T, l limits) (*Store, chain.Hash) {
+	s, random := openReal(t, Options{Workers: 1, Inline: true}, l), seeded(1)
 	var roots []chain.Hash
 	var diffs []*chain.Diff
 	for block, count := range []int{50, 1, 1000, 1000, 1000, 1000, 1000, 1000} {
@@ -23,6 +26,11 @@ func TestOnlyTheFirstProofAtAHeightWhenTheStateWasFarSmallerReadsAllOfIt(t *test
 	must(t, s.Unwind(2))
 	s.versions.latest().splits = nil // so that history does not have the splits of the pages
 	produce(t, s, diffs[2:]...)
+	return s, roots[0]
+}
+
+func TestOnlyTheFirstProofAtAHeightWhenTheStateWasFarSmallerReadsAllOfIt(t *testing.T) {
+	s, root := grownWithoutSplits(t, defaultLimits)
 	readsFor := func(proofs int) int64 {
 		before := s.Stats().Reads
 		for i := range proofs {
@@ -32,11 +40,52 @@ func TestOnlyTheFirstProofAtAHeightWhenTheStateWasFarSmallerReadsAllOfIt(t *test
 			value, encoded, err := v.Prove(key)
 			v.Close()
 			must(t, err)
-			must(t, proof.Verify(roots[0], key, value, encoded))
+			must(t, proof.Verify(root, key, value, encoded))
 		}
 		return s.Stats().Reads - before
 	}
 	if first, later := readsFor(1), readsFor(20); later > 2*first {
 		t.Errorf("the first proof took %d reads, and twenty more %d", first, later)
+	}
+}
+
+func TestALongReadInThePastIsDoneInShortSteps(t *testing.T) {
+	testmark.Slow(t)
+	l, key := defaultLimits, fmt.Append(nil, 0, 0)
+	l.bucketBytes, l.extentBytes = 2<<10, 4<<10
+	s, root := grownWithoutSplits(t, l)
+	for name, read := range map[string]func(*View) error{
+		"a proof": func(v *View) error {
+			value, encoded, err := v.Prove(key)
+			if err != nil {
+				return err
+			}
+			return proof.Verify(root, key, value, encoded)
+		},
+		"a chunk": func(v *View) error {
+			chunk, err := v.Export(proof.Prefix{}, proof.MaxChunkBytes)
+			if err != nil {
+				return err
+			}
+			return chunk.Verify(root)
+		},
+	} {
+		clear(s.disk.rehashed[:])
+		var all, longest int64
+		for steps, err := 0, ErrUnfinished; err != nil; steps++ {
+			if !errors.Is(err, ErrUnfinished) || steps == 100 {
+				t.Fatal(name, steps, err)
+			}
+			v, viewErr := s.View(1)
+			must(t, viewErr)
+			before := s.Stats().Reads
+			v.InSteps = true
+			err = read(v)
+			v.Close()
+			all, longest = all+s.Stats().Reads-before, max(longest, s.Stats().Reads-before)
+		}
+		if t.Logf("%s took %d reads, and at most %d in a step", name, all, longest); longest > all/4 {
+			t.Fail()
+		}
 	}
 }

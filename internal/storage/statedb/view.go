@@ -13,6 +13,8 @@ import (
 type View struct {
 	Block chain.Ref
 	Root  chain.Hash
+	// InSteps lets Prove and Export fail with ErrUnfinished, for a caller whose time is limited.
+	InSteps bool
 
 	store *Store // nil once closed
 	tree  *node  // of the version that it looks back from
@@ -116,7 +118,7 @@ func (r *reader) candidates(n *node, depth uint8, p *path) (_ []byte, err error)
 func (v *View) Prove(key []byte) (value, encoded []byte, err error) {
 	r := v.store.disk.newReader(v.past)
 	defer r.release()
-	r.view = v
+	r.view, r.step = v, readStep{mayEnd: v.InSteps}
 	root, p := r.root(v.tree), pathOf(key)
 	var found [2]*neighbour
 	found[0] = r.nearest(root, p, 0, true, make([]cell, 0, 48))
@@ -190,7 +192,7 @@ func (v *View) Export(prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
 	}
 	r := v.store.disk.newReader(v.past)
 	defer r.release()
-	r.view = v
+	r.view, r.step = v, readStep{mayEnd: v.InSteps}
 	e := exporter{reader: r, prefix: prefix, maxBytes: min(maxBytes, proof.MaxChunkBytes)}
 	c, first := r.root(v.tree), pathAt(prefix.Bits)
 	for len(e.siblings) < int(prefix.Len) && c.keys == many {
