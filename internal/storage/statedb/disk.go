@@ -101,13 +101,18 @@ func (d *disk) record(kind int, p pointer) ([]byte, error) {
 	return d.logs[kind].checked(p, r.into)
 }
 
-// pageRecord is record for the page log, or else its mirror.
+// pageRecord is record for the page log, or else its mirror, or else what is sound in each.
 func (d *disk) pageRecord(p pointer) ([]byte, error) {
 	data, damage := d.record(pageLog, p)
 	if !errors.Is(damage, ErrCorrupt) {
 		return data, damage
 	}
 	data, err := d.record(mirrorLog, p)
+	if errors.Is(err, ErrCorrupt) {
+		if data = d.splicedRecord(p); data != nil {
+			damage, err = errors.Join(damage, err), nil
+		}
+	}
 	if err != nil {
 		return nil, errors.Join(damage, err)
 	}
