@@ -112,6 +112,19 @@ func TestAPrunedReleasedNodeThatHasLostItsUndoKeepsItsStateUntilThatIsFinal(t *t
 	checkState(t, n, upTo(u.Blocks, head.Height), head.Height)
 }
 
+func TestAPrunedReleasedNodeWorksOutTheEndOfItsStateFromItsDiffsWithNoPeer(t *testing.T) {
+	for _, dir := range []string{"pruned", "checkpoint"} {
+		u := unpack(t, Stopped)
+		logs, err := filepath.Glob(u.path(dir + "/state/*.tree"))
+		check(t, err)
+		info, err := os.Stat(slices.Max(logs))
+		check(t, err)
+		check(t, os.Truncate(slices.Max(logs), info.Size()-2000))
+		was := u.Statuses[dir]
+		checkState(t, u.start(t, dir), upTo(u.Blocks, was.Head.Height), was.Finalized.Height)
+	}
+}
+
 func TestAReleasedSequencerBuildsADamagedDirAgain(t *testing.T) {
 	for _, lost := range []string{"*.tree", "*.undo", "checkpoint*"} {
 		u := unpack(t, Stopped)

@@ -3,9 +3,11 @@ package storage
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/migrate"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
@@ -32,6 +34,12 @@ func Open(ctx context.Context, blocks blockstore.Options, state statedb.Options)
 	tree, err := openMigrated(state, damage)
 	if err != nil {
 		return nil, nil, errors.Join(err, store.Close())
+	}
+	if p := store.Progress(); p.Kept.From > 1 || p.Base.Height > 0 { // an archive builds what is lost from its blocks alone
+		saved := func(head chain.Ref) statedb.Blocks { return diffsBelow(store, p, head) }
+		if err := migrate.Mend(ctx, tree.options, tree.Store(), saved); err != nil {
+			return nil, nil, errors.Join(fmt.Errorf("repairing the migrated state: %w", err), tree.Close(), store.Close())
+		}
 	}
 	return store, tree, nil
 }

@@ -65,6 +65,24 @@ func DiffsDownFrom(store Store, run blockstore.Run, highest, lowest uint64) stat
 	}
 }
 
+// diffsBelow is DiffsDownFrom for a block that need not be final, and all its ancestors that are kept.
+func diffsBelow(store Store, p blockstore.Progress, tip chain.Ref) statedb.Blocks {
+	return func(yield func(statedb.Block, error) bool) {
+		for at := tip; at.Height > p.Final[0].Last; {
+			line, err := ReadLine(store, at, at.Height)
+			if err != nil {
+				break
+			}
+			h := line[0].Header
+			if b, err := ReadBlock(store, h, blockstore.Diff); err == nil && !yield(statedb.BlockOf(h, b.Diff), nil) {
+				return
+			}
+			at = h.ParentRef()
+		}
+		DiffsDownFrom(store, p.Final[0], tip.Height, p.Kept.From)(yield)
+	}
+}
+
 // FinalBlocks yields the final blocks from first to last, and fails at the first that is not whole.
 func FinalBlocks(store Store, run blockstore.Run, first, last uint64) statedb.Blocks {
 	return func(yield func(statedb.Block, error) bool) {

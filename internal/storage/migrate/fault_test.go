@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/faultfs"
@@ -206,35 +207,51 @@ func TestABadBitCostsOnlyWhatIsUnderIt(t *testing.T) {
 }
 
 // The released store worked out such a bucket alone, on a node that had pruned its first blocks.
-func TestBugAMigratedStateNeedsAPeerForALostBucketThatItsSavedDiffsHave(t *testing.T) {
-	testmark.KnownBug(t, "B1177")
+func TestAMigratedStateNeedsNoPeerForALostBucketThatItsSavedDiffsHave(t *testing.T) {
+	testmark.Slow(t)
 	eachFixture(t, func(t *testing.T, f *fixture) {
-		const pruned = 1
+		var fromDiffs, withRecords, lost int
 		for _, name := range slices.Sorted(maps.Keys(f.files)) {
 			for at := 0; strings.HasSuffix(name, ".tree") && at < len(f.files[name]); at += 500 {
-				s, _ := migrateHarmed(t, diskOf(t, flipped(f.files, name, at)))
+				disk, pruned := diskOf(t, flipped(f.files, name, at)), []uint64{1, f.Saved.Oldest - 3}[at/500%2]
+				s, _ := migrateHarmed(t, disk)
 				p, _ := s.Importing()
-				saved, unsaved := f.between(pruned, p.Highest), f.values(pruned)
-				for b := range saved {
+				if len(p.Missing) == 0 {
+					continue
+				}
+				unsaved := f.values(pruned)
+				for b := range f.between(pruned, p.Highest) {
 					for w := range b.Diff.Writes() {
 						delete(unsaved, string(w.Key))
 					}
 				}
-				maps.DeleteFunc(unsaved, func(key string, _ []byte) bool {
-					return !slices.ContainsFunc(p.Missing, func(lost proof.Prefix) bool { return lost.Holds(new(proof.PathOf([]byte(key)))) })
+				maps.DeleteFunc(unsaved, func(key string, value []byte) bool {
+					return value == nil || !slices.ContainsFunc(p.Missing, func(lost proof.Prefix) bool { return lost.Holds(new(proof.PathOf([]byte(key)))) })
 				})
-				if len(p.Missing) == 0 || len(unsaved) > 0 {
-					continue
+				must(t, Mend(t.Context(), options(disk), s, func(head chain.Ref) statedb.Blocks {
+					return func(yield func(statedb.Block, error) bool) {
+						for height := head.Height; height > pruned && yield(f.block(height), nil); height-- {
+						}
+					}
+				}))
+				switch after, _ := s.Importing(); {
+				case len(after.Missing) > 0 && len(unsaved) == 0:
+					t.Errorf("it lacks %v, though the saved diffs have every key there", after.Missing)
+				case !after.Salvaged:
+					t.Error("it can no longer take chunks of a later block")
+				case len(after.Missing) > 0:
+					lost++
+				case len(unsaved) > 0:
+					withRecords++
+				default:
+					fromDiffs++
 				}
-				salvage, err := s.Salvage(t.Context(), p.Highest, saved)
-				must(t, err)
-				if salvage.Discard(); len(salvage.Missing) > 0 {
-					t.Errorf("it lacks %v, though the saved diffs have every key there", salvage.Missing)
-				}
-				return
+				f.finishImport(t, s)
 			}
 		}
-		t.Skip("the fixture has no such bucket")
+		if t.Logf("the diffs mended %d, older records %d more, and %d need a peer", fromDiffs, withRecords, lost); fromDiffs == 0 || withRecords == 0 {
+			t.Fail()
+		}
 	}, "life2")
 }
 

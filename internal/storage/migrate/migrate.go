@@ -11,7 +11,8 @@
 // Each step carries on from what is durable, so a run may be cut off anywhere.
 //
 // An unfinished snapshot stays one. Damage is handed on in the form that the new store would give it: lost
-// buckets as the missing parts of an import, and a lost undo log as lost history. The old files are then kept.
+// buckets as the missing parts of an import, and a lost undo log as lost history. The old files are then kept,
+// and once the saved blocks can be read, Mend looks for the lost buckets in both.
 package migrate
 
 import (

@@ -14,6 +14,7 @@ import (
 // A bucket's record has a header, and then for each of up to eight groups a hash, a length and the
 // entries. If it names an older record it is a patch, and has only what changed.
 const (
+	depthOffset       = 1 // after a zero, with which no page begins
 	olderOffset       = 6
 	groupsOffset      = 20 // of a bit for each group that is present
 	bucketHeaderBytes = 22
@@ -54,6 +55,9 @@ func (b bucket) withoutAbsent() bucket {
 
 // bucket returns the entries at the head, once they have their recorded hash.
 func (s *State) bucket(l leaf) (b bucket, _ error) {
+	if b, ok := s.mended[l.position]; ok {
+		return slices.Clone(b), nil
+	}
 	if l.err != nil {
 		return nil, l.err
 	}
@@ -63,25 +67,49 @@ func (s *State) bucket(l leaf) (b bucket, _ error) {
 			return nil, err
 		}
 		at = address(le.Uint64(record[olderOffset:]))
-		rest := record[bucketHeaderBytes:]
-		for range bits.OnesCount8(record[groupsOffset]) {
-			size, n := binary.Uvarint(rest[32:])
-			rest = rest[32+n:]
-			for e := range entriesIn(rest[:size]) {
-				if i, newer := b.find(&e.path); !newer {
-					b = slices.Insert(b, i, e)
-				}
+		for _, e := range entriesOf(record) {
+			if i, newer := b.find(&e.path); !newer {
+				b = slices.Insert(b, i, e)
 			}
-			rest = rest[size:]
 		}
 	}
-	b = b.withoutAbsent()
+	if b = b.withoutAbsent(); !l.has(b) {
+		return nil, corrupt("the keys under %s do not have their recorded hash", l.position.prefix())
+	}
+	return b, nil
+}
+
+// isBucket reports whether any bytes have the shape of a bucket's record, or a patch's.
+func isBucket(record []byte) bool {
+	if len(record) < bucketHeaderBytes || record[0] != 0 {
+		return false
+	}
+	rest := record[bucketHeaderBytes:]
+	for range bits.OnesCount8(record[groupsOffset]) {
+		size, n := binary.Uvarint(rest[min(len(rest), 32):])
+		if n <= 0 || size > uint64(len(rest)-32-n) {
+			return false
+		}
+		rest = rest[32+n+int(size):]
+	}
+	return len(rest) == 0
+}
+
+// entriesOf takes the record of a bucket or a patch.
+func entriesOf(record []byte) (all []entry) {
+	rest := record[bucketHeaderBytes:]
+	for range bits.OnesCount8(record[groupsOffset]) {
+		size, n := binary.Uvarint(rest[32:])
+		all, rest = slices.AppendSeq(all, entriesIn(rest[32+n:][:size])), rest[32+n+int(size):]
+	}
+	return all
+}
+
+// has reports whether some entries give a leaf's hash.
+func (l *leaf) has(b bucket) bool {
 	hashed := make([]proof.Leaf, len(b))
 	for i, e := range b {
 		hashed[i] = proof.Leaf{Path: e.path, Hash: proof.LeafHash(e.path, e.Value)}
 	}
-	if slices.ContainsFunc(b, func(e entry) bool { return !l.position.holds(&e.path) }) || proof.SubtreeHash(hashed, l.depth) != l.hash {
-		return nil, corrupt("the keys under %s do not have their recorded hash", l.position.prefix())
-	}
-	return b, nil
+	return !slices.ContainsFunc(b, func(e entry) bool { return !l.position.holds(&e.path) }) && proof.SubtreeHash(hashed, l.depth) == l.hash
 }

@@ -48,8 +48,7 @@ func (s *State) Export(ctx context.Context, height uint64, prefixes []proof.Pref
 		return parts
 	}
 	var held []Part // since buckets below the longest prefix make one part
-	wanted := func(_ *ref, at position) bool { return len(overlapping(prefixes, at.prefix())) > 0 }
-	err := inBatches(ctx, s.leaves(wanted), read, func(l leaf, parts []Part) error {
+	err := inBatches(ctx, s.leaves(overlapsAny(prefixes)), read, func(l leaf, parts []Part) error {
 		if l.err != nil && !isDamage(l.err) {
 			return l.err
 		}
@@ -73,6 +72,11 @@ func (s *State) Export(ctx context.Context, height uint64, prefixes []proof.Pref
 		return err
 	}
 	return yield(held[0])
+}
+
+// overlapsAny is for leaves.
+func overlapsAny(prefixes []proof.Prefix) func(*ref, position) bool {
+	return func(_ *ref, at position) bool { return len(overlapping(prefixes, at.prefix())) > 0 }
 }
 
 // overlapping returns those of some disjoint prefixes in path order that lie within another, or cover it.

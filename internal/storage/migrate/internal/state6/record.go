@@ -1,11 +1,13 @@
 package state6
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"iter"
 	"os"
 	"sort"
 	"syscall"
@@ -88,7 +90,7 @@ func (s *segment) read(offset uint64, sizeHint int) ([]byte, error) {
 		case size < frameBytes || size > maxRecordBytes:
 		case size > sizeHint:
 			return s.read(offset, size)
-		case size <= n && le.Uint32(b)^s.salt.mask(offset) == crc32.Checksum(b[4:size], castagnoli):
+		case size <= n && s.wasWritten(b[:size], offset):
 			return b[frameBytes:size], nil
 		}
 	}
@@ -96,6 +98,56 @@ func (s *segment) read(offset uint64, sizeHint int) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %w", corrupt("byte %d of %s cannot be read", at, s.path), syscall.EIO)
 	}
 	return nil, corrupt("the record at byte %d of %s is not the one that was written there", at, s.path)
+}
+
+func (s *segment) wasWritten(record []byte, offset uint64) bool {
+	return le.Uint32(record)^s.salt.mask(offset) == crc32.Checksum(record[4:], castagnoli)
+}
+
+// bucketRecords yields the bodies of all buckets and patches that are sound, in order. Each lasts until the next.
+func (s *segment) bucketRecords(ctx context.Context) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		buffer, size := make([]byte, min(s.size, 8*maxRecordBytes)), 0
+		for at := uint64(0); s.file != nil && at < s.size && ctx.Err() == nil; {
+			data := buffer[:min(uint64(len(buffer)), s.size-at)]
+			s.readAroundDamage(data, at)
+			spare := maxRecordBytes // a record that begins in these may be cut off
+			if at+uint64(len(data)) == s.size {
+				spare = 0
+			}
+			for len(data) > spare {
+				size = s.recordBytes(data, s.start+at, size > 0)
+				if size > 0 && isBucket(data[frameBytes:size]) && !yield(data[frameBytes:size]) {
+					return
+				}
+				data, at = data[max(size, 1):], at+uint64(max(size, 1))
+			}
+		}
+	}
+}
+
+// recordBytes is the size of the sound record with which some bytes begin, or zero. Unless they
+// follow a sound one, it looks only for a bucket, since a checksum at every offset would take too long.
+func (s *segment) recordBytes(data []byte, offset uint64, followsRecord bool) int {
+	if len(data) <= frameBytes {
+		return 0
+	}
+	size := int(le.Uint32(data[4:]))
+	fits := size > frameBytes && size <= min(len(data), maxRecordBytes)
+	if fits && (followsRecord || isBucket(data[frameBytes:size])) && s.wasWritten(data[:size], offset) {
+		return size
+	}
+	return 0
+}
+
+// readAroundDamage leaves zeros for the sectors that cannot be read.
+func (s *segment) readAroundDamage(data []byte, at uint64) {
+	for len(data) > 0 {
+		n, _ := s.file.ReadAt(data, int64(at))
+		end := min(len(data), n+int(sectorBytes-(at+uint64(n))%sectorBytes))
+		clear(data[n:end])
+		data, at = data[end:], at+uint64(end)
+	}
 }
 
 // log is one address space of records, by offset.

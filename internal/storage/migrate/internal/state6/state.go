@@ -53,6 +53,7 @@ type State struct {
 	written     uint64    // to both logs, since the state was empty
 	checkpoints []segment // with the same bytes
 	firstPage   uint64
+	mended      map[position]bucket // see Mend
 }
 
 // Open reads the better of the two checkpoints. It fails with statedb.ErrCorrupt only if neither
