@@ -241,7 +241,7 @@ func (f *fixture) checkMigrated(t *testing.T, o statedb.Options, step uint64) {
 	kept := 0
 	for name := range readFiles(t, o.FS, o.Dir) {
 		dir, name := path.Split(strings.TrimPrefix(name, o.Dir+"/"))
-		if isNew := statedb.IsOwnFile(name) && (dir == "" || dir == "incoming/" && f.name == "skipping"); f.name == "replaying" && strings.HasPrefix(dir, keptDir) {
+		if isNew := statedb.IsOwnFile(name) && (dir == "" || dir == "incoming/" && (f.name == "skipping" || f.name == "replaying")); f.name == "replaying" && strings.HasPrefix(dir, keptDir) {
 			kept++
 		} else if !isNew || state6.IsOwnFile(name) {
 			t.Fatalf("it has left %s%s", dir, name)
@@ -270,6 +270,9 @@ func (f *fixture) checkMigrated(t *testing.T, o statedb.Options, step uint64) {
 	case "skipping":
 		check(o.Dir, false, 0)
 		check(o.Dir+"/incoming", true, 0.5)
+	case "replaying":
+		check(o.Dir, false, 0)
+		check(o.Dir+"/incoming", true, 0)
 	default:
 		check(o.Dir, false, 0)
 	}

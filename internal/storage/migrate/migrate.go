@@ -108,7 +108,12 @@ func migrate(ctx context.Context, o statedb.Options, l limits, dir directory, is
 	if damage != nil {
 		o.Log.Error("the state on disk was damaged; its sound parts are migrated, and the rest will be repaired; check the disk", "err", damage)
 	}
-	if err := dir.commit(work, damage != nil || from.hasUnusedRemains); err != nil {
+	if remains := from.unusedRemains; remains != nil && !isIncoming && remains.Oldest > from.state.Head.Height {
+		if err := setAside(ctx, o, l, dir.sub(incomingDir), remains); err != nil {
+			return nil, err
+		}
+	}
+	if err := dir.commit(work, damage != nil || from.unusedRemains != nil); err != nil {
 		return nil, err
 	}
 	o.Log.Info("the state is migrated", "dir", dir.path, "took", time.Since(start).Round(time.Millisecond))

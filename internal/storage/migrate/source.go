@@ -14,10 +14,10 @@ type source struct {
 	state *state6.State // nil if it is empty, or has lost both checkpoints
 	// remains are of a damaged state that was being copied into state, which is then an import. They may be nil.
 	remains *state6.State
-	// hasUnusedRemains says that there are remains of a later block than the state's, which a replay was to pass.
-	hasUnusedRemains bool
-	damage           error // for which there is no state
-	opened           []*state6.State
+	// unusedRemains are of a later block than the state's, which a replay was to pass. They may be nil.
+	unusedRemains *state6.State
+	damage        error // for which there is no state
+	opened        []*state6.State
 }
 
 func openSource(dir directory, genesis chain.Hash) (_ *source, err error) {
@@ -53,7 +53,9 @@ func openSource(dir directory, genesis chain.Hash) (_ *source, err error) {
 		case s.state == nil:
 			s.state = remains
 		case s.isWhole():
-			s.hasUnusedRemains = remains.Head.Height > s.state.Head.Height
+			if remains.Head.Height > s.state.Head.Height {
+				s.unusedRemains = remains
+			}
 		case highest(remains) >= s.state.Importing.Lowest: // or else the blocks to roll them forward may be gone
 			s.remains = remains
 		}
