@@ -25,7 +25,7 @@ Neither of the last two means that the fault is gone.
 | `K30` | Handshakes from new hosts have no limit on processor time, and about 46,000 addresses that stall them keep new inbound peers out | [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) for the stalled handshakes. Processor time is allowed by P54, which forbids only what is "beyond the threat model's bounds", and that sets none here |
 | `K31` | Any caller can keep a scan going for a day, which holds 75 GB | Allowed by P96: a scan "outlasts finality and pruning for as long as its caller asks", while the node has 1 GiB of disk free |
 | `K32` | Any peer can replay old certificates onto a node's disk | Allowed by P54, which forbids only what is "beyond the threat model's bounds". That states 160 bytes for each height |
-| `K33` | One cheap call can read the whole state or the whole index | [B1263](bugs/B1263-one-proof-reads-the-state.md), partly open; [B1422](bugs/B1422-unknown-hash-reads-the-index.md), open |
+| `K33` | One cheap call can read the whole state or the whole index | [B1263](bugs/B1263-one-proof-reads-the-state.md), fixed; [B1422](bugs/B1422-unknown-hash-reads-the-index.md), fixed |
 | `K34` | Sybils that turn during a reorg of 20 blocks hold nodes back for up to 23.5 s | Not reproduced at a small size. `betrayal-in-reorg` with a short warm-up recovered in 7.6 s on 120 simulated nodes and 7.7 s on 300, against its limit of 10. It was seen on 1,000, which is not yet tried again |
 | `K35` | An honest peer is refused if it shares an IP address with a liar. Whoever sees a connection's packets can end it. With few descriptors, callers keep TCP peers out | [B1261](bugs/B1261-liar-at-the-same-address.md) for the shared address, and [B1575](bugs/B1575-few-addresses-take-every-socket.md) for the descriptors. Copies of packets need someone on the path, and P55 speaks of peers and callers. The node takes them for changes of port, after which it bans nobody and the peer dials again (`p2p.TestANATMayChangeItsPortAnyNumberOfTimes`). The copying itself was not run |
 | `K36` | An attacker with many subnets, or over 70% of the nodes, keeps nodes seconds behind | Not reproduced. Among 180 Sybils, 20 simulated nodes with blocks of 50 KB were at most 1.6 s behind, on one seed. Full blocks, thousands of nodes and rented subnets are not yet tried |

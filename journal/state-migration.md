@@ -48,5 +48,4 @@ Those that held a promise which the new store's did not were ported before it wa
 
 ## What is missed
 
-- A lost bucket becomes a hole at the final block. The old store could often work it out from older records, with no peer. A pruned node now needs one, or the old release: its files are kept.
-- A repair that was replaying the chain carries on with that. Its old remains are kept, but a `--checkpoint` can no longer finish from them.
+A lost bucket becomes a hole at the final block. At first a pruned node then needed a peer, and a `--checkpoint` could not finish a repair from the old remains. [B1177](bugs/B1177-damage-that-costs-sound-state.md) has brought both ways back.

@@ -1,6 +1,6 @@
 # B1177. Some kinds of damage cost sound parts of the state
 
-**Partly open.** A record of the pages that is bad in both copies can still cost its keys, and a state that is migrated while damaged needs a peer for what the old store could work out alone.
+**Partly open.** If the same bytes of the pages are bad in both copies, the keys below that record may have to be fetched, though their buckets are sound.
 
 ## How it showed
 
@@ -17,22 +17,28 @@ Only a page says where its buckets are, and which values wait for them. The list
 ## Fix
 
 1. The salvage scans the extent log for buckets, which describe themselves. It takes the newest under each prefix, puts the saved diffs over them, and undoes the blocks above finality with the history. It keeps that only if the whole state then has its root.
+   Before that, the two copies are spliced: each of up to ten stretches in which they differ is tried from either, until the record has its checksum. So unrelated faults in one record cost nothing.
 2. Giving up pages hardly shortened the list, since a page seldom has two lost buckets. A page now always keeps its sound entries. Beyond 65,536 holes it lists up to three of its own, or else one that covers them, so the list is still bounded by the number of pages.
 3. A migrated state now counts as salvaged, so a node without a checkpoint can [take its lost parts from a later block](B1127-pruned-node-replays-for-one-bucket.md).
+   The old release's own repair is back as `migrate.Mend`. Once the blocks are open, it puts the saved diffs over a lost bucket's older records in `state/damaged-format-6`, and takes the result if it has the bucket's hash.
+   In one fixture it mended 36 of 41 flipped bits that had cost a bucket. The old remains beside a replay are migrated too, as a snapshot that is set aside, if there is room.
 
 ## What is left
 
 The guess of the first case fails if a leaf has waited for longer than its diff was kept, if a page was last swept on a branch that lost, or if anything else is lost too.
 Waiting values have no frames in their log, and deletions have no bytes there at all, so with both copies of the page and the diff gone, nothing on the disk says that a key was deleted.
-
-The old release's repair, of some 300 lines, has not been ported. Its files are kept in `state/damaged-format-6`.
+So those buckets can be read, but cannot be shown to be current.
 
 ## Tests
 
 `TestARecordThatIsBadInBothCopiesOfThePagesCostsAtMostAPage` failed without the fix. `TestScatteredLossesInAVeryLargeStateCostOnlyThemselves` lowers the 65,536 to zero, on a state of 6 MB; no state of hundreds of gigabytes was tried.
 `TestBugABadRecordCostsItsKeysIfTheDiffsOfItsWaitingLeavesArePruned` shows what is left of the first case, and `TestABadRecordCostsNoKeyOutsideIt` bounds it.
-In package `migrate`, `TestBugAMigratedStateNeedsAPeerForALostBucketThatItsSavedDiffsHave` shows what is left of the third, and `TestABadBitCostsOnlyWhatIsUnderIt` bounds it.
+`TestARecordWhoseCopiesAreBadInDifferentPlacesCostsNothing` failed without the splicing.
+
+For the third case, `releases.TestAPrunedReleasedNodeWorksOutTheEndOfItsStateFromItsDiffsWithNoPeer` failed without `Mend`, and the case `replaying` of `migrate.TestWhatTheReleaseStoredIsMigratedWhole` without the remains.
+See also `migrate.TestAMigratedStateNeedsNoPeerForALostBucketThatItsSavedDiffsHave`.
 
 ## Cost
 
 After such a record is lost, the salvage reads the extent log and the saved diffs once more, and may write up to a quarter of the free disk for a guess. The list of holes can be three times as long as before.
+While a migrated state of a pruned node lacks parts, and no later chunk has come, each start reads the old files once, and may read all the saved diffs.

@@ -16,7 +16,7 @@ Files of equal length, and those that a crash has left longer than the manifest 
 
 ## Tests
 
-`statedb.TestSwappedFilesGetTheirNamesBackThoughThatIsInterrupted`.
+`statedb.TestSwappedFilesGetTheirNamesBackThoughThatIsInterrupted` was seen to fail with the renaming taken out.
 
 ## Cost
 

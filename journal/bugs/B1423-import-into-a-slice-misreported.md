@@ -14,7 +14,7 @@ The slice's heights are taken out of that list. An import fails for keeping noth
 
 ## Tests
 
-`offline.TestAnImportDoesNotCountTheNodesSliceAsLeftOut`.
+`offline.TestAnImportDoesNotCountTheNodesSliceAsLeftOut` was seen to fail with either half of the fix taken out.
 
 ## Cost
 
