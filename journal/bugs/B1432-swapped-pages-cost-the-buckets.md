@@ -26,4 +26,4 @@ In `statedb`, `TestFilesOfEveryKindGetTheirNamesBackFromAFileOfBuckets` failed w
 
 ## Cost
 
-A start reads 256 bytes of each file, twice. The manifest has some 50 more bytes for each.
+A start reads 256 bytes of each file whose length leaves a doubt. The manifest has some 50 more bytes for each.

@@ -70,10 +70,13 @@ func (d directory) findMisnamed(m *manifest, names []string) (sourceOf map[strin
 			listed[fileName(s.Start, suffixes[i])] = s
 		}
 	}
+	if d.allSeemInPlace(listed) {
+		return nil
+	}
 	// Those that are beyond doubt are left out, on both sides.
 	names = slices.DeleteFunc(slices.Clone(names), func(file string) bool {
 		own, isListed := listed[file]
-		if isListed && slices.Contains(d.matchesOf(file, map[string]span{file: own}), match{file, file, sameLength | sameSample}) {
+		if isListed && d.ownLikeness(file, own) == sameLength|sameSample {
 			delete(listed, file)
 			return true
 		}
@@ -115,6 +118,30 @@ func (d directory) findMisnamed(m *manifest, names []string) (sourceOf map[strin
 	}
 	maps.DeleteFunc(sourceOf, func(name, file string) bool { return name == file })
 	return sourceOf
+}
+
+// allSeemInPlace reads a file's sample only if its length leaves a doubt.
+func (d directory) allSeemInPlace(listed map[string]span) bool {
+	ofLength := map[int64]int{}
+	for _, s := range listed {
+		ofLength[int64(s.End-s.Start)]++
+	}
+	return !slices.ContainsFunc(slices.Sorted(maps.Keys(listed)), func(name string) bool {
+		s := listed[name]
+		info, err := d.fs.Stat(d.path(name))
+		if err != nil {
+			return true
+		}
+		hasOwnLength := info.Size() == int64(s.End-s.Start) && ofLength[info.Size()] == 1
+		return !hasOwnLength && d.ownLikeness(name, s) < sameSample
+	})
+}
+
+func (d directory) ownLikeness(name string, s span) likeness {
+	if own := d.matchesOf(name, map[string]span{name: s}); len(own) > 0 {
+		return own[0].likeness
+	}
+	return 0
 }
 
 // matchesOf lists the names that a file may belong under. One that cannot be opened stays, and opening its log reports that.
