@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -293,6 +294,27 @@ func TestASalvageThatMeetsNewDamageIsPlannedAgain(t *testing.T) {
 			n.wantState(tip)
 		})
 	}
+}
+
+func TestDamageThatAReadForAPeerReportsLateDoesNotStopARepairedNode(t *testing.T) {
+	t.Parallel()
+	n, from, tip := pruned(t, 100)
+	n.stop()
+	keys := n.spoilValues(tip, 1)
+	n.mustBoot()
+	path := proof.PathOf(keys[0])
+	n.ReadChunk(0, proof.Prefix{Bits: uint64(path[0]) << 56, Len: 8}, proof.MaxChunkBytes, func(chain.Ref, *proof.Chunk) {})
+	reads := n.queues[machine.Read]
+	slow := reads[len(reads)-1]
+	n.queues[machine.Read] = reads[:len(reads)-1]
+	if slow.run(); n.state.Damage() == nil {
+		t.Fatal("the read has met no damage")
+	}
+	n.supply(from, tip, 20*time.Second)
+	n.wantState(tip)
+
+	slow.done()
+	n.wantState(tip)
 }
 
 // TestHarmedStatesAreRepairedOnASmallDisk is either of those, with little room and no hard links.

@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -99,7 +100,11 @@ func (r *Reader) read(cost machine.Cost, run func() error, done func()) {
 }
 
 func (r *Reader) takeDamage(err error) {
-	if storage.IsDamage(err) {
+	switch {
+	case errors.Is(err, statedb.ErrCorrupt):
+		// That state may have been replaced since. After any event the stages ask the present one about damage.
+		r.loop.Handle(func() {})
+	case storage.IsDamage(err):
 		r.loop.Handle(func() { r.loop.Succeeded(err) })
 	}
 }
