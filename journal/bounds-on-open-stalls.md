@@ -33,6 +33,6 @@ Cells are the mean lag and the worst in seconds, and the percentage of refusing.
 `too-thin-for-chunks` and world 9171 are really worse than they were; [B38](bugs/B38-thin-uplinks.md) has a trace of the second.
 
 The first bound on `too-thin-for-chunks` did not survive the next changes to the fetcher and the transport: 30 of 48 nodes failed, with 1.6, 16.9 and 6.9. In 17 other draws at most one failed, and in 18 before those changes at most two.
-That cannot tell a rare regression from chance, and the draw was not traced. The test keeps it and adds two more. Two of the three must meet the bound above, and all must meet 2.6, 30 and 15.
+The bound was widened for a while. That draw has since been traced to [B1700](bugs/B1700-first-peer-passes-for-the-uplink.md), and the bound above holds again.
 
 The scenarios `stalls/01` to `12` run at their full size, and are judged by promise 5 from 40 s after their start. Their limits on speed are not held, and several miss them.

@@ -8,7 +8,6 @@ import (
 	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim"
-	"github.com/tessel-network/tessel/lab/steady"
 	"github.com/tessel-network/tessel/lab/worlds"
 )
 
@@ -27,6 +26,7 @@ func thinCases(t *testing.T, names ...string) {
 		"small-site":          {bug: "B39", meanLag: 0.5, worstLag: 15, refusing: 1},
 		"crowded-site":        {bug: "B39", meanLag: 10, worstLag: 130, refusing: 25},
 		"runs-on-own-links":   {bug: "B40", meanLag: 0.7, worstLag: 12, refusing: 1},
+		"too-thin-for-chunks": {bug: "B40", meanLag: 1.3, worstLag: 22, refusing: 3},
 		"runs-fill-downlinks": {bug: "B40", meanLag: 1, worstLag: 12, refusing: 1},
 	}
 	for _, name := range names {
@@ -85,28 +85,8 @@ func TestNodesReachTheTipAndStayThereOnFullDownlinks(t *testing.T) {
 	thinCases(t, "runs-on-own-links", "runs-fill-downlinks")
 }
 
-// Now and then most of these nodes fall behind together, so the bound must hold in two draws of three, and a wider one in all.
 func TestNodesReachTheTipAndStayThereOnDownlinksTooThinForChunks(t *testing.T) {
-	testmark.Long(t)
-	usual, beyond := shortfall{meanLag: 1.3, worstLag: 22, refusing: 3}, 0
-	if err := worlds.Feasible(thin(t, "too-thin-for-chunks")); err != nil {
-		t.Fatalf("the scenario asks too much: %v", err)
-	}
-	for take := range uint64(3) {
-		t.Run(fmt.Sprint("draw ", take), func(t *testing.T) {
-			run := simulateTake(t, thin(t, "too-thin-for-chunks"), take)
-			verdict := steady.End(run)
-			if !usual.allows(verdict) {
-				beyond++
-			}
-			shortfall{bug: "B40", meanLag: 2.6, worstLag: 30, refusing: 15}.judge(t, run, verdict)
-		})
-	}
-	t.Run("mostly within the usual bound", func(t *testing.T) {
-		if beyond > 1 {
-			t.Errorf("%d draws are beyond %+v", beyond, usual)
-		}
-	})
+	thinCases(t, "too-thin-for-chunks")
 }
 
 // randomWorld runs for 100 s, so its last minute begins 40 s after a cold start. A node that starts slowly may still lack its first block,
@@ -148,13 +128,7 @@ func simulate(t *testing.T, plan *scenario.Plan) *record.Run {
 
 func simulateAny(t *testing.T, plan *scenario.Plan) *record.Run {
 	t.Helper()
-	return simulateTake(t, plan, 0)
-}
-
-func simulateTake(t *testing.T, plan *scenario.Plan, take uint64) *record.Run {
-	t.Helper()
 	var options sim.Options
-	options.Network.Take = take
 	options.Network.Workers = max(1, len(plan.Nodes)/30-1) // the outcome is the same, and the largest would end long after the rest
 	run, err := sim.Run(t.Context(), plan, options)
 	if err != nil {

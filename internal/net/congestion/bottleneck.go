@@ -140,6 +140,7 @@ type Bottleneck struct {
 
 	rate      float64       // the estimate
 	probe     float64       // what is being tried; never below rate
+	former    float64       // the estimate of an uplink before fewer than a Quorum lowered it, or zero
 	calm      time.Duration // for which the limit has held traffic back from an empty queue
 	unproved  time.Duration // for which it has held traffic back since the link was last full
 	settledAt time.Duration
@@ -392,6 +393,7 @@ func (b *Bottleneck) endRound(voters int) {
 	if !r.hasQuorum(voters) {
 		b.queued.queue = 0 // one peer can show that there is no queue, but not that there is one
 	}
+	b.retract(voters)
 	b.watchGrowth(voters)
 	b.watchLosses(bytes, span, voters)
 }
@@ -440,6 +442,15 @@ func (b *Bottleneck) watchOwnQueue(span, empty time.Duration, hasQuorum bool) {
 	}
 }
 
+// retract undoes the verdict of a node's first one or two peers, once it has more and sends to them at the former rate with
+// no queue. Those few measured their own downlinks. A node takes on only the work that its estimate allows, and so would not prove more.
+func (b *Bottleneck) retract(voters int) {
+	if voters >= Quorum && b.former > 0 && b.probe >= b.former {
+		b.Raise(b.former)
+		b.former = 0
+	}
+}
+
 // watchGrowth measures the link while its queue grows.
 func (b *Bottleneck) watchGrowth(voters int) {
 	p := b.queued
@@ -455,7 +466,10 @@ func (b *Bottleneck) watchGrowth(voters int) {
 		if !b.witnesses.IsShare(voters) || !b.TrustsDelays(b.witnesses) {
 			return
 		}
-		b.settle(b.damped(bytes / span.Seconds()))
+		former := max(b.former, b.rate)
+		if b.settle(b.damped(bytes / span.Seconds())); b.Uplink && voters < Quorum {
+			b.former = former
+		}
 	}
 	b.anchor, b.anchored = p, p.queue > queueNoise
 	b.witnesses = Witnesses{}
@@ -555,7 +569,7 @@ func (b *Bottleneck) damped(rate float64) float64 {
 // settle takes in the rate of the link when it was full.
 func (b *Bottleneck) settle(rate float64) {
 	b.rate = min(max(rate, MinRate), maxRate)
-	b.probe = b.rate
+	b.probe, b.former = b.rate, 0
 	b.calm, b.unproved = 0, 0
 	b.settledAt = b.last.left
 }

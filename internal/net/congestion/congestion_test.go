@@ -56,6 +56,29 @@ func upload(b *Bottleneck, start time.Duration, chunks int) (longest time.Durati
 	return longest
 }
 
+func TestAFirstPeersDownlinkIsNotTakenForTheUplinkOnceOthersShowMore(t *testing.T) {
+	const guess = 3 * linkRate
+	b := NewBottleneck(0, guess, 5*time.Millisecond)
+	b.Uplink = true
+	for i := range 40 {
+		entered, left := Time(float64(i*chunkBytes), guess), Time(float64(i*chunkBytes), linkRate)
+		b.Add(Sample{Left: left, Queue: left - entered, Votes: true, Inferred: true, Bytes: chunkBytes, Packets: 6}, 1)
+	}
+	expectRate(t, &b, linkRate)
+	thin := b
+	thin.round.votes = nil
+	for i, now := 0, time.Second; now < 2*time.Second; i++ {
+		b.Add(Sample{Peer: uint32(i % peers), Left: now, Votes: true, Inferred: true, Held: true, Bytes: chunkBytes, Packets: 6}, peers)
+		now += Time(chunkBytes, min(b.Limit(now).Rate, 2*guess))
+	}
+	expectRate(t, &b, guess)
+
+	for i := range 10 {
+		upload(&thin, time.Duration(1+i)*2*time.Second, 140)
+	}
+	expectRate(t, &thin, linkRate)
+}
+
 func TestAMeasuredUplinkIsProbedInSmallSteps(t *testing.T) {
 	for _, chunks := range []int{30, 60, 140} { // the last two outlast probeRamp
 		b := NewBottleneck(0, 10*linkRate, 5*time.Millisecond)
