@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -224,9 +225,16 @@ func TestLaterBlocksDoNotHideThatTheNextIsWithheld(t *testing.T) {
 }
 
 // The liars supply half of the chain's pace. In the pauses the node wants the rival too, whose block is not old.
+// Chance alone also finds the honest peer within a minute or two. Only turns find it so soon on every seed.
 func TestARivalAtTheTipDoesNotHideThatTheDownloadIsLate(t *testing.T) {
+	for seed := uint64(1); seed <= 6; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { catchesUpBesideARival(t, seed) })
+	}
+}
+
+func catchesUpBesideARival(t *testing.T, seed uint64) {
 	const liars = 20
-	w := newWorld(t, 2+liars)
+	w := newSeededWorld(t, 2+liars, seed)
 	blocks := w.history(200, 1)
 	n := w.holder(nil)
 	for _, b := range blocks {
@@ -239,9 +247,21 @@ func TestARivalAtTheTipDoesNotHideThatTheDownloadIsLate(t *testing.T) {
 		n.After(4*time.Second, supply)
 	}
 	n.host.Call(supply)
-	w.refusers(liars, tip(blocks), n, wire.KindPayloads)
+	for range liars {
+		liar := w.holder(tip(blocks))
+		refuseAndRedial(liar, n, wire.KindPayloads)
+		// It clears its record after refusing the rival too, or the honest peer would soon look better.
+		refuse := liar.tamper
+		liar.tamper = func(m wire.Message, send sender) {
+			if refusal, ok := m.(*wire.Refusal); ok {
+				m = &wire.Payloads{ID: refusal.ID}
+			}
+			refuse(m, send)
+		}
+	}
+	w.run(2 * time.Second)
 	w.add(model.Start{Head: tip(blocks)}).dial(n)
-	t.Log(w.reach(tip(blocks), 3*time.Minute, n))
+	t.Log(w.reach(tip(blocks), 45*time.Second, n))
 }
 
 // Each liar's turn would last until its request was overdue, and the honest peer is the last in the queue.
