@@ -48,6 +48,8 @@ type parent struct {
 	answeredAt time.Time // when it last answered a pull in time
 	usefulAt   time.Time // when a chunk that was needed last came from it
 
+	path narrowPath
+
 	serial      uint32      // of the last Subscribe
 	stripes     segment.Set // in the last Subscribe
 	wholes      bool        // likewise

@@ -115,7 +115,7 @@ func (p *planner) count(r route, by int) {
 
 // limit is how many stripes a parent may have. With no record it is an equal share.
 func (p *planner) limit(peer *peer) int {
-	return max(peer.parent.window, (slotCount+len(p.peers)-1)/len(p.peers))
+	return max(min(peer.parent.window, p.pathStripes(peer)), (slotCount+len(p.peers)-1)/len(p.peers))
 }
 
 // penalty is for the n-th stripe from a parent, which would then have some more.

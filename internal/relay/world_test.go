@@ -286,6 +286,9 @@ func (n *node) Push(p *machine.Peer, m wire.Message, priority uint64) {
 	}
 }
 
+// Arrived is of use only on paths that lose datagrams, and this world has none.
+func (n *node) Arrived(*machine.Peer, wire.Stream) int64 { return 0 }
+
 func (n *node) Allot(p *machine.Peer, share float64) {
 	if !(share >= 0 && share <= 1) {
 		n.w.Errorf("a peer is allotted %v of the downlink", share)

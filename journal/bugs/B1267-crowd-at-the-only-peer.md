@@ -22,4 +22,4 @@ A pin is such trust.
 
 ## Tests
 
-`steady.TestACrowdAtItsOnlyHonestPeerDoesNotKeepANodeFromTheTip` fails.
+`steady.TestACrowdAtItsOnlyHonestPeerDoesNotKeepANodeFromTheTip` is expected to fail the promise. It requires that the node keeps advancing, and is at most 110 s behind after two minutes.

@@ -1,6 +1,6 @@
 # B1268. A node whose every path is thin falls half a minute behind, though together they suffice
 
-**Open.** It takes only plain use, and the node refuses queries meanwhile.
+**Partly open.** Such a node now reaches the tip and stays there. But it is up to 50 s behind at first, and one in five needs one to two and a half minutes. It takes only plain use, and the node refuses queries meanwhile.
 
 ## How it showed
 
@@ -13,12 +13,22 @@ With paths twice as wide, two of the failing seeds passed. So did one run with b
 ## Cause
 
 A block is fetched whole from one peer, which takes such a path 8 s. So only the relay can keep this node within 6 s.
-In a traced run the relay brought 470 to 560 KB of chunks a second, where the stream needs 614 and the paths carry 1,050. The downlink had no queue, and its estimate was ample. Why the relay leaves that room unused was not found.
-Blocks that it missed were fetched over the same paths, at 100 to 300 KB a second beside the chunks. Once the node left the relay it filled all eight paths, and gained until it was about 14 s behind.
+In a traced run the relay brought 470 to 560 KB of chunks a second, where the stream needs 614 and the paths carry 1,050. The downlink had no queue, and its estimate was ample.
+Neither a parent's offer nor the node's own link shows a narrow path. So the planner gave 12 to 21 stripes to a parent whose path carries seven, and moved them on when they came late, while two or three paths stood idle.
+Blocks that it missed were fetched over the same paths, at 100 to 300 KB a second beside the chunks. Once the node left the relay it filled all eight paths, and gained until it was 9 s behind. That backlog never ends, so it never went back for long.
 
 A sibling kept a node falling behind for good. The fetcher used at most twelve peers, and fewer when their slow paths passed for a full link.
 
 ## Fix
+
+**The relay** remembers the best rate of a path that loses a fifth of its datagrams, if the node has a backlog that neither its downlink nor its site explains. That parent gets stripes for at most 0.7 of the rate (`relay/narrow.go`).
+Pricing the path in the planner instead did as well, on nine seeds. Acting on a shorter backlog gained nothing.
+
+**A node returns to the relay,** and stays for a minute, if fetching has brought just the chain's rate for 10 s over a link with room, from peers at the tip, and has left it over 5 s behind (`Policy.hasLevelledOff`).
+Without that, two or three seeds in twelve stayed 9 s behind for good.
+
+Of 24 seeds, 20 were late in the last minute before, and 5 with both rules. The rest kept within 4 s. Of 24 fresh seeds, 5 were late too. Four of the first five were run for longer, and each stayed at the tip from the 80th to 140th second on.
+What is left is the blocks that must be fetched when the node starts or returns. Each comes over one path, beside chunks that overflow it.
 
 The sibling is fixed for chains of over 1 Mbit/s. A download that is losing ground uses up to 32 peers, while they bring 16 KB a second each and answers take under 20 s (`budget.needsMorePaths`).
 With thirty paths of a fifteenth of the chain's rate, a node was 167 s behind after four minutes, and now stays at 34 s (simulated).
@@ -30,9 +40,10 @@ Left to try: fetch parts of one block from several peers.
 
 ## Tests
 
-`steady.TestANodeStaysAtTheTipOnThinPathsThatTogetherSuffice` runs the eight seeds. That all pass is expected to fail, and no node may be 100 s behind. Of 24 seeds, 20 fail.
+`steady.TestANodeStaysAtTheTipOnThinPathsThatTogetherSuffice` runs the eight seeds. That all pass may fail. At most four may be late, and no node may be 60 s behind.
 `fetch.TestSlowPathsThatTogetherSufficeKeepUpWithTheChain` fails without the sibling's fix.
 
 ## Cost
 
 On a link that is slower than the chain, more answers may share it, so each takes longer.
+A node that returns to the relay falls up to 50 s behind once, where it would have stayed 9 s behind.

@@ -16,6 +16,7 @@ This run has not been traced. The earlier trials saw such a lag when a node firs
 ## Fix
 
 None has been tried. With the simulator's measured costs it shows on none of 48 seeds, whose worst lag is 3.4 s. Nothing was changed that should cure it, so it is probably only rare.
+After the later fixes for B240 and B1268 it showed on none of 24 further seeds, whose worst lag is 3.6 s. So there is still no run to trace.
 
 ## Tests
 

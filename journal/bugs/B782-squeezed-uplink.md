@@ -30,7 +30,7 @@ None. Two were tried, in single runs of the worlds:
 
 A cure would have to turn away handshakes and shed most peers within a second or two, on evidence that a node without UDP does not have.
 
-A later trace, with one relay, showed the same: a node without UDP lost 37 of its 39 peers within eight seconds, and with them every stripe. Nothing more was tried.
+A later trace, with one relay, showed the same: a node without UDP lost 37 of its 39 peers within eight seconds, and with them every stripe. In another, one kept 7 of 45 peers, and none of its 16 requests brought a byte in 10 s. Nothing more was tried.
 
 ## Tests
 

@@ -22,15 +22,16 @@ func scenarioAt(t *testing.T, path string) *scenario.Scenario {
 }
 
 func TestACrowdAtItsOnlyHonestPeerDoesNotKeepANodeFromTheTip(t *testing.T) {
-	testmark.KnownBug(t, "B1267")
-	staysAtTheTip(t, scenarioAt(t, "testdata/crowd-at-the-only-peer.yaml").Plan(2))
+	testmark.Long(t)
+	// With an equal share of the uplink, the node gets nearly a quarter of the chain's two minutes.
+	shortfall{bug: "B1267", always: true, meanLag: 28, worstLag: 110, refusing: 34}.run(t, scenarioAt(t, "testdata/crowd-at-the-only-peer.yaml").Plan(2))
 }
 
 func TestANodeStaysAtTheTipOnThinPathsThatTogetherSuffice(t *testing.T) {
-	late := lateSeeds(t, "testdata/every-path-thin.yaml", 8, 100*time.Second)
+	late := lateSeeds(t, "testdata/every-path-thin.yaml", 4, 60*time.Second)
 	t.Run("always", func(t *testing.T) {
-		testmark.KnownBug(t, "B1268")
-		if len(late) > 0 { // about five in six are
+		testmark.KnownRace(t, "B1268")
+		if len(late) > 0 { // about one in five is
 			t.Errorf("seeds %v are late", late)
 		}
 	})

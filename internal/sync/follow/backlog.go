@@ -144,3 +144,22 @@ func (p *Policy) catchesUp(now time.Time, b backlog, d Download, saved uint64) b
 func (p *Policy) mayLeaveFor(supplier *machine.Peer) bool {
 	return supplier != nil && (p.network.peers < leastNetwork || (p.ChainRate() > 0 && !p.HasThinUplink(supplier)))
 }
+
+// level is the start of a stretch in which the node has only fetched, and has been late throughout.
+type level struct {
+	since    time.Time
+	answered int64 // Download.Answered at that time
+}
+
+// hasLevelledOff reports that fetching brings just the chain's rate over a link with room, and leaves the node late all the same.
+// Its lag is then the time that one block takes on one path, and only the relay spreads a block over several.
+func (p *Policy) hasLevelledOff(now time.Time, b backlog, outlook projection, d Download) bool {
+	start, passed := p.level, now.Sub(p.level.since)
+	late := !p.following && b.stale > 0 && !b.long && outlook.fits && !p.network.late && !p.network.thin && !p.chain.Busy()
+	if late && passed < trialTime {
+		return false
+	}
+	p.level = level{now, d.Answered}
+	rate := float64(d.Answered-start.answered) / passed.Seconds()
+	return late && rate > p.ChainRate()/gainingCopies && rate < min(gainingCopies*p.ChainRate(), fullShare*p.downlink.rate) && d.SoleSupplier() == nil
+}

@@ -93,6 +93,8 @@ type Policy struct {
 	following  bool
 	changedAt  time.Time
 	reviewedAt time.Time
+	level      level
+	levelledAt time.Time // the relay then has thinBacklogTime to do better; see hasLevelledOff
 	neededAt   time.Time // when the backlog last had a use for the room that following takes
 }
 
@@ -158,6 +160,9 @@ func (p *Policy) Review(d Download) {
 	p.reviewedAt = now
 	outlook := p.forecast.on(p.downlink.rate)
 	b := p.backlog(status, outlook)
+	if p.hasLevelledOff(now, b, outlook, d) {
+		p.levelledAt = now
+	}
 	if p.catchesUp(now, b, d, status.Counters.PayloadBytesSaved) || p.needsRoom(b, outlook, link, d.Intake) {
 		p.neededAt = now
 	}
@@ -193,6 +198,8 @@ func (p *Policy) surveyPeers(d Download) {
 func (p *Policy) needsRoom(b backlog, outlook projection, link machine.Link, intake float64) bool {
 	down, relayed := p.downlink.rate, p.following && p.relayIsAtWork()
 	switch {
+	case !b.long && p.env.Now().Sub(p.levelledAt) < thinBacklogTime:
+		return false
 	case b.long || !outlook.fits:
 	case relayed && !b.large, p.fetchingCannotGain(relayed):
 		return false
