@@ -39,7 +39,7 @@ Neither of the last two means that the fault is gone.
 | `K46` | A whole region takes itself for a shared link, and falls behind | Not reproduced. In `stalls/06-false-site` with 256 blocks, no node was over 0.4 s behind in the last minute. In `thin/bursts` on seed 2 the worst was 6.5 s behind, which is [B40](bugs/B40-runs-of-large-blocks.md). Each was simulated once |
 | `K47` | A thin publisher is swamped, and may never recover | [B1270](bugs/B1270-thin-publisher.md) for the lag. A publisher that never recovers was not reproduced on its three seeds. World 7358 was not run again |
 | `K48` | A returning herd of real nodes did not catch up while the chain ran | Not reproduced. 80 simulated nodes were all at the tip a minute after they returned, on one seed. In one run of `narrow.py`'s `herd` with 24 real nodes on three saturated cores, half were at the tip by 77 s and all by 160 s, and from 165 s none was over 2 s behind. 80 real nodes were not run again |
-| `K49` | Catching up can sink to a few KB a second, and a node whose every path is thin falls behind | [B1274](bugs/B1274-jitter-stops-a-catch-up.md) for jitter, and [B1268](bugs/B1268-every-path-thin.md) for the thin paths. A queue at the sender is not yet tried |
+| `K49` | Catching up can sink to a few KB a second, and a node whose every path is thin falls behind | [B1274](bugs/B1274-jitter-stops-a-catch-up.md) for jitter, and [B1268](bugs/B1268-every-path-thin.md) for the thin paths. [B1701](bugs/B1701-history-yields-to-its-sender.md) for a queue at the sender |
 | `K50` | A node on 1.5 times the chain's rate is 5 to 15 s behind in its first minute, and again when it leaves the relay | [B1271](bugs/B1271-link-falls-to-the-least.md) for a link that narrows. Nodes that started on 1.55 times the rate reached the tip within 24 s and stayed there, on three simulated seeds |
 | `K51` | Peers that drip or lie keep nodes seconds behind | Not reproduced (simulated). In `stalls/narrow-path-sybils-at-the-node` with 110 blocks, the node was within 0.6 s in the last minute on three seeds. Nodes without UDP, on full blocks from far peers, were 6 to 19 s behind among twelve drippers, but 8 to 13 s without them, which is [B41](bugs/B41-no-udp.md) |
 | `K52` | Punched peers are lost for good, and a node that was once dialled never punches again | [B1262](bugs/B1262-once-dialled-never-punches.md) for the second. The first was not reproduced: a simulated node of 13 that was cut off from all but those behind NAT stayed at the tip, on three seeds |

@@ -38,9 +38,14 @@ func TestASeniorPeersHistoryGoesBeforeOthersChunks(t *testing.T) {
 }
 
 // The receiver is getting chunks, and reports a delay that is not at its own end.
-func TestASeniorPeersHistoryDoesNotYieldToTheSendersQueue(t *testing.T) {
+func TestHistoryDoesNotYieldToTheSendersQueue(t *testing.T) {
+	t.Run("senior", func(t *testing.T) { sendsBesideAQueue(t, true) })
+	t.Run("new", func(t *testing.T) { sendsBesideAQueue(t, false) })
+}
+
+func sendsBesideAQueue(t *testing.T, senior bool) {
 	w, a, b := pair(t, true)
-	a.peer.Senior = true
+	a.peer.Senior = senior
 	b.tamper = func(r *Run) {
 		if r.Report != nil {
 			r.Report.Yield, r.Report.Queue, r.Report.Downlink = true, 30*time.Millisecond, 0
