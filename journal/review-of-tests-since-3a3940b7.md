@@ -54,7 +54,7 @@ Four more such models reviewed the changes from there up to `47047b0e`, by readi
 | `swarm`, seed 33000488 | It had to pass. With the real costs it may fail, and must pass with 60 s more | **Weaker.** Open as B1325 |
 | `fetch`, fsyncs of 200 ms | The case that needs 0.87 of the link is marked, since a commit now has three | **Weaker.** Open as B1325 |
 | `steady.TestASlowDiskGetsTheStateOfAFastChain` | It keeps commits of 16 s, and the case with fsyncs of 8 s is marked | **Weaker.** Open as B1269 |
-| `fetch`, seed 8806 among drippers | It had to meet 6 s, and is now one of a sweep in which three may fail | **Weaker.** Open as B240 |
+| `fetch`, seed 8806 among drippers | It had to meet 6 s, and is now one of a sweep in which three may fail | **Weaker.** Since restored: it must meet 6 s again |
 | `e2e`, a kill in each stage | 300 headers for each connection, where it was 600 in all | Stricter on one connection, and unbounded over several |
 | `examples/ethereum`, B1095 and B1097 | They run on the guide's geth, which now has the hash scheme | As strict for that. The path scheme's failures have no marked test |
 | `group`, a member whose node is down | It forgets final blocks only on a nearly full disk | A changed workload, by B1061's design |
@@ -65,6 +65,6 @@ Another reviewed the rest, up to `f1085920`. It accepted that B1354's two tests 
 
 | Test | Change | Verdict |
 |---|---|---|
-| `too-thin-for-chunks` | Its new bound must hold in two draws of three, and a wider one in all | **Widened after a failure that was not traced,** and that may be a regression |
+| `too-thin-for-chunks` | Its new bound must hold in two draws of three, and a wider one in all | **Widened after a failure that was not traced,** and that may be a regression. Since traced to [B1700](bugs/B1700-first-peer-passes-for-the-uplink.md), and restored |
 | `stalls/06-false-site`, `stalls/08-clump-refusal` | They may fail, within bounds | **Weaker.** Open as B38 and B1502 |
 | `stalls/12-tiny-blocks` | Two seeds of five must pass, where seed 1 had to | **Weaker.** Open as B1501 |

@@ -37,10 +37,23 @@ In the two runs that still failed, little was wasted. One node was lean, and its
 **Since the modes were deleted**, most of the loss is in the first 30 s. The transport takes the link for 25 to 50 Mbit/s, chunks starve the answers, and each timeout asks one more peer, until six copies of a block share the link.
 Three rules [were added](../following.md#b240). Of fresh seeds, 7 of 42 missed the limit before them and 2 of 28 do now, by up to 6 s. What is left is the wrong estimate itself.
 
+**Traces of the worst runs then showed an idle link.** For 20 to 40 s the node took 15 to 35 KB a second of its 125. Three rules mend that:
+
+- A peer that was silent while chunks filled the link is not taken to have held a block back. Honest peers had been shunned for that.
+- On a tight link, a peer that has held one back comes after those that have not been tried, even while nobody supplies.
+- A tight link that its few peers leave idle gets one more peer, as any other does.
+
+On 24 seeds, the worst lag after 55 s had a mean of 11.1 s and a most of 41 without them. With the first two that was 8.3 and 24, and with all three 7.1 and 20.
+Leaving withdrawn requests out of the budget gave 6.9 and 20, and fewer timeouts and copies just after chunks had filled the link then gave 8.4 and 32. Both were dropped.
+The share of runs that miss the limit has not measurably fallen: 2 of 74 fresh seeds did before, with 23 and 44 s, and 2 of 48 others do now, with up to 26.5 s.
+
+In the three late runs that were traced since, the estimate was at fault. Twice it took 20 s to fall, while chunks starved all answers. Once the node left the relay while it was still twice too high, and so never took its link for tight.
+
 ## Tests
 
-`fetch.TestBugDrippersKeepAThinNodeBehindForOverAMinuteAndAHalf` runs eleven seeds that have failed or come close. Any change of policy draws them anew, so it is marked as one that may fail. Its ten old seeds pass, so seed 117 was added.
-Seed 8806 has joined them from `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo`, where it had passed by chance. At most three of the twelve may fail, and no node may be 45 s behind. With the simulator's measured costs 3 of 48 fresh seeds failed, and 4 did after the first changes for [B380](B380-upkeep-on-a-slow-downlink.md) and [B1268](B1268-every-path-thin.md). The worst lag in the last minute was 11 s, and then 26. The rule that caused that no longer acts on so slow a chain; the 48 seeds have not been run since.
+`fetch.TestBugDrippersKeepAThinNodeBehindForOverAMinuteAndAHalf` runs thirteen seeds that have failed or come close. Any change of policy draws them anew, so it is marked as one that may fail. Its ten old seeds pass, so seed 117 was added.
+At most three may fail, and no node may be 45 s behind. Seeds 1067 and 1070 were 23 and 44 s behind without the last three rules.
+Seed 8806 must pass again, in `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo`. It passed just before those rules too.
 `TestAPeerThatHoldsABlockBackIsShunnedOnlyOnATightLinkThatAnotherSupplies` has the rule and its limits.
 
 ## Cost

@@ -452,9 +452,9 @@
 - name: What new identities are sent does not hold up a senior peer's answers
   never: 'n.seniorGoesFirst(now)'
   test: TestASeniorPeersHistoryGoesBeforeOthersChunks
-- name: A senior peer's history does not yield to what new identities are sent
-  never: 'l.peer.Senior'
-  test: TestASeniorPeersHistoryDoesNotYieldToTheSendersQueue
+- name: History does not yield to what other peers are sent
+  always: 'r.Downlink >= r.Queue/3'
+  test: TestHistoryDoesNotYieldToTheSendersQueue
 - name: Strangers cannot pass the most urgent headers among themselves
   never: 'r.strangersFailed >= strangersDoubted'
   test: TestAPeerThatHasAnsweredIsAskedForHeadersThatStrangersWithhold
@@ -953,6 +953,9 @@
 - name: A rival at the tip does not hide that the download is late
   never: 'r.bestChainIsLate()'
   test: TestARivalAtTheTipDoesNotHideThatTheDownloadIsLate
+- name: Peers that drip do not pass for a very thin link
+  never: 'r.now.Sub(r.trickle.emptyAt) < promptMemory'
+  test: TestDrippersDoNotTieANodeToOneOfTheirCopies
 - name: Dialling again wins no turn
   old: 's.places[w].since = f.env.Now()'
   new: '_ = w'

@@ -38,7 +38,7 @@ func (f *Fetcher) newBudget(now time.Time) budget {
 	b := budget{now: now, inflow: &f.inflow, follow: f.follow, memory: f.config.MemoryBytes}
 	b.bytes, b.widest = int(f.inflow.rate(now)*budgetTime.Seconds()), f.inflow.widest()
 	// On a tight link, one answer that is held back and then sent all the same takes the room for catching up.
-	b.exploring, b.widen = f.tight || b.tooFullToExplore(), !f.tight && b.underused(f.requests)
+	b.exploring, b.widen = f.tight || b.tooFullToExplore(), b.underused(f.requests)
 	b.losing = f.losesGround(now)
 	for _, q := range f.requests {
 		if !q.overdue || (q.flows(now) && f.inflow.inUse()) {

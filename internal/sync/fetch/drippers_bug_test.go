@@ -30,7 +30,7 @@ limits: [{metric: tip_lag_ms.max, max: 6000, group: thin, from: 80s}]`))
 	}
 	var late []error
 	t.Run("mostly", func(t *testing.T) {
-		for _, seed := range []uint64{117, 215, 238, 244, 23, 6, 40, 47, 53, 55, 96, 8806} {
+		for _, seed := range []uint64{117, 215, 238, 244, 23, 6, 40, 47, 53, 55, 96, 1067, 1070} {
 			recorded, err := sim.Run(t.Context(), s.Plan(seed), sim.Options{})
 			if err != nil {
 				t.Fatal(err)

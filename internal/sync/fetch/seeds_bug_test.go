@@ -10,7 +10,7 @@ import (
 	"github.com/tessel-network/tessel/lab/sim"
 )
 
-// These are the scenarios and limits of thin_test.go, which runs only seed 1. That of tiny segments is in drippers_bug_test.go.
+// These are the scenarios and limits of thin_test.go, which runs only seed 1.
 func TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo(t *testing.T) {
 	testmark.Long(t)
 	const drippers = `
@@ -31,6 +31,7 @@ events: [{do: partition, at: 2s, for: 20s, group: sequencer}]`
 		seed       uint64
 	}{
 		{"a thin network after its publisher was cut off", outage, 8803},
+		{"tiny segments among drippers", fmt.Sprintf(drippers, "stream: true, segment_min_bytes: 1KB, segment_deadline: false, eras: [{bytes: 166KB, writes: 10}]", "1Mbit"), 8806},
 		{"full blocks among drippers", fmt.Sprintf(drippers, "eras: [{bytes: 1MiB, writes: 10}]", "6.3Mbit"), 8806},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -6,16 +6,16 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/model"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
 )
 
-// The link needs 80 s for the block.
+// The thinnest link needs 80 s for the block.
 func TestCopiesDoNotKeepABlockFromCrossingAVeryThinLink(t *testing.T) {
-	testmark.KnownBug(t, "B380")
-	crossesInFiveMinutes(t, 32e3)
+	for _, down := range []scenario.Rate{32e3, 48e3, 64e3} {
+		t.Run(fmt.Sprint(down), func(t *testing.T) { crossesInFiveMinutes(t, down) })
+	}
 }
 
 func TestCopiesDoNotKeepABlockFromCrossingAThinLink(t *testing.T) { crossesInFiveMinutes(t, 192e3) }
