@@ -158,6 +158,8 @@ func (s *Sequencer) produce(ctx context.Context, status api.Status, b batch) ([]
 		s.closeState()
 	} else if errors.Is(err, statedb.ErrCorrupt) && s.member == nil {
 		err = fmt.Errorf("%w; close the sequencer and remove %s, which Open builds again", err, s.cfg.Dir)
+	} else if s.member == nil {
+		s.checkStateAfter(err)
 	}
 	return sealed, err
 }

@@ -111,7 +111,7 @@ func (m *member) lead(ctx context.Context) error {
 	for {
 		lead, elected := m.log.Lead()
 		now := m.journal.State()
-		err := m.unfit
+		err, unfit := m.unfit, m.unfit
 		m.unfit = nil
 		if err == nil && lead.Mine {
 			if err = m.takeOver(ctx, now, lead.Term); err == nil {
@@ -133,6 +133,7 @@ func (m *member) lead(ctx context.Context) error {
 				m.decline(ctx, lead, err)
 			}
 		}
+		m.checkStateAfter(unfit) // once the lead has been passed on
 		if stopped := cmp.Or(m.failed, m.log.Err()); stopped != nil {
 			return stopped
 		}
@@ -193,9 +194,9 @@ func (m *member) moveTo(ctx context.Context, tip *chain.Header, status api.Statu
 }
 
 // fail ends Lead for good, unless an error of the state is nil, or is one that follow deals with.
-func (m *member) fail(err error) {
+func (s *Sequencer) fail(err error) {
 	if err != nil && !isReadError(err) {
-		m.failed = fmt.Errorf("%w; the sequencer must be opened again", err)
+		s.failed = fmt.Errorf("%w; the sequencer must be opened again", err)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -132,6 +133,33 @@ func TestOpenDoesNotUnwindFinalBlocksThatTheNodeHasYetToApply(t *testing.T) {
 		r.Finalize(last.Height)
 		r.check(r.Close())
 		r.node.blocks = r.node.blocks[:2]
+		r.wantToCarryOnFrom(last)
+	})
+}
+
+func TestASignerWhoseStateCouldNotBeSavedSaysThatItMustBeOpenedAgain(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		var full atomic.Bool
+		r.cfg.FS = errorfs.Wrap(r.journalled(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if full.Load() && strings.HasPrefix(op.Path, "state") && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		r.wantToOpenAt(r.Head())
+		last := r.sealBlocks(2)
+		full.Store(true)
+		if err := r.SaveState(); !errors.Is(err, syscall.ENOSPC) {
+			r.Fatal("the save returned", err)
+		}
+		full.Store(false)
+		if sealed, err := r.sealEmpty(); sealed != nil || !errors.Is(err, syscall.ENOSPC) {
+			r.Errorf("it returned %v and %v", sealed, err)
+		}
+		if err := r.Lead(r.Context()); err == nil || !strings.Contains(err.Error(), "must be opened again") {
+			r.Error("Lead returned", err)
+		}
+		_ = r.Close() // which repeats the error
 		r.wantToCarryOnFrom(last)
 	})
 }

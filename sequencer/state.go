@@ -117,6 +117,13 @@ func (s *Sequencer) outlastReadErrors(ctx context.Context, work func() error) er
 	}
 }
 
+// checkStateAfter tells a state that has failed for good from a key or a node that is down, after an error of the system.
+func (s *Sequencer) checkStateAfter(err error) {
+	if _, ofSystem := errors.AsType[syscall.Errno](err); ofSystem && !s.stateClosed && !isReadError(err) && !errors.Is(err, statedb.ErrCorrupt) {
+		s.fail(s.saveState())
+	}
+}
+
 func (s *Sequencer) needsRecovery() bool {
 	return s.stateClosed || s.fence.Met() != nil || s.state.Head() != s.head.Ref()
 }
