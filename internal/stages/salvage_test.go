@@ -317,6 +317,30 @@ func TestDamageThatAReadForAPeerReportsLateDoesNotStopARepairedNode(t *testing.T
 	n.wantState(tip)
 }
 
+func TestAReorgToAFetchedStateThatIsNoNewBaseListsAllThatItAdds(t *testing.T) {
+	t.Parallel()
+	n, from, tip := pruned(t, 100)
+	n.push(n.world.grow(tip.at(30), 1, heavier(100), muchLater))
+	flush(n)      // so the state comes back on that branch
+	for range 2 { // the second saves that the first has been checked
+		tip = n.world.grow(tip, 1, heavier(200), muchLater)
+		from.push(tip)
+		n.push(tip)
+	}
+	n.wantHead(tip)
+	n.pass(2 * time.Second)
+	n.fs = n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	n.removeAll(".history")
+	n.damaged = true
+	n.mustBoot()
+	n.certify(tip.at(38))
+	n.supply(from, tip, time.Minute)
+	n.wantState(tip)
+	if !slices.ContainsFunc(n.changes, func(c stages.HeadChange) bool { return c.Head.Height == 38 && len(c.Removed) == 1 && len(c.Added) == 8 }) {
+		t.Errorf("with its base at %s, it has not told of that reorg\n%s", n.Status().Base, &n.log)
+	}
+}
+
 // TestHarmedStatesAreRepairedOnASmallDisk is either of those, with little room and no hard links.
 func TestHarmedStatesAreRepairedOnASmallDisk(t *testing.T) {
 	testmark.Slow(t)

@@ -17,6 +17,8 @@ type formerChain struct {
 	final    int             // how many of them are known to be final
 	unbacked bool            // only a checkpoint that has been replaced made those final
 	partial  bool            // the first was not the finalized block
+	passed   []*chain.Header // see NotePassed
+	cutShort bool            // more were passed than that has
 }
 
 // LoseState gives up the state, if there is one, and begins a rebuild.
@@ -55,6 +57,17 @@ func (h *Head) noteFormerFinal() {
 	}
 }
 
+// FormerBottom is the lowest height of the chain that listeners last heard of. The head must be Rebuilding.
+func (h *Head) FormerBottom() uint64 { return h.former.headers[0].Height }
+
+// NotePassed takes the final headers that lead to a fetched state, from FormerBottom or else from the base, and whether those are all.
+// If the node had applied that block before, its base stays, and a reorg to it must list them.
+func (h *Head) NotePassed(headers []*chain.Header, all bool) {
+	if f := h.former; f != nil {
+		f.passed, f.cutShort = headers, !all
+	}
+}
+
 // Rebuilding reports whether the head has yet to get back to where LoseState left it.
 func (h *Head) Rebuilding() bool { return h.former != nil }
 
@@ -84,8 +97,12 @@ func (h *Head) EndRebuild(final uint64) {
 		return
 	}
 	h.former = nil
-	change := former.changeTo(h.recent)
-	if len(change.Removed) > 0 && h.recent[0].Height > max(change.Removed[0].Height, h.tree.Root().Height) {
+	known := h.recent
+	if n := len(former.passed); n > 0 && former.passed[n-1].Ref() == known[0].ParentRef() {
+		known = slices.Concat(former.passed, known)
+	}
+	change := former.changeTo(known)
+	if len(change.Removed) > 0 && known[0].Height > change.Removed[0].Height && (former.cutShort || known[0].Height > h.tree.Root().Height) {
 		change = unlisted(h.head.Header) // the first blocks that it adds are not in memory
 	}
 	if len(change.Added)+len(change.Removed) > 0 {

@@ -68,9 +68,15 @@ func (s *Syncer) Finish() {
 	var progress statedb.Progress
 	var importing bool
 	var err error
+	var passed []*chain.Header
+	firstPassed, run := end.Height, s.saver.FinalRun()
+	if s.head.Rebuilding() {
+		firstPassed = min(max(s.head.FormerBottom(), base.Height, 1), end.Height)
+	}
 	s.loop.DoState(cost, func() {
 		err = s.state.FinishImport(s.loop.Context(), r.blocks, end.Ref(), end.StateRoot, base)
 		progress, importing = s.state.Importing()
+		passed = readPassed(s.store, run, firstPassed, end.Height)
 	}, func() {
 		d.salvaging = false
 		if importing {
@@ -87,9 +93,25 @@ func (s *Syncer) Finish() {
 		s.unfinished = false
 		s.view.Thaw()
 		s.history.NoteApplied(end.Height)
+		s.head.NotePassed(passed, uint64(len(passed)) == end.Height-firstPassed)
 		s.head.FinishImport(end)
 		s.loop.Log.Info("the state is complete", "at", end.Ref(), "base", base.Height)
 	})
+}
+
+// maxPassedHeaders is the most that a reorg is promised to list.
+const maxPassedHeaders = 1 << 15
+
+// readPassed reads the final headers from one height to just below another, or none if they are too many, or one is lost.
+func readPassed(store storage.Store, run blockstore.Run, first, end uint64) (headers []*chain.Header) {
+	if first == end || first < run.First || end-first > maxPassedHeaders {
+		return nil
+	}
+	line, err := storage.ReadFinal(store, run, first, end-1)
+	for i := 0; i < len(line) && err == nil; i++ {
+		headers = append(headers, line[i].Header)
+	}
+	return headers
 }
 
 // judgeHeaders reports whether the final headers up to a new base, from the last block that was applied, have
