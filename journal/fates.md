@@ -217,7 +217,7 @@ Testers, all of them models, showed the numbered reports at `3a3940b7`. The K en
 | `tools/15` | [B1128](bugs/B1128-archive-forgets-its-blocks.md), fixed; [B1162](bugs/B1162-export-and-import-of-a-moved-chain.md), fixed |
 | `K1` | [B1122](bugs/B1122-retired-key-proves-freshness.md), partly open |
 | `K2` | [B1126](bugs/B1126-state-emptied-on-an-inference.md), fixed; [B1177](bugs/B1177-damage-that-costs-sound-state.md), partly open |
-| `K3` | [B1177](bugs/B1177-damage-that-costs-sound-state.md), partly open |
+| `K3` | [B1177](bugs/B1177-damage-that-costs-sound-state.md), whose third case it is, and that is fixed |
 | `K4` | [B1081](bugs/B1081-wallets-read-a-client-that-has-restarted.md), fixed |
 | `K5` | [B1087](bugs/B1087-reorg-loses-accepted-transactions.md), fixed |
 | `K6` | [B1085](bugs/B1085-balancer-delivers-twice.md), fixed |
