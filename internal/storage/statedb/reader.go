@@ -68,11 +68,14 @@ func (d *disk) newReader(p past) *reader {
 	return r
 }
 
-// maxPooledParts are more than a full chunk of ordinary keys takes. A reader that has needed more gives its memory back.
-const maxPooledParts = 1 << 14
+// A reader that has needed more than a query does gives its memory back. The pool keeps a reader for each thread, outside any budget.
+const (
+	maxPooledParts = 1 << 10
+	maxPooledBytes = 64 << 10
+)
 
 func (r *reader) release() {
-	if cap(r.parts) > maxPooledParts {
+	if cap(r.parts) > maxPooledParts || len(r.space.block)+cap(r.listed) > maxPooledBytes {
 		return
 	}
 	r.disk, r.past, r.view, r.step, r.parts, r.checks = nil, nil, nil, readStep{}, emptied(r.parts), r.checks[:0]
