@@ -17,7 +17,8 @@ None of those rules had changed lately. The changes before the failure drew the 
 
 A verdict on the uplink by fewer than three peers is undone once three are being sent to, and the probe is back at the former estimate (`Bottleneck.retract`). The node is already sending at that rate by then.
 
-The run now has 0.5 s, 4.7 s and no refusals. In six other draws the rule changes none of those figures by more than 0.2 s.
+With this fix alone the run has 0.5 s, 4.7 s and no refusals. With those for B240, B380, B1268 and B1701 as well it has 0.6 s, 9.3 s and 0.2%, and two nodes are late, which is [B40](B40-runs-of-large-blocks.md).
+In six other draws the rule changes none of those figures by more than 0.2 s.
 Three draws that part from the failed run at that moment had a mean lag of 5.5 to 6.5 s between the 15th and 20th second. Two that restored only half of the estimate had 9.2 and 12.6 s, though they too recovered sooner than the failed run.
 
 ## Tests
