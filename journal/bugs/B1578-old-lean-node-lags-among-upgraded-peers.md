@@ -21,7 +21,7 @@ The server answers `Watch` again: it sends `Have` after each new block and each 
 
 ## Tests
 
-`serve.TestAWatcherIsInvitedAfterEachNewBlockAndEachRequestAtABoundedRate` holds the server's part. The runs above are not in CI.
+`serve.TestAWatcherIsInvitedAfterEachNewBlockAndEachRequestAtABoundedRate` holds the server's part. It was seen to fail with the server's change taken out: it got no invitation at any of its four steps. The runs above are not in CI.
 
 ## Cost
 
