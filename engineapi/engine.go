@@ -69,14 +69,18 @@ func (e *Engine) blockAt(ctx context.Context, at rpc.BlockNumber) (ref, error) {
 	return ref{uint64(found.Number), found.Hash}, nil
 }
 
-func (e *Engine) parentOf(ctx context.Context, b ref) (ref, error) {
-	var found *struct{ ParentHash common.Hash }
-	if err := e.call(ctx, &found, "eth_getBlockByHash", b.hash, false); err != nil {
-		return ref{}, err
-	} else if found == nil || b.number == 0 {
-		return ref{}, fmt.Errorf("%w: the parent of %s", errNoBlock, b.hash)
+// outline gives the parent of a block of any branch, and how many transactions the block has.
+func (e *Engine) outline(ctx context.Context, b ref) (parent ref, transactions int, _ error) {
+	var found *struct {
+		ParentHash   common.Hash
+		Transactions []common.Hash
 	}
-	return ref{b.number - 1, found.ParentHash}, nil
+	if err := e.call(ctx, &found, "eth_getBlockByHash", b.hash, false); err != nil {
+		return ref{}, 0, err
+	} else if found == nil || b.number == 0 {
+		return ref{}, 0, fmt.Errorf("%w: the parent of %s", errNoBlock, b.hash)
+	}
+	return ref{b.number - 1, found.ParentHash}, len(found.Transactions), nil
 }
 
 // blockIfAny is zero if the client has no such block, which some say with null and some with an error.

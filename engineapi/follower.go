@@ -46,6 +46,7 @@ type Follower struct {
 	last      atomic.Pointer[outcome]
 	gate      gate
 	epoch     atomic.Pointer[Epoch]
+	left      reorgLog
 }
 
 var (
@@ -58,6 +59,7 @@ var (
 // position is what is known of the client.
 type position struct {
 	head, final ref
+	leaving     ref // its head, from the start of a reorg until it is given another
 	// shared is its newest block that is on the node's chain, and carrier is the Tessel block which has that.
 	// The carrier's hash may be unknown.
 	shared  ref
@@ -218,6 +220,7 @@ func (f *Follower) resume(ctx context.Context, node api.Status) error {
 			return errors.New("the node is on another branch than the execution client, and has not proved that it has caught up")
 		}
 		f.Log.Info("following a reorg", "from", at.head.number, "depth", at.head.number-at.shared.number)
+		at.leaving = at.head
 	}
 	// After a start geth ignores a choice of any block of its chain, until it has been told its own head.
 	if err := f.choose(ctx, at.head, at.final); err != nil {

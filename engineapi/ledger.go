@@ -16,6 +16,8 @@ import (
 const (
 	// ledgerBytes holds about 100,000 transfers, since each transaction counts for entryBytes more than its size.
 	ledgerBytes, entryBytes = 64 << 20, 512
+	// reclaimBytes is how far removed blocks may fill the ledger. They have other providers' transactions too.
+	reclaimBytes = ledgerBytes / 2
 	// lifetime is how long a transaction may wait for a block, as in geth's pool.
 	lifetime = 3 * time.Hour
 	// maxReplaced is how many earlier versions of a transaction are kept. A block has one of the last that the sequencer accepted.
@@ -32,7 +34,7 @@ type transaction struct {
 	slot
 	raw     hexutil.Bytes
 	hash    common.Hash
-	callers string // as in X-Forwarded-For; empty if it was found in the client's pool
+	callers string // as in X-Forwarded-For; empty if it was found in the client's pool, or in a removed block
 	keptAt  time.Time
 
 	// These are the ledger's.
@@ -109,8 +111,6 @@ func (l *ledger) keep(t *transaction) {
 		l.forget(old)
 		t.replaced = slices.DeleteFunc(old.versions(), func(v *transaction) bool { return v.hash == t.hash })
 		t.replaced = slices.Delete(t.replaced, 0, max(0, len(t.replaced)-maxReplaced))
-	} else if l.slots == nil {
-		l.slots = map[slot]*transaction{}
 	}
 	l.add(t)
 	for l.bytes > ledgerBytes {
@@ -118,7 +118,25 @@ func (l *ledger) keep(t *transaction) {
 	}
 }
 
+// reclaim keeps a transaction of a removed block, and is false if there is no room for it.
+// It gives way to any other with its nonce, by which its sender may have cancelled it.
+func (l *ledger) reclaim(t *transaction) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.slots[t.slot] != nil {
+		return true
+	} else if l.bytes+t.size() > reclaimBytes {
+		return false
+	}
+	l.add(t)
+	t.keptAt = time.Time{} // it is old, so it is sent at once
+	return true
+}
+
 func (l *ledger) add(t *transaction) {
+	if l.slots == nil {
+		l.slots = map[slot]*transaction{}
+	}
 	t.keptAt, t.place = time.Now(), l.waiting.PushBack(t)
 	t.waitingSince = t.keptAt
 	l.slots[t.slot], l.bytes = t, l.bytes+t.size()

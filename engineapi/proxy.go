@@ -39,7 +39,9 @@ type ProxyConfig struct {
 	Ready func() error
 	// Epoch is Follower.Epoch. Without it a reorg can give a wallet some logs twice.
 	Epoch func() Epoch
-	Log   *slog.Logger
+	// Reorgs is Follower.Reorgs. Without it a deep reorg loses the transactions that were in blocks when the proxy started.
+	Reorgs func() []Reorg
+	Log    *slog.Logger
 }
 
 // Proxy is Ethereum's JSON-RPC for wallets, over HTTP and WebSocket. The execution client answers it, but would
@@ -52,6 +54,7 @@ type Proxy struct {
 	budget     budget
 	head       sharedHead
 	ledger     ledger
+	reclaimer  reclaimer
 	recovering sync.Map // has the senders whose lost transactions are being sent again
 }
 
@@ -62,6 +65,8 @@ func NewProxy(cfg ProxyConfig) (_ *Proxy, err error) {
 	}
 	p := &Proxy{cfg: cfg, http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: callTimeout, DisableCompression: true}}}
 	p.rpc, err = rpc.DialOptions(context.Background(), cfg.HTTP, rpc.WithHTTPClient(p.http))
+	p.reclaimer = reclaimer{chain: Engine{p.rpc}, ledger: &p.ledger, reorgs: cfg.Reorgs}
+	p.reclaimer.retired.Store(cfg.Reorgs == nil)
 	return p, err
 }
 

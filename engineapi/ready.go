@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +30,7 @@ type gate struct {
 	nodeSilent atomic.Bool // so that only one read waits for a node that hangs
 
 	// mu is held while the client's head is moved, and while it is checked.
-	mu sync.Mutex
+	mu timedLock
 
 	// These are the last choice. Only Run's goroutine changes them.
 	head, final ref
@@ -61,16 +60,21 @@ func (f *Follower) Ready() error {
 }
 
 // isReadable shares one check between all the callers that arrived before it began.
+// It is false once the client has kept it, or the call that it waits behind, for readyFor.
 func (f *Follower) isReadable() bool {
 	g, arrived := &f.gate, time.Now()
 	if !g.open.Load() {
 		return false
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), readyFor)
+	defer cancel()
+	if !g.mu.lockUnlessStuck(ctx, readyFor) {
+		return false
+	}
+	defer g.mu.unlock()
 	if g.open.Load() && !g.checkedAt.After(arrived) {
 		g.checkedAt = time.Now()
-		if f.nodeObjects() || f.clientHasMoved() {
+		if f.nodeObjects() || f.clientHasMoved(ctx) {
 			g.open.Store(false)
 		}
 	}
@@ -94,9 +98,7 @@ func (f *Follower) nodeObjects() bool {
 }
 
 // clientHasMoved is false if the client does not answer, since it may come back where it was.
-func (f *Follower) clientHasMoved() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), readyFor)
-	defer cancel()
+func (f *Follower) clientHasMoved(ctx context.Context) bool {
 	head, err := f.Engine.soundHead(ctx)
 	if err == nil && head == f.gate.head {
 		err = f.restoreFinality(ctx)
@@ -116,8 +118,8 @@ func (f *Follower) restoreFinality(ctx context.Context) error {
 
 // choose sets the client's head, and its final block unless that is zero. Nothing else moves either.
 func (f *Follower) choose(ctx context.Context, head, final ref) error {
-	f.gate.mu.Lock()
-	defer f.gate.mu.Unlock()
+	f.gate.mu.lock()
+	defer f.gate.mu.unlock()
 	if head != f.gate.head {
 		f.gate.final = final
 	}
@@ -125,6 +127,10 @@ func (f *Follower) choose(ctx context.Context, head, final ref) error {
 	err := f.sendChoice(ctx, final)
 	if err == nil {
 		f.gate.final = final
+	}
+	if left := f.at.leaving; left != (ref{}) && left != head { // even after an error, since it may have moved
+		f.left.note(left)
+		f.at.leaving = ref{}
 	}
 	return err
 }

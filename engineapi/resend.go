@@ -37,15 +37,22 @@ func (p *Proxy) Resend(ctx context.Context) {
 	for sleep(ctx, resendPeriod); ctx.Err() == nil; sleep(ctx, resendPeriod) {
 		hadFailed := err != nil
 		if err = r.round(ctx, time.Now()); err != nil && !hadFailed && ctx.Err() == nil {
-			p.cfg.Log.Warn("some lost transactions may not be sent again", "error", err)
+			p.warnOfLoss(err)
 		}
 	}
+}
+
+func (p *Proxy) warnOfLoss(err error) {
+	p.cfg.Log.Warn("some lost transactions may not be sent again", "error", err)
 }
 
 type resender struct {
 	*Proxy
 	seen     ref          // the client's head when the ledger was last compared with it
+	final    uint64       // the number of its final block then
 	needless atomic.Int64 // in this round
+
+	inherited uint64 // the highest block that may have a transaction which an earlier run accepted
 }
 
 func (r *resender) round(ctx context.Context, now time.Time) error {
@@ -55,8 +62,9 @@ func (r *resender) round(ctx context.Context, now time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	pool, poolErr := r.readPool(ctx)
+	_, reclaimErr := r.reclaimer.run(ctx, r.seen != ref{} && r.final >= r.inherited)
 	if err := r.findSpent(ctx, now); err != nil {
-		return errors.Join(poolErr, err)
+		return errors.Join(poolErr, reclaimErr, err)
 	}
 	lingering := r.ledger.queues()
 	for sender, queue := range lingering {
@@ -83,14 +91,22 @@ func (r *resender) round(ctx context.Context, now time.Time) error {
 			}
 		}
 	})
-	return poolErr
+	return errors.Join(poolErr, reclaimErr)
 }
 
-// eachSender takes them in a random order.
+// eachSender takes them in a random order, but first those who have used this proxy in this run.
 func eachSender(queues map[common.Address][]*transaction, serve func([]*transaction)) {
 	var serving errgroup.Group
 	serving.SetLimit(sendersAtOnce)
+	var own, others [][]*transaction
 	for _, queue := range queues {
+		if slices.ContainsFunc(queue, func(t *transaction) bool { return t.callers != "" }) {
+			own = append(own, queue)
+		} else {
+			others = append(others, queue)
+		}
+	}
+	for _, queue := range append(own, others...) {
 		serving.Go(func() error {
 			serve(queue)
 			return nil
@@ -161,7 +177,10 @@ func (r *resender) findSpent(ctx context.Context, now time.Time) error {
 	if same != r.seen {
 		r.ledger.reorg(now)
 	}
-	r.seen = head
+	if r.seen == (ref{}) {
+		r.inherited = max(r.inherited, head.number)
+	}
+	r.seen, r.final = head, final.number
 	var newlySpent []*transaction
 	for queues := range slices.Chunk(slices.Collect(maps.Values(r.ledger.queues())), maxBatchCalls) {
 		calls, nonces := make([]rpc.BatchElem, len(queues)), make([]hexutil.Uint64, len(queues))

@@ -39,9 +39,11 @@ type forgetfulRollup struct {
 	ownLimit       int          // how many more the proxy may send under its own address
 	beforeVerdict  func(uint64) // is given each nonce
 	acceptsRepeats bool
-	noReceipts     bool          // so other transactions have spent the nonces
-	executed       common.Hash   // has a receipt even so
-	pending        hexutil.Bytes // of nonce 0, which the client's pool has after all
+	noReceipts     bool                // so other transactions have spent the nonces
+	executed       common.Hash         // has a receipt even so
+	pending        hexutil.Bytes       // of nonce 0, which the client's pool has after all
+	removed        [][][]hexutil.Bytes // the transactions of the branches that were left, each from block 1
+	follower       Follower
 }
 
 var errBroke = errors.New("insufficient funds")
@@ -50,7 +52,7 @@ func newForgetfulRollup(t *testing.T) *forgetfulRollup {
 	r, geth := &forgetfulRollup{t: t, pool: map[uint64]bool{}, head: 1, beforeVerdict: func(uint64) {}}, rpc.NewServer()
 	err := errors.Join(geth.RegisterName("eth", forgetfulClient{r}), geth.RegisterName("txpool", forgetfulClient{r}))
 	check(t, err)
-	r.Proxy, err = NewProxy(ProxyConfig{Node: client.New(serve(t, http.HandlerFunc(r.serveNode))), HTTP: serve(t, geth), Ready: func() error { return nil }, Log: slog.Default()})
+	r.Proxy, err = NewProxy(ProxyConfig{Node: client.New(serve(t, http.HandlerFunc(r.serveNode))), HTTP: serve(t, geth), Ready: func() error { return nil }, Reorgs: r.follower.Reorgs, Log: slog.Default()})
 	check(t, err)
 	r.wallet, err = rpc.Dial(serve(t, r.Proxy))
 	check(t, err)
@@ -235,17 +237,13 @@ func TestAReorgRevivesNoTransactionWhoseNonceAnotherHadSpent(t *testing.T) {
 }
 
 func TestATransactionInThePoolReplacesAWalletsOnlyIfItBidsMore(t *testing.T) {
-	at := func(price int64) hexutil.Bytes {
-		raw, _ := types.MustSignNewTx(senderKey, types.HomesteadSigner{}, &types.LegacyTx{GasPrice: big.NewInt(price)}).MarshalBinary()
-		return raw
-	}
 	for inPool, want := range map[int64]int64{1: 5, 50: 50} {
 		r := newForgetfulRollup(t)
-		check(t, r.wallet.Call(nil, sendMethod, at(5)))
-		r.locked(func() { r.pending = at(inPool) })
+		check(t, r.wallet.Call(nil, sendMethod, bid(5)))
+		r.locked(func() { r.pending = bid(inPool) })
 		check(t, r.round(t.Context(), time.Now()))
 		r.after("a reorg", func() {}, 1)
-		if kept := r.ledger.at(slot{sender: crypto.PubkeyToAddress(senderKey.PublicKey)}); kept.hash != crypto.Keccak256Hash(at(want)) {
+		if kept := r.ledger.at(slot{sender: crypto.PubkeyToAddress(senderKey.PublicKey)}); kept.hash != crypto.Keccak256Hash(bid(want)) {
 			t.Errorf("with a price of %d in the pool, the one of %d was not kept", inPool, want)
 		}
 	}

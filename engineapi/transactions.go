@@ -115,6 +115,19 @@ func (p *Proxy) pendingNonce(ctx context.Context, account common.Address) (nonce
 	if p.isCatchingUp() {
 		return 0, errCatchingUp
 	}
-	err := p.rpc.CallContext(ctx, &nonce, nonceMethod, account, rpc.PendingBlockNumber)
-	return hexutil.Uint64(p.ledger.firstFreeNonce(account, uint64(nonce))), err
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err := p.rpc.CallContext(ctx, &nonce, nonceMethod, account, rpc.PendingBlockNumber); err != nil {
+		return 0, err
+	}
+	// The ledger must have what any reorg so far has removed. The second check waits for one that is under way.
+	if !p.reclaimer.retired.Load() && p.isCatchingUp() {
+		return 0, errCatchingUp
+	}
+	if finished, err := p.reclaimer.run(ctx, false); !finished {
+		return 0, errCatchingUp
+	} else if err != nil {
+		p.warnOfLoss(err)
+	}
+	return hexutil.Uint64(p.ledger.firstFreeNonce(account, uint64(nonce))), nil
 }

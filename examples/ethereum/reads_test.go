@@ -34,7 +34,7 @@ import (
 func (p *provider) wallet() *ethclient.Client { return p.dial(p.startProxy()) }
 
 func (p *provider) startProxy() (url string) {
-	proxy, err := engineapi.NewProxy(engineapi.ProxyConfig{Node: p.follower.Node, HTTP: p.toHTTP.url, WebSocket: p.geth.WSEndpoint(), Ready: p.follower.Ready, Epoch: p.follower.Epoch, Log: p.follower.Log})
+	proxy, err := engineapi.NewProxy(engineapi.ProxyConfig{Node: p.follower.Node, HTTP: p.toHTTP.url, WebSocket: p.geth.WSEndpoint(), Ready: p.follower.Ready, Epoch: p.follower.Epoch, Reorgs: p.follower.Reorgs, Log: p.follower.Log})
 	p.check(err)
 	p.background(p.Context(), proxy.Resend)
 	url, err = p.serve(0, proxy)
@@ -328,4 +328,32 @@ func readsTheFinalStateOfANewGeth(p *provider) {
 	wallet := p.wallet()
 	p.awaitHead(wallet)
 	p.check(wallet.Client().Call(nil, "eth_getBalance", payee, "finalized"))
+}
+
+func TestWalletsAreRefusedWhileGethStallsInAChoiceOfHead(t *testing.T) {
+	testmark.Slow(t)
+	p := newArchiveProvider(t)
+	wallet := p.wallet()
+	p.advance(1)
+	p.awaitHead(wallet)
+	stalled, stall := context.WithCancel(t.Context())
+	resumed, resume := context.WithTimeout(t.Context(), 20*time.Second) // before the follower would give the call up
+	defer resume()
+	p.intercept(p.toEngine, func(method string) any {
+		if strings.HasPrefix(method, "engine_forkchoiceUpdated") {
+			stall()
+			<-resumed.Done()
+		}
+		return nil
+	})
+	p.advance(1)
+	<-stalled.Done()
+	for range 5 { // of which only the first may wait
+		p.expectRefusal(wallet)
+	}
+	if p.follower.Ready() == nil || resumed.Err() != nil {
+		t.Error("the refusals did not come during the stall")
+	}
+	resume()
+	p.awaitHead(wallet)
 }

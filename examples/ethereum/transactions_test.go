@@ -6,6 +6,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestATransactionThatWasAcceptedWhileGethWasDownOutlivesAHandover(t *testing.T) {
@@ -31,4 +33,28 @@ func TestATransactionThatWasAcceptedWhileGethWasDownOutlivesAHandover(t *testing
 		_, _, err := p.sequencer.TransactionByHash(t.Context(), tx.Hash())
 		return err
 	})
+}
+
+func TestAPaymentOutlivesARestartOfTheProxyAndAReorgThatIsTooDeepForGethsPool(t *testing.T) {
+	testmark.Slow(t)
+	const depth = 70
+	p := newArchiveProvider(t)
+	p.stallFinality()
+	p.advance(1)
+	payment := p.send(&payee, 1, nil).TxHash
+	p.advance(depth - 1)
+	p.awaitBalance(1)
+	p.stopFollower()
+	p.check(p.sequencer.Client().Call(nil, "dev_reorg", depth))
+	p.startFollower()
+	p.awaitBalance(0) // so the proxy never sees the old branch
+
+	wallet := p.wallet()
+	p.await("the leader to have it", func() error {
+		_, _, err := p.sequencer.TransactionByHash(t.Context(), payment)
+		return err
+	})
+	if nonce, err := wallet.PendingNonceAt(t.Context(), faucet); err != nil || nonce != 1 {
+		t.Errorf("the pending nonce is %d, %v", nonce, err)
+	}
 }

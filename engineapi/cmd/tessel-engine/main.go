@@ -84,7 +84,7 @@ func (s settings) run(ctx context.Context, log *slog.Logger) error {
 }
 
 func (s settings) followAndServe(ctx context.Context, follower *engineapi.Follower) error {
-	proxy, err := engineapi.NewProxy(engineapi.ProxyConfig{Node: follower.Node, HTTP: s.HTTP.url, WebSocket: s.WS.url, Ready: follower.Ready, Epoch: follower.Epoch, Log: follower.Log})
+	proxy, err := engineapi.NewProxy(engineapi.ProxyConfig{Node: follower.Node, HTTP: s.HTTP.url, WebSocket: s.WS.url, Ready: follower.Ready, Epoch: follower.Epoch, Reorgs: follower.Reorgs, Log: follower.Log})
 	if err != nil {
 		return err
 	}
