@@ -33,8 +33,8 @@ Not tried: sending less until the uplink has been measured, which would slow eve
 
 ## Tests
 
-`peerset.TestABootstrapThatMayBeThinKeepsFewInboundPeersWhileANetworkStarts` has the rule. In world 9171 no node was then late for this reason, in three runs.
-World 9186 still fails, by 12 to 36 nodes in three runs, and is expected to in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`. So the gain there is not certain.
+The rule's test was deleted with it. In world 9171 no node was then late for this reason, in three runs.
+World 9186 still fails, by 12 to 36 nodes in three runs, and may in `steady.TestNodesOfWorld9186ReachTheTipAndStayThere`. So the gain there is not certain.
 
 In a later run of it, 20 nodes were first live over 40 s after the start, the last after 61 s. Of four that were traced, three had 3 to 10 peers, and all four were refused or evicted by full listeners. Three had peers go silent.
 So what is left there may be the shortage of listeners, of which there are about 47 with 1.3 Mbit/s each, more than the bootstraps.

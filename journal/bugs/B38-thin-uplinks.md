@@ -42,8 +42,7 @@ and more feeders, nearer feeders, other horizons for invitations, and turning le
 
 ## Tests
 
-`TestBugNodesReachTheTipAndStayThere` has the first cases, and `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo` passes. `lean_test.go`, `invite_test.go` and `leeches_test.go` in `fetch` have the rules and the attacks on them.
-`feeders_test.go` has the order of scarce and old blocks, and the earlier second request.
+In `lab/steady`, `TestNodesReachTheTipAndStayThereOnThinUplinks`, `TestNodesReachTheTipAndStayThereOnAQuickChain` and `TestNodesReachTheTipAndStayThereAmongFewListeners` have the first cases, and `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo` passes. The unit tests of these rules were deleted with the modes.
 The outside check's `clumps` passes on 39 real processes, in one run at `7e532639`: all were at the tip by 51 s, and the worst lag in the last third was 2.8 s.
 
 Simulated, with the worst lag in the last minute. The limit is 6 s, and a node may begin to refuse from about 5.4. No rule was tuned on the seeds from 101.
@@ -59,7 +58,7 @@ Simulated, with the worst lag in the last minute. The limit is 6 s, and a node m
 
 Most of these were run before the last two changes. Seed 1 of `few-listeners` once failed, at 5.9 s, by the last node in the relay; that led to the rule for a node among lean peers.
 
-World 9171 is in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`, where it may fail. A whole block takes 0.25 s of an uplink and about 0.45 s a hop, and a clump has four, so little is left to gain but by passing on parts of blocks.
+World 9171 is in `TestNodesOfWorld9171ReachTheTipAndStayThere`, where it may fail. A whole block takes 0.25 s of an uplink and about 0.45 s a hop, and a clump has four, so little is left to gain but by passing on parts of blocks.
 
 ## Cost
 
@@ -71,10 +70,10 @@ On 100 simulated nodes, `sybil-90`, `swallow` and `starve` have a p99 within 3% 
 ## Review
 
 Someone who did not write the first form of the fix read it, and aimed tests at it. Three faults were found and fixed: [B175](B175-thin-askers.md), [B176](B176-fresh-names.md) and [B177](B177-lean-and-held.md).
-A lean node followed reorgs of up to 70 blocks, and finality to a lighter branch, to exactly the tip, and blamed nobody (`lean_chain_test.go`). Restarts, and the memory and work that the three messages cause, were checked only by reading.
+A lean node followed reorgs of up to 70 blocks, and finality to a lighter branch, to exactly the tip, and blamed nobody. Restarts, and the memory and work that the three messages cause, were checked only by reading.
 
 No supplied test was weakened. `lab/steady` has the same scenarios, seed and limits, and more cases.
-`TestFeedersThatDripDoNotFillALeanNodesLink` came with the fix, and was later changed from one run to the mean of 24. It no longer bounds a single run, but it fails without its defence.
+A test of feeders that drip came with the fix, and was deleted with the modes.
 
 Another attacked the later rules in the simulator, with the new behaviours `feign-away` and `feign-thin`, and did not break them. Each figure is from one run.
 

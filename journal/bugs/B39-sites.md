@@ -35,8 +35,8 @@ Followers keep their far connections: in 20081 they have only about eight each, 
 
 ## Tests
 
-`TestBugNodesReachTheTipAndStayThere` has the first cases, and the new `crowded-site` and `sequencer-site`. `backoff_test.go` and `lean_test.go` in `fetch` have the waiting and the false leaders,
-`shared_test.go` in `datagram` the verdict, and the relay's `uplink_test.go` the grants. `leader_test.go` has fitness and the leader's catching up, and `site_test.go` the mates.
+In `lab/steady`, `TestNodesReachTheTipAndStayThereInASite`, `TestNodesReachTheTipAndStayThereInACrowdedSite`, `TestNodesReachTheTipAndStayThereWithTheSequencerInASite` and `TestNodesOfWorld20159ReachTheTipAndStayThere` have the cases.
+`shared_test.go` in `datagram` has the verdict, and the relay's `uplink_test.go` and `toll_test.go` the grants and the tolls. The tests of leaders were deleted with the modes.
 
 Simulated, with the worst lag in the last minute. The limit is 6 s.
 

@@ -55,10 +55,10 @@ In 610018, one traced node without UDP took 5 to 13 s for each block that it fet
 
 ## Tests
 
-`bursts` in `TestBugNodesReachTheTipAndStayThere` is still expected to fail, and `runs-fill-downlinks` and `too-thin-for-chunks` may. On four seeds, simulated, 28 to 49 nodes failed; they were live for 91 to 96% of the time, and at worst 7.9 to 9.4 s behind.
+In `lab/steady`, `TestNodesReachTheTipAndStayThereInBursts`, `TestNodesReachTheTipAndStayThereOnFullDownlinks` and `TestNodesReachTheTipAndStayThereOnDownlinksTooThinForChunks` may fail, within [bounds](../bounds-on-open-stalls.md). With the first fix, on four seeds of `bursts`, simulated, 28 to 49 nodes failed; they were live for 91 to 96% of the time, and at worst 7.9 to 9.4 s behind.
 World 9018 on 60 nodes was live for 60% of the time and up to 38 s behind, and 610018 on 40 nodes for 69% and up to 52 s, in one run each.
 
-The rule also cures a thin network whose publisher was cut off, which `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo` holds. `lean_test.go` in `fetch` has its two limits.
+The rule also cures a thin network whose publisher was cut off, which `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo` holds.
 
 ## Cost
 

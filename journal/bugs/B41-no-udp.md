@@ -25,7 +25,7 @@ Tried, and dropped: waiting for 5 s of lateness, or even for a lag of 1.5 s, whi
 
 ## Tests
 
-`streams_test.go` in `fetch` has the rules. `no-udp` in `TestBugNodesReachTheTipAndStayThere` passes, and `narrowing` and `no-udp-large` may fail. The last runs for 150 s, like `no-udp`, and in five seeds of eight its nodes were then still catching up.
+The unit tests of these rules were deleted with the modes. `no-udp` in `steady.TestNodesReachTheTipAndStayThereWithoutUDP` passes, and `narrowing` and `no-udp-large` may fail. The last runs for 150 s, like `no-udp`, and in five seeds of eight its nodes were then still catching up.
 Simulated, with the worst lag in the last minute:
 
 | Scenario | Before | Now |
@@ -34,7 +34,7 @@ Simulated, with the worst lag in the last minute:
 | `narrowing` | 23 to 28 s | 1.7 to 5.2 s on 11 seeds that were not tuned on, and 10.8 on a twelfth |
 | `no-udp-large` | 123 and 140 s | 5.2, 51 and 29 s on seeds 1 to 3. Run for 240 s, 4.0 to 8.4 s on 6 seeds, of which 2 failed |
 
-World 9041 may fail in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`, by one node at 6.1 to 7.7 s, where six were up to 16 s behind. That node's uplink falls from 57 Mbit/s to 1.9, and to 0.09 for 1.1 s in every 2.8.
+World 9041 may fail in `TestNodesOfWorld9041ReachTheTipAndStayThere`, by one node at 6.1 to 7.7 s, where six were up to 16 s behind. That node's uplink falls from 57 Mbit/s to 1.9, and to 0.09 for 1.1 s in every 2.8.
 
 Since B780 and [B781](B781-answers-behind-chunks.md), `no-udp-large` was 1.6 to 2.8 s behind in three draws of six, and in the others one node was still catching up.
 `TestBugNodesWithoutUDPStayAtTheTipWhenTheirDownlinksNarrow` may fail, by 6 to 8 s. It is world 770098 in small: a node in the relay cannot see that its downlink is full, so it leaves only when it is over 4 s late.

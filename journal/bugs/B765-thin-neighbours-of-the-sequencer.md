@@ -23,7 +23,7 @@ Not tried: the publisher could tell its near peers. But any near liar could say 
 
 ## Tests
 
-`sequencer-site-thin` in `TestBugNodesReachTheTipAndStayThere` is expected to fail. In three simulated takes 53 to 56 of 66 nodes did, by 31 to 44 s.
+`sequencer-site-thin` in `steady.TestNodesReachTheTipAndStayThereWithTheSequencerInASite` may fail, within [a bound](../bounds-on-open-stalls.md). With the modes, in three simulated takes 53 to 56 of 66 nodes did, by 31 to 44 s.
 [B766](B766-tiers-before-age.md) to [B769](B769-lean-for-one-old-block.md) have not changed that: 53 fail, by 37 s. The world itself falls behind as a whole in one take of three, with those fixes and without.
 
 ## Cost
