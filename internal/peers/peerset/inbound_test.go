@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/peers/addrbook"
 	"github.com/tessel-network/tessel/internal/peers/reputation"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -196,6 +198,25 @@ func TestFloodsStayBounded(t *testing.T) {
 		now, _ := r.book.Len()
 		if x.peer != nil || len(x.heard) > ownMessageBurst+2 || len(sent[*wire.Addresses](x)) > answerBurst || now != known {
 			t.Errorf("%s: connected %v, %d replies, %d addresses learned", name, x.peer != nil, len(x.heard), now-known)
+		}
+	}
+}
+
+func TestAFloodOfWholeSegmentsIsCutOffSoonerThanOneOfChunks(t *testing.T) {
+	keys := refchain.NewNetwork(1)
+	s, err := segment.Sign(keys.Genesis.Network(), keys.SequencerKey, segment.Fields{}, segment.Content{Transactions: []byte{1}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []*segment.Chunk{s.Chunk(0), s.Whole()} {
+		r, _ := settled(t)
+		x := r.crowd(1, 1, near)[0]
+		r.call(x, wire.ForRandom)
+		for p, i := x.peer, 0; i < messageBurst/2; i++ {
+			r.Received(p, &wire.Chunk{Chunk: c})
+		}
+		if dropped := x.peer == nil; dropped != c.IsWhole() {
+			t.Errorf("whole segments: %v, dropped: %v", c.IsWhole(), dropped)
 		}
 	}
 }

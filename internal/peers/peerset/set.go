@@ -203,6 +203,9 @@ func (s *Set) Received(p *machine.Peer, m wire.Message) {
 	}
 	// The time of the last tick is exact enough, and this is the hot path.
 	c.activity.heard = s.ticked
+	if chunk, ok := m.(*wire.Chunk); ok && chunk.Chunk.IsWhole() {
+		c.messages.Spend(wholeSegmentMessages - 1)
+	}
 	own := m.Kind() < wire.KindAnnounce
 	switch {
 	// Defence: pings and the like are rate-limited (CVE-2023-40591).
