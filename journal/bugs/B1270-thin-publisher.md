@@ -26,6 +26,8 @@ None.
 
 The last is no fix, since real sites need that belief, and it took the median lag from 0.4 s to 1.7. It shows where to look.
 
+[A later attempt](../five-stalls-and-a-crowded-site.md) traced more of the cause, and has a fix that is not yet safe.
+
 ## Tests
 
 `steady.TestNodesStayAtTheTipBehindAThinPublisher` fails. It is marked as failing only sometimes, since the margin is small and any change of policy draws the run anew.

@@ -52,6 +52,8 @@ These were tried on 5518215 with 40 nodes and seed 1, and dropped. With none of 
 | No block is fetched as well for 2 s after the downlink was full | 12 | 10.4 |
 | No node ever believes in a shared link | 4 | 27.3 |
 
+[A later attempt](../five-stalls-and-a-crowded-site.md) traced more of the cause, and has a fix that is not yet safe.
+
 ## Tests
 
 `steady.TestNodesOfARandomWorldWithThinUplinksGoLiveAndKeepUp` runs the small 5518215, and is expected to fail. It shows late nodes and slow starts, but none that never goes live. The whole worlds take nine and eleven minutes of CPU, and are not in CI.

@@ -27,6 +27,8 @@ In two more draws of seed 1 it was 22 and 42 s. In the second the publisher had 
 
 In six further draws it was 17 to 25 s in five, and over 35 s in one. With pulls declined in a backlog as well, two of those six were over 35 s, so that was dropped again.
 
+[A later attempt](../five-stalls-and-a-crowded-site.md) traced more of the cause, and has a fix that is not yet safe.
+
 ## Tests
 
 `relay.TestAPublisherThatFindsItsUplinkThinTakesBackTheQueuedChunksOfSmallBlocks` has the rule, and `steady.TestANetworkGoesLiveBehindAThinPublisherOfTinyBlocks` the scenario.

@@ -40,6 +40,8 @@ The transport measures an uplink by its answers. [The threat model](../attack-ca
 Tried, and dropped: asking uninvited for the oldest block, which took the mean lag from 1.7 s to 6; turns by the bytes that were asked for alone, which starved the node that needed most;
 and more feeders, nearer feeders, other horizons for invitations, and turning lean at once when 6 s late, none of which gained anything. World 9171 is no better with the rules for sites switched off.
 
+[A later attempt](../five-stalls-and-a-crowded-site.md) traced more of the cause, and has a fix that is not yet safe.
+
 ## Tests
 
 In `lab/steady`, `TestNodesReachTheTipAndStayThereOnThinUplinks`, `TestNodesReachTheTipAndStayThereOnAQuickChain` and `TestNodesReachTheTipAndStayThereAmongFewListeners` have the first cases, and `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo` passes. The unit tests of these rules were deleted with the modes.

@@ -36,6 +36,8 @@ A pull across a shared link is now declined only while that link has a queue, wh
 
 What is left is the wait before each pull across the link, which is over 2 s on average.
 
+[A later attempt](../five-stalls-and-a-crowded-site.md) traced more of the cause, and has a fix that is not yet safe.
+
 ## Tests
 
 `TestBugLiarsWithinASiteDoNotKeepItBehind` in `lab/steady` is expected to miss the scenario's limit on some of six seeds, and must stay within [a bound](../bounds-on-open-stalls.md). `relay.TestAPullAcrossASharedLinkIsDeclinedOnlyWhileThatHasAQueue` has the fix.
