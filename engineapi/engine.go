@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"time"
 
@@ -29,12 +30,23 @@ type Engine struct{ rpc *rpc.Client }
 
 // NewEngine takes an HTTP URL, and the secret that the client reads from its JWT file. It connects when it is first used.
 func NewEngine(url string, secret [32]byte) (*Engine, error) {
-	c, err := rpc.DialOptions(context.Background(), url, rpc.WithHTTPAuth(func(h http.Header) error {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.DialContext = dialWithoutLinger
+	c, err := rpc.DialOptions(context.Background(), url, rpc.WithHTTPClient(&http.Client{Transport: transport}), rpc.WithHTTPAuth(func(h http.Header) error {
 		token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"iat": time.Now().Unix()}).SignedString(secret[:])
 		h.Set("Authorization", "Bearer "+token)
 		return err
 	}))
 	return &Engine{c}, err
+}
+
+// dialWithoutLinger keeps the kernel from delivering a call that has been given up, which could undo a later one.
+func dialWithoutLinger(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: callTimeout}).DialContext(ctx, network, address)
+	if err == nil {
+		_ = conn.(*net.TCPConn).SetLinger(0) // fails only if the connection has already ended
+	}
+	return conn, err
 }
 
 func (e *Engine) call(ctx context.Context, result any, method string, params ...any) error {

@@ -207,7 +207,7 @@ func (f *Follower) resume(ctx context.Context, node api.Status) error {
 	}
 	at := f.at
 	if at.head != f.gate.head {
-		f.gate.open.Store(false)
+		f.endEpoch()
 	} else if at.final.number < f.gate.final.number {
 		at.final = f.gate.final
 	}

@@ -1,11 +1,16 @@
 package engineapi
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
+	"io"
 	"math/big"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/beacon/engine"
@@ -42,5 +47,32 @@ func TestAMovedChainsFirstBlockMakesTheOldChainsLastOneFinal(t *testing.T) {
 	f := &Follower{Node: client.New(nodeAndClient.URL), Engine: e, at: &position{version: 3}}
 	if err := f.finalize(t.Context(), chain.Ref{Height: 9_000_000, Hash: chain.Hash{2}}); err != nil || f.at.final != last {
 		t.Errorf("the final block is %v: %v", f.at.final, err)
+	}
+}
+
+func TestACallThatIsGivenUpHasItsConnectionReset(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	e, err := NewEngine("http://"+listener.Addr().String(), [32]byte{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	go func() { _ = e.choose(ctx, 3, ref{}, ref{}) }()
+	conn, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if _, err := conn.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	giveUp()
+	if _, err := io.ReadAll(conn); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the connection ended with %v, so what it had not delivered would still come", err)
 	}
 }

@@ -12,9 +12,11 @@ A choice of head timed out, and geth carried it out when it woke. The follower h
 
 A choice that gets no answer ends the epoch, and closes the gate until a whole step has succeeded.
 
+A tester (a model) of that fix cut the link for 33 s (`t-fixa/01`). The kernel delivered the abandoned choice 20 s after wallets had subscribed again. So a call that is given up now resets its connection, and the epoch also ends whenever geth is found at another head than it was given. A proxy in front of geth that held a request for so long could still repeat a log; that was not tried.
+
 ## Tests
 
-`TestNoFilterOutlastsAChoiceOfHeadThatGethHasNotAnswered` in `examples/ethereum`, which was seen to fail without the fix.
+`TestNoFilterOutlastsAChoiceOfHeadThatGethHasNotAnswered` in `examples/ethereum`, and `engineapi.TestACallThatIsGivenUpHasItsConnectionReset`. Each was seen to fail without its fix.
 
 ## Cost
 
