@@ -12,9 +12,11 @@ A plain call displaced a subscriber only if a sample of 33 connections had no pl
 
 Plain connections are counted. While they have under an eighth of the places, a new one displaces a subscriber or an idle connection, and never a call that is at work.
 
+At first idle connections counted too, and a quiet subscriber was picked before them. A tester (a model) of the fix then had over half of its calls refused (`t-fixa/02`). Idle ones now count for nothing, and go first.
+
 ## Tests
 
-`jsonrpc.TestPlainCallsGetTheirShareOfThePlacesFromSubscribers`, which was seen to fail without the fix.
+`jsonrpc.TestPlainCallsGetTheirShareOfThePlacesFromSubscribers` and `TestIdleConnectionsDoNotUseUpThePlainCallsShare`. Each was seen to fail without its fix.
 
 ## Cost
 

@@ -108,15 +108,16 @@ func (c *conn) isIdle(now time.Time) bool {
 // leastDeserving samples the connections that are not candidates. Of the caller that has most, it picks
 // the one that has been quiet longest. While plain connections are few, it spares those that are at work.
 func (t *callerTable) leastDeserving() (worst *conn, fewPlain bool) {
-	fewPlain, now := t.hasFewPlain(), time.Now()
-	spared := func(c *conn) bool { return fewPlain && c.lasting.Load() == 0 && !c.stalled(now) && !c.isIdle(now) }
+	now := time.Now()
+	fewPlain = t.hasFewPlain(now)
+	spared := func(c *conn) bool { return fewPlain && c.isPlainAndAtWork(now) }
 	for drawn := 0; drawn <= evictionSample; {
 		c := t.connections[rand.N(len(t.connections))]
 		if c.entry.candidate {
 			continue
 		}
 		drawn++
-		if worst == nil || spared(worst) || (!spared(c) && ranksWorse(c, worst)) {
+		if worst == nil || spared(worst) || (!spared(c) && ranksWorse(c, worst, now)) {
 			worst = c
 		}
 	}
@@ -126,10 +127,14 @@ func (t *callerTable) leastDeserving() (worst *conn, fewPlain bool) {
 // plainShare is the part of the places that plain calls may take from connections that subscribe or wait.
 const plainShare = 8
 
-func (t *callerTable) hasFewPlain() bool {
+func (c *conn) isPlainAndAtWork(now time.Time) bool {
+	return c.lasting.Load() == 0 && !c.stalled(now) && !c.isIdle(now)
+}
+
+func (t *callerTable) hasFewPlain(now time.Time) bool {
 	plain := 0
 	for _, c := range t.connections {
-		if !c.entry.candidate && c.lasting.Load() == 0 {
+		if !c.entry.candidate && c.isPlainAndAtWork(now) {
 			plain++
 		}
 	}

@@ -116,6 +116,17 @@ func TestPlainCallsGetTheirShareOfThePlacesFromSubscribers(t *testing.T) {
 	}
 }
 
+func TestIdleConnectionsDoNotUseUpThePlainCallsShare(t *testing.T) {
+	f := serveFew(t)
+	for range testPlaces {
+		f.hear(f.dial(), call("sub", "null"), `"result":1`)
+	}
+	for range testPlaces {
+		f.lastActive(-time.Hour)
+		f.expectStatus(f.connectFrom(1), "", http.StatusOK)
+	}
+}
+
 func TestARequestWhoseConnectionIsDisplacedIsToldSo(t *testing.T) {
 	f := serveWith(t, Config{Connections: 1})
 	conn := f.connectFrom(2)

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 )
 
 // caller is an IPv4 address or an IPv6 /64, which is what a single host can choose from.
@@ -55,8 +56,11 @@ func callerPrefix(address netip.Addr) netip.Prefix {
 
 func prefixOf(from net.Addr) netip.Prefix { return callerPrefix(addressOf(from)) }
 
-// ranksWorse compares two connections by how many their callers have, and then by which has been quiet for longer.
-func ranksWorse(a, b *conn) bool {
+// ranksWorse compares two connections by how many their callers have, then by which is idle, and then by which has been quiet for longer.
+func ranksWorse(a, b *conn, now time.Time) bool {
+	if idle := a.isIdle(now); a.caller.connections == b.caller.connections && idle != b.isIdle(now) {
+		return idle
+	}
 	return cmp.Or(a.caller.connections-b.caller.connections, cmp.Compare(b.activeAt.Load(), a.activeAt.Load())) > 0
 }
 
