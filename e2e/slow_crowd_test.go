@@ -14,7 +14,7 @@ import (
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
-// The real server on the real transport, with the least budget. Each of the crowd takes 128 kbit/s,
+// The real server on the real transport, with a budget of 96 MiB. Each of the crowd takes 128 kbit/s,
 // and so keeps its first answer for over a minute. Their answers are twice what the server has room for.
 func TestBugASlowCrowdDoesNotKeepAServerFromAQuickPeer(t *testing.T) {
 	testmark.Long(t)

@@ -20,7 +20,7 @@ Neither of the last two means that the fault is gone.
 | `K24` | Among over 128 fragments that could win, a fold drops the tip that should | [B1260](bugs/B1260-fold-drops-the-winner.md) |
 | `K25` | The repair of a large state may never end, since a salvage is not resumed and lost parts are fetched one by one | Not reproduced. On real processes a repair of 20,000 parts in 600 MB ended with every key right, through a kill, and took 58 s of CPU after the restart (one run). It began at 0.3 MB/s and ended at 2, since each chunk goes through the whole list of parts. So a million parts would take hours, and P13 sets no time. A restart before the first part has come repeats the salvage, which costs only time. No state of full size was tried |
 | `K26` | The disk fills while finality stalls | Allowed by P17: a node keeps "its finalized block and all above it". P11 says how it stops on a full disk |
-| `K27` | No budget counts quic-go's tables, the peers' reserves, segments or a catch-up's window | [B1760](bugs/B1760-siege-passes-the-memory-bound.md), fixed |
+| `K27` | No budget counts quic-go's tables, the peers' reserves, segments or a catch-up's window | [B1760](bugs/B1760-siege-passes-the-memory-bound.md), partly open |
 | `K29` | A valid block can make a node read gigabytes. Entries whose paths share 64 bits may not fit a snapshot's chunk | The reads are allowed: P16 bounds "buckets" and "memory", and not time. The chunk is not yet tried, since finding such keys takes about 2^64 hashes |
 | `K30` | Handshakes from new hosts have no limit on processor time, and about 46,000 addresses that stall them keep new inbound peers out | [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) for the stalled handshakes. Processor time is allowed by P54, which forbids only what is "beyond the threat model's bounds", and that sets none here |
 | `K31` | Any caller can keep a scan going for a day, which holds 75 GB | Allowed by P96: a scan "outlasts finality and pruning for as long as its caller asks", while the node has 1 GiB of disk free |

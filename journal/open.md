@@ -9,29 +9,24 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 |---|---|---|---|
 | [B1122](bugs/B1122-retired-key-proves-freshness.md) | A thief with a retired key, if it is a starting node's only source, can make it answer from a forged chain. A `finalHeight` in the genesis, or a checkpoint past the rotation, prevents that. | partly open | 3: P24, P53 |
 | [B1013](bugs/B1013-majority-on-old-disks.md) | A group cannot detect that a majority has returned on old disks at once, and loses the confirmed blocks that no machine still has. | partly open | 2: P90 |
-| [B1044](bugs/B1044-old-disks-sign-rivals.md) | It then also signs rivals of confirmed blocks that only unreachable peers have. | partly open | 2: P90 |
+| [B1044](bugs/B1044-old-disks-sign-rivals.md) | It then also signs a rival of a confirmed block that no node has, or whose holders are all silent while another peer answers. | partly open | 2: P90 |
 | [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the whole chain, if a value that it has lost is overwritten before its repair. | partly open | 2: P13, P18 |
 | [B1177](bugs/B1177-damage-that-costs-sound-state.md) | Two faults in one record, or damage just before an upgrade, can cost sound parts of the state too. | partly open | 2: P13 |
-| [B1432](bugs/B1432-swapped-pages-cost-the-buckets.md) | If two files of the state are swapped after a crash, the node deletes sound parts of it. | partly open | 2: P13 |
-| [B1420](bugs/B1420-any-peer-cost-the-only-state.md) | A node with a checkpoint gives up a state whose history is lost for a peer that proves one chunk and then leaves. It has none until another supplies it. | partly open | 2: P13 |
-| [B1430](bugs/B1430-state-given-up-for-a-useless-download.md) | A node without a checkpoint that has lost its state's history may give that state up for a peer's which it then cannot use. It must replay the chain, or be given a checkpoint. | partly open | 2: P13, P18 |
-| [B1548](bugs/B1548-salvage-fails-on-recent-history.md) | After damage to several of its files, a node can stop where it should repair its state. Moving `state/` away has it build or fetch that again. | partly open | P13 |
 | [B1136](bugs/B1136-wrong-checkpoint-costs-the-directory.md) | A node that has applied a losing branch under a wrong `--checkpoint` needs an empty directory. | partly open | P69 |
 | [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
 | [B1014](bugs/B1014-restart-while-one-is-gone.md) | A group of three waits for its operator if one member is gone and another restarts. | open | P91 |
 | [B1052](bugs/B1052-hung-program-keeps-the-lead.md) | A committed invalid block, or a heavier header whose payload nobody has, stops the chain until an operator acts. | partly open | P91 |
 | [B1342](bugs/B1342-starved-leaders-lose-their-lease.md) | On processors that are badly starved, a group confirms next to nothing. | partly open | P91 |
 | [B1210](bugs/B1210-reorg-during-certify.md) | If a certificate's submission goes unanswered and a reorg then removes its block, finality waits until the operator forces it. | partly open | P89 |
-| [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node without pins, if it is cut off with a neighbour, approves a certificate for a dead branch. With a second watcher, that halts nodes. | partly open | P89 |
+| [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node without pins, if it is cut off with at least half of its peers, approves a certificate for a dead branch. With a second watcher, that halts nodes. | partly open | P89 |
 | [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md) | A geth of the default scheme that is killed within a chain's first 129 blocks follows again only after a clean restart. The guide's scheme avoids it. | partly open | docs/execution-clients.md |
-| [B1269](bugs/B1269-slow-disk-never-begins-a-snapshot.md) | A node with a very slow disk may never begin to fetch the state, if over 128 blocks come during each of its commits. | partly open | 5: P41 |
 | [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 64 kbit/s or less, a node with several peers can stay behind a large block for good. | partly open | 5: P41, P42 |
 | [B1267](bugs/B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip. The node falls ever further behind for as long as the crowd stays. | open | 5: P41, P42 |
 | [B310](bugs/B310-appointments-with-a-stranger.md) | Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
 | [B141](bugs/B141-asked-crowd.md) | About 100 hostile peers that leave answers unfinished can keep a node from taking full blocks from a peer that dialled it: for 16 minutes if that needs 30 s for one, and for hours if it is far slower. Pin a peer that can be dialled. | partly open | 5: P41, P55, P83 |
 | [B1323](bugs/B1323-random-worlds.md) | In about one simulated random network in ten, some nodes are seconds late or slow to go live. On a heavy chain, one without UDP may never go live, or stay behind. | open | 5: P41, P42 |
 | [B1325](bugs/B1325-real-costs.md) | A node with a slow disk and a thin link, or with a very slow disk, catches up late. | partly open | 5: P41, P42 |
-| [B1268](bugs/B1268-every-path-thin.md) | A node whose every path is thin falls half a minute behind, though together they suffice. It takes only plain use, and the node refuses queries meanwhile. | open | 5: P42 |
+| [B1268](bugs/B1268-every-path-thin.md) | A node whose every path is thin is up to 50 s behind at first, and one in five needs up to two and a half minutes to stay at the tip. | partly open | 5: P42 |
 | [B38](bugs/B38-thin-uplinks.md) | Among hundreds of nodes whose uplinks have under three times the rate of a chain of blocks of 10 to 50 KB, nearly all can be 10 to 40 s behind for minutes after a cold start. A hundred such nodes keep up. Uplinks of over three times what the relay takes avoid it. | partly open | 5: P42 |
 | [B39](bugs/B39-sites.md) | A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain. | partly open | 5: P42 |
 | [B200](bugs/B200-thin-bootstraps.md) | If hundreds of nodes start at once, and the few that listen are all thin, one in twenty-five is not live for 30 to 60 s. Give them a listener with a wide uplink as a bootstrap. | partly open | 5: P41 |
@@ -48,11 +43,9 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1500](bugs/B1500-inherited-blocks.md) | Nodes are over 3 s late after a standby inherits a second's worth of full blocks. | open | 5: P42 |
 | [B1271](bugs/B1271-link-falls-to-the-least.md) | A node whose downlink falls to 1.6 times the chain's rate is now and then 7 s behind. It is rare, and the node goes on answering. | open | 5: P42 |
 | [B931](bugs/B931-headers-beside-a-crowd.md) | Tens of long signed branches side by side take headers past their share of memory, and a thousand can take a node past its bound. | partly open | P50, P54, P77 |
-| [B1422](bugs/B1422-unknown-hash-reads-the-index.md) | Beyond some 45 million blocks, one call for an unknown hash takes more than its 2 s. | open | P59 |
-| [B1263](bugs/B1263-one-proof-reads-the-state.md) | After a reorg has undone a state's growth, or in history that an earlier version wrote, one proof at an early height can read much of the state. | partly open | P59 |
+| [B1760](bugs/B1760-siege-passes-the-memory-bound.md) | With the least `--memory`, on many starved cores, hostile peers and callers together can take a node a few MiB past its bound. | partly open | P50 |
 | [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) | About 46,000 addresses in hundreds of subnets can keep every new inbound peer out. | partly open | P55 |
 | [B1261](bugs/B1261-liar-at-the-same-address.md) | A node at the tip refuses a newcomer if a banned liar shares its IP address. | partly open | P55 |
-| [B1502](bugs/B1502-refusal-at-a-clump.md) | A node can refuse queries for a moment when a burst of blocks follows a gap of over 6 s. | open | P26 |
 | [B1097](bugs/B1097-no-state-at-finalized.md) | With such a geth, wallets can read no state at `finalized` while that trails by over 128 blocks. | partly open | docs/execution-clients.md |
 | [B1769](bugs/B1769-no-state-at-height-0.md) | A chain cannot begin with a state at height 0, or above height 2^52. Such a genesis is refused with the reason, so begin at height 1. | open | The contract's "any height" |
 

@@ -1,14 +1,16 @@
 # B1760. Hostile peers and callers took a small node on full blocks past its memory bound
 
+**Partly open.** With the least `--memory`, on many starved cores, hostile peers and callers together can take a node a few MiB past its bound.
+
 ## How it showed
 
-It is `K27` of [the known ways to fail](../fates.md), found by reading. A developer (a model) ran `TestASiege` on 1,000 to 1,200 full blocks, so that the state filled its share. It broke P50.
+It is `K27` of [the known ways to fail](../fates.md), found by reading. A developer (a model) ran `TestASiege` with full blocks after 1,000 to 2,000 smaller ones, so that the state filled its share. It broke P50.
 
-These are peaks in MiB, of one run each on a real node with 32 shared cores.
+These are peaks in MiB, of single runs on a real node with 32 shared cores.
 
 | `--memory` | Bound | Before | After |
 |---|---|---|---|
-| 32 | 288 | 362 | 262 |
+| 32 | 288 | 362 | 262 and 292 |
 | 128 | 384 | 398 | not run |
 | 256 | 512 | not run | 462 |
 
@@ -24,10 +26,13 @@ The sum now counts both, and three things make room for them:
 - A small node's peers get less than the 96 MiB that every node gave them.
 - A larger node's state gives up as much as 80 MiB.
 
+The smaller budget also cut each peer's reserve to 72 KiB, so twelve slow peers held a distant one below the chain's rate. A tester (a model) of the fix found that (`t-fixa/04`). A small node now shares its reserves among fewer peers.
+
 ## Tests
 
 `node.TestTheBudgetsTogetherFitUnderTheLimitOnTheHeap` counts the two, and `statedb.TestNoReaderOfAChunkIsKept` holds the pool. Both were seen to fail without their fixes.
-`e2e.TestASmallNodeOnFullBlocksStaysWithinItsMemoryAmongHostilePeersAndCallers` is a short siege.
+`e2e.TestASmallNodeOnFullBlocksStaysWithinItsMemoryAmongHostilePeersAndCallers` is a short siege, which took 333 MiB without the fix, and 250 to 291 with it. Its check of the bound may fail, and that of 40 MiB more must hold.
+`serve.TestTheSmallestNodesReserveCarriesFullBlocksToADistantPeer` was seen to fail with the smaller reserve.
 
 ## Cost
 

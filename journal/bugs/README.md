@@ -528,13 +528,13 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1260](B1260-fold-drops-the-winner.md) | Beside a crowd of heavier tips that are withheld, a node forgot the branch that should win | fixed |
 | [B1261](B1261-liar-at-the-same-address.md) | An honest peer is refused because a liar shares its IP address | partly open |
 | [B1262](B1262-once-dialled-never-punches.md) | A node that was once dialled from outside never punched holes again | fixed |
-| [B1263](B1263-one-proof-reads-the-state.md) | The cost of one proof at an early height grew with the whole state | partly open |
+| [B1263](B1263-one-proof-reads-the-state.md) | The cost of one proof at an early height grew with the whole state | fixed |
 | [B1264](B1264-early-certificates-rest-a-peer.md) | Certificates for blocks that nobody has yet delay the blocks that an honest peer does have | fixed |
 | [B1265](B1265-strangers-fill-a-members-port.md) | Silent connections to a member's port kept the other members from calling it | fixed |
 | [B1266](B1266-credit-in-large-steps.md) | A slow TCP peer that gave credit in large steps was dropped | fixed |
 | [B1267](B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip | open |
-| [B1268](B1268-every-path-thin.md) | A node whose every path is thin falls half a minute behind, though together they suffice | open |
-| [B1269](B1269-slow-disk-never-begins-a-snapshot.md) | On a fast chain, a node with a very slow disk never began to fetch the state | partly open |
+| [B1268](B1268-every-path-thin.md) | A node whose every path is thin falls half a minute behind, though together they suffice | partly open |
+| [B1269](B1269-slow-disk-never-begins-a-snapshot.md) | On a fast chain, a node with a very slow disk never began to fetch the state | fixed |
 | [B1270](B1270-thin-publisher.md) | Behind a thin publisher, runs of large blocks leave some nodes over 6 s behind | open |
 | [B1271](B1271-link-falls-to-the-least.md) | A node whose downlink falls to 1.6 times the chain's rate is now and then 7 s behind | open |
 | [B1272](B1272-one-subnet-stalls-all-handshakes.md) | About 46,000 addresses can keep every new inbound peer out | partly open |
@@ -562,17 +562,17 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1380](B1380-snapshot-waits-for-a-pruned-block.md) | A new node idled for a minute beside a peer that had pruned its next block | fixed |
 | [B1381](B1381-headers-grow-in-a-stall.md) | The headers in memory grew for as long as finality stalled | fixed |
 | [B1382](B1382-repair-marks-a-loser-as-final.md) | A repair amid a deep reorg saved a losing block's header as final, and the node halted | fixed |
-| [B1420](B1420-any-peer-cost-the-only-state.md) | Any peer, even one with no state, made a node empty the only state | partly open |
+| [B1420](B1420-any-peer-cost-the-only-state.md) | Any peer, even one with no state, made a node empty the only state | fixed |
 | [B1421](B1421-swapped-files-of-the-state.md) | Two files of the state that had each other's names counted as lost | fixed |
-| [B1422](B1422-unknown-hash-reads-the-index.md) | On a very long chain, one call for an unknown hash reads most of the index | open |
+| [B1422](B1422-unknown-hash-reads-the-index.md) | On a very long chain, one call for an unknown hash read most of the index | fixed |
 | [B1423](B1423-import-into-a-slice-misreported.md) | An import said that it had left out the blocks of the node's slice | fixed |
-| [B1430](B1430-state-given-up-for-a-useless-download.md) | A node without a checkpoint gave up a whole state for a peer's, which it could not use | partly open |
+| [B1430](B1430-state-given-up-for-a-useless-download.md) | A node without a checkpoint gave up a whole state for a peer's, which it could not use | fixed |
 | [B1431](B1431-head-block-not-read.md) | An archive emptied its state without having read its head block | fixed |
-| [B1432](B1432-swapped-pages-cost-the-buckets.md) | A file of buckets that was swapped with one of pages was deleted | partly open |
+| [B1432](B1432-swapped-pages-cost-the-buckets.md) | A file of buckets that was swapped with another was deleted | fixed |
 | [B1433](B1433-later-chunk-replaces-a-sound-value.md) | One bad bit cost a replay if a later block had overwritten a sound neighbour | fixed |
 | [B1500](B1500-inherited-blocks.md) | Nodes are over 3 s late after a standby inherits a second's worth of full blocks | open |
 | [B1501](B1501-thin-publisher-answers-nobody.md) | Behind a thin publisher of tiny blocks, no node of a new network went live | partly open |
-| [B1502](B1502-refusal-at-a-clump.md) | A node can refuse queries for a moment at the start of a clump of blocks | open |
+| [B1502](B1502-refusal-at-a-clump.md) | A node refused queries for a moment in a clump of blocks | fixed |
 | [B1540](B1540-verifier-takes-any-age-by-default.md) | By default, `client.Verifier` took a block of any age as the latest | fixed |
 | [B1541](B1541-misspelt-variable.md) | A misspelt variable was only a warning, so `TESSEL_HISTROY=all` had an archive prune its blocks | fixed |
 | [B1542](B1542-scan-ends-after-a-day.md) | A scan or a copy of the state ended after a day, though its caller went on | fixed |
@@ -581,7 +581,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1545](B1545-pending-nonce-forgets-a-payment.md) | The pending nonce forgot an accepted payment, and the next one replaced it | fixed |
 | [B1546](B1546-client-spoils-a-key-in-the-url.md) | The Go client spoiled a key in a URL's query | fixed |
 | [B1547](B1547-follower-gives-up-on-a-cut-off-node.md) | A `Follower` gave up because the one node that answered was cut off on a losing branch | fixed |
-| [B1548](B1548-salvage-fails-on-recent-history.md) | Damage to the history of the last few blocks stopped a running node | partly open |
+| [B1548](B1548-salvage-fails-on-recent-history.md) | Damage to the history of the last few blocks stopped a running node | fixed |
 | [B1549](B1549-halted-node-approves-rivals.md) | A halted node said that a block descends from its rival | fixed |
 | [B1550](B1550-wrong-key-binds-the-watcher.md) | After one run with the wrong finality key, a watcher refused to work with the right one | fixed |
 | [B1551](B1551-publisher-races-a-move.md) | After a majority's restart, a member could still publish a rival of a lost block | fixed |
@@ -604,7 +604,18 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1610](B1610-closed-member-never-tells-of-a-block.md) | A member that was closed after an undecided block never told its caller that it had committed | fixed |
 | [B1611](B1611-idle-leader-unwinds-below-finality.md) | A leader with nothing to build committed an `Unwind` below its node's finalized block | fixed |
 | [B1612](B1612-standby-current-without-the-entry.md) | After a majority's restart, the one member that had kept running could vouch for a tip that the group had left | fixed |
-| [B1760](B1760-siege-passes-the-memory-bound.md) | Hostile peers and callers took a small node on full blocks past its memory bound | fixed |
+| [B1613](B1613-release-replaces-confirmed-blocks.md) | After a release or a restore, a deposed leader's blocks replaced confirmed ones, or the chain stopped | fixed |
+| [B1614](B1614-lone-signer-after-a-full-disk.md) | After its disk was full for a moment, a lone signer signed nothing, and was not told to open again | fixed |
+| [B1640](B1640-outage-is-an-internal-error.md) | A call that met an outage of the disk got an internal error, with the paths of the node's files | fixed |
+| [B1641](B1641-late-report-of-damage-stops-the-node.md) | A node stopped if a read for a peer reported damage after the state had been replaced | fixed |
+| [B1642](B1642-reorg-to-a-fetched-state-lists-one-block.md) | A reorg to a fetched state listed only its last block, though the node's base had not moved | fixed |
+| [B1670](B1670-refusal-outlasts-a-slow-commit.md) | A refusal did not lapse while its blocks waited for a slow disk | fixed |
+| [B1671](B1671-halted-node-halts-recovered-ones.md) | After two certificates for one height, one halted node halted every node that had been rebuilt | fixed |
+| [B1672](B1672-state-history-not-saved.md) | `tessel db import` kept no state history if the node had saved no block with that setting | fixed |
+| [B1673](B1673-lost-header-in-joined-pages.md) | In a very long stall of finality, one bad header made a node refuse queries long after its repair | fixed |
+| [B1700](B1700-first-peer-passes-for-the-uplink.md) | A publisher took its first peer's downlink for its own uplink, and a new network stayed behind for 45 s | fixed |
+| [B1701](B1701-history-yields-to-its-sender.md) | History sank to a few KB a second beside a queue at its sender | fixed |
+| [B1760](B1760-siege-passes-the-memory-bound.md) | Hostile peers and callers took a small node on full blocks past its memory bound | partly open |
 | [B1761](B1761-reorg-taken-back-repeats-logs.md) | A reorg that was taken back while geth stalled gave wallets a block's logs twice | fixed |
 | [B1762](B1762-crash-amid-a-reorg-strands-geth.md) | A kill of geth soon after a reorg left `tessel-engine` stuck for good | fixed |
 | [B1763](B1763-final-block-goes-back.md) | After a kill of geth, wallets' `finalized` block went back | fixed |
@@ -614,3 +625,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1767](B1767-mirror-never-starts-on-a-thin-link.md) | A new mirror never started over a link of under about 1.7 Mbit/s | fixed |
 | [B1768](B1768-moved-chain-has-no-final-block.md) | On a moved chain, wallets had no `finalized` block until the first certificate | fixed |
 | [B1769](B1769-no-state-at-height-0.md) | A chain cannot begin with a state at height 0 | open |
+| [B1780](B1780-restart-then-deep-reorg-loses-payments.md) | After a restart of `tessel-engine`, a reorg of over 64 blocks lost accepted payments | fixed |
+| [B1781](B1781-stalled-geth-hangs-reads.md) | While geth stalled, reads and `/readyz` hung for 30 s and were not refused | fixed |

@@ -10,7 +10,7 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// allPlaces are the turns of the least budget.
+// allPlaces are the turns of the default budget.
 const allPlaces = 20
 
 // askedCrowd is peers that hold most of an answer each, and begin another as soon as they have lost it.

@@ -36,7 +36,7 @@ func newCrowdedEnv(t *testing.T) *crowdedEnv {
 }
 
 func (e *crowdedEnv) Link() machine.Link {
-	return machine.Link{Up: 1e9, BulkHeld: smallRoomBytes/2 + e.held, BulkLimit: smallRoomBytes}
+	return machine.Link{Up: 1e9, BulkHeld: crowdedReserveBytes + e.held, BulkLimit: 2 * crowdedReserveBytes}
 }
 
 func (e *crowdedEnv) BulkHeld(*machine.Peer) int { return e.held }

@@ -21,6 +21,8 @@ const (
 	// can pass their half: at 400 peers by 1.2 times sharedReserveBytes at most.
 	usualPeers         = 128
 	sharedReserveBytes = 32 << 20
+	// With little memory they are shared out for fewer, since a distant peer needs usualReserveBytes for full blocks.
+	usualReserveBytes = 192 << 10
 	// With more memory they are shared out for mostPeers, which is more than the peer set admits.
 	mostPeers = 512
 	// leastReserveBytes holds a chunk of state with the largest entry.
@@ -52,7 +54,7 @@ func (s *Server) room() room {
 	}
 	half := link.BulkLimit / 2
 	r := room{
-		reserve: max(min(half, sharedReserveBytes)/max(len(s.clients), usualPeers), half/mostPeers, leastReserveBytes),
+		reserve: max(min(half, sharedReserveBytes)/max(len(s.clients), min(usualPeers, half/usualReserveBytes), 1), half/mostPeers, leastReserveBytes),
 		pool:    half - link.BulkHeld,
 	}
 	for _, c := range s.clients {

@@ -156,3 +156,16 @@ func TestASlowHerdLeavesAQuickPeerRoomForWholeAnswers(t *testing.T) {
 		t.Errorf("it got %d blocks of %d, and its last excerpt at %v", got, blocks, e.freeAt[e.brisk])
 	}
 }
+
+// leastEnv has the room of a node with the least memory.
+type leastEnv struct{ machine.Env }
+
+func (leastEnv) Link() machine.Link { return machine.Link{BulkLimit: 18 << 20} }
+
+func TestTheSmallestNodesReserveCarriesFullBlocksToADistantPeer(t *testing.T) {
+	const roundTrip, interval = 300 * time.Millisecond, 2 * time.Second
+	s := &Server{env: leastEnv{}}
+	if reserve := s.room().reserve; reserve*int(interval/roundTrip) < 1<<20 {
+		t.Errorf("a peer gets %d bytes a round trip", reserve)
+	}
+}
