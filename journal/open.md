@@ -51,9 +51,10 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 ## Not yet settled
 
-- By reading, a group may give up confirmed blocks if its members have three different genesis files, and the one with the right file is away ([B1351](bugs/B1351-files-that-differ-about-final-blocks.md)). Nobody has tried to reproduce that.
-- While a small node reads a folded header, its status says `syncing`, so `tessel-engine` may refuse wallets for that moment ([B1233](bugs/B1233-refusal-when-finality-jumps.md)).
-- With simulated fsyncs of 4 to 8 s, the lab once reported a refusal that had not lapsed after 11 s. One call in a storm of the store got `-32603`. Neither is traced.
+- A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
+- One bad header above finality, if it is met at a start, has a node unwind a sound state to that height and apply the blocks again. P9 allows that, but in a long stall it cost five minutes of refusals.
+- In one catch-up amid a stall of 1.8 million blocks, a node of 32 MiB slowed from 4,200 blocks a second to 400.
+- Refusals for damage name the file to public callers.
 - Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Two dials that cross are the likely cause, but it did not show in 92 more runs.
 - Seen only in simulation, with no test yet: liars undo much of what [B766](bugs/B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.
 - One real run of three of [B561](bugs/B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.
@@ -61,8 +62,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 - Not run since the fixes: worlds 9018 and 610018.
 - `jsonrpc.TestACrowdThatNeverReadsDoesNotDelayOneWhoComesLater` and `TestACrowdOnBothSides…` run on the real clock, and failed once under `-race` on a machine with four times more work than cores. Starved on purpose, the first fails at `13df39dc` too. Neither was changed.
 - [B160](bugs/B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.
-- `go run ./lab/defences` reports "A rival at the tip does not hide that the download is late" as not seen to fail, with and without the fix of [B942](bugs/B942-fragments-rest-the-only-peer.md). Its test passes without that defence, so it no longer shows that the defence is needed. Why has not been traced.
-- History yields to a queue at its sender while its receiver is getting chunks, and can sink to a few KB a second. That was cured only for senior peers ([B45](bugs/B45-drained-friend.md)).
 
 ## Older sightings of broken promises
 
@@ -203,7 +202,7 @@ The rest of this page lists limits and missed goals of speed. A model read each 
 
 ## The datagram transport
 
-- History is still meek beside a flow that keeps a queue at its *sender's* uplink, or if the sender has no other peer. Behind a queue of 10 ms it takes more than Reno does ([whose-queue.md](whose-queue.md)).
+- Behind a queue of 10 ms, history takes more than Reno does ([whose-queue.md](whose-queue.md)).
 - A node may replace a peer that it dialled although it is that peer's only supplier, which then loses its seniority. Among Sybils a node was 15 s behind soon after that, in one run of twelve.
 - History yields only after a round trip. Beside four senders on 50 Mbit/s a block took 429 ms instead of 226, and overflowed the queue each time (real).
 - A dialled peer with false timestamps can hide the queue of a node's downlink, and so keep its estimate from falling ([whose-queue.md](whose-queue.md#what-a-liar-gains)).
@@ -234,7 +233,6 @@ The rest of this page lists limits and missed goals of speed. A model read each 
 
 ## The relay under attack
 
-- A forged whole segment of 132 bytes takes 20 µs to decode, which is about four times what the limits on messages assume.
 - A leech that asks only for what it is offered cannot be told from an honest child. `modest-leech` gives 655 ms against the 450 of `sybil-30`. About 100 ms of that is the price of granting a child's first stripes however long the queue is.
 - Any peer can fetch every new block from the sequencer's node by hash: 49 copies in `starve`, against a limit of 10, or 13.5 with `--upload-limit` at 4 Mbit/s. [A default limit would break promise 5](relay-attacks.md#what-the-sequencer-uploads).
 - A new connection may again borrow 16 chunks, and subscribe from the oldest segment that is held.
