@@ -75,28 +75,35 @@ func TestAConflictThatShowsOnlyOnceHeadersAreLinkedIsSpreadToo(t *testing.T) {
 	await(t, "the far node to halt", func() bool { return far.Status().State == api.Halted })
 }
 
-func TestAHaltedNodeSparesAPeerThatHasRecoveredFromACheckpointAboveTheConflict(t *testing.T) {
+func TestAHaltedNodeSparesAPeerThatHasRecoveredFromACheckpointAtOrAboveTheConflict(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
 	disk := vfs.NewMem()
-	island := run(t, config(disk))
-	must(t, island.ForceCertificate(t.Context(), certificateOf(submitBranch(t, island, island.head(), 1, 5)[0])))
+	island, halted := run(t, config(disk)), run(t, config(vfs.NewMem()))
+	fork := sealChild(t, island.head(), 1)
+	must(t, fork.SubmitTo(t.Context(), island))
+	must(t, fork.SubmitTo(t.Context(), halted))
+	rival := submitBranch(t, island, fork.Header, 1, 5)[0]
+	must(t, island.ForceCertificate(t.Context(), certificateOf(rival)))
 	island.Close()
-	halted := run(t, config(vfs.NewMem()))
-	branch := submitBranch(t, halted, halted.head(), 3, 4)
+	branch := submitBranch(t, halted, fork.Header, 3, 4)
 	must(t, halted.ForceCertificate(t.Context(), certificateOf(branch[0])))
 	onlyWith(t, disk, halted)
 	await(t, "the halt", func() bool { return halted.Status().State == api.Halted })
 
-	cfg := config(vfs.NewMem())
-	cfg.Pinned, cfg.Hidden, cfg.Checkpoint = halted.Addresses()[:1], true, new(branch[2].Ref())
-	recovered := run(t, cfg)
-	await(t, "a certificate", func() bool { return recovered.Certificate() != nil })
+	var recovered []*Node
+	for _, checkpoint := range append(branch[:2:2], rival) { // the halted node's own certificate contradicts the last
+		cfg := config(vfs.NewMem())
+		cfg.Pinned, cfg.Hidden, cfg.Checkpoint = halted.Addresses()[:1], true, new(checkpoint.Ref())
+		recovered = append(recovered, run(t, cfg))
+	}
 	for range 3 { // each needs a later round of sending than the last
 		fromGenesis := onlyWith(t, vfs.NewMem(), halted)
 		await(t, "a node without a checkpoint to halt", func() bool { return fromGenesis.Status().State == api.Halted })
 	}
-	if status := recovered.Status(); status.State == api.Halted {
-		t.Error(status.Reason)
+	for _, n := range recovered {
+		if status := n.Status(); status.State == api.Halted {
+			t.Error(status.Reason)
+		}
 	}
 }

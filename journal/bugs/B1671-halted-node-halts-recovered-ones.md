@@ -10,14 +10,16 @@ Since B1572, a halted node sends both certificates to every peer. Two for one he
 
 ## Fix
 
-Such a pair goes only to peers whose headers begin at or below its height. Those are the nodes that a pair at different heights halts.
+A node that such a pair has halted sends certificates only to peers whose headers begin below its height.
 
-The other way is for a node to ignore a pair below its checkpoint. That was not taken, as P38 has no such exception. So, as in `3a3940b7`, a node that does get both still halts: from someone who replays them, or from two halted peers that each bring one.
+A first fix still sent its own certificate to all, and the pair to a node whose checkpoint was at that very height. The guide allows that checkpoint, and a second tester (a model) found it halted.
+
+The other way is for a node to ignore a pair below its checkpoint. That was not taken, as P38 has no such exception. So, as in `3a3940b7`, a node that does get both still halts: from someone who replays them, or from halted peers of that release.
 The guide now says that, and that a new genesis file ends it.
 
 ## Tests
 
-`node.TestAHaltedNodeSparesAPeerThatHasRecoveredFromACheckpointAboveTheConflict` failed without the fix.
+`node.TestAHaltedNodeSparesAPeerThatHasRecoveredFromACheckpointAtOrAboveTheConflict` failed without the fix.
 
 ## Cost
 

@@ -42,19 +42,25 @@ func (g *gossip) noteBrought(c *chain.Certificate) {
 	}), c)
 }
 
-// spreadConflict sends every peer two certificates in turn, for as long as the node runs. Two for one height would
-// halt even a node that has recovered from a checkpoint above them, so they go only to peers whose headers begin no higher.
+// spreadConflict sends the peers two certificates in turn, for as long as the node runs.
 func (g *gossip) spreadConflict(c, next *chain.Certificate) {
-	height := c.Block.Height
 	for _, s := range g.suppliers {
-		if height != next.Block.Height || s.reachesDownTo(height) {
+		if !g.mayHaveRecovered(s) {
 			g.env.Send(s.peer, &wire.Finality{Certificate: c})
 		}
 	}
 	g.env.After(conflictGap, func() { g.spreadConflict(next, c) })
 }
 
-// reachesDownTo reports that the peer's headers begin at or below a height. One that follows the tip and named none began at block 0.
-func (s *supplier) reachesDownTo(height uint64) bool {
-	return s.headers.First <= height && (s.headers.Last > 0 || s.following)
+// mayHaveRecovered reports that two certificates for one height have halted the node, and that a peer may have started
+// from a checkpoint there or above. It gets neither: with another peer's, or against that checkpoint, one would halt it again.
+func (g *gossip) mayHaveRecovered(s *supplier) bool {
+	c, own := g.chain.Conflict(), g.chain.Certificate()
+	if c == nil || own == nil || c.Block.Height != own.Block.Height || c.Block == own.Block {
+		return false
+	}
+	if s.headers.Last == 0 {
+		return !s.following // one that follows the tip and has named no headers began at block 0
+	}
+	return s.headers.First >= max(c.Block.Height, 2)
 }

@@ -47,7 +47,7 @@ func (g *gossip) spreadCertificate() {
 		var drawn *supplier
 		behind := 0
 		for _, s := range g.suppliers {
-			if s.certified < c.Block.Height {
+			if s.certified < c.Block.Height && !g.mayHaveRecovered(s) {
 				behind++
 				if g.env.Rand().IntN(behind) == 0 {
 					drawn = s
@@ -70,7 +70,7 @@ func (g *gossip) sendCertificate(s *supplier, c *chain.Certificate) {
 
 // ShowFinal sends the certificate out of turn to a peer that is about to need a block as final, and may not know that it is.
 func (f *Fetcher) ShowFinal(p *machine.Peer, height uint64) {
-	if s, c := f.supplier(p), f.chain.Certificate(); s != nil && c != nil && s.certified < min(height, c.Block.Height) {
+	if s, c := f.supplier(p), f.chain.Certificate(); s != nil && c != nil && s.certified < min(height, c.Block.Height) && !f.gossip.mayHaveRecovered(s) {
 		f.gossip.sendCertificate(s, c)
 	}
 }
