@@ -2,6 +2,7 @@ package stages_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -135,4 +136,28 @@ func TestAPowerCutAnywhereInADownloadLeavesAStateThatNeedsNoPeer(t *testing.T) {
 			n.wantState(head)
 		}
 	})
+}
+
+func TestADownloadReplacesTheKeptStateOnlyOnceTheBlocksUpToItsHeadAreSound(t *testing.T) {
+	for _, peerGetsIt := range []bool{false, true} {
+		t.Run(fmt.Sprint("a peer gets the block: ", peerGetsIt), func(t *testing.T) {
+			withoutHistory(t, func(t *testing.T, n, from *node, head *block) {
+				bad := head.at(head.Header.Height - 3)
+				n.spoil("blocks", bad.Diff.Bytes())
+				n.withheld[bad.ref()] = true
+				n.mustBoot()
+				if n.supply(from, head, 2*time.Minute) == 0 {
+					t.Fatal("it has fetched nothing")
+				}
+				if peerGetsIt {
+					delete(n.withheld, bad.ref())
+					n.supply(from, head, 20*time.Second)
+				} else {
+					head = n.world.grow(head, 1)
+					n.certify(head)
+				}
+				n.wantState(head)
+			})
+		})
+	}
 }

@@ -15,8 +15,11 @@ An archive reads every block up to its last head before it replays. Any other no
 
 A first fix only asked for better evidence: a proved chunk from a peer, or [a verified file](B1214-damaged-state-file-costs-the-state.md). A peer that proved one chunk and then left still cost the state. That evidence now only decides when the download begins.
 
+A tester (a model) then found that a finished download replaced the old state though a block above finality was bad, and no peer had it. The download now ends only once the blocks up to the old head, or to a better one, have been read.
+
 ## Tests
 
+`TestADownloadReplacesTheKeptStateOnlyOnceTheBlocksUpToItsHeadAreSound` failed without that.
 `TestAStateThatHasLostItsUndoIsKeptUntilAPeerShowsThatItHasOne` and `TestAnArchiveReadsItsBlocksUpToItsHeadBeforeItGivesUpItsStateThoughItHasPeers` failed without the first fix.
 `TestAPeerThatProvesOneChunkAndLeavesDoesNotCostAStateThatHasLostItsUndo`, `TestAFinalHeadRepairsAStateThoughHalfOfAnotherHasBeenFetched`, `TestAPowerCutAnywhereInADownloadLeavesAStateThatNeedsNoPeer`
 and `TestWithoutRoomForTwoStatesANodeKeepsItsOwnAndSaysWhatItNeeds` failed with the first fix alone.

@@ -55,7 +55,8 @@ type repair struct {
 	timer        machine.Timer // ends that wait, or has the state read again
 	aside        *chain.Header // see point
 	stall        stall
-	kept         uint64    // keptState.height
+	kept         uint64 // keptState.height
+	regain       regain
 	lackingBytes int64     // see point
 	checked      chain.Ref // the last head before the verdict futile
 }

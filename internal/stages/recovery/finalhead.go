@@ -99,14 +99,19 @@ func checkAppliedBlocks(ctx context.Context, store storage.Store, p blockstore.P
 			tip = stateHead
 		}
 	}
-	_, err := walkDown(ctx, store, tip, final, func(e blockstore.Entry) error {
-		_, err := storage.ReadBlock(store, e.Header, blockstore.Payload)
-		return err
-	})
-	if err != nil {
+	if err := checkBlocksAbove(ctx, store, tip, final); err != nil {
 		return err
 	}
 	return storage.CheckFinalBlocks(ctx, store, p.Final[0], 1, final)
+}
+
+// checkBlocksAbove reads the blocks of a tip's chain that are above a height, and fails at one that is not whole.
+func checkBlocksAbove(ctx context.Context, store storage.Store, tip chain.Ref, height uint64) error {
+	_, err := walkDown(ctx, store, tip, height, func(e blockstore.Entry) error {
+		_, err := storage.ReadBlock(store, e.Header, blockstore.Payload)
+		return err
+	})
+	return err
 }
 
 // walkDown visits the saved headers of a tip's chain that are above a height, and names the block below them.

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"cmp"
+
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -12,6 +14,7 @@ import (
 // keptState is such a state, while a download is in use.
 type keptState struct {
 	height uint64 // at which it can be read; zero if none is kept
+	head   chain.Ref
 
 	// The store's record of checked roots may lag. If set, these are what the state shows: a final height up
 	// to which they have been checked, the lowest of those blocks that was never saved, and the last one checked.
@@ -40,12 +43,17 @@ func (r *Recovery) watchKeptState() {
 	if r.keptStateIsDue() {
 		r.snapshot.Abandon()
 		r.head.Unroot()
+		return
+	}
+	r.checkWayBack()
+	if r.repair.regain.passed {
+		r.snapshot.HoldFor(0)
 	}
 }
 
 // noteKept takes up what a search has found out about the state that it has kept.
 func (r *Recovery) noteKept(k keptState) {
-	r.repair.kept, r.cleanedUp = k.height, false
+	r.repair.kept, r.repair.regain, r.cleanedUp = k.height, regain{head: k.head}, false
 	r.loop.Log.Warn("the state will be fetched, and the damaged one is kept until that is done or its head is final", "height", k.height)
 	if k.applied == 0 {
 		return
@@ -80,6 +88,7 @@ func (s *search) fetchBeside(height uint64) (_ point, ok bool, err error) {
 
 func (s *search) describeKept(height uint64) (keptState, error) {
 	k, head, run := keptState{height: height}, s.state.Head(), s.progress.Final[0]
+	k.head = cmp.Or(head, s.progress.Checked) // an import has no head
 	if head.Height <= s.checkedHeight {
 		return k, nil
 	}

@@ -274,6 +274,7 @@ func (r *Recovery) resumeFrom(p point) {
 			r.repairer.AddGap(p.lacksFrom, p.root.Height)
 		}
 		r.snapshot.Begin(*p.snapshot)
+		r.snapshot.HoldFor(r.repair.kept)
 		if p.invalid.Height > 0 {
 			r.finality.HaltOnInvalid(p.invalid)
 		}

@@ -82,6 +82,7 @@ type download struct {
 	statedb.Progress
 	floor         uint64              // see Floor
 	above         uint64              // see Start
+	heldFor       uint64              // see HoldFor
 	judged        uint64              // see judgeHeaders
 	vouchedFor    blockstore.Verdicts // the invalid blocks that it has found up to the checkpoint
 	wait          baseWait
@@ -141,6 +142,9 @@ func (s *Syncer) Begin(from Start) {
 
 // movesBase reports whether the block at which the active snapshot ends will be the node's base.
 func (s *Syncer) movesBase() bool { return s.history.MayMoveBase() && !s.download.replayable }
+
+// HoldFor keeps the active snapshot from ending, and has the blocks up to a height fetched meanwhile. Zero lets it end.
+func (s *Syncer) HoldFor(height uint64) { s.download.heldFor = height }
 
 // Abandon stops the download. What has been imported stays on disk.
 func (s *Syncer) Abandon() { s.download = nil }
@@ -203,6 +207,8 @@ func (s *Syncer) describe() string {
 		return ""
 	case d.unchecked:
 		return "looking for the sound parts of the damaged state"
+	case d.heldFor > 0 && len(d.Missing) == 0:
+		return fmt.Sprintf("it has fetched the state, and keeps the damaged one until it has the blocks up to %d, or a certificate there", d.heldFor)
 	case d.wait.began && !d.wait.passedOver && s.complete():
 		return s.describeWait()
 	case len(d.Missing) == 0:

@@ -10,7 +10,11 @@ func (s *Syncer) Step() {
 	if d := s.download; d != nil && 0 < s.config.Seed && s.config.Seed < d.floor && s.way == nil {
 		_, _ = s.MissingOfSeed() // which begins to read the blocks above the seed
 	}
-	s.window.Cover(s.Height())
+	needed := s.Height()
+	if s.Active() {
+		needed = max(needed, s.download.heldFor)
+	}
+	s.window.Cover(needed)
 }
 
 // Report adds how far the snapshot has come.
