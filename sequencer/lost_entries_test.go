@@ -5,7 +5,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -91,6 +93,41 @@ func TestAGroupThatHasLostAnUnwindCarriesOnFromTheBranchThatFollowedIt(t *testin
 	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
 		lost := g.branchFrom(a.seal(2), 6)
 		g.wantNodesAt(a.seal(3))
+		for _, m := range g.members {
+			m.hear(lost)
+		}
+		g.restart()
+		g.wantToCarryOn(lost, nil)
+	})
+}
+
+func TestAGroupWithEmptyJournalsSignsNoRivalOfABlockThatOnlyAStandbysNodeHas(t *testing.T) {
+	for _, answersAfter := range []time.Duration{0, 9 * time.Second} {
+		withGroup(t, false, func(g *fakeGroup, _, _, c *fakeMember) {
+			lost := g.branchFrom(network.Genesis.Block().Header, 5)
+			for _, m := range g.members {
+				m.hear(lost[:2])
+				m.cfg.Node = nodeWithPeers{m.node, api.PeerCounts{Outbound: 3}}
+			}
+			c.hear(lost)
+			g.restart()
+			c.node.down.Store(true)
+			time.AfterFunc(answersAfter, func() { c.node.down.Store(false) })
+			confirms(answersAfter+7*time.Second, g.members...)
+			for _, m := range g.members {
+				m.hear(lost)
+			}
+			g.wantToCarryOn(lost, nil)
+		})
+	}
+}
+
+// The nodes hold the confirmed blocks, but no status shows them.
+func TestAGroupThatHasLostAnUnwindCarriesOnFromABranchThatIsStillTheLighter(t *testing.T) {
+	testmark.KnownBug(t, "B1621")
+	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+		lost := g.branchFrom(a.seal(2), 2)
+		g.wantNodesAt(a.seal(5))
 		for _, m := range g.members {
 			m.hear(lost)
 		}

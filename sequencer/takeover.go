@@ -24,9 +24,13 @@ func (m *member) takeOver(ctx context.Context, now journal.State, term uint64) e
 	}
 	inDoubt := !m.hasLed(term) && !m.log.Current()
 	if inDoubt && now.Tip != nil {
-		if err := m.checkWitnesses(status); err != nil {
-			return err
-		}
+		err = m.checkWitnesses(status)
+	} else if inDoubt { // a new group has lost no peers, and nodeHead judges its own node
+		others, _ := m.log.Others()
+		err = m.checkOtherNodes(status, others, m.hasPeers && m.mayWait())
+	}
+	if err != nil {
+		return err
 	}
 	// A node that takes itself for the chain's first is never settling, so a new group listens as a new lone signer does.
 	if now.End.Count <= 1 && m.hasPeers && m.needsContact() && !m.hasListened() {

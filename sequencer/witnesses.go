@@ -25,17 +25,13 @@ func (m *member) checkWitnesses(status api.Status) error {
 		return fmt.Errorf("%w: it knows of block %s, which the journal lacks, and has not applied it", ErrNodeBehind, status.Best.Ref())
 	}
 	others, majority := m.log.Others()
-	mayWait := m.needsContact() && time.Since(m.openedAt) < patience+settleTime
+	mayWait := m.mayWait()
+	if err := m.checkOtherNodes(status, others, mayWait); err != nil {
+		return err
+	}
 	mostPeers := peerCount(status)
 	for _, s := range others {
 		mostPeers = max(mostPeers, s.Peers)
-		best := api.Tip{Height: s.Best.Height, Hash: s.Best.Hash, Weight: s.BestWeight}
-		switch {
-		case best.Beats(status.Best) && m.mayBeLost(best):
-			return fmt.Errorf("%w: another member's node knows of block %s, which the journal lacks", ErrNodeBehind, s.Best)
-		case s.Listening && mayWait:
-			return fmt.Errorf("%w, whose nodes have yet to hear their peers", errAwaitsOthers)
-		}
 	}
 	if mayWait && mostPeers > 0 && mostPeers <= len(others) && !m.log.Released() {
 		return fmt.Errorf("%w, whose nodes may have heard only each other", errAwaitsOthers)
@@ -44,6 +40,25 @@ func (m *member) checkWitnesses(status api.Status) error {
 		return errNoWitness
 	}
 	return nil
+}
+
+// checkOtherNodes fails if another member's node knows of a better block that the journal lacks, or may soon hear of one.
+func (m *member) checkOtherNodes(status api.Status, others []journal.Standing, mayWait bool) error {
+	for _, s := range others {
+		best := api.Tip{Height: s.Best.Height, Hash: s.Best.Hash, Weight: s.BestWeight}
+		switch {
+		case best.Beats(status.Best) && m.mayBeLost(best):
+			return fmt.Errorf("%w: another member's node knows of block %s, which the journal lacks", ErrNodeBehind, s.Best)
+		case s.Listening && mayWait:
+			return fmt.Errorf("%w, whose nodes have yet to hear their peers", errAwaitsOthers)
+		}
+	}
+	return nil
+}
+
+// mayWait reports whether the other members' nodes still get time to hear their peers.
+func (m *member) mayWait() bool {
+	return m.needsContact() && time.Since(m.openedAt) < patience+settleTime
 }
 
 // mayBeLost reports whether a node's best header may be that of a confirmed block which the journal has lost.
