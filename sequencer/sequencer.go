@@ -139,6 +139,7 @@ type Config struct {
 	// Replayed, if set, hears of each block that Open takes from the node or the journal.
 	// An Open that fails may have told of some, which the next one need not tell of again.
 	// In a group it is Lead that takes them, and it leaves out those that a fetched state makes up for.
+	// After a crash it may hear again of blocks that it has heard of, or that were returned as sealed.
 	// A lone signer with Replayed fetches no state, unless it has an Engine to give that to.
 	Replayed func(*chain.Block)
 
@@ -217,6 +218,9 @@ func Open(ctx context.Context, cfg Config) (*Sequencer, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	if cfg.Group != nil {
+		if err := s.markUnclosed(); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
 		s.member = startMember(s, cfg.Node)
 		return s, nil
 	}
@@ -303,7 +307,9 @@ func (s *Sequencer) Close() (err error) {
 		s.member.stop()
 	}
 	if s.state != nil && !s.stateClosed {
-		err = s.state.Close()
+		if err = s.state.Close(); err == nil {
+			err = s.markClosed()
+		}
 	}
 	for _, lock := range s.locks {
 		err = errors.Join(err, lock.Close())

@@ -9,9 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer"
 )
 
 // answerlessNode takes each block, and its answer is lost.
@@ -96,5 +98,43 @@ func TestAMemberThatIsClosedBeforeItsCallerHearsOfABlockTellsOfItWhenOpened(t *t
 				g.Errorf("the wait gave %v, and the caller has heard of %v", err, heard)
 			}
 		})
+	}
+}
+
+func TestAMemberThatIsKilledBeforeItsCallerHearsOfBlocksTellsOfThemWhenOpened(t *testing.T) {
+	for _, count := range []int{1, 8} {
+		for _, opensAfter := range []time.Duration{0, time.Second} { // before the commit, and after it
+			withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+				var heard, undecided []chain.Ref
+				disk := vfs.NewCrashableMem()
+				a.cfg.FS, a.cfg.Replayed = disk, func(b *chain.Block) { heard = append(heard, b.Header.Ref()) }
+				a.reopen()
+				a.seal(20)
+				ended, cancel := context.WithCancel(g.Context())
+				cancel()
+				for range count {
+					p, err := a.build().Propose(g.Context())
+					g.check(err)
+					if _, err := p.Wait(ended); !errors.Is(err, sequencer.ErrUndecided) {
+						g.Fatal("the wait gave", err)
+					}
+					undecided = append(undecided, p.Block())
+				}
+				g.check(a.SaveState())
+				a.cfg.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+				time.Sleep(opensAfter)
+				a.reopen()
+				time.Sleep(time.Second)
+				if a.seal(1); len(heard) < count || len(heard) >= 20 || !slices.Equal(heard[len(heard)-count:], undecided) {
+					g.Errorf("%v were undecided, and the caller has heard of %v", undecided, heard)
+				}
+
+				heard = nil
+				a.reopen()
+				if a.seal(1); len(heard) > 0 {
+					g.Errorf("after a clean stop, the caller has heard of %v again", heard)
+				}
+			})
+		}
 	}
 }
