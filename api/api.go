@@ -108,6 +108,8 @@ type Neighbours struct {
 	Known []chain.Hash `json:"known,omitempty"`
 	// Heard are up to eight that have been its peers for the last 5 s, and have told it their tips.
 	Heard []chain.Hash `json:"heard,omitempty"`
+	// Proved says that a block has covered a nonce of this run, so the chain has gone on since the node's start.
+	Proved bool `json:"proved,omitzero"`
 }
 
 // BlockID selects a block. At most one field is set; none selects the head.

@@ -83,7 +83,7 @@ func (n *Node) hearsPins(now time.Time) bool {
 
 // neighbours is called within a turn.
 func (n *Node) neighbours() *api.Neighbours {
-	near := &api.Neighbours{Self: chain.Hash(n.network.Self().ID)}
+	near := &api.Neighbours{Self: chain.Hash(n.network.Self().ID), Proved: !n.core.Stages.Status().Unproved}
 	for _, a := range n.core.Peers.LastJoined() {
 		near.Known = append(near.Known, chain.Hash(a.ID))
 	}

@@ -30,7 +30,7 @@ func TestANodeTellsOnlyItsSignerOfAPeerThatItHadBeforeARestart(t *testing.T) {
 		defer c.Close()
 		status, err := c.Status(t.Context())
 		must(t, err)
-		if near := status.Neighbours; (near != nil) != tells || (tells && (!slices.Equal(near.Known, want) || len(near.Heard) > 0)) {
+		if near := status.Neighbours; (near != nil) != tells || (tells && (!slices.Equal(near.Known, want) || len(near.Heard) > 0 || near.Proved)) {
 			t.Errorf("it names %+v; this is the signer's port: %t", near, tells)
 		}
 	}

@@ -48,6 +48,7 @@ type member struct {
 	finalAhead   chain.Ref     // a block that another member's node had finalized before the head reached it
 	quorum       quorum
 	files        [][]chain.Sequencer // of the members that counted when checkAgreed last passed
+	ownNodes     map[chain.Hash]bool // see noteOwnNodes
 	askedAt      time.Time           // when its node was last asked for its status
 	challengedAt time.Time           // since when nonces have been waiting at its node
 	borrowed     []chain.Challenge   // the standbys' present offers that have been put in a block
@@ -76,7 +77,7 @@ func (m *member) hasLed(term uint64) bool { return m.lastReign != nil && m.lastR
 
 func startMember(s *Sequencer, node Node) *member {
 	s.cfg.Node = promptNode{s.cfg.Node}
-	m := &member{Sequencer: s, log: s.cfg.Group, openedAt: time.Now()}
+	m := &member{Sequencer: s, log: s.cfg.Group, openedAt: time.Now(), ownNodes: map[chain.Hash]bool{}}
 	m.publisher = &publisher{s: s, woken: make(chan struct{}, 1), own: map[chain.Ref]*Proposal{}, changed: make(chan struct{})}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.noteTry(nil)
@@ -163,6 +164,7 @@ func (m *member) decline(ctx context.Context, lead journal.Lead, reason error) {
 func (m *member) standBy(ctx context.Context, now journal.State) error {
 	tip := now.Base
 	status, nodeErr := m.askStatus(ctx)
+	m.noteOwnNodes()
 	if now.Disowned != nil && m.lacksRoom.Load() {
 		m.forgetDisowned()
 	}

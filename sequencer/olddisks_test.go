@@ -236,3 +236,50 @@ func TestAGroupWaitsForNoPeerOutsideItUnlessItHasHadOne(t *testing.T) {
 		})
 	}
 }
+
+func TestAMembersNodeIsNoWitnessOnceItOrItsSignerHasStopped(t *testing.T) {
+	testmark.Slow(t)
+	for _, nodeStops := range []bool{false, true} {
+		withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
+			a.seal(2)
+			heard := g.restartAmong(0, 1, 2, 9)
+			made, running := confirms(time.Second, g.members...), g.members
+			if c.node.down.Store(nodeStops); !nodeStops {
+				c.reopen() // and it names no node until Lead is called
+				running = []*fakeMember{a, b}
+			}
+			if made += confirms(30*time.Second, running...); made > 0 {
+				g.Errorf("%d blocks were confirmed without a witness; the node has stopped: %t", made, nodeStops)
+			}
+			if heard.Store(&[]byte{0, 1, 9}); confirms(8*time.Second, running...) == 0 {
+				g.Error("the chain does not go on:", a.obstacle())
+			}
+		})
+	}
+}
+
+// provedNode has run since before the group's last blocks.
+type provedNode struct{ namedNode }
+
+func (n provedNode) Status(ctx context.Context) (api.Status, error) {
+	status, err := n.namedNode.Status(ctx)
+	status.Neighbours.Proved = true
+	return status, err
+}
+
+func TestAGroupWaitsForNoFormerPeerIfNoneOfItsNodesHasRestarted(t *testing.T) {
+	testmark.Slow(t)
+	for _, ranOn := range []int{2, 3} {
+		withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+			a.seal(2)
+			g.restartAmong(0, 1, 2, 9)
+			for _, m := range g.members[:ranOn] {
+				m.cfg.Node = provedNode{m.cfg.Node.(namedNode)}
+			}
+			g.restart()
+			if made := confirms(18*time.Second, g.members...); (made > 0) != (ranOn == 3) {
+				g.Errorf("%d nodes ran on, and %d blocks were confirmed", ranOn, made)
+			}
+		})
+	}
+}

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,8 +16,9 @@ var errNoWitness = fmt.Errorf("%w: a majority of the group has restarted, so its
 
 // checkWitnesses is for a journal that may lack confirmed blocks, as a majority may be back on old disks.
 // Only the network can show that. So this node must have heard its peers, and the other members' nodes get some time to hear theirs.
-// One of them must hear a node outside the group, however long that takes, unless they have never had such a peer.
+// One of them must hear a node outside the group, however long that takes, unless they have never had such a peer, or none has restarted.
 func (m *member) checkWitnesses(status api.Status) error {
+	m.noteOwnNodes()
 	if !m.hearsPeers(status) && !(m.hasListened() && m.log.Released()) { // the machines that were given up may be among its pins
 		return fmt.Errorf("%w: a majority of the group has restarted or is silent, so its disks may be old, and the node has not been hearing its peers for %s; "+
 			"bring them back, take out a pin that is gone (tessel peers remove), or if no disk was restored, open with AllowIsolated", ErrNodeBehind, settleTime)
@@ -36,7 +38,7 @@ func (m *member) checkWitnesses(status api.Status) error {
 	if mayWait && mostPeers > 0 && mostPeers <= len(others) && !m.log.Released() {
 		return fmt.Errorf("%w, whose nodes may have heard only each other", errAwaitsOthers)
 	}
-	if m.needsContact() && !m.log.Released() && missesTheNetwork(append(others, journal.Standing{Neighbours: status.Neighbours}), 2*majority-1) {
+	if m.needsContact() && !m.log.Released() && m.missesTheNetwork(append(others, journal.Standing{Neighbours: status.Neighbours}), 2*majority-1) {
 		return errNoWitness
 	}
 	return nil
@@ -68,21 +70,35 @@ func (m *member) mayBeLost(best api.Tip) bool {
 
 func peerCount(status api.Status) int { return status.Peers.Inbound + status.Peers.Outbound }
 
+// noteOwnNodes remembers which nodes are the other members', since one that stops, or whose node does, no longer says so.
+func (m *member) noteOwnNodes() {
+	others, _ := m.log.Others()
+	for _, s := range others {
+		if s.Neighbours != nil {
+			m.ownNodes[s.Neighbours.Self] = true
+		}
+	}
+}
+
 // missesTheNetwork reports whether the nodes of some members of a group hear no node but each other, and are sure to have had another peer.
-func missesTheNetwork(members []journal.Standing, size int) bool {
-	var own, heard []chain.Hash
-	strangers := map[chain.Hash]bool{}
+// Blocks leave the group only through its nodes, so no other peer is missed if they have all run since before the last one.
+func (m *member) missesTheNetwork(members []journal.Standing, size int) bool {
+	var heard []chain.Hash
+	own, strangers, proved := maps.Clone(m.ownNodes), map[chain.Hash]bool{}, 0
 	for _, s := range members {
 		if n := s.Neighbours; n != nil {
-			own, heard = append(own, n.Self), append(heard, n.Heard...)
+			own[n.Self], heard = true, append(heard, n.Heard...)
 			for _, id := range n.Known {
 				strangers[id] = true
 			}
+			if n.Proved {
+				proved++
+			}
 		}
 	}
-	for _, id := range own {
+	for id := range own {
 		delete(strangers, id)
 	}
-	unnamed := size - len(own) // so many of the strangers may be the other members' nodes
-	return len(strangers) > unnamed && !slices.ContainsFunc(heard, func(id chain.Hash) bool { return !slices.Contains(own, id) })
+	unnamed := max(size-len(own), 0) // so many of the strangers may be the other members' nodes
+	return proved < max(size, len(members)) && len(strangers) > unnamed && !slices.ContainsFunc(heard, func(id chain.Hash) bool { return !own[id] })
 }

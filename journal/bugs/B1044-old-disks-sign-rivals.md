@@ -18,7 +18,7 @@ A member is *current* once it has committed an entry that was made after its sta
 It gives the other members' nodes 15 s from its own start to hear theirs, and signs nothing while any knows of a better block. The member whose node has that block carries on from it. [The design](../fitness-to-lead.md) has the options.
 
 The members' nodes are no witnesses for each other. Each node saves the identities of its last eight peers, and tells its signer those and the ones that it hears.
-If they have had a peer outside the group and hear none, the leader waits without a limit, and the status says so. A release or `AllowIsolated` ends that wait.
+If they have had a peer outside the group and hear none, the leader waits without a limit, and the status says so. A release or `AllowIsolated` ends that wait. [There is none](B1622-wait-for-a-witness-misjudged.md) if all their nodes have kept running.
 If they remember no such peer, or are of an earlier release, the leader takes all 15 s unless some node has more peers than the group has other members.
 
 What is left cannot be fixed.
