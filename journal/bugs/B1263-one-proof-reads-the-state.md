@@ -19,7 +19,7 @@ It does so once the subtree has grown to four pages. The marks have numbers that
 A reorg leaves the pages split, so it logs the tables of the undone blocks again, as of the fork.
 
 History that `3a3940b7` wrote has no tables, and a restart before the next block loses the newest. Nothing else says which keys are the old ones, so the reader must then go through all that has been added.
-It now does that in steps of 256 pages, whose results stay in the cache. The RPC gives way between two steps, stops at a hang-up, and refuses with `-32005` once the request's time is used. The same call then goes on from there.
+It now does that in steps of 256 pages, whose results [the read keeps](B1650-long-reads-undid-each-other.md). The RPC gives way between two steps, stops at a hang-up, and refuses with `-32005` once the request's time is used. The same call then goes on from there.
 The store does not call back to give way, since a caller that waited for its turn under the state's lock could hold up all the others.
 
 ## Tests

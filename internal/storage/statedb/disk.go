@@ -29,12 +29,14 @@ type disk struct {
 	limits   limits
 	cache    recordCache
 	rehashed rehashedCache
+	paused   *pausedReads
 	siblings siblingCache
 	// direct says that the state is too large for the page cache, which would only cost CPU.
 	direct      atomic.Bool
 	queues      chan *queue // nil without asynchronous I/O; set before direct first is
 	queuesTried bool
 	reads       atomic.Int64
+	onRecord    func(kind int, p pointer) // if set, is told of each that is about to be read
 
 	log *slog.Logger
 	// oneCopy says that only one copy of some pages is sound, since the last checkpoint.
@@ -45,6 +47,17 @@ type disk struct {
 
 	closing sync.RWMutex
 	closed  bool
+}
+
+// newDisk has logs that have yet to be opened, and no cache of records.
+func newDisk(dir directory, l limits, logger *slog.Logger) *disk {
+	d := &disk{limits: l, log: logger, paused: newPausedReads()}
+	for i, suffix := range suffixes {
+		d.logs[i] = &log{fs: dir.fs, dir: dir.dir, suffix: suffix, minFileBytes: uint64(l.minFileBytes)}
+		d.logs[i].segments.Store(new([]*segment))
+	}
+	d.logs[pageLog].mirror = d.logs[mirrorLog]
+	return d
 }
 
 func (d *disk) ends() (ends [logCount]uint64) {
@@ -88,6 +101,9 @@ func (d *disk) record(kind int, p pointer) ([]byte, error) {
 	}
 	if kind == undoLog && p == (pointer{}) { // which would pass for an empty record, whose checksum is zero
 		return nil, errHistoryLost
+	}
+	if d.onRecord != nil {
+		d.onRecord(kind, p)
 	}
 	s, err := d.logs[kind].find(p.At)
 	if err != nil {

@@ -70,6 +70,7 @@ func (d directory) findMisnamed(m *manifest, names []string) (sourceOf map[strin
 			listed[fileName(s.Start, suffixes[i])] = s
 		}
 	}
+	d.deriveSamples(m, listed, names)
 	if d.allSeemInPlace(listed) {
 		return nil
 	}

@@ -88,17 +88,27 @@ func wantWhole(t *testing.T, fs vfs.FS, head *modelBlock, after ...any) {
 	}
 }
 
-func TestAnyTwoFilesThatAreSwappedAfterACrashGetTheirNamesBack(t *testing.T) {
-	testmark.Slow(t)
-	killed, head := killedState(t)
-	m, err := directory{killed, "state"}.readManifest(manifestNames[0])
+// filesOfEveryKind are a manifest and, of each log, the first file, the last that is listed, and the last.
+func filesOfEveryKind(t *testing.T, fs *vfs.MemFS) []string {
+	m, err := directory{fs, "state"}.readManifest(manifestNames[0])
 	must(t, err)
 	files := []string{"state/" + manifestNames[0]}
 	for i, suffix := range suffixes {
-		all := filesOf(t, killed, suffix)
+		all := filesOf(t, fs, suffix)
 		files = append(files, all[0], "state/"+fileName(m.Files[i][len(m.Files[i])-1].Start, suffix), all[len(all)-1])
 	}
-	files = slices.Compact(files)
+	return slices.Compact(files)
+}
+
+func TestAnyTwoFilesThatAreSwappedAfterACrashGetTheirNamesBack(t *testing.T) {
+	testmark.Slow(t)
+	killed, head := killedState(t)
+	swapEachPair(t, killed, func(fs vfs.FS, a, b string) { wantWhole(t, fs, head, a, b) })
+}
+
+// swapEachPair also interrupts most of the starts that undo a swap.
+func swapEachPair(t *testing.T, killed *vfs.MemFS, check func(fs vfs.FS, a, b string)) {
+	files := filesOfEveryKind(t, killed)
 	for i, a := range files {
 		for j, b := range files[:i] {
 			fs := killed.CrashClone(vfs.CrashCloneCfg{})
@@ -106,7 +116,7 @@ func TestAnyTwoFilesThatAreSwappedAfterACrashGetTheirNamesBack(t *testing.T) {
 			if s, err := open(tinyOptions(withRenames(fs, (i+j)%5), 1<<20), tiny); err == nil {
 				must(t, s.disk.close())
 			}
-			wantWhole(t, fs, head, a, b)
+			check(fs, a, b)
 		}
 	}
 }
@@ -133,8 +143,8 @@ func TestSwappedFilesOfOneLengthGetTheirNamesBack(t *testing.T) {
 	t.Fatal("no two files have one length")
 }
 
-func TestTheFilesOfAnEarlierReleaseAreKnownByTheirLengthsAndThenGetSamples(t *testing.T) {
-	fs, head := closedState(t)
+// dropSamples makes a state's manifest one of an earlier release.
+func dropSamples(t *testing.T, fs vfs.FS) *manifest {
 	d := directory{fs, "state"}
 	m, err := d.readManifest(manifestNames[0])
 	must(t, err)
@@ -144,12 +154,35 @@ func TestTheFilesOfAnEarlierReleaseAreKnownByTheirLengthsAndThenGetSamples(t *te
 		}
 	}
 	must(t, errors.Join(m.encode(), d.writeManifests(m, false)))
+	return m
+}
+
+// A file that nothing points to any more may stay unknown. That counts as damage, but its repair needs no diff and no peer.
+func TestASwapOfAnyTwoFilesOfAnEarlierReleaseCostsNothing(t *testing.T) {
+	testmark.Slow(t)
+	killed, head := killedState(t)
+	dropSamples(t, killed)
+	swapEachPair(t, killed, func(fs vfs.FS, a, b string) {
+		must(t, RemoveUnlisted(fs, "state"))
+		s := openTiny(t, fs, 1<<20)
+		salvage, err := s.Salvage(t.Context(), s.Oldest(), Each())
+		if must(t, err); len(salvage.Missing) > 0 || s.Head() != head.Ref {
+			t.Fatal(a, b, s.Head(), salvage.Missing)
+		}
+		salvage.Discard()
+		must(t, s.Scrub(t.Context()))
+	})
+}
+
+func TestTheFilesOfAnEarlierReleaseAreKnownByTheirLengthsAndThenGetSamples(t *testing.T) {
+	fs, head := closedState(t)
+	dropSamples(t, fs)
 	swap(t, fs, slices.Max(filesOf(t, fs, ".extents")), slices.Max(filesOf(t, fs, ".pages")))
 	wantWhole(t, fs, head)
 
 	s := openTiny(t, fs, 1<<20)
 	must(t, errors.Join(resume(t, s, head.grow(seeded(3), 1, 2, 0)), s.Close()))
-	m, err = d.readManifest(manifestNames[0])
+	m, err := directory{fs, "state"}.readManifest(manifestNames[0])
 	if must(t, err); slices.ContainsFunc(slices.Concat(m.Files[:]...), func(s span) bool { return s.Sample == nil }) {
 		t.Error("a file has no sample")
 	}

@@ -2,6 +2,7 @@ package statedb
 
 import (
 	"cmp"
+	"maps"
 	"sync"
 
 	"github.com/tessel-network/tessel/chain"
@@ -220,9 +221,10 @@ func (r *reader) unmarked(n *node, at proof.Prefix) cell {
 	if r.err != nil {
 		return cell{}
 	}
-	known := r.rehashed.find(r.rootHash, at)
+	known := cmp.Or(r.step.read.find(at), r.rehashed.find(r.rootHash, at))
 	if known == nil {
-		if r.step.mayEnd && r.step.over {
+		if r.step.over && r.step.read.mayPause() {
+			r.paused.Put(r.step.read.id, maps.Clone(r.step.read.done))
 			r.failed(ErrUnfinished)
 			return cell{}
 		}
@@ -234,8 +236,11 @@ func (r *reader) unmarked(n *node, at proof.Prefix) cell {
 			return cell{}
 		}
 		known = &rehashed{root: r.rootHash, at: at, hash: other.hashes[c.gate], keys: c.keys}
-		r.step.over = r.rehashed.keep(known) && r.step.pages >= stepPages
+		r.rehashed.keep(known)
+		r.step.read.forgetBelow(at)
+		r.step.over = r.step.pages >= stepPages
 	}
+	r.step.read.keep(known)
 	return r.add(&known.hash, known.keys, part{kind: pastNode, node: n, at: at})
 }
 

@@ -30,23 +30,10 @@ func (c *rehashedCache) find(root chain.Hash, at proof.Prefix) *rehashed {
 	return nil
 }
 
-// keep reports whether it has. It passes over one whose root is not known. Under one root
-// only a larger subtree displaces another, so the steps of a read cannot undo each other.
-func (c *rehashedCache) keep(r *rehashed) bool {
+// keep passes over one whose root is not known. Under one root only a larger subtree displaces another.
+func (c *rehashedCache) keep(r *rehashed) {
 	place := c.placeOf(r.root, r.at)
-	if old := place.Load(); r.root == (chain.Hash{}) || old != nil && old.root == r.root && old.at.Len <= r.at.Len {
-		return false
+	if old := place.Load(); r.root != (chain.Hash{}) && (old == nil || old.root != r.root || old.at.Len > r.at.Len) {
+		place.Store(r)
 	}
-	place.Store(r)
-	return true
 }
-
-// readStep is what one call has done of a read in the past.
-type readStep struct {
-	mayEnd bool // before the read has
-	pages  int  // hashed again
-	over   bool // it has done its share, and the cache has the last result
-}
-
-// stepPages is more than a proof takes if history has the splits of the pages, and a few dozen megabytes.
-const stepPages = 256

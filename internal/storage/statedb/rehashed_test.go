@@ -3,6 +3,7 @@ package statedb
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/tessel-network/tessel/chain"
@@ -87,5 +88,31 @@ func TestALongReadInThePastIsDoneInShortSteps(t *testing.T) {
 		if t.Logf("%s took %d reads, and at most %d in a step", name, all, longest); longest > all/4 {
 			t.Fail()
 		}
+	}
+}
+
+func TestLongReadsAtDifferentBlocksDoNotUndoEachOthersSteps(t *testing.T) {
+	testmark.Slow(t)
+	l, key := defaultLimits, fmt.Append(nil, 0, 0)
+	l.bucketBytes, l.extentBytes = 2<<10, 4<<10
+	s, _ := grownWithoutSplits(t, l)
+	finishes := func(height uint64) bool {
+		v, err := s.View(height)
+		must(t, err)
+		defer v.Close()
+		v.InSteps = true
+		value, encoded, err := v.Prove(key)
+		if errors.Is(err, ErrUnfinished) {
+			return false
+		}
+		must(t, errors.Join(err, proof.Verify(v.Root, key, value, encoded)))
+		return true
+	}
+	for steps, heights := 0, []uint64{1, 2}; len(heights) > 0; steps++ {
+		if steps == 30 {
+			t.Fatalf("the proofs at %v are unfinished after %d steps", heights, steps)
+		}
+		heights = slices.DeleteFunc(heights, finishes)
+		clear(s.disk.rehashed[:]) // as reads at many more blocks would
 	}
 }

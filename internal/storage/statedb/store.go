@@ -35,14 +35,9 @@ func Open(o Options) (*Store, error) {
 
 func open(o Options, l limits) (*Store, error) {
 	o.Log, o.Workers = cmp.Or(o.Log, slog.New(slog.DiscardHandler)), cmp.Or(o.Workers, runtime.GOMAXPROCS(0))
-	d := &disk{limits: l, log: o.Log}
+	d := newDisk(directory{o.FS, o.Dir}, l, o.Log)
 	b := budget{&d.limits, int64(cmp.Or(o.MemoryBytes, defaultMemoryBytes))}
 	d.cache = make(recordCache, b.cachedRecords())
-	for i, suffix := range suffixes {
-		d.logs[i] = &log{fs: o.FS, dir: o.Dir, suffix: suffix, minFileBytes: uint64(l.minFileBytes)}
-		d.logs[i].segments.Store(new([]*segment))
-	}
-	d.logs[pageLog].mirror = d.logs[mirrorLog]
 	s := &Store{disk: d, versions: &versions{pins: map[*pin]struct{}{}}, summaries: &summaries{disk: d, known: map[spanID]undo{}}}
 	s.checkpointer = &checkpointer{disk: d, budget: b, directory: directory{o.FS, o.Dir}, genesis: o.Genesis, versions: s.versions, summaries: s.summaries, overlap: !o.Inline}
 	t := trees{disk: d, heap: newHeap(b.bytes)}

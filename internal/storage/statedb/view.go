@@ -13,7 +13,7 @@ import (
 type View struct {
 	Block chain.Ref
 	Root  chain.Hash
-	// InSteps lets Prove and Export fail with ErrUnfinished, for a caller whose time is limited.
+	// InSteps lets Prove and Export fail with ErrUnfinished, for a caller whose time is limited. The view is then for one goroutine.
 	InSteps bool
 
 	store *Store // nil once closed
@@ -22,6 +22,7 @@ type View struct {
 	past  past
 	links links
 	pin   *pin
+	read  *longRead // nil before the first read in steps
 }
 
 // View opens the state at a height from Oldest to Head. Until it is closed, the
@@ -118,8 +119,9 @@ func (r *reader) candidates(n *node, depth uint8, p *path) (_ []byte, err error)
 func (v *View) Prove(key []byte) (value, encoded []byte, err error) {
 	r := v.store.disk.newReader(v.past)
 	defer r.release()
-	r.view, r.step = v, readStep{mayEnd: v.InSteps}
-	root, p := r.root(v.tree), pathOf(key)
+	p := pathOf(key)
+	r.view, r.step = v, v.step(proof.Prefix{Bits: p.bits(), Len: proof.MaxPrefixBits})
+	root := r.root(v.tree)
 	var found [2]*neighbour
 	found[0] = r.nearest(root, p, 0, true, make([]cell, 0, 48))
 	present := found[0] != nil && bytes.Equal(found[0].key, key)
@@ -192,7 +194,7 @@ func (v *View) Export(prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
 	}
 	r := v.store.disk.newReader(v.past)
 	defer r.release()
-	r.view, r.step = v, readStep{mayEnd: v.InSteps}
+	r.view, r.step = v, v.step(prefix)
 	e := exporter{reader: r, prefix: prefix, maxBytes: min(maxBytes, proof.MaxChunkBytes)}
 	c, first := r.root(v.tree), pathAt(prefix.Bits)
 	for len(e.siblings) < int(prefix.Len) && c.keys == many {
