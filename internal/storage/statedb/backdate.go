@@ -1,6 +1,7 @@
 package statedb
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -18,6 +19,8 @@ type supplied struct {
 	Chunks []suppliedChunk
 	// Replaced has the sound entries that were under those chunks, as encoded writes.
 	Replaced []byte `json:",omitempty"`
+	// Unlisted is the highest block of the chunks that the list had no room for.
+	Unlisted uint64 `json:",omitempty"`
 }
 
 type suppliedChunk struct {
@@ -25,20 +28,25 @@ type suppliedChunk struct {
 	Height uint64
 }
 
-// maxSupplied bounds that list. Among more chunks, some key will have been overwritten for good.
+// maxSupplied bounds that list.
 const maxSupplied = 1 << 12
 
-// maxReplacedBytes bounds those entries, which are in every manifest.
-const maxReplacedBytes = 256 << 10
+// maxReplacedBytes bounds those entries, which are in every manifest. One that its chunk agrees with
+// is needed only if another chunk replaces it, so beyond maxAgreedBytes those are left out.
+const maxReplacedBytes, maxAgreedBytes = 1 << 20, 256 << 10
 
-// with returns nil if the list is not kept, or would be too long. The view is of the import without the chunks.
+// with returns nil if the list is not kept. The view is of the import without the chunks.
 func (s *supplied) with(chunks []*proof.Chunk, before *View) *supplied {
-	if s == nil || len(s.Chunks)+len(chunks) > maxSupplied {
+	if s == nil {
 		return nil
 	}
-	next := &supplied{slices.Clone(s.Chunks), slices.Clip(s.Replaced)}
+	next := &supplied{slices.Clone(s.Chunks), slices.Clip(s.Replaced), s.Unlisted}
 	for _, c := range chunks {
-		next.Chunks = append(next.Chunks, suppliedChunk{c.Prefix, c.Height})
+		if len(next.Chunks) < maxSupplied {
+			next.Chunks = append(next.Chunks, suppliedChunk{c.Prefix, c.Height})
+		} else {
+			next.Unlisted = max(next.Unlisted, c.Height)
+		}
 		next.Replaced = s.appendReplaced(next.Replaced, c, before)
 	}
 	return next
@@ -51,14 +59,29 @@ func (s *supplied) appendReplaced(replaced []byte, c *proof.Chunk, before *View)
 	if err != nil || len(sound.Entries) == 0 {
 		return replaced
 	}
-	suppliedAt := s.heights()
+	suppliedAt, later := s.heights(), valuesOf(c.Entries)
 	for w := range chain.WritesOf(sound.Entries) {
+		maxBytes := maxReplacedBytes
+		if bytes.Equal(w.Value, later[string(w.Key)]) {
+			maxBytes = maxAgreedBytes
+		}
 		salvaged := c.Prefix.Holds(new(proof.PathOf(w.Key))) && suppliedAt(w.Key) == 0 // an export may show a neighbour
-		if salvaged && len(replaced)+w.EncodedBytes() <= maxReplacedBytes {
+		if salvaged && len(replaced)+w.EncodedBytes() <= maxBytes {
 			replaced = w.Append(replaced)
 		}
 	}
 	return replaced
+}
+
+// valuesOf has the first value of each key in some encoded writes.
+func valuesOf(writes []byte) map[string][]byte {
+	values := map[string][]byte{}
+	for w := range chain.WritesOf(writes) {
+		if values[string(w.Key)] == nil {
+			values[string(w.Key)] = w.Value
+		}
+	}
+	return values
 }
 
 // MarkSalvaged durably says that an import is all that was sound of a state which another store had.
@@ -102,7 +125,7 @@ func (s *Store) FinishImportBelow(ctx context.Context, blocks, saved Blocks, end
 		return false, err
 	}
 	err := s.writer.moveHead(func(v *version) (*version, error) {
-		v, err := s.writer.backdated(ctx, v, saved, end.Ref.Height)
+		v, err := s.backdated(ctx, v, saved, end.Ref.Height)
 		if err != nil || v.root.hash != end.Root {
 			return nil, err
 		}
@@ -115,13 +138,14 @@ func (s *Store) FinishImportBelow(ctx context.Context, blocks, saved Blocks, end
 
 // backdated takes the writes above a height out of an import's chunks. Each such key gets its last saved value
 // from up to there. One that has none gets its salvaged value, or else is taken to be new, which is a guess.
-func (w *writer) backdated(ctx context.Context, v *version, saved Blocks, height uint64) (*version, error) {
+// If some chunks are not listed, a key is taken to be of one if it has the value of such a write.
+func (s *Store) backdated(ctx context.Context, v *version, saved Blocks, height uint64) (*version, error) {
 	suppliedAt, tooNew := v.Supplied.heights(), map[string]bool{}
 	for b, err := range saved {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		if b.Ref.Height <= height && len(tooNew) == 0 || int64(len(tooNew)) > w.budget.lostKeys() {
+		if b.Ref.Height <= height && len(tooNew) == 0 || int64(len(tooNew)) > s.writer.budget.lostKeys() {
 			break
 		}
 		var older []byte
@@ -129,6 +153,14 @@ func (w *writer) backdated(ctx context.Context, v *version, saved Blocks, height
 			switch {
 			case b.Ref.Height > height && b.Ref.Height <= suppliedAt(write.Key):
 				tooNew[string(write.Key)] = true
+			case b.Ref.Height > height && b.Ref.Height <= v.Supplied.Unlisted:
+				value, err := (&View{store: s, tree: v.root}).Get(write.Key)
+				if err != nil {
+					return nil, err
+				}
+				if bytes.Equal(value, write.Value) {
+					tooNew[string(write.Key)] = true
+				}
 			case b.Ref.Height <= height && tooNew[string(write.Key)]:
 				older = write.Append(older)
 				delete(tooNew, string(write.Key))
@@ -137,17 +169,14 @@ func (w *writer) backdated(ctx context.Context, v *version, saved Blocks, height
 		if len(older) == 0 {
 			continue
 		}
-		if v, err = w.withEntries(v, [][]byte{older}, v.Importing, 0); err != nil {
+		if v, err = s.writer.withEntries(v, [][]byte{older}, v.Importing, 0); err != nil {
 			return nil, err
 		}
 	}
-	salvaged := map[string][]byte{}
-	for write := range chain.WritesOf(v.Supplied.Replaced) {
-		salvaged[string(write.Key)] = write.Value
-	}
+	salvaged := valuesOf(v.Supplied.Replaced)
 	var rest []byte
 	for _, key := range slices.Sorted(maps.Keys(tooNew)) {
 		rest = chain.Write{Key: []byte(key), Value: salvaged[key]}.Append(rest)
 	}
-	return w.withEntries(v, [][]byte{rest}, v.Importing, 0)
+	return s.writer.withEntries(v, [][]byte{rest}, v.Importing, 0)
 }

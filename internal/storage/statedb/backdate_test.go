@@ -2,10 +2,13 @@ package statedb
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -86,4 +89,47 @@ func TestSoundValuesThatALaterChunkReplacesAreTakenBackWithoutTheirDiffs(t *test
 		t.Fatal("it has not finished")
 	}
 	must(t, errors.Join(s.Scrub(t.Context()), compare(t, s, head), resume(t, s, later)))
+}
+
+// takenBackWithoutDiffs gives a sound state some parts as the next block has them, which has replaced, deleted and added keys all over it.
+func takenBackWithoutDiffs(t *testing.T, keys int, parts []proof.Prefix) {
+	_, s, head := wideState(t, keys, defaultLimits)
+	var writes []chain.Write
+	for i := 0; i < keys+100; i += 20 {
+		writes = append(writes, chain.Write{Key: fmt.Append(nil, i), Value: []byte("later")}, chain.Write{Key: fmt.Append(nil, i+1)})
+	}
+	later := head.child(seeded(3), writes)
+	must(t, resume(t, s, later))
+	v, err := s.View(later.Ref.Height)
+	must(t, err)
+	chunks := make([]*proof.Chunk, len(parts))
+	for i, part := range parts {
+		chunks[i], err = v.Export(part, proof.MaxChunkBytes)
+		must(t, err)
+	}
+	v.Close()
+	salvage, err := s.Salvage(t.Context(), head.Ref.Height, Each())
+	must(t, err)
+	must(t, salvage.Commit())
+	for some := range slices.Chunk(chunks, 1000) {
+		must(t, s.Import(some...))
+	}
+	finished, err := s.FinishImportBelow(t.Context(), Each(), later.downTo(head.Ref.Height), head.Block, chain.Ref{})
+	if must(t, err); !finished {
+		t.Fatal("it has not finished")
+	}
+	must(t, errors.Join(s.Scrub(t.Context()), resume(t, s, later), s.Close()))
+}
+
+func TestMoreLaterChunksThanAreListedAreTakenBack(t *testing.T) {
+	testmark.Slow(t)
+	parts := make([]proof.Prefix, maxSupplied*3/2)
+	for i := range parts {
+		parts[i] = proof.Prefix{Bits: uint64(i) << (64 - 13), Len: 13}
+	}
+	takenBackWithoutDiffs(t, 1000, parts)
+}
+
+func TestSoundValuesThatLaterChunksAgreeWithDoNotCrowdOutThoseThatTheyReplace(t *testing.T) {
+	takenBackWithoutDiffs(t, 12000, []proof.Prefix{proof.Prefix{}.Child(0), proof.Prefix{}.Child(1)})
 }
