@@ -266,6 +266,12 @@ func replayedFromBlockZero(r *rand.Rand, _ chain.Ref) stages.Config {
 	return stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(3) / 2 * r.Uint64N(12)}
 }
 
+// This seed showed B1548. Any change to the files draws its harms anew, so the next test holds that case directly.
+func TestASalvageThatMeetsDamagedHistoryDoesNotStopTheNode(t *testing.T) {
+	testmark.Slow(t)
+	harmStatesOfSeeds(t, 98, 1, nil, replayedFromBlockZero)
+}
+
 func TestASalvageThatMeetsNewDamageIsPlannedAgain(t *testing.T) {
 	t.Parallel()
 	for name, harm := range map[string]func(*node){
@@ -353,7 +359,11 @@ func TestHarmedStatesAreRepairedOnASmallDisk(t *testing.T) {
 func withNeitherRoomNorLinks(n *node) { n.free, n.noLinks = func() int64 { return 50 << 20 }, true }
 
 func harmStates(t *testing.T, setDisk func(*node), configure func(r *rand.Rand, final chain.Ref) stages.Config) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	harmStatesOfSeeds(t, *firstSeed, *seeds, setDisk, configure)
+}
+
+func harmStatesOfSeeds(t *testing.T, first, count uint64, setDisk func(*node), configure func(r *rand.Rand, final chain.Ref) stages.Config) {
+	for seed := first; seed < first+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w, r := newWorld(), seeded(seed)

@@ -197,7 +197,7 @@ class Victim(rig.Node):
         while self in self.net.nodes:
             time.sleep(0.01)
             with contextlib.suppress(*GONE):
-                life, epoch, lowest, s = self.life, self.epoch, self.lowest, self.judge_status()
+                life, epoch, lowest, was_new, s = self.life, self.epoch, self.lowest, self.is_new(), self.judge_status()
                 low, high, kept = s["finalized"]["height"], s["head"]["height"], self.flags.get("state_history", 0) * self.is_new()
                 at = rand.choice([rand.randint(low, high), rand.randint(max(low - kept - 1, 0), low), max(low - kept, 0), max(low, high - rand.randint(0, 6)), "latest", "finalized"])
                 try:
@@ -206,7 +206,7 @@ class Victim(rig.Node):
                         self.lowest = min(at, lowest or at)
                         counts["answers below finality"] += at < low
                 except Refused as e:
-                    if e.code == -32603:
+                    if e.code == -32603 and was_new:  # the release has B1640
                         violation("P30 error code", self.name, e)
                     t = self.started_status()
                     counts[f"refusals {e.code}"] += 1
