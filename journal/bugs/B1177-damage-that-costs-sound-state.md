@@ -29,6 +29,12 @@ The guess of the first case fails if a leaf has waited for longer than its diff 
 Waiting values have no frames in their log, and deletions have no bytes there at all, so with both copies of the page and the diff gone, nothing on the disk says that a key was deleted.
 So those buckets can be read, but cannot be shown to be current.
 
+That was tried. Two states of 3,000 keys each deleted another key in a final block. Their buckets, values and history were then the same in all 764,998 bytes.
+Only the subtree's hash tells them apart, so a repair would have to try every set of keys that may have been deleted: some 10^28 for ten of 3,000.
+
+Correcting the record from its checksum was tried too. It finds one flipped bit, which would pass the test below, but can do nothing for a lost sector.
+And it is not safe. In a record of 1 MiB with 64 bad bytes, it took the damage for one bit in 43 of 20,000 tries. A page's addresses have no other check, so the node would then trust a wrong record. It was left out.
+
 ## Tests
 
 `TestARecordThatIsBadInBothCopiesOfThePagesCostsAtMostAPage` failed without the fix. `TestScatteredLossesInAVeryLargeStateCostOnlyThemselves` lowers the 65,536 to zero, on a state of 6 MB; no state of hundreds of gigabytes was tried.

@@ -49,7 +49,8 @@ type Recovery struct {
 	applier  *applier.Applier
 	snapshot *snapshot.Syncer
 	genesis  *chain.Header
-	offline  bool // no peer will ever be heard
+	check    func(*chain.Block) error // all but its root
+	offline  bool                     // no peer will ever be heard
 
 	allHavePruned func(height uint64) bool // see AskPeersWith; may be nil
 
@@ -88,7 +89,7 @@ const (
 func New(s *stage.Shared, f *finality.Tracker, h *history.History, hs *headers.Stage, a *applier.Applier, snap *snapshot.Syncer, offline bool) *Recovery {
 	return &Recovery{
 		loop: s.Loop, store: s.Store, state: s.State, tree: s.Tree, head: s.Head, saver: s.Saver, window: s.Window, view: s.View,
-		finality: f, history: h, repairer: h.Repairer(), headers: hs, applier: a, snapshot: snap, genesis: s.Genesis.Origin().Header, offline: offline,
+		finality: f, history: h, repairer: h.Repairer(), headers: hs, applier: a, snapshot: snap, genesis: s.Genesis.Origin().Header, offline: offline, check: s.Check,
 	}
 }
 
@@ -183,12 +184,16 @@ func (r *Recovery) attempt() (run, done func()) {
 		ctx: r.loop.Context(), store: r.store, state: r.state, genesis: r.genesis, progress: r.saver.Durable(),
 		log: r.loop.Log, verdict: r.verdict, proof: r.proof, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
 		mayMoveBase: r.history.MayMoveBase(), checkedHeight: r.history.CheckedHeight(), applied: r.history.Applied(), gaps: r.repairer.Gaps(),
+		check:        r.check,
 		waited:       r.repair.waited,
 		checked:      r.repair.checked,
 		keepsHistory: r.applier.KeepsHistory(),
 	}
 	if s.takeBack = r.keptStateIsDue(); s.takeBack { // any other verdict was on the download
 		s.verdict, s.stepBack, r.repair.kept = damaged, false, 0
+	}
+	if s.verdict == futile && r.head.Rebuilding() {
+		s.heardFrom = max(r.head.FormerBottom(), 1)
 	}
 	if s.stepBack {
 		s.ready = r.readyBelow(r.state.Head().Height)
@@ -287,6 +292,9 @@ func (r *Recovery) resumeFrom(p point) {
 			r.unvouched = r.tree.Need(p.root.Height+1) && r.tree.Need(p.at.Height) // or else it only has to look again
 			return
 		}
+	}
+	if len(p.passed) > 0 {
+		r.head.NotePassed(p.passed, true)
 	}
 	r.head.ResumeAt(at)
 	r.view.Thaw()

@@ -28,12 +28,15 @@ type search struct {
 	store    storage.Store
 	state    storage.State
 	genesis  *chain.Header
+	check    func(*chain.Block) error
 	progress blockstore.Progress
 	log      *slog.Logger
 
 	verdict       verdict        // act on this before searching
 	proof         *discard.Proof // for the verdict unfit
 	checked       chain.Ref      // for the verdict futile
+	heardFrom     uint64         // likewise: listeners are owed the blocks from there up, if it is set
+	wentOn        bool           // acting on that verdict has taken the state above the blocks that were checked
 	stepBack      bool           // before searching, undo the state's last block, or all that finality has ruled out
 	skippedFrom   *uint64        // before searching, set the state aside; see Recovery.skippedFrom
 	needsSnapshot bool           // a snapshot has been begun, so replay is no longer an option
@@ -70,6 +73,8 @@ type point struct {
 	lacksFrom uint64
 	// plan is set if the node was amid a long replay, and its head cannot have fallen.
 	plan *statedb.Plan
+	// passed are the final headers from search.heardFrom to just below root, if the repair has applied some of those blocks.
+	passed []*chain.Header
 	// aside is the block of a snapshot that has been set aside for a replay, or nil.
 	aside *chain.Header
 	// awaitsHead, if set, is the only height at which a damaged state can be read, and is not final yet.
@@ -88,6 +93,9 @@ func (s *search) run() (point, error) {
 		return p, err
 	}
 	run := s.progress.Final[0]
+	if s.wentOn && s.heardFrom > 0 && p.root != nil {
+		p.passed = snapshot.ReadPassed(s.store, run, min(s.heardFrom, p.root.Height), p.root.Height)
+	}
 	if p.snapshot == nil {
 		p.aside, run.Last = s.asideAbove(p.at.Height), min(run.Last, p.at.Height) // replay judges the rest
 	} else if s.skippedFrom != nil {

@@ -1,10 +1,14 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
@@ -78,11 +82,36 @@ func (s *search) finishAtCheckedBlock() (bool, error) {
 		return false, err
 	}
 	run := s.progress.Final[0]
-	blocks := storage.FinalBlocks(s.store, run, imported.Lowest+1, end.Height)
+	listable := min(cmp.Or(s.heardFrom, end.Height), end.Height) + snapshot.MaxPassedHeaders
+	blocks := s.thenValid(storage.FinalBlocks(s.store, run, imported.Lowest+1, end.Height), end, min(imported.Highest, listable))
 	saved := storage.DiffsDownFrom(s.store, run, imported.Highest, min(s.progress.Kept.From, imported.Lowest+1))
 	finished, err := s.state.FinishImportBelow(s.ctx, blocks, saved, statedb.BlockOf(end, nil), s.progress.Base)
 	if finished {
-		s.log.Info("the state is complete", "at", end.Ref(), "base", s.progress.Base.Height)
+		s.wentOn = s.state.Head() != end.Ref()
+		s.log.Info("the state is complete", "at", s.state.Head(), "base", s.progress.Base.Height)
 	}
 	return finished, err
+}
+
+// thenValid goes on after the blocks up to a parent, as far as a height, while the final ones are saved and pass every check but that of the root.
+// A replay meets the one that it stops at.
+func (s *search) thenValid(checked statedb.Blocks, parent *chain.Header, last uint64) statedb.Blocks {
+	return func(yield func(statedb.Block, error) bool) {
+		for b, err := range checked {
+			if !yield(b, err) || err != nil {
+				return
+			}
+		}
+		for below, run := parent, s.progress.Final[0]; below.Height < min(last, run.Last); {
+			line, err := storage.ReadFinal(s.store, run, below.Height+1, below.Height+1)
+			if err != nil || !line[0].Parts.Has(blockstore.Whole) || storage.JudgeHeader(line[0], below) != nil {
+				return
+			}
+			below = line[0].Header
+			b, err := storage.ReadBlock(s.store, below, blockstore.Payload)
+			if err != nil || s.check(b) != nil || !yield(statedb.BlockOf(below, b.Diff), nil) {
+				return
+			}
+		}
+	}
 }

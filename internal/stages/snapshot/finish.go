@@ -76,7 +76,7 @@ func (s *Syncer) Finish() {
 	s.loop.DoState(cost, func() {
 		err = s.state.FinishImport(s.loop.Context(), r.blocks, end.Ref(), end.StateRoot, base)
 		progress, importing = s.state.Importing()
-		passed = readPassed(s.store, run, firstPassed, end.Height)
+		passed = ReadPassed(s.store, run, firstPassed, end.Height)
 	}, func() {
 		d.salvaging = false
 		if importing {
@@ -99,12 +99,12 @@ func (s *Syncer) Finish() {
 	})
 }
 
-// maxPassedHeaders is the most that a reorg is promised to list.
-const maxPassedHeaders = 1 << 15
+// MaxPassedHeaders is the most that a reorg is promised to list.
+const MaxPassedHeaders = 1 << 15
 
-// readPassed reads the final headers from one height to just below another, or none if they are too many, or one is lost.
-func readPassed(store storage.Store, run blockstore.Run, first, end uint64) (headers []*chain.Header) {
-	if first == end || first < run.First || end-first > maxPassedHeaders {
+// ReadPassed reads the final headers from one height to just below another, or none if they are too many, or one is lost.
+func ReadPassed(store storage.Store, run blockstore.Run, first, end uint64) (headers []*chain.Header) {
+	if first == end || first < run.First || end-first > MaxPassedHeaders {
 		return nil
 	}
 	line, err := storage.ReadFinal(store, run, first, end-1)

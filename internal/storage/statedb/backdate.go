@@ -21,6 +21,8 @@ type supplied struct {
 	Replaced []byte `json:",omitempty"`
 	// Unlisted is the highest block of the chunks that the list had no room for.
 	Unlisted uint64 `json:",omitempty"`
+	// Lost has the leaves of which the salvage found only the hashes.
+	Lost []lostLeaf `json:",omitempty"`
 }
 
 type suppliedChunk struct {
@@ -40,7 +42,7 @@ func (s *supplied) with(chunks []*proof.Chunk, before *View) *supplied {
 	if s == nil {
 		return nil
 	}
-	next := &supplied{slices.Clone(s.Chunks), slices.Clip(s.Replaced), s.Unlisted}
+	next := &supplied{slices.Clone(s.Chunks), slices.Clip(s.Replaced), s.Unlisted, s.Lost}
 	for _, c := range chunks {
 		if len(next.Chunks) < maxSupplied {
 			next.Chunks = append(next.Chunks, suppliedChunk{c.Prefix, c.Height})
@@ -117,19 +119,26 @@ func (s *supplied) heights() func(key []byte) uint64 {
 // FinishImportBelow tries to finish a complete import at a block from Lowest up, and below some of its chunks. Blocks
 // are those up to end. Saved are any from Highest down, in that order, and end's diff is not used. It reports whether the
 // state then has end's root. If not, the import has only been rolled forward, and can still be finished at Highest.
+//
+// Blocks may go on above end, with final ones that are valid if their roots are right. If the state has only the hashes
+// of some values at end, it checks each root up to the block that replaces the last of those, and that is then the head.
 func (s *Store) FinishImportBelow(ctx context.Context, blocks, saved Blocks, end Block, base chain.Ref) (finished bool, _ error) {
 	if p, _ := s.Importing(); !p.Salvaged || len(p.Missing) > 0 || end.Ref.Height < p.Lowest {
 		return false, nil
 	}
-	if err := s.RollImport(ctx, blocks, end.Ref.Height); err != nil {
+	if err := s.RollImport(ctx, upTo(end.Ref.Height, blocks), end.Ref.Height); err != nil {
 		return false, err
 	}
 	err := s.writer.moveHead(func(v *version) (*version, error) {
-		v, err := s.backdated(ctx, v, saved, end.Ref.Height)
-		if err != nil || v.root.hash != end.Root {
+		v, takenAsNew, err := s.backdated(ctx, v, saved, end.Ref.Height)
+		head := end.Ref
+		if err == nil && v.root.hash != end.Root {
+			v, head, err = s.writer.pastLostValues(ctx, v, takenAsNew, end, blocks)
+		}
+		if err != nil || v == nil {
 			return nil, err
 		}
-		v, err = s.writer.finished(v, end.Ref, base)
+		v, err = s.writer.finished(v, head, base)
 		finished = err == nil
 		return v, err
 	}, true)
@@ -139,11 +148,11 @@ func (s *Store) FinishImportBelow(ctx context.Context, blocks, saved Blocks, end
 // backdated takes the writes above a height out of an import's chunks. Each such key gets its last saved value
 // from up to there. One that has none gets its salvaged value, or else is taken to be new, which is a guess.
 // If some chunks are not listed, a key is taken to be of one if it has the value of such a write.
-func (s *Store) backdated(ctx context.Context, v *version, saved Blocks, height uint64) (*version, error) {
+func (s *Store) backdated(ctx context.Context, v *version, saved Blocks, height uint64) (_ *version, takenAsNew []string, _ error) {
 	suppliedAt, tooNew := v.Supplied.heights(), map[string]bool{}
 	for b, err := range saved {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if b.Ref.Height <= height && len(tooNew) == 0 || int64(len(tooNew)) > s.writer.budget.lostKeys() {
 			break
@@ -156,7 +165,7 @@ func (s *Store) backdated(ctx context.Context, v *version, saved Blocks, height 
 			case b.Ref.Height > height && b.Ref.Height <= v.Supplied.Unlisted:
 				value, err := (&View{store: s, tree: v.root}).Get(write.Key)
 				if err != nil {
-					return nil, err
+					return nil, nil, err
 				}
 				if bytes.Equal(value, write.Value) {
 					tooNew[string(write.Key)] = true
@@ -170,13 +179,17 @@ func (s *Store) backdated(ctx context.Context, v *version, saved Blocks, height 
 			continue
 		}
 		if v, err = s.writer.withEntries(v, [][]byte{older}, v.Importing, 0); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	salvaged := valuesOf(v.Supplied.Replaced)
 	var rest []byte
 	for _, key := range slices.Sorted(maps.Keys(tooNew)) {
 		rest = chain.Write{Key: []byte(key), Value: salvaged[key]}.Append(rest)
+		if salvaged[key] == nil {
+			takenAsNew = append(takenAsNew, key)
+		}
 	}
-	return s.writer.withEntries(v, [][]byte{rest}, v.Importing, 0)
+	v, err := s.writer.withEntries(v, [][]byte{rest}, v.Importing, 0)
+	return v, takenAsNew, err
 }

@@ -43,3 +43,14 @@ func Above(height uint64, blocks Blocks) Blocks {
 		}
 	}
 }
+
+// upTo ends with the block at a height, and asks for no later one if that is among them.
+func upTo(height uint64, blocks Blocks) Blocks {
+	return func(yield func(Block, error) bool) {
+		for b, err := range blocks {
+			if err == nil && b.Ref.Height > height || !yield(b, err) || b.Ref.Height == height {
+				return
+			}
+		}
+	}
+}

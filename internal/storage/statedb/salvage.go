@@ -73,7 +73,7 @@ func (s *Store) Salvage(ctx context.Context, height uint64, saved Blocks) (*Salv
 			missing := tidyPrefixes(sv.holes)
 			result.next.Importing.Missing, result.next.Supplied = missing, head.Supplied
 			if head.Importing == nil && !slices.Contains(missing, proof.Prefix{}) {
-				result.next.Supplied = new(supplied)
+				result.next.Supplied = &supplied{Lost: sv.lostLeaves()}
 			}
 			result.Progress, _ = result.next.importProgress()
 		}
