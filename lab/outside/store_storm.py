@@ -206,7 +206,7 @@ class Victim(rig.Node):
                         self.lowest = min(at, lowest or at)
                         counts["answers below finality"] += at < low
                 except Refused as e:
-                    if e.code == -32603 and was_new:  # the release has B1640
+                    if e.code == -32603 and was_new and self.is_new():  # the release has B1640
                         violation("P30 error code", self.name, e)
                     t = self.started_status()
                     counts[f"refusals {e.code}"] += 1
