@@ -18,11 +18,11 @@ import (
 // These tests are of a pruned node without a checkpoint, whose damaged state finality has passed. Its head is block 80.
 
 // spoilValueWhere damages the value at block 80 of the first key that will do, and returns that key.
-func (n *node) spoilValueWhere(tip *block, willDo func(same func(from, to uint64) bool) bool) [][]byte {
+func (n *node) spoilValueWhere(tip *block, willDo func(value []byte, same func(from, to uint64) bool) bool) [][]byte {
 	head := tip.at(80)
 	for _, key := range slices.Sorted(maps.Keys(head.state)) {
 		same := func(from, to uint64) bool { return bytes.Equal(tip.at(from).state[key], tip.at(to).state[key]) }
-		if strings.HasPrefix(key, "ballast") && willDo(same) {
+		if strings.HasPrefix(key, "ballast") && willDo(head.state[key], same) {
 			n.spoil("state", head.state[key])
 			return [][]byte{[]byte(key)}
 		}
@@ -31,9 +31,25 @@ func (n *node) spoilValueWhere(tip *block, willDo func(same func(from, to uint64
 	return nil
 }
 
-// spoilOverwrittenValue damages a value that is in no saved block, and that a block up to 90 will replace.
+// isOverwritten is true of a value that is in no saved block, and that a block up to 90 will replace.
+func isOverwritten(_ []byte, same func(from, to uint64) bool) bool {
+	return same(50, 80) && !same(80, 90)
+}
+
+// overwritesOldKeys is goesOn with blocks that also write keys which have not changed since block 30.
+func overwritesOldKeys(w *world, head *block) *block {
+	w.ballast = 3
+	return goesOn(w, head)
+}
+
+// spoilOverwrittenValue damages such a value that has been swept into its bucket, so that its hash is lost with it.
 func (n *node) spoilOverwrittenValue(tip *block) [][]byte {
-	return n.spoilValueWhere(tip, func(same func(from, to uint64) bool) bool { return same(50, 80) && !same(80, 90) })
+	return n.spoilValueWhere(tip, func(value []byte, same func(from, to uint64) bool) bool {
+		return isOverwritten(value, same) && slices.ContainsFunc(repairBugFiles(n, "state", ".extents"), func(path string) bool {
+			data, _ := n.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer(path)
+			return bytes.Contains(data, value)
+		})
+	})
 }
 
 // startOvertaken starts such a node, whose peers have no block below 60, and has it meet the damage.
@@ -54,6 +70,15 @@ func TestALostPartIsTakenFromALaterBlockIfTheRootProvesIt(t *testing.T) {
 	if applied := n.Status().Counters.BlocksApplied; fetched == 0 || fetched > 4<<10 || applied < tip.Header.Height-80 {
 		t.Errorf("it has fetched %d bytes, and checked %d roots", fetched, applied)
 	}
+}
+
+func TestAValueThatWaitedForTheSweepMayBeOverwrittenBeforeItsRepair(t *testing.T) {
+	t.Parallel()
+	n, from, tip := prunedFromGenesis(t, goesOn)
+	n.startOvertaken(tip, n.spoilValueWhere(tip, isOverwritten))
+	n.supply(from, tip, time.Minute)
+	n.wantState(tip)
+	n.wantBaseZero()
 }
 
 func TestAPowerCutAnywhereInARepairFromALaterBlockLeavesARightState(t *testing.T) {

@@ -691,7 +691,7 @@ func TestAStateThatHasLostItsUndoIsFetchedIfFinalityDoesNotCome(t *testing.T) {
 // replayingBesideItsSalvage is a pruned node without a checkpoint, whose damaged state
 // finality has passed, after a block overwrote the lost value. Its peer has the blocks from a height on.
 func replayingBesideItsSalvage(t *testing.T, firstBlock uint64) (n, from *node, tip *block) {
-	n, from, tip = prunedFromGenesis(t, goesOn)
+	n, from, tip = prunedFromGenesis(t, overwritesOldKeys)
 	keys := n.spoilOverwrittenValue(tip)
 	n.damaged, n.firstBlock = true, firstBlock
 	n.withheld[tip.at(20).ref()], n.withheld[tip.at(40).ref()] = true, true
@@ -757,7 +757,7 @@ func TestAReplayTakesTheRoomOfASnapshotThatWasSetAside(t *testing.T) {
 func TestAPowerCutAnywhereWhileASalvageIsSetAsideLeavesItForACheckpoint(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
-	first, from, tip := prunedFromGenesis(t, goesOn)
+	first, from, tip := prunedFromGenesis(t, overwritesOldKeys)
 	keys := first.spoilOverwrittenValue(tip)
 	var cuts []cut
 	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)

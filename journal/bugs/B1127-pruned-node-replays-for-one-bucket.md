@@ -45,6 +45,7 @@ It also gives up beyond 4,096 lost values or 1 MiB of replaced ones, if the bloc
 `lost_value_test.go` also cuts the power at every write, and offers blocks with a wrong root, a wrong weight and a broken rule. Those three fixes were not run on real processes.
 
 `TestBugAPrunedNodeWithoutACheckpointReplaysIfFinalityPassesItsDamagedState` and `TestBugAPrunedNodeWithoutACheckpointReplaysForALostFileOfBuckets` show what is left.
+The first used to lose a waiting value. That case is now `TestAValueThatWaitedForTheSweepMayBeOverwrittenBeforeItsRepair`, and the tests of the replay lose a swept one.
 `TestALostFileOfBucketsCostsANodeWithoutACheckpointAtMostAReplay` and `TestACheckpointFinishesARepairFromWhatAReplayHasKept` hold what it may cost.
 
 ## Cost
