@@ -77,7 +77,8 @@ func (m *member) hasLed(term uint64) bool { return m.lastReign != nil && m.lastR
 
 func startMember(s *Sequencer, node Node) *member {
 	s.cfg.Node = promptNode{s.cfg.Node}
-	m := &member{Sequencer: s, log: s.cfg.Group, openedAt: time.Now(), ownNodes: map[chain.Hash]bool{}}
+	m := &member{Sequencer: s, log: s.cfg.Group, openedAt: time.Now()}
+	m.loadOwnNodes()
 	m.publisher = &publisher{s: s, woken: make(chan struct{}, 1), own: map[chain.Ref]*Proposal{}, changed: make(chan struct{})}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.noteTry(nil)
@@ -164,7 +165,7 @@ func (m *member) decline(ctx context.Context, lead journal.Lead, reason error) {
 func (m *member) standBy(ctx context.Context, now journal.State) error {
 	tip := now.Base
 	status, nodeErr := m.askStatus(ctx)
-	m.noteOwnNodes()
+	m.noteOwnNodes(status)
 	if now.Disowned != nil && m.lacksRoom.Load() {
 		m.forgetDisowned()
 	}

@@ -283,3 +283,21 @@ func TestAGroupWaitsForNoFormerPeerIfNoneOfItsNodesHasRestarted(t *testing.T) {
 		})
 	}
 }
+
+func TestARestartedGroupWaitsForNoNodeThatWasAMembers(t *testing.T) {
+	testmark.Slow(t)
+	withGroup(t, false, func(g *fakeGroup, a, _, c *fakeMember) {
+		a.seal(2)
+		heard := g.restartAmong(0, 1, 9)
+		heard.Store(&[]byte{0, 1, 9})
+		former := c.cfg.Node.(namedNode)
+		former.number = 9
+		c.cfg.Node = former
+		c.reopen()
+		confirms(18*time.Second, g.members...)
+		time.Sleep(time.Second) // or an entry that is under way would make the group current
+		if g.restartAmong(0, 1, 2, 9); confirms(18*time.Second, g.members...) == 0 {
+			g.Error("the chain does not go on:", a.obstacle())
+		}
+	})
+}

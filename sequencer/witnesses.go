@@ -18,7 +18,7 @@ var errNoWitness = fmt.Errorf("%w: a majority of the group has restarted, so its
 // Only the network can show that. So this node must have heard its peers, and the other members' nodes get some time to hear theirs.
 // One of them must hear a node outside the group, however long that takes, unless they have never had such a peer, or none has restarted.
 func (m *member) checkWitnesses(status api.Status) error {
-	m.noteOwnNodes()
+	m.noteOwnNodes(status)
 	if !m.hearsPeers(status) && !(m.hasListened() && m.log.Released()) { // the machines that were given up may be among its pins
 		return fmt.Errorf("%w: a majority of the group has restarted or is silent, so its disks may be old, and the node has not been hearing its peers for %s; "+
 			"bring them back, take out a pin that is gone (tessel peers remove), or if no disk was restored, open with AllowIsolated", ErrNodeBehind, settleTime)
@@ -69,16 +69,6 @@ func (m *member) mayBeLost(best api.Tip) bool {
 }
 
 func peerCount(status api.Status) int { return status.Peers.Inbound + status.Peers.Outbound }
-
-// noteOwnNodes remembers which nodes are the other members', since one that stops, or whose node does, no longer says so.
-func (m *member) noteOwnNodes() {
-	others, _ := m.log.Others()
-	for _, s := range others {
-		if s.Neighbours != nil {
-			m.ownNodes[s.Neighbours.Self] = true
-		}
-	}
-}
 
 // missesTheNetwork reports whether the nodes of some members of a group hear no node but each other, and are sure to have had another peer.
 // Blocks leave the group only through its nodes, so no other peer is missed if they have all run since before the last one.

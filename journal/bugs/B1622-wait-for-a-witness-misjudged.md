@@ -14,18 +14,18 @@ The wait also took no account of whether any node could have lost a block.
 
 ## Fix
 
-Each member remembers, while it is open, every node that another has named as its own.
+Each member remembers every node that a member has named as its own, in the file `NODES` in its `Dir`. Such a node is no witness, and is not missed once its member is replaced, or it has a new key.
 
 Each node says whether a block has covered a nonce of its present run. Blocks leave the group only through its nodes. So if all of them say that, none has been restored since the last block, and no outside peer is waited for.
 A majority would not do, since the last leader's node may be the only one that had a block.
 
-Two cases stay with B1044. A member's node that has not been named since the restart, or that runs `3a3940b7`, still counts as a peer that answers.
-And if the nodes restart too, a peer that has left for good cannot be told from a silent one that has lost blocks, so the group waits, and its status says what to do.
+Two cases stay with B1044. A member's node that has never been named, as when it runs `3a3940b7`, still counts as a peer that answers.
+And if the nodes restart too, an outside peer that has left for good cannot be told from a silent one that has lost blocks, so the group waits, and its status says what to do.
 
 ## Tests
 
-`TestAMembersNodeIsNoWitnessOnceItOrItsSignerHasStopped` and `TestAGroupWaitsForNoFormerPeerIfNoneOfItsNodesHasRestarted` were seen to fail without the fix.
+`TestAMembersNodeIsNoWitnessOnceItOrItsSignerHasStopped`, `TestARestartedGroupWaitsForNoNodeThatWasAMembers` and `TestAGroupWaitsForNoFormerPeerIfNoneOfItsNodesHasRestarted` were seen to fail without the fix.
 
 ## Cost
 
-None.
+If a former member's node runs on as the group's only other peer, a restored group does not wait for it.
