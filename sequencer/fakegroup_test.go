@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -78,7 +77,7 @@ func newFakeGroup(t *testing.T) *fakeGroup {
 }
 
 func withGroup(t *testing.T, stream bool, test func(g *fakeGroup, a, b, c *fakeMember)) {
-	synctest.Test(t, func(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
 		g := newFakeGroup(t)
 		for range 3 {
 			m := &fakeMember{group: g, journalFS: &sizedDisk{FS: vfs.NewMem()}, node: newTreeNode(), engine: newMapEngine(t), key: &watchedKey{Signer: network.SequencerKey}}

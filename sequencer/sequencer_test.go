@@ -173,7 +173,7 @@ func runRig(t *testing.T, stream, inGroup bool, test func(*rig)) {
 	if inGroup {
 		testmark.Long(t) // only the fake clock keeps its publisher and the test apart, which the race detector cannot see
 	}
-	synctest.Test(t, func(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
 		r := &rig{T: t, inGroup: inGroup, workload: refchain.New(1, refchain.Reference), state: map[string][]byte{}}
 		r.node = &fakeNode{blocks: []*chain.Block{network.Genesis.Block()}}
 		r.key = &watchedKey{Signer: network.SequencerKey}
