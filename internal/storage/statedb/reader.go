@@ -69,14 +69,11 @@ func (d *disk) newReader(p past) *reader {
 	return r
 }
 
-// A reader that has needed more than a query does gives its memory back. The pool keeps a reader for each thread, outside any budget.
-const (
-	maxPooledParts = 1 << 10
-	maxPooledBytes = 64 << 10
-)
+// A reader gives its memory back if it has cut a chunk, or has needed more than maxPooledParts. The pool keeps one for each thread, outside any budget.
+const maxPooledParts = 1 << 14
 
 func (r *reader) release() {
-	if cap(r.parts) > maxPooledParts || len(r.space.block)+cap(r.listed) > maxPooledBytes {
+	if cap(r.parts) > maxPooledParts || r.listed != nil {
 		return
 	}
 	r.disk, r.past, r.view, r.step, r.parts, r.checks = nil, nil, nil, readStep{}, emptied(r.parts), r.checks[:0]
