@@ -173,7 +173,9 @@ func (w *network) finish(v version) {
 	}
 	for _, m := range w.members {
 		m.await(w.t, func(s api.Status) bool { return s.State == api.Live && s.Head == w.lastSigned() })
-		check(w.t, w.query(w.t.Context(), m, keys...))
+		for some := range slices.Chunk(keys, 50) { // under the race detector, all would take about a request's 2 s
+			check(w.t, w.query(w.t.Context(), m, some...))
+		}
 		w.report(m)
 	}
 	for _, m := range w.members {
