@@ -62,19 +62,20 @@ func (f file) Load() ([]byte, error) {
 
 // Save leaves either the old content or the new, whenever the power is cut.
 func (f file) Save(data []byte) error {
-	next := f.path() + ".new"
-	w, err := createPrivate(f.fs, next)
+	err := durable.Replace(privateFS{f.fs}, f.path()+".new", f.path(), func(w vfs.File) error {
+		_, err := w.Write(bytes.Clone(data)) // a vfs.File may scribble on what it is given
+		return errors.Join(err, w.Sync())
+	})
 	if err != nil {
 		return err
 	}
-	_, err = w.Write(bytes.Clone(data)) // a vfs.File may scribble on what it is given
-	if err := errors.Join(err, w.Sync(), w.Close()); err != nil {
-		return err
-	}
-	if err := f.fs.Rename(next, f.path()); err != nil {
-		return err
-	}
 	return durable.SyncDir(f.fs, f.dir)
+}
+
+type privateFS struct{ vfs.FS }
+
+func (fs privateFS) Create(path string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	return createPrivate(fs.FS, path)
 }
 
 // createPrivate makes a file that only its owner can read. To change the mode afterwards
