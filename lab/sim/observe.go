@@ -22,6 +22,7 @@ type observer struct {
 	check  *check.Node
 	bans   []ban
 	passes []pass
+	fed    []chain.Hash // the last unsaved blocks that counted as block data
 
 	told            check.Status // what the checker heard last
 	wasLive         bool         // since the last start
@@ -46,7 +47,8 @@ type pass struct {
 
 func (n *node) passed(step core.Step, h *chain.Header) {
 	const repeatsWithin = 32
-	if step == core.Complete && !n.core.Stages.Holds(h.Ref()) && h.Beats(n.core.Stages.Head()) {
+	if step == core.Complete && !n.core.Stages.Holds(h.Ref()) && h.Beats(n.core.Stages.Head()) && !slices.Contains(n.fed, h.Hash()) {
+		n.fed = append(n.fed[max(0, len(n.fed)-repeatsWithin):], h.Hash())
 		n.check.Fed(n.now()) // a slow disk may not save it for a long time
 	}
 	signed := time.UnixMilli(int64(h.TimeMs)).Sub(simnet.Epoch)
