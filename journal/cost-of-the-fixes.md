@@ -1,6 +1,6 @@
 # What the fixes since `3a3940b7` cost
 
-No cost in tip lag, catch-up or failover showed above the noise, which was large. Each bug's page has the costs that follow from its design.
+A group's commit takes one more round trip. No other cost in tip lag, catch-up or failover showed above the noise. Each bug's page has the costs that follow from its design.
 
 `3a3940b7` and `b29604ec` ran in turn, three times each, on 32 virtual cores of an AMD EPYC. The host took cores away in the second pair of runs and in the release's third. These ran side by side, on 28 cores and on 4:
 
@@ -38,3 +38,19 @@ tessel-lab run scenarios/small-standby.yaml --backend local --seed 1
 | Longest gap in a planned handover to the far signer, ms | 340, 277, 280 | 273, 334, 276 |
 
 The gap at the loss of a leader was not kept from these runs.
+
+## With the roll call before each commit
+
+`3a3940b7` and `94f6ba02` ran as those did. Only the roll call of [B1350](bugs/B1350-unheard-members-count-as-agreeing.md) shows a clear cost.
+
+| Each run, in order | `3a3940b7` | `94f6ba02` |
+|---|---|---|
+| Tip lag, p50, ms | 99, 95, 97 | 96, 97, 96 |
+| Tip lag, p99, ms | 307, 334, 297 | 312, 268, 395 |
+| A restarted node's time to the tip, p50, s | 1.72, 1.74, 1.75 | 1.76, 1.76, 1.75 |
+| Share of queries answered | 1, 1, 1 | 1, 1, 1 |
+| **From signing to commit under the first near leader, p50, ms** | 42, 38, 40 | 52, 53, 54 |
+| **The same under the far leader** | 110, 110, 109 | 194, 196, 195 |
+| Gap at the loss of that near leader, ms | 792, 800, 760 | 973, 932, 832 |
+| The same for the other near leader | 913, 803, 910 | 812, 796, 760 |
+| The same for the far leader | 451, 479, 487 | 498, 490, 500 |

@@ -68,3 +68,17 @@ Another reviewed the rest, up to `f1085920`. It accepted that B1354's two tests 
 | `too-thin-for-chunks` | Its new bound must hold in two draws of three, and a wider one in all | **Widened after a failure that was not traced,** and that may be a regression. Since traced to [B1700](bugs/B1700-first-peer-passes-for-the-uplink.md), and restored |
 | `stalls/06-false-site`, `stalls/08-clump-refusal` | They may fail, within bounds | **Weaker.** Open as B38 and B1502 |
 | `stalls/12-tiny-blocks` | Two seeds of five must pass, where seed 1 had to | **Weaker.** Open as B1501 |
+
+Four more such models reviewed the changes from `d4c0286c` to `94f6ba02`, by reading. Of the weakened cases above, `too-thin-for-chunks`, `stalls/08-clump-refusal`, seed 8806 and the fsyncs of 8 s are required again as they were. The kill in each stage has a bound over all connections.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The group's fake log, as B1551 left it | A standby was never told that it is current before it had the entry | **Was weaker,** and hid B1612. With that fixed, it is faithful in this |
+| The lone signer's tests | They also run against a group of one fake member | As strict for the lone signer. Several of the group's runs check less than their names say, since a member signs nothing while its node is down |
+| `lab/sim`, the lapse of a refusal | A completed but unsaved block counts as block data | Was wrong. A first version counted a block each time that it completed, and was narrowed |
+| `blockstore`, an unknown hash | The expected failure demanded at most 64 pages. Now the search must stop when told, and the RPC within 2 s | **Another bound,** which is P59's. The index is a stub |
+| `stages`, seed 98 of the harmed states | A directed test replaced it | Put back, as a case that must pass |
+| `serve`, excerpts | A smaller room gives the same reserve | As strict |
+| `p2p`, crowds | Unchanged, but 96 MiB is no longer the least budget | **They no longer cover the smallest node.** They passed once with its 36 MiB |
+| The manual | Peers of a node below 512 MiB get less than 96 MiB | **Lowered,** to keep P50 (B1760) |
+| `stages`, four tests of a replay beside a salvage | They lose a value that has been swept, since the former one is now repaired | As strict. The former case must pass |

@@ -606,15 +606,20 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1612](B1612-standby-current-without-the-entry.md) | After a majority's restart, the one member that had kept running could vouch for a tip that the group had left | fixed |
 | [B1613](B1613-release-replaces-confirmed-blocks.md) | After a release or a restore, a deposed leader's blocks replaced confirmed ones, or the chain stopped | fixed |
 | [B1614](B1614-lone-signer-after-a-full-disk.md) | After its disk was full for a moment, a lone signer signed nothing, and was not told to open again | fixed |
+| [B1620](B1620-empty-journals-ask-no-other-node.md) | A group on empty disks signed rivals of confirmed blocks that a standby's node had | fixed |
+| [B1621](B1621-restore-loses-a-lighter-branch.md) | A restored group lost the confirmed blocks that followed an `Unwind` | open |
+| [B1622](B1622-wait-for-a-witness-misjudged.md) | A restarted group took its own node for a witness, or waited for one without need | fixed |
 | [B1640](B1640-outage-is-an-internal-error.md) | A call that met an outage of the disk got an internal error, with the paths of the node's files | fixed |
 | [B1641](B1641-late-report-of-damage-stops-the-node.md) | A node stopped if a read for a peer reported damage after the state had been replaced | fixed |
 | [B1642](B1642-reorg-to-a-fetched-state-lists-one-block.md) | A reorg to a fetched state listed only its last block, though the node's base had not moved | fixed |
+| [B1650](B1650-long-reads-undid-each-other.md) | Proofs at different early heights undid each other's steps | fixed |
 | [B1670](B1670-refusal-outlasts-a-slow-commit.md) | A refusal did not lapse while its blocks waited for a slow disk | fixed |
 | [B1671](B1671-halted-node-halts-recovered-ones.md) | After two certificates for one height, one halted node halted every node that had been rebuilt | fixed |
 | [B1672](B1672-state-history-not-saved.md) | `tessel db import` kept no state history if the node had saved no block with that setting | fixed |
 | [B1673](B1673-lost-header-in-joined-pages.md) | In a very long stall of finality, one bad header made a node refuse queries long after its repair | fixed |
 | [B1700](B1700-first-peer-passes-for-the-uplink.md) | A publisher took its first peer's downlink for its own uplink, and a new network stayed behind for 45 s | fixed |
 | [B1701](B1701-history-yields-to-its-sender.md) | History sank to a few KB a second beside a queue at its sender | fixed |
+| [B1730](B1730-cost-of-whole-segments.md) | A flood of tiny whole segments took four times the work that the limit on messages assumes | fixed |
 | [B1760](B1760-siege-passes-the-memory-bound.md) | Hostile peers and callers took a small node on full blocks past its memory bound | partly open |
 | [B1761](B1761-reorg-taken-back-repeats-logs.md) | A reorg that was taken back while geth stalled gave wallets a block's logs twice | fixed |
 | [B1762](B1762-crash-amid-a-reorg-strands-geth.md) | A kill of geth soon after a reorg left `tessel-engine` stuck for good | fixed |
@@ -625,5 +630,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1767](B1767-mirror-never-starts-on-a-thin-link.md) | A new mirror never started over a link of under about 1.7 Mbit/s | fixed |
 | [B1768](B1768-moved-chain-has-no-final-block.md) | On a moved chain, wallets had no `finalized` block until the first certificate | fixed |
 | [B1769](B1769-no-state-at-height-0.md) | A chain cannot begin with a state at height 0 | open |
+| [B1770](B1770-deleted-draft-of-the-identity.md) | A node stopped at its start if the draft of its new identity was deleted | fixed |
 | [B1780](B1780-restart-then-deep-reorg-loses-payments.md) | After a restart of `tessel-engine`, a reorg of over 64 blocks lost accepted payments | fixed |
 | [B1781](B1781-stalled-geth-hangs-reads.md) | While geth stalled, reads and `/readyz` hung for 30 s and were not refused | fixed |
