@@ -1,6 +1,6 @@
 # B380. On a very slow downlink a node with many peers does not reach the tip
 
-**Partly open.** On 64 kbit/s with twenty peers, or 24 kbit/s with four, upkeep takes most of the link. A large block then needs five minutes or far more. Copies of the block no longer multiply, and the node's own dials no longer keep it from every peer.
+**Partly open.** A node with 64 kbit/s and twenty peers, or 24 kbit/s and four, can stay behind a large block for as long as the chain runs. Two fixes for that caused worse bugs, and were undone. Its own dials no longer keep it from every peer.
 At 128 kbit/s with blocks of 20 KB, which is 1.6 times the chain's rate, upkeep leaves so little that it gains only slowly. No answer is wrong. Fewer peers avoid it.
 
 ## How it showed
@@ -29,13 +29,14 @@ That lull has since been [replaced](../one-search.md#the-lull) by a wait between
 A link whose last two reports each took 2 s now waits as long before it polls (`datagram/swamped.go`). And each verdict could only halve the estimate, which so needed 50 s to fall from its first guess. Behind a queue of 2 s a verdict now counts in full.
 Of 24 seeds with tiny blocks, 15 failed before, and 2 with both. Of 30 others, 10 failed without the second rule, and 3 with it. Sending only one run at a time on such a link gained nothing more, and was dropped.
 
-**Copies** (`fetch/trickle.go`). A block of 64 KiB or more that two peers have been asked for is asked of a third only after two minutes, and the wait doubles up to five. Nothing is withdrawn.
-The rule holds only while some of the block keeps coming, or for 10 s before any has. It is off for ten minutes after answers have come at over 21 KB a second, so an outage does not bring it on.
-Drippers look the same, but leave the link empty. So the node sends its peers a tiny request in turn, and three replies in a row that meet no queue lift the rule.
+**Tried, and undone: few copies** (`3f95cd9a`). A block of 64 KiB or more that two peers had been asked for was asked of a third only after two minutes, and the wait doubled up to five. Nothing was withdrawn.
+The rule held only while some of the block kept coming, or for 10 s before any had. It was off for ten minutes after answers had come at over 21 KB a second.
+Drippers look the same, but leave the link empty. So the node sent its peers a tiny request in turn, and three replies in a row that met no queue lifted the rule.
 
-With twelve peers and a block of 300 KB, the fetcher alone had not got it after five minutes in 9 of 10 runs on 32 to 64 kbit/s. On 32 kbit/s it now takes 216 and 264 s, over TCP and UDP. An honest peer that joins six drippers has sent the block after 23 s.
+With twelve peers and a block of 300 KB, the fetcher alone had not got it after five minutes in 9 of 10 runs on 32 to 64 kbit/s. With the rule it took 216 and 264 s on 32 kbit/s, over TCP and UDP. An honest peer that joined six drippers had sent the block after 23 s.
 Without the first 10 s, four to six copies were open before a byte had come, and nearly all of those runs still failed. Withdrawing all but one copy after 30 s gained little, since senders finish much of what they have begun.
 Holding back the second copy too was a little quicker, but let one dripper delay a new node by seconds.
+But a busy uplink or a long path delays replies too, and then two slow peers kept a fast one unasked ([B1710](B1710-slow-peers-keep-a-fast-one-unasked.md)).
 
 **Tried, and dropped: one copy.** When three copies of the next block were arriving at under 16 KB a second in all, the node withdrew all but the furthest, for a bounded time, and for at most a fifth of all time.
 With 64 kbit/s and twenty peers, 6 runs of 6 then ended at the tip. But six peers that drip look the same. What should tell them apart did not (simulated):
@@ -61,7 +62,7 @@ But any outage of 20 s could begin such a spell ([B875](B875-outage-ties-a-node-
 
 Also tried, and dropped: spells of one minute, after which the copies undid most of the gain. Dialling seldom (`Frugal`) alone had cured two of four runs at 24 kbit/s, and none at 64.
 
-**What is left.** The upkeep: announcements, statuses and the handshakes of peers that dial the node take most of such a link.
+**What is left.** The copies, and the upkeep: announcements, statuses and the handshakes of peers that dial the node take most of such a link.
 On 64 kbit/s with twenty peers, control messages were 2.5 KB a second before their packets' overhead, and answers got 1 to 3.
 At 24 kbit/s with two or four peers, a simulated node also stalled after about 17 minutes on tiny blocks alone, with or without the rule of one supplier. That was not traced.
 At 12 kbit/s over TCP, with one peer, 7 simulated runs of 8 ended far behind, five of them with no block at all.
@@ -71,20 +72,20 @@ Left to try: let an operator state the link's width, so that the node need not g
 
 `steady.TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` runs 96 seeds, of which 41 failed at `3a3940b7`, and 10 do now. At most 6 of the first 24 may fail, and 24 of all. That all pass is expected to fail.
 
-These show what is left, and are expected to fail. The first two passed with the rule of one supplier.
+These show what is left, and are expected to fail. The first three passed with the rule of one supplier.
 
+- `fetch.TestCopiesDoNotKeepABlockFromCrossingAVeryThinLink`
 - `steady.TestBugUpkeepKeepsANodeOnASlowDownlinkAmongManyPeersFromALargeBlock`
 - `steady.TestItsOwnDialsDoNotKeepANodeOnASlowDownlinkFromEveryPeer`
 - `steady.TestBugUpkeepLeavesANodeOnASlowDownlinkTooLittleToCatchUp`
 
-In those no other node may be late, and no other promise broken. `fetch.TestCopiesDoNotKeepABlockFromCrossingAVeryThinLink` must pass, and failed without the rule for copies.
+In the last three no other node may be late, and no other promise broken. `fetch.TestCopiesDoNotKeepABlockFromCrossingAThinLink` is the first on 192 kbit/s, and must pass.
 
-Another fix must also pass the tests of B875 and B876, `fetch.TestDrippersDoNotTieANodeToOneOfTheirCopies` and `fetch.TestLiarsThatNeverFinishDoNotKeepANodeFromASlowerHonestPeer`.
+Another fix must also pass the tests of B875, B876 and B1710, `fetch.TestDrippersDoNotTieANodeToOneOfTheirCopies` and `fetch.TestLiarsThatNeverFinishDoNotKeepANodeFromASlowerHonestPeer`.
 
 ## Cost
 
 A node whose dials all fail makes about a third fewer. No message has changed.
-If no honest peer has lately been fast, and none replies within 100 ms of its round trip, each dripper that is asked can delay a large block by up to five minutes.
 
 ## Review
 

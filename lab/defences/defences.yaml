@@ -953,9 +953,6 @@
 - name: A rival at the tip does not hide that the download is late
   never: 'r.bestChainIsLate()'
   test: TestARivalAtTheTipDoesNotHideThatTheDownloadIsLate
-- name: Peers that drip do not pass for a very thin link
-  never: 'r.now.Sub(r.trickle.emptyAt) < promptMemory'
-  test: TestDrippersDoNotTieANodeToOneOfTheirCopies
 - name: Dialling again wins no turn
   old: 's.places[w].since = f.env.Now()'
   new: '_ = w'

@@ -364,7 +364,7 @@ func (r *round) askNextBlocks(stuck bool) {
 		h, bytes := need.Header, q.bytes+needBytes(need)
 		_, asked := r.asked[h.Hash()]
 		onItsWay := asked || (follow.SignedAfter(best, h) < follow.RelayedBacklogTime && r.config.Relay.Deliver(h))
-		suits := s.nextBlock(h.Height) == h.Height && (forced || !onItsWay) && !s.asked(need) && !s.justLacked(h, r.now) && !r.hasEnoughCopies(h)
+		suits := s.nextBlock(h.Height) == h.Height && (forced || !onItsWay) && !s.asked(need) && !s.justLacked(h, r.now)
 		forced = false
 		if len(q.needs) > 0 && (!suits || bytes > s.requestBytes() || len(q.needs) == wire.MaxWants) {
 			break

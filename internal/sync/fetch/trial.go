@@ -35,9 +35,6 @@ func (r *round) startTrials() {
 		if len(needs) == maxTrials || r.config.Relay.Deliver(need.Header) {
 			break
 		}
-		if first, _ := r.tricklingCopies(need.Header); first != nil {
-			return
-		}
 		needs = append(needs, need)
 	}
 	toBeat := r.intakeWithoutTrials()
