@@ -609,6 +609,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1620](B1620-empty-journals-ask-no-other-node.md) | A group on empty disks signed rivals of confirmed blocks that a standby's node had | fixed |
 | [B1621](B1621-restore-loses-a-lighter-branch.md) | A restored group lost the confirmed blocks that followed an `Unwind` | open |
 | [B1622](B1622-wait-for-a-witness-misjudged.md) | A restarted group took its own node for a witness, or waited for one without need | fixed |
+| [B1623](B1623-race-detector-crashes.md) | The race detector itself crashed in a test of the sequencer | fixed |
 | [B1640](B1640-outage-is-an-internal-error.md) | A call that met an outage of the disk got an internal error, with the paths of the node's files | fixed |
 | [B1641](B1641-late-report-of-damage-stops-the-node.md) | A node stopped if a read for a peer reported damage after the state had been replaced | fixed |
 | [B1642](B1642-reorg-to-a-fetched-state-lists-one-block.md) | A reorg to a fetched state listed only its last block, though the node's base had not moved | fixed |
@@ -619,6 +620,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1673](B1673-lost-header-in-joined-pages.md) | In a very long stall of finality, one bad header made a node refuse queries long after its repair | fixed |
 | [B1700](B1700-first-peer-passes-for-the-uplink.md) | A publisher took its first peer's downlink for its own uplink, and a new network stayed behind for 45 s | fixed |
 | [B1701](B1701-history-yields-to-its-sender.md) | History sank to a few KB a second beside a queue at its sender | fixed |
+| [B1710](B1710-slow-peers-keep-a-fast-one-unasked.md) | Two slow honest peers kept a fast one unasked for two minutes | fixed |
 | [B1730](B1730-cost-of-whole-segments.md) | A flood of tiny whole segments took four times the work that the limit on messages assumes | fixed |
 | [B1760](B1760-siege-passes-the-memory-bound.md) | Hostile peers and callers took a small node on full blocks past its memory bound | partly open |
 | [B1761](B1761-reorg-taken-back-repeats-logs.md) | A reorg that was taken back while geth stalled gave wallets a block's logs twice | fixed |
