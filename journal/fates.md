@@ -34,7 +34,7 @@ Neither of the last two means that the fault is gone.
 | `K39` | Any peer can drain the uplink of the sequencer's node | Allowed by P54, which forbids only what is "beyond the threat model's bounds". That grants an attacker "All its spare upload, about 50 copies" |
 | `K40` | Crowds of callers get honest calls refused | [B1273](bugs/B1273-caller-amid-a-crowd-is-refused.md) for the unread answers, and [B1577](bugs/B1577-crowd-takes-the-rate-of-transactions.md) for the rate of transactions. An untrusted proxy is one caller by P92: "only a `--trusted-proxy` can say who the caller is". To believe any other would let each caller choose its address |
 | `K41` | Liars and invalid headers delay proofs of freshness | Among Sybils it is allowed by P88: the 24 s that were seen are within its "30 s among Sybils". The wait of 5 s a hop was not reproduced. Beside a heavier invalid branch, a simulated node four hops from the signer was live 0.7 to 2.7 s after its start, on three seeds |
-| `K42` | Several lies to the relay have no defence | [B1730](bugs/B1730-cost-of-whole-segments.md) fixes the cost of whole segments. Blaming an honest root and reconnecting were [reproduced](five-stalls-and-a-crowded-site.md), and are open. The rest were not tried |
+| `K42` | Several lies to the relay have no defence | [B1730](bugs/B1730-cost-of-whole-segments.md) fixes the cost of whole segments. [B1740](bugs/B1740-lies-to-a-publisher.md) fixes the clearing of a root's record by reconnecting, and the blaming of an honest root by inbound peers, if the publisher has eight dialled ones that follow. The other lies, which that page lists, are unchanged and not yet tried |
 | `K43` | `--rpc` and `--submit` have no TLS or authentication, and whoever calls from a trusted proxy's address can pose as any caller | Allowed. No promise offers either. P57 says only "Nothing unsigned can be submitted", and P92 that "a `--trusted-proxy` can say who the caller is" |
 | `K46` | A whole region takes itself for a shared link, and falls behind | Not reproduced. In `stalls/06-false-site` with 256 blocks, no node was over 0.4 s behind in the last minute. In `thin/bursts` on seed 2 the worst was 6.5 s behind, which is [B40](bugs/B40-runs-of-large-blocks.md). Each was simulated once |
 | `K47` | A thin publisher is swamped, and may never recover | [B1270](bugs/B1270-thin-publisher.md) for the lag. A publisher that never recovers was not reproduced on its three seeds. World 7358 was not run again |
@@ -74,7 +74,7 @@ Neither of the last two means that the fault is gone.
 | `B583` (rest) | A node that has skipped refuses the lowest block above its gap | Allowed by P1, under which no block "that breaks a rule of validity" is served: this one cannot be checked without its parent's header. A lasting refusal was not reproduced. In the stages' harness, with `--history` of 25, 40 and 60, every kept block was served once a peer had the headers |
 | `B851` (rest) | A live node did not move to an old branch that had won again, for want of one damaged body | Not reproduced. In the stages' harness, each of the ten bodies of a lost branch was damaged in turn, with and without a restart. The node moved back to that branch in all 20 runs |
 | `B942` (rest) | Certificates for blocks that nobody has make a node rest its honest peer | [B1264](bugs/B1264-early-certificates-rest-a-peer.md) |
-| `B996` (rest) | A thin publisher may drop honest roots | [Seen once](five-stalls-and-a-crowded-site.md), in a simulated run that passed, and in none of 124 random worlds, with trial fixes in place. Not changed |
+| `B996` (rest) | A thin publisher may drop honest roots | Reproduced once, and not changed ([B996](bugs/B996-roots-that-pass-nothing-on.md)). An honest root was convicted on seed 5 of `stalls/12-tiny-blocks`, which still passed, and none in 124 random worlds. Those simulations had [trial fixes](five-stalls-and-a-crowded-site.md) that the product lacks; convictions were not counted without them |
 
 ## The reports
 

@@ -316,6 +316,8 @@ const (
 	maxStrikes        = 128
 	convictionPenalty = time.Minute
 	convictionMemory  = 10 * time.Minute
+	// The records of rememberedRoots outlast their connections. Only a suspect has one.
+	rememberedRoots = 1024
 	// A root lets the publisher fill rootShare of its downlink, as each of those chunks has a tree waiting.
 	rootShare = 0.25
 	// One root moves in a tick, if another peer is better by rootGainShare.

@@ -36,11 +36,9 @@ type child struct {
 	senior  int         // how many chunks of each segment it may have, pushed or pulled, for being a senior peer
 	greedy  bool        // its last Subscribe asked for far more than was offered
 
-	swallowedAt time.Time   // see publisher.audit
-	strikes     int         // see publisher.convict
-	convictedAt time.Time   // likewise
-	wholes      bool        // as its last Subscribe said
-	turns       segment.Set // likewise
+	rootRecord
+	wholes bool        // as its last Subscribe said
+	turns  segment.Set // likewise
 
 	subscribeSerial uint32
 	grantSerial     uint32
@@ -103,7 +101,7 @@ func priority(tier int, pt *part, copyNumber int) uint64 {
 }
 
 func newUplink(h *host, m *mesh) *uplink {
-	return &uplink{host: h, mesh: m, publisher: publisher{host: h}, pulls: make(map[segment.ID][]*pull)}
+	return &uplink{host: h, mesh: m, publisher: publisher{host: h, records: recentSet[wire.PeerID, rootRecord]{limit: rememberedRoots}}, pulls: make(map[segment.ID][]*pull)}
 }
 
 func (u *uplink) publishing() bool { return u.publisher.active }
@@ -171,12 +169,16 @@ func (u *uplink) earnedBySeniors() int {
 }
 
 func (u *uplink) joined(p *peer) {
+	u.publisher.recall(p)
 	if p.Outbound {
 		p.child.pullCredit = maxPullCredit
 	}
 }
 
-func (u *uplink) left(p *peer) { u.setStripes(p, 0) }
+func (u *uplink) left(p *peer) {
+	u.publisher.remember(p)
+	u.setStripes(p, 0)
+}
 
 func (u *uplink) granted() (count int) {
 	for _, p := range u.peers {

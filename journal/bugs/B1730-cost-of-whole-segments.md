@@ -10,7 +10,7 @@ Its root is known only once it has been erasure-coded, but it counted as one mes
 
 ## Fix
 
-It counts as four. [The other lies](../five-stalls-and-a-crowded-site.md) of `K42` are not fixed.
+It counts as four. [B1740](B1740-lies-to-a-publisher.md) has the other lies of `K42`.
 
 ## Tests
 

@@ -40,9 +40,10 @@ Strikes are added only while fewer than 32 of the early stripes get through, and
 
 A run in which no root reaches the limit is unchanged. Without the condition on lateness, honest roots reached up to 590 strikes. With it the most was 121, in ten runs without liars:
 the same network on three seeds, and stalls 01 and 06 to 10. That was in the cold start of `07-thin-publisher`, whose lags are the same as before on four seeds. So the margin is small, and some honest networks will cross it.
+One did, with [some trial fixes](../five-stalls-and-a-crowded-site.md) in place: seed 5 of `stalls/12-tiny-blocks`, which still passed. A convicted root is only the last choice, and stays a peer.
 Limits of 60 and 200 gave the attack a p99 of up to 3.0 and 3.4 s.
 
-The record goes with the connection. Liars that reconnect, or that pass on half of their stripes, were not tried.
+The record [outlasts the connection](B1740-lies-to-a-publisher.md). Liars that pass on half of their stripes were not tried.
 
 ## Tests
 
