@@ -131,6 +131,13 @@ func (u *uplink) replaceQueuedChunks() {
 	}
 }
 
+// isSwamped reports that a publisher which deals small segments whole has no room for pulls of one, which may be nil.
+// A late segment is pulled by all its peers at once, and the chunks, or as many refusals, would make the next one later.
+func (pb *publisher) isSwamped(pt *part) bool {
+	link := pb.env.Link()
+	return pb.active && pb.wholes && link.UpBacklog+link.BulkBacklog > tickEvery && pt != nil && pt.manifest != nil && pt.manifest.IsSmall()
+}
+
 // readsWhole is false of a peer that may ban whoever sends it a whole segment.
 func readsWhole(p *peer) bool {
 	return p.child.wholes || (p.parent.offer != nil && p.parent.offer.ReadsWhole)
@@ -189,8 +196,18 @@ func (pb *publisher) pushWhole(pt *part, s *segment.Segment) {
 	if len(others) > 0 {
 		to = append(to, others[pb.env.Rand().IntN(len(others))])
 	}
+	// In a backlog one copy of every segment leaves before a second of any, and the others leave room for answers.
+	// Who gets that one is drawn too.
+	backlog := pb.wholes && pb.env.Link().UpBacklog > tickEvery
+	if backlog {
+		pb.env.Rand().Shuffle(len(to), func(i, j int) { to[i], to[j] = to[j], to[i] })
+	}
 	for i, p := range to {
+		tier := 0
+		if backlog && i > 0 {
+			tier = 1
+		}
 		pt.served.add(p, segment.All)
-		pb.host.push(p, &wire.Chunk{Chunk: s.Whole()}, priority(0, pt, i))
+		pb.host.push(p, &wire.Chunk{Chunk: s.Whole()}, priority(tier, pt, i))
 	}
 }

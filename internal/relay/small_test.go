@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -181,5 +182,43 @@ func TestAPublisherThatFindsItsUplinkThinTakesBackTheQueuedChunksOfSmallBlocks(t
 	}
 	if recalls(reader, small.Whole()) || recalls(reader, large.Chunk(0)) || recalls(old, small.Chunk(0)) {
 		t.Error("it takes back what no whole segment replaces")
+	}
+}
+
+func TestAThinPublisherWithABacklogSendsOneCopyFirstAndAnswersNoPulls(t *testing.T) {
+	for _, backlog := range []time.Duration{0, time.Second} {
+		w := newWorld(t)
+		n := w.newNode()
+		n.link.Up = 500e3 / 8
+		peers, puller := n.suppliers(12, 50*ms), n.stranger()
+		for range 20 {
+			n.publish(w.sign(1900))
+			w.run(250 * ms)
+		}
+		for _, p := range peers {
+			p.priorities = nil
+		}
+		n.link.UpBacklog = backlog
+		b := w.sign(1900)
+		n.publish(b)
+		puller.pull(b.segments[0].ID, 1)
+		w.run(100 * ms)
+
+		copies, urgent := 0, 0
+		for _, p := range peers {
+			for _, priority := range p.priorities {
+				if copies++; priority < machine.Yielding {
+					urgent++
+				}
+			}
+		}
+		replies := len(heardOf[*wire.Chunk](puller)) + len(heardOf[*wire.Decline](puller))
+		want := [3]int{3, 3, 1}
+		if backlog > 0 {
+			want = [3]int{3, 1, 0}
+		}
+		if got := [3]int{copies, urgent, replies}; got != want {
+			t.Errorf("with a backlog of %v, its copies, the urgent ones and its replies are %v, and not %v", backlog, got, want)
+		}
 	}
 }

@@ -454,6 +454,9 @@ func (h *host) push(p *peer, m *wire.Chunk, priority uint64) {
 // takePull sends what is here of a segment, which may be nil, and keeps the rest of
 // the request for when more comes.
 func (u *uplink) takePull(p *peer, m *wire.Pull, pt *part) {
+	if u.publisher.isSwamped(pt) {
+		return
+	}
 	// A shared link is spared only while chunks queue there. The memory of one is no reason, since it may
 	// be the way into the peer's own site, which then has nobody else to ask.
 	link := u.env.Link()

@@ -1,6 +1,6 @@
 # B1501. Behind a thin publisher of tiny blocks, no node of a new network went live
 
-**Partly open.** In two draws of eleven the network still took over 35 s to go live.
+**Partly open.** On 4 simulated seeds of 48, nodes of a new network whose publisher has 500 kbit/s up were still at times 7 to 18 s behind after the first 40 s.
 
 ## How it showed
 
@@ -23,16 +23,31 @@ When a publisher begins to send small segments whole, it takes back their queued
 | It declines all pulls (dropped) | over 35 | 27 | |
 | The fix | 20 | 19 | 13 |
 
-In two more draws of seed 1 it was 22 and 42 s. In the second the publisher had measured its uplink early, yet 3 to 7 s of segments stayed queued for 20 s, and again no answer left. A full cure would give answers a share of an uplink that chunks fill.
+In two more draws of seed 1 it was 22 and 42 s. In the second the publisher had measured its uplink early, yet 3 to 7 s of segments stayed queued for 20 s, and again no answer left.
 
 In six further draws it was 17 to 25 s in five, and over 35 s in one. With pulls declined in a backlog as well, two of those six were over 35 s, so that was dropped again.
 
-[A later attempt](../five-stalls-and-a-crowded-site.md) traced more of the cause, and has a fix that is not yet safe.
+### One copy first
+
+A later trace showed a circle. All 59 peers pulled a late segment from the publisher, which sent 25 to 90 chunks a second in answer. Three copies of each segment went before all answers, and took about two thirds of its estimated uplink.
+So the next segment was later still, and some never left.
+
+While a publisher that deals whole segments has a backlog of over 250 ms, only one copy of each now goes first, to a receiver that is drawn at random. The other two yield, so answers get their usual share beside them.
+It also ignores pulls of small segments then. It does not decline them, since that takes room too.
+
+| Seeds 1 to 48, judged from 40 s on | Seeds that fail | In which no node goes live | Worst lag, s |
+|---|---|---|---|
+| Before, at `b466a8ba` | 11 | 2 | 59 |
+| After | 4 | 0 | 18 |
+
+Seeds 3, 7, 36 and 45 fail, and have not been traced. The first three passed before. The two rules were not measured apart.
+Giving answers a fifth of an uplink that the roots had filled for 3 s was tried and dropped: three seeds of six failed.
 
 ## Tests
 
-`relay.TestAPublisherThatFindsItsUplinkThinTakesBackTheQueuedChunksOfSmallBlocks` has the rule, and `steady.TestANetworkGoesLiveBehindAThinPublisherOfTinyBlocks` the scenario.
+`relay.TestAPublisherThatFindsItsUplinkThinTakesBackTheQueuedChunksOfSmallBlocks` has the first rule. `relay.TestAThinPublisherWithABacklogSendsOneCopyFirstAndAnswersNoPulls` has the others, and was seen to fail without them.
+`steady.TestANetworkGoesLiveBehindAThinPublisherOfTinyBlocks` requires seed 1 of the scenario, and one of the next four.
 
 ## Cost
 
-A segment of which only a few chunks were still queued is sent again, once.
+A segment of which only a few chunks were still queued is sent again, once. In a backlog, a first copy that goes to a hostile root delays its segment until the second has left, and a node that lacks a segment must get it from another peer or fetch the block.

@@ -55,7 +55,7 @@ func TestNodesKeepUpWhenAStandbyInheritsWholeBlocks(t *testing.T) {
 	})
 }
 
-// About one draw in five fails as a whole, so the bound is on how many do.
+// Seed 1 must pass. About one draw in twelve fails, so the bound on the others is on how many do.
 func TestANetworkGoesLiveBehindAThinPublisherOfTinyBlocks(t *testing.T) {
 	testmark.Long(t)
 	s := scenarioAt(t, "../../scenarios/stalls/12-tiny-blocks.yaml")
@@ -66,7 +66,7 @@ func TestANetworkGoesLiveBehindAThinPublisherOfTinyBlocks(t *testing.T) {
 			onlyStalls(t, run)
 			if steady.Judge(run, 40*time.Second, run.End).Passed() {
 				passed++
-			} else if failed = append(failed, seed); len(failed) > 3 {
+			} else if failed = append(failed, seed); seed == 1 || len(failed) > 3 {
 				t.Fatalf("seeds %v fail", failed)
 			}
 		}
