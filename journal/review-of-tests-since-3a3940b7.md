@@ -69,7 +69,7 @@ Another reviewed the rest, up to `f1085920`. It accepted that B1354's two tests 
 | `stalls/06-false-site`, `stalls/08-clump-refusal` | They may fail, within bounds | **Weaker.** Open as B38 and B1502 |
 | `stalls/12-tiny-blocks` | Two seeds of five must pass, where seed 1 had to | **Weaker.** Open as B1501. Seed 1 must now pass again |
 
-Four more such models reviewed the changes from `d4c0286c` to `94f6ba02`, by reading. Of the weakened cases above, `too-thin-for-chunks`, `stalls/08-clump-refusal`, seed 8806 and the fsyncs of 8 s are required again as they were. The kill in each stage has a bound over all connections.
+Four more such models reviewed the changes from `d4c0286c` to `94f6ba02`, by reading. Of the weakened cases above, `too-thin-for-chunks`, `stalls/08-clump-refusal`, `stalls/12-tiny-blocks`, seed 8806 and the fsyncs of 8 s are required again as they were. The kill in each stage has a bound over all connections.
 
 | Test | Change | Verdict |
 |---|---|---|

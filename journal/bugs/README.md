@@ -622,6 +622,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1701](B1701-history-yields-to-its-sender.md) | History sank to a few KB a second beside a queue at its sender | fixed |
 | [B1710](B1710-slow-peers-keep-a-fast-one-unasked.md) | Two slow honest peers kept a fast one unasked for two minutes | fixed |
 | [B1730](B1730-cost-of-whole-segments.md) | A flood of tiny whole segments took four times the work that the limit on messages assumes | fixed |
+| [B1740](B1740-lies-to-a-publisher.md) | Liars could have a thin publisher drop an honest root, or clear their own record by reconnecting | fixed |
 | [B1760](B1760-siege-passes-the-memory-bound.md) | Hostile peers and callers took a small node on full blocks past its memory bound | partly open |
 | [B1761](B1761-reorg-taken-back-repeats-logs.md) | A reorg that was taken back while geth stalled gave wallets a block's logs twice | fixed |
 | [B1762](B1762-crash-amid-a-reorg-strands-geth.md) | A kill of geth soon after a reorg left `tessel-engine` stuck for good | fixed |
