@@ -55,6 +55,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 - A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
 - One bad header above finality, if it is met at a start, has a node unwind a sound state to that height and apply the blocks again. P9 allows that, but in a long stall it cost five minutes of refusals.
 - In one catch-up amid a stall of 1.8 million blocks, a node of 32 MiB slowed from 4,200 blocks a second to 400.
+- Go's race detector can crash under `synctest` ([B1623](bugs/B1623-race-detector-crashes.md)). Only the sequencer's tests guard against that.
 - Refusals for damage name the file to public callers.
 - Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Two dials that cross are the likely cause, but it did not show in 92 more runs.
 - Seen only in simulation, with no test yet: liars undo much of what [B766](bugs/B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.

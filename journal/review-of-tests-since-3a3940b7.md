@@ -82,4 +82,5 @@ Four more such models reviewed the changes from `d4c0286c` to `94f6ba02`, by rea
 | `p2p`, crowds | Unchanged, but 96 MiB is no longer the least budget | **They no longer cover the smallest node.** They passed once with its 36 MiB |
 | The manual | Peers of a node below 512 MiB get less than 96 MiB | **Lowered,** to keep P50 (B1760) |
 | `stages`, four tests of a replay beside a salvage | They lose a value that has been swept, since the former one is now repaired | As strict. The former case must pass |
-| `e2e/releases`, every key after an upgrade | 50 keys a request, where it was 1,000 | Was wrong: under the race detector those took about a request's 2 s, at `d4c0286c` too. The same proofs are checked |
+| `e2e/releases`, every key after an upgrade | Under the race detector, 50 keys a request, where it was 1,000 | Was wrong: under the race detector those took about a request's 2 s, at `d4c0286c` too. The same proofs are checked. A first version split them in every build, and was narrowed |
+| `sequencer`, a member's rig | After a wait for the lead, it calls `Lead` once more | **Not reviewed.** One test failed in 11 runs of 300, when an unused lead was passed on just as it was taken up. That gives the documented `ErrNotLeader` |

@@ -2,16 +2,16 @@ package sequencer_test
 
 import (
 	"runtime"
-	"runtime/debug"
-	"slices"
 	"testing"
 	"testing/synctest"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // onFakeClock is synctest.Test, for tests that are not parallel. Under the race detector it uses one thread,
 // since the detector crashes if two fire timers of one bubble at once. See journal/bugs/B1623-race-detector-crashes.md.
 func onFakeClock(t *testing.T, test func(*testing.T)) {
-	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if testmark.UnderRaceDetector() {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	}
 	synctest.Test(t, test)

@@ -248,6 +248,12 @@ func (r *rig) awaitLead(s *sequencer.Sequencer) error {
 	ctx, cancel := context.WithTimeout(r.Context(), 15*time.Second-time.Millisecond)
 	defer cancel()
 	defer synctest.Wait()
+	began := time.Now()
+	if err := s.Lead(ctx); err != nil || time.Since(began) < time.Second {
+		return err
+	}
+	// An unused lead is passed on, which may happen just as it is taken up. A program then calls Lead again too.
+	synctest.Wait()
 	return s.Lead(ctx)
 }
 

@@ -171,9 +171,13 @@ func (w *network) finish(v version) {
 	for i := range signedKeys {
 		keys = append(keys, keyOf(i))
 	}
+	atOnce := len(keys)
+	if testmark.UnderRaceDetector() { // all would take about a request's 2 s
+		atOnce = 50
+	}
 	for _, m := range w.members {
 		m.await(w.t, func(s api.Status) bool { return s.State == api.Live && s.Head == w.lastSigned() })
-		for some := range slices.Chunk(keys, 50) { // under the race detector, all would take about a request's 2 s
+		for some := range slices.Chunk(keys, atOnce) {
 			check(w.t, w.query(w.t.Context(), m, some...))
 		}
 		w.report(m)
