@@ -20,7 +20,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1342](bugs/B1342-starved-leaders-lose-their-lease.md) | On processors that are badly starved, a group confirms next to nothing. | partly open | P91 |
 | [B1210](bugs/B1210-reorg-during-certify.md) | If a certificate's submission goes unanswered and a reorg then removes its block, finality waits until the operator forces it. | partly open | P89 |
 | [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node without pins, if it is cut off with at least half of its peers, approves a certificate for a dead branch. With a second watcher, that halts nodes. | partly open | P89 |
-| [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md) | A geth of the default scheme that is killed within a chain's first 129 blocks follows again only after a clean restart. The guide's scheme avoids it. | partly open | docs/execution-clients.md |
 | [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 64 kbit/s or less, a node with several peers can stay behind a large block for good. | partly open | 5: P41, P42 |
 | [B1267](bugs/B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip. The node falls ever further behind for as long as the crowd stays. | open | 5: P41, P42 |
 | [B310](bugs/B310-appointments-with-a-stranger.md) | Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
@@ -47,6 +46,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1760](bugs/B1760-siege-passes-the-memory-bound.md) | With the least `--memory`, on many starved cores, hostile peers and callers together can take a node a few MiB past its bound. | partly open | P50 |
 | [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) | About 46,000 addresses in hundreds of subnets can keep every new inbound peer out. | partly open | P55 |
 | [B1261](bugs/B1261-liar-at-the-same-address.md) | A node at the tip refuses a newcomer if a banned liar shares its IP address. | partly open | P55 |
+| [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md) | A geth of the default scheme that is killed within a chain's first 129 blocks follows again only after a clean restart. The guide's scheme avoids it. | partly open | docs/execution-clients.md |
 | [B1097](bugs/B1097-no-state-at-finalized.md) | With such a geth, wallets can read no state at `finalized` while that trails by over 128 blocks. | partly open | docs/execution-clients.md |
 | [B1769](bugs/B1769-no-state-at-height-0.md) | A chain cannot begin with a state at height 0, or above height 2^52. Such a genesis is refused with the reason, so begin at height 1. | open | The contract's "any height" |
 
