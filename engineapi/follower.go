@@ -398,7 +398,7 @@ func (f *Follower) carriedBy(ctx context.Context, final chain.Ref) (ref, error) 
 	if errors.Is(err, errEmpty) {
 		b, err = fetchBlock(ctx, f.Node, api.AtHeight(final.Height+1))
 	}
-	if err != nil {
+	if err != nil || b.number == 0 { // Ethereum's genesis has no parent
 		return ref{}, err
 	}
 	return ref{b.number - 1, b.parent}, nil

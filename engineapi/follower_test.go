@@ -23,8 +23,16 @@ import (
 )
 
 func TestAMovedChainsFirstBlockMakesTheOldChainsLastOneFinal(t *testing.T) {
-	last := ref{150, common.Hash{1}}
-	next, _ := rlp.EncodeToBytes([]any{&types.Header{Number: big.NewInt(151), ParentHash: last.hash}, []any{}, []any{}})
+	wantFinalAtFirstBlock(t, 151, ref{150, common.Hash{1}})
+}
+
+func TestTheFirstBlockMakesNothingFinalIfTheNextCarriesEthereumsGenesis(t *testing.T) {
+	wantFinalAtFirstBlock(t, 0, ref{})
+}
+
+// wantFinalAtFirstBlock takes the number of the Ethereum block that follows the chain's first.
+func wantFinalAtFirstBlock(t *testing.T, number int64, last ref) {
+	next, _ := rlp.EncodeToBytes([]any{&types.Header{Number: big.NewInt(number), ParentHash: last.hash}, []any{}, []any{}})
 	nodeAndClient := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var call struct {
 			ID, Params json.RawMessage

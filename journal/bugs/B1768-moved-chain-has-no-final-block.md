@@ -12,9 +12,11 @@ The chain's first block carries no Ethereum block, and the follower passed it ov
 
 The first block stands for the parent of the next one's Ethereum block. The advice is given too when the search reaches the first block.
 
+At first that number wrapped around if the next block carried Ethereum's genesis, as in the example. A follower that started before the first certificate then passed on no finality. Two tests in a developer's (a model's) run of CI failed with that symptom.
+
 ## Tests
 
-`engineapi.TestAMovedChainsFirstBlockMakesTheOldChainsLastOneFinal`, which was seen to fail without the fix. The advice has no test.
+`engineapi.TestAMovedChainsFirstBlockMakesTheOldChainsLastOneFinal`, which was seen to fail without the fix. So was `TestTheFirstBlockMakesNothingFinalIfTheNextCarriesEthereumsGenesis`. The advice has no test.
 
 ## Cost
 
