@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by CI, with `tessel-lab swarm --stream --seed 56` (simulated), once other fixes had redrawn that run. A `.history` file was cut short. The node stopped, and said that the search for the state's sound parts had failed (P13).
+Found by a developer (a model) in a run of CI, with `tessel-lab swarm --stream --seed 56` (simulated), once other fixes had redrawn that run. A `.history` file was cut short. The node stopped, and said that the search for the state's sound parts had failed (P13).
 After the first fix, seed 98 of `TestHarmedStatesAreMended` still ended so.
 
 ## Cause

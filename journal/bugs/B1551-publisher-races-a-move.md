@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by CI, in which `TestADeposedLeadersBlockThatCommitsAfterAReleaseIsDroppedUnpublished` failed once under the race detector.
+Found by a developer (a model) in a run of CI, in which `TestADeposedLeadersBlockThatCommitsAfterAReleaseIsDroppedUnpublished` failed once under the race detector.
 
 ## Cause
 

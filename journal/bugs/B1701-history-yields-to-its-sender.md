@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It is the rest of `K49` of [the known ways to fail](../fates.md). It was seen in simulation for [B45](B45-drained-friend.md), and cured there only for senior peers. It breaks P41 and P42.
+It is the rest of `K49` of [the known ways to fail](../fates.md). A developer (a model) saw it in simulation for [B45](B45-drained-friend.md), and cured it there only for senior peers. It breaks P41 and P42.
 
 ## Cause
 
