@@ -12,7 +12,7 @@ In Go 1.26.8, all timers of a `synctest` bubble share one context of the detecto
 ## Fix
 
 Under the detector, the sequencer's bubbles run on one thread. A test of eight goroutines that only read due timers crashed in 8 of 8 runs on four threads, 7 of them with that message, and in none of 8 on one.
-Other packages' bubbles were left as they are, since none was seen to crash.
+That is `testmark.OnFakeClock`. Other packages' older bubbles were left as they are, since none was seen to crash.
 
 ## Tests
 

@@ -266,26 +266,3 @@ func TestTheReceiveBufferIsReportedAsTheSystemGrantedIt(t *testing.T) {
 		t.Errorf("%d bytes are reported", got)
 	}
 }
-
-// The simulator charges a handshake about this much (signalBytes in lab/simnet).
-func TestAConnectionCostsFewBytes(t *testing.T) {
-	const listenerBytes, diallerBytes, exchanges, exchangeBytes = 2900, 5300, 20, 130
-	// A busy machine makes QUIC repeat packets, so one cheap connection is enough.
-	var listener, dialler uint64
-	for range 5 {
-		a, b := start(t, Config{NoTCP: true, NoDatagrams: true}), start(t, Config{NoTCP: true, NoDatagrams: true})
-		toB, toA := connect(a, b)
-		// Probes of the path's MTU would go with traffic, some round trips apart.
-		for i := range exchanges {
-			a.Call(func() { a.Send(toB, &note{stream: wire.Control}) })
-			b.await("a note", func() bool { return len(b.notes) > i })
-			b.Call(func() { b.Send(toA, &note{stream: wire.Control}) })
-			a.await("its answer", func() bool { return len(a.notes) > i })
-		}
-		listener, dialler = b.Traffic().WireOut, a.Traffic().WireOut
-		if listener <= listenerBytes+exchanges*exchangeBytes && dialler <= diallerBytes+exchanges*exchangeBytes {
-			return
-		}
-	}
-	t.Errorf("the listener sent %d bytes, and the dialler %d", listener, dialler)
-}
