@@ -22,6 +22,9 @@ func repeat(n int) string { return call("repeat", fmt.Sprintf(`{"n":%d}`, n)) }
 
 // connectFrom dials from 127.0.0.host, and skips the test where only one such address exists.
 func (f fixture) connectFrom(host byte) net.Conn {
+	if l, ok := f.server.listener.(*polledListener); ok {
+		return l.connectFrom(f.T, host)
+	}
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}
 	conn, err := dialer.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
 	if err != nil && host > 1 {

@@ -20,6 +20,10 @@ func serveWith(t *testing.T, cfg Config) fixture {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return serveOn(t, listener, cfg)
+}
+
+func serveOn(t *testing.T, listener net.Listener, cfg Config) fixture {
 	news := make(chan any)
 	cfg.Methods, cfg.Workers, cfg.Timeout = testMethods(news), 1, time.Minute
 	cfg.Methods["who"] = Typed(func(ctx context.Context, _ None) (string, error) {

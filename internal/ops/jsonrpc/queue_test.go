@@ -19,7 +19,19 @@ const crampedBytes = 12 << 20
 
 // cramped has room for a few blocks, which its method "block" reserves for.
 func cramped(t *testing.T) fixture {
-	f := serveWith(t, Config{BudgetBytes: 3 * crampedBytes})
+	return serveWith(t, Config{BudgetBytes: 3 * crampedBytes}).withBlocks()
+}
+
+// crampedOnFakeClock is for tests that count turns. On the real clock, a crowd takes turns while a starved test is still setting it up.
+func crampedOnFakeClock(t *testing.T, test func(fixture)) {
+	testmark.OnFakeClock(t, func(t *testing.T) {
+		f := serveOn(t, newPolledListener(), Config{BudgetBytes: 3 * crampedBytes}).withBlocks()
+		defer f.server.dismissAll(true) // or its close would make a block for each that still waits
+		test(f)
+	})
+}
+
+func (f fixture) withBlocks() fixture {
 	f.server.methods["block"] = Typed(func(ctx context.Context, _ None) (string, error) {
 		if err := Reserve(ctx, 3<<20); err != nil {
 			return "", err
@@ -78,42 +90,43 @@ func TestACrowdThatNeverReadsDoesNotDelayOneWhoComesLater(t *testing.T) {
 	testmark.Slow(t)
 	for name, spread := range map[string]byte{"at other addresses": 1, "at its own": 0} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			const crowd = 200
-			f := cramped(t)
-			for i := range byte(crowd) {
-				f.ask(1+spread*(1+i), "block", "null")
-			}
-			f.awaitCrowd(crowd)
-			for range 3 {
-				f.expectBlockAhead(f.connectFrom(1), crowd)
-			}
+			crampedOnFakeClock(t, func(f fixture) {
+				const crowd = 200
+				for i := range byte(crowd) {
+					f.ask(1+spread*(1+i), "block", "null")
+				}
+				f.awaitCrowd(crowd)
+				for range 3 {
+					f.expectBlockAhead(f.connectFrom(1), crowd)
+				}
+			})
 		})
 	}
 }
 
 func TestACrowdOnBothSidesDoesNotDelayAnAddressThatHasBeenReading(t *testing.T) {
-	const half = 100
-	f := cramped(t)
-	known := f.connectFrom(1)
-	f.expectBlockAhead(known, 0)
-	known.Close()
-	for i := range byte(half) {
-		f.ask(2+i, "block", "null")
-	}
-	f.awaitCrowd(half)
-	again := f.connectFrom(1)
-	_, _ = io.WriteString(again, rawPost("", call("block", "null")))
-	for i := range byte(half) {
-		f.ask(2+half+i, "block", "null")
-	}
-	if _, reply := f.exchange(again, ""); !strings.Contains(reply, "result") {
-		t.Fatalf("it got %.200s", reply)
-	}
-	f.awaitCrowd(2 * half)
-	if evicted := f.server.Usage().Evicted; evicted > half/2 {
-		t.Errorf("%d of the crowd went first", evicted)
-	}
+	crampedOnFakeClock(t, func(f fixture) {
+		const half = 100
+		known := f.connectFrom(1)
+		f.expectBlockAhead(known, 0)
+		known.Close()
+		for i := range byte(half) {
+			f.ask(2+i, "block", "null")
+		}
+		f.awaitCrowd(half)
+		again := f.connectFrom(1)
+		_, _ = io.WriteString(again, rawPost("", call("block", "null")))
+		for i := range byte(half) {
+			f.ask(2+half+i, "block", "null")
+		}
+		if _, reply := f.exchange(again, ""); !strings.Contains(reply, "result") {
+			f.Fatalf("it got %.200s", reply)
+		}
+		f.awaitCrowd(2 * half)
+		if evicted := f.server.Usage().Evicted; evicted > half/2 {
+			f.Errorf("%d of the crowd went first", evicted)
+		}
+	})
 }
 
 // Readers and strangers come without end, and the one in the middle gives up and asks again.

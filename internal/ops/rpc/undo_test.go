@@ -2,7 +2,6 @@ package rpc_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"slices"
@@ -310,8 +309,7 @@ func followFullReorg(t *testing.T, depth, subscribers int) {
 	tip, err := signer.Reorg(t.Context(), uint64(depth))
 	r.check(err)
 
-	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
-	defer cancel()
+	ctx := testmark.Within(t, 40*time.Second)
 	var all sync.WaitGroup
 	began := time.Now()
 	for i, stream := range streams {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/model"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -76,12 +77,12 @@ func TestClaimsThatAreChainedBackwardsDoNotHangAPlan(t *testing.T) {
 		claimer.dial(n)
 		w.run(time.Millisecond) // so that they join in order
 	}
-	began := time.Now()
+	began, limit := time.Now(), testmark.Within(t, 20*time.Second)
 	// This takes a hundredth of the limit, which only tells a hang from a plan.
 	for range 400 {
 		w.run(10 * time.Millisecond)
-		if took := time.Since(began); took > 20*time.Second {
-			t.Fatalf("planning has taken %v", took)
+		if limit.Err() != nil {
+			t.Fatalf("planning has taken %v", time.Since(began))
 		}
 	}
 }
