@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math/big"
 	"net"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/beacon/engine"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 
@@ -32,6 +34,29 @@ func TestTheFirstBlockMakesNothingFinalIfTheNextCarriesEthereumsGenesis(t *testi
 
 // wantFinalAtFirstBlock takes the number of the Ethereum block that follows the chain's first.
 func wantFinalAtFirstBlock(t *testing.T, number int64, last ref) {
+	f := justAfterAMove(t, number, last)
+	if err := f.finalize(t.Context(), movedAt); err != nil || f.at.final != last {
+		t.Errorf("the final block is %v: %v", f.at.final, err)
+	}
+}
+
+func TestAClientThatIsShortOfAMoveIsToldToStartFromANewerCopy(t *testing.T) {
+	for head, short := range map[uint64]bool{150: false, 149: true} {
+		f := justAfterAMove(t, 151, ref{head, common.Hash{1}})
+		tip := &block{ref: ref{number: 151}}
+		tip.carrier.Height = movedAt.Height + 1
+		_, err := f.locate(t.Context(), tip, movedAt)
+		advice := fmt.Sprintf("needs Ethereum block %d, which is from before this chain; start it from a newer copy", head+1)
+		if short != (err != nil) || short && !strings.Contains(err.Error(), advice) {
+			t.Errorf("a client at block %d is told: %v", head, err)
+		}
+	}
+}
+
+var movedAt = chain.Ref{Height: 9_000_000, Hash: chain.Hash{2}}
+
+// justAfterAMove follows a node with one Ethereum block, of the given number. That names the client's head as its parent.
+func justAfterAMove(t *testing.T, number int64, last ref) *Follower {
 	next, _ := rlp.EncodeToBytes([]any{&types.Header{Number: big.NewInt(number), ParentHash: last.hash}, []any{}, []any{}})
 	nodeAndClient := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var call struct {
@@ -42,20 +67,19 @@ func wantFinalAtFirstBlock(t *testing.T, number int64, last ref) {
 		var result any = struct{}{}
 		if strings.HasPrefix(call.Method, "engine_") {
 			result = engine.ForkChoiceResponse{PayloadStatus: engine.PayloadStatusV1{Status: engine.VALID}}
+		} else if call.Method == "eth_getBlockByNumber" {
+			result = map[string]any{"number": hexutil.Uint64(last.number), "hash": last.hash}
 		} else if strings.Contains(string(call.Params), "9000001") {
 			result = map[string]any{"transactions": []chain.Bytes{next}}
 		}
 		_ = json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": result})
 	}))
-	defer nodeAndClient.Close()
+	t.Cleanup(nodeAndClient.Close)
 	e, err := NewEngine(nodeAndClient.URL, [32]byte{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &Follower{Node: client.New(nodeAndClient.URL), Engine: e, at: &position{version: 3}}
-	if err := f.finalize(t.Context(), chain.Ref{Height: 9_000_000, Hash: chain.Hash{2}}); err != nil || f.at.final != last {
-		t.Errorf("the final block is %v: %v", f.at.final, err)
-	}
+	return &Follower{Node: client.New(nodeAndClient.URL), Engine: e, at: &position{version: 3}}
 }
 
 func TestACallThatIsGivenUpHasItsConnectionReset(t *testing.T) {

@@ -42,6 +42,7 @@ Left to try: fetch parts of one block from several peers.
 
 `steady.TestANodeStaysAtTheTipOnThinPathsThatTogetherSuffice` runs the eight seeds. That all pass may fail. At most four may be late, and no node may be 60 s behind.
 `fetch.TestSlowPathsThatTogetherSufficeKeepUpWithTheChain` fails without the sibling's fix.
+`follow.TestALateNodeThatFetchesAtJustTheChainsRateTriesTheRelayForAMinute` was seen to fail without the return to the relay, and `TestALateNodeKeepsFetchingIfTheRelayCouldDoNoBetter` without its conditions.
 
 ## Cost
 

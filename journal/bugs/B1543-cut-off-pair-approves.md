@@ -30,7 +30,7 @@ A member that runs could tell its node that it has no majority. That takes a new
 
 ## Tests
 
-`TestANodeThatIsCutOffWithANeighbourApprovesNoCertificate`, `TestASignersNodeThatHasLostMostOfItsPeersSinceItsLastBlockApprovesNoCertificate`, `TestOldBlocksThatComeLateDoNotLetANodeApproveACertificate` and `TestASignersNodeApprovesACertificateOnAQuietChainBesideAHeaderThatNobodyCanLink`. Each was seen to fail before its part of the fix. `TestABlockThatWaitedDuringAPauseIsNotNewThoughTheSignersClockIsUnknown` holds the rule for pauses. `TestASignersNodeWithoutPinsThatIsCutOffWithANeighbourApprovesNoCertificate` is expected to fail.
+`TestANodeThatIsCutOffWithANeighbourApprovesNoCertificate`, `TestASignersNodeThatHasLostMostOfItsPeersSinceItsLastBlockApprovesNoCertificate`, `TestOldBlocksThatComeLateDoNotLetANodeApproveACertificate` and `TestASignersNodeApprovesACertificateOnAQuietChainBesideAHeaderThatNobodyCanLink`. Each was seen to fail before its part of the fix. `TestABlockThatWaitedDuringAPauseIsNotNewThoughTheSignersClockIsUnknown` holds the rule for pauses. With that taken out it fails: a block that had waited for 20 s was 0 s old. `TestASignersNodeWithoutPinsThatIsCutOffWithANeighbourApprovesNoCertificate` is expected to fail.
 
 ## Cost
 

@@ -16,7 +16,7 @@ At first that number wrapped around if the next block carried Ethereum's genesis
 
 ## Tests
 
-`engineapi.TestAMovedChainsFirstBlockMakesTheOldChainsLastOneFinal`, which was seen to fail without the fix. So was `TestTheFirstBlockMakesNothingFinalIfTheNextCarriesEthereumsGenesis`. The advice has no test.
+`engineapi.TestAMovedChainsFirstBlockMakesTheOldChainsLastOneFinal`, which was seen to fail without the fix. So was `TestTheFirstBlockMakesNothingFinalIfTheNextCarriesEthereumsGenesis`. `TestAClientThatIsShortOfAMoveIsToldToStartFromANewerCopy` holds the advice. Without that fix it gets the question whether the node is this rollup's.
 
 ## Cost
 
