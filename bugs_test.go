@@ -1,6 +1,10 @@
 package tessel_test
 
 import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -19,6 +23,13 @@ var (
 
 // markedBugs lists the bugs that the files with an expected failure name.
 func markedBugs(t *testing.T) (bugs []string) {
+	for _, name := range markedFiles(t) {
+		bugs = append(bugs, matches(t, name, bugName)...)
+	}
+	return bugs
+}
+
+func markedFiles(t *testing.T) (names []string) {
 	err := filepath.WalkDir(".", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && slices.Contains([]string{".git", "node_modules", "dist"}, entry.Name()) {
 			return fs.SkipDir
@@ -28,14 +39,50 @@ func markedBugs(t *testing.T) (bugs []string) {
 		}
 		text, err := os.ReadFile(name)
 		if strings.Contains(string(text), "\ttestmark.Known") || strings.Contains(string(text), "{bug: \"") { // lab/steady marks its cases from tables
-			bugs = append(bugs, matches(t, name, bugName)...)
+			names = append(names, name)
 		}
 		return err
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return bugs
+	return names
+}
+
+// A test that has failed by itself looks to CI like one that has failed only for its marked subtest (B1802).
+func TestChecksBesideAMarkedSubtestAreSubtestsToo(t *testing.T) {
+	for _, name := range markedFiles(t) {
+		file, err := parser.ParseFile(token.NewFileSet(), name, nil, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		checks, marksBelow := map[ast.Node]bool{}, map[ast.Node]bool{}
+		ast.PreorderStack(file, nil, func(n ast.Node, stack []ast.Node) bool {
+			call, isCall := n.(*ast.CallExpr)
+			within := slices.DeleteFunc(slices.Clone(stack), func(n ast.Node) bool {
+				_, named := n.(*ast.FuncDecl)
+				_, literal := n.(*ast.FuncLit)
+				return !named && !literal
+			})
+			if !isCall || len(within) == 0 {
+				return true
+			}
+			switch last := len(within) - 1; types.ExprString(call.Fun) {
+			case "t.Error", "t.Errorf", "t.Fail":
+				checks[within[last]] = true
+			case "testmark.KnownBug", "testmark.KnownRace":
+				for _, outer := range within[:last] {
+					marksBelow[outer] = true
+				}
+			}
+			return true
+		})
+		for function := range checks {
+			if marksBelow[function] {
+				t.Errorf("%s has a check whose failure a marked subtest would hide; give it a subtest of its own", name)
+			}
+		}
+	}
 }
 
 func set(bugs []string) []string { return slices.Compact(slices.Sorted(slices.Values(bugs))) }

@@ -26,9 +26,11 @@ func TestASmallNodeOnFullBlocksStaysWithinItsMemoryAmongHostilePeersAndCallers(t
 	}
 	t.Logf("it took %.0f MiB", resident/(1<<20))
 	const excessBytes = 40 << 20 // less than a node takes whose budgets leave out segments and chunks
-	if resident > memory+marginBytes+excessBytes {
-		t.Error("the node passed its bound by more than 40 MiB")
-	}
+	t.Run("near the bound", func(t *testing.T) {
+		if resident > memory+marginBytes+excessBytes {
+			t.Error("the node passed its bound by more than 40 MiB")
+		}
+	})
 	t.Run("within the bound", func(t *testing.T) {
 		testmark.KnownRace(t, "B1760")
 		if resident > memory+marginBytes {

@@ -31,7 +31,7 @@ The smaller budget also cut each peer's reserve to 72 KiB, so twelve slow peers 
 ## Tests
 
 `node.TestTheBudgetsTogetherFitUnderTheLimitOnTheHeap` counts the two, and `statedb.TestNoReaderOfAChunkIsKept` holds the pool. Both were seen to fail without their fixes.
-`e2e.TestASmallNodeOnFullBlocksStaysWithinItsMemoryAmongHostilePeersAndCallers` is a short siege, which took 333 MiB without the fix, and 250 to 291 with it. Its check of the bound may fail, and that of 40 MiB more must hold.
+`e2e.TestASmallNodeOnFullBlocksStaysWithinItsMemoryAmongHostilePeersAndCallers` is a short siege, which took 333 MiB without the fix, and 250 to 291 with it. Its check of the bound may fail, and that of 40 MiB more must hold, which CI at first did not enforce ([B1802](B1802-marked-subtest-hides-a-bound.md)).
 `serve.TestTheSmallestNodesReserveCarriesFullBlocksToADistantPeer` was seen to fail with the smaller reserve.
 
 ## Cost
