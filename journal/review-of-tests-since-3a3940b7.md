@@ -83,4 +83,14 @@ Four more such models reviewed the changes from `d4c0286c` to `94f6ba02`, by rea
 | The manual | Peers of a node below 512 MiB get less than 96 MiB | **Lowered,** to keep P50 (B1760) |
 | `stages`, four tests of a replay beside a salvage | They lose a value that has been swept, since the former one is now repaired | As strict. The former case must pass |
 | `e2e/releases`, every key after an upgrade | Under the race detector, 50 keys a request, where it was 1,000 | Was wrong: under the race detector those took about a request's 2 s, at `d4c0286c` too. The same proofs are checked. A first version split them in every build, and was narrowed |
-| `sequencer`, a member's rig | After a wait for the lead, it calls `Lead` once more | **Not reviewed.** One test failed in 11 runs of 300, when an unused lead was passed on just as it was taken up. That gives the documented `ErrNotLeader` |
+| `sequencer`, a member's rig | After a wait for the lead, it calls `Lead` once more | Reviewed below. One test failed in 11 runs of 300, when an unused lead was passed on just as it was taken up. That gives the documented `ErrNotLeader` |
+
+Another such model reviewed three changes between `d4c0286c` and `96fdad9a`. None made a test of `3a3940b7` easier.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `e2e`, the smallest node's siege | Its bound may fail (B1760), and 40 MiB more must hold | **Weaker than as first written,** and more so than it said: CI accepted any amount of memory ([B1802](bugs/B1802-marked-subtest-hides-a-bound.md)). The 40 MiB are now enforced. The test is newer than `3a3940b7`, whose three checks of that bound are unchanged and unmarked |
+| `fetch`, a block on a very thin link | It is expected to fail again (B380), and has lost the cases of 48 and 64 kbit/s | As strict as at `3a3940b7`: the same mark, link, peers, block and limit. The two cases came and went with the rule that B1710 undid. The case of 192 kbit/s must pass |
+| `sequencer`, `awaitLead` | After any wait of a second, it called `Lead` once more | The race is real, and `Lead` cannot promise that a lead lasts. **Slightly weaker:** the second call could mend a first that had returned too soon. Narrowed: it is made only if the member took up the lead in a term that has since ended. Four tests were seen to wait so long. Each passed 300 runs, and two never needed the call. The rig is newer than `3a3940b7` |
+
+That model also changed five tests that failed on a starved machine ([B1800](bugs/B1800-repeated-handshake-packets.md), [B1801](bugs/B1801-tests-on-a-starved-machine.md)). **Nobody else has reviewed those.**

@@ -5,3 +5,10 @@ func (s *Sequencer) OldestState() uint64 { return s.state.Oldest() }
 
 // SaveState stands for a save that the state begins by itself.
 func (s *Sequencer) SaveState() error { return s.saveState() }
+
+// IsDeposed reports that a member has taken up the lead in a term that has since ended.
+func (s *Sequencer) IsDeposed() bool {
+	lead, _ := s.member.log.Lead()
+	r := s.member.reign.Load()
+	return r != nil && r.term != lead.Term
+}

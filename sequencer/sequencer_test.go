@@ -253,8 +253,10 @@ func (r *rig) awaitLead(s *sequencer.Sequencer) error {
 		return err
 	}
 	// An unused lead is passed on, which may happen just as it is taken up. A program then calls Lead again too.
-	synctest.Wait()
-	return s.Lead(ctx)
+	if synctest.Wait(); s.IsDeposed() {
+		return s.Lead(ctx)
+	}
+	return nil
 }
 
 func (r *rig) Begin(ctx context.Context, sealBy time.Time) *sequencer.Block {
