@@ -55,14 +55,13 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 - A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
 - One bad header above finality, if it is met at a start, has a node unwind a sound state to that height and apply the blocks again. P9 allows that, but in a long stall it cost five minutes of refusals.
 - In one catch-up amid a stall of 1.8 million blocks, a node of 32 MiB slowed from 4,200 blocks a second to 400.
-- Go's race detector can crash under `synctest` ([B1623](bugs/B1623-race-detector-crashes.md)). Only the sequencer's tests guard against that.
+- Go's race detector can crash under `synctest` ([B1623](bugs/B1623-race-detector-crashes.md)). Only the tests that use `testmark.OnFakeClock` guard against that.
 - Refusals for damage name the file to public callers.
 - Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Two dials that cross are the likely cause, but it did not show in 92 more runs.
 - Seen only in simulation, with no test yet: liars undo much of what [B766](bugs/B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.
 - One real run of three of [B561](bugs/B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.
 - The herd of 80 real nodes on shaped links was run once, short of processors, and 18 reached the tip only after the chain had stopped (`d759740e:results/promises.md`). That has no test.
 - Not run since the fixes: worlds 9018 and 610018.
-- `jsonrpc.TestACrowdThatNeverReadsDoesNotDelayOneWhoComesLater` and `TestACrowdOnBothSides…` run on the real clock, and failed once under `-race` on a machine with four times more work than cores. Starved on purpose, the first fails at `13df39dc` too. Neither was changed.
 - [B160](bugs/B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.
 
 ## Older sightings of broken promises

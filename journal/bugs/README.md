@@ -636,3 +636,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1770](B1770-deleted-draft-of-the-identity.md) | A node stopped at its start if the draft of its new identity was deleted | fixed |
 | [B1780](B1780-restart-then-deep-reorg-loses-payments.md) | After a restart of `tessel-engine`, a reorg of over 64 blocks lost accepted payments | fixed |
 | [B1781](B1781-stalled-geth-hangs-reads.md) | While geth stalled, reads and `/readyz` hung for 30 s and were not refused | fixed |
+| [B1800](B1800-repeated-handshake-packets.md) | The test of a connection's cost failed when QUIC repeated its handshake | fixed |
+| [B1801](B1801-tests-on-a-starved-machine.md) | Four tests depended on the machine's speed | fixed |
+| [B1802](B1802-marked-subtest-hides-a-bound.md) | CI accepted any amount of memory in the smallest node's siege | fixed |
