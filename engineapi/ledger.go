@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/core/types"
 )
 
@@ -36,6 +37,7 @@ type transaction struct {
 	hash    common.Hash
 	callers string // as in X-Forwarded-For; empty if it was found in the client's pool, or in a removed block
 	keptAt  time.Time
+	branch  int // if it is from a removed block: which reorg removed that, counting from 1
 
 	// These are the ledger's.
 	waitingSince time.Time
@@ -93,12 +95,19 @@ type ledger struct {
 	slots          map[slot]*transaction
 	waiting, spent list.List // oldest first
 	bytes          int
+	cancelled      *lru.BasicLRU[slot, []common.Hash] // nil until there is one
 }
 
 func (l *ledger) at(s slot) *transaction {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.slots[s]
+}
+
+func (l *ledger) isEmpty() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.slots) == 0
 }
 
 // keep lets a transaction from the client's pool replace one from a wallet only if it outbids that.
@@ -119,13 +128,23 @@ func (l *ledger) keep(t *transaction) {
 }
 
 // reclaim keeps a transaction of a removed block, and is false if there is no room for it.
-// It gives way to any other with its nonce, by which its sender may have cancelled it.
+// It gives way to any other with its nonce, by which its sender may have cancelled it, unless that is from an earlier branch.
 func (l *ledger) reclaim(t *transaction) bool {
+	if l.isCancelled(t) {
+		return true
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.slots[t.slot] != nil {
+	if old := l.slots[t.slot]; old != nil && (old.branch == 0 || old.branch >= t.branch || old.spentBy != 0) {
 		return true
-	} else if l.bytes+t.size() > reclaimBytes {
+	} else if old != nil && old.hash == t.hash {
+		old.branch = t.branch
+		return true
+	} else if old != nil {
+		l.forget(old)
+		l.cancel(old.versions())
+	}
+	if l.bytes+t.size() > reclaimBytes {
 		return false
 	}
 	l.add(t)
@@ -175,6 +194,7 @@ func (l *ledger) spend(t, version *transaction, by uint64) {
 		t.replaced = others // another branch may have one of them
 		l.add(t)
 	}
+	l.cancel(t.replaced)
 	l.move(t, by)
 }
 
@@ -184,6 +204,7 @@ func (l *ledger) drop(t *transaction) {
 	defer l.mu.Unlock()
 	if l.slots[t.slot] == t {
 		l.forget(t)
+		l.cancel(t.versions())
 	}
 }
 

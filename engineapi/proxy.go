@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
@@ -40,7 +41,7 @@ type ProxyConfig struct {
 	// Epoch is Follower.Epoch. Without it a reorg can give a wallet some logs twice.
 	Epoch func() Epoch
 	// Reorgs is Follower.Reorgs. Without it a deep reorg loses the transactions that were in blocks when the proxy started.
-	Reorgs func() []Reorg
+	Reorgs func() *Reorgs
 	Log    *slog.Logger
 }
 
@@ -56,6 +57,7 @@ type Proxy struct {
 	ledger     ledger
 	reclaimer  reclaimer
 	recovering sync.Map // has the senders whose lost transactions are being sent again
+	poolHungAt atomic.Pointer[time.Time]
 }
 
 // NewProxy connects when it is first used.
@@ -65,8 +67,12 @@ func NewProxy(cfg ProxyConfig) (_ *Proxy, err error) {
 	}
 	p := &Proxy{cfg: cfg, http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: callTimeout, DisableCompression: true}}}
 	p.rpc, err = rpc.DialOptions(context.Background(), cfg.HTTP, rpc.WithHTTPClient(p.http))
-	p.reclaimer = reclaimer{chain: Engine{p.rpc}, ledger: &p.ledger, reorgs: cfg.Reorgs}
+	p.reclaimer = reclaimer{chain: Engine{p.rpc}, ledger: &p.ledger}
 	p.reclaimer.retired.Store(cfg.Reorgs == nil)
+	if cfg.Reorgs != nil && err == nil {
+		p.reclaimer.reorgs = cfg.Reorgs()
+		p.reclaimer.reorgs.reader.Store(p)
+	}
 	return p, err
 }
 

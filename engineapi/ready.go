@@ -17,6 +17,8 @@ const (
 	readyFor = 5 * time.Second
 	// silentAfter is how long a read waits for the node's status.
 	silentAfter = 500 * time.Millisecond
+	// refuseFor is how long reads are refused at once, after one has waited for the client in vain. Others may have queued behind it.
+	refuseFor = 500 * time.Millisecond
 )
 
 var errCatchingUp = api.ErrNotLive.With("the execution client has yet to catch up with a live node")
@@ -28,6 +30,7 @@ var errCatchingUp = api.ErrNotLive.With("the execution client has yet to catch u
 type gate struct {
 	open       atomic.Bool
 	nodeSilent atomic.Bool // so that only one read waits for a node that hangs
+	gaveUpAt   atomic.Pointer[time.Time]
 
 	// mu is held while the client's head is moved, and while it is checked.
 	mu timedLock
@@ -63,11 +66,16 @@ func (f *Follower) Ready() error {
 // It is false once the client has kept it, or the call that it waits behind, for readyFor.
 func (f *Follower) isReadable() bool {
 	g, arrived := &f.gate, time.Now()
-	if !g.open.Load() {
+	if gaveUp := g.gaveUpAt.Load(); !g.open.Load() || (gaveUp != nil && arrived.Sub(*gaveUp) < refuseFor) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), readyFor)
 	defer cancel()
+	defer func() {
+		if ctx.Err() != nil {
+			g.gaveUpAt.Store(new(time.Now()))
+		}
+	}()
 	if !g.mu.lockUnlessStuck(ctx, readyFor) {
 		return false
 	}
@@ -129,7 +137,7 @@ func (f *Follower) choose(ctx context.Context, head, final ref) error {
 		f.gate.final = final
 	}
 	if left := f.at.leaving; left != (ref{}) && left != head { // even after an error, since it may have moved
-		f.left.note(left)
+		f.left.note(f.at.leavingTip)
 		f.at.leaving = ref{}
 	}
 	return err

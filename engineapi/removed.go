@@ -21,28 +21,76 @@ const (
 	maxRemoved = reclaimBytes / entryBytes
 )
 
-// Reorg names a branch that the execution client may have left.
-type Reorg struct{ head ref }
-
-type reorgLog struct {
+// Reorgs tells one Proxy of the branches that a Follower's execution client may have left.
+type Reorgs struct {
 	mu     sync.Mutex
-	reorgs []Reorg // oldest first
+	tips   []ref // oldest first
+	reader atomic.Pointer[Proxy]
 }
 
-func (l *reorgLog) note(left ref) {
+// Reorgs is for ProxyConfig. Any goroutine may call it.
+func (f *Follower) Reorgs() *Reorgs { return &f.left }
+
+func (l *Reorgs) note(tip ref) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.reorgs = keepLast(slices.Compact(append(l.reorgs, Reorg{left})), maxReorgs)
+	l.tips = keepLast(slices.Compact(append(l.tips, tip)), maxReorgs)
 }
 
 func keepLast[T any](list []T, count int) []T { return list[max(0, len(list)-count):] }
 
-// Reorgs returns those since its last call, oldest first. It is for one Proxy, and any goroutine may call it.
-func (f *Follower) Reorgs() (reorgs []Reorg) {
-	f.left.mu.Lock()
-	defer f.left.mu.Unlock()
-	reorgs, f.left.reorgs = f.left.reorgs, nil
-	return reorgs
+func (l *Reorgs) take() (tips []ref) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	tips, l.tips = l.tips, nil
+	return tips
+}
+
+func (f *Follower) noteFork(number uint64) {
+	f.forks = keepLast(slices.Compact(append(f.forks, number)), maxReorgs)
+}
+
+// chooseFinal first has the proxy read the branches that a final block rules out, since geth then deletes them.
+func (f *Follower) chooseFinal(ctx context.Context, final ref) error {
+	isPassed := func(fork uint64) bool { return fork < final.number }
+	if proxy := f.left.reader.Load(); proxy != nil && slices.ContainsFunc(f.forks, isPassed) {
+		proxy.readRemoved(ctx)
+	}
+	f.at.final = final
+	err := f.choose(ctx, f.at.head, final)
+	if err == nil {
+		f.forks = slices.DeleteFunc(f.forks, isPassed)
+	}
+	return err
+}
+
+// prepareToLeave is called before the client loses its blocks above the shared one. It returns
+// the highest, which in a geth that has crashed is above its head.
+func (f *Follower) prepareToLeave(ctx context.Context) (tip ref, _ error) {
+	f.noteFork(f.at.shared.number)
+	for tip = f.at.head; ; {
+		above, err := f.Engine.blockIfAny(ctx, rpc.BlockNumber(tip.number+1))
+		if above == (ref{}) {
+			return tip, err
+		}
+		tip = above
+	}
+}
+
+// readRemoved returns once the reclaimer has read all that it needs, or after callTimeout.
+func (p *Proxy) readRemoved(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var failure error
+	for ; ctx.Err() == nil; sleep(ctx, firstPause) {
+		finished, err := p.reclaimer.run(ctx, false)
+		if failure = cmp.Or(failure, err); finished {
+			break
+		}
+	}
+	if failure = cmp.Or(failure, ctx.Err()); failure != nil {
+		p.warnOfLoss(failure)
+	}
 }
 
 // reclaimer gives the ledger the transactions of removed blocks, until all that came before this run is final.
@@ -53,15 +101,17 @@ func (f *Follower) Reorgs() (reorgs []Reorg) {
 type reclaimer struct {
 	chain  Engine
 	ledger *ledger
-	reorgs func() []Reorg
+	reorgs *Reorgs
 
-	mu      timedLock
-	retired atomic.Bool    // so further reorgs are ignored
-	unread  []removedBlock // a stack
+	mu       timedLock
+	retired  atomic.Bool    // so further reorgs are ignored
+	unread   []removedBlock // a stack
+	branches int            // how many it has been told of
 }
 
 type removedBlock struct {
 	ref
+	branch       int
 	transactions int // zero until its parent has been put on the stack
 }
 
@@ -78,8 +128,9 @@ func (r *reclaimer) run(ctx context.Context, retire bool) (finished bool, _ erro
 	}
 	defer r.mu.unlock()
 	if !r.retired.Load() {
-		for _, reorg := range r.reorgs() {
-			r.push(removedBlock{ref: reorg.head})
+		for _, tip := range r.reorgs.take() {
+			r.branches++
+			r.push(removedBlock{ref: tip, branch: r.branches})
 		}
 		r.retired.Store(retire)
 	}
@@ -109,7 +160,7 @@ func (r *reclaimer) descend(ctx context.Context, b removedBlock) error {
 		r.push(b)
 	}
 	if parent != (ref{}) {
-		r.push(removedBlock{ref: parent})
+		r.push(removedBlock{ref: parent, branch: b.branch})
 	}
 	return err
 }
@@ -129,7 +180,7 @@ func (r *reclaimer) read(ctx context.Context, b removedBlock) error {
 	var refusal error
 	for i, raw := range raws {
 		refusal = cmp.Or(refusal, calls[i].Error)
-		if t := (&transaction{raw: raw, hash: crypto.Keccak256Hash(raw)}); t.decode() && !r.ledger.reclaim(t) {
+		if t := (&transaction{raw: raw, hash: crypto.Keccak256Hash(raw), branch: b.branch}); t.decode() && !r.ledger.reclaim(t) {
 			r.unread = nil
 			return errors.New("there is no room for them, or for those of later blocks")
 		}

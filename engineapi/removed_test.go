@@ -1,6 +1,7 @@
 package engineapi
 
 import (
+	"context"
 	"math/big"
 	"sync"
 	"testing"
@@ -10,6 +11,9 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // removedMark begins the hash of a removed block. Its number and its branch follow.
@@ -116,4 +120,59 @@ func TestASequencerThatHasTheRemovedTransactionsIsNotFlooded(t *testing.T) {
 			t.Errorf("a round sent %d transactions", sent)
 		}
 	})
+}
+
+func TestARoundDoesNotWaitForAllThatAReorgHasRemovedAndTheNextGoesOn(t *testing.T) {
+	testmark.Slow(t)
+	r := newForgetfulRollup(t)
+	began := time.Now()
+	r.after("a reorg of more than the node lets through", func() {
+		r.leave(blockOf(transfer(0), transfer(1), transfer(2), transfer(3)))
+		r.ownLimit = 3 // of which one is a repeat
+	}, 2)
+	if took := time.Since(began); took >= callTimeout {
+		t.Errorf("the round took %s, in which no wallet's lost transaction was sent", took)
+	}
+	r.locked(func() { r.ownLimit = maxNeedless })
+	check(t, r.round(t.Context(), time.Now()))
+	r.locked(func() {
+		if len(r.pool) != 4 {
+			t.Errorf("after another round the sequencer has %d", len(r.pool))
+		}
+	})
+}
+
+// restart forgets all that a process has in memory.
+func (r *forgetfulRollup) restart() {
+	r.follower.left.take()
+	proxy, err := NewProxy(r.cfg)
+	check(r.t, err)
+	r.resender = resender{Proxy: proxy}
+	r.wallet, err = rpc.Dial(serve(r.t, proxy))
+	check(r.t, err)
+}
+
+// afterADeepReorg has had no round since that removed a wallet's payment.
+func afterADeepReorg(t *testing.T) *forgetfulRollup {
+	r := newForgetfulRollup(t)
+	r.sendFirst(1)
+	r.after("a block", func() { r.head, r.nonce = 2, 1 }, 0)
+	r.locked(func() { r.branch, r.nonce, r.poolKeeps = 1, 0, true })
+	return r
+}
+
+func TestAPaymentOutlivesACleanStopJustAfterADeepReorg(t *testing.T) {
+	r := afterADeepReorg(t)
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	r.Resend(stopped)
+	r.restart()
+	r.expectPendingNonce(1)
+}
+
+func TestBugAPaymentOutlivesAKillJustAfterADeepReorg(t *testing.T) {
+	testmark.KnownBug(t, "B1905")
+	r := afterADeepReorg(t)
+	r.restart()
+	r.expectPendingNonce(1)
 }

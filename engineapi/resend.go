@@ -21,8 +21,10 @@ import (
 )
 
 const (
-	// resendPeriod is the time between two rounds, and the age at which a transaction is sent again.
+	// resendPeriod is how often a round begins, and the age at which a transaction is sent again.
 	resendPeriod = 3 * time.Second
+	// leastRest follows even a long round. In that time the node's limit on the proxy's own address makes room for maxNeedless.
+	leastRest = resendPeriod / 2
 	// maxNeedless is how many transactions that were not lost a round may send. That is half of what a node lets one address send.
 	maxNeedless = 150
 	// sendersAtOnce is how many senders a round serves at a time.
@@ -31,15 +33,35 @@ const (
 
 // Resend sends accepted transactions again while they are in no block, until ctx ends. A leader that fails
 // loses its pool, and a reorg drops transactions. Their senders' later ones would then wait for ever.
+// Before it returns, it takes up to 3 s to put those that wait into the client's pool.
 func (p *Proxy) Resend(ctx context.Context) {
 	r := resender{Proxy: p}
 	var err error
-	for sleep(ctx, resendPeriod); ctx.Err() == nil; sleep(ctx, resendPeriod) {
-		hadFailed := err != nil
-		if err = r.round(ctx, time.Now()); err != nil && !hadFailed && ctx.Err() == nil {
+	for sleep(ctx, resendPeriod); ctx.Err() == nil; {
+		hadFailed, began := err != nil, time.Now()
+		if err = r.round(ctx, began); err != nil && !hadFailed && ctx.Err() == nil {
 			p.warnOfLoss(err)
 		}
+		sleep(ctx, max(resendPeriod-time.Since(began), leastRest))
 	}
+	r.handOver(context.WithoutCancel(ctx))
+}
+
+// handOver gives the client's pool what a reorg has removed since the last round. The next run knows only that pool.
+func (r *resender) handOver(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, resendPeriod)
+	defer cancel()
+	reading, stopReading := context.WithTimeout(ctx, resendPeriod/2)
+	defer stopReading()
+	_, err := r.reclaimer.run(reading, false)
+	if err == nil && r.ledger.isEmpty() {
+		return
+	}
+	if err = errors.Join(err, r.findSpent(ctx, time.Now())); err != nil {
+		r.warnOfLoss(err)
+	}
+	r.share.begin(resendPeriod)
+	eachSender(r.ledger.queues(), func(queue []*transaction) { r.refill(ctx, queue, nil) })
 }
 
 func (p *Proxy) warnOfLoss(err error) {
@@ -51,6 +73,7 @@ type resender struct {
 	seen     ref          // the client's head when the ledger was last compared with it
 	final    uint64       // the number of its final block then
 	needless atomic.Int64 // in this round
+	share    share
 
 	inherited uint64 // the highest block that may have a transaction which an earlier run accepted
 }
@@ -72,14 +95,14 @@ func (r *resender) round(ctx context.Context, now time.Time) error {
 			delete(lingering, sender)
 		}
 	}
+	if poolErr == nil {
+		r.share.begin(resendPeriod / 6)
+		eachSender(lingering, func(queue []*transaction) { r.refill(ctx, queue, pool) })
+	}
 	// A sender's first transaction holds up its others, so that is sent in every round, and they only once.
 	r.needless.Store(0)
-	eachSender(lingering, func(queue []*transaction) {
-		if poolErr == nil {
-			r.refill(ctx, queue, pool)
-		}
-		r.resend(ctx, queue[0])
-	})
+	r.share.begin(resendPeriod - leastRest)
+	eachSender(lingering, func(queue []*transaction) { r.resend(ctx, queue[0]) })
 	eachSender(lingering, func(queue []*transaction) {
 		if queue[0].acceptedTwice {
 			r.resendBlindly(ctx, queue[1:])
@@ -157,10 +180,10 @@ func (r *resender) poolContent(ctx context.Context) (poolContent, error) {
 }
 
 func (r *resender) adopt(ctx context.Context, t *transaction) {
-	if old := r.ledger.at(t.slot); old != nil && old.hash == t.hash {
+	if old := r.ledger.at(t.slot); (old != nil && old.hash == t.hash) || r.ledger.isCancelled(t) {
 		return
 	}
-	if r.rpc.CallContext(ctx, &t.raw, "eth_getRawTransactionByHash", t.hash) == nil && len(t.raw) > 0 {
+	if r.rpc.CallContext(ctx, &t.raw, rawTransactionMethod, t.hash) == nil && len(t.raw) > 0 {
 		r.ledger.keep(t)
 	}
 }
@@ -250,7 +273,7 @@ func (r *resender) refill(ctx context.Context, queue []*transaction, pool map[co
 	for _, t := range queue {
 		var err error
 		if !pool[t.hash] {
-			if blocked && t.poolRefuses {
+			if (blocked && t.poolRefuses) || !r.share.allows(t) {
 				continue
 			}
 			err = r.putInPool(ctx, t)
@@ -271,6 +294,9 @@ func (r *resender) refill(ctx context.Context, queue []*transaction, pool map[co
 // resend sends one transaction at the proxy's own cost. Acceptance shows a loss, unless the sequencer accepts a repeat too.
 // Then only blocks show one, by taking all that were sent again and no more.
 func (r *resender) resend(ctx context.Context, t *transaction) {
+	if !r.share.allows(t) {
+		return
+	}
 	leftOut := t.firstLeftOut
 	t.acceptedTwice = false
 	if r.needless.Add(1) > maxNeedless || r.sendAgain(ctx, t, "") != nil {
@@ -297,7 +323,7 @@ func (r *resender) acceptsRepeat(ctx context.Context, t *transaction) bool {
 // resendBlindly sends as many as the round may, to a sequencer that does not show which it has lost.
 func (r *resender) resendBlindly(ctx context.Context, queue []*transaction) {
 	for i, t := range queue {
-		if r.needless.Add(1) > maxNeedless {
+		if !r.share.allows(t) || r.needless.Add(1) > maxNeedless {
 			t.firstLeftOut = i > 0
 			return
 		}
@@ -313,6 +339,9 @@ func (r *resender) resendAfter(ctx context.Context, lost *transaction) {
 	for next := (slot{lost.sender, lost.nonce + 1}); ctx.Err() == nil; {
 		t := r.ledger.at(next)
 		if t == nil {
+			return
+		} else if !r.share.allows(t) {
+			t.resent, t.firstLeftOut = false, true // so the next round goes on from here
 			return
 		}
 		switch err := r.sendAgain(ctx, t, t.callers); {

@@ -42,6 +42,7 @@ type forgetfulRollup struct {
 	noReceipts     bool                // so other transactions have spent the nonces
 	executed       common.Hash         // has a receipt even so
 	pending        hexutil.Bytes       // of nonce 0, which the client's pool has after all
+	poolKeeps      bool                // so what it is given becomes that
 	removed        [][][]hexutil.Bytes // the transactions of the branches that were left, each from block 1
 	follower       Follower
 }
@@ -111,17 +112,23 @@ func (c forgetfulClient) GetTransactionReceipt(hash common.Hash) (receipt *struc
 	return receipt
 }
 
-func (c forgetfulClient) SendRawTransaction(hexutil.Bytes) (err error) {
+func (c forgetfulClient) SendRawTransaction(raw hexutil.Bytes) (err error) {
 	c.r.locked(func() {
 		if c.r.broke || c.r.unfunded {
 			err = errBroke
+		} else if c.r.poolKeeps {
+			c.r.pending = raw
 		}
 	})
 	return err
 }
 
-func (c forgetfulClient) GetTransactionCount(common.Address, string) (nonce hexutil.Uint64) {
-	c.r.locked(func() { nonce = c.r.nonce })
+func (c forgetfulClient) GetTransactionCount(_ common.Address, at string) (nonce hexutil.Uint64) {
+	c.r.locked(func() {
+		if nonce = c.r.nonce; at == "pending" && c.r.pending != nil {
+			nonce = max(nonce, 1)
+		}
+	})
 	return nonce
 }
 

@@ -32,7 +32,8 @@ func (f *Follower) mendTornReorg(ctx context.Context, version int) error {
 		return err
 	}
 	f.Log.Info("the execution client has crashed amid a reorg", "from", head.number, "to", lowest.number)
-	f.at = &position{head: head, leaving: head, shared: lowest, version: version}
+	f.at = &position{head: head, leaving: head, leavingTip: head, shared: lowest, version: version}
+	f.noteFork(lowest.number)
 	f.endEpoch()
 	return f.chooseShared(ctx)
 }

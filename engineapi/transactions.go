@@ -21,6 +21,8 @@ const (
 	sendAndWaitMethod = "eth_sendRawTransactionSync"
 	nonceMethod       = "eth_getTransactionCount"
 
+	rawTransactionMethod = "eth_getRawTransactionByHash"
+
 	// A transaction that nobody took is sent again until leaderWait after its message arrived, with pauses that
 	// double from firstPause to longestPause. That outlasts an election, which wallets do not wait for by themselves.
 	leaderWait               = 13 * time.Second
@@ -61,7 +63,12 @@ func (p *Proxy) send(ctx context.Context, c call, arrived time.Time) (any, error
 	if known { // Resend finds any other type of transaction in the client's pool
 		p.ledger.keep(t)
 	}
-	_ = p.putInPool(ctx, t) // Resend tries again
+	// Those that have queued behind a call on which the client hung do not each wait for it again.
+	if hung := p.poolHungAt.Load(); !known || hung == nil || hung.Before(arrived) {
+		if err := p.putInPool(ctx, t); errors.Is(err, context.DeadlineExceeded) { // after any failure, Resend tries again
+			p.poolHungAt.Store(new(time.Now()))
+		}
+	}
 	if waits {
 		return newAwaited(t.hash, waitMs), nil
 	}
@@ -128,6 +135,10 @@ func (p *Proxy) pendingNonce(ctx context.Context, account common.Address) (nonce
 		return 0, errCatchingUp
 	} else if err != nil {
 		p.warnOfLoss(err)
+	}
+	nonce, err := p.discountCancelled(ctx, account, nonce)
+	if err != nil {
+		return 0, err
 	}
 	return hexutil.Uint64(p.ledger.firstFreeNonce(account, uint64(nonce))), nil
 }

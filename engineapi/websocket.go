@@ -31,7 +31,9 @@ type socket struct {
 func (p *Proxy) serveWebSocket(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	upstream, _, err := websocket.Dial(ctx, p.cfg.WebSocket, &websocket.DialOptions{HTTPClient: p.http})
+	dialling, dialled := context.WithTimeout(ctx, readyFor)
+	upstream, _, err := websocket.Dial(dialling, p.cfg.WebSocket, &websocket.DialOptions{HTTPClient: p.http})
+	dialled()
 	if err != nil {
 		http.Error(w, "the execution client's WebSocket does not answer", http.StatusServiceUnavailable)
 		return

@@ -33,11 +33,16 @@ import (
 // wallet puts a proxy in front of the present follower, and connects to it.
 func (p *provider) wallet() *ethclient.Client { return p.dial(p.startProxy()) }
 
-func (p *provider) startProxy() (url string) {
+func (p *provider) newProxy() *engineapi.Proxy {
 	proxy, err := engineapi.NewProxy(engineapi.ProxyConfig{Node: p.follower.Node, HTTP: p.toHTTP.url, WebSocket: p.geth.WSEndpoint(), Ready: p.follower.Ready, Epoch: p.follower.Epoch, Reorgs: p.follower.Reorgs, Log: p.follower.Log})
 	p.check(err)
+	return proxy
+}
+
+func (p *provider) startProxy() (url string) {
+	proxy := p.newProxy()
 	p.background(p.Context(), proxy.Resend)
-	url, err = p.serve(0, proxy)
+	url, err := p.serve(0, proxy)
 	p.check(err)
 	return url
 }

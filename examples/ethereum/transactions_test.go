@@ -4,7 +4,10 @@ import (
 	"math/big"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/ethclient"
+	"github.com/ethereum/go-ethereum/ethdb"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -22,13 +25,7 @@ func TestATransactionThatWasAcceptedWhileGethWasDownOutlivesAHandover(t *testing
 	p.startGeth("geth", p.ethereum)
 	p.advance(1)
 	p.awaitHead(wallet)
-	p.await("the pending nonce", func() error {
-		nonce, err := wallet.PendingNonceAt(t.Context(), faucet)
-		if err == nil && nonce != 1 {
-			t.Fatalf("the pending nonce is %d", nonce)
-		}
-		return err
-	})
+	p.expectPendingNonce(wallet, 1)
 	p.await("the new leader to have it", func() error {
 		_, _, err := p.sequencer.TransactionByHash(t.Context(), tx.Hash())
 		return err
@@ -56,5 +53,53 @@ func TestAPaymentOutlivesARestartOfTheProxyAndAReorgThatIsTooDeepForGethsPool(t 
 	})
 	if nonce, err := wallet.PendingNonceAt(t.Context(), faucet); err != nil || nonce != 1 {
 		t.Errorf("the pending nonce is %d, %v", nonce, err)
+	}
+}
+
+// expectPendingNonce judges the first answer that is no refusal.
+func (p *provider) expectPendingNonce(wallet *ethclient.Client, want uint64) {
+	p.Helper()
+	p.await("the pending nonce", func() error {
+		nonce, err := wallet.PendingNonceAt(p.Context(), faucet)
+		if err == nil && nonce != want {
+			p.Fatalf("the pending nonce is %d", nonce)
+		}
+		return err
+	})
+}
+
+func TestARemovedBranchIsReadBeforeFinalityHasGethDeleteIt(t *testing.T) {
+	p := newArchiveProvider(t)
+	url, err := p.serve(0, p.newProxy()) // with no rounds, as if the next came too late
+	p.check(err)
+	p.advance(1)
+	removed := p.send(&payee, 1, nil)
+	p.awaitBalance(1)
+	p.check(p.sequencer.Client().Call(nil, "dev_reorg", 1))
+	p.advance(settlementBlocks)
+	p.awaitFinal(2)
+	p.crashGeth(func(db ethdb.Database) { rawdb.DeleteBlock(db, removed.BlockHash, removed.BlockNumber.Uint64()) }) // as its freezer does
+	p.expectPendingNonce(p.dial(url), 1)
+}
+
+func TestAPaymentOutlivesAReorgOfBlocksThatACrashHasLeftAboveGethsHead(t *testing.T) {
+	for name, depth := range map[string]int{"from above its head": 3, "from below its head": 5} {
+		t.Run(name, func(t *testing.T) {
+			p := newProvider(newRig(t, developmentGenesis()))
+			p.stallFinality()
+			p.advance(3)
+			p.awaitBalance(0)
+			crash := p.saveState()
+			p.advance(3)
+			p.send(&payee, 1, nil)
+			p.awaitBalance(1)
+			p.stopFollower()
+			crash()
+			p.check(p.sequencer.Client().Call(nil, "dev_reorg", depth))
+			p.awaitTip()
+			p.startGeth("geth", p.ethereum)
+			p.startFollower()
+			p.expectPendingNonce(p.wallet(), 1)
+		})
 	}
 }

@@ -19,7 +19,7 @@ The follower notes each head that it has the client leave, including in a reorg 
 
 Two other designs were considered, and not built. The report's gives the transactions to the client's pool, which drops them when it is full, and where one could outbid a later cancellation. Reading every block above finality at each start would cost that much when there is no reorg.
 
-`tessel-engine` still saves nothing. If it is stopped again in the seconds between such a reorg and the round that refills the pool, both have lost the transactions, which is the limit that the guide states.
+`tessel-engine` still saves nothing. If it is killed in the seconds between such a reorg and the round that refills the pool, both have lost the transactions, which is the limit that the guide states ([B1905](B1905-restart-just-after-a-deep-reorg.md)).
 
 ## Tests
 

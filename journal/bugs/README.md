@@ -639,3 +639,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1800](B1800-repeated-handshake-packets.md) | The test of a connection's cost failed when QUIC repeated its handshake | fixed |
 | [B1801](B1801-tests-on-a-starved-machine.md) | Four tests depended on the machine's speed | fixed |
 | [B1802](B1802-marked-subtest-hides-a-bound.md) | CI accepted any amount of memory in the smallest node's siege | fixed |
+| [B1900](B1900-geth-revives-a-cancelled-payment.md) | After a deep reorg geth revived a cancelled payment, and `tessel-engine` sent it | partly open |
+| [B1901](B1901-removed-backlog-starves-resends.md) | A backlog of removed transactions held up wallets' resends for 30 s | fixed |
+| [B1902](B1902-finality-deletes-the-removed-branch.md) | geth deleted a removed branch before `tessel-engine` had read it | fixed |
+| [B1903](B1903-crashed-geths-removed-blocks.md) | Removed blocks above the head of a crashed geth were not read | fixed |
+| [B1904](B1904-websockets-hang-while-geth-does.md) | While geth hung, WebSockets hung too | fixed |
+| [B1905](B1905-restart-just-after-a-deep-reorg.md) | A restart of `tessel-engine` just after a deep reorg forgot the removed payments | partly open |

@@ -1,0 +1,71 @@
+package engineapi
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"github.com/ethereum/go-ethereum/rpc"
+)
+
+// maxCancelled is for how many slots the ledger remembers cancelled transactions. That takes about 3 MiB, and at most 12.
+const maxCancelled = 1 << 14
+
+// cancel notes transactions whose nonce another has spent in a block. After a deep reorg geth puts
+// such a one back into its pool by itself, so from now on only a wallet can give it to the ledger.
+func (l *ledger) cancel(versions []*transaction) {
+	for _, v := range versions {
+		if l.cancelled == nil {
+			l.cancelled = new(lru.NewBasicLRU[slot, []common.Hash](maxCancelled))
+		}
+		if hashes, _ := l.cancelled.Get(v.slot); !slices.Contains(hashes, v.hash) {
+			l.cancelled.Add(v.slot, append(keepLast(hashes, maxReplaced), v.hash))
+		}
+	}
+}
+
+func (l *ledger) hasCancelled() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.cancelled != nil
+}
+
+func (l *ledger) cancelledAt(s slot) (hashes []common.Hash) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.cancelled != nil {
+		hashes, _ = l.cancelled.Get(s)
+	}
+	return hashes
+}
+
+func (l *ledger) isCancelled(t *transaction) bool {
+	return slices.Contains(l.cancelledAt(t.slot), t.hash)
+}
+
+// discountCancelled lowers the client's pending nonce to that of the first cancelled transaction in its pool.
+// Nobody sends that one, so any later nonce would wait for ever.
+func (p *Proxy) discountCancelled(ctx context.Context, account common.Address, pending hexutil.Uint64) (hexutil.Uint64, error) {
+	if !p.ledger.hasCancelled() {
+		return pending, nil
+	}
+	var nonce hexutil.Uint64
+	if err := p.rpc.CallContext(ctx, &nonce, nonceMethod, account, rpc.LatestBlockNumber); err != nil {
+		return 0, err
+	}
+	for ; nonce < pending; nonce++ {
+		s := slot{account, uint64(nonce)}
+		if p.ledger.at(s) != nil {
+			continue
+		}
+		for _, hash := range p.ledger.cancelledAt(s) {
+			var raw *hexutil.Bytes
+			if err := p.rpc.CallContext(ctx, &raw, rawTransactionMethod, hash); err != nil || (raw != nil && len(*raw) > 0) {
+				return nonce, err
+			}
+		}
+	}
+	return pending, nil
+}

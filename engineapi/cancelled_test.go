@@ -1,0 +1,64 @@
+package engineapi
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+func (r *forgetfulRollup) expectKept(what string, raw hexutil.Bytes) {
+	r.t.Helper()
+	if kept := r.ledger.at(slot{sender: crypto.PubkeyToAddress(senderKey.PublicKey)}); kept == nil || kept.hash != crypto.Keccak256Hash(raw) {
+		r.t.Errorf("%s is not the one that is sent again", what)
+	}
+}
+
+func TestACancelledPaymentThatReturnsToTheClientsPoolIsNeitherSentNorCounted(t *testing.T) {
+	r, payment := newForgetfulRollup(t), bid(50)
+	check(t, r.wallet.Call(nil, sendMethod, payment))
+	r.after("a block with its cancellation", func() { r.head, r.nonce, r.noReceipts = 2, 1, true }, 0)
+	r.after("a deep reorg", func() { r.branch, r.nonce, r.pending = 1, 0, payment }, 0)
+	r.after("another round", func() {}, 0)
+	r.expectPendingNonce(0)
+	for _, next := range []hexutil.Bytes{bid(5), payment} { // its wallet may still choose either
+		r.locked(func() { clear(r.pool) })
+		check(t, r.wallet.Call(nil, sendMethod, next))
+		r.after("a failover", func() {}, 1)
+		r.expectKept("the wallet's last", next)
+		r.expectPendingNonce(1)
+	}
+}
+
+func TestACancelledPaymentDoesNotDisplaceACancellationThatCameFromThePool(t *testing.T) {
+	r, payment, cancellation := newForgetfulRollup(t), bid(5), bid(50)
+	check(t, r.wallet.Call(nil, sendMethod, payment))
+	r.locked(func() { r.pending = cancellation })
+	check(t, r.round(t.Context(), time.Now()))
+	r.after("a block with that", func() { r.head, r.nonce, r.noReceipts, r.executed = 2, 1, true, crypto.Keccak256Hash(cancellation) }, 0)
+	r.after("a deep reorg", func() { r.branch, r.nonce, r.pending = 1, 0, payment }, 1)
+	r.expectKept("the cancellation", cancellation)
+}
+
+func TestALaterBranchsCancellationWinsThoughThePaymentWasReadFirst(t *testing.T) {
+	r := newForgetfulRollup(t)
+	for _, raw := range []hexutil.Bytes{bid(5), bid(50)} {
+		r.locked(func() { r.leave(blockOf(raw)) })
+		r.expectPendingNonce(1)
+	}
+	r.expectKept("the cancellation", bid(50))
+}
+
+func TestBugACancelledPaymentInTheClientsPoolIsNotSentAfterARestart(t *testing.T) {
+	testmark.KnownBug(t, "B1900")
+	r := newForgetfulRollup(t)
+	check(t, r.wallet.Call(nil, sendMethod, bid(5)))
+	r.after("its cancellation", func() { r.head, r.nonce, r.noReceipts = 2, 1, true }, 0)
+	r.restart()
+	r.locked(func() { r.branch, r.nonce, r.pending = 1, 0, bid(5) })
+	check(t, r.round(t.Context(), time.Now()))
+	r.after("a deep reorg and a restart", func() {}, 0)
+}
