@@ -639,6 +639,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1800](B1800-repeated-handshake-packets.md) | The test of a connection's cost failed when QUIC repeated its handshake | fixed |
 | [B1801](B1801-tests-on-a-starved-machine.md) | Four tests depended on the machine's speed | fixed |
 | [B1802](B1802-marked-subtest-hides-a-bound.md) | CI accepted any amount of memory in the smallest node's siege | fixed |
+| [B1880](B1880-full-block-outlasts-its-chunks.md) | One full block behind a thin publisher held every node back for nearly a minute | partly open |
 | [B1900](B1900-geth-revives-a-cancelled-payment.md) | After a deep reorg geth revived a cancelled payment, and `tessel-engine` sent it | partly open |
 | [B1901](B1901-removed-backlog-starves-resends.md) | A backlog of removed transactions held up wallets' resends for 30 s | fixed |
 | [B1902](B1902-finality-deletes-the-removed-branch.md) | geth deleted a removed branch before `tessel-engine` had read it | fixed |

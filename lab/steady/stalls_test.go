@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/report"
+	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/steady"
 )
 
@@ -77,4 +78,27 @@ func TestANetworkGoesLiveBehindAThinPublisherOfTinyBlocks(t *testing.T) {
 			t.Errorf("seeds %v fail", failed)
 		}
 	})
+}
+
+// sendsAFullBlockOnce leaves a publisher with an uplink no time to send its block of 8 Mbit twice.
+func sendsAFullBlockOnce(t *testing.T, uplink scenario.Rate) {
+	t.Helper()
+	s := scenarioAt(t, "../../scenarios/stalls/one-full-block.yaml")
+	s.Nodes[0].Links[0].Up = uplink
+	run := simulateAny(t, s.Plan(1))
+	onlyStalls(t, run)
+	once := time.Second * time.Duration(8*scenario.Mbit) / time.Duration(uplink)
+	if verdict := steady.Judge(run, run.From, run.End); verdict[0].Most > 2*once {
+		t.Errorf("%v; one copy takes %v", verdict, once)
+	}
+}
+
+func TestAThinPublisherSendsAFullBlockOnce(t *testing.T) {
+	testmark.Slow(t)
+	sendsAFullBlockOnce(t, scenario.Mbit)
+}
+
+func TestAVeryThinPublisherSendsAFullBlockOnce(t *testing.T) {
+	testmark.KnownBug(t, "B1880")
+	sendsAFullBlockOnce(t, 350*scenario.Kbit)
 }

@@ -34,6 +34,10 @@ const (
 	// An incomplete one is kept as long. Old ones are looked for every expireEvery.
 	MaxAge      = 8 * time.Second
 	expireEvery = time.Second
+	// A backlog at the uplink adds up to maxGrace to that. The sum is the longest that the relay keeps an idle block.
+	// It must be within maxGraceBytes, which holds all chunks of a full block, so a heavy chain pins no more memory.
+	maxGrace      = 12 * time.Second
+	maxGraceBytes = 4 << 20
 	// maxBacklogBytes of pushed messages may wait for one peer, which is a reorg of 20
 	// full blocks. Each is charged messageBytes more, for its place in the queue.
 	maxBacklogBytes = 24 << 20

@@ -76,7 +76,7 @@ type message struct {
 	rank   rank
 	body   *Body
 	offset int
-	since  time.Duration
+	since  time.Duration // when it begins to age
 	Shape
 	number uint16
 
@@ -120,7 +120,7 @@ func (l *Link) Push(now time.Duration, pushed wire.Message, size int, priority u
 	}
 	n.pushes++
 	s.expireAt = min(s.expireAt, now+MaxAge)
-	m := &message{class: Tip, since: now, body: &Body{Message: pushed, Size: size}}
+	m := &message{class: Tip, since: now + grace(priority, n.backlog, n.up.Rate()), body: &Body{Message: pushed, Size: size}}
 	m.rank = rank{priority, n.pushes}
 	m.Shape = cut(size, l.route.size())
 	pieces := m.data()
@@ -201,6 +201,15 @@ func (l *Link) Recall(stream wire.Stream, match func(wire.Message) bool) {
 		})
 		l.touch()
 	}
+}
+
+// grace is how much later a message that is pushed now begins to age. One that does not yield may be the only
+// copy in the network, and a thin uplink needs over MaxAge for a full block. Giving up the end of that would waste the rest.
+func grace(priority uint64, backlog int, uplink float64) time.Duration {
+	if priority >= machine.Yielding || backlog > maxGraceBytes {
+		return 0
+	}
+	return min(max(congestion.Time(float64(backlog), uplink)-MaxAge/2, 0), maxGrace)
 }
 
 // expire gives up the pushed messages that have waited MaxAge, to leave or to be
