@@ -40,6 +40,24 @@ In 6100002 and 6100063 one node never went live, and in 6100031 and 6100081 one 
 The first has a downlink of 1.5 times the chain's rate, whose estimate stayed at its first guess, nearly five times too high. So it never left the relay, and filled its link with chunks and fetched copies of the same blocks.
 `steady.TestNodesWithoutUDPGoLiveOnDownlinksThatTheChainNearlyFills` shows that.
 
+### A hundred worlds at full size
+
+`tessel-lab worlds --seed 8400000 --count 100` was run at `96fdad9a`. Two, 8400027 and 8400058, were cut off after 40 minutes. **Of the other 98, 18 failed.**
+
+| How | Worlds, less 8400000 |
+|---|---|
+| Nodes never went live | 70 (15 of 264) and 94 (38 of 315) |
+| Over ten nodes were late or slow to start | 17, 22, 64, 69 and 82 |
+| One to ten were | 0, 14, 18, 39, 65, 75 and 91 |
+| Only the p99 was too high | 16, 38, 55 and 71 |
+
+Worlds of 50 nodes had made the bug look rarer than it is. None had a ban, a wrong answer or a needless refusal. In 94 the checker also found five nodes stuck at block 0, which breaks promise 5.
+
+- **94** is a site behind one link: see [B39](B39-sites.md#attempts-at-96fdad9a). In 17 the worst nodes were also of one site, and up to 7 s late.
+- **In 70** none of the 17 nodes that were behind at the end had UDP. The chain takes 22 Mbit/s, and paths lose 1.6%. The worst node had about 25 peers, and its answers came at about a third of the chain's rate.
+  It stayed in the relay while up to 76 s behind, and made only 11 dials in a minute, though more paths are what it needs. Nothing was tried for that.
+- In 0, 14 and 39 the worst node was 3.6 to 4.1 s late, and refused nothing. The others were not traced.
+
 ## Fix
 
 These were tried on 5518215 with 40 nodes and seed 1, and dropped. With none of them 4 nodes failed, and the worst was 9.2 s behind.

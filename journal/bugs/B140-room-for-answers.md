@@ -29,6 +29,19 @@ Every peer has a reserve, which no other can take (`serve/room.go`). Half of the
 Considered and not built: ending or recalling whoever is slow, which drops an honest herd again; a new message for parts of a block, which would help only clients that know it;
 and writing answers to a file, which lets a peer make the node write to its disk.
 
+## Attempts at `96fdad9a`
+
+The reserves of peers that are not there lie idle, so two ways of using them were tried, on the test's stand-in. The crowd came one by one, and each took two answers and stopped.
+Cells are the blocks that a peer 600 ms away got while the chain grew by 30, and the MiB held at the end, of a budget of 64.
+
+| Crowd | 45 | 60 | 120 | 250 |
+|---|---|---|---|---|
+| As it is | 18; 42 | 18; 46 | 18; 60 | 10; 83 |
+| Reserves shared out for 64 peers, not 128 | 43; 44 | 43; 59 | 18; 81 | 10; 104 |
+| Unclaimed reserves lent to the pool | 43; 44 | 43; 59 | 18; 76 | 10; 99 |
+
+Both were dropped. They cure a crowd of the test's size, but one of 120 does as much harm as before, and then pins 16 to 21 MiB more. [The bound on memory](B1760-siege-passes-the-memory-bound.md) has no room for that.
+
 ## Tests
 
 - `e2e.TestBugASlowCrowdDoesNotKeepAServerFromAQuickPeer` is the case above, on the real server and transport. The quick peers, over UDP and over TCP, now get 15 blocks in 3.6 s.

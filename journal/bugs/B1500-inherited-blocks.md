@@ -14,7 +14,19 @@ Such blocks cannot travel by the relay, since only the signer can sign segments.
 ## Fix
 
 The fix of B1324 took the worst lag from 6.0 s to 3.6, and the p99 from 4.6 s to 2.9 (seed 1, simulated). The scenario's limit is 2.5 s.
-A group's new leader already signs the segments again where it can. It cannot for a block that was streamed, whose cuts it does not know. Nothing has been tried for that.
+A group's new leader already signs the segments again where it can. It cannot for a block that was streamed, whose cuts it does not know.
+
+## Attempts at `96fdad9a`
+
+In a trace the blocks were 0.9 s old when the standby got them. A node had their headers 0.4 s later, and was then refused six times. It had the first block after another 1.1 s, and the last after 2.
+Three rules were tried, and dropped, since none comes near 2.5 s. These are simulated, on seeds 1 to 4.
+
+| | Worst lag, s |
+|---|---|
+| As it is | 3.7, 3.7, 3.2, 3.4 |
+| A request waits at a peer that is itself fetching the block | 4.0, 3.7, 3.7, 3.8 |
+| A node that is over three blocks behind stops claiming the tip, even while it waits for the relay | 3.5, 3.9, 3.7, 4.4 |
+| A block of which no chunk has come is fetched once it is 0.5 s overdue | 3.5, 3.7, 3.4, 3.2 |
 
 ## Tests
 

@@ -33,6 +33,17 @@ Tried, and dropped, since they gained nothing: asking a proven feeder beside eac
 Tried there, and dropped: pushing nothing to roots once a third of the publisher's peers have left the relay. On seeds 1 to 4 of `watching-leeches` the worst lags were 25, 42, 15 and 7 s, against 43, 11, 10 and 9 without it (simulated).
 Left to try: the publisher gives a block to one peer alone now and then, and sees whether another can send it back.
 
+## Attempts at `96fdad9a`
+
+On seeds 1 to 6 of `leeches`, simulated, the last minute now always passes, within 2.4 s. The start is still slow: the last node is first live after 36 to 43 s, and at the tip after 47 to 58.
+A traced node had 15 requests open that brought next to nothing, and trailed by 5 to 8 s in the relay until 55 s after the start. Two rules for the publisher were tried on seeds 1 to 4, and dropped.
+
+| | Last node first live, s |
+|---|---|
+| As it is | 36, 40, 43, 37 |
+| A root's claim of an uplink counts up to half of the publisher's own, so liars win fewer stripes | 45, 40, 43, 36 |
+| A root is convicted after 32 strikes, not 128 | 36, 40, 43, 36 |
+
 ## Tests
 
 `relay.TestAThinPublisherLeavesRoomForThePeersThatFetch` has the rule for publishers. The tests of the others, and `watching-leeches`, were deleted with the modes.

@@ -31,6 +31,12 @@ A node that has visitors from 16 subnets within 30 s of its start keeps only fou
 
 Not tried: sending less until the uplink has been measured, which would slow every start; and sharing only addresses that have answered, of which there are few at a launch. Four in five of those that a late node learns are behind NAT.
 
+## Attempts at `96fdad9a`
+
+World 9186 now passes `lab/steady` in two simulated takes of two. Its last node was live after 33 and 37 s, and only two nodes and one took over 30 s. One that was traced had three peers and no block after 31 s.
+
+Tried, and dropped: a node that is alone, and whose visits go unanswered, visits every 5 s in place of 15. The last was then live after 33 and 35 s, but four and five took over 30 s.
+
 ## Tests
 
 The rule's test was deleted with it. In world 9171 no node was then late for this reason, in three runs.

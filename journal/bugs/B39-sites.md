@@ -1,6 +1,7 @@
 # B39. Nodes that share one narrow link fell behind together, and stayed there
 
 **Partly open.** A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain.
+With large blocks, even a small site [may not be live 100 s after a cold start](#attempts-at-96fdad9a).
 [The budget for upkeep](../upkeep.md) has the latest figures. The rest of this page is from before [the modes were deleted](../one-relay.md).
 
 The later fixes of [B200](B200-thin-bootstraps.md) and B997 seem to help. With both, the last node of `crowded-site` was live after 67 and 97 s in two simulated draws. With neither, 43 nodes never were, in two draws; in a third, on a slightly earlier build, it took 74 s.
@@ -32,6 +33,24 @@ Once the network was behind, all of them sent copies of the same blocks. The que
 Tried, and dropped: letting followers import whenever they were short, or saw no loss just then; the relay within a site without a deputy; a limit on answers in flight in place of the link's queue;
 taking a long round trip for a queue, which misled a quarter of a thin network; fewer roots, no pulls from the publisher, and history that does not yield, none of which helped a network that was far behind.
 Followers keep their far connections: in 20081 they have only about eight each, and most of the upkeep is handshakes that others begin.
+
+## Attempts at `96fdad9a`
+
+All of this is simulated. `small-site` passes on seeds 1 to 6, within 2.8 s. **World 20159 does worse than was known:** in two takes of six, five or six nodes of its site were never live in its 101 s. Those takes would miss the test's bound of 90 s.
+
+In a trace of take 1, none of them ever paid a toll for a block. `farCongestion` goes by the lower quartile of the far peers. A node that has left the relay hears only small messages from most of those, which show no queue and no loss.
+So `site.queue` stayed at zero, and each node fetched its own copy of the backlog, mostly at 20 to 100 KB/s.
+
+| Takes 0 to 5 | Nodes that fail | Last node first live, s |
+|---|---|---|
+| As it is | 3, 6, 1, 6, 2, 0 | 52, never, 48, never, 53, 34 |
+| A node that is late, or has left the relay, goes by the 60th percentile | 0, 4, 0, 0, 2, 0 | 14, 70, 13, 30, 18, 24 |
+
+**That rule is the best lead, but is not in the product.** Two in five of a late node's far peers could then feign a shared link, where it now takes three in four. Thin networks would probably see false sites more often too, which was not measured.
+Left to try: keep the quartile, but count only the peers that are sending chunks or answers. Visiting the bootstraps every 5 s while alone changed nothing in takes 0 and 1.
+
+**World 8400094** has 38 nodes behind 14 Mbit/s, for a chain of 1.6 with some blocks of over 800 KB. None was live in its 103 s, with that rule or without. They do see the link, and pay the toll.
+But most of them fetch the same large block at once, at 10 to 30 KB/s each, and the link stays full. Whether they would recover in a longer run is not known.
 
 ## Tests
 

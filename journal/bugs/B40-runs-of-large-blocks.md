@@ -53,6 +53,16 @@ In `bursts` even the first node has a run's last block after 4.6 to 5 s. A cure 
 
 In 610018, one traced node without UDP took 5 to 13 s for each block that it fetched over its lossy streams, while chunks shared them. Whether such paths can carry one and a half times the chain has not been worked out.
 
+## Attempts at `96fdad9a`
+
+Two rules for a node that only fetches over a tight downlink were tried on seeds 1 to 6 of `too-thin-for-chunks`, simulated. Both were meant to end the oldest block sooner. Neither gained, and both were dropped.
+
+| | Nodes that fail, of 48 | Worst lag, s |
+|---|---|---|
+| As it is | 0, 1, 2, 0, 1, 0 | 3.8 to 6.8 |
+| It asks in order, and never for a scarce block at random | 1, 0, 2, 0, 0, 0 | 4.7 to 8.8 |
+| Its budget has room for four peers at most, unless it is losing ground | 1, 0, 4, 1, 0, 0 | 4.3 to 9.8 |
+
 ## Tests
 
 In `lab/steady`, `TestNodesReachTheTipAndStayThereInBursts`, `TestNodesReachTheTipAndStayThereOnFullDownlinks` and `TestNodesReachTheTipAndStayThereOnDownlinksTooThinForChunks` may fail, within [bounds](../bounds-on-open-stalls.md). With the first fix, on four seeds of `bursts`, simulated, 28 to 49 nodes failed; they were live for 91 to 96% of the time, and at worst 7.9 to 9.4 s behind.

@@ -21,6 +21,13 @@ None. Tried, in one to three simulated runs each, without gain: narrower probes 
 
 Not tried: the publisher could tell its near peers. But any near liar could say the same, and in a thin network that would cut nodes off from far children, as in [B290](B290-feigned-shared-link.md).
 
+## Attempts at `96fdad9a`
+
+The bug did not show on seeds 1 to 6 of either scenario, simulated. The worst lags were 1.7 to 4.2 s in `sequencer-site-thin`, and 1.0 to 4.3 s in `stalls/10-site-outbound`.
+In the first 40 s of the second, which are not judged, they were 7.5 to 10.3 s. Twelve draws do not rule out a rare failure, so the mark stays.
+
+Tried there, and dropped: a near peer counts as clear if its queue is under half of the far ones', so that a thin uplink does not hide the shared link. That gave 0.9 to 5.5 s, and 7.0 to 10.0 s at the start, which is within the noise.
+
 ## Tests
 
 `sequencer-site-thin` in `steady.TestNodesReachTheTipAndStayThereWithTheSequencerInASite` may fail, within [a bound](../bounds-on-open-stalls.md). With the modes, in three simulated takes 53 to 56 of 66 nodes did, by 31 to 44 s.

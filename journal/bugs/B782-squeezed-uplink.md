@@ -32,6 +32,18 @@ A cure would have to turn away handshakes and shed most peers within a second or
 
 A later trace, with one relay, showed the same: a node without UDP lost 37 of its 39 peers within eight seconds, and with them every stripe. In another, one kept 7 of 45 peers, and none of its 16 requests brought a byte in 10 s. Nothing more was tried.
 
+## Attempts at `96fdad9a`
+
+On seeds 1 to 4 of `squeezed`, simulated, two of the eight squeezed nodes fail. On the traced seed they were the two without UDP, and the other six stayed within about 4 s.
+The two got no block from the start of the squeeze, before they had lost most of their peers. So keeping the peers is no cure, as these three rules showed. With each, two nodes still failed, and all were dropped.
+
+| | Worst lag, s |
+|---|---|
+| As it is | 15.7, 16.6, 16.5, 16.7 |
+| A node whose uplink queues for over 0.5 s drops no peer as silent | 15.0, 16.3, 15.1, 17.0 |
+| All nodes wait 20 s for a pong | 14.5, 14.9, 15.6, 15.8 |
+| The same, and a node with such a queue sends no pulls | 14.6, 14.6, 15.8, 15.6 |
+
 ## Tests
 
 `TestBugNodesStayAtTheTipWhileTheirUplinksAreSqueezed` in `lab/steady` is expected to fail.
