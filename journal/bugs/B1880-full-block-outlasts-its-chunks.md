@@ -39,3 +39,4 @@ Counting those too would let one slow reader shut out the rest. Left to try: fet
 ## Cost
 
 A root that takes nothing can pin a publisher's segments for 20 s in place of 8, while its uplink is believed to be under about 8 Mbit/s and at most 4 MiB wait.
+Of the hundred random worlds from seed 8400000, the 17 whose publishers have at most 16 Mbit/s were run again, and all scored exactly as before.
