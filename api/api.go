@@ -48,6 +48,7 @@ type Status struct {
 	Isolated bool `json:"isolated,omitzero"`
 	// Settling says that the node is isolated, or has had nothing from any peer for 10 s, or hears
 	// no majority of its pins, or that one of these was so in the last 5 s. So the peers that it has heard may not be all.
+	// What has waited for the node during a pause counts as heard when that began.
 	Settling bool `json:"settling,omitzero"`
 	// Neighbours is for the node's signer. The public port leaves it out.
 	Neighbours *Neighbours `json:"neighbours,omitempty"`
@@ -106,7 +107,7 @@ type Neighbours struct {
 	Self chain.Hash `json:"self"`
 	// Known are the last eight nodes to have become its peers, also before a restart.
 	Known []chain.Hash `json:"known,omitempty"`
-	// Heard are up to eight that have been its peers for the last 5 s, and have told it their tips.
+	// Heard are up to eight that have been its peers for the last 5 s, have told it their tips, and have sent something in the last 10 s.
 	Heard []chain.Hash `json:"heard,omitempty"`
 	// Proved says that a block has covered a nonce of this run, so the chain has gone on since the node's start.
 	Proved bool `json:"proved,omitzero"`

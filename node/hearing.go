@@ -18,6 +18,8 @@ const (
 	// polls come more often than askAfter, and the thinnest peer answers within maxSilence.
 	askAfter   = 7 * time.Second
 	maxSilence = 10 * time.Second
+	// backlogTime is how long after a pause a node may still be reading what has waited in its sockets.
+	backlogTime = 2 * time.Second
 
 	hearingTick = 500 * time.Millisecond
 	// shownPeers exceeds the size of any group of signers.
@@ -33,10 +35,32 @@ type hearing struct {
 	heardAt   time.Time // when wireIn last grew
 	broken    bool
 	settlesAt time.Time
+
+	notedAt             time.Time
+	pausedAt, resumedAt time.Time // when the process last stood still for over settleTime
+}
+
+// heardWithin reports whether something that was read at a time is sure to have arrived no longer ago than a limit.
+func (h *hearing) heardWithin(limit time.Duration, readAt, now time.Time) bool {
+	if readAt.After(h.pausedAt) && readAt.Before(h.resumedAt.Add(backlogTime)) {
+		readAt = h.pausedAt
+	}
+	return now.Sub(readAt) <= limit
+}
+
+func (h *hearing) notePause(now time.Time) {
+	if !h.notedAt.IsZero() && now.Sub(h.notedAt) > settleTime {
+		if h.notedAt.Sub(h.resumedAt) > backlogTime { // or else the last pause goes on
+			h.pausedAt = h.notedAt
+		}
+		h.resumedAt = now
+	}
+	h.notedAt = now
 }
 
 // note takes what holds now. A node that is alone has never known of another, and has nobody to hear.
 func (h *hearing) note(now time.Time, alone, tooFewPeers bool, wireIn uint64) {
+	h.notePause(now)
 	if alone {
 		*h = hearing{wireIn: wireIn, heardAt: now}
 		return
@@ -52,29 +76,33 @@ func (h *hearing) note(now time.Time, alone, tooFewPeers bool, wireIn uint64) {
 	}
 }
 
-func (h *hearing) settling(now time.Time) bool { return h.broken || now.Before(h.settlesAt) }
+func (h *hearing) settling(now time.Time) bool {
+	return h.broken || now.Before(h.settlesAt) || !h.heardWithin(maxSilence, h.heardAt, h.notedAt)
+}
 
 // standing is api.Status.Isolated and Settling. It is called within a turn.
 func (n *Node) standing() (isolated, settling bool) {
 	now := time.Now()
 	isolated = n.noteHearing(now, n.hearing.wireIn)
-	return isolated, n.hearing.settling(now)
+	surelyHeard := func(readAt time.Time) bool { return n.hearing.heardWithin(maxSilence, readAt, now) }
+	return isolated, n.hearing.settling(now) || !n.hearsPins(surelyHeard)
 }
 
 func (n *Node) noteHearing(now time.Time, wireIn uint64) (isolated bool) {
 	alone := n.alone()
 	isolated = !alone && !n.core.Fetcher.HasHeardTip()
-	n.hearing.note(now, alone, isolated || !n.hearsPins(now), wireIn)
+	readOfLate := func(readAt time.Time) bool { return now.Sub(readAt) <= maxSilence }
+	n.hearing.note(now, alone, isolated || !n.hearsPins(readOfLate), wireIn)
 	return isolated
 }
 
 func (n *Node) alone() bool { return !n.core.Peers.KnowsAnyone() && !n.core.Peers.HasKnownOthers() }
 
 // hearsPins reports whether a majority of the pins have told their tips and are not silent, or there are none.
-func (n *Node) hearsPins(now time.Time) bool {
+func (n *Node) hearsPins(recent func(readAt time.Time) bool) bool {
 	pins, needed := n.core.Peers.Pins()
 	for _, pin := range pins {
-		if n.core.Fetcher.HasHeardTipOf(pin.Peer) && now.Sub(pin.HeardAt) <= maxSilence {
+		if n.core.Fetcher.HasHeardTipOf(pin.Peer) && recent(pin.HeardAt) {
 			needed--
 		}
 	}
@@ -88,7 +116,8 @@ func (n *Node) neighbours() *api.Neighbours {
 		near.Known = append(near.Known, chain.Hash(a.ID))
 	}
 	for p := range n.core.Peers.Present {
-		if len(near.Heard) < shownPeers && time.Since(p.JoinedAt) >= settleTime && n.core.Fetcher.HasHeardTipOf(p.Peer) {
+		heard := n.core.Fetcher.HasHeardTipOf(p.Peer) && n.hearing.heardWithin(maxSilence, p.HeardAt, time.Now())
+		if heard && len(near.Heard) < shownPeers && time.Since(p.JoinedAt) >= settleTime {
 			near.Heard = append(near.Heard, chain.Hash(p.Peer.ID))
 		}
 	}
@@ -97,12 +126,12 @@ func (n *Node) neighbours() *api.Neighbours {
 
 // askTheSilent has peers say something before their silence counts. It is called within a turn.
 func (n *Node) askTheSilent(now time.Time) {
-	if now.Sub(n.hearing.heardAt) > askAfter {
+	if !n.hearing.heardWithin(askAfter, n.hearing.heardAt, now) {
 		n.core.Fetcher.PollAll()
 	}
 	pins, _ := n.core.Peers.Pins()
 	for _, pin := range pins {
-		if now.Sub(pin.HeardAt) > askAfter {
+		if !n.hearing.heardWithin(askAfter, pin.HeardAt, now) {
 			n.core.Fetcher.Poll(pin.Peer)
 		}
 	}
@@ -119,8 +148,7 @@ func (n *Node) watchHearing() {
 				now := time.Now()
 				n.noteHearing(now, wireIn)
 				head := n.core.Stages.Status().Head
-				n.headAge(now, head.TimeMs)
-				n.noteUsualPeers(head.Ref())
+				n.noteUsualPeers(head.Ref(), n.headAge(now, head.TimeMs))
 				n.askTheSilent(now)
 				n.core.Peers.SaveKnownOthers()
 				return nil

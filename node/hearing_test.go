@@ -32,6 +32,7 @@ func TestEveryBreakInHearingIsFollowedByAWait(t *testing.T) {
 		"a quiet chain":              {"ahsssssssssh", "............"},
 		"a cut that ends no peering": {"ahsssssssssssshhhhhhh", "............########."},
 		"a frozen process":           {"ahfffffffffffhhhhhhh", ".............######."},
+		"a cut while it was frozen":  {"ahfffffffffffhsssssssh", ".............########."},
 	} {
 		var h hearing
 		var wireIn uint64

@@ -14,11 +14,16 @@ type usualPeers struct {
 }
 
 // noteUsualPeers is called within a turn.
-func (n *Node) noteUsualPeers(head chain.Ref) {
-	if head != n.usualPeers.head {
-		c := n.core.Peers.Counters()
-		n.usualPeers = usualPeers{head, c.Inbound + c.Outbound}
+func (n *Node) noteUsualPeers(head chain.Ref, signedAgo time.Duration) {
+	if head == n.usualPeers.head {
+		return
 	}
+	c := n.core.Peers.Counters()
+	count := c.Inbound + c.Outbound
+	if signedAgo > maxSilence { // it may have come from a peer on this side of a cut
+		count = max(count, n.usualPeers.count)
+	}
+	n.usualPeers = usualPeers{head, count}
 }
 
 // hearsUsualPeers is false for a node without pins that may be on the smaller side of a cut: with the peers
@@ -26,7 +31,7 @@ func (n *Node) noteUsualPeers(head chain.Ref) {
 func (n *Node) hearsUsualPeers() bool {
 	heard := 0
 	for p := range n.core.Peers.Present {
-		if time.Since(p.HeardAt) <= askAfter { // less than maxSilence, so that they are missed before the head is old
+		if n.hearing.heardWithin(askAfter, p.HeardAt, time.Now()) { // less than maxSilence, so that they are missed before the head is old
 			heard++
 		}
 	}
