@@ -68,6 +68,38 @@ func TestAWatcherSignsNoRivalOfACertificateThatMayBePublic(t *testing.T) {
 	}
 }
 
+// stoppingNode stops just before a submission. If that is a repeat, it has taken the first, whose answer was lost.
+type stoppingNode struct {
+	*client.Client
+	node   *Node
+	repeat bool
+}
+
+func (n stoppingNode) SubmitCertificate(ctx context.Context, c *chain.Certificate) error {
+	if n.repeat {
+		_ = n.Client.SubmitCertificate(ctx, c)
+	}
+	n.node.Close()
+	n.Close()
+	return n.Client.SubmitCertificate(ctx, c)
+}
+
+func TestACertificateBindsTheWatcherOnlyIfAConnectionWasMadeForIt(t *testing.T) {
+	for _, repeat := range []bool{false, true} {
+		cfg := config(vfs.NewMem())
+		cfg.Submit = "127.61.0.1:0" // where no other test will take its port
+		n := run(t, cfg)
+		block := extend(t, n).Ref()
+		watcher := seal.Watcher{Network: keys.Genesis.Network(), Key: keys.FinalityKey, Dir: t.TempDir()}
+		if watcher.Certify(t.Context(), stoppingNode{client.New(n.SubmitURL()), n, repeat}, block) == nil {
+			t.Fatal("a node that has stopped took the certificate")
+		}
+		if _, err := watcher.Finalize(chain.Ref{Height: block.Height, Hash: chain.Hash{1}}); (err != nil) != repeat {
+			t.Errorf("a rival got %v; the node has had the certificate: %t", err, repeat)
+		}
+	}
+}
+
 func TestFinalityGoesOnByItselfAfterAnUnansweredCertificateAndAReorg(t *testing.T) {
 	testmark.KnownBug(t, "B1210")
 	n := run(t, config(vfs.NewMem()))

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http/httptrace"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,10 +60,16 @@ func (w *Watcher) Certify(ctx context.Context, node WatcherNode, block chain.Ref
 	} else if err != nil {
 		return notFinalizing(block, err)
 	}
-	err = submitPatiently(ctx, node, certificate)
-	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Data.Unpublished && block != before {
+	// The trace sees every attempt, also if the node is wrapped in something that tries again.
+	var dialled, connected atomic.Bool
+	err = submitPatiently(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn: func(string) { dialled.Store(true) },
+		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
+	}), node, certificate)
+	unsent := err != nil && dialled.Load() && !connected.Load()
+	if refusal, ok := errors.AsType[*api.Error](err); (ok && refusal.Data.Unpublished || !ok && unsent) && block != before {
 		if err := w.keep(kept); err != nil {
-			return fmt.Errorf("destroying the certificate for block %s, which the node has refused: %w", block, err)
+			return fmt.Errorf("destroying the certificate for block %s, which the node has not taken: %w", block, err)
 		}
 		w.Last = before
 		return notFinalizing(block, err)
