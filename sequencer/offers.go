@@ -16,12 +16,16 @@ const clockSlack = time.Second
 // chooseChallenge is that of the leader's own node, or one that a standby offers. Each offer is taken once,
 // and never in place of the leader's own for two blocks running.
 func (m *member) chooseChallenge(status api.Status) chain.Challenge {
-	m.certified.note(status.Certified.Height, m.askedAt)
-	own := status.Challenge
+	final := status.Certified.Height
+	if c := m.highestCertificate(m.certificate.Load()); c != nil { // the leader's node may be the one that is cut off
+		final = max(final, c.Block.Height)
+	}
+	m.certified.note(final, m.askedAt)
+	own := m.offerOf(journal.Standing{Challenge: status.Challenge, AgedChallenge: status.AgedChallenge, ChallengeFinal: status.Certified.Height}, final)
 	others, _ := m.log.Others()
 	var taken, open []chain.Challenge
 	for _, s := range others {
-		if offer := m.offerOf(s, status); slices.Contains(m.borrowed, offer) {
+		if offer := m.offerOf(s, final); slices.Contains(m.borrowed, offer) {
 			taken = append(taken, offer)
 		} else if offer != (chain.Challenge{}) {
 			open = append(open, offer)
@@ -37,11 +41,11 @@ func (m *member) chooseChallenge(status api.Status) chain.Challenge {
 	return chosen
 }
 
-// offerOf is a standby's challenge, or zero. It must name all the finality that the leader's node
+// offerOf is a member's challenge, or zero. It must name all the finality that the members' nodes
 // had when its last nonce was drawn, since a new node goes live with what it names.
-func (m *member) offerOf(s journal.Standing, status api.Status) chain.Challenge {
+func (m *member) offerOf(s journal.Standing, final uint64) chain.Challenge {
 	switch named := max(s.ChallengeFinal, m.cfg.Genesis.First().Height); {
-	case named >= status.Certified.Height:
+	case named >= final:
 		return s.Challenge
 	case named >= m.certified[0].height:
 		return s.AgedChallenge
@@ -49,7 +53,7 @@ func (m *member) offerOf(s journal.Standing, status api.Status) chain.Challenge 
 	return chain.Challenge{}
 }
 
-// certifiedHeights are those that a leader's node has reported since the last nonce of any aged challenge was drawn, oldest first.
+// certifiedHeights are those that a leader has known of since the last nonce of any aged challenge was drawn, oldest first.
 type certifiedHeights []certifiedHeight
 
 type certifiedHeight struct {
