@@ -58,6 +58,8 @@ type fakeMember struct {
 	unaware, unsure, mute atomic.Bool
 	// deaf keeps the others' standing from it, though they save its entries.
 	deaf atomic.Bool
+	// keyless keeps its genesis file from the others, as release 3a3940b7 does.
+	keyless atomic.Bool
 }
 
 // sizedDisk says how much of it is free.
@@ -136,6 +138,9 @@ func (l fakeLog) Others() (heard []journal.Standing, majority int) {
 		l.group.mu.Unlock()
 		if m != l.fakeMember && obstacle != nil && !l.deaf.Load() {
 			theirs.Open, theirs.Fit = true, obstacle() == nil
+			if m.keyless.Load() {
+				theirs.Sequencers = nil
+			}
 			heard = append(heard, theirs)
 			l.lastHeard.Store(m, theirs)
 		}
@@ -213,7 +218,7 @@ func (l fakeLog) Append(e journal.Entry) <-chan error {
 func (g *fakeGroup) runsWith(files [][]chain.Sequencer) bool {
 	count := 0
 	for _, m := range g.members {
-		if slices.ContainsFunc(files, func(keys []chain.Sequencer) bool { return reflect.DeepEqual(keys, m.standing.Sequencers) }) {
+		if m.keyless.Load() || slices.ContainsFunc(files, func(keys []chain.Sequencer) bool { return reflect.DeepEqual(keys, m.standing.Sequencers) }) {
 			count++
 		}
 	}

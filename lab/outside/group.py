@@ -1,12 +1,16 @@
 #!/usr/bin/env python3
 """Makes a group of signers fail under load, and judges the record with group_judge.py. See README.md."""
-import argparse, functools, os, random, signal, subprocess, time
+import argparse, functools, os, random, re, signal, subprocess, time
 
 import group_judge, record
 from group_rig import PARTS, TIMERS, Group, Machine, Stalled, move_chain
 from rig import PEER_PORT, SUBMIT_PORT, Net, background, built, counts, isolate, run_and_exit, say, shell, spoil, violation, violations
 
 HARMS, STEPS = {}, {}
+
+
+class Replaced(Exception):
+    """A step has seen confirmed blocks replaced, so the rest of the record can say nothing more."""
 
 
 def harm(f):
@@ -593,6 +597,36 @@ def upgrade(g):
         g.heal()
 
 
+@step
+def restore(g):
+    """All go back to backups while their one outside peer is paused, and must wait for it. Only the first keeps the program of --founded-by."""
+    for m in g.members[1:]:
+        m.kill(node=False)
+        m.program = None
+        g.heal()
+    with g.finality, g.outage("all are on old disks"):
+        for m in g.members:
+            m.back_up()
+        g.heal()
+        g.goes_on("blocks, after the backups", 10)
+        halt_at_a_public_block(g, g.members)
+        g.net.source.process.send_signal(signal.SIGSTOP)
+        for m in g.members:
+            m.kill()
+            for part in PARTS:
+                m.lose(part, old=True)
+        last, first = g.confirmed[-1], g.members[0].node.start()
+        for m in g.members[1:]:
+            m.node.start(bootstrap=g.until("a member's node", first.status)["addresses"][0])
+        g.heal(wait=False)
+        end = time.time() + 40  # well beyond every wait that has a limit
+        g.until("the end of the pause", lambda: g.confirmed[-1] != last or time.time() > end)
+        if g.confirmed[-1] != last:
+            raise Replaced
+        g.net.source.process.send_signal(signal.SIGCONT)
+        g.goes_on("blocks, once the outside peer is back")
+
+
 CHANGES = "broken-move hasty-moves broken-release broken-replace".split()
 STORM = ["minority"] * 4 + ["melee", "disks"] * 2 + "partition one-builder backup blackout amnesia unwind other-branch handover full-disk".split()
 
@@ -621,6 +655,10 @@ def run(args):
         play(g, args)
     except Stalled:
         pass
+    except Replaced:
+        violation("P90 a restored group did not wait")
+        say(f"the record is not judged\nviolations {dict(violations)}\n")
+        return violations
     finally:
         net.close()
         shell(f"rm -rf {net.dir}/*.old")
