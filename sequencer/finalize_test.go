@@ -96,13 +96,11 @@ func TestASignerCanBeOpenedAfterUnwindingBelowWhatItsNodeHadFinalized(t *testing
 	withRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		fork := r.sealBlocks(1)
-		r.sealBlocks(2)
-		r.node.final = 3
-		tip := r.sealBlocks(1)
+		tip := r.sealBlocks(3)
+		r.node.final, node.down = 3, true
 		if err := r.Unwind(fork); !r.inGroup { // a member may know better already
 			r.check(err)
 		}
-		node.down = true
 		r.sealWhileDown()
 		r.Finalize(3)
 		node.down = false

@@ -55,6 +55,24 @@ func (s *Sequencer) record(e journal.Entry) error {
 	return s.journal.Append(e)
 }
 
+// checkAboveFinality fails if an Unwind would leave a final block, since no node could follow the new branch.
+// If the node does not answer, it goes by what that has said before.
+func (s *Sequencer) checkAboveFinality(to *chain.Header) error {
+	height := s.sharedFinal
+	if status, err := promptly(context.Background(), s.cfg.Node.Status); err == nil {
+		defer s.member.beginStep()()
+		for _, final := range []chain.Ref{status.Finalized, status.Certified} {
+			if final.Height > max(height, to.Height) && s.checkAncestor(final) == nil {
+				height = final.Height
+			}
+		}
+	}
+	if to.Height < height {
+		return fmt.Errorf("not unwinding to block %s, since height %d is final", to.Ref(), height)
+	}
+	return nil
+}
+
 // recordUnwind commits a group to an Unwind. A lone signer's takes effect with its next block, and needs
 // an entry only if the journal lacks the head, which must still count for the high-water mark.
 func (s *Sequencer) recordUnwind(to *chain.Header) error {

@@ -419,7 +419,8 @@ func (s *Sequencer) noteSharedFinal(final chain.Ref) {
 var errNotAnAncestor = errors.New("not an ancestor of the sequencer's head")
 
 // Unwind abandons any open block and goes back to an ancestor of the head, in order
-// to sign another branch. Nodes follow that once it is the heavier.
+// to sign another branch. Nodes follow that once it is the heavier. It refuses to take back a block
+// that its node knows to be final, and gives the node 3 s to say so.
 //
 // In a group only the leader can, and it waits for a majority; the errors are as for Block.Seal.
 // Any but ErrUndecided means that nothing has changed. Once the group has committed it, Unwind
@@ -437,6 +438,9 @@ func (s *Sequencer) Unwind(to *chain.Header) error {
 	if to.Height < min(s.callerFinal, s.head.Height) {
 		return fmt.Errorf("not unwinding to block %s, since height %d was called final", to.Ref(), s.callerFinal)
 	}
+	if err := s.checkAboveFinality(to); err != nil {
+		return err
+	}
 	if err := s.recordUnwind(to); err != nil {
 		return err
 	}
@@ -452,7 +456,7 @@ func (s *Sequencer) Unwind(to *chain.Header) error {
 	} else if err != nil {
 		s.member.unfit = err
 	}
-	s.head, s.sharedFinal = to, min(s.sharedFinal, to.Height)
+	s.head = to
 	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(b *seal.Sealed) bool { return b.Header.Height > to.Height })
 	if len(s.unconfirmed) == 0 {
 		s.confirmed = api.TipOf(to)

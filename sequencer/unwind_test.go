@@ -127,3 +127,20 @@ func TestALeaderWhoseNodeIsBehindDoesNotUndoAnUnwind(t *testing.T) {
 		}
 	})
 }
+
+func TestNoUnwindGoesBelowABlockThatTheNodeHasJustFinalized(t *testing.T) {
+	withEachSigner(t, false, func(g *fakeGroup, m *fakeMember) {
+		below, final, tip := m.seal(1), m.seal(1), m.seal(1)
+		m.node.set(func() { m.node.final = final.Ref() })
+		if err := m.Unwind(below); err == nil || m.Head().Ref() != tip.Ref() {
+			g.Fatalf("it has unwound to block %s: %v", m.Head().Ref(), err)
+		}
+		g.check(m.Unwind(final))
+		if next := m.seal(1); next.ParentRef() != final.Ref() {
+			g.Error("it has built on block", next.ParentRef())
+		}
+		if m.node.down.Store(true); m.Unwind(below) == nil {
+			g.Error("it has forgotten what its node said")
+		}
+	})
+}
