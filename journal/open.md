@@ -9,8 +9,9 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 |---|---|---|---|
 | [B1122](bugs/B1122-retired-key-proves-freshness.md) | A thief with a retired key, if it is a starting node's only source, can make it answer from a forged chain. A `finalHeight` in the genesis, or a checkpoint past the rotation, prevents that. | partly open | 3: P24, P53 |
 | [B1013](bugs/B1013-majority-on-old-disks.md) | A group cannot detect that a majority has returned on old disks at once, and loses the confirmed blocks that no machine still has. | partly open | 2: P90 |
-| [B1044](bugs/B1044-old-disks-sign-rivals.md) | It then also signs a rival of a confirmed block that no node has, or whose holders are all silent while another peer answers. A signer, or a member's node, of `3a3940b7` can keep it from waiting for them at all. | partly open | 2: P90 |
+| [B1044](bugs/B1044-old-disks-sign-rivals.md) | It then also signs a rival of a confirmed block that no node has, or whose holders are all silent while another peer answers. It does not wait for them while one signer, or every member's node, is of `3a3940b7`. | partly open | 2: P90 |
 | [B1621](bugs/B1621-restore-loses-a-lighter-branch.md) | If those disks are from before an `Unwind`, it loses the later blocks while their branch is still the lighter, though its nodes have them. Delete the group's backups before an `Unwind`. | open | 2: P90 |
+| [B1826](bugs/B1826-mixed-group-at-a-rotation.md) | While a majority runs `3a3940b7`, a leader that lacks their rotation confirms blocks that no node takes. Finish the upgrade before a rotation. | partly open | 2: P90, P91 |
 | [B1900](bugs/B1900-geth-revives-a-cancelled-payment.md) | If a reorg of over 64 blocks removes a recent cancellation, and `tessel-engine` restarts, it can send the cancelled payment. geth's `--txpool.nolocals` avoids that. | partly open | docs/execution-clients.md |
 | [B1905](bugs/B1905-restart-just-after-a-deep-reorg.md) | If `tessel-engine` is killed within seconds of a reorg of over 64 blocks, it neither sends the removed payments again nor counts them in pending nonces. | partly open | docs/execution-clients.md |
 | [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the whole chain, if an old value that it has lost is overwritten before its repair. | partly open | 2: P13, P18 |
@@ -19,6 +20,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
 | [B1014](bugs/B1014-restart-while-one-is-gone.md) | A group of three waits for its operator if one member is gone and another restarts. | open | P91 |
 | [B1052](bugs/B1052-hung-program-keeps-the-lead.md) | A committed invalid block, or a heavier header whose payload nobody has, stops the chain until an operator acts. | partly open | P91 |
+| [B1827](bugs/B1827-final-branch-below-the-journal.md) | If a forced certificate rules out the block from which a group took over, and its nodes no longer serve that block, the group waits. Empty the group directories, and release it. | partly open | P91 |
 | [B1342](bugs/B1342-starved-leaders-lose-their-lease.md) | On processors that are badly starved, a group confirms next to nothing. | partly open | P91 |
 | [B1210](bugs/B1210-reorg-during-certify.md) | If a certificate's submission goes unanswered and a reorg then removes its block, finality waits until the operator forces it. | partly open | P89 |
 | [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node without pins, if it is cut off with at least half of its peers, approves a certificate for a dead branch. With a second watcher, that halts nodes. | partly open | P89 |
@@ -55,7 +57,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 ## Not yet settled
 
-- A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
+- A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. A reading of `Close` found no cause. It waits without a limit for the disk, and for Raft's goroutines, of which one could hang if a write failed during `Close` itself. A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
 - One bad header above finality, if it is met at a start, has a node unwind a sound state to that height and apply the blocks again. P9 allows that, but in a long stall it cost five minutes of refusals.
 - In one catch-up amid a stall of 1.8 million blocks, a node of 32 MiB slowed from 4,200 blocks a second to 400.
 - Go's race detector can crash under `synctest` ([B1623](bugs/B1623-race-detector-crashes.md)). Only the tests that use `testmark.OnFakeClock` guard against that.

@@ -181,3 +181,5 @@ The allowance is now 600. A second reader found the test as strict about promise
 It has since gone back to 300, for each connection (`W7`). Both nodes dial after a restart, so the first request probably went over a connection that gave way. That is from reading: 92 logged runs under load showed no duplicate.
 
 `TestSegmentsThatAreNeverSealed…` warmed as many of the signer's four compressors as there were threads. With two threads it counted the others as the relay's memory. It now warms four, as it did with four threads. That has had no second reader.
+
+`TestASignerCanBeOpenedAfterUnwindingBelowWhatItsNodeHadFinalized` now has its node down during the `Unwind`, which [is otherwise refused](bugs/B1822-unwind-below-finality.md). That has had no second reader.

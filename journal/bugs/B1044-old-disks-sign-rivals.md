@@ -1,6 +1,6 @@
 # B1044. A group whose majority returned on old disks signed rivals of confirmed blocks
 
-**Partly open.** A confirmed block gets a rival if no node has it, or if all that have it are silent while another peer, which lacks it, answers.
+**Partly open.** A confirmed block gets a rival if no node has it, or if all that have it are silent while another peer, which lacks it, answers. A signer of `3a3940b7` does not wait at all.
 
 ## How it showed
 
@@ -19,7 +19,8 @@ It gives the other members' nodes 15 s from its own start to hear theirs, and si
 
 The members' nodes are no witnesses for each other. Each node saves the identities of its last eight peers, and tells its signer those and the ones that it hears.
 If they have had a peer outside the group and hear none, the leader waits without a limit, and the status says so. A release or `AllowIsolated` ends that wait. [There is none](B1622-wait-for-a-witness-misjudged.md) if all their nodes have kept running.
-If they remember no such peer, or are of an earlier release, the leader takes all 15 s unless some node has more peers than the group has other members.
+A member's node of `3a3940b7` does not name itself, so it passed for an outside peer. Now the others must hear more strangers than there are such nodes, leaving out any that has too many peers to be hearing only the group.
+If they remember no outside peer, or are all of that release, the leader takes all 15 s unless some node has more peers than the group has other members.
 
 What is left cannot be fixed.
 
@@ -27,6 +28,8 @@ What is left cannot be fixed.
 - Let one outside peer answer without the block, while another is silent. In one history the silent one has a lost block. In another the disks are current, and it has left for good. The group's inputs are the same for as long as the silence lasts.
   To wait in both would let any stranger that was once a peer stop the chain at the next restart, against P91 and promise 5.
 - Even that would not be enough. A node that first became a peer after the backup is on no disk of the group, so nothing says to wait for it.
+- If every member's node is of `3a3940b7`, none tells of a former peer. The members are then told the same as in a group that has never had one, which must go on.
+- A signer of `3a3940b7` signs as soon as it leads. On real processes one such of three replaced 20 confirmed blocks. The others could only deny it their votes, but its log may be the only one that can win, and their nodes may not be up yet.
 
 Pins name the peers that will not leave, so nodes with pins wait for a majority of those, however long that takes.
 
@@ -34,8 +37,10 @@ Pins name the peers that will not leave, so nodes with pins wait for a majority 
 
 `TestAGroupOnOldDisksSignsNoRivalOfABlockThatAPeerOfAnyOfItsNodesHas` was seen to fail without the fix. `TestAGroupIsNotCurrentFromAMajoritysRestartUntilItsNextEntry` holds the evidence, and `TestAGroupWhoseNodesMayHearOnlyEachOtherWaitsLongerForAWitness` the longer wait.
 `TestAGroupThatHearsOnlyItselfWaitsForAFormerPeerHoweverLongThatIsSilent` was seen to fail without the unlimited wait. `TestAGroupWaitsForNoPeerOutsideItUnlessItHasHadOne` holds the other side, and `TestANodeTellsOnlyItsSignerOfAPeerThatItHadBeforeARestart` the node's part.
-`TestAGroupOnOldDisksSignsNoRivalOfABlockThatNobodyHas` is expected to fail.
+`TestAMembersNodeOfAnEarlierReleaseIsNoWitness` was seen to fail without its part, and `TestAGroupWithNodesOfAnEarlierReleaseWaitsForNoPeerUnlessItHasHadOne` holds the other side. The outside check's `group-restore` has the wait on real processes.
+`TestAGroupOnOldDisksSignsNoRivalOfABlockThatNobodyHas`, `TestAGroupWhoseNodesAreAllOfAnEarlierReleaseWaitsForAFormerPeer` and the job `group-restore-mixed` are expected to fail.
 
 ## Cost
 
 After a majority has restarted with its nodes, the first block comes about 5 s later, or 15 s if a member's node stays down or none has more than two peers (four in a group of five). A group whose nodes have lost all their outside peers then needs a new one, or `AllowIsolated`.
+Amid an upgrade of its nodes it may also wait though it hears one or two, until that upgrade is finished.

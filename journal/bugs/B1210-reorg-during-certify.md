@@ -16,7 +16,7 @@ A certificate binds only if it may have left. The watcher checks again after the
 
 A node amid a reorg may wait 10 s before it refuses, so the caller's deadline could leave just that submission unanswered. The watcher therefore gives the node 12 s, whatever its context says.
 
-A submission that stays unanswered, as when the node dies, has no safe fix. In one history the submission is lost on its way to the node. In another the node takes it, hands it to one peer that is then cut off, and comes back on a disk from a moment earlier.
+One for which [no connection was made](B1824-refused-connection-binds-the-watcher.md) is put back too. A submission that stays unanswered, as when the node dies, has no safe fix. In one history the submission is lost on its way to the node. In another the node takes it, hands it to one peer that is then cut off, and comes back on a disk from a moment earlier.
 The same reorg follows in both, and the watcher and its node then hold the same bytes. So any rule does the same in both:
 
 | It could | But |

@@ -35,4 +35,4 @@ So a block is confirmed only if each member of a majority ran, after it was sign
 ## Cost
 
 Every commit takes up to one more round trip to the nearest majority. On emulated links and a busy machine, a full block's median rose from 50 to 59 ms to 68 to 82 under a near leader, and from 125 ms to 220 to 223 under the far one. After a cut, the first block can come about 3 s later.
-A member of `3a3940b7` names no keys, so it still counts as agreeing.
+A member of `3a3940b7` names no keys, so it counts as agreeing, [except with a new key](B1826-mixed-group-at-a-rotation.md).

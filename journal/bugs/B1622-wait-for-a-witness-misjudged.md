@@ -21,7 +21,7 @@ A majority would not do, since the last leader's node may be the only one that h
 
 A leader notes no new node for as long as it leads. A tester (a model) of this fix saw that, and could not turn it into a loss.
 
-Two cases stay with B1044. A member's node that has never been named, as when it runs `3a3940b7`, still counts as a peer that answers.
+Two cases stay with B1044. A member's node that has never been named, and whose signer is down or runs `3a3940b7`, still counts as a peer that answers.
 And if the nodes restart too, an outside peer that has left for good cannot be told from a silent one that has lost blocks, so the group waits, and its status says what to do.
 
 ## Tests

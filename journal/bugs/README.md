@@ -639,6 +639,14 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1800](B1800-repeated-handshake-packets.md) | The test of a connection's cost failed when QUIC repeated its handshake | fixed |
 | [B1801](B1801-tests-on-a-starved-machine.md) | Four tests depended on the machine's speed | fixed |
 | [B1802](B1802-marked-subtest-hides-a-bound.md) | CI accepted any amount of memory in the smallest node's siege | fixed |
+| [B1820](B1820-paused-node-hears-its-backlog.md) | A signer's node that was paused and cut off approved a certificate for a dead branch | fixed |
+| [B1821](B1821-hung-engine-fills-the-disk.md) | A member whose engine hung forgot no block, and filled its disk | fixed |
+| [B1822](B1822-unwind-below-finality.md) | `Unwind` went below a block that the signer's node had finalized | fixed |
+| [B1823](B1823-peers-recounted-inside-a-cut.md) | A signer's node that was cut off with one of six peers approved a certificate for a dead branch | fixed |
+| [B1824](B1824-refused-connection-binds-the-watcher.md) | A certificate whose connection was refused bound the watcher | fixed |
+| [B1825](B1825-new-leader-proves-old-finality.md) | A new leader whose node was cut off let a node go live with old finality | fixed |
+| [B1826](B1826-mixed-group-at-a-rotation.md) | A half-upgraded group confirmed blocks of a key that only a minority listed | partly open |
+| [B1827](B1827-final-branch-below-the-journal.md) | A group stopped for good when finality chose a branch from before its journal | partly open |
 | [B1880](B1880-full-block-outlasts-its-chunks.md) | One full block behind a thin publisher held every node back for nearly a minute | partly open |
 | [B1900](B1900-geth-revives-a-cancelled-payment.md) | After a deep reorg geth revived a cancelled payment, and `tessel-engine` sent it | partly open |
 | [B1901](B1901-removed-backlog-starves-resends.md) | A backlog of removed transactions held up wallets' resends for 30 s | fixed |
