@@ -7,7 +7,6 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -120,18 +119,4 @@ func TestAGroupWithEmptyJournalsSignsNoRivalOfABlockThatOnlyAStandbysNodeHas(t *
 			g.wantToCarryOn(lost, nil)
 		})
 	}
-}
-
-// The nodes hold the confirmed blocks, but no status shows them.
-func TestAGroupThatHasLostAnUnwindCarriesOnFromABranchThatIsStillTheLighter(t *testing.T) {
-	testmark.KnownBug(t, "B1621")
-	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
-		lost := g.branchFrom(a.seal(2), 2)
-		g.wantNodesAt(a.seal(5))
-		for _, m := range g.members {
-			m.hear(lost)
-		}
-		g.restart()
-		g.wantToCarryOn(lost, nil)
-	})
 }

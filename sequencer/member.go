@@ -156,7 +156,7 @@ func (m *member) lead(ctx context.Context) error {
 
 // decline says why this member cannot build, and passes on the lead if it has that.
 func (m *member) decline(ctx context.Context, lead journal.Lead, reason error) {
-	waits := errors.Is(reason, errAwaitsOthers) || errors.Is(reason, errContested)
+	waits := errors.Is(reason, errAwaitsOthers) || errors.Is(reason, errAwaitsChoice) || errors.Is(reason, errContested)
 	if lead.Mine && time.Since(m.passedAt) >= takeOverTime && !waits {
 		reason = errors.Join(reason, m.log.PassLead(ctx))
 		m.passedAt = time.Now()

@@ -55,7 +55,7 @@ func (m *member) askStatus(ctx context.Context) (api.Status, error) {
 
 	own.HasPeers, own.Best, own.BestWeight = status.Peers != api.PeerCounts{}, status.Best.Ref(), status.Best.Weight
 	m.hasPeers, own.Peers, own.Finalized = own.HasPeers, peerCount(status), status.Finalized
-	own.Neighbours = status.Neighbours
+	own.Neighbours, own.Branches = status.Neighbours, m.unknownBranches(status.Branches)
 	hears := m.hearsPeers(status)
 	if hears {
 		m.hasHeard, own.Listening = true, false

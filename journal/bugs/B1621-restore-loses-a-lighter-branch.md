@@ -1,6 +1,6 @@
 # B1621. A restored group lost the confirmed blocks that followed an `Unwind`
 
-**Open.** If a majority returns on disks from before an `Unwind` while the new branch is still the lighter, the group carries on from the old branch, though its nodes have saved the new one.
+**Partly open.** A lighter branch is still lost if no member's node has it in memory, or if it forks below what the journal covers, as after a release on empty disks.
 
 ## How it showed
 
@@ -9,19 +9,32 @@ The directories were restored while the nodes ran on. The group built on block 3
 
 ## Cause
 
-A group that may have lost entries [asks its nodes](B1613-release-replaces-confirmed-blocks.md) for their head and their best header. Both are of the heavier branch. A node shows a lighter one in no answer, not even to a request by hash.
+A group that may have lost entries [asks its nodes](B1613-release-replaces-confirmed-blocks.md) for their head and their best header. Both are of the heavier branch. A node showed a lighter one in no answer.
 
 ## Fix
 
-None was built, since the sequencer alone has nothing to go by. A node would have to list the tips of its other branches and hand over their blocks, and the group would have to adopt blocks that no node has applied.
-The group would also have to tell a lost branch from one that was left earlier, by another signer or before the journal's first entry. To adopt one of those would replace confirmed blocks after a plain restart, and dates cannot decide it.
+A node tells its signer of its other branches, and the members tell each other. While the journal is in doubt, no leader signs if any member's node holds a tip that the journal lacks. The status names the block, and a certificate on either branch ends the wait.
+Two kinds of unknown tip do not count, since the group has left them:
 
-Until then, delete the backups of the group directories before an `Unwind`.
+- One whose branch forks below a block that the journal has moved to without holding it, or below those that it has forgotten. That is a lone signer's old branch, or one that finality has passed.
+- One whose branch begins with a block of the journal, beside a best header that the journal lacks. That header is then the later, and no `Unwind` leads back to a branch.
+
+To adopt the branch was rejected. A group that has given one up, while the only node with it was down, would replace its later blocks at the next restart. Dates cannot decide it, since a caller of `Extend` chooses them.
+
+What is left:
+
+- **The journal does not reach the fork.** In one history a signer makes five blocks, unwinds them and makes two. In another it makes the two, unwinds them and makes the five. Nodes hold the same tree in both, and an empty journal adds nothing.
+  The second is a plain takeover from a lone signer, which must go on. Only the fields for challenges could differ, and those are empty while no node starts.
+- **The members' nodes were restored too.** A peer tells only its best header, so they never hear of the branch. That takes a new message between nodes, which was not built.
+- **A node has dropped the tip from memory,** as it may in a stall of finality, or has over 32 branches.
 
 ## Tests
 
-`TestAGroupThatHasLostAnUnwindCarriesOnFromABranchThatIsStillTheLighter` is expected to fail. `TestAGroupThatHasLostAnUnwindCarriesOnFromTheBranchThatFollowedIt` holds the case in which the new branch is the heavier.
+`TestAGroupThatHasLostALighterBranchWaitsForACertificateAndThenCarriesOnFromIt` and the step `lost-unwind` of the outside check were seen to fail without the fix. All of that check's other jobs for groups passed with it.
+`TestABranchThatWasLeftEarlierStopsNoGroupThatRestarts` and `TestAGroupGivesUpALighterBranchAtItsOperatorsWord` hold the other side, and `TestANodeTellsOnlyItsSignerOfALighterBranchUntilFinalityRulesItOut` the node's part.
+`TestAGroupSignsNoRivalOfALighterBranchThatForksBelowItsJournal` is expected to fail.
 
 ## Cost
 
-None.
+A restored group also waits if both sides of a fork came after its backups, though the head is the right one. So does a restarted one that has lost a block earlier, or has had a second signer beside it, until finality passes that fork.
+To keep a branch, the operator must make its first block final.

@@ -1,0 +1,150 @@
+package sequencer_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/seal"
+)
+
+// wantToWaitFor runs the members. None may confirm a block, and each must name the one to certify once the lead comes to it.
+func (g *fakeGroup) wantToWaitFor(first *chain.Header) {
+	for _, m := range g.members {
+		defer m.run(func(b *seal.Sealed) { g.Errorf("block %s was confirmed", b.Header.Ref()) })()
+	}
+	named := map[*fakeMember]bool{}
+	for began := time.Now(); time.Since(began) < 20*time.Second && !g.Failed(); time.Sleep(commitTime) {
+		for _, m := range g.members {
+			if strings.Contains(fmt.Sprint(m.obstacle()), first.Hash().String()) {
+				named[m] = true
+			}
+		}
+	}
+	if len(named) < len(g.members) {
+		g.Errorf("%d members have named the block to certify", len(named))
+	}
+}
+
+func TestAGroupThatHasLostALighterBranchWaitsForACertificateAndThenCarriesOnFromIt(t *testing.T) {
+	testmark.Slow(t)
+	for name, lose := range map[string]func(g *fakeGroup, a *fakeMember, fork *chain.Header) []*chain.Block{
+		"with its Unwind": func(g *fakeGroup, _ *fakeMember, fork *chain.Header) []*chain.Block { return g.branchFrom(fork, 2) },
+		"with an Unwind to the final block": func(g *fakeGroup, a *fakeMember, fork *chain.Header) []*chain.Block {
+			g.finalize(fork)
+			g.wantNodesAt(a.seal(2))
+			return g.branchFrom(fork, 2)
+		},
+		"with the end of the old branch": func(g *fakeGroup, a *fakeMember, fork *chain.Header) []*chain.Block {
+			g.publish(a.Head(), 2)
+			return g.branchFrom(fork, 2)
+		},
+		"but not its beginning": func(g *fakeGroup, a *fakeMember, fork *chain.Header) []*chain.Block {
+			g.check(a.Unwind(fork))
+			first, err := a.journal.Block(a.seal(1).Ref())
+			g.check(err)
+			return append([]*chain.Block{first}, g.branchFrom(first.Header, 2)...)
+		},
+	} {
+		for witness := range 3 {
+			t.Run(fmt.Sprint(name, "/", witness), func(t *testing.T) {
+				withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+					fork := a.seal(2)
+					g.wantNodesAt(a.seal(5))
+					lost := lose(g, a, fork)
+					g.members[witness].hear(lost)
+					g.restart()
+					g.wantToWaitFor(lost[0].Header)
+					for _, m := range g.members {
+						m.hear(lost)
+					}
+					g.finalize(lost[0].Header)
+					g.wantToCarryOn(lost, nil)
+				})
+			})
+		}
+	}
+}
+
+func TestAGroupGivesUpALighterBranchAtItsOperatorsWord(t *testing.T) {
+	for _, byCertificate := range []bool{true, false} {
+		withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+			fork, next := a.seal(2), a.seal(1)
+			g.wantNodesAt(a.seal(4))
+			g.publish(fork, 2)
+			if a.cfg.AllowRivals = !byCertificate; byCertificate {
+				g.finalize(next)
+			}
+			if g.restart(); confirms(8*time.Second, g.members...) == 0 {
+				g.Error("the chain does not go on:", a.obstacle())
+			}
+		})
+	}
+}
+
+func TestABranchThatWasLeftEarlierStopsNoGroupThatRestarts(t *testing.T) {
+	// takeOver leaves the nodes with a lone signer's old branch, and returns where that forks.
+	takeOver := func(g *fakeGroup, a *fakeMember) *chain.Header {
+		fork := last(g.publish(network.Genesis.Block().Header, 2)).Header
+		g.publish(fork, 2)
+		g.publish(fork, 4)
+		g.wantNodesAt(a.seal(1))
+		return fork
+	}
+	unwind := func(a *fakeMember, blocks int) {
+		fork := a.seal(2)
+		a.seal(4)
+		a.group.check(a.Unwind(fork))
+		a.seal(blocks)
+	}
+	for name, story := range map[string]func(g *fakeGroup, a *fakeMember){
+		"by a lone signer": func(g *fakeGroup, a *fakeMember) { takeOver(g, a) },
+		"by a lone signer, to whose fork the group has unwound": func(g *fakeGroup, a *fakeMember) {
+			g.check(a.Unwind(takeOver(g, a)))
+			a.seal(7)
+		},
+		"for a lighter one": func(_ *fakeGroup, a *fakeMember) { unwind(a, 2) },
+		"for a heavier one": func(_ *fakeGroup, a *fakeMember) { unwind(a, 6) },
+		"and is forgotten, but one node lacks the certificate": func(g *fakeGroup, a *fakeMember) {
+			unwind(a, 6)
+			g.wantNodesAt(a.Head())
+			for _, m := range g.members[:2] {
+				m.node.set(func() { m.node.final = a.Head().Ref() })
+			}
+			confirms(2*time.Second, g.members...)
+		},
+		"by a lost Unwind, whose branch is the heavier": func(g *fakeGroup, a *fakeMember) {
+			fork := a.seal(2)
+			g.wantNodesAt(a.seal(2))
+			g.publish(a.Head(), 2)
+			g.publish(fork, 6)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+				story(g, a)
+				for range 2 {
+					time.Sleep(time.Second) // or an entry that is under way would make the group current
+					if g.restart(); confirms(5*time.Second, g.members...) == 0 {
+						g.Fatal("the chain does not go on")
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAGroupSignsNoRivalOfALighterBranchThatForksBelowItsJournal(t *testing.T) {
+	testmark.KnownBug(t, "B1621")
+	withGroup(t, false, func(g *fakeGroup, _, _, _ *fakeMember) {
+		old := g.publish(network.Genesis.Block().Header, 7)
+		g.publish(old[1].Header, 2)
+		g.restart()
+		if made := confirms(8*time.Second, g.members...); made > 0 {
+			g.Errorf("%d blocks were confirmed on the old branch", made)
+		}
+	})
+}
