@@ -1,6 +1,6 @@
 # B1127. A pruned node without a checkpoint replays the chain, if a value that it has lost is overwritten before its repair
 
-**Partly open.** If a lost value has been swept into its bucket, is in no saved block, and a final block above the node's head has replaced it, the node fetches and replays every block, or waits for them, until its operator gives it the checkpoint that it names.
+**Partly open.** If a lost value has been swept into its bucket, shared its group or lost its key too, is in no saved block, and a final block above the node's head has replaced it, the node fetches and replays every block, or waits for them, until its operator gives it the checkpoint that it names.
 
 ## How it showed
 
@@ -19,13 +19,14 @@ The guess is right more often the less is fetched. A bad bit or sector used to c
 
 A node that had also lost `blocks/` set its import aside, but did not name the checkpoint (P71). It does now.
 
-Three narrower cases were fixed later.
+Four narrower cases were fixed later.
 
 - **A value that waited for the sweep leaves its hash behind,** and a root needs no more. The salvage lists such hashes. If the plain guess fails, the node puts them back as leaves without values, and checks the root of its former head.
   It then applies the later final blocks, each with its root, its header and the embedder's rule, until all those leaves are replaced (`lostvalues.go`). Only that state is published, since one with such a leaf could be neither read nor swept.
   The first version did not tell subscribers of the blocks that it had applied.
 - **The guess was given up beyond 4,096 chunks,** which is all that the manifest lists. Beyond those, a key is now taken to be from a later chunk if it has the value of a later write.
 - **Only 256 KiB of [the sound values under the chunks](B1433-later-chunk-replaces-a-sound-value.md) were kept,** and values that no block had changed used that up. Those that a chunk does change now have room up to 1 MiB.
+- **A key that was alone in its group leaves its hash behind too,** since the group's hash is then its leaf's. Every entry of over 2 KiB is alone. If the key can still be read from the damaged bytes, the salvage lists that hash with the others.
 
 ## What cannot be fixed
 
@@ -34,15 +35,17 @@ Neither a later chunk nor a saved diff has that. Only the pruned block that wrot
 
 A lost `.extents` file is thousands of such chances. The earlier store could work out a lost file of recent patches from the saved diffs. Recent writes are now in `.values` files, which are found again in the same way; an `.extents` file has the only copy of old keys.
 
-That proof leaves out a key that was alone in its group, since the group's hash is then its own. The repair does not use that hash.
-It also gives up beyond 4,096 lost values or 1 MiB of replaced ones, if the block that replaces a lost value is more than 32,768 blocks on, or if that value's page overflows first.
+The hash of a lone entry is of no use if its key is lost too. Any key of the group gives the same root with it, so the node could not tell a block that replaces the key from an invalid one that adds a neighbour and drops it (P3).
+
+The repair also gives up beyond 4,096 lost values or 1 MiB of replaced ones, if the block that replaces a lost value is more than 32,768 blocks on, or if that value's page overflows first.
 
 ## Tests
 
 `TestALostPartIsTakenFromALaterBlockIfTheRootProvesIt` is the case that was expected to fail before. `later_chunks_test.go` also cuts the power at every write of it, and loses `blocks/` too. In `statedb`, see `backdate_test.go` and `TestABadBitCostsAtMostAGroupOfItsBucket`.
 
-`TestALostValueThatIsReplacedCostsNoReplayIfItsHashIsLeft`, `statedb.TestMoreLaterChunksThanAreListedAreTakenBack` and `statedb.TestSoundValuesThatLaterChunksAgreeWithDoNotCrowdOutThoseThatTheyReplace` failed without the three later fixes.
-`lost_value_test.go` also cuts the power at every write, and offers blocks with a wrong root, a wrong weight and a broken rule. Those three fixes were not run on real processes.
+`TestALostValueThatIsReplacedCostsNoReplayIfItsHashIsLeft`, `statedb.TestMoreLaterChunksThanAreListedAreTakenBack` and `statedb.TestSoundValuesThatLaterChunksAgreeWithDoNotCrowdOutThoseThatTheyReplace` failed without the first three of those fixes.
+`lost_value_test.go` also cuts the power at every write, and offers blocks with a wrong root, a wrong weight and a broken rule.
+`statedb.TestTheHashOfAGroupOfOneKeyServesUntilABlockReplacesItsValue` failed without the fourth, and `TestARootThatDropsALostKeyForANeighbourIsNotPassedOver` offers that invalid block. Those four fixes were not run on real processes.
 
 `TestBugAPrunedNodeWithoutACheckpointReplaysIfFinalityPassesItsDamagedState` and `TestBugAPrunedNodeWithoutACheckpointReplaysForALostFileOfBuckets` show what is left.
 The first used to lose a waiting value. That case is now `TestAValueThatWaitedForTheSweepMayBeOverwrittenBeforeItsRepair`, and the tests of the replay lose a swept one.

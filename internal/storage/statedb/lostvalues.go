@@ -3,14 +3,16 @@ package statedb
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
 )
 
-// A value that waited for the sweep leaves its hash behind, and a root needs no more than that. No such state can be read
-// or swept, so it is never published. It only serves to check the roots of the blocks that replace those values.
+// A value that waited for the sweep, or was alone in its group, leaves its hash behind, and a root needs no more than that. No such
+// state can be read or swept, so it is never published. It only serves to check the roots of the blocks that replace those values.
 
 // lostLeaf is the hash of a lost value's leaf, and the start of its path.
 type lostLeaf struct {
@@ -21,10 +23,27 @@ type lostLeaf struct {
 // maxLostLeaves bounds their list, which is in every manifest of the repair.
 const maxLostLeaves = 1 << 12
 
+// noteLoneLeaf keeps the hash of a damaged group of one entry, which is that of its leaf, if the key
+// can still be read and none of some later leaves is over it.
+//
+// The key must not be guessed from later blocks. Any key of the group would give the same root, so
+// the node could not tell a block that replaces this one from a block that adds another and drops it.
+func (s *salvager) noteLoneLeaf(group *tile, at proof.Prefix, left []byte, over []leaf) {
+	if group.keys != one || len(left) < chain.WriteOverheadBytes || len(s.lone) >= maxLostLeaves {
+		return
+	}
+	keyEnd := min(chain.WriteOverheadBytes+int(binary.BigEndian.Uint16(left)), len(left))
+	key := left[chain.WriteOverheadBytes:keyEnd]
+	if _, replaced := findLeaf(over, pathOf(key)); !replaced && at.Holds(new(proof.PathOf(key))) {
+		s.lone = append(s.lone, lostLeaf{pathOf(key).bits(), group.hash})
+	}
+}
+
 func (s *salvager) lostLeaves() (leaves []lostLeaf) {
 	for hash, key := range s.lost {
 		leaves = append(leaves, lostLeaf{key.bits, hash})
 	}
+	leaves = append(leaves, s.lone[:min(len(s.lone), max(maxLostLeaves-len(leaves), 0))]...)
 	slices.SortFunc(leaves, func(a, b lostLeaf) int { return cmp.Compare(a.Bits, b.Bits) })
 	return leaves[:min(len(leaves), maxLostLeaves)]
 }

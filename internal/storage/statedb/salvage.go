@@ -182,6 +182,7 @@ type salvager struct {
 	unindexed unindexed
 	holes     []proof.Prefix
 	lost      map[chain.Hash]lostKey // by the hashes of their leaves
+	lone      []lostLeaf             // see noteLoneLeaf
 }
 
 type lostKey struct {

@@ -14,12 +14,13 @@ import (
 func (s *salvager) bucket(p part, replaced []leaf) (entries []byte, lost []proof.Prefix, _ error) {
 	r := s.newReader(nil)
 	defer r.release()
-	stored, lost, err := r.soundEntries(p)
+	over := overlay(nil, p.leaves, replaced)
+	stored, lost, err := r.soundEntries(p, func(group *tile, at proof.Prefix, left []byte) { s.noteLoneLeaf(group, at, left, over) })
 	if err != nil {
 		return nil, nil, err
 	}
 	var all listing
-	r.list(&all, r.openGroup(layers{stored: stored, waiting: overlay(nil, p.leaves, replaced)}, p.at.Len), math.MaxInt, true)
+	r.list(&all, r.openGroup(layers{stored: stored, waiting: over}, p.at.Len), math.MaxInt, true)
 	for i, l := range slices.Backward(all.leaves) {
 		raw, err := r.entryOf(&l)
 		if errors.Is(err, ErrCorrupt) && int64(len(s.lost)) < s.budget.lostKeys() {
@@ -33,7 +34,8 @@ func (s *salvager) bucket(p part, replaced []leaf) (entries []byte, lost []proof
 }
 
 // soundEntries hashes those of a bucket's stored entries that verify, and lists the groups of the others.
-func (r *reader) soundEntries(p part) (stored []entry, lost []proof.Prefix, _ error) {
+// It also shows each of those to damaged, with what is left of its bytes.
+func (r *reader) soundEntries(p part, damaged func(group *tile, at proof.Prefix, left []byte)) (stored []entry, lost []proof.Prefix, _ error) {
 	wants := [1]want{page(p.node.data).wantBucket(int(p.index))}
 	if err := r.readAll(extentLog, wants[:], &r.space); errors.Is(err, ErrCorrupt) {
 		if wants[0].data = r.logs[extentLog].readableOf(wants[0]); wants[0].data == nil {
@@ -55,7 +57,10 @@ func (r *reader) soundEntries(p part) (stored []entry, lost []proof.Prefix, _ er
 		if entries := appendEntries(nil, encoded); err == nil && r.hashesTo(&g, entries, nil) {
 			stored = append(stored, entries...)
 		} else {
-			lost = append(lost, proof.Prefix{Bits: first, Len: g.depth})
+			at := proof.Prefix{Bits: first, Len: g.depth}
+			start, end := bounds(b.groups, i)
+			damaged(&g, at, b.entries[start:end])
+			lost = append(lost, at)
 		}
 		first = lastOf(first, g.depth) + 1
 	}
