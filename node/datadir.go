@@ -90,13 +90,21 @@ func createPrivate(fs vfs.FS, path string) (vfs.File, error) {
 		return w, err
 	}
 	_ = os.Remove(path) // if one is left, the next step fails
-	empty, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, ownerOnly)
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, ownerOnly)
 	if err != nil {
 		return nil, err
 	}
-	defer empty.Close()
-	return fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	return privateFile{f}, nil // opening it again would make another, if it has been deleted
 }
+
+// privateFile makes a vfs.File of an os.File.
+type privateFile struct{ *os.File }
+
+func (privateFile) Preallocate(_, _ int64) error  { return nil }
+func (privateFile) Prefetch(_, _ int64) error     { return nil }
+func (f privateFile) SyncData() error             { return f.Sync() }
+func (f privateFile) SyncTo(int64) (bool, error)  { return true, f.Sync() }
+func (f privateFile) Stat() (vfs.FileInfo, error) { return vfs.Default.Stat(f.Name()) }
 
 // keyIn returns the key that a file's text has, or else a new one.
 func keyIn(text []byte) (key ed25519.PrivateKey, found bool) {
