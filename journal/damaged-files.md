@@ -112,3 +112,12 @@ and one task held every earlier value a second time, in its undo records. Such a
 
 The next 10,000 had one more (62008356): 39 MB where two workers may hold 33.6. The pool ran four tasks at once however small the budget, and with large values each held about 9 MB.
 The least is now two. Only a `--memory` under 48 MiB is affected.
+
+## A bad header above finality, met at a start
+
+The node unwinds its state to below that header, fetches the header, and applies its saved blocks again. In a long stall of finality that once took five minutes.
+
+That breaks no promise. The head must link to genesis (P2), which it does not without that header, and P9 lets damage lower the saved heights. A starting node refuses anyway until it has caught up (P24).
+No block is given up or fetched again (P10, P13), and no answer is taken back (P72). `TestABadHeaderThatAStartMeetsCostsOnlyItselfAndTakesNoAnswerBack` holds that.
+
+Waiting for the header before unwinding would be quicker. But a start cannot tell this case from a state on a branch whose headers no peer has any more, so the wait would need a timer, and would slow that recovery. It was not tried.

@@ -22,7 +22,7 @@ func (v *View) Chunk(prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
 		chunk, err := v.state.Export(p.Finalized.Ref(), prefix, proof.MaxChunkBytes)
 		switch {
 		case errors.Is(err, statedb.ErrCorrupt):
-			v.damage.Store(&err)
+			return nil, nil, v.damaged(ErrNotLive, err)
 		case !errors.Is(err, statedb.ErrNotRetained):
 			return p.Finalized, chunk, err
 		case v.awaitNext(p, &deadline):

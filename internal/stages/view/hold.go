@@ -192,8 +192,7 @@ func (v *View) hold(at Selector) (*chain.Header, error) {
 func (v *View) refusalOf(h *chain.Header, err error) error {
 	switch {
 	case errors.Is(err, statedb.ErrCorrupt):
-		v.damage.Store(&err)
-		return fmt.Errorf("%w: %v", ErrNotLive, err)
+		return v.damaged(ErrNotLive, err)
 	case errors.Is(err, statedb.ErrNotRetained):
 		return fmt.Errorf("%w: the state at block %s", ErrPruned, h.Ref())
 	}

@@ -318,11 +318,27 @@ func (v *View) awaitNext(p *Picture, deadline *<-chan time.Time) bool {
 // leaves any damage for the stages to repair.
 func (v *View) unknown(err error) error {
 	if storage.IsDamage(err) {
-		v.damage.Store(&err)
+		return v.damaged(ErrUnknown, err)
 	} else if !storage.IsGone(err) {
 		return err
 	}
-	return fmt.Errorf("%w: %v", ErrUnknown, err)
+	return fmt.Errorf("%w: %v", ErrUnknown, withoutFile(err))
+}
+
+// damaged leaves some damage for the stages to log and repair, and refuses for it.
+func (v *View) damaged(refusal, damage error) error {
+	v.damage.Store(&damage)
+	return fmt.Errorf("%w: %v", refusal, withoutFile(damage))
+}
+
+// withoutFile leaves out where on the disk some damage is, which is not for callers.
+func withoutFile(err error) error {
+	for _, kind := range []error{statedb.ErrCorrupt, blockstore.ErrDamaged} {
+		if errors.Is(err, kind) {
+			return kind
+		}
+	}
+	return err
 }
 
 // State answers a query, or fails with ErrNotLive, ErrUnknown or ErrPruned.
@@ -345,8 +361,7 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 		case err == nil:
 			return Answer{h, v.age(p, h), v.isStale(p), values, proofs}, nil
 		case errors.Is(err, statedb.ErrCorrupt):
-			v.damage.Store(&err)
-			return Answer{}, fmt.Errorf("%w: %v", ErrNotLive, err)
+			return Answer{}, v.damaged(ErrNotLive, err)
 		case !errors.Is(err, statedb.ErrNotRetained):
 			return Answer{}, err
 		case v.latest.Load() != p || (v.state.Head() != p.Head.Ref() && v.awaitNext(p, &deadline)):
