@@ -25,4 +25,4 @@ A state whose history is damaged only in part is treated alike. A salvage below 
 
 ## What it leaves out
 
-A node without a checkpoint can use no peer's state unless its saved headers or its record show that it had checked the finalized block. If they do not, its head is on a branch that has lost or that no peer has, and it empties the state and replays, as before.
+A node without a checkpoint can use no peer's state unless its saved headers or its record show that it had checked the finalized block. If some are missing, [it waits](bugs/B1851-state-emptied-for-missing-headers.md). If they show that its head has lost, it empties the state and replays.

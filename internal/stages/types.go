@@ -127,3 +127,6 @@ var Check = stage.Check
 
 // SalvageOffline cuts the damaged state of a node that is not running down to its sound parts. The node finishes the repair.
 var SalvageOffline = recovery.SalvageOffline
+
+// CheckAppliedBlocks reads all the blocks that a replay from block 1 would need, and fails at one that is not whole.
+var CheckAppliedBlocks = recovery.CheckAppliedBlocks

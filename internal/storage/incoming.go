@@ -151,7 +151,7 @@ func (d *OnDisk) CheckIncoming(ctx context.Context) error {
 // IncomingMendedAtOpen is the damage to that snapshot that a second copy has made up for, or nil.
 func (d *OnDisk) IncomingMendedAtOpen() error { return d.incomingMended }
 
-// SalvageIncoming gives up the damaged parts of that snapshot.
+// SalvageIncoming gives up the damaged parts of that snapshot. After a read error it leaves that to the node.
 func (d *OnDisk) SalvageIncoming(ctx context.Context) error {
 	if exists, err := d.hasIncoming(); !exists || d.incoming {
 		return err
@@ -159,13 +159,18 @@ func (d *OnDisk) SalvageIncoming(ctx context.Context) error {
 	o := d.options
 	o.Dir = d.incomingPath()
 	store, err := statedb.Open(o)
-	if errors.Is(err, statedb.ErrCorrupt) {
+	switch corrupt := errors.Is(err, statedb.ErrCorrupt); {
+	case corrupt && d.MetReadError():
+		return nil
+	case corrupt:
 		return d.removeIncoming()
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	salvage, err := store.Salvage(ctx, 0, statedb.Each())
-	if err == nil {
+	if err == nil && d.MetReadError() {
+		salvage.Discard()
+	} else if err == nil {
 		err = salvage.Commit()
 	}
 	d.aside.Store(asideOf(store))

@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/internal/util/outage"
 )
 
 // CheckHistory implements State.
@@ -32,6 +33,12 @@ func (d *OnDisk) CommitSalvage() error {
 	}
 	d.salvage = nil
 	return salvage.Commit()
+}
+
+// MetReadError reports whether some of the state could not be read, which may pass.
+func (d *OnDisk) MetReadError() bool {
+	files, watched := d.options.FS.(*outage.FS)
+	return watched && files.MetBadSector()
 }
 
 // Refill implements State.

@@ -30,6 +30,9 @@ func (d *Data) Repair(ctx context.Context, r Report) error {
 	}
 	imported, _ := d.state.Importing()
 	reached := imported.Highest
+	if d.state.Damage() != nil { // it has been left to the node
+		reached = max(reached, d.state.Head().Height)
+	}
 	if d.willFetchState() {
 		reached = math.MaxUint64
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
@@ -18,14 +19,19 @@ var errNeedsNode = errors.New("the state on disk is damaged, or does not fit the
 type sparingState struct {
 	*storage.OnDisk
 	progress blockstore.Progress
+	ctx      context.Context
+	store    storage.Store
 }
 
-// Reset fails unless the state holds nothing, or is damaged and can be replayed.
+// Reset fails unless the state holds nothing, or is damaged and can be replayed from blocks that are all sound.
 func (s sparingState) Reset() error {
 	p := s.progress
 	_, importing := s.Importing()
 	replayable := p.Applied > 0 && p.Base.Height == 0 && p.Kept.From <= 1 && len(p.Gaps) == 0 && p.Final[0].First == 0 && p.Final[0].Last >= s.Oldest()
-	if (importing || s.Head().Height > 0) && !(replayable && (importing || s.Damage() != nil)) {
+	if !importing && s.Head().Height == 0 {
+		return s.OnDisk.Reset()
+	}
+	if !replayable || (!importing && s.Damage() == nil) || stages.CheckAppliedBlocks(s.ctx, s.store, p, s.Head()) != nil {
 		return errNeedsNode
 	}
 	return s.OnDisk.Reset()

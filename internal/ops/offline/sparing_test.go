@@ -238,3 +238,50 @@ func TestAToolKeepsTheDamagedStateOfAnArchiveWithAGap(t *testing.T) {
 		t.Fatalf("the state is at %s: %v", d.state.Head(), err)
 	}
 }
+
+func TestAToolReadsAnArchivesBlocksBeforeItEmptiesItsState(t *testing.T) {
+	for _, repaired := range []bool{false, true} {
+		d, head, _ := synced(t)
+		if d = reopened(t, d, func() { removeAll(t, d.FS, "state", ".history") }); repaired {
+			report, err := d.Check(t.Context())
+			must(t, errors.Join(err, d.Repair(t.Context(), report)))
+		}
+		d = reopened(t, d, func() {
+			names, _ := d.FS.List("blocks")
+			for _, name := range names {
+				data, _ := d.FS.(*vfs.MemFS).UnsafeGetFileDataBuffer("blocks/" + name)
+				copy(data, bytes.ReplaceAll(data, []byte("value4."), []byte("spoiled")))
+			}
+		})
+		if _, _, err := d.Export(t.Context(), new(bytes.Buffer), 0, 0); !errors.Is(err, errNeedsNode) {
+			t.Error(err)
+		}
+		d = reopened(t, d, func() {})
+		if imported, _ := d.state.Importing(); max(imported.Highest, d.state.Head().Height) != head.Height {
+			t.Errorf("repaired %t: the state is at %s", repaired, d.state.Head())
+		}
+	}
+}
+
+func TestARepairGivesUpNothingForReadErrorsThatPass(t *testing.T) {
+	for _, unread := range []string{".values", ".history"} {
+		d, head, _ := synced(t)
+		withCheckpoint(t, d)
+		p := d.progress()
+		p.Kept.From = 40 // so the diffs do not supply the values
+		must(t, errors.Join(d.store.Commit(&blockstore.Batch{Progress: &p}), d.Close()))
+		failing := open(t, errorfs.Wrap(d.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, unread) {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		report, err := failing.Check(t.Context())
+		if must(t, errors.Join(err, failing.Repair(t.Context(), report), failing.Close())); !report.DamagedState {
+			t.Fatal("no error was met in", unread)
+		}
+		if d = open(t, d.FS); d.state.Head() != head || d.state.Store().Scrub(t.Context()) != nil {
+			t.Errorf("after errors in %s, the state is at %s", unread, d.state.Head())
+		}
+	}
+}

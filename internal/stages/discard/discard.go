@@ -37,7 +37,7 @@ func Unchecked(height uint64) *Proof {
 // Disowned is for an unfinished snapshot of blocks that only a replaced checkpoint made final.
 func Disowned() *Proof { return proof("the snapshot rests on a checkpoint that has been taken back") }
 
-// Stranded is for an unfinished snapshot or a damaged state at a height whose next blocks the node has pruned or skipped.
+// Stranded is for an unfinished snapshot, or the damaged state of a node with a checkpoint, at a height whose next blocks the node has pruned or skipped.
 func Stranded(height uint64) *Proof {
 	return proof("the state is incomplete at height %d, and the blocks that would bring it forward have been pruned or skipped", height)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/units"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // A damaged state is repaired in one way: what verifies is kept, as an unfinished snapshot at a final
@@ -112,7 +113,7 @@ func (s *search) planSalvage() (p point, err error) {
 	}
 	if _, bytes := s.state.Work(); !whole && !s.waited && head.Height > s.progress.Final[0].Last {
 		quick := s.isArchive() && head.Height <= quickReplayBlocks && bytes <= quickReplayBytes
-		if !quick || checkAppliedBlocks(s.ctx, s.store, s.progress, head) != nil {
+		if !quick || CheckAppliedBlocks(s.ctx, s.store, s.progress, head) != nil {
 			return point{awaitsHead: head.Height}, nil
 		}
 	}
@@ -124,7 +125,7 @@ func (s *search) planSalvage() (p point, err error) {
 	if at == nil {
 		return p, discard.NoFinalBlock()
 	}
-	if s.cutOffFromBase(at.Height) || s.prunedAbove(at.Height) {
+	if s.mayMoveBase && (s.cutOffFromBase(at.Height) || s.prunedAbove(at.Height)) { // any other node fetches those blocks
 		return p, discard.Stranded(at.Height)
 	}
 	if p.vouched, err = s.stateVouchesFor(at.Height); p.vouched && err == nil {
@@ -152,7 +153,7 @@ func (s *search) isAhead() bool { return s.state.Oldest() > s.progress.Final[0].
 
 // giveUpSalvage follows a salvage that has failed. That alone does not show that nothing is sound.
 func (s *search) giveUpSalvage() error {
-	if s.isArchive() {
+	if s.isArchive() && CheckAppliedBlocks(s.ctx, s.store, s.progress, s.state.Head()) == nil {
 		return s.discard(discard.Replayable())
 	}
 	_, whole, err := s.salvageBlock()
@@ -233,7 +234,8 @@ func (s *search) asideAbove(height uint64) *chain.Header {
 }
 
 // SalvageOffline is the first step of a repair, for a node that is not running: the state that it leaves is sound,
-// and the node finishes it. One that cannot be read at a final block is kept at its head, which must then become final.
+// and the node finishes it. One that has no history left is kept at its head, which must then become final.
+// But a reorg may need a part of the history, and read errors may pass. A state with either is left as it is, with a note for the node.
 func SalvageOffline(ctx context.Context, store storage.Store, st *storage.OnDisk, genesis *chain.Header, p blockstore.Progress) error {
 	s := search{ctx: ctx, store: store, state: st, genesis: genesis, progress: p, log: slog.New(slog.DiscardHandler)}
 	imported, importing := st.Importing()
@@ -250,6 +252,8 @@ func SalvageOffline(ctx context.Context, store storage.Store, st *storage.OnDisk
 			return s.discard(discard.NoFinalBlock())
 		case whole:
 			height = at.Height
+		case at != nil || s.canStepBack() || st.MetReadError():
+			return s.leaveToNode(proof.Prefix{})
 		default:
 			height = st.Head().Height
 		}
@@ -257,10 +261,26 @@ func SalvageOffline(ctx context.Context, store storage.Store, st *storage.OnDisk
 			return err
 		}
 	}
-	if _, err := st.Salvage(ctx, height, storage.DiffsDownFrom(store, p.Final[0], height, p.Kept.From)); err != nil {
+	sound, err := st.Salvage(ctx, height, storage.DiffsDownFrom(store, p.Final[0], height, p.Kept.From))
+	if err != nil {
 		return err
 	}
+	if st.MetReadError() && len(sound.Missing) > 0 {
+		return s.leaveToNode(sound.Missing[0])
+	}
 	return st.CommitSalvage()
+}
+
+// leaveToNode saves where the node is to look for the damage; see findLeftDamage.
+func (s *search) leaveToNode(part proof.Prefix) error {
+	p := s.progress
+	p.LeftDamage = &part
+	return s.store.Commit(&blockstore.Batch{Progress: &p})
+}
+
+func (s *search) canStepBack() bool {
+	_, err := s.state.Ancestor(s.state.Head(), s.state.Head().Height-1)
+	return err == nil
 }
 
 // recordChecked saves that the state has checked the roots up to a height, which it will no longer show as an import.

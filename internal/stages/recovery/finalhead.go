@@ -27,7 +27,7 @@ func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 			var err error
 			saved := r.saver.Durable()
 			saved.Applied = r.history.Applied()
-			r.loop.DoState(machine.Cost{}, func() { err = checkAppliedBlocks(r.loop.Context(), r.store, saved, r.state.Head()) }, func() {
+			r.loop.DoState(machine.Cost{}, func() { err = CheckAppliedBlocks(r.loop.Context(), r.store, saved, r.state.Head()) }, func() {
 				unread, k.replayable = false, err == nil
 				expire()
 			})
@@ -86,10 +86,11 @@ func (r *Recovery) AwaitsSource() bool {
 	return r.AwaitsFinalHead() && !r.repair.replayable && !r.offline && (r.cutOff() || r.repair.probing)
 }
 
-// checkAppliedBlocks reads every block from block 1 to the last head, final or not, and fails at one that is not whole.
+// CheckAppliedBlocks reads every block from block 1 to the last head, final or not, and fails at one that is not whole.
 // The saved record of that head may lag behind the state's own, which counts if the store knows its block.
-func checkAppliedBlocks(ctx context.Context, store storage.Store, p blockstore.Progress, stateHead chain.Ref) error {
-	final, tip := min(p.Applied, p.Final[0].Last), p.Checked
+// The final blocks below the state count in any case, as the record may have been lost with them.
+func CheckAppliedBlocks(ctx context.Context, store storage.Store, p blockstore.Progress, stateHead chain.Ref) error {
+	final, tip := min(max(p.Applied, stateHead.Height), p.Final[0].Last), p.Checked
 	if stateHead.Height > final && stateHead.Height >= tip.Height {
 		entries, err := store.Entries(stateHead.Height, stateHead.Height)
 		if err != nil {

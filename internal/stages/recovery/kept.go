@@ -16,6 +16,8 @@ type keptState struct {
 	height uint64 // at which it can be read; zero if none is kept
 	head   chain.Ref
 
+	unlinked bool // the saved headers do not show whether that head is on the final chain
+
 	// The store's record of checked roots may lag. If set, these are what the state shows: a final height up
 	// to which they have been checked, the lowest of those blocks that was never saved, and the last one checked.
 	applied, lacksFrom uint64
@@ -68,6 +70,7 @@ func (r *Recovery) noteKept(k keptState) {
 
 // fetchBeside has a snapshot begin beside a state that can be read only at a height above finality. Without room
 // for both, that state waits on. It reports false, and changes nothing, if the node could use no peer's state.
+// If only missing headers stand in the way of that, the state waits for them or for finality.
 func (s *search) fetchBeside(height uint64) (_ point, ok bool, err error) {
 	if !s.needsSnapshot || s.beside { // it has read all its blocks or is offline, or this is itself the download
 		return point{}, false, nil
@@ -75,7 +78,7 @@ func (s *search) fetchBeside(height uint64) (_ point, ok bool, err error) {
 	kept, err := s.describeKept(height)
 	s.checkedHeight = max(s.checkedHeight, kept.applied)
 	if err != nil || (!s.mayMoveBase && s.progress.Final[0].Last > s.checkedHeight) {
-		return point{}, false, err
+		return point{awaitsHead: height}, kept.unlinked, err
 	}
 	if lacking, err := s.state.KeepIfRoom(); err != nil || lacking > 0 {
 		return point{awaitsHead: height, lackingBytes: lacking}, true, err
@@ -93,7 +96,7 @@ func (s *search) describeKept(height uint64) (keptState, error) {
 		return k, nil
 	}
 	below, err := walkDown(s.ctx, s.store, head, run.Last, func(blockstore.Entry) error { return nil })
-	if storage.IsDamage(err) {
+	if k.unlinked = storage.IsDamage(err); k.unlinked {
 		return k, nil
 	} else if err != nil || below.Hash != run.Hash {
 		return k, err

@@ -96,6 +96,7 @@ func New(s *stage.Shared, f *finality.Tracker, h *history.History, hs *headers.S
 // Resume looks for the recovery point at the start, and blocks while it does.
 func (r *Recovery) Resume() {
 	r.reportMissingState(r.saver.Durable())
+	r.findLeftDamage()
 	if err := r.state.Damage(); err != nil && r.state.Oldest() > r.saver.FinalRun().Last {
 		r.StateDamaged(err) // now, or the search would undo the blocks at which peers can still supply what is lost
 	}

@@ -174,12 +174,13 @@ func (s *search) undoUnvouched() (point, error) {
 	return s.undoLastBlock()
 }
 
-// lastFinalAncestor is the highest height at which the state's chain is the final one.
+// lastFinalAncestor is the highest height at which the state's chain is the final one. Damage to the history below that does not hide it.
+// After any higher up, the result may be a height at which the state cannot be read.
 func (s *search) lastFinalAncestor(at chain.Ref) (_ uint64, err error) {
 	run := s.progress.Final[0]
 	differs := func(height uint64) bool {
 		own, stateErr := s.state.Ancestor(at, height)
-		if errors.Is(stateErr, statedb.ErrNotRetained) { // it forgets only what is final
+		if errors.Is(stateErr, statedb.ErrNotRetained) || errors.Is(stateErr, statedb.ErrCorrupt) { // it forgets only what is final
 			return false
 		}
 		final, storeErr := s.finalHeader(height)
@@ -255,13 +256,25 @@ func (s *search) undoUnsaved() error {
 	return err
 }
 
-// clearForSnapshot sets the state aside, and drops an import that could not be
+// clearForSnapshot sets the state aside, and leaves an import that could not be
 // finished without the block above a height.
 func (s *search) clearForSnapshot(height uint64) error {
 	if err := s.state.KeepAside(); err != nil {
 		return err
 	}
+	return s.leaveImport(height)
+}
+
+// leaveImport gives up any import that needs the block above a height. What was salvaged
+// from the node's own state stays beside the next one, as a sound state would, if there is room.
+func (s *search) leaveImport(height uint64) error {
 	imported, importing := s.state.Importing()
+	if importing && imported.Lowest <= height && imported.Salvaged {
+		if _, err := s.state.KeepIfRoom(); err != nil {
+			return err
+		}
+		imported, importing = s.state.Importing()
+	}
 	if importing && imported.Lowest <= height {
 		return s.discard(discard.Stranded(imported.Lowest))
 	}
@@ -288,11 +301,11 @@ func (s *search) locate() (p point, err error) {
 	}
 	imported, importing := s.state.Importing()
 	if importing && imported.Lowest < run.First { // it began before a skip
-		importing = false
 		p.snapshot = &snapshot.Start{}
-		if err := s.discard(discard.Stranded(imported.Lowest)); err != nil {
+		if err := s.leaveImport(run.First - 1); err != nil {
 			return p, err
 		}
+		imported, importing = s.state.Importing()
 	}
 	if importing && run.Last < imported.Highest && (imported.Highest <= s.checkedHeight || s.takeBack) { // see SalvageOffline
 		if !s.waited {

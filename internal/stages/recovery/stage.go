@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // Step finds a state that has been lost, gives up one that cannot go on, and lets the store drop what no recovery needs.
@@ -28,6 +29,21 @@ func (r *Recovery) replayFloor() uint64 {
 		return min(r.applier.ReplayFloor(), base.Height-1) // the next start will judge it
 	}
 	return r.applier.ReplayFloor()
+}
+
+// Record keeps a tool's note of damage until that has been repaired.
+func (r *Recovery) Record(p *blockstore.Progress) {
+	if left := r.saver.Durable().LeftDamage; left != nil && (r.state.Damage() != nil || !r.head.HasState()) {
+		p.LeftDamage = left
+	}
+}
+
+// findLeftDamage reads where that note says. The state records what it meets, and is then repaired as usual.
+func (r *Recovery) findLeftDamage() {
+	if part := r.saver.Durable().LeftDamage; part != nil {
+		_ = r.state.CheckHistory(r.state.Oldest())
+		_, _ = r.state.Export(r.state.Head(), *part, proof.MaxChunkBytes)
+	}
 }
 
 // Report adds what a state that cannot be used is waiting for.

@@ -211,6 +211,8 @@ func (s *Syncer) describe() string {
 		return fmt.Sprintf("it has fetched the state, and keeps the damaged one until it has the blocks up to %d, or a certificate there", d.heldFor)
 	case d.wait.began && !d.wait.passedOver && s.complete():
 		return s.describeWait()
+	case len(d.Missing) == 0 && !s.history.MayMoveBase() && s.saver.WholeHeight()+1 < s.history.Kept().From:
+		return "rolling its state forward with old blocks, which it must fetch; with a --checkpoint it would fetch the state if they do not come"
 	case len(d.Missing) == 0:
 		return "rolling the fetched state forward"
 	case s.config.Seed > 0:

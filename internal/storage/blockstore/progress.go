@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // Progress is what a node has learnt that the blocks themselves do not show.
@@ -62,6 +63,8 @@ type Progress struct {
 	Ceiling uint64 `json:",omitempty"`
 	// StateHistory is the setting that the node was last run with, which the tools go by. It is nil if an earlier version ran last.
 	StateHistory *uint64 `json:",omitempty"`
+	// LeftDamage has a start read the state's history and this part of its keys. A tool has found damage in either, and left it.
+	LeftDamage *proof.Prefix `json:",omitempty"`
 	// Recorded is the sequence number that the head record had before this was saved.
 	Recorded uint64 `json:",omitempty"`
 

@@ -37,6 +37,7 @@ type FS struct {
 	fences  bool
 	control atomic.Pointer[string] // the file that last showed the disk to answer
 	met     atomic.Pointer[error]  // the first outage
+	bad     atomic.Bool            // see MetBadSector
 }
 
 // Watch has reads fail with Err while none of the files in a directory can be read.
@@ -54,7 +55,10 @@ func confirm[T any](f *FS, read func() (T, error)) (T, error) {
 	}
 	if f.answers() {
 		result, err = read()
-		return result, AsEIO(err)
+		if err = AsEIO(err); errors.Is(err, syscall.EIO) {
+			f.bad.Store(true)
+		}
+		return result, err
 	}
 	out := fmt.Errorf("%w in %s (%v); nothing has been given up for that", Err, f.dir, err)
 	f.met.CompareAndSwap(nil, &out)
@@ -151,6 +155,9 @@ func (f *FS) Met() error {
 	}
 	return nil
 }
+
+// MetBadSector reports whether any read has failed with EIO.
+func (f *FS) MetBadSector() bool { return f.bad.Load() }
 
 func (f *FS) fence() error {
 	if !f.fences {

@@ -1,0 +1,220 @@
+package stages_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+// These tests are of the cases in which a node might empty a state before it has checked another.
+
+func TestAnArchiveThatEmptiesItsStateNeedsNoPeerAndTakesNothingBackAtAnyPowerCut(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	first, tip := archive(t, 10)
+	first.removeAll(".history")
+	var cuts []cut
+	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+	finish := func(n *node) {
+		n.damaged = true
+		n.mustBoot()
+		n.mustNotAnswerBelow(tip)
+		n.pass(time.Minute)
+		n.wantState(tip)
+		n.wantBaseZero()
+		n.checkKept(first.promises)
+	}
+	if finish(first); !strings.Contains(first.log.String(), "the state is given up") {
+		t.Fatal("it has not replayed")
+	}
+	for _, c := range cuts {
+		finish(newNode(t, first.world, c.fs, first.config))
+	}
+}
+
+func TestAnArchiveReadsItsBlocksBeforeItGivesUpAStateThatItCouldNotSalvage(t *testing.T) {
+	t.Parallel()
+	for _, bad := range []uint64{0, 5, 58} {
+		n, tip := archive(t, 10)
+		if bad > 0 {
+			n.spoilBlock(tip.at(bad))
+		}
+		n.salvageErr = statedb.ErrCorrupt
+		keys := n.spoilValues(tip, 1)
+		n.mustBoot()
+		n.wantRefused(keys)
+		n.pass(time.Minute)
+		if n.state.Head() != tip.ref() || (n.fatal != nil) != (bad > 0) {
+			t.Errorf("with block %d bad, the state is at %s, and the node has stopped with %v", bad, n.state.Head(), n.fatal)
+		}
+	}
+}
+
+// strandedSalvage has taken a lost part from a peer that withholds the blocks up to that, and has skipped ahead.
+func strandedSalvage(t *testing.T, prepare func(*node)) (n, from *node, tip *block) {
+	n, _, head := pruned(t, 30)
+	n.certify(head)
+	n.stop()
+	keys := n.spoilValues(head, 1)
+	tip = n.world.grow(head, 100, everyTwoSeconds)
+	from, n.firstBlock = source(t, n.world, tip), 120
+	prepare(n)
+	n.mustBoot()
+	n.wantRefused(keys)
+	n.certify(tip.at(130))
+	n.supply(from, tip, 10*time.Second)
+	if n.hear(tip, 2*time.Minute); !n.Status().Snapshot || n.Status().SnapshotShare > 0 {
+		t.Fatalf("it has not skipped, and is %s", n.Status().Reason)
+	}
+	return n, from, tip
+}
+
+func TestASkipKeepsWhatWasSalvagedUntilTheNewRootIsChecked(t *testing.T) {
+	t.Parallel()
+	n, _, tip := strandedSalvage(t, func(*node) {})
+	n.stop()
+	n.firstBlock = 0
+	n.mustBoot()
+	n.hear(tip, 20*time.Second)
+	n.wantState(tip)
+}
+
+func TestASkipBesideASalvageGoesOnAfterARestart(t *testing.T) {
+	t.Parallel()
+	n, from, tip := strandedSalvage(t, func(*node) {})
+	n.serveChunk(from)
+	n.serveChunk(from)
+	n.stop()
+	n.mustBoot()
+	if fetched := n.supply(from, tip, 3*time.Minute); fetched > stateBytes(tip)*2/3 {
+		t.Errorf("it has fetched %d of %d bytes", fetched, stateBytes(tip))
+	}
+	n.wantState(tip)
+}
+
+func TestASkipTakesTheRoomOfASalvageIfThereIsNoOther(t *testing.T) {
+	t.Parallel()
+	n, from, tip := strandedSalvage(t, func(n *node) { n.fs = nearlyFull{n.fs} })
+	n.supply(from, tip, 20*time.Second)
+	n.wantState(tip)
+}
+
+func TestAPowerCutAnywhereInASkipBesideASalvageEndsInTheRightState(t *testing.T) {
+	testmark.Long(t)
+	t.Parallel()
+	var cuts []cut
+	first, from, tip := strandedSalvage(t, func(n *node) { cutEverywhere(n, n.fs.(*vfs.MemFS), new(int), &cuts) })
+	first.supply(from, tip, 10*time.Second)
+	first.wantState(tip)
+	for _, c := range cuts {
+		n := newNode(t, first.world, c.fs, first.config)
+		n.damaged, n.firstBlock = true, first.firstBlock
+		n.mustBoot()
+		n.certify(tip.at(130))
+		n.supply(from, tip, 3*time.Minute)
+		n.wantState(tip)
+	}
+}
+
+// withAnOlderState is pruned and at block 140, but its state has come back from block 80. Its peers have the blocks from 60. It is stopped.
+func withAnOlderState(t *testing.T, damaged bool) (n, from *node, tip *block) {
+	n, from, tip = prunedFromGenesis(t, func(w *world, head *block) *block { return w.grow(head, 80, everyTwoSeconds) })
+	older := n.snapshotOfDisk()
+	n.mustBoot()
+	for _, b := range tip.at(140).after(80) {
+		n.push(b)
+		n.certify(b)
+		flush(n)
+	}
+	n.stop()
+	n.loseState()
+	if n.putBack(older, "state"); damaged {
+		n.cutShort(repairBugFiles(n, "state", ".extents")[0])
+	}
+	n.firstBlock = 60
+	return n, from, tip
+}
+
+func TestAnOlderStateKeepsItsSoundPartsThoughItsNextBlocksArePruned(t *testing.T) {
+	t.Parallel()
+	n, from, tip := withAnOlderState(t, true)
+	n.mustBoot()
+	n.certify(tip.at(150))
+	if fetched := n.supply(from, tip, time.Minute); fetched == 0 || fetched > stateBytes(tip)/8 {
+		t.Errorf("it has fetched %d of %d bytes", fetched, stateBytes(tip))
+	}
+	n.wantState(tip)
+	n.wantBaseZero()
+}
+
+func TestARepairThatWaitsForPrunedBlocksSaysThatACheckpointWouldEndThat(t *testing.T) {
+	t.Parallel()
+	n, from, tip := withAnOlderState(t, true)
+	n.firstBlock = 130
+	n.mustBoot()
+	n.certify(tip.at(150))
+	if n.supply(from, tip, time.Minute); !strings.Contains(n.Status().Reason, "--checkpoint") {
+		t.Errorf("it says %q", n.Status().Reason)
+	}
+	n.stop()
+	n.config.Checkpoint = tip.at(150).ref()
+	n.mustBoot()
+	n.supply(from, tip, 2*time.Minute)
+	n.wantState(tip)
+}
+
+func TestWithACheckpointDamageAddsNothingToTheCostOfAStateWhoseNextBlocksArePruned(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	cost := func(damaged bool) (fetchedBytes int) {
+		n, from, tip := withAnOlderState(t, damaged)
+		n.config.Checkpoint = tip.at(10).ref()
+		n.mustBoot()
+		n.certify(tip.at(150))
+		fetchedBytes = n.supply(from, tip, 10*time.Second)
+		n.wantState(tip)
+		return fetchedBytes
+	}
+	if damaged, sound := cost(true), cost(false); damaged > sound {
+		t.Errorf("it has fetched %d bytes, and %d for a sound state", damaged, sound)
+	}
+}
+
+// withoutHistoryOrBlocks is pruned, has no checkpoint, and has been at block 80. Block 75 is final.
+func withoutHistoryOrBlocks(t *testing.T) (n, from *node, tip *block) {
+	n, from, tip = prunedFromGenesis(t, goesOn)
+	n.removeAll(".history")
+	n.lose("blocks")
+	n.firstBlock = 60
+	n.mustBoot()
+	n.certify(tip.at(75))
+	return n, from, tip
+}
+
+func TestANodeThatHasLostItsBlocksDoesNotEmptyItsStateToReplayThem(t *testing.T) {
+	t.Parallel()
+	n, _, tip := withoutHistoryOrBlocks(t)
+	n.hear(tip.at(80), 3*time.Minute)
+	n.certify(tip.at(90))
+	n.hear(tip, time.Minute)
+	n.wantState(tip)
+}
+
+func TestAStateWhoseHeadersAreMissingWaitsForThemOrForFinality(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	for _, finalityStalls := range []bool{false, true} {
+		n, from, tip := withoutHistoryOrBlocks(t)
+		if n.supply(from, tip.at(78), 3*time.Minute); !finalityStalls {
+			n.certify(tip.at(90))
+		}
+		n.supply(from, tip, 3*time.Minute)
+		n.wantState(tip)
+		n.wantBaseZero()
+	}
+}
