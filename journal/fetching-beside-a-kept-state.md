@@ -19,10 +19,10 @@ The last had been put off because it needs room for two states. That was the wro
 ## The design
 
 The download goes into `incoming/`, as that of a skip does, so nothing new is on disk. Once saved finality reaches the old head's height, the node opens the old state again and searches it as a restart would.
-If that head is final, the state is repaired and the download deleted. If it is ruled out, the old state is emptied and the download goes on.
+If that head is final, the state is repaired and the download deleted. If it is ruled out, [its diffs may lead back to the fork](bugs/B1856-losing-branch-without-history.md). If not, the old state is emptied and the download goes on.
 
 A state whose history is damaged only in part is treated alike. A salvage below its head would give up, with the first chunk, parts that are sound at the head. That costs a whole download where a part would have done, but only after finality has been awaited for as long as that takes.
 
 ## What it leaves out
 
-A node without a checkpoint can use no peer's state unless its saved headers or its record show that it had checked the finalized block. If some are missing, [it waits](bugs/B1851-state-emptied-for-missing-headers.md). If they show that its head has lost, it empties the state and replays.
+A node without a checkpoint can use no peer's state unless its saved headers or its record show that it had checked the finalized block. If some are missing, [it waits](bugs/B1851-state-emptied-for-missing-headers.md). If they show that its head has lost, and the diffs do not lead back, it empties the state and replays.

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/stages/recovery"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -18,7 +20,7 @@ import (
 // withoutHistory runs a test on stopped nodes that have lost their history, ten blocks above finality.
 func withoutHistory(t *testing.T, test func(t *testing.T, n, from *node, head *block)) {
 	t.Parallel()
-	for _, kind := range []string{"with a checkpoint", "with none", "with none, and repaired offline"} {
+	for _, kind := range []string{"with a checkpoint", "with none", "with none, and repaired offline", "with none, and salvaged at its head"} {
 		t.Run(kind, func(t *testing.T) {
 			var n, from *node
 			var head *block
@@ -33,6 +35,16 @@ func withoutHistory(t *testing.T, test func(t *testing.T, n, from *node, head *b
 			if strings.HasSuffix(kind, "offline") {
 				n.mustBoot()
 				if err := recovery.SalvageOffline(t.Context(), n.store, n.state, n.world.genesis.Header, n.store.Progress()); err != nil {
+					t.Fatal(err)
+				}
+				n.stop()
+			}
+			if strings.HasSuffix(kind, "head") { // as the tool of 3a3940b7 does
+				n.mustBoot()
+				p := n.store.Progress()
+				p.Checked = head.ref()
+				_, err := n.state.Salvage(t.Context(), head.Header.Height, statedb.Each())
+				if err = errors.Join(err, n.store.Commit(&blockstore.Batch{Progress: &p}), n.state.CommitSalvage()); err != nil {
 					t.Fatal(err)
 				}
 				n.stop()

@@ -25,6 +25,14 @@ func (d *OnDisk) Salvage(ctx context.Context, height uint64, saved statedb.Block
 	return d.salvage.Progress, nil
 }
 
+// UndoSalvage implements State.
+func (d *OnDisk) UndoSalvage(ctx context.Context, fork statedb.Fork, saved statedb.Blocks) error {
+	if err := d.salvage.Undo(ctx, fork, saved); err != nil {
+		return err
+	}
+	return d.CommitSalvage()
+}
+
 // CommitSalvage gives up the damaged state for what Salvage has kept of it, if that is still to be done.
 func (d *OnDisk) CommitSalvage() error {
 	salvage := d.salvage

@@ -100,6 +100,8 @@ type State interface {
 	// Salvage is statedb's, and says how far the import would have come. The next Import, Refill,
 	// FinishImport or SetAside commits it. Until then the state is as it was.
 	Salvage(ctx context.Context, height uint64, saved statedb.Blocks) (statedb.Progress, error)
+	// UndoSalvage takes a salvage of the head back to a fork. It commits that at once, as a restart would not know the way.
+	UndoSalvage(ctx context.Context, fork statedb.Fork, saved statedb.Blocks) error
 	Refill() error
 	UndoRefill(ctx context.Context) error
 	FinishImportBelow(ctx context.Context, blocks, saved statedb.Blocks, end statedb.Block, base chain.Ref) (finished bool, _ error)

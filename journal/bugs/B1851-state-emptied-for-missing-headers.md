@@ -15,7 +15,7 @@ It keeps the state, and looks again after each wait. The headers, or any certifi
 
 ## Tests
 
-`TestAStateWhoseHeadersAreMissingWaitsForThemOrForFinality` failed before this fix and [B1850](B1850-state-emptied-for-unread-blocks.md)'s. 150 seeds of each `TestHarmedStates` test pass with it.
+`TestAStateWhoseHeadersAreMissingWaitsForThemOrForFinality` failed without the fix. 150 seeds of each `TestHarmedStates` test pass with it.
 
 ## Cost
 

@@ -13,8 +13,8 @@ The node commits a salvage only at a final block, and only once a lost part has 
 
 ## Fix
 
-The tool leaves the state as it is if some of a damaged history can still be read, or if a read error may be hiding anything. It saves where the damage is, in an optional field of the block store's progress.
-The next start reads there, and so begins the usual repair. A snapshot in `incoming/` is left alone after a read error too.
+The tool leaves the state as it is if its history is damaged, or if a read error may be hiding anything. It saves where the damage is, in an optional field of the block store's progress.
+The next start reads there, and so begins the usual repair. A snapshot in `incoming/` is left alone after a read error too. Only a state that has applied an invalid block is still cut down at its head.
 
 The first test then showed a sibling in the node. Its search for the fork gave up at a damaged record below the fork, which the way back does not need, and the state was emptied. It now passes over those.
 

@@ -201,6 +201,11 @@ func (s *State) Salvage(context.Context, uint64, statedb.Blocks) (statedb.Progre
 	return statedb.Progress{}, errNoSnapshots
 }
 
+// UndoSalvage always fails.
+func (s *State) UndoSalvage(context.Context, statedb.Fork, statedb.Blocks) error {
+	return errNoSnapshots
+}
+
 // Refill always fails.
 func (s *State) Refill() error { return errNoSnapshots }
 

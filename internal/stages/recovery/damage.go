@@ -108,6 +108,11 @@ func (s *search) planSalvage() (p point, err error) {
 		return point{at: oldest, ahead: true, damaged: true}, nil
 	}
 	at, whole, err := s.salvageBlock()
+	var fork *statedb.Fork
+	if err == nil && at == nil && !whole {
+		at, fork, err = s.findFork()
+		whole = fork != nil
+	}
 	if err != nil {
 		return p, err
 	}
@@ -143,7 +148,7 @@ func (s *search) planSalvage() (p point, err error) {
 	}
 	p.root = at
 	p.snapshot = &snapshot.Start{
-		Rooted: true, Damaged: true, Replayable: s.isArchive() && p.lacksFrom == 0, Imported: statedb.Progress{Lowest: at.Height, Highest: at.Height},
+		Rooted: true, Damaged: true, Fork: fork, Replayable: s.isArchive() && p.lacksFrom == 0, Imported: statedb.Progress{Lowest: at.Height, Highest: at.Height},
 	}
 	return p, nil
 }
@@ -234,8 +239,8 @@ func (s *search) asideAbove(height uint64) *chain.Header {
 }
 
 // SalvageOffline is the first step of a repair, for a node that is not running: the state that it leaves is sound,
-// and the node finishes it. One that has no history left is kept at its head, which must then become final.
-// But a reorg may need a part of the history, and read errors may pass. A state with either is left as it is, with a note for the node.
+// and the node finishes it. But with a damaged history it depends on finality what is sound, and read errors may pass.
+// In those cases the state is left as it is, with a note for the node.
 func SalvageOffline(ctx context.Context, store storage.Store, st *storage.OnDisk, genesis *chain.Header, p blockstore.Progress) error {
 	s := search{ctx: ctx, store: store, state: st, genesis: genesis, progress: p, log: slog.New(slog.DiscardHandler)}
 	imported, importing := st.Importing()
@@ -252,10 +257,10 @@ func SalvageOffline(ctx context.Context, store storage.Store, st *storage.OnDisk
 			return s.discard(discard.NoFinalBlock())
 		case whole:
 			height = at.Height
-		case at != nil || s.canStepBack() || st.MetReadError():
-			return s.leaveToNode(proof.Prefix{})
+		case s.hasAppliedInvalid():
+			height = st.Head().Height // so that no state is left at such a block
 		default:
-			height = st.Head().Height
+			return s.leaveToNode(proof.Prefix{})
 		}
 		if err := s.recordChecked(height); err != nil {
 			return err
@@ -271,16 +276,20 @@ func SalvageOffline(ctx context.Context, store storage.Store, st *storage.OnDisk
 	return st.CommitSalvage()
 }
 
+// hasAppliedInvalid reports that the saved headers of the state's chain above finality include one that is marked so.
+func (s *search) hasAppliedInvalid() (invalid bool) {
+	_, _ = walkDown(s.ctx, s.store, s.state.Head(), s.progress.Final[0].Last, func(e blockstore.Entry) error {
+		invalid = invalid || e.Parts.Has(blockstore.Invalid)
+		return nil
+	})
+	return invalid
+}
+
 // leaveToNode saves where the node is to look for the damage; see findLeftDamage.
 func (s *search) leaveToNode(part proof.Prefix) error {
 	p := s.progress
 	p.LeftDamage = &part
 	return s.store.Commit(&blockstore.Batch{Progress: &p})
-}
-
-func (s *search) canStepBack() bool {
-	_, err := s.state.Ancestor(s.state.Head(), s.state.Head().Height-1)
-	return err == nil
 }
 
 // recordChecked saves that the state has checked the roots up to a height, which it will no longer show as an import.

@@ -307,7 +307,7 @@ func (s *search) locate() (p point, err error) {
 		}
 		imported, importing = s.state.Importing()
 	}
-	if importing && run.Last < imported.Highest && (imported.Highest <= s.checkedHeight || s.takeBack) { // see SalvageOffline
+	if importing && run.Last < imported.Highest && (imported.Highest <= s.checkedHeight || s.takeBack) { // see SalvageOffline; an earlier release's did so for any lost history
 		if !s.waited {
 			return point{awaitsHead: imported.Highest}, nil
 		}

@@ -55,12 +55,17 @@ func (s *Syncer) keepSoundParts(d *download) {
 	var progress statedb.Progress
 	var err error
 	s.loop.DoState(machine.Cost{ReadBytes: int(bytes), CodedBytes: int(bytes)}, func() {
-		progress, err = s.state.Salvage(s.loop.Context(), d.Highest, saved)
+		if d.fork == nil {
+			progress, err = s.state.Salvage(s.loop.Context(), d.Highest, saved)
+		} else if _, err = s.state.Salvage(s.loop.Context(), s.state.Head().Height, saved); err == nil {
+			err = s.state.UndoSalvage(s.loop.Context(), *d.fork, saved)
+			progress, _ = s.state.Importing()
+		}
 	}, func() {
 		if d.salvageFailed = err != nil; !s.loop.Succeeded(err) {
 			return
 		}
-		d.Progress, d.unchecked = progress, false
+		d.Progress, d.unchecked, d.salvaging, d.fork = progress, false, d.fork == nil, nil
 		s.counters.Salvages++
 		s.loop.Log.Info("the sound parts of the damaged state are kept", "height", d.Highest, "share", d.share(), "lost_parts", len(d.Missing))
 	})

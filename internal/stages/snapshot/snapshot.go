@@ -93,6 +93,7 @@ type download struct {
 	salvaging     bool    // it is of a damaged state, which has not been given up yet; see salvage.go
 	unchecked     bool    // which of its parts are sound is not known yet
 	salvageFailed bool
+	fork          *statedb.Fork  // see Start
 	importing     []proof.Prefix // verified, and on their way into the state
 	unsaved       unsaved
 }
@@ -113,6 +114,8 @@ type Start struct {
 	Imported statedb.Progress
 	// Damaged says that the state, whole or imported, is to be salvaged at Imported.Highest first.
 	Damaged bool
+	// Fork, if set, is the way there, for a state that can be read only at its head.
+	Fork *statedb.Fork
 	// Replayable says that the node had checked every root up to Imported.Highest, and could replay
 	// its own blocks. Those supply what is missing.
 	Replayable bool
@@ -122,7 +125,7 @@ type Start struct {
 
 // Begin starts a snapshot, or resumes one.
 func (s *Syncer) Begin(from Start) {
-	d := &download{Progress: from.Imported, floor: s.tree.Root().Height, above: from.Above}
+	d := &download{Progress: from.Imported, floor: s.tree.Root().Height, above: from.Above, fork: from.Fork}
 	// If the node has had a state, what is imported below the checkpoint may all have been salvaged from it.
 	maybeSalvaged := s.history.CheckedHeight() > 0 && from.Imported.Highest < s.finality.Checkpoint().Height
 	d.anchored = from.Rooted && !from.Damaged && !maybeSalvaged

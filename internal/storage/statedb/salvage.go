@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"math/bits"
@@ -289,17 +290,21 @@ func (s *salvager) findLost(v *version, saved Blocks) (*version, error) {
 			return nil, err
 		}
 	}
-	// Each hole is a request to a peer, so the keys of one bucket share the smallest that covers them.
+	s.holes = append(s.holes, holesFor(maps.Values(s.lost))...)
+	return v, nil
+}
+
+// holesFor covers some keys, in any order. Each hole is a request to a peer, so the keys of one bucket share the smallest that covers them.
+func holesFor(lost iter.Seq[lostKey]) []proof.Prefix {
 	holes := map[proof.Prefix]proof.Prefix{}
-	for _, key := range s.lost {
+	for key := range lost {
 		hole := proof.Prefix{Bits: key.bits, Len: proof.MaxPrefixBits}
 		if other, ok := holes[key.bucket]; ok {
 			hole = covering(hole, other)
 		}
 		holes[key.bucket] = hole
 	}
-	s.holes = slices.AppendSeq(s.holes, maps.Values(holes))
-	return v, nil
+	return slices.Collect(maps.Values(holes))
 }
 
 func (s *salvager) isLost(leaf chain.Hash) bool {

@@ -1,0 +1,68 @@
+package recovery
+
+import (
+	"cmp"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+)
+
+// A state that has lost its history may be on a branch that loses. It then differs from
+// the state at the fork only in the keys that the branch wrote, and its diffs name those.
+
+// maxWrittenBytes bounds the memory for those keys, each of which takes keyOverheadBytes more than its length.
+const maxWrittenBytes, keyOverheadBytes = 8 << 20, 64
+
+// findFork walks from the state's head down to the final chain. It returns nil unless finality has
+// ruled that head out, and also if a block on the way is gone, or they have written too much.
+func (s *search) findFork() (*chain.Header, *statedb.Fork, error) {
+	written, bytes, run := map[string]bool{}, 0, s.progress.Final[0]
+	if below, err := walkDown(s.ctx, s.store, s.state.Head(), run.Last, func(blockstore.Entry) error { return nil }); err == nil && below.Hash == run.Hash {
+		return nil, nil, nil // without reading any diff
+	}
+	for at := s.state.Head(); at.Hash != run.Hash && at.Height >= max(s.state.Oldest(), run.First, 1) && bytes <= maxWrittenBytes; {
+		if at.Height < run.Last {
+			final, err := s.finalHeader(at.Height)
+			if err != nil {
+				return nil, nil, err
+			}
+			if final.Ref() == at {
+				return final, &statedb.Fork{Height: at.Height, Root: final.StateRoot, Written: written}, nil
+			}
+		}
+		b, err := s.losingBlock(at)
+		if err = cmp.Or(err, s.ctx.Err()); b == nil || err != nil {
+			return nil, nil, err
+		}
+		for w := range b.Diff.Writes() {
+			if !written[string(w.Key)] {
+				written[string(w.Key)], bytes = true, bytes+len(w.Key)+keyOverheadBytes
+			}
+		}
+		at = b.Header.ParentRef()
+	}
+	return nil, nil, nil
+}
+
+// losingBlock reads the header and the diff of a block that finality may have discarded. It returns nil if either is gone.
+func (s *search) losingBlock(at chain.Ref) (b *chain.Block, _ error) {
+	line, err := storage.ReadLine(s.store, at, at.Height)
+	if err == nil {
+		b, err = storage.ReadBlock(s.store, line[0].Header, blockstore.Diff)
+	}
+	if storage.IsDamage(err) {
+		b = new(chain.Block)
+		if b.Header, err = s.store.DiscardedHeader(at); err == nil {
+			b.Diff, err = s.store.DiscardedDiff(at)
+		}
+	}
+	switch {
+	case err != nil && !storage.IsGone(err):
+		return nil, err
+	case err != nil || b.Header.Ref() != at || b.Diff.Hash() != b.Header.DiffHash:
+		return nil, nil
+	}
+	return b, nil
+}
