@@ -15,6 +15,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1900](bugs/B1900-geth-revives-a-cancelled-payment.md) | If a reorg of over 64 blocks removes a recent cancellation, and `tessel-engine` restarts, it can send the cancelled payment. geth's `--txpool.nolocals` avoids that. | partly open | docs/execution-clients.md |
 | [B1905](bugs/B1905-restart-just-after-a-deep-reorg.md) | If `tessel-engine` is killed within seconds of a reorg of over 64 blocks, it neither sends the removed payments again nor counts them in pending nonces. | partly open | docs/execution-clients.md |
 | [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the whole chain, if an old value that it has lost is overwritten before its repair. | partly open | 2: P13, P18 |
+| [B1856](bugs/B1856-losing-branch-without-history.md) | A state that has lost its history is emptied if a reorg removes its last blocks, and those are gone too or wrote more than about 80,000 keys. | partly open | 2: P13 |
 | [B1177](bugs/B1177-damage-that-costs-sound-state.md) | If the same bytes are bad in both copies of the state's pages, sound keys below them may have to be fetched too. | partly open | 2: P13 |
 | [B1136](bugs/B1136-wrong-checkpoint-costs-the-directory.md) | A node that has applied a losing branch under a wrong `--checkpoint` needs an empty directory. | partly open | P69 |
 | [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
@@ -58,10 +59,8 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 ## Not yet settled
 
 - A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. A reading of `Close` found no cause. It waits without a limit for the disk, and for Raft's goroutines, of which one could hang if a write failed during `Close` itself. A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
-- One bad header above finality, if it is met at a start, has a node unwind a sound state to that height and apply the blocks again. P9 allows that, but in a long stall it cost five minutes of refusals.
 - In one catch-up amid a stall of 1.8 million blocks, a node of 32 MiB slowed from 4,200 blocks a second to 400.
 - Go's race detector can crash under `synctest` ([B1623](bugs/B1623-race-detector-crashes.md)). Only the tests that use `testmark.OnFakeClock` guard against that.
-- Refusals for damage name the file to public callers.
 - Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Two dials that cross are the likely cause, but it did not show in 92 more runs.
 - Seen only in simulation, with no test yet: liars undo much of what [B766](bugs/B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.
 - One real run of three of [B561](bugs/B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.

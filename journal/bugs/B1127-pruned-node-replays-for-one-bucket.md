@@ -37,6 +37,8 @@ A lost `.extents` file is thousands of such chances. The earlier store could wor
 
 The hash of a lone entry is of no use if its key is lost too. Any key of the group gives the same root with it, so the node could not tell a block that replaces the key from an invalid one that adds a neighbour and drops it (P3).
 
+A single flipped bit could be found by trying each, and the group's hash would prove it. That was not tried: it does nothing for a lost sector, and the many tests that flip a bit would no longer reach the repair.
+
 The repair also gives up beyond 4,096 lost values or 1 MiB of replaced ones, if the block that replaces a lost value is more than 32,768 blocks on, or if that value's page overflows first.
 
 ## Tests

@@ -32,6 +32,8 @@ So those buckets can be read, but cannot be shown to be current.
 That was tried. Two states of 3,000 keys each deleted another key in a final block. Their buckets, values and history were then the same in all 764,998 bytes.
 Only the subtree's hash tells them apart, so a repair would have to try every set of keys that may have been deleted: some 10^28 for ten of 3,000.
 
+Nothing was tried for the other two cases. Each needs a guess to be checked against its own subtree's hash at the final block, where the salvage knows only the root.
+
 Correcting the record from its checksum was tried too. It finds one flipped bit, which would pass the test below, but can do nothing for a lost sector.
 And it is not safe. In a record of 1 MiB with 64 bad bytes, it took the damage for one bit in 43 of 20,000 tries. A page's addresses have no other check, so the node would then trust a wrong record. It was left out.
 

@@ -647,6 +647,13 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1825](B1825-new-leader-proves-old-finality.md) | A new leader whose node was cut off let a node go live with old finality | fixed |
 | [B1826](B1826-mixed-group-at-a-rotation.md) | A half-upgraded group confirmed blocks of a key that only a minority listed | partly open |
 | [B1827](B1827-final-branch-below-the-journal.md) | A group stopped for good when finality chose a branch from before its journal | partly open |
+| [B1850](B1850-state-emptied-for-unread-blocks.md) | A state was emptied for a replay of blocks that were damaged or gone | fixed |
+| [B1851](B1851-state-emptied-for-missing-headers.md) | A node without a checkpoint emptied its state because some headers were missing | fixed |
+| [B1852](B1852-stranded-state-emptied.md) | A damaged state was emptied for want of blocks, where a sound one was kept | fixed |
+| [B1853](B1853-offline-repair-gives-up-too-early.md) | `db check --repair` gave up sound parts that the node would have kept | fixed |
+| [B1854](B1854-refusals-name-the-file.md) | A refusal for damage told any caller the file's path | fixed |
+| [B1855](B1855-deleted-draft-leaves-key-readable.md) | If the draft of `node.key` was deleted, the key could be saved readable by everyone | fixed |
+| [B1856](B1856-losing-branch-without-history.md) | A state that has lost its history can be emptied if its last blocks lose | partly open |
 | [B1880](B1880-full-block-outlasts-its-chunks.md) | One full block behind a thin publisher held every node back for nearly a minute | partly open |
 | [B1900](B1900-geth-revives-a-cancelled-payment.md) | After a deep reorg geth revived a cancelled payment, and `tessel-engine` sent it | partly open |
 | [B1901](B1901-removed-backlog-starves-resends.md) | A backlog of removed transactions held up wallets' resends for 30 s | fixed |
