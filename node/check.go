@@ -7,6 +7,8 @@ import (
 	"net"
 	"strconv"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/ops/forward"
@@ -23,6 +25,14 @@ type settingError struct {
 func (e settingError) Setting() string { return e.flag }
 func (e settingError) Unwrap() error   { return e.error }
 
+// mostMemoryBytes is the largest budget that a node starts with. The state reserves about a fiftieth of the budget
+// at once, and the program crashes if the system denies that, as it may once that is more than the machine has.
+func mostMemoryBytes() uint64 {
+	const timesTheMachine, unknownMachineBytes = 32, 1 << 40
+	machine, _ := memlimit.FromSystem() // zero if there is no way to know
+	return timesTheMachine * cmp.Or(machine, unknownMachineBytes)
+}
+
 // Check finds what Start would refuse in a Config, but for a missing Genesis. It reads the files
 // that are named, and touches neither the data directory nor the network.
 func (c *Config) Check() error {
@@ -31,6 +41,8 @@ func (c *Config) Check() error {
 		return errors.New("no data directory was given")
 	case c.MaxHeadAge < 0 || c.MemoryBytes < 0 || c.Cores < 0 || c.UploadBytesPerSecond < 0:
 		return errors.New("the head age, the memory budget, the cores and the upload cap cannot be negative")
+	case uint64(c.MemoryBytes) > mostMemoryBytes():
+		return settingError{"memory", errors.New("the memory budget is many times what this machine has: check its unit")}
 	case c.ScanTime < 0:
 		return settingError{"scan-time", errors.New("the time for a scan cannot be negative")}
 	case c.containerBytes > 0 && c.containerBytes < leastFittedBytes+marginBytes:
