@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -38,7 +39,11 @@ func (c *Client) stateChunk(ctx context.Context, at *api.BlockID, prefix proof.P
 		return nil, nil, err
 	}
 	if status != http.StatusOK || len(reply) < chain.HeaderBytes {
-		return nil, nil, c.refusal("give a chunk of its state", status, reply)
+		err := c.refusal("give a chunk of its state", status, reply)
+		if _, refused := errors.AsType[*api.Error](err); !refused && status == http.StatusNotFound {
+			err = fmt.Errorf("%w; if it is a node, it is too old for this: upgrade it", err)
+		}
+		return nil, nil, err
 	}
 	header, err := chain.DecodeHeader(reply[:chain.HeaderBytes])
 	if err != nil {

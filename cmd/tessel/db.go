@@ -87,6 +87,9 @@ func (d *dataDir) use(may access, f func(*offline.Data) error) error {
 
 func withData(o offline.Options, f func(*offline.Data) error) error {
 	data, err := offline.Open(o)
+	if !o.ReadOnly && errors.Is(err, syscall.EROFS) {
+		return fmt.Errorf("%w; this command writes to the data directory, so if that is a read-only backup, use a writable copy", err)
+	}
 	if err != nil {
 		return err
 	}
@@ -220,6 +223,9 @@ type dbExportCommand struct {
 }
 
 func (c *dbExportCommand) Run(ctx context.Context, out io.Writer) error {
+	if err := checkOutput(c.File); err != nil {
+		return err
+	}
 	return c.use(changes, func(data *offline.Data) error {
 		f, err := durable.NewDraft(c.File)
 		if err != nil {

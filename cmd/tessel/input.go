@@ -16,6 +16,14 @@ import (
 // standardInput stands for that in place of a file's name.
 const standardInput = "-"
 
+// checkOutput refuses the name that other programs take for standard output.
+func checkOutput(name string) error {
+	if name == standardInput {
+		return settingsError{errors.New("this command cannot write to standard output; name a file in place of -")}
+	}
+	return nil
+}
+
 func nameOfInput(name string) string {
 	if name == standardInput {
 		return "standard input"

@@ -45,6 +45,9 @@ func (*snapshotBuildCommand) Help() string {
 }
 
 func (c *snapshotBuildCommand) Run(ctx context.Context, out io.Writer) error {
+	if err := checkOutput(c.Out); err != nil {
+		return err
+	}
 	if c.Memory < leastBuildMemory {
 		return settingsError{fmt.Errorf("--memory must be at least %s", leastBuildMemory)}
 	}
@@ -83,6 +86,9 @@ type snapshotSaveCommand struct {
 }
 
 func (c *snapshotSaveCommand) Run(ctx context.Context, out io.Writer) error {
+	if err := checkOutput(c.File); err != nil {
+		return err
+	}
 	var height uint64
 	save := func(at *chain.Header, read func(proof.Prefix) (*proof.Chunk, error)) error {
 		height = at.Height
