@@ -42,7 +42,8 @@ That run's data was not kept, and its seed passed when a developer (a model) ran
 |---|---|
 | `--history 16`, killed and restarted | The same status, at block 48. No node gave block 49 over RPC |
 | `--history all`, killed and restarted | All caught up within 15 s |
-| `--history 16`, left running | All caught up within 15 s |
+| `--history 16`, left running, 65 blocks finalized in the cut | All caught up within 15 s |
+| The same, with a cut of 500 blocks | The same status, at block 47. No node gave block 48 |
 
 So the likely cause is that no peer had the blocks. A node without a checkpoint [does not skip ahead](../docs/storage.md#skipping-ahead). The default history is a day, and the guide now says what the signers' nodes need.
 
