@@ -48,7 +48,7 @@ const (
 )
 
 // use opens the data for as long as f runs.
-func (d *dataDir) use(may access, f func(*offline.Data) error) error {
+func (d *dataDir) use(ctx context.Context, may access, f func(*offline.Data) error) error {
 	genesis, err := readGenesis(d.Genesis)
 	if err != nil {
 		return settingsError{err}
@@ -69,12 +69,12 @@ func (d *dataDir) use(may access, f func(*offline.Data) error) error {
 	o := offline.Options{FS: vfs.Default, BlocksDir: blocks, StateDir: filepath.Join(d.Datadir, node.StateDir), Genesis: genesis, ReadOnly: true}
 	_, err = os.Stat(o.StateDir)
 	if (exists || err == nil) && (may == changes || may == creates) {
-		if err := withData(o, refuseDamagedState); err != nil {
+		if err := withData(ctx, o, refuseDamagedState); err != nil {
 			return err
 		}
 	}
 	if may == repairs { // a genesis with the wrong keys is found out only by opening the blocks
-		if err := withData(o, func(*offline.Data) error { return nil }); errors.Is(err, blockstore.ErrIncompatible) {
+		if err := withData(ctx, o, func(*offline.Data) error { return nil }); errors.Is(err, blockstore.ErrIncompatible) {
 			return err
 		}
 	}
@@ -82,11 +82,11 @@ func (d *dataDir) use(may access, f func(*offline.Data) error) error {
 	o.ReadOnly = may == reads
 	o.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
 	o.Progress = func(step string, done, total uint64) { report("%s: %.1f%%", step, 100*float64(done)/float64(total)) }
-	return withData(o, f)
+	return withData(ctx, o, f)
 }
 
-func withData(o offline.Options, f func(*offline.Data) error) error {
-	data, err := offline.Open(o)
+func withData(ctx context.Context, o offline.Options, f func(*offline.Data) error) error {
+	data, err := offline.OpenContext(ctx, o)
 	if !o.ReadOnly && errors.Is(err, syscall.EROFS) {
 		return fmt.Errorf("%w; this command writes to the data directory, so if that is a read-only backup, use a writable copy", err)
 	}
@@ -110,8 +110,8 @@ type dbStatsCommand struct {
 	JSON bool `help:"Print JSON."`
 }
 
-func (c *dbStatsCommand) Run(out io.Writer) error {
-	return c.use(reads, func(data *offline.Data) error {
+func (c *dbStatsCommand) Run(ctx context.Context, out io.Writer) error {
+	return c.use(ctx, reads, func(data *offline.Data) error {
 		s, err := data.Stats()
 		if err != nil {
 			return err
@@ -152,7 +152,7 @@ func (c *dbCheckCommand) Run(ctx context.Context, out io.Writer) error {
 	if c.Repair {
 		may = repairs
 	}
-	return c.use(may, func(data *offline.Data) error {
+	return c.use(ctx, may, func(data *offline.Data) error {
 		r, err := data.Check(ctx)
 		if err == nil && c.Repair && (!r.Sound() || r.Invalid > 0) {
 			err = data.Repair(ctx, r)
@@ -206,7 +206,7 @@ type dbUnwindCommand struct {
 }
 
 func (c *dbUnwindCommand) Run(ctx context.Context, out io.Writer) error {
-	return c.use(changes, func(data *offline.Data) error {
+	return c.use(ctx, changes, func(data *offline.Data) error {
 		removed, err := data.Unwind(ctx, c.To)
 		if err == nil {
 			fmt.Fprintf(out, "Removed %s blocks above height %d.\n", units.Count(removed), c.To)
@@ -226,7 +226,7 @@ func (c *dbExportCommand) Run(ctx context.Context, out io.Writer) error {
 	if err := checkOutput(c.File); err != nil {
 		return err
 	}
-	return c.use(changes, func(data *offline.Data) error {
+	return c.use(ctx, changes, func(data *offline.Data) error {
 		f, err := durable.NewDraft(c.File)
 		if err != nil {
 			return err
@@ -260,7 +260,7 @@ func (c *dbImportCommand) Run(ctx context.Context, out io.Writer) error {
 		return fmt.Errorf("importing %s: %w", nameOfInput(c.File), err)
 	}
 	defer f.Close()
-	return c.use(creates, func(data *offline.Data) error {
+	return c.use(ctx, creates, func(data *offline.Data) error {
 		done, err := data.Import(ctx, f)
 		if err != nil {
 			return fmt.Errorf("importing %s stopped at block %d: %w", nameOfInput(c.File), done.Height, err)

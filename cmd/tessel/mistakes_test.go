@@ -48,7 +48,7 @@ func (readOnlyMount) Lock(name string) (io.Closer, error) {
 
 func TestAToolThatWritesSaysSoOnAReadOnlyMount(t *testing.T) {
 	o := offline.Options{FS: readOnlyMount{vfs.NewMem()}, BlocksDir: "blocks", StateDir: "state", Genesis: refchain.NewNetwork(1).Genesis}
-	err := withData(o, func(*offline.Data) error { return nil })
+	err := withData(t.Context(), o, func(*offline.Data) error { return nil })
 	if !errors.Is(err, syscall.EROFS) || !strings.Contains(err.Error(), "writable copy") {
 		t.Errorf("got %v", err)
 	}

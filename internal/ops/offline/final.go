@@ -1,6 +1,7 @@
 package offline
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -22,7 +23,7 @@ func WithFinalState(o Options, use func(at *chain.Header, read func(proof.Prefix
 		return 0, fmt.Errorf("%s has no state that this version can read; check --datadir, or start the node once", o.StateDir)
 	}
 	o.ReadOnly = true
-	d, err := openChain(o, chain.Ref{Hash: origin})
+	d, err := openChain(context.Background(), o, chain.Ref{Hash: origin}) // a reader migrates nothing
 	if err != nil {
 		return 0, err
 	}

@@ -51,9 +51,14 @@ type Data struct {
 }
 
 // Open opens or creates a node's data, recovering it as the node would.
-func Open(o Options) (*Data, error) { return openChain(o, o.Genesis.Origin().Header.Ref()) }
+func Open(o Options) (*Data, error) { return OpenContext(context.Background(), o) }
 
-func openChain(o Options, genesis chain.Ref) (*Data, error) {
+// OpenContext is Open, but stops a migration when ctx ends. The next opening carries on with it.
+func OpenContext(ctx context.Context, o Options) (*Data, error) {
+	return openChain(ctx, o, o.Genesis.Origin().Header.Ref())
+}
+
+func openChain(ctx context.Context, o Options, genesis chain.Ref) (*Data, error) {
 	if o.Progress == nil {
 		o.Progress = func(string, uint64, uint64) {}
 	}
@@ -72,7 +77,7 @@ func openChain(o Options, genesis chain.Ref) (*Data, error) {
 		o.FS = storage.Overlay(o.FS, o.BlocksDir, o.StateDir)
 		blocks.FS, state.FS = o.FS, o.FS
 	}
-	store, tree, err := storage.Open(context.Background(), blocks, state)
+	store, tree, err := storage.Open(ctx, blocks, state)
 	if err != nil {
 		return nil, err
 	}
