@@ -67,6 +67,9 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 - The herd of 80 real nodes on shaped links was run once, short of processors, and 18 reached the tip only after the chain had stopped (`d759740e:results/promises.md`). That has no test.
 - Not run since the fixes: worlds 9018 and 610018.
 - [B160](bugs/B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.
+- A conflict of certificates once halted only the cut-off node that had approved the lower one, in one run of four. By reading, that is [B1572](bugs/B1572-conflict-reaches-only-neighbours.md)'s rule: a halted node spreads a conflict only if a peer brought it the lower certificate. It was not run again.
+- A node that had missed a rotation was still `live` 30 fast blocks after block N. By reading, it reports `old-genesis` only once its head has aged. Nobody asked its doctor in that run.
+- Three nodes once [stayed at block 45](runbooks-under-faults.md#the-nodes-that-stayed-at-block-45). Peers that have pruned the next block give the same status, but that run's data is gone.
 
 ## Older sightings of broken promises
 

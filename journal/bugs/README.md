@@ -661,3 +661,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1903](B1903-crashed-geths-removed-blocks.md) | Removed blocks above the head of a crashed geth were not read | fixed |
 | [B1904](B1904-websockets-hang-while-geth-does.md) | While geth hung, WebSockets hung too | fixed |
 | [B1905](B1905-restart-just-after-a-deep-reorg.md) | A restart of `tessel-engine` just after a deep reorg forgot the removed payments | partly open |
+| [B1920](B1920-huge-memory-budget.md) | A huge `--memory` crashed the node | fixed |
+| [B1921](B1921-tools-misread-three-mistakes.md) | The tools did not explain three mistakes | fixed |
+| [B1922](B1922-interrupt-does-not-stop-a-migration.md) | Ctrl-C did not stop the migration in `db check --repair` | fixed |
