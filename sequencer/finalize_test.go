@@ -96,11 +96,18 @@ func TestASignerCanBeOpenedAfterUnwindingBelowWhatItsNodeHadFinalized(t *testing
 	withRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		fork := r.sealBlocks(1)
-		tip := r.sealBlocks(3)
-		r.node.final, node.down = 3, true
-		if err := r.Unwind(fork); !r.inGroup { // a member may know better already
-			r.check(err)
+		r.sealBlocks(2)
+		if r.inGroup {
+			r.node.final = 3
 		}
+		tip := r.sealBlocks(1)
+		if !r.inGroup { // a lone signer goes on without its node, and so does not learn of that
+			r.node.final, node.down = 3, true
+		}
+		if err := r.Unwind(fork); (err != nil) != r.inGroup {
+			r.Fatal("Unwind returned", err)
+		}
+		node.down = true
 		r.sealWhileDown()
 		r.Finalize(3)
 		node.down = false
