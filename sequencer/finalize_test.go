@@ -110,6 +110,9 @@ func TestASignerCanBeOpenedAfterUnwindingBelowWhatItsNodeHadFinalized(t *testing
 		node.down = true
 		r.sealWhileDown()
 		r.Finalize(3)
+		if oldest := r.OldestState(); oldest > fork.Height && !r.inGroup { // Open would hide that by building the state again
+			r.Error("it keeps undo only from block", oldest)
+		}
 		node.down = false
 		r.wantToOpenAt(tip)
 	})
