@@ -59,6 +59,9 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 ## Not yet settled
 
 - A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. A reading of `Close` found no cause. It waits without a limit for the disk, and for Raft's goroutines, of which one could hang if a write failed during `Close` itself. A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
+- After two power cuts and damage amid a snapshot, a moved chain's node twice went live and gave no full scan equal to an archive's within 10 s, on saturated cores. That rig did not tell a refusal from a mismatch. Later runs did, and saw only refusals and then equal states.
+- A moved chain's node reported head 0 while it repaired its state. By reading, any node that starts without a usable state does, and refuses queries. The manual says so only of a node's first state.
+- With under 1 GiB of disk free, a hold of `tessel_getStateChunk` ends, as documented, but the error blames finality and not the disk. By reading, `snapshot save` then fails, and a signer's copy moves on with finality. Neither was run.
 - In one catch-up amid a stall of 1.8 million blocks, a node of 32 MiB slowed from 4,200 blocks a second to 400.
 - Go's race detector can crash under `synctest` ([B1623](bugs/B1623-race-detector-crashes.md)). Only the tests that use `testmark.OnFakeClock` guard against that.
 - Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Two dials that cross are the likely cause, but it did not show in 92 more runs.
