@@ -93,4 +93,21 @@ Another such model reviewed three changes between `d4c0286c` and `96fdad9a`. Non
 | `fetch`, a block on a very thin link | It is expected to fail again (B380), and has lost the cases of 48 and 64 kbit/s | As strict as at `3a3940b7`: the same mark, link, peers, block and limit. The two cases came and went with the rule that B1710 undid. The case of 192 kbit/s must pass |
 | `sequencer`, `awaitLead` | After any wait of a second, it called `Lead` once more | The race is real, and `Lead` cannot promise that a lead lasts. **Slightly weaker:** the second call could mend a first that had returned too soon. Narrowed: it is made only if the member took up the lead in a term that has since ended. Four tests were seen to wait so long. Each passed 300 runs, and two never needed the call. The rig is newer than `3a3940b7` |
 
-That model also changed five tests that failed on a starved machine ([B1800](bugs/B1800-repeated-handshake-packets.md), [B1801](bugs/B1801-tests-on-a-starved-machine.md)). **Nobody else has reviewed those.**
+That model also changed five tests that failed on a starved machine ([B1800](bugs/B1800-repeated-handshake-packets.md), [B1801](bugs/B1801-tests-on-a-starved-machine.md)). They are reviewed below.
+
+A model that wrote none of them reviewed the changes from `96fdad9a` to `39396427`. A verdict is from reading, unless it names a rule that was taken out.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `p2p`, a connection's cost | Fake clock; one try, not the best of five | Was wrong; as strict. It fails with probes of the MTU on: 10,203 and 11,242 bytes |
+| `jsonrpc`, two crowds | Fake clock and Unix sockets; the same sizes and checks | Were wrong; as strict about turns. The first fails unless the latest stranger goes first, and both without the turn of the prompt. TCP's unsent bytes are left to the third crowd |
+| `rpc`, reorgs of full blocks; `fetch`, chained claims | The limits leave out waits for a processor | Were wrong; as strict on idle cores, and about hangs. Waits behind the test's own threads are left out too |
+| `e2e`, the smallest node's siege; `bugs_test.go` | The outer bound is a subtest | Stricter |
+| `sequencer`, `awaitLead` | Calls `Lead` again only after a lost term | Stricter |
+| `sequencer`, opening after an `Unwind` below finality | A lone signer's node is down at the `Unwind`; a member must refuse it (B1822) | As strict. But both the old and the new test passed without the rule of [B945](bugs/B945-final-height-on-a-branch-that-lost.md), since `Open` now builds a lost state again. The reviewer added a check of the undo, which fails without it |
+| `sequencer`, a lost lighter branch | The marked test of B1621 gave way to twelve cases that must pass | Stricter about rivals. It certifies the branch first: the old test wanted the group to carry on unaided, which it never did |
+| `sequencer`, fake nodes and members; `engineapi` and `examples/ethereum`, fakes and helpers | Nodes report branches; new switches are off in old tests; checks moved into helpers | As strict |
+| `stages`, without history; `node`, hearing; `group.py`; `lab/steady` | More cases and steps | Stricter. No storm draws the new steps |
+
+The new and changed Go tests were repeated on three overloaded cores, with 3 and 32 threads: about 2,600 runs of 74 tests, and 500 under the race detector. None flaked.
+The group's case of that `Unwind` had a data race of its own, which `39396427` mended. CI does not run it under the detector.
