@@ -14,7 +14,7 @@ import (
 const maxCancelled = 1 << 14
 
 // cancel notes transactions whose nonce another has spent in a block. After a deep reorg geth puts
-// such a one back into its pool by itself, so from now on only a wallet can give it to the ledger.
+// such a one back into its pool by itself, so from now on only a wallet or a later block can give it to the ledger.
 func (l *ledger) cancel(versions []*transaction) {
 	for _, v := range versions {
 		if l.cancelled == nil {
@@ -24,6 +24,25 @@ func (l *ledger) cancel(versions []*transaction) {
 			l.cancelled.Add(v.slot, append(keepLast(hashes, maxReplaced), v.hash))
 		}
 	}
+}
+
+// reinstate takes a cancelled transaction of a removed block as if it had never been cancelled, since
+// a later branch has preferred it. It reports whether the transaction was a cancelled one.
+func (l *ledger) reinstate(t *transaction) bool {
+	if !l.isCancelled(t) {
+		return false
+	}
+	l.mu.Lock()
+	old := l.slots[t.slot]
+	isLater := old == nil || old.branch < t.branch
+	if hashes, _ := l.cancelled.Get(t.slot); isLater {
+		l.cancelled.Add(t.slot, slices.DeleteFunc(slices.Clone(hashes), func(hash common.Hash) bool { return hash == t.hash }))
+	}
+	l.mu.Unlock()
+	if isLater {
+		l.keep(t)
+	}
+	return true
 }
 
 func (l *ledger) hasCancelled() bool {

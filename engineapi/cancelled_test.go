@@ -52,6 +52,32 @@ func TestALaterBranchsCancellationWinsThoughThePaymentWasReadFirst(t *testing.T)
 	r.expectKept("the cancellation", bid(50))
 }
 
+func TestAPaymentThatLostItsNonceAndThenWonItOutlivesAReorg(t *testing.T) {
+	r, payment := newForgetfulRollup(t), bid(5)
+	r.after("a start", func() { r.head, r.final = 1, 1 }, 0)
+	check(t, r.wallet.Call(nil, sendMethod, payment))
+	r.after("a block with another", func() { r.head, r.nonce, r.noReceipts = 2, 1, true }, 0)
+	r.after("a reorg to the payment", func() { r.branch = 1; r.leave(blockOf(bid(50))) }, 0)
+	r.after("a reorg to neither", func() { r.branch, r.nonce = 2, 0; r.leave(blockOf(payment)) }, 1)
+	r.expectKept("the payment", payment)
+	r.expectPendingNonce(1)
+}
+
+func TestACancellationWinsThoughItsBlockCameAndWentWithinARound(t *testing.T) {
+	r, payment, cancellation := newForgetfulRollup(t), bid(5), bid(50)
+	for _, raw := range []hexutil.Bytes{payment, cancellation} {
+		r.locked(func() { clear(r.pool) })
+		check(t, r.wallet.Call(nil, sendMethod, raw))
+	}
+	r.after("a block with the payment", func() { r.head, r.nonce, r.noReceipts, r.executed = 2, 1, true, crypto.Keccak256Hash(payment) }, 0)
+	r.after("two reorgs", func() {
+		r.branch, r.nonce = 2, 0
+		r.leave(blockOf(payment))
+		r.leave(blockOf(cancellation))
+	}, 1)
+	r.expectKept("the cancellation", cancellation)
+}
+
 func TestBugACancelledPaymentInTheClientsPoolIsNotSentAfterARestart(t *testing.T) {
 	testmark.KnownBug(t, "B1900")
 	r := newForgetfulRollup(t)

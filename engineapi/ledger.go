@@ -130,9 +130,6 @@ func (l *ledger) keep(t *transaction) {
 // reclaim keeps a transaction of a removed block, and is false if there is no room for it.
 // It gives way to any other with its nonce, by which its sender may have cancelled it, unless that is from an earlier branch.
 func (l *ledger) reclaim(t *transaction) bool {
-	if l.isCancelled(t) {
-		return true
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if old := l.slots[t.slot]; old != nil && (old.branch == 0 || old.branch >= t.branch || old.spentBy != 0) {
@@ -148,7 +145,6 @@ func (l *ledger) reclaim(t *transaction) bool {
 		return false
 	}
 	l.add(t)
-	t.keptAt = time.Time{} // it is old, so it is sent at once
 	return true
 }
 
@@ -158,6 +154,9 @@ func (l *ledger) add(t *transaction) {
 	}
 	t.keptAt, t.place = time.Now(), l.waiting.PushBack(t)
 	t.waitingSince = t.keptAt
+	if t.branch != 0 {
+		t.keptAt = time.Time{} // it is old, so it is sent at once
+	}
 	l.slots[t.slot], l.bytes = t, l.bytes+t.size()
 }
 

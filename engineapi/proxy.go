@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/client"
@@ -58,6 +59,7 @@ type Proxy struct {
 	reclaimer  reclaimer
 	recovering sync.Map // has the senders whose lost transactions are being sent again
 	poolHungAt atomic.Pointer[time.Time]
+	unawaited  errgroup.Group
 }
 
 // NewProxy connects when it is first used.
@@ -67,7 +69,8 @@ func NewProxy(cfg ProxyConfig) (_ *Proxy, err error) {
 	}
 	p := &Proxy{cfg: cfg, http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: callTimeout, DisableCompression: true}}}
 	p.rpc, err = rpc.DialOptions(context.Background(), cfg.HTTP, rpc.WithHTTPClient(p.http))
-	p.reclaimer = reclaimer{chain: Engine{p.rpc}, ledger: &p.ledger}
+	p.reclaimer = reclaimer{chain: Engine{p.rpc}, ledger: &p.ledger, reorgs: new(Reorgs)}
+	p.unawaited.SetLimit(maxUnawaited)
 	p.reclaimer.retired.Store(cfg.Reorgs == nil)
 	if cfg.Reorgs != nil && err == nil {
 		p.reclaimer.reorgs = cfg.Reorgs()

@@ -104,7 +104,7 @@ type reclaimer struct {
 	reorgs *Reorgs
 
 	mu       timedLock
-	retired  atomic.Bool    // so further reorgs are ignored
+	retired  atomic.Bool    // so further reorgs are read only for cancelled transactions
 	unread   []removedBlock // a stack
 	branches int            // how many it has been told of
 }
@@ -113,6 +113,8 @@ type removedBlock struct {
 	ref
 	branch       int
 	transactions int // zero until its parent has been put on the stack
+
+	onlyCancelled bool // the ledger has any other that this proxy accepted
 }
 
 func (r *reclaimer) push(b removedBlock) { r.unread = keepLast(append(r.unread, b), maxRemoved) }
@@ -127,13 +129,14 @@ func (r *reclaimer) run(ctx context.Context, retire bool) (finished bool, _ erro
 		return false, nil
 	}
 	defer r.mu.unlock()
-	if !r.retired.Load() {
-		for _, tip := range r.reorgs.take() {
+	retired := r.retired.Load()
+	if tips := r.reorgs.take(); !retired || r.ledger.hasCancelled() {
+		for _, tip := range tips {
 			r.branches++
-			r.push(removedBlock{ref: tip, branch: r.branches})
+			r.push(removedBlock{ref: tip, branch: r.branches, onlyCancelled: retired})
 		}
-		r.retired.Store(retire)
 	}
+	r.retired.Store(retired || retire)
 	for len(r.unread) > 0 && period.Err() == nil {
 		b, step := r.unread[len(r.unread)-1], r.read
 		if b.transactions == 0 {
@@ -160,7 +163,7 @@ func (r *reclaimer) descend(ctx context.Context, b removedBlock) error {
 		r.push(b)
 	}
 	if parent != (ref{}) {
-		r.push(removedBlock{ref: parent, branch: b.branch})
+		r.push(removedBlock{ref: parent, branch: b.branch, onlyCancelled: b.onlyCancelled})
 	}
 	return err
 }
@@ -180,7 +183,11 @@ func (r *reclaimer) read(ctx context.Context, b removedBlock) error {
 	var refusal error
 	for i, raw := range raws {
 		refusal = cmp.Or(refusal, calls[i].Error)
-		if t := (&transaction{raw: raw, hash: crypto.Keccak256Hash(raw), branch: b.branch}); t.decode() && !r.ledger.reclaim(t) {
+		t := &transaction{raw: raw, hash: crypto.Keccak256Hash(raw), branch: b.branch}
+		if !t.decode() || r.ledger.reinstate(t) || b.onlyCancelled {
+			continue
+		}
+		if !r.ledger.reclaim(t) {
 			r.unread = nil
 			return errors.New("there is no room for them, or for those of later blocks")
 		}

@@ -96,7 +96,7 @@ func (r *resender) round(ctx context.Context, now time.Time) error {
 		}
 	}
 	if poolErr == nil {
-		r.share.begin(resendPeriod / 6)
+		r.share.begin(resendPeriod)
 		eachSender(lingering, func(queue []*transaction) { r.refill(ctx, queue, pool) })
 	}
 	// A sender's first transaction holds up its others, so that is sent in every round, and they only once.

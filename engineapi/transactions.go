@@ -27,6 +27,9 @@ const (
 	// double from firstPause to longestPause. That outlasts an election, which wallets do not wait for by themselves.
 	leaderWait               = 13 * time.Second
 	firstPause, longestPause = 100 * time.Millisecond, 1600 * time.Millisecond
+
+	// maxUnawaited is how many transactions may be on their way to a hung client after their wallets have had an answer. Any more wait.
+	maxUnawaited = 64
 )
 
 var (
@@ -68,6 +71,9 @@ func (p *Proxy) send(ctx context.Context, c call, arrived time.Time) (any, error
 		if err := p.putInPool(ctx, t); errors.Is(err, context.DeadlineExceeded) { // after any failure, Resend tries again
 			p.poolHungAt.Store(new(time.Now()))
 		}
+	} else {
+		// The client takes it when it resumes, even if this run has ended by then.
+		p.unawaited.Go(func() error { return p.putInPool(context.WithoutCancel(ctx), t) })
 	}
 	if waits {
 		return newAwaited(t.hash, waitMs), nil
