@@ -19,12 +19,14 @@ func metric(t testing.TB, url, name string) (value float64) {
 	response, err := http.Get(url + "/metrics")
 	check(t, err)
 	defer response.Body.Close()
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+	lines := bufio.NewScanner(response.Body)
+	for lines.Scan() {
 		if _, err := fmt.Sscanf(lines.Text(), name+" %g", &value); err == nil {
 			return value
 		}
 	}
-	t.Fatalf("%s has no metric %s", url, name)
+	check(t, lines.Err())
+	t.Fatalf("%s answered %s, with no metric %s", url, response.Status, name)
 	return 0
 }
 

@@ -15,11 +15,12 @@ func TestASmallNodeOnFullBlocksStaysWithinItsMemoryAmongHostilePeersAndCallers(t
 	const memory, blocks, lasting = 32 << 20, 700, 25 * time.Second
 	n := startDevnet(t, "--nodes", "1", "--history", fmt.Sprint(blocks), "--finality-lag", "600", "--interval", "2s", "--block-bytes", fmt.Sprint(chain.MaxPayloadBytes))
 	awaitStatus(t, n.nodes[0], "the devnet", liveAt(blocks))
-	v := n.newVictim(t, func(args ...string) *process { return launch(t, args...) }, "--memory", fmt.Sprint(memory))
+	monitoring := newPlace(t, n.Genesis).rpc // the besieged port may refuse a scrape, or cut it short
+	v := n.newVictim(t, func(args ...string) *process { return launch(t, args...) }, "--memory", fmt.Sprint(memory), "--metrics", monitoring)
 	attackers := orders{v.address, v.network, v.rpc, everyThirdBlock(t, n.sequencer, blocks), "both"}.launch(t, lasting)
 	resident := 0.0
 	for end := time.Now().Add(lasting); time.Now().Before(end); time.Sleep(250 * time.Millisecond) {
-		resident = max(resident, v.metric(t, "process_resident_memory_bytes"))
+		resident = max(resident, metric(t, "http://"+monitoring, "process_resident_memory_bytes"))
 	}
 	if <-attackers.exited; !attackers.ProcessState.Success() {
 		t.Fatal("the attackers failed")
