@@ -12,7 +12,7 @@ geth tracks what it is given by `eth_sendRawTransaction`, and each minute puts b
 
 ## Fix
 
-The ledger remembers the hash of each version that lost its nonce to another in a block, for the latest 16,384 nonces (`engineapi/cancelled.go`). It takes none of those from the pool or from a removed block. A wallet may still send one again. geth counts the revived payment in its pending nonce, which would leave a gap that nobody fills, so the proxy discounts it.
+The ledger remembers the hash of each version that lost its nonce to another in a block, for the latest 16,384 nonces (`engineapi/cancelled.go`). It takes none of those from the pool, unless [a later branch has had it](B1970-cancelled-for-good.md). A wallet may still send one again. geth counts the revived payment in its pending nonce, which would leave a gap that nobody fills, so the proxy discounts it.
 
 The tester also read that a pending nonce between two reorgs made the later branch's cancellation give way to the earlier branch's payment. Each reclaimed transaction now has its branch's number, and the later one wins.
 

@@ -10,7 +10,7 @@ A round waited until each sender's whole backlog had passed the node's limit of 
 
 ## Fix
 
-Transactions that no wallet gave to this run get 0.5 s of a round for the client's pool, and 1.5 s for the sequencer (`engineapi/share.go`). The next round goes on where that stopped. Rounds begin every 3 s, with at least 1.5 s between them, so the node's limit has room for wallets' transactions, which go first.
+Transactions that no wallet gave to this run get 3 s of a round for the client's pool ([0.5 s at first](B1972-slow-refill.md)), and 1.5 s for the sequencer (`engineapi/share.go`). The next round goes on where that stopped. Rounds begin every 3 s, with at least 1.5 s between them, so the node's limit has room for wallets' transactions, which go first.
 
 ## Tests
 

@@ -10,7 +10,7 @@ The proxy dialled geth with no time limit. A WebSocket's reads and transactions 
 
 ## Fix
 
-The dial has 5 s. A transaction that has queued behind one for which geth's pool did not answer is left for a round to put there. Once a read has waited in vain, others are refused at once for 0.5 s.
+The dial has 5 s. A transaction that has queued behind one for which geth's pool did not answer is [sent there without a wait](B1971-queued-cancellation-skips-a-hung-client.md). Once a read has waited in vain, others are refused at once for 0.5 s.
 
 ## Tests
 

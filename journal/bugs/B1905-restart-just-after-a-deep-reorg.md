@@ -22,6 +22,8 @@ At a clean stop, `Resend` reads the removed blocks and puts all that waits into 
 
 With the fix, the tester's seed had 44 faults and 18 reorgs, and no pending nonce fell. Its faults depend on timing, so that is no replay. One wallet ended behind a gap, at a nonce for which it had got no success, but "already known" or "nonce too low". By inference, a node's stop had hidden the first verdict, and a deep reorg then removed the transaction. The ledger keeps only those that it has seen accepted. That was not changed.
 
+A later tester's storm with kills lost three payments, which had been accepted while geth was down, before a deep reorg and a restart. That is probably this bug, but it was not traced.
+
 ## Cost
 
 A stop takes up to 3 s longer.

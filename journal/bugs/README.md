@@ -639,6 +639,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1800](B1800-repeated-handshake-packets.md) | The test of a connection's cost failed when QUIC repeated its handshake | fixed |
 | [B1801](B1801-tests-on-a-starved-machine.md) | Four tests depended on the machine's speed | fixed |
 | [B1802](B1802-marked-subtest-hides-a-bound.md) | CI accepted any amount of memory in the smallest node's siege | fixed |
+| [B1803](B1803-siege-refuses-the-scrape.md) | A test asked a besieged port for the node's memory | fixed |
 | [B1820](B1820-paused-node-hears-its-backlog.md) | A signer's node that was paused and cut off approved a certificate for a dead branch | fixed |
 | [B1821](B1821-hung-engine-fills-the-disk.md) | A member whose engine hung forgot no block, and filled its disk | fixed |
 | [B1822](B1822-unwind-below-finality.md) | `Unwind` went below a block that the signer's node had finalized | fixed |
@@ -664,3 +665,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1920](B1920-huge-memory-budget.md) | A huge `--memory` crashed the node | fixed |
 | [B1921](B1921-tools-misread-three-mistakes.md) | The tools did not explain three mistakes | fixed |
 | [B1922](B1922-interrupt-does-not-stop-a-migration.md) | Ctrl-C did not stop the migration in `db check --repair` | fixed |
+| [B1970](B1970-cancelled-for-good.md) | A transaction stayed cancelled though a later branch had executed it | fixed |
+| [B1971](B1971-queued-cancellation-skips-a-hung-client.md) | An accepted cancellation never reached a paused geth | fixed |
+| [B1972](B1972-slow-refill.md) | After a deep reorg, payments took 12 s to return to geth's pool | fixed |

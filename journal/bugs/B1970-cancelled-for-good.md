@@ -1,0 +1,23 @@
+# B1970. A transaction stayed cancelled though a later branch had executed it
+
+## How it showed
+
+Reports `t-fixe/01` and `t-fixe/03` of the fourth search. Found by a tester (a model) of the fixes to `tessel-engine`, with a real geth. One branch had another version of a nonce, the next had the wallet's, and a third had neither. The payment had had a receipt, and was never sent again. In the other report a cancellation met that fate, so its payment was made.
+Both came with the fix of [B1900](B1900-geth-revives-a-cancelled-payment.md), and were never released.
+
+## Cause
+
+Nothing took a hash off the list of cancelled ones.
+
+## Fix
+
+The latest branch decides. Once anything has been cancelled, the proxy reads every block that a reorg removes. A cancelled transaction that is found there is treated as if it had never been cancelled.
+Asking for receipts after each reorg was rejected: it misses a block that comes later, or that comes and goes within a round.
+
+## Tests
+
+`TestAPaymentThatLostItsNonceAndThenWonItOutlivesAReorg` and `TestACancellationWinsThoughItsBlockCameAndWentWithinARound`, each seen to fail without the fix. Neither report's script shows the bug now, nor does B1900's.
+
+## Cost
+
+After the first cancellation or speed-up, removed blocks are read for the rest of the run. Pending nonces and finality wait for that, as they do after a start.
