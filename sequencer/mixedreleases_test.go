@@ -16,7 +16,7 @@ func (g *fakeGroup) downgradeNodes(members ...*fakeMember) {
 }
 
 func TestAMembersNodeOfAnEarlierReleaseIsNoWitness(t *testing.T) {
-	testmark.Slow(t)
+	testmark.KnownBug(t, "B1044")
 	for _, old := range []int{1, 2} {
 		withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
 			a.seal(2)
@@ -30,6 +30,18 @@ func TestAMembersNodeOfAnEarlierReleaseIsNoWitness(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The members are told nearly the same as in the last case of the test above.
+func TestAGroupWithNodesOfAnEarlierReleaseGoesOnWhileEachHearsTwoSentries(t *testing.T) {
+	testmark.Slow(t)
+	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+		a.seal(2)
+		g.restartAmong(7, 8, 9).Store(&[]byte{7, 8})
+		if g.downgradeNodes(g.members[1:]...); confirms(18*time.Second, g.members...) == 0 {
+			g.Error("the chain does not go on:", a.obstacle())
+		}
+	})
 }
 
 func TestAGroupWithNodesOfAnEarlierReleaseWaitsForNoPeerUnlessItHasHadOne(t *testing.T) {

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/api"
@@ -11,7 +12,7 @@ import (
 )
 
 var errNoWitness = fmt.Errorf("%w: a majority of the group has restarted, so its disks may be old, and its nodes hear only each other, though they have had other peers; "+
-	"bring those back, upgrade any member's node of an earlier release, or if no disk was restored, start any other node or open with AllowIsolated", ErrNodeBehind)
+	"bring those back, or if no disk was restored, start any other node or open with AllowIsolated", ErrNodeBehind)
 
 // checkWitnesses is for a journal that may lack confirmed blocks, as a majority may be back on old disks.
 // Only the network can show that. So this node must have heard its peers, and the other members' nodes get some time to hear theirs.
@@ -37,7 +38,7 @@ func (m *member) checkWitnesses(status api.Status) error {
 	if mayWait && mostPeers > 0 && mostPeers <= len(others) && !m.log.Released() {
 		return fmt.Errorf("%w, whose nodes may have heard only each other", errAwaitsOthers)
 	}
-	if m.needsContact() && !m.log.Released() && m.missesTheNetwork(append(others, journal.Standing{Neighbours: status.Neighbours, Peers: peerCount(status)}), 2*majority-1) {
+	if m.needsContact() && !m.log.Released() && m.missesTheNetwork(append(others, journal.Standing{Neighbours: status.Neighbours}), 2*majority-1) {
 		return errNoWitness
 	}
 	return nil
@@ -72,28 +73,22 @@ func peerCount(status api.Status) int { return status.Peers.Inbound + status.Pee
 // missesTheNetwork reports whether the nodes of some members of a group hear no node but each other, and are sure to have had another peer.
 // Blocks leave the group only through its nodes, so no other peer is missed if they have all run since before the last one.
 func (m *member) missesTheNetwork(members []journal.Standing, size int) bool {
-	own, strangers, heard := maps.Clone(m.ownNodes), map[chain.Hash]bool{}, map[chain.Hash]bool{}
-	proved, nameless := 0, 0
+	var heard []chain.Hash
+	own, strangers, proved := maps.Clone(m.ownNodes), map[chain.Hash]bool{}, 0
 	for _, s := range members {
 		if n := s.Neighbours; n != nil {
-			own[n.Self] = true
-			for _, id := range n.Heard {
-				heard[id] = true
-			}
+			own[n.Self], heard = true, append(heard, n.Heard...)
 			for _, id := range n.Known {
 				strangers[id] = true
 			}
 			if n.Proved {
 				proved++
 			}
-		} else if s.Peers > 0 && s.Peers < max(size, len(members)) {
-			nameless++ // its node is of an earlier release. It may hear only the others, and be among those that they hear
 		}
 	}
 	for id := range own {
 		delete(strangers, id)
-		delete(heard, id)
 	}
 	unnamed := max(size-len(own), 0) // so many of the strangers may be the other members' nodes
-	return proved < max(size, len(members)) && len(strangers) > unnamed && len(heard) <= nameless
+	return proved < max(size, len(members)) && len(strangers) > unnamed && !slices.ContainsFunc(heard, func(id chain.Hash) bool { return !own[id] })
 }

@@ -1,6 +1,6 @@
 # B1044. A group whose majority returned on old disks signed rivals of confirmed blocks
 
-**Partly open.** A confirmed block gets a rival if no node has it, or if all that have it are silent while another peer, which lacks it, answers. A signer of `3a3940b7` does not wait at all.
+**Partly open.** A confirmed block gets a rival if no node has it, or if all that have it are silent while another peer, which lacks it, answers. A signer of `3a3940b7` does not wait at all, and a member's node of that release passes for an outside peer.
 
 ## How it showed
 
@@ -19,8 +19,8 @@ It gives the other members' nodes 15 s from its own start to hear theirs, and si
 
 The members' nodes are no witnesses for each other. Each node saves the identities of its last eight peers, and tells its signer those and the ones that it hears.
 If they have had a peer outside the group and hear none, the leader waits without a limit, and the status says so. A release or `AllowIsolated` ends that wait. [There is none](B1622-wait-for-a-witness-misjudged.md) if all their nodes have kept running.
-A member's node of `3a3940b7` does not name itself, so it passed for an outside peer. Now the others must hear more strangers than there are such nodes, leaving out any that has too many peers to be hearing only the group.
-If they remember no outside peer, or are all of that release, the leader takes all 15 s unless some node has more peers than the group has other members.
+A member's node of `3a3940b7` does not name itself, so it passes for an outside peer.
+Then, or if they remember no outside peer, the leader takes all 15 s unless some node has more peers than the group has other members.
 
 What is left cannot be fixed.
 
@@ -33,14 +33,18 @@ What is left cannot be fixed.
 
 Pins name the peers that will not leave, so nodes with pins wait for a majority of those, however long that takes.
 
+## A failed attempt
+
+The others had to hear more strangers than there were members' nodes of `3a3940b7` with few peers. That [stopped a sound group](B1952-mixed-nodes-wait-beside-sentries.md) for all of 70 s, in two runs of two, where it had taken 16 s. It was undone.
+A new node that hears two strangers, beside two old ones with two peers each, may be hearing those two or two sentries. To exempt pins would leave the stop for nodes that have none and cannot reach each other.
+
 ## Tests
 
 `TestAGroupOnOldDisksSignsNoRivalOfABlockThatAPeerOfAnyOfItsNodesHas` was seen to fail without the fix. `TestAGroupIsNotCurrentFromAMajoritysRestartUntilItsNextEntry` holds the evidence, and `TestAGroupWhoseNodesMayHearOnlyEachOtherWaitsLongerForAWitness` the longer wait.
 `TestAGroupThatHearsOnlyItselfWaitsForAFormerPeerHoweverLongThatIsSilent` was seen to fail without the unlimited wait. `TestAGroupWaitsForNoPeerOutsideItUnlessItHasHadOne` holds the other side, and `TestANodeTellsOnlyItsSignerOfAPeerThatItHadBeforeARestart` the node's part.
-`TestAMembersNodeOfAnEarlierReleaseIsNoWitness` was seen to fail without its part, and `TestAGroupWithNodesOfAnEarlierReleaseWaitsForNoPeerUnlessItHasHadOne` holds the other side. The outside check's `group-restore` has the wait on real processes.
+`TestAMembersNodeOfAnEarlierReleaseIsNoWitness` is expected to fail, and `TestAGroupWithNodesOfAnEarlierReleaseWaitsForNoPeerUnlessItHasHadOne` holds the other side. The outside check's `group-restore` has the wait on real processes.
 `TestAGroupOnOldDisksSignsNoRivalOfABlockThatNobodyHas`, `TestAGroupWhoseNodesAreAllOfAnEarlierReleaseWaitsForAFormerPeer` and the job `group-restore-mixed` are expected to fail.
 
 ## Cost
 
 After a majority has restarted with its nodes, the first block comes about 5 s later, or 15 s if a member's node stays down or none has more than two peers (four in a group of five). A group whose nodes have lost all their outside peers then needs a new one, or `AllowIsolated`.
-Amid an upgrade of its nodes it may also wait though it hears one or two, until that upgrade is finished.
