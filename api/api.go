@@ -52,7 +52,7 @@ type Status struct {
 	Settling bool `json:"settling,omitzero"`
 	// Neighbours is for the node's signer. The public port leaves it out.
 	Neighbours *Neighbours `json:"neighbours,omitempty"`
-	// Branches are the last 32 to have grown, of those that lose to the best chain and are not ruled out. The public port leaves them out too.
+	// Branches are up to 32 of those that lose to the best chain and are not ruled out. The public port leaves them out too.
 	Branches []Branch `json:"branches,omitempty"`
 	// Gaps is the heights up to the head whose blocks were skipped or damaged, and
 	// have yet to be fetched.
@@ -122,6 +122,8 @@ type Branch struct {
 	// First is its block after Fork, or Tip if the node has that header only on disk.
 	First chain.Ref `json:"first"`
 	Tip   chain.Ref `json:"tip"`
+	// Older says that Tip is dated before the best header.
+	Older bool `json:"older,omitzero"`
 }
 
 // BlockID selects a block. At most one field is set; none selects the head.

@@ -62,3 +62,16 @@ func TestANodeTellsOnlyItsSignerOfALighterBranchUntilFinalityRulesItOut(t *testi
 		t.Error("it still names", left)
 	}
 }
+
+func TestANodeSaysThatABranchIsDatedBeforeItsBestHeader(t *testing.T) {
+	n := run(t, config(vfs.NewMem()))
+	fork := extend(t, n)
+	left := submitBranch(t, n, fork, 1, 1)[0]
+	for best := fork; best == fork || best.TimeMs <= left.TimeMs; {
+		best = submitBranch(t, n, best, 1, 2)[0]
+	}
+	want := []api.Branch{{Fork: fork.Ref(), First: left.Ref(), Tip: left.Ref(), Older: true}}
+	if named := n.Status().Branches; !slices.Equal(named, want) {
+		t.Errorf("it names %v, and not %v", named, want)
+	}
+}

@@ -341,7 +341,7 @@ func (n *treeNode) branches() (branches []api.Branch) {
 		if parents[tip] || onChain(tip) {
 			continue
 		}
-		b := api.Branch{Fork: tip, Tip: tip}
+		b := api.Branch{Fork: tip, Tip: tip, Older: n.blocks[tip].Header.TimeMs < last(path).Header.TimeMs}
 		for !onChain(b.Fork) && b.Fork != n.invalid && n.blocks[b.Fork] != nil {
 			b.First, b.Fork = b.Fork, n.blocks[b.Fork].Header.ParentRef()
 		}

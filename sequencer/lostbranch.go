@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
@@ -22,18 +23,24 @@ func (m *member) checkBranches(status api.Status, tip *chain.Header) error {
 	}
 	others, _ := m.log.Others()
 	lowestFork := m.journal.CompleteAbove(tip.Ref())
+	var names []string
 	for _, s := range append(others, journal.Standing{Best: status.Best.Ref(), Branches: status.Branches}) {
 		for _, b := range m.unknownBranches(s.Branches) {
-			// The best block was then signed after this branch began, and no Unwind leads back to a branch.
-			wasLeft := m.recalls(b.First) && !m.recalls(s.Best)
+			// Either way the best block was signed after this branch began, and no Unwind leads back to a branch.
+			wasLeft := b.Older || m.recalls(b.First) && !m.recalls(s.Best)
 			if b.Fork.Height >= lowestFork && !wasLeft {
-				return fmt.Errorf("%w: a member's node holds a lighter branch, from block %d (%s) to block %s, that the journal lacks; "+
-					"to keep that branch, force a certificate for the first of those, and to give it up, certify the head's chain at that height",
-					errAwaitsChoice, b.First.Height, b.First.Hash, b.Tip)
+				names = append(names, fmt.Sprintf("a lighter branch, from block %d (%s) to block %s", b.First.Height, b.First.Hash, b.Tip))
 			}
 		}
 	}
-	return nil
+	if len(names) == 0 {
+		return nil
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	return fmt.Errorf("%w: find the chain that has the last block which it confirmed, and force a certificate for that chain just past the forks, "+
+		"which gives up the others for good; its nodes hold the heaviest, to block %s, and %d that the journal lacks: %s",
+		errAwaitsChoice, status.Best.Ref(), len(names), strings.Join(names, "; "))
 }
 
 func (m *member) unknownBranches(branches []api.Branch) []api.Branch {

@@ -69,6 +69,19 @@ func TestAGroupThatHasLostALighterBranchWaitsForACertificateAndThenCarriesOnFrom
 	}
 }
 
+func TestAGroupThatHasLostTwoUnwindsNamesBothBranches(t *testing.T) {
+	testmark.Slow(t)
+	for which := range 2 {
+		withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+			low, high := a.seal(2), a.seal(2)
+			g.wantNodesAt(a.seal(5))
+			lost := [][]*chain.Block{g.publish(high, 2), g.publish(low, 2)}
+			g.restart()
+			g.wantToWaitFor(lost[which][0].Header)
+		})
+	}
+}
+
 func TestAGroupGivesUpALighterBranchAtItsOperatorsWord(t *testing.T) {
 	for _, byCertificate := range []bool{true, false} {
 		withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
@@ -120,6 +133,13 @@ func TestABranchThatWasLeftEarlierStopsNoGroupThatRestarts(t *testing.T) {
 			fork := a.seal(2)
 			g.wantNodesAt(a.seal(2))
 			g.publish(a.Head(), 2)
+			g.publish(fork, 6)
+		},
+		"after the journal's end, for a heavier one": func(g *fakeGroup, a *fakeMember) {
+			g.wantNodesAt(a.seal(2))
+			fork := last(g.publish(a.Head(), 2)).Header
+			g.publish(fork, 3)
+			time.Sleep(time.Second)
 			g.publish(fork, 6)
 		},
 	} {

@@ -1,6 +1,6 @@
 # B1621. A restored group lost the confirmed blocks that followed an `Unwind`
 
-**Partly open.** A lighter branch is still lost if no member's node has it in memory, or if it forks below what the journal covers, as after a release on empty disks.
+**Partly open.** A lighter branch is still lost if no running node of a member has it in memory, if a signer is of `3a3940b7`, if it is dated before the best header, or if it forks below what the journal covers, as after a lone signer, an earlier restore or a release on empty disks.
 
 ## How it showed
 
@@ -13,13 +13,14 @@ A group that may have lost entries [asks its nodes](B1613-release-replaces-confi
 
 ## Fix
 
-A node tells its signer of its other branches, and the members tell each other. While the journal is in doubt, no leader signs if any member's node holds a tip that the journal lacks. The status names the block, and a certificate on either branch ends the wait.
-Two kinds of unknown tip do not count, since the group has left them:
+A node tells its signer of its other branches, and the members tell each other. While the journal is in doubt, no leader signs if any member's node holds a tip that the journal lacks. The status names the branches, and a certificate on either branch ends the wait.
+Three kinds of unknown tip do not count, since the group has left them:
 
 - One whose branch forks below a block that the journal has moved to without holding it, or below those that it has forgotten. That is a lone signer's old branch, or one that finality has passed.
 - One whose branch begins with a block of the journal, beside a best header that the journal lacks. That header is then the later, and no `Unwind` leads back to a branch.
+- One that is [dated before the best header](B1950-restore-waits-for-an-unwound-branch.md).
 
-To adopt the branch was rejected. A group that has given one up, while the only node with it was down, would replace its later blocks at the next restart. Dates cannot decide it, since a caller of `Extend` chooses them.
+To adopt the branch was rejected. A group that has given one up, while the only node with it was down, would replace its later blocks at the next restart. Dates only excuse a wait, since a caller of `Extend` chooses them.
 
 What is left:
 
@@ -27,6 +28,11 @@ What is left:
   The second is a plain takeover from a lone signer, which must go on. Only the fields for challenges could differ, and those are empty while no node starts.
 - **The members' nodes were restored too.** A peer tells only its best header, so they never hear of the branch. That takes a new message between nodes, which was not built.
 - **A node has dropped the tip from memory,** as it may in a stall of finality, or has over 32 branches.
+- **The dates mislead,** since a clock went back or `Extend` was given an earlier one.
+- **The only member's node with the branch stops during the wait.** The members do not remember what it has told. No fix was tried.
+- **A signer is of `3a3940b7`.** It signs as soon as it leads.
+
+A tester (a model) of the signers' fixes showed the last two on real processes, and the first after a lone signer and after an earlier restore, each in two runs of two (`t-fixg/04`).
 
 ## Tests
 
@@ -36,5 +42,5 @@ What is left:
 
 ## Cost
 
-A restored group also waits if both sides of a fork came after its backups, though the head is the right one. So does a restarted one that has lost a block earlier, or has had a second signer beside it, until finality passes that fork.
+A restored or restarted group also waits, though the head is the right one, for an unknown branch that is dated no earlier than the head. That takes a wrong clock, dates chosen with `Extend`, or a second signer.
 To keep a branch, the operator must make its first block final.

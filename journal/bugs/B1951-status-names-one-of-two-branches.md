@@ -1,0 +1,21 @@
+# B1951. A restored group's status named only one of two lost branches
+
+## How it showed
+
+Report `t-fixg/02`. Found by a tester (a model) of the signers' fixes, on real processes. After two lost calls of `Unwind` and a restart of the nodes, the status named only the abandoned branch. A certificate for that removed five confirmed blocks (P90).
+
+## Cause
+
+The leader named the first unknown branch, and a node's restart changes their order.
+
+## Fix
+
+It counts and names all of them. The operator chooses by the last confirmed block.
+
+## Tests
+
+`TestAGroupThatHasLostTwoUnwindsNamesBothBranches` was seen to fail without the fix.
+
+## Cost
+
+The status cuts a reason at 1,000 characters, or about five branches. The nodes list the rest.
