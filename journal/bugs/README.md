@@ -665,6 +665,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1920](B1920-huge-memory-budget.md) | A huge `--memory` crashed the node | fixed |
 | [B1921](B1921-tools-misread-three-mistakes.md) | The tools did not explain three mistakes | fixed |
 | [B1922](B1922-interrupt-does-not-stop-a-migration.md) | Ctrl-C did not stop the migration in `db check --repair` | fixed |
+| [B1950](B1950-restore-waits-for-an-unwound-branch.md) | A released or restored group waited for a branch that it had unwound | fixed |
+| [B1951](B1951-status-names-one-of-two-branches.md) | A restored group's status named only one of two lost branches | fixed |
+| [B1952](B1952-mixed-nodes-wait-beside-sentries.md) | Amid an upgrade of its nodes, a restarted group stopped though it heard two sentries | fixed |
 | [B1970](B1970-cancelled-for-good.md) | A transaction stayed cancelled though a later branch had executed it | fixed |
 | [B1971](B1971-queued-cancellation-skips-a-hung-client.md) | An accepted cancellation never reached a paused geth | fixed |
 | [B1972](B1972-slow-refill.md) | After a deep reorg, payments took 12 s to return to geth's pool | fixed |
