@@ -23,8 +23,7 @@ import (
 // asked, each Lead waits for the commit, rewinds it, and has it execute its own block again.
 //
 // In a group, an engine that fails is tried again, from whatever Head then says, and its member does not lead meanwhile.
-// A leader whose engine holds up one Lead for 8 to 10 s loses the lead. A call that stands still for 8 s or more while
-// the journal has no room for the blocks that become final has its context ended, which it should heed.
+// A leader whose engine holds up one Lead for 8 to 10 s loses the lead.
 type Engine interface {
 	// Head is the block that Apply, Rewind or Restore last left the engine at, or an earlier one if it has
 	// lost data. It is the zero Ref at first, or Genesis.First if the engine has a moved chain's state.

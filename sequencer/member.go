@@ -35,8 +35,7 @@ type member struct {
 
 	stepBegan   atomic.Pointer[time.Time] // nil between steps
 	lastTry     atomic.Pointer[try]
-	lacksRoom   atomic.Bool   // for blocks that another member's node has finalized
-	othersFinal atomic.Uint64 // the highest of those
+	lacksRoom   atomic.Bool // for blocks that another member's node has finalized
 	lease       lease
 	contact     contact
 	certificate atomic.Pointer[chain.Certificate] // its node's highest
@@ -55,7 +54,6 @@ type member struct {
 	borrowed     []chain.Challenge   // the standbys' present offers that have been put in a block
 	certified    certifiedHeights
 	servedOwn    bool // the last block had its own node's challenge
-	engineHung   bool // in the last call of settle
 
 	reign     atomic.Pointer[reign] // nil for a standby
 	lastReign *reign
@@ -81,9 +79,6 @@ func startMember(s *Sequencer, node Node) *member {
 	s.cfg.Node = promptNode{s.cfg.Node}
 	m := &member{Sequencer: s, log: s.cfg.Group, openedAt: time.Now()}
 	m.loadOwnNodes()
-	if s.cfg.Engine != nil {
-		s.engine.Engine = watchedEngine{s.cfg.Engine, m}
-	}
 	m.publisher = &publisher{s: s, woken: make(chan struct{}, 1), own: map[chain.Ref]*Proposal{}, changed: make(chan struct{})}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.noteTry(nil)
@@ -212,13 +207,7 @@ func (s *Sequencer) fail(err error) {
 // settle gives the engine the blocks up to a committed one, and only then forgets those that are final.
 // A node or an engine that is behind is waited for only while there is room.
 func (m *member) settle(ctx context.Context, tip *chain.Header) error {
-	err := errEngineHangs
-	if m.engineHung { // the state has only now come to the blocks that became final meanwhile
-		m.engineHung = false
-	} else {
-		err = m.driveEngine(ctx, tip)
-		m.engineHung = errors.Is(err, errEngineHangs)
-	}
+	err := m.driveEngine(ctx, tip)
 	if m.lacksRoom.Load() {
 		m.noteOthersFinal()
 	} else if err != nil {
@@ -260,10 +249,6 @@ func (m *member) forgetDisowned() {
 func (m *member) watchRoom() {
 	for pause(m.ctx, finalityPeriod) == nil {
 		m.lacksRoom.Store(!m.journal.HasRoom())
-		others, _ := m.log.Others()
-		for _, s := range others {
-			m.othersFinal.Store(max(m.othersFinal.Load(), s.Finalized.Height))
-		}
 	}
 }
 
