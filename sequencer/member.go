@@ -39,6 +39,7 @@ type member struct {
 	lease       lease
 	contact     contact
 	certificate atomic.Pointer[chain.Certificate] // its node's highest
+	certified   atomic.Pointer[certifiedHeights]  // of the latest reign
 
 	openedAt     time.Time
 	hasHeard     bool          // its node has had contact with its peers since then
@@ -52,8 +53,7 @@ type member struct {
 	askedAt      time.Time           // when its node was last asked for its status
 	challengedAt time.Time           // since when nonces have been waiting at its node
 	borrowed     []chain.Challenge   // the standbys' present offers that have been put in a block
-	certified    certifiedHeights
-	servedOwn    bool // the last block had its own node's challenge
+	servedOwn    bool                // the last block had its own node's challenge
 
 	reign     atomic.Pointer[reign] // nil for a standby
 	lastReign *reign
@@ -87,6 +87,7 @@ func startMember(s *Sequencer, node Node) *member {
 	m.running.Go(func() { m.publisher.run(m.ctx) })
 	m.running.Go(m.passUnusedLead)
 	m.running.Go(m.watchRoom)
+	m.running.Go(m.watchCertified)
 	if certified, ok := node.(certifiedNode); ok {
 		m.running.Go(func() { m.shareFinality(certified) })
 	}
@@ -122,7 +123,7 @@ func (m *member) lead(ctx context.Context) error {
 				if !m.hasLed(lead.Term) {
 					m.lastReign = &reign{lead.Term, time.Now()}
 				}
-				m.certified = nil // its clock may have stood still meanwhile
+				m.certified.Store(new(certifiedHeights)) // its clock may have stood still meanwhile
 				m.reign.Store(m.lastReign)
 				m.reigns.Add(1)
 				return m.failed

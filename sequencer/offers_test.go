@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/seal"
 )
 
 // laggingNode has nonces that have waited for long, and takes no certificate.
@@ -37,4 +38,32 @@ func TestALeadersOwnChallengeIsTakenOnlyWithTheOtherMembersFinality(t *testing.T
 			g.Error("it proves nothing, though its node has the certificate")
 		}
 	})
+}
+
+// unchallengedNode has no nonces waiting.
+type unchallengedNode struct{ certifyingNode }
+
+func (n unchallengedNode) Status(ctx context.Context) (api.Status, error) {
+	status, err := n.treeNode.Status(ctx)
+	status.Challenge = chain.Challenge{}
+	return status, err
+}
+
+func TestALeaderWhoseNodeLagsInFinalityCoversNoncesThoughBlocksAreSparse(t *testing.T) {
+	for lag, want := range map[time.Duration]chain.Challenge{3 * time.Second: challenge, 12 * time.Second: {}} {
+		withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+			b.cfg.Node = unchallengedNode{certifyingNode{b.node}}
+			b.reopen()
+			a.cfg.Node = laggingNode{a.node}
+			a.reopen()
+			final := a.seal(3).Ref()
+			defer b.run(func(*seal.Sealed) { g.Error("the lead has moved") })()
+			time.Sleep(15*time.Second - lag)
+			b.node.set(func() { b.node.final = final })
+			time.Sleep(lag)
+			if got := a.seal(1).Challenge; got != want {
+				g.Errorf("its node has lacked a certificate for %s, and the block carries %v", lag, got)
+			}
+		})
+	}
 }
