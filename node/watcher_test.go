@@ -68,34 +68,61 @@ func TestAWatcherSignsNoRivalOfACertificateThatMayBePublic(t *testing.T) {
 	}
 }
 
-// stoppingNode stops just before a submission. If that is a repeat, it has taken the first, whose answer was lost.
+// stoppingNode stops just before a second submission. It has taken the first, whose answer was lost.
 type stoppingNode struct {
 	*client.Client
-	node   *Node
-	repeat bool
+	node *Node
 }
 
 func (n stoppingNode) SubmitCertificate(ctx context.Context, c *chain.Certificate) error {
-	if n.repeat {
-		_ = n.Client.SubmitCertificate(ctx, c)
-	}
+	_ = n.Client.SubmitCertificate(ctx, c)
 	n.node.Close()
 	n.Close()
 	return n.Client.SubmitCertificate(ctx, c)
 }
 
-func TestACertificateBindsTheWatcherOnlyIfAConnectionWasMadeForIt(t *testing.T) {
-	for _, repeat := range []bool{false, true} {
+// twoNodes hands a certificate to an embedded node, and to one that is down.
+type twoNodes struct {
+	*Node
+	down *client.Client
+}
+
+func (n twoNodes) SubmitCertificate(ctx context.Context, c *chain.Certificate) error {
+	return errors.Join(n.Node.SubmitCertificate(ctx, c), n.down.SubmitCertificate(ctx, c))
+}
+
+// onRename is a disk that calls a function as a watcher saves its certificate.
+type onRename struct {
+	vfs.FS
+	do func()
+}
+
+func (fs onRename) Rename(from, to string) error {
+	fs.do()
+	return fs.FS.Rename(from, to)
+}
+
+func TestACertificateBindsTheWatcherUnlessItIsKnownToHaveReachedNobody(t *testing.T) {
+	for _, reached := range []string{"nobody", "the node at a first try", "an embedded node"} {
 		cfg := config(vfs.NewMem())
 		cfg.Submit = "127.61.0.1:0" // where no other test will take its port
 		n := run(t, cfg)
-		block := extend(t, n).Ref()
+		block, own := extend(t, n).Ref(), client.New(n.SubmitURL())
 		watcher := seal.Watcher{Network: keys.Genesis.Network(), Key: keys.FinalityKey, Dir: t.TempDir()}
-		if watcher.Certify(t.Context(), stoppingNode{client.New(n.SubmitURL()), n, repeat}, block) == nil {
-			t.Fatal("a node that has stopped took the certificate")
+		var through seal.WatcherNode = own
+		switch reached {
+		case "nobody":
+			watcher.FS = onRename{vfs.Default, func() { n.Close(); own.Close() }}
+		case "an embedded node":
+			through = twoNodes{n, client.NewAdmin(watcher.Dir + "/absent")}
+		default:
+			through = stoppingNode{own, n}
 		}
-		if _, err := watcher.Finalize(chain.Ref{Height: block.Height, Hash: chain.Hash{1}}); (err != nil) != repeat {
-			t.Errorf("a rival got %v; the node has had the certificate: %t", err, repeat)
+		if watcher.Certify(t.Context(), through, block) == nil {
+			t.Fatal("a node that is down took the certificate")
+		}
+		if _, err := watcher.Finalize(chain.Ref{Height: block.Height, Hash: chain.Hash{1}}); (err == nil) != (reached == "nobody") {
+			t.Errorf("a rival got %v; the certificate has reached %s", err, reached)
 		}
 	}
 }

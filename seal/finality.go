@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http/httptrace"
 	"os"
+	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 )
 
 // WatcherNode is the watcher's own node: a *client.Client, or a *node.Node.
+// A wrapper that submits more than once must not return a refusal if another attempt may have arrived.
 type WatcherNode interface {
 	CheckCertifiable(ctx context.Context, block, previous chain.Ref) error
 	SubmitCertificate(context.Context, *chain.Certificate) error
@@ -60,13 +62,12 @@ func (w *Watcher) Certify(ctx context.Context, node WatcherNode, block chain.Ref
 	} else if err != nil {
 		return notFinalizing(block, err)
 	}
-	// The trace sees every attempt, also if the node is wrapped in something that tries again.
 	var dialled, connected atomic.Bool
 	err = submitPatiently(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GetConn: func(string) { dialled.Store(true) },
 		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
 	}), node, certificate)
-	unsent := err != nil && dialled.Load() && !connected.Load()
+	unsent := err != nil && isBareClient(node) && dialled.Load() && !connected.Load()
 	if refusal, ok := errors.AsType[*api.Error](err); (ok && refusal.Data.Unpublished || !ok && unsent) && block != before {
 		if err := w.keep(kept); err != nil {
 			return fmt.Errorf("destroying the certificate for block %s, which the node has not taken: %w", block, err)
@@ -77,6 +78,13 @@ func (w *Watcher) Certify(ctx context.Context, node WatcherNode, block chain.Ref
 		return fmt.Errorf("the certificate for block %s is signed, and must be submitted again: %w", block, err)
 	}
 	return nil
+}
+
+// isBareClient reports whether a node is a *client.Client, which this package may not import.
+// Anything else may have published a certificate in a way that no HTTP trace sees.
+func isBareClient(node WatcherNode) bool {
+	t := reflect.TypeOf(node)
+	return t.Kind() == reflect.Pointer && t.Elem().Name() == "Client" && t.Elem().PkgPath() == "github.com/tessel-network/tessel/client"
 }
 
 // verdictTime exceeds the 10 s for which a node amid a reorg may wait before it refuses a certificate.
