@@ -66,3 +66,29 @@ func TestAnOldHeadDoesNotLowerTheUsualNumberOfPeers(t *testing.T) {
 		}))
 	}
 }
+
+func TestASignersNodeThatRestartsWithoutMostOfItsPeersApprovesNoCertificate(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	cfg := config(vfs.NewMem())
+	n := run(t, cfg)
+	join := func(peer Config) *Node {
+		before := n.PeerCounts().Inbound
+		peer.Pinned, peer.Hidden = n.Addresses()[:1], true
+		joined := run(t, peer)
+		await(t, "a peer to join", func() bool { return n.PeerCounts().Inbound > before })
+		return joined
+	}
+	near, far := config(vfs.NewMem()), config(vfs.NewMem())
+	for _, stopped := range []*Node{join(near), join(far), join(config(vfs.NewMem())), n} {
+		stopped.Close()
+	}
+
+	n = run(t, cfg)
+	join(near)
+	head := extend(t, n).Ref() // with no proof, as when a member hands over its old blocks
+	time.Sleep(maxSilence + hearingTick)
+	wantRefusal(t, n, head, "half of its peers")
+	join(far)
+	await(t, "an approval among two peers", func() bool { return n.CheckCertifiable(t.Context(), head, chain.Ref{}) == nil })
+}

@@ -35,7 +35,11 @@ func (n *Node) hearsUsualPeers() bool {
 			heard++
 		}
 	}
-	if _, pins := n.core.Peers.Pins(); pins > 0 || 2*(1+heard) > 1+n.usualPeers.count {
+	usual := n.usualPeers.count
+	if n.core.Stages.Status().Unproved { // it may have started inside a cut, and counted only that side
+		usual = max(usual, len(n.core.Peers.LastJoined()))
+	}
+	if _, pins := n.core.Peers.Pins(); pins > 0 || 2*(1+heard) > 1+usual {
 		return true
 	}
 	n.core.Fetcher.PollAll()
