@@ -76,3 +76,21 @@ func TestAMemberWhoseEngineHangsStillForgetsFinalBlocks(t *testing.T) {
 		})
 	}
 }
+
+func TestASlowEngineIsNotCutShortWhileItsDiskKeepsItsFreeSpace(t *testing.T) {
+	testmark.Slow(t)
+	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+		b.cfg.Engine = slowEngine{b.engine, "Apply"}
+		b.journalFS.free.Store(10_000)
+		b.reopen()
+		a.seal(1)
+		stop := b.run(func(*seal.Sealed) {})
+		for began := time.Now(); time.Since(began) < 90*time.Second; time.Sleep(time.Second) {
+			final := a.seal(1).Ref()
+			a.node.set(func() { a.node.final = final })
+		}
+		if stop(); b.engine.executed == 0 {
+			g.Error("its engine has finished no block")
+		}
+	})
+}

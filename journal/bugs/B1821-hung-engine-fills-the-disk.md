@@ -1,24 +1,25 @@
 # B1821. A member whose engine hung forgot no block, and filled its disk
 
+**Open.** The status names such a member. Restart its engine before the disk is full.
+
 ## How it showed
 
 Report `t4-group/02`. Found by a tester (a model) of the group's runbooks, on real processes. A standby's engine hung in `Apply`. The member stopped with a full disk, though the guide says that final blocks take at most half of the room.
 
 ## Cause
 
-A member follows the journal and forgets blocks only between calls to its engine, and those had no deadline.
+A member follows the journal and forgets blocks only between calls to its engine, and those have no deadline.
 
-## Fix
+## Failed attempts
 
-The context of `Apply`, `Rewind` or `Restore` ends once the call has stood still for 8 s, finality has advanced at another member meanwhile, and the journal lacks room. The member then catches up and forgets, before it calls again.
-A `Restore` that reads the state is not standing still. A plain deadline was rejected, since a group of slow engines would never get a block.
+Each ended the context of a call that had stood still for 8 s, while finality advanced and the journal lacked room.
 
-A first version looked only every 8 s, and called the engine again before it forgot. At 2 MB a second, the tester's disk of 100 MB still filled.
+1. Look every 8 s, and call the engine again before forgetting. At 2 MB a second, the tester's disk of 100 MB still filled.
+2. Look every second, and forget first (`6ba5c576`). The disk was at most 71% full, but [a call that needed 12 s never ended](B1960-slow-engine-is-cut-for-ever.md). It was reverted.
+3. Also wait until three quarters of the free space have gone during the call. The slow call ended, but the hung member stopped with a full disk after 189 blocks (one run).
+
+A slow call looks like one that hangs, so any such limit cuts some call at every try. A member should follow and forget while its engine is being called. That was not tried.
 
 ## Tests
 
-`TestAMemberWhoseEngineHangsStillForgetsFinalBlocks` was seen to fail without the fix. In the tester's case the disk was at most 71% full.
-
-## Cost
-
-One goroutine for each call. An engine that ignores its context still holds up `Lead`, and the status says so.
+`TestAMemberWhoseEngineHangsStillForgetsFinalBlocks` is expected to fail.

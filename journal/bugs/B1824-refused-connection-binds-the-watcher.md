@@ -10,12 +10,12 @@ Only [a node's refusal](B1210-reorg-during-certify.md) took a certificate back.
 
 ## Fix
 
-The watcher traces the submission, and also takes the certificate back if a connection was sought and none was made.
+The watcher traces the submission, and also takes the certificate back if a connection was sought and none was made, [by a bare client](B1962-published-certificate-is-destroyed.md).
 To go by the error was rejected: a wrapper that tries again would return a refused connection after an attempt that had arrived.
 
 ## Tests
 
-`TestACertificateBindsTheWatcherOnlyIfAConnectionWasMadeForIt` was seen to fail without the fix. The tester's case passes.
+`TestACertificateBindsTheWatcherUnlessItIsKnownToHaveReachedNobody` was seen to fail without the fix. The tester's case passes.
 
 ## Cost
 
