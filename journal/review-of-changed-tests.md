@@ -183,3 +183,5 @@ It has since gone back to 300, for each connection (`W7`). Both nodes dial after
 `TestSegmentsThatAreNeverSealed…` warmed as many of the signer's four compressors as there were threads. With two threads it counted the others as the relay's memory. It now warms four, as it did with four threads. That has had no second reader.
 
 `TestASignerCanBeOpenedAfterUnwindingBelowWhatItsNodeHadFinalized` now has its node down during the `Unwind`, which [is otherwise refused](bugs/B1822-unwind-below-finality.md). A second reader found it [as strict](review-of-tests-since-3a3940b7.md).
+
+The test of a refused connection now stops its node from the watcher's disk, since [only a bare client](bugs/B1962-published-certificate-is-destroyed.md) takes a certificate back. That has had no second reader.

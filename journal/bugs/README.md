@@ -641,7 +641,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1802](B1802-marked-subtest-hides-a-bound.md) | CI accepted any amount of memory in the smallest node's siege | fixed |
 | [B1803](B1803-siege-refuses-the-scrape.md) | A test asked a besieged port for the node's memory | fixed |
 | [B1820](B1820-paused-node-hears-its-backlog.md) | A signer's node that was paused and cut off approved a certificate for a dead branch | fixed |
-| [B1821](B1821-hung-engine-fills-the-disk.md) | A member whose engine hung forgot no block, and filled its disk | fixed |
+| [B1821](B1821-hung-engine-fills-the-disk.md) | A member whose engine hung forgot no block, and filled its disk | open |
 | [B1822](B1822-unwind-below-finality.md) | `Unwind` went below a block that the signer's node had finalized | fixed |
 | [B1823](B1823-peers-recounted-inside-a-cut.md) | A signer's node that was cut off with one of six peers approved a certificate for a dead branch | fixed |
 | [B1824](B1824-refused-connection-binds-the-watcher.md) | A certificate whose connection was refused bound the watcher | fixed |
@@ -671,3 +671,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1970](B1970-cancelled-for-good.md) | A transaction stayed cancelled though a later branch had executed it | fixed |
 | [B1971](B1971-queued-cancellation-skips-a-hung-client.md) | An accepted cancellation never reached a paused geth | fixed |
 | [B1972](B1972-slow-refill.md) | After a deep reorg, payments took 12 s to return to geth's pool | fixed |
+| [B1960](B1960-slow-engine-is-cut-for-ever.md) | A slow engine was cut short at every try, and the group had no standby | fixed |
+| [B1961](B1961-restart-inside-a-cut.md) | A signer's node that restarted inside a cut approved a certificate for a dead branch | fixed |
+| [B1962](B1962-published-certificate-is-destroyed.md) | A watcher destroyed a certificate that the network had | fixed |
+| [B1963](B1963-sparse-blocks-cover-no-nonce.md) | With blocks over 9 s apart, a leader whose node lagged in finality covered no nonce | fixed |
