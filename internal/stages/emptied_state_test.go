@@ -218,3 +218,41 @@ func TestAStateWhoseHeadersAreMissingWaitsForThemOrForFinality(t *testing.T) {
 		n.wantBaseZero()
 	}
 }
+
+// withAReplacedHead has lost its history and its blocks, and a reorg has replaced its head, block 80.
+// Finality has stalled at block 75. Its peer has every block, and has served it for three minutes.
+func withAReplacedHead(t *testing.T) (n, from *node, rival *block) {
+	n, _, tip := withoutHistoryOrBlocks(t)
+	rival = n.world.grow(tip.at(79), 20, muchLater)
+	from, n.firstBlock = source(t, n.world, rival), 0
+	n.withheld[tip.at(80).ref()] = true
+	n.supply(from, rival, 3*time.Minute)
+	return n, from, rival
+}
+
+func TestAStateWhoseLostHeadWasReplacedNamesTheCertificateThatEndsItsWait(t *testing.T) {
+	t.Parallel()
+	n, from, rival := withAReplacedHead(t)
+	if why := n.Status().Reason; !strings.Contains(why, "certificate at height 80") {
+		t.Errorf("it says %q", why)
+	}
+	n.certify(rival.at(80))
+	n.supply(from, rival, time.Minute)
+	n.wantState(rival)
+}
+
+func TestBugAStateWhoseLostHeadWasReplacedWaitsForFinalityBesideAnArchive(t *testing.T) {
+	testmark.KnownBug(t, "B1980")
+	n, _, rival := withAReplacedHead(t)
+	n.wantState(rival)
+}
+
+func TestBugAnOlderStateWaitsForPrunedBlocksThoughPeersHaveAStateThatItHasChecked(t *testing.T) {
+	testmark.KnownBug(t, "B1981")
+	n, from, tip := withAnOlderState(t, true)
+	n.firstBlock = 130
+	n.mustBoot()
+	n.supply(source(t, n.world, tip.at(140)), tip.at(140), 3*time.Minute)
+	n.supply(from, tip, time.Minute)
+	n.wantState(tip)
+}

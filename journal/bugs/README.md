@@ -668,6 +668,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1950](B1950-restore-waits-for-an-unwound-branch.md) | A released or restored group waited for a branch that it had unwound | fixed |
 | [B1951](B1951-status-names-one-of-two-branches.md) | A restored group's status named only one of two lost branches | fixed |
 | [B1952](B1952-mixed-nodes-wait-beside-sentries.md) | Amid an upgrade of its nodes, a restarted group stopped though it heard two sentries | fixed |
+| [B1980](B1980-replaced-head-waits-for-finality.md) | A node without a checkpoint that loses its blocks and its state's history waits for finality, if a reorg has replaced its head | partly open |
+| [B1981](B1981-older-state-waits-for-pruned-blocks.md) | A pruned node without a checkpoint that is given an older, damaged state waits for blocks that its peers may have pruned | open |
 | [B1970](B1970-cancelled-for-good.md) | A transaction stayed cancelled though a later branch had executed it | fixed |
 | [B1971](B1971-queued-cancellation-skips-a-hung-client.md) | An accepted cancellation never reached a paused geth | fixed |
 | [B1972](B1972-slow-refill.md) | After a deep reorg, payments took 12 s to return to geth's pool | fixed |

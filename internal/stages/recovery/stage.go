@@ -49,7 +49,7 @@ func (r *Recovery) findLeftDamage() {
 // Report adds what a state that cannot be used is waiting for.
 func (r *Recovery) Report(p *view.Picture) {
 	p.Doing.Repair = r.describeRepair()
-	if !p.HasState && r.awaited > 0 {
+	if !p.HasState && r.awaited > r.repair.awaited { // a search is due at the higher of the two
 		p.Doing.Repair = fmt.Sprintf("the state is ahead of the saved blocks, and waits for a certificate at height %d or above; if it is not this node's, delete it", r.awaited)
 	}
 	if r.wasMissing { // which counts only if nothing else does, as a report may be of the same
