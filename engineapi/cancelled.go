@@ -26,29 +26,45 @@ func (l *ledger) cancel(versions []*transaction) {
 	}
 }
 
-// reinstate takes a cancelled transaction of a removed block as if it had never been cancelled, since
-// a later branch has preferred it. It reports whether the transaction was a cancelled one.
+// reinstate takes a transaction of a removed block if some version of it has been cancelled, and no later branch
+// has had another. It then counts as never cancelled. The result says that the ledger has no other use for it.
 func (l *ledger) reinstate(t *transaction) bool {
-	if !l.isCancelled(t) {
+	hashes := l.cancelledAt(t.slot)
+	if len(hashes) == 0 {
 		return false
 	}
+	wasCancelled := slices.Contains(hashes, t.hash)
 	l.mu.Lock()
 	old := l.slots[t.slot]
-	isLater := old == nil || old.branch < t.branch
-	if hashes, _ := l.cancelled.Get(t.slot); isLater {
+	wins := old == nil || (old.branch < t.branch && (wasCancelled || old.hash == t.hash))
+	if wins {
 		l.cancelled.Add(t.slot, slices.DeleteFunc(slices.Clone(hashes), func(hash common.Hash) bool { return hash == t.hash }))
 	}
 	l.mu.Unlock()
-	if isLater {
+	if wins {
 		l.keep(t)
 	}
-	return true
+	return wins || wasCancelled
 }
 
 func (l *ledger) hasCancelled() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.cancelled != nil
+}
+
+// allCancelled may be called only if hasCancelled.
+func (l *ledger) allCancelled() map[common.Hash]bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	all := map[common.Hash]bool{}
+	for _, s := range l.cancelled.Keys() {
+		hashes, _ := l.cancelled.Peek(s)
+		for _, hash := range hashes {
+			all[hash] = true
+		}
+	}
+	return all
 }
 
 func (l *ledger) cancelledAt(s slot) (hashes []common.Hash) {

@@ -78,6 +78,34 @@ func TestACancellationWinsThoughItsBlockCameAndWentWithinARound(t *testing.T) {
 	r.expectKept("the cancellation", cancellation)
 }
 
+func TestAnEarlierBranchTakesNoCancellationBack(t *testing.T) {
+	for _, inPool := range []hexutil.Bytes{nil, bid(50)} {
+		r, payment, cancellation := newForgetfulRollup(t), bid(5), bid(50)
+		r.after("a start", func() { r.head, r.final = 1, 1 }, 0)
+		check(t, r.wallet.Call(nil, sendMethod, payment))
+		r.after("a block with its cancellation", func() { r.head, r.nonce, r.noReceipts = 2, 1, true }, 0)
+		r.after("reorgs", func() {
+			r.branch, r.nonce, r.pending = 2, 0, inPool
+			r.leave(blockOf(payment))
+			r.leave(blockOf(cancellation))
+		}, 1)
+		r.expectKept("the cancellation", cancellation)
+	}
+}
+
+func TestACancellationHasNoUnrelatedBlockRead(t *testing.T) {
+	r := newForgetfulRollup(t)
+	r.after("a start", func() { r.head, r.final = 1, 1 }, 0)
+	check(t, r.wallet.Call(nil, sendMethod, bid(5)))
+	r.after("a block with its cancellation", func() { r.head, r.nonce, r.noReceipts = 2, 1, true }, 0)
+	r.after("a reorg", func() { r.leave(blockOf(transfer(1)), blockOf(transfer(2))) }, 0)
+	r.locked(func() {
+		if r.removedReads > 0 {
+			t.Errorf("%d transactions were read", r.removedReads)
+		}
+	})
+}
+
 func TestBugACancelledPaymentInTheClientsPoolIsNotSentAfterARestart(t *testing.T) {
 	testmark.KnownBug(t, "B1900")
 	r := newForgetfulRollup(t)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
@@ -114,7 +115,8 @@ type removedBlock struct {
 	branch       int
 	transactions int // zero until its parent has been put on the stack
 
-	onlyCancelled bool // the ledger has any other that this proxy accepted
+	onlyCancelled bool                 // the ledger has any other that this proxy accepted
+	sought        map[common.Hash]bool // if not nil, a block is read only if it has one of these
 }
 
 func (r *reclaimer) push(b removedBlock) { r.unread = keepLast(append(r.unread, b), maxRemoved) }
@@ -131,9 +133,13 @@ func (r *reclaimer) run(ctx context.Context, retire bool) (finished bool, _ erro
 	defer r.mu.unlock()
 	retired := r.retired.Load()
 	if tips := r.reorgs.take(); !retired || r.ledger.hasCancelled() {
+		var sought map[common.Hash]bool
+		if retired && len(tips) == 1 && len(r.unread) == 0 { // so there is no earlier branch for it to overrule
+			sought = r.ledger.allCancelled()
+		}
 		for _, tip := range tips {
 			r.branches++
-			r.push(removedBlock{ref: tip, branch: r.branches, onlyCancelled: retired})
+			r.push(removedBlock{ref: tip, branch: r.branches, onlyCancelled: retired, sought: sought})
 		}
 	}
 	r.retired.Store(retired || retire)
@@ -154,7 +160,11 @@ func (r *reclaimer) descend(ctx context.Context, b removedBlock) error {
 	own, err := r.chain.blockIfAny(ctx, rpc.BlockNumber(b.number))
 	var parent ref
 	if err == nil && own != b.ref {
-		parent, b.transactions, err = r.chain.outline(ctx, b.ref)
+		var hashes []common.Hash
+		parent, hashes, err = r.chain.outline(ctx, b.ref)
+		if b.sought == nil || slices.ContainsFunc(hashes, func(hash common.Hash) bool { return b.sought[hash] }) {
+			b.transactions = len(hashes)
+		}
 	}
 	if errors.Is(err, errUnanswered) {
 		return err
@@ -163,7 +173,7 @@ func (r *reclaimer) descend(ctx context.Context, b removedBlock) error {
 		r.push(b)
 	}
 	if parent != (ref{}) {
-		r.push(removedBlock{ref: parent, branch: b.branch, onlyCancelled: b.onlyCancelled})
+		r.push(removedBlock{ref: parent, branch: b.branch, onlyCancelled: b.onlyCancelled, sought: b.sought})
 	}
 	return err
 }

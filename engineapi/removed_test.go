@@ -35,10 +35,15 @@ func (c forgetfulClient) GetBlockByHash(hash common.Hash, _ bool) any {
 	if parent[1]--; parent[1] == 0 {
 		parent = common.Hash{}
 	}
-	return map[string]any{"parentHash": parent, "transactions": make([]common.Hash, len(c.transactionsOf(hash)))}
+	var hashes []common.Hash
+	for _, raw := range c.transactionsOf(hash) {
+		hashes = append(hashes, crypto.Keccak256Hash(raw))
+	}
+	return map[string]any{"parentHash": parent, "transactions": hashes}
 }
 
 func (c forgetfulClient) GetRawTransactionByBlockHashAndIndex(hash common.Hash, i hexutil.Uint) hexutil.Bytes {
+	c.r.locked(func() { c.r.removedReads++ })
 	return c.transactionsOf(hash)[i]
 }
 

@@ -44,6 +44,7 @@ type forgetfulRollup struct {
 	pending        hexutil.Bytes       // of nonce 0, which the client's pool has after all
 	poolKeeps      bool                // so what it is given becomes that
 	removed        [][][]hexutil.Bytes // the transactions of the branches that were left, each from block 1
+	removedReads   int
 	follower       Follower
 }
 

@@ -40,14 +40,16 @@ func TestQueuedTransactionsWaitOnlyOnceForAClientThatHangs(t *testing.T) {
 	proxy, err := NewProxy(ProxyConfig{Node: newForgetfulRollup(t).cfg.Node, HTTP: url, Log: slog.Default()})
 	check(t, err)
 	ctx, arrived := context.WithValue(t.Context(), callersKey{}, "127.0.0.1"), time.Now()
-	timeouts := map[*time.Time]bool{}
+	var afterFirst context.Context
 	for nonce := range uint64(3) {
 		_, err := proxy.send(ctx, call{Method: sendMethod, Params: encode([]any{transfer(nonce)})}, arrived)
 		check(t, err)
-		timeouts[proxy.poolHungAt.Load()] = true
+		if nonce == 0 {
+			afterFirst = testmark.Within(t, resendPeriod-firstPause)
+		}
 	}
-	if len(timeouts) > 1 {
-		t.Errorf("they waited %d times", len(timeouts))
+	if afterFirst.Err() != nil {
+		t.Error("they waited more than once")
 	}
 	if _ = proxy.unawaited.Wait(); calls.Load() != 3 { // each has timed out
 		t.Errorf("the client was sent %d of 3", calls.Load())
