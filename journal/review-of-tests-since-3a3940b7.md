@@ -111,3 +111,6 @@ A model that wrote none of them reviewed the changes from `96fdad9a` to `3939642
 
 The new and changed Go tests were repeated on three overloaded cores, with 3 and 32 threads: about 2,600 runs of 74 tests, and 500 under the race detector. None flaked.
 The group's case of that `Unwind` had a data race of its own, which `39396427` mended. CI does not run it under the detector.
+
+A tester (a model) reviewed three later changes. The siege's scrape (B1803) is as strict, and `61c24137` is stricter.
+The test of queued transactions (B1971) had become weaker, since it passed though each waited. It now limits their time, as that tester proposed, and fails then.

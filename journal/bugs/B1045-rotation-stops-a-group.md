@@ -17,6 +17,8 @@ It does so only if a majority disowns the same block, and its node has not taken
 
 `TestANewKeyCarriesOnBelowTheBlocksOfTheRetiredOne` was seen to fail without the fix. It runs on a lone signer and on a group. `TestOneMembersGenesisReplacesNoConfirmedBlock` holds the guard.
 
+The report's script now stops early: it gives standbys only the new key, and awaits a status with no problem, while the status rightly says that they cannot build. Without that wait, its chain passes the rotation.
+
 ## Cost
 
 The members take about a second to hear each other.

@@ -24,4 +24,4 @@ Others in `emptied_state_test.go` restart the skip, cut the power at each of its
 
 ## Cost
 
-If finality stalls and no peer has those blocks, the first node now waits, as one with a sound state does. It used to fetch a whole state then.
+If no peer has those blocks, the first node now waits, where it could sometimes fetch a whole state. That is open as [B1981](B1981-older-state-waits-for-pruned-blocks.md). The fix stays, since a wait can be ended and an emptied state cannot be brought back.

@@ -11,13 +11,16 @@ Nothing took a hash off the list of cancelled ones.
 
 ## Fix
 
-The latest branch decides. Once anything has been cancelled, the proxy reads every block that a reorg removes. A cancelled transaction that is found there is treated as if it had never been cancelled.
+The latest branch decides. Once anything has been cancelled, the proxy looks through every block that a reorg removes. A cancelled transaction that is found there is treated as if it had never been cancelled.
 Asking for receipts after each reorg was rejected: it misses a block that comes later, or that comes and goes within a round.
+
+A second tester (a model) broke the first version twice. With two reorgs in one round, the earlier branch's payment displaced the later one's cancellation (`t-fine/01`). And after one speed-up, a reorg of 40,000 unrelated transfers had pending nonces refused for over 20 s (`t-fine/02`).
+So a later branch's version now bars an earlier one's. A lone reorg's block is read only if it has a cancelled hash.
 
 ## Tests
 
-`TestAPaymentThatLostItsNonceAndThenWonItOutlivesAReorg` and `TestACancellationWinsThoughItsBlockCameAndWentWithinARound`, each seen to fail without the fix. Neither report's script shows the bug now, nor does B1900's.
+`TestAPaymentThatLostItsNonceAndThenWonItOutlivesAReorg` and `TestACancellationWinsThoughItsBlockCameAndWentWithinARound`, each seen to fail without the fix. So were `TestAnEarlierBranchTakesNoCancellationBack` and `TestACancellationHasNoUnrelatedBlockRead`. None of the four reports' scripts shows its bug now, nor does B1900's.
 
 ## Cost
 
-After the first cancellation or speed-up, removed blocks are read for the rest of the run. Pending nonces and finality wait for that, as they do after a start.
+After the first cancellation or speed-up, each removed block costs two calls to the client. If several reorgs come within a round, all their transactions are read. Pending nonces and finality wait for that, as they do after a start.
