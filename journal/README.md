@@ -127,6 +127,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [emptying-a-state.md](emptying-a-state.md) | One place empties a state, and only on a named proof |
 | [fetching-beside-a-kept-state.md](fetching-beside-a-kept-state.md) | A state that has lost its history stays until another has been checked |
 | [five-stalls-and-a-crowded-site.md](five-stalls-and-a-crowded-site.md) | The causes of five stalls, and fixes that broke another case |
+| [last-check.md](last-check.md) | A record of clients' calls under faults, judged against every promise after the last fix |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | Tip lag, catch-up and failover beside `3a3940b7` |
 | [limits-against-promises.md](limits-against-promises.md) | Which of the stated limits the promises allow, and which are bugs |
 | [restored-tests.md](restored-tests.md) | What became of the tests that had been weakened, and of the pages that disagreed |

@@ -54,3 +54,19 @@ The gap at the loss of a leader was not kept from these runs.
 | Gap at the loss of that near leader, ms | 792, 800, 760 | 973, 932, 832 |
 | The same for the other near leader | 913, 803, 910 | 812, 796, 760 |
 | The same for the far leader | 451, 479, 487 | 498, 490, 500 |
+
+## With all fixes
+
+`3a3940b7` and `bd579d9d` ran as those did, and show no further cost.
+
+| Each run, in order | `3a3940b7` | `bd579d9d` |
+|---|---|---|
+| Tip lag, p50, ms | 95, 97, 98 | 95, 97, 96 |
+| Tip lag, p99, ms | 315, 365, 352 | 311, 369, 334 |
+| A restarted node's time to the tip, p50, s | 1.75, 1.74, 1.73 | 1.77, 1.77, 1.71 |
+| Share of queries answered | 1, 1, 1 | 1, 1, 1 |
+| From signing to commit under the first near leader, p50, ms | 41, 38, 39 | 52, 53, 53 |
+| The same under the far leader | 109, 110, 108 | 191, 196, 192 |
+| Gap at the loss of that near leader, ms | 796, 810, 836 | 932, 1,043, 811 |
+| The same for the other near leader | 814, 806, 793 | 811, 779, 769 |
+| The same for the far leader | 514, 456, 445 | 495, 483, 450 |
