@@ -677,3 +677,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1961](B1961-restart-inside-a-cut.md) | A signer's node that restarted inside a cut approved a certificate for a dead branch | fixed |
 | [B1962](B1962-published-certificate-is-destroyed.md) | A watcher destroyed a certificate that the network had | fixed |
 | [B1963](B1963-sparse-blocks-cover-no-nonce.md) | With blocks over 9 s apart, a leader whose node lagged in finality covered no nonce | fixed |
+| [B2060](B2060-judge-forbids-a-lapse.md) | The storm's judge forbade a refusal to lapse on a partly held branch | fixed |

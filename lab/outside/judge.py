@@ -8,6 +8,7 @@ from rig import NOT_LIVE, PRUNED, RECORDS, UNKNOWN, hexed, unhex
 
 TOO_OLD, OVER_LIMIT, NO_METHOD = -32003, -32005, -32601
 BATCH_BYTES, REQUEST_SECONDS = 16 << 20, 2  # "Limits" in docs/rpc.md
+REFUSAL_SECONDS = 9.5  # the 10 s of P25, less what can hide between statuses
 
 # What a node has shown on one disk, and so must not fall below. Live is the best head at which it has been live.
 Floor = collections.namedtuple("Floor", "t head final saved live")
@@ -61,6 +62,16 @@ class Life:
         self.bound_by = disk.answered_final
         self.proved = None  # when it first showed itself live and not stale
         self.max_age, self.history = int(self.flags["max_head_age"][:-1]), self.flags["history"]
+        self.answering, self.live_at = 0, 0  # the seconds between statuses that were live and close together, and the time of the last
+
+    def note_answering(self, t, live):
+        if live and t - self.live_at < 0.1:
+            self.answering += t - self.live_at
+        self.live_at = t * live
+
+    def may_have_refused(self, t):
+        """The most seconds for which it can have refused so far."""
+        return t - self.began - self.answering
 
 
 class Judge:
@@ -296,6 +307,10 @@ class Judge:
         forks = (fork_of(b, old) for b in self.blocks.values() if b.valid and b.beats(old) and b.height > old_final.height and not compatible(b, self.final))
         return any(f is not old and f.height >= old_final.height and descends(new, f) for f in forks)
 
+    def wins_only_later(self, b, head):
+        """The block does not beat the head, but one that is built on it does."""
+        return not b.beats(head) and any(x.beats(head) and descends(x, b) for x in self.blocks.values() if x.height > b.height)
+
     def covering(self, life):
         """The blocks that may cover a nonce of this process, newest first, each with the height that it names as final."""
         for signed, b, named in reversed(self.challenges):
@@ -358,9 +373,12 @@ class Judge:
             told, disk.announced = disk.announced[0], None
             self.expect(not told.beats(head) or self.may_fall(told, self.genesis, head), "P8 an announced head was lost at a restart", told, s)
         life.heads.setdefault(s["head"]["hash"], e["t"])
+        life.note_answering(e["t"], live)
         if live and (ahead := s["saved"]["diffs"] - head.height) > 3:
-            span = min(b.time - b.ancestor(head.height + 1).time for b in self.blocks.values() if b.height == s["saved"]["diffs"])
-            self.expect(ahead <= 64 and span <= 6000, "P25 live while far behind", span, "ms", s)
+            saved = [b for b in self.blocks.values() if b.height == s["saved"]["diffs"]]
+            span = min(b.time - b.ancestor(head.height + 1).time for b in saved)
+            lapsed = life.may_have_refused(e["t"]) >= REFUSAL_SECONDS and any(self.wins_only_later(b, head) for b in saved)
+            self.expect(ahead <= 64 and span <= 6000 or lapsed, "P25 live while far behind", span, "ms", s)
         if floor and not disk.damage:
             restarted = floor.t < life.began
             self.expect(not floor.head.beats(head) or self.may_fall(floor.head, floor.final, head), "P8 head fell at a restart" if restarted else "P40 head fell", floor.head, s)
