@@ -21,10 +21,9 @@ func (m *member) checkBranches(status api.Status, tip *chain.Header) error {
 	if m.cfg.AllowRivals {
 		return nil
 	}
-	others, _ := m.log.Others()
 	lowestFork := m.journal.CompleteAbove(tip.Ref())
 	var names []string
-	for _, s := range append(others, journal.Standing{Best: status.Best.Ref(), Branches: status.Branches}) {
+	for _, s := range m.witnesses(status) {
 		for _, b := range m.unknownBranches(s.Branches) {
 			// Either way the best block was signed after this branch began, and no Unwind leads back to a branch.
 			wasLeft := b.Older || m.recalls(b.First) && !m.recalls(s.Best)
@@ -41,6 +40,30 @@ func (m *member) checkBranches(status api.Status, tip *chain.Header) error {
 	return fmt.Errorf("%w: find the chain that has the last block which it confirmed, and force a certificate for that chain just past the forks, "+
 		"which gives up the others for good; its nodes hold the heaviest, to block %s, and %d that the journal lacks: %s",
 		errAwaitsChoice, status.Best.Ref(), len(names), strings.Join(names, "; "))
+}
+
+// witnesses is what the members' nodes say of their branches. For one that has fallen silent it is what that said last,
+// until finality has passed the fork, or the branch has become this node's best.
+func (m *member) witnesses(status api.Status) []journal.Standing {
+	others, _ := m.log.Others()
+	heard := append(others, journal.Standing{Neighbours: status.Neighbours, Best: status.Best.Ref(), Branches: status.Branches})
+	silent := m.lastHeard
+	m.lastHeard = map[chain.Hash]journal.Standing{}
+	for _, s := range heard {
+		if s.Neighbours != nil {
+			m.lastHeard[s.Neighbours.Self] = s
+			delete(silent, s.Neighbours.Self)
+		}
+	}
+	for node, s := range silent {
+		s.Branches = slices.DeleteFunc(m.unknownBranches(s.Branches), func(b api.Branch) bool {
+			return b.Fork.Height < highestFinal(status).Height || b.Tip == status.Best.Ref()
+		})
+		if len(s.Branches) > 0 {
+			m.lastHeard[node], heard = s, append(heard, s)
+		}
+	}
+	return heard
 }
 
 func (m *member) unknownBranches(branches []api.Branch) []api.Branch {

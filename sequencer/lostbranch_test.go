@@ -69,6 +69,41 @@ func TestAGroupThatHasLostALighterBranchWaitsForACertificateAndThenCarriesOnFrom
 	}
 }
 
+func TestAGroupKeepsWaitingForABranchWhoseOnlyNodeHasStopped(t *testing.T) {
+	testmark.Slow(t)
+	for _, keep := range []bool{true, false} {
+		for witness := range 3 {
+			withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+				fork, next := a.seal(2), a.seal(1)
+				g.wantNodesAt(a.seal(4))
+				lost := g.branchFrom(fork, 2)
+				g.members[witness].hear(lost)
+				g.restartAmong(0, 1, 2)
+				made := confirms(time.Second, g.members...)
+				g.members[witness].node.down.Store(true)
+				if made += confirms(time.Minute, g.members...); made > 0 {
+					g.Fatalf("with member %d as the witness, %d blocks were confirmed on the old branch", witness, made)
+				}
+				if keep {
+					g.members[witness].node.down.Store(false)
+					for _, m := range g.members {
+						m.hear(lost)
+					}
+					g.finalize(lost[0].Header)
+					g.wantToCarryOn(lost, nil)
+					return
+				}
+				for _, m := range g.members {
+					m.node.set(func() { m.node.final = next.Ref() })
+				}
+				if confirms(20*time.Second, g.members...) == 0 {
+					g.Error("a certificate for the old branch has not ended the wait:", a.obstacle())
+				}
+			})
+		}
+	}
+}
+
 func TestAGroupThatHasLostTwoUnwindsNamesBothBranches(t *testing.T) {
 	testmark.Slow(t)
 	for which := range 2 {

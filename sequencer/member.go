@@ -55,6 +55,8 @@ type member struct {
 	borrowed     []chain.Challenge   // the standbys' present offers that have been put in a block
 	servedOwn    bool                // the last block had its own node's challenge
 
+	lastHeard map[chain.Hash]journal.Standing // by node; see witnesses
+
 	reign     atomic.Pointer[reign] // nil for a standby
 	lastReign *reign
 	reigns    atomic.Uint64    // how many have begun

@@ -31,3 +31,7 @@ The last is no fix, since real sites need that belief, and it took the median la
 ## Tests
 
 `steady.TestNodesStayAtTheTipBehindAThinPublisher` fails. It is marked as failing only sometimes, since the margin is small and any change of policy draws the run anew.
+
+## Cost
+
+None, since no fix is in the code.

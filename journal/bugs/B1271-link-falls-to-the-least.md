@@ -21,3 +21,7 @@ After the later fixes for B240 and B1268 it showed on none of 24 further seeds, 
 ## Tests
 
 `steady.TestANodeStaysAtTheTipAsItsLinkFallsNearlyToTheLeast` runs eight seeds. That all pass may fail. At most one may be late, and by no more than 15 s.
+
+## Cost
+
+None, since no fix is in the code.

@@ -1,6 +1,6 @@
 # B1621. A restored group lost the confirmed blocks that followed an `Unwind`
 
-**Partly open.** A lighter branch is still lost if no running node of a member has it in memory, if a signer is of `3a3940b7`, if it is dated before the best header, or if it forks below what the journal covers, as after a lone signer, an earlier restore or a release on empty disks.
+**Partly open.** A lighter branch is still lost if no node of a member has shown it since the signers started, if a signer is of `3a3940b7`, if it is dated before the best header, or if it forks below what the journal covers, as after a lone signer, an earlier restore or a release on empty disks.
 
 ## How it showed
 
@@ -20,6 +20,8 @@ Three kinds of unknown tip do not count, since the group has left them:
 - One whose branch begins with a block of the journal, beside a best header that the journal lacks. That header is then the later, and no `Unwind` leads back to a branch.
 - One that is [dated before the best header](B1950-restore-waits-for-an-unwound-branch.md).
 
+Each member remembers the last branches of a node that falls silent, until finality has passed their forks.
+
 To adopt the branch was rejected. A group that has given one up, while the only node with it was down, would replace its later blocks at the next restart. Dates only excuse a wait, since a caller of `Extend` chooses them.
 
 What is left:
@@ -29,14 +31,15 @@ What is left:
 - **The members' nodes were restored too.** A peer tells only its best header, so they never hear of the branch. That takes a new message between nodes, which was not built.
 - **A node has dropped the tip from memory,** as it may in a stall of finality, or has over 32 branches.
 - **The dates mislead,** since a clock went back or `Extend` was given an earlier one.
-- **The only member's node with the branch stops during the wait.** The members do not remember what it has told. No fix was tried.
+- **The only node with the branch is down when the signers start,** or they start again while it is. They remember what it has told only in memory.
 - **A signer is of `3a3940b7`.** It signs as soon as it leads.
 
-A tester (a model) of the signers' fixes showed the last two on real processes, and the first after a lone signer and after an earlier restore, each in two runs of two (`t-fixg/04`).
+A tester (a model) of the signers' fixes showed the last on real processes, and a loss when the only node with the branch stopped during the wait, which is fixed. It showed the first after a lone signer and after an earlier restore, each in two runs of two (`t-fixg/04`).
 
 ## Tests
 
 `TestAGroupThatHasLostALighterBranchWaitsForACertificateAndThenCarriesOnFromIt` and the step `lost-unwind` of the outside check were seen to fail without the fix. All of that check's other jobs for groups passed with it.
+Without that memory, `TestAGroupKeepsWaitingForABranchWhoseOnlyNodeHasStopped` saw 457 blocks confirmed on the old branch (simulated).
 `TestABranchThatWasLeftEarlierStopsNoGroupThatRestarts` and `TestAGroupGivesUpALighterBranchAtItsOperatorsWord` hold the other side, and `TestANodeTellsOnlyItsSignerOfALighterBranchUntilFinalityRulesItOut` the node's part.
 `TestAGroupSignsNoRivalOfALighterBranchThatForksBelowItsJournal` is expected to fail.
 

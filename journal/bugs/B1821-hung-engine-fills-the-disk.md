@@ -23,3 +23,7 @@ A slow call looks like one that hangs, so any such limit cuts some call at every
 ## Tests
 
 `TestAMemberWhoseEngineHangsStillForgetsFinalBlocks` is expected to fail.
+
+## Cost
+
+None, since no fix is in the code.
