@@ -678,3 +678,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1962](B1962-published-certificate-is-destroyed.md) | A watcher destroyed a certificate that the network had | fixed |
 | [B1963](B1963-sparse-blocks-cover-no-nonce.md) | With blocks over 9 s apart, a leader whose node lagged in finality covered no nonce | fixed |
 | [B2060](B2060-judge-forbids-a-lapse.md) | The storm's judge forbade a refusal to lapse on a partly held branch | fixed |
+| [B2040](B2040-scenarios-assume-a-directory.md) | Two scenarios of the outside check died if a node was slow to make its directory | fixed |

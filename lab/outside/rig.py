@@ -54,6 +54,14 @@ def background(work, *args):
     return thread
 
 
+def within(seconds, holds):
+    """Waits until something holds, and returns what it last gave."""
+    deadline = time.time() + seconds
+    while not (result := holds()) and time.time() < deadline:
+        time.sleep(0.02)
+    return result
+
+
 ENTRIES = "state/*.[ev]*"  # the files that hold keys and values: N.extents and N.values
 
 

@@ -2,7 +2,7 @@
 import contextlib, glob, itertools, json, os, random, re, shutil, signal, subprocess, time, urllib.request
 
 import model
-from rig import ENTRIES, GONE, Node, Refused, background, counts, hexed, say, spoil, subscription, violation, violations
+from rig import ENTRIES, GONE, Node, Refused, background, counts, hexed, say, spoil, subscription, violation, violations, within
 
 SCENARIOS = {}
 
@@ -116,6 +116,8 @@ def damage(net, args):
             node.start()
             if random.random() < 0.5:
                 time.sleep(0.5 + 4 * random.random())  # amid a snapshot or a spill
+                if not expect(within(30, lambda: os.path.exists(node.dir + "/node.key")), "P48 did not start", node.name):
+                    return
             elif not settle(node, "fresh"):
                 return
         when, how = random.choice(["running", "killed", "stopped"]), random.choice(["flip", "flips", "zero", "truncate", "empty", "delete", "old"])
@@ -582,8 +584,8 @@ def restore(net, args):
             node.until(random.choice([0.5, 2, 5, 30]) * (0.2 + random.random()), lambda s: s["state"] == "live" and random.random() < 0.01)
             story.append(node.brief())
             node.stop(random.choice([signal.SIGTERM, signal.SIGKILL]))
+            os.makedirs(node.dir, exist_ok=True)  # it may have been stopped before it made that
             if stage == "copy":
-                os.makedirs(node.dir, exist_ok=True)
                 shutil.copytree(node.dir, old, ignore=shutil.ignore_patterns("*.sock"))
         node.forgive()
         part, removed = random.choice(["state", "blocks"]), random.random() < 0.2
