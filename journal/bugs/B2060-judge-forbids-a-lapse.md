@@ -8,7 +8,7 @@ CI's job `outside/storm-power-cuts` failed once with "P25 live while far behind"
 
 The judge took saved blocks above the head for blocks that the node could apply. They may be the start of a branch that beats the head only by later blocks, which the node lacks. P25 has the node refuse for that branch for 10 s without block data, and then answer again.
 
-The failed run's record was not kept, so this is inferred from its output. The chain had gone from 419 back to 409, the signer flipped back three times, and the alarms fit a cut that lasted until the round's end. `lapsed.py` builds that case on real nodes, and the old judge gave the same alarm in 85 of 87 checks.
+That was inferred from the run's output, and a reviewer then found it in its record. The node could send nothing when the signer flipped back. It refused from 44.69 s to 54.69 s, with a head of weight 460 and saved blocks up to weight 450. The new judge passes that record. `lapsed.py` builds that case on real nodes, and the old judge gave the same alarm in 85 of 87 checks.
 
 ## Fix
 

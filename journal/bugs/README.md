@@ -679,3 +679,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1963](B1963-sparse-blocks-cover-no-nonce.md) | With blocks over 9 s apart, a leader whose node lagged in finality covered no nonce | fixed |
 | [B2060](B2060-judge-forbids-a-lapse.md) | The storm's judge forbade a refusal to lapse on a partly held branch | fixed |
 | [B2040](B2040-scenarios-assume-a-directory.md) | Two scenarios of the outside check died if a node was slow to make its directory | fixed |
+| [B2080](B2080-doctored-lapse-still-refuses.md) | A doctored record of `lapsed.py` could be a lawful one | fixed |

@@ -41,7 +41,8 @@ def is_lapsed(status):
 
 
 def never_refused(events, shown):
-    """The node starts again, and shows that status for 15 s on end."""
+    """The node starts again, and shows that status for 15 s on end. The call may have begun during the refusal."""
+    shown = shown | {"before": shown["after"]}
     start = next(e for e in events if e["e"] == "start" and e["node"] == shown["node"])
     return [start | {"t": shown["t"]}] + [shown | {"t0": shown["t"] + i / 20, "t": shown["t"] + i / 20} for i in range(1, 300)]
 
