@@ -22,8 +22,8 @@ A second tester (a model) ran the jobs with new alarms again, under less load.
 | Alarm | In the second run |
 |---|---|
 | Lag (N35), failover (N67), a migration amid a snapshot (N161), a refetch (P10, N14, N40), a rotation that was not passed (P6, N76) | Did not show, and was not traced |
-| Refusals of held blocks, or by a live node (P17, P26, P29, P57, P67, N24, N58) | Did not show. The samples say that the disk had stopped answering reads, or that the node had stopped or was fetching its state |
-| A node behind pruned peers was over 5 s behind (P42) | Showed again, and at `96fdad9a` too. In the samples that were read it was waiting to skip ahead, as P43 allows |
+| Refusals of held blocks, or by a live node (P17, P26, P29, P57, P67, N24, N58) | Did not show. The samples say that the disk had stopped answering reads, or that the node had stopped or was fetching its state. The last is [B2020](bugs/B2020-skip-ends-a-hold.md) |
+| A node behind pruned peers was over 5 s behind (P42) | Showed again, and at `96fdad9a` too. In the samples that were read it was waiting to skip ahead, as P43 allows. It is open as [B2021](bugs/B2021-wait-before-a-skip.md) |
 | The log called a sound disk damaged (P15, P16) | Showed again. The line says "skipped or damaged", of skipped blocks |
 | A running node refused a status (P74, N176) | New, twice. Each refusal says that the node is stopping |
 | The state's size on disk (N173) | New. It had passed in the first run, and was not traced |

@@ -152,6 +152,18 @@ func TestAnOlderStateKeepsItsSoundPartsThoughItsNextBlocksArePruned(t *testing.T
 	n.wantBaseZero()
 }
 
+func TestAnOlderStateKeepsItsSoundPartsThoughPeersHaveAStateThatItHasChecked(t *testing.T) {
+	t.Parallel()
+	n, _, tip := withAnOlderState(t, true)
+	n.mustBoot()
+	head := tip.at(140)
+	if fetched := n.supply(source(t, n.world, head), head, time.Minute); fetched == 0 || fetched > stateBytes(head)/8 {
+		t.Errorf("it has fetched %d of %d bytes", fetched, stateBytes(head))
+	}
+	n.wantState(head)
+	n.wantBaseZero()
+}
+
 func TestARepairThatWaitsForPrunedBlocksSaysThatACheckpointWouldEndThat(t *testing.T) {
 	t.Parallel()
 	n, from, tip := withAnOlderState(t, true)
@@ -239,6 +251,21 @@ func TestAStateWhoseLostHeadWasReplacedNamesTheCertificateThatEndsItsWait(t *tes
 	n.certify(rival.at(80))
 	n.supply(from, rival, time.Minute)
 	n.wantState(rival)
+}
+
+// Until finality decides, a node cannot tell that case from this one, in which its own head wins.
+func TestAStateWhoseHeadersAreMissingOutlastsALongerBranchThatLoses(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	n, _, tip := withoutHistoryOrBlocks(t)
+	rival := n.world.grow(tip.at(79), 10, muchLater)
+	n.withheld[tip.at(80).ref()] = true
+	n.supply(source(t, n.world, rival), rival, 3*time.Minute)
+	clear(n.withheld)
+	n.certify(tip.at(95))
+	n.hear(tip, time.Minute)
+	n.wantState(tip)
+	n.wantBaseZero()
 }
 
 func TestBugAStateWhoseLostHeadWasReplacedWaitsForFinalityBesideAnArchive(t *testing.T) {

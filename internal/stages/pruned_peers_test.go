@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // givenAnOldChunk is a new node to which a first peer has shown a true but old certificate, and a part of
@@ -60,5 +62,35 @@ func TestAWaitThatShrinksAsFinalityMovesAwayIsNotBegunAgain(t *testing.T) {
 	n.serveUntilSkip()
 	if waited := n.now.Sub(began); waited < 25*time.Second || waited > 35*time.Second {
 		t.Fatalf("it waited %v, not 30 s", waited)
+	}
+}
+
+// The limit is the time for which a node may be behind after its start, in the record that first showed this.
+func TestBugANodeWithASmallStateIdlesThoughEveryPeerHasPrunedItsNextBlock(t *testing.T) {
+	testmark.KnownBug(t, "B2021")
+	n, from, tip := away(t, 100)
+	n.AskPeersWith(func(height uint64) bool { return height < n.firstBlock })
+	began := n.now
+	for n.Head().Ref() != tip.ref() && n.now.Sub(began) < time.Hour {
+		n.supply(from, tip, time.Second)
+	}
+	n.wantHead(tip)
+	if took := n.now.Sub(began); took > 25*time.Second {
+		t.Errorf("it took %s to reach the tip", took)
+	}
+}
+
+func TestBugAHeldBlockIsRefusedOnceTheNodeSkipsAhead(t *testing.T) {
+	testmark.KnownBug(t, "B2020")
+	n, _, tip := away(t, 100)
+	held, _, err := n.View().Held(stages.Selector{Finalized: true}, proof.Prefix{}, proof.MaxChunkBytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for end := n.now.Add(time.Minute); n.now.Before(end); {
+		n.hear(tip, time.Second)
+		if _, _, err := n.View().Held(stages.Selector{Hash: new(held.Hash())}, proof.Prefix{}, proof.MaxChunkBytes); err != nil {
+			t.Fatalf("the held block %s is refused: %v", held.Ref(), err)
+		}
 	}
 }

@@ -680,3 +680,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B2060](B2060-judge-forbids-a-lapse.md) | The storm's judge forbade a refusal to lapse on a partly held branch | fixed |
 | [B2040](B2040-scenarios-assume-a-directory.md) | Two scenarios of the outside check died if a node was slow to make its directory | fixed |
 | [B2080](B2080-doctored-lapse-still-refuses.md) | A doctored record of `lapsed.py` could be a lawful one | fixed |
+| [B2020](B2020-skip-ends-a-hold.md) | A node that skips ahead refuses the block that it was holding for a copy of its state | open |
+| [B2021](B2021-wait-before-a-skip.md) | A node whose next block every peer has pruned waits for 30 s or more before it fetches a state | open |

@@ -1,0 +1,30 @@
+# B2020. A node that skips ahead refuses the block that it was holding for a copy of its state
+
+**Open.** The caller gets `-32001`, and no wrong answer. Begin the copy again once the node is live.
+
+## How it showed
+
+Report `t-last`, of [the last check](../last-check.md). Found by a tester (a model) that checked its record against every promise, once in 1,800 checks, on real processes.
+A node far behind its pruned peers had served a chunk of its finalized block. It then began to [skip ahead](../../docs/storage.md#skipping-ahead), and refused the next: "not live: syncing: fetching the state".
+
+[The manual](../../docs/rpc.md) says that `tessel_getStateChunk` holds that block for two minutes after each call, and is `-32001` only if the node has halted or has no sound state (N58).
+By reading, `tessel snapshot save` then fails, and a signer's copy gives up that block for a later one.
+
+## Cause
+
+The old state is still on disk, and sound. But `storage.OnDisk` has only one state open at a time, so a skip closes it. The new state then replaces its files.
+
+## Fix
+
+None was tried, since neither way is both small and safe.
+
+- Putting the skip off while a block is held would let any caller of `tessel_getStateChunk` keep the node behind for good, against P43.
+- Serving from the old state needs two open states within the bound on memory, and the old files must outlast their replacement.
+
+## Tests
+
+`TestBugAHeldBlockIsRefusedOnceTheNodeSkipsAhead` is expected to fail. It gets the same refusal on the stages' rig.
+
+## Cost
+
+None.
