@@ -44,6 +44,7 @@ class Disk:
         self.history, self.pruned = "all", 0  # its last --history, and the highest block that an earlier one may have pruned
         self.harmed = {}  # when each copy of the record was harmed, if the node has not written it again since
         self.answered_final = 0  # the highest height that it has shown as finalized while live
+        self.begun_by_import = False  # which knows of no checkpoint that a node was killed too soon to save (P81)
 
     def may_lack_record(self):
         return len(self.harmed) == len(RECORDS)
@@ -259,6 +260,8 @@ class Judge:
         if e["words"][0] == "check":
             self.expect(e["code"] == 0 or self.disks[e["node"]].damage and e["code"] == 1, "P16 db check", e["output"])
         else:
+            disk = self.disks[e["node"]]
+            disk.begun_by_import |= e["words"][0] == "import" and not any(f.head.height for f in disk.floors)
             self.counts[f"db {e['words'][0]}: exit {e['code']}"] += 1
             self.expect(e["code"] in (0, 1, -9) and "goroutine " not in e["output"], "P19 db tool crashed", e["words"], e["code"], e["output"])
 
@@ -360,7 +363,7 @@ class Judge:
             disk.answered_final = max(disk.answered_final, final.height)
         self.expect(base is self.genesis or any(disk.checkpoints), "P7 base without a checkpoint", s)
         if all(disk.checkpoints) and head.height and not disk.damage:
-            self.expect(base.height >= min(c.height for c in disk.checkpoints), "P7 base below the checkpoint", s)
+            self.expect(base.height >= min(c.height for c in disk.checkpoints) or base is self.genesis and disk.begun_by_import, "P7 base below the checkpoint", s)
         if live and life.checkpoint:
             self.expect(descends(head, life.checkpoint), "P2 live below the checkpoint", s, life.flags)
         self.staleness(e, head, s["stale"], s)
@@ -400,10 +403,14 @@ class Judge:
         same = before and after and all(before.get(k) == after.get(k) for k in ("state", "reason", "head", "finalized", "base", "saved", "gaps"))
         return after if same and self.life(e) else None
 
+    def may_have_linked(self, e):
+        """Between two statuses that agree, a certificate above the head may have come, and then its header. The node refuses from the one to the other (P23)."""
+        return self.final.height > e["after"]["head"]["height"] and any(e["before"][k] != e["after"][k] for k in ("best", "certified"))
+
     def on_ready(self, e):
         self.expect(e["live"] == 200, "P27 livez", e["live"])
         if (s := self.steady(e, e["before"], e["after"])) and e["before"]["stale"] == s["stale"]:
-            self.expect((e["ready"] == 200) == (s["state"] == "live" and not s["stale"]), "P27 readyz", e["ready"], s)
+            self.expect((e["ready"] == 200) == (s["state"] == "live" and not s["stale"]) or e["ready"] == 503 and self.may_have_linked(e), "P27 readyz", e["ready"], s)
 
     # Calls.
 
@@ -512,7 +519,7 @@ class Judge:
             self.expect(not b or e["t"] * 1000 - min(b.time, self.made.get(b, 0) * 1000) >= p.get("maxAgeMs", 1 << 60) - 2, "P27 maxAgeMs", p, b)
         elif not life.disk.damage:
             owed = b and b.height >= max(s["finalized"]["height"], p.get("minHeight", 0))
-            self.expect(not owed, "P26 live node refused", p.get("block"), e["error"], s)
+            self.expect(not owed or code == NOT_LIVE and self.may_have_linked(e), "P26 live node refused", p.get("block"), e["error"], s)
 
     # Subscriptions.
 

@@ -18,8 +18,26 @@ def flipped(text):
     return text[:-1] + "01"[text[-1] == "0"]
 
 
-def steady(e, state="live"):
-    return e["e"] == "call" and "due" not in e and not e["method"].startswith("submit") and e["node"] in ("n1", "n2") and e["before"] and e["before"] == e["after"] and e["after"]["state"] == state and e["after"]["head"]["height"]
+def life_of(e):
+    """The process that replied, unless the node was started again meanwhile."""
+    life = [life for life in sound.lives[e["node"]] if life.began <= e["t"]][-1]
+    return life.began <= e["t0"] and life
+
+
+def repeats(e):
+    """Before the call, the same process has been live at the same head, which finality never rules out. So no rule has an excuse."""
+    head, floor = sound.block(e["after"]["head"]), (life := life_of(e)) and life.disk.floor(e["t0"])
+    return floor and floor.t > life.began and floor.live is head and floor.final.height and model.compatible(head, sound.final)
+
+
+def steady(e):
+    return (e["e"] == "call" and "due" not in e and not e["method"].startswith("submit") and e["node"] in ("n1", "n2")
+            and e["before"] and e["before"] == e["after"] and e["after"]["state"] == "live" and id(e) in repeated)
+
+
+def surely_fresh(e):
+    life = life_of(e)
+    return life.proved and life.proved < e["t0"] and e["t"] - sound.block(e["after"]["head"]).time / 1000 < life.max_age - 0.01
 
 
 def answer(e):
@@ -80,6 +98,10 @@ def first_after_resuming(e):
     return id(e) in resumed and e.get("result", {}).get("type") == "apply" and e["result"]["hash"] not in resumed[id(e)]
 
 
+def knows_finality(e):
+    return e["t"] > told_final.get(e["follower"], e["t"])
+
+
 def refused_resumption(e, code):
     """A call becomes a follower's attempt to resume at the node's head. Whether a true one falls there is chance."""
     e.update(e="resume", follower=0, filter={}, named=True, after=[e["before"]["head"]["hash"]], error={"code": code}, status=e["before"])
@@ -126,6 +148,24 @@ def undoing(e, seconds, reached):
     return [before(e, "brought", t0=e["t"], to=to) | {"t": t} for t, to in steps]
 
 
+def imported(e, *seen):
+    """On an empty disk the node starts with a checkpoint, may be seen, is stopped for an import, and starts again."""
+    start = restarted(e, checkpoint=repr(tip.ancestor(9)))
+    return [before(e, "disk", how="empty"), start, *seen, before(e, "db", words=["import"], code=0, output=""), start]
+
+
+def on_fetched_state(e):
+    return e | {side: e[side] | {"base": ref(lambda b: b is tip.ancestor(9))} for side in ("before", "after")}
+
+
+def linking(e, code, certificate=True, header=True):
+    """The call, or with 503 a probe, is refused at the tip's parent. The tip may be final by then, and its header may come meanwhile."""
+    both(e, head=(head := parent_of(e["after"]["head"])), stale=False)
+    e["before"] |= {"best": head} if header else {}
+    e.update(e="ready", live=200, ready=code) if code == 503 else e["params"].update(block="latest") or refused(e, code)
+    return [before(e, "certificate", hash=end["tip"])] * certificate
+
+
 def model_is_as_published():
     with open(os.path.dirname(os.path.abspath(__file__)) + "/../../docs/protocol/vectors.json") as f:
         segments, signer = json.load(f)["segments"], model.Signer()
@@ -143,14 +183,17 @@ for e in events:
         resumed[id(e)] = resuming.pop(e["follower"])
     elif e["e"] == "resume":
         resuming[e["follower"]] = e["after"]
+told_final = {e["follower"]: e["t"] for e in reversed(events) if e["e"] == "change" and "result" in e and e["result"]["finalized"]["height"] > 1}  # when first
 subscriptions = collections.defaultdict(list)
 for e in events:
     if e["e"] in ("change", "heads") and "result" in e:
         subscriptions[e["t0"]].append(id(e))
 inner = {event for ids in subscriptions.values() for event in ids[1:-1]}  # neither the first of its subscription nor the last
+repeated = {id(e) for e in events if e["e"] == "call" and e["after"] and repeats(e)}
 tip, low = sound.block(end["tip"]), lambda: ref(lambda b: b.height == 1)
 last_head = [e for e in events if e["e"] == "heads" and e["node"] == "source" and e["t"] < end["t"]][-1]
-last_change = [e for e in events if e["e"] == "change" and "result" in e and e["t"] < end["t"] and e["result"]["hash"] == end["tip"]][-1]
+arrivals = [e for e in events if e["e"] == "change" and "result" in e and e["t"] < end["t"] and e["result"]["hash"] == end["tip"]]
+last_change = [e for e in arrivals if sum(other["follower"] == e["follower"] for other in arrivals) == 1][-1]  # one that resumes on a node that lags gets the tip twice
 
 # The rule, which events may be doctored, and how.
 DOCTORINGS = [
@@ -166,8 +209,8 @@ DOCTORINGS = [
     ("P22 proof", lambda e: answer(e) and e["params"].get("proof") and e["result"]["values"][0], lambda e: e["result"]["proofs"].__setitem__(0, flipped(e["result"]["proofs"][0]))),
     ("P23 answer while not live", answer, lambda e: both(e, state="syncing")),
     ("P26 live node refused", answer, refuse),
-    ("P27 stale", lambda e: steady(e) and not e["after"]["stale"], lambda e: both(e, stale=True)),
-    ("P27 readyz", lambda e: e["e"] == "ready" and e["before"] == e["after"] and e["ready"] == 503, lambda e: e.update(ready=200)),
+    ("P27 stale", lambda e: steady(e) and surely_fresh(e), lambda e: both(e, stale=True)),
+    ("P27 readyz", lambda e: e["e"] == "ready" and e["before"] and e["before"] == e["after"] and e["ready"] == 503 and life_of(e), lambda e: e.update(ready=200)),
     ("P28 minHeight", lambda e: "minHeight" in e.get("params", {}) and "result" in e, lambda e: e["params"].update(minHeight=e["result"]["height"] + 1)),
     ("P29 diff", lambda e: e.get("method") == "getBlock" and e.get("result", {}).get("diff"), lambda e: e["result"]["diff"].pop()),
     ("P31 head", lambda e: notice(e, "head", "heads") and e["node"] == "source" and id(e) in inner, drop),
@@ -189,7 +232,7 @@ DOCTORINGS = [
     ("P57 ruled-out block accepted", lambda e: e["e"] == "submitted" and "ruled out" in e["reply"], lambda e: e.update(reply="")),
     ("P67 confirmed block lost", lambda e: e["e"] == "call" and e["node"] == "source" and e["after"] and last(e), lambda e: e["after"]["best"].update(weight=1)),
     ("P67 confirmed certificate lost", lambda e: e["e"] == "call" and e["node"] == "source" and e["after"] and last(e), lambda e: e["after"]["certified"].update(height=1)),
-    ("P73 a lower block named as final", lambda e: notice(e, "apply") and e["follower"] < 6 and e["result"]["finalized"]["height"] > 200, lambda e: e["result"].update(finalized=ref(lambda b: b.height == 1))),
+    ("P73 a lower block named as final", lambda e: notice(e, "apply") and e["follower"] < 6 and knows_finality(e), lambda e: e["result"].update(finalized=ref(lambda b: b.height == 1))),
     ("P74 status refused", lambda e: steady(e) and last(e), lambda e: e.update(before=None)),
     ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32001, TOO_LARGE, 17 << 20, 3)),
     ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32005, TOO_LARGE, (16 << 20) - 1, 3)),
@@ -224,7 +267,7 @@ DOCTORINGS = [
     ("P31 P40 subscriber went backwards", lambda e: e is last_head, lambda e: e["result"].update(low())),
     ("P31 subscriber at the tip in the end", lambda e: e is last_head, drop),
     ("P32 finalized", lambda e: e is last_change, lambda e: e["result"].update(finalized=ref(lambda b: b is tip))),
-    ("P32 final block undone", lambda e: notice(e, "apply") and e["result"]["finalized"]["height"] > 200 and e["follower"] < 6, lambda e: e["result"].update(low(), type="undo")),
+    ("P32 final block undone", lambda e: notice(e, "apply") and knows_finality(e) and e["follower"] < 6, lambda e: e["result"].update(low(), type="undo")),
     ("P33 resumed with nothing missed", first_after_resuming, lambda e: e["result"].update(type="undo")),
     ("P33 resumption refused", at_source_in_the_end, lambda e: refused_resumption(e, -32004)),
     ("P33 resumption refused", at_source_in_the_end, refused_at_block_0),
@@ -248,12 +291,17 @@ DOCTORINGS = [
     ("P24 answer without a proof", lambda e: answer(e) and last(e), lambda e: e["result"].update(stale=False) or restarted(e, allow_stale_start=True)),
     ("P72 a certificate was taken back", lambda e: steady(e) and last(e), lambda e: both(e, certified=low()) or [damaged(e, None), restarted(e)]),
     ("P8 an announced head was lost at a restart", lambda e: steady(e) and last(e), lambda e: both(e, head=low()) or restarted(e)),
-    ("P32 final block undone", lambda e: id(e) in resumed and "result" in e and e["result"]["finalized"]["height"] > 2 and e["follower"] == 6, lambda e: e["result"].update(low(), type="undo")),
+    ("P32 final block undone", lambda e: id(e) in resumed and "result" in e and knows_finality(e) and e["follower"] == 6, lambda e: e["result"].update(low(), type="undo")),
     ("P30 shape", steady, lambda e: e["after"].update(misfit=shapes.misfit(e["after"] | {"addresses": ["a"], "peers": {"inbound": 0, "outbound": "0"}}, "status"))),
     ("P30 code of a wrong call", answer, lambda e: e.update(due=-32602)),
     ("P30 not yet, or no longer", lambda e: answer(e) and last(e), lambda e: e["params"].update(block="latest") or refused(e, -32004)),
     ("P28 did not wait for minHeight", answer, lambda e: e["params"].update(block="latest", minHeight=1 << 40, waitMs=60000) or refused(e, -32002)),
     ("P29 transactions", lambda e: e.get("method") == "getBlock" and "result" in e, lambda e: e["result"]["transactions"].append("0x01")),
+    ("P7 base below the checkpoint", lambda e: steady(e) and last(e), lambda e: imported(e, on_fetched_state(e))),
+    ("P7 base below the checkpoint", lambda e: steady(e) and last(e), lambda e: both(e, base=low()) or imported(e)),
+    ("P26 live node refused", lambda e: answer(e) and last(e), lambda e: linking(e, -32002)),
+    *[(rule, lambda e: answer(e) and last(e), lambda e, code=code, lacks=lacks: linking(e, code, **{lacks: False}))
+      for rule, code in [("P26 live node refused", -32001), ("P27 readyz", 503)] for lacks in ("certificate", "header")],
     ("P29 header", lambda e: e is last_head, lambda e: e["result"].update(signature=flipped(e["result"]["signature"]))),
 ]
 
@@ -263,7 +311,8 @@ TIMELY_DOCTORINGS = [
     ("P48 P59 slow reply", lambda e: steady(e) and last(e), lambda e: e.update(t=e["t"] + 11)),
     ("P26 refuses without need", lambda e: steady(e) and last(e), lambda e: long_after(e, 1) or both(e, state="syncing")),
     ("P25 a refusal did not lapse", lambda e: steady(e) and last(e), lambda e: [before(e, "cut", how="inbound"), long_after(e, 14), both(e, state="syncing", reason="")][:1]),
-    ("P41 not live long after its last fault", lambda e: steady(e) and last(e), lambda e: long_after(e, 30) or both(e, state="syncing")),
+    ("P41 not live long after its last fault", lambda e: steady(e) and last(e),  # whose last fault came before every block
+     lambda e: long_after(e, 30) or both(e, state="syncing") or before(e, "mend", t0=e["t"]) | {"t": 0}),
     ("P42 behind the tip", lambda e: steady(e) and last(e), lambda e: long_after(e, 30) or both(e, head=parent_of(e["after"]["head"]))),
     ("P36 finality is stuck", lambda e: steady(e) and last(e), lambda e: long_after(e, 30) or both(e, finalized=low())),
     ("P31 a subscriber has not heard of a head", lambda e: e["e"] == "call" and e["node"] == "source" and last(e),
@@ -280,6 +329,9 @@ LAWFUL = [
     ("P74 status refused", lambda e: steady(e) and last(e), lambda e: closed_by(e, -32005, TOO_LONG, 1000, 2.1)),
     ("P30 code of a wrong call", answer, lambda e: out_of_time(e, 2.1, due=-32602)),
     ("P32 a subscriber has not got a block", at_source_in_the_end, lambda e: undoing(e, 0.1, e["before"]["head"])),
+    ("P7 base below the checkpoint", lambda e: steady(e) and last(e), imported),
+    ("P26 live node refused", lambda e: answer(e) and last(e), lambda e: linking(e, -32001)),
+    ("P27 readyz", lambda e: answer(e) and last(e), lambda e: linking(e, 503)),
 ]
 
 
