@@ -114,3 +114,10 @@ The group's case of that `Unwind` had a data race of its own, which `39396427` m
 
 A tester (a model) reviewed three later changes. The siege's scrape (B1803) is as strict, and `61c24137` is stricter.
 The test of queued transactions (B1971) had become weaker, since it passed though each waited. It now limits their time, as that tester proposed, and fails then.
+
+A model that wrote neither reviewed two more.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The storm's "P25 live while far behind" ([B2060](bugs/B2060-judge-forbids-a-lapse.md)) | A refusal may lapse if the saved blocks win only by later ones | Was wrong: in the failed run's record the node refused for 10.00 s, and its saved blocks were the lighter. As strict if they beat the head. Otherwise it checks only that there was room for a refusal since the start, not that it was for this branch, or that no data came meanwhile. Its own job flaked ([B2080](bugs/B2080-doctored-lapse-still-refuses.md)) |
+| `engineapi`, queued transactions (`45c3c5e6`) | The second and third must take under 2.9 s together | As strict as when first written, and it also demands that the client gets all three. It fails if each waits, if only the last does, and if the later ones are not sent. One more wait takes 3 s, so a starved machine may hide that, but cannot fail it |

@@ -682,3 +682,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B2080](B2080-doctored-lapse-still-refuses.md) | A doctored record of `lapsed.py` could be a lawful one | fixed |
 | [B2020](B2020-skip-ends-a-hold.md) | A node that skips ahead refuses the block that it was holding for a copy of its state | open |
 | [B2021](B2021-wait-before-a-skip.md) | A node whose next block every peer has pruned waits for 30 s or more before it fetches a state | open |
+| [B2081](B2081-judge-forbids-an-imported-base.md) | The storm's judge forbade base 0 on a disk that an import began | fixed |
+| [B2082](B2082-judge-misses-a-short-refusal.md) | The storm's judge took two live statuses for a live node between them | fixed |
+| [B2083](B2083-selftest-doctors-an-excused-place.md) | The judge's self-test could doctor an event that a rule rightly excuses | fixed |
