@@ -3,7 +3,6 @@ package e2e
 import (
 	"crypto/rand"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -15,6 +14,7 @@ import (
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testport"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
 )
@@ -37,17 +37,16 @@ func startAckedChain(t *testing.T) *ackedChain {
 	c := &ackedChain{t: t, keys: refchain.NewNetwork(1)}
 	genesis := writeGenesis(t, c.keys.Genesis)
 	c.publisher, c.follower = newPlace(t, genesis), newPlace(t, genesis)
-	port, err := net.Listen("tcp", randomLoopback()+":0")
-	check(t, err)
-	port.Close()
-	c.submit = client.New(port.Addr().String())
+	submit := testport.Address(t)
+	c.submit = client.New(submit)
 	t.Cleanup(c.submit.Close)
 
 	c.peer = launch(t, c.follower.args()...)
 	address := awaitStatus(t, c.follower.Client, "the follower", anyStatus).Addresses[0]
-	c.args = c.publisher.args("--submit", port.Addr().String(), "--bootstrap", address)
+	c.args = c.publisher.args("--submit", submit, "--bootstrap", address)
 	c.startPublisher()
 	c.config = sequencer.Config{Genesis: c.keys.Genesis, Key: c.keys.SequencerKey, Node: c.submit, Journal: filepath.Join(t.TempDir(), "journal")}
+	var err error
 	c.sequencer, err = sequencer.Open(t.Context(), c.config)
 	check(t, err)
 	t.Cleanup(func() { c.sequencer.Close() })

@@ -7,7 +7,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/util/testport"
 )
 
 var history = flag.Uint64("history", 300, "how many blocks of history a new node catches up on")
@@ -104,10 +104,8 @@ type place struct {
 
 func newPlace(t testing.TB, genesis string) place {
 	ip := randomLoopback()
-	port, err := net.Listen("tcp", ip+":0")
-	check(t, err)
-	defer port.Close()
-	p := place{client.New(port.Addr().String()), genesis, filepath.Join(t.TempDir(), "data"), "/ip4/" + ip + "/udp/0/quic-v1", port.Addr().String()}
+	rpc := fmt.Sprint(ip, ":", testport.Reserve(t))
+	p := place{client.New(rpc), genesis, filepath.Join(t.TempDir(), "data"), "/ip4/" + ip + "/udp/0/quic-v1", rpc}
 	t.Cleanup(p.Close)
 	return p
 }

@@ -8,7 +8,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -25,6 +24,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/util/testport"
 )
 
 // prometheus is the URL of a running one.
@@ -39,15 +39,13 @@ global: {scrape_interval: 1s, evaluation_interval: 1s}
 rule_files: [%q]
 scrape_configs: [{job_name: tessel, static_configs: [{targets: ["%s"]}]}]
 `, alerts, strings.Join(targets, `", "`)), 0o644))
-	port, err := net.Listen("tcp", randomLoopback()+":0")
-	check(t, err)
-	port.Close()
+	address := testport.Address(t)
 	server := exec.CommandContext(t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data",
-		"--log.level=warn", "--web.listen-address="+port.Addr().String())
+		"--log.level=warn", "--web.listen-address="+address)
 	server.Dir, server.Stderr = dir, os.Stderr
 	check(t, server.Start())
 	t.Cleanup(func() { server.Wait() })
-	return prometheus("http://" + port.Addr().String())
+	return prometheus("http://" + address)
 }
 
 // finds reports whether a query gives a number. One that does not parse fails the test.

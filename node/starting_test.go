@@ -26,6 +26,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testport"
 	"github.com/tessel-network/tessel/internal/util/unixsock"
 )
 
@@ -41,12 +42,7 @@ func TestANodeThatIsOpeningItsDiskIsAliveAndNotReadyAndReportsNoHead(t *testing.
 		}
 		return nil
 	})))
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	cfg.RPC = free.Addr().String()
-	free.Close()
+	cfg.RPC = testport.Address(t)
 	started := make(chan error)
 	var n *Node
 	go func() {
@@ -132,18 +128,13 @@ func TestAStartWhoseReplayFailsIsAnError(t *testing.T) {
 func TestOfTwoNodesThatStartTogetherWithTheSameSettingsOneRuns(t *testing.T) {
 	t.Parallel()
 	for range 20 {
-		free, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		free.Close()
-		dir := t.TempDir()
+		dir, rpc := t.TempDir(), testport.Address(t)
 		var nodes [2]*Node
 		var errs [2]error
 		var both sync.WaitGroup
 		for i := range nodes {
 			cfg := config(vfs.Default)
-			cfg.DataDir, cfg.RPC = dir, free.Addr().String()
+			cfg.DataDir, cfg.RPC = dir, rpc
 			both.Go(func() { nodes[i], errs[i] = Start(cfg) })
 		}
 		both.Wait()
@@ -161,7 +152,7 @@ func TestOfTwoNodesThatStartTogetherWithTheSameSettingsOneRuns(t *testing.T) {
 // As when a twin, which is about to fail for want of the lock, has been first at the port.
 func TestANodeThatHasItsLockWaitsAMomentForItsPort(t *testing.T) {
 	t.Parallel()
-	twin, err := net.Listen("tcp", "127.0.0.1:0")
+	twin, err := net.Listen("tcp", testport.Address(t))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -10,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tessel-network/tessel/internal/util/testport"
 )
 
 func TestANodeIsAliveBeforeItsFirstWriteOrSync(t *testing.T) {
@@ -27,12 +28,7 @@ func TestANodeIsAliveBeforeItsFirstWriteOrSync(t *testing.T) {
 	if err := os.Mkdir(filepath.Join(cfg.DataDir, BlocksDir), 0o755); err != nil {
 		t.Fatal(err)
 	}
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	cfg.RPC = free.Addr().String()
-	free.Close()
+	cfg.RPC = testport.Address(t)
 	ended := make(chan error, 1)
 	go func() {
 		n, err := Start(cfg)

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testport"
 	"github.com/tessel-network/tessel/seal"
 )
 
@@ -105,7 +106,7 @@ func (fs onRename) Rename(from, to string) error {
 func TestACertificateBindsTheWatcherUnlessItIsKnownToHaveReachedNobody(t *testing.T) {
 	for _, reached := range []string{"nobody", "the node at a first try", "an embedded node"} {
 		cfg := config(vfs.NewMem())
-		cfg.Submit = "127.61.0.1:0" // where no other test will take its port
+		cfg.Submit = testport.Address(t)
 		n := run(t, cfg)
 		block, own := extend(t, n).Ref(), client.New(n.SubmitURL())
 		watcher := seal.Watcher{Network: keys.Genesis.Network(), Key: keys.FinalityKey, Dir: t.TempDir()}

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testport"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
@@ -69,7 +70,7 @@ func newTwoSites(t *testing.T) *twoSites {
 func (r *twoSites) start(site byte, cfg node.Config) *node.Node {
 	r.nodes++
 	cfg.Genesis, cfg.DataDir, cfg.NoTCP = r.genesis, r.TempDir(), true
-	cfg.Listen, cfg.AllowNet = fmt.Sprintf("/ip4/127.%d.%d.1/udp/0/quic-v1", site, r.nodes), []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
+	cfg.Listen, cfg.AllowNet = fmt.Sprintf("/ip4/127.%d.%d.1/udp/%d/quic-v1", site, r.nodes, testport.Reserve(r)), []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
 	if cfg.Submit == "" {
 		r.peerConfig = cfg
 	}
@@ -92,7 +93,7 @@ func (r *twoSites) addressesOfNew(sites ...byte) (addresses []string) {
 }
 
 func (r *twoSites) startOwn(cfg node.Config) {
-	cfg.Submit = fmt.Sprint("127.0.0.1:", r.freePort())
+	cfg.Submit = testport.Address(r)
 	r.own, r.submit = r.start(home, cfg), client.New(cfg.Submit)
 	r.Cleanup(r.submit.Close)
 }

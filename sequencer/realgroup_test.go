@@ -27,6 +27,7 @@ import (
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/storage/statefile"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testport"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
@@ -85,13 +86,12 @@ func (r *twoSites) startGroup(atHome, elsewhere node.Config) *realGroup {
 	var members []group.Member
 	for i, site := range []byte{home, away, away} {
 		public, key, _ := ed25519.GenerateKey(nil)
-		// Members dial from where they listen, so on an address that tests shared, many ports would be taken.
-		listen := fmt.Sprintf("127.%d.%d.%d:%d", site, rand.N(256), 2+rand.N(250), r.freePort())
+		listen := fmt.Sprintf("127.%d.%d.%d:%d", site, rand.N(256), 2+rand.N(250), testport.Reserve(r))
 		members = append(members, group.Member{Key: public, Address: r.gateTo(site, listen)})
 		configs = append(configs, group.Config{Genesis: r.genesis, Dir: "member", FS: vfs.NewMem(), Key: key, Listen: listen,
 			Timeout: 2 * time.Second, Log: slog.New(slog.NewTextHandler(r.Output(), nil)).With("member", i)})
 		cfg := map[byte]node.Config{home: atHome, away: elsewhere}[site]
-		cfg.Submit = "127.0.0.1:0"
+		cfg.Submit = testport.Address(r)
 		m := &realMember{node: r.start(site, cfg), engine: newMapEngine(r.T)}
 		if r.genesis.Moved() {
 			m.engine.chain[0] = chain.Ref{}

@@ -3,7 +3,6 @@ package sequencer_test
 import (
 	"crypto/rand"
 	"fmt"
-	"net"
 	"net/netip"
 	"path/filepath"
 	"sync/atomic"
@@ -19,6 +18,7 @@ import (
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testport"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
@@ -45,13 +45,6 @@ func (r *restartRig) must(err error) {
 	}
 }
 
-func (r *restartRig) freePort() int {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	r.must(err)
-	defer l.Close()
-	return l.Addr().(*net.TCPAddr).Port
-}
-
 func newRestartRig(t *testing.T) *restartRig {
 	r := &restartRig{T: t}
 	loopback := []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
@@ -68,7 +61,7 @@ func newRestartRig(t *testing.T) *restartRig {
 	}))
 	r.ownConfig = seams.With(node.Config{Genesis: network.Genesis, DataDir: t.TempDir(), History: node.AllHistory,
 		Listen: "/ip4/127.2.0.1/udp/0/quic-v1", AllowNet: loopback, Pinned: r.peer.Addresses()[:1],
-		Submit: fmt.Sprint("127.0.0.1:", r.freePort())}, seams.Seams{FS: disk})
+		Submit: testport.Address(t)}, seams.Seams{FS: disk})
 	r.startOwn()
 	t.Cleanup(func() { r.own.Close() })
 	r.submit = client.New(r.ownConfig.Submit)

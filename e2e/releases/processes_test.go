@@ -15,6 +15,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/util/testport"
 )
 
 // version is the paths of one version's programs.
@@ -87,15 +88,17 @@ type member struct {
 	data, flags  []string
 }
 
-// randomLoopback is an address whose ports no other test is likely to have.
 func randomLoopback() string {
 	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
 }
 
+func reservedAt(t *testing.T, ip string) string { return fmt.Sprint(ip, ":", testport.Reserve(t)) }
+
 func newMember(t *testing.T, name, genesis string, flags ...string) *member {
 	ip := randomLoopback()
-	m := &member{Client: client.New(ip + ":21001"), name: name, submit: ip + ":21002", data: []string{"--genesis", genesis, "--datadir", t.TempDir()}}
-	m.flags = append([]string{"--listen", "/ip4/" + ip + "/udp/21000/quic-v1", "--rpc", ip + ":21001", "--submit", m.submit, "--allow-net", "127.0.0.0/8"}, flags...)
+	listen, rpc := fmt.Sprintf("/ip4/%s/udp/%d/quic-v1", ip, testport.Reserve(t)), reservedAt(t, ip)
+	m := &member{Client: client.New(rpc), name: name, submit: reservedAt(t, ip), data: []string{"--genesis", genesis, "--datadir", t.TempDir()}}
+	m.flags = append([]string{"--listen", listen, "--rpc", rpc, "--submit", m.submit, "--allow-net", "127.0.0.0/8"}, flags...)
 	t.Cleanup(m.Close)
 	return m
 }

@@ -108,7 +108,7 @@ func TestANewGroupTakesOverAChainFromAPrunedNode(t *testing.T) {
 	for range 3 {
 		public, key, err := ed25519.GenerateKey(nil)
 		check(t, err)
-		members, keys = append(members, group.Member{Key: public, Address: randomLoopback() + ":21003"}), append(keys, key)
+		members, keys = append(members, group.Member{Key: public, Address: reservedAt(t, randomLoopback())}), append(keys, key)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	var standbys sync.WaitGroup

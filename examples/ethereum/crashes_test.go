@@ -64,7 +64,7 @@ func TestBugAGethThatPrunesFollowsAgainAfterACrashBeforeItHasSavedAnyState(t *te
 func followsAfterAnEarlyCrash(t *testing.T, p *provider) {
 	p.advance(statesInMemory / 2) // enough for its database's log to reach the file
 	p.awaitBalance(0)
-	p.check(errors.Join(os.CopyFS(filepath.Join(p.dir, "killed"), os.DirFS(filepath.Join(p.dir, "geth"))), p.geth.Close()))
+	p.check(errors.Join(os.CopyFS(filepath.Join(p.dir, "killed"), os.DirFS(filepath.Join(p.dir, "geth"))), p.stopGeth()))
 	p.startGeth("killed", p.ethereum)
 	p.advance(1)
 	p.await("geth", func() error {
@@ -82,7 +82,7 @@ func TestGethFollowsADeepReorgJustAfterARestart(t *testing.T) {
 	readFinal := func() error { return p.reader.Client().Call(nil, "eth_getBalance", payee, "finalized") }
 	restart := func() {
 		p.awaitBalance(0)
-		p.check(p.geth.Close())
+		p.check(p.stopGeth())
 		p.startGeth("geth", p.ethereum)
 	}
 	restart()
@@ -97,7 +97,7 @@ func TestGethFollowsADeepReorgJustAfterARestart(t *testing.T) {
 
 // crashGeth restarts geth with a database that has lost its last write.
 func (p *provider) crashGeth(lose func(ethdb.Database)) {
-	p.check(p.geth.Close())
+	p.check(p.stopGeth())
 	db, err := pebble.New(filepath.Join(p.dir, "geth/geth/chaindata"), 0, 0, "", false)
 	p.check(err)
 	lose(rawdb.NewDatabase(db))
@@ -141,7 +141,7 @@ func TestTheFinalBlockDoesNotGoBackWhenGethLosesItInACrash(t *testing.T) {
 	p.advance(settlementBlocks + 2)
 	p.awaitFinal(2)
 	p.awaitHead(wallet)
-	for _, node := range []string{p.nodes[0].RPCURL(), "http://127.0.0.1:0"} {
+	for _, node := range []string{p.nodes[0].RPCURL(), nobody} {
 		p.await("readiness", p.follower.Ready)
 		p.toNode.target.Store(node)
 		p.crashGeth(func(db ethdb.Database) { rawdb.WriteFinalizedBlockHash(db, p.engine().chain.GetCanonicalHash(1)) })

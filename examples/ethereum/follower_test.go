@@ -50,6 +50,9 @@ type provider struct {
 	log bytes.Buffer
 }
 
+// nobody refuses every connection.
+const nobody = "http://127.0.0.1:0"
+
 // steadyPort stays while what is behind it moves, as another test could take a port that is let go.
 type steadyPort struct {
 	url    string
@@ -96,6 +99,13 @@ func (p *provider) startGeth(name string, genesis *core.Genesis) {
 	p.geth, p.reader = geth, p.dial(geth.HTTPEndpoint())
 	p.toEngine.target.Store(geth.HTTPAuthEndpoint())
 	p.toHTTP.target.Store(geth.HTTPEndpoint())
+}
+
+// stopGeth sends no more calls to its ports, which another test's geth may get.
+func (p *provider) stopGeth() error {
+	p.toEngine.target.Store(nobody)
+	p.toHTTP.target.Store(nobody)
+	return p.geth.Close()
 }
 
 func (p *provider) startFollower() {
@@ -225,7 +235,7 @@ func TestFollowingResumesAfterEachSideRestarts(t *testing.T) {
 	p.awaitBalance(2)
 
 	t.Log("geth stops")
-	p.check(p.geth.Close())
+	p.check(p.stopGeth())
 	p.send(&payee, 1, nil)
 	p.awaitComplaint("execution client")
 	states := filepath.Join(p.dir, "geth/geth/triedb/merkle.journal") // which only a clean stop writes
@@ -235,18 +245,18 @@ func TestFollowingResumesAfterEachSideRestarts(t *testing.T) {
 	p.awaitBalance(3)
 
 	t.Log("geth crashes, and so keeps its blocks but not their states")
-	p.check(errors.Join(p.geth.Close(), os.WriteFile(states, saved, 0o600)))
+	p.check(errors.Join(p.stopGeth(), os.WriteFile(states, saved, 0o600)))
 	p.startGeth("geth", p.ethereum)
 	p.awaitBalance(3)
 	p.advance(1)
 	p.awaitBalance(3)
 
 	t.Log("geth crashes before it has ever saved a state, after which it waits for a snap sync")
-	p.check(errors.Join(p.geth.Close(), os.Remove(states)))
+	p.check(errors.Join(p.stopGeth(), os.Remove(states)))
 	p.startGeth("geth", p.ethereum)
 	p.advance(1)
 	p.awaitComplaint("stop it cleanly and start it again")
-	p.check(p.geth.Close())
+	p.check(p.stopGeth())
 	p.startGeth("geth", p.ethereum)
 	p.awaitBalance(3)
 
@@ -256,6 +266,7 @@ func TestFollowingResumesAfterEachSideRestarts(t *testing.T) {
 	p.awaitFinal(0)
 
 	t.Log("the node restarts")
+	p.toNode.target.Store(nobody)
 	p.check(p.nodes[0].Close())
 	p.send(&payee, 1, nil)
 	again, err := p.startNode("node0", node.Config{RPC: loopback + ":0"})

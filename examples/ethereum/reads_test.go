@@ -69,12 +69,12 @@ func (p *provider) expectRefusal(wallet *ethclient.Client) {
 
 // saveState restarts geth cleanly. The function that it returns stops geth as a crash does: with all its blocks, but the state of now.
 func (p *provider) saveState() (crash func()) {
-	p.check(p.geth.Close())
+	p.check(p.stopGeth())
 	states := filepath.Join(p.dir, "geth/geth/triedb/merkle.journal")
 	saved, err := os.ReadFile(states)
 	p.check(err)
 	p.startGeth("geth", p.ethereum)
-	return func() { p.check(errors.Join(p.geth.Close(), os.WriteFile(states, saved, 0o600))) }
+	return func() { p.check(errors.Join(p.stopGeth(), os.WriteFile(states, saved, 0o600))) }
 }
 
 func TestWalletsGetNothingOfABranchThatWasLeftWhileGethHadCrashed(t *testing.T) {
@@ -105,7 +105,7 @@ func TestWhileTheNodeIsDownWalletsGetItsLastHeadOrNothing(t *testing.T) {
 	p.advance(2)
 	p.awaitHead(wallet)
 	p.await("readiness", p.follower.Ready)
-	p.toNode.target.Store("http://127.0.0.1:0")
+	p.toNode.target.Store(nobody)
 	p.await("the follower to miss the node", func() error {
 		if p.follower.Ready() == nil {
 			return errors.New("it is ready")
@@ -113,7 +113,7 @@ func TestWhileTheNodeIsDownWalletsGetItsLastHeadOrNothing(t *testing.T) {
 		return nil
 	})
 	p.awaitHead(wallet)
-	p.check(p.geth.Close())
+	p.check(p.stopGeth())
 	p.expectRefusal(wallet)
 	p.startGeth("geth", p.ethereum)
 	p.awaitHead(wallet)
@@ -130,9 +130,9 @@ func TestWalletsGetTheLastHeadThoughGethHasStoppedBeforeTheNode(t *testing.T) {
 	p.mu.Lock()
 	p.log.Reset()
 	p.mu.Unlock()
-	p.check(p.geth.Close())
+	p.check(p.stopGeth())
 	p.awaitComplaint("cannot follow the node")
-	p.toNode.target.Store("http://127.0.0.1:0")
+	p.toNode.target.Store(nobody)
 	p.startGeth("geth", p.ethereum)
 	p.awaitHead(wallet)
 }

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core"
@@ -39,7 +40,7 @@ func (n *network) startSigners(ctx context.Context, genesis *core.Genesis, inter
 		Sequencers:  []chain.Sequencer{{FromHeight: 1, PublicKey: chain.Bytes(blockPublic)}},
 		FinalityKey: chain.Bytes(finalPublic),
 	}
-	if err := n.openGroup(); err != nil {
+	if err := n.openGroup(threeFreeAddresses); err != nil {
 		return err
 	}
 	for i, r := range n.signers {
@@ -56,28 +57,55 @@ func (n *network) startSigners(ctx context.Context, genesis *core.Genesis, inter
 	return n.signers[0].member.Init(ctx) // once in a group's life
 }
 
-// openGroup gives each member a key of its own and a free port.
-func (n *network) openGroup() error {
-	var members []group.Member
-	var keys []ed25519.PrivateKey
-	var reserved []net.Listener
+// openGroup gives each member a key of its own and a free port. Members must know each other's ports before
+// they listen, and another program may take one meanwhile, so then it begins again.
+func (n *network) openGroup(freeAddresses func() ([]string, error)) error {
+	const tries = 10
+	for try := 1; ; try++ {
+		addresses, err := freeAddresses()
+		if err == nil {
+			err = n.openMembers(addresses)
+		}
+		if !errors.Is(err, syscall.EADDRINUSE) || try == tries {
+			return err
+		}
+	}
+}
+
+func threeFreeAddresses() (addresses []string, _ error) {
 	for range 3 {
-		public, key, _ := ed25519.GenerateKey(nil)
 		free, err := net.Listen("tcp", loopback+":0")
 		if err != nil {
-			return err
+			return nil, err
 		}
 		defer free.Close()
-		members = append(members, group.Member{Key: public, Address: free.Addr().String()})
-		keys, reserved = append(keys, key), append(reserved, free)
+		addresses = append(addresses, free.Addr().String())
 	}
+	return addresses, nil
+}
+
+// openMembers opens all, or leaves nothing behind.
+func (n *network) openMembers(addresses []string) error {
+	var members []group.Member
+	var keys []ed25519.PrivateKey
+	for _, address := range addresses {
+		public, key, _ := ed25519.GenerateKey(nil)
+		members, keys = append(members, group.Member{Key: public, Address: address}), append(keys, key)
+	}
+	dir := filepath.Join(n.dir, "members")
+	var opened []*group.Group
 	for i, key := range keys {
-		reserved[i].Close()
-		member, err := group.Open(group.Config{Genesis: n.genesis, Dir: filepath.Join(n.dir, fmt.Sprint("member", i)), Key: key,
+		member, err := group.Open(group.Config{Genesis: n.genesis, Dir: filepath.Join(dir, fmt.Sprint(i)), Key: key,
 			Members: members, Timeout: electionTimeout, Log: slog.New(slog.DiscardHandler)})
 		if err != nil {
-			return err
+			for _, member := range opened {
+				err = errors.Join(err, member.Close())
+			}
+			return errors.Join(err, os.RemoveAll(dir))
 		}
+		opened = append(opened, member)
+	}
+	for _, member := range opened {
 		n.closers = append(n.closers, member.Close)
 		n.signers = append(n.signers, &rollup{member: member, applied: []*chain.Header{n.genesis.Block().Header}, orders: make(chan func())})
 	}

@@ -18,7 +18,7 @@ func TestATransactionThatWasAcceptedWhileGethWasDownOutlivesAHandover(t *testing
 	wallet := p.wallet()
 	p.advance(1)
 	p.awaitHead(wallet)
-	p.check(p.geth.Close())
+	p.check(p.stopGeth())
 	tx := types.MustSignNewTx(faucetKey, types.LatestSigner(p.ethereum.Config), &types.LegacyTx{To: &payee, Value: big.NewInt(1), Gas: params.TxGas, GasPrice: big.NewInt(10 * params.GWei)})
 	p.check(wallet.SendTransaction(t.Context(), tx))
 	p.check(p.sequencer.Client().Call(nil, "dev_handover"))

@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/util/testport"
 )
 
 const finalityLag = 20
@@ -91,10 +91,7 @@ func startFleet(t *testing.T) *fleet {
 }
 
 func (f *fleet) startNginx() {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	f.check(err)
-	f.balancer = free.Addr().String()
-	f.check(free.Close())
+	f.balancer = testport.Address(f)
 	site, err := os.ReadFile("../../deploy/nginx.conf")
 	f.check(err)
 	addresses := []string{"127.0.0.1:7380", f.balancer}

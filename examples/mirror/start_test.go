@@ -19,13 +19,13 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/util/testport"
 )
 
 func TestANewMirrorTriesEveryNodeUntilOneGivesAWholeState(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	down := httptest.NewServer(nil)
-	down.Close()
+	down := "http://" + testport.Address(t)
 	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
 		<-r.Context().Done()
@@ -85,7 +85,7 @@ func TestANewMirrorTriesEveryNodeUntilOneGivesAWholeState(t *testing.T) {
 
 	path := filepath.Join(t.TempDir(), "mirror.db")
 	follower := &client.Follower{
-		Nodes:   []*client.Client{client.New(down.URL), client.New(silent.URL), client.New(starting.URL)},
+		Nodes:   []*client.Client{client.New(down), client.New(silent.URL), client.New(starting.URL)},
 		Silence: 200 * time.Millisecond,
 	}
 	err := mirror(ctx, path, follower, func(api.ChangeEvent) {})

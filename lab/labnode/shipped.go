@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testport"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -26,10 +27,16 @@ import (
 // through the seams, so the checker hears of no requests and no bans.
 func (p *process) runShipped(ended <-chan struct{}) error {
 	cfg := p.config()
-	rpc, submit, err := freePorts()
-	if err != nil {
-		return err
+	var addresses [2]string
+	for i := range addresses {
+		port, claim, err := testport.Claim()
+		if err != nil {
+			return err
+		}
+		defer claim.Close()
+		addresses[i] = testport.Loopback(port)
 	}
+	rpc, submit := addresses[0], addresses[1]
 	args, err := shippedArgs(cfg)
 	if err != nil {
 		return err
@@ -89,19 +96,6 @@ func shippedArgs(cfg node.Config) ([]string, error) {
 		args = append(args, "--no-udp")
 	}
 	return args, err
-}
-
-func freePorts() (a, b string, err error) {
-	var addresses [2]string
-	for i := range addresses {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return "", "", err
-		}
-		defer l.Close()
-		addresses[i] = l.Addr().String()
-	}
-	return addresses[0], addresses[1], nil
 }
 
 func awaitListening(running context.Context, url string, ended <-chan struct{}) bool {

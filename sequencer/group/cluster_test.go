@@ -18,6 +18,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/util/testport"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
@@ -30,6 +31,7 @@ var network = refchain.NewNetwork(1)
 type cluster struct {
 	*testing.T
 	subnet     string
+	port       uint16 // of every machine
 	timeout    time.Duration
 	blockBytes int
 	machines   []*machine
@@ -49,7 +51,7 @@ func (m *machine) group() *Group { return m.running.Load() }
 
 // newCluster makes machines and starts none.
 func newCluster(t *testing.T, size int) *cluster {
-	c := &cluster{T: t, subnet: fmt.Sprintf("127.%d.%d.", 210+random.N(40), random.N(256)), timeout: 150 * time.Millisecond, blockBytes: 100}
+	c := &cluster{T: t, subnet: fmt.Sprintf("127.%d.%d.", 210+random.N(40), random.N(256)), port: testport.Reserve(t), timeout: 150 * time.Millisecond, blockBytes: 100}
 	for range size {
 		c.newMachine()
 	}
@@ -66,9 +68,11 @@ func membersOf(machines ...*machine) (members []Member) {
 	return members
 }
 
+func (c *cluster) address(host int) string { return fmt.Sprintf("%s%d:%d", c.subnet, host, c.port) }
+
 func (c *cluster) newMachine() *machine {
 	public, key, _ := ed25519.GenerateKey(nil)
-	m := &machine{Member: Member{public, fmt.Sprintf("%s%d:%d", c.subnet, len(c.machines)+1, 26000+random.N(100))}} // two tests may draw one subnet
+	m := &machine{Member: Member{public, c.address(len(c.machines) + 1)}}
 	log := slog.New(slog.NewTextHandler(c.Output(), nil)).With("at", m.Address)
 	m.cfg = Config{Genesis: network.Genesis, Dir: "member", Key: key, Timeout: c.timeout, Log: log, FS: vfs.NewCrashableMem()}
 	m.cfg.wrap = func(to Member, conn net.Conn) net.Conn { return cuttable{conn, c, m.Address, to.Address} }

@@ -20,7 +20,7 @@ func TestAReleaseCanBeRepeatedAfterAPowerCutAtAnyOfItsSyncs(t *testing.T) {
 	c := runningCluster(t, 3)
 	c.kill(c.machines...)
 	stays, moved := c.machines[0], c.machines[1]
-	moved.Address = c.subnet + "99:26000"
+	moved.Address = c.address(99)
 	moved.cfg.Members = membersOf(c.machines...)
 	disks, cuts := [2]*vfs.MemFS{stays.cfg.FS.(*vfs.MemFS), moved.cfg.FS.(*vfs.MemFS)}, make(chan [2]vfs.FS, 40)
 	for i, disk := range disks {

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/util/testport"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
 	"github.com/tessel-network/tessel/sequencer/group"
@@ -63,8 +64,12 @@ func ExampleControl_Init() {
 	var keys []ed25519.PrivateKey
 	for range 3 {
 		public, key, _ := ed25519.GenerateKey(nil)
-		address := fmt.Sprintf("127.250.%d.%d:26000", public[0], public[1])
-		members, keys = append(members, group.Member{Key: public, Address: address}), append(keys, key)
+		port, claim, err := testport.Claim() // a real member has a port that its operator chose
+		if err != nil {
+			log.Fatal(err)
+		}
+		defer claim.Close()
+		members, keys = append(members, group.Member{Key: public, Address: fmt.Sprint("127.0.0.1:", port)}), append(keys, key)
 	}
 	var g *group.Group
 	for _, key := range keys {

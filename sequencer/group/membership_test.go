@@ -135,7 +135,7 @@ func TestAMemberCanMove(t *testing.T) {
 	c := runningCluster(t, 3)
 	moved := c.machines[0]
 	c.kill(moved)
-	moved.Address = c.subnet + "99:26000"
+	moved.Address = c.address(99)
 	moved.cfg.Members = membersOf(c.machines...)
 	c.eventually("its address is changed", func() bool { return c.machines[1].group().Add(t.Context(), moved.Member) == nil })
 	c.start(moved)
@@ -175,7 +175,7 @@ func TestAMemberThatStillRunsIsNotMoved(t *testing.T) {
 	c := runningCluster(t, 3)
 	for _, m := range c.machines {
 		c.eventually("the move is refused", func() bool {
-			err := m.group().Add(t.Context(), Member{m.Key, c.subnet + "99:26000"})
+			err := m.group().Add(t.Context(), Member{m.Key, c.address(99)})
 			c.refused(err, "")
 			return strings.Contains(err.Error(), "still runs at "+m.Address)
 		})

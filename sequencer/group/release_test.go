@@ -29,7 +29,7 @@ func TestAReleaseFindsAWholeGroupAtNewAddresses(t *testing.T) {
 	c := runningCluster(t, 3)
 	c.kill(c.machines...)
 	for i, m := range c.machines {
-		m.Address = fmt.Sprintf("%s%d:26000", c.subnet, 100+i)
+		m.Address = c.address(100 + i)
 	}
 	for _, m := range c.machines {
 		m.cfg.Members = membersOf(c.machines...)

@@ -11,6 +11,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testport"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -105,7 +106,7 @@ func start(t testing.TB, cfg Config) *host {
 		_, cfg.Key, _ = ed25519.GenerateKey(nil)
 	}
 	if !cfg.Listen.IsValid() {
-		cfg.Listen = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](250), rand.N[byte](250), 1 + rand.N[byte](250)}), 0)
+		cfg.Listen = netip.AddrPortFrom(randomLoopback(), 0)
 	}
 	if cfg.Allow == nil {
 		cfg.Allow = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
@@ -160,4 +161,13 @@ func (h *host) await(what string, condition func() bool) {
 func overBoth(t *testing.T, test func(*testing.T, Config)) {
 	t.Run("QUIC", func(t *testing.T) { test(t, Config{NoTCP: true}) })
 	t.Run("TCP", func(t *testing.T) { test(t, Config{NoUDP: true}) })
+}
+
+func randomLoopback() netip.Addr {
+	return netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](250), rand.N[byte](250), 1 + rand.N[byte](250)})
+}
+
+// lastingAddress is for a host whose port is to be taken again after it.
+func lastingAddress(t *testing.T) netip.AddrPort {
+	return netip.AddrPortFrom(randomLoopback(), testport.Reserve(t))
 }

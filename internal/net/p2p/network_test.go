@@ -163,7 +163,7 @@ func TestDialsDoNotLeaveFromTheListeningPort(t *testing.T) {
 }
 
 func TestANodeThatCrashedEndsItsOldConnectionsAtTheirFirstPacket(t *testing.T) {
-	crashing, caller, callee := start(t, Config{}), start(t, Config{}), start(t, Config{})
+	crashing, caller, callee := start(t, Config{Listen: lastingAddress(t)}), start(t, Config{}), start(t, Config{})
 	fromCaller, _ := connect(caller, crashing)
 	_, fromCallee := connect(crashing, callee)
 	crashing.quic.listening.socket.Close() // so that it says nothing as it goes
@@ -188,6 +188,7 @@ func TestANodeThatCrashedEndsItsOldConnectionsAtTheirFirstPacket(t *testing.T) {
 
 func TestAPortInUseIsNamed(t *testing.T) {
 	overBoth(t, func(t *testing.T, cfg Config) {
+		cfg.Listen = lastingAddress(t)
 		a := start(t, cfg)
 		if _, err := Listen(Config{Key: a.cfg.Key, Listen: a.Self().At}); err == nil || !strings.Contains(err.Error(), "already in use") {
 			t.Fatal(err)

@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-network/tessel/internal/dev/devseq"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/util/testport"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -41,7 +42,7 @@ func start(t testing.TB, change ...func(*node.Config)) *rig {
 	cfg := seams.With(node.Config{
 		Genesis: network.Genesis, DataDir: "data", History: node.AllHistory, MaxHeadAge: time.Hour,
 		Listen: "/ip4/127.0.0.1/udp/0/quic-v1", AllowNet: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
-		RPC: "127.0.0.1:0", Submit: "127.0.0.1:0", AdminSocket: filepath.Join(t.TempDir(), "admin.sock"),
+		RPC: testport.Address(t), Submit: testport.Address(t), AdminSocket: filepath.Join(t.TempDir(), "admin.sock"),
 	}, seams.Seams{FS: vfs.NewMem(), Policies: seams.NoSlice, Methods: devseq.Methods(func() *devseq.Sequencer { return r.sequencer })})
 	for _, c := range change {
 		c(&cfg)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testport"
 )
 
 func TestAHarmedFileGivesAnErrorOrTheRightState(t *testing.T) {
@@ -180,7 +181,7 @@ func TestAnErrorLeavesOutTheSecretsOfAURL(t *testing.T) {
 	signed := strings.Replace(server.URL, "//", "//user:secret@", 1) + "/state?token=secret"
 	_, refused := Open(t.Context(), signed, nil)
 	server.Close()
-	_, absent := Open(t.Context(), signed, nil)
+	_, absent := Open(t.Context(), strings.Replace(signed, server.Listener.Addr().String(), testport.Address(t), 1), nil)
 	if refused == nil || absent == nil || !strings.Contains(refused.Error(), "404") || strings.Contains(refused.Error()+absent.Error(), "secret") {
 		t.Fatal(refused, absent)
 	}
