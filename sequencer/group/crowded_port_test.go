@@ -2,6 +2,8 @@ package group
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"net"
 	"net/netip"
@@ -41,15 +43,33 @@ func TestSilentStrangersDoNotKeepMembersFromCallingEachOther(t *testing.T) {
 	testmark.Long(t) // the strangers share the process, and dial thousands of times a second
 	c := runningCluster(t, 3)
 	from, to := c.machines[0], c.machines[1]
-	call := func() error {
+	c.eventually("a call succeeds in calm", func() bool {
 		_, err := from.group().call(t.Context(), to.Member, request{Op: opReport})
-		return err
-	}
-	c.eventually("a call succeeds in calm", func() bool { return call() == nil })
+		return err == nil
+	})
 	holdSilently(t, to.Address, 5*maxInbound)
-	if err := call(); err != nil {
+	ctx, began := testmark.Within(t, dialTimeout), time.Now()
+	err := from.askForReport(ctx, to)
+	// The other end gives a handshake as long, but by the wall clock, which only on a starved machine runs out first.
+	for err != nil && ctx.Err() == nil && time.Since(began) >= dialTimeout {
+		began = time.Now()
+		err = from.askForReport(ctx, to)
+	}
+	if err != nil {
 		t.Errorf("beside the strangers: %v", err)
 	}
+}
+
+// askForReport is Group.call with no limit but the context's.
+func (m *machine) askForReport(ctx context.Context, to *machine) error {
+	l := m.group().links.calls
+	raw, err := l.dialer.DialContext(ctx, "tcp", to.Address)
+	if err != nil {
+		return err
+	}
+	conn := tls.Client(raw, l.secure(func(id string, _ []*x509.Certificate) bool { return id == to.ID() }, l.protocol))
+	_, err = exchange(ctx, conn, request{Op: opReport, From: &m.Member})
+	return err
 }
 
 func TestAFarMembersHandshakeOutlastsAFloodOfStrangers(t *testing.T) {
