@@ -64,7 +64,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 ## Not yet settled
 
 - [The last check of every promise](last-check.md) raised alarms that did not repeat, and were not traced.
-- `group.TestSilentStrangersDoNotKeepMembersFromCallingEachOther` timed out once, at the lowest priority on a machine with eight times more work than cores. Its member must accept 2,560 connections within a dial's 2 s, on the real clock. It was not changed.
 - By reading, a wrapper of a watcher's node that submits twice, and passes on one refusal, has a published certificate destroyed. `WatcherNode` forbids that ([B1962](bugs/B1962-published-certificate-is-destroyed.md)).
 - A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. A reading of `Close` found no cause. It waits without a limit for the disk, and for Raft's goroutines, of which one could hang if a write failed during `Close` itself. A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
 - After two power cuts and damage amid a snapshot, a moved chain's node twice went live and gave no full scan equal to an archive's within 10 s, on saturated cores. That rig did not tell a refusal from a mismatch. Later runs did, and saw only refusals and then equal states.

@@ -685,3 +685,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B2081](B2081-judge-forbids-an-imported-base.md) | The storm's judge forbade base 0 on a disk that an import began | fixed |
 | [B2082](B2082-judge-misses-a-short-refusal.md) | The storm's judge took two live statuses for a live node between them | fixed |
 | [B2083](B2083-selftest-doctors-an-excused-place.md) | The judge's self-test could doctor an event that a rule rightly excuses | fixed |
+| [B2000](B2000-ports-picked-and-lost.md) | A port that was picked and let go was taken by another process | fixed |
+| [B2001](B2001-strangers-test-on-a-starved-machine.md) | A test of a crowded port failed on a starved machine | fixed |
