@@ -679,6 +679,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1963](B1963-sparse-blocks-cover-no-nonce.md) | With blocks over 9 s apart, a leader whose node lagged in finality covered no nonce | fixed |
 | [B2060](B2060-judge-forbids-a-lapse.md) | The storm's judge forbade a refusal to lapse on a partly held branch | fixed |
 | [B2040](B2040-scenarios-assume-a-directory.md) | Two scenarios of the outside check died if a node was slow to make its directory | fixed |
+| [B2041](B2041-group-check-waits-for-the-wrong-block.md) | The outside check of a group could wait for the wrong block, or miss its own doctored record | fixed |
+| [B2042](B2042-outside-check-races-with-itself.md) | A stall of one of its own threads made the outside check blame a sound node | fixed |
 | [B2080](B2080-doctored-lapse-still-refuses.md) | A doctored record of `lapsed.py` could be a lawful one | fixed |
 | [B2020](B2020-skip-ends-a-hold.md) | A node that skips ahead refuses the block that it was holding for a copy of its state | open |
 | [B2021](B2021-wait-before-a-skip.md) | A node whose next block every peer has pruned waits for 30 s or more before it fetches a state | open |

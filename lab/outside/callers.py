@@ -337,6 +337,7 @@ def follower(net, args):
             mirrored()
             process = start()
     time.sleep(3)
+    nodes[0].expect_tip("last")  # a node that has started answers only once a new block has brought its proof
     net.pause()
     time.sleep(12)
     process.kill()

@@ -4,7 +4,7 @@ import contextlib, json, os, random, subprocess, sys, threading, time, types, ur
 
 import clients, model, storm, timely
 from model import fork_of
-from rig import background, hexed, request, subscription, unhex
+from rig import background, hexed, request, subscription, unhex, within
 
 
 class Chain:
@@ -72,6 +72,8 @@ class Chain:
     def order(self, method, **params):
         reply = self.call("dev_" + method, **params)
         assert "result" in reply, (method, params, reply)
+        if method == "reorg":  # the listener must first record the blocks that are replaced, as their times date the certificates
+            within(timely.FOLLOW, lambda: reply["result"]["hash"] in self.blocks)
         return self.witness(reply["result"]["hash"]) if "hash" in reply["result"] else reply["result"]
 
     def put(self):

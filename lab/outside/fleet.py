@@ -76,7 +76,7 @@ def forwarding(net, args):
             time.sleep(random.choice([2.5, 5.5]))
             node.process.send_signal(signal.SIGCONT)
         else:
-            expect(node.stop(how) == 0 or how == signal.SIGKILL, "P48 exit code after SIGTERM")
+            node.stop() if how == signal.SIGKILL else expect(node.terminate() == 0, "P48 exit code after SIGTERM")
             node.start(drain=random.choice([None, "1s"]))
     for thread in senders:
         thread.join()

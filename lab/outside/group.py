@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Makes a group of signers fail under load, and judges the record with group_judge.py. See README.md."""
-import argparse, functools, os, random, re, signal, subprocess, time
+import argparse, contextlib, functools, os, random, re, signal, subprocess, time
 
 import group_judge, record
 from group_rig import PARTS, TIMERS, Group, Machine, Stalled, move_chain
-from rig import PEER_PORT, SUBMIT_PORT, Net, background, built, counts, isolate, run_and_exit, say, shell, spoil, violation, violations
+from rig import GONE, PEER_PORT, SUBMIT_PORT, Net, Refused, background, built, counts, isolate, run_and_exit, say, shell, spoil, violation, violations
 
 HARMS, STEPS = {}, {}
 
@@ -569,7 +569,12 @@ def halt_at_a_public_block(g, members):
     for m in members:
         m.order("idle", 60)
     time.sleep(1)
-    g.until("the last confirmed block at the source", lambda: (s := g.net.source.status()) and s["head"]["hash"] == g.confirmed[-1][3])
+
+    def is_public():
+        *_, height, name = g.confirmed[-1]
+        with contextlib.suppress(Refused, *GONE):  # the source's head may be a later block, whose outcome was unknown
+            return g.net.source.call("status")["head"]["height"] >= height and g.net.source.call("getHeader", block=height)["hash"] == name
+    g.until("the last confirmed block at the source", is_public)
     for m in members:
         m.signal(signal.SIGSTOP, node=False)
 

@@ -136,6 +136,7 @@ def doctored(events, judge):
 
     unwind = [{"e": "unwind", "t": end, "id": "back", "to": hexed(tip.parent.hash)}, {"e": "outcome", "t": end, "id": "back", "outcome": "confirmed"}]
     applied, answer = next(e for e in judge.of["engine"] if e["call"] == "apply") | {"t": end}, judge.of["answer"][0] | {"t": end}
+    answer["who"] = judge.of["answer"][-1]["who"]  # the first to answer may have been replaced, on a branch that finality has since ruled out
     for words, planted in [
         ("what was built", child(tip)[1:]),
         ("rejected block", child(tip) + [{"e": "outcome", "t": end + 3, "id": "planted", "outcome": "rejected"}]),

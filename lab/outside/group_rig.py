@@ -1,5 +1,5 @@
 """A group of signers: machines that each have a disk, a node and the program in member/, with clients and finality."""
-import contextlib, itertools, json, os, random, re, signal, socket, ssl, subprocess, threading, time
+import bisect, contextlib, itertools, json, os, random, re, signal, socket, ssl, subprocess, threading, time
 from datetime import datetime
 
 from cryptography import x509
@@ -103,7 +103,8 @@ class Machine:
         self.signal(signal.SIGCONT)
 
     def lose(self, part, old):
-        """Empties a part of the disk, or puts its backup in its place."""
+        """Empties a part of the disk, or puts its backup in its place. A backup from just after a first start may lack it."""
+        old = old and os.path.exists(f"{self.dir}.old/{part}")
         shell(f"rm -rf {self.dir}/{part}" + f" && cp -a {self.dir}.old/{part} {self.dir}/" * old + f" && sync -f {self.dir}")
         counts[f"{'old' if old else 'empty'} {part}"] += 1
 
@@ -189,7 +190,7 @@ class Group:
                 elif e["e"] == "answer":
                     self.reached[e["who"]] = begun.get(e["values"][1], 0)
                 elif e.get("outcome") == "confirmed" and (found := header_of(e)):
-                    self.confirmed.append((begun[e["id"]], e["who"], found[1].height, found[0]))
+                    bisect.insort(self.confirmed, (begun[e["id"]], e["who"], found[1].height, found[0]))  # blocks that commit together are reported in any order
 
     def ask(self, node):
         while node in self.net.nodes:

@@ -3,7 +3,7 @@ import contextlib, glob, itertools, os, random, re, shutil, signal, time
 
 import model
 from freshness import lose_index, lose_records, lose_the_last_blocks, stopped_at_100
-from rig import GONE, NOT_LIVE, RECORDS, Node, Refused, background, counts, hexed, nft, say, shell, spoil, subscription, unhex, violation
+from rig import GONE, NOT_LIVE, RECORDS, Node, Refused, background, counts, hexed, nft, say, shell, spoil, subscription, unhex, violation, within
 from scenarios import ALONE, answer, at, balance, copy_of, expect, files, history, mixed, newest_log, only, received, scenario, tick
 
 
@@ -609,7 +609,7 @@ def hears_reorg(net, node, old, damage):
                 heard.append(notice)
     background(listen)
     time.sleep(1)
-    assert heard and at(node, old, live=False)
+    assert within(30, lambda: heard) and at(node, old, live=False)
     if damage:
         for path in [p for kind in ["extents", "values"] + ["history", "pages", "mirror"] * (damage == "empty") for p in glob.glob(f"{node.dir}/state/*.{kind}")]:
             spoil(path, damage)

@@ -188,14 +188,16 @@ class Node:
         self.net, self.name, self.flags, self.process, self.local = net, name, flags, None, threading.local()
         self.dir, self.log = os.path.join(net.dir, name), os.path.join(net.dir, name + ".log")
         net.nodes.append(self)
-        self.ip, self.life, self.log_read, self.age = f"127.{100 + len(net.nodes)}.0.1", 0, 0, 1e9
+        self.ip, self.life, self.log_read = f"127.{100 + len(net.nodes)}.0.1", 0, 0
+        self.judging = threading.Lock()  # or a status that is being judged could bring back what has just been forgotten
         self.may_skip, self.answered, self.launcher, self.program = False, (None, 0), [], net.program
         self.forgive(False)
 
     def forgive(self, damaged=True):
         """Forget what the node has reported. While it counts as damaged it may go backwards, but never answer wrongly."""
-        self.head = self.final = self.base = self.saved = None
-        self.damaged = damaged
+        with self.judging:
+            self.head = self.final = self.base = self.saved = None
+            self.damaged = damaged
 
     def command(self, **flags):
         flags = {"genesis": self.net.genesis, "datadir": self.dir, "listen": f"/ip4/{self.ip}/udp/{PEER_PORT}/quic-v1", "allow_net": "127.0.0.0/8",
@@ -205,7 +207,7 @@ class Node:
     def start(self, **flags):
         with open(self.log, "a") as log:
             print("=== start", self.flags | flags, file=log, flush=True)
-            self.life += 1
+            self.life, self.log_began = self.life + 1, log.tell()
             self.process = subprocess.Popen(self.command(**flags), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         counts["starts"] += 1
         return self
@@ -219,8 +221,20 @@ class Node:
                 violation("ignores-sigterm", self.name)
                 self.process.kill()
                 self.process.wait()
-        self.life += 1
+        with self.judging:
+            self.life += 1
         return self.process and self.process.returncode
+
+    def terminate(self):
+        """Returns the exit code after SIGTERM. That counts as 0 if the signal came before the program could have set its handler:
+        it had logged nothing, and had used under 0.2 s of processor time."""
+        young = self.up() and self.processor_time() < 0.2
+        code = self.stop(signal.SIGTERM)
+        return 0 if code == -signal.SIGTERM and young and os.path.getsize(self.log) == self.log_began else code
+
+    def processor_time(self):
+        with open(f"/proc/{self.process.pid}/stat") as f:
+            return sum(map(int, f.read().split()[13:15])) / os.sysconf("SC_CLK_TCK")
 
     def up(self):
         return self.process is not None and self.process.poll() is None
@@ -336,8 +350,12 @@ class Node:
         counts["statuses"] += 1
         if not head.valid or self.net.final_at.get(final.height) is not final:
             violation("bad-head", self.name, s)
-        if life != self.life or self.damaged:
-            return s
+        with self.judging:
+            if life == self.life and not self.damaged:
+                self.judge_progress(s, head, final)
+        return s
+
+    def judge_progress(self, s, head, final):
         if s["state"] == "halted" and "no space" not in s["reason"]:
             violation("halted", self.name, s)
         if self.head and self.head.beats(head) and self.net.may_be_final(self.head):
@@ -353,7 +371,6 @@ class Node:
         self.head, self.final, self.base = head, final, s["base"]
         open_forks = [fork for fork in self.net.dead_forks if fork >= final.height]  # the node's own finality rules out the rest
         self.saved = {k: min(v, self.net.final.height - self.net.lag, *open_forks) if self.net.forks else v for k, v in s["saved"].items()}  # no reorg can lower these
-        return s
 
     def judge_state(self, keys, at="latest", proof=False):
         a = self.call("getState", keys=[hexed(k) for k in keys], block=at, proof=proof)

@@ -757,7 +757,11 @@ def balance():
 
 
 def files(node):
-    return {p: model.H(open(p, "rb").read()) for p in glob.glob(node.dir + "/**", recursive=True) if os.path.isfile(p)}
+    digests = {}
+    for path in filter(os.path.isfile, glob.glob(node.dir + "/**", recursive=True)):
+        with contextlib.suppress(FileNotFoundError), open(path, "rb") as f:  # a running node renames the file of its address book
+            digests[path] = model.H(f.read())
+    return digests
 
 
 def newest_log(node):
@@ -967,9 +971,8 @@ def starts(net, args):
         node.flags["pin"] = ",".join(a for n, a in addresses.items() if n is not node)
         while time.time() < deadline:
             node.news()
-            if (code := node.stop(signal.SIGTERM)) and not (code == -15 and node.age < 0.2):
-                violation("P48 exit code after SIGTERM", node.name, code, node.age, node.news()[-300:])
-            began = time.time()
+            if code := node.terminate():
+                violation("P48 exit code after SIGTERM", node.name, code, node.news()[-300:])
             node.start()
             if random.random() < 0.5:
                 time.sleep(0.15 * random.random())
@@ -978,7 +981,6 @@ def starts(net, args):
                 node.start()
             else:
                 time.sleep(random.random() ** 3)
-            node.age = time.time() - began
         node.expect_tip("last")
     for thread in [background(work, n) for n in nodes]:
         thread.join()
