@@ -247,7 +247,7 @@ class Judge:
         damage = "damaged" in line and "finding=history-gap" not in line  # a skip leaves a gap too
         self.counts["reports of damage"] += damage
         self.counts["skips ahead"] += "no peer has sent the next block" in line
-        self.expect(not damage or disk.damage, "P16 sound disk called damaged", line)
+        self.expect(not damage or disk.damage or self.life(e).powerless, "P16 sound disk called damaged", line)
         if m := re.search(r"signed an invalid block.* block=(\d+):(?:0x)?([0-9a-f]+)", line):
             named = [b for h, b in self.blocks.items() if b.height == int(m[1]) and h[2:].startswith(m[2])]
             self.expect(named and not named[0].valid, "P12 valid block called invalid", line)
@@ -407,6 +407,9 @@ class Judge:
         """Between two statuses that agree, a certificate above the head may have come, and then its header. The node refuses from the one to the other (P23)."""
         return self.final.height > e["after"]["head"]["height"] and any(e["before"][k] != e["after"][k] for k in ("best", "certified"))
 
+    def saw_disk_fail(self, e):
+        return self.life(e).powerless and e["error"]["code"] == NOT_LIVE and "the disk has stopped answering" in e["error"].get("message", "")
+
     def on_ready(self, e):
         self.expect(e["live"] == 200, "P27 livez", e["live"])
         if (s := self.steady(e, e["before"], e["after"])) and e["before"]["stale"] == s["stale"]:
@@ -432,7 +435,7 @@ class Judge:
             self.expect(code == e["due"] or code == NOT_LIVE and not (e["before"] and e["after"]), "P30 code of a wrong call", e["method"], e["params"], e.get("error"))
         elif code:
             self.counts[f"refusals {code}"] += 1
-            if self.expect(code in (NOT_LIVE, UNKNOWN, TOO_OLD, PRUNED, OVER_LIMIT), "P30 error code", e["method"], e["params"], e["error"]) and s and code != OVER_LIMIT:
+            if self.expect(code in (NOT_LIVE, UNKNOWN, TOO_OLD, PRUNED, OVER_LIMIT), "P30 error code", e["method"], e["params"], e["error"]) and s and code != OVER_LIMIT and not self.saw_disk_fail(e):
                 self.refusal(e, code, s)
         elif e["method"] == "getState":
             self.answer(e, e["result"], s)
@@ -554,7 +557,7 @@ class Judge:
         code = e["error"] and e["error"]["code"]
         self.counts["resumptions" + f" refused with {code}" * bool(code)] += 1
         self.expect(code in (None, NOT_LIVE, PRUNED, OVER_LIMIT), "P30 error code", e["error"])
-        if code and code != OVER_LIMIT and (s := self.steady(e, e["before"], e["status"])):
+        if code and code != OVER_LIMIT and (s := self.steady(e, e["before"], e["status"])) and not self.saw_disk_fail(e):
             fits = [b for b in f["after"] if descends(self.block(s["head"]), b) and self.retained(self.life(e), s, b.height + 1)]
             baseless = any(self.life(e).disk.checkpoints) and not s["head"]["height"] and s["state"] == "syncing"  # it is fetching a state, and will never have block 1
             self.expect(not fits or baseless and code == NOT_LIVE, "P33 resumption refused", fits[:1], e["error"], s)

@@ -166,6 +166,13 @@ def linking(e, code, certificate=True, header=True):
     return [before(e, "certificate", hash=end["tip"])] * certificate
 
 
+def unreadable(e, cut, message="not live: the disk has stopped answering reads"):
+    """After a cut, a call is refused as by a node whose disk fails."""
+    e.pop("result", None)
+    e["error"] = {"code": -32001, "message": message}
+    return before(e, "cut", how=cut)
+
+
 def model_is_as_published():
     with open(os.path.dirname(os.path.abspath(__file__)) + "/../../docs/protocol/vectors.json") as f:
         segments, signer = json.load(f)["segments"], model.Signer()
@@ -302,6 +309,10 @@ DOCTORINGS = [
     ("P26 live node refused", lambda e: answer(e) and last(e), lambda e: linking(e, -32002)),
     *[(rule, lambda e: answer(e) and last(e), lambda e, code=code, lacks=lacks: linking(e, code, **{lacks: False}))
       for rule, code in [("P26 live node refused", -32001), ("P27 readyz", 503)] for lacks in ("certificate", "header")],
+    ("P26 live node refused", lambda e: answer(e) and last(e), lambda e: unreadable(e, "inbound")),
+    ("P26 live node refused", lambda e: answer(e) and last(e), lambda e: unreadable(e, "power", "not live")),
+    ("P33 resumption refused", at_source_in_the_end, lambda e: refused_resumption(e, -32001) or unreadable(e, "inbound")),
+    ("P16 sound disk called damaged", lambda e: steady(e) and last(e), lambda e: e.update(e="log", line="damaged") or before(e, "cut", how="inbound")),
     ("P29 header", lambda e: e is last_head, lambda e: e["result"].update(signature=flipped(e["result"]["signature"]))),
 ]
 
@@ -332,6 +343,9 @@ LAWFUL = [
     ("P7 base below the checkpoint", lambda e: steady(e) and last(e), imported),
     ("P26 live node refused", lambda e: answer(e) and last(e), lambda e: linking(e, -32001)),
     ("P27 readyz", lambda e: answer(e) and last(e), lambda e: linking(e, 503)),
+    ("P26 live node refused", lambda e: answer(e) and last(e), lambda e: unreadable(e, "power")),
+    ("P33 resumption refused", at_source_in_the_end, lambda e: refused_resumption(e, -32001) or unreadable(e, "power")),
+    ("P16 sound disk called damaged", lambda e: steady(e) and last(e), lambda e: e.update(e="log", line="damaged") or before(e, "cut", how="power")),
 ]
 
 
