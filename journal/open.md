@@ -10,7 +10,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1122](bugs/B1122-retired-key-proves-freshness.md) | A thief with a retired key, if it is a starting node's only source, can make it answer from a forged chain. A `finalHeight` in the genesis, or a checkpoint past the rotation, prevents that. | partly open | 3: P24, P53 |
 | [B1013](bugs/B1013-majority-on-old-disks.md) | A group cannot detect that a majority has returned on old disks at once, and loses the confirmed blocks that no machine still has. | partly open | 2: P90 |
 | [B1044](bugs/B1044-old-disks-sign-rivals.md) | It then also signs a rival of a confirmed block that no node has, or whose holders are all silent while another peer answers. It does not wait for them while a signer or a member's node is of `3a3940b7`. | partly open | 2: P90 |
-| [B1621](bugs/B1621-restore-loses-a-lighter-branch.md) | If those disks are from before an `Unwind`, it loses the later blocks while their branch is still the lighter, if no member's node has shown them since the signers started, a signer is of `3a3940b7`, they are dated before the old branch's tip, or they fork below where the group carried on after a lone signer, an earlier restore or emptied directories. | partly open | 2: P90 |
+| [B1621](bugs/B1621-restore-loses-a-lighter-branch.md) | If those disks are from before an `Unwind`, it loses the later blocks while their branch is still the lighter, if the only member's node with them is down while a signer starts or a certificate comes, a signer is of `3a3940b7`, they are dated before the old branch's tip, or they fork below where the group carried on after a lone signer, an earlier restore or emptied directories. | partly open | 2: P90 |
 | [B1826](bugs/B1826-mixed-group-at-a-rotation.md) | While a majority runs `3a3940b7`, a leader that lacks their rotation confirms blocks that no node takes. Finish the upgrade before a rotation. | partly open | 2: P90, P91 |
 | [B1900](bugs/B1900-geth-revives-a-cancelled-payment.md) | If a reorg of over 64 blocks removes a recent cancellation, and `tessel-engine` restarts, it can send the cancelled payment. geth's `--txpool.nolocals` avoids that. | partly open | docs/execution-clients.md |
 | [B1905](bugs/B1905-restart-just-after-a-deep-reorg.md) | If `tessel-engine` is killed within seconds of a reorg of over 64 blocks, it neither sends the removed payments again nor counts them in pending nonces. | partly open | docs/execution-clients.md |

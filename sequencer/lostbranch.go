@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,7 +18,7 @@ var errAwaitsChoice = errors.New("the group may have lost confirmed blocks")
 // checkBranches is for a journal that may lack confirmed blocks. Those that followed an Unwind are no node's head
 // while their branch is the lighter. So it fails while a member's node holds a branch that the journal cannot account for.
 // The group could not tell whether it has left that branch since, so the operator chooses, by a certificate.
-func (m *member) checkBranches(status api.Status, tip *chain.Header) error {
+func (m *member) checkBranches(ctx context.Context, status api.Status, tip *chain.Header) error {
 	if m.cfg.AllowRivals {
 		return nil
 	}
@@ -27,7 +28,10 @@ func (m *member) checkBranches(status api.Status, tip *chain.Header) error {
 		for _, b := range m.unknownBranches(s.Branches) {
 			// Either way the best block was signed after this branch began, and no Unwind leads back to a branch.
 			wasLeft := b.Older || m.recalls(b.First) && !m.recalls(s.Best)
-			if b.Fork.Height >= lowestFork && !wasLeft {
+			if b.Fork.Height < lowestFork || wasLeft {
+				continue
+			}
+			if _, err := m.nodeHeader(ctx, b.Tip); err != nil { // or else it has won since that node last heard of it
 				names = append(names, fmt.Sprintf("a lighter branch, from block %d (%s) to block %s", b.First.Height, b.First.Hash, b.Tip))
 			}
 		}
@@ -43,10 +47,10 @@ func (m *member) checkBranches(status api.Status, tip *chain.Header) error {
 }
 
 // witnesses is what the members' nodes say of their branches. For one that has fallen silent it is what that said last,
-// until finality has passed the fork, or the branch has become this node's best.
+// until there is a later certificate than it had applied, since only that node could tell what this rules out.
 func (m *member) witnesses(status api.Status) []journal.Standing {
 	others, _ := m.log.Others()
-	heard := append(others, journal.Standing{Neighbours: status.Neighbours, Best: status.Best.Ref(), Branches: status.Branches})
+	heard := append(others, journal.Standing{Neighbours: status.Neighbours, Best: status.Best.Ref(), Finalized: status.Finalized, Branches: status.Branches})
 	silent := m.lastHeard
 	m.lastHeard = map[chain.Hash]journal.Standing{}
 	for _, s := range heard {
@@ -56,10 +60,7 @@ func (m *member) witnesses(status api.Status) []journal.Standing {
 		}
 	}
 	for node, s := range silent {
-		s.Branches = slices.DeleteFunc(m.unknownBranches(s.Branches), func(b api.Branch) bool {
-			return b.Fork.Height < highestFinal(status).Height || b.Tip == status.Best.Ref()
-		})
-		if len(s.Branches) > 0 {
+		if len(s.Branches) > 0 && s.Finalized.Height >= highestFinal(status).Height {
 			m.lastHeard[node], heard = s, append(heard, s)
 		}
 	}

@@ -69,39 +69,79 @@ func TestAGroupThatHasLostALighterBranchWaitsForACertificateAndThenCarriesOnFrom
 	}
 }
 
+// restartAndSilence restarts a group, and stops one of its nodes a little later. No block may be confirmed.
+func (g *fakeGroup) restartAndSilence(witness *fakeMember) {
+	g.restartAmong(0, 1, 2)
+	made := confirms(time.Second, g.members...)
+	witness.node.down.Store(true)
+	if made += confirms(time.Minute, g.members...); made > 0 {
+		g.Fatalf("%d blocks were confirmed on the old branch", made)
+	}
+}
+
+// wantToGoOnWithout finalizes a block, of the chain that they have or are given, at the nodes but one.
+func (g *fakeGroup) wantToGoOnWithout(witness *fakeMember, given []*chain.Block, final chain.Ref) {
+	for _, m := range g.members {
+		if m != witness {
+			m.hear(given)
+			m.node.set(func() { m.node.final = final })
+		}
+	}
+	if confirms(20*time.Second, g.members...) == 0 {
+		g.Error("the chain does not go on:", g.members[0].obstacle(), g.members[1].obstacle())
+	}
+}
+
 func TestAGroupKeepsWaitingForABranchWhoseOnlyNodeHasStopped(t *testing.T) {
 	testmark.Slow(t)
-	for _, keep := range []bool{true, false} {
+	for name, end := range map[string]func(g *fakeGroup, witness *fakeMember, low, next *chain.Header, lost []*chain.Block){
+		"until that is back, and the branch is certified": func(g *fakeGroup, witness *fakeMember, _, _ *chain.Header, lost []*chain.Block) {
+			witness.node.down.Store(false)
+			for _, m := range g.members {
+				m.hear(lost)
+			}
+			g.finalize(lost[0].Header)
+			g.wantToCarryOn(lost, nil)
+		},
+		"until the old branch is certified": func(g *fakeGroup, witness *fakeMember, _, next *chain.Header, _ []*chain.Block) {
+			g.wantToGoOnWithout(witness, nil, next.Ref())
+		},
+		"until a branch that forks lower is certified": func(g *fakeGroup, witness *fakeMember, low, _ *chain.Header, _ []*chain.Block) {
+			lower := g.branchFrom(low, 2)
+			g.wantToGoOnWithout(witness, lower, lower[0].Header.Ref())
+		},
+		"until the branch has won": func(g *fakeGroup, witness *fakeMember, _, _ *chain.Header, lost []*chain.Block) {
+			g.wantToGoOnWithout(witness, append(lost, g.branchFrom(last(lost).Header, 6)...), network.Genesis.First())
+		},
+	} {
 		for witness := range 3 {
-			withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
-				fork, next := a.seal(2), a.seal(1)
-				g.wantNodesAt(a.seal(4))
-				lost := g.branchFrom(fork, 2)
-				g.members[witness].hear(lost)
-				g.restartAmong(0, 1, 2)
-				made := confirms(time.Second, g.members...)
-				g.members[witness].node.down.Store(true)
-				if made += confirms(time.Minute, g.members...); made > 0 {
-					g.Fatalf("with member %d as the witness, %d blocks were confirmed on the old branch", witness, made)
-				}
-				if keep {
-					g.members[witness].node.down.Store(false)
-					for _, m := range g.members {
-						m.hear(lost)
-					}
-					g.finalize(lost[0].Header)
-					g.wantToCarryOn(lost, nil)
-					return
-				}
-				for _, m := range g.members {
-					m.node.set(func() { m.node.final = next.Ref() })
-				}
-				if confirms(20*time.Second, g.members...) == 0 {
-					g.Error("a certificate for the old branch has not ended the wait:", a.obstacle())
-				}
+			t.Run(fmt.Sprint(name, "/", witness), func(t *testing.T) {
+				withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+					low, fork, next := a.seal(1), a.seal(3), a.seal(1)
+					g.wantNodesAt(a.seal(4))
+					lost := g.branchFrom(fork, 2)
+					g.members[witness].hear(lost)
+					g.restartAndSilence(g.members[witness])
+					end(g, g.members[witness], low, next, lost)
+				})
 			})
 		}
 	}
+}
+
+func TestAGroupWaitsForNoBranchThatANodeHasStoppedShowing(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, _, c *fakeMember) {
+		fork := a.seal(2)
+		g.wantNodesAt(a.seal(5))
+		lost := g.branchFrom(fork, 1)
+		c.hear(lost)
+		g.restartAmong(0, 1, 2)
+		confirms(time.Second, g.members...)
+		c.node.set(func() { delete(c.node.blocks, lost[0].Header.Ref()) })
+		if confirms(20*time.Second, g.members...) == 0 {
+			g.Error("the chain does not go on:", a.obstacle())
+		}
+	})
 }
 
 func TestAGroupThatHasLostTwoUnwindsNamesBothBranches(t *testing.T) {

@@ -1,6 +1,6 @@
 # B1621. A restored group lost the confirmed blocks that followed an `Unwind`
 
-**Partly open.** A lighter branch is still lost if no node of a member has shown it since the signers started, if a signer is of `3a3940b7`, if it is dated before the best header, or if it forks below what the journal covers, as after a lone signer, an earlier restore or a release on empty disks.
+**Partly open.** A lighter branch is still lost if the only member's node with it is down while a signer starts or a certificate comes, if a signer is of `3a3940b7`, if it is dated before the best header, or if it forks below what the journal covers, as after a lone signer, an earlier restore or a release on empty disks.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ Three kinds of unknown tip do not count, since the group has left them:
 - One whose branch begins with a block of the journal, beside a best header that the journal lacks. That header is then the later, and no `Unwind` leads back to a branch.
 - One that is [dated before the best header](B1950-restore-waits-for-an-unwound-branch.md).
 
-Each member remembers the last branches of a node that falls silent, until finality has passed their forks.
+Each member remembers the last branches of a node that falls silent, [until a later certificate](B2061-remembered-branch-outlasts-its-certificate.md).
 
 To adopt the branch was rejected. A group that has given one up, while the only node with it was down, would replace its later blocks at the next restart. Dates only excuse a wait, since a caller of `Extend` chooses them.
 
@@ -31,7 +31,8 @@ What is left:
 - **The members' nodes were restored too.** A peer tells only its best header, so they never hear of the branch. That takes a new message between nodes, which was not built.
 - **A node has dropped the tip from memory,** as it may in a stall of finality, or has over 32 branches.
 - **The dates mislead,** since a clock went back or `Extend` was given an earlier one.
-- **The only node with the branch is down when the signers start,** or they start again while it is. They remember what it has told only in memory.
+- **The only node with the branch is down when any signer starts, or when a certificate comes.** Each remembers what it has told only in memory, and tells no other. A tester (a model) of that memory restarted one signer, which then led and lost the branch (`u-branch/02`).
+  That tester also certified a branch of which the running nodes had only the start, and the group replaced the rest (`u-branch/03`). Each showed in two runs of two. The manual now says to bring the node back first.
 - **A signer is of `3a3940b7`.** It signs as soon as it leads.
 
 A tester (a model) of the signers' fixes showed the last on real processes, and a loss when the only node with the branch stopped during the wait, which is fixed. It showed the first after a lone signer and after an earlier restore, each in two runs of two (`t-fixg/04`).

@@ -690,3 +690,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B2000](B2000-ports-picked-and-lost.md) | A port that was picked and let go was taken by another process | fixed |
 | [B2001](B2001-strangers-test-on-a-starved-machine.md) | A test of a crowded port failed on a starved machine | fixed |
 | [B2084](B2084-judge-forbids-a-failing-disk-to-show.md) | The storm's judge blamed a node that saw its disk lose power | fixed |
+| [B2061](B2061-remembered-branch-outlasts-its-certificate.md) | A restored group went on waiting for a silent node's branch that no longer mattered | fixed |
