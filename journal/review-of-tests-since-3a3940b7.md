@@ -121,3 +121,6 @@ A model that wrote neither reviewed two more.
 |---|---|---|
 | The storm's "P25 live while far behind" ([B2060](bugs/B2060-judge-forbids-a-lapse.md)) | A refusal may lapse if the saved blocks win only by later ones | Was wrong: in the failed run's record the node refused for 10.00 s, and its saved blocks were the lighter. As strict if they beat the head. Otherwise it checks only that there was room for a refusal since the start, not that it was for this branch, or that no data came meanwhile. Its own job flaked ([B2080](bugs/B2080-doctored-lapse-still-refuses.md)) |
 | `engineapi`, queued transactions (`45c3c5e6`) | The second and third must take under 2.9 s together | As strict as when first written, and it also demands that the client gets all three. It fails if each waits, if only the last does, and if the later ones are not sent. One more wait takes 3 s, so a starved machine may hide that, but cannot fail it |
+
+A model that did not write it read the change to the group's silent strangers ([B2001](bugs/B2001-strangers-test-on-a-starved-machine.md)). The strangers and the 2 s are the same, less waits for a processor, and it still fails without B1265's eviction.
+**Slightly weaker:** it dials by itself with the member's settings, so it no longer passes through `Group.call`, and it tries again if a starved try has run out at the other end.
