@@ -27,7 +27,8 @@ func (l *ledger) cancel(versions []*transaction) {
 }
 
 // reinstate takes a transaction of a removed block if some version of it has been cancelled, and no later branch
-// has had another. It then counts as never cancelled. The result says that the ledger has no other use for it.
+// has had another. A cancelled one stays on the list, so it is barred again once another takes its place.
+// The result says that the ledger has no other use for it.
 func (l *ledger) reinstate(t *transaction) bool {
 	hashes := l.cancelledAt(t.slot)
 	if len(hashes) == 0 {
@@ -36,10 +37,7 @@ func (l *ledger) reinstate(t *transaction) bool {
 	wasCancelled := slices.Contains(hashes, t.hash)
 	l.mu.Lock()
 	old := l.slots[t.slot]
-	wins := old == nil || (old.branch < t.branch && (wasCancelled || old.hash == t.hash))
-	if wins {
-		l.cancelled.Add(t.slot, slices.DeleteFunc(slices.Clone(hashes), func(hash common.Hash) bool { return hash == t.hash }))
-	}
+	wins := old == nil || (old.branch < t.branch && (wasCancelled || old.hash == t.hash || old.branch != 0))
 	l.mu.Unlock()
 	if wins {
 		l.keep(t)
@@ -53,12 +51,16 @@ func (l *ledger) hasCancelled() bool {
 	return l.cancelled != nil
 }
 
-// allCancelled may be called only if hasCancelled.
-func (l *ledger) allCancelled() map[common.Hash]bool {
+// sought returns the cancelled hashes, of which a removed block must have one to be worth reading. It is nil while
+// a reinstated transaction waits, since a version of any hash may overrule that. It may be called only if hasCancelled.
+func (l *ledger) sought() map[common.Hash]bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	all := map[common.Hash]bool{}
 	for _, s := range l.cancelled.Keys() {
+		if t := l.slots[s]; t != nil && t.branch != 0 && t.spentBy == 0 {
+			return nil
+		}
 		hashes, _ := l.cancelled.Peek(s)
 		for _, hash := range hashes {
 			all[hash] = true

@@ -93,6 +93,22 @@ func TestAnEarlierBranchTakesNoCancellationBack(t *testing.T) {
 	}
 }
 
+func TestAPendingNonceBetweenTwoReorgsTakesNoCancellationBack(t *testing.T) {
+	for _, inPool := range []hexutil.Bytes{nil, bid(5), bid(50)} {
+		r, payment, cancellation := newForgetfulRollup(t), bid(5), bid(50)
+		r.after("a start", func() { r.head, r.final = 1, 1 }, 0)
+		check(t, r.wallet.Call(nil, sendMethod, payment))
+		r.after("a block with its cancellation", func() { r.head, r.nonce, r.noReceipts = 2, 1, true }, 0)
+		r.locked(func() { r.branch = 1; r.leave(blockOf(payment)) })
+		r.expectPendingNonce(1)
+		r.locked(func() { r.branch, r.nonce, r.pending = 2, 0, inPool; r.leave(blockOf(cancellation)) })
+		check(t, r.round(t.Context(), time.Now()))
+		r.expectKept("the cancellation", cancellation)
+		r.after("the payment's return to the client's pool", func() { r.pending = payment }, 1)
+		r.expectKept("the cancellation", cancellation)
+	}
+}
+
 func TestACancellationHasNoUnrelatedBlockRead(t *testing.T) {
 	r := newForgetfulRollup(t)
 	r.after("a start", func() { r.head, r.final = 1, 1 }, 0)

@@ -135,7 +135,7 @@ func (r *reclaimer) run(ctx context.Context, retire bool) (finished bool, _ erro
 	if tips := r.reorgs.take(); !retired || r.ledger.hasCancelled() {
 		var sought map[common.Hash]bool
 		if retired && len(tips) == 1 && len(r.unread) == 0 { // so there is no earlier branch for it to overrule
-			sought = r.ledger.allCancelled()
+			sought = r.ledger.sought()
 		}
 		for _, tip := range tips {
 			r.branches++
