@@ -17,6 +17,8 @@ It now says only what kind of data is damaged. The log still names the file. The
 
 `TestARefusalForDamageLeavesTheNameOfTheFileToTheLog` failed without the fix.
 
+A tester (a model) then ran 51 rounds of damage on a real node, under every plain read of the public port. No reply named the directory, 10 were refusals for a corrupt state, and the log named the file. `96fdad9a` gave the path away.
+
 ## Cost
 
 None.

@@ -15,8 +15,10 @@ It has 3 s.
 
 ## Tests
 
-The report's script no longer shows it (one run). It has no test of its own, since it is a matter of speed. B1905's marked test shows the loss.
+`TestARoundPutsRemovedTransactionsBackIntoTheClientsPoolForThreeSeconds` has a fake client and a fake clock. With the old 0.5 s it was seen to fail: the pool got 8 transactions, not 28. B1905's marked test shows the loss.
+
+The report's script no longer shows it (two runs). Another tester (a model) had all 4,800 counted after a kill at 8 s, and after a clean stop at 4 s, where `96fdad9a` counted 1,807. That was one run of each, with a real geth.
 
 ## Cost
 
-Wallets' resends can be 2.5 s later in those rounds. In B1901's script the lost payments landed after 6 and 5 s.
+Wallets' resends can be 2.5 s later in those rounds. In B1901's script the lost payments landed after 6 and 5 s. For that tester they took 9 and 7 s, at a load average of 60 to 110.

@@ -691,3 +691,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B2001](B2001-strangers-test-on-a-starved-machine.md) | A test of a crowded port failed on a starved machine | fixed |
 | [B2084](B2084-judge-forbids-a-failing-disk-to-show.md) | The storm's judge blamed a node that saw its disk lose power | fixed |
 | [B2061](B2061-remembered-branch-outlasts-its-certificate.md) | A restored group went on waiting for a silent node's branch that no longer mattered | fixed |
+| [B2120](B2120-a-nonce-query-undoes-a-cancellation.md) | A query for a pending nonce between two quick reorgs had a cancelled payment made | fixed |
