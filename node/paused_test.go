@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/seal"
 )
 
 // holdTurns keeps a node from reading or sending any message, until the result is called or the test ends.
@@ -67,11 +68,10 @@ func TestAnOldHeadDoesNotLowerTheUsualNumberOfPeers(t *testing.T) {
 	}
 }
 
-func TestASignersNodeThatRestartsWithoutMostOfItsPeersApprovesNoCertificate(t *testing.T) {
-	testmark.Slow(t)
-	t.Parallel()
+// restartWithOnePeerOfThree returns a node that has just restarted, and a function that brings back a second peer.
+func restartWithOnePeerOfThree(t *testing.T) (n *Node, bringBack func()) {
 	cfg := config(vfs.NewMem())
-	n := run(t, cfg)
+	n = run(t, cfg)
 	join := func(peer Config) *Node {
 		before := n.PeerCounts().Inbound
 		peer.Pinned, peer.Hidden = n.Addresses()[:1], true
@@ -86,9 +86,85 @@ func TestASignersNodeThatRestartsWithoutMostOfItsPeersApprovesNoCertificate(t *t
 
 	n = run(t, cfg)
 	join(near)
+	return n, func() { join(far) }
+}
+
+func TestASignersNodeThatRestartsWithoutMostOfItsPeersApprovesNoCertificate(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	n, bringBack := restartWithOnePeerOfThree(t)
 	head := extend(t, n).Ref() // with no proof, as when a member hands over its old blocks
 	time.Sleep(maxSilence + hearingTick)
 	wantRefusal(t, n, head, "half of its peers")
-	join(far)
+	bringBack()
 	await(t, "an approval among two peers", func() bool { return n.CheckCertifiable(t.Context(), head, chain.Ref{}) == nil })
+}
+
+// submitAged gives a node that has stopped settling its next block, with no proof and with a date that is age ago.
+func submitAged(t *testing.T, n *Node, age time.Duration) chain.Ref {
+	await(t, "the node to settle", func() bool { return !n.Status().Settling })
+	diff := chain.NewDiff(nil)
+	b, err := seal.Sequencer{Key: keys.SequencerKey}.Seal(seal.Draft{Parent: n.head(), Time: time.Now().Add(-age), Body: chain.NewBody(nil, diff), Diff: diff})
+	must(t, err)
+	must(t, n.SubmitBlock(t.Context(), b.Block))
+	await(t, "the block", func() bool { return n.head().Ref() == b.Header.Ref() })
+	return b.Header.Ref()
+}
+
+func TestARestartedSignersNodeWithoutMostOfItsPeersRefusesAnOldBlockAtOnce(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	n, bringBack := restartWithOnePeerOfThree(t)
+	head := submitAged(t, n, time.Minute)
+	wantRefusal(t, n, head, "half of its peers")
+	bringBack()
+	await(t, "an approval among two peers", func() bool { return n.CheckCertifiable(t.Context(), head, chain.Ref{}) == nil })
+}
+
+func TestARestartedSignersNodeWithASlowClockAndWithoutMostOfItsPeersRefusesAnOldBlockAtOnce(t *testing.T) {
+	testmark.KnownRace(t, "B1543") // it shows for only 10 s
+	t.Parallel()
+	n, _ := restartWithOnePeerOfThree(t)
+	wantRefusal(t, n, submitAged(t, n, 0), "half of its peers") // by a slow clock, an old block is new
+}
+
+func TestPeersThatHaveLeftDoNotStopTheFinalityOfASignerThatGivesNoProofs(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	for name, clockAhead := range map[string]time.Duration{"right clock": 0, "fast clock": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, _ := restartWithOnePeerOfThree(t)
+			approves := func() bool {
+				head := submitAged(t, n, clockAhead)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				return n.CheckCertifiable(ctx, head, chain.Ref{}) == nil
+			}
+			for began := time.Now(); !approves(); {
+				if time.Since(began) > 10*relearnAfter {
+					t.Fatal("blocks keep coming, and it approves none")
+				}
+			}
+		})
+	}
+}
+
+func TestTheSignersClockIsNotLearntWhileOldBlocksComeFasterThanTheyWereSigned(t *testing.T) {
+	var c signersClock
+	now := time.Now()
+	date := now.Add(-time.Hour)
+	follow := func(d, pace time.Duration) {
+		for range d / hearingTick {
+			now, date = now.Add(hearingTick), date.Add(pace*hearingTick)
+			c.age(now, uint64(date.UnixMilli()))
+		}
+	}
+	follow(10*time.Minute, 2)
+	if follow(maxSilence, 0); !c.learning(now) {
+		t.Error("it trusts its estimate 10 s after the last old block")
+	}
+	if follow(relearnAfter, 1); c.learning(now) {
+		t.Error("it does not trust its estimate after 30 s of blocks at the chain's pace")
+	}
 }

@@ -13,12 +13,18 @@ type signersClock struct {
 
 	lateBy    time.Duration // as every block has been since lateSince
 	lateSince time.Time
+
+	learningSince time.Time
+	gained        time.Duration // by the dates on this process's clock since then, as in a burst of old blocks
 }
 
 // age takes the head's date, which it must be told often, and returns the least that its age can be.
 func (c *signersClock) age(now time.Time, dateMs uint64) time.Duration {
 	date := time.UnixMilli(int64(dateMs))
 	if c.signedBy = c.signedBy.Add(date.Sub(c.date)); c.date.IsZero() || c.signedBy.After(now) {
+		if c.gained += c.signedBy.Sub(now); c.date.IsZero() || c.gained > steadyWithin {
+			c.learnAnew(now)
+		}
 		c.signedBy = now
 	}
 	switch late := now.Sub(c.signedBy); {
@@ -31,6 +37,11 @@ func (c *signersClock) age(now time.Time, dateMs uint64) time.Duration {
 	c.date = date
 	return now.Sub(c.signedBy)
 }
+
+// learning reports whether age may be far too low. After a start it takes each block for new until the dates stop gaining.
+func (c *signersClock) learning(now time.Time) bool { return now.Sub(c.learningSince) < relearnAfter }
+
+func (c *signersClock) learnAnew(now time.Time) { c.learningSince, c.gained = now, 0 }
 
 // minPause between two ticks shows that the process has stood still.
 const minPause = 4 * hearingTick

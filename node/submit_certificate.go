@@ -126,10 +126,13 @@ func (n *Node) checkCaughtUp() error {
 	_, settling := n.standing()
 	// A signer that covers no nonces can give its node no proof. That node goes by what the signer itself goes by.
 	followsOwnSigner := n.hasSigner && !settling && !s.Heaviest.Beats(s.Head)
-	signedAgo := n.headAge(time.Now(), s.Head.TimeMs)
+	now := time.Now()
+	signedAgo := n.headAge(now, s.Head.TimeMs)
+	// The wall clock stands in only for a while: it may be wrong, a proof may never come, and former peers may be gone for good.
+	mayBeOld := signedAgo > maxSilence || (s.Unproved && n.signersClock.learning(now) && s.HeadAge > maxSilence)
 	switch {
-	case n.hasSigner && signedAgo > maxSilence && !n.hearsUsualPeers():
-		return errors.New("the node may not have caught up: it has no block of the last 10 s, and has lost over half of its peers since then, so its group may have gone on without it")
+	case n.hasSigner && mayBeOld && !n.hearsUsualPeers():
+		return errors.New("the node may not have caught up: it has no block of the last 10 s, and hears fewer than half of its peers, so its group may have gone on without it; until a block proves that it has caught up, peers that left long ago count too")
 	case s.Unproved && followsOwnSigner:
 	case s.Unproved:
 		return errors.New("the node has not caught up: no block has proved that since its start")
