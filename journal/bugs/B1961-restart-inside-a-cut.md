@@ -10,7 +10,7 @@ Report `t-fixh/02`. Found by a tester (a model) of the finality fixes, on real p
 
 ## Fix
 
-Until a block has proved that the node has caught up, that number is at least that of the last peers to have joined. Up to eight of those are saved.
+Until a block has proved that the node has caught up, that number is at least that of the last peers to have joined. Up to eight of those are saved. That left out [the first 10 s](B2140-first-old-blocks-pass-for-new.md).
 
 ## Tests
 
@@ -19,4 +19,6 @@ Until a block has proved that the node has caught up, that number is at least th
 ## Cost
 
 Peers that left long ago count too. After a restart, a signer's node without pins may need up to four peers to approve a block under a head that is over 10 s old. That ends with the first block that covers its nonce.
+A tester (a model) measured that on real processes. With three peers, and four that had left, a standby's node that restarted on a quiet chain refused for as long as no block came (tried for 40 s, in 2 of 2 runs). One block ended that, and the leader's node approved meanwhile.
+The refusal said that the peers had been lost since the last block. It now says that former ones count.
 One that restarts in a cut with four or more peers is still fooled, however many it had ([B1543](B1543-cut-off-pair-approves.md)).
