@@ -27,7 +27,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1342](bugs/B1342-starved-leaders-lose-their-lease.md) | On processors that are badly starved, a group confirms next to nothing. | partly open | P91 |
 | [B1821](bugs/B1821-hung-engine-fills-the-disk.md) | A group's member whose engine hangs forgets no block, and stops once its disk is full. The group's status names it. | open | docs/signers.md |
 | [B1210](bugs/B1210-reorg-during-certify.md) | If a certificate's submission goes unanswered and a reorg then removes its block, finality waits until the operator forces it. | partly open | P89 |
-| [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node without pins, if it is cut off with at least half of its peers, or restarts in a cut with four, approves a certificate for a dead branch. With a second watcher, that halts nodes. | partly open | P89 |
+| [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node without pins, if it is cut off with at least half of its peers, or restarts in a cut with four or with a slow clock, approves a certificate for a dead branch. With a second watcher, that halts nodes. | partly open | P89 |
 | [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 64 kbit/s or less, a node with several peers can stay behind a large block for good. | partly open | 5: P41, P42 |
 | [B1267](bugs/B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip. The node falls ever further behind for as long as the crowd stays. | open | 5: P41, P42 |
 | [B310](bugs/B310-appointments-with-a-stranger.md) | Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |

@@ -692,3 +692,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B2084](B2084-judge-forbids-a-failing-disk-to-show.md) | The storm's judge blamed a node that saw its disk lose power | fixed |
 | [B2061](B2061-remembered-branch-outlasts-its-certificate.md) | A restored group went on waiting for a silent node's branch that no longer mattered | fixed |
 | [B2120](B2120-a-nonce-query-undoes-a-cancellation.md) | A query for a pending nonce between two quick reorgs had a cancelled payment made | fixed |
+| [B2140](B2140-first-old-blocks-pass-for-new.md) | For 10 s, a signer's node that had restarted inside a cut still approved a dead branch | fixed, but for a slow clock (B1543) |
