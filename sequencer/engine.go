@@ -37,7 +37,8 @@ type Engine interface {
 	// An engine that lacks that state, as below a Restore, empties itself and returns an error.
 	Rewind(ctx context.Context, to chain.Ref) error
 	// Restore replaces all that the engine has with the state after a block: every key, once, in no order.
-	// It is called if the blocks that lead there are pruned, or lie before a moved chain's first. An engine that cannot do that returns an error.
+	// It is called if the blocks that lead there are pruned, or lie before a moved chain's first, or if the head is
+	// of a branch whose fork the node has forgotten. An engine that cannot do that returns an error.
 	Restore(ctx context.Context, head *chain.Header, state iter.Seq2[chain.Write, error]) error
 }
 
@@ -130,10 +131,10 @@ func (s *Sequencer) replayToEngine(ctx context.Context, tip *chain.Header) error
 	if head == (chain.Ref{}) {
 		head = s.cfg.Genesis.Origin().Header.Ref()
 	}
-	if head.Height > tip.Height && s.journal.Recall(head) == nil && !s.isOwn(head) && !s.cfg.AllowRivals {
-		return fmt.Errorf("%w: the engine is at block %s already", ErrNodeBehind, head) // which may be final
-	}
 	r := s.routeTo(tip, head)
+	if head.Height > tip.Height && s.journal.Recall(head) == nil && !s.isOwn(head) && !s.cfg.AllowRivals && !r.winsOver(ctx, head) {
+		return fmt.Errorf("%w: the engine is at block %s already, which may be final; if a forced certificate has ruled it out, empty the engine", ErrNodeBehind, head)
+	}
 	at, err := r.forkOf(ctx, head)
 	if err != nil {
 		return err

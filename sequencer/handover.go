@@ -37,7 +37,8 @@ var (
 		"so another signer may have gone on; bring them back, check that they have its genesis file, or take out a pin that is gone (tessel peers remove); "+
 		"if this is a chain's only node, or you are sure that no other signer has run, open with AllowIsolated",
 		ErrNodeBehind, settleTime)
-	errRefused = errors.New("the node has refused it")
+	errGroupRuledOut = errors.New("finality has ruled out the group's last block; the leader will carry on from its node's head, or else its status says why not")
+	errRefused       = errors.New("the node has refused it")
 )
 
 func (s *Sequencer) needsContact() bool { return !s.cfg.AllowIsolated && !s.cfg.AllowRivals }
@@ -376,7 +377,7 @@ func (s *Sequencer) submitAgain(ctx context.Context, path []journal.Signed) (tak
 }
 
 // pathFromNode lists the journal's blocks that lead from the chain of the node's head to
-// a tip, lowest first. It fails with errRuledOut if they fork from it below finality.
+// a tip, lowest first. It fails with errRuledOut, or errGroupRuledOut, if they fork from it below finality.
 func (s *Sequencer) pathFromNode(ctx context.Context, status api.Status, tip *chain.Header) ([]journal.Signed, error) {
 	var path []journal.Signed
 	for want := tip.Ref(); ; {
@@ -388,6 +389,8 @@ func (s *Sequencer) pathFromNode(ctx context.Context, status api.Status, tip *ch
 			case own.Ref() == want:
 				slices.Reverse(path)
 				return path, nil
+			case want.Height <= status.Finalized.Height && s.cfg.Group != nil:
+				return nil, errGroupRuledOut
 			case want.Height <= status.Finalized.Height:
 				return nil, errRuledOut
 			}

@@ -37,7 +37,7 @@ func (m *member) takeOver(ctx context.Context, now journal.State, term uint64) e
 		return fmt.Errorf("%w: it has had peers for under %s", ErrNodeBehind, settleTime)
 	}
 	tip := now.Base
-	adopts := m.isObsolete(tip, status) || m.isRuledOutBelowJournal(ctx, tip, status.Finalized)
+	adopts := m.isObsolete(tip, status) || m.isRuledOutBelowJournal(ctx, tip.Ref(), status.Finalized)
 	if !adopts {
 		if adopts, err = m.isOvertaken(ctx, tip, status, inDoubt); err != nil {
 			return err
@@ -114,25 +114,6 @@ func (m *member) checkSigned(h *chain.Header) error {
 // isObsolete reports whether a journal has no block to build on, or one that finality has passed or ruled out.
 func (m *member) isObsolete(tip *chain.Header, status api.Status) bool {
 	return tip == nil || m.journal.Excludes(tip.Ref(), status.Finalized)
-}
-
-// isRuledOutBelowJournal reports whether the node's headers show that the block from which the group has carried on does not descend from a final one.
-func (m *member) isRuledOutBelowJournal(ctx context.Context, tip *chain.Header, final chain.Ref) bool {
-	block, _ := m.journal.Path(final, tip.Ref())
-	if block.Height <= final.Height || final.Height <= m.cfg.Genesis.First().Height {
-		return false
-	}
-	if _, err := m.nodeHeader(ctx, block); !errors.Is(err, ErrNodeBehind) {
-		return false
-	}
-	for block.Height > final.Height {
-		h, err := m.cfg.Node.Header(ctx, api.AtHash(block.Hash))
-		if err != nil || h.Ref() != block {
-			return false
-		}
-		block = h.ParentRef()
-	}
-	return block != final
 }
 
 // isOvertaken reports whether the node's chain goes on from the tip with blocks that the journal has never
