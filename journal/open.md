@@ -27,7 +27,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B2100](bugs/B2100-engine-ahead-stops-a-restored-group.md) | If a forced certificate rules out the branch that a group's engines have followed, and they cannot `Restore` or its nodes restart at once, the group waits. Empty the engines. | partly open | P91 |
 | [B1342](bugs/B1342-starved-leaders-lose-their-lease.md) | On processors that are badly starved, a group confirms next to nothing. | partly open | P91 |
 | [B1821](bugs/B1821-hung-engine-fills-the-disk.md) | A group's member whose engine hangs forgets no block, and stops once its disk is full. The group's status names it. | open | docs/signers.md |
-| [B1210](bugs/B1210-reorg-during-certify.md) | If a certificate's submission goes unanswered and a reorg then removes its block, finality waits until the operator forces it. | partly open | P89 |
+| [B1210](bugs/B1210-reorg-during-certify.md) | If a certificate's submission goes unanswered, or its node loses its disk before passing it on, and a reorg then removes its block, finality waits until the operator forces it. | partly open | P89 |
 | [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node without pins, if it is cut off with at least half of its peers, or restarts in a cut with four or with a slow clock, approves a certificate for a dead branch. With a second watcher, that halts nodes. | partly open | P89 |
 | [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 64 kbit/s or less, a node with several peers can stay behind a large block for good. | partly open | 5: P41, P42 |
 | [B1267](bugs/B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip. The node falls ever further behind for as long as the crowd stays. | open | 5: P41, P42 |
@@ -57,14 +57,15 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1760](bugs/B1760-siege-passes-the-memory-bound.md) | With the least `--memory`, on many starved cores, hostile peers and callers together can take a node a few MiB past its bound. | partly open | P50 |
 | [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) | About 46,000 addresses in hundreds of subnets can keep every new inbound peer out. | partly open | P55 |
 | [B1261](bugs/B1261-liar-at-the-same-address.md) | A node at the tip refuses a newcomer if a banned liar shares its IP address. | partly open | P55 |
-| [B2020](bugs/B2020-skip-ends-a-hold.md) | A node that skips ahead refuses the block that it was holding for a copy of its state. Begin the copy again once it is live. | open | docs/rpc.md |
+| [B2020](bugs/B2020-skip-ends-a-hold.md) | A node that skips ahead refuses the block that it was holding for a copy or a scan of its state. Begin that again once it is live. | open | docs/rpc.md |
 | [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md) | A geth of the default scheme that is killed within a chain's first 129 blocks follows again only after a clean restart. The guide's scheme avoids it. | partly open | docs/execution-clients.md |
 | [B1097](bugs/B1097-no-state-at-finalized.md) | With such a geth, wallets can read no state at `finalized` while that trails by over 128 blocks. | partly open | docs/execution-clients.md |
 | [B1769](bugs/B1769-no-state-at-height-0.md) | A chain cannot begin with a state at height 0, or above height 2^52. Such a genesis is refused with the reason, so begin at height 1. | open | The contract's "any height" |
 
 ## Not yet settled
 
-- [The last check of every promise](last-check.md) raised alarms that did not repeat, and were not traced.
+- Some alarms of [the last checks of every promise](last-check.md) were put down to load or to the rig only by inference.
+- `group.TestAParcelIsRepairedWithoutTCPAtAGivenRate` failed once under the race detector, beside nine other jobs on two cores. It was not traced. By reading, a starved member repairs no parcel in time, and rightly gets its blocks by TCP.
 - By reading, a wrapper of a watcher's node that submits twice, and passes on one refusal, has a published certificate destroyed. `WatcherNode` forbids that ([B1962](bugs/B1962-published-certificate-is-destroyed.md)).
 - A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. A reading of `Close` found no cause. It waits without a limit for the disk, and for Raft's goroutines, of which one could hang if a write failed during `Close` itself. A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
 - After two power cuts and damage amid a snapshot, a moved chain's node twice went live and gave no full scan equal to an archive's within 10 s, on saturated cores. That rig did not tell a refusal from a mismatch. Later runs did, and saw only refusals and then equal states.

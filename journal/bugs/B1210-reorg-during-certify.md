@@ -1,6 +1,6 @@
 # B1210. A reorg during `Certify` stopped finality
 
-**Partly open.** If a certificate's submission goes unanswered, and a reorg removes its block before it is repeated, finality stands still until the operator forces that certificate, as the error advises.
+**Partly open.** If a certificate's submission goes unanswered, or its node loses its disk before passing it on, and a reorg removes its block before it is repeated, finality stands still until the operator forces that certificate, as the error advises.
 
 ## How it showed
 
@@ -24,6 +24,9 @@ The same reorg follows in both, and the watcher and its node then hold the same 
 | Certify the new branch | In the second history that makes a conflicting pair, which halts every node once the peer is back (P38) |
 | Force the old certificate | In the first that publishes, without the operator's word, one for a block that is off the head's chain (P89), and undoes every block that was confirmed since |
 | Have the node hold its branch from the check on | Other nodes would still follow the reorg, so finishing the submission later is the same as forcing it |
+
+A tester (a model) that checked its record against every promise later met the same stop after a submission that had succeeded (`u-record/02`). The node lost power 11 ms later and came back empty, just after an `Unwind`.
+That showed once in 15 storms, and in two scripted runs of two. The watcher cannot tell whether the certificate had left, so the same argument holds.
 
 Only the operator knows which branch has settled, so the error leaves the choice to them.
 

@@ -7,6 +7,8 @@
 Report `t-last`, of [the last check](../last-check.md). Found by a tester (a model) that checked its record against every promise, once in 1,800 checks, on real processes.
 A node far behind its pruned peers had served a chunk of its finalized block. It then began to [skip ahead](../../docs/storage.md#skipping-ahead), and refused the next: "not live: syncing: fetching the state".
 
+Another tester (a model) repeated it by script in two runs of two, and saw the skip end a scan too (`u-record/01`; P96, N83).
+
 [The manual](../../docs/rpc.md) says that `tessel_getStateChunk` holds that block for two minutes after each call, and is `-32001` only if the node has halted or has no sound state (N58).
 By reading, `tessel snapshot save` then fails, and a signer's copy gives up that block for a later one.
 
