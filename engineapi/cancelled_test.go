@@ -132,3 +132,13 @@ func TestBugACancelledPaymentInTheClientsPoolIsNotSentAfterARestart(t *testing.T
 	check(t, r.round(t.Context(), time.Now()))
 	r.after("a deep reorg and a restart", func() {}, 0)
 }
+
+func TestBugACancellationWhoseBlockCameAndWentBetweenTwoRoundsIsKept(t *testing.T) {
+	testmark.KnownBug(t, "B2121")
+	r, cancellation := newForgetfulRollup(t), bid(50)
+	r.after("a start", func() { r.head, r.final = 1, 1 }, 0)
+	check(t, r.wallet.Call(nil, sendMethod, bid(5)))
+	r.locked(func() { r.head, r.branch = 2, 1; r.leave(blockOf(cancellation)) })
+	check(t, r.round(t.Context(), time.Now()))
+	r.expectKept("the cancellation", cancellation)
+}

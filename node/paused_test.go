@@ -168,3 +168,21 @@ func TestTheSignersClockIsNotLearntWhileOldBlocksComeFasterThanTheyWereSigned(t 
 		t.Error("it does not trust its estimate after 30 s of blocks at the chain's pace")
 	}
 }
+
+func TestANodeThatCatchesUpToAnOldBlockAfterItsStartApprovesNoCertificate(t *testing.T) {
+	testmark.KnownRace(t, "B1543") // it shows for only 10 s
+	t.Parallel()
+	neighbour, cfg := run(t, config(vfs.NewMem())), config(vfs.NewMem())
+	first := submitAged(t, neighbour, time.Hour)
+	cfg.Bootstrap = neighbour.Addresses()[:1]
+	n := run(t, cfg)
+	await(t, "the first block", func() bool { return n.head().Ref() == first })
+	time.Sleep(2 * time.Second) // for its nonce to reach the neighbour
+	diff := chain.NewDiff(nil)
+	b, err := seal.Sequencer{Key: keys.SequencerKey}.Seal(seal.Draft{Parent: n.head(), Body: chain.NewBody(nil, diff), Diff: diff, Challenge: neighbour.Status().Challenge})
+	must(t, err)
+	time.Sleep(2 * maxSilence)
+	must(t, neighbour.SubmitBlock(t.Context(), b.Block))
+	await(t, "the block", func() bool { return n.head().Ref() == b.Header.Ref() })
+	wantRefusal(t, n, b.Header.Ref(), "caught up")
+}

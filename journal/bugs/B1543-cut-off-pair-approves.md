@@ -1,6 +1,6 @@
 # B1543. A node that was cut off with a neighbour approved a certificate for a dead branch
 
-**Partly open.** A signer's node without pins still does, if at least half of its peers are cut off with it, or for 10 s if it [restarts in a cut with a slow clock](B2140-first-old-blocks-pass-for-new.md).
+**Partly open.** A signer's node without pins still does, if at least half of its peers are cut off with it, or for 10 s if it [restarts in a cut with a slow clock](B2140-first-old-blocks-pass-for-new.md). So does any node for 10 s, if it finishes catching up in a cut after a start.
 
 ## How it showed
 
@@ -28,9 +28,15 @@ The rest has no fix that keeps finality on a stopped chain. If the cut lies beyo
 Refusing in both cases would leave a stopped or idle chain with no way to finality but `force`, which checks nothing. That was judged the greater danger.
 A member that runs could tell its node that it has no majority. That takes a new call, and was not tried.
 
+A tester (a model) of B2140's fix showed two more ways on real processes, each in two runs of two, and each before that fix too.
+
+- **Any node that catches up in a cut** (`v-approve/01`). It had got its proof before the cut, and took its neighbour's old blocks for new, since it had yet to learn the signer's clock.
+  The wall clock could stand in until then. That was not tried: it would refuse every certificate at a node with a fast clock, or under a signer whose dates keep gaining.
+- **A signer's node that gets a proof through its member** (`v-approve/02`), while it has one peer. Its former peers then no longer count, and a later cut of the member goes unnoticed.
+
 ## Tests
 
-`TestANodeThatIsCutOffWithANeighbourApprovesNoCertificate`, `TestASignersNodeThatHasLostMostOfItsPeersSinceItsLastBlockApprovesNoCertificate`, `TestOldBlocksThatComeLateDoNotLetANodeApproveACertificate` and `TestASignersNodeApprovesACertificateOnAQuietChainBesideAHeaderThatNobodyCanLink`. Each was seen to fail before its part of the fix. `TestABlockThatWaitedDuringAPauseIsNotNewThoughTheSignersClockIsUnknown` holds the rule for pauses. With that taken out it fails: a block that had waited for 20 s was 0 s old. `TestASignersNodeWithoutPinsThatIsCutOffWithANeighbourApprovesNoCertificate` is expected to fail.
+`TestANodeThatIsCutOffWithANeighbourApprovesNoCertificate`, `TestASignersNodeThatHasLostMostOfItsPeersSinceItsLastBlockApprovesNoCertificate`, `TestOldBlocksThatComeLateDoNotLetANodeApproveACertificate` and `TestASignersNodeApprovesACertificateOnAQuietChainBesideAHeaderThatNobodyCanLink`. Each was seen to fail before its part of the fix. `TestABlockThatWaitedDuringAPauseIsNotNewThoughTheSignersClockIsUnknown` holds the rule for pauses. With that taken out it fails: a block that had waited for 20 s was 0 s old. `TestASignersNodeWithoutPinsThatIsCutOffWithANeighbourApprovesNoCertificate` is expected to fail, and so is `TestANodeThatCatchesUpToAnOldBlockAfterItsStartApprovesNoCertificate` unless the machine stalls.
 
 ## Cost
 

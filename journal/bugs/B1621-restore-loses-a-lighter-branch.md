@@ -32,7 +32,7 @@ What is left:
 - **A node has dropped the tip from memory,** as it may in a stall of finality, or has over 32 branches.
 - **The dates mislead,** since a clock went back or `Extend` was given an earlier one.
 - **The only node with the branch is down when any signer starts, or when a certificate comes.** Each remembers what it has told only in memory, and tells no other. A tester (a model) of that memory restarted one signer, which then led and lost the branch (`u-branch/02`).
-  That tester also certified a branch of which the running nodes had only the start, and the group replaced the rest (`u-branch/03`). Each showed in two runs of two. The manual now says to bring the node back first.
+  That tester also certified a branch of which the running nodes had only the start, and the group replaced the rest (`u-branch/03`). Each showed in two runs of two. It is enough that the node's signer is down (`v-group/01`). The manual now says to bring both back first.
 - **A signer is of `3a3940b7`.** It signs as soon as it leads.
 
 A tester (a model) of the signers' fixes showed the last on real processes, and a loss when the only node with the branch stopped during the wait, which is fixed. It showed the first after a lone signer and after an earlier restore, each in two runs of two (`t-fixg/04`).

@@ -24,7 +24,7 @@ The tester's idea of asking whether the nonce is spent at the client's head was 
 With a real geth the report's script no longer shows the bug (3 runs), nor do those of `t-fine/01` and `02`, `t-fixe/01` to `04` and `t-clients/05` (one each). The tester's matrix of 243 accounts passed in four settings.
 
 A throwaway program ran 5,250 histories on the fake client, before and after the fix. Each had four branches, and after each reorg a round, a query or nothing. The fix changed 195 outcomes, each to the latest branch's version.
-In two kinds of history the latest branch does not decide, with or without the fix. A wallet's own later version that bids more can stay. And a cancellation by another route can be missed, if each block that had it came and went between two rounds. Neither was tried with a real geth.
+In two kinds of history the latest branch does not decide, with or without the fix. A wallet's own later version that bids more can stay. And a cancellation by another route can be missed, if each block that had it came and went between two rounds. Both then showed with a real geth, and are open as [B2121](B2121-cancellation-between-two-rounds.md).
 
 ## Cost
 
