@@ -38,6 +38,9 @@ func (l *ledger) reinstate(t *transaction) bool {
 	l.mu.Lock()
 	old := l.slots[t.slot]
 	wins := old == nil || (old.branch < t.branch && (wasCancelled || old.hash == t.hash || old.branch != 0))
+	if wins && old != nil && old.branch != 0 && old.hash != t.hash {
+		l.cancel(old.versions())
+	}
 	l.mu.Unlock()
 	if wins {
 		l.keep(t)

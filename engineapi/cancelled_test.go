@@ -142,3 +142,16 @@ func TestBugACancellationWhoseBlockCameAndWentBetweenTwoRoundsIsKept(t *testing.
 	check(t, r.round(t.Context(), time.Now()))
 	r.expectKept("the cancellation", cancellation)
 }
+
+func TestAVersionThatALaterBranchHasOverruledIsNotTakenFromTheClientsPool(t *testing.T) {
+	r, speedUp, cancellation := newForgetfulRollup(t), bid(50), bid(500)
+	check(t, r.wallet.Call(nil, sendMethod, bid(5)))
+	r.after("a block with a faster version", func() { r.head, r.nonce, r.noReceipts = 2, 1, true }, 0)
+	r.after("a reorg", func() { r.branch, r.nonce = 1, 0; r.leave(blockOf(speedUp)) }, 1)
+	r.expectKept("the faster version", speedUp)
+	r.locked(func() { r.branch = 2; r.leave(blockOf(cancellation)) })
+	r.expectPendingNonce(1)
+	r.locked(func() { r.pending = speedUp })
+	check(t, r.round(t.Context(), time.Now()))
+	r.expectKept("the cancellation", cancellation)
+}

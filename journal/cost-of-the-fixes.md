@@ -70,3 +70,17 @@ The gap at the loss of a leader was not kept from these runs.
 | Gap at the loss of that near leader, ms | 796, 810, 836 | 932, 1,043, 811 |
 | The same for the other near leader | 814, 806, 793 | 811, 779, 769 |
 | The same for the far leader | 514, 456, 445 | 495, 483, 450 |
+
+`f99eb39e` ran in the same way, and shows no further cost either.
+
+| Each run, in order | `3a3940b7` | `f99eb39e` |
+|---|---|---|
+| Tip lag, p50, ms | 94, 96, 95 | 95, 95, 101 |
+| Tip lag, p99, ms | 375, 361, 329 | 403, 359, 287 |
+| A restarted node's time to the tip, p50, s | 1.70, 1.71, 1.74 | 1.75, 1.74, 1.72 |
+| Share of queries answered | 1, 1, 1 | 1, 1, 1 |
+| From signing to commit under the first near leader, p50, ms | 39, 37, 36 | 50, 50, 50 |
+| The same under the far leader | 106, 108, 107 | 191, 190, 191 |
+| Gap at the loss of that near leader, ms | 815, 1,159, 757 | 964, 964, 818 |
+| The same for the other near leader | 813, 912, 914 | 767, 753, 752 |
+| The same for the far leader | 469, 455, 449 | 502, 496, 494 |

@@ -51,7 +51,7 @@ That tester traced the alarms above, and corrected the rig where it was wrong.
 | N35, N40, N67 | The load, by inference only |
 | P8, P77, P91, once in the new runs | By inference, the rig took a height and a hash from two calls. The failing values were not kept |
 
-## At `56d55c81`, after the last fix
+## At `56d55c81`
 
 The corrected rig ran once more with another seed, on 26 cores that nothing else used. Seven storms had 593 faults, 235 reorgs and 160,942 calls. None gave a wrong answer, or lost a confirmed block.
 **263 promises held, 19 were broken and 15 were not exercised.** The broken ones are those of the run before:
@@ -69,3 +69,5 @@ The corrected rig ran once more with another seed, on 26 cores that nothing else
 | N4, N112 | Withdrawn, as above |
 
 One control failed. B380's case with a single peer, behind a policer of 64 kbit/s, did not get a block of 800 kB in 300 s. It had in both earlier runs, and the code that fetches had not changed. That was not traced.
+
+Two small changes to the programs came after this run: [B2122](bugs/B2122-overruled-version-is-not-barred.md), and one condition of [B2061](bugs/B2061-remembered-branch-outlasts-its-certificate.md).

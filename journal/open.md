@@ -29,7 +29,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1342](bugs/B1342-starved-leaders-lose-their-lease.md) | On processors that are badly starved, a group confirms next to nothing. | partly open | P91 |
 | [B1821](bugs/B1821-hung-engine-fills-the-disk.md) | A group's member whose engine hangs forgets no block, and stops once its disk is full. The group's status names it. | open | docs/signers.md |
 | [B1210](bugs/B1210-reorg-during-certify.md) | If a certificate's submission goes unanswered, or its node loses its disk before passing it on, and a reorg then removes its block, finality waits until the operator forces it. | partly open | P89 |
-| [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node without pins, if it is cut off with at least half of the peers that it had at its last block, or restarts in a cut with four or with a slow clock, approves a certificate for a dead branch. So does any node for 10 s, if it finishes catching up in a cut after a start. With a second watcher, that halts nodes. | partly open | P89 |
+| [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node approves a certificate for a dead branch if it is cut off with most of its pins. Without pins it does so if it is cut off with half of the peers that it had at its last block, or restarts in a cut with four, a slow clock, an empty disk or a disk of `3a3940b7`. So does any node for 10 s, if it finishes catching up in a cut after a start. With a second watcher, that halts nodes. | partly open | P89 |
 | [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 64 kbit/s or less, a node with several peers can stay behind a large block for good. | partly open | 5: P41, P42 |
 | [B1267](bugs/B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip. The node falls ever further behind for as long as the crowd stays. | open | 5: P41, P42 |
 | [B310](bugs/B310-appointments-with-a-stranger.md) | Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
@@ -67,6 +67,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 - Some alarms of [the last checks of every promise](last-check.md) were put down to load or to the rig only by inference.
 - `group.TestAParcelIsRepairedWithoutTCPAtAGivenRate` failed once under the race detector, beside nine other jobs on two cores. It was not traced. By reading, a starved member repairs no parcel in time, and rightly gets its blocks by TCP.
+- After a forced certificate, a member whose node had been down kept its engine on the ruled-out branch for at least 30 s, in one run of two with a branch of 5,000 blocks. No cause was found ([B2100](bugs/B2100-engine-ahead-stops-a-restored-group.md)).
 - By reading, a wrapper of a watcher's node that submits twice, and passes on one refusal, has a published certificate destroyed. `WatcherNode` forbids that ([B1962](bugs/B1962-published-certificate-is-destroyed.md)).
 - A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. A reading of `Close` found no cause. It waits without a limit for the disk, and for Raft's goroutines, of which one could hang if a write failed during `Close` itself. A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
 - After two power cuts and damage amid a snapshot, a moved chain's node twice went live and gave no full scan equal to an archive's within 10 s, on saturated cores. That rig did not tell a refusal from a mismatch. Later runs did, and saw only refusals and then equal states.

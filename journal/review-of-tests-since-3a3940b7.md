@@ -124,3 +124,11 @@ A model that wrote neither reviewed two more.
 
 A model that did not write it read the change to the group's silent strangers ([B2001](bugs/B2001-strangers-test-on-a-starved-machine.md)). The strangers and the 2 s are the same, less waits for a processor, and it still fails without B1265's eviction.
 **Slightly weaker:** it dials by itself with the member's settings, so it no longer passes through `Group.call`, and it tries again if a starved try has run out at the other end.
+
+That model also read the later changes to the outside check.
+
+| Change | Verdict |
+|---|---|
+| The storm's judge: a base of 0 after an import (B2081), a refusal between a certificate and its header (B2082), and a disk that fails before its power cut (B2084) | Were wrong. Each excuse needs its cause in the record, and has doctored records on both sides. **Slightly weaker:** after a power cut, that process's reports of damage are not judged |
+| `starts` and `forwarding` excuse a death by SIGTERM under 0.2 s of processor time, with nothing logged (B2042) | `starts` counted the wall clock, and did not ask for an empty log. `forwarding` had no excuse, which no program can meet just after its start |
+| `follower` waits for a live node before it stops the chain; a group's halt accepts a source beyond the last confirmed block (B2041, B2042) | Were wrong; as strict |

@@ -31,7 +31,7 @@ func (m *member) checkBranches(ctx context.Context, status api.Status, tip *chai
 			if b.Fork.Height < lowestFork || wasLeft {
 				continue
 			}
-			if _, err := m.nodeHeader(ctx, b.Tip); err != nil { // or else it has won since that node last heard of it
+			if _, err := m.nodeHeader(ctx, b.Tip); err != nil || status.Head != status.Best.Ref() { // or else it has won since that node last heard of it
 				names = append(names, fmt.Sprintf("a lighter branch, from block %d (%s) to block %s", b.First.Height, b.First.Hash, b.Tip))
 			}
 		}

@@ -28,11 +28,12 @@ The rest has no fix that keeps finality on a stopped chain. If the cut lies beyo
 Refusing in both cases would leave a stopped or idle chain with no way to finality but `force`, which checks nothing. That was judged the greater danger.
 A member that runs could tell its node that it has no majority. That takes a new call, and was not tried.
 
-A tester (a model) of B2140's fix showed two more ways on real processes, each in two runs of two, and each before that fix too.
+A tester (a model) of B2140's fix showed more ways on real processes, each in two runs of two, and each before that fix too.
 
 - **Any node that catches up in a cut** (`v-approve/01`). It had got its proof before the cut, and took its neighbour's old blocks for new, since it had yet to learn the signer's clock.
   The wall clock could stand in until then. That was not tried: it would refuse every certificate at a node with a fast clock, or under a signer whose dates keep gaining.
 - **A signer's node that gets a proof through its member** (`v-approve/02`), while it has one peer. Its former peers then no longer count, and a later cut of the member goes unnoticed.
+- **A signer's node that restarts in a cut without its list of peers** (`v-approve/03`), on an empty disk or in the upgrade from `3a3940b7`. One with a single pin also approves, if that is cut off with it.
 
 ## Tests
 

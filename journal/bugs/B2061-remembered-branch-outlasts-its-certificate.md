@@ -11,7 +11,8 @@ A member forgot a silent node's branch only once finality was above its fork, or
 
 ## Fix
 
-It forgets them all at any later certificate than that node had applied. No branch counts whose tip is on the member's own node's chain.
+It forgets them all at any later certificate than that node had applied. No branch counts whose tip is on the member's own node's chain, once that node has applied its best header.
+A tester (a model) of this fix asked for that last condition, by reading. It could not make the group sign without it in about 12 runs, so the condition has no test.
 
 ## Tests
 

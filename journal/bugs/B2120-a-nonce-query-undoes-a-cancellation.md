@@ -29,4 +29,5 @@ In two kinds of history the latest branch does not decide, with or without the f
 ## Cost
 
 While a transaction that was taken back waits, pending nonces and finality wait for all of a reorg's transactions to be read, as they do after a start.
+With 40,000 removed transfers on a busy machine, a tester (a model) saw pending nonces refused once, after over 3 s, and finality 5 s late, against 1.3 s. With three such rigs on two cores both waited for over 22 s, and `/readyz` gave 503.
 A cancelled one that was taken back, and then forgotten for its age or for lack of room, is not taken from the client's pool again.

@@ -695,3 +695,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B2140](B2140-first-old-blocks-pass-for-new.md) | For 10 s, a signer's node that had restarted inside a cut still approved a dead branch | fixed, but for a slow clock (B1543) |
 | [B2100](B2100-engine-ahead-stops-a-restored-group.md) | A certificate for a lighter branch stopped a group whose engines had followed the heavier | partly open |
 | [B2121](B2121-cancellation-between-two-rounds.md) | A cancellation whose block comes and goes between two rounds is missed | open |
+| [B2122](B2122-overruled-version-is-not-barred.md) | A version of a payment that a later branch had overruled came back from geth's pool | fixed |
