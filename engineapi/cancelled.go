@@ -97,7 +97,7 @@ func (p *Proxy) discountCancelled(ctx context.Context, account common.Address, p
 	}
 	for ; nonce < pending; nonce++ {
 		s := slot{account, uint64(nonce)}
-		if p.ledger.at(s) != nil {
+		if t := p.ledger.at(s); t != nil && !t.unwanted.Load() {
 			continue
 		}
 		for _, hash := range p.ledger.cancelledAt(s) {

@@ -155,3 +155,12 @@ func TestAVersionThatALaterBranchHasOverruledIsNotTakenFromTheClientsPool(t *tes
 	check(t, r.round(t.Context(), time.Now()))
 	r.expectKept("the cancellation", cancellation)
 }
+
+func TestACancelledPaymentIsNotCountedBehindACancellationThatNobodyAccepts(t *testing.T) {
+	r, payment := newForgetfulRollup(t), bid(5)
+	check(t, r.wallet.Call(nil, sendMethod, payment))
+	r.after("a block with its cancellation", func() { r.head, r.nonce, r.noReceipts = 2, 1, true }, 0)
+	r.after("a reorg that takes the sender's money", func() { r.branch, r.nonce, r.broke = 1, 0, true; r.leave(blockOf(bid(50))) }, 0)
+	r.after("the payment's return to the client's pool", func() { r.pending = payment }, 0)
+	r.expectPendingNonce(0)
+}

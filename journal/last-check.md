@@ -70,4 +70,4 @@ The corrected rig ran once more with another seed, on 26 cores that nothing else
 
 One control failed. B380's case with a single peer, behind a policer of 64 kbit/s, did not get a block of 800 kB in 300 s. It had in both earlier runs, and the code that fetches had not changed. That was not traced.
 
-Two small changes to the programs came after this run: [B2122](bugs/B2122-overruled-version-is-not-barred.md), and one condition of [B2061](bugs/B2061-remembered-branch-outlasts-its-certificate.md).
+Three small changes to the programs came after this run: [B2123](bugs/B2123-barred-version-is-counted.md), [B2122](bugs/B2122-overruled-version-is-not-barred.md), and one condition of [B2061](bugs/B2061-remembered-branch-outlasts-its-certificate.md).

@@ -10,10 +10,10 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1122](bugs/B1122-retired-key-proves-freshness.md) | A thief with a retired key, if it is a starting node's only source, can make it answer from a forged chain. A `finalHeight` in the genesis, or a checkpoint past the rotation, prevents that. | partly open | 3: P24, P53 |
 | [B1013](bugs/B1013-majority-on-old-disks.md) | A group cannot detect that a majority has returned on old disks at once, and loses the confirmed blocks that no machine still has. | partly open | 2: P90 |
 | [B1044](bugs/B1044-old-disks-sign-rivals.md) | It then also signs a rival of a confirmed block that no node has, or whose holders are all silent while another peer answers. It does not wait for them while a signer or a member's node is of `3a3940b7`. | partly open | 2: P90 |
-| [B1621](bugs/B1621-restore-loses-a-lighter-branch.md) | If those disks are from before an `Unwind`, it loses the later blocks while their branch is still the lighter, if the only member with them, or its node, is down while a signer starts or a certificate comes, a signer is of `3a3940b7`, they are dated before the old branch's tip, or they fork below where the group carried on after a lone signer, an earlier restore or emptied directories. | partly open | 2: P90 |
+| [B1621](bugs/B1621-restore-loses-a-lighter-branch.md) | If those disks are from before an `Unwind`, it loses the later blocks while their branch is still the lighter, if the members' nodes were restored too or have dropped the branch, the only member with them, or its node, is down while a signer starts or a certificate comes, a signer is of `3a3940b7`, they are dated before the old branch's tip, or they fork below where the group carried on after a lone signer, an earlier restore or emptied directories. | partly open | 2: P90 |
 | [B1826](bugs/B1826-mixed-group-at-a-rotation.md) | While a majority runs `3a3940b7`, a leader that lacks their rotation confirms blocks that no node takes. Finish the upgrade before a rotation. | partly open | 2: P90, P91 |
 | [B1900](bugs/B1900-geth-revives-a-cancelled-payment.md) | If a reorg of over 64 blocks removes a recent cancellation, and `tessel-engine` restarts, it can send the cancelled payment. geth's `--txpool.nolocals` avoids that. | partly open | docs/execution-clients.md |
-| [B2121](bugs/B2121-cancellation-between-two-rounds.md) | If a reorg removes a cancellation that was sent by another route within 3 s of its block, `tessel-engine` can miss it, and send the cancelled payment. | open | docs/execution-clients.md |
+| [B2121](bugs/B2121-cancellation-between-two-rounds.md) | If a reorg removes a cancellation that was sent by another route within seconds of its block, `tessel-engine` can miss it, and send the cancelled payment. | open | docs/execution-clients.md |
 | [B1905](bugs/B1905-restart-just-after-a-deep-reorg.md) | If `tessel-engine` is killed within seconds of a reorg of over 64 blocks, it neither sends the removed payments again nor counts them in pending nonces. | partly open | docs/execution-clients.md |
 | [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the whole chain, if an old value that it has lost is overwritten before its repair. | partly open | 2: P13, P18 |
 | [B1856](bugs/B1856-losing-branch-without-history.md) | A state that has lost its history is emptied if a reorg removes its last blocks, and those are gone too or wrote more than about 80,000 keys. | partly open | 2: P13 |
@@ -29,7 +29,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1342](bugs/B1342-starved-leaders-lose-their-lease.md) | On processors that are badly starved, a group confirms next to nothing. | partly open | P91 |
 | [B1821](bugs/B1821-hung-engine-fills-the-disk.md) | A group's member whose engine hangs forgets no block, and stops once its disk is full. The group's status names it. | open | docs/signers.md |
 | [B1210](bugs/B1210-reorg-during-certify.md) | If a certificate's submission goes unanswered, or its node loses its disk before passing it on, and a reorg then removes its block, finality waits until the operator forces it. | partly open | P89 |
-| [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node approves a certificate for a dead branch if it is cut off with most of its pins. Without pins it does so if it is cut off with half of the peers that it had at its last block, or restarts in a cut with four, a slow clock, an empty disk or a disk of `3a3940b7`. So does any node for 10 s, if it finishes catching up in a cut after a start. With a second watcher, that halts nodes. | partly open | P89 |
+| [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node approves a certificate for a dead branch if it is cut off with most of its pins. Without pins it does so if it is cut off with at least half of the peers that it had at its last block, or restarts in a cut with four or more, a slow clock, an empty disk or a disk of `3a3940b7`. So does any node for 10 s, if it finishes catching up in a cut after a start. With a second watcher, or one from a backup, that halts nodes. | partly open | P89 |
 | [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 64 kbit/s or less, a node with several peers can stay behind a large block for good. | partly open | 5: P41, P42 |
 | [B1267](bugs/B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip. The node falls ever further behind for as long as the crowd stays. | open | 5: P41, P42 |
 | [B310](bugs/B310-appointments-with-a-stranger.md) | Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |

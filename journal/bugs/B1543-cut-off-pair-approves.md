@@ -1,6 +1,6 @@
 # B1543. A node that was cut off with a neighbour approved a certificate for a dead branch
 
-**Partly open.** A signer's node without pins still does, if at least half of its peers are cut off with it, or for 10 s if it [restarts in a cut with a slow clock](B2140-first-old-blocks-pass-for-new.md). So does any node for 10 s, if it finishes catching up in a cut after a start.
+**Partly open.** A signer's node still does if most of its pins are cut off with it. One without pins does if at least half of its peers are cut off with it, or for 10 s if it [restarts in a cut with a slow clock](B2140-first-old-blocks-pass-for-new.md). So does any node for 10 s, if it finishes catching up in a cut after a start.
 
 ## How it showed
 

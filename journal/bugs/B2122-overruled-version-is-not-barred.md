@@ -19,4 +19,4 @@ It goes on the list. The tester proposed that.
 
 ## Cost
 
-None was found.
+It widened [B2123](B2123-barred-version-is-counted.md), which is fixed.

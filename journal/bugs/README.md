@@ -696,3 +696,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B2100](B2100-engine-ahead-stops-a-restored-group.md) | A certificate for a lighter branch stopped a group whose engines had followed the heavier | partly open |
 | [B2121](B2121-cancellation-between-two-rounds.md) | A cancellation whose block comes and goes between two rounds is missed | open |
 | [B2122](B2122-overruled-version-is-not-barred.md) | A version of a payment that a later branch had overruled came back from geth's pool | fixed |
+| [B2062](B2062-test-of-turns-on-a-busy-machine.md) | A test of turns at memory failed for a turn at the processor | fixed |
+| [B2123](B2123-barred-version-is-counted.md) | A cancelled payment in geth's pool was counted, behind a cancellation that nobody accepted | fixed |

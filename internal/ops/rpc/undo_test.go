@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -198,6 +199,8 @@ func TestSubscribersTakeTurnsAtThePiecesOfALargeUndo(t *testing.T) {
 	lost := give(tr.rig, append(trunk, tr.signWrites(trunk[11], deletions))...)
 	var all sync.WaitGroup
 	var begun atomic.Int32
+	allBegun, allHaveBegun := context.WithCancel(testmark.Within(t, 20*time.Second))
+	defer allHaveBegun()
 	for range subscribers {
 		ws := subscribeFrom(tr.rig, "127.0.0.1", lost.hash())
 		ws.SetReadLimit(-1)
@@ -206,11 +209,17 @@ func TestSubscribersTakeTurnsAtThePiecesOfALargeUndo(t *testing.T) {
 		all.Go(func() {
 			_, message, err := ws.Reader(t.Context())
 			if err == nil {
-				begun.Add(1)
+				if begun.Add(1) == subscribers {
+					allHaveBegun()
+				}
+				<-allBegun.Done() // or it could end while another is paying for a turn that a busy machine has made long
+			}
+			count := begun.Load()
+			if err == nil {
 				_, err = io.Copy(io.Discard, message)
 			}
-			if count := begun.Load(); err != nil || count < subscribers {
-				t.Errorf("an undo ended with %v, when %d had begun", err, count)
+			if err != nil || count < subscribers {
+				t.Errorf("an undo ended with %v, and was read on when %d had begun", err, count)
 			}
 		})
 	}

@@ -1,0 +1,21 @@
+# B2062. A test of turns at memory failed for a turn at the processor
+
+## How it showed
+
+Found by a developer (a model) in a run of CI. In `TestSubscribersTakeTurnsAtThePiecesOfALargeUndo` an undo ended when 15 of 16 had begun. On overloaded cores that happened in 15 runs of 480.
+
+## Cause
+
+The stacks showed the late subscriber amid its plan, waiting for a worker and not for memory. The scheduler charges a turn by the wall clock, so one that the machine has interrupted waits until the others have had as much. A whole undo can take less.
+
+## Fix
+
+The test's readers now read on only once all have begun, or after 20 s, which fails it. So no undo can end and give its memory to the others first. It no longer shows that subscribers who read at once share the workers.
+
+## Tests
+
+That test passed 480 runs under the same load. With a patch that keeps 1 MiB to the end of each message, it does not end.
+
+## Cost
+
+None.
