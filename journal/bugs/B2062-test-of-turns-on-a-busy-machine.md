@@ -10,11 +10,12 @@ The stacks showed the late subscriber amid its plan, waiting for a worker and no
 
 ## Fix
 
-The test's readers now read on only once all have begun, or after 20 s, which fails it. So no undo can end and give its memory to the others first. It no longer shows that subscribers who read at once share the workers.
+The test's readers now take about 1 MB a second until all have begun, or for 20 s, which fails it. So no undo can end and give its memory to the others first. It no longer shows that fast readers share the workers.
+A first version stopped reading meanwhile. A reviewer (a model) showed that to be weaker, since it passed if only stalled subscribers gave their memory up, and wrote this one.
 
 ## Tests
 
-That test passed 480 runs under the same load. With a patch that keeps 1 MiB to the end of each message, it does not end.
+That test passed 480 runs under the same load. With the reviewer's patch, which keeps 1 MiB for as long as the reader reads, both it and the old test fail.
 
 ## Cost
 

@@ -212,7 +212,10 @@ func TestSubscribersTakeTurnsAtThePiecesOfALargeUndo(t *testing.T) {
 				if begun.Add(1) == subscribers {
 					allHaveBegun()
 				}
-				<-allBegun.Done() // or it could end while another is paying for a turn that a busy machine has made long
+				// It goes on reading, but too slowly to end while another is paying for a turn that a busy machine has made long.
+				for ; err == nil && allBegun.Err() == nil; time.Sleep(50 * time.Millisecond) {
+					_, err = io.CopyN(io.Discard, message, 48<<10)
+				}
 			}
 			count := begun.Load()
 			if err == nil {
