@@ -14,11 +14,11 @@ import (
 	"testing"
 )
 
+//go:generate go run ./lab/buglists
+
 var (
-	knownIssue = regexp.MustCompile(`(?m)^- \[(B\d+)\]\(journal/`)
-	openBug    = regexp.MustCompile(`(?m)\A# (B\d+)\..*\n+\*\*(?:Partly o|O)pen\.\*\*`)
-	openLink   = regexp.MustCompile(`(?m)^\| \[(B\d+)\]`)
-	bugName    = regexp.MustCompile(`"(B\d+)"`)
+	openBug = regexp.MustCompile(`(?m)\A# (B\d+)\..*\n+\*\*(?:Partly o|O)pen\.\*\*`)
+	bugName = regexp.MustCompile(`"(B\d+)"`)
 )
 
 // markedBugs lists the bugs that the files with an expected failure name.
@@ -87,19 +87,13 @@ func TestChecksBesideAMarkedSubtestAreSubtestsToo(t *testing.T) {
 
 func set(bugs []string) []string { return slices.Compact(slices.Sorted(slices.Values(bugs))) }
 
-func TestTheReadmeTheJournalAndTheExpectedFailuresNameTheSameOpenBugs(t *testing.T) {
+func TestTheJournalAndTheExpectedFailuresNameTheSameOpenBugs(t *testing.T) {
 	pages, _ := filepath.Glob("journal/bugs/B*.md") // a valid pattern
 	var open []string
 	for _, page := range pages {
 		open = append(open, matches(t, page, openBug)...)
 	}
-	for where, named := range map[string][]string{
-		"the README's known issues": matches(t, "README.md", knownIssue),
-		"journal/open.md":           matches(t, "journal/open.md", openLink),
-		"the expected failures":     markedBugs(t),
-	} {
-		if !slices.Equal(set(named), set(open)) {
-			t.Errorf("%s name %v, but the journal's pages have %v as open", where, set(named), set(open))
-		}
+	if marked := markedBugs(t); !slices.Equal(set(marked), set(open)) {
+		t.Errorf("the expected failures name %v, but the journal's pages have %v as open", set(marked), set(open))
 	}
 }

@@ -2,66 +2,87 @@
 
 ## Open bugs
 
-Each has a page, a test that is expected to fail, and a line in [the README](../README.md#known-issues).
+Each has a page, and a test that is expected to fail. Most of those that leave a node behind were seen only in the simulator.
 A bare number is one of [the five promises](../README.md#what-it-promises). One with a P is from [the longer list](../lab/outside/PROMISES.md).
+
+<!-- generated from journal/bugs by go generate -->
+
+**These lose data, or give a wrong answer.**
 
 | | What is left, and how to avoid it | State | Promise |
 |---|---|---|---|
-| [B1122](bugs/B1122-retired-key-proves-freshness.md) | A thief with a retired key, if it is a starting node's only source, can make it answer from a forged chain. A `finalHeight` in the genesis, or a checkpoint past the rotation, prevents that. | partly open | 3: P24, P53 |
+| [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
 | [B1013](bugs/B1013-majority-on-old-disks.md) | A group cannot detect that a majority has returned on old disks at once, and loses the confirmed blocks that no machine still has. | partly open | 2: P90 |
 | [B1044](bugs/B1044-old-disks-sign-rivals.md) | It then also signs a rival of a confirmed block that no node has, or whose holders are all silent while another peer answers. It does not wait for them while a signer or a member's node is of `3a3940b7`. | partly open | 2: P90 |
+| [B1122](bugs/B1122-retired-key-proves-freshness.md) | A thief with a retired key, if it is a starting node's only source, can make it answer from a forged chain. A `finalHeight` in the genesis, or a checkpoint past the rotation, prevents that. | partly open | 3: P24, P53 |
+| [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the whole chain, if an old value that it has lost is overwritten before its repair. | partly open | 2: P13, P18 |
+| [B1136](bugs/B1136-wrong-checkpoint-costs-the-directory.md) | A node that has applied a losing branch under a wrong `--checkpoint` needs an empty directory. | partly open | P69 |
+| [B1177](bugs/B1177-damage-that-costs-sound-state.md) | If the same bytes are bad in both copies of the state's pages, sound keys below them may have to be fetched too. | partly open | 2: P13 |
 | [B1621](bugs/B1621-restore-loses-a-lighter-branch.md) | If those disks are from before an `Unwind`, it loses the later blocks while their branch is still the lighter, if the members' nodes were restored too or have dropped the branch, the only member with them, or its node, is down while a signer starts or a certificate comes, a signer is of `3a3940b7`, they are dated before the old branch's tip, or they fork below where the group carried on after a lone signer, an earlier restore or emptied directories. | partly open | 2: P90 |
 | [B1826](bugs/B1826-mixed-group-at-a-rotation.md) | While a majority runs `3a3940b7`, a leader that lacks their rotation confirms blocks that no node takes. Finish the upgrade before a rotation. | partly open | 2: P90, P91 |
-| [B1900](bugs/B1900-geth-revives-a-cancelled-payment.md) | If a reorg of over 64 blocks removes a recent cancellation, and `tessel-engine` restarts, it can send the cancelled payment. geth's `--txpool.nolocals` avoids that. | partly open | docs/execution-clients.md |
-| [B2121](bugs/B2121-cancellation-between-two-rounds.md) | If a reorg removes a cancellation that was sent by another route within seconds of its block, `tessel-engine` can miss it, and send the cancelled payment. | open | docs/execution-clients.md |
-| [B1905](bugs/B1905-restart-just-after-a-deep-reorg.md) | If `tessel-engine` is killed within seconds of a reorg of over 64 blocks, it neither sends the removed payments again nor counts them in pending nonces. | partly open | docs/execution-clients.md |
-| [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the whole chain, if an old value that it has lost is overwritten before its repair. | partly open | 2: P13, P18 |
 | [B1856](bugs/B1856-losing-branch-without-history.md) | A state that has lost its history is emptied if a reorg removes its last blocks, and those are gone too or wrote more than about 80,000 keys. | partly open | 2: P13 |
+| [B1900](bugs/B1900-geth-revives-a-cancelled-payment.md) | If a reorg of over 64 blocks removes a recent cancellation, and `tessel-engine` restarts, it can send the cancelled payment. geth's `--txpool.nolocals` avoids that. | partly open | docs/execution-clients.md |
+| [B1905](bugs/B1905-restart-just-after-a-deep-reorg.md) | If `tessel-engine` is killed within seconds of a reorg of over 64 blocks, it neither sends the removed payments again nor counts them in pending nonces. | partly open | docs/execution-clients.md |
 | [B1980](bugs/B1980-replaced-head-waits-for-finality.md) | A node without a checkpoint that loses its blocks and its state's history waits for finality, if a reorg has replaced its head. | partly open | P18 |
 | [B1981](bugs/B1981-older-state-waits-for-pruned-blocks.md) | A pruned node without a checkpoint that is given an older, damaged state waits for blocks that its peers may have pruned. | open | P18 |
-| [B1177](bugs/B1177-damage-that-costs-sound-state.md) | If the same bytes are bad in both copies of the state's pages, sound keys below them may have to be fetched too. | partly open | 2: P13 |
-| [B1136](bugs/B1136-wrong-checkpoint-costs-the-directory.md) | A node that has applied a losing branch under a wrong `--checkpoint` needs an empty directory. | partly open | P69 |
-| [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
+| [B2121](bugs/B2121-cancellation-between-two-rounds.md) | If a reorg removes a cancellation that was sent by another route within seconds of its block, `tessel-engine` can miss it, and send the cancelled payment. | open | docs/execution-clients.md |
+
+**These stop the chain or finality.**
+
+| | What is left, and how to avoid it | State | Promise |
+|---|---|---|---|
 | [B1014](bugs/B1014-restart-while-one-is-gone.md) | A group of three waits for its operator if one member is gone and another restarts. | open | P91 |
 | [B1052](bugs/B1052-hung-program-keeps-the-lead.md) | A committed invalid block, or a heavier header whose payload nobody has, stops the chain until an operator acts. | partly open | P91 |
+| [B1210](bugs/B1210-reorg-during-certify.md) | If a certificate's submission goes unanswered, or its node loses its disk before passing it on, and a reorg then removes its block, finality waits until the operator forces it. | partly open | P89 |
+| [B1342](bugs/B1342-starved-leaders-lose-their-lease.md) | On processors that are badly starved, a group confirms next to nothing. | partly open | P91 |
+| [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node approves a certificate for a dead branch if it is cut off with most of its pins. Without pins it does so if it is cut off with at least half of the peers that it had at its last block, or restarts in a cut with four or more, a slow clock, an empty disk or a disk of `3a3940b7`. So does any node for 10 s, if it finishes catching up in a cut after a start. With a second watcher, or one from a backup, that halts nodes. | partly open | P89 |
+| [B1821](bugs/B1821-hung-engine-fills-the-disk.md) | A group's member whose engine hangs forgets no block, and stops once its disk is full. The group's status names it. | open | docs/signers.md |
 | [B1827](bugs/B1827-final-branch-below-the-journal.md) | If a forced certificate rules out the block from which a group took over, and its nodes no longer serve that block, the group waits. Empty the group directories, and release it. | partly open | P91 |
 | [B2100](bugs/B2100-engine-ahead-stops-a-restored-group.md) | If a forced certificate rules out the branch that a group's engines have followed, and they cannot `Restore` or its nodes restart at once, the group waits. [Empty the engines](../docs/signers.md#choose-a-branch). | partly open | P91 |
-| [B1342](bugs/B1342-starved-leaders-lose-their-lease.md) | On processors that are badly starved, a group confirms next to nothing. | partly open | P91 |
-| [B1821](bugs/B1821-hung-engine-fills-the-disk.md) | A group's member whose engine hangs forgets no block, and stops once its disk is full. The group's status names it. | open | docs/signers.md |
-| [B1210](bugs/B1210-reorg-during-certify.md) | If a certificate's submission goes unanswered, or its node loses its disk before passing it on, and a reorg then removes its block, finality waits until the operator forces it. | partly open | P89 |
-| [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node approves a certificate for a dead branch if it is cut off with most of its pins. Without pins it does so if it is cut off with at least half of the peers that it had at its last block, or restarts in a cut with four or more, a slow clock, an empty disk or a disk of `3a3940b7`. So does any node for 10 s, if it finishes catching up in a cut after a start. With a second watcher, or one from a backup, that halts nodes. | partly open | P89 |
-| [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 64 kbit/s or less, a node with several peers can stay behind a large block for good. | partly open | 5: P41, P42 |
-| [B1267](bugs/B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip. The node falls ever further behind for as long as the crowd stays. | open | 5: P41, P42 |
-| [B310](bugs/B310-appointments-with-a-stranger.md) | Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
-| [B141](bugs/B141-asked-crowd.md) | About 100 hostile peers that leave answers unfinished can keep a node from taking full blocks from a peer that dialled it: for 16 minutes if that needs 30 s for one, and for hours if it is far slower. Pin a peer that can be dialled. | partly open | 5: P41, P55, P83 |
-| [B1323](bugs/B1323-random-worlds.md) | In about one simulated random network in seven, some nodes are seconds late or slow to go live. In one in fifty, some never go live: those without UDP on a heavy chain, or those behind one shared link. | open | 5: P41, P42 |
-| [B1325](bugs/B1325-real-costs.md) | A node with a slow disk and a thin link, or with a very slow disk, catches up late. | partly open | 5: P41, P42 |
-| [B2021](bugs/B2021-wait-before-a-skip.md) | A node with a checkpoint, whose next block every peer has pruned, waits for 30 s before it fetches a state. Past its checkpoint, that can be up to 64 minutes. | open | 5: P42 |
-| [B1268](bugs/B1268-every-path-thin.md) | A node whose every path is thin is up to 50 s behind at first, and one in five needs up to two and a half minutes to stay at the tip. | partly open | 5: P42 |
+
+**These leave a node behind.**
+
+| | What is left, and how to avoid it | State | Promise |
+|---|---|---|---|
 | [B38](bugs/B38-thin-uplinks.md) | Among hundreds of nodes whose uplinks have under three times the rate of a chain of blocks of 10 to 50 KB, nearly all can be 10 to 40 s behind for minutes after a cold start. A hundred such nodes keep up. Uplinks of over three times what the relay takes avoid it. | partly open | 5: P42 |
 | [B39](bugs/B39-sites.md) | A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and with large blocks even a small site may not be live after 100 s. Allow each node 200 kbit/s of the link, beside five copies of the chain. | partly open | 5: P42 |
-| [B1880](bugs/B1880-full-block-outlasts-its-chunks.md) | A block or a run that takes over 20 s to leave a thin publisher, or over 8 s without UDP, can keep all nodes behind for a minute or two. | partly open | 5: P42 |
-| [B200](bugs/B200-thin-bootstraps.md) | If hundreds of nodes start at once, and the few that listen are all thin, one in twenty-five is not live for 30 to 60 s. Give them a listener with a wide uplink as a bootstrap. | partly open | 5: P41 |
-| [B1501](bugs/B1501-thin-publisher-answers-nobody.md) | Behind a publisher with about 500 kbit/s up, about one new network in twelve has nodes that are up to 18 s behind. | partly open | 5: P41 |
-| [B170](bugs/B170-leeches-on-thin-uplinks.md) | Where honest uplinks have under three times the chain's rate, hostile leeches delay a cold start by about a minute. The others then kept within 3 s in three runs, and in a fourth 15 of 40 were 6 to 11 s behind. | partly open | 5: P42 |
-| [B240](bugs/B240-drippers-on-a-thin-link.md) | A node with only 1.5 times the chain's rate, among many peers that hold answers back, can now and then stay seconds behind and refuse queries for two minutes after its start. A wider link shortens that. | partly open | 5: P42 |
-| [B140](bugs/B140-room-for-answers.md) | About 45 hostile peers that take an answer and then stop reading can hold a server's other peers to about 256 KiB a round trip, which beyond 300 ms is less than full blocks need. Have nearer suppliers, or several. | partly open | 5: P42, P83 |
-| [B782](bugs/B782-squeezed-uplink.md) | While other traffic leaves a node only about 60 kbit/s of its uplink, it can fall 6 to 23 s behind. Keep 0.5 Mbit/s free for it. | open | 5: P42 |
-| [B997](bugs/B997-liars-within-a-site.md) | If half of a site's nodes withhold, and claim to import every stripe, the others are up to 13 s behind. Share a narrow link only with nodes that you trust. | partly open | 5: P42 |
 | [B40](bugs/B40-runs-of-large-blocks.md) | While a run of large blocks exceeds the links or nearly fills them, nodes are up to 6 s behind, and a few are 9 s behind and refuse some queries. Size links for the runs, and not for the mean. | partly open | 5: P42 |
 | [B41](bugs/B41-no-udp.md) | A node without UDP whose uplink narrows to 0.3 Mbit/s is sometimes 8 s behind for a while. With runs of large blocks and only far peers, one is 6 to 9 s behind in each run. A steady 1 Mbit/s up and a near peer avoid it. | partly open | 5: P42 |
+| [B140](bugs/B140-room-for-answers.md) | About 45 hostile peers that take an answer and then stop reading can hold a server's other peers to about 256 KiB a round trip, which beyond 300 ms is less than full blocks need. Have nearer suppliers, or several. | partly open | 5: P42, P83 |
+| [B141](bugs/B141-asked-crowd.md) | About 100 hostile peers that leave answers unfinished can keep a node from taking full blocks from a peer that dialled it: for 16 minutes if that needs 30 s for one, and for hours if it is far slower. Pin a peer that can be dialled. | partly open | 5: P41, P55, P83 |
+| [B170](bugs/B170-leeches-on-thin-uplinks.md) | Where honest uplinks have under three times the chain's rate, hostile leeches delay a cold start by about a minute. The others then kept within 3 s in three runs, and in a fourth 15 of 40 were 6 to 11 s behind. | partly open | 5: P42 |
+| [B200](bugs/B200-thin-bootstraps.md) | If hundreds of nodes start at once, and the few that listen are all thin, one in twenty-five is not live for 30 to 60 s. Give them a listener with a wide uplink as a bootstrap. | partly open | 5: P41 |
+| [B240](bugs/B240-drippers-on-a-thin-link.md) | A node with only 1.5 times the chain's rate, among many peers that hold answers back, can now and then stay seconds behind and refuse queries for two minutes after its start. A wider link shortens that. | partly open | 5: P42 |
+| [B310](bugs/B310-appointments-with-a-stranger.md) | Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it. | partly open | 5: P41, P55, P85 |
+| [B380](bugs/B380-upkeep-on-a-slow-downlink.md) | On a downlink of about 64 kbit/s or less, a node with several peers can stay behind a large block for good. | partly open | 5: P41, P42 |
 | [B765](bugs/B765-thin-neighbours-of-the-sequencer.md) | If the sequencer shares a link with nodes on thin uplinks, a node or two outside are now and then 10 s behind. Give the sequencer a link of its own. | partly open | 5: P42 |
+| [B782](bugs/B782-squeezed-uplink.md) | While other traffic leaves a node only about 60 kbit/s of its uplink, it can fall 6 to 23 s behind. Keep 0.5 Mbit/s free for it. | open | 5: P42 |
+| [B997](bugs/B997-liars-within-a-site.md) | If half of a site's nodes withhold, and claim to import every stripe, the others are up to 13 s behind. Share a narrow link only with nodes that you trust. | partly open | 5: P42 |
+| [B1267](bugs/B1267-crowd-at-the-only-peer.md) | A crowd that drains a node's only honest peer keeps the node from the tip. The node falls ever further behind for as long as the crowd stays. | open | 5: P41, P42 |
+| [B1268](bugs/B1268-every-path-thin.md) | A node whose every path is thin is up to 50 s behind at first, and one in five needs up to two and a half minutes to stay at the tip. | partly open | 5: P42 |
 | [B1270](bugs/B1270-thin-publisher.md) | Behind a thin publisher, runs of large blocks leave some nodes over 6 s behind. A few nodes are up to 8 s behind, and may refuse queries for a second. | open | 5: P42 |
-| [B1500](bugs/B1500-inherited-blocks.md) | Nodes are over 3 s late after a standby inherits a second's worth of full blocks. | open | 5: P42 |
 | [B1271](bugs/B1271-link-falls-to-the-least.md) | A node whose downlink falls to 1.6 times the chain's rate is now and then 7 s behind. It is rare, and the node goes on answering. | open | 5: P42 |
+| [B1323](bugs/B1323-random-worlds.md) | In about one simulated random network in seven, some nodes are seconds late or slow to go live. In one in fifty, some never go live: those without UDP on a heavy chain, or those behind one shared link. | open | 5: P41, P42 |
+| [B1325](bugs/B1325-real-costs.md) | A node with a slow disk and a thin link, or with a very slow disk, catches up late. | partly open | 5: P41, P42 |
+| [B1500](bugs/B1500-inherited-blocks.md) | Nodes are over 3 s late after a standby inherits a second's worth of full blocks. | open | 5: P42 |
+| [B1501](bugs/B1501-thin-publisher-answers-nobody.md) | Behind a publisher with about 500 kbit/s up, about one new network in twelve has nodes that are up to 18 s behind. | partly open | 5: P41 |
+| [B1880](bugs/B1880-full-block-outlasts-its-chunks.md) | A block or a run that takes over 20 s to leave a thin publisher, or over 8 s without UDP, can keep all nodes behind for a minute or two. | partly open | 5: P42 |
+| [B2021](bugs/B2021-wait-before-a-skip.md) | A node with a checkpoint, whose next block every peer has pruned, waits for 30 s before it fetches a state. Past its checkpoint, that can be up to 64 minutes. | open | 5: P42 |
+
+**These pass a bound, refuse without need, or break a lesser promise.**
+
+| | What is left, and how to avoid it | State | Promise |
+|---|---|---|---|
 | [B931](bugs/B931-headers-beside-a-crowd.md) | Tens of long signed branches side by side take headers past their share of memory, and a thousand can take a node past its bound. | partly open | P50, P54, P77 |
-| [B1760](bugs/B1760-siege-passes-the-memory-bound.md) | With the least `--memory`, on many starved cores, hostile peers and callers together can take a node a few MiB past its bound. | partly open | P50 |
-| [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) | About 46,000 addresses in hundreds of subnets can keep every new inbound peer out. | partly open | P55 |
-| [B1261](bugs/B1261-liar-at-the-same-address.md) | A node at the tip refuses a newcomer if a banned liar shares its IP address. | partly open | P55 |
-| [B2020](bugs/B2020-skip-ends-a-hold.md) | A node that skips ahead refuses the block that it was holding for a copy or a scan of its state. Begin that again once it is live. | open | docs/rpc.md |
 | [B1095](bugs/B1095-geth-waits-for-a-snap-sync.md) | A geth of the default scheme that is killed within a chain's first 129 blocks follows again only after a clean restart. The guide's scheme avoids it. | partly open | docs/execution-clients.md |
 | [B1097](bugs/B1097-no-state-at-finalized.md) | With such a geth, wallets can read no state at `finalized` while that trails by over 128 blocks. | partly open | docs/execution-clients.md |
+| [B1261](bugs/B1261-liar-at-the-same-address.md) | A node at the tip refuses a newcomer if a banned liar shares its IP address. | partly open | P55 |
+| [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) | About 46,000 addresses in hundreds of subnets can keep every new inbound peer out. | partly open | P55 |
+| [B1760](bugs/B1760-siege-passes-the-memory-bound.md) | With the least `--memory`, on many starved cores, hostile peers and callers together can take a node a few MiB past its bound. | partly open | P50 |
 | [B1769](bugs/B1769-no-state-at-height-0.md) | A chain cannot begin with a state at height 0, or above height 2^52. Such a genesis is refused with the reason, so begin at height 1. | open | The contract's "any height" |
+| [B2020](bugs/B2020-skip-ends-a-hold.md) | A node that skips ahead refuses the block that it was holding for a copy or a scan of its state. Begin that again once it is live. | open | docs/rpc.md |
+
+<!-- end of generated text -->
 
 ## Not yet settled
 

@@ -1,6 +1,10 @@
 # B1013. A group replaces confirmed blocks if a majority returns on old disks and no peer has them
 
-**Partly open.** Blocks that no member's disk and no peer of their nodes still has are replaced, and no rule within the group can detect that.
+**Partly open.** A group cannot detect that a majority has returned on old disks at once, and loses the confirmed blocks that no machine still has.
+
+Kind: data. Promise: 2: P90.
+
+Blocks that no member's disk and no peer of their nodes still has are replaced, and no rule within the group can detect that.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B1014. A group of three stops until it is released if one member is gone and another restarts
 
-**Open.** No fix is possible without trusting a disk, which would lose confirmed blocks.
+**Open.** A group of three waits for its operator if one member is gone and another restarts.
+
+Kind: stop. Promise: P91.
+
+No fix is possible without trusting a disk, which would lose confirmed blocks.
 
 ## How it showed
 

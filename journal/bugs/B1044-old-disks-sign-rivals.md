@@ -1,6 +1,10 @@
 # B1044. A group whose majority returned on old disks signed rivals of confirmed blocks
 
-**Partly open.** A confirmed block gets a rival if no node has it, or if all that have it are silent while another peer, which lacks it, answers. A signer of `3a3940b7` does not wait at all, and a member's node of that release passes for an outside peer.
+**Partly open.** It then also signs a rival of a confirmed block that no node has, or whose holders are all silent while another peer answers. It does not wait for them while a signer or a member's node is of `3a3940b7`.
+
+Kind: data. Promise: 2: P90.
+
+A confirmed block gets a rival if no node has it, or if all that have it are silent while another peer, which lacks it, answers. A signer of `3a3940b7` does not wait at all, and a member's node of that release passes for an outside peer.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B1052. A leader that hung in its own program kept the lead
 
-**Partly open.** A committed invalid block, or a heavier header whose payload nobody has, still stops the chain until an operator acts.
+**Partly open.** A committed invalid block, or a heavier header whose payload nobody has, stops the chain until an operator acts.
+
+Kind: stop. Promise: P91.
+
+A committed invalid block, or a heavier header whose payload nobody has, still stops the chain until an operator acts.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B1095. A geth that was killed before it had saved any state waited for a snap sync, until it was restarted cleanly
 
-**Partly open.** With geth's default scheme, which the released guide had, that still happens. It needs a crash within a chain's first 129 blocks.
+**Partly open.** A geth of the default scheme that is killed within a chain's first 129 blocks follows again only after a clean restart. The guide's scheme avoids it.
+
+Kind: lesser. Promise: docs/execution-clients.md.
+
+With geth's default scheme, which the released guide had, that still happens. It needs a crash within a chain's first 129 blocks.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B1097. With the guide's geth, wallets could read no state at `finalized` once that trailed by over 128 blocks
 
-**Partly open.** With geth's default scheme, which the released guide had, they still cannot.
+**Partly open.** With such a geth, wallets can read no state at `finalized` while that trails by over 128 blocks.
+
+Kind: lesser. Promise: docs/execution-clients.md.
+
+With geth's default scheme, which the released guide had, they still cannot.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B1122. With a retired key, a thief can make a starting node go live on a forged chain
 
-**Partly open.** A node whose genesis file has no `finalHeight` past the rotation, and that has no checkpoint or certificate past it, can still be fooled by a thief who is its only source of blocks.
+**Partly open.** A thief with a retired key, if it is a starting node's only source, can make it answer from a forged chain. A `finalHeight` in the genesis, or a checkpoint past the rotation, prevents that.
+
+Kind: data. Promise: 3: P24, P53.
+
+A node whose genesis file has no `finalHeight` past the rotation, and that has no checkpoint or certificate past it, can still be fooled by a thief who is its only source of blocks.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B1127. A pruned node without a checkpoint replays the chain, if a value that it has lost is overwritten before its repair
 
-**Partly open.** If a lost value has been swept into its bucket, shared its group or lost its key too, is in no saved block, and a final block above the node's head has replaced it, the node fetches and replays every block, or waits for them, until its operator gives it the checkpoint that it names.
+**Partly open.** A pruned node without a checkpoint replays the whole chain, if an old value that it has lost is overwritten before its repair.
+
+Kind: data. Promise: 2: P13, P18.
+
+If a lost value has been swept into its bucket, shared its group or lost its key too, is in no saved block, and a final block above the node's head has replaced it, the node fetches and replays every block, or waits for them, until its operator gives it the checkpoint that it names.
 
 ## How it showed
 

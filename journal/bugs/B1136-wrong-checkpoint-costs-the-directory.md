@@ -1,6 +1,10 @@
 # B1136. A wrong `--checkpoint` can halt a node until its directory is emptied
 
-**Partly open.** A node that has applied blocks of a losing branch under a wrong checkpoint still needs an empty directory.
+**Partly open.** A node that has applied a losing branch under a wrong `--checkpoint` needs an empty directory.
+
+Kind: data. Promise: P69.
+
+A node that has applied blocks of a losing branch under a wrong checkpoint still needs an empty directory.
 
 ## How it showed
 

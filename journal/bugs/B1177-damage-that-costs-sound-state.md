@@ -1,6 +1,10 @@
 # B1177. Some kinds of damage cost sound parts of the state
 
-**Partly open.** If the same bytes of the pages are bad in both copies, the keys below that record may have to be fetched, though their buckets are sound.
+**Partly open.** If the same bytes are bad in both copies of the state's pages, sound keys below them may have to be fetched too.
+
+Kind: data. Promise: 2: P13.
+
+If the same bytes of the pages are bad in both copies, the keys below that record may have to be fetched, though their buckets are sound.
 
 ## How it showed
 

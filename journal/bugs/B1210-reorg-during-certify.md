@@ -1,6 +1,10 @@
 # B1210. A reorg during `Certify` stopped finality
 
-**Partly open.** If a certificate's submission goes unanswered, or its node loses its disk before passing it on, and a reorg removes its block before it is repeated, finality stands still until the operator forces that certificate, as the error advises.
+**Partly open.** If a certificate's submission goes unanswered, or its node loses its disk before passing it on, and a reorg then removes its block, finality waits until the operator forces it.
+
+Kind: stop. Promise: P89.
+
+If a certificate's submission goes unanswered, or its node loses its disk before passing it on, and a reorg removes its block before it is repeated, finality stands still until the operator forces that certificate, as the error advises.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B1261. An honest peer is refused because a liar shares its IP address
 
-**Partly open.** A node that is at the tip still refuses a newcomer from an address with three bans, while those last.
+**Partly open.** A node at the tip refuses a newcomer if a banned liar shares its IP address.
+
+Kind: lesser. Promise: P55.
+
+A node that is at the tip still refuses a newcomer from an address with three bans, while those last.
 
 ## How it showed
 

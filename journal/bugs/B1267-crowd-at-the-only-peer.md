@@ -1,6 +1,10 @@
 # B1267. A crowd that drains a node's only honest peer keeps the node from the tip
 
-**Open.** The node falls ever further behind for as long as the crowd stays.
+**Open.** A crowd that drains a node's only honest peer keeps the node from the tip. The node falls ever further behind for as long as the crowd stays.
+
+Kind: behind. Promise: 5: P41, P42.
+
+The node falls ever further behind for as long as the crowd stays.
 
 ## How it showed
 

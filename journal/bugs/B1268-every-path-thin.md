@@ -1,6 +1,10 @@
 # B1268. A node whose every path is thin falls half a minute behind, though together they suffice
 
-**Partly open.** Such a node now reaches the tip and stays there. But it is up to 50 s behind at first, and one in five needs one to two and a half minutes. It takes only plain use, and the node refuses queries meanwhile.
+**Partly open.** A node whose every path is thin is up to 50 s behind at first, and one in five needs up to two and a half minutes to stay at the tip.
+
+Kind: behind. Promise: 5: P42.
+
+Such a node now reaches the tip and stays there. But it is up to 50 s behind at first, and one in five needs one to two and a half minutes. It takes only plain use, and the node refuses queries meanwhile.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B1270. Behind a thin publisher, runs of large blocks leave some nodes over 6 s behind
 
-**Open.** A few nodes are up to 8 s behind, and may refuse queries for a second.
+**Open.** Behind a thin publisher, runs of large blocks leave some nodes over 6 s behind. A few nodes are up to 8 s behind, and may refuse queries for a second.
+
+Kind: behind. Promise: 5: P42.
+
+A few nodes are up to 8 s behind, and may refuse queries for a second.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B1271. A node whose downlink falls to 1.6 times the chain's rate is now and then 7 s behind
 
-**Open.** It is rare, and the node goes on answering.
+**Open.** A node whose downlink falls to 1.6 times the chain's rate is now and then 7 s behind. It is rare, and the node goes on answering.
+
+Kind: behind. Promise: 5: P42.
+
+It is rare, and the node goes on answering.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B1272. About 46,000 addresses can keep every new inbound peer out
 
-**Partly open.** They must now be in over 380 different /16s. The node keeps the peers that it has, and can still dial.
+**Partly open.** About 46,000 addresses in hundreds of subnets can keep every new inbound peer out.
+
+Kind: lesser. Promise: P55.
+
+They must now be in over 380 different /16s. The node keeps the peers that it has, and can still dial.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B1323. In about one random network in five, some nodes are late or do not go live
 
-**Open.** No wrong answer or loss has been seen in them, and the causes are only partly fixed.
+**Open.** In about one simulated random network in seven, some nodes are seconds late or slow to go live. In one in fifty, some never go live: those without UDP on a heavy chain, or those behind one shared link.
+
+Kind: behind. Promise: 5: P41, P42.
+
+No wrong answer or loss has been seen in them, and the causes are only partly fixed.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B1325. With a real node's costs, history delays new blocks, links are misjudged and a slow node is late
 
-**Partly open.** The simulator has the measured costs, and three of the four failures are fixed. A node with 1 Mbit/s and commits of 600 ms uses only three quarters of its link, and can be late for the end of its run.
+**Partly open.** A node with a slow disk and a thin link, or with a very slow disk, catches up late.
+
+Kind: behind. Promise: 5: P41, P42.
+
+The simulator has the measured costs, and three of the four failures are fixed. A node with 1 Mbit/s and commits of 600 ms uses only three quarters of its link, and can be late for the end of its run.
 
 ## How it showed
 

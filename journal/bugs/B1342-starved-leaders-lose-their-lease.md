@@ -1,6 +1,10 @@
 # B1342. On starved processors a group elected one leader after another, and confirmed next to nothing
 
-**Partly open.** At three times the starvation that the fix copes with, next to nothing is confirmed.
+**Partly open.** On processors that are badly starved, a group confirms next to nothing.
+
+Kind: stop. Promise: P91.
+
+At three times the starvation that the fix copes with, next to nothing is confirmed.
 
 ## How it showed
 

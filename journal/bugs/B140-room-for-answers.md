@@ -1,6 +1,10 @@
 # B140. A crowd that takes its answers slowly keeps a server from its other peers
 
-**Partly open.** About 45 peers that each take an answer or two, and then stop reading, can hold every other to its reserve, for as long as they stay. A peer that is over about 300 ms away then gets full blocks more slowly than the chain
+**Partly open.** About 45 hostile peers that take an answer and then stop reading can hold a server's other peers to about 256 KiB a round trip, which beyond 300 ms is less than full blocks need. Have nearer suppliers, or several.
+
+Kind: behind. Promise: 5: P42, P83.
+
+About 45 peers that each take an answer or two, and then stop reading, can hold every other to its reserve, for as long as they stay. A peer that is over about 300 ms away then gets full blocks more slowly than the chain
 makes them, or over 150 ms among 250 askers. So it does not catch up if it has no other supplier. Nearer peers or more of them avoid it, and so does a server with over 4 GiB of `--memory`. See [the review](#review) and [what came after it](#room-for-peers-that-read).
 No rule that reserves memory before the work can end this, and [two that were built](../memory-for-answers.md#answers-to-peers) cost more than they gained.
 

@@ -1,6 +1,10 @@
 # B1500. Nodes are over 3 s late after a standby inherits a second's worth of full blocks
 
-**Open.** The nodes recover by themselves, and give no wrong answer meanwhile.
+**Open.** Nodes are over 3 s late after a standby inherits a second's worth of full blocks.
+
+Kind: behind. Promise: 5: P42.
+
+The nodes recover by themselves, and give no wrong answer meanwhile.
 
 ## How it showed
 

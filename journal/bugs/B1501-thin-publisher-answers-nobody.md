@@ -1,6 +1,10 @@
 # B1501. Behind a thin publisher of tiny blocks, no node of a new network went live
 
-**Partly open.** On 4 simulated seeds of 48, nodes of a new network whose publisher has 500 kbit/s up were still at times 7 to 18 s behind after the first 40 s.
+**Partly open.** Behind a publisher with about 500 kbit/s up, about one new network in twelve has nodes that are up to 18 s behind.
+
+Kind: behind. Promise: 5: P41.
+
+On 4 simulated seeds of 48, nodes of a new network whose publisher has 500 kbit/s up were still at times 7 to 18 s behind after the first 40 s.
 
 ## How it showed
 

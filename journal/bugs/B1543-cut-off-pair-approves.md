@@ -1,6 +1,10 @@
 # B1543. A node that was cut off with a neighbour approved a certificate for a dead branch
 
-**Partly open.** A signer's node still does if most of its pins are cut off with it. One without pins does if at least half of its peers are cut off with it, or for 10 s if it [restarts in a cut with a slow clock](B2140-first-old-blocks-pass-for-new.md). So does any node for 10 s, if it finishes catching up in a cut after a start.
+**Partly open.** A signer's node approves a certificate for a dead branch if it is cut off with most of its pins. Without pins it does so if it is cut off with at least half of the peers that it had at its last block, or restarts in a cut with four or more, a slow clock, an empty disk or a disk of `3a3940b7`. So does any node for 10 s, if it finishes catching up in a cut after a start. With a second watcher, or one from a backup, that halts nodes.
+
+Kind: stop. Promise: P89.
+
+A signer's node still does if most of its pins are cut off with it. One without pins does if at least half of its peers are cut off with it, or for 10 s if it [restarts in a cut with a slow clock](B2140-first-old-blocks-pass-for-new.md). So does any node for 10 s, if it finishes catching up in a cut after a start.
 
 ## How it showed
 

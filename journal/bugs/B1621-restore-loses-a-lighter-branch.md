@@ -1,6 +1,10 @@
 # B1621. A restored group lost the confirmed blocks that followed an `Unwind`
 
-**Partly open.** A lighter branch is still lost if the only member's node with it is down while a signer starts or a certificate comes, if a signer is of `3a3940b7`, if it is dated before the best header, or if it forks below what the journal covers, as after a lone signer, an earlier restore or a release on empty disks.
+**Partly open.** If those disks are from before an `Unwind`, it loses the later blocks while their branch is still the lighter, if the members' nodes were restored too or have dropped the branch, the only member with them, or its node, is down while a signer starts or a certificate comes, a signer is of `3a3940b7`, they are dated before the old branch's tip, or they fork below where the group carried on after a lone signer, an earlier restore or emptied directories.
+
+Kind: data. Promise: 2: P90.
+
+A lighter branch is still lost if the only member's node with it is down while a signer starts or a certificate comes, if a signer is of `3a3940b7`, if it is dated before the best header, or if it forks below what the journal covers, as after a lone signer, an earlier restore or a release on empty disks.
 
 ## How it showed
 

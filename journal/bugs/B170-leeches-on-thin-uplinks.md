@@ -1,6 +1,9 @@
 # B170. Liars that leech keep a whole thin network behind
 
 **Partly open.** Where honest uplinks have under three times the chain's rate, hostile leeches delay a cold start by about a minute. The others then kept within 3 s in three runs, and in a fourth 15 of 40 were 6 to 11 s behind.
+
+Kind: behind. Promise: 5: P42.
+
 The rest of this page is from before [the modes were deleted](../one-relay.md).
 
 ## How it showed

@@ -2,6 +2,8 @@
 
 **Partly open.** With the least `--memory`, on many starved cores, hostile peers and callers together can take a node a few MiB past its bound.
 
+Kind: lesser. Promise: P50.
+
 ## How it showed
 
 It is `K27` of [the known ways to fail](../fates.md), found by reading. A developer (a model) ran `TestASiege` with full blocks after 1,000 to 2,000 smaller ones, so that the state filled its share. It broke P50.

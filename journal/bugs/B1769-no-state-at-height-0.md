@@ -2,6 +2,8 @@
 
 **Open.** A chain cannot begin with a state at height 0, or above height 2^52. Such a genesis is refused with the reason, so begin at height 1.
 
+Kind: lesser. Promise: The contract's "any height".
+
 ## How it showed
 
 `X34`. Found by a reader (a model) of the manual. The contract lets the first block have any height and any root.

@@ -1,6 +1,10 @@
 # B1821. A member whose engine hung forgot no block, and filled its disk
 
-**Open.** The status names such a member. Restart its engine before the disk is full.
+**Open.** A group's member whose engine hangs forgets no block, and stops once its disk is full. The group's status names it.
+
+Kind: stop. Promise: docs/signers.md.
+
+The status names such a member. Restart its engine before the disk is full.
 
 ## How it showed
 

@@ -2,6 +2,8 @@
 
 **Partly open.** While a majority runs `3a3940b7`, a leader that lacks their rotation confirms blocks that no node takes. Finish the upgrade before a rotation.
 
+Kind: data. Promise: 2: P90, P91.
+
 ## How it showed
 
 Report `t4-group/07`. Found by a tester (a model) of the group's runbooks, on real processes. One member of three was upgraded, and only it listed a rotation. It had 36 blocks of the new key confirmed, which the other nodes refused, and the chain stopped (P91).

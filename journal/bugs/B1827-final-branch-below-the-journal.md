@@ -2,6 +2,8 @@
 
 **Partly open.** If a forced certificate rules out the block from which a group took over, and its nodes no longer serve that block, the group waits. Empty the group directories, and release it.
 
+Kind: stop. Promise: P91.
+
 ## How it showed
 
 A developer (a model) met it on real processes, while testing [B1621](B1621-restore-loses-a-lighter-branch.md). A group had carried on from its nodes' head, as it does after a takeover, a release or a restore. A certificate was then forced for a branch that forks below that block. Every member said that its node lacks a block, and none signed (P91).

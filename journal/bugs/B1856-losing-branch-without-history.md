@@ -1,6 +1,10 @@
 # B1856. A state that has lost its history can be emptied if its last blocks lose
 
-**Partly open.** The node still empties such a state if it cannot read the losing blocks, or if they wrote more than about 80,000 keys. It then needs a peer, a state file or a replay.
+**Partly open.** A state that has lost its history is emptied if a reorg removes its last blocks, and those are gone too or wrote more than about 80,000 keys.
+
+Kind: data. Promise: 2: P13.
+
+The node still empties such a state if it cannot read the losing blocks, or if they wrote more than about 80,000 keys. It then needs a peer, a state file or a replay.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B1880. One full block behind a thin publisher held every node back for nearly a minute
 
-**Partly open.** It is fixed for a block that leaves the publisher within about 20 s, which for a full one takes about 500 kbit/s. A block or a run that takes longer still holds all nodes back for three to five times as long as one copy would.
+**Partly open.** A block or a run that takes over 20 s to leave a thin publisher, or over 8 s without UDP, can keep all nodes behind for a minute or two.
+
+Kind: behind. Promise: 5: P42.
+
+It is fixed for a block that leaves the publisher within about 20 s, which for a full one takes about 500 kbit/s. A block or a run that takes longer still holds all nodes back for three to five times as long as one copy would.
 So does one of over 8 s, by more, if none of the publisher's peers has UDP. They then recover by themselves. Give the publisher an uplink that sends its largest run of blocks in a few seconds.
 
 ## How it showed

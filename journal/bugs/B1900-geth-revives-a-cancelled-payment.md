@@ -1,6 +1,10 @@
 # B1900. After a deep reorg geth revived a cancelled payment, and `tessel-engine` sent it
 
-**Partly open.** A restart of `tessel-engine` forgets what was cancelled.
+**Partly open.** If a reorg of over 64 blocks removes a recent cancellation, and `tessel-engine` restarts, it can send the cancelled payment. geth's `--txpool.nolocals` avoids that.
+
+Kind: data. Promise: docs/execution-clients.md.
+
+A restart of `tessel-engine` forgets what was cancelled.
 
 ## How it showed
 

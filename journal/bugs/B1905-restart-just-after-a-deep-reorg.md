@@ -1,6 +1,10 @@
 # B1905. A restart of `tessel-engine` just after a deep reorg forgot the removed payments
 
-**Partly open.** A kill in those seconds still does.
+**Partly open.** If `tessel-engine` is killed within seconds of a reorg of over 64 blocks, it neither sends the removed payments again nor counts them in pending nonces.
+
+Kind: data. Promise: docs/execution-clients.md.
+
+A kill in those seconds still does.
 
 ## How it showed
 

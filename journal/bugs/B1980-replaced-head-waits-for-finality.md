@@ -1,6 +1,10 @@
 # B1980. A node without a checkpoint that loses its blocks and its state's history waits for finality, if a reorg has replaced its head
 
-**Partly open.** It refuses queries meanwhile.
+**Partly open.** A node without a checkpoint that loses its blocks and its state's history waits for finality, if a reorg has replaced its head.
+
+Kind: data. Promise: P18.
+
+It refuses queries meanwhile.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B1981. A pruned node without a checkpoint that is given an older, damaged state waits for blocks that its peers may have pruned
 
-**Open.** It refuses queries meanwhile.
+**Open.** A pruned node without a checkpoint that is given an older, damaged state waits for blocks that its peers may have pruned.
+
+Kind: data. Promise: P18.
+
+It refuses queries meanwhile.
 
 ## How it showed
 

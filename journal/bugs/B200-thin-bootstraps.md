@@ -1,6 +1,10 @@
 # B200. When a whole network starts at once, thin bootstraps leave some nodes without a peer
 
-**Partly open.** If some hundreds of nodes start together, and all their bootstraps have about 1 Mbit/s up, some have no peer for up to a minute, and refuse queries meanwhile. They then reach the tip and stay there.
+**Partly open.** If hundreds of nodes start at once, and the few that listen are all thin, one in twenty-five is not live for 30 to 60 s. Give them a listener with a wide uplink as a bootstrap.
+
+Kind: behind. Promise: 5: P41.
+
+If some hundreds of nodes start together, and all their bootstraps have about 1 Mbit/s up, some have no peer for up to a minute, and refuse queries meanwhile. They then reach the tip and stay there.
 One bootstrap with a wide uplink should avoid it, and so should starting the nodes over a minute.
 
 The fix below has been deleted with its test. With [one search](../one-search.md#the-launch) it gained nothing, and about a third as many nodes are slow to start.

@@ -1,6 +1,10 @@
 # B2020. A node that skips ahead refuses the block that it was holding for a copy of its state
 
-**Open.** The caller gets `-32001`, and no wrong answer. Begin the copy again once the node is live.
+**Open.** A node that skips ahead refuses the block that it was holding for a copy or a scan of its state. Begin that again once it is live.
+
+Kind: lesser. Promise: docs/rpc.md.
+
+The caller gets `-32001`, and no wrong answer. Begin the copy again once the node is live.
 
 ## How it showed
 

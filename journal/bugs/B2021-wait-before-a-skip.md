@@ -1,6 +1,10 @@
 # B2021. A node whose next block every peer has pruned waits for 30 s or more before it fetches a state
 
-**Open.** It stays behind meanwhile. A checkpoint above its head keeps the wait to 30 s.
+**Open.** A node with a checkpoint, whose next block every peer has pruned, waits for 30 s before it fetches a state. Past its checkpoint, that can be up to 64 minutes.
+
+Kind: behind. Promise: 5: P42.
+
+It stays behind meanwhile. A checkpoint above its head keeps the wait to 30 s.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B2100. A certificate for a lighter branch stopped a group whose engines had followed the heavier
 
-**Partly open.** The group still waits if its nodes restart after that certificate and before their signers have seen it, or if its engines cannot `Restore`. Empty the engines.
+**Partly open.** If a forced certificate rules out the branch that a group's engines have followed, and they cannot `Restore` or its nodes restart at once, the group waits. [Empty the engines](../../docs/signers.md#choose-a-branch).
+
+Kind: stop. Promise: P91.
+
+The group still waits if its nodes restart after that certificate and before their signers have seen it, or if its engines cannot `Restore`. Empty the engines.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B2121. A cancellation whose block comes and goes between two rounds is missed
 
-**Open.** The cancelled payment is made. Cancel through the same `tessel-engine`.
+**Open.** If a reorg removes a cancellation that was sent by another route within seconds of its block, `tessel-engine` can miss it, and send the cancelled payment.
+
+Kind: data. Promise: docs/execution-clients.md.
+
+The cancelled payment is made. Cancel through the same `tessel-engine`.
 
 ## How it showed
 

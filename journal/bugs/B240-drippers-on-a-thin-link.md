@@ -1,6 +1,10 @@
 # B240. Drippers can keep a thin node behind for two minutes after its start
 
-**Partly open.** In about one run of fifteen, a node whose link has only 1.5 times the chain's rate, and half of whose peers hold each answer back for seconds, can still be 6 to 18 s behind 100 s after its start, and refuses queries while it is.
+**Partly open.** A node with only 1.5 times the chain's rate, among many peers that hold answers back, can now and then stay seconds behind and refuse queries for two minutes after its start. A wider link shortens that.
+
+Kind: behind. Promise: 5: P42.
+
+In about one run of fifteen, a node whose link has only 1.5 times the chain's rate, and half of whose peers hold each answer back for seconds, can still be 6 to 18 s behind 100 s after its start, and refuses queries while it is.
 In the runs that were traced it was gaining, and reached the tip within 150 s. It gives no wrong answer. A wider link, which leaves more room for waste, shortens it.
 
 ## How it showed

@@ -1,6 +1,10 @@
 # B310. Liars can keep a node from its seat at a besieged honest peer that is no bootstrap
 
-**Partly open.** Liars that know when a node is due at an honest peer that has not yet supplied it can make it miss its seat, about once for every eight of them, which can take hours. Beyond 4,095 liars there is no bound.
+**Partly open.** Thousands of liars that surround a node and also besiege its only honest peer can keep it behind for hours, if that peer has not yet supplied it and they can tell when the node is due there. They can if its queue is short, or it runs `d759740e`. Naming that peer as a bootstrap or a pin avoids it.
+
+Kind: behind. Promise: 5: P41, P55, P85.
+
+Liars that know when a node is due at an honest peer that has not yet supplied it can make it miss its seat, about once for every eight of them, which can take hours. Beyond 4,095 liars there is no bound.
 A listener with a long queue now [draws that time](../one-search.md#reservations), so they know it only where the queue is about a minute or less, or the listener is of `d759740e`. For a known time there is [no fix](#why-the-marked-test-cannot-pass).
 Naming that peer as a bootstrap or a pin avoids it.
 

@@ -1,6 +1,9 @@
 # B38. With small blocks on thin uplinks, a network that had fallen behind stayed there
 
 **Partly open.** Among hundreds of nodes whose uplinks have under three times the rate of a chain of blocks of 10 to 50 KB, nearly all can be 10 to 40 s behind for minutes after a cold start. A hundred such nodes keep up. Uplinks of over three times what the relay takes avoid it.
+
+Kind: behind. Promise: 5: P42.
+
 The rest of this page is from before [the modes were deleted](../one-relay.md).
 
 ## World 9171 with one relay

@@ -1,6 +1,10 @@
 # B380. On a very slow downlink a node with many peers does not reach the tip
 
-**Partly open.** A node with 64 kbit/s and twenty peers, or 24 kbit/s and four, can stay behind a large block for as long as the chain runs. Two fixes for that caused worse bugs, and were undone. Its own dials no longer keep it from every peer.
+**Partly open.** On a downlink of about 64 kbit/s or less, a node with several peers can stay behind a large block for good.
+
+Kind: behind. Promise: 5: P41, P42.
+
+A node with 64 kbit/s and twenty peers, or 24 kbit/s and four, can stay behind a large block for as long as the chain runs. Two fixes for that caused worse bugs, and were undone. Its own dials no longer keep it from every peer.
 At 128 kbit/s with blocks of 20 KB, which is 1.6 times the chain's rate, upkeep leaves so little that it gains only slowly. No answer is wrong. Fewer peers avoid it.
 
 ## How it showed

@@ -1,6 +1,10 @@
 # B39. Nodes that share one narrow link fell behind together, and stayed there
 
-**Partly open.** A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain.
+**Partly open.** A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and with large blocks even a small site may not be live after 100 s. Allow each node 200 kbit/s of the link, beside five copies of the chain.
+
+Kind: behind. Promise: 5: P42.
+
+A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain.
 With large blocks, even a small site [may not be live 100 s after a cold start](#attempts-at-96fdad9a).
 [The budget for upkeep](../upkeep.md) has the latest figures. The rest of this page is from before [the modes were deleted](../one-relay.md).
 

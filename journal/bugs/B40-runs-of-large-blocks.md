@@ -1,6 +1,9 @@
 # B40. After a run of large blocks, a thin network never reached the tip again
 
 **Partly open.** While a run of large blocks exceeds the links or nearly fills them, nodes are up to 6 s behind, and a few are 9 s behind and refuse some queries. Size links for the runs, and not for the mean.
+
+Kind: behind. Promise: 5: P42.
+
 The rest of this page is from before [the modes were deleted](../one-relay.md).
 
 ## How it showed

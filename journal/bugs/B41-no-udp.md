@@ -1,6 +1,9 @@
 # B41. A node without UDP on a thin uplink fell behind for good
 
 **Partly open.** A node without UDP whose uplink narrows to 0.3 Mbit/s is sometimes 8 s behind for a while. With runs of large blocks and only far peers, one is 6 to 9 s behind in each run. A steady 1 Mbit/s up and a near peer avoid it.
+
+Kind: behind. Promise: 5: P42.
+
 [The budget for upkeep](../upkeep.md) has the latest figures. The rest of this page is from before [the modes were deleted](../one-relay.md).
 
 ## How it showed

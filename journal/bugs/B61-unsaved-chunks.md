@@ -1,6 +1,10 @@
 # B61. On a slow disk 6 s of chunks were unsaved
 
-**Partly open.** An answer of one block that has begun to arrive is never withdrawn. So where a block is a large part of a second's download and the disk is slow, a power cut can cost 2 s of downloads and one more block from each peer at work.
+**Partly open.** With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it.
+
+Kind: data. Promise: 2: P10.
+
+An answer of one block that has begun to arrive is never withdrawn. So where a block is a large part of a second's download and the disk is slow, a power cut can cost 2 s of downloads and one more block from each peer at work.
 On 1 Mbit/s with blocks of 90 KB that was 2.2 s in all with fsyncs of 200 ms, and 4.4 s with 700 ms (simulated). They are fetched again, and nothing that was reported as saved is lost. A disk that syncs in a few milliseconds, or a wider link, avoids it.
 
 ## How it showed

@@ -1,6 +1,9 @@
 # B765. Neighbours of the sequencer on thin uplinks fill the link that they share with it, and never see that
 
 **Partly open.** If the sequencer shares a link with nodes on thin uplinks, a node or two outside are now and then 10 s behind. Give the sequencer a link of its own.
+
+Kind: behind. Promise: 5: P42.
+
 The rest of this page is from before [the modes were deleted](../one-relay.md).
 
 ## How it showed

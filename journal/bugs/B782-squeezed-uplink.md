@@ -1,6 +1,10 @@
 # B782. A node falls behind while other traffic takes nearly all of a thin uplink
 
-**Open.** While only 50 to 65 kbit/s are left of its uplink, a node can fall 6 to 23 s behind. It is back within seconds of the uplink's return.
+**Open.** While other traffic leaves a node only about 60 kbit/s of its uplink, it can fall 6 to 23 s behind. Keep 0.5 Mbit/s free for it.
+
+Kind: behind. Promise: 5: P42.
+
+While only 50 to 65 kbit/s are left of its uplink, a node can fall 6 to 23 s behind. It is back within seconds of the uplink's return.
 Keep other traffic from taking the last 0.5 Mbit/s, and allow UDP.
 
 ## How it showed

@@ -1,6 +1,10 @@
 # B931. A full tree of headers does not fit beside a crowd of peers and callers
 
-**Partly open.** The tree fits its share beside a few long rivals, but not beside tens of signed branches at the same heights. No stranger can cause that.
+**Partly open.** Tens of long signed branches side by side take headers past their share of memory, and a thousand can take a node past its bound.
+
+Kind: lesser. Promise: P50, P54, P77.
+
+The tree fits its share beside a few long rivals, but not beside tens of signed branches at the same heights. No stranger can cause that.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # B997. Liars within a site keep its honest nodes seconds behind
 
-**Partly open.** If half of the nodes behind a shared link withhold, the others can be up to 12 s behind. If the liars also claim to import every stripe, it is usually all of them. Share a narrow link only with nodes that you trust.
+**Partly open.** If half of a site's nodes withhold, and claim to import every stripe, the others are up to 13 s behind. Share a narrow link only with nodes that you trust.
+
+Kind: behind. Promise: 5: P42.
+
+If half of the nodes behind a shared link withhold, the others can be up to 12 s behind. If the liars also claim to import every stripe, it is usually all of them. Share a narrow link only with nodes that you trust.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # Bugs
 
-One file for each: how it showed, its cause, the fix, its tests and its cost. Those from B100 were found while the others were fixed. [open.md](../open.md) lists what is left.
+One page for each: how it showed, its cause, the fix, its tests and its cost. [open.md](../open.md) lists what is left, and [`lab/buglists`](../../lab/buglists/page.go) says how a page begins.
+
+<!-- generated from journal/bugs by go generate -->
 
 | | | |
 |---|---|---|
@@ -119,7 +121,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B262](B262-capped-archive.md) | Beside an archive with an upload limit, the next block did not come in time | fixed |
 | [B265](B265-slow-tcp-peer.md) | A peer on a slow TCP link was dropped as silent in the middle of every large block | fixed |
 | [B266](B266-relay-starves-history.md) | On a very slow downlink the relay's chunks keep a node from a large block for good | fixed |
-| [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | partly open |
 | [B267](B267-panic-at-a-stop-amid-a-dial.md) | A node that was stopped amid a dial could panic | fixed |
 | [B275](B275-left-out-of-the-queue.md) | Some nodes that needed a besieged listener never got their turn in its queue | fixed |
 | [B276](B276-hostile-appointments.md) | Liars could make a node miss every appointment with its honest peer | fixed |
@@ -136,37 +137,30 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B295](B295-lean-after-an-outage.md) | One short outage took every node without UDP out of the relay | fixed |
 | [B296](B296-seldom-on-time.md) | Feeders that were seldom on time kept a node without UDP out of the relay for good | fixed |
 | [B297](B297-false-launch.md) | One subnet could make a node that had just started drop the peer that supplied it | fixed |
-| [B325](B325-heavy-feigned-losses.md) | Heavy feigned losses and a false leader keep a lean node behind again and again | fixed |
-| [B326](B326-uninvited-on-a-bad-path.md) | A feigned shared link keeps invitations from a peer on a bad path without a bound | fixed |
-| [B305](B305-base-below-the-checkpoint-after-a-salvage.md) | After a restart in a salvage, a peer could put the base below the checkpoint | fixed |
-| [B306](B306-archive-moves-its-base.md) | A power cut in a salvage could move an archive's base, even to below its checkpoint | fixed |
-| [B307](B307-salvage-past-a-new-rule.md) | A resumed salvage passed a block that a new rule could not judge | fixed |
-| [B320](B320-lost-block-passes-a-new-rule.md) | A block that was lost without a trace passed a new rule, under a base of block 0 | fixed |
-| [B321](B321-snapshot-over-an-invalid-block.md) | A resumed snapshot passed over a final block that the node had marked invalid | fixed |
-| [B322](B322-fetched-snapshot-under-a-raised-checkpoint.md) | A snapshot that lacked only blocks was fetched again if the checkpoint was raised | fixed |
-| [B323](B323-kept-remains-fill-the-disk.md) | Chunks from peers could fill the disk beside a damaged state that was kept | fixed |
-| [B340](B340-invalid-block-beyond-a-gap.md) | A resumed snapshot passed an invalid final block that lay beyond a gap | fixed |
-| [B341](B341-roll-forward-beside-kept-remains.md) | Rolling a repaired state forward could fill the disk beside the damaged one | fixed |
-| [B345](B345-head-aged-by-the-hearing.md) | A damaged node never went live if its head aged while it heard its peers out | fixed |
 | [B300](B300-losing-block-inside-a-run.md) | A certificate below the tip of a rival that was being recovered could make a losing block final | fixed |
 | [B301](B301-stuck-after-a-deep-reorg.md) | After a very long stall of finality a node could stay off the heaviest chain, or refuse for a head that was ruled out | fixed |
 | [B302](B302-answers-taken-back-on-a-trunk.md) | In a very long stall of finality, a rebuild or a start could end below the former head | fixed |
 | [B303](B303-start-amid-linking-a-trunk.md) | A start amid the linking of a trunk took a sound disk for one that had lost data, and saved blocks were asked for again | fixed |
-| [B330](B330-refuted-head-comes-back.md) | After a skip, a node could refuse for a former head that it had already refuted | fixed |
-| [B331](B331-checkpoint-replaced-amid-a-reorg.md) | A checkpoint that is replaced amid a deep reorg can leave a sound disk looking as if it had lost data | fixed |
-| [B315](B315-closed-for-a-call.md) | A subscriber that made a small call could be closed as stalled | fixed |
+| [B305](B305-base-below-the-checkpoint-after-a-salvage.md) | After a restart in a salvage, a peer could put the base below the checkpoint | fixed |
+| [B306](B306-archive-moves-its-base.md) | A power cut in a salvage could move an archive's base, even to below its checkpoint | fixed |
+| [B307](B307-salvage-past-a-new-rule.md) | A resumed salvage passed a block that a new rule could not judge | fixed |
 | [B310](B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | partly open |
 | [B311](B311-reads-that-look-like-a-full-uplink.md) | Peers that kept old blocks being read kept recent ones from the others | fixed |
+| [B315](B315-closed-for-a-call.md) | A subscriber that made a small call could be closed as stalled | fixed |
+| [B320](B320-lost-block-passes-a-new-rule.md) | A block that was lost without a trace passed a new rule, under a base of block 0 | fixed |
+| [B321](B321-snapshot-over-an-invalid-block.md) | A resumed snapshot passed over a final block that the node had marked invalid | fixed |
+| [B322](B322-fetched-snapshot-under-a-raised-checkpoint.md) | A snapshot that lacked only blocks was fetched again if the checkpoint was raised | fixed |
+| [B323](B323-kept-remains-fill-the-disk.md) | Chunks from peers could fill the disk beside a damaged state that was kept | fixed |
+| [B325](B325-heavy-feigned-losses.md) | Heavy feigned losses and a false leader keep a lean node behind again and again | fixed |
+| [B326](B326-uninvited-on-a-bad-path.md) | A feigned shared link keeps invitations from a peer on a bad path without a bound | fixed |
+| [B330](B330-refuted-head-comes-back.md) | After a skip, a node could refuse for a former head that it had already refuted | fixed |
+| [B331](B331-checkpoint-replaced-amid-a-reorg.md) | A checkpoint that is replaced amid a deep reorg can leave a sound disk looking as if it had lost data | fixed |
 | [B335](B335-loss-mended-unnoted.md) | A start that could not note a loss mended it all the same, and the next forgot it | fixed |
+| [B340](B340-invalid-block-beyond-a-gap.md) | A resumed snapshot passed an invalid final block that lay beyond a gap | fixed |
+| [B341](B341-roll-forward-beside-kept-remains.md) | Rolling a repaired state forward could fill the disk beside the damaged one | fixed |
+| [B345](B345-head-aged-by-the-hearing.md) | A damaged node never went live if its head aged while it heard its peers out | fixed |
 | [B350](B350-halt-forgotten-beside-a-damaged-state.md) | A node with a damaged state that halted at an invalid final block went live beyond it after a restart | fixed |
 | [B351](B351-late-block-during-the-hearing.md) | A late block undid the fresh head of a damaged node that was hearing its peers out | fixed |
-| [B370](B370-fresh-head-ruled-out.md) | A damaged node keeps refusing if finality rules out its fresh head while it hears its peers out | fixed |
-| [B371](B371-damaged-state-below-finality.md) | A damaged state that finality has passed makes a node wait for a fresh block | fixed |
-| [B405](B405-pruned-below-a-state-on-a-lost-branch.md) | A pruned node deleted blocks that its state on disk still needed | fixed |
-| [B421](B421-sequencer-on-a-pruned-node.md) | After one crash a sequencer could never be opened again on its pruned node | fixed |
-| [B512](B512-sequencer-on-a-rebuilt-node.md) | A sequencer could not be opened on a node that was rebuilt from a checkpoint | fixed |
-| [B514](B514-state-ahead-of-the-journal.md) | After `Finalize` of a height to come, a sequencer could not be opened again | fixed |
-| [B423](B423-rivals-of-a-standby.md) | After a reorg to a lighter final branch, a sequencer signed rivals of a standby's blocks | fixed |
 | [B360](B360-tip-ruled-out-on-another-branch.md) | A tip that was ruled out took the floor of another branch with it | fixed |
 | [B361](B361-final-ancestors-of-a-lost-tip.md) | A reorg that ruled out the tip left a damaged node without a floor | fixed |
 | [B362](B362-retired-tip-left-no-floor.md) | A tip whose key was retired left a damaged node without a floor | fixed |
@@ -175,94 +169,104 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B365](B365-new-rule-and-a-lost-header.md) | A new rule and a lost header left a damaged node without a floor | fixed |
 | [B366](B366-log-cut-amid-a-commit.md) | A node stopped if its open log was cut short amid a commit | fixed |
 | [B367](B367-state-on-a-branch-that-lost.md) | A state on a longer branch that had lost made a damaged node wait for a new block | fixed |
-| [B483](B483-directory-renamed-back.md) | A damaged directory that was renamed back answered without hearing its peers | fixed |
-| [B486](B486-restart-after-a-retired-tip.md) | A restart forgot that a retired key had taken a damaged node's tip | fixed |
-| [B491](B491-unwind-left-no-floor.md) | After a loss, `tessel db unwind` let a node answer below finality | fixed |
-| [B571](B571-damage-found-before-the-start.md) | Damage that a repair or a live node had found was no loss to the next start | fixed |
-| [B572](B572-unwind-removed-the-witness.md) | `tessel db unwind` removed the signs of a loss, and left no floor | fixed |
-| [B573](B573-heavier-head-after-an-unwind.md) | After an unwind a sound node refused at a better head that was lower | fixed |
-| [B574](B574-height-of-an-earlier-unwind.md) | The height of an earlier unwind passed for that of the latest | fixed |
-| [B575](B575-state-below-a-tip-that-was-left.md) | A newer state below a tip that was left does not show that a directory is older | fixed |
-| [B402](B402-kills-after-a-reorg.md) | After a reorg, kills made a sound disk say that it had lost data | fixed |
-| [B442](B442-export-forgot-a-loss.md) | `tessel db export` erased the record of a loss | fixed |
-| [B446](B446-tip-above-a-retired-block.md) | After a rotation was put off, a sound node waited for a tip that it could never regain | fixed |
-| [B422](B422-follower-gives-up.md) | `client.Follower` gave up though a node retained the blocks | fixed |
-| [B511](B511-follower-and-a-dead-node.md) | With one of its nodes down, `client.Follower` could hang for ever after a reorg | fixed |
-| [B424](B424-follower-on-a-slow-link.md) | On a slow link `client.Follower` hung for ever at one large block | fixed |
-| [B513](B513-node-hangs-up-on-a-slow-link.md) | A node hung up on a caller that needed over a minute for one message | fixed |
-| [B425](B425-text-keys-and-frozen-blocks.md) | `tessel get` proved another key's value, and the Ethereum example exited after a reorg | fixed |
-| [B426](B426-empty-values-and-decimal-slots.md) | An empty value deleted its key, and the Ethereum gateway read the wrong slot | fixed |
-| [B441](B441-unwind-forgets-finality.md) | `tessel db unwind` forgot certificates, and ended a halt | fixed |
-| [B443](B443-doctor-misses-what-a-start-finds.md) | `tessel doctor` missed damage that a start had found, and an invalid block after a restart | fixed |
-| [B444](B444-last-height.md) | A checkpoint of height 2^64 - 1 ruined a sound directory | fixed |
-| [B445](B445-unmarked-checkpoint.md) | `tessel db check` called a checkpoint damaged whose header was saved before it was given | fixed |
-| [B447](B447-unwind-amid-a-snapshot.md) | After `tessel db unwind` amid a snapshot, every start panicked | fixed |
-| [B450](B450-unwind-after-a-loss.md) | After a loss, `tessel db unwind` went below finality | fixed |
-| [B451](B451-older-export.md) | `tessel db import` refused an export of the former format | fixed |
+| [B370](B370-fresh-head-ruled-out.md) | A damaged node keeps refusing if finality rules out its fresh head while it hears its peers out | fixed |
+| [B371](B371-damaged-state-below-finality.md) | A damaged state that finality has passed makes a node wait for a fresh block | fixed |
+| [B372](B372-lost-blocks-one-at-a-time.md) | A repair of the state met a run of lost blocks one at a time | fixed |
+| [B380](B380-upkeep-on-a-slow-downlink.md) | On a very slow downlink a node with many peers does not reach the tip | partly open |
 | [B401](B401-halt-forgotten-at-a-restart.md) | A halted node was live again after a restart | fixed |
+| [B402](B402-kills-after-a-reorg.md) | After a reorg, kills made a sound disk say that it had lost data | fixed |
+| [B403](B403-chunks-ahead-of-the-disk.md) | A node with a checkpoint never got the state if its commits were slow | fixed |
+| [B404](B404-false-alarms-after-a-kill.md) | A kill at the end of a skip, or in the first start, was reported as damage | fixed |
+| [B405](B405-pruned-below-a-state-on-a-lost-branch.md) | A pruned node deleted blocks that its state on disk still needed | fixed |
 | [B406](B406-reorg-during-recovery.md) | A reorg that arrived during recovery ended it below the former head | fixed |
 | [B407](B407-kill-as-a-skip-begins.md) | A kill as a skip began took the head and finality back to 0 | fixed |
 | [B410](B410-snapshot-past-an-invalid-header.md) | A snapshot could pass a final header that breaks a rule | fixed |
 | [B411](B411-conflict-below-a-gap.md) | A certificate that contradicted the blocks below a gap was ignored | fixed |
 | [B412](B412-invalid-block-in-a-gap.md) | A block that filled a gap was served though it broke a rule | fixed |
+| [B421](B421-sequencer-on-a-pruned-node.md) | After one crash a sequencer could never be opened again on its pruned node | fixed |
+| [B422](B422-follower-gives-up.md) | `client.Follower` gave up though a node retained the blocks | fixed |
+| [B423](B423-rivals-of-a-standby.md) | After a reorg to a lighter final branch, a sequencer signed rivals of a standby's blocks | fixed |
+| [B424](B424-follower-on-a-slow-link.md) | On a slow link `client.Follower` hung for ever at one large block | fixed |
+| [B425](B425-text-keys-and-frozen-blocks.md) | `tessel get` proved another key's value, and the Ethereum example exited after a reorg | fixed |
+| [B426](B426-empty-values-and-decimal-slots.md) | An empty value deleted its key, and the Ethereum gateway read the wrong slot | fixed |
+| [B441](B441-unwind-forgets-finality.md) | `tessel db unwind` forgot certificates, and ended a halt | fixed |
+| [B442](B442-export-forgot-a-loss.md) | `tessel db export` erased the record of a loss | fixed |
+| [B443](B443-doctor-misses-what-a-start-finds.md) | `tessel doctor` missed damage that a start had found, and an invalid block after a restart | fixed |
+| [B444](B444-last-height.md) | A checkpoint of height 2^64 - 1 ruined a sound directory | fixed |
+| [B445](B445-unmarked-checkpoint.md) | `tessel db check` called a checkpoint damaged whose header was saved before it was given | fixed |
+| [B446](B446-tip-above-a-retired-block.md) | After a rotation was put off, a sound node waited for a tip that it could never regain | fixed |
+| [B447](B447-unwind-amid-a-snapshot.md) | After `tessel db unwind` amid a snapshot, every start panicked | fixed |
 | [B448](B448-late-for-a-rotation.md) | A node that was late for a key rotation was banned by its honest peers | fixed |
-| [B403](B403-chunks-ahead-of-the-disk.md) | A node with a checkpoint never got the state if its commits were slow | fixed |
+| [B450](B450-unwind-after-a-loss.md) | After a loss, `tessel db unwind` went below finality | fixed |
+| [B451](B451-older-export.md) | `tessel db import` refused an export of the former format | fixed |
 | [B461](B461-ping-behind-an-answer.md) | A slow TCP peer was dropped as silent while it was taking an answer | fixed |
-| [B521](B521-slow-tcp-cut-off.md) | Over TCP a slow peer was cut off in mid-answer, and never got a large block | fixed |
-| [B404](B404-false-alarms-after-a-kill.md) | A kill at the end of a skip, or in the first start, was reported as damage | fixed |
+| [B462](B462-unreadable-tail-beside-no-blocks.md) | A node that had lost `blocks/` and had a damaged tail took itself for new, and answered at block 0 | fixed |
 | [B471](B471-no-hard-links.md) | On a file system without hard links a skip stopped the node for good, and no state was salvaged | fixed |
 | [B472](B472-applied-not-saved.md) | An archive replayed everything if a block that had lately become final was damaged too | fixed |
+| [B483](B483-directory-renamed-back.md) | A damaged directory that was renamed back answered without hearing its peers | fixed |
+| [B486](B486-restart-after-a-retired-tip.md) | A restart forgot that a retired key had taken a damaged node's tip | fixed |
+| [B491](B491-unwind-left-no-floor.md) | After a loss, `tessel db unwind` let a node answer below finality | fixed |
 | [B492](B492-halt-outlives-its-verdict.md) | A halt outlived the verdict that `db check --repair` had withdrawn | fixed |
 | [B493](B493-rival-at-the-checkpoint.md) | `db check` called a sound disk damaged if it had a rival of the checkpoint's header | fixed |
 | [B494](B494-doctor-missed-three-losses.md) | `tessel doctor` missed what the scrub had found, a lost `blocks.tail` and a lost `state/` | fixed |
 | [B501](B501-halt-lost-with-the-blocks.md) | A halted node that lost `blocks/` went live on the rival of a final block | fixed |
 | [B502](B502-header-in-a-gap.md) | A block in a gap was served though its header broke a rule | fixed |
+| [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | fixed |
+| [B504](B504-invalid-tip-in-recovery.md) | A reorg ended recovery below the former head if the saved tip was invalid | fixed |
+| [B505](B505-conflict-below-the-first-run.md) | Conflicting certificates below the first run were forgotten | fixed |
+| [B511](B511-follower-and-a-dead-node.md) | With one of its nodes down, `client.Follower` could hang for ever after a reorg | fixed |
+| [B512](B512-sequencer-on-a-rebuilt-node.md) | A sequencer could not be opened on a node that was rebuilt from a checkpoint | fixed |
+| [B513](B513-node-hangs-up-on-a-slow-link.md) | A node hung up on a caller that needed over a minute for one message | fixed |
+| [B514](B514-state-ahead-of-the-journal.md) | After `Finalize` of a height to come, a sequencer could not be opened again | fixed |
+| [B521](B521-slow-tcp-cut-off.md) | Over TCP a slow peer was cut off in mid-answer, and never got a large block | fixed |
+| [B532](B532-one-liar-shields-the-rest.md) | One liar could shield every other peer that failed | fixed |
+| [B541](B541-unheard-journalled-block.md) | `Open` published a block whose `Seal` had failed, and did not tell the caller | fixed |
+| [B542](B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | fixed |
+| [B543](B543-long-list-on-a-slow-uplink.md) | After one refusal, a Follower on a slow uplink hung on its own long list of blocks | fixed |
+| [B551](B551-repair-passes-a-rule.md) | After a kill, `db check --repair` had a node accept a block that breaks its rule | fixed |
+| [B560](B560-repair-ends-a-true-halt.md) | A repair ends a true halt if the node then fetches its state beyond the invalid block | fixed |
+| [B561](B561-long-list-that-fails-otherwise.md) | A Follower on a slow uplink still hangs on its long list, unless its own `Silence` ends the attempt | fixed |
+| [B562](B562-subscribers-each-hold-half.md) | At a block of many small writes, subscribers each hold half of the memory that they need | fixed |
+| [B571](B571-damage-found-before-the-start.md) | Damage that a repair or a live node had found was no loss to the next start | fixed |
+| [B572](B572-unwind-removed-the-witness.md) | `tessel db unwind` removed the signs of a loss, and left no floor | fixed |
+| [B573](B573-heavier-head-after-an-unwind.md) | After an unwind a sound node refused at a better head that was lower | fixed |
+| [B574](B574-height-of-an-earlier-unwind.md) | The height of an earlier unwind passed for that of the latest | fixed |
+| [B575](B575-state-below-a-tip-that-was-left.md) | A newer state below a tip that was left does not show that a directory is older | fixed |
 | [B581](B581-lost-halt-ended-by-a-checkpoint.md) | A halt that had outlived `blocks/` ended with a second restart, an import or another checkpoint | fixed |
 | [B582](B582-halt-pruned-with-its-gap.md) | A halt on an invalid block in a gap ended once that block was no longer kept | fixed |
 | [B583](B583-header-at-the-edge-of-a-gap.md) | A block that added no weight was served if it was the base, or the lowest in a gap | fixed |
+| [B590](B590-own-firewall-forbids-udp.md) | A node whose own firewall forbids outgoing UDP never dials over TCP | fixed |
+| [B591](B591-silent-behind-a-lost-segment.md) | A slow TCP peer is dropped as silent while its data arrives behind a lost segment | fixed |
 | [B600](B600-conflict-pruned-while-it-is-judged-again.md) | A halt on conflicting certificates ends if pruning drops the evidence while it is judged again | fixed |
 | [B601](B601-header-whose-parent-is-damaged.md) | A block that adds no weight is served once its parent's header is damaged | fixed |
 | [B602](B602-lowered-checkpoint-still-vouches.md) | A checkpoint that was lowered still vouches for an invalid block | fixed |
 | [B603](B603-verdict-lost-with-the-blocks.md) | A verdict that a checkpoint has set aside is lost with `blocks/` | fixed |
-| [B660](B660-gap-filled-without-the-rule.md) | Blocks that had filled a gap without the embedder's rule were never judged by it | fixed |
-| [B661](B661-verdict-erased-by-another-rule.md) | A change of rule erased the verdict on a block that could not be judged again | fixed |
-| [B662](B662-tool-applies-a-pardoned-block.md) | After a repair, `db export` applied a block that the embedder's rule had refused | fixed |
-| [B503](B503-invalid-payload-up-to-the-base.md) | A final block with an invalid payload, up to the base, did not halt the node | fixed |
-| [B504](B504-invalid-tip-in-recovery.md) | A reorg ended recovery below the former head if the saved tip was invalid | fixed |
-| [B505](B505-conflict-below-the-first-run.md) | Conflicting certificates below the first run were forgotten | fixed |
-| [B841](B841-hidden-base.md) | A hidden base took the head back to block 0, or left a ruled-out one showing | fixed |
-| [B842](B842-base-not-offered.md) | A node did not offer its base's payload once its checkpoint vouched for it | fixed |
-| [B845](B845-test-that-passed-by-waiting.md) | A snapshot's test no longer showed that the base may not move | fixed |
-| [B843](B843-halt-lost-with-a-kept-certificate.md) | Damage to `blocks.certificates/` ended a halt, and `db check` did not see it | fixed |
-| [B844](B844-answers-before-a-kept-certificate.md) | A node answered for a moment before it compared a kept certificate | fixed |
-| [B846](B846-lower-verdict-lost.md) | A rule that passed the highest invalid block erased the verdicts below it | fixed |
-| [B847](B847-halt-lost-with-its-runs.md) | A higher checkpoint ended a halt on conflicting certificates | fixed |
-| [B848](B848-one-verdict-for-a-step.md) | Of two invalid blocks in one step of a repair, only the higher kept its verdict | fixed |
-| [B849](B849-certificate-dropped-with-its-run.md) | A higher checkpoint dropped a certificate that had no header yet | fixed |
-| [B541](B541-unheard-journalled-block.md) | `Open` published a block whose `Seal` had failed, and did not tell the caller | fixed |
-| [B542](B542-slow-subscribers-close-each-other.md) | Subscribers on slow links closed each other for ever at one large event | fixed |
-| [B532](B532-one-liar-shields-the-rest.md) | One liar could shield every other peer that failed | fixed |
-| [B462](B462-unreadable-tail-beside-no-blocks.md) | A node that had lost `blocks/` and had a damaged tail took itself for new, and answered at block 0 | fixed |
-| [B543](B543-long-list-on-a-slow-uplink.md) | After one refusal, a Follower on a slow uplink hung on its own long list of blocks | fixed |
-| [B551](B551-repair-passes-a-rule.md) | After a kill, `db check --repair` had a node accept a block that breaks its rule | fixed |
-| [B372](B372-lost-blocks-one-at-a-time.md) | A repair of the state met a run of lost blocks one at a time | fixed |
-| [B560](B560-repair-ends-a-true-halt.md) | A repair ends a true halt if the node then fetches its state beyond the invalid block | fixed |
-| [B561](B561-long-list-that-fails-otherwise.md) | A Follower on a slow uplink still hangs on its long list, unless its own `Silence` ends the attempt | fixed |
-| [B562](B562-subscribers-each-hold-half.md) | At a block of many small writes, subscribers each hold half of the memory that they need | fixed |
-| [B590](B590-own-firewall-forbids-udp.md) | A node whose own firewall forbids outgoing UDP never dials over TCP | fixed |
-| [B591](B591-silent-behind-a-lost-segment.md) | A slow TCP peer is dropped as silent while its data arrives behind a lost segment | fixed |
+| [B610](B610-failed-first-starts.md) | After starts that fail on a full disk, a new node takes its sound disk for damaged | fixed |
 | [B621](B621-repair-takes-a-skip-for-a-loss.md) | `db check --repair` on a sound node that had skipped saved a loss | fixed |
 | [B622](B622-gap-of-an-unfinished-skip.md) | The gap of a skip that was taken back passed for a loss | fixed |
 | [B630](B630-event-memory-closes-the-spared.md) | Memory for an event's writes was taken from the subscribers that were being spared | fixed |
+| [B640](B640-reply-that-can-never-fit.md) | With little memory a block of many small writes was never served, and asking for it closed slow subscribers | fixed |
+| [B650](B650-flood-that-did-not-arrive.md) | The test of a flood of vandals failed now and then, as too little of the flood had been read | fixed |
+| [B660](B660-gap-filled-without-the-rule.md) | Blocks that had filled a gap without the embedder's rule were never judged by it | fixed |
+| [B661](B661-verdict-erased-by-another-rule.md) | A change of rule erased the verdict on a block that could not be judged again | fixed |
+| [B662](B662-tool-applies-a-pardoned-block.md) | After a repair, `db export` applied a block that the embedder's rule had refused | fixed |
 | [B670](B670-only-the-stamps-are-left.md) | A node that had lost all but its stamp files answered at block 0 | fixed |
-| [B610](B610-failed-first-starts.md) | After starts that fail on a full disk, a new node takes its sound disk for damaged | fixed |
-| [B640](B640-reply-that-can-never-fit.md) | With little memory a block of many small writes is never served, and asking for it closes slow subscribers | fixed |
+| [B690](B690-checks-that-forbade-the-wait.md) | Two checks forbade the wait that a damaged node must make | fixed |
+| [B691](B691-finality-between-two-reads.md) | A subscription to `changes` ended if finality passed its block between two reads | fixed |
+| [B692](B692-new-mirror-and-its-first-node.md) | A new mirror exited if its first node was down | fixed |
+| [B693](B693-second-client-in-a-long-stall.md) | The JavaScript client stopped following in a long stall of finality | fixed |
+| [B694](B694-nudged-clock.md) | Small forward steps of the clock made a new block seem to be from before the start | fixed |
+| [B701](B701-dead-branch-in-the-tree.md) | Beside a long dead branch, a node asked for headers for ever and dropped them | fixed |
 | [B721](B721-first-peers-word.md) | A signer that was opened again on its journal took its node's first peer's word, and replaced a standby's blocks | fixed |
 | [B722](B722-signing-on-an-isolated-node.md) | A running sequencer signed on an isolated node, and replaced a standby's blocks | fixed |
 | [B723](B723-removed-blocks-beyond-a-bound.md) | Only the last 4,096 removed blocks were served by hash | fixed |
 | [B724](B724-held-block-above-a-gap.md) | A final block that the node held above a gap was rejected when it was submitted again | fixed |
-| [B650](B650-flood-that-did-not-arrive.md) | The test of a flood of vandals failed now and then, as too little of the flood had been read | fixed |
-| [B690](B690-checks-that-forbade-the-wait.md) | Two checks forbade the wait that a damaged node must make | fixed |
+| [B741](B741-check-misses-whole-losses.md) | `db check` passed a directory without its state, or with a damaged tail | fixed |
+| [B742](B742-restored-copy-after-a-rotation.md) | A sound backup said that it had lost data after a rotation was put off | fixed |
+| [B743](B743-import-blames-its-file.md) | `db import` called a valid file invalid when the node was waiting for a state | fixed |
+| [B744](B744-tools-delete-the-remains.md) | After a repair, an export or import deleted all that was left of a damaged state | fixed |
+| [B745](B745-lost-blocks-and-a-tool.md) | With `blocks/` lost, an import deleted a sound state, and a wrong genesis spoilt the directory | fixed |
+| [B746](B746-unopened-file-taken-for-a-loss.md) | A start that merely could not open a file saved a loss | fixed |
 | [B760](B760-moves-fill-a-full-downlink.md) | Each change of parent brought copies of a backlog, which kept a full downlink full | fixed |
 | [B761](B761-backlog-beside-the-stream.md) | A node was held in a relay that left no room for its backlog | fixed |
 | [B762](B762-given-up-for-queueing.md) | The whole network gave up blocks that were only queued at the publisher | fixed |
@@ -273,34 +277,32 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B767](B767-answers-starved-by-chunks.md) | Beside chunks that filled a downlink, the block that held up the head came at 0.1 Mbit/s | fixed |
 | [B768](B768-leaving-in-mid-run.md) | Nodes left the relay in the middle of a run of large blocks, and threw away seconds of chunks | fixed |
 | [B769](B769-lean-for-one-old-block.md) | A node without UDP left a working relay for one slow block of its start, and stayed seconds behind | fixed |
-| [B741](B741-check-misses-whole-losses.md) | `db check` passed a directory without its state, or with a damaged tail | fixed |
-| [B742](B742-restored-copy-after-a-rotation.md) | A sound backup said that it had lost data after a rotation was put off | fixed |
-| [B743](B743-import-blames-its-file.md) | `db import` called a valid file invalid when the node was waiting for a state | fixed |
-| [B744](B744-tools-delete-the-remains.md) | After a repair, an export or import deleted all that was left of a damaged state | fixed |
-| [B745](B745-lost-blocks-and-a-tool.md) | With `blocks/` lost, an import deleted a sound state, and a wrong genesis spoilt the directory | fixed |
 | [B780](B780-lean-over-far-streams.md) | A node without UDP turned lean on a wide link, and then fell behind for good | fixed |
 | [B781](B781-answers-behind-chunks.md) | On a heavy chain, the one block that a node without UDP lacked took half a minute | fixed |
 | [B782](B782-squeezed-uplink.md) | A node falls behind while other traffic takes nearly all of a thin uplink | open |
-| [B746](B746-unopened-file-taken-for-a-loss.md) | A start that merely could not open a file saved a loss | fixed |
-| [B701](B701-dead-branch-in-the-tree.md) | Beside a long dead branch, a node asked for headers for ever and dropped them | fixed |
-| [B691](B691-finality-between-two-reads.md) | A subscription to `changes` ended if finality passed its block between two reads | fixed |
-| [B692](B692-new-mirror-and-its-first-node.md) | A new mirror exited if its first node was down | fixed |
-| [B693](B693-second-client-in-a-long-stall.md) | The JavaScript client stopped following in a long stall of finality | fixed |
-| [B694](B694-nudged-clock.md) | Small forward steps of the clock made a new block seem to be from before the start | fixed |
+| [B820](B820-long-way-back.md) | A start on a long branch that finality had ruled out took quadratic time | fixed |
+| [B821](B821-skipped-is-not-damaged.md) | After a skip, `db check` called a sound disk damaged | fixed |
+| [B822](B822-read-error-exit-code.md) | A read error in the state ended a tool or a start with 1, and not 74 | fixed |
+| [B841](B841-hidden-base.md) | A hidden base took the head back to block 0, or left a ruled-out one showing | fixed |
+| [B842](B842-base-not-offered.md) | A node did not offer its base's payload once its checkpoint vouched for it | fixed |
+| [B843](B843-halt-lost-with-a-kept-certificate.md) | Damage to `blocks.certificates/` ended a halt, and `db check` did not see it | fixed |
+| [B844](B844-answers-before-a-kept-certificate.md) | A node answered for a moment before it compared a kept certificate | fixed |
+| [B845](B845-test-that-passed-by-waiting.md) | A snapshot's test no longer showed that the base may not move | fixed |
+| [B846](B846-lower-verdict-lost.md) | A rule that passed the highest invalid block erased the verdicts below it | fixed |
+| [B847](B847-halt-lost-with-its-runs.md) | A higher checkpoint ended a halt on conflicting certificates | fixed |
+| [B848](B848-one-verdict-for-a-step.md) | Of two invalid blocks in one step of a repair, only the higher kept its verdict | fixed |
+| [B849](B849-certificate-dropped-with-its-run.md) | A higher checkpoint dropped a certificate that had no header yet | fixed |
 | [B851](B851-state-left-on-a-lost-branch.md) | After a reorg, a kill and one loss, a node with its proof refused on a stopped chain | fixed |
 | [B852](B852-second-import-deletes-the-remains.md) | With `blocks/` lost, a second import still deleted what was left of a damaged state | fixed |
 | [B853](B853-tools-and-a-missing-state.md) | A tool hid the loss of the state, and an import still blamed a valid file | fixed |
 | [B854](B854-another-genesis-on-a-damaged-disk.md) | Another genesis still spoilt a damaged directory | fixed |
 | [B855](B855-audit-timed-by-a-stepped-clock.md) | The audit timed a story's waits by a clock that can be stepped | fixed |
 | [B856](B856-invalid-tip-took-the-floor.md) | An invalid block that was the tip for a moment took the former head's place | fixed |
-| [B820](B820-long-way-back.md) | A start on a long branch that finality had ruled out took quadratic time | fixed |
-| [B821](B821-skipped-is-not-damaged.md) | After a skip, `db check` called a sound disk damaged | fixed |
-| [B822](B822-read-error-exit-code.md) | A read error in the state ended a tool or a start with 1, and not 74 | fixed |
 | [B861](B861-not-the-first-node.md) | A node that had known others took itself for the first, and its signer replaced a standby's blocks | fixed |
 | [B862](B862-majority-of-the-pins.md) | A signer that heard one of its two pins replaced a standby's blocks | fixed |
 | [B863](B863-deleted-test.md) | A fix overwrote a file of tests, and so deleted a test of B08 | fixed |
 | [B864](B864-faults-upon-a-waiting-sequencer.md) | The outside check's `sequencer-crash` mostly killed a sequencer that was waiting | fixed |
-| [B865](B865-stranger-stops-a-lone-signer.md) | One stranger that joins a lone node and leaves stops its sequencer | as promised; the error now says what to do |
+| [B865](B865-stranger-stops-a-lone-signer.md) | One stranger that joins a lone node and leaves stops its sequencer | fixed |
 | [B866](B866-signing-beyond-a-cut.md) | A signer that is cut off can sign blocks of which a standby cannot know | fixed |
 | [B867](B867-pong-overtakes-the-header.md) | A pong overtook a header, and a signer signed a rival of a block that all its pins held | fixed |
 | [B868](B868-roll-calls-as-flooding.md) | Two neighbours that both called `tessel_freshStatus` dropped each other for flooding | fixed |
@@ -312,6 +314,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B880](B880-read-errors-that-pass.md) | Read errors that passed made a node forget sound blocks for good | fixed |
 | [B881](B881-start-that-can-read-nothing.md) | A start that could read nothing took the directory for new, and lost it | fixed |
 | [B882](B882-unreadable-logs-of-the-state.md) | A fetched state whose logs alone could not be read for a while needs a peer to come back | fixed |
+| [B883](B883-certificate-behind-two-bad-sectors.md) | Two read errors that passed cost a confirmed certificate | fixed |
 | [B890](B890-second-client-drops-an-honest-node.md) | The JavaScript client dropped a node that announced a header before it had the ancestors | fixed |
 | [B891](B891-doctor-asks-another-node.md) | `tessel doctor` called a dead node healthy if another had its RPC port | fixed |
 | [B892](B892-new-volume-for-the-state.md) | The loss of a state that had its own volume was not reported | fixed |
@@ -328,50 +331,49 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B906](B906-damaged-block-after-a-tool.md) | After `db export`, one damaged block kept an embedder's node from starting | fixed |
 | [B907](B907-headers-in-a-small-budget.md) | Beside a very long dead branch, a node with a small `--memory` went over its bound | fixed |
 | [B908](B908-late-block-after-a-loss.md) | A new block that comes late does not end the wait after a loss | fixed |
-| [B930](B930-crowds-beyond-the-bound.md) | Peers and callers together took a node over its bound on memory | fixed |
-| [B931](B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | partly open |
-| [B883](B883-certificate-behind-two-bad-sectors.md) | Two read errors that passed cost a confirmed certificate | fixed |
 | [B920](B920-swarm-timed-a-rebuild.md) | The swarm wanted answers from a node that was building its state again | fixed |
 | [B921](B921-second-refusal-after-a-rebuild.md) | A node that had rebuilt its state answered, and refused again for one commit | fixed |
 | [B922](B922-first-life-without-a-commit.md) | A node whose first life saved nothing had no proof of its former head | fixed |
 | [B923](B923-ruled-out-tip-as-a-bound.md) | A restart made a node forget that its former head was no better than a tip that was ruled out | fixed |
-| [B935](B935-blocks-above-a-hole.md) | In a very long stall of finality, blocks above a hole kept a node off a heavier branch that it had whole | fixed |
 | [B924](B924-young-node-without-its-blocks.md) | A young node that lost all but its state took itself for a new one | fixed |
-| [B975](B975-pins-with-an-unknown-rotation.md) | Pins with a key rotation that the signer's node lacked let two signers confirm rivals | fixed |
+| [B930](B930-crowds-beyond-the-bound.md) | Peers and callers together took a node over its bound on memory | fixed |
+| [B931](B931-headers-beside-a-crowd.md) | A full tree of headers does not fit beside a crowd of peers and callers | partly open |
 | [B932](B932-proofs-on-many-cores.md) | On many cores, unread proofs took a node past its bound on memory | fixed |
-| [B965](B965-a-compressor-for-each-core.md) | The sequencer kept a compressor for each core | fixed |
+| [B935](B935-blocks-above-a-hole.md) | In a very long stall of finality, blocks above a hole kept a node off a heavier branch that it had whole | fixed |
 | [B940](B940-saved-head-dated-ahead.md) | A start takes its own saved head for a new block, if that is dated ahead | fixed |
+| [B941](B941-skip-gives-up-the-slice.md) | A pruned node that skips ahead gives up its slice of history | fixed |
 | [B942](B942-fragments-rest-the-only-peer.md) | Fragments that nobody can link delay what a node fetches from its only honest peer | fixed |
 | [B945](B945-final-height-on-a-branch-that-lost.md) | A signer that has been overtaken, and is told the final height, cannot be opened again | fixed |
-| [B941](B941-skip-gives-up-the-slice.md) | A pruned node that skips ahead gives up its slice of history | fixed |
-| [B960](B960-wrong-chain-served-after-a-skip.md) | After a skip, blocks that only a wrong checkpoint had made final were served by height | fixed |
-| [B961](B961-certificate-after-a-replaced-checkpoint.md) | A certificate that comes after its checkpoint was replaced does not back the blocks | fixed |
-| [B962](B962-unfinished-skip-without-a-state.md) | A node without its state keeps the wrong checkpoint of an unfinished skip, and later halts on it | fixed |
-| [B986](B986-checkpoint-at-a-certified-block.md) | A checkpoint at a block that was certified long before leaves the blocks below it unbacked | fixed |
-| [B963](B963-checkpoint-left-out-after-an-unfinished-skip.md) | A pruned node without its state keeps the checkpoint of an unfinished skip when the flag is left out | fixed |
 | [B946](B946-reorg-untold-after-a-skip.md) | After a skip, a `heads` subscriber is not told that its last blocks have gone | fixed |
-| [B955](B955-damaged-tail-of-a-young-node.md) | A young node overlooks the loss of its log if `blocks.tail` is damaged too | fixed |
-| [B956](B956-plain-check-of-a-young-node.md) | A plain `db check` overlooks the lost store of a young node | fixed |
-| [B957](B957-damage-behind-a-lost-header.md) | On a pruned node, one repair leaves damage that lay behind a damaged header | fixed |
 | [B947](B947-confirmed-by-its-height.md) | In a very long stall of finality, a submitted block could be confirmed before it was saved, or refused though it was | fixed |
 | [B948](B948-handed-over-by-a-failed-open.md) | A block that a failed `Open` had handed over was never passed to `Replayed` | fixed |
 | [B949](B949-late-answer-for-a-finalized-height.md) | A query that waited for a finalized height was not woken by the certificate | fixed |
-| [B985](B985-filter-too-large-to-send.md) | A `Follower` whose filter was too large to send tried again for ever | fixed |
 | [B950](B950-checkpoint-header-yet-to-come.md) | `tessel db check` calls a new node damaged while its checkpoint's header has yet to come | fixed |
 | [B951](B951-import-on-a-node-that-is-behind.md) | `tessel db import` succeeds and fills no gap, if the node has a certificate above its head | fixed |
 | [B952](B952-copy-after-a-mistyped-checkpoint.md) | After a halt on a mistyped checkpoint, a sound copy says that it has lost data | fixed |
-| [B953](B953-reorg-untold-after-a-wrong-checkpoint.md) | After a skip from a wrong checkpoint, a `heads` subscriber is not told that its last blocks have gone | fixed |
+| [B953](B953-reorg-untold-after-a-wrong-checkpoint.md) | After a skip from a head that was a wrong checkpoint, a `heads` subscriber is not told that its last blocks have gone | fixed |
+| [B955](B955-damaged-tail-of-a-young-node.md) | A young node overlooks the loss of its log if `blocks.tail` is damaged too | fixed |
+| [B956](B956-plain-check-of-a-young-node.md) | A plain `db check` overlooks the lost store of a young node | fixed |
+| [B957](B957-damage-behind-a-lost-header.md) | On a pruned node, one repair leaves damage that lay behind a damaged header | fixed |
+| [B960](B960-wrong-chain-served-after-a-skip.md) | After a skip, blocks that only a wrong checkpoint had made final were served by height | fixed |
+| [B961](B961-certificate-after-a-replaced-checkpoint.md) | A certificate that comes after its checkpoint was replaced does not back the blocks | fixed |
+| [B962](B962-unfinished-skip-without-a-state.md) | A node without its state keeps the wrong checkpoint of an unfinished skip, and later halts on it | fixed |
+| [B963](B963-checkpoint-left-out-after-an-unfinished-skip.md) | A pruned node without its state keeps the checkpoint of an unfinished skip when the flag is left out | fixed |
+| [B965](B965-a-compressor-for-each-core.md) | The sequencer kept a compressor for each core | fixed |
 | [B966](B966-evicted-uploads.md) | Evicted uploads stayed in memory until their next turn | fixed |
 | [B967](B967-small-containers.md) | The budgets did not fit in a small container | fixed |
 | [B968](B968-new-checkpoint-dated-ahead.md) | A new checkpoint that is dated ahead passes for a new block | fixed |
 | [B969](B969-ancestors-dated-ahead.md) | Ancestors of a saved block pass for new, if they are dated ahead | fixed |
-| [B980](B980-unseen-block-dated-ahead.md) | An old block from a peer passes for new, however far ahead it is dated | fixed |
+| [B970](B970-slow-refusals-of-a-clump.md) | Peers that refuse slowly keep a node from a clump of blocks for over a minute | fixed |
+| [B975](B975-pins-with-an-unknown-rotation.md) | Pins with a key rotation that the signer's node lacked let two signers confirm rivals | fixed |
 | [B976](B976-uploads-outrun-a-starved-collector.md) | Uploads outrun the collector of a node with more threads than cores | fixed |
 | [B977](B977-waiting-uploads-evict-each-other.md) | Honest uploads that wait for the collector evict each other | fixed |
+| [B980](B980-unseen-block-dated-ahead.md) | An old block from a peer passes for new, however far ahead it is dated | fixed |
 | [B981](B981-unlinked-header-and-skew.md) | An unlinked header and a small skew keep a restarted node syncing | fixed |
 | [B982](B982-gap-after-a-clock-was-put-back.md) | A block in a gap passes for new, if the sequencer's clock was put back after it | fixed |
+| [B985](B985-filter-too-large-to-send.md) | A `Follower` whose filter was too large to send tried again for ever | fixed |
+| [B986](B986-checkpoint-at-a-certified-block.md) | A checkpoint at a block that was certified long before leaves the blocks below it unbacked | fixed |
 | [B995](B995-epilogue-and-slow-disks.md) | The swarm failed a waiting node for a lag that it allows a live one | fixed |
-| [B970](B970-slow-refusals-of-a-clump.md) | Peers that refuse slowly keep a node from a clump of blocks for over a minute | fixed |
 | [B996](B996-roots-that-pass-nothing-on.md) | A thin publisher keeps roots that pass nothing on | fixed |
 | [B997](B997-liars-within-a-site.md) | Liars within a site keep its honest nodes seconds behind | partly open |
 | [B998](B998-feigned-crowding.md) | Liars that feign a queue slow the search for an honest peer | fixed |
@@ -668,33 +670,35 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B1950](B1950-restore-waits-for-an-unwound-branch.md) | A released or restored group waited for a branch that it had unwound | fixed |
 | [B1951](B1951-status-names-one-of-two-branches.md) | A restored group's status named only one of two lost branches | fixed |
 | [B1952](B1952-mixed-nodes-wait-beside-sentries.md) | Amid an upgrade of its nodes, a restarted group stopped though it heard two sentries | fixed |
-| [B1980](B1980-replaced-head-waits-for-finality.md) | A node without a checkpoint that loses its blocks and its state's history waits for finality, if a reorg has replaced its head | partly open |
-| [B1981](B1981-older-state-waits-for-pruned-blocks.md) | A pruned node without a checkpoint that is given an older, damaged state waits for blocks that its peers may have pruned | open |
-| [B1970](B1970-cancelled-for-good.md) | A transaction stayed cancelled though a later branch had executed it | fixed |
-| [B1971](B1971-queued-cancellation-skips-a-hung-client.md) | An accepted cancellation never reached a paused geth | fixed |
-| [B1972](B1972-slow-refill.md) | After a deep reorg, payments took 12 s to return to geth's pool | fixed |
 | [B1960](B1960-slow-engine-is-cut-for-ever.md) | A slow engine was cut short at every try, and the group had no standby | fixed |
 | [B1961](B1961-restart-inside-a-cut.md) | A signer's node that restarted inside a cut approved a certificate for a dead branch | fixed |
 | [B1962](B1962-published-certificate-is-destroyed.md) | A watcher destroyed a certificate that the network had | fixed |
 | [B1963](B1963-sparse-blocks-cover-no-nonce.md) | With blocks over 9 s apart, a leader whose node lagged in finality covered no nonce | fixed |
-| [B2060](B2060-judge-forbids-a-lapse.md) | The storm's judge forbade a refusal to lapse on a partly held branch | fixed |
+| [B1970](B1970-cancelled-for-good.md) | A transaction stayed cancelled though a later branch had executed it | fixed |
+| [B1971](B1971-queued-cancellation-skips-a-hung-client.md) | An accepted cancellation never reached a paused geth | fixed |
+| [B1972](B1972-slow-refill.md) | After a deep reorg, payments took 12 s to return to geth's pool | fixed |
+| [B1980](B1980-replaced-head-waits-for-finality.md) | A node without a checkpoint that loses its blocks and its state's history waits for finality, if a reorg has replaced its head | partly open |
+| [B1981](B1981-older-state-waits-for-pruned-blocks.md) | A pruned node without a checkpoint that is given an older, damaged state waits for blocks that its peers may have pruned | open |
+| [B2000](B2000-ports-picked-and-lost.md) | A port that was picked and let go was taken by another process | fixed |
+| [B2001](B2001-strangers-test-on-a-starved-machine.md) | A test of a crowded port failed on a starved machine | fixed |
+| [B2020](B2020-skip-ends-a-hold.md) | A node that skips ahead refuses the block that it was holding for a copy of its state | open |
+| [B2021](B2021-wait-before-a-skip.md) | A node whose next block every peer has pruned waits for 30 s or more before it fetches a state | open |
 | [B2040](B2040-scenarios-assume-a-directory.md) | Two scenarios of the outside check died if a node was slow to make its directory | fixed |
 | [B2041](B2041-group-check-waits-for-the-wrong-block.md) | The outside check of a group could wait for the wrong block, or miss its own doctored record | fixed |
 | [B2042](B2042-outside-check-races-with-itself.md) | A stall of one of its own threads made the outside check blame a sound node | fixed |
+| [B2060](B2060-judge-forbids-a-lapse.md) | The storm's judge forbade a refusal to lapse on a partly held branch | fixed |
+| [B2061](B2061-remembered-branch-outlasts-its-certificate.md) | A restored group went on waiting for a silent node's branch that no longer mattered | fixed |
+| [B2062](B2062-test-of-turns-on-a-busy-machine.md) | A test of turns at memory failed for a turn at the processor | fixed |
 | [B2080](B2080-doctored-lapse-still-refuses.md) | A doctored record of `lapsed.py` could be a lawful one | fixed |
-| [B2020](B2020-skip-ends-a-hold.md) | A node that skips ahead refuses the block that it was holding for a copy of its state | open |
-| [B2021](B2021-wait-before-a-skip.md) | A node whose next block every peer has pruned waits for 30 s or more before it fetches a state | open |
 | [B2081](B2081-judge-forbids-an-imported-base.md) | The storm's judge forbade base 0 on a disk that an import began | fixed |
 | [B2082](B2082-judge-misses-a-short-refusal.md) | The storm's judge took two live statuses for a live node between them | fixed |
 | [B2083](B2083-selftest-doctors-an-excused-place.md) | The judge's self-test could doctor an event that a rule rightly excuses | fixed |
-| [B2000](B2000-ports-picked-and-lost.md) | A port that was picked and let go was taken by another process | fixed |
-| [B2001](B2001-strangers-test-on-a-starved-machine.md) | A test of a crowded port failed on a starved machine | fixed |
 | [B2084](B2084-judge-forbids-a-failing-disk-to-show.md) | The storm's judge blamed a node that saw its disk lose power | fixed |
-| [B2061](B2061-remembered-branch-outlasts-its-certificate.md) | A restored group went on waiting for a silent node's branch that no longer mattered | fixed |
-| [B2120](B2120-a-nonce-query-undoes-a-cancellation.md) | A query for a pending nonce between two quick reorgs had a cancelled payment made | fixed |
-| [B2140](B2140-first-old-blocks-pass-for-new.md) | For 10 s, a signer's node that had restarted inside a cut still approved a dead branch | fixed, but for a slow clock (B1543) |
 | [B2100](B2100-engine-ahead-stops-a-restored-group.md) | A certificate for a lighter branch stopped a group whose engines had followed the heavier | partly open |
+| [B2120](B2120-a-nonce-query-undoes-a-cancellation.md) | A query for a pending nonce between two quick reorgs had a cancelled payment made | fixed |
 | [B2121](B2121-cancellation-between-two-rounds.md) | A cancellation whose block comes and goes between two rounds is missed | open |
 | [B2122](B2122-overruled-version-is-not-barred.md) | A version of a payment that a later branch had overruled came back from geth's pool | fixed |
-| [B2062](B2062-test-of-turns-on-a-busy-machine.md) | A test of turns at memory failed for a turn at the processor | fixed |
 | [B2123](B2123-barred-version-is-counted.md) | A cancelled payment in geth's pool was counted, behind a cancellation that nobody accepted | fixed |
+| [B2140](B2140-first-old-blocks-pass-for-new.md) | For 10 s, a signer's node that had restarted inside a cut still approved a dead branch | fixed |
+
+<!-- end of generated text -->
