@@ -83,7 +83,7 @@ class Judge:
         self.genesis = self.final = model.Signer().genesis
         self.genesis.hash = unhex(events[0].get("genesis")) or self.genesis.hash
         self.challenges = []  # of each block that carries one: when it was signed, the block, and the height that it names as final
-        self.signatures, self.made = {}, {}
+        self.signatures, self.made, self.certificates = {}, {}, []
         self.unlinked = set()  # blocks that the signer's node refused, and their descendants, of which it cannot tell that they are ruled out
         self.blocks, self.children, self.diffs = {hexed(self.genesis.hash): self.genesis}, collections.Counter(), {self.genesis: {}}
         self.lives, self.disks, self.copies = collections.defaultdict(list), collections.defaultdict(Disk), {}
@@ -139,6 +139,7 @@ class Judge:
 
     def on_certificate(self, e):
         self.final = self.block(e["hash"])
+        self.certificates.append(self.final)
 
     def on_move(self, e):
         self.counts["signer: " + e["move"]] += 1
@@ -404,8 +405,14 @@ class Judge:
         return after if same and self.life(e) else None
 
     def may_have_linked(self, e):
-        """Between two statuses that agree, a certificate above the head may have come, and then its header. The node refuses from the one to the other (P23)."""
-        return self.final.height > e["after"]["head"]["height"] and any(e["before"][k] != e["after"][k] for k in ("best", "certified"))
+        """Between two live statuses that agree, the node may have got a certificate above its head, and then the header that links the two.
+        It refuses from the one to the other (P23). So the first status shows neither, and the second shows one: a certificate shows only once it is saved."""
+        before, after = e["before"], e["after"]
+        head, best_before, best_after = self.block(after["head"]), self.block(before["best"]), self.block(after["best"])
+        was_linked = lambda b: descends(best_before, b) and before["saved"]["headers"] >= b.height
+        has_come = lambda b: after["certified"]["height"] >= b.height or best_after is not best_before and descends(best_after, b)
+        return after["state"] == "live" and any(
+            b.height > max(head.height, before["certified"]["height"]) and descends(b, head) and not was_linked(b) and has_come(b) for b in self.certificates)
 
     def saw_disk_fail(self, e):
         return self.life(e).powerless and e["error"]["code"] == NOT_LIVE and "the disk has stopped answering" in e["error"].get("message", "")

@@ -158,12 +158,29 @@ def on_fetched_state(e):
     return e | {side: e[side] | {"base": ref(lambda b: b is tip.ancestor(9))} for side in ("before", "after")}
 
 
-def linking(e, code, certificate=True, header=True):
-    """The call, or with 503 a probe, is refused at the tip's parent. The tip may be final by then, and its header may come meanwhile."""
-    both(e, head=(head := parent_of(e["after"]["head"])), stale=False)
-    e["before"] |= {"best": head} if header else {}
+def linking(e, code, certificate=True, first=None, second=None):
+    """The call, or with 503 a probe, is refused at the tip's parent. The tip is final by then, and its header comes meanwhile.
+    first and second make the two statuses show something else, as functions of the head and the tip."""
+    head, top = parent_of(e["after"]["head"]), e["after"]["head"]
+    both(e, head=head, best=top, stale=False, saved=dict.fromkeys(e["after"]["saved"], head["height"]))
+    e["before"] |= {"best": head}
+    for status, shows in (e["before"], first), (e["after"], second):
+        status |= shows(head, top) if shows else {}
     e.update(e="ready", live=200, ready=code) if code == 503 else e["params"].update(block="latest") or refused(e, code)
     return [before(e, "certificate", hash=end["tip"])] * certificate
+
+
+def with_header(head, top):
+    return {"best": top, "saved": {"headers": top["height"], "bodies": head["height"], "diffs": head["height"]}}
+
+
+NOT_LINKING = [
+    {"certificate": False},
+    {"second": lambda head, top: {"best": head}},  # nothing has come
+    {"first": lambda head, top: {"certified": top}},  # it had the certificate, and was live
+    {"first": with_header, "second": lambda head, top: with_header(head, top) | {"certified": top}},  # it had the header
+    {"second": lambda head, top: {"best": head, "certified": head}},  # only a certificate for the head has come
+]
 
 
 def unreadable(e, cut, message="not live: the disk has stopped answering reads"):
@@ -307,8 +324,8 @@ DOCTORINGS = [
     ("P7 base below the checkpoint", lambda e: steady(e) and last(e), lambda e: imported(e, on_fetched_state(e))),
     ("P7 base below the checkpoint", lambda e: steady(e) and last(e), lambda e: both(e, base=low()) or imported(e)),
     ("P26 live node refused", lambda e: answer(e) and last(e), lambda e: linking(e, -32002)),
-    *[(rule, lambda e: answer(e) and last(e), lambda e, code=code, lacks=lacks: linking(e, code, **{lacks: False}))
-      for rule, code in [("P26 live node refused", -32001), ("P27 readyz", 503)] for lacks in ("certificate", "header")],
+    *[(rule, lambda e: answer(e) and last(e), lambda e, code=code, how=how: linking(e, code, **how))
+      for rule, code in [("P26 live node refused", -32001), ("P27 readyz", 503)] for how in NOT_LINKING],
     ("P26 live node refused", lambda e: answer(e) and last(e), lambda e: unreadable(e, "inbound")),
     ("P26 live node refused", lambda e: answer(e) and last(e), lambda e: unreadable(e, "power", "not live")),
     ("P33 resumption refused", at_source_in_the_end, lambda e: refused_resumption(e, -32001) or unreadable(e, "inbound")),
@@ -343,6 +360,7 @@ LAWFUL = [
     ("P7 base below the checkpoint", lambda e: steady(e) and last(e), imported),
     ("P26 live node refused", lambda e: answer(e) and last(e), lambda e: linking(e, -32001)),
     ("P27 readyz", lambda e: answer(e) and last(e), lambda e: linking(e, 503)),
+    ("P27 readyz", lambda e: answer(e) and last(e), lambda e: linking(e, 503, second=lambda head, top: {"best": head, "certified": top})),
     ("P26 live node refused", lambda e: answer(e) and last(e), lambda e: unreadable(e, "power")),
     ("P33 resumption refused", at_source_in_the_end, lambda e: refused_resumption(e, -32001) or unreadable(e, "power")),
     ("P16 sound disk called damaged", lambda e: steady(e) and last(e), lambda e: e.update(e="log", line="damaged") or before(e, "cut", how="power")),
