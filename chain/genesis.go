@@ -1,17 +1,13 @@
 package chain
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
-
-	"github.com/tessel-network/tessel/internal/util/textfile"
 )
 
 // Genesis defines a chain. It must not be changed once in use.
@@ -23,6 +19,9 @@ type Genesis struct {
 	// FinalHeight, unless zero, is a height that finality had reached when the file was published. It tells a node
 	// that has yet to see a certificate which rotations have taken effect. It is no part of the network's identity.
 	FinalHeight uint64 `json:"finalHeight,omitzero"`
+	// MaxFinalAge, unless zero, makes a node's answers stale while the highest final block that it knows is older. That bounds the
+	// time for which the thief of a retired key can mislead a node that hears nobody else. It is no part of the identity either.
+	MaxFinalAge Duration `json:"maxFinalAge,omitzero"`
 
 	network atomic.Pointer[Network] // remembered by Network
 }
@@ -58,42 +57,6 @@ type Sequencer struct {
 	PublicKey  Bytes  `json:"publicKey"`
 }
 
-// ParseGenesis reads and validates a genesis file, which may have a byte-order mark or be in UTF-16.
-func ParseGenesis(saved []byte) (*Genesis, error) {
-	data, err := textfile.Decode(saved)
-	if err != nil {
-		return nil, fmt.Errorf("malformed genesis: %w", err)
-	} else if len(bytes.TrimSpace(data)) == 0 {
-		return nil, errors.New("malformed genesis: the file is empty")
-	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	g := new(Genesis)
-	if err := decoder.Decode(g); err != nil {
-		return nil, fmt.Errorf("malformed genesis: %w", withLine(err, data))
-	}
-	if decoder.More() {
-		return nil, errors.New("malformed genesis: text follows the JSON object")
-	}
-	if err := g.Validate(); err != nil {
-		return nil, fmt.Errorf("malformed genesis: %w", err)
-	}
-	return g, nil
-}
-
-// withLine adds the line to an error of package json that names its place.
-func withLine(err error, text []byte) error {
-	var offset int64
-	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-		offset = syntax.Offset
-	} else if mistyped, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		offset = mistyped.Offset
-	} else {
-		return err
-	}
-	return fmt.Errorf("line %d: %w", 1+bytes.Count(text[:min(int(offset), len(text))], []byte("\n")), err)
-}
-
 // Validate checks that every height has exactly one well-formed key.
 func (g *Genesis) Validate() error {
 	switch {
@@ -105,6 +68,8 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("block0.height must be at most %d", uint64(maxFirstHeight))
 	case g.FinalHeight > MaxFinalHeight:
 		return fmt.Errorf("finalHeight must be at most %d", MaxFinalHeight)
+	case g.MaxFinalAge < 0:
+		return errors.New("maxFinalAge cannot be negative")
 	case g.Block0.Height == 0 && g.Block0.StateRoot != Hash{}:
 		return errors.New("a first block with a state must have a height of 1 or more, since height 0 stands for the empty state")
 	case len(g.Sequencers) == 0 || g.Sequencers[0].FromHeight > g.Block0.Height+1:

@@ -43,6 +43,8 @@ func (c *Config) Check() error {
 		return errors.New("the head age, the memory budget, the cores and the upload cap cannot be negative")
 	case uint64(c.MemoryBytes) > mostMemoryBytes():
 		return settingError{"memory", errors.New("the memory budget is many times what this machine has: check its unit")}
+	case c.NoStateHistory && c.StateHistory > 0:
+		return errors.New("StateHistory and NoStateHistory cannot both be set")
 	case c.ScanTime < 0:
 		return settingError{"scan-time", errors.New("the time for a scan cannot be negative")}
 	case c.containerBytes > 0 && c.containerBytes < leastFittedBytes+marginBytes:

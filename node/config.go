@@ -118,12 +118,16 @@ type Config struct {
 	// It spares the peers, and starts the first node of a moved chain. It is empty because only the operator knows of
 	// a file. Set it if you have a recent one. See journal/moving-a-chain.md.
 	Snapshot string
-	// History is how many recent blocks to keep, or AllHistory.
+	// History is how many recent blocks to keep, or AllHistory. DataDir remembers it, and zero keeps what that
+	// last did: DefaultHistory, if it is new.
 	History uint64
-	// StateHistory is how many blocks below the finalized one the state can be read and proved at. It is
-	// off because each takes disk: see docs/storage.md. Turn it on for callers that read the past.
-	// See journal/swept-state.md.
+	// StateHistory is how many blocks below the finalized one the state can be read and proved at. DataDir remembers
+	// it too, and zero changes nothing. It is off in a new one because each takes disk: see docs/storage.md. Turn it
+	// on for callers that read the past. See journal/swept-state.md.
 	StateHistory uint64
+	// NoStateHistory deletes the history that an earlier StateHistory has kept, which frees its disk.
+	// It is off because that cannot be undone. See journal/bugs/B3060-absent-flag-deletes-an-archive.md.
+	NoStateHistory bool
 	// ScanTime is the longest that a scan of the state, or a copy of it for a signer or a file, outlasts finality.
 	// Any caller can have the node keep the state's history for that long, and its blocks for twice that.
 	// With zero it can until 1 GiB of disk is left.
@@ -205,7 +209,6 @@ func (c *Config) setDefaults() error {
 		return err
 	}
 	orDefault(&c.Listen, DefaultListen)
-	orDefault(&c.History, DefaultHistory)
 	orDefault(&c.MaxHeadAge, DefaultMaxHeadAge)
 	orDefault(&c.MemoryBytes, DefaultMemoryBytes)
 	orDefault(&c.Cores, runtime.GOMAXPROCS(0)) // now, before a catch-up adds threads

@@ -53,7 +53,8 @@ type Node struct {
 	hearing   hearing     // touched only within network.Call
 	names     nameFollowers
 	ports     ports
-	firstSeed *seed    // nil unless openFirstSeed has opened one
+	firstSeed *seed // nil unless openFirstSeed has opened one
+	archive   bool
 	listened  []string // the node's multiaddrs, except one from port mapping
 
 	submitted    submitted
@@ -226,6 +227,8 @@ func (n *Node) openDisk(policies *core.Config, locked func() error) error {
 	n.closers = append(n.closers, func() error { return n.closeState(tree) }, n.closeStages)
 	policies.Store = patientStore{timedStore{store, n.timeline}, n.ctx.Done(), &n.live}
 	policies.State = tree
+	cfg.retain(&policies.Stages, holdings{store.Progress(), store.Top(), tree.Head().Height, tree.Oldest()})
+	n.archive = policies.Stages.History == 0
 	if cfg.ownsRuntime && os.Getenv("GOGC") == "" {
 		go n.keepHeapRoom(tree)
 	}

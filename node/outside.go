@@ -136,7 +136,7 @@ func (n *Node) startMonitor() (err error) {
 		Genesis:     n.cfg.Genesis.Block().Header,
 		Port:        self.At.Port(),
 		Contacts:    len(n.cfg.Bootstrap) + len(n.cfg.Pinned),
-		Archive:     n.cfg.History == AllHistory,
+		Archive:     n.archive,
 		Hidden:      n.cfg.Hidden,
 		MaxHeadAge:  n.cfg.MaxHeadAge,
 		DataBytes:   func() uint64 { return sizeOf(seams.Of(&n.cfg).FS, n.cfg.DataDir) },

@@ -52,13 +52,10 @@ func (c *Config) policies() (core.Config, error) {
 		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet, MaxPeers: c.MaxPeers},
 		Stages: stages.Config{Genesis: c.Genesis, MaxHeadAge: c.MaxHeadAge, AllowStaleStart: c.AllowStaleStart,
 			Rule: c.Rule, RuleName: c.RuleName, MemoryBytes: c.payloadBytes(), HeaderBytes: c.headerBytes(), Readers: 2 * c.Cores, ReaderTimeout: readerTimeout,
-			ScrubBytesPerSecond: stages.ScrubBytesPerSecond, ForkTime: stages.ForkTime, StateHistory: c.StateHistory, ScanTime: c.ScanTime},
+			ScrubBytesPerSecond: stages.ScrubBytesPerSecond, ForkTime: stages.ForkTime, ScanTime: c.ScanTime},
 		UploadBytesPerSecond: c.UploadBytesPerSecond,
 		Cores:                c.servingCores(),
 		Log:                  c.Log,
-	}
-	if c.History != AllHistory {
-		p.Stages.History = c.History
 	}
 	if c.Checkpoint != nil {
 		p.Stages.Checkpoint = *c.Checkpoint

@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
@@ -62,8 +63,10 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 var indentation = regexp.MustCompile(`(?m)^[ \t]+`)
 
 func parseKey(text []byte) (ed25519.PrivateKey, error) {
-	block, _ := pem.Decode(indentation.ReplaceAll(text, nil))
+	block, rest := pem.Decode(indentation.ReplaceAll(text, nil))
 	switch {
+	case block != nil && bytes.Contains(rest, []byte("PRIVATE KEY-----")):
+		return nil, errors.New("it has more than one key; keep each in a file of its own")
 	case block == nil:
 		return nil, errors.New("it has no whole PEM block, which begins with -----BEGIN PRIVATE KEY-----")
 	case block.Type == "ENCRYPTED PRIVATE KEY":

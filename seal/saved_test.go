@@ -62,3 +62,20 @@ func TestARefusalOfASignersFileNamesTheCause(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileOfTwoKeysIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "key")
+	if _, err := seal.GenerateKey(path); err != nil {
+		t.Fatal(err)
+	}
+	one, err := os.ReadFile(path)
+	if err == nil {
+		err = os.WriteFile(path, append(one, one...), 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := seal.ReadKey(path); !strings.Contains(fmt.Sprint(err), "more than one key") {
+		t.Error("it gives", err)
+	}
+}

@@ -49,6 +49,8 @@ type genesisCommand struct {
 	Finality  string   `required:"" placeholder:"KEY" help:"The key that signs finality."`
 	Height    uint64   `placeholder:"N" help:"For a chain that moves here: the height of its last block, which becomes the first one here."`
 	State     string   `placeholder:"FILE" help:"Its state after that block, from 'tessel snapshot build' or 'save'."`
+
+	MaxFinalAge time.Duration `default:"24h" placeholder:"DURATION" help:"A node's answers are stale while the highest final block that it knows is older than this (default 24h). 0 sets no limit."`
 }
 
 func (*genesisCommand) Help() string {
@@ -57,6 +59,7 @@ func (*genesisCommand) Help() string {
 
 func (c *genesisCommand) Run(ctx context.Context, out io.Writer) (err error) {
 	genesis := chain.Genesis{ChainID: c.ChainID, Block0: chain.Block0{TimeMs: uint64(time.Now().UnixMilli()), Height: c.Height}}
+	genesis.MaxFinalAge = chain.Duration(c.MaxFinalAge)
 	if (c.Height == 0) != (c.State == "") {
 		return settingsError{errors.New("--state and --height go together, and the height must be 1 or more, since 0 stands for the empty state")}
 	}

@@ -57,8 +57,8 @@ type settings struct {
 	Checkpoint checkpoint `group:"Chain" placeholder:"HEIGHT:HASH" help:"A block known to be final. A new node fetches the state there instead of replaying from genesis."`
 	// Off by default: see node.Config.Snapshot and journal/moving-a-chain.md.
 	Snapshot     string        `group:"Chain" placeholder:"FILE|URL" help:"A state file to load if the node has no state. It is checked against the genesis or the checkpoint."`
-	History      history       `group:"Chain" default:"${history}" placeholder:"all|BLOCKS" help:"How many recent blocks to keep; all makes an archive (default ${default}, a day)."`
-	StateHistory uint64        `group:"Chain" placeholder:"BLOCKS" help:"Also answer reads and proofs at so many blocks below the finalized one. A full block takes about 1.8 MB of disk."`
+	History      history       `group:"Chain" placeholder:"all|BLOCKS" help:"How many recent blocks to keep; all makes an archive. The directory remembers it, and a new one keeps ${history}."`
+	StateHistory stateHistory  `group:"Chain" placeholder:"BLOCKS" help:"Also answer reads and proofs at so many blocks below the finalized one. The directory remembers it. A full block takes about 1.8 MB of disk."`
 	MaxHeadAge   time.Duration `group:"Chain" default:"${max_head_age}" help:"The age at which the head counts as stale."`
 	// Off by default: see node.Config.AllowStaleStart and journal/liveness.md.
 	AllowStaleStart bool     `group:"Chain" help:"Answer queries without waiting for a fresh block, for a chain that has stopped."`
@@ -133,7 +133,8 @@ func (s *settings) nodeConfig() (node.Config, error) {
 		Checkpoint:           s.Checkpoint.block,
 		Snapshot:             s.Snapshot,
 		History:              uint64(s.History),
-		StateHistory:         s.StateHistory,
+		StateHistory:         s.StateHistory.blocks,
+		NoStateHistory:       s.StateHistory == stateHistory{given: true},
 		ScanTime:             s.ScanTime,
 		MaxHeadAge:           s.MaxHeadAge,
 		AllowStaleStart:      s.AllowStaleStart,
@@ -226,6 +227,7 @@ func (c checkpoint) String() string {
 	return fmt.Sprintf("%d:%s", c.block.Height, c.block.Hash)
 }
 
+// history is zero, and written as nothing, if it was not given.
 type history uint64
 
 func (h *history) UnmarshalText(text []byte) error {
@@ -240,10 +242,33 @@ func (h *history) UnmarshalText(text []byte) error {
 }
 
 func (h history) String() string {
-	if h == node.AllHistory {
+	switch h {
+	case 0:
+		return ""
+	case node.AllHistory:
 		return "all"
 	}
 	return strconv.FormatUint(uint64(h), 10)
+}
+
+type stateHistory struct {
+	blocks uint64
+	given  bool
+}
+
+func (h *stateHistory) UnmarshalText(text []byte) (err error) {
+	if h.blocks, err = strconv.ParseUint(string(text), 10, 64); err != nil {
+		return fmt.Errorf("%q is not a number of blocks", text)
+	}
+	h.given = true
+	return nil
+}
+
+func (h stateHistory) String() string {
+	if !h.given {
+		return ""
+	}
+	return strconv.FormatUint(h.blocks, 10)
 }
 
 type cidr struct{ netip.Prefix }

@@ -52,7 +52,7 @@ type Stages struct {
 	*reader.Reader
 
 	pipeline []stage.Stage
-	// newSettings says that the tools would not find this start's settings in the saved progress.
+	// newSettings says that the tools and the next start would not find this start's settings in the saved progress.
 	newSettings bool
 
 	genesis *chain.Header
@@ -84,7 +84,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 		return nil, err
 	}
 
-	s := &Stages{state: st, newSettings: !config.Offline && config.StateHistory != *cmp.Or(plan.Progress.StateHistory, new(uint64))}
+	s := &Stages{state: st, newSettings: !config.Offline && !config.isRecordedIn(plan.Progress)}
 	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
 	live := liveness.Config{MaxHeadAge: cmp.Or(config.MaxHeadAge, time.Minute), AllowStaleStart: config.AllowStaleStart}
 	shared := &stage.Shared{Genesis: config.Genesis, Rule: config.Rule, Store: store, State: st, Loop: s.loop}
@@ -95,7 +95,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 
 	// A stage calls only those that it is given, which were made before it.
 	s.finality = finality.New(shared)
-	saved := history.New(shared, s.finality, history.Config{Blocks: config.History, ScrubBytesPerSecond: config.ScrubBytesPerSecond})
+	saved := history.New(shared, s.finality, history.Config{Blocks: config.History, Given: config.GivenHistory, ScrubBytesPerSecond: config.ScrubBytesPerSecond})
 	s.repairer = saved.Repairer()
 	s.headers = headers.New(shared, s.finality, s.repairer)
 	s.payloads = payloads.New(shared, s.finality, s.repairer, s.headers)

@@ -1,6 +1,7 @@
 package stages
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -33,6 +34,8 @@ type Config struct {
 	Offline bool
 	// History is how many recent blocks are kept whole. Zero keeps all.
 	History uint64
+	// GivenHistory is only recorded, as blockstore.Progress.History.
+	GivenHistory *uint64
 	// StateHistory is how many blocks below the finalized one the state can still be read at.
 	StateHistory uint64
 	// ScanTime is the longest that a reader of the whole state keeps that from being forgotten. Zero is no limit.
@@ -130,3 +133,9 @@ var SalvageOffline = recovery.SalvageOffline
 
 // CheckAppliedBlocks reads all the blocks that a replay from block 1 would need, and fails at one that is not whole.
 var CheckAppliedBlocks = recovery.CheckAppliedBlocks
+
+// isRecordedIn reports whether a saved progress has the settings that a directory remembers.
+func (c Config) isRecordedIn(p blockstore.Progress) bool {
+	sameHistory := c.GivenHistory == nil || p.History != nil && *p.History == *c.GivenHistory
+	return sameHistory && c.StateHistory == *cmp.Or(p.StateHistory, new(uint64))
+}

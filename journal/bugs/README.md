@@ -700,5 +700,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B2122](B2122-overruled-version-is-not-barred.md) | A version of a payment that a later branch had overruled came back from geth's pool | fixed |
 | [B2123](B2123-barred-version-is-counted.md) | A cancelled payment in geth's pool was counted, behind a cancellation that nobody accepted | fixed |
 | [B2140](B2140-first-old-blocks-pass-for-new.md) | For 10 s, a signer's node that had restarted inside a cut still approved a dead branch | fixed |
+| [B3060](B3060-absent-flag-deletes-an-archive.md) | One start without `--history all` deleted an archive's blocks | fixed |
+| [B3061](B3061-genesis-read-as-another-chain.md) | A hand-edited genesis file could start another chain | fixed |
 
 <!-- end of generated text -->

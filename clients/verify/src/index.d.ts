@@ -6,6 +6,9 @@ export interface Genesis {
   block0: { time: number, height?: number, stateRoot?: string }
   sequencers: ReadonlyArray<{ fromHeight: number, publicKey: string }>
   finalityKey: string
+  finalHeight?: number
+  /** For nodes. A verifier bounds an age with `maxAgeMs`. */
+  maxFinalAge?: string
 }
 
 export interface VerifierOptions {

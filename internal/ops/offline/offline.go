@@ -272,6 +272,7 @@ func (d *Data) run(ctx context.Context) (*runner, error) {
 	r.Stages, err = stages.New(&r.env, d.store, sparingState{d.state, d.progress(), ctx, d.store}, slog.New(slog.DiscardHandler), stages.Config{
 		Genesis: d.Genesis, Checkpoint: p.Checkpoint, Slice: p.Kept.Slice, UnfinalHeaders: uint64(d.windowHeaders), WindowHeaders: d.windowHeaders,
 		Offline:      true,
+		GivenHistory: p.History,
 		StateHistory: d.stateHistory(p),
 	})
 	if err != nil {

@@ -38,8 +38,9 @@ func SliceFor(id wire.PeerID) blockstore.Slice {
 
 // Config is what an operator decides.
 type Config struct {
-	Blocks              uint64 // recent ones that are kept whole; zero keeps all
-	ScrubBytesPerSecond int    // zero checks none
+	Blocks              uint64  // recent ones that are kept whole; zero keeps all
+	Given               *uint64 // is recorded as Progress.History
+	ScrubBytesPerSecond int     // zero checks none
 }
 
 // deps is what the types of this package work with.
@@ -60,6 +61,7 @@ type deps struct {
 type History struct {
 	deps
 	blocks   uint64
+	given    *uint64
 	first    uint64 // the height of the chain's first block
 	repairer *Repairer
 	scrubber *Scrubber
@@ -76,7 +78,7 @@ type History struct {
 // New starts from the saver's durable progress.
 func New(s *stage.Shared, f *finality.Tracker, config Config) *History {
 	d, p := deps{s.Loop, s.Store, s.State, s.Tree, s.Head, s.Saver, f}, s.Saver.Durable()
-	h := &History{deps: d, blocks: config.Blocks, first: s.Genesis.Block0.Height, base: p.Base, under: p.FetchedUnder, start: p.Start, applied: p.Applied, checked: p.Checked, kept: p.Kept, held: s.View.LowestScannable}
+	h := &History{deps: d, blocks: config.Blocks, given: config.Given, first: s.Genesis.Block0.Height, base: p.Base, under: p.FetchedUnder, start: p.Start, applied: p.Applied, checked: p.Checked, kept: p.Kept, held: s.View.LowestScannable}
 	h.repairer = &Repairer{deps: d, history: h, gaps: p.Gaps, lost: p.Lost, check: s.Check}
 	h.scrubber = &Scrubber{deps: d, history: h, repairer: h.repairer, bytesPerSecond: config.ScrubBytesPerSecond, position: p.Scrubbed}
 	return h
@@ -97,6 +99,7 @@ func (h *History) Record(p *blockstore.Progress) {
 	p.Applied = h.applied
 	p.Checked = h.checked
 	p.Kept = h.kept
+	p.History = h.given
 	p.Gaps = h.repairer.gaps
 	p.Lost = h.repairer.lost
 }

@@ -27,6 +27,7 @@ type headRecord struct {
 	Certificate, Conflict []byte    `json:",omitempty"`
 	Finding               Finding   `json:",omitzero"` // if it has halted the node
 	Verdict               chain.Ref `json:",omitzero"` // the highest
+	History, StateHistory *uint64   `json:",omitempty"`
 
 	sequence uint64 // of the copy that it was read from; zero if it was not
 }
@@ -48,6 +49,7 @@ func (p Progress) record(salt uint32, end place) *headRecord {
 	r := &headRecord{
 		Salt: salt, Segment: end.segment, Offset: end.offset, HighWater: p.HighWater,
 		Certificate: encodeCertificate(p.Certificate), Conflict: encodeCertificate(p.Conflict), Verdict: p.Verdicts.Highest(),
+		History: p.History, StateHistory: p.StateHistory,
 	}
 	if p.Finding.HoldsUnder(p.Terms) {
 		r.Finding = p.Finding
@@ -148,7 +150,7 @@ func isBetter(w, other HighWater) bool {
 	return other.Best() == nil || (w.Best() != nil && !other.Best().Beats(w.Best()))
 }
 
-// takeRecord takes in a record's certificate and, if told to, its high-water mark and its reasons to halt.
+// takeRecord takes in a record's certificate, the greater of its settings and the log's and, if told to, its high-water mark and its reasons to halt.
 // Those two can be taken back by a later commit.
 func (p *Progress) takeRecord(r *headRecord, highWater, halts bool) error {
 	certificate, err := decodeCertificate(r.Certificate)
@@ -156,6 +158,10 @@ func (p *Progress) takeRecord(r *headRecord, highWater, halts bool) error {
 	if certificate != nil && (p.Certificate == nil || certificate.Block.Height > p.Certificate.Block.Height) {
 		p.Certificate = certificate
 	}
+	if p.History != nil || p.Applied == 0 { // blocks of an earlier version may be an archive's, whatever the record says
+		p.History = greater(p.History, r.History)
+	}
+	p.StateHistory = greater(p.StateHistory, r.StateHistory)
 	if highWater {
 		p.HighWater = r.HighWater
 	}
@@ -170,6 +176,13 @@ func (p *Progress) takeRecord(r *headRecord, highWater, halts bool) error {
 		}
 	}
 	return errors.Join(err, conflictErr)
+}
+
+func greater(a, b *uint64) *uint64 {
+	if a == nil || b != nil && *b > *a {
+		return b
+	}
+	return a
 }
 
 // adoptRecord ends a recovery's reading. Unless it has found a record it saves one, before anything else is written:

@@ -46,6 +46,9 @@ type Progress struct {
 	// not in Gaps. Start is the first snapshot's base, if the node began with one.
 	Start uint64
 	Kept  Retention
+	// History is the last number of blocks that the node was told to keep: MaxUint64 for all, and zero if it never was.
+	// It is nil if no node has run here, or an earlier version ran last.
+	History *uint64 `json:",omitempty"`
 	// Gaps is the heights at which something may be missing or damaged, until they
 	// have been checked and fetched again.
 	Gaps Spans
