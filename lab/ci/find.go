@@ -3,6 +3,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"go/ast"
 	"go/doc"
@@ -10,69 +11,107 @@ import (
 	"go/token"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 )
 
-// A testPackage is a folder, relative to its module, with what `go test` runs in it.
-type testPackage struct {
-	dir   string
-	tests []test
+// A goPackage is what `go list` says of a folder, and what its source shows.
+type goPackage struct {
+	Dir, ImportPath                    string
+	Module                             struct{ Dir string }
+	Imports, TestImports, XTestImports []string
+	GoFiles, TestGoFiles, XTestGoFiles []string
+	EmbedFiles                         []string
+
+	module, dir string // from the root of the checkout
+	tests       []test
+	paths       []string // the beginnings of the paths outside dir that its source names
+	concurrent  bool     // it starts a goroutine elsewhere than in the body of a test
 }
 
 type test struct {
-	name  string
-	timed bool // its file measures or limits real time
+	name, file string
+	timed      bool // its file measures or limits real time
+	concurrent bool // its body starts a goroutine
 }
 
 var timing = regexp.MustCompile(`\b(time\.(Since|After)|context\.WithTimeout)\(`)
 
-// findTests reads the names from the source, so that only the packages of chosen tests need building.
-func findTests(module, tags string) (packages []testPackage, err error) {
-	const format = `.{{slice .Dir (len .Module.Dir)}} {{join .TestGoFiles " "}} {{join .XTestGoFiles " "}}`
-	listing, err := output("go", "list", "-C", module, "-e", "-tags", tags, "-f", format, "./...")
+// findPackages reads the tests' names from the source, so that only the packages of chosen tests need building.
+func findPackages(module, tags string) (packages []*goPackage, err error) {
+	const fields = "Dir,ImportPath,Module,Imports,TestImports,XTestImports,GoFiles,TestGoFiles,XTestGoFiles,EmbedFiles"
+	listing, err := output("go", "list", "-C", module, "-e", "-tags", tags, "-json="+fields, "./...")
 	if err != nil {
 		return nil, err
 	}
-	for line := range strings.Lines(listing) {
-		words := strings.Fields(line)
-		p := testPackage{dir: words[0]}
-		for _, name := range words[1:] {
-			tests, err := testsIn(filepath.Join(module, p.dir, name))
-			if err != nil {
+	for decoder := json.NewDecoder(strings.NewReader(listing)); decoder.More(); {
+		p := &goPackage{module: module}
+		if err := decoder.Decode(p); err != nil {
+			return nil, err
+		}
+		p.dir = path.Join(module, strings.TrimPrefix(p.Dir, p.Module.Dir))
+		for _, name := range slices.Concat(p.GoFiles, p.TestGoFiles, p.XTestGoFiles) {
+			if err := p.read(path.Join(p.dir, name)); err != nil {
 				return nil, err
 			}
-			p.tests = append(p.tests, tests...)
 		}
 		packages = append(packages, p)
 	}
 	return packages, nil
 }
 
-var testName = regexp.MustCompile(`^(Test|Fuzz)($|\P{Ll})`)
+var (
+	testName = regexp.MustCompile(`^(Test|Fuzz)($|\P{Ll})`)
+	// outsidePath matches a string that leaves its folder, up to any wildcard or verb.
+	outsidePath = regexp.MustCompile("[\"`](\\.\\.(/[^\"`*%\\s]*)?)[\"`*%]")
+)
 
-func testsIn(name string) (tests []test, err error) {
+func (p *goPackage) read(name string) error {
 	source, err := os.ReadFile(name)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	file, err := parser.ParseFile(token.NewFileSet(), name, source, parser.ParseComments)
+	file, err := parser.ParseFile(token.NewFileSet(), name, source, parser.ParseComments|parser.SkipObjectResolution)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	timed := timing.Match(source)
+	for _, match := range outsidePath.FindAllSubmatch(source, -1) {
+		p.paths = append(p.paths, path.Join(p.dir, string(match[1])))
+	}
+	timed, hasTests := timing.Match(source), isTestFile(name)
 	for _, declaration := range file.Decls {
-		if f, ok := declaration.(*ast.FuncDecl); ok && f.Recv == nil && f.Name.Name != "TestMain" && testName.MatchString(f.Name.Name) {
-			tests = append(tests, test{f.Name.Name, timed})
+		if f, ok := declaration.(*ast.FuncDecl); ok && hasTests && f.Recv == nil && f.Name.Name != "TestMain" && testName.MatchString(f.Name.Name) {
+			p.tests = append(p.tests, test{f.Name.Name, name, timed, startsGoroutine(f)})
+		} else if startsGoroutine(declaration) {
+			p.concurrent = true
 		}
 	}
 	for _, example := range doc.Examples(file) {
-		if example.Output != "" || example.EmptyOutput {
-			tests = append(tests, test{"Example" + example.Name, timed})
+		if hasTests && (example.Output != "" || example.EmptyOutput) {
+			p.tests = append(p.tests, test{"Example" + example.Name, name, timed, false})
 		}
 	}
-	return tests, nil
+	return nil
+}
+
+func isTestFile(name string) bool { return strings.HasSuffix(name, "_test.go") }
+
+// startsGoroutine looks for a go statement, and for the methods by which groups, timers and contexts make one.
+func startsGoroutine(code ast.Node) bool {
+	for node := range ast.Preorder(code) {
+		switch node := node.(type) {
+		case *ast.GoStmt:
+			return true
+		case *ast.SelectorExpr:
+			if slices.Contains([]string{"Go", "TryGo", "AfterFunc"}, node.Sel.Name) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findModules returns the folders that have a go.mod, which ./... does not enter.

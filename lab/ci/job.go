@@ -23,9 +23,12 @@ type job struct {
 	dir     string
 	env     []string
 	needs   []*job // they must pass first
-	after   *job   // becomes a need if it runs anyway, since it compiles what this would
+	after   *job   // becomes a need if it runs anyway, since it compiles what this would or writes the same files
 	target  string // the packages that its first need is to compile for it, if any
 	test    string // if set, the command prints this test's events, as `go test -json` does
+
+	file string   // the source of its test or check
+	uses []string // the files, and folders with their packages, that it depends on besides a test's own package
 
 	realClock bool // it may fail if it has to wait for a core
 	network   bool // it starts several nodes as processes

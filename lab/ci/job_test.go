@@ -65,7 +65,7 @@ func TestEveryTestOfAModuleIsFoundAndEveryWayToFailCounts(t *testing.T) {
 
 	got := map[string]status{}
 	run := func(j *job, cpus []int) result { return j.run(t.Context(), cpus, l.bin, *timeout) }
-	m.schedule(t.Context(), choose(l.jobs, regexp.MustCompile(""), regexp.MustCompile("^$")), run, func(r result) {
+	m.schedule(t.Context(), withBuilds(matching(l.jobs, regexp.MustCompile(""), regexp.MustCompile("^$"))), run, func(r result) {
 		t.Log(r.job.name, r.notes, r.output)
 		if r.job.test != "" {
 			got[r.job.test] = r.status

@@ -40,6 +40,7 @@ const python = "/usr/bin/python3"
 // lanes collects the jobs that check something. Builds are reached only through their needs.
 type lanes struct {
 	jobs       []*job
+	packages   []*goPackage
 	bin        string // the folder that builds write to
 	test2json  string
 	install    *job
@@ -49,7 +50,7 @@ type lanes struct {
 	full       *variant
 }
 
-func allJobs(bin string) ([]*job, error) {
+func allLanes(bin string) (*lanes, error) {
 	modules, errModules := findModules()
 	test2json, errTool := output("go", "tool", "-n", "test2json")
 	if err := errors.Join(errModules, errTool); err != nil {
@@ -61,23 +62,23 @@ func allJobs(bin string) ([]*job, error) {
 	full, race := l.newVariant("full", "1", "tools"), l.newVariant("race", testmark.OnlySlow, "race", "-race")
 	l.full = full
 	// It runs between the builds for amd64 and ARM, so that Go's cache holds each platform once.
-	l.operations = &job{name: "script/operations", needs: []*job{l.install, l.released}, command: []string{".ci/operations"}}
+	l.operations = &job{name: "script/operations", needs: []*job{l.install, l.released}, command: []string{".ci/operations"}, uses: []string{".ci/operations", "deploy", "cmd"}}
 	staticcheck := bin + "/staticcheck"
 	linter := build("staticcheck", nil, "go", "build", "-o", staticcheck, "honnef.co/go/tools/cmd/staticcheck")
 
 	err := errors.Join(l.addTests(race, "."), l.addOutside(full.program, race.program))
-	l.add(&job{name: "lint/gofmt", command: []string{".ci/formatted"}})
+	l.add(&job{name: "lint/gofmt", command: []string{".ci/formatted"}, uses: []string{"."}})
 	for _, module := range modules {
 		err = errors.Join(err, l.addTests(full, module))
 		compiled := []*job{full.compile(module)}
-		l.add(&job{name: path.Join("lint/vet", module), dir: module, needs: compiled, target: "./...", command: []string{"go", "vet", "-tags", full.tags, "./..."}})
-		l.add(&job{name: path.Join("lint/staticcheck", module), dir: module, needs: append(compiled, linter), target: "./...", command: []string{staticcheck, "-tags", full.tags, "./..."}})
+		l.add(&job{name: path.Join("lint/vet", module), dir: module, uses: []string{module}, needs: compiled, target: "./...", command: []string{"go", "vet", "-tags", full.tags, "./..."}})
+		l.add(&job{name: path.Join("lint/staticcheck", module), dir: module, uses: []string{module}, needs: append(compiled, linter), target: "./...", command: []string{staticcheck, "-tags", full.tags, "./..."}})
 	}
-	l.add(&job{name: "plain/go-test", realClock: true, cores: 4, needs: []*job{full.compile(".")}, target: "./...", command: []string{"go", "test", "-count=1", "-vet=off", "./..."}})
+	l.add(&job{name: "plain/go-test", realClock: true, cores: 4, uses: []string{"."}, needs: []*job{full.compile(".")}, target: "./...", command: []string{"go", "test", "-count=1", "-vet=off", "./..."}})
 	l.addSwarms(full.program)
 	l.addScripts(full.program)
 	l.addWallets()
-	return l.jobs, err
+	return l, err
 }
 
 func (l *lanes) add(j *job) { l.jobs = append(l.jobs, j) }
@@ -107,7 +108,7 @@ func (v *variant) goCommand(module, verb string, args ...string) []string {
 }
 
 // compile fills Go's cache, or else each of the builds that follow would compile what they share.
-// They name its packages, in choose. It leaves errors to them, so that a broken package stops no others.
+// They name its packages, in withBuilds. It leaves errors to them, so that a broken package stops no others.
 func (v *variant) compile(module string) *job {
 	if v.compiled[module] == nil {
 		v.compiled[module] = build(path.Join(v.lane, "compile", module), nil, v.goCommand(module, "list", "-e", "-export", "-test", "-f={{/**/}}")...)
@@ -125,13 +126,18 @@ func (v *variant) link(name, module, target, verb string, args ...string) *job {
 
 // addTests gives each test a process of its own.
 func (l *lanes) addTests(v *variant, module string) error {
-	packages, err := findTests(module, v.tags)
+	packages, err := findPackages(module, v.tags)
+	if v == l.full {
+		l.packages = append(l.packages, packages...)
+	}
 	for _, p := range packages {
-		dir := path.Join(module, p.dir)
+		dir := p.dir
 		binary := path.Join(l.bin, v.lane, "tests", dir, path.Base(dir)+".test")
-		needs := []*job{v.link(path.Join("tests", dir), module, p.dir, "test", "-c", "-vet=off", "-o", binary)}
+		needs := []*job{v.link(path.Join("tests", dir), module, p.ImportPath, "test", "-c", "-vet=off", "-o", binary)}
 		env := []string{testmark.Variable + "=" + v.marked}
+		var uses []string
 		if manyProcesses.MatchString(dir) {
+			uses = []string{"cmd/tessel"}
 			needs = append(needs, l.install, v.program)
 			env = append(env, l.programOf(v))
 		}
@@ -143,9 +149,13 @@ func (l *lanes) addTests(v *variant, module string) error {
 			env = append(env, "TESSEL_RELEASED="+l.bin+"/released")
 		}
 		for _, test := range p.tests {
-			j := &job{name: path.Join(v.lane, dir, test.name), test: test.name, dir: dir, env: env, needs: needs}
+			j := &job{name: path.Join(v.lane, dir, test.name), test: test.name, file: test.file, dir: dir, env: env, needs: needs, uses: uses}
 			j.realClock, j.network = test.timed || !simulated.MatchString(dir), manyProcesses.MatchString(dir)
 			j.command = []string{l.test2json, binary, "-test.v=test2json", "-test.paniconexit0", "-test.timeout=" + timeout.String(), "-test.run=^" + test.name + "$"}
+			if v.lane == "race" && !j.realClock && !p.concurrent && !test.concurrent {
+				// Only its imports can race, and they have tests of their own. The quick tests remain as a sample of how it calls them.
+				j.env = append(slices.Clip(env), testmark.Variable+"=")
+			}
 			if measuresNode.MatchString(j.name) {
 				j.needs, j.env = append(slices.Clip(needs), l.full.program), append(slices.Clip(env), l.programOf(l.full))
 			}
@@ -173,12 +183,15 @@ func (l *lanes) addSwarms(compiled *job) {
 	add := func(kind string, seeds int, flags ...string) {
 		for first := 1; first <= seeds; first += seedsPerJob {
 			command := append([]string{program, "swarm", "--seed", fmt.Sprint(first), "--seeds", fmt.Sprint(seedsPerJob)}, flags...)
-			l.add(&job{name: fmt.Sprintf("swarm/%s/%d-%d", kind, first, first+seedsPerJob-1), needs: needs, command: command})
+			l.add(&job{name: fmt.Sprintf("swarm/%s/%d-%d", kind, first, first+seedsPerJob-1), needs: needs, command: command, uses: []string{"cmd/tessel-lab"}})
 		}
 	}
 	add("whole", 300)
 	add("stream", 60, "--stream")
 }
+
+// outsideUses has the check itself, the files that it deploys, and the programs of its build.py.
+var outsideUses = []string{"lab/outside", "deploy", "cmd/tessel", "examples/sequencer", "examples/embed", "examples/mirror"}
 
 // addOutside builds after the given jobs, which compile most of what it needs.
 func (l *lanes) addOutside(compiled ...*job) error {
@@ -191,11 +204,12 @@ func (l *lanes) addOutside(compiled ...*job) error {
 		if line[0] < 'a' || line[0] > 'z' {
 			continue
 		}
-		var name string
-		j := &job{realClock: true, needs: needs}
-		if _, err := fmt.Sscan(line, &name, &j.cores, &j.seconds); err != nil {
-			return fmt.Errorf("%s: %q does not begin with a name, cores and seconds: %w", file, line, err)
+		var name, seed, script string
+		j := &job{realClock: true, needs: needs, uses: outsideUses}
+		if _, err := fmt.Sscan(line, &name, &j.cores, &j.seconds, &seed, &script); err != nil {
+			return fmt.Errorf("%s: %q does not begin with a name, cores, seconds, a seed and a program: %w", file, line, err)
 		}
+		j.file = "lab/outside/" + script
 		j.name, j.command = "outside/"+name, []string{python, "lab/outside/job.py", programs, name}
 		l.add(j)
 	}
@@ -204,9 +218,13 @@ func (l *lanes) addOutside(compiled ...*job) error {
 
 func (l *lanes) addScripts(compiled *job) {
 	l.add(l.operations)
-	l.add(&job{name: "script/clocks", realClock: true, network: true, needs: []*job{l.outside}, command: []string{"e2e/wrong_clock_bug.sh", l.bin + "/outside/tessel-clock"}})
+	l.add(&job{name: "script/clocks", realClock: true, network: true, needs: []*job{l.outside}, uses: []string{"e2e/wrong_clock_bug.sh", "lab/outside/build.py", "cmd/tessel"}, command: []string{"e2e/wrong_clock_bug.sh", l.bin + "/outside/tessel-clock"}})
 	for _, name := range []string{"browser", "nat", "second-client"} {
-		l.add(&job{name: "script/" + name, realClock: true, network: true, needs: []*job{l.install, compiled}, command: []string{".ci/" + name}})
+		uses := []string{".ci/" + name, "cmd/tessel"}
+		if name != "nat" {
+			uses = append(uses, "clients", "docs/protocol", "docs/openrpc.json")
+		}
+		l.add(&job{name: "script/" + name, realClock: true, network: true, needs: []*job{l.install, compiled}, uses: uses, command: []string{".ci/" + name}})
 	}
 }
 
@@ -214,36 +232,6 @@ func (l *lanes) addWallets() {
 	const module = "examples/ethereum"
 	program := l.bin + "/ethereum"
 	needs := []*job{l.install, l.full.link("ethereum", module, ".", "build", "-o", program)}
-	l.add(&job{name: "script/wallets", realClock: true, network: true, needs: needs, command: []string{".ci/wallets", program}})
+	l.add(&job{name: "script/wallets", realClock: true, network: true, needs: needs, uses: []string{".ci/wallets", module}, command: []string{".ci/wallets", program}})
 	l.full.compile("engineapi").needs = []*job{l.full.compile(module)} // or both would compile go-ethereum
-}
-
-// choose returns the jobs that match, with all that they need.
-func choose(all []*job, only, except *regexp.Regexp) (chosen []*job) {
-	seen := map[*job]bool{}
-	var add func(*job)
-	add = func(j *job) {
-		if seen[j] {
-			return
-		}
-		seen[j] = true
-		for _, need := range j.needs {
-			add(need)
-		}
-		if j.target != "" {
-			j.needs[0].command = append(j.needs[0].command, j.target)
-		}
-		chosen = append(chosen, j)
-	}
-	for _, j := range all {
-		if only.MatchString(j.name) && !except.MatchString(j.name) {
-			add(j)
-		}
-	}
-	for _, j := range chosen {
-		if seen[j.after] {
-			j.needs = append(j.needs, j.after)
-		}
-	}
-	return chosen
 }

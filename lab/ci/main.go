@@ -26,12 +26,16 @@ Runs the jobs whose names match any REGEXP, or all, after the builds that they n
   lint/...             gofmt, vet and staticcheck, in every module
   plain/go-test        go test ./...
   full/PACKAGE/TEST    every test, marked or not, with all its seeds
-  race/PACKAGE/TEST    the unmarked and the Slow tests, under the race detector
+  race/PACKAGE/TEST    the unmarked tests under the race detector, and the Slow ones where there are goroutines
   swarm/...            random scenarios in the simulator
   outside/JOB          the jobs of lab/outside/jobs.txt, which need root
   script/NAME          the scripts in .ci
 
-For example: .ci/run ^lint full/internal/stages/ 'race/node/.*Restart'
+With CI=true the jobs on the real clock get cores of their own, and a whole run takes longer.
+
+For example: .ci/run -changed
+             .ci/run -repeat 30 ^outside/failover$
+             .ci/run ^lint full/internal/stages/ 'race/node/.*Restart'
 
 `
 
@@ -41,8 +45,15 @@ var (
 	verbose = flag.Bool("v", false, "print the output of every job, and not only of those that fail")
 	record  = flag.Bool("record", false, "write what the jobs cost into "+costsFile)
 	timeout = flag.Duration("timeout", 30*time.Minute, "end a job that takes longer")
-	apart   = flag.Int("apart", runtime.NumCPU()*3/8, "how many `cores` CPU-bound jobs leave to those on the real clock")
-	clock   = flag.Float64("clock", float64(runtime.NumCPU()), "how many `cores` the jobs on the real clock may reserve in all; lower it for a calmer run")
+	changed = flag.Bool("changed", false, "run only what the changes since -base can affect, the nearest first, and say what is left out")
+	base    = flag.String("base", "main", "-changed takes the uncommitted work, and the commits that this `revision` lacks")
+	within  = flag.Duration("within", 3*time.Minute, "-changed adds further jobs to those of the changed packages while they should fit in this time; 0 adds all")
+	repeat  = flag.Int("repeat", 1, "run each job so many `times`; one failure fails the run")
+
+	usualApart, usualClock = division(runtime.NumCPU(), os.Getenv("CI") == "true")
+
+	apart = flag.Int("apart", usualApart, "how many `cores` CPU-bound jobs leave to those on the real clock")
+	clock = flag.Float64("clock", usualClock, "how many `cores` the jobs on the real clock may reserve in all; lower it for a calmer run")
 )
 
 func main() {
@@ -68,19 +79,32 @@ func run() error {
 	if err := errors.Join(errOnly, errExcept, errHost, errCosts); err != nil {
 		return err
 	}
+	if *repeat < 1 {
+		return errors.New("-repeat must be at least 1")
+	}
 	scratch, err := os.MkdirTemp("", "ci")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	all, err := allJobs(scratch)
+	all, err := allLanes(scratch)
 	if err != nil {
 		return err
 	}
-	jobs := choose(all, only, except)
+	jobs := matching(all.jobs, only, except)
 	if len(jobs) == 0 {
 		return errors.New("no job matches; -list prints their names")
 	}
+	if *changed {
+		files, err := changedFiles(*base)
+		if err != nil {
+			return err
+		}
+		selection := known.nearest(reachOf(files, all.packages), jobs, *within, len(host.cpus))
+		defer selection.print(os.Stdout)
+		jobs = selection.taken
+	}
+	jobs = withBuilds(repeated(jobs, *repeat))
 	known.plan(jobs)
 	if *list {
 		printPlan(jobs)
@@ -92,7 +116,7 @@ func run() error {
 	results := newReport(os.Stdout, len(jobs), *verbose)
 	host.schedule(ctx, jobs, func(j *job, cpus []int) result { return j.run(ctx, cpus, scratch, *timeout) }, results.add)
 	if *record {
-		if err := known.write(costsFile, all, results.ended); err != nil {
+		if err := known.write(costsFile, all.jobs, results.ended); err != nil {
 			return err
 		}
 	}

@@ -42,8 +42,22 @@ func (p *report) add(r result) {
 	}
 	if time.Since(p.progress) >= 30*time.Second {
 		p.progress = time.Now()
-		p.printf("%d of %d jobs have ended, after %.0f s\n", len(p.ended), p.jobs, time.Since(p.start).Seconds())
+		p.printf("%d of %d jobs have ended, after %.0f s; %s\n", len(p.ended), p.jobs, time.Since(p.start).Seconds(), p.failures())
 	}
+}
+
+// failures names the first few, so that the last line of a run in progress says how it is going.
+func (p *report) failures() string {
+	var names []string
+	for _, r := range p.ended {
+		if r.status == failed && !r.neverRan() {
+			names = append(names, r.job.name)
+		}
+	}
+	if names == nil {
+		return "none has failed"
+	}
+	return fmt.Sprintf("%d FAILED: %s", len(names), strings.Join(names[:min(len(names), 5)], " "))
 }
 
 // close prints the summary. A job that did not end, as after an interrupt, counts as failed.

@@ -22,6 +22,16 @@ type machine struct {
 	mib   float64 // the memory that each queue may reserve
 }
 
+// division says how many of a machine's cores to set apart, and how many the jobs on the real clock may reserve.
+// In a calm run they reserve only cores that are set apart, unless those are too few for one network of nodes.
+func division(cores int, calm bool) (apart int, clock float64) {
+	if !calm {
+		return cores * 3 / 8, float64(cores)
+	}
+	apart = cores * 11 / 16
+	return apart, float64(max(apart, min(cores, 2*networkCores)))
+}
+
 func thisMachine(apart int, clock float64) (machine, error) {
 	var allowed unix.CPUSet
 	var system unix.Sysinfo_t

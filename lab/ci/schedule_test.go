@@ -94,7 +94,7 @@ func TestAJobThatDidNotRunCountsAsFailed(t *testing.T) {
 func TestChosenJobsBringTheirBuildsAndRunLongestFirstWhetherMeasuredOrNot(t *testing.T) {
 	needs := []*job{{name: "build/x"}}
 	all := []*job{{name: "full/short", needs: needs}, {name: "full/new", needs: needs}, {name: "full/long"}, {name: "full/skipped"}, {name: "race/a", needs: []*job{{name: "build/y"}}}}
-	jobs := choose(all, regexp.MustCompile("^full"), regexp.MustCompile("skipped"))
+	jobs := withBuilds(matching(all, regexp.MustCompile("^full"), regexp.MustCompile("skipped")))
 	costs{"full/short": {seconds: 5}, "full/long": {seconds: 500}, "full/gone": {seconds: 900}}.plan(jobs)
 	var names []string
 	for _, j := range jobs {
@@ -109,7 +109,7 @@ func TestABuildWaitsForAnotherOnlyIfThatRunsAnyway(t *testing.T) {
 	for only, waits := range map[string]bool{"^full": false, "^full|^outside": true} {
 		program := &job{name: "build/program"}
 		compile := &job{name: "build/compile", after: program}
-		jobs := choose([]*job{{name: "full/a", needs: []*job{compile}}, {name: "outside/b", needs: []*job{program}}}, regexp.MustCompile(only), regexp.MustCompile("^$"))
+		jobs := withBuilds(matching([]*job{{name: "full/a", needs: []*job{compile}}, {name: "outside/b", needs: []*job{program}}}, regexp.MustCompile(only), regexp.MustCompile("^$")))
 		if slices.Contains(jobs, program) != waits || slices.Contains(compile.needs, program) != waits {
 			t.Errorf("for %s there are %d jobs, and the build needs %d", only, len(jobs), len(compile.needs))
 		}

@@ -79,7 +79,7 @@ def build(folder, name):
     module, *words = [word.format(folder=folder) for word in (PROGRAMS | OTHERS)[name]]
     if name.startswith("tessel-rule"):
         write_rule_overlay(os.path.join(CHECKOUT, module), f"{folder}/{name}")
-    subprocess.run(["go", "build", "-ldflags=-w", "-o", f"{folder}/{name}", *words], cwd=os.path.join(CHECKOUT, module), check=True)
+    subprocess.run(["go", "build", "-trimpath", "-ldflags=-w", "-o", f"{folder}/{name}", *words], cwd=os.path.join(CHECKOUT, module), check=True)
 
 
 if __name__ == "__main__":
