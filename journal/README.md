@@ -16,6 +16,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [critical-paths.md](critical-paths.md) | Where the slowest deliveries of large blocks lose their time: probes that overflow, downlinks that are underestimated, far roots and false spares |
 | [tails.md](tails.md) | Why light chains had long tails: too few spare stripes under loss, and nodes whose uplinks fail |
 | [group-member.md](group-member.md) | A signer in a group: the high-water mark, hot standbys, passing the lead, and why the roll call went |
+| [signing-rules.md](signing-rules.md) | Why each block outweighs, how finality is settled in the journal, what an operator may overrule, and how a group takes up new kinds of entry |
 | [replicated-journal.md](replicated-journal.md) | Raft among the signers: the transport, snapshots of 40 bytes, old disks, and what failover costs |
 | [group-speed.md](group-speed.md) | Where a group's lag, failover and handover go, and blocks in datagrams with parity |
 | [group-speed.md](group-speed.md) | Quicker commits and failovers among distant signers |

@@ -18,7 +18,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the whole chain, if an old value that it has lost is overwritten before its repair. | partly open | 2: P13, P18 |
 | [B1136](bugs/B1136-wrong-checkpoint-costs-the-directory.md) | A node that has applied a losing branch under a wrong `--checkpoint` needs an empty directory. | partly open | P69 |
 | [B1177](bugs/B1177-damage-that-costs-sound-state.md) | If the same bytes are bad in both copies of the state's pages, sound keys below them may have to be fetched too. | partly open | 2: P13 |
-| [B1621](bugs/B1621-restore-loses-a-lighter-branch.md) | If those disks are from before an `Unwind`, it loses the later blocks while their branch is still the lighter, if the members' nodes were restored too or have dropped the branch, the only member with them, or its node, is down while a signer starts or a certificate comes, a signer is of `3a3940b7`, they are dated before the old branch's tip, or they fork below where the group carried on after a lone signer, an earlier restore or emptied directories. | partly open | 2: P90 |
 | [B1826](bugs/B1826-mixed-group-at-a-rotation.md) | While a majority runs `3a3940b7`, a leader that lacks their rotation confirms blocks that no node takes. Finish the upgrade before a rotation. | partly open | 2: P90, P91 |
 | [B1856](bugs/B1856-losing-branch-without-history.md) | A state that has lost its history is emptied if a reorg removes its last blocks, and those are gone too or wrote more than about 80,000 keys. | partly open | 2: P13 |
 | [B1900](bugs/B1900-geth-revives-a-cancelled-payment.md) | If a reorg of over 64 blocks removes a recent cancellation, and `tessel-engine` restarts, it can send the cancelled payment. geth's `--txpool.nolocals` avoids that. | partly open | docs/execution-clients.md |
@@ -38,7 +37,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node approves a certificate for a dead branch if it is cut off with most of its pins. Without pins it does so if it is cut off with at least half of the peers that it had at its last block, or restarts in a cut with four or more, a slow clock, an empty disk or a disk of `3a3940b7`. So does any node for 10 s, if it finishes catching up in a cut after a start. With a second watcher, or one from a backup, that halts nodes. | partly open | P89 |
 | [B1821](bugs/B1821-hung-engine-fills-the-disk.md) | A group's member whose engine hangs forgets no block, and stops once its disk is full. The group's status names it. | open | docs/signers.md |
 | [B1827](bugs/B1827-final-branch-below-the-journal.md) | If a forced certificate rules out the block from which a group took over, and its nodes no longer serve that block, the group waits. Empty the group directories, and release it. | partly open | P91 |
-| [B2100](bugs/B2100-engine-ahead-stops-a-restored-group.md) | If a forced certificate rules out the branch that a group's engines have followed, and they cannot `Restore` or its nodes restart at once, the group waits. [Empty the engines](../docs/signers.md#choose-a-branch). | partly open | P91 |
+| [B2100](bugs/B2100-engine-ahead-stops-a-restored-group.md) | If a forced certificate rules out the branch that a group's engines have followed, and they cannot `Restore` or its nodes restart at once, the group waits. Empty the engines. | partly open | P91 |
 
 **These leave a node behind.**
 

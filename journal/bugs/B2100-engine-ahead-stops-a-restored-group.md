@@ -1,6 +1,6 @@
 # B2100. A certificate for a lighter branch stopped a group whose engines had followed the heavier
 
-**Partly open.** If a forced certificate rules out the branch that a group's engines have followed, and they cannot `Restore` or its nodes restart at once, the group waits. [Empty the engines](../../docs/signers.md#choose-a-branch).
+**Partly open.** If a forced certificate rules out the branch that a group's engines have followed, and they cannot `Restore` or its nodes restart at once, the group waits. Empty the engines.
 
 Kind: stop. Promise: P91.
 

@@ -609,7 +609,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B1613](B1613-release-replaces-confirmed-blocks.md) | After a release or a restore, a deposed leader's blocks replaced confirmed ones, or the chain stopped | fixed |
 | [B1614](B1614-lone-signer-after-a-full-disk.md) | After its disk was full for a moment, a lone signer signed nothing, and was not told to open again | fixed |
 | [B1620](B1620-empty-journals-ask-no-other-node.md) | A group on empty disks signed rivals of confirmed blocks that a standby's node had | fixed |
-| [B1621](B1621-restore-loses-a-lighter-branch.md) | A restored group lost the confirmed blocks that followed an `Unwind` | partly open |
+| [B1621](B1621-restore-loses-a-lighter-branch.md) | A restored group lost the confirmed blocks that followed an `Unwind` | fixed |
 | [B1622](B1622-wait-for-a-witness-misjudged.md) | A restarted group took its own node for a witness, or waited for one without need | fixed |
 | [B1623](B1623-race-detector-crashes.md) | The race detector itself crashed in a test of the sequencer | fixed |
 | [B1640](B1640-outage-is-an-internal-error.md) | A call that met an outage of the disk got an internal error, with the paths of the node's files | fixed |

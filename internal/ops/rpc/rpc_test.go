@@ -163,8 +163,21 @@ func TestSubscribersHearOfHeadsAndOfWhatAReorgRemoved(t *testing.T) {
 	tip, err := r.sequencer.Reorg(t.Context(), 3)
 	r.check(err)
 	event, err := heads.Next(t.Context())
-	if err != nil || event.Type != "reorg" || event.Hash != tip.Hash || !slices.Equal(event.Removed, made[1:]) || len(event.Added) != 3 {
+	if err != nil || event.Type != "reorg" || !slices.Equal(event.Removed, made[1:]) || len(event.Added) == 0 || event.Hash != event.Added[len(event.Added)-1].Hash {
 		t.Fatalf("heard %+v, %v", event, err)
+	}
+	added := slices.Clone(event.Added) // the branch wins from its first block, and the rest follow as heads
+	for len(added) < 3 {
+		next, err := heads.Next(t.Context())
+		if err != nil || next.Type != "head" {
+			t.Fatalf("heard %+v, %v", next, err)
+		}
+		added = append(added, chain.Ref{Height: next.Height, Hash: next.Hash})
+	}
+	for i, block := range added {
+		if h, err := r.Header(t.Context(), api.AtHeight(made[i+1].Height)); err != nil || h.Ref() != block || added[2] != tip {
+			t.Fatalf("heard of %v on the way to block %s: %v", added, tip, err)
+		}
 	}
 	encoded, _ := json.Marshal(event)
 	loadOpenRPC(r).validate(r, encoded, "components", "schemas", "HeadEvent")
