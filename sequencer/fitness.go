@@ -100,13 +100,35 @@ type try struct {
 
 func (m *member) noteTry(err error) { m.lastTry.Store(&try{time.Now(), err}) }
 
+// stop is a Conflict that a member has met while its journal ended at some position.
+type stop struct {
+	*Conflict
+	end journal.Position
+}
+
+// noteConflict keeps one until the member is elected again or the journal moves, since only a leader looks for them.
+func (m *member) noteConflict(lead journal.Lead, end journal.Position, err error) {
+	if conflict, ok := errors.AsType[*Conflict](err); ok {
+		m.lastStop.Store(&stop{conflict, end})
+	} else if lead.Mine {
+		m.lastStop.Store(nil)
+	}
+}
+
+func (m *member) conflict() error {
+	if last := m.lastStop.Load(); last != nil && m.reign.Load() == nil && last.end == m.journal.State().End {
+		return last.Conflict
+	}
+	return nil
+}
+
 // obstacle is why this member could not build now. Any goroutine may call it.
 func (m *member) obstacle() error {
 	last := m.lastTry.Load()
 	if lead, _ := m.log.Lead(); !lead.Mine && time.Since(last.at) > stepTime {
 		return fmt.Errorf("for %s its state or its engine has been catching up or hanging, or Lead has not been called", time.Since(last.at).Round(time.Second))
 	}
-	return cmp.Or(m.checkStep(), m.lease.check(), last.err, m.publisher.failure(), m.contact.check(time.Time{}))
+	return cmp.Or(m.checkStep(), m.lease.check(), last.err, m.conflict(), m.publisher.failure(), m.contact.check(time.Time{}))
 }
 
 // passUnusedLead keeps the chain from waiting for a member that is elected while it is far

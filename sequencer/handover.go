@@ -200,7 +200,10 @@ func (s *Sequencer) planStart(ctx context.Context, status api.Status, last *chai
 	if len(unadopted) == 0 && status.State == api.Unwinding {
 		return nil, fmt.Errorf("%w: it is %s", ErrNodeBehind, status.Reason)
 	}
-	return unadopted, s.judge(status, tip, api.TipOf(tip))
+	if err := s.judge(status, tip, api.TipOf(tip)); err != nil {
+		return nil, err
+	}
+	return unadopted, s.keepSettled(ctx, status, tip)
 }
 
 // nodeHeader returns a header that was on the chain of the node's head a moment ago.

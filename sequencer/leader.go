@@ -30,9 +30,14 @@ func (m *member) leads() bool {
 		m.noteUnheard(m.pending[0])
 		m.pending = slices.Delete(m.pending, 0, 1)
 	}
+	return m.reigning() && m.unfit == nil && m.doubted == nil
+}
+
+// reigning reports whether the member has taken over in the present term. Any goroutine may call it.
+func (m *member) reigning() bool {
 	lead, _ := m.log.Lead()
 	r := m.reign.Load()
-	return r != nil && lead.Mine && lead.Term == r.term && m.unfit == nil && m.doubted == nil
+	return r != nil && lead.Mine && lead.Term == r.term
 }
 
 // lastProposal is the head's, unless that has succeeded. m may be nil.
@@ -231,8 +236,10 @@ func (m *member) checkFitness(ctx context.Context) (api.Status, error) {
 func (m *member) send(blocks []*seal.Sealed, streamed *stream) *Proposal {
 	p := newProposal(blocks, streamed)
 	withdraw := m.publisher.expect(p)
-	outcome := m.append(journal.Entry{Blocks: blocksOf(blocks)})
-	end := m.end
+	m.next.lock()
+	outcome := m.append(journal.Entry{Blocks: blocksOf(blocks), Files: m.files})
+	end := m.next.end
+	m.next.unlock()
 	m.pending = append(m.pending, p)
 	m.running.Go(func() {
 		err := outcome()
@@ -248,40 +255,21 @@ func (m *member) send(blocks []*seal.Sealed, streamed *stream) *Proposal {
 	return p
 }
 
-// commit proposes an entry without blocks, and waits for it.
-func (m *member) commit(e journal.Entry) error {
-	_ = m.drain(m.ctx, 0) // or blocks that it leaves might never reach the node
-	err := m.append(e)()
-	if err != nil {
-		m.reign.Store(nil)
-	}
-	return err
-}
-
-// append proposes an entry after the last one. The function that it returns waits for the outcome.
-func (m *member) append(e journal.Entry) func() error {
-	e.After = m.end
-	if e.MoveTo == nil || e.Invalid != nil {
-		e.Files = m.files
-	}
-	err := e.Verify(m.cfg.Genesis)
-	if err == nil && e.MoveTo == nil && e.Blocks[0].Header.Parent != e.After.Tip {
-		err = fmt.Errorf("it is not a child of the journal's last block, %s", e.After.Tip.Short())
-	}
-	if err != nil {
-		return func() error { return fmt.Errorf("%w: %w", journal.ErrRejected, err) }
-	}
-	m.end = e.End()
+// replicate gives the log an entry. The function that it returns waits for the outcome.
+func (m *member) replicate(e journal.Entry) func() error {
 	outcome := m.log.Append(e)
-	return func() error {
+	return func() (err error) {
 		select {
-		case err := <-outcome:
+		case err = <-outcome:
 			if errors.Is(err, journal.ErrRejected) {
-				return fmt.Errorf("%w: %w", ErrNotLeader, err)
+				err = fmt.Errorf("%w: %w", ErrNotLeader, err)
 			}
-			return err
 		case <-m.ctx.Done():
-			return fmt.Errorf("%w: the sequencer is closed", ErrUndecided)
+			err = fmt.Errorf("%w: the sequencer is closed", ErrUndecided)
 		}
+		if err != nil && len(e.Blocks) == 0 { // for blocks, their proposal ends the reign
+			m.reign.Store(nil)
+		}
+		return err
 	}
 }

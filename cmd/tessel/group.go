@@ -11,7 +11,7 @@ import (
 )
 
 type groupCommand struct {
-	Dir string `required:"" type:"path" placeholder:"DIR" help:"The group directory of a member that runs on this machine. Any member will do."`
+	Dir string `required:"" type:"path" placeholder:"DIR" help:"The group directory of a member that runs on this machine. Any member will do. For a lone signer it is the journal's."`
 
 	Status   groupStatus   `cmd:"" default:"withargs" help:"Show each member, and fail if the group has a problem. This is the default."`
 	Init     groupInit     `cmd:"" help:"Start a new group, once all its members run."`
@@ -19,6 +19,7 @@ type groupCommand struct {
 	Add      groupAdd      `cmd:"" help:"Admit a member, or change the address of one."`
 	Remove   groupRemove   `cmd:"" help:"Expel a member. To replace one, add the new one first."`
 	Release  groupRelease  `cmd:"" help:"Stop waiting for a member that is gone for good."`
+	Settle   groupSettle   `cmd:"" help:"Commit the signers to a block, before a certificate is signed for it."`
 }
 
 type groupStatus struct {
@@ -107,4 +108,12 @@ func (groupRelease) Help() string {
 
 func (groupRelease) Run(ctx context.Context, c *groupCommand, out io.Writer) error {
 	return announce(out, group.At(c.Dir).Release(ctx), "Released. Empty the group directory of any missing member before it runs again.")
+}
+
+type groupSettle struct {
+	Block checkpoint `arg:"" placeholder:"HEIGHT:HASH" help:"HEIGHT:HASH of a block on the signers' chain."`
+}
+
+func (s groupSettle) Run(ctx context.Context, c *groupCommand, out io.Writer) error {
+	return announce(out, group.At(c.Dir).Settle(ctx, *s.Block.block), "Settled. Only a certificate can now take the chain off that block.")
 }

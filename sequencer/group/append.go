@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -78,7 +79,7 @@ func (g *Group) enqueue(p proposal) error {
 		return fmt.Errorf("%d entries are waiting for a majority already", maxProposals)
 	}
 	members := g.ownRoster()
-	if err := members.checkMajority(); err != nil {
+	if err := cmp.Or(members.checkMajority(), g.CheckFormat(journal.FormatOf(p.data))); err != nil {
 		return err
 	}
 	g.bursts.sendAhead(p.data, members)

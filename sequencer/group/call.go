@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -30,6 +32,7 @@ const (
 	opHandover = "handover"
 	opAdd      = "add"
 	opRemove   = "remove"
+	opSettle   = "settle"
 
 	maxCallBytes = 64 << 10
 	callTimeout  = 30 * time.Second
@@ -45,19 +48,27 @@ type request struct {
 	From      *Member          `json:",omitzero"` // the caller, by its own settings
 	Decree    decree           `json:",omitzero"`
 	End       journal.Position `json:",omitzero"`
+	Block     chain.Ref        `json:",omitzero"`
+	Format    int              `json:",omitzero"` // the caller's, which the member takes first
 }
 
 type response struct {
-	Error  string
-	Report report        `json:",omitzero"`
-	Status Status        `json:",omitzero"`
-	Waited time.Duration `json:",omitzero"` // for a probe
+	Error    string
+	Rejected bool          `json:",omitzero"` // the error is a journal.ErrRejected
+	Report   report        `json:",omitzero"`
+	Status   Status        `json:",omitzero"`
+	Waited   time.Duration `json:",omitzero"` // for a probe
 
 	FallsShort   bool   `json:",omitzero"`
 	Introduction []byte `json:",omitzero"` // of the caller
 
 	from netip.AddrPort // where the call was answered
 }
+
+// rejection is an error after which nothing has changed.
+type rejection struct{ error }
+
+func (r rejection) Unwrap() []error { return []error{r.error, journal.ErrRejected} }
 
 func (g *Group) call(ctx context.Context, to Member, r request) (response, error) {
 	if to.String() == g.self.String() {
@@ -76,7 +87,7 @@ func (g *Group) call(ctx context.Context, to Member, r request) (response, error
 	if err != nil {
 		return response{}, err
 	}
-	r.From = &g.self
+	r.From, r.Format = &g.self, int(g.links.format.Load())
 	got, err := exchange(ctx, conn, r)
 	got.from = conn.RemoteAddr().(*net.TCPAddr).AddrPort()
 	return got, err
@@ -95,30 +106,35 @@ func exchange(ctx context.Context, conn net.Conn, r request) (got response, err 
 		return response{}, fmt.Errorf("no answer: %w", ctx.Err())
 	case err != nil:
 		return response{}, err
+	case got.Rejected:
+		return response{}, rejection{errors.New(got.Error)}
 	case got.Error != "":
 		return response{}, errors.New(got.Error)
 	}
 	return got, nil
 }
 
-func (g *Group) answer(conn net.Conn) {
-	ctx, cancel := context.WithTimeout(g.ctx, callTimeout)
-	defer cancel()
-	context.AfterFunc(ctx, func() { conn.Close() })
-	var r request
-	var reply response
-	err := json.NewDecoder(io.LimitReader(conn, maxCallBytes)).Decode(&r)
-	if err == nil {
-		reply, err = g.handle(ctx, r)
+// answerer serves one call on each connection, until ctx ends.
+func answerer(ctx context.Context, handle func(context.Context, request) (response, error)) func(net.Conn) {
+	return func(conn net.Conn) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		context.AfterFunc(ctx, func() { conn.Close() })
+		var r request
+		var reply response
+		err := json.NewDecoder(io.LimitReader(conn, maxCallBytes)).Decode(&r)
+		if err == nil {
+			reply, err = handle(ctx, r)
+		}
+		if err != nil {
+			reply = response{Error: err.Error(), Rejected: errors.Is(err, journal.ErrRejected)}
+		}
+		_ = json.NewEncoder(conn).Encode(reply) // the caller may have gone
 	}
-	if err != nil {
-		reply = response{Error: err.Error()}
-	}
-	_ = json.NewEncoder(conn).Encode(reply) // the caller may have gone
 }
 
 func (g *Group) handle(ctx context.Context, r request) (reply response, err error) {
-	if err := g.Err(); err != nil {
+	if err := cmp.Or(g.Err(), g.raiseFormat(r.Format)); err != nil {
 		return reply, err
 	}
 	switch r.Op {
@@ -148,6 +164,10 @@ func (g *Group) handle(ctx context.Context, r request) (reply response, err erro
 		err = g.release(ctx)
 	case opTrust:
 		err = g.trust(ctx)
+	case opSettle:
+		if err = g.CheckFormat(journal.DecisionsFormat); err == nil { // since an older leader would not say why
+			err = g.atLeader(ctx, r)
+		}
 	case opHandover, opAdd, opRemove:
 		err = g.atLeader(ctx, r)
 	default:

@@ -39,13 +39,15 @@ func (g *Group) atLeader(ctx context.Context, r request) error {
 	leader, err := g.awaitLeader(ctx)
 	switch {
 	case err != nil:
-		return err
+		return rejection{err}
 	case leader.ID() != g.self.ID() && r.Forwarded:
-		return errors.New("the lead has just changed; try again")
+		return rejection{errors.New("the lead has just changed; try again")}
 	case leader.ID() != g.self.ID():
 		r.Forwarded = true
 		_, err := g.call(ctx, leader, r)
 		return err
+	case r.Op == opSettle:
+		return obey(ctx, *g.commands.Load(), r)
 	case r.Op == opAdd:
 		return g.add(ctx, r.Member)
 	case r.Op == opHandover:

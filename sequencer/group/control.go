@@ -2,10 +2,13 @@ package group
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/unixsock"
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 // Control is the operator's commands. They may be given to any member.
@@ -17,11 +20,12 @@ type Control struct {
 func socketPath(dir string) string { return filepath.Join(dir, "group.sock") }
 
 // At controls the member that runs in a directory, from another process of the same user.
+// A lone signer answers in its Journal directory, to journal.Commands only.
 func At(dir string) Control {
 	return Control{func(ctx context.Context, r request) (response, error) {
 		conn, err := unixsock.Dial(ctx, socketPath(dir))
 		if err != nil {
-			return response{}, fmt.Errorf("no member of a group answers in %s: %w", dir, err)
+			return response{}, rejection{fmt.Errorf("no member of a group answers in %s, nor a lone signer: %w", dir, err)}
 		}
 		return exchange(ctx, conn, r)
 	}}
@@ -55,3 +59,16 @@ func (c Control) Remove(ctx context.Context, name string) error { return c.do(ct
 // Release has the members that answer stop waiting for those that do not, and trust their own disks.
 // A confirmed block is lost if none of those disks has it.
 func (c Control) Release(ctx context.Context) error { return c.do(ctx, opRelease, "") }
+
+// Settle implements journal.Commands.
+func (c Control) Settle(ctx context.Context, block chain.Ref) error {
+	return c.decide(ctx, request{Op: opSettle, Block: block})
+}
+
+func (c Control) decide(ctx context.Context, r request) error {
+	_, err := c.send(ctx, r)
+	if err != nil && !errors.Is(err, journal.ErrRejected) && !errors.Is(err, journal.ErrUnknown) {
+		return fmt.Errorf("%w, so repeat the command: %w", journal.ErrUnknown, err)
+	}
+	return err
+}

@@ -67,7 +67,7 @@ func (m *machine) askForReport(ctx context.Context, to *machine) error {
 	if err != nil {
 		return err
 	}
-	conn := tls.Client(raw, l.secure(func(id string, _ []*x509.Certificate) bool { return id == to.ID() }, l.protocol))
+	conn := tls.Client(raw, l.secure(func(id string, _ []*x509.Certificate) bool { return id == to.ID() }, l.protocols[0]))
 	_, err = exchange(ctx, conn, request{Op: opReport, From: &m.Member})
 	return err
 }

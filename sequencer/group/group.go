@@ -70,6 +70,7 @@ type Config struct {
 	wrap      func(to Member, conn net.Conn) net.Conn         // lets tests cut links
 	wrapInbox func(net.Conn) net.Conn                         // and lose datagrams
 	lookup    func(context.Context, string) ([]string, error) // and play the name server
+	knows     int                                             // and an earlier release; zero means journal.Format
 }
 
 // Group is one member's end of a group. Its methods may be called by several goroutines at once.
@@ -105,8 +106,9 @@ type Group struct {
 	rollCalls  sync.Map // from a member, as text, to its *rollCall
 	lag        lag
 	fitness    fitness
-	heard      atomic.Pointer[answers] // in the last survey
-	changing   sync.Mutex              // is held while the members are changed
+	heard      atomic.Pointer[answers]          // in the last survey
+	commands   atomic.Pointer[journal.Commands] // of its sequencer
+	changing   sync.Mutex                       // is held while the members are changed
 
 	queued    atomic.Int64                  // proposals that Raft has yet to take
 	lastGiven atomic.Pointer[chan struct{}] // is closed when it has taken them all
@@ -122,7 +124,9 @@ func Open(cfg Config) (*Group, error) {
 	}
 	cfg.Listen, cfg.Timeout = cmp.Or(cfg.Listen, self.Address), cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.Log, cfg.FS = cmp.Or(cfg.Log, slog.Default()), cmp.Or(cfg.FS, vfs.Default)
+	cfg.knows = cmp.Or(cfg.knows, journal.Format)
 	g := &Group{cfg: cfg, self: self}
+	g.Obey(nil)
 	g.cfg.Log, g.logQueue = logqueue.Logger(cfg.Log) // or a leader whose log hangs would keep the lead
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.Control, g.metrics = Control{g.handle}, newMetrics(g)
@@ -201,6 +205,7 @@ func (g *Group) start() (err error) {
 	if g.links, err = listen(g.ctx, g.cfg); err != nil {
 		return err
 	}
+	g.links.format.Store(int64(g.store.format()))
 	g.closeAtStop(g.links.listener)
 	g.startBursts()
 	log := hclog.FromStandardLogger(slog.NewLogLogger(g.cfg.Log.Handler(), slog.LevelDebug), &hclog.LoggerOptions{Name: "raft"})
@@ -234,10 +239,10 @@ func (g *Group) start() (err error) {
 			return err
 		}
 		g.closeAtStop(socket)
-		g.running.Go(func() { serve(socket, g.answer) })
+		g.running.Go(func() { serve(socket, answerer(g.ctx, g.handle)) })
 	}
 	g.running.Go(func() { g.links.accept(g.admits) })
-	g.running.Go(func() { serve(g.links.calls, g.answer) })
+	g.running.Go(func() { serve(g.links.calls, answerer(g.ctx, g.handle)) })
 	g.running.Go(g.transport.receive)
 	g.running.Go(g.watch)
 	g.running.Go(g.watchSilence)

@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,8 +24,10 @@ import (
 // dialTimeout includes the handshake.
 const dialTimeout = 2 * time.Second
 
+const protocolPrefix = "tessel-group/%d/"
+
 // links makes and takes a member's connections: TLS 1.3 over TCP, on which each side proves a pinned key.
-// The protocol's name includes the genesis hash, so that groups of two chains cannot mix.
+// The protocol's name includes the genesis hash, so that groups of two chains cannot mix, and the latest format that both sides know.
 type links struct {
 	ctx         context.Context // ends all connections
 	cfg         Config
@@ -33,6 +36,7 @@ type links struct {
 	certificate tls.Certificate
 	raft, calls *lane
 	warned      sync.Once
+	format      atomic.Int64 // the one on disk, which a peer must know
 
 	mu            sync.Mutex
 	introductions []introduction // of this member, the latest last
@@ -46,9 +50,9 @@ type introduction struct {
 // lane is the connections of one protocol. It is a raft.StreamLayer.
 type lane struct {
 	*links
-	protocol string
-	accepted chan net.Conn
-	spares   sync.Map // from a member, as text, to a connection that Dial may take
+	protocols []string // for each format, the latest first
+	accepted  chan net.Conn
+	spares    sync.Map // from a member, as text, to a connection that Dial may take
 }
 
 func listen(ctx context.Context, cfg Config) (*links, error) {
@@ -77,7 +81,11 @@ func listen(ctx context.Context, cfg Config) (*links, error) {
 		l.dialer.Net.LocalAddr = &net.TCPAddr{IP: from} // which is what the others' firewalls admit
 	}
 	named := func(name string) *lane {
-		return &lane{links: l, protocol: fmt.Sprintf("tessel-group/1/%s/%s", name, cfg.Genesis.Network().GenesisHash), accepted: make(chan net.Conn)}
+		named := &lane{links: l, accepted: make(chan net.Conn)}
+		for format := cfg.knows; format > 0; format-- {
+			named.protocols = append(named.protocols, fmt.Sprintf(protocolPrefix+"%s/%s", format, name, cfg.Genesis.Network().GenesisHash))
+		}
+		return named
 	}
 	l.raft, l.calls = named("raft"), named("calls")
 	return l, nil
@@ -118,9 +126,23 @@ func (l *links) secure(admits admission, protocols ...string) *tls.Config {
 			if id := peerID(state); !admits(id, state.PeerCertificates[1:]) {
 				return fmt.Errorf("it has the key %s, which is not the member's", id)
 			}
-			return nil
+			return l.checkKnows(sharedFormat(state))
 		},
 	}
+}
+
+// sharedFormat is zero if the peer has named no protocol.
+func sharedFormat(state tls.ConnectionState) (format int) {
+	_, _ = fmt.Sscanf(state.NegotiatedProtocol, protocolPrefix, &format)
+	return format
+}
+
+// established is a connection whose handshake has ended.
+func (l *links) established(conn *tls.Conn) net.Conn {
+	if knows := sharedFormat(conn.ConnectionState()); knows < l.cfg.knows {
+		return olderConn{conn, l, knows}
+	}
+	return conn
 }
 
 func peerID(state tls.ConnectionState) string {
@@ -131,7 +153,7 @@ func peerID(state tls.ConnectionState) string {
 // accept returns once the listener is closed.
 func (l *links) accept(admits admission) {
 	serve(l.listener, func(raw net.Conn) {
-		in, secure := raw.(*inbound), l.secure(admits, l.raft.protocol, l.calls.protocol)
+		in, secure := raw.(*inbound), l.secure(admits, slices.Concat(l.raft.protocols, l.calls.protocols)...)
 		secure.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
 			l.listener.greet(in)
 			return nil, nil
@@ -147,11 +169,11 @@ func (l *links) accept(admits admission) {
 		}
 		l.listener.end(in, peerID(conn.ConnectionState()))
 		to := l.calls
-		if conn.ConnectionState().NegotiatedProtocol == l.raft.protocol {
+		if slices.Contains(l.raft.protocols, conn.ConnectionState().NegotiatedProtocol) {
 			to = l.raft
 		}
 		select {
-		case to.accepted <- conn:
+		case to.accepted <- l.established(conn):
 		case <-ctx.Done():
 			conn.Close()
 		}
@@ -199,12 +221,12 @@ func (l *lane) dial(ctx context.Context, to Member) (net.Conn, error) {
 	if l.cfg.wrap != nil {
 		raw = l.cfg.wrap(to, raw)
 	}
-	conn := tls.Client(l.own(raw), l.secure(func(id string, _ []*x509.Certificate) bool { return id == to.ID() }, l.protocol))
+	conn := tls.Client(l.own(raw), l.secure(func(id string, _ []*x509.Certificate) bool { return id == to.ID() }, l.protocols...))
 	if err := conn.HandshakeContext(ctx); err != nil {
 		conn.Close()
 		return nil, err
 	}
-	return conn, nil
+	return l.established(conn), nil
 }
 
 // keepSpare dials ahead, for a vote or a handover that finds the usual connection busy. A handshake takes two round trips.

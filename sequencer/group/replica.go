@@ -53,7 +53,7 @@ func (r *replica) Apply(log *raft.Log) any {
 	}
 	if err != nil {
 		r.closed = true
-		r.stop(fmt.Errorf("saving block %s in the journal: %w", e.Tip().Ref(), err))
+		r.stop(fmt.Errorf("saving entry %d in the journal: %w", r.end.Count, err))
 		return fmt.Errorf("%w: %v", journal.ErrUnknown, err)
 	}
 	return nil

@@ -23,6 +23,8 @@ type Status struct {
 	Self    string         `json:"self"`   // that member's ID
 	Leader  string         `json:"leader"` // an ID, or empty
 	Members []MemberStatus `json:"members"`
+	// Format is that of the log. It rises once every member knows a later one, and older programs are then refused.
+	Format int `json:"format"`
 	// Problem is empty if the group has a leader, three or five members, and all of them vote and could build.
 	Problem string `json:"problem"`
 }
@@ -39,7 +41,7 @@ type MemberStatus struct {
 }
 
 func (g *Group) status(heard answers) Status {
-	status, members := Status{Self: g.self.ID()}, g.roster()
+	status, members := Status{Self: g.self.ID(), Format: int(g.links.format.Load())}, g.roster()
 	var voting int
 	var leaderTerm uint64
 	var unfit []string

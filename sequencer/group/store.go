@@ -19,12 +19,12 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 const (
-	storeFormat = 1
-	stateName   = "state"
-	entryName   = "%020d.entry"
+	stateName = "state"
+	entryName = "%020d.entry"
 	// An entry's file is its index, term, type and data. Every file ends with its CRC-32.
 	entryPrefixBytes = 8 + 8 + 1
 	// keptVoters is how many present and former voters a member remembers. To forget one only makes it wait.
@@ -55,7 +55,7 @@ type store struct {
 
 // savedState is all but the log.
 type savedState struct {
-	Format   int
+	Format   int    // see format.go
 	Owner    string // the chain and the member
 	Numbers  map[string]uint64
 	Values   map[string][]byte
@@ -107,7 +107,7 @@ func openStore(files vfs.FS, dir, owner string, log *slog.Logger, stop func(erro
 // readStore reads and checks all but the log. It writes nothing.
 func readStore(files vfs.FS, dir, owner string) (*store, error) {
 	s := &store{fs: files, dir: dir}
-	s.state = savedState{Format: storeFormat, Owner: owner, Numbers: map[string]uint64{}, Values: map[string][]byte{}}
+	s.state = savedState{Format: 1, Owner: owner, Numbers: map[string]uint64{}, Values: map[string][]byte{}}
 	data, err := s.read(stateName)
 	if err == nil {
 		err = json.Unmarshal(data, &s.state)
@@ -115,8 +115,8 @@ func readStore(files vfs.FS, dir, owner string) (*store, error) {
 	switch {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, err
-	case s.state.Format != storeFormat:
-		return nil, fmt.Errorf("%s has format %d, and this version reads format %d", dir, s.state.Format, storeFormat)
+	case s.state.Format < 1 || s.state.Format > journal.Format:
+		return nil, fmt.Errorf("%s has format %d, and this version reads formats 1 to %d", dir, s.state.Format, journal.Format)
 	case s.state.Owner != owner:
 		return nil, fmt.Errorf("%s belongs to %s, and this is %s", dir, s.state.Owner, owner)
 	}

@@ -39,6 +39,9 @@ type report struct {
 	Waiting   string // why it does not vote
 	Unfit     string // why it could not build
 
+	Format int `json:",omitzero"` // of its log
+	Knows  int `json:",omitzero"` // the latest format that its program reads
+
 	BurstKey [32]byte `json:",omitzero"` // for datagrams to it
 
 	Standing journal.Standing `json:",omitzero"` // of its sequencer
@@ -96,6 +99,7 @@ func (g *Group) report() report {
 	committed := g.recovery.noteCommitted(g.store.upTo(g.raft.CommitIndex()))
 	r := report{Committed: committed, Last: g.store.last(), Roster: g.ownRoster(), Leads: g.leads()}
 	r.Address, r.Entries, r.Tip = g.self.Address, state.End.Count, state.End.Tip
+	r.Format, r.Knows = int(g.links.format.Load()), g.cfg.knows
 	r.Bound, r.Bounded = g.recovery.bound()
 	r.Term, r.Newest = g.raft.CurrentTerm(), g.heard.Load().newest()
 	if state.Tip != nil {
@@ -190,6 +194,7 @@ func (g *Group) survey(ctx context.Context) answers {
 	g.lag.note(longest)
 	all[g.self.String()] = answer{report: g.report()}
 	g.heard.Store(&all)
+	g.followFormat(all)
 	return all
 }
 

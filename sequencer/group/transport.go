@@ -137,6 +137,14 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 		if err := g.inbox.restore(m); err != nil {
 			return err
 		}
+		for _, e := range m.Entries {
+			if e.Type != raft.LogCommand {
+				continue
+			}
+			if err := g.raiseFormat(journal.FormatOf(e.Data)); err != nil {
+				return err
+			}
+		}
 		if string(*wordOf(m)) == standWord {
 			defer t.stand(m)
 		}

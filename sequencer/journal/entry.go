@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,10 +13,10 @@ import (
 // Position is the end of a journal. The zero value is that of an empty one.
 type Position struct {
 	Count uint64     // of all its entries, forgotten or not
-	Tip   chain.Hash // of the last entry's Tip
+	Tip   chain.Hash // of the last entry's Tip, or of that entry itself if it has Decisions
 }
 
-// Entry is one change to a journal. It has either Blocks or MoveTo.
+// Entry is one change to a journal. It has one of Blocks, MoveTo and Decisions.
 type Entry struct {
 	// After is where the journal must end for the entry to be taken. So a leader that has
 	// missed an entry, as by being deposed and elected again, cannot add one.
@@ -27,26 +28,33 @@ type Entry struct {
 	// Invalid, which may go with MoveTo, gives up a block that no node can take, and its
 	// descendants. They no longer count for the high-water mark.
 	Invalid *chain.Header
+	// Decisions need DecisionsFormat.
+	Decisions *Decisions
 	// Files, if there are any, are the keys of the genesis files that take the entry, as in Standing.Sequencers.
 	// A Log rejects it unless a majority, asked after Append is called, runs with one of those. They are not saved.
 	Files [][]chain.Sequencer
 }
 
-// Tip is the block to build on after the entry.
+// Tip is the block to build on after the entry, or nil if that stays as it was.
 func (e Entry) Tip() *chain.Header {
-	if e.MoveTo != nil {
+	if len(e.Blocks) == 0 {
 		return e.MoveTo
 	}
 	return e.Blocks[len(e.Blocks)-1].Header
 }
 
 // End is the journal's position after the entry.
-func (e Entry) End() Position { return Position{e.After.Count + 1, e.Tip().Hash()} }
+func (e Entry) End() Position {
+	if e.Decisions != nil { // so that what follows is fenced by them, and by the tip
+		return Position{e.After.Count + 1, sha256.Sum256(e.Encode())}
+	}
+	return Position{e.After.Count + 1, e.Tip().Hash()}
+}
 
 // check fails unless the entry can follow a position. It goes by nothing else, so all members agree.
 func (e Entry) check(end Position) error {
-	if (len(e.Blocks) == 0) == (e.MoveTo == nil) || (e.Invalid != nil && e.MoveTo == nil) {
-		return fmt.Errorf("%w: it must have either blocks or a header to move to", ErrRejected)
+	if (e.Tip() == nil) == (e.Decisions == nil) || (len(e.Blocks) > 0 && e.MoveTo != nil) || (e.Invalid != nil && e.MoveTo == nil) {
+		return fmt.Errorf("%w: it must have blocks, or a header to move to, or decisions", ErrRejected)
 	}
 	if e.After != end {
 		return fmt.Errorf("%w: it follows entry %d at block %s, but the last is entry %d at block %s",
@@ -71,10 +79,28 @@ func (e Entry) headers() (headers []*chain.Header) {
 
 // An encoded entry is its kind, its After, and the contents of its file.
 const (
-	kindBlocks  = 1
-	kindMove    = 2
-	prefixBytes = 1 + 8 + len(chain.Hash{})
+	kindBlocks    = 1
+	kindMove      = 2
+	kindDecisions = 3
+	prefixBytes   = 1 + 8 + len(chain.Hash{})
 )
+
+// Each new kind of entry needs a new format.
+const (
+	DecisionsFormat = 2               // is the first that has Decisions
+	Format          = DecisionsFormat // is the latest that this version knows
+)
+
+// FormatOf is the first format that has an encoded entry's kind. It exceeds Format for an unknown kind.
+func FormatOf(data []byte) int {
+	switch {
+	case len(data) == 0 || data[0] <= kindMove:
+		return 1
+	case data[0] == kindDecisions:
+		return DecisionsFormat
+	}
+	return Format + 1
+}
 
 var errMalformed = errors.New("not an entry of a journal")
 
@@ -96,15 +122,26 @@ func (e Entry) Encode() []byte {
 		data[0] = kindMove
 	}
 	data = append(binary.BigEndian.AppendUint64(data, e.After.Count), e.After.Tip[:]...)
+	if e.Decisions != nil {
+		data[0] = kindDecisions
+		data, _ = binary.Append(data, binary.BigEndian, e.Decisions) // they have a fixed size
+	}
 	return slices.Concat(append([][]byte{data}, e.contents()...)...)
 }
 
 // DecodeEntry checks payloads against their headers, but no signature. The entry shares data.
 func DecodeEntry(data []byte) (Entry, error) {
-	if len(data) <= prefixBytes || (data[0] != kindBlocks && data[0] != kindMove) {
+	if len(data) <= prefixBytes || data[0] < kindBlocks || FormatOf(data) > Format {
 		return Entry{}, errMalformed
 	}
 	e := Entry{After: Position{binary.BigEndian.Uint64(data[1:]), chain.Hash(data[9:prefixBytes])}}
+	if data[0] == kindDecisions {
+		e.Decisions = new(Decisions)
+		if n, err := binary.Decode(data[prefixBytes:], binary.BigEndian, e.Decisions); err != nil || prefixBytes+n != len(data) {
+			return Entry{}, errMalformed
+		}
+		return e, nil
+	}
 	for rest := data[prefixBytes:]; len(rest) > 0; {
 		h, err := chain.DecodeHeader(rest[:min(len(rest), chain.HeaderBytes)])
 		if err != nil || e.Invalid != nil {

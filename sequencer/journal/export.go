@@ -23,31 +23,45 @@ func (j *Journal) Export(skip uint64) (_ io.ReadCloser, size int64) {
 	for _, f := range files {
 		size += int64(lengthBytes+prefixBytes) + f.size()
 	}
-	return &export{journal: j, files: files}, size
+	x := &export{journal: j, files: files}
+	if j.decided != nil && j.decided.After.Count >= skip {
+		x.decided, size = j.decided, size+int64(lengthBytes+len(j.decided.Encode()))
+	}
+	return x, size
 }
 
 type export struct {
 	journal *Journal
 	files   []*file
+	decided *Entry // nil once it has been read, in its place among the files
 	unread  bytes.Buffer
 	closed  sync.Once
 }
 
 func (x *export) Read(p []byte) (int, error) {
-	if x.unread.Len() == 0 && len(x.files) > 0 {
+	switch {
+	case x.unread.Len() > 0:
+	case x.decided != nil && (len(x.files) == 0 || x.decided.After.Count < x.files[0].number):
+		x.put(*x.decided)
+		x.decided = nil
+	case len(x.files) > 0:
 		e, err := x.journal.readEntry(x.files[0])
 		if err != nil {
 			return 0, err
 		}
-		data := e.Encode()
-		x.unread.Write(binary.BigEndian.AppendUint64(nil, uint64(len(data))))
-		x.unread.Write(data)
+		x.put(e)
 		x.files = x.files[1:]
 	}
 	if len(x.files) == 0 { // the receiver may take hours to answer
 		_ = x.Close()
 	}
 	return x.unread.Read(p)
+}
+
+func (x *export) put(e Entry) {
+	data := e.Encode()
+	x.unread.Write(binary.BigEndian.AppendUint64(nil, uint64(len(data))))
+	x.unread.Write(data)
 }
 
 func (x *export) Close() error {

@@ -30,6 +30,7 @@ type Journal struct {
 
 	mu      sync.Mutex // for what follows
 	files   []*file    // in order; Import may have left gaps
+	decided *Entry     // the last with Decisions, which is not among files
 	index   index
 	newest  []*chain.Block // of the last entry, which Commit may still be writing
 	unsaved bool           // says that it is
@@ -60,6 +61,9 @@ func OpenSpoiled(fs vfs.FS, dir string, genesis *chain.Genesis) (*Journal, error
 		return nil, err
 	}
 	j, err := load(fs, dir, genesis, files)
+	if err == nil {
+		err = j.readDecisions()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +113,7 @@ func listFiles(fs vfs.FS, dir string) (files []*file, _ error) {
 	names, err := fs.List(dir)
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		f := &file{offsets: []int64{0}}
-		if _, err := fmt.Sscanf(name, fileName, &f.number, &f.height, &f.suffix); err == nil && (f.suffix == blocksSuffix || f.suffix == moveSuffix) {
+		if _, err := fmt.Sscanf(name, fileName, &f.number, &f.height, &f.suffix); err == nil && name != decisionsName && (f.suffix == blocksSuffix || f.suffix == moveSuffix) {
 			files = append(files, f)
 		}
 	}
@@ -119,25 +123,32 @@ func listFiles(fs vfs.FS, dir string) (files []*file, _ error) {
 // State is a journal at one moment.
 type State struct {
 	End Position
-	Tip *chain.Header // of the last entry; nil if there has been none
+	Tip *chain.Header // of the last entry that has one, or nil
 	// Base is the block to build on: Tip, or the last before it that a node with this genesis can take.
 	// It is nil if the journal does not have that.
 	Base *chain.Header
 	// Disowned is nil if Base is Tip. Otherwise it is the first header after Base, which has a wrong key or network.
 	Disowned *chain.Header
-	Changed  <-chan struct{} // is closed when there is another entry
+	Decisions
+	Changed <-chan struct{} // is closed when there is another entry
 }
 
 // State says where the journal ends. Forget does not change that.
 func (j *Journal) State() State {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	now := State{Changed: j.changed}
+	if j.decided != nil {
+		now.End, now.Decisions = j.decided.End(), *j.decided.Decisions
+	}
 	if len(j.files) == 0 {
-		return State{Changed: j.changed}
+		return now
 	}
 	last := j.files[len(j.files)-1]
 	tip := last.tip()
-	now := State{End: Position{last.number + 1, tip.Hash()}, Tip: tip, Base: tip, Changed: j.changed}
+	if now.Tip, now.Base = tip, tip; last.number >= now.End.Count {
+		now.End = Position{last.number + 1, tip.Hash()}
+	}
 	if o, disowned := j.index.disowned[tip.Ref()]; disowned {
 		now.Base, now.Disowned = nil, o.first
 		if at, held := j.index.places[o.base]; held {
@@ -158,6 +169,8 @@ func (j *Journal) Append(e Entry) error {
 func (j *Journal) appendAt(end Position, e Entry) error {
 	if err := j.admit(end, e); err != nil {
 		return err
+	} else if e.Decisions != nil {
+		return j.decide(e)
 	}
 	f := fileOf(e)
 	if j.failed = j.write(f, e); j.failed == nil {
@@ -173,6 +186,8 @@ func (j *Journal) Commit(e Entry) error {
 	defer j.writing.Unlock()
 	if err := j.admit(j.State().End, e); err != nil {
 		return err
+	} else if e.Decisions != nil {
+		return j.decide(e)
 	}
 	f := fileOf(e)
 	j.show(f, e, true)
@@ -196,6 +211,11 @@ func (j *Journal) show(f *file, e Entry, unsaved bool) {
 	j.files, j.newest, j.unsaved = append(j.files, f), e.Blocks, unsaved
 	j.index.add(f)
 	j.readErr = cmp.Or(j.readErr, j.checkSuspects())
+	j.announce()
+}
+
+// announce wakes those who wait for an entry. The caller holds mu.
+func (j *Journal) announce() {
 	close(j.changed)
 	j.changed = make(chan struct{})
 }

@@ -1,0 +1,162 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+// settler stands for a leader's sequencer.
+type settler struct {
+	journal.Commands
+	*Group
+}
+
+func (s settler) Settle(_ context.Context, block chain.Ref) error {
+	return <-s.Append(journal.Entry{After: s.Journal().State().End, Decisions: &journal.Decisions{Settled: block}})
+}
+
+// settleAt gives a member the command, for the last confirmed block.
+func (c *cluster) settleAt(m *machine) (chain.Ref, error) {
+	leader, _ := c.roles()
+	leader.group().Obey(settler{Group: leader.group()})
+	block := c.confirmed[len(c.confirmed)-1].Ref()
+	return block, m.group().Settle(c.Context(), block)
+}
+
+func (c *cluster) settleBlock(m *machine) (block chain.Ref) {
+	c.Helper()
+	c.eventually("a block is settled", func() bool {
+		var err error
+		block, err = c.settleAt(m)
+		return err == nil
+	})
+	return block
+}
+
+func (c *cluster) wantSettled(block chain.Ref, machines ...*machine) {
+	c.Helper()
+	for _, m := range machines {
+		c.eventually(m.Address+" has the settled block", func() bool { return m.group().Journal().State().Settled == block })
+	}
+}
+
+func (c *cluster) upgrade(m *machine) {
+	m.cfg.knows = 0
+	c.restartOn(m, m.backup())
+	c.commit(1)
+	c.settle()
+}
+
+func oldCluster(t *testing.T) *cluster {
+	testmark.Slow(t)
+	t.Parallel()
+	c := newCluster(t, 3)
+	for _, m := range c.machines {
+		m.cfg.knows = 1
+	}
+	c.found()
+	return c
+}
+
+func TestANewKindOfEntryWaitsForEveryMemberAndThenAnOlderOneIsRefused(t *testing.T) {
+	c := oldCluster(t)
+	first, last := c.machines[0], c.machines[2]
+	oldDisk := last.backup()
+	c.upgrade(first)
+	c.upgrade(c.machines[1])
+	_, err := c.settleAt(first)
+	if c.refused(err, last.Address); !errors.Is(err, journal.ErrRejected) {
+		t.Fatal("it does not say that nothing has changed:", err)
+	}
+	leader, _ := c.roles()
+	if leader.cfg.knows == 0 {
+		c.refused(settler{Group: leader.group()}.Settle(t.Context(), chain.Ref{}), "it needs format 2")
+	}
+	c.upgrade(last)
+	c.wantSettled(c.settleBlock(first), c.machines...)
+	for _, m := range c.machines {
+		if s, err := readStore(m.backup(), "member/log", m.group().store.state.Owner); err != nil || s.state.Format != 2 {
+			t.Fatal("release 28fb20fa, which reads only format 1, would open the directory of", m.Address, err)
+		}
+	}
+
+	last.cfg.knows = 1
+	c.restartOn(last, oldDisk)
+	c.says(first, "such as 28fb20fa, and is refused")
+	c.commit(3)
+	if r := last.group().report(); r.Bounded || r.Entries > 3 {
+		t.Fatalf("the old program takes part: %+v", r)
+	}
+}
+
+func TestAJoiningMemberOfAnOlderReleaseHoldsBackANewKindOfEntry(t *testing.T) {
+	c := oldCluster(t)
+	voters := c.machines[:3:3]
+	joining := c.newMachine()
+	c.eventually("it is added", func() bool { return voters[0].group().Add(t.Context(), joining.Member) == nil })
+	for _, m := range voters {
+		c.upgrade(m)
+	}
+	for _, m := range voters {
+		m.group().survey(t.Context())
+		_, err := c.settleAt(m)
+		c.refused(err, joining.Address)
+	}
+	c.eventually("it is removed", func() bool { return voters[0].group().Remove(t.Context(), joining.Address) == nil })
+	c.wantSettled(c.settleBlock(voters[0]), voters...)
+}
+
+func TestAnOpenConnectionToAnOlderMemberEndsWhenTheFormatRises(t *testing.T) {
+	c := oldCluster(t)
+	m := c.machines[0]
+	c.upgrade(m)
+	conn, err := m.group().links.calls.dial(t.Context(), c.machines[1].Member)
+	if err = errors.Join(err, m.group().raiseFormat(journal.Format)); err != nil {
+		t.Fatal(err)
+	}
+	_, err = exchange(t.Context(), conn, request{Op: opReport})
+	c.refused(err, "is refused")
+}
+
+func TestASettledBlockOutlastsSnapshotsForgettingPowerCutsAndEveryDisk(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	_, others := c.roles()
+	block := c.settleBlock(others[0])
+	c.commit(2 * keptEntries)
+	c.settle()
+	c.confirmed = nil
+	for _, m := range c.machines {
+		c.eventually("the log drops the entry", func() bool { first, _ := m.group().store.span(); return first > keptEntries/4 })
+		m.group().Journal().Forget(2 * keptEntries)
+	}
+	for _, m := range c.machines {
+		c.restartOn(m, vfs.NewCrashableMem())
+		c.commit(1)
+		c.settle()
+	}
+	c.kill(c.machines...)
+	c.start(c.machines...)
+	c.commit(1)
+	c.settle()
+	c.wantSettled(block, c.machines...)
+}
+
+func TestALeaderThatIsCutOffSettlesNothing(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	c.settleBlock(c.machines[0])
+	leader, _ := c.roles()
+	leader.group().Obey(settler{Group: leader.group()})
+	c.isolate(leader)
+	if err := leader.group().Settle(t.Context(), c.confirmed[0].Ref()); !errors.Is(err, journal.ErrUnknown) && !errors.Is(err, journal.ErrRejected) {
+		t.Fatal("it has answered", err)
+	}
+}

@@ -1,0 +1,54 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+
+	"github.com/tessel-network/tessel/internal/util/unixsock"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+// Obey implements journal.Log.
+func (g *Group) Obey(sequencer journal.Commands) { g.commands.Store(&sequencer) }
+
+// obey has a sequencer, which may be nil, carry out a command.
+func obey(ctx context.Context, sequencer journal.Commands, r request) error {
+	switch {
+	case sequencer == nil:
+		return rejection{errors.New("the leader's sequencer is not open; try again")}
+	case r.Op == opSettle:
+		return sequencer.Settle(ctx, r.Block)
+	}
+	return rejection{fmt.Errorf("this is a lone signer's journal, and the command %q is for a group", r.Op)}
+}
+
+// ServeAlone has a lone signer take its commands from At, in a directory that it has locked.
+// It joins this package and package sequencer; an embedder does not need it.
+func ServeAlone(dir string, sequencer journal.Commands) (io.Closer, error) {
+	socket, err := unixsock.Listen(socketPath(dir))
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &loneSocket{socket: socket, cancel: cancel}
+	s.serving.Go(func() {
+		serve(socket, answerer(ctx, func(ctx context.Context, r request) (response, error) { return response{}, obey(ctx, sequencer, r) }))
+	})
+	return s, nil
+}
+
+type loneSocket struct {
+	socket  net.Listener
+	cancel  context.CancelFunc
+	serving sync.WaitGroup
+}
+
+func (s *loneSocket) Close() error {
+	defer s.serving.Wait()
+	s.cancel()
+	return s.socket.Close()
+}

@@ -1,0 +1,158 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+// Settle commits the signer to a block, before a certificate is signed for that. It succeeds only if
+// the block is on the journal's chain or is final, and once an entry that says so is committed.
+// From then on only a certificate from elsewhere takes the chain off that block.
+//
+// Any goroutine may call it, at any member; group.At offers it to other processes. It may be repeated after any
+// error. One that matches api.ErrRejected has changed nothing, and any other wraps ErrUndecided.
+// A group rejects it until every member has run a release later than 28fb20fa. With NoJournal it holds only until Close.
+func (s *Sequencer) Settle(ctx context.Context, block chain.Ref) error {
+	return s.commands().Settle(ctx, block)
+}
+
+func (s *Sequencer) commands() journal.Commands {
+	if s.cfg.Group != nil {
+		return s.cfg.Group
+	}
+	return commands{s}
+}
+
+// commands are carried out by a leader or a lone signer. They run beside the caller's goroutine, so they never use the state.
+type commands struct{ *Sequencer }
+
+var errNotBuilding = errors.New("the signer is not open, or the group's leader has not taken over; try again, or read the status")
+
+func (c commands) Settle(ctx context.Context, block chain.Ref) error {
+	refused := func(err error) error {
+		return fmt.Errorf("%w: not settling block %s: %w", journal.ErrRejected, block, err)
+	}
+	a := &c.next
+	a.lock()
+	tip, moves := c.committedTip(), a.moves
+	a.unlock()
+	if tip == nil {
+		return refused(errNotBuilding)
+	}
+	if err := c.checkSettleable(ctx, tip.Ref(), block); err != nil { // without the lock, so that blocks go on
+		return refused(err)
+	}
+	a.lock()
+	defer a.unlock()
+	if a.moves != moves || c.committedTip() == nil {
+		return refused(errors.New("the chain has just been unwound, or has another leader; try again"))
+	}
+	decisions := a.Decisions
+	if block.Height > decisions.Settled.Height {
+		decisions.Settled = block
+	}
+	return c.decide(ctx, decisions)
+}
+
+// committedTip is an ancestor of the appender's tip, whose lock the caller holds. It is nil unless this signer builds on that.
+func (c commands) committedTip() *chain.Header {
+	if c.member == nil {
+		return c.next.tip
+	} else if c.next.tip != nil && c.member.reigning() {
+		return c.journal.State().Base
+	}
+	return nil
+}
+
+// decide commits new decisions. The caller holds the appender's lock, which is let go during the wait.
+func (c commands) decide(ctx context.Context, decisions journal.Decisions) error {
+	outcome, done := c.append(journal.Entry{Decisions: &decisions}), make(chan struct{})
+	var err error
+	go func() {
+		defer close(done)
+		err = outcome()
+	}()
+	c.next.deciding = done
+	c.next.unlock()
+	defer c.next.lock()
+	select {
+	case <-done:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", ErrUndecided, ctx.Err())
+	}
+}
+
+// checkSettleable fails unless a block is final, or is on a tip's chain and that agrees with finality.
+func (c commands) checkSettleable(ctx context.Context, tip, block chain.Ref) error {
+	status, err := c.cfg.Node.Status(ctx)
+	final := highestFinal(status)
+	switch {
+	case err != nil:
+		return err
+	case status.State == api.Halted:
+		return fmt.Errorf("the sequencer's node has halted: %s", status.Reason)
+	case block == final:
+		return nil
+	case block.Height <= status.Finalized.Height:
+		h, err := c.cfg.Node.Header(ctx, api.AtHeight(block.Height))
+		if err == nil && h.Ref() != block {
+			err = fmt.Errorf("block %s is final", h.Ref())
+		}
+		return err
+	}
+	if kept, err := c.descends(ctx, tip, final); err != nil {
+		return err
+	} else if !kept {
+		return fmt.Errorf("block %s is final, and the signer's chain does not have it", final)
+	}
+	if kept, err := c.descends(ctx, tip, block); err != nil || kept {
+		return err
+	}
+	return fmt.Errorf("it is not on the signer's chain, which ends at block %s", tip)
+}
+
+// descends reports whether a block is another, or its descendant. It goes by hashes, so a reorg at the node cannot mislead it.
+func (s *Sequencer) descends(ctx context.Context, block, ancestor chain.Ref) (bool, error) {
+	if ancestor == s.cfg.Genesis.First() || ancestor == s.cfg.Genesis.Origin().Header.Ref() || ancestor == (chain.Ref{}) {
+		return true, nil
+	}
+	for block.Height > ancestor.Height {
+		h := s.journal.Header(block)
+		if h == nil {
+			var err error
+			if h, err = s.cfg.Node.Header(ctx, api.AtHash(block.Hash)); err != nil {
+				return false, fmt.Errorf("%w: it does not give block %s: %w", ErrNodeBehind, block, err)
+			}
+		}
+		block = h.ParentRef()
+	}
+	return block == ancestor, nil
+}
+
+// keepSettled comes before the signer carries on from a tip that it has not just built.
+// It fails if that lacks the settled block, unless a certificate has passed that or ruled it out.
+func (s *Sequencer) keepSettled(ctx context.Context, status api.Status, tip *chain.Header) error {
+	decisions, final := s.journal.State().Decisions, highestFinal(status)
+	settled := decisions.Settled
+	if settled.Height <= final.Height {
+		return nil
+	}
+	kept, err := s.descends(ctx, tip.Ref(), settled)
+	switch {
+	case kept:
+		return nil
+	case s.journal.Excludes(settled, final) || s.isRuledOutBelowJournal(ctx, settled, final):
+		s.cfg.Log.Warn("a certificate has ruled out the settled block", "settled", settled, "final", final)
+		decisions.Settled = final
+		return s.record(journal.Entry{Decisions: &decisions})
+	case err != nil:
+		return err
+	}
+	return &Conflict{status.Best.Ref(), fmt.Errorf("%w: block %s is settled, and the chain of block %s does not have it", ErrNodeBehind, settled, tip.Ref())}
+}
