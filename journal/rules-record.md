@@ -1,0 +1,54 @@
+# The rules record, before it is built
+
+Keys should change with no restart. The plan is a numbered record, signed by cold keys, that nodes pass on. **None of it is built yet.** This page has its rules, the holes that were found in them, and what closes each.
+
+## The rules
+
+1. The genesis file may list `rules: {keys, threshold}`, which are cold keys, and may hold a record. They are no part of the network's identity, and only a new file changes them.
+2. A record is a domain, the network, a number, the whole `sequencers` list, `finalHeight` and the finality key, signed by the threshold. Each height has one key, and the first is the founder's.
+3. The highest number wins, then the lower hash. A node saves that record in two copies and passes it on, even while halted. No record halts a node or makes a block final.
+4. Taking one equals a start with such a genesis, in the same process. Unfinal blocks of a wrong key are void: they are dropped, and never marked invalid. A final block stays. If its signature is void, that header is not served, and is fetched again. A node that loses a block needs a new proof of freshness.
+5. `Hello` names the record. A bad signature bans only if both hellos named the one that the node has now. A node dials again before it sends anything that its hello's record did not allow.
+6. Signers commit a record before they publish it. They refuse one whose key the leader lacks, or that voids a confirmed block, unless `force` makes it an `Unwind`. They sign nothing while their node has a better record than their log.
+7. Only the record's finality key counts. A change is submitted with a certificate of the new key, which without `force` is at or above the highest, on its chain. A node then forgets the old key's certificates, and the halts that they caused. It keeps its finalized block, and halts if a new certificate excludes that.
+8. Proofs of freshness, and a verifier's reads other than by hash, take no key that a certificate or `finalHeight` has retired.
+
+A first draft had a chain of records, each with an anchor block, several keys for a height, and a block limit for each key. A model of one node broke it in eleven ways. The worst: a hash does not cover its signature, so a thief can sign a true header again; the first record under a number could never be replaced; and an anchor was finality that the signers had not settled.
+
+## The model
+
+That model had no restarts, disks, bans or old nodes. [`lab/rulesmodel`](../lab/rulesmodel/world_test.go) has them. It searches every order of events in 14 histories, about 10,000 states in all, in a second. After each event it checks that:
+
+- no honest peer is banned, and finality is not taken back;
+- the node does not answer from a branch that it once knew to be ruled out, or from a key that it once knew to be revoked;
+- one honest peer would still bring it to the tip, live, with every header fit to serve.
+
+It leaves out payloads, timers, the relay, the verifiers and the signers' log. A record is saved in one step. An old disk needs no event of its own, since it is a state that was reached before.
+
+## Five holes
+
+Each is the shortest trace that the search found. With all five changes no history has a fault, and each change is needed.
+
+| | Events | The smallest change |
+|---|---|---|
+| 1 | A chain adds rules keys. A peer with the new file takes a record, and passes it to a node with the old file. Both hellos named the founding keys, so the node bans it for the record's signature | **A record never bans.** One that does not verify is dropped, and charged to the peer's rate |
+| 2 | A record changes only the finality key. A node of `28fb20fa` compares only the sequencers in a hello, so it bans whoever sends the new key's certificate | **`Hello.keys` covers the finality key** once that is not the founding one. Until then it is as today |
+| 3 | A node has a certificate, but not yet its block. A liar passes on a true record that changes the finality key, and withholds the new certificate. The node forgets the old one, and answers from a branch that it had ruled out | **A record that changes a node's finality key counts only together with a certificate of the new key.** The two travel, and are saved, as one |
+| 4 | After a revocation a node loses both copies of the record, or is started with the first genesis file. The stolen key is valid again, and the node answers from the thief's branch | **The head record names the number.** A node with a lower one drops no block and answers nothing until it has one as high, and says so. Only a file with other rules keys, and a record of theirs, begins the count again |
+| 5 | A record is signed too late, the signers refuse it, and it is signed again under the same number. Anybody who has the first can publish it, and half the time it has the lower hash. It then voids the chain, with no better record to send | **A signed record is never given up, only outnumbered.** The signers remember the highest number that they were offered, and the refusal names the next |
+
+My first cure for the old file in hole 4 was a rule of its own, which refused such a start. The search showed that the rule for a lost record already covers it.
+
+## By reading, and not in the model
+
+- **A record's hash must leave out the signatures.** Otherwise anybody can reorder them for a lower hash, and have the whole network take the "new" record. The threshold counts distinct keys.
+- **Signers should refuse three mistakes that no node can see:** a finality key that was used before, whose wrong certificate would count again; a `finalHeight` that falls, or that is above what they have settled, which would retire the key in use; and a number far above the last.
+- **Forgetting a certificate means forgetting what followed from it:** the final headers above the finalized block, and the blocks that it ruled out. The new certificate should be above the fork, or a branch that the signers gave up comes back.
+- **A void final signature is kept until a good one comes,** since a later record may make it good again.
+- **A file that was edited by hand has the number 0.** If it also gains rules keys, any old record replaces its newer list. So publish the file with the record in it.
+- **The record goes first on a connection,** and a halted node goes on dialling. Otherwise a node that follows a thief scores its honest peers down before it has heard them.
+- **Taking a record resets what a start would,** including the relay's highest attempt and the high-water mark. A thief can set either beyond reach.
+- **Dialling again (rule 5) is dear.** At a revocation 4,000 nodes would lose their relay trees at once. Between upgraded nodes a second hello on the same connection is as safe, if the sender waits for its answer.
+- **A member that lacks the next key must not lead,** or a failover stops the chain.
+
+Two limits stay. A node whose only source is the thief cannot know of the record. And a retired finality key can make a node that lacks the record finalize an unwound block, after which it halts.
