@@ -11,14 +11,14 @@ A node refuses from a certificate above its head until the header links the two 
 
 ## Fix
 
-Only -32001 and a probe's 503 are excused, and only for a certificate that can have caused them. It names a descendant of the head. The first status has neither it nor a linked header for it, and the second has one of the two, since a certificate shows only once it is saved. The node is unchanged.
+Only -32001 and a probe's 503 are excused, and only for a certificate that can have caused them. It names a descendant of the head. The first status has neither it nor a linked header for it, and the second has the certificate. The node is unchanged.
 
 The first fix was wider. It excused a refusal whenever any block above the head was final and `best` or `certified` had changed, which on a busy chain covers a refusal that has no cause.
 
 ## Tests
 
-The job `linked` is that experiment. In 30 runs on a busy machine the wide rule excused 137 refusals, and the narrow one excuses the same 137. `records/` keeps one such run, which the judge from before either fix blames.
-The job `selftest` has three lawful cases, and eleven that must be caught. The wide rule let six of those pass: the certificate was there already, the header was, or the new certificate was for the head itself.
+The job `linked` is that experiment. In 30 runs on a busy machine the wide rule excused 145 refusals, and the narrow one excuses the same 145. `records/` keeps one such run, which the judge from before either fix blames.
+The job `selftest` has three lawful cases, and eleven that must be caught. The wide rule let eight of those pass: the certificate had not reached the node, it was there already, the header was, or the new certificate was for the head itself.
 
 ## Cost
 

@@ -406,13 +406,12 @@ class Judge:
 
     def may_have_linked(self, e):
         """Between two live statuses that agree, the node may have got a certificate above its head, and then the header that links the two.
-        It refuses from the one to the other (P23). So the first status shows neither, and the second shows one: a certificate shows only once it is saved."""
+        It refuses from the one to the other (P23). So the first status shows neither, and the second shows the certificate."""
         before, after = e["before"], e["after"]
-        head, best_before, best_after = self.block(after["head"]), self.block(before["best"]), self.block(after["best"])
-        was_linked = lambda b: descends(best_before, b) and before["saved"]["headers"] >= b.height
-        has_come = lambda b: after["certified"]["height"] >= b.height or best_after is not best_before and descends(best_after, b)
+        head, best = self.block(after["head"]), self.block(before["best"])
+        was_linked = lambda b: descends(best, b) and before["saved"]["headers"] >= b.height
         return after["state"] == "live" and any(
-            b.height > max(head.height, before["certified"]["height"]) and descends(b, head) and not was_linked(b) and has_come(b) for b in self.certificates)
+            max(head.height, before["certified"]["height"]) < b.height <= after["certified"]["height"] and descends(b, head) and not was_linked(b) for b in self.certificates)
 
     def saw_disk_fail(self, e):
         return self.life(e).powerless and e["error"]["code"] == NOT_LIVE and "the disk has stopped answering" in e["error"].get("message", "")

@@ -164,6 +164,7 @@ def linking(e, code, certificate=True, first=None, second=None):
     head, top = parent_of(e["after"]["head"]), e["after"]["head"]
     both(e, head=head, best=top, stale=False, saved=dict.fromkeys(e["after"]["saved"], head["height"]))
     e["before"] |= {"best": head}
+    e["after"] |= {"certified": top} if certificate else {}
     for status, shows in (e["before"], first), (e["after"], second):
         status |= shows(head, top) if shows else {}
     e.update(e="ready", live=200, ready=code) if code == 503 else e["params"].update(block="latest") or refused(e, code)
@@ -176,9 +177,9 @@ def with_header(head, top):
 
 NOT_LINKING = [
     {"certificate": False},
-    {"second": lambda head, top: {"best": head}},  # nothing has come
+    {"second": lambda head, top: {"certified": low()}},  # only the header has come
     {"first": lambda head, top: {"certified": top}},  # it had the certificate, and was live
-    {"first": with_header, "second": lambda head, top: with_header(head, top) | {"certified": top}},  # it had the header
+    {"first": with_header, "second": with_header},  # it had the header
     {"second": lambda head, top: {"best": head, "certified": head}},  # only a certificate for the head has come
 ]
 
@@ -360,7 +361,7 @@ LAWFUL = [
     ("P7 base below the checkpoint", lambda e: steady(e) and last(e), imported),
     ("P26 live node refused", lambda e: answer(e) and last(e), lambda e: linking(e, -32001)),
     ("P27 readyz", lambda e: answer(e) and last(e), lambda e: linking(e, 503)),
-    ("P27 readyz", lambda e: answer(e) and last(e), lambda e: linking(e, 503, second=lambda head, top: {"best": head, "certified": top})),
+    ("P27 readyz", lambda e: answer(e) and last(e), lambda e: linking(e, 503, second=lambda head, top: {"best": head})),
     ("P26 live node refused", lambda e: answer(e) and last(e), lambda e: unreadable(e, "power")),
     ("P33 resumption refused", at_source_in_the_end, lambda e: refused_resumption(e, -32001) or unreadable(e, "power")),
     ("P16 sound disk called damaged", lambda e: steady(e) and last(e), lambda e: e.update(e="log", line="damaged") or before(e, "cut", how="power")),
