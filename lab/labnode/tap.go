@@ -78,19 +78,26 @@ func (t tappedMachine) Received(from *machine.Peer, m wire.Message) {
 	t.Machine.Received(from, m)
 }
 
-// timeSteps adds to the node's own observer of a block's way to the head.
+// timeSteps adds to the node's own observer of a block's way to the head. It leaves out the blocks of the
+// first catch-up and the rivals of a reorg. Any other step is timed, however late or out of order it is.
 func (p *process) timeSteps(own func(core.Step, *chain.Header)) func(core.Step, *chain.Header) {
-	highest := make(map[core.Step]uint64)
+	type passage struct {
+		step   core.Step
+		height uint64
+	}
+	timed, arrived := make(map[passage]bool), false
 	return func(step core.Step, h *chain.Header) {
 		own(step, h)
 		if step == core.Saved {
 			p.note(Note{Fed: true})
 		}
 		signed := time.UnixMilli(int64(h.TimeMs))
-		if h.Height <= highest[step] || signed.Before(p.Zero) || time.Since(signed) > 5*p.plan.Chain.Interval {
+		isNew := time.Since(signed) <= 5*p.plan.Chain.Interval
+		arrived = arrived || isNew && step == core.Answerable
+		if timed[passage{step, h.Height}] || signed.Before(p.Zero) || !isNew && !arrived {
 			return
 		}
-		highest[step] = h.Height
+		timed[passage{step, h.Height}] = true
 		p.noting.Lock()
 		defer p.noting.Unlock()
 		if p.passed == nil {
