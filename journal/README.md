@@ -74,6 +74,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [liveness.md](liveness.md) | When a node refuses queries, and why blocks alone do not say how far behind it is |
 | **Disk** | |
 | [block-store.md](block-store.md) | Why blocks are in a log and not a database |
+| [void-signatures.md](void-signatures.md) | Final headers that a stolen key has signed again: why they are hidden and not guarded or deleted |
 | [head-record.md](head-record.md) | Why a start ends on a proof, and what the disk records in place of guessing the former head |
 | [damaged-files.md](damaged-files.md) | Lost, stale and misplaced files in the block store: what to trust, how to repair, and what it costs |
 | [returning-nodes.md](returning-nodes.md) | Skipping ahead when peers have pruned the next block, and two ways in which saved work went backwards |

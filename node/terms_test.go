@@ -77,13 +77,30 @@ func expectRefusal(t *testing.T, cfg Config) {
 	}
 }
 
-func TestAGenesisThatDisownsAFinalBlockIsRefusedAndChangesNothing(t *testing.T) {
+func TestAnOlderGenesisThatDisownsAFinalBlockIsRefusedAndChangesNothing(t *testing.T) {
+	for name, right := range map[string]*chain.Genesis{"one rotation": rotatedAt(3), "a key that was used and left": rotatedAt(3, 5)} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMem()
+			cfg := config(fs)
+			cfg.Genesis = right
+			growTen(t, cfg)
+			wrong, before := cfg, fs.String()
+			wrong.Genesis = rotatedAt()
+			expectRefusal(t, wrong)
+			if after := fs.String(); after != before {
+				t.Errorf("the files were\n%s\nand are\n%s", before, after)
+			}
+			expectAnswerAt(t, cfg, 10)
+		})
+	}
+}
+
+// The node cannot tell such a file from a true one, whose blocks the thief of a key has signed again.
+func TestAMistakenGenesisThatDisownsAFinalBlockCostsNoBlock(t *testing.T) {
 	for name, files := range map[string][2]*chain.Genesis{
-		"a rotation below finality":    {rotatedAt(), rotatedAt(3)},
-		"a rotation at finality":       {rotatedAt(), rotatedAt(6)},
-		"an older file":                {rotatedAt(3), rotatedAt()},
-		"a later rotation":             {rotatedAt(3), rotatedAt(4)},
-		"a key that was used and left": {rotatedAt(3, 5), rotatedAt()},
+		"a rotation below finality": {rotatedAt(), rotatedAt(3)},
+		"a rotation at finality":    {rotatedAt(), rotatedAt(6)},
+		"a later rotation":          {rotatedAt(3), rotatedAt(4)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cfg := config(vfs.NewMem())
@@ -91,7 +108,18 @@ func TestAGenesisThatDisownsAFinalBlockIsRefusedAndChangesNothing(t *testing.T) 
 			growTen(t, cfg)
 			wrong := cfg
 			wrong.Genesis = files[1]
-			expectRefusal(t, wrong)
+			for range 2 {
+				n := run(t, wrong)
+				if status := n.Status(); status.State == api.Live {
+					t.Errorf("it is live at %s", status.Head)
+				}
+				for height := range uint64(10) {
+					if b, err := n.Block(api.AtHeight(height + 1)); err == nil {
+						must(t, wrong.Genesis.VerifyHeader(b.Header))
+					}
+				}
+				must(t, n.Close())
+			}
 			expectAnswerAt(t, cfg, 10)
 		})
 	}

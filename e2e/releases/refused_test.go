@@ -128,20 +128,38 @@ func (refusesAll) Check(*chain.Block) error { return errors.New("it is a block")
 
 func TestAStartThatIsRefusedForItsKeysOrItsRuleChangesNothing(t *testing.T) {
 	eachEnding(t, "archive", func(t *testing.T, u unpacked) {
-		rotated, ruled := u.nodeConfig("archive"), u.nodeConfig("archive")
+		rotated, ruled := u.toolOptions("archive"), u.nodeConfig("archive")
 		keys := append(slices.Clone(u.Genesis.Sequencers), chain.Sequencer{FromHeight: 20, PublicKey: u.Genesis.FinalityKey})
 		rotated.Genesis = &chain.Genesis{ChainID: u.Genesis.ChainID, Block0: u.Genesis.Block0, Sequencers: keys, FinalityKey: u.Genesis.FinalityKey}
 		ruled.Rule = refusesAll{}
 		for range 2 { // before the migration, and after it
-			for _, cfg := range []node.Config{rotated, ruled} {
-				unchanged := expectUnchanged(t, u.path("archive"), "LOCK")
-				if _, err := node.Start(cfg); !errors.Is(err, blockstore.ErrIncompatible) {
-					t.Fatal("the start gave", err)
-				}
-				unchanged()
+			unchanged := expectUnchanged(t, u.path("archive"), "LOCK")
+			if _, err := node.Start(ruled); !errors.Is(err, blockstore.ErrIncompatible) {
+				t.Fatal("the start gave", err)
 			}
+			if _, err := offline.Open(rotated); !errors.Is(err, blockstore.ErrIncompatible) {
+				t.Fatal("the tool gave", err)
+			}
+			unchanged()
 			check(t, u.start(t, "archive").Close())
 		}
+	})
+}
+
+func TestAMistakenGenesisAtTheUpgradeCostsAReleasedDirectoryNothing(t *testing.T) {
+	eachEnding(t, "archive", func(t *testing.T, u unpacked) {
+		cfg := u.nodeConfig("archive")
+		keys := append(slices.Clone(u.Genesis.Sequencers), chain.Sequencer{FromHeight: u.Genesis.Block0.Height + 20, PublicKey: u.Genesis.FinalityKey})
+		cfg.Genesis = &chain.Genesis{ChainID: u.Genesis.ChainID, Block0: u.Genesis.Block0, Sequencers: keys, FinalityKey: u.Genesis.FinalityKey}
+		n, err := node.Start(cfg)
+		check(t, err)
+		check(t, n.Close())
+
+		n, was := u.start(t, "archive"), u.Statuses["archive"]
+		blocks := upTo(u.Blocks, was.Head.Height)
+		checkPosition(t, n.Status(), was)
+		checkState(t, n, blocks, was.Finalized.Height)
+		checkHistory(t, n, blocks, retained{firstHeader: 1, firstBlock: 1})
 	})
 }
 

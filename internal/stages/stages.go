@@ -83,6 +83,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	if err != nil {
 		return nil, err
 	}
+	store = storage.HideVoid(store, plan.Progress)
 
 	s := &Stages{state: st, newSettings: !config.Offline && !config.isRecordedIn(plan.Progress)}
 	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})

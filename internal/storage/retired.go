@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -9,46 +10,68 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-// Retired lists the saved blocks that are signed with a key which the genesis does not list
-// for their height. A node has such blocks if it was late to learn of a rotation. If the store's
-// headers were verified under the same keys, it reads only where such blocks have been before.
+// Disowned is what a store holds under keys that a genesis does not list for those heights. A node has such
+// blocks if it was late to learn of a rotation. A hash does not cover the signature, so they include any true block
+// that the holder of the retired key has signed again, and that may since have become final.
+type Disowned struct {
+	// Unfinal is the blocks that are not known to be final, lowest first.
+	Unfinal []chain.Ref
+	// Final is a final block, or zero if none was found.
+	Final chain.Ref
+	// Rekeyed is the final heights whose key has changed. Their headers have not all been read.
+	Rekeyed blockstore.Spans
+}
+
+// First is one of the blocks, or zero if there is none.
+func (d Disowned) First() chain.Ref { return cmp.Or(d.Final, cmp.Or(d.Unfinal...)) }
+
+// FindDisowned compares a store with the keys of a genesis. If the store's headers were verified under the same keys,
+// it leaves out those that HideVoid hides, and reads only where blocks have been dropped before.
 //
-// If such a block is final, or the genesis merely lacks a rotation that the store has seen,
-// it is the genesis that is wrong, and the error wraps blockstore.ErrIncompatible.
-func Retired(store Store, genesis *chain.Genesis) ([]chain.Ref, error) {
+// If the genesis merely lacks a rotation that the store has seen, it is the genesis
+// that is wrong, and the error wraps blockstore.ErrIncompatible.
+func FindDisowned(store Store, genesis *chain.Genesis) (d Disowned, err error) {
 	p := store.Progress()
 	runs := slices.Concat(p.Earlier, p.Final)
 	if p.HasKeysOf(genesis) {
-		return retiredUpTo(store, genesis, runs, p.RetiredUpTo)
+		d.Unfinal, err = retiredUpTo(HideVoid(store, p), genesis, runs, p.RetiredUpTo)
+		return d, err
 	}
-	if err := checkFinalKeys(store, genesis, runs, p.Keys); err != nil {
-		return nil, err
+	if err := d.compareFinal(store, genesis, runs, p.Keys); err != nil {
+		return Disowned{}, err
 	}
-	retired, err := retiredUpTo(store, genesis, runs, math.MaxUint64)
+	if d.Unfinal, err = retiredUpTo(store, genesis, runs, math.MaxUint64); err != nil {
+		return Disowned{}, err
+	}
 	earlier := blockstore.Terms{Keys: p.Keys[:min(len(p.Keys), len(genesis.Sequencers))]}
-	if len(retired) > 0 && earlier.HasKeysOf(genesis) {
-		return nil, fmt.Errorf("%w: the genesis lacks the rotation at height %d, under which block %s was saved; "+
+	if block := d.First(); block.Height > 0 && earlier.HasKeysOf(genesis) {
+		return Disowned{}, fmt.Errorf("%w: the genesis lacks the rotation at height %d, under which block %s was saved; "+
 			"use the newer --genesis, or to take the rotation back, list the earlier key again from that height",
-			blockstore.ErrIncompatible, p.Keys[len(earlier.Keys)].FromHeight, retired[0])
+			blockstore.ErrIncompatible, p.Keys[len(earlier.Keys)].FromHeight, block)
 	}
-	return retired, err
+	return d, nil
 }
 
-// checkFinalKeys fails if the genesis disowns a final header, which was verified under the former keys.
-func checkFinalKeys(store Store, genesis *chain.Genesis, runs []blockstore.Run, former []chain.Sequencer) error {
-	for _, height := range keyBoundaries(runs, slices.Concat(former, genesis.Sequencers)) {
-		entries, err := store.Entries(height, height)
-		if err != nil {
-			return err
-		}
-		if final, ok := markedAt(entries, height); ok {
-			entries = slices.DeleteFunc(entries, func(e blockstore.Entry) bool { return e.Header.Ref() != final })
-		}
-		for _, e := range entries {
-			if genesis.VerifyHeader(e.Header) != nil {
-				return fmt.Errorf("%w: block %s is final in the data directory, but is signed with a key that the genesis does not list for its height; "+
-					"check --genesis, or sync again into an empty --datadir", blockstore.ErrIncompatible, e.Header.Ref())
+// compareFinal sets Final and Rekeyed. The final headers were verified under the former keys, which may not be known.
+// Within a stretch neither the old key nor the new one changes, so its two ends stand for the rest.
+func (d *Disowned) compareFinal(store Store, genesis *chain.Genesis, runs []blockstore.Run, former []chain.Sequencer) error {
+	before := &chain.Genesis{Sequencers: former}
+	for _, stretch := range stretchesOfOneKey(runs, slices.Concat(former, genesis.Sequencers), genesis.Block0.Height) {
+		changed := len(former) > 0 && !before.SequencerKey(stretch.First).Equal(genesis.SequencerKey(stretch.First))
+		for _, height := range []uint64{stretch.First, stretch.Last} {
+			entries, err := store.Entries(height, height)
+			if err != nil {
+				return err
 			}
+			final, marked := markedAt(entries, height)
+			for _, e := range entries {
+				if (!marked || e.Header.Ref() == final) && genesis.VerifyHeader(e.Header) != nil {
+					d.Final, changed = cmp.Or(d.Final, e.Header.Ref()), true
+				}
+			}
+		}
+		if changed {
+			d.Rekeyed = d.Rekeyed.With(stretch.First, stretch.Last)
 		}
 	}
 	return nil
@@ -73,20 +96,20 @@ func retiredUpTo(store Store, genesis *chain.Genesis, runs []blockstore.Run, hei
 	return retired, nil
 }
 
-// keyBoundaries lists the final heights at which a run or a key begins or ends. Between two
-// of them neither the old key nor the new one changes, so they stand for all the rest.
-func keyBoundaries(runs []blockstore.Run, keys []chain.Sequencer) (heights []uint64) {
+// stretchesOfOneKey cuts the runs wherever one of some keys begins. It leaves out the heights up to the first block's, which is not signed.
+func stretchesOfOneKey(runs []blockstore.Run, keys []chain.Sequencer, firstBlock uint64) (stretches []blockstore.Span) {
 	for _, run := range runs {
-		heights = append(heights, max(run.First, 1), run.Last)
+		for first := max(run.First, firstBlock+1); first <= run.Last; {
+			last := run.Last
+			for _, key := range keys {
+				if key.FromHeight > first {
+					last = min(last, key.FromHeight-1)
+				}
+			}
+			stretches, first = append(stretches, blockstore.Span{First: first, Last: last}), last+1
+		}
 	}
-	for _, key := range keys {
-		heights = append(heights, key.FromHeight-1, key.FromHeight)
-	}
-	slices.Sort(heights)
-	return slices.DeleteFunc(slices.Compact(heights), func(height uint64) bool {
-		_, final := RunAt(runs, height)
-		return !final || height == 0
-	})
+	return stretches
 }
 
 // Unsettled lists the heights between the runs, and above the last, at which anything may be

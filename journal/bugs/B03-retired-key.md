@@ -12,7 +12,7 @@ Saved headers were loaded without a check, as if the genesis could not change.
 
 ## Fix
 
-The progress in `blocks/` records the keys under which its headers were verified. If a start finds other keys, or none, `storage.Retired` checks the saved headers before anything else reads them:
+The progress in `blocks/` records the keys under which its headers were verified. If a start finds other keys, or none, `storage.FindDisowned` checks the saved headers before anything else reads them:
 
 - Above finality it checks every one. Those that fail are deleted, in one commit with the new keys. Recovery then undoes them in the state, as it does any block that the store does not vouch for.
 - Among final headers it checks where a run, an old key or a new key begins or ends, which covers the rest. If one fails, the file contradicts finality. The node refuses to start, and changes nothing.

@@ -343,8 +343,14 @@ def stolen_key(net, args):
                     violation("P1 P76 a retired key's block is served", twin.call("getHeader", block=hexed(b.hash)))
         twin.stop()
     missed.stop(signal.SIGTERM)
-    for what, file in [("the older file", old_file), ("a file that disowns a final block", genesis_with(net, "early", (20, new_key)))]:
-        expect(net.launch("refused", *missed.command(genesis=file)).wait(20) == 78, "P6 P49 started with " + what)
+    expect(net.launch("refused", *missed.command(genesis=old_file)).wait(20) == 78, "P6 P49 started with the older file")
+    mistaken = copy_of(missed, "mistaken")
+    expect(mistaken.start(genesis=genesis_with(net, "early", (20, new_key)), **ALONE).until(20, bool), "P76 no start with a file that disowns a final block")
+    for method in ("getHeader", "getBlock"):
+        with contextlib.suppress(Refused):
+            violation("P76 a header with a void signature is served", mistaken.call(method, block=hexed(net.tip.ancestor(25).hash)))
+    mistaken.stop()
+    mistaken.start(**ALONE).expect_tip("with the right file again, and no peer")
     for node in net.nodes:
         expect(not re.search("banned a peer|on disk is damaged", open(node.log).read()), "P6 P16 P55 a ban, or damage", node.name)
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/outage"
@@ -64,7 +65,7 @@ func (d *Data) Check(ctx context.Context) (r Report, err error) {
 		}
 		d.Progress("blocks", first, top)
 		last = first + min(stride-1, top-first)
-		entries, err := d.store.Entries(first, last)
+		entries, err := storage.HideVoid(d.store, p).Entries(first, last)
 		if err = errors.Join(err, d.store.CheckHeadless(first, last), ctx.Err()); err != nil {
 			return r, err
 		}

@@ -51,7 +51,7 @@ func (d *Data) finalState() (*chain.Header, error) {
 		if height < max(p.Final[0].First, 1) || height > p.Final[0].Last {
 			continue
 		}
-		h, err := storage.ReadFinalHeader(d.store, nil, p.Final[0], height)
+		h, err := storage.ReadFinalHeader(storage.HideVoid(d.store, p), nil, p.Final[0], height)
 		if err == nil {
 			_, _, err = d.state.Read(h.Ref(), nil, false)
 		}

@@ -94,10 +94,10 @@ func checkKeys(store storage.Store, genesis *chain.Genesis) error {
 	if genesis == nil {
 		return nil
 	}
-	retired, err := storage.Retired(store, genesis)
-	if len(retired) > 0 {
+	disowned, err := storage.FindDisowned(store, genesis)
+	if block := disowned.First(); block.Height > 0 {
 		return fmt.Errorf("%w: block %s is signed with a key that the genesis does not list for its height; "+
-			"check --genesis, or start the node with it once, which drops such blocks", blockstore.ErrIncompatible, retired[0])
+			"check --genesis, or start the node with it once, which drops such blocks or fetches their signatures again", blockstore.ErrIncompatible, block)
 	}
 	return err
 }

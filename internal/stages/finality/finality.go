@@ -114,7 +114,7 @@ func (t *Tracker) Record(p *blockstore.Progress) {
 	saved := t.saver.Durable()
 	p.Final, p.Earlier = slices.Clone(t.runs), slices.Clone(t.earlier)
 	p.Certificate, p.Evidence, p.Terms = t.certificate, t.evidence, t.terms
-	p.Unruled, p.RetiredUpTo = t.stillUnruled(), saved.RetiredUpTo
+	p.Unruled, p.RetiredUpTo, p.Rekeyed = t.stillUnruled(), saved.RetiredUpTo, saved.Rekeyed
 	p.Pardoned = saved.Pardoned && !t.head.Recovered()
 }
 

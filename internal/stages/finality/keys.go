@@ -1,6 +1,7 @@
 package finality
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -9,21 +10,36 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-// fitKeys plans to delete the saved blocks whose key the genesis has retired.
+// fitKeys plans for the saved blocks whose key the genesis has retired. The state leaves the unfinal ones, and they are
+// deleted. A final block stays, and its header is fetched again; see storage.HideVoid.
+//
+// A genesis that disowns a final block may instead be mistaken, and nothing here can tell. So then the unfinal
+// blocks are only hidden too, and a start with the right file finds them all.
 func (p *Plan) fitKeys() error {
-	retired, err := storage.Retired(p.store, p.config.Genesis)
+	found, err := storage.FindDisowned(p.store, p.config.Genesis)
 	if err != nil {
 		return err
 	}
-	if len(retired) > 0 {
-		p.config.Log.Warn("saved blocks are signed with a key that the genesis has retired, and are dropped", "count", len(retired), "first", retired[0])
-		p.RetiredUpTo = max(p.RetiredUpTo, retired[len(retired)-1].Height)
+	for _, span := range found.Rekeyed {
+		p.Rekeyed, p.Gaps = p.Rekeyed.With(span.First, span.Last), p.Gaps.With(span.First, span.Last)
 	}
-	if slices.Contains(retired, p.Checked) {
+	if p.retired = found.Unfinal; len(p.retired) > 0 {
+		p.config.Log.Warn("saved blocks are signed with a key that the genesis has retired, and are dropped", "count", len(p.retired), "first", p.retired[0])
+	}
+	for _, block := range p.retired {
+		p.RetiredUpTo, p.Rekeyed = max(p.RetiredUpTo, block.Height), p.Rekeyed.With(block.Height, block.Height)
+	}
+	if found.Final.Height > 0 {
+		p.config.Log.Warn("final blocks are signed with a key that the genesis does not list for their heights; they stay, and their headers are not served until peers "+
+			"have supplied the right signatures; if none does, check --genesis", "heights", fmt.Sprint(found.Rekeyed))
+	} else {
+		p.batch.Discards = p.retired
+	}
+	if slices.Contains(p.retired, p.Checked) {
 		p.Checked = chain.Ref{}
 	}
-	p.Keys, p.batch.Discards = p.config.Genesis.Sequencers, retired
-	p.HighWater, err = p.markBelowRetired(p.HighWater, retired)
+	p.Keys = p.config.Genesis.Sequencers
+	p.HighWater, err = p.markBelowRetired(p.HighWater, p.retired)
 	return err
 }
 
@@ -38,7 +54,8 @@ func (p *Plan) markBelowRetired(w blockstore.HighWater, retired []chain.Ref) (_ 
 		if h == nil || h.Height == 0 {
 			return nil
 		}
-		kept, drop := h, p.config.Genesis.VerifyHeader(h) != nil // the store may have lost it
+		_, final := storage.RunAt(slices.Concat(p.Earlier, p.Final), h.Height)
+		kept, drop := h, !final && p.config.Genesis.VerifyHeader(h) != nil // the store may have lost it
 		for h != nil && err == nil && (drop || h.Height > lowest) {
 			if h, err = p.savedParent(h); drop {
 				kept = h

@@ -32,6 +32,7 @@ type Plan struct {
 	state  storage.State
 
 	batch     blockstore.Batch // marks to add and remove, and the blocks of retired keys
+	retired   []chain.Ref      // unfinal blocks of retired keys, which the state must leave
 	unjudged  []chain.Ref      // damaged blocks that the state must leave, to meet the rule when they have come again
 	forgotten *forgottenRun    // or nil
 	urgent    bool             // the saved progress would vouch wrongly for what is built next
@@ -66,7 +67,7 @@ func Inspect(store storage.Store, st storage.State, config Config) (*Plan, error
 		return nil, fmt.Errorf("the saved blocks must be judged by the new keys or rule, but %w", err)
 	}
 	p.urgent = p.urgent || rejudged || (saved.Rule != "" && p.Rule != saved.Rule) || p.Checked != saved.Checked || !p.HighWater.Equal(saved.HighWater) ||
-		!slices.Equal(p.Unruled, saved.Unruled) || !slices.Equal(p.Gaps, saved.Gaps)
+		!slices.Equal(p.Unruled, saved.Unruled) || !slices.Equal(p.Gaps, saved.Gaps) || !slices.Equal(p.Rekeyed, saved.Rekeyed)
 	return p, nil
 }
 
@@ -95,7 +96,7 @@ func (p *Plan) Apply() error {
 // those that are about to be deleted. Found on one of those after a crash, it would seem to have outlived a loss.
 // Recovery will meet a damaged state again, and deals with one that is on a block which is marked invalid.
 func (p *Plan) unwindState() error {
-	for _, block := range slices.Concat(p.unjudged, p.batch.Discards) {
+	for _, block := range slices.Concat(p.unjudged, p.retired) {
 		if err := storage.Leave(p.state, block); err != nil && !errors.Is(err, statedb.ErrNotRetained) && !errors.Is(err, statedb.ErrCorrupt) {
 			return err
 		}

@@ -15,6 +15,13 @@ func (r *Repairer) Report(err error) {
 	r.loop.Log.Error("data on disk is damaged and will be fetched or built again; check the disk", "err", err)
 }
 
+// reportHeaders is Report, unless their key has changed. The store reports any damage there by itself.
+func (r *Repairer) reportHeaders(lost *storage.LostHeaders) {
+	if !r.saver.Durable().Rekeyed.Has(lost.Last) {
+		r.Report(lost)
+	}
+}
+
 // takeLosses adds to the gaps whatever the store has found damaged up to the head. Above
 // that, a loss is met by the stage that needs the block.
 func (r *Repairer) takeLosses() {
@@ -48,7 +55,7 @@ func (r *Repairer) LoseHeaders(lost *storage.LostHeaders) {
 		r.LoseApplied(lost)
 	case !r.finality.Unreadable():
 		if lost.Tip != r.finality.Checkpoint() { // that header has never been here
-			r.Report(lost)
+			r.reportHeaders(lost)
 		}
 		r.finality.Lose(*lost)
 	}
@@ -57,7 +64,7 @@ func (r *Repairer) LoseHeaders(lost *storage.LostHeaders) {
 // LoseApplied has headers of the head's chain fetched again, as a gap.
 func (r *Repairer) LoseApplied(lost *storage.LostHeaders) {
 	if !r.gaps.Has(lost.Last) {
-		r.Report(lost)
+		r.reportHeaders(lost)
 		r.AddGap(lost.First, lost.Last)
 	}
 }

@@ -49,6 +49,8 @@ func (m *Monitor) lacksState(p *view.Picture) string {
 		return "saving the evidence that finality is contradicted, and will then halt"
 	case p.Doing.Snapshot != "":
 		return p.Doing.Snapshot
+	case !p.HasState && m.finality.Lost() != nil && m.saver.Durable().Rekeyed.Has(m.finality.Lost().Last):
+		return fmt.Sprintf("waiting for a peer that has the final block %s under the key that the genesis now lists for it; if none does, check --genesis", m.finality.Lost().Tip)
 	case !p.HasState && m.finality.Lost() != nil:
 		return fmt.Sprintf("waiting for a peer that has the header of block %s; if none does, check --checkpoint", m.finality.Lost().Tip)
 	case p.Doing.Repair != "":

@@ -28,6 +28,9 @@ type Progress struct {
 	// RetiredUpTo is the highest block that was ever dropped since its key had been retired.
 	// Damage to the log can undo a deletion, so Terms.Keys vouch for no header up to there.
 	RetiredUpTo uint64 `json:",omitempty"`
+	// Rekeyed is the heights at which headers were saved under other keys than Terms.Keys. Damage can bring
+	// back a header that has been replaced, so it never shrinks, and a signature there is checked at every read.
+	Rekeyed Spans `json:",omitempty"`
 	// Pardoned says that a repair has withdrawn verdicts which may have been the rule's, and that the node has yet
 	// to replay its saved blocks. A tool would apply them without the rule.
 	Pardoned bool `json:",omitempty"`

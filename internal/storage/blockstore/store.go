@@ -476,6 +476,15 @@ type Headless map[id]Parts
 // Of is the parts that are saved of a block whose header has been lost.
 func (h Headless) Of(block chain.Hash) Parts { return h[idOf(block)] }
 
+// With adds the parts of one more block. It may change h.
+func (h Headless) With(block chain.Hash, parts Parts) Headless {
+	if h == nil {
+		h = Headless{}
+	}
+	h[idOf(block)] = parts
+	return h
+}
+
 // Headless lists those from one height to another. Call it after Entries, which finds the damaged headers.
 func (s *Store) Headless(first, last uint64) (Headless, error) {
 	found := Headless{}
