@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
@@ -156,6 +157,7 @@ func TestAMistakenGenesisAtTheUpgradeCostsAReleasedDirectoryNothing(t *testing.T
 		check(t, n.Close())
 
 		n, was := u.start(t, "archive"), u.Statuses["archive"]
+		awaitStatus(t, "the node", n.Status, func(s api.Status) bool { return len(s.Gaps) == 0 }) // it reads the disowned blocks back
 		blocks := upTo(u.Blocks, was.Head.Height)
 		checkPosition(t, n.Status(), was)
 		checkState(t, n, blocks, was.Finalized.Height)

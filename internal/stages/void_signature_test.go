@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // fooled is a stopped node with 30 blocks under the first key, which are final up to a height. Its next start
@@ -106,6 +107,7 @@ func TestAFinalBlockStaysWhileItsVoidSignatureIsFetchedAgain(t *testing.T) {
 }
 
 func TestAPowerCutAmidTheFetchingOfSignaturesServesNoVoidOne(t *testing.T) {
+	testmark.Slow(t)
 	for name, c := range voidCases {
 		for answers := range 6 {
 			t.Run(fmt.Sprint(name, "/", answers), func(t *testing.T) {

@@ -17,6 +17,8 @@ A header with a void signature counts as lost, and the repair of lost headers fe
 
 A sibling is closed too. An unfinal copy was dropped, the true header became final, and then a lost log undid both steps. The copy was then inside a run of final headers, where no start looked.
 
+And `tessel db` wrote to a directory that it then refused for its keys. It now rehearses first, as the node does.
+
 ## Tests
 
 `node.TestATrueHeaderThatARetiredKeySignedAgainCostsNoDirectory` is the report's case, with the tools, a third node that syncs from the repaired one, and no ban. It failed before the fix.

@@ -702,5 +702,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B2140](B2140-first-old-blocks-pass-for-new.md) | For 10 s, a signer's node that had restarted inside a cut still approved a dead branch | fixed |
 | [B3060](B3060-absent-flag-deletes-an-archive.md) | One start without `--history all` deleted an archive's blocks | fixed |
 | [B3061](B3061-genesis-read-as-another-chain.md) | A hand-edited genesis file could start another chain | fixed |
+| [B3062](B3062-resigned-final-header.md) | A final header that a stolen key signed again cost a node its directory | fixed |
 
 <!-- end of generated text -->

@@ -342,6 +342,7 @@ def stolen_key(net, args):
                 with contextlib.suppress(Refused):
                     violation("P1 P76 a retired key's block is served", twin.call("getHeader", block=hexed(b.hash)))
         twin.stop()
+    had = missed.status()["head"]["height"]
     missed.stop(signal.SIGTERM)
     expect(net.launch("refused", *missed.command(genesis=old_file)).wait(20) == 78, "P6 P49 started with the older file")
     mistaken = copy_of(missed, "mistaken")
@@ -350,7 +351,8 @@ def stolen_key(net, args):
         with contextlib.suppress(Refused):
             violation("P76 a header with a void signature is served", mistaken.call(method, block=hexed(net.tip.ancestor(25).hash)))
     mistaken.stop()
-    mistaken.start(**ALONE).expect_tip("with the right file again, and no peer")
+    whole = mistaken.start(**ALONE).until(20, lambda s: s["state"] == "live" and s["head"]["height"] >= had and not s.get("gaps"))
+    expect(whole, "P76 a mistaken file has cost blocks", mistaken.brief())
     for node in net.nodes:
         expect(not re.search("banned a peer|on disk is damaged", open(node.log).read()), "P6 P16 P55 a ban, or damage", node.name)
 

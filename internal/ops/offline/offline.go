@@ -67,11 +67,15 @@ func openChain(ctx context.Context, o Options, genesis chain.Ref) (*Data, error)
 	}
 	blocks := blockstore.Options{FS: o.FS, Dir: o.BlocksDir, Genesis: genesis.Hash, Log: o.Log}
 	state := statedb.Options{FS: o.FS, Dir: o.StateDir, Genesis: genesis, Log: o.Log}
-	if pending := migrate.Pending(o.FS, o.StateDir); pending != nil {
-		err := storage.Rehearse(blocks, state, func(store storage.Store, _ storage.State) error { return checkKeys(store, o.Genesis) })
-		if err != nil || o.ReadOnly {
-			return nil, cmp.Or(err, pending)
+	pending := migrate.Pending(o.FS, o.StateDir)
+	saved, known := blockstore.CheckpointedProgress(o.FS, o.BlocksDir)
+	if pending != nil || (known && o.Genesis != nil && !saved.HasKeysOf(o.Genesis)) { // so that a refusal changes nothing
+		if err := storage.Rehearse(blocks, state, func(store storage.Store, _ storage.State) error { return checkKeys(store, o.Genesis) }); err != nil {
+			return nil, err
 		}
+	}
+	if pending != nil && o.ReadOnly {
+		return nil, pending
 	}
 	if o.ReadOnly {
 		o.FS = storage.Overlay(o.FS, o.BlocksDir, o.StateDir)
