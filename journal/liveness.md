@@ -10,7 +10,7 @@ always knows of one. A running node refused when more than 3 blocks behind, whic
   The node also waits while a certificate above that head is not linked to it.
 - A heavier chain makes the node refuse if it needs more than 64 blocks applied, or more than 3 with a tip signed over 6 s after the fork.
   Both times are the sequencer's, so the local clock has no part in it.
-- The refusal lapses after 10 s without block data, after a start too. That removed the half-hour wait on a header that leads nowhere, with the proof by finality
+- The refusal lapses after 10 s without block data, after a start too; [the node's own delays no longer count](health.md). That removed the half-hour wait on a header that leads nowhere, with the proof by finality
   that shortened it and the `dead-end` finding that explained it.
 
 **Headers that do not attach yet** have no known fork. The node takes the latest that is possible: the head, or two below the fragment's lowest header.

@@ -140,6 +140,7 @@ func (n *Node) startMonitor() (err error) {
 		Hidden:      n.cfg.Hidden,
 		MaxHeadAge:  n.cfg.MaxHeadAge,
 		DataBytes:   func() uint64 { return sizeOf(seams.Of(&n.cfg).FS, n.cfg.DataDir) },
+		ChainNow:    n.core.Stages.View().Status,
 		BufferBytes: n.network.ReceiveBufferBytes(),
 	}, n.timeline, n.sample, n.metrics, n.cfg.Log)
 	if err != nil {
@@ -149,6 +150,7 @@ func (n *Node) startMonitor() (err error) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	var running sync.WaitGroup
 	running.Go(func() { n.monitor.Run(ctx) })
+	running.Go(func() { n.watchLoop(ctx) })
 	n.onClose(func() {
 		cancel()
 		running.Wait()
@@ -162,6 +164,7 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 		s.Chain = c.Stages.Status()
 		s.Peers = c.Peers.Status()
 		s.Isolated, s.Settling = n.standing()
+		s.Draining = n.server != nil && n.server.Draining()
 		s.Supplanted = n.network.Supplanted()
 		s.Fetch = c.Fetcher.Status()
 		s.Freshness = c.Prover.Status()

@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/ed25519"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,8 +59,8 @@ func TestANodeThatHasFollowedARetiredKeyIsTakenBackWithTheNewGenesis(t *testing.
 	if err := late.SubmitBlock(t.Context(), retired); err != nil {
 		t.Fatal(err)
 	}
-	await(t, "the parting", func() bool { return source.PeerCounts() == api.PeerCounts{} })
-	// It is signed well after the parting.
+	await(t, "the muting", source.hasMuted)
+	// It is signed well after that.
 	rotated, fields := *retired, retired.Header.Fields
 	fields.TimeMs += 20_000
 	rotated.Header = fields.Sign(newKey)
@@ -88,10 +89,50 @@ func TestANodeThatMissedARotationLeavesABranchThatACertificateRulesOut(t *testin
 	rotated := rotationBugSign(t, secondKey, fork, "heir", 1)
 	rotationBugSubmit(t, late, rotationBugSign(t, keys.SequencerKey, fork, "thief", 9))
 	rotationBugSubmit(t, source, rotated)
-	await(t, "the parting", func() bool { return late.head().Height == 2 && source.PeerCounts() == api.PeerCounts{} })
+	await(t, "the muting", func() bool { return late.head().Height == 2 && source.hasMuted() })
 
 	must(t, source.ForceCertificate(t.Context(), certificateOf(rotated.Header)))
 	if !outsideWithin(45*time.Second, func() bool { s := late.Status(); return s.Head == fork.Ref() && s.State == api.Syncing }) {
 		t.Fatalf("it has not unwound: %+v", late.Status())
 	}
+}
+
+func (n *Node) hasMuted() (muted bool) {
+	_ = n.call(func() error { muted = n.core.Peers.Counters().OtherKeys > 0; return nil })
+	return muted
+}
+
+func (n *Node) finding(code string) (found api.Finding) {
+	for _, f := range n.Report().Findings {
+		if f.Code == code {
+			found = f
+		}
+	}
+	return found
+}
+
+// The thief keeps the late node's head moving, and the node is never without a peer.
+func TestANodeThatFollowsTheHolderOfARetiredKeyKeepsItsRotatedPeerAndSaysSo(t *testing.T) {
+	testmark.Slow(t)
+	cfg, sourceConfig := config(vfs.NewMem()), config(vfs.NewMem())
+	sourceConfig.Genesis = rotatedAt(2)
+	source, thief := run(t, sourceConfig), run(t, config(vfs.NewMem()))
+	cfg.AllowStaleStart, cfg.Pinned = true, []string{source.Addresses()[0], thief.Addresses()[0]}
+	late := run(t, cfg)
+	fork := extend(t, source, late, thief)
+	rotated := rotationBugSign(t, secondKey, fork, "heir", 1)
+	rotationBugSubmit(t, source, rotated)
+	await(t, "the muting", late.hasMuted)
+	for range 3 {
+		rotationBugSubmit(t, thief, rotationBugSign(t, keys.SequencerKey, thief.head(), "thief", 9))
+		await(t, "the thief's block", func() bool { return late.head().Hash() == thief.head().Hash() })
+	}
+	await(t, "the diagnosis", func() bool { return late.finding("old-genesis").Severity == api.Problem })
+	if s := late.Status(); s.State != api.Live || s.Peers.Inbound+s.Peers.Outbound != 2 {
+		t.Fatalf("on a peer's word alone: %+v", s)
+	}
+
+	must(t, source.ForceCertificate(t.Context(), certificateOf(rotated.Header)))
+	await(t, "the refusal", func() bool { s := late.Status(); return s.Head == fork.Ref() && s.State == api.Syncing })
+	await(t, "the evidence", func() bool { return strings.Contains(late.finding("old-genesis").Summary, "has certified block") })
 }

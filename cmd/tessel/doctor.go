@@ -45,6 +45,9 @@ func (c *doctorCommand) Run(ctx context.Context, from *sources, out io.Writer) e
 	d, headline := diagnosis{State: r.State, Findings: r.Findings, Banned: r.Banned, Bans: r.Bans}, paint.headline(r)
 	if errors.Is(err, errNoAnswer) {
 		d, headline = diagnosis{State: "down", Findings: c.whyDown(node, err)}, paint.in(red, "down")
+	} else if errors.Is(err, api.ErrNotLive) {
+		starting := problem("not-ready", "The node is not ready: it is opening its disk and recovering what it had saved.", "Its log says how far it has come. If that stands still, check the disk.")
+		d, headline = diagnosis{State: api.Syncing, Findings: []api.Finding{starting}}, paint.in(yellow, "starting")
 	} else if err != nil {
 		return err
 	}

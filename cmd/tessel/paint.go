@@ -43,7 +43,7 @@ func (p painter) headline(r api.Report) string {
 	case r.State == api.Live && r.Unproved:
 		return fmt.Sprintf("%s at block %s, signed %s ago: no block has proved that it has caught up", p.in(yellow, "live but stale"), units.Count(r.Head.Height), headAge(r))
 	case r.State == api.Live && r.Stale:
-		return fmt.Sprintf("%s: the head, block %s, is %s old", p.in(yellow, "live but stale"), units.Count(r.Head.Height), headAge(r))
+		return fmt.Sprintf("%s at block %s, signed %s ago", p.in(yellow, "live but stale"), units.Count(r.Head.Height), headAge(r))
 	case r.State == api.Live:
 		return fmt.Sprintf("%s at block %s, signed %s ago", p.in(green, "live"), units.Count(r.Head.Height), headAge(r))
 	case r.State == api.Halted:

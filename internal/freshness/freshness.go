@@ -1,4 +1,4 @@
-// Package freshness proves to a starting node that a block is new.
+// Package freshness proves to a node that a block is new: at its start, and whenever dates say otherwise.
 //
 // The node draws a nonce. Each node hashes its own, and the latest digest from each peer, into a
 // Merkle tree, and sends the root towards the signer. The signer's node shows its root as a
@@ -33,7 +33,7 @@ type Config struct {
 	// Certified is the block of the highest saved certificate, which a challenge names. Final may
 	// also be the operator's checkpoint, which other nodes have no way to learn.
 	Certified, Final func() chain.Ref
-	// NeedsProof reports whether to go on drawing nonces. Once false, it stays so.
+	// NeedsProof reports whether to go on drawing nonces. Call Prover.Recheck when it may have turned true.
 	NeedsProof func() bool
 	// Frugal, if not nil, reports that blocks are coming over links that have little room for anything else.
 	Frugal func() bool
@@ -197,6 +197,13 @@ func (p *Prover) work() {
 	p.trees, p.shown, p.shownAged, p.changed, p.newHops = nil, nil, nil, false, 0
 	for _, l := range p.links {
 		l.owed = 0
+	}
+}
+
+// Recheck has the node draw nonces again if it needs another proof.
+func (p *Prover) Recheck() {
+	if p.cfg.NeedsProof() {
+		p.wakeBy(p.drawAt)
 	}
 }
 

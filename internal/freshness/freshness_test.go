@@ -3,11 +3,14 @@ package freshness
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestTheHashesAreThoseOfTheSpecification(t *testing.T) {
@@ -232,5 +235,36 @@ func TestTheNodeOfAStandbyThatSubmitsTheLeadersBlocksPassesNoncesOn(t *testing.T
 	line(n, standby)
 	if commit(); !n.proved() {
 		t.Error("the next block did not prove it")
+	}
+}
+
+// A wrong clock at the signer has every node ask. Their digests merge on the way, so the signer's node hears only from its own peers.
+func TestAFleetThatAsksAgainCostsTheSignerLittle(t *testing.T) {
+	testmark.Long(t)
+	const fleet, dials = 4000, 8
+	w, chance := newWorld(t), rand.New(rand.NewPCG(1, 2))
+	signer := w.live()
+	for i := 1; i <= fleet; i++ {
+		n := w.live()
+		for _, other := range chance.Perm(i)[:min(i, dials)] {
+			connect(n, w.nodes[other], latency+time.Duration(chance.IntN(50))*time.Millisecond)
+		}
+	}
+	w.produce(signer, 2, 2*time.Second)
+	for _, n := range w.nodes[1:] {
+		n.needs, n.counters.Proofs = 1, 1 // it had one at its start
+		n.Recheck()
+	}
+	w.produce(signer, 2, 2*time.Second)
+	if i := slices.IndexFunc(w.nodes, func(n *node) bool { return !n.proved() }); i >= 0 {
+		t.Errorf("node %d has no proof after two blocks", i)
+	}
+	bytes := 0
+	for _, e := range signer.ends {
+		bytes += e.sentBytes + e.far.sentBytes
+	}
+	t.Logf("%d bytes passed between the signer's node and its %d peers; the fleet sent %d messages", bytes, len(signer.ends), w.sent())
+	if bytes > 5000*len(signer.ends) {
+		t.Fail()
 	}
 }

@@ -214,6 +214,6 @@ func (s *Stages) Proved(p Proof) {
 	s.loop.React()
 }
 
-// NeedsProof is true until the node has gone live on a proof that came within MaxHeadAge of its nonce.
-// Until then the caller should go on drawing nonces, as a proved block may be invalid, ruled out or never supplied.
+// NeedsProof is true until the node has gone live on a proof that came within MaxHeadAge of its nonce, and again whenever
+// only a new proof can excuse the head's date. The caller should then draw nonces, as a proved block may be invalid, ruled out or never supplied.
 func (s *Stages) NeedsProof() bool { return s.liveness.NeedsProof() }

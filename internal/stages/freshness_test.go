@@ -90,13 +90,13 @@ func TestNoBlockFromBeforeTheStartMakesANodeLiveWhateverItsDate(t *testing.T) {
 }
 
 func TestAProofMakesANodeLiveAtOnceHoweverItsBlockIsDated(t *testing.T) {
-	for date, stale := range map[time.Duration]bool{-24 * time.Hour: true, -time.Second: false, 3 * time.Second: false, 24 * time.Hour: false} {
+	for _, date := range []time.Duration{-24 * time.Hour, -time.Second, 3 * time.Second, 24 * time.Hour} {
 		w, n := startUnproved(t, stages.Config{})
 		b := w.grow(w.genesis, 1, signedAt(date))
 		n.push(b)
 		n.wantMode(stages.Syncing)
 		n.prove(b, nil, 0)
-		n.wantStale(stale)
+		n.wantStale(false)
 		if n.NeedsProof() {
 			t.Error("it wants another proof")
 		}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
@@ -489,21 +488,4 @@ func TestANewHeaderDoesNotDateAChainThatIsKnownToPassItBy(t *testing.T) {
 	n.OfferHeaders(w.grow(head, 1, signedAt(time.Hour)).Header)
 	n.OfferHeaders(headersOf(w.grow(w.grow(head, 1), 4, signedAt(time.Hour)).after(6))...)
 	n.wantMode(stages.Syncing)
-}
-
-func TestARefusalLapsesWhileItsBlocksWaitForTheDisk(t *testing.T) {
-	w, n, head := following(t, 5)
-	tip := w.grow(w.grow(head, 1), 9, signedAt(time.Minute))
-	n.stuck[machine.Save] = true
-	n.push(tip.after(5)...)
-	n.pass(9 * time.Second)
-	n.wantMode(stages.Syncing)
-	n.pass(1100 * time.Millisecond)
-	n.wantMode(stages.Live)
-	if answer, err := n.View().State(stages.Selector{}, allKeys, false); err != nil || answer.Header.Ref() != head.ref() {
-		t.Fatalf("it answers at %v: %v", answer.Header, err)
-	}
-	n.stuck[machine.Save] = false
-	n.serve()
-	n.wantHead(tip)
 }

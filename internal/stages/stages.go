@@ -87,7 +87,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 
 	s := &Stages{state: st, newSettings: !config.Offline && !config.isRecordedIn(plan.Progress)}
 	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
-	live := liveness.Config{MaxHeadAge: cmp.Or(config.MaxHeadAge, time.Minute), AllowStaleStart: config.AllowStaleStart}
+	live := liveness.Config{MaxHeadAge: cmp.Or(config.MaxHeadAge, time.Minute), MaxFinalAge: time.Duration(config.Genesis.MaxFinalAge), AllowStaleStart: config.AllowStaleStart}
 	shared := &stage.Shared{Genesis: config.Genesis, Rule: config.Rule, Store: store, State: st, Loop: s.loop}
 	shared.Open(plan.Progress, cmp.Or(config.MemoryBytes, 64<<20),
 		window.Config{Bytes: config.WindowBytes, Headers: config.WindowHeaders, Unfinal: config.UnfinalHeaders, MemoryBytes: config.HeaderBytes},
@@ -176,6 +176,7 @@ func (s *Stages) publish() {
 		p.Finalized, p.Recent = s.genesis, []*chain.Header{s.genesis}
 	}
 	p.Head, p.Failed = p.Recent[len(p.Recent)-1], s.loop.Err() != nil
+	p.Underway = s.loop.Underway()
 	saved := s.saver.Counters()
 	p.Counters.HeadersSaved, p.Counters.PayloadBytesSaved, p.Counters.Commits = saved.Headers, saved.PayloadBytes, saved.Commits
 	for _, st := range s.pipeline {

@@ -110,6 +110,8 @@ const (
 	Live      = view.Live
 	Halted    = view.Halted
 
+	OldFinality = view.OldFinality
+
 	GatherTime = applier.GatherTime
 )
 

@@ -1,10 +1,6 @@
 # B1122. With a retired key, a thief can make a starting node go live on a forged chain
 
-**Partly open.** A thief with a retired key, if it is a starting node's only source, can make it answer from a forged chain. A `finalHeight` in the genesis, or a checkpoint past the rotation, prevents that.
-
-Kind: data. Promise: 3: P24, P53.
-
-A node whose genesis file has no `finalHeight` past the rotation, and that has no checkpoint or certificate past it, can still be fooled by a thief who is its only source of blocks.
+**A limit.** A thief with a retired key, if it is a node's only source, can make it answer from a forged chain, for at most `maxFinalAge`. See [the limits](../../docs/limits.md#a-retired-key).
 
 ## How it showed
 
@@ -25,9 +21,11 @@ Such a node has the same file, the same disk and the same messages as the thief'
 - Believe an earlier key only in a directory that has run under the earlier file. No new node could then start before an announced rotation, and a node that was down during it would still be fooled.
 - Give the rotation a date. The local clock would then decide, which the design of freshness forbids.
 
+`maxFinalAge` later bounded the time, as [a node's health](../health.md) describes. It lets the clock decide only what is stale, and never what is valid.
+
 ## Tests
 
-`TestAKeyThatTheGenesisShowsToBeRetiredProvesNothing`. `TestBugARetiredKeyProvesFreshnessToANodeWithAFileFromBeforeTheRotation` is expected to fail.
+`TestAKeyThatTheGenesisShowsToBeRetiredProvesNothing`. `TestARetiredKeyMisleadsANodeOnlyForMaxFinalAge` and `TestWithoutMaxFinalAgeARetiredKeyMisleadsANodeThatHearsNobodyElse` pin how far it goes.
 
 ## Cost
 

@@ -16,6 +16,8 @@ Held blocks renew a refusal only while the state is at work or commits are endin
 
 The simulator tells the checker of each new block above the head that the relay completes.
 
+That was the wrong way round, and [B3080](B3080-hung-disk-lets-the-refusal-lapse.md) has reversed it and replaced the first test below.
+
 ## Tests
 
 `stages.TestARefusalLapsesWhileItsBlocksWaitForTheDisk` failed without the fix. `steady.TestASlowDiskBreaksNoPromiseOnQueries` failed with the old checker.

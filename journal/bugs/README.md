@@ -453,7 +453,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B1106](B1106-send-with-options-refused.md) | `eth_sendRawTransaction` with an object as its second parameter got `-32602` | fixed |
 | [B1120](B1120-old-disk-approves-a-certificate.md) | A node on an old disk approved a certificate for a dead branch, and nodes halted for good | fixed |
 | [B1121](B1121-missed-rotation-ignores-finality.md) | A node that had missed a key rotation answered from a branch that finality had ruled out | fixed |
-| [B1122](B1122-retired-key-proves-freshness.md) | With a retired key, a thief can make a starting node go live on a forged chain | partly open |
+| [B1122](B1122-retired-key-proves-freshness.md) | With a retired key, a thief can make a starting node go live on a forged chain | a limit |
 | [B1123](B1123-rival-empties-a-sound-state.md) | After `blocks/` was restored, a rival branch made a node delete its state and go live below its former finality | fixed |
 | [B1124](B1124-final-block-confirmed-unsaved.md) | Submitting the finalized block succeeded before its lost payload was saved again | fixed |
 | [B1125](B1125-failed-commit-in-a-stop.md) | A write that failed while the node was stopping went unreported | fixed |
@@ -703,5 +703,10 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3060](B3060-absent-flag-deletes-an-archive.md) | One start without `--history all` deleted an archive's blocks | fixed |
 | [B3061](B3061-genesis-read-as-another-chain.md) | A hand-edited genesis file could start another chain | fixed |
 | [B3062](B3062-resigned-final-header.md) | A final header that a stolen key signed again cost a node its directory | fixed |
+| [B3080](B3080-hung-disk-lets-the-refusal-lapse.md) | With a hung disk a node turned ready again, and answered from 550 blocks back | fixed |
+| [B3081](B3081-doctor-finds-nothing-on-an-unready-node.md) | `doctor` said that nothing was wrong with a node that was not ready | fixed |
+| [B3082](B3082-hung-loop-stays-ready.md) | A node whose event loop hung went on saying that it was ready | fixed |
+| [B3083](B3083-missed-rotation-reports-health.md) | A node that missed a rotation followed the old key's holder, and reported health | fixed |
+| [B3084](B3084-wrong-clock-makes-a-fleet-stale.md) | One wrong clock at the signer made every node stale, and `doctor` blamed the wrong thing | fixed |
 
 <!-- end of generated text -->

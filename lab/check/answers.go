@@ -15,7 +15,8 @@ const (
 	mayLagBlocks      = 3  // that a live node may always have left to apply
 	mayLagQuickBlocks = 64 // that it may have left, if they were signed within mayLagMs of the fork
 	mayLagMs          = 6000
-	mayRefuseFor      = 10 * time.Second // without verified block data
+	mayRefuseFor      = 10 * time.Second       // without verified block data, and not counting slow commits
+	slowCommit        = 500 * time.Millisecond // may be why no data comes
 )
 
 // liveness is what the node has shown since its last start.
@@ -202,10 +203,18 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 			if !t.hasFarBetter(n.head) && !t.hasFarBetter(head) {
 				n.broke(3, at, "refuses queries at %s, though nothing signed is far enough ahead", head.Ref)
 			}
-		} else if at-n.dataAt > mayRefuseFor+n.c.cfg.Slack && !n.paused {
+		} else if n.couldTakeDataUntil(at)-n.dataAt > mayRefuseFor+n.c.cfg.Slack && !n.paused {
 			n.broke(3, at, "still refuses queries after %.0f s without block data", (at - n.dataAt).Seconds())
 		}
 	}
+}
+
+// couldTakeDataUntil is a time, or the start of a slow commit that is under way then.
+func (n *Node) couldTakeDataUntil(at time.Duration) time.Duration {
+	if c := n.commits; c.running && at-c.began > slowCommit {
+		return c.began
+	}
+	return at
 }
 
 // isRebuilding reports whether a node with a damaged disk has fallen below a head at which it has answered, and

@@ -67,6 +67,9 @@ func (n *Node) Committing(at time.Duration, running bool) {
 	switch c.running = running; {
 	case !running:
 		c.ended = at
+		if at-c.began > slowCommit {
+			n.dataAt += at - max(c.began, n.dataAt)
+		}
 	case at == c.ended:
 		c.queuedSince, c.began = c.began, at
 	default:

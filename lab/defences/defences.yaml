@@ -50,8 +50,8 @@
   never: 'm.inDoubt() || m.unlinkedBlocks() > 0'
   test: TestTheRefusalForAHeadThatMayContradictFinalityDoesNotLapse
 - name: A withheld chain costs 10 s of refusals
-  old: 'return left > 0'
-  new: 'return true'
+  old: 'return b.left > 0 || hung'
+  new: 'return true || hung'
   test: TestAWithheldChainCostsTenSecondsAndOnlyItsDataRenewsThem
 
 # The address book.
@@ -910,9 +910,12 @@
 - name: A missed key rotation bans nobody
   always: '!p.OtherKeys'
   test: TestANodeThatMissedAKeyRotationSaysSoBansNobodyAndRecovers
-- name: A peer with other keys stays away after a bad signature
-  never: 'h.judge.suspected(now, c.ID)'
-  test: TestAPeerWithOtherKeysIsKeptAwayButNeverBannedForASignature
+- name: A peer with other keys is heard only for certificates after a bad signature
+  never: 'c.muted()'
+  test: TestAPeerWithOtherKeysIsMutedButNeverBannedForASignature
+- name: A muted peer keeps no slot that another could have
+  never: 'overstayed'
+  test: TestAMutedPeerGivesUpItsOutboundSlot
 - name: Bans for lying end when the keys change
   always: 'state.Keys == s.cfg.Keys'
   test: TestOnlyTheOperatorsBansOutliveAChangeOfKeys

@@ -334,6 +334,8 @@ class Judge:
         life, signed = self.life(e), head.time / 1000
         first_shown = life.heads.get(hexed(head.hash), signed)  # a block is at least as old as that, whatever its date
         old, young = e["t0"] - min(signed, first_shown) > life.max_age + 0.002, e["t"] - min(signed, self.made.get(head, 0)) < life.max_age - 0.002
+        if old and e["t0"] - life.heads.get(hexed(head.hash), e["t0"]) <= life.max_age + 0.002:  # by its date alone, which a recent proof excuses
+            old = not any(at > max(life.began, e["t0"] - life.max_age) and not b.beats(head) for at, b, _ in self.challenges)
         if head.height:
             self.expect(not (young and life.proved and life.proved < e["t0"] if stale else old), "P27 stale", shown)
 

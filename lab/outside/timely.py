@@ -15,12 +15,17 @@ class Life(judge.Life):
     def __init__(self, event, disk):
         super().__init__(event, disk)
         self.disturbed, self.cut, self.deaf_since = self.began, None, None  # the first is infinite during a pause or a cut
+        self.pauses = []  # when each began and ended
         self.last_live, self.heads_since, self.heard = None, [], None  # when it was last live, its heads from then on, and the last one that it announced
         self.last_refusal, self.subscribed, self.brought = self.began, float("inf"), []  # the last two are of a subscriber to changes: since when, and each (time, block)
 
     def brought_since(self, t):
         """Where the subscriber was at a time, and has been since. A reorg takes it back block by block, so it may be far below that for a moment."""
         return [judge.latest(self.brought, t), *(b for at, b in self.brought if at >= t)]
+
+    def running_between(self, start, end):
+        """The seconds between two times, less its pauses, which are not held against its peers (P25)."""
+        return end - start - sum(max(min(end, until) - max(start, since), 0) for since, until in self.pauses)
 
     def ran_since(self, t):
         return not self.powerless and self.disturbed < t and not any(name in ("TERM", "KILL") for name, _ in self.signals)
@@ -46,6 +51,9 @@ class Judge(judge.Judge):
         super().on_signal(e)
         if e["signal"] in ("STOP", "CONT"):
             self.life(e).disturbed = e["t"] if e["signal"] == "CONT" else float("inf")
+            pauses = self.life(e).pauses
+            since = pauses.pop()[0] if pauses and pauses[-1][1] == float("inf") else e["t"]
+            pauses.append((since, self.life(e).disturbed))
 
     def on_start(self, e):
         cut = self.life(e) and self.life(e).cut
@@ -107,7 +115,7 @@ class Judge(judge.Judge):
             life.heads_since += [head] * (head not in life.heads_since)
             unwinds = s["state"] == "unwinding" and not compatible(life.heads_since[0], self.tips[-1][1])
             self.expect(unwinds or any(map(self.far_behind, life.heads_since)), "P26 refuses without need", "after being live at", life.heads_since[0], s)
-            if life.deaf_since and e["t0"] > life.deaf_since + LAPSE:
+            if life.deaf_since and life.running_between(life.deaf_since, e["t0"]) > LAPSE:
                 final = judge.latest(self.finals, life.deaf_since + 1)
                 unlinked = not compatible(head, final) or final.height > head.height + 3 * (not s["reason"].startswith("linking the head"))
                 self.expect(unlinked, "P25 a refusal did not lapse", s)

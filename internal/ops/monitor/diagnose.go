@@ -56,8 +56,8 @@ type evidence struct {
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, diskSpace, clock, oldGenesis, sharedIdentity, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks, neverFresh, noProof,
-		invalidBlock, slowDisk, lagging, damage, gaps, smallBuffer, unreachable, costlyPeers,
+		halted, diskSpace, slowDisk, slowWork, clock, signersClock, oldGenesis, sharedIdentity, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks,
+		oldFinality, neverFresh, noProof, invalidBlock, lagging, damage, gaps, smallBuffer, unreachable, costlyPeers, notReady,
 	} {
 		if f := check(e); f != nil {
 			findings = append(findings, *f)
@@ -74,10 +74,17 @@ func (e evidence) settled() bool { return e.At.Sub(e.first.At) >= settleTime }
 
 func (e evidence) clockIsOff() bool { return e.Peers.ClockOffset.Abs() >= wrongClock }
 
-// headAge is the age of the head by the peers' clocks, in case this machine's is wrong. It is
-// at least the time for which the head has stood still, in case the sequencer's is.
+// dateAge is the age of the head's date by the peers' clocks, in case this machine's is wrong.
+func (e evidence) dateAge() time.Duration {
+	return e.At.Add(-e.Peers.ClockOffset).Sub(time.UnixMilli(int64(e.Chain.Head.TimeMs)))
+}
+
+// provedAge is the most that the head's age can be, by a proof and so by no wall clock. It is huge if there is none.
+func (e evidence) provedAge() time.Duration { return e.At.Sub(e.Chain.ProvedFrom) }
+
+// headAge is at least the time for which the head has stood still, in case the sequencer's clock is wrong.
 func (e evidence) headAge() time.Duration {
-	return max(e.At.Add(-e.Peers.ClockOffset).Sub(time.UnixMilli(int64(e.Chain.Head.TimeMs))), e.At.Sub(e.headSince))
+	return max(min(e.dateAge(), e.provedAge()), e.At.Sub(e.headSince))
 }
 
 // waiting reports that the node has all that it knows of, and is still not live.
@@ -120,7 +127,7 @@ func diskSpace(e evidence) *api.Finding {
 func clock(e evidence) *api.Finding {
 	const advice = "Set the clock, and keep it right with NTP (timedatectl set-ntp true). The node needs it to tell a fresh head from a stale one."
 	offset, than := e.Peers.ClockOffset, "its peers'"
-	if future := time.UnixMilli(int64(e.Chain.Head.TimeMs)).Sub(e.At); !e.clockIsOff() && future >= wrongClock {
+	if future := time.UnixMilli(int64(e.Chain.Head.TimeMs)).Sub(e.At); e.peers() == 0 && future >= wrongClock {
 		offset, than = -future, "the sequencer's"
 	}
 	if offset.Abs() < wrongClock {
@@ -136,19 +143,45 @@ func clock(e evidence) *api.Finding {
 	return finding(severity, "wrong-clock", fmt.Sprintf("This machine's clock is %s %s %s.", units.Duration(offset.Abs()), direction, than), advice)
 }
 
-// missedRotation reports that the head stands still, while peers that list other
+// signersClock needs peers to say that this machine's clock is not the wrong one. A date in the past
+// may be a delay, unless a proof shows that the head was signed later.
+func signersClock(e evidence) *api.Finding {
+	off, direction := -e.dateAge(), "ahead"
+	if e.dateAge() > e.provedAge() {
+		off, direction = e.dateAge()-e.provedAge(), "behind"
+	}
+	if off < wrongClock || e.peers() == 0 {
+		return nil
+	}
+	return finding(api.Warning, "signer-clock", fmt.Sprintf("The sequencer's clock is at least %s %s, by those of this node's peers.", units.Duration(off), direction),
+		"Tell the sequencer's operator. The node goes by proofs of freshness meanwhile, but its figures for lag and age are wrong.")
+}
+
+// missedRotation reports that the head stands still while peers that list other
 // sequencer keys send what this node cannot verify.
 func (e evidence) missedRotation() bool {
 	return e.Peers.Suspects > 0 && (e.peers() == 0 || e.headAge() >= settleTime)
 }
 
+// oldGenesis does not wait for the head to stand still, since whoever holds the old key can keep that moving.
+// A list of keys is only a peer's word, so a few strangers that have dialled in raise only a warning.
 func oldGenesis(e evidence) *api.Finding {
-	if !e.missedRotation() {
+	p := e.Peers
+	if p.Suspects+p.Differing == 0 {
 		return nil
 	}
-	return finding(api.Problem, "old-genesis",
-		fmt.Sprintf("The genesis file is probably out of date: %d of the nodes met list other sequencer keys, and have sent blocks that this node cannot verify.", e.Peers.Suspects),
-		"The sequencer's key has probably been rotated. Get the current genesis file from the chain's operator, and restart the node with it. Keep the data directory.")
+	severity, summary := api.Warning, fmt.Sprintf("The genesis file may be out of date: %d of the nodes met list other sequencer keys", max(p.Suspects, p.Differing))
+	if p.Suspects > 0 {
+		summary += ", and have sent blocks that this node cannot verify"
+	}
+	if block := e.Chain.UnseenCertified; p.Suspects > 0 && block != (chain.Ref{}) {
+		severity, summary = api.Problem, summary+fmt.Sprintf(". The finality key has certified block %s, for which it has no header that its keys accept", block)
+	} else if e.missedRotation() || p.DifferingDialled > 0 || 2*max(p.Suspects, p.Differing) >= e.peers() {
+		severity = api.Problem
+	}
+	return finding(severity, "old-genesis", summary+".",
+		"Ask the chain's operator whether the sequencer's key has been rotated. If so, the node may be following whoever holds the old key: "+
+			"restart it with the current genesis file, and keep the data directory.")
 }
 
 // sharedIdentity rests on peers' word, so one among many is not enough.
@@ -296,20 +329,12 @@ func invalidBlock(e evidence) *api.Finding {
 			"If other nodes accept the block, suspect this machine: `tessel db check --repair` has it judged afresh.")
 }
 
-func slowDisk(e evidence) *api.Finding {
-	if e.saveTime < slowSave || (e.Chain.Mode != stages.Live && e.saveTime < slowSaveSyncing) {
-		return nil
-	}
-	return finding(api.Warning, "slow-disk", fmt.Sprintf("The disk is slow: saving takes %s.", units.Duration(e.saveTime)),
-		"Every block is saved before it is answered from. Use a local SSD, and see what else is writing to it.")
-}
-
 func lagging(e evidence) *api.Finding {
-	if e.lag == nil || e.lag.Blocks < 30 || e.lag.Median < slowLagMs || e.clockIsOff() || e.Chain.Mode != stages.Live {
+	if e.lag == nil || e.lag.Blocks < 30 || e.lag.Median < slowLagMs || e.clockIsOff() || signersClock(e) != nil || e.Chain.Mode != stages.Live {
 		return nil
 	}
 	return finding(api.Warning, "lagging", fmt.Sprintf("Blocks are answered from %s after they are signed.", units.Ms(e.lag.Median)),
-		"The status page shows which step is slow. Before the block is complete, it is the link; after, the disk or the processor.")
+		"The status page shows which step is slow. Before the block is complete, it is the link, or the sequencer's clock is behind; after, the disk or the processor.")
 }
 
 func damage(e evidence) *api.Finding {

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/peers/peerset"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/stages/view"
 )
 
 func healthy() evidence {
@@ -26,6 +28,10 @@ func healthy() evidence {
 func (e *evidence) alone(c peerset.Counters) { e.Peers.Counters, e.Chain.Mode = c, stages.Syncing }
 
 func (e *evidence) headIs(age time.Duration) { e.Chain.Head = headerAt(10_000, e.At.Add(-age)) }
+
+func (e *evidence) stale(why view.Staleness) {
+	e.Chain.Stale, e.Chain.Staleness, e.Chain.DatedFinal.Header = true, why, e.Genesis
+}
 
 var ailments = []struct {
 	code  string // empty if nothing is wrong
@@ -46,7 +52,21 @@ var ailments = []struct {
 	{"disk-too-small", func(e *evidence) { e.Chain.Window.Plan.LackingBytes = 1 << 30 }},
 	{"falling-behind", func(e *evidence) { e.losing = &slowness{stage: 300_000, tip: 500_000} }},
 	{"wrong-clock", func(e *evidence) { e.Peers.ClockOffset = time.Hour; e.headIs(time.Hour) }},
-	{"wrong-clock", func(e *evidence) { e.headIs(-time.Hour) }},
+	{"signer-clock", func(e *evidence) { e.headIs(-time.Hour) }},
+	{"signer-clock", func(e *evidence) { e.headIs(time.Hour); e.Chain.ProvedFrom = e.At.Add(-20 * time.Second) }},
+	{"wrong-clock", func(e *evidence) { e.alone(peerset.Counters{Dials: 3}); e.first.At = e.At; e.headIs(-time.Hour) }},
+	{"wrong-clock", func(e *evidence) {
+		e.Peers.ClockOffset, e.Chain.ProvedFrom = time.Hour, e.At.Add(-20*time.Second)
+		e.headIs(time.Hour)
+	}},
+	{"old-finality", func(e *evidence) { e.stale(view.OldFinality) }},
+	{"", func(e *evidence) { e.Chain.Underway[machine.Save] = e.At.Add(-time.Second) }},
+	{"slow-disk", func(e *evidence) { e.Chain.Underway[machine.Save] = e.At.Add(-hungDisk) }},
+	{"slow-disk", func(e *evidence) { e.Chain.Underway[machine.Read] = e.At.Add(-hungDisk) }},
+	{"slow-work", func(e *evidence) { e.Chain.Underway[machine.Apply] = e.At.Add(-longWork) }},
+	{"slow-work", func(e *evidence) { e.Chain.Underway[machine.Compute] = e.At.Add(-longWork) }},
+	{"", func(e *evidence) { e.Chain.Underway[machine.Apply], e.workedAt = e.At.Add(-time.Hour), e.At }},
+	{"old-genesis", func(e *evidence) { e.Peers.Differing = 1 }},
 	{"shared-identity", func(e *evidence) { e.Supplanted.Connections, e.Supplanted.Peers = 3, 3 }},
 	{"", func(e *evidence) { e.Supplanted.Connections, e.Supplanted.Peers = 50, 1 }},
 	{"few-peers", func(e *evidence) { e.Peers.Outbound = 1 }},
@@ -56,7 +76,7 @@ var ailments = []struct {
 	{"no-peers", func(e *evidence) { e.alone(peerset.Counters{Dials: 9, DialFailures: 9}); e.Fetch.Stuck = "no peer" }},
 	{"old-genesis", func(e *evidence) { e.alone(peerset.Counters{Dials: 9}); e.Peers.Suspects = 3 }},
 	{"old-genesis", func(e *evidence) { e.headIs(2 * time.Minute); e.Peers.Suspects = 3 }},
-	{"", func(e *evidence) { e.Peers.Suspects = 3 }},
+	{"old-genesis", func(e *evidence) { e.Peers.Suspects = 3 }},
 	{"peers-banned", func(e *evidence) { e.alone(peerset.Counters{Dials: 9}); e.Peers.Bans = make([]peerset.Ban, 3) }},
 	{"costly-peers", func(e *evidence) { e.Peers.LastDrop.At = e.At.Add(-time.Minute) }},
 	{"no-holder", func(e *evidence) { e.Fetch.Stuck = "no peer supplies the blocks at height 7" }},
@@ -93,7 +113,9 @@ func TestEachAilmentGetsItsOwnFindingAndNoOther(t *testing.T) {
 		a.cause(&e)
 		var codes []string
 		for _, f := range diagnose(e) {
-			codes = append(codes, f.Code)
+			if f.Code != notReadyCode { // which has a test of its own
+				codes = append(codes, f.Code)
+			}
 		}
 		if got := strings.Join(codes, " "); got != a.code {
 			t.Errorf("case %d: found %q, want %q", i, got, a.code)
@@ -142,5 +164,52 @@ func TestANodeThatALossHoldsBackIsNotAdvisedToStartStale(t *testing.T) {
 	e.headIs(2 * time.Minute)
 	if f := noNewBlocks(e); strings.Contains(f.Advice, "start with") || !strings.Contains(f.Advice, "db unwind") {
 		t.Errorf("the advice is %q", f.Advice)
+	}
+}
+
+func TestANodeThatIsNotReadyAlwaysHasAFindingThatSaysWhy(t *testing.T) {
+	causes := []func(*evidence){func(e *evidence) { e.Draining = true }}
+	for _, mode := range []stages.Mode{stages.Syncing, stages.Unwinding, stages.Halted} {
+		causes = append(causes, func(e *evidence) { e.Chain.Mode, e.Chain.Reason = mode, "a reason that no check knows" })
+	}
+	for why := view.NotStale + 1; why < view.Stalenesses; why++ {
+		causes = append(causes, func(e *evidence) { e.stale(why) })
+	}
+	said := map[string]bool{}
+	for i, cause := range causes {
+		for _, other := range ailments { // none hides it
+			e := healthy()
+			other.cause(&e)
+			cause(&e)
+			findings := diagnose(e)
+			last := findings[len(findings)-1]
+			if last.Code != notReadyCode || !(e.Draining || strings.Contains(last.Summary, e.Chain.Unready())) {
+				t.Errorf("cause %d, beside %q: %v", i, other.code, findings)
+			}
+		}
+		e := healthy()
+		cause(&e)
+		said[notReady(e).Summary] = true
+	}
+	if len(said) != len(causes) || notReady(healthy()) != nil {
+		t.Errorf("%d causes are told as %v", len(causes), said)
+	}
+}
+
+func TestOtherKeysAreAProblemUnlessOnlyAFewStrangersListThem(t *testing.T) {
+	for i, c := range []struct {
+		want  api.Severity
+		cause func(*evidence)
+	}{
+		{api.Warning, func(e *evidence) { e.Peers.Differing, e.Peers.Suspects = 3, 3 }},
+		{api.Problem, func(e *evidence) { e.Peers.Differing, e.Peers.DifferingDialled = 1, 1 }},
+		{api.Problem, func(e *evidence) { e.Peers.Differing = 18 }},
+		{api.Problem, func(e *evidence) { e.Peers.Suspects, e.Chain.UnseenCertified.Height = 1, 9_000 }},
+	} {
+		e := healthy()
+		c.cause(&e)
+		if f := oldGenesis(e); f == nil || f.Severity != c.want {
+			t.Errorf("case %d: %+v", i, f)
+		}
 	}
 }

@@ -62,7 +62,7 @@ func (out sink) chain(s Sample, r api.Report) {
 	for _, state := range []api.State{api.Syncing, api.Unwinding, api.Live, api.Halted} {
 		out.put("state", "1 for the state that the node is in.", truth(r.State == state), "state", string(state))
 	}
-	out.put("stale", "1 if the head is older than --max-head-age, or unproved.", truth(r.Stale))
+	out.put("stale", "1 if answers are stale.", truth(r.Stale))
 	out.put("unproved", "1 until a block has proved that the node has caught up since its start.", truth(r.Unproved))
 	out.put("head_age_seconds", "Time since the head was signed.", (float64(r.TimeMs)-float64(r.HeadTimeMs))/1000)
 	for of, height := range map[string]uint64{

@@ -9,6 +9,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,6 +39,7 @@ type Sample struct {
 	Peers      peerset.Status
 	Isolated   bool // see api.Status
 	Settling   bool // see api.Status
+	Draining   bool
 	Fetch      fetch.Status
 	Freshness  freshness.Status
 	Serve      serve.Counters
@@ -58,6 +60,8 @@ type Facts struct {
 	Archive     bool
 	MaxHeadAge  time.Duration
 	BufferBytes int // of the UDP socket; zero if not known
+	// ChainNow is Sample.Chain, from a source that never waits for the policies.
+	ChainNow func() stages.Status
 	// DataBytes measures the data directory, which may take some milliseconds.
 	DataBytes func() uint64
 }
@@ -67,6 +71,9 @@ type Monitor struct {
 	timeline *Timeline
 	facts    Facts
 	sample   func() (Sample, error)
+
+	// last is the public report of the last second. It needs no lock, since a frozen node's sample never returns.
+	last atomic.Pointer[api.Report]
 
 	mu        sync.Mutex
 	first     Sample
@@ -93,6 +100,7 @@ func New(facts Facts, timeline *Timeline, sample func() (Sample, error), metrics
 	m := &Monitor{timeline: timeline, facts: facts, sample: sample, first: first, statusLog: newStatusLog(log, first.At)}
 	m.disk = diskForecast{archive: facts.Archive, measure: facts.DataBytes}
 	m.record(first)
+	m.last.Store(new(m.report(false)))
 	return m, metrics.Register(collector{m})
 }
 
@@ -115,6 +123,7 @@ func (m *Monitor) tick() {
 	defer m.mu.Unlock()
 	if s, err := m.sample(); err == nil {
 		m.record(s)
+		m.last.Store(new(m.report(false)))
 		m.statusLog.tell(s.At, m.report(true))
 	}
 }
@@ -143,6 +152,11 @@ func (m *Monitor) refresh() {
 
 // Report describes the node now. Private includes what only its operator may see.
 func (m *Monitor) Report(private, history bool) api.Report {
+	if status := m.facts.ChainNow(); status.Frozen {
+		r := *m.last.Load()
+		r.Stale, r.Findings = true, []api.Finding{*notReady(evidence{Sample: Sample{Chain: status}})}
+		return r
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.refresh()

@@ -90,7 +90,8 @@ func (l *statusLog) tellFindings(now time.Time, findings []api.Finding) {
 		return over
 	})
 	for _, f := range findings {
-		if now.Sub(l.told[f.Code]) < remindEvery {
+		onItsWay := f.Code == notReadyCode && f.Severity == api.Warning // as at every start; the progress has its own lines
+		if onItsWay || now.Sub(l.told[f.Code]) < remindEvery {
 			continue
 		}
 		l.told[f.Code] = now

@@ -5,6 +5,8 @@ import "time"
 // waits says for how long things have stood as they do, which no one sample shows.
 type waits struct {
 	headSince time.Time
+	// workedAt is when a large window of blocks last showed progress.
+	workedAt time.Time
 	// unseenSince is when Chain.UnseenCertified last changed, or the node last had no peer to ask for it.
 	unseenSince time.Time
 	// tipSince is when the node last lacked peers or was behind, and tipFrom the highest block that it knew of then.
@@ -16,6 +18,9 @@ func (w *waits) follow(before, now Sample) {
 	first, alone := before.Chain.Head == nil, now.peers() == 0
 	if first || now.Chain.Head.Ref() != before.Chain.Head.Ref() {
 		w.headSince = now.At
+	}
+	if now.Chain.Window.Share != before.Chain.Window.Share {
+		w.workedAt = now.At
 	}
 	if alone || now.Chain.UnseenCertified != before.Chain.UnseenCertified {
 		w.unseenSince = now.At

@@ -3,7 +3,6 @@ package rpc
 import (
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/internal/stages"
@@ -26,7 +25,7 @@ func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	status := s.node.Chain.DecidedStatus()
-	if reason := unready(status); reason != "" {
+	if reason := status.Unready(); reason != "" {
 		http.Error(w, "not ready: "+reason, http.StatusServiceUnavailable)
 		return
 	}
@@ -35,6 +34,9 @@ func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
 
 // Drain has /readyz fail from now on.
 func (s *Server) Drain() { s.draining.Store(true) }
+
+// Draining reports whether Drain has been called.
+func (s *Server) Draining() bool { return s.draining.Load() }
 
 // notLive is the refusal that a query would get now, if any.
 func (s *Server) notLive() error {
@@ -45,17 +47,4 @@ func (s *Server) notLive() error {
 		return api.ErrNotLive.With("%s: %s", status.Mode, status.Reason)
 	}
 	return nil
-}
-
-// unready says why clients should be sent elsewhere, or nothing.
-func unready(status stages.Status) string {
-	switch {
-	case status.Mode != stages.Live:
-		return fmt.Sprintf("%s: %s", status.Mode, status.Reason)
-	case status.Unproved:
-		return "stale: no block has proved, within --max-head-age, that the node has caught up"
-	case status.Stale:
-		return fmt.Sprintf("stale: the head, block %s, is %s old", status.Head.Ref(), status.HeadAge.Round(time.Second))
-	}
-	return ""
 }

@@ -110,6 +110,9 @@ func (h *handshake) onHello(now time.Time, c *conn, m *wire.Hello) (answered boo
 	}
 	c.OtherKeys = m.Keys != h.cfg.Keys && m.Keys != chain.Hash{}
 	c.EarlierKeys = slices.Contains(h.cfg.EarlierKeys, m.Keys)
+	if i := slices.Index(h.cfg.EarlierKeys, m.Keys); i >= 0 && i < len(h.cfg.Rotations) {
+		c.missed = h.cfg.Rotations[i]
+	}
 	if !c.OtherKeys {
 		h.judge.suspects.Clear(c.ID)
 	}
@@ -117,10 +120,6 @@ func (h *handshake) onHello(now time.Time, c *conn, m *wire.Hello) (answered boo
 	case m.Network != h.cfg.Network:
 		h.otherNetwork(c)
 		h.table.drop(c, wire.ByeOtherNetwork)
-	// Defence: a peer with other keys stays away after a bad signature.
-	case h.judge.suspected(now, c.ID):
-		h.counters.Refusals++
-		h.table.drop(c, wire.ByeOtherKeys)
 	case !c.dialled():
 		h.answer(now, c, m)
 	case h.keepalive.echoed(now, c, m.Echo):
@@ -142,7 +141,7 @@ func (h *handshake) stay(now time.Time, c *conn, m *wire.Hello) {
 
 // answer replies to a dialler, which takes no slot until it stays.
 func (h *handshake) answer(now time.Time, c *conn, m *wire.Hello) {
-	c.purpose, c.port = m.Purpose, m.ListenPort
+	c.purpose, c.port, c.clock = m.Purpose, m.ListenPort, readClock(now, c, m)
 	c.starved, c.apart = m.Starved, m.Weight != h.tip.weight
 	c.elsewhere = m.ListenIP.IsValid() && m.ListenIP != c.Remote.Addr()
 	h.reach.onInbound(c, m)

@@ -334,33 +334,6 @@ func (r *rig) callWithKeys(x *remote, keys chain.Hash) bool {
 	return r.has(x)
 }
 
-// It may have missed a rotation, or this node may be following a retired key.
-func TestAPeerWithOtherKeysIsKeptAwayButNeverBannedForASignature(t *testing.T) {
-	r, _ := settled(t)
-	x := r.crowd(1, 1, near)[0]
-	for range 4 {
-		if !r.callWithKeys(x, chain.Hash{9}) {
-			t.Fatal("it was refused after its minute")
-		}
-		r.BadSignature(x.peer, "sent a bad signature")
-		r.run(50 * time.Second)
-		if r.callWithKeys(x, chain.Hash{9}) {
-			t.Fatal("it came straight back")
-		}
-		r.run(15 * time.Second)
-		if len(r.Status().Bans) > 0 || r.Status().Suspects > 0 {
-			t.Fatalf("with new blocks: %+v", r.Status())
-		}
-	}
-	r.halted = true
-	r.callWithKeys(x, chain.Hash{9})
-	r.BadSignature(x.peer, "sent a bad signature")
-	r.run(10 * time.Minute)
-	if len(r.Status().Bans) > 0 || r.Status().Suspects != 1 {
-		t.Errorf("with the head standing still: %+v", r.Status())
-	}
-}
-
 func TestAPeerThatHasTakenTheNewGenesisIsAdmittedAtOnceAndJudgedLikeAnyOther(t *testing.T) {
 	r, _ := settled(t)
 	earlier, current := chain.Hash{8}, chain.Hash{9}

@@ -62,6 +62,7 @@ func (j *judge) overLimit(c *conn, reason string) {
 
 // badSignature bans a peer only if it has this node's keys. Between two genesis files, neither side can
 // tell a liar from an honest node: one that follows a stolen, retired key sees its chain go on too.
+// So the peer is muted, and stays for the sake of certificates, which both sides can verify and which settle it.
 func (j *judge) badSignature(p *machine.Peer, reason string) {
 	// Defence: a missed key rotation bans nobody.
 	if !p.OtherKeys {
@@ -69,8 +70,9 @@ func (j *judge) badSignature(p *machine.Peer, reason string) {
 		return
 	}
 	j.suspects.Add(j.env.Now(), p.ID, p.EarlierKeys)
-	j.counters.OtherKeys++
-	j.table.dropID(p.ID, wire.ByeOtherKeys)
+	if c := connOf(p); c != nil {
+		j.mute(c)
+	}
 }
 
 func (j *judge) lied(p *machine.Peer, reason string) {
@@ -109,7 +111,7 @@ func (j *judge) bans(now time.Time) (list []Ban) {
 func (j *judge) banned(now time.Time, id wire.PeerID) bool { return j.memory.Banned(now, id) }
 
 func (j *judge) suspected(now time.Time, id wire.PeerID) bool {
-	return j.suspects.Refuses(now, id, len(j.table.peers) == 0)
+	return j.suspects.Avoids(now, id, !j.table.canReplace())
 }
 
 // shunned reports whether a stranger's host has had too many identities banned. Such a host
@@ -148,6 +150,9 @@ func (j *judge) fewSuppliersLeft(now time.Time) bool {
 // failing reports whether a peer should lose its slot. Among peers that come and go, one that has
 // brought more than all the others is kept: it may be the only honest one, and late because they drain it.
 func (j *judge) failing(c *conn) bool {
+	if c.muted() {
+		return !c.Outbound // for an outbound one, see reviewMuted
+	}
 	// Defence: a node keeps its best few suppliers, though they fail at times.
 	if j.amongBestSuppliers(c) {
 		return false

@@ -68,8 +68,12 @@ func (s *Set) Status() Status {
 		LastDrop:     s.judge.lastDrop,
 		Suspects:     s.judge.suspects.MaybeNewer(),
 	}
+	s.countDiffering(&status)
 	for _, c := range s.table.peers {
 		reasons := c.record.Reasons(now)
+		if c.muted() {
+			reasons = append(reasons, "lists other sequencer keys, so only its certificates are heard")
+		}
 		if c.Slowed != "" {
 			reasons = append(reasons, "has been slowed: "+c.Slowed)
 		}

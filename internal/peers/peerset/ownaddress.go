@@ -29,14 +29,21 @@ type ownAddress struct {
 }
 
 // observation is what a listener said of this node in its hello.
-type observation struct {
-	ip    netip.Addr
-	ahead time.Duration // this node's clock, of the listener's
+type observation struct{ ip netip.Addr }
+
+// clockReading says that a peer's clock showed theirs when this node's showed at.
+type clockReading struct{ at, theirs time.Time }
+
+func readClock(now time.Time, c *conn, m *wire.Hello) clockReading {
+	return clockReading{now.Add(-c.RTT / 2), time.UnixMilli(int64(m.TimeMs))}
 }
 
+// ahead is how far this node's clock is now ahead of the peer's. Theirs is carried forward by the
+// monotonic clock, and has no such reading itself, so a step of this node's wall clock shows at once.
+func (r clockReading) ahead(now time.Time) time.Duration { return now.Sub(r.theirs.Add(now.Sub(r.at))) }
+
 func (o *ownAddress) observe(now time.Time, c *conn, m *wire.Hello) {
-	sent := now.Add(-c.RTT / 2)
-	c.observation = observation{m.Observed.Addr(), sent.Sub(time.UnixMilli(int64(m.TimeMs)))}
+	c.observation, c.clock = observation{m.Observed.Addr()}, readClock(now, c, m)
 	if !o.ip.IsValid() {
 		o.ip, o.rival = c.observation.ip, c.observation.ip
 	}
@@ -95,11 +102,15 @@ func (o *ownAddress) affinity(c *conn) uint64 {
 	return max(addrbook.Affinity(o.ip, theirs), addrbook.Affinity(o.rival, theirs))
 }
 
-// clockOffset is this node's clock less the median of its outbound peers'.
+// clockOffset is this node's clock less the median of its outbound peers', or if it has none, of those that anyone could supply.
 func (o *ownAddress) clockOffset() time.Duration {
 	var offsets []time.Duration
-	for _, c := range o.table.that((*conn).dialled) {
-		offsets = append(offsets, c.observation.ahead)
+	peers := o.table.that((*conn).dialled)
+	if len(peers) == 0 {
+		peers = o.table.peers
+	}
+	for _, c := range peers {
+		offsets = append(offsets, c.clock.ahead(o.env.Now()))
 	}
 	if len(offsets) == 0 {
 		return 0

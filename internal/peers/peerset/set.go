@@ -155,6 +155,7 @@ func (s *Set) review(now time.Time) {
 	}
 	s.reviewAt = now.Add(time.Second)
 	s.judge.review(now)
+	s.reviewMuted(now)
 	s.own.countVotes(s.bootstraps.reports())
 	s.table.markSeniors(now)
 	s.bootstraps.review(now)
@@ -216,6 +217,9 @@ func (s *Set) Received(p *machine.Peer, m wire.Message) {
 		s.table.drop(c, wire.ByeFlooding)
 	case own:
 		s.handle(c, m)
+	// Defence: a peer with other keys is heard only for certificates after a bad signature.
+	case c.muted():
+		s.hearMuted(c, m)
 	default:
 		s.table.deliver(c, m)
 	}

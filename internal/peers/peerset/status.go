@@ -23,7 +23,7 @@ type Status struct {
 	Bans         []Ban
 	Reachability Reachability
 	Observed     netip.Addr    // this node's address as its outbound peers see it
-	ClockOffset  time.Duration // local clock minus the median of outbound peers' clocks
+	ClockOffset  time.Duration // local clock minus the median of peers' clocks
 	Searching    bool          // the tip is stale, and better peers are being sought
 	LastFailure  string        // why the latest dial or hello failed
 	LastDrop     Drop          // the latest peer that was dropped for what it cost
@@ -31,6 +31,8 @@ type Status struct {
 	// node cannot verify, lately or since it last accepted a new block. Those that list
 	// only the first of this node's keys are left out.
 	Suspects int
+	// Differing counts the present peers that list such keys, whatever they have sent, and DifferingDialled those that this node chose.
+	Differing, DifferingDialled int
 }
 
 // Drop describes the dropping of a peer.
@@ -56,7 +58,7 @@ type Counters struct {
 	Feelers             uint64 // nodes tried because the tip was stale
 	Banned              uint64
 	Dropped             uint64 // for what they cost
-	OtherKeys           uint64 // peers set aside, and not banned, because their genesis lists other keys
+	OtherKeys           uint64 // peers muted, and not banned, because their genesis lists other keys
 }
 
 // PeerStatus describes one peer.

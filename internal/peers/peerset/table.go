@@ -28,6 +28,10 @@ const (
 type conn struct {
 	*machine.Peer
 
+	clock   clockReading // from its hello
+	mutedAt time.Time    // the judge's; see muted
+	missed  uint64       // the height of the first rotation that its hello's keys lack, if they are earlier ones
+
 	// The table's.
 	phase      phase
 	since      time.Time // when it connected, and later when it joined

@@ -14,7 +14,7 @@
 //   - A [Record] is one connection's conduct, and gives its score.
 //   - The [Scoreboard] compares the records, and says which peer should lose its slot.
 //   - [Memory] holds bans, and the doubt of hosts that have left.
-//   - [Suspects] are kept away, and not banned, as they or this node may have missed a key rotation.
+//   - [Suspects] are muted, and not banned, as they or this node may have missed a key rotation.
 package reputation
 
 import "time"
@@ -74,7 +74,7 @@ const (
 
 // Peers whose genesis lists other keys than this node's, and whose signatures do not verify.
 const (
-	// suspectFor is how long a suspect is refused before it may connect again with other keys.
+	// suspectFor is how long a suspect is not dialled again.
 	suspectFor = time.Minute
 	// lateSuspectFor is the same where one side may have no other way to hear of finality. It costs a handshake and two signature checks.
 	lateSuspectFor = 10 * time.Second

@@ -9,7 +9,7 @@ import (
 
 // Suspects are the peers that have sent a signature which this node cannot verify, and whose
 // genesis lists other sequencer keys. If either has missed a key rotation, both may be honest.
-// So a suspect is not banned, but refused for a while, and only as long as it lists other keys.
+// So a suspect is not banned, but muted while it is connected, and not dialled again for a while.
 // Suspects are never saved.
 type Suspects struct {
 	list []suspect // one for each peer, oldest first
@@ -35,7 +35,7 @@ func (s *Suspects) Clear(id wire.PeerID) {
 	s.list = slices.DeleteFunc(s.list, func(old suspect) bool { return old.id == id })
 }
 
-// Expire forgets the peers that are no longer refused.
+// Expire forgets the peers that are no longer avoided.
 func (s *Suspects) Expire(now time.Time) {
 	for len(s.list) > 0 && now.Sub(s.list[0].at) >= suspectFor {
 		s.list = s.list[1:]
@@ -52,14 +52,14 @@ func (s *Suspects) MaybeNewer() (count int) {
 	return count
 }
 
-// Refuses reports whether a peer became a suspect too recently to connect again with other keys.
+// Avoids reports whether a peer became a suspect too recently to be dialled again.
 //
-// A node that has missed a rotation learns of certificates only when it connects anew. So the wait is
-// short for a peer that is known to be such a node, and for any peer while this node is alone, as it may be one.
-func (s *Suspects) Refuses(now time.Time, id wire.PeerID, alone bool) bool {
+// A node that has missed a rotation needs such peers for their certificates. So the wait is short
+// for a peer that is known to be such a node, and for any peer while there are few others to dial.
+func (s *Suspects) Avoids(now time.Time, id wire.PeerID, fewOthers bool) bool {
 	return slices.ContainsFunc(s.list, func(one suspect) bool {
 		wait := suspectFor
-		if one.late || alone {
+		if one.late || fewOthers {
 			wait = lateSuspectFor
 		}
 		return one.id == id && now.Sub(one.at) < wait

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 )
 
@@ -17,9 +16,6 @@ import (
 const (
 	distantBlocks = 64
 	distantTime   = 6 * time.Second
-	// DataTimeout is how long a node refuses queries for a distant chain that
-	// sends no block data. It is the most that a withheld chain can cost.
-	DataTimeout = 10 * time.Second
 )
 
 func isFar(tip *chain.Header, forkHeight, earliestMs uint64) bool {
@@ -140,135 +136,4 @@ func (m *Monitor) awaited(n *blocktree.Node) bool {
 	return n.Height > m.head.Height()+distantBlocks || slices.ContainsFunc(m.tree.Tips(), func(tip *blocktree.Node) bool {
 		return m.distant(tip) && m.tree.Ancestor(tip, n.Height) == n
 	})
-}
-
-// budget is the time for which the node may still refuse queries for distant chains.
-// There is one for all of them, so that no supply of headers adds up to more.
-//
-// Invariants: it runs down only while the node is behind. It is filled by block data of a
-// distant chain, and by finality that has passed every header that it was spent on.
-type budget struct {
-	behind  bool
-	endsAt  time.Time     // while the node is behind
-	left    time.Duration // while it is not
-	spentOn uint64        // the highest header that the node has been behind since it last caught up
-	timer   machine.Timer
-
-	commits  uint64 // see onlyAwaitsDisk for both
-	applying bool
-
-	lastBlock *blocktree.Node // whose data last filled it, while the node is behind
-	endedAt   time.Time       // what endsAt was before that
-	// withheld is the first block that was missing when it last ran out.
-	withheld *blocktree.Node
-}
-
-// begin has the budget run down from now on, if it does not already.
-func (b *budget) begin(now time.Time) {
-	if !b.behind {
-		b.behind, b.endsAt = true, now.Add(b.left)
-	}
-}
-
-// DataArrived notes a verified body or diff. It renews a refusal only if it belongs
-// to a chain that is the cause of one.
-func (m *Monitor) DataArrived(n *blocktree.Node) {
-	if !m.awaited(n) {
-		return
-	}
-	b, now := &m.budget, m.loop.Now()
-	b.begin(now)
-	b.lastBlock, b.endedAt, b.endsAt = n, b.endsAt, now.Add(DataTimeout)
-}
-
-// awaitsHeavierChain reports whether queries are refused for a distant chain.
-func (m *Monitor) awaitsHeavierChain() bool {
-	b, now := &m.budget, m.loop.Now()
-	if b.lastBlock != nil && b.lastBlock.Dead() && !m.isApplied(b.lastBlock) {
-		b.endsAt, b.lastBlock = b.endedAt, nil // a block that turns out invalid has earned no time
-	}
-	if !m.isBehind() {
-		m.keepBudget(now)
-		return false
-	}
-	b.begin(now)
-	b.spentOn = max(b.spentOn, m.headers.Heaviest().Height)
-	if m.distant(m.tree.BestReady()) {
-		if !m.onlyAwaitsDisk() {
-			b.endsAt = now.Add(DataTimeout) // the data is here, and being applied
-		}
-	} else if m.onlyWithheldIsLeft() {
-		b.endsAt = now
-	}
-	left := b.endsAt.Sub(now)
-	if left > 0 && b.timer == nil {
-		b.timer = m.loop.After(left, m.timedOut)
-	}
-	// Defence: a withheld chain costs 10 s of refusals.
-	return left > 0
-}
-
-// onlyAwaitsDisk reports that the state is idle, and that the same commit is under way as at the last call.
-// That can take any time, and is no block data.
-func (m *Monitor) onlyAwaitsDisk() bool {
-	b, commits := &m.budget, m.saver.Counters().Commits
-	same := b.commits == commits && !b.applying
-	b.commits, b.applying = commits, m.loop.StateBusy()
-	return same && m.saver.Committing() && !b.applying
-}
-
-// keepBudget stops the budget of a node that is not behind. A chain that the head
-// has merely overtaken gives nothing back, as its next header may be ahead again.
-func (m *Monitor) keepBudget(now time.Time) {
-	b := &m.budget
-	if b.behind {
-		b.left = max(b.endsAt.Sub(now), 0)
-	}
-	caughtUp := b.lastBlock != nil && m.isApplied(b.lastBlock)
-	if caughtUp || b.spentOn <= m.tree.Root().Height {
-		b.left, b.spentOn = DataTimeout, 0
-	}
-	b.behind, b.lastBlock = false, nil
-}
-
-// isApplied reports whether a block is on the head's chain, also if it is below the root.
-func (m *Monitor) isApplied(n *blocktree.Node) bool {
-	if n.Height < m.tree.Root().Height {
-		return n.Notes.Final()
-	}
-	return m.tree.Ancestor(m.head.Node(), n.Height) == n
-}
-
-func (m *Monitor) timedOut() {
-	b := &m.budget
-	b.timer = nil
-	if b.behind && !m.loop.Now().Before(b.endsAt) {
-		b.withheld = m.tree.FirstUnready(m.tree.Heaviest())
-	}
-}
-
-// stillWithheld reports whether the heaviest chain needs, or may need, the block whose
-// data had not come when the budget last ran out.
-func (m *Monitor) stillWithheld() bool {
-	w, tip := m.budget.withheld, m.tree.Heaviest()
-	if w == nil || w.Dead() || w.Ready() {
-		m.budget.withheld = nil
-		return false
-	}
-	mayDescend := !tip.Attached() && !w.Attached() && tip.Height > w.Height
-	return mayDescend || m.tree.Ancestor(tip, w.Height) == w
-}
-
-// onlyWithheldIsLeft reports whether the node is behind only a withheld chain, for which
-// it has already refused queries once. The data that renewed the refusal was then for
-// another chain, which is no longer distant.
-func (m *Monitor) onlyWithheldIsLeft() bool {
-	last := m.budget.lastBlock
-	if last == nil || m.inDoubt() || !m.stillWithheld() {
-		return false
-	}
-	if last.Height < m.tree.Root().Height {
-		return false // it has left the tree, so the chains that had it cannot be told
-	}
-	return m.isApplied(last) && !m.awaited(last)
 }

@@ -2,7 +2,8 @@
 // promise 3 in docs/promises.md. No other package has a rule about either.
 //
 //	rule.go       every reason to refuse, in order; begin there
-//	behind.go     the one refusal that lapses, for a heavier chain that is far ahead
+//	behind.go     when a heavier chain is so far ahead that the node refuses
+//	budget.go     how that one refusal lapses if peers withhold the chain
 //	proof.go      a start ends with a proof that a block is new
 //	highwater.go  or, if stale starts are allowed, once the head is back at the high-water mark
 //	age.go        when an answer is stale
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
@@ -24,9 +26,10 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-// Config is what an operator decides.
+// Config is what the operators of the node and of the chain decide.
 type Config struct {
-	MaxHeadAge time.Duration
+	MaxHeadAge  time.Duration
+	MaxFinalAge time.Duration // from the genesis; zero is no limit
 	// Off by default: see node.Config.AllowStaleStart and journal/liveness.md.
 	AllowStaleStart bool
 }
@@ -80,10 +83,13 @@ type Monitor struct {
 	budget   budget
 	owed     blockstore.HighWater // see highwater.go
 
-	proofs  []heldProof   // none once it is fresh
-	fresh   bool          // it has been live on a prompt proof
-	heard   bool          // from any peer
-	atStart *chain.Header // the head that the saved blocks led to; nil until then
+	proofs   []heldProof   // once it is fresh, only those that excuse a date
+	fresh    bool          // it has been live on a prompt proof
+	renewing bool          // see wantsRenewal
+	renewal  machine.Timer // set while that must be asked again
+	final    view.Sighting // see noteFinal
+	heard    bool          // from any peer
+	atStart  *chain.Header // the head that the saved blocks led to; nil until then
 }
 
 // New starts from the high-water mark of the saver's durable progress.
@@ -99,7 +105,7 @@ func (m *Monitor) Report(p *view.Picture) {
 	if m.atStart == nil && m.head.Recovered() {
 		m.atStart = m.head.Node().Header
 	}
-	m.dropRetiredProofs()
+	m.dropUselessProofs()
 	p.Mode, p.Reason = m.decide(p)
 	p.Deciding = p.Reason == readingCertified && m.tree.Folded(m.finality.Top().Height)
 	if p.Mode == view.Syncing && m.stuck != "" {
@@ -109,9 +115,12 @@ func (m *Monitor) Report(p *view.Picture) {
 		m.noteAnswering()
 		m.wasLive = true
 		if _, promptly := m.proved(); promptly {
-			m.fresh, m.proofs = true, nil
+			m.fresh = true
 		}
 	}
+	m.noteFinal()
+	p.DatedFinal, p.ProvedFrom = m.final, m.provedFrom()
+	m.renewing = m.fresh && m.wantsRenewal(p.ProvedFrom)
 	p.Unproved, p.Heaviest = !m.fresh, m.BestKnown(m.headers.Heaviest())
 	p.HeldByLoss = !m.wasLive && m.head.Recovered() && m.belowMark(false) != ""
 }

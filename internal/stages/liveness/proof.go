@@ -33,30 +33,42 @@ func (p heldProof) metBy(head *chain.Header, final chain.Ref) bool {
 }
 
 // replaces reports whether a proof is met whenever another is, and shows as much.
-func (p heldProof) replaces(other heldProof) bool {
-	return p.metBy(other.Header, other.Final) && (p.prompt || !other.prompt)
+// To a node that is fresh, a later nonce shows more.
+func (m *Monitor) replaces(p, other heldProof) bool {
+	return p.metBy(other.Header, other.Final) && (p.prompt || !other.prompt) && !(m.fresh && other.Drawn.After(p.Drawn))
 }
 
 // Proved takes a proof.
 func (m *Monitor) Proved(proof Proof) {
 	p := heldProof{proof, m.loop.Now().Sub(proof.Drawn) <= m.config.MaxHeadAge}
-	if m.fresh || slices.ContainsFunc(m.proofs, func(held heldProof) bool { return held.replaces(p) }) {
+	if slices.ContainsFunc(m.proofs, func(held heldProof) bool { return m.replaces(held, p) }) {
 		return
 	}
-	m.proofs = append(slices.DeleteFunc(m.proofs, p.replaces), p)
+	m.proofs = append(slices.DeleteFunc(m.proofs, func(held heldProof) bool { return m.replaces(p, held) }), p)
 	m.proofs = m.proofs[max(0, len(m.proofs)-maxProofs):]
 }
 
-// dropRetiredProofs forgets those whose key finality has retired since they came. Whoever has stolen
-// such a key could otherwise answer a new node's first nonce with a block that every head beats.
-func (m *Monitor) dropRetiredProofs() {
+// dropUselessProofs forgets those that are too old to excuse a date, and those whose key finality has retired since they came.
+// Whoever has stolen such a key could otherwise answer a new node's first nonce with a block that every head beats.
+func (m *Monitor) dropUselessProofs() {
 	m.proofs = slices.DeleteFunc(m.proofs, func(p heldProof) bool {
-		return m.genesis.KeyRetired(p.Header.Height, m.finality.Top().Height)
+		expired := m.fresh && m.loop.Now().Sub(p.Drawn) > m.config.MaxHeadAge
+		return expired || m.genesis.KeyRetired(p.Header.Height, m.finality.Top().Height)
 	})
 }
 
-// NeedsProof is true until the node has been live on a prompt proof. Until then its answers are stale.
-func (m *Monitor) NeedsProof() bool { return !m.fresh }
+// NeedsProof is true until the node has been live on a prompt proof, and whenever it wants that renewed.
+func (m *Monitor) NeedsProof() bool { return !m.fresh || m.renewing }
+
+// provedFrom is when the latest nonce was drawn whose proof the head meets, or zero.
+func (m *Monitor) provedFrom() (drawn time.Time) {
+	for _, p := range m.proofs {
+		if p.Drawn.After(drawn) && p.metBy(m.head.Node().Header, m.head.Final().Ref()) {
+			drawn = p.Drawn
+		}
+	}
+	return drawn
+}
 
 // proved reports whether the head meets any proof, and whether it meets a prompt one.
 func (m *Monitor) proved() (met, promptly bool) {
@@ -71,7 +83,7 @@ func (m *Monitor) proved() (met, promptly bool) {
 // awaitsOnlyFinality reports whether the head would meet a proof, once the finality that the node knows of is saved.
 func (m *Monitor) awaitsOnlyFinality() bool {
 	run := m.finality.Runs()[0]
-	return slices.ContainsFunc(m.proofs, func(p heldProof) bool {
+	return !m.fresh && slices.ContainsFunc(m.proofs, func(p heldProof) bool {
 		return m.saver.FinalRun().Last < p.Final.Height && p.metBy(m.head.Node().Header, chain.Ref{Height: run.Last, Hash: run.Hash})
 	})
 }

@@ -72,7 +72,7 @@ func (m *Monitor) unwinding(*view.Picture) string {
 	return ""
 }
 
-// behind applies while a heavier chain that is far ahead keeps coming; see behind.go.
+// behind applies while a heavier chain that is far ahead keeps coming; see behind.go and budget.go.
 func (m *Monitor) behind(p *view.Picture) string {
 	if !m.awaitsHeavierChain() {
 		return ""

@@ -40,6 +40,7 @@ type Loop struct {
 
 	failed    error
 	stateBusy bool
+	jobs      [machine.Queues]queued
 
 	listeners []Listener
 	events    []func(Listener) // not yet delivered
@@ -118,9 +119,23 @@ func (l *Loop) After(d time.Duration, f func()) machine.Timer {
 	return l.env.After(d, func() { l.Handle(f) })
 }
 
+// Later runs f once d has passed, but not as an event. It is for bookkeeping that gives no stage work.
+func (l *Loop) Later(d time.Duration, f func()) {
+	l.env.After(d, func() {
+		if !l.Stopped() {
+			f()
+		}
+	})
+}
+
 // Do runs a job, and then done as an event.
 func (l *Loop) Do(queue machine.Queue, cost machine.Cost, run, done func()) {
-	l.env.Do(machine.Job{Queue: queue, Cost: cost, Run: run}, func() { l.Handle(done) })
+	at := l.Now()
+	l.jobs[queue] = append(l.jobs[queue], at)
+	l.env.Do(machine.Job{Queue: queue, Cost: cost, Run: run}, func() {
+		l.jobs[queue].end(at)
+		l.Handle(done)
+	})
 }
 
 // DoState is Do for a job that must have the state to itself. The caller has checked StateBusy.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
@@ -21,9 +22,11 @@ const (
 // Status is a consistent picture of the stages.
 type Status struct {
 	Mode      Mode
-	Reason    string        // for an operator; empty when live
-	Failed    bool          // it has halted because its disk failed, and not for finality; the process is ending
-	Stale     bool          // Unproved is set, or HeadAge is above MaxHeadAge
+	Reason    string // for an operator; empty when live
+	Failed    bool   // it has halted because its disk failed, and not for finality; the process is ending
+	Stale     bool   // Staleness says why
+	Staleness Staleness
+	Frozen    bool          // the loop has given no turn for seconds, so all the rest may be old
 	Unproved  bool          // the head has met no proof that came within MaxHeadAge of its nonce
 	HeadAge   time.Duration // see Freshness
 	Head      *chain.Header
@@ -33,6 +36,13 @@ type Status struct {
 	TopFinal  chain.Ref     // the highest block that is known to be final, whether or not that is saved
 	Target    chain.Ref     // the best signed header known, attached or not
 	Certified chain.Ref     // the highest certificate's block
+	HeadSeen  time.Time     // when the node first saw the head's header
+	// ProvedFrom is when the node drew the latest nonce whose proof the head meets, or zero.
+	ProvedFrom time.Time
+	// DatedFinal is the highest final block whose header the node has held, and FinalAge its age.
+	DatedFinal Sighting
+	FinalAge   time.Duration
+	Underway   loop.Underway
 	// Certificate is the highest that is saved, or nil.
 	Certificate *chain.Certificate
 	// UnseenCertified is the lowest certified block of which the node lacks even the header, or zero.

@@ -53,6 +53,7 @@ type View struct {
 	recovered chan struct{}
 
 	holds  holds
+	frozen atomic.Bool
 	latest atomic.Pointer[Picture]
 	damage atomic.Pointer[error] // found by a reader, for the stages to repair
 }
@@ -74,24 +75,13 @@ func (v *View) decided() *Picture {
 }
 
 func (v *View) statusOf(p *Picture) Status {
-	status := p.Status
-	status.HeadAge, status.Stale = v.age(p, p.Head), v.isStale(p)
+	status := v.aged(p)
 	// Neither wakes the stages when it finds damage by itself. That counts once if nothing
 	// else does, as a report may be of the same.
 	if status.Counters.Damaged == 0 && (v.store.FoundDamage() || v.state.FoundDamage()) {
 		status.Counters.Damaged = 1
 	}
 	return status
-}
-
-// age takes a block of the head's chain. One below Recent was seen no later than that.
-func (v *View) age(p *Picture, h *chain.Header) time.Duration {
-	seen := p.Seen[h.Height-min(h.Height, p.Recent[0].Height)]
-	return v.config.Freshness.Age(h, v.config.Start.Add(seen), v.config.Now())
-}
-
-func (v *View) isStale(p *Picture) bool {
-	return v.config.Freshness.Stale(p.Unproved, v.age(p, p.Head))
 }
 
 // Recovered is closed once the head is back where the saved blocks allow. Until
@@ -359,7 +349,7 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 		values, proofs, err := v.read(h, keys, prove, at.Yield)
 		switch {
 		case err == nil:
-			return Answer{h, v.age(p, h), v.isStale(p), values, proofs}, nil
+			return Answer{h, v.age(p, h), v.aged(p).Stale, values, proofs}, nil
 		case errors.Is(err, statedb.ErrCorrupt):
 			return Answer{}, v.damaged(ErrNotLive, err)
 		case !errors.Is(err, statedb.ErrNotRetained):

@@ -41,7 +41,7 @@ type Doing struct {
 // Freshness is the rules of package liveness that depend on when a reader asks. Any goroutine may call them.
 type Freshness interface {
 	Age(h *chain.Header, firstSeen, now time.Time) time.Duration
-	Stale(unproved bool, headAge time.Duration) bool
+	Staleness(s Status, now time.Time) Staleness
 }
 
 // Config is what a View reads from.

@@ -132,7 +132,7 @@ function drawState(r) {
   const left = r.etaMs ? `About ${timeLeft(r.etaMs)} left. ` : "";
   if (r.state !== "live") showState(r.state, r.state === "halted" ? "problem" : "warning", `${left}Refusing queries: ${r.reason}.`);
   else if (r.unproved) showState("stale", "warning", `Answering queries from a block that is ${age} old, but no block has proved that the node has caught up.`);
-  else if (r.stale) showState("stale", "warning", `Answering queries, but from a block that is ${age} old.`);
+  else if (r.stale) showState("stale", "warning", `Answering queries, but marked as stale. The head is ${age} old.`);
   else showState("live", "good", `Answering queries at a block that was signed ${age} ago.`);
   document.title = `${r.state} at ${count(r.head.height)} · Tessel`;
   put("node", `chain ${r.chainId} (${short(r.network)}) · node …${r.id.slice(-8)} · ${r.version} · up ${duration(r.time - r.started)}`);
