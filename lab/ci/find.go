@@ -9,6 +9,7 @@ import (
 	"go/doc"
 	"go/parser"
 	"go/token"
+	"go/types"
 	"os"
 	"os/exec"
 	"path"
@@ -99,12 +100,17 @@ func (p *goPackage) read(name string) error {
 
 func isTestFile(name string) bool { return strings.HasSuffix(name, "_test.go") }
 
-// startsGoroutine looks for a go statement, and for the methods by which groups, timers and contexts make one.
+// startsGoroutine looks for a go statement, for the methods by which groups, timers and contexts make one,
+// and for an option that asks the simulator or a store for several workers.
 func startsGoroutine(code ast.Node) bool {
 	for node := range ast.Preorder(code) {
 		switch node := node.(type) {
 		case *ast.GoStmt:
 			return true
+		case *ast.KeyValueExpr:
+			if types.ExprString(node.Key) == "Workers" && types.ExprString(node.Value) != "1" {
+				return true
+			}
 		case *ast.SelectorExpr:
 			if slices.Contains([]string{"Go", "TryGo", "AfterFunc"}, node.Sel.Name) {
 				return true

@@ -152,7 +152,7 @@ func (l *lanes) addTests(v *variant, module string) error {
 			j := &job{name: path.Join(v.lane, dir, test.name), test: test.name, file: test.file, dir: dir, env: env, needs: needs, uses: uses}
 			j.realClock, j.network = test.timed || !simulated.MatchString(dir), manyProcesses.MatchString(dir)
 			j.command = []string{l.test2json, binary, "-test.v=test2json", "-test.paniconexit0", "-test.timeout=" + timeout.String(), "-test.run=^" + test.name + "$"}
-			if v.lane == "race" && !j.realClock && !p.concurrent && !test.concurrent {
+			if v.lane == "race" && !j.realClock && !interleaved.MatchString(j.name) && !p.concurrent && !test.concurrent {
 				// Only its imports can race, and they have tests of their own. The quick tests remain as a sample of how it calls them.
 				j.env = append(slices.Clip(env), testmark.Variable+"=")
 			}

@@ -116,7 +116,7 @@ func TestTheNearestJobsAreChosenWhileTheyFitAndTheRestAreNamed(t *testing.T) {
 func TestSlowTestsRunUnderTheRaceDetectorWhereThereAreGoroutines(t *testing.T) {
 	checkout(t, map[string]string{
 		"go.mod":              "module m\ngo 1.26",
-		"wire/a_test.go":      "package wire; func TestSerial() {}; func TestStarts() { go f() }",
+		"wire/a_test.go":      "package wire; func TestSerial() { f(O{Workers: 1}) }; func TestStarts() { go f() }; func TestAsks() { f(O{Workers: 3}) }",
 		"wire/timed_test.go":  "package wire; func TestTimed() { time." + "After(1) }",
 		"chain/c.go":          "package chain; func f() { group.Go(g) }",
 		"chain/c_test.go":     "package chain; func TestPackageStarts() {}",
@@ -128,7 +128,7 @@ func TestSlowTestsRunUnderTheRaceDetectorWhereThereAreGoroutines(t *testing.T) {
 	check(t, l.addTests(l.full, "."))
 	check(t, l.addTests(l.newVariant("race", testmark.OnlySlow, "race"), "."))
 	sampled := slices.DeleteFunc(slices.Clone(l.jobs), func(j *job) bool { return !slices.Contains(j.env, testmark.Variable+"=") })
-	if len(l.jobs) != 12 || !slices.Equal(names(sampled), []string{"race/wire/TestSerial"}) {
+	if len(l.jobs) != 14 || !slices.Equal(names(sampled), []string{"race/wire/TestSerial"}) {
 		t.Errorf("of %q, these leave out what is slow: %q", names(l.jobs), names(sampled))
 	}
 }
