@@ -121,6 +121,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [worlds.md](worlds.md) | Random networks, scored against what their links allow; and failures that the lab had hidden |
 | [judging-worlds.md](judging-worlds.md) | A stricter judge of random worlds, and how the release and the new relay fare under it |
 | [quick-ci.md](quick-ci.md) | Running the whole CI side by side, and what bounds its time |
+| [choosing-what-ci-runs.md](choosing-what-ci-runs.md) | Checking one change in three minutes, where the race detector is spent, and a calm whole run |
 | [real-processes.md](real-processes.md) | Wide-area links and power cuts for real processes |
 | [many-machines.md](many-machines.md) | The peak, a failover and the reorgs on 100 to 4,000 real nodes, with every run |
 | [swarm.md](swarm.md) | Thousands of small random scenarios, and the bugs that they found |

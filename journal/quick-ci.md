@@ -1,5 +1,7 @@
 # The whole CI, side by side
 
+[choosing-what-ci-runs.md](choosing-what-ci-runs.md) has since replaced the aim of 15 minutes, and shortened the race lane.
+
 CI took 45 to 53 minutes on 32 cores, as 21 steps in a row, and ran two of the outside check's jobs. `go test ./...` took 17 min 38 s on two cores.
 The aims were 15 minutes and 5, with the whole outside check, no test dropped or shortened, and no retry.
 

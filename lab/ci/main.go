@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command ci runs everything that a change must pass, as many small jobs side by side. Run it from the
-// root of a checkout. journal/quick-ci.md has the measurements behind it.
+// root of a checkout. journal/quick-ci.md and journal/choosing-what-ci-runs.md have the measurements behind it.
 package main
 
 import (

@@ -14,7 +14,7 @@ import (
 )
 
 // A change to a policy can affect nearly every job, since the node imports it. These figures decide which of them are worth a few minutes.
-// Costs are in core-seconds. journal/quick-ci.md has the measurements.
+// Costs are in core-seconds. journal/choosing-what-ci-runs.md has the measurements.
 const (
 	// stepFactor is how much cheaper a job must be to come before one that is a step nearer to the change. The race detector counts as a step.
 	stepFactor = 3

@@ -38,7 +38,7 @@ func KnownRace(t Test, bug string) {
 }
 
 // Slow marks a test that takes about a second of CPU or more, or waits for several seconds.
-// CI runs it both with and without the race detector.
+// CI runs it without the race detector, and also with it where there are goroutines.
 func Slow(t Test) {
 	t.Helper()
 	if os.Getenv(Variable) != OnlySlow {
