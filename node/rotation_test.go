@@ -60,6 +60,9 @@ func TestANodeThatHasFollowedARetiredKeyIsTakenBackWithTheNewGenesis(t *testing.
 		t.Fatal(err)
 	}
 	await(t, "the muting", source.hasMuted)
+	if !source.Status().Isolated {
+		t.Error("a muted peer passes for one that would tell the signer of a rival")
+	}
 	// It is signed well after that.
 	rotated, fields := *retired, retired.Header.Fields
 	fields.TimeMs += 20_000

@@ -911,7 +911,7 @@
   always: '!p.OtherKeys'
   test: TestANodeThatMissedAKeyRotationSaysSoBansNobodyAndRecovers
 - name: A peer with other keys is heard only for certificates after a bad signature
-  never: 'c.muted()'
+  never: 'c.Muted'
   test: TestAPeerWithOtherKeysIsMutedButNeverBannedForASignature
 - name: A muted peer keeps no slot that another could have
   never: 'overstayed'

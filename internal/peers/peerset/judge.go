@@ -150,7 +150,7 @@ func (j *judge) fewSuppliersLeft(now time.Time) bool {
 // failing reports whether a peer should lose its slot. Among peers that come and go, one that has
 // brought more than all the others is kept: it may be the only honest one, and late because they drain it.
 func (j *judge) failing(c *conn) bool {
-	if c.muted() {
+	if c.Muted {
 		return !c.Outbound // for an outbound one, see reviewMuted
 	}
 	// Defence: a node keeps its best few suppliers, though they fail at times.

@@ -9,13 +9,11 @@ import (
 // mutedStay is long enough for a muted peer to send its certificate, over any link.
 const mutedStay = 10 * time.Second
 
-// muted reports that the peer lists other sequencer keys, and that one of the two cannot verify the other's blocks.
-// One has missed a rotation, or the peer lies. Only its certificates are heard.
-func (c *conn) muted() bool { return !c.mutedAt.IsZero() }
-
+// mute is for a peer that lists other sequencer keys, once one of the two cannot verify the other's blocks.
+// One has missed a rotation, or the peer lies.
 func (j *judge) mute(c *conn) {
-	if !c.muted() {
-		c.mutedAt = j.env.Now()
+	if !c.Muted {
+		c.Muted, c.mutedAt = true, j.env.Now()
 		j.counters.OtherKeys++
 	}
 }
@@ -44,7 +42,7 @@ func (s *Set) reviewMuted(now time.Time) {
 		if c.missed > 0 && s.tip.height >= c.missed {
 			s.judge.mute(c)
 		}
-		overstayed := c.muted() && now.Sub(c.mutedAt) >= mutedStay
+		overstayed := c.Muted && now.Sub(c.mutedAt) >= mutedStay
 		// Defence: a muted peer keeps no slot that another could have.
 		if overstayed && c.Outbound && !s.pins.has(c.ID) && s.table.canReplace() {
 			s.table.drop(c, wire.ByeOtherKeys)

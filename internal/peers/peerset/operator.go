@@ -71,7 +71,7 @@ func (s *Set) Status() Status {
 	s.countDiffering(&status)
 	for _, c := range s.table.peers {
 		reasons := c.record.Reasons(now)
-		if c.muted() {
+		if c.Muted {
 			reasons = append(reasons, "lists other sequencer keys, so only its certificates are heard")
 		}
 		if c.Slowed != "" {

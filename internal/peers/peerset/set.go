@@ -218,7 +218,7 @@ func (s *Set) Received(p *machine.Peer, m wire.Message) {
 	case own:
 		s.handle(c, m)
 	// Defence: a peer with other keys is heard only for certificates after a bad signature.
-	case c.muted():
+	case c.Muted:
 		s.hearMuted(c, m)
 	default:
 		s.table.deliver(c, m)

@@ -29,7 +29,7 @@ type conn struct {
 	*machine.Peer
 
 	clock   clockReading // from its hello
-	mutedAt time.Time    // the judge's; see muted
+	mutedAt time.Time    // the judge's; see mute
 	missed  uint64       // the height of the first rotation that its hello's keys lack, if they are earlier ones
 
 	// The table's.
