@@ -278,7 +278,7 @@ func (c *Client) SubmitCertificate(ctx context.Context, certificate *chain.Certi
 	return c.submitCertificate(ctx, certificate, false)
 }
 
-// ForceCertificate is SubmitCertificate without that check, for a branch that has settled though it is not the node's. It cannot
+// ForceCertificate is SubmitCertificate without that check, for a block that the signers have settled, or must go back to. It cannot
 // be undone: a certificate for a hash that is no block stops the chain, and one that contradicts what is final halts every node.
 func (c *Client) ForceCertificate(ctx context.Context, certificate *chain.Certificate) error {
 	return c.submitCertificate(ctx, certificate, true)

@@ -40,7 +40,7 @@ func excusedGrow(t *testing.T, keys refchain.Network, to place, parent *chain.He
 func excusedCertify(t *testing.T, keys refchain.Network, to place, h *chain.Header) {
 	admin := client.NewAdmin(filepath.Join(to.datadir, "admin.sock"))
 	defer admin.Close()
-	check(t, admin.SubmitCertificate(t.Context(), chain.SignCertificate(keys.Genesis.Network(), h.Ref(), keys.FinalityKey)))
+	check(t, admin.ForceCertificate(t.Context(), chain.SignCertificate(keys.Genesis.Network(), h.Ref(), keys.FinalityKey)))
 	awaitStatus(t, to.Client, "finality", func(s api.Status) bool { return s.Finalized == h.Ref() })
 }
 

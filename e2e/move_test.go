@@ -111,7 +111,7 @@ func TestAChainMovesHereAndItsStateGoesInAndOut(t *testing.T) {
 	s, err := sequencer.Open(t.Context(), sequencer.Config{Genesis: genesis, Key: key, Node: own, Journal: in("journal"), AllowIsolated: true})
 	check(t, err)
 	defer s.Close()
-	watcher := seal.Watcher{Network: genesis.Network(), Key: key, Dir: in("watcher")}
+	watcher := seal.Watcher{Network: genesis.Network(), Key: key, Settler: s, Dir: in("watcher")}
 	step := func() {
 		parent := s.Head().Ref()
 		w := chain.Write{Key: fmt.Append(nil, "key", parent.Height%4000), Value: fmt.Append(nil, parent.Height)}

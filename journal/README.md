@@ -128,6 +128,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | **Kinds of bug, removed** | |
 | [group-membership.md](group-membership.md) | Keeping a majority one of the whole group while its members change |
 | [runbooks-under-faults.md](runbooks-under-faults.md) | The group's procedures, followed with faults at their steps |
+| [settled-finality.md](settled-finality.md) | A watcher has the signers settle a block before it signs, and no node counts its peers |
 | [fitness-to-lead.md](fitness-to-lead.md) | A member keeps the lead only while it shows that it can build |
 | [emptying-a-state.md](emptying-a-state.md) | One place empties a state, and only on a named proof |
 | [fetching-beside-a-kept-state.md](fetching-beside-a-kept-state.md) | A state that has lost its history stays until another has been checked |

@@ -93,7 +93,7 @@ Testers, all of them models, showed the numbered reports at `3a3940b7`. The K en
 | `clients/09` | [B1206](bugs/B1206-refused-scan-fills-the-disk.md), fixed |
 | `clients/10` | [B1204](bugs/B1204-honest-nodes-called-liars.md), fixed |
 | `finality/01` | [B1230](bugs/B1230-stop-hangs-on-a-read.md), fixed |
-| `finality/02` | [B1210](bugs/B1210-reorg-during-certify.md), partly open |
+| `finality/02` | [B1210](bugs/B1210-reorg-during-certify.md) |
 | `finality/03` | [B1120](bugs/B1120-old-disk-approves-a-certificate.md), fixed |
 | `finality/04` | [B1201](bugs/B1201-verifier-takes-any-age.md), fixed |
 | `finality/05` | [B1201](bugs/B1201-verifier-takes-any-age.md), fixed |

@@ -31,9 +31,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 |---|---|---|---|
 | [B1014](bugs/B1014-restart-while-one-is-gone.md) | A group of three waits for its operator if one member is gone and another restarts. | open | P91 |
 | [B1052](bugs/B1052-hung-program-keeps-the-lead.md) | A committed invalid block, or a heavier header whose payload nobody has, stops the chain until an operator acts. | partly open | P91 |
-| [B1210](bugs/B1210-reorg-during-certify.md) | If a certificate's submission goes unanswered, or its node loses its disk before passing it on, and a reorg then removes its block, finality waits until the operator forces it. | partly open | P89 |
 | [B1342](bugs/B1342-starved-leaders-lose-their-lease.md) | On processors that are badly starved, a group confirms next to nothing. | partly open | P91 |
-| [B1543](bugs/B1543-cut-off-pair-approves.md) | A signer's node approves a certificate for a dead branch if it is cut off with most of its pins. Without pins it does so if it is cut off with at least half of the peers that it had at its last block, or restarts in a cut with four or more, a slow clock, an empty disk or a disk of `3a3940b7`. So does any node for 10 s, if it finishes catching up in a cut after a start. With a second watcher, or one from a backup, that halts nodes. | partly open | P89 |
 | [B1821](bugs/B1821-hung-engine-fills-the-disk.md) | A group's member whose engine hangs forgets no block, and stops once its disk is full. The group's status names it. | open | docs/signers.md |
 | [B1827](bugs/B1827-final-branch-below-the-journal.md) | If a forced certificate rules out the block from which a group took over, and its nodes no longer serve that block, the group waits. Empty the group directories, and release it. | partly open | P91 |
 | [B2100](bugs/B2100-engine-ahead-stops-a-restored-group.md) | If a forced certificate rules out the branch that a group's engines have followed, and they cannot `Restore` or its nodes restart at once, the group waits. Empty the engines. | partly open | P91 |

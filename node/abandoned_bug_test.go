@@ -61,7 +61,7 @@ func TestBugSupersededAttemptsDoNotFillTheDisk(t *testing.T) {
 		if err := n.SubmitBlock(t.Context(), b.Block); err != nil {
 			t.Fatal(err)
 		}
-		if err := n.SubmitCertificate(t.Context(), certificateOf(head)); err != nil {
+		if err := n.ForceCertificate(t.Context(), certificateOf(head)); err != nil {
 			t.Fatal(err)
 		}
 		head = b.Header

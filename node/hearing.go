@@ -147,8 +147,6 @@ func (n *Node) watchHearing() {
 			_ = n.call(func() error {
 				now := time.Now()
 				n.noteHearing(now, wireIn)
-				head := n.core.Stages.Status().Head
-				n.noteUsualPeers(head.Ref(), n.headAge(now, head.TimeMs))
 				n.askTheSilent(now)
 				n.core.Peers.SaveKnownOthers()
 				return nil

@@ -57,12 +57,8 @@ type Node struct {
 	archive   bool
 	listened  []string // the node's multiaddrs, except one from port mapping
 
-	submitted    submitted
-	signersClock signersClock  // touched only within network.Call
-	pauses       pauses        // touched only within network.Call
-	usualPeers   usualPeers    // touched only within network.Call
-	hasSigner    bool          // touched only within network.Call; a new block has been submitted since the start
-	nextChange   chan struct{} // touched only within network.Call; nil unless a submission waits
+	submitted  submitted
+	nextChange chan struct{} // touched only within network.Call; nil unless a submission waits
 
 	ctx     context.Context // ends when the node must stop
 	fail    context.CancelCauseFunc

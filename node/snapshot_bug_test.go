@@ -60,7 +60,7 @@ func snapBugServer(t *testing.T, cfg Config, blocks []*chain.Block, final *chain
 			t.Fatal(err)
 		}
 	}
-	if err := n.SubmitCertificate(t.Context(), final); err != nil {
+	if err := n.ForceCertificate(t.Context(), final); err != nil {
 		t.Fatal(err)
 	}
 	await(t, "the server's chain", func() bool { return n.core.Stages.View().Status().Finalized.Ref() == final.Block })

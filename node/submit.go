@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
@@ -29,10 +28,6 @@ func (n *Node) SubmitBlock(ctx context.Context, b *chain.Block) error {
 			return false, nil
 		}
 		receipt, err = n.core.SubmitBlock(b)
-		if !n.hasSigner && err == nil && receipt.News {
-			n.hasSigner = true
-			n.signersClock.learnAnew(time.Now()) // a signer begins with the old blocks that its node lacks
-		}
 		return true, err
 	})
 	if err != nil {

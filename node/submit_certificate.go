@@ -17,12 +17,13 @@ const certifyWait = 10 * time.Second
 // SubmitCertificate publishes a finality certificate, and returns once it is durably saved, or a higher
 // one that it has been found to agree with. Unless the node has it already, it must pass CheckCertifiable.
 // One that does not is neither saved nor published. After api.ErrOutcomeUnknown it may be both.
+// The check cannot see a reorg that has not reached the node, so sign only a settled block, as seal.Watcher does.
 func (n *Node) SubmitCertificate(ctx context.Context, c *chain.Certificate) error {
 	return n.submitCertificate(ctx, c, func(take func()) error { return n.ifCertifiable(ctx, c.Block, chain.Ref{}, take) })
 }
 
-// ForceCertificate is SubmitCertificate without that check, for a branch that has settled though it is not the
-// node's. It cannot be undone: a certificate for a hash that is no block stops the chain, and one that contradicts
+// ForceCertificate is SubmitCertificate without that check, for a block that the signers have settled, or
+// must go back to. It cannot be undone: a certificate for a hash that is no block stops the chain, and one that contradicts
 // what is final halts every node. It fails if the node has a higher one, and cannot compare them.
 func (n *Node) ForceCertificate(ctx context.Context, c *chain.Certificate) error {
 	return n.submitCertificate(ctx, c, func(take func()) error {
@@ -106,7 +107,7 @@ func (n *Node) ifCertifiable(ctx context.Context, block, previous chain.Ref, the
 			select {
 			case <-changed:
 				continue
-			case <-time.After(hearingTick): // the stages do not tell when the node has heard enough
+			case <-time.After(hearingTick): // a node can become live with no change to its chain
 				continue
 			case <-ctx.Done():
 				return ctx.Err()
@@ -119,30 +120,15 @@ func (n *Node) ifCertifiable(ctx context.Context, block, previous chain.Ref, the
 	}
 }
 
-// checkCaughtUp fails unless the head is known to be current. An old one may be on a branch that finality has left
-// since, and a certificate for that would halt every node. It is called within a turn.
+// checkCaughtUp fails unless the node is live on a proof of freshness. An old disk may be on a branch that finality
+// has left since. A node that was cut off after its proof cannot know that, which is why a watcher also settles.
+// It is called within a turn.
 func (n *Node) checkCaughtUp() error {
-	s := n.core.Stages.Status()
-	_, settling := n.standing()
-	// A signer that covers no nonces can give its node no proof. That node goes by what the signer itself goes by.
-	followsOwnSigner := n.hasSigner && !settling && !s.Heaviest.Beats(s.Head)
-	now := time.Now()
-	signedAgo := n.headAge(now, s.Head.TimeMs)
-	// The wall clock stands in only for a while: it may be wrong, a proof may never come, and former peers may be gone for good.
-	mayBeOld := signedAgo > maxSilence || (s.Unproved && n.signersClock.learning(now) && s.HeadAge > maxSilence)
-	switch {
-	case n.hasSigner && mayBeOld && !n.hearsUsualPeers():
-		return errors.New("the node may not have caught up: it has no block of the last 10 s, and hears fewer than half of its peers, so its group may have gone on without it; until a block proves that it has caught up, peers that left long ago count too")
-	case s.Unproved && followsOwnSigner:
+	switch s := n.core.Stages.Status(); {
 	case s.Unproved:
 		return errors.New("the node has not caught up: no block has proved that since its start")
 	case s.Mode != stages.Live:
 		return fmt.Errorf("the node has not caught up: it is %s", s.Mode)
-	case settling && max(s.HeadAge, signedAgo) > maxSilence:
-		return errors.New("the node may not have caught up: it has no recent block, and has not been hearing its peers")
-	// Peers that are cut off with the node are heard too. Only where the signer is can an old head mean a quiet chain.
-	case signedAgo > maxSilence && !n.hasSigner:
-		return errors.New("the node may not have caught up: it has no block of the last 10 s, so it may be cut off with its peers; if the chain is quiet, ask the signer's node")
 	}
 	return nil
 }
@@ -168,7 +154,7 @@ func (n *Node) checkOnChain(block, previous chain.Ref) error {
 	case errors.Is(err, api.ErrPruned):
 		return fmt.Errorf("block %s was certified before it, and is older than the node's headers; ask a node that has it, or start this one with that block as --checkpoint", previous)
 	case err != nil:
-		return fmt.Errorf("block %s was certified before it, but %w", previous, err)
+		return fmt.Errorf("block %s was certified before it, but %w; if the chain has left that block for good, force its certificate", previous, err)
 	}
 	return nil
 }

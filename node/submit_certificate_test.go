@@ -38,6 +38,13 @@ func submitBranch(t *testing.T, n *Node, parent *chain.Header, blocks int, weigh
 	return branch
 }
 
+// prove adds a block that proves to a node that it has caught up, without which it approves no certificate.
+func prove(t *testing.T, n *Node) *chain.Header {
+	t.Helper()
+	submitCovering(t, n, n.Status().Challenge)
+	return n.head()
+}
+
 func wantRefusal(t *testing.T, n *Node, block chain.Ref, because string) {
 	t.Helper()
 	before := n.Status().Certified
@@ -55,7 +62,7 @@ func TestACertificateOffTheHeadsChainIsNeitherSavedNorPublished(t *testing.T) {
 	n := run(t, cfg)
 	peerCfg.Pinned = n.Addresses()[:1]
 	peer := run(t, peerCfg)
-	first := extend(t, n, peer)
+	first := prove(t, n)
 	former := extend(t, n, peer)
 	winner := submitBranch(t, n, first, 3, 1)
 	await(t, "the reorg", func() bool { return n.head() == winner[2] })
@@ -81,7 +88,7 @@ func TestACertificateOffTheHeadsChainIsNeitherSavedNorPublished(t *testing.T) {
 
 func TestACertificateWaitsForItsSavedBlockToBeApplied(t *testing.T) {
 	n := run(t, config(vfs.NewMem()))
-	tip := n.head()
+	tip := prove(t, n)
 	for round := range 50 {
 		if round%2 == 1 {
 			submitBranch(t, n, tip, 2, 1) // which the next block replaces
@@ -101,7 +108,7 @@ func TestACertificateWaitsForItsSavedBlockToBeApplied(t *testing.T) {
 
 func TestOfTwoRivalCertificatesThatRaceAReorgExactlyOneIsTaken(t *testing.T) {
 	n := run(t, config(vfs.NewMem()))
-	final := n.head()
+	final := prove(t, n)
 	for round := range 100 {
 		old, rival := submitBranch(t, n, final, 1, 1)[0], sealChild(t, final, 2)
 		oldErr := make(chan error)
@@ -121,7 +128,7 @@ func TestACertificateForAPrunedBlockSucceeds(t *testing.T) {
 	cfg := config(vfs.NewMem())
 	cfg.History, seams.Of(&cfg).Policies = 2, seams.NoSlice
 	n := run(t, cfg)
-	blocks := submitBranch(t, n, n.head(), 30, 1)
+	blocks := submitBranch(t, n, prove(t, n), 30, 1)
 	must(t, n.SubmitCertificate(t.Context(), certificateOf(blocks[28])))
 	await(t, "pruning", func() bool {
 		_, err := n.Block(api.AtHeight(3))
@@ -153,7 +160,7 @@ func TestACertificateThatTheNodeCannotJudgeIsRefusedInTheEnd(t *testing.T) {
 
 func TestAHaltedNodeTakesOnlyTheCertificatesThatItHas(t *testing.T) {
 	n := run(t, config(vfs.NewMem()))
-	final, head := certificateOf(extend(t, n)), extend(t, n)
+	final, head := certificateOf(prove(t, n)), extend(t, n)
 	conflict := certificateFor(chain.Ref{Height: 1, Hash: chain.Hash{1}})
 	must(t, n.SubmitCertificate(t.Context(), final))
 	must(t, n.ForceCertificate(t.Context(), conflict))
@@ -165,12 +172,12 @@ func TestAHaltedNodeTakesOnlyTheCertificatesThatItHas(t *testing.T) {
 // Its last certificate may be public, though this node never got it.
 func TestAWatcherSignsNoRivalOfItsLastBlock(t *testing.T) {
 	n := run(t, config(vfs.NewMem()))
-	watcher := seal.Watcher{Network: keys.Genesis.Network(), Key: keys.FinalityKey}
-	genesis := n.head()
+	watcher := watcherIn("")
+	fork := prove(t, n)
 	last := extend(t, n)
 	_, err := watcher.Finalize(last.Ref())
 	must(t, err)
-	rival := submitBranch(t, n, genesis, 2, 1)[1]
+	rival := submitBranch(t, n, fork, 2, 1)[1]
 	if err := watcher.Certify(t.Context(), n, rival.Ref()); !errors.Is(err, api.ErrRejected) || watcher.Last != last.Ref() {
 		t.Fatalf("it got %v, and has signed block %s", err, watcher.Last)
 	}

@@ -54,7 +54,7 @@ func TestAPowerCutJustAfterASubmissionKeepsIt(t *testing.T) {
 	if head := afterPowerCut().head(); head.Ref() != block.Header.Ref() {
 		t.Errorf("it confirmed block %s, and came back at %s", block.Header.Ref(), head.Ref())
 	}
-	if err := n.SubmitCertificate(t.Context(), certificateOf(block.Header)); err != nil {
+	if err := n.ForceCertificate(t.Context(), certificateOf(block.Header)); err != nil {
 		t.Fatal(err)
 	}
 	if final := afterPowerCut().Status().Certified; final != block.Header.Ref() {
@@ -97,7 +97,7 @@ func TestABlockThatFinalityRulesOutIsAnErrorAndAHeldOneIsNot(t *testing.T) {
 	lost = append(lost, sealChild(t, lost[0].Header, 1))
 	submit(lost[0])
 	submit(lost[1])
-	if err := n.SubmitCertificate(t.Context(), certificateOf(blocks[2].Header)); err != nil {
+	if err := n.ForceCertificate(t.Context(), certificateOf(blocks[2].Header)); err != nil {
 		t.Fatal(err)
 	}
 	await(t, "finality", func() bool { return n.Status().Finalized.Height == 3 })

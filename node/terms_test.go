@@ -44,7 +44,7 @@ func growTen(t *testing.T, cfg Config) {
 		rotationBugSubmit(t, n, b)
 		headers = append(headers, b.Header)
 	}
-	if err := n.SubmitCertificate(t.Context(), certificateOf(headers[6])); err != nil {
+	if err := n.ForceCertificate(t.Context(), certificateOf(headers[6])); err != nil {
 		t.Fatal(err)
 	}
 	await(t, "the blocks", func() bool { s := n.Status(); return s.Head == headers[10].Ref() && s.Finalized == headers[6].Ref() })

@@ -34,7 +34,7 @@ func Example() {
 	// sealed.SubmitTo would now hand it to the sequencer's node.
 	fmt.Println("block", sealed.Header.Height, "is signed:", genesis.VerifyHeader(sealed.Header) == nil)
 
-	// With a node at hand, use watcher.Certify, which asks it before signing.
+	// A real watcher has a Settler and uses Certify, which asks a node and the signers first.
 	watcher := seal.Watcher{Network: genesis.Network(), Key: finalityKey}
 	certificate, err := watcher.Finalize(sealed.Header.Ref())
 	if err != nil {

@@ -1,40 +1,48 @@
 package seal
 
 import (
-	"cmp"
 	"context"
 	"crypto"
 	"errors"
 	"fmt"
-	"io"
-	"net/http/httptrace"
-	"os"
-	"reflect"
-	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
 // WatcherNode is the watcher's own node: a *client.Client, or a *node.Node.
-// A wrapper that submits more than once must not return a refusal if another attempt may have arrived.
 type WatcherNode interface {
 	CheckCertifiable(ctx context.Context, block, previous chain.Ref) error
-	SubmitCertificate(context.Context, *chain.Certificate) error
+	ForceCertificate(context.Context, *chain.Certificate) error
 }
+
+// Settler is whoever signs the chain's blocks: a *sequencer.Sequencer, or from another process a group.Control.
+type Settler interface {
+	// Settle succeeds only if the block is on the signer's chain, and the signer has durably bound itself never to
+	// build on a chain without it. It may be repeated. An error that matches api.ErrRejected says that nothing was settled.
+	Settle(context.Context, chain.Ref) error
+}
+
+// SettlerFunc makes a Settler of a function, such as one that tries several members.
+type SettlerFunc func(context.Context, chain.Ref) error
+
+// Settle calls f.
+func (f SettlerFunc) Settle(ctx context.Context, block chain.Ref) error { return f(ctx, block) }
+
+// ErrNoSettler is the error of Certify on a Watcher without a Settler.
+var ErrNoSettler = errors.New("the watcher has no Settler: set that to the *sequencer.Sequencer, or from another process to group.At of its directory")
 
 // Watcher signs finality for blocks that have settled on the parent chain. It is for one goroutine.
 //
 // A certificate cannot be taken back. One for a hash that is no block stops the chain for good,
 // and two that conflict halt every node that sees both. So a Watcher only moves up, and Certify
-// asks a node before anything is signed.
+// asks both a node and the signers before anything is signed.
 type Watcher struct {
 	Network chain.Network
 	Key     crypto.Signer // an Ed25519 key, such as ReadKey's or one in an HSM
+	Settler Settler       // which Certify requires
 	// Dir is a directory of the watcher's own, in which each certificate is durably saved before
 	// it is returned or submitted. Without one, carrying Last across a restart is the caller's job.
 	Dir  string
@@ -42,125 +50,93 @@ type Watcher struct {
 	Last chain.Ref // the highest block declared final so far; each call raises it to the one in Dir
 }
 
-// Certify declares a block final, and returns once a node has saved the certificate. It signs only if
-// the node finds both this block and Last on its head's chain, in agreement with all that it knows to be final.
+// Certify declares a block final, and returns once a node has saved the certificate. Each call takes these steps:
 //
-// The call may be repeated after any error. Last is then this block only if its certificate may have been published.
-// One that is known to have reached nobody is destroyed, so that a reorg during the call does not bind the watcher.
-// To learn that, it gives the node 12 s to answer the submission, even if ctx ends sooner.
+//  1. The node checks that it is live, and has both this block and Last on its head's chain, in agreement with
+//     all that it knows to be final. Signers that came back on old disks could not tell that.
+//  2. The signers settle the block, so that no reorg can remove it. A node that is cut off could not tell of one.
+//  3. The certificate is signed, saved in Dir, and forced on the node, which has nothing left to judge.
+//
+// After any error the call may be repeated, for this block or a later one. If the error matches api.ErrOutcomeUnknown,
+// the block may be settled, and if it is Last, its certificate may be public. After any other the call has changed nothing.
 func (w *Watcher) Certify(ctx context.Context, node WatcherNode, block chain.Ref) error {
-	unlock, kept, err := w.open()
+	if w.Settler == nil {
+		return notFinalizing(block, ErrNoSettler)
+	}
+	unlock, err := w.open(func(saved chain.Ref) error { return node.CheckCertifiable(ctx, saved, chain.Ref{}) })
 	if err != nil {
 		return notFinalizing(block, err)
 	}
 	defer unlock()
-	before := w.Last
-	certificate, err := w.signIf(block, func() error { return node.CheckCertifiable(ctx, block, before) })
-	if errors.Is(err, api.ErrRejected) && block == before {
-		return fmt.Errorf("block %s is certified, and that may have been published, but the node refuses it now; "+
-			"if a reorg has removed it, only Finalize and ForceCertificate can go on from there: %w", block, err)
-	} else if err != nil {
+	if err := w.checkMovesUp(block); err != nil {
 		return notFinalizing(block, err)
 	}
-	var dialled, connected atomic.Bool
-	err = submitPatiently(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GetConn: func(string) { dialled.Store(true) },
-		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
-	}), node, certificate)
-	unsent := err != nil && isBareClient(node) && dialled.Load() && !connected.Load()
-	if refusal, ok := errors.AsType[*api.Error](err); (ok && refusal.Data.Unpublished || !ok && unsent) && block != before {
-		if err := w.keep(kept); err != nil {
-			return fmt.Errorf("destroying the certificate for block %s, which the node has not taken: %w", block, err)
-		}
-		w.Last = before
-		return notFinalizing(block, err)
+	if err := node.CheckCertifiable(ctx, block, w.Last); err != nil {
+		return w.refused(block, err)
+	}
+	if err := w.Settler.Settle(ctx, block); errors.Is(err, api.ErrRejected) {
+		return w.refused(block, fmt.Errorf("the signers do not settle it: %w", err))
 	} else if err != nil {
-		return fmt.Errorf("the certificate for block %s is signed, and must be submitted again: %w", block, err)
+		return unfinished(block, "may be settled", err)
+	}
+	certificate, err := w.sign(block)
+	if err != nil {
+		return unfinished(block, "is settled", err)
+	}
+	if err := node.ForceCertificate(ctx, certificate); err != nil {
+		return unfinished(block, "is settled, and its certificate may be public", err)
 	}
 	return nil
 }
 
-// isBareClient reports whether a node is a *client.Client, which this package may not import.
-// Anything else may have published a certificate in a way that no HTTP trace sees.
-func isBareClient(node WatcherNode) bool {
-	t := reflect.TypeOf(node)
-	return t.Kind() == reflect.Pointer && t.Elem().Name() == "Client" && t.Elem().PkgPath() == "github.com/tessel-network/tessel/client"
-}
-
-// verdictTime exceeds the 10 s for which a node amid a reorg may wait before it refuses a certificate.
-const verdictTime = 12 * time.Second
-
-// submitPatiently lets ctx end a submission only after verdictTime.
-func submitPatiently(ctx context.Context, node WatcherNode, c *chain.Certificate) error {
-	patient, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	overdue := time.AfterFunc(verdictTime, func() {
-		select {
-		case <-ctx.Done():
-			cancel()
-		case <-patient.Done():
-		}
-	})
-	defer overdue.Stop()
-	err := node.SubmitCertificate(patient, c)
-	if errors.Is(err, context.Canceled) {
-		return errors.Join(err, ctx.Err())
+// refused is the error of a call that has done nothing, though an earlier one for the same block may have.
+func (w *Watcher) refused(block chain.Ref, err error) error {
+	if block == w.Last {
+		return unfinished(block, "has a certificate that may be public", fmt.Errorf("%w; if the chain has left that block for good, "+
+			"only Finalize and ForceCertificate can go on from it", err))
 	}
-	return err
+	return notFinalizing(block, err)
 }
 
-// Finalize signs without asking any node, so that the block exists and descends from Last is the caller's
-// to know. It is for a branch that has settled though the nodes have left it; hand the result to a node's
-// ForceCertificate. It may be asked for the last block again.
+func unfinished(block chain.Ref, state string, cause error) error {
+	if errors.Is(cause, api.ErrRejected) {
+		cause = errors.New(cause.Error()) // or it would pass for a call that changed nothing
+	}
+	return fmt.Errorf("%w: %w", api.ErrOutcomeUnknown.With("block %s %s, so certify it again", block, state), cause)
+}
+
+// Finalize signs without asking any node or signer, so that the block exists and descends from Last is the caller's
+// to know. It is for a branch that has settled on the parent chain though the signers have left it, or while they
+// have no majority; hand the result to a node's ForceCertificate. It may be asked for the last block again.
 func (w *Watcher) Finalize(block chain.Ref) (*chain.Certificate, error) {
-	unlock, _, err := w.open()
+	unlock, err := w.open(func(chain.Ref) error { return errors.New("no node was asked") })
 	if err != nil {
 		return nil, notFinalizing(block, err)
 	}
 	defer unlock()
-	certificate, err := w.signIf(block, func() error { return nil })
+	if err := w.checkMovesUp(block); err != nil {
+		return nil, notFinalizing(block, err)
+	}
+	certificate, err := w.sign(block)
 	if err != nil {
 		return nil, notFinalizing(block, err)
 	}
 	return certificate, nil
 }
 
-// The files in a Watcher's Dir.
-const (
-	lastCertificateFile = "last-certificate"
-	watcherLockFile     = "LOCK"
-)
-
 func notFinalizing(block chain.Ref, err error) error {
 	return fmt.Errorf("not finalizing block %s: %w", block, err)
 }
 
-// open takes Dir for one call, and returns the certificate that is kept there, or nil.
-func (w *Watcher) open() (unlock func() error, kept *chain.Certificate, _ error) {
-	if w.Dir == "" {
-		return func() error { return nil }, nil, nil
+func (w *Watcher) checkMovesUp(block chain.Ref) error {
+	if block.Height <= w.Last.Height && block != w.Last {
+		return fmt.Errorf("block %s is final already", w.Last)
 	}
-	lock, err := w.lock()
-	if err != nil {
-		return nil, nil, err
-	}
-	if kept, err = w.load(); err != nil {
-		return nil, nil, errors.Join(err, lock.Close())
-	}
-	if kept != nil && kept.Block.Height >= w.Last.Height {
-		w.Last = kept.Block
-	}
-	return lock.Close, kept, nil
+	return nil
 }
 
-// signIf checks again after signing, since a key may be slow, and the certificate binds only once it is kept.
-func (w *Watcher) signIf(block chain.Ref, check func() error) (*chain.Certificate, error) {
-	if block.Height <= w.Last.Height && block != w.Last {
-		return nil, fmt.Errorf("block %s is final already", w.Last)
-	}
-	if err := check(); err != nil {
-		return nil, err
-	}
+// sign returns a certificate only once it is saved.
+func (w *Watcher) sign(block chain.Ref) (*chain.Certificate, error) {
 	certificate, err := chain.SignCertificateWith(w.Network, block, w.Key)
 	if err != nil {
 		return nil, err
@@ -168,68 +144,9 @@ func (w *Watcher) signIf(block chain.Ref, check func() error) (*chain.Certificat
 	if !certificate.SignedBy(w.Key.Public()) {
 		return nil, errors.New("the key did not make a valid Ed25519 signature")
 	}
-	if err := check(); err != nil {
-		return nil, err
-	}
-	if err := w.keep(certificate); err != nil {
+	if err := w.save(certificate); err != nil {
 		return nil, fmt.Errorf("saving its certificate in %s: %w", w.Dir, err)
 	}
 	w.Last = block
 	return certificate, nil
-}
-
-func (w *Watcher) files() vfs.FS { return cmp.Or(w.FS, vfs.Default) }
-
-func (w *Watcher) path(name string) string { return w.files().PathJoin(w.Dir, name) }
-
-// lock keeps out any other watcher with the same Dir, for one call.
-func (w *Watcher) lock() (io.Closer, error) {
-	if err := durable.MakeDir(w.files(), w.Dir); err != nil {
-		return nil, err
-	}
-	lock, err := durable.Lock(w.files(), w.path(watcherLockFile))
-	if err != nil {
-		return nil, fmt.Errorf("locking %s, which nothing but this watcher may use: %w", w.Dir, err)
-	}
-	return lock, nil
-}
-
-// load reads the saved certificate, if there is one. The signature serves as the file's checksum.
-func (w *Watcher) load() (*chain.Certificate, error) {
-	path := w.path(lastCertificateFile)
-	f, err := w.files().Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	encoded, err := io.ReadAll(f)
-	if err != nil {
-		return nil, err
-	}
-	saved, err := chain.DecodeCertificate(encoded)
-	if err != nil || saved.Network != w.Network || !saved.SignedBy(w.Key.Public()) {
-		return nil, fmt.Errorf("%s is damaged, or is of another chain or key; remove it, and set Last to the last block that this key certified", path)
-	}
-	return saved, nil
-}
-
-// keep durably makes a certificate, or none, the one in Dir.
-func (w *Watcher) keep(c *chain.Certificate) (err error) {
-	switch path := w.path(lastCertificateFile); {
-	case w.Dir == "":
-		return nil
-	case c == nil:
-		err = w.files().Remove(path)
-	default:
-		err = durable.Replace(w.files(), path+".tmp", path, func(f vfs.File) error {
-			_, err := f.Write(c.Encode())
-			return errors.Join(err, f.Sync())
-		})
-	}
-	if err != nil {
-		return err
-	}
-	return durable.SyncDir(w.files(), w.Dir)
 }

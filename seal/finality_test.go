@@ -7,10 +7,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -23,6 +22,8 @@ import (
 var (
 	settled = chain.Ref{Height: 5, Hash: chain.Hash{1}}
 	rival   = chain.Ref{Height: 5, Hash: chain.Hash{2}}
+
+	settlesAll = seal.SettlerFunc(func(context.Context, chain.Ref) error { return nil })
 )
 
 // watchedNode has only the settled block.
@@ -41,7 +42,7 @@ func (n *watchedNode) CheckCertifiable(_ context.Context, block, _ chain.Ref) er
 	return nil
 }
 
-func (n *watchedNode) SubmitCertificate(_ context.Context, c *chain.Certificate) error {
+func (n *watchedNode) ForceCertificate(_ context.Context, c *chain.Certificate) error {
 	n.submitted = append(n.submitted, c)
 	return network.Genesis.VerifyCertificate(c)
 }
@@ -58,12 +59,12 @@ func (k *remoteKey) Sign(r io.Reader, digest []byte, o crypto.SignerOpts) ([]byt
 }
 
 func watcherIn(fs vfs.FS, dir string) *seal.Watcher {
-	return &seal.Watcher{Network: network.Genesis.Network(), Key: network.FinalityKey, FS: fs, Dir: dir}
+	return &seal.Watcher{Network: network.Genesis.Network(), Key: network.FinalityKey, Settler: settlesAll, FS: fs, Dir: dir}
 }
 
 func TestAWatcherDoesNotSignWhatItsNodeRefusesAndCanBeCorrected(t *testing.T) {
 	node, key := new(watchedNode), &remoteKey{Signer: network.FinalityKey}
-	watcher := seal.Watcher{Network: network.Genesis.Network(), Key: key}
+	watcher := seal.Watcher{Network: network.Genesis.Network(), Key: key, Settler: settlesAll}
 	if err := watcher.Certify(t.Context(), node, rival); err == nil || key.signatures > 0 {
 		t.Fatalf("it made %d signatures, and got %v", key.signatures, err)
 	}
@@ -99,6 +100,16 @@ func TestAWatcherRemembersEveryCertificateThatLeftWhereverItsDiskFailed(t *testi
 	}
 }
 
+// hasBoth would approve the rival too, if the watcher forgot its last block.
+type hasBoth struct{ *watchedNode }
+
+func (n hasBoth) CheckCertifiable(ctx context.Context, block, previous chain.Ref) error {
+	if block == rival {
+		return nil
+	}
+	return n.watchedNode.CheckCertifiable(ctx, block, previous)
+}
+
 func TestAWatcherSignsNothingOverADamagedRecord(t *testing.T) {
 	dir := t.TempDir()
 	certificate, err := watcherIn(nil, dir).Finalize(settled)
@@ -115,6 +126,9 @@ func TestAWatcherSignsNothingOverADamagedRecord(t *testing.T) {
 			}
 			if _, err := watcherIn(nil, dir).Finalize(rival); err == nil || !strings.Contains(err.Error(), path) {
 				t.Fatalf("with damage at byte %d it got %v", i, err)
+			}
+			if err := watcherIn(nil, dir).Certify(t.Context(), hasBoth{new(watchedNode)}, rival); err == nil {
+				t.Fatalf("with damage at byte %d it certified a rival", i)
 			}
 		}
 	}
@@ -134,30 +148,90 @@ func TestTwoWatchersWithOneDirectorySignNoRivals(t *testing.T) {
 	tryRival()
 }
 
-// reorgingNode approves any block, and then takes a while to refuse its certificate.
-type reorgingNode struct{ refusesAfter time.Duration }
+// script is a watcher's node, signers, key and disk. It notes each step, and fails at one.
+type script struct {
+	crypto.Signer
+	vfs.FS
+	steps   []string
+	failsAt string
+	with    error
+}
 
-func (reorgingNode) CheckCertifiable(context.Context, chain.Ref, chain.Ref) error { return nil }
+func (s *script) take(step string) error {
+	if s.steps = append(s.steps, step); step == s.failsAt {
+		return s.with
+	}
+	return nil
+}
 
-func (n reorgingNode) SubmitCertificate(ctx context.Context, _ *chain.Certificate) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(n.refusesAfter):
-		return &api.Error{Code: api.ErrRejected.Code, Data: api.ErrorData{Unpublished: true}}
+func (s *script) CheckCertifiable(context.Context, chain.Ref, chain.Ref) error {
+	return s.take("check")
+}
+func (s *script) Settle(context.Context, chain.Ref) error                    { return s.take("settle") }
+func (s *script) ForceCertificate(context.Context, *chain.Certificate) error { return s.take("force") }
+
+func (s *script) Sign(r io.Reader, digest []byte, o crypto.SignerOpts) ([]byte, error) {
+	if err := s.take("sign"); err != nil {
+		return nil, err
+	}
+	return s.Signer.Sign(r, digest, o)
+}
+
+func (s *script) Rename(from, to string) error {
+	if err := s.take("save"); err != nil {
+		return err
+	}
+	return s.FS.Rename(from, to)
+}
+
+func scripted(failsAt string, with error) (*script, *seal.Watcher) {
+	s := &script{Signer: network.FinalityKey, FS: vfs.NewMem(), failsAt: failsAt, with: with}
+	return s, &seal.Watcher{Network: network.Genesis.Network(), Key: s, Settler: s, FS: s, Dir: "/watcher"}
+}
+
+func TestEveryTryTakesTheStepsInOrderAndNoErrorHidesAnEffect(t *testing.T) {
+	order := []string{"check", "settle", "sign", "save", "force"}
+	for i, step := range order {
+		for _, cause := range []error{api.ErrRejected, io.ErrUnexpectedEOF} {
+			s, w := scripted(step, cause)
+			err := w.Certify(t.Context(), s, settled)
+			unknown := step != "check" && (step != "settle" || cause != error(api.ErrRejected))
+			if err == nil || errors.Is(err, api.ErrOutcomeUnknown) != unknown || (unknown && errors.Is(err, api.ErrRejected)) {
+				t.Errorf("%q at the step %s gave %v", cause, step, err)
+			}
+			if !slices.Equal(s.steps, order[:i+1]) || (w.Last == settled) != (step == "force") {
+				t.Errorf("with a failure at the step %s it took %v, and its last block is %s", step, s.steps, w.Last)
+			}
+			s.steps, s.failsAt = nil, ""
+			if err := w.Certify(t.Context(), s, settled); err != nil || !slices.Equal(s.steps, order) {
+				t.Errorf("after a failure at the step %s it took %v, and got %v", step, s.steps, err)
+			}
+		}
 	}
 }
 
-func TestADeadlineAmidAReorgBindsTheWatcherOnlyIfItsNodeNeverAnswers(t *testing.T) {
-	for refusesAfter, want := range map[time.Duration]chain.Ref{10 * time.Second: {}, time.Hour: settled} {
-		synctest.Test(t, func(t *testing.T) {
-			w := seal.Watcher{Network: network.Genesis.Network(), Key: network.FinalityKey}
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			began := time.Now()
-			if err := w.Certify(ctx, reorgingNode{refusesAfter}, settled); err == nil || w.Last != want || time.Since(began) > 12*time.Second {
-				t.Errorf("after %s its last block is %s: %v", time.Since(began), w.Last, err)
-			}
-		})
+// Finalize leaves what a watcher of 28fb20fa did when its submission failed: a certificate that nobody has settled.
+func TestASavedCertificateLeavesOnlyOnceItIsCheckedAndSettled(t *testing.T) {
+	for _, refuser := range []string{"check", "settle"} {
+		s, w := scripted(refuser, api.ErrRejected)
+		if _, err := w.Finalize(settled); err != nil {
+			t.Fatal(err)
+		}
+		w.Last = chain.Ref{}
+		err := w.Certify(t.Context(), s, settled)
+		if !errors.Is(err, api.ErrOutcomeUnknown) || !strings.Contains(err.Error(), "ForceCertificate") || slices.Contains(s.steps, "force") {
+			t.Errorf("with a refusal at the step %s it took %v, and got %v", refuser, s.steps, err)
+		}
+		if s.failsAt = ""; w.Certify(t.Context(), s, rival) == nil || w.Certify(t.Context(), s, settled) != nil {
+			t.Errorf("after a refusal at the step %s it is not bound to its saved block", refuser)
+		}
+	}
+}
+
+func TestAWatcherWithNothingToSettleWithSignsNothing(t *testing.T) {
+	s, w := scripted("", nil)
+	w.Settler = nil
+	if err := w.Certify(t.Context(), s, settled); !errors.Is(err, seal.ErrNoSettler) || len(s.steps) > 0 {
+		t.Errorf("it took %v, and got %v", s.steps, err)
 	}
 }

@@ -31,7 +31,7 @@ func sign(ctx context.Context) {
 	s := must(sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: key, Node: node, Dir: in("sequencer"), Journal: in("journal"), AllowIsolated: true}))
 	defer s.Close()
 	fmt.Printf("the sequencer opened in %.0f s\n", time.Since(began).Seconds())
-	watcher := seal.Watcher{Network: genesis.Network(), Key: key, Dir: in("watcher")}
+	watcher := seal.Watcher{Network: genesis.Network(), Key: key, Settler: s, Dir: in("watcher")}
 	var unsettled []chain.Ref
 	// makeBlock returns the time from the header's signing until the node has the block as its head.
 	makeBlock := func() time.Duration {

@@ -29,7 +29,11 @@ func TestAnUpgradeAfterGoingBackKeepsWhatTheReleaseHasStoredSince(t *testing.T) 
 				for _, b := range blocks {
 					check(t, own.SubmitBlock(t.Context(), b))
 				}
-				check(t, own.SubmitCertificate(t.Context(), chain.SignCertificate(u.Genesis.Network(), last, u.FinalityKey)))
+				certify := own.ForceCertificate // as these blocks prove nothing to the node
+				if v == old {
+					certify = own.SubmitCertificate // which knows no force
+				}
+				check(t, certify(t.Context(), chain.SignCertificate(u.Genesis.Network(), last, u.FinalityKey)))
 				m.await(t, func(s api.Status) bool { return s.Finalized == last })
 				check(t, m.stop(syscall.SIGTERM))
 			}

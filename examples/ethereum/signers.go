@@ -131,6 +131,7 @@ func (n *network) openSigner(ctx context.Context, r *rollup, name string, genesi
 		return err
 	}
 	n.closers = append(n.closers, r.sequencer.Close)
+	r.watcher.Settler = r.sequencer
 	r.engine.stack.RegisterAPIs([]rpc.API{{Namespace: "dev", Service: devAPI{r}}})
 	if err := r.engine.stack.Start(); err != nil {
 		return err

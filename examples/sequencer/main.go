@@ -4,11 +4,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"log"
 	"os"
 	"os/signal"
@@ -16,7 +14,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/seal"
@@ -74,7 +71,7 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer s.Close()
-	watcher := seal.Watcher{Network: genesis.Network(), Key: finalKey, Dir: filepath.Clean(*journal) + "-finality"}
+	watcher := seal.Watcher{Network: genesis.Network(), Key: finalKey, Settler: s, Dir: filepath.Clean(*journal) + "-finality"}
 
 	var unsettled []chain.Ref
 	for sealBy := time.Now(); ; sealBy = time.Now().Add(2 * time.Second) {
@@ -91,7 +88,7 @@ func run(ctx context.Context) error {
 
 		unsettled = append(unsettled, head.Ref())
 		if len(unsettled) > settlement {
-			if err := certify(ctx, &watcher, node, unsettled[0]); err != nil {
+			if err := watcher.Certify(ctx, node, unsettled[0]); err != nil {
 				// The next certificate makes this block final too.
 				log.Println("finality waits:", err)
 			} else {
@@ -100,25 +97,6 @@ func run(ctx context.Context) error {
 			unsettled = unsettled[1:]
 		}
 	}
-}
-
-// certify is Watcher.Certify. An upgrade begins with the signer, so it also works with a node that cannot yet check a block itself.
-func certify(ctx context.Context, watcher *seal.Watcher, node *client.Client, block chain.Ref) error {
-	if err := watcher.Certify(ctx, node, block); !errors.Is(err, api.ErrNoMethod) {
-		return err
-	}
-	for _, wanted := range []chain.Ref{cmp.Or(watcher.Last, block), block} {
-		if h, err := node.Header(ctx, api.AtHeight(wanted.Height)); err != nil {
-			return err
-		} else if h.Ref() != wanted {
-			return fmt.Errorf("block %s is not on the node's chain", wanted)
-		}
-	}
-	certificate, err := watcher.Finalize(block)
-	if err != nil {
-		return err
-	}
-	return node.SubmitCertificate(ctx, certificate)
 }
 
 // execute stands for a rollup's execution engine, which orders transactions,

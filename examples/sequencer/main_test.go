@@ -23,6 +23,7 @@ import (
 	"github.com/tessel-network/tessel/seal"
 )
 
+// Finality waits meanwhile, since nothing is signed unchecked.
 func TestTheChainGoesOnWhileItsNodeIsTooOldToCheckACertificate(t *testing.T) {
 	testmark.Slow(t)
 	t.Chdir(t.TempDir())
@@ -51,11 +52,11 @@ func TestTheChainGoesOnWhileItsNodeIsTooOldToCheckACertificate(t *testing.T) {
 	defer stop()
 	go func() {
 		defer stop()
-		for ctx.Err() == nil && own.Status().Finalized.Height == 0 && own.Status().Head.Height < 4*settlement {
+		for ctx.Err() == nil && own.Status().Head.Height < settlement+2 {
 			time.Sleep(50 * time.Millisecond)
 		}
 	}()
-	if err := run(ctx); ctx.Err() == nil || own.Status().Finalized.Height == 0 {
+	if err := run(ctx); ctx.Err() == nil || own.Certificate() != nil {
 		t.Fatalf("it ended with %v, and block %s is final", err, own.Status().Finalized)
 	}
 }

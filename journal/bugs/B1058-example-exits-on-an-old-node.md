@@ -14,7 +14,7 @@ With such a node it checks the block and the last certified one by their headers
 
 ## Tests
 
-`TestTheChainGoesOnWhileItsNodeIsTooOldToCheckACertificate` was seen to fail without the fix.
+`TestTheChainGoesOnWhileItsNodeIsTooOldToCheckACertificate` was seen to fail without the fix. Since blocks are [settled first](../settled-finality.md), the example certifies nothing until such a node is upgraded.
 
 ## Cost
 

@@ -1,10 +1,6 @@
 # B1210. A reorg during `Certify` stopped finality
 
-**Partly open.** If a certificate's submission goes unanswered, or its node loses its disk before passing it on, and a reorg then removes its block, finality waits until the operator forces it.
-
-Kind: stop. Promise: P89.
-
-If a certificate's submission goes unanswered, or its node loses its disk before passing it on, and a reorg removes its block before it is repeated, finality stands still until the operator forces that certificate, as the error advises.
+**Fixed.** The signers [settle a block](../settled-finality.md) before its certificate is signed, so no reorg can remove it afterwards.
 
 ## How it showed
 
@@ -15,6 +11,10 @@ Report `finality/02`. Found by a tester (a model) of finality. After a reorg dur
 The watcher bound itself by saving the certificate, and the node then judged it a second time.
 
 ## Fix
+
+`Certify` has the signers settle the block before it signs. A later `Unwind` past it is refused, so an unanswered submission can always be repeated, or a later block certified. No certificate is destroyed.
+
+## Earlier fixes, all removed
 
 A certificate binds only if it may have left. The watcher checks again after the key has signed, before it saves. If the node then refuses the first submission with `data.unpublished`, the watcher puts its former certificate back.
 
@@ -36,8 +36,9 @@ Only the operator knows which branch has settled, so the error leaves the choice
 
 ## Tests
 
-`TestAReorgDuringCertifyDoesNotStopFinality`. `TestADeadlineAmidAReorgBindsTheWatcherOnlyIfItsNodeNeverAnswers` was seen to fail without that wait. `TestAWatcherSignsNoRivalOfACertificateThatMayBePublic` holds the other side. `TestFinalityGoesOnByItselfAfterAnUnansweredCertificateAndAReorg` is expected to fail.
+`TestFinalityGoesOnByItselfAfterAnUnansweredCertificateAndAnUnwind` was seen to fail without the call to `Settle`. `TestAWatcherSignsNoRivalOfACertificateThatMayBePublic` holds the other side.
+The step `broken-certify` of `lab/outside/group.py` runs it on real processes.
 
 ## Cost
 
-One more call to the node for each certificate. `Certify` can outlast its context by up to 12 s.
+One commit for each certificate.

@@ -1,10 +1,6 @@
 # B1543. A node that was cut off with a neighbour approved a certificate for a dead branch
 
-**Partly open.** A signer's node approves a certificate for a dead branch if it is cut off with most of its pins. Without pins it does so if it is cut off with at least half of the peers that it had at its last block, or restarts in a cut with four or more, a slow clock, an empty disk or a disk of `3a3940b7`. So does any node for 10 s, if it finishes catching up in a cut after a start. With a second watcher, or one from a backup, that halts nodes.
-
-Kind: stop. Promise: P89.
-
-A signer's node still does if most of its pins are cut off with it. One without pins does if at least half of its peers are cut off with it, or for 10 s if it [restarts in a cut with a slow clock](B2140-first-old-blocks-pass-for-new.md). So does any node for 10 s, if it finishes catching up in a cut after a start.
+**Fixed.** A watcher signs only once a majority of the signers has [settled the block](../settled-finality.md), which a member that is cut off cannot get.
 
 ## How it showed
 
@@ -17,6 +13,10 @@ It takes a second watcher, or one from a backup. A single watcher with a current
 [B1120](B1120-old-disk-approves-a-certificate.md) let an old head pass if the node was hearing any peer.
 
 ## Fix
+
+`Certify` has the signers settle the block before it signs. The node only checks that it is live, and has the block on its chain.
+
+## Earlier fixes, all removed
 
 The head must have been signed in the last 10 s, by the signer's clock as the node has learnt it from earlier blocks. So a wrong wall clock stops no finality. Only a signer's node is excused, while it hears its peers.
 
@@ -41,9 +41,9 @@ A tester (a model) of B2140's fix showed more ways on real processes, each in tw
 
 ## Tests
 
-`TestANodeThatIsCutOffWithANeighbourApprovesNoCertificate`, `TestASignersNodeThatHasLostMostOfItsPeersSinceItsLastBlockApprovesNoCertificate`, `TestOldBlocksThatComeLateDoNotLetANodeApproveACertificate` and `TestASignersNodeApprovesACertificateOnAQuietChainBesideAHeaderThatNobodyCanLink`. Each was seen to fail before its part of the fix. `TestABlockThatWaitedDuringAPauseIsNotNewThoughTheSignersClockIsUnknown` holds the rule for pauses. With that taken out it fails: a block that had waited for 20 s was 0 s old. `TestASignersNodeWithoutPinsThatIsCutOffWithANeighbourApprovesNoCertificate` is expected to fail, and so is `TestANodeThatCatchesUpToAnOldBlockAfterItsStartApprovesNoCertificate` unless the machine stalls.
+`TestAWatcherAtAMemberThatIsCutOffSignsNothing` and `TestABlockThatIsUnwoundAfterTheNodesCheckGetsNoCertificate` were seen to fail without the call to `Settle`.
+The step `cut-off-watcher` of `lab/outside/group.py` runs it on real processes.
 
 ## Cost
 
-A watcher at another node than the signer's is refused while no block comes, and must try again.
-So is one at a signer's node without pins that has lost over half of its peers since the last block.
+No new finality while a group has no majority. A certificate that is signed by hand has no such guard, unless `tessel group settle` comes first.

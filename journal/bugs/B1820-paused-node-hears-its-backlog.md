@@ -1,5 +1,7 @@
 # B1820. A signer's node that was paused and cut off approved a certificate for a dead branch
 
+**Fixed.** A node no longer counts its peers to approve a certificate: the signers [settle its block first](../settled-finality.md). The fix below remains for what a node tells its signer.
+
 ## How it showed
 
 Report `t4-group/01`. Found by a tester (a model) of the group's runbooks, on real processes. A member's machine was paused for 20 s, and cut off meanwhile. The group unwound, and finalized another branch. Five seconds after it resumed, the node approved its old head for a second watcher, and every node halted (P89).

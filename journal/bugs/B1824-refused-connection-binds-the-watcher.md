@@ -1,5 +1,7 @@
 # B1824. A certificate whose connection was refused bound the watcher
 
+**Fixed.** A certificate is no longer destroyed: the signers [settle its block first](../settled-finality.md). That replaced the fix and the tests below.
+
 ## How it showed
 
 Report `t4-group/05`. Found by a tester (a model) of the group's runbooks, on real processes. The node stopped while the watcher saved a certificate, and a reorg then removed the block. Finality stood still, though `Certify` promises to destroy a certificate that has reached nobody.

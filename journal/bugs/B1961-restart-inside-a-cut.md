@@ -1,5 +1,7 @@
 # B1961. A signer's node that restarted inside a cut approved a certificate for a dead branch
 
+**Fixed.** A node no longer counts its peers to approve a certificate: the signers [settle its block first](../settled-finality.md). That replaced the fix and the tests below.
+
 ## How it showed
 
 Report `t-fixh/02`. Found by a tester (a model) of the finality fixes, on real processes. A node without pins started with one of its six peers, got old blocks from its member, and approved their tip. Every node halted (P89).

@@ -1,5 +1,7 @@
 # B1962. A watcher destroyed a certificate that the network had
 
+**Fixed.** A certificate is no longer destroyed: the signers [settle its block first](../settled-finality.md). That replaced the fix and the tests below.
+
 ## How it showed
 
 Report `t-fixh/03`. Found by a tester (a model) of the finality fixes, on real processes. A wrapper submitted to an embedded node, and by HTTP to one that was down. The certificate was published, but `Last` went back and its file was removed.

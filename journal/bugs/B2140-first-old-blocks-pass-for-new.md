@@ -1,5 +1,7 @@
 # B2140. For 10 s, a signer's node that had restarted inside a cut still approved a dead branch
 
+**Fixed.** A node no longer counts its peers to approve a certificate: the signers [settle its block first](../settled-finality.md). That replaced the fix and the tests below.
+
 ## How it showed
 
 Report `u-fixes/03`. Found by a tester (a model) of the finality fixes, on real processes, in 6 of 7 runs. It is [B1961](B1961-restart-inside-a-cut.md)'s case, with a watcher that asks at once.

@@ -506,7 +506,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B1207](B1207-old-nodes-ban-the-publisher.md) | During an upgrade, old nodes banned the sequencer's node for an hour | fixed |
 | [B1208](B1208-pin-gives-away-a-hidden-node.md) | A pin gave a hidden node's address to any stranger | fixed |
 | [B1209](B1209-claims-never-renewed.md) | A node stayed behind for good, because what it believed of a peer was out of date | fixed |
-| [B1210](B1210-reorg-during-certify.md) | A reorg during `Certify` stopped finality | partly open |
+| [B1210](B1210-reorg-during-certify.md) | A reorg during `Certify` stopped finality | fixed |
 | [B1211](B1211-published-certificate-called-refused.md) | A node that stopped called a certificate refused, though it had published it | fixed |
 | [B1212](B1212-tests-of-pruning-fail-by-chance.md) | Tests that wait for pruning failed in one run of 256 | fixed |
 | [B1213](B1213-slow-catch-up-among-sybils.md) | Among Sybils, a catch-up over one long, narrow path now and then takes twice its time | fixed |
@@ -578,7 +578,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B1540](B1540-verifier-takes-any-age-by-default.md) | By default, `client.Verifier` took a block of any age as the latest | fixed |
 | [B1541](B1541-misspelt-variable.md) | A misspelt variable was only a warning, so `TESSEL_HISTROY=all` had an archive prune its blocks | fixed |
 | [B1542](B1542-scan-ends-after-a-day.md) | A scan or a copy of the state ended after a day, though its caller went on | fixed |
-| [B1543](B1543-cut-off-pair-approves.md) | A node that was cut off with a neighbour approved a certificate for a dead branch | partly open |
+| [B1543](B1543-cut-off-pair-approves.md) | A node that was cut off with a neighbour approved a certificate for a dead branch | fixed |
 | [B1544](B1544-killed-export-leaves-a-cut-file.md) | A `db export` that was killed left a cut file under its final name | fixed |
 | [B1545](B1545-pending-nonce-forgets-a-payment.md) | The pending nonce forgot an accepted payment, and the next one replaced it | fixed |
 | [B1546](B1546-client-spoils-a-key-in-the-url.md) | The Go client spoiled a key in a URL's query | fixed |

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer/group"
@@ -109,9 +110,26 @@ func (d *devnet) found(ctx context.Context) error {
 	return d.dir.writeJSON(foundedName, d.Signers)
 }
 
+// settleTimeout is how long one member may take, since it may be paused.
+const settleTimeout = 3 * time.Second
+
+// settle asks each member in turn, since any of them may be down.
+func (d *devnet) settle(ctx context.Context, block chain.Ref) error {
+	var failures []error
+	for _, m := range d.members {
+		limited, cancel := context.WithTimeout(ctx, settleTimeout)
+		err := group.At(filepath.Join(m.Datadir, "group")).Settle(limited, block)
+		if cancel(); err == nil {
+			return nil
+		}
+		failures = append(failures, err)
+	}
+	return fmt.Errorf("no member has said that it is settled: %v", failures) // one member's refusal does not speak for the rest
+}
+
 // certify is the watcher of a group's chain, until ctx ends. It tries again after a refusal, as a reorg may be under way.
 func (d *devnet) certify(ctx context.Context, own *client.Client) error {
-	watcher := seal.Watcher{Network: d.network.Genesis.Network(), Key: d.network.FinalityKey, Last: d.own.Status().Certified}
+	watcher := seal.Watcher{Network: d.network.Genesis.Network(), Key: d.network.FinalityKey, Settler: seal.SettlerFunc(d.settle), Last: d.own.Status().Certified}
 	for {
 		select {
 		case <-ctx.Done():

@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -18,7 +19,7 @@ func TestACertificateForAnotherBranchNeedsForceAndIsThenTheHighest(t *testing.T)
 	give(r, trunk...)
 	other := tr.sign(trunk[0], 1, 1)[0].Header.Ref()
 	unheld := chain.SignCertificate(network.Genesis.Network(), other, network.FinalityKey)
-	watcher := seal.Watcher{Network: network.Genesis.Network(), Key: network.FinalityKey}
+	watcher := seal.Watcher{Network: network.Genesis.Network(), Key: network.FinalityKey, Settler: seal.SettlerFunc(func(context.Context, chain.Ref) error { return nil })}
 	for _, err := range []error{watcher.Certify(t.Context(), r.signer, other), r.signer.SubmitCertificate(t.Context(), unheld)} {
 		if !errors.Is(err, api.ErrRejected) {
 			t.Errorf("without force it got %v", err)
