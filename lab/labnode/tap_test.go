@@ -14,7 +14,7 @@ import (
 
 func TestOnceANodeHasArrivedEveryStepIsTimedHoweverLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &process{plan: new(scenario.Plan)}
+		p := &process{plan: &scenario.Plan{Scenario: new(scenario.Scenario)}}
 		p.plan.Chain.Interval = 100 * time.Millisecond
 		passed, key := p.timeSteps(func(core.Step, *chain.Header) {}), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 		// A block of the catch-up, the first new one, one in time, one that it has overtaken, and a rival.
