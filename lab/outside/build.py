@@ -5,6 +5,7 @@ import argparse, concurrent.futures, json, os, subprocess
 CHECKOUT = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../..")
 
 RELEASE = "d759740e"
+GROUP_RELEASES = "3a3940b7", "28fb20fa"
 
 # A program's module, and the arguments of `go build`. The old ones are RELEASE's.
 PROGRAMS = {
@@ -13,7 +14,8 @@ PROGRAMS = {
     "user": (".", "./lab/outside/user"),
     "user-race": (".", "-race", "./lab/outside/user"),
     "member": (".", "./lab/outside/member"),
-    "member-3a3940b7": ("{folder}/3a3940b7", "-buildvcs=false", "./lab/outside/member"),  # the first release with groups
+    **{"member-" + commit: ("{folder}/" + commit, "-buildvcs=false", "./lab/outside/member") for commit in GROUP_RELEASES},
+    "watcher": (".", "./lab/outside/watcher"),
     "sequencer": (".", "./examples/sequencer"),
     "embed": (".", "./examples/embed"),
     "mirror": ("examples/mirror", "."),
@@ -93,7 +95,8 @@ if __name__ == "__main__":
     write_clock_overlay(args.folder)
     if any(name.endswith("-old") for name in args.programs or PROGRAMS):
         unpack(RELEASE, args.folder, "release")
-    if "member-3a3940b7" in (args.programs or PROGRAMS):
-        unpack("3a3940b7", args.folder, "3a3940b7")
+    for commit in GROUP_RELEASES:
+        if "member-" + commit in (args.programs or PROGRAMS):
+            unpack(commit, args.folder, commit)
     with concurrent.futures.ThreadPoolExecutor(max(3, len(os.sched_getaffinity(0)) // 4)) as pool:
         list(pool.map(lambda name: build(args.folder, name), args.programs or PROGRAMS))

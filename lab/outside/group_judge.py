@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""Judges the record of group.py against P90 and P91, and checks that each rule catches a record that is doctored for it."""
+"""Judges the record of group.py against P88 to P91, and checks that each rule catches a record that is doctored for it."""
 import collections, sys
 
 import model, record
 from rig import hexed, unhex
 
 KEYS = ["count", "id"] + [f"k{i}" for i in range(8)]
+FORBIDDEN = "forbidden"  # a key that nodes with a rule refuse
 UNEXPLAINED = 3  # seconds for which the chain may stand still beyond what faults explain
 
 
@@ -38,7 +39,7 @@ class Judge:
         if self.of["behind"]:  # whose undecided block a release commits and then gives up, so that only engines may see it
             public = {header_of(e)[0] for e in self.of["out"] + self.of["outcome"] if header_of(e)}
             self.order = [b for b in self.order if b is g or hexed(b.hash) in public or not any(b.who == e["who"] and b.begun < e["t"] < b.released for e in self.of["behind"])]
-        for judge in self.succession, self.challenges, self.minorities, self.stops, self.engines, self.answers:
+        for judge in self.succession, self.settled, self.challenges, self.minorities, self.stops, self.engines, self.answers:
             judge()
 
     def rule(self, name, holds, *detail):
@@ -69,22 +70,35 @@ class Judge:
     def final_at(self, t):
         return next((self.blocks[e["hash"]] for e in reversed(self.of["certify"]) if e["t"] < t and e["hash"] in self.blocks), self.genesis)
 
+    def without_invalid(self, tip, t):
+        """A tip, or the parent of its first block that nodes refuse, if an operator had overruled that by then."""
+        overruled = (self.blocks.get(e["hash"]) for e in self.of["overrule"] if e["t"] < t)
+        return next((b.parent for b in overruled if b and FORBIDDEN in b.pairs and FORBIDDEN not in b.parent.pairs and model.descends(tip, b)), tip)
+
     def succession(self):
-        """Each block follows the last, but for an Unwind that may have committed between them, or for finality. So none is lost, and none has a rival."""
+        """Each block follows the last, but for an Unwind that may have committed between them, an overruled invalid block, or finality. So none is lost, and none has a rival."""
         for last, b in zip(self.order, self.order[1:]):
             tips = [last]
             for e in self.of["unwind"]:
                 if last.begun < e["t"] < b.begun and (outcome := self.outcomes.get(e["id"])) != "rejected" and e["to"] in self.blocks:
                     tips = tips * (outcome != "confirmed") + [self.blocks[e["to"]]]
+            tips = [self.without_invalid(tip, b.begun) for tip in tips]
             final = self.final_at(b.begun)
             forced = b.parent not in tips and model.descends(b.parent, final) and not all(model.descends(tip, final) for tip in tips)
             self.rule("P90 no lost block and no rival", b.parent in tips or forced, b, "by", b.who, "follows", b.parent, "and not", tips)
+
+    def settled(self):
+        """No step that runs a real watcher forces a certificate of another branch."""
+        for e in self.of["settled"]:
+            block = self.blocks.get(e["hash"])
+            beside = [b for b in self.order[1:] if b.begun > e["t"] and not (block and model.descends(b, block))]
+            self.rule("P89 every later block has the one that a watcher signs for", not beside, e, beside[:1])
 
     def challenges(self):
         tips = set()
         for b in self.order[1:]:
             if b.challenged:
-                heavier = [t for t in tips if t.weight >= b.weight and model.descends(t, self.final_at(b.released))]
+                heavier = [t for t in tips if self.without_invalid(t, b.begun).weight >= b.weight and model.descends(t, self.final_at(b.released))]
                 self.rule("P88 a challenge is only in a block that beats all released ones", not heavier, b, heavier)
             tips = tips - {b.parent} | {b}
 
@@ -143,6 +157,8 @@ def doctored(events, judge):
         ("in step", child(tip, count="0")),
         ("no rival", child(tip.parent)),
         ("no rival", unwind + child(tip)),
+        ("no rival", [{"e": "overrule", "t": end, "hash": hexed(tip.hash)}] + child(tip.parent)),
+        ("a watcher signs for", [{"e": "settled", "t": end - 0.5, "hash": hexed(tip.hash)}] + unwind + child(tip.parent)),
         ("a challenge", unwind + child(tip.parent, b"\1")),
         ("without a majority", child(tip) + [{"e": "minority", "t": end + 3, "since": end, "members": ["m0"]}]),
         ("without a majority", child(tip) + [{"e": "minority", "t": end + 3, "since": end, "members": ["m0"], "heard": True}]),

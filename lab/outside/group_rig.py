@@ -1,5 +1,5 @@
 """A group of signers: machines that each have a disk, a node and the program in member/, with clients and finality."""
-import bisect, contextlib, itertools, json, os, random, re, signal, socket, ssl, subprocess, threading, time
+import bisect, contextlib, functools, itertools, json, os, random, re, signal, socket, ssl, subprocess, threading, time
 from datetime import datetime
 
 from cryptography import x509
@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from group_judge import KEYS, header_of
 from record import Record
-from rig import GONE, SUBMIT_PORT, Node, Refused, background, counts, hexed, nft, options, say, shell, unhex, violation
+from rig import GONE, SUBMIT_PORT, Node, Refused, background, built, counts, hexed, nft, options, say, shell, unhex, violation
 from model import CHAIN_ID, Block
 
 GROUP_PORT, PARTS, PEM = 7350, ("group", "state", "engine", "node"), serialization.Encoding.PEM
@@ -34,6 +34,12 @@ def move_chain(net, height):
     status = net.source.start().until(60, lambda s: s["addresses"] and s["head"]["height"] == height)
     net.bootstrap, signer.genesis.height, signer.genesis.hash = status["addresses"][0], height, unhex(status["head"]["hash"])
     return {"height": height, "hash": status["head"]["hash"], "pairs": pairs}
+
+
+def write_key(path, seed):
+    with open(os.open(path, os.O_CREAT | os.O_WRONLY, 0o600), "wb") as f:
+        f.write(Ed25519PrivateKey.from_private_bytes(seed).private_bytes(PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()))
+    return path
 
 
 class Machine:
@@ -133,11 +139,11 @@ class Machine:
 class Group:
     def __init__(self, net, program, args):
         self.net, self.program, self.args, self.machines, self.path = net, program, args, [], net.dir + "/record.jsonl"
-        self.record, self.signing_key, self.finality = Record(self.path), net.dir + "/signing.key", threading.Lock()
+        self.record, self.finality = Record(self.path), threading.Lock()
         self.confirmed = []  # when each block was begun, by whom, its height and its hash
         self.reached = {}  # when the block that each engine or node is at was begun
-        with open(os.open(self.signing_key, os.O_CREAT | os.O_WRONLY, 0o600), "wb") as f:
-            f.write(Ed25519PrivateKey.from_private_bytes(b"\1" * 32).private_bytes(PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()))
+        self.unwinds = []  # the outcome of each
+        self.signing_key, self.finality_key = write_key(net.dir + "/signing.key", b"\1" * 32), write_key(net.dir + "/finality.key", b"\2" * 32)
         self.members = [Machine(self) for _ in range(args.signers)]
         nft("table ip cuts { chain arriving { type filter hook input priority 0; }; }")
         for work in self.follow, self.finalize, self.watch_host:
@@ -175,7 +181,7 @@ class Group:
                     self.fault("a busy host", took, since)
 
     def follow(self):
-        begun, line = {}, ""
+        begun, unwinds, line = {}, set(), ""
         with open(self.path) as f:
             while True:
                 line += f.readline()
@@ -185,6 +191,10 @@ class Group:
                 e, line = json.loads(line), ""
                 if e["e"] == "begin":
                     begun[e["id"]] = e["t"]
+                elif e["e"] == "unwind":
+                    unwinds.add(e["id"])
+                elif e.get("id") in unwinds:
+                    self.unwinds.append(e["outcome"])
                 elif e["e"] == "engine":
                     self.reached[e["who"]] = begun.get((e["pairs"] or {}).get("id"), 0)
                 elif e["e"] == "answer":
@@ -205,6 +215,36 @@ class Group:
         self.record("certify", hash=name)
         self.net.source.certify(b)
         self.final = height
+
+    def watch(self, m, block, folder="watcher", amid=lambda: None, seconds=10):
+        """Has a real watcher certify a block at a machine, and calls amid just before it signs. Returns whether it signed, and what Certify said."""
+        settings = {"Genesis": self.net.genesis, "Key": self.finality_key, "Dir": f"{self.net.dir}/{folder}", "Block": {k: block[k] for k in ("height", "hash")},
+                    "Node": f"http://{m.node.ip}:{SUBMIT_PORT}", "Member": m.dir + "/group", "Seconds": seconds}
+        with subprocess.Popen([built(self.net, "watcher"), json.dumps(settings)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as watcher:
+            said = watcher.stdout.readline()
+            if signed := said == "signing\n":
+                self.record("settled", hash=block["hash"])
+                self.record("certify", hash=block["hash"])
+                amid()
+                said = watcher.communicate("\n")[0]
+        say("  the watcher at", m, "for block", block["height"], ":", said.strip()[:250])
+        counts["signatures of a watcher"] += signed
+        if said == "certified\n":
+            self.final = max(self.final, block["height"])
+        return signed, said.split(":")[0].strip()
+
+    def live_head(self, m):
+        return self.until("a live node with an unfinal block", lambda: (s := m.node.status()) and s["state"] == "live" and s["head"]["height"] > self.final and s["head"])
+
+    def certifies(self, m, folder="watcher"):
+        """A real watcher must make a machine's head final, at every node. The caller holds the lock on finality."""
+        self.until("a certificate", lambda: self.watch(m, self.live_head(m), folder)[1] == "certified")
+        self.until("finality at every node", lambda: all((s := x.node.status()) and s["finalized"]["height"] == self.final for x in self.members))
+
+    def unwind_to(self, height):
+        """The outcome of an Unwind, at whichever member leads."""
+        before, order_once = len(self.unwinds), functools.cache(lambda m: m.order("unwind-to", height))
+        return self.until("an Unwind's outcome", lambda: self.unwinds[before:] or order_once(self.leader()))[0]
 
     def finalize(self):
         """Certifies what is 30 blocks deep at a node outside the group, whatever the group is doing."""

@@ -80,13 +80,14 @@ func (e *engine) forget(depth int) {
 	e.moveTo("forget", e.below(depth))
 }
 
-func (e *engine) execute(id string) pairs {
+func (e *engine) execute(id string, extra pairs) pairs {
 	last := e.head.Pairs
 	if n := len(e.provisional); n > 0 {
 		last = e.provisional[n-1]
 	}
 	count, _ := strconv.Atoi(last["count"])
 	writes := pairs{"count": strconv.Itoa(count + 1), "id": id, fmt.Sprint("k", rand.N(8)): id[:4]}
+	maps.Copy(writes, extra)
 	e.provisional = append(e.provisional, writes)
 	return writes
 }

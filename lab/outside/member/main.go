@@ -92,14 +92,17 @@ func main() {
 		case o := <-orders:
 			obey(ctx, s, e, o)
 		default:
-			build(ctx, s, e)
+			build(ctx, s, e, nil)
 		}
 	}
 }
 
 func obey(ctx context.Context, s *sequencer.Sequencer, e *engine, o order) {
 	switch o.Op {
-	case "unwind":
+	case "unwind", "unwind-to":
+		if o.Op == "unwind-to" {
+			o.N = int(e.head.header().Height) - o.N
+		}
 		if to := e.ancestor(o.N); to != nil {
 			id := rand.Text()
 			note("unwind", event{"id": id, "to": to.Hash()})
@@ -114,15 +117,17 @@ func obey(ctx context.Context, s *sequencer.Sequencer, e *engine, o order) {
 		}
 	case "fail":
 		e.failsUntil = time.Now().Add(time.Duration(o.N) * time.Second)
+	case "forbidden": // by the nodes' rule, which this signer does not run
+		build(ctx, s, e, pairs{"forbidden": "1"})
 	case "forget":
 		e.forget(o.N)
 	}
 }
 
-func build(ctx context.Context, s *sequencer.Sequencer, e *engine) {
+func build(ctx context.Context, s *sequencer.Sequencer, e *engine, extra pairs) {
 	id, interval := rand.Text(), time.Duration(own.IntervalMs)*time.Millisecond
 	block := s.Begin(ctx, time.Now().Add(interval))
-	writes := e.execute(id)
+	writes := e.execute(id, extra)
 	note("begin", event{"id": id, "parent": s.Head().Hash(), "writes": writes})
 	for key, value := range writes {
 		transaction := make([]byte, 1+random.N(own.Bytes/len(writes)))
@@ -137,7 +142,7 @@ func build(ctx context.Context, s *sequencer.Sequencer, e *engine) {
 		}
 		note("outcome", result)
 	}
-	if random.N(50) == 0 {
+	if extra == nil && random.N(50) == 0 {
 		note("outcome", event{"id": id, "outcome": "abandoned"}) // by the next Lead
 	} else if s.Head().Height/16%2 == 0 {
 		ended(block.Seal(ctx))
