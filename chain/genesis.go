@@ -134,7 +134,7 @@ func (g *Genesis) emptyBlock(height uint64, parent, root Hash) *Block {
 		DiffHash:  diff.hash,
 		StateRoot: root,
 	}
-	return &Block{fields.unsigned(), body, diff}
+	return &Block{fields.Unsigned(), body, diff}
 }
 
 // Network returns what every header and certificate of this launch must name.

@@ -61,14 +61,14 @@ func (f *Fields) Raw() []byte {
 
 // Sign makes a header of the fields.
 func (f *Fields) Sign(key ed25519.PrivateKey) *Header {
-	h := f.unsigned()
+	h := f.Unsigned()
 	copy(h.signature[:], ed25519.Sign(key, h.hash[:]))
 	return h
 }
 
 // SignWith is Sign for an Ed25519 key that may be held elsewhere, as in an HSM.
 func (f *Fields) SignWith(key crypto.Signer) (*Header, error) {
-	h := f.unsigned()
+	h := f.Unsigned()
 	signature, err := key.Sign(nil, h.hash[:], crypto.Hash(0))
 	if err != nil {
 		return nil, fmt.Errorf("signing block %d: %w", f.Height, err)
@@ -77,7 +77,8 @@ func (f *Fields) SignWith(key crypto.Signer) (*Header, error) {
 	return h, nil
 }
 
-func (f *Fields) unsigned() *Header { return &Header{Fields: *f, hash: sha256.Sum256(f.Raw())} }
+// Unsigned is the header that Sign would make, with a signature of zeros.
+func (f *Fields) Unsigned() *Header { return &Header{Fields: *f, hash: sha256.Sum256(f.Raw())} }
 
 // Header is a block's signed header. Its fields must not be changed.
 type Header struct {

@@ -25,6 +25,8 @@ type Draft struct {
 	// answer no query until a block carries it. Leave it zero in a block that does not beat
 	// every block that has been released, other than invalid or ruled-out ones.
 	Challenge chain.Challenge
+	// Rule, if set, is given the block before its header is signed. An error wraps chain.ErrInvalid.
+	Rule chain.Rule
 	// Time is for a block of an imported history. Zero means the moment of signing.
 	Time time.Time
 	// Uncoded makes no segments, for a block that will only ever be fetched,
@@ -93,19 +95,24 @@ func SignSegments(network chain.Network, key crypto.Signer, first segment.Fields
 // Sign is the last step of Seal, for a sequencer that has streamed the segments
 // itself. The fields are the draft's own, with their time, attempt and count added.
 func (d Draft) Sign(fields chain.Fields, key crypto.Signer) (*chain.Block, error) {
-	header, err := fields.SignWith(key)
-	if err != nil {
-		return nil, err
-	}
-	block := &chain.Block{Header: header, Body: d.Body, Diff: d.Diff}
-	err = header.CheckParent(d.Parent)
+	block := &chain.Block{Header: fields.Unsigned(), Body: d.Body, Diff: d.Diff}
+	err := block.Header.CheckParent(d.Parent)
 	if err == nil {
 		err = block.Check()
+	}
+	if err == nil && d.Rule != nil {
+		if err = d.Rule.Check(block); err != nil {
+			err = fmt.Errorf("%w: the rule refuses it: %w", chain.ErrInvalid, err)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("not sealing block %d: %w", fields.Height, err)
 	}
-	return block, nil
+	header, err := fields.SignWith(key)
+	if err != nil {
+		return nil, err
+	}
+	return &chain.Block{Header: header, Body: d.Body, Diff: d.Diff}, nil
 }
 
 func (d Draft) fits() bool { return len(d.Body.Bytes())+len(d.Diff.Bytes()) <= chain.MaxPayloadBytes }

@@ -9,14 +9,17 @@ import (
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
+var errMustReopen = errors.New("the sequencer is closed, or has given up its head, and must be opened again")
+
 // appender orders the entries of the caller's goroutine and those of commands, which come from any other.
 // It has what the journal will hold once all that are under way have committed.
 //
 // Its lock is held until an entry that moves the tip has its outcome, and otherwise only while one is proposed.
 type appender struct {
-	held chan struct{} // is the lock; unlike a mutex, a test's fake clock runs while it is awaited
-	end  journal.Position
-	tip  *chain.Header // the next block's parent; nil while a lone signer is not open
+	held   chan struct{} // is the lock; unlike a mutex, a test's fake clock runs while it is awaited
+	end    journal.Position
+	tip    *chain.Header // the next block's parent, or nil if that is not known yet
+	closed bool          // nothing is added until the sequencer is opened again
 	journal.Decisions
 	moves    uint64        // grows whenever the tip changes other than by a new block
 	deciding chan struct{} // is closed once the last Decisions have their outcome; it may be nil
@@ -47,6 +50,15 @@ func (a *appender) setTip(tip *chain.Header) {
 	a.lock()
 	defer a.unlock()
 	a.tip = tip
+}
+
+func (a *appender) checkOpen() error {
+	a.lock()
+	defer a.unlock()
+	if a.closed {
+		return errMustReopen
+	}
+	return nil
 }
 
 // position is the end of all that was proposed.
@@ -81,6 +93,8 @@ func (s *Sequencer) append(e journal.Entry) (outcome func() error) {
 	err := e.Verify(s.cfg.Genesis)
 	switch {
 	case err != nil:
+	case a.closed:
+		err = errMustReopen
 	case e.MoveTo != nil:
 		err = a.moveTo(e.MoveTo)
 	case e.Decisions != nil && s.member != nil:
@@ -98,7 +112,7 @@ func (s *Sequencer) append(e journal.Entry) (outcome func() error) {
 	if s.member != nil {
 		return s.member.replicate(e)
 	}
-	if err = s.journal.Append(e); err != nil && e.Decisions != nil { // the callers of other entries say more
+	if err = s.journal.Append(e); err != nil && (e.Decisions != nil || e.Invalid != nil) { // the callers of other entries say more
 		err = fmt.Errorf("%w: %w", ErrUndecided, err)
 	}
 	return func() error { return err }

@@ -239,13 +239,12 @@ func TestAGroupThatHasMovedToAnotherChainComesBackByItself(t *testing.T) {
 func TestAGroupGivesUpACommittedWrongSignatureOnlyIfThatIsAllowed(t *testing.T) {
 	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
 		tip := a.seal(2)
-		g.spoil(journal.Entry{Blocks: []*chain.Block{g.childOf(tip, nextKey)}})
+		wrong := g.childOf(tip, nextKey)
+		g.spoil(journal.Entry{Blocks: []*chain.Block{wrong}})
 		if b.leads() || a.leads() {
 			g.Fatal("it would replace a block that a later genesis file may make valid")
 		}
-		a.cfg.AllowRivals = true
-		a.reopen()
-		g.elect(a)
+		g.overrule(a, wrong.Header)
 		if next := a.seal(1); next.ParentRef() != tip.Ref() {
 			g.Error("it has built on block", next.ParentRef())
 		}
@@ -262,14 +261,16 @@ func TestALoneSignerGivesUpAWrongSignatureInItsJournalOnlyIfThatIsAllowed(t *tes
 		g.check(a.Close())
 		j, err := journal.Open(a.cfg.FS, a.cfg.Journal, network.Genesis)
 		g.check(err)
-		g.check(j.Append(journal.Entry{After: j.State().End, Blocks: []*chain.Block{g.childOf(tip, nextKey)}}))
+		wrong := g.childOf(tip, nextKey)
+		g.check(j.Append(journal.Entry{After: j.State().End, Blocks: []*chain.Block{wrong}}))
 		a.node.set(func() { delete(a.node.blocks, tip.Ref()) })
-		if _, err := sequencer.Open(g.Context(), a.cfg); !strings.Contains(fmt.Sprint(err), "AllowRivals") {
+		a.cfg.Overrule = tip.Hash()
+		if _, err := sequencer.Open(g.Context(), a.cfg); !strings.Contains(fmt.Sprint(err), wrong.Header.Hash().String()+" as Overrule") {
 			g.Error("Open returned", err)
 		}
-		a.cfg.AllowRivals = true
+		a.cfg.Overrule = wrong.Header.Hash()
 		a.open()
-		a.cfg.AllowRivals = false
+		a.cfg.Overrule = chain.Hash{}
 		a.reopen()
 		if next := a.seal(1); next.ParentRef() != tip.Ref() {
 			g.Error("it has built on block", next.ParentRef())

@@ -63,10 +63,10 @@ func TestBlocksThatNobodyHasSeenDoNotReplaceThoseOfAStandby(t *testing.T) {
 		}
 		r.wantNodeAt(standby)
 
-		r.cfg.AllowRivals = true
+		r.cfg.Overrule = standby.Header.Hash()
 		r.open()
 		if len(r.node.blocks) != 5 {
-			r.Error("with rivals allowed, the node is at block", len(r.node.blocks)-1)
+			r.Error("once that is overruled, the node is at block", len(r.node.blocks)-1)
 		}
 	})
 }
@@ -144,14 +144,14 @@ func TestAnInvalidBlockInTheJournalCanBeLeftBehind(t *testing.T) {
 			r.Error("it opened to sign a rival, though other nodes may have taken the block")
 		}
 
-		r.cfg.AllowRivals = true
+		r.cfg.Overrule = invalid.Header.Hash()
 		r.open()
 		if r.Head().Ref() != valid.Header.Ref() {
 			r.Fatal("it is at block", r.Head().Ref())
 		}
 		r.seal(r.build())
 		r.check(r.Close())
-		r.cfg.AllowRivals = false
+		r.cfg.Overrule = chain.Hash{}
 		r.open()
 	})
 }

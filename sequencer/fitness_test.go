@@ -10,7 +10,6 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
 )
@@ -171,20 +170,6 @@ func TestNoncesThatReachOnlyAStandbysNodeAreCovered(t *testing.T) {
 		}
 		if covered[stranded] != 1 || covered[challenge] != 19 {
 			g.Error("the blocks carry", covered)
-		}
-	})
-}
-
-func TestAGroupGoesOnByItselfAfterABlockThatEveryNodeFindsInvalid(t *testing.T) {
-	testmark.KnownBug(t, "B1052")
-	withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
-		valid, invalid := a.seal(1), a.seal(1)
-		for _, m := range g.members {
-			m.node.set(func() { m.node.invalid = invalid.Ref() })
-		}
-		g.wantNodesAt(valid)
-		if !a.leads() && !b.leads() && !c.leadsWithin(time.Minute) {
-			g.Error("no member builds")
 		}
 	})
 }

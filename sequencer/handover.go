@@ -38,12 +38,29 @@ var (
 		"if this is a chain's only node, or you are sure that no other signer has run, open with AllowIsolated",
 		ErrNodeBehind, settleTime)
 	errGroupRuledOut = errors.New("finality has ruled out the group's last block; the leader will carry on from its node's head, or else its status says why not")
-	errRefused       = errors.New("the node has refused it")
 )
 
-func (s *Sequencer) needsContact() bool { return !s.cfg.AllowIsolated && !s.cfg.AllowRivals }
+func (s *Sequencer) needsContact() bool { return !s.cfg.AllowIsolated }
 
-// catchUp is a lone signer's start.
+// catchUpOrOverrule is a lone signer's start.
+func (s *Sequencer) catchUpOrOverrule(ctx context.Context) error {
+	err := s.catchUp(ctx)
+	conflict, _ := errors.AsType[*Conflict](err)
+	if conflict == nil || s.cfg.Overrule == (chain.Hash{}) || conflict.Block.Hash != s.cfg.Overrule {
+		return err
+	}
+	if err := (commands{s}).Overrule(ctx, s.cfg.Overrule); err != nil {
+		return err
+	}
+	s.next.closed = false
+	return s.catchUp(ctx)
+}
+
+func (s *Sequencer) overrulesDisowned() bool {
+	disowned := s.journal.State().Disowned
+	return disowned != nil && disowned.Hash() == s.cfg.Overrule
+}
+
 func (s *Sequencer) catchUp(ctx context.Context) error {
 	status, unadopted, err := s.handOverJournal(ctx)
 	if err != nil {
@@ -57,7 +74,7 @@ func (s *Sequencer) catchUp(ctx context.Context) error {
 		return err
 	}
 	s.confirmed = api.TipOf(s.head)
-	if disowned := s.journal.State().Disowned; disowned != nil && s.cfg.AllowRivals {
+	if disowned := s.journal.State().Disowned; s.overrulesDisowned() {
 		if err := s.checkUnpublished(ctx, disowned); err != nil {
 			return err
 		}
@@ -74,7 +91,7 @@ func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []journal.
 	last := s.journal.LastSigned()
 	status, path, err := s.awaitNode(ctx, last)
 	takesOver := len(path) == 0 && (last == nil || last.Ref() != status.Head)
-	if err == nil && takesOver && status.Peers != (api.PeerCounts{}) && !s.cfg.AllowRivals {
+	if err == nil && takesOver && status.Peers != (api.PeerCounts{}) {
 		if err = pause(ctx, settleTime-time.Since(s.heardAt)); err == nil {
 			status, path, err = s.awaitNode(ctx, last)
 		}
@@ -88,23 +105,7 @@ func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []journal.
 	if err != nil {
 		return status, nil, err
 	}
-	taken, err := s.submitAgain(ctx, path)
-	if !errors.Is(err, errRefused) {
-		return status, path, err
-	}
-	if !s.cfg.AllowRivals {
-		return status, nil, fmt.Errorf("%w; if no node can take it, open once with AllowRivals to sign another in its place", err)
-	}
-	if errors.Is(err, chain.ErrInvalid) { // or else other nodes may have answered from it
-		if err := s.giveUp(ctx, path[taken].Header); err != nil {
-			return status, nil, err
-		}
-	}
-	last = nil
-	if taken > 0 {
-		last = path[taken-1].Header
-	}
-	return s.awaitNode(ctx, last)
+	return status, path, s.submitAgain(ctx, path)
 }
 
 // takeBackLastBatch takes the blocks that were signed last out of the saved state, if they are about to be
@@ -188,7 +189,7 @@ func (s *Sequencer) planStart(ctx context.Context, status api.Status, last *chai
 	if err != nil {
 		return nil, err
 	}
-	if last != nil && last.Beats(tip) {
+	if last != nil && (last.Beats(tip) || s.isOverruled(tip.Ref())) {
 		unadopted, err = s.pathFromNode(ctx, status, last)
 		if err == nil {
 			tip, err = last, s.checkReplaced(status.Best, unadopted)
@@ -227,14 +228,14 @@ func (s *Sequencer) nodeHeader(ctx context.Context, block chain.Ref) (*chain.Hea
 // checkReplaced fails if handing over a path from the journal would replace another signer's
 // block. That may be public, while the path was perhaps signed when the node was down.
 func (s *Sequencer) checkReplaced(best api.Tip, path []journal.Signed) error {
-	if s.cfg.AllowRivals || best.Weight == 0 || len(path) == 0 || best.Ref() == path[0].ParentRef() {
+	if s.isOverruled(best.Ref()) || best.Weight == 0 || len(path) == 0 || best.Ref() == path[0].ParentRef() {
 		return nil
 	}
 	if _, own := s.journal.Find(best.Ref()); own {
 		return nil
 	}
-	return fmt.Errorf("%w: it knows of another signer's block %s, which the journal's blocks up to %s would replace; remove the journal to give those up, or open once with AllowRivals",
-		ErrNodeBehind, best.Ref(), path[len(path)-1].Ref())
+	return &Conflict{best.Ref(), fmt.Errorf("%w: it knows of another signer's block %s, which the journal's blocks up to %s would replace; remove the journal to give those up",
+		ErrNodeBehind, best.Ref(), path[len(path)-1].Ref())}
 }
 
 // judge is checkRivals, on a node that would have heard of any.
@@ -255,7 +256,7 @@ func (s *Sequencer) isOwn(block chain.Ref) bool {
 
 // isRival reports whether a node's best header is another signer's, and must keep this one from building on a tip.
 func (s *Sequencer) isRival(best, tip api.Tip) bool {
-	return best.Weight > 0 && best.Beats(tip) && !s.cfg.AllowRivals && !s.isOwn(best.Ref())
+	return best.Weight > 0 && best.Beats(tip) && !s.isOverruled(best.Ref()) && !s.isOwn(best.Ref())
 }
 
 // checkRivals fails if a node's status shows that a child of head might be a rival of another
@@ -268,7 +269,7 @@ func (s *Sequencer) checkRivals(status api.Status, head *chain.Header, confirmed
 	case final.Height > head.Height, final.Height == head.Height && final.Height > 0 && final != head.Ref():
 		return fmt.Errorf("%w: block %s is final, and the sequencer would build on block %s", ErrNodeBehind, final, head.Ref())
 	case s.isRival(status.Best, confirmed):
-		return fmt.Errorf("%w: it knows of block %s, which beats the sequencer's block %s", ErrNodeBehind, status.Best.Ref(), confirmed.Ref())
+		return &Conflict{status.Best.Ref(), fmt.Errorf("%w: it knows of block %s, which beats the sequencer's block %s", ErrNodeBehind, status.Best.Ref(), confirmed.Ref())}
 	}
 	return nil
 }
@@ -300,7 +301,7 @@ func (s *Sequencer) checkNode(ctx context.Context) (api.Status, error) {
 	// The node has lost blocks that it confirmed, as with its disk, or has rejected one.
 	path, err := s.pathFromNode(ctx, status, s.head)
 	if err == nil {
-		_, err = s.submitAgain(ctx, path)
+		err = s.submitAgain(ctx, path)
 	}
 	s.refusal = err
 	return status, err
@@ -344,7 +345,7 @@ func keepsUp(status api.Status, head *chain.Header) bool {
 	case status.Head == head.Ref():
 		return true
 	}
-	// After Unwind, the node does not show the new branch until that is the heavier.
+	// The head has been unwound, or has a rival.
 	return status.Best.Weight > 0 && status.Best.Beats(api.TipOf(head))
 }
 
@@ -359,24 +360,22 @@ func (s *Sequencer) submitUnconfirmed(ctx context.Context, streamed *stream) err
 		s.confirmed = api.TipOf(s.unconfirmed[taken-1].Header)
 	}
 	s.unconfirmed = slices.Delete(s.unconfirmed, 0, taken)
-	return err
+	return s.noteRefused(func() *chain.Header { return s.unconfirmed[0].Header }, err)
 }
 
-// submitAgain hands over blocks from the journal, and says how many the node has taken.
-func (s *Sequencer) submitAgain(ctx context.Context, path []journal.Signed) (taken int, _ error) {
-	return submitBranch(len(path), func(i int, _ bool) error {
+// submitAgain hands over blocks from the journal.
+func (s *Sequencer) submitAgain(ctx context.Context, path []journal.Signed) error {
+	taken, err := submitBranch(len(path), func(i int, _ bool) error {
 		block, err := heldBlock(s.journal, path[i].Ref())
 		if err != nil {
 			return err
 		}
-		if err = s.cfg.Node.SubmitBlock(ctx, block); err == nil {
-			return nil
+		if err = s.cfg.Node.SubmitBlock(ctx, block); err != nil {
+			return fmt.Errorf("submitting block %s again: %w", path[i].Ref(), err)
 		}
-		if s.nodeAnswers(ctx) {
-			err = fmt.Errorf("%w: %w", errRefused, err)
-		}
-		return fmt.Errorf("submitting block %s again: %w", path[i].Ref(), err)
+		return nil
 	})
+	return s.noteRefused(func() *chain.Header { return path[taken].Header }, err)
 }
 
 // pathFromNode lists the journal's blocks that lead from the chain of the node's head to

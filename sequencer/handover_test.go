@@ -127,7 +127,7 @@ func TestNothingIsSignedOnANodeThatKnowsBetter(t *testing.T) {
 	}
 }
 
-func TestOpenWaitsForAnIsolatedNodeUnlessRivalsAreAllowed(t *testing.T) {
+func TestOpenWaitsForAnIsolatedNodeUnlessThatIsAllowed(t *testing.T) {
 	withRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		r.check(r.Close())
@@ -139,8 +139,8 @@ func TestOpenWaitsForAnIsolatedNodeUnlessRivalsAreAllowed(t *testing.T) {
 		r.open()
 		r.check(r.Close())
 
-		node.report = func(s *api.Status) { s.Isolated, s.Best = true, api.Tip{Height: 1, Weight: 9} }
-		r.cfg.AllowRivals = true
+		node.report = func(s *api.Status) { s.Isolated, s.Best = true, api.Tip{Height: 1, Hash: chain.Hash{1}, Weight: 9} }
+		r.cfg.AllowIsolated, r.cfg.Overrule = true, chain.Hash{1}
 		r.open()
 		r.seal(r.build())
 	})

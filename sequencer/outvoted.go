@@ -24,9 +24,6 @@ type quorum struct {
 // A member may have restarted since it was heard, so the log checks the files again once the block is signed.
 // A standby signs nothing, so it fails only for a difference that it knows of.
 func (m *member) checkAgreed(height uint64) error {
-	if m.cfg.AllowRivals {
-		return nil
-	}
 	lead, _ := m.log.Lead()
 	others, majority := m.log.Others()
 	if 1+len(others) >= majority {

@@ -26,7 +26,7 @@ var errWithheld = errors.New("a majority of the group has restarted or is silent
 // A journal that is in doubt may end with a deposed leader's rivals of confirmed blocks. Only takeOver can tell,
 // so a leader's publisher waits for that, and a standby's until the group is current.
 type publisher struct {
-	s      *Sequencer    // of which it uses only the journal and the settings
+	s      *Sequencer    // of which it uses only what is safe beside the caller's goroutine
 	handed chain.Ref     // the last block that the node has taken; zero after an error
 	woken  chan struct{} // holds one call to look again
 
@@ -39,9 +39,8 @@ type publisher struct {
 
 // delivery is the outcome of handing over the journal up to some entry.
 type delivery struct {
-	count   uint64 // as in journal.Position
-	err     error
-	invalid *chain.Header // the lowest block that the node has found invalid, if that is the error
+	count uint64 // as in journal.Position
+	err   error
 }
 
 func (p *publisher) run(ctx context.Context) {
@@ -107,8 +106,9 @@ func (p *publisher) deliver(ctx context.Context, now journal.State, current, che
 	taken, err := submitBranch(len(path), func(i int, whole bool) error { return p.submit(ctx, path[i].Ref(), whole) })
 	if d.err = err; err == nil {
 		p.handed = tip.Ref()
-	} else if check && errors.Is(err, chain.ErrInvalid) {
-		d.invalid = path[taken].Header
+	}
+	if check || err == nil { // or else the path may begin above the lowest invalid block
+		d.err = p.s.noteRefused(func() *chain.Header { return path[taken].Header }, err)
 	}
 	return d
 }

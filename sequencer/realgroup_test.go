@@ -336,10 +336,12 @@ func TestAGroupGivesUpABlockThatRealNodesFindInvalid(t *testing.T) {
 	g.mayReplace = rule.height
 	g.mu.Unlock()
 	r.until("the invalid block", func() bool { return rule.block.Load() != nil })
-	m := g.members[2]
-	m.stop()
-	m.cfg.AllowRivals = true
-	g.run(2)
+	hash := rule.block.Load().Hash()
+	r.until("a status that names it", func() bool {
+		status, _ := g.members[2].Status(t.Context())
+		return strings.Contains(fmt.Sprint(status), "overrule "+hash.String())
+	})
+	r.until("the command", func() bool { return g.members[2].Overrule(t.Context(), hash) == nil })
 	for _, m := range g.members {
 		r.until("the chain to go on", func() bool { return m.node.Status().Head.Height > rule.height+5 })
 	}

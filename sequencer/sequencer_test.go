@@ -204,8 +204,16 @@ func (r *rig) tryOpen(cfg sequencer.Config) (*sequencer.Sequencer, error) {
 	if !r.inGroup {
 		return sequencer.Open(r.Context(), cfg)
 	}
+	overruled := cfg.Overrule
+	cfg.Overrule = chain.Hash{}
 	s := r.openMember(cfg)
-	if err := r.awaitLead(s); err != nil {
+	err := r.awaitLead(s)
+	if conflict, ok := errors.AsType[*sequencer.Conflict](err); ok && overruled != (chain.Hash{}) && conflict.Block.Hash == overruled {
+		if err = s.Overrule(r.Context(), overruled); err == nil {
+			err = r.awaitLead(s)
+		}
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil

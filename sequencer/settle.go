@@ -34,9 +34,7 @@ type commands struct{ *Sequencer }
 var errNotBuilding = errors.New("the signer is not open, or the group's leader has not taken over; try again, or read the status")
 
 func (c commands) Settle(ctx context.Context, block chain.Ref) error {
-	refused := func(err error) error {
-		return fmt.Errorf("%w: not settling block %s: %w", journal.ErrRejected, block, err)
-	}
+	refused := func(err error) error { return refusal("settling", block, err) }
 	a := &c.next
 	a.lock()
 	tip, moves := c.committedTip(), a.moves
@@ -61,7 +59,9 @@ func (c commands) Settle(ctx context.Context, block chain.Ref) error {
 
 // committedTip is an ancestor of the appender's tip, whose lock the caller holds. It is nil unless this signer builds on that.
 func (c commands) committedTip() *chain.Header {
-	if c.member == nil {
+	if c.next.closed {
+		return nil
+	} else if c.member == nil {
 		return c.next.tip
 	} else if c.next.tip != nil && c.member.reigning() {
 		return c.journal.State().Base
@@ -105,6 +105,9 @@ func (c commands) checkSettleable(ctx context.Context, tip, block chain.Ref) err
 			err = fmt.Errorf("block %s is final", h.Ref())
 		}
 		return err
+	}
+	if invalid := c.invalid.Load(); invalid != nil && invalid.Height <= block.Height { // or no Overrule could pass it
+		return fmt.Errorf("the node finds block %s invalid", invalid.Ref())
 	}
 	if kept, err := c.descends(ctx, tip, final); err != nil {
 		return err

@@ -24,7 +24,7 @@ func (m *member) checkWitnesses(status api.Status) error {
 			"bring them back, take out a pin that is gone (tessel peers remove), or if no disk was restored, open with AllowIsolated", ErrNodeBehind, settleTime)
 	}
 	if status.Best.Ref() != status.Head && m.mayBeLost(status.Best) {
-		return fmt.Errorf("%w: it knows of block %s, which the journal lacks, and has not applied it", ErrNodeBehind, status.Best.Ref())
+		return &Conflict{status.Best.Ref(), fmt.Errorf("%w: it knows of block %s, which the journal lacks, and has not applied it", ErrNodeBehind, status.Best.Ref())}
 	}
 	others, majority := m.log.Others()
 	mayWait := m.mayWait()
@@ -47,10 +47,10 @@ func (m *member) checkWitnesses(status api.Status) error {
 // checkOtherNodes fails if another member's node knows of a better block that the journal lacks, or may soon hear of one.
 func (m *member) checkOtherNodes(status api.Status, others []journal.Standing, mayWait bool) error {
 	for _, s := range others {
-		best := api.Tip{Height: s.Best.Height, Hash: s.Best.Hash, Weight: s.BestWeight}
+		best := bestOf(s)
 		switch {
 		case best.Beats(status.Best) && m.mayBeLost(best):
-			return fmt.Errorf("%w: another member's node knows of block %s, which the journal lacks", ErrNodeBehind, s.Best)
+			return &Conflict{s.Best, fmt.Errorf("%w: another member's node knows of block %s, which the journal lacks", ErrNodeBehind, s.Best)}
 		case s.Listening && mayWait:
 			return fmt.Errorf("%w, whose nodes have yet to hear their peers", errAwaitsOthers)
 		}
@@ -65,7 +65,7 @@ func (m *member) mayWait() bool {
 
 // mayBeLost reports whether a node's best header may be that of a confirmed block which the journal has lost.
 func (m *member) mayBeLost(best api.Tip) bool {
-	return best.Weight > 0 && !m.cfg.AllowRivals && m.journal.Recall(best.Ref()) == nil
+	return best.Weight > 0 && !m.isOverruled(best.Ref()) && m.journal.Recall(best.Ref()) == nil
 }
 
 func peerCount(status api.Status) int { return status.Peers.Inbound + status.Peers.Outbound }

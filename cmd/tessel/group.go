@@ -7,6 +7,7 @@ import (
 	"io"
 	"text/tabwriter"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/sequencer/group"
 )
 
@@ -20,6 +21,7 @@ type groupCommand struct {
 	Remove   groupRemove   `cmd:"" help:"Expel a member. To replace one, add the new one first."`
 	Release  groupRelease  `cmd:"" help:"Stop waiting for a member that is gone for good."`
 	Settle   groupSettle   `cmd:"" help:"Commit the signers to a block, before a certificate is signed for it."`
+	Overrule groupOverrule `cmd:"" help:"Go on without the block at which the signers have stopped."`
 }
 
 type groupStatus struct {
@@ -116,4 +118,17 @@ type groupSettle struct {
 
 func (s groupSettle) Run(ctx context.Context, c *groupCommand, out io.Writer) error {
 	return announce(out, group.At(c.Dir).Settle(ctx, *s.Block.block), "Settled. Only a certificate can now take the chain off that block.")
+}
+
+type groupOverrule struct {
+	Hash chain.Hash `arg:"" help:"The block's hash, as the status or the signer's error names it."`
+}
+
+func (groupOverrule) Help() string {
+	return "An invalid block is given up, with its descendants. Another signer's header is outweighed by the next block. " +
+		"Either may be a confirmed block, so read docs/signers.md first."
+}
+
+func (o groupOverrule) Run(ctx context.Context, c *groupCommand, out io.Writer) error {
+	return announce(out, group.At(c.Dir).Overrule(ctx, o.Hash), "Overruled.")
 }

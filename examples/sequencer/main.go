@@ -36,12 +36,9 @@ var (
 	// such a node cannot know of another signer's blocks. Turn it on only while no other signer
 	// can have run. See journal/bugs/B722-signing-on-an-isolated-node.md.
 	allowIsolated = flag.Bool("allow-isolated", false, "sign even if the node hears no peer, or too few of its pins (AllowIsolated)")
-	// This lets a chain go on whose last blocks are lost; there is no gain to measure. It is off
-	// because it can sign rivals of the sequencer's own blocks. Turn it on only in that case.
-	// See journal/bugs/B02-sequencer-signs-rivals.md.
-	allowRivals  = flag.Bool("allow-rivals", false, "start even if the node has no peer, or knows of a block that it cannot get")
-	sequencerKey = flag.String("sequencer", "sequencer.key", "the key that signs blocks")
-	finalityKey  = flag.String("finality", "finality.key", "the key that signs finality")
+	overrule      = flag.String("overrule", "", "the hash of a block at which the sequencer has stopped, and that it is to go on without")
+	sequencerKey  = flag.String("sequencer", "sequencer.key", "the key that signs blocks")
+	finalityKey   = flag.String("finality", "finality.key", "the key that signs finality")
 )
 
 func main() {
@@ -64,9 +61,15 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var overruled chain.Hash
+	if *overrule != "" {
+		if err := overruled.UnmarshalText([]byte(*overrule)); err != nil {
+			return err
+		}
+	}
 	node := client.New(*submit)
 	s, err := sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: blockKey, Node: node, Stream: *stream, Journal: *journal, Dir: *state,
-		AllowIsolated: *allowIsolated, AllowRivals: *allowRivals})
+		AllowIsolated: *allowIsolated, Overrule: overruled})
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,9 @@ const (
 	opAdd      = "add"
 	opRemove   = "remove"
 	opSettle   = "settle"
+	opOverrule = "overrule"
+
+	unknownCommand = "this member does not know the command"
 
 	maxCallBytes = 64 << 10
 	callTimeout  = 30 * time.Second
@@ -168,10 +171,12 @@ func (g *Group) handle(ctx context.Context, r request) (reply response, err erro
 		if err = g.CheckFormat(journal.DecisionsFormat); err == nil { // since an older leader would not say why
 			err = g.atLeader(ctx, r)
 		}
+	case opOverrule:
+		err = g.overrule(ctx, r)
 	case opHandover, opAdd, opRemove:
 		err = g.atLeader(ctx, r)
 	default:
-		err = fmt.Errorf("this member does not know the command %q", r.Op)
+		err = fmt.Errorf("%s %q", unknownCommand, r.Op)
 	}
 	return reply, err
 }

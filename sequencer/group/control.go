@@ -65,6 +65,11 @@ func (c Control) Settle(ctx context.Context, block chain.Ref) error {
 	return c.decide(ctx, request{Op: opSettle, Block: block})
 }
 
+// Overrule implements journal.Commands.
+func (c Control) Overrule(ctx context.Context, block chain.Hash) error {
+	return c.decide(ctx, request{Op: opOverrule, Block: chain.Ref{Hash: block}})
+}
+
 func (c Control) decide(ctx context.Context, r request) error {
 	_, err := c.send(ctx, r)
 	if err != nil && !errors.Is(err, journal.ErrRejected) && !errors.Is(err, journal.ErrUnknown) {

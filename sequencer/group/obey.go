@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/tessel-network/tessel/internal/util/unixsock"
 	"github.com/tessel-network/tessel/sequencer/journal"
@@ -22,8 +24,26 @@ func obey(ctx context.Context, sequencer journal.Commands, r request) error {
 		return rejection{errors.New("the leader's sequencer is not open; try again")}
 	case r.Op == opSettle:
 		return sequencer.Settle(ctx, r.Block)
+	case r.Op == opOverrule:
+		return sequencer.Overrule(ctx, r.Block.Hash)
 	}
 	return rejection{fmt.Errorf("this is a lone signer's journal, and the command %q is for a group", r.Op)}
+}
+
+// overruleTime outlasts a round of the lead, which members that have stopped pass on every 2 s.
+const overruleTime = 5 * time.Second
+
+// overrule tries each leader for a while.
+func (g *Group) overrule(ctx context.Context, r request) error {
+	for began := time.Now(); ; {
+		err := g.atLeader(ctx, r)
+		if err != nil && strings.Contains(err.Error(), unknownCommand) {
+			err = rejection{fmt.Errorf("the leader runs release %s, which cannot overrule; upgrade it", oldestRelease)}
+		}
+		if !errors.Is(err, journal.ErrRejected) || r.Forwarded || time.Since(began) > overruleTime || ctx.Err() != nil || !g.pause(retryPause) {
+			return err
+		}
+	}
 }
 
 // ServeAlone has a lone signer take its commands from At, in a directory that it has locked.

@@ -158,12 +158,16 @@ func (j *Journal) checkSuspects() error {
 	return nil
 }
 
-// checkUnspoiled fails if the journal has a header that is unsigned and not given up, or is of another chain.
-func (j *Journal) checkUnspoiled() error {
+// CheckUnspoiled fails if the journal has a header that is unsigned and not given up, or is of another chain.
+func (j *Journal) CheckUnspoiled() error {
+	err := j.checkNetwork()
 	if len(j.suspects) > 0 {
-		return fmt.Errorf("%w; if its key made a wrong signature, open once with AllowRivals", j.damaged(j.suspects[0].file))
+		err = j.damaged(j.suspects[0].file)
 	}
-	return j.checkNetwork()
+	if disowned := j.State().Disowned; err != nil && disowned != nil {
+		return fmt.Errorf("%w; if its key made a wrong signature, or it had another chain's node, open with %s as Overrule", err, disowned.Hash())
+	}
+	return err
 }
 
 func (j *Journal) checkNetwork() error {

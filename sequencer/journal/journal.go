@@ -45,7 +45,7 @@ type Journal struct {
 func Open(fs vfs.FS, dir string, genesis *chain.Genesis) (*Journal, error) {
 	j, err := OpenSpoiled(fs, dir, genesis)
 	if err == nil {
-		err = j.checkUnspoiled()
+		err = j.CheckUnspoiled()
 	}
 	if err != nil {
 		return nil, err

@@ -1,0 +1,147 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+// maxOverruledStep keeps a stolen key from using up the range of weights. Only a certificate passes a heavier header.
+const maxOverruledStep = 1 << 32
+
+// Conflict is the error of a signer that has stopped beside an invalid block of its own, or another signer's header.
+// It cannot tell whether to go on would replace a confirmed block, so it waits for its node to catch up, or for Overrule.
+type Conflict struct {
+	Block  chain.Ref
+	Reason error
+}
+
+func (c *Conflict) Error() string {
+	return fmt.Sprintf("%v; if that lasts, and the chain is to go on without block %d, run `tessel group overrule %s`, or open a lone signer with that as Overrule",
+		c.Reason, c.Block.Height, c.Block.Hash)
+}
+
+func (c *Conflict) Unwrap() error { return c.Reason }
+
+// Overrule ends a Conflict, by one entry in the journal. It gives up an invalid block and its descendants, unless one
+// is settled; a lone signer must then be opened again. Or it has the next block outweigh another
+// signer's header, if that adds at most 2^32. It takes no other block, and does nothing for one that it has taken before.
+//
+// Who may call it, and its errors, are as for Settle. A group gives up a block even while
+// some members run release 28fb20fa, if its leader does not, but outweighs a header only once none does.
+func (s *Sequencer) Overrule(ctx context.Context, block chain.Hash) error {
+	return s.commands().Overrule(ctx, block)
+}
+
+func (c commands) Overrule(ctx context.Context, block chain.Hash) error {
+	c.next.lock()
+	defer c.next.unlock()
+	if c.next.closed {
+		return refusal("overruling", block, errNotBuilding)
+	}
+	return c.overrule(ctx, block)
+}
+
+func refusal(doing string, block fmt.Stringer, reason error) error {
+	return fmt.Errorf("%w: not %s block %s: %w", journal.ErrRejected, doing, block, reason)
+}
+
+// overrule needs the appender's lock. A leader that has stopped is not building, so only its entry's After shows that it is up to date.
+func (c commands) overrule(ctx context.Context, block chain.Hash) error {
+	now := c.journal.State()
+	if c.journal.GaveUp(block) || (now.Overruled.Hash == block && block != chain.Hash{}) {
+		return nil
+	}
+	for _, invalid := range []*chain.Header{now.Disowned, c.invalid.Load()} {
+		if invalid != nil && invalid.Hash() == block {
+			return c.giveUp(ctx, now, invalid)
+		}
+	}
+	rival, err := c.findRival(ctx, block)
+	if err != nil {
+		return refusal("overruling", block, err)
+	}
+	c.cfg.Log.Warn("outweighing another signer's header, at the operator's word", "block", rival.Ref())
+	decisions := c.next.Decisions
+	decisions.Overruled, decisions.OverruledWeight = rival.Ref(), rival.Weight
+	return c.decide(ctx, decisions)
+}
+
+// giveUp records that no node can take a block, whose parent is in the journal or on the node's chain.
+func (c commands) giveUp(ctx context.Context, now journal.State, invalid *chain.Header) (err error) {
+	parent := c.journal.Header(invalid.ParentRef())
+	if invalid == now.Disowned {
+		parent, err = now.Base, c.checkUnpublished(ctx, invalid)
+	}
+	if err == nil && parent == nil {
+		parent, err = c.nodeHeader(ctx, invalid.ParentRef())
+	}
+	if err != nil {
+		return refusal("overruling", invalid.Ref(), err)
+	}
+	c.cfg.Log.Warn("giving up an invalid block and its descendants, at the operator's word", "block", invalid.Ref())
+	if err := c.append(journal.Entry{MoveTo: parent, Invalid: invalid})(); err != nil {
+		return err
+	}
+	if c.member != nil {
+		c.member.reign.Store(nil)
+	} else {
+		c.next.closed = true // its head is on the branch that it has given up
+	}
+	return nil
+}
+
+// findRival looks among the best headers of the signers' nodes for one that can be outweighed.
+func (c commands) findRival(ctx context.Context, block chain.Hash) (api.Tip, error) {
+	status, err := c.cfg.Node.Status(ctx)
+	if err != nil {
+		return api.Tip{}, err
+	}
+	known := []api.Tip{status.Best}
+	if c.member != nil {
+		others, _ := c.member.log.Others()
+		for _, s := range others {
+			known = append(known, bestOf(s))
+		}
+	}
+	tip := c.next.tip
+	if tip == nil {
+		if tip, err = c.nodeHeader(ctx, status.Head); err != nil {
+			return api.Tip{}, err
+		}
+	}
+	i := slices.IndexFunc(known, func(best api.Tip) bool { return best.Hash == block && best.Weight > 0 })
+	if i < 0 || block == tip.Hash() || c.journal.Recall(known[i].Ref()) != nil {
+		return api.Tip{}, errors.New("it is neither the lowest block that the node finds invalid, nor another signer's best header")
+	}
+	rival, own := known[i], c.journal.HighWater(tip, highestFinal(status)).Weight
+	if rival.Ref() == highestFinal(status) {
+		return rival, errors.New("it is final")
+	} else if rival.Weight > own && rival.Weight-own >= maxOverruledStep {
+		return rival, fmt.Errorf("it is heavier by %d, and the most that a signer adds is 2^32; force a certificate for a block that rules it out", rival.Weight-own)
+	}
+	return rival, nil
+}
+
+func bestOf(s journal.Standing) api.Tip {
+	return api.Tip{Height: s.Best.Height, Hash: s.Best.Hash, Weight: s.BestWeight}
+}
+
+func (s *Sequencer) isOverruled(block chain.Ref) bool {
+	return block.Height > 0 && block == s.journal.State().Overruled
+}
+
+// noteRefused takes the outcome of handing over some blocks, and the first that the node has not taken.
+func (s *Sequencer) noteRefused(first func() *chain.Header, err error) error {
+	if !errors.Is(err, chain.ErrInvalid) {
+		s.invalid.Store(nil)
+		return err
+	}
+	s.invalid.Store(first())
+	return &Conflict{first().Ref(), err}
+}

@@ -1,0 +1,157 @@
+package sequencer_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer"
+)
+
+// tryToOverrule gives the command at a member that has just been elected.
+func (g *fakeGroup) tryToOverrule(m *fakeMember, block *chain.Header) error {
+	g.elect(m)
+	m.leads()
+	g.elect(m)
+	return m.Overrule(g.Context(), block.Hash())
+}
+
+func (g *fakeGroup) overrule(m *fakeMember, block *chain.Header) {
+	g.Helper()
+	g.check(g.tryToOverrule(m, block))
+	g.elect(m)
+}
+
+// wantStopAt fails unless a signer makes no block, and names another.
+func (g *fakeGroup) wantStopAt(m *fakeMember, block *chain.Header) {
+	g.Helper()
+	var err error
+	if g.elect(m); m.leads() {
+		_, err = m.engine.build(g.Context(), m.Sequencer).Seal(g.Context())
+	}
+	if m.cfg.Group != nil {
+		for range 3 {
+			g.elect(m)
+			m.leads()
+		}
+		g.elect(g.members[1])
+		m.leads() // a standby names it too
+		err = m.obstacle()
+	}
+	if conflict, ok := errors.AsType[*sequencer.Conflict](err); !ok || conflict.Block != block.Ref() {
+		g.Fatal("it has answered", err)
+	}
+	g.wantError(err, "tessel group overrule "+block.Hash().String())
+}
+
+// bannedWrites is a rule that refuses every block while it is set.
+type bannedWrites struct{ set bool }
+
+func (r *bannedWrites) Check(b *chain.Block) error {
+	if r.set && b.Diff.Len() > 0 && b.Header.TimeMs > 0 {
+		return errors.New("writes are banned")
+	}
+	return nil
+}
+
+func TestABlockThatTheRuleRefusesIsNotSignedAndTheChainGoesOn(t *testing.T) {
+	for _, stream := range []bool{false, true} {
+		withEitherSigner(t, func(g *fakeGroup, m *fakeMember) {
+			rule := new(bannedWrites)
+			m.cfg.Rule, m.cfg.Stream, m.cfg.Pace = rule, stream, pace
+			m.reopen()
+			g.elect(m)
+			tip := m.seal(1)
+			rule.set = true
+			if sealed, err := m.build().Seal(g.Context()); sealed != nil || !errors.Is(err, chain.ErrInvalid) {
+				g.Fatal("it has answered", sealed, err)
+			}
+			g.wantNodesAt(tip)
+			rule.set = false
+			if next := m.seal(1); next.ParentRef() != tip.Ref() {
+				g.Error("it has built on block", next.ParentRef())
+			}
+		})
+	}
+}
+
+func TestASignerStopsAtAHeavierHeaderAndOutweighsOnlyTheOneThatIsOverruled(t *testing.T) {
+	withEitherSigner(t, func(g *fakeGroup, m *fakeMember) {
+		fork := m.seal(1)
+		tip := m.seal(2)
+		for _, step := range []uint64{1000, 1<<32 - 1} { // the first overrule does not cover the second
+			rival := g.foreignChild(fork, tip.Weight-fork.Weight+step)
+			m.hear([]*chain.Block{rival})
+			g.wantStopAt(m, rival.Header)
+			for _, other := range []*chain.Header{fork, tip} {
+				if err := g.tryToOverrule(m, other); !errors.Is(err, api.ErrRejected) {
+					g.Fatal("for one of its own it has answered", err)
+				}
+			}
+			g.overrule(m, rival.Header)
+			g.overrule(m, rival.Header)
+			g.check(g.tryAgain(m))
+			builder := last(g.members) // whose node, in a group, has not heard of it
+			g.elect(builder)
+			next := builder.seal(1)
+			if next.ParentRef() != tip.Ref() || next.Weight != rival.Header.Weight+1 {
+				g.Fatalf("it has signed a child of block %s, of weight %d", next.ParentRef(), next.Weight)
+			}
+			g.wantNodesAt(next)
+			tip = next
+		}
+	})
+}
+
+func TestAHeaderThatIsHeavierByTwoToThe32TakesACertificate(t *testing.T) {
+	for _, step := range []uint64{1 << 32, 1<<64 - 10} {
+		withEitherSigner(t, func(g *fakeGroup, m *fakeMember) {
+			fork := m.seal(1)
+			tip := m.seal(1)
+			rival := g.foreignChild(fork, 1+step)
+			m.hear([]*chain.Block{rival})
+			g.wantStopAt(m, rival.Header)
+			g.wantError(g.tryToOverrule(m, rival.Header), "force a certificate")
+			m.node.set(func() { m.node.final = tip.Ref() })
+			if g.elect(m); m.seal(1).Weight != tip.Weight+1 {
+				g.Error("its weight is", m.Head().Weight)
+			}
+		})
+	}
+}
+
+func TestASignerStopsAtAnInvalidBlockAndGivesThatUpUnlessItIsSettled(t *testing.T) {
+	for _, settled := range []bool{false, true} {
+		withEitherSigner(t, func(g *fakeGroup, m *fakeMember) {
+			valid, invalid := m.seal(1), m.seal(1)
+			tip := m.seal(1)
+			if settled {
+				g.check(m.Settle(g.Context(), tip.Ref()))
+			}
+			for _, m := range g.members {
+				m.node.set(func() { m.node.invalid = invalid.Ref() })
+			}
+			time.Sleep(time.Second)
+			g.wantStopAt(m, invalid)
+			if settled {
+				g.wantError(g.tryToOverrule(m, invalid), "is settled")
+				return
+			}
+			if g.elect(m); m.Settle(g.Context(), tip.Ref()) == nil {
+				g.Fatal("it has settled a child of an invalid block")
+			}
+			g.overrule(m, invalid)
+			if m.cfg.Group == nil {
+				_, err := m.Extend(g.Context(), emptyDraft())
+				g.wantError(err, "must be opened again")
+				m.reopen()
+			}
+			g.overrule(m, invalid)
+			if next := m.seal(1); next.ParentRef() != valid.Ref() || next.Weight != valid.Weight+1 {
+				g.Errorf("it has signed a child of block %s, of weight %d", next.ParentRef(), next.Weight)
+			}
+		})
+	}
+}
