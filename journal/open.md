@@ -30,11 +30,8 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | | What is left, and how to avoid it | State | Promise |
 |---|---|---|---|
 | [B1014](bugs/B1014-restart-while-one-is-gone.md) | A group of three waits for its operator if one member is gone and another restarts. | open | P91 |
-| [B1052](bugs/B1052-hung-program-keeps-the-lead.md) | A committed invalid block, or a heavier header whose payload nobody has, stops the chain until an operator acts. | partly open | P91 |
 | [B1342](bugs/B1342-starved-leaders-lose-their-lease.md) | On processors that are badly starved, a group confirms next to nothing. | partly open | P91 |
-| [B1821](bugs/B1821-hung-engine-fills-the-disk.md) | A group's member whose engine hangs forgets no block, and stops once its disk is full. The group's status names it. | open | docs/signers.md |
-| [B1827](bugs/B1827-final-branch-below-the-journal.md) | If a forced certificate rules out the block from which a group took over, and its nodes no longer serve that block, the group waits. Empty the group directories, and release it. | partly open | P91 |
-| [B2100](bugs/B2100-engine-ahead-stops-a-restored-group.md) | If a forced certificate rules out the branch that a group's engines have followed, and they cannot `Restore` or its nodes restart at once, the group waits. Empty the engines. | partly open | P91 |
+| [B2100](bugs/B2100-engine-ahead-stops-a-restored-group.md) | If a forced certificate rules out the branch that a group's engines have followed, and they have no `BlockAt`, the group waits if they cannot `Restore` or its nodes have forgotten that branch. Give the engines `BlockAt`, or empty them. | partly open | P91 |
 
 **These leave a node behind.**
 
@@ -84,7 +81,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 - Some alarms of [the last checks of every promise](last-check.md) were put down to load or to the rig only by inference.
 - `group.TestAParcelIsRepairedWithoutTCPAtAGivenRate` failed once under the race detector, beside nine other jobs on two cores. It was not traced. By reading, a starved member repairs no parcel in time, and rightly gets its blocks by TCP.
-- After a forced certificate, a member whose node had been down kept its engine on the ruled-out branch for at least 30 s, in one run of two with a branch of 5,000 blocks. No cause was found ([B2100](bugs/B2100-engine-ahead-stops-a-restored-group.md)).
 - By reading, a wrapper of a watcher's node that submits twice, and passes on one refusal, has a published certificate destroyed. `WatcherNode` forbids that ([B1962](bugs/B1962-published-certificate-is-destroyed.md)).
 - A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. A reading of `Close` found no cause. It waits without a limit for the disk, and for Raft's goroutines, of which one could hang if a write failed during `Close` itself. A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
 - After two power cuts and damage amid a snapshot, a moved chain's node twice went live and gave no full scan equal to an archive's within 10 s, on saturated cores. That rig did not tell a refusal from a mismatch. Later runs did, and saw only refusals and then equal states.

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +80,7 @@ func (s *Sequencer) replay(ctx context.Context, r *route, final uint64) error {
 		}
 	}
 	s.carryOnFrom(at)
-	return s.state.Apply(ctx, func(yield func(statedb.Block, error) bool) {
+	err = s.state.Apply(ctx, func(yield func(statedb.Block, error) bool) {
 		for at.Height < r.end() {
 			block, err := r.child(ctx, at)
 			if err == nil && s.head != nil {
@@ -101,6 +102,7 @@ func (s *Sequencer) replay(ctx context.Context, r *route, final uint64) error {
 			}
 		}
 	})
+	return cmp.Or(err, r.checkReached(at))
 }
 
 func (s *Sequencer) carryOnFrom(block chain.Ref) {

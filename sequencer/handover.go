@@ -66,9 +66,9 @@ func (s *Sequencer) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r := &route{Sequencer: s, shared: status.Head.Height, unadopted: unadopted}
+	r := &route{Sequencer: s, goal: status.Head, shared: status.Head.Height, unadopted: unadopted}
 	if len(unadopted) > 0 {
-		r.shared = unadopted[0].Height - 1
+		r.goal, r.shared = unadopted[len(unadopted)-1].Ref(), unadopted[0].Height-1
 	}
 	if err := s.follow(ctx, r, status.Finalized.Height); err != nil {
 		return err

@@ -1,10 +1,6 @@
 # B1821. A member whose engine hung forgot no block, and filled its disk
 
-**Open.** A group's member whose engine hangs forgets no block, and stops once its disk is full. The group's status names it.
-
-Kind: stop. Promise: docs/signers.md.
-
-The status names such a member. Restart its engine before the disk is full.
+**Fixed.** A member that lacks room forgets final blocks without waiting for its engine or its state.
 
 ## How it showed
 
@@ -22,12 +18,17 @@ Each ended the context of a call that had stood still for 8 s, while finality ad
 2. Look every second, and forget first (`6ba5c576`). The disk was at most 71% full, but [a call that needed 12 s never ended](B1960-slow-engine-is-cut-for-ever.md). It was reverted.
 3. Also wait until three quarters of the free space have gone during the call. The slow call ended, but the hung member stopped with a full disk after 189 blocks (one run).
 
-A slow call looks like one that hangs, so any such limit cuts some call at every try. A member should follow and forget while its engine is being called. That was not tried.
+A slow call looks like one that hangs, so any such limit cuts some call at every try.
+
+## Fix
+
+No call is cut. The goroutine that watches the disk forgets the blocks up to one that another member's node has finalized, if there is no room and the member has been stuck for 8 s.
+An engine that comes back takes those blocks from the node, or is restored.
 
 ## Tests
 
-`TestAMemberWhoseEngineHangsStillForgetsFinalBlocks` is expected to fail.
+`TestAMemberWhoseEngineHangsStillForgetsFinalBlocks` was seen to fail without the fix, for each of three calls.
 
 ## Cost
 
-None, since no fix is in the code.
+If the node has pruned those blocks too, the state is fetched again.

@@ -1,8 +1,6 @@
 # B1827. A group stopped for good when finality chose a branch from before its journal
 
-**Partly open.** If a forced certificate rules out the block from which a group took over, and its nodes no longer serve that block, the group waits. Empty the group directories, and release it.
-
-Kind: stop. Promise: P91.
+**Fixed.** Whether finality has ruled out a tip is asked of the signer's own state, which knows its chain above finality.
 
 ## How it showed
 
@@ -16,12 +14,13 @@ The group moves to the node's head if its journal shows that the tip does not de
 
 A leader whose node has left that block follows its parents through the node's removed headers, and moves if they pass the final block by.
 
-A node serves those only if it has applied them since its start. Without them it answers just as a node that is behind, and to build on that would replace confirmed blocks.
+A node serves those only if it has applied them since its start, and without them it answers just as a node that is behind. So the signer first asks its state: if that has the tip, and another block at the final block's height, the tip is ruled out.
+Only a member that has lost its state too depends on its node's headers, and the lead passes to one that has not.
 
 ## Tests
 
 `TestAGroupMovesToAFinalBranchThatForksBelowItsJournal` was seen to fail without the fix. On real processes, a forced certificate after a release on empty disks stopped the chain without it, and not with it.
-`TestAGroupMovesToSuchABranchThoughItsNodesHaveForgottenTheOther` is expected to fail.
+`TestAGroupMovesToSuchABranchThoughItsNodesHaveForgottenTheOther` was seen to fail without the question to the state.
 
 ## Cost
 

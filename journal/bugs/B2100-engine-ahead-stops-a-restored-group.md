@@ -1,10 +1,10 @@
 # B2100. A certificate for a lighter branch stopped a group whose engines had followed the heavier
 
-**Partly open.** If a forced certificate rules out the branch that a group's engines have followed, and they cannot `Restore` or its nodes restart at once, the group waits. Empty the engines.
+**Partly open.** If a forced certificate rules out the branch that a group's engines have followed, and they have no `BlockAt`, the group waits if they cannot `Restore` or its nodes have forgotten that branch. Give the engines `BlockAt`, or empty them.
 
 Kind: stop. Promise: P91.
 
-The group still waits if its nodes restart after that certificate and before their signers have seen it, or if its engines cannot `Restore`. Empty the engines.
+An engine with `BlockAt` (`sequencer.TracedEngine`) is rewound, whatever the nodes remember.
 
 ## How it showed
 
@@ -29,13 +29,17 @@ It serves none at or below finality either. So unless the journal has those, the
 
 A member whose tip is ruled out now says that the leader will carry on from its node's head. One whose engine is ahead says when to empty that.
 
-The rest would take a saved record of each block that the engine was given, which was not built.
+Nodes are the wrong ones to ask, since the engine holds that chain. So one with `BlockAt` is asked for its block at the final height. If that differs, it is rewound to the last block that it shares with the signer's chain.
+The method is optional, so that programs of `28fb20fa` still build.
+
+A member once kept its engine for 30 s on a ruled-out branch of 5,000 blocks. One guess was that a node keeps only 4,096 removed headers in memory. It was wrong as far as it was tried:
+a running node gave every header above the forced block, of branches of 4,000 and of 5,000, three times in the 4 s after the certificate (one run each). That member's node had been down, and one that restarts gives none, which is the case above.
 
 ## Tests
 
 `TestAGroupGoesOnOnceFinalityRulesOutTheBranchThatItsEnginesFollowed` has the three ways and the advice, and each was seen to fail without the fix. The tester's three cases pass on real processes, in one run each.
 `TestAnEngineIsRewoundFromAnUnknownHigherBlockOnlyIfFinalityHasChosenTheSignersChain` holds the other side, and was seen to fail with either condition taken out.
-`TestAGroupGoesOnThoughItsNodesHaveForgottenTheBranchThatItsEnginesFollowed` is expected to fail, and `TestAGroupWhoseEnginesAreOnAForgottenBranchSaysToEmptyThemAndThenGoesOn` holds the way out.
+`TestAGroupGoesOnThoughItsNodesHaveForgottenTheBranchThatItsEnginesFollowed` was seen to fail without `BlockAt`. `TestAGroupWhoseEnginesCannotNameTheirBlocksGoesOnThoughItsNodesHaveForgottenThose` is expected to fail, and `TestAGroupWhoseEnginesAreOnAForgottenBranchSaysToEmptyThemAndThenGoesOn` holds the way out.
 
 ## Cost
 

@@ -407,7 +407,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B1049](B1049-stream-and-propose-deadlock.md) | With `Stream` and `Propose`, a leader stopped for 3 s whenever two blocks committed together | fixed |
 | [B1050](B1050-hung-segment-signature.md) | One hung call to a streaming leader's key stopped the chain | fixed |
 | [B1051](B1051-lead-without-a-sequencer.md) | A member whose sequencer had not opened took the lead and kept it | fixed |
-| [B1052](B1052-hung-program-keeps-the-lead.md) | A leader that hung in its own program kept the lead | partly open |
+| [B1052](B1052-hung-program-keeps-the-lead.md) | A leader that hung in its own program kept the lead | fixed |
 | [B1053](B1053-cut-off-leader-keeps-the-lead.md) | A leader kept the lead though its node had no peer | fixed |
 | [B1054](B1054-no-proof-beyond-a-cut.md) | A node with no path to the leader's node never went live | fixed |
 | [B1055](B1055-gap-at-a-signers-node.md) | A signer was stuck for good if the blocks that it lacked were a gap at its node | fixed |
@@ -643,13 +643,13 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B1802](B1802-marked-subtest-hides-a-bound.md) | CI accepted any amount of memory in the smallest node's siege | fixed |
 | [B1803](B1803-siege-refuses-the-scrape.md) | A test asked a besieged port for the node's memory | fixed |
 | [B1820](B1820-paused-node-hears-its-backlog.md) | A signer's node that was paused and cut off approved a certificate for a dead branch | fixed |
-| [B1821](B1821-hung-engine-fills-the-disk.md) | A member whose engine hung forgot no block, and filled its disk | open |
+| [B1821](B1821-hung-engine-fills-the-disk.md) | A member whose engine hung forgot no block, and filled its disk | fixed |
 | [B1822](B1822-unwind-below-finality.md) | `Unwind` went below a block that the signer's node had finalized | fixed |
 | [B1823](B1823-peers-recounted-inside-a-cut.md) | A signer's node that was cut off with one of six peers approved a certificate for a dead branch | fixed |
 | [B1824](B1824-refused-connection-binds-the-watcher.md) | A certificate whose connection was refused bound the watcher | fixed |
 | [B1825](B1825-new-leader-proves-old-finality.md) | A new leader whose node was cut off let a node go live with old finality | fixed |
 | [B1826](B1826-mixed-group-at-a-rotation.md) | A half-upgraded group confirmed blocks of a key that only a minority listed | partly open |
-| [B1827](B1827-final-branch-below-the-journal.md) | A group stopped for good when finality chose a branch from before its journal | partly open |
+| [B1827](B1827-final-branch-below-the-journal.md) | A group stopped for good when finality chose a branch from before its journal | fixed |
 | [B1850](B1850-state-emptied-for-unread-blocks.md) | A state was emptied for a replay of blocks that were damaged or gone | fixed |
 | [B1851](B1851-state-emptied-for-missing-headers.md) | A node without a checkpoint emptied its state because some headers were missing | fixed |
 | [B1852](B1852-stranded-state-emptied.md) | A damaged state was emptied for want of blocks, where a sound one was kept | fixed |
@@ -700,6 +700,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B2122](B2122-overruled-version-is-not-barred.md) | A version of a payment that a later branch had overruled came back from geth's pool | fixed |
 | [B2123](B2123-barred-version-is-counted.md) | A cancelled payment in geth's pool was counted, behind a cancellation that nobody accepted | fixed |
 | [B2140](B2140-first-old-blocks-pass-for-new.md) | For 10 s, a signer's node that had restarted inside a cut still approved a dead branch | fixed |
+| [B3000](B3000-engine-is-restored-with-a-rivals-state.md) | An engine was restored to one block with a rival's state | fixed |
 | [B3060](B3060-absent-flag-deletes-an-archive.md) | One start without `--history all` deleted an archive's blocks | fixed |
 | [B3061](B3061-genesis-read-as-another-chain.md) | A hand-edited genesis file could start another chain | fixed |
 | [B3062](B3062-resigned-final-header.md) | A final header that a stolen key signed again cost a node its directory | fixed |
