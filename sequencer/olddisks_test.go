@@ -52,11 +52,10 @@ func TestAGroupOnOldDisksSignsNoRivalOfABlockThatAPeerOfAnyOfItsNodesHas(t *test
 	}
 }
 
-// Every machine that ever had the block comes back without it.
-func TestAGroupOnOldDisksSignsNoRivalOfABlockThatNobodyHas(t *testing.T) {
-	testmark.KnownBug(t, "B1044")
+// This is a limit; see docs/limits.md. Every machine that ever had the block comes back without it.
+func TestAGroupOnOldDisksReplacesOnlyTheBlockThatNobodyHas(t *testing.T) {
 	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
-		a.seal(1)
+		kept := a.seal(1)
 		lost := a.seal(1)
 		g.wantNodesAt(lost)
 		for _, m := range g.members {
@@ -70,8 +69,8 @@ func TestAGroupOnOldDisksSignsNoRivalOfABlockThatNobodyHas(t *testing.T) {
 		g.members[2].leads()
 		synctest.Wait()
 		g.elect(a)
-		if a.leads() && a.seal(1).Height == lost.Height {
-			g.Errorf("confirmed block %s has a rival", lost.Ref())
+		if next := a.seal(1); next.ParentRef() != kept.Ref() {
+			g.Errorf("it has built on block %s, and block %s is the last that anybody has", next.ParentRef(), kept.Ref())
 		}
 	})
 }

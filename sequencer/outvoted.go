@@ -34,9 +34,6 @@ func (m *member) checkAgreed(height uint64) error {
 	against := m.opponents(others, height)
 	agreeing := 1 + len(others) - len(against)
 	switch {
-	case agreeing >= majority && agreeing-m.unvouched(others, height) < majority && lead.Mine:
-		return fmt.Errorf("block %d is the first of a new key, and members of an earlier release do not say whether their genesis files list that; "+
-			"upgrade them, or give one of them the new file and key", height)
 	case agreeing >= majority, len(against) == 0 && !lead.Mine && m.reign.Load() == nil:
 		m.relyOn(slices.DeleteFunc(slices.Clone(others), func(s journal.Standing) bool { return m.opposes(s, height) }))
 		return nil
@@ -69,17 +66,6 @@ func (m *member) checkAgreed(height uint64) error {
 		return errContested
 	}
 	return fmt.Errorf("the members' genesis files list different keys for block %d, and no majority has this member's; give every member and its node the same file", height)
-}
-
-// unvouched counts the members that name no keys, if another key begins at a height. Elsewhere they count as agreeing, or no group could be upgraded.
-func (m *member) unvouched(others []journal.Standing, height uint64) (count int) {
-	genesis := m.cfg.Genesis
-	for _, s := range others {
-		if len(s.Sequencers) == 0 && height > genesis.First().Height+1 && !genesis.SequencerKey(height).Equal(genesis.SequencerKey(height-1)) {
-			count++
-		}
-	}
-	return count
 }
 
 // opponents are those of some members whose files would have them give up this member's block at a height.
@@ -144,9 +130,6 @@ func (m *member) finalHeader() *chain.Header {
 
 // firstDifference is the first height, from the lowest given, for which the last keys of another genesis file are not those of one's own.
 func firstDifference(own *chain.Genesis, keys []chain.Sequencer, lowest uint64) (height uint64, differs bool) {
-	if len(keys) == 0 {
-		return 0, false
-	}
 	other := &chain.Genesis{Sequencers: keys}
 	for _, s := range slices.Concat(own.Sequencers, keys) {
 		if at := max(s.FromHeight, lowest); at >= keys[0].FromHeight && (!differs || at < height) && !own.SequencerKey(at).Equal(other.SequencerKey(at)) {

@@ -98,7 +98,7 @@ func (n *fakeNode) adopt(b *chain.Block) error {
 }
 
 func (n *fakeNode) Status(context.Context) (api.Status, error) {
-	return api.Status{Head: n.blocks[len(n.blocks)-1].Header.Ref(), Finalized: n.blocks[n.final].Header.Ref()}, nil
+	return api.Status{Head: n.blocks[len(n.blocks)-1].Header.Ref(), Finalized: n.blocks[n.final].Header.Ref(), Neighbours: new(api.Neighbours)}, nil
 }
 
 func (n *fakeNode) Block(_ context.Context, at api.BlockID) (*chain.Block, error) {

@@ -1,10 +1,6 @@
 # B1013. A group replaces confirmed blocks if a majority returns on old disks and no peer has them
 
-**Partly open.** A group cannot detect that a majority has returned on old disks at once, and loses the confirmed blocks that no machine still has.
-
-Kind: data. Promise: 2: P90.
-
-Blocks that no member's disk and no peer of their nodes still has are replaced, and no rule within the group can detect that.
+**A limit.** [A majority on old disks](../../docs/limits.md#a-majority-of-signers-on-old-disks) loses the confirmed blocks that no machine still has.
 
 ## How it showed
 
@@ -28,7 +24,7 @@ Only a witness outside those disks can tell the two apart. The peers of the memb
 
 ## Tests
 
-`TestNoConfirmedBlockIsLostWhenAMajorityReturnsOnOldDisks` is marked as a known bug, and fails.
+`TestAMajorityOnOldDisksLosesOnlyTheBlocksThatNoMemberHas` holds the limit.
 
 ## Cost
 

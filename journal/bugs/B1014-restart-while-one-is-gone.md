@@ -1,10 +1,6 @@
 # B1014. A group of three stops until it is released if one member is gone and another restarts
 
-**Open.** A group of three waits for its operator if one member is gone and another restarts.
-
-Kind: stop. Promise: P91.
-
-No fix is possible without trusting a disk, which would lose confirmed blocks.
+**A limit.** [A group of three waits for its operator](../../docs/limits.md#a-member-that-restarts-while-another-is-gone) if one member is gone and another restarts. One of five goes on.
 
 ## How it showed
 
@@ -25,11 +21,12 @@ None. Safety comes first, and `tessel group release` is the operator's word on w
 | Trust a restart that was quick, or within one boot | A snapshot of a disk can be put back in a second |
 | Have C remember how far B had come | B went further while C heard nothing |
 | A counter in a second directory | That trusts a disk too |
+| Keep a member's promises in shared memory, which no backup has | Tried. It went on after 9 kills of 9, but a member that had run on another machine meanwhile elected a leader without confirmed blocks, in two runs of two |
 | Go on if C has led without a restart | A and B can elect a leader without C's knowledge |
 
 ## Tests
 
-`TestTwoOfThreeGoOnByThemselvesAfterOneRestartsOnItsSoundDisk` is marked as a known bug, and fails. `TestAMemberThatForgotABlockDoesNotElectOneThatLacksIt` is the second history.
+`TestWithOneGoneAndOneRestartedThreeMembersWaitForARelease` and `TestWithOneGoneAndOneRestartedFiveMembersGoOn` hold the limit. `TestAMemberThatForgotABlockDoesNotElectOneThatLacksIt` is the second history.
 
 ## Cost
 

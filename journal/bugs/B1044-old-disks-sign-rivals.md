@@ -1,10 +1,6 @@
 # B1044. A group whose majority returned on old disks signed rivals of confirmed blocks
 
-**Partly open.** It then also signs a rival of a confirmed block that no node has, or whose holders are all silent while another peer answers. It does not wait for them while a signer or a member's node is of `3a3940b7`.
-
-Kind: data. Promise: 2: P90.
-
-A confirmed block gets a rival if no node has it, or if all that have it are silent while another peer, which lacks it, answers. A signer of `3a3940b7` does not wait at all, and a member's node of that release passes for an outside peer.
+**A limit.** A restored group signs no rival of a block that a peer of its nodes has. [One that no reachable peer has is lost](../../docs/limits.md#a-majority-of-signers-on-old-disks).
 
 ## How it showed
 
@@ -23,8 +19,8 @@ It gives the other members' nodes 15 s from its own start to hear theirs, and si
 
 The members' nodes are no witnesses for each other. Each node saves the identities of its last eight peers, and tells its signer those and the ones that it hears.
 If they have had a peer outside the group and hear none, the leader waits without a limit, and the status says so. A release or `AllowIsolated` ends that wait. [There is none](B1622-wait-for-a-witness-misjudged.md) if all their nodes have kept running.
-A member's node of `3a3940b7` does not name itself, so it passes for an outside peer.
-Then, or if they remember no outside peer, the leader takes all 15 s unless some node has more peers than the group has other members.
+A signer or a member's node of `3a3940b7` is refused, since the first does not wait, and the second would pass for an outside peer.
+If they remember no outside peer, the leader takes all 15 s unless some node has more peers than the group has other members.
 
 What is left cannot be fixed.
 
@@ -32,8 +28,6 @@ What is left cannot be fixed.
 - Let one outside peer answer without the block, while another is silent. In one history the silent one has a lost block. In another the disks are current, and it has left for good. The group's inputs are the same for as long as the silence lasts.
   To wait in both would let any stranger that was once a peer stop the chain at the next restart, against P91 and promise 5.
 - Even that would not be enough. A node that first became a peer after the backup is on no disk of the group, so nothing says to wait for it.
-- If every member's node is of `3a3940b7`, none tells of a former peer. The members are then told the same as in a group that has never had one, which must go on.
-- A signer of `3a3940b7` signs as soon as it leads. On real processes one such of three replaced 20 confirmed blocks. The others could only deny it their votes, but its log may be the only one that can win, and their nodes may not be up yet.
 
 Pins name the peers that will not leave, so nodes with pins wait for a majority of those, however long that takes.
 
@@ -46,8 +40,8 @@ A new node that hears two strangers, beside two old ones with two peers each, ma
 
 `TestAGroupOnOldDisksSignsNoRivalOfABlockThatAPeerOfAnyOfItsNodesHas` was seen to fail without the fix. `TestAGroupIsNotCurrentFromAMajoritysRestartUntilItsNextEntry` holds the evidence, and `TestAGroupWhoseNodesMayHearOnlyEachOtherWaitsLongerForAWitness` the longer wait.
 `TestAGroupThatHearsOnlyItselfWaitsForAFormerPeerHoweverLongThatIsSilent` was seen to fail without the unlimited wait. `TestAGroupWaitsForNoPeerOutsideItUnlessItHasHadOne` holds the other side, and `TestANodeTellsOnlyItsSignerOfAPeerThatItHadBeforeARestart` the node's part.
-`TestAMembersNodeOfAnEarlierReleaseIsNoWitness` is expected to fail, and `TestAGroupWithNodesOfAnEarlierReleaseWaitsForNoPeerUnlessItHasHadOne` holds the other side. The outside check's `group-restore` has the wait on real processes.
-`TestAGroupOnOldDisksSignsNoRivalOfABlockThatNobodyHas`, `TestAGroupWhoseNodesAreAllOfAnEarlierReleaseWaitsForAFormerPeer` and the job `group-restore-mixed` are expected to fail.
+`TestAMembersNodeOfAnEarlierReleaseIsRefusedAndIsNoWitness` was seen to fail without the refusal. The outside check's `group-restore` has the wait on real processes.
+`TestAGroupOnOldDisksReplacesOnlyTheBlockThatNobodyHas` holds the limit.
 
 ## Cost
 

@@ -1,8 +1,6 @@
 # B1826. A half-upgraded group confirmed blocks of a key that only a minority listed
 
-**Partly open.** While a majority runs `3a3940b7`, a leader that lacks their rotation confirms blocks that no node takes. Finish the upgrade before a rotation.
-
-Kind: data. Promise: 2: P90, P91.
+**Fixed.** Members older than `28fb20fa` are refused by name.
 
 ## How it showed
 
@@ -14,14 +12,13 @@ A member of `3a3940b7` names no keys, and [counted as agreeing](B1350-unheard-me
 
 ## Fix
 
-For the first block of a new key, such a member does not count. The leader then passes the lead on, and the status says why.
-
-The converse has no fix. Members of that release send the same whether or not they list a rotation that the leader lacks. To wait in both cases would keep an upgraded member from leading any half-upgraded group, and a leader of that release checks nothing anyway.
+At `28fb20fa` such a member did not count for the first block of a new key. The converse had no fix: it sends the same whether or not it lists a rotation that the leader lacks.
+So it is no longer spoken to. Its reports, its calls and its messages to Raft are refused, it counts in no roll call, and the code that served it is gone. Its directory still opens.
 
 ## Tests
 
-`TestMembersOfAnEarlierReleaseDoNotCountAsListingANewKey` was seen to fail without the fix. In the tester's case the majority's key went on. `TestALeaderLearnsOfARotationThatOnlyMembersOfAnEarlierReleaseList` is expected to fail.
+`TestAMemberOfAReleaseBefore28fb20faIsRefusedByName` was seen to fail without the fix.
 
 ## Cost
 
-A half-upgraded group waits at a rotation until a majority is upgraded, or a member of the old release has the new key.
+A group of `3a3940b7` upgrades through `28fb20fa`, or all at once.

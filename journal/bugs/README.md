@@ -391,15 +391,15 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B1010](B1010-moved-members-never-meet.md) | After two members moved, no command got the group going | fixed |
 | [B1011](B1011-release-refuses-empty-disks.md) | A release refused a majority on empty disks, which the runbook told the operator to use | fixed |
 | [B1012](B1012-crash-in-init.md) | After a crash in `tessel group init`, no member took `init` | fixed |
-| [B1013](B1013-majority-on-old-disks.md) | A group replaces confirmed blocks if a majority returns on old disks and no peer has them | partly open |
-| [B1014](B1014-restart-while-one-is-gone.md) | A group of three stops until it is released if one member is gone and another restarts | open |
+| [B1013](B1013-majority-on-old-disks.md) | A group replaces confirmed blocks if a majority returns on old disks and no peer has them | a limit |
+| [B1014](B1014-restart-while-one-is-gone.md) | A group of three stops until it is released if one member is gone and another restarts | a limit |
 | [B1015](B1015-blocked-log-keeps-the-lead.md) | A leader whose log output hung kept the lead, and the chain stopped | fixed |
 | [B1016](B1016-failed-handover-stops-the-leader.md) | With a long `Config.Timeout`, one failed handover stopped a sound leader | fixed |
 | [B1040](B1040-engine-loses-provisional-blocks.md) | A group confirmed a block that its engine had executed on the wrong state | fixed |
 | [B1041](B1041-failed-unwind-has-committed.md) | `Unwind` reported a failure after it had committed, or was undone in silence | fixed |
 | [B1042](B1042-read-error-empties-a-signers-state.md) | Three seconds of read errors made a signer empty its state | fixed |
 | [B1043](B1043-queued-put-is-lost.md) | A `dev_put` was lost at a stop, though it had named its block | fixed |
-| [B1044](B1044-old-disks-sign-rivals.md) | A group whose majority returned on old disks signed rivals of confirmed blocks | partly open |
+| [B1044](B1044-old-disks-sign-rivals.md) | A group whose majority returned on old disks signed rivals of confirmed blocks | a limit |
 | [B1045](B1045-rotation-stops-a-group.md) | A key rotation stopped a group for good | fixed |
 | [B1046](B1046-one-bad-signature.md) | One wrong signature from the key stopped a group, and no member could start again | fixed |
 | [B1047](B1047-foreign-head-ruins-the-group.md) | One member with another chain's node ruined every member's journal | fixed |
@@ -648,7 +648,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B1823](B1823-peers-recounted-inside-a-cut.md) | A signer's node that was cut off with one of six peers approved a certificate for a dead branch | fixed |
 | [B1824](B1824-refused-connection-binds-the-watcher.md) | A certificate whose connection was refused bound the watcher | fixed |
 | [B1825](B1825-new-leader-proves-old-finality.md) | A new leader whose node was cut off let a node go live with old finality | fixed |
-| [B1826](B1826-mixed-group-at-a-rotation.md) | A half-upgraded group confirmed blocks of a key that only a minority listed | partly open |
+| [B1826](B1826-mixed-group-at-a-rotation.md) | A half-upgraded group confirmed blocks of a key that only a minority listed | fixed |
 | [B1827](B1827-final-branch-below-the-journal.md) | A group stopped for good when finality chose a branch from before its journal | fixed |
 | [B1850](B1850-state-emptied-for-unread-blocks.md) | A state was emptied for a replay of blocks that were damaged or gone | fixed |
 | [B1851](B1851-state-emptied-for-missing-headers.md) | A node without a checkpoint emptied its state because some headers were missing | fixed |

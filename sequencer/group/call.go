@@ -92,6 +92,9 @@ func (g *Group) call(ctx context.Context, to Member, r request) (response, error
 	}
 	r.From, r.Format = &g.self, int(g.links.format.Load())
 	got, err := exchange(ctx, conn, r)
+	if err == nil && (r.Op == opReport || r.Op == opConfirm) && len(got.Report.Standing.Sequencers) == 0 {
+		return response{}, errTooOld
+	}
 	got.from = conn.RemoteAddr().(*net.TCPAddr).AddrPort()
 	return got, err
 }

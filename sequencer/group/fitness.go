@@ -130,7 +130,7 @@ func (g *Group) standing() (own journal.Standing, unfit string) {
 	return own, unfit
 }
 
-// learn takes another member's answer. One of an earlier release says only whether it is fit.
+// learn takes another member's answer.
 func (f *fitness) learn(m Member, got answer, askedAt time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -182,7 +182,7 @@ func (g *Group) passUnattendedLead() {
 		}
 		own, _ := g.standing()
 		others, _ := g.Others()
-		if !own.Open && slices.ContainsFunc(others, func(s journal.Standing) bool { return s.Open || s.Fit }) {
+		if !own.Open && slices.ContainsFunc(others, func(s journal.Standing) bool { return s.Open }) {
 			_ = g.PassLead(g.ctx) // it is tried again
 		}
 	}

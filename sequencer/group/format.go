@@ -1,6 +1,7 @@
 package group
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -20,6 +21,25 @@ import (
 
 // oldestRelease is the one that has format 1, and whose members this version works with.
 const oldestRelease = "28fb20fa"
+
+// errTooOld is for a member that would count as agreeing with any genesis file, and would sign on old disks without hearing a peer.
+var errTooOld = errors.New("it runs a release older than " + oldestRelease + ", such as 3a3940b7, and is refused; upgrade it to " + oldestRelease +
+	" first, or stop all members and upgrade them together")
+
+// handleMember refuses a call of such a member, which does not say who it is.
+func (g *Group) handleMember(ctx context.Context, r request) (response, error) {
+	if r.From == nil && r.Op != opProbe { // which names none in any release
+		return response{}, fmt.Errorf("the caller: %w", errTooOld)
+	}
+	return g.handle(ctx, r)
+}
+
+// isTooOld goes by a member's last report.
+func (g *Group) isTooOld(id string) bool {
+	members := g.roster()
+	i := members.index(id)
+	return i >= 0 && (*g.heard.Load())[members[i].Member.String()].err == errTooOld
+}
 
 func errOutdated(format int) error {
 	return fmt.Errorf("it runs a release that does not know format %d of the group's log, such as %s, and is refused; upgrade it", format, oldestRelease)

@@ -2,10 +2,13 @@ package group
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/hashicorp/raft"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -159,4 +162,37 @@ func TestALeaderThatIsCutOffSettlesNothing(t *testing.T) {
 	if err := leader.group().Settle(t.Context(), c.confirmed[0].Ref()); !errors.Is(err, journal.ErrUnknown) && !errors.Is(err, journal.ErrRejected) {
 		t.Fatal("it has answered", err)
 	}
+}
+
+// A member of 3a3940b7 names no keys in its report, and no caller in its calls.
+func TestAMemberOfAReleaseBefore28fb20faIsRefusedByName(t *testing.T) {
+	c := oldCluster(t)
+	m, old := c.machines[0], c.machines[2]
+	c.upgrade(m)
+	c.kill(old)
+	ctx, cancel := context.WithCancel(t.Context())
+	old.cfg.Listen = old.Address
+	l, err := listen(ctx, old.cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	defer l.listener.Close()
+	defer cancel()
+	serving.Go(func() { l.accept(func(string, []*x509.Certificate) bool { return true }) })
+	serving.Go(func() {
+		serve(l.calls, answerer(ctx, func(context.Context, request) (response, error) { return response{Report: report{Bounded: true}}, nil }))
+	})
+	c.says(m, "such as 3a3940b7, and is refused")
+
+	conn, err := l.calls.dial(ctx, m.Member)
+	if err == nil {
+		_, err = exchange(ctx, conn, request{Op: opReport})
+	}
+	c.refused(err, "such as 3a3940b7")
+	c.eventually("its messages are refused", func() bool {
+		ping := &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ID: []byte(old.ID())}}
+		return m.group().transport.admit(raft.RPC{Command: ping, RespChan: make(chan raft.RPCResponse, 1)}) == errTooOld
+	})
 }

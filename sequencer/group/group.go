@@ -242,7 +242,7 @@ func (g *Group) start() (err error) {
 		g.running.Go(func() { serve(socket, answerer(g.ctx, g.handle)) })
 	}
 	g.running.Go(func() { g.links.accept(g.admits) })
-	g.running.Go(func() { serve(g.links.calls, answerer(g.ctx, g.handle)) })
+	g.running.Go(func() { serve(g.links.calls, answerer(g.ctx, g.handleMember)) })
 	g.running.Go(g.transport.receive)
 	g.running.Go(g.watch)
 	g.running.Go(g.watchSilence)

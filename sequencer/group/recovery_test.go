@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"testing"
@@ -296,29 +297,61 @@ func TestAFollowerGoesOnFromASnapshotWhereverItsOldTailEnds(t *testing.T) {
 	}
 }
 
-// To the two that run, this is the same as TestAMemberThatForgotABlockDoesNotElectOneThatLacksIt.
-func TestTwoOfThreeGoOnByThemselvesAfterOneRestartsOnItsSoundDisk(t *testing.T) {
-	testmark.KnownBug(t, "B1014")
+// This is a limit; see docs/limits.md. To the two that run, it is the same as TestAMemberThatForgotABlockDoesNotElectOneThatLacksIt.
+func TestWithOneGoneAndOneRestartedThreeMembersWaitForARelease(t *testing.T) {
+	testmark.Slow(t)
 	c := runningCluster(t, 3)
 	c.kill(c.machines[:2]...)
 	c.start(c.machines[1])
-	for began := time.Now(); !c.machines[1].leads() && !c.machines[2].leads(); time.Sleep(c.timeout) {
-		if time.Since(began) > 10*time.Second {
-			t.Fatal("a majority runs, and nobody leads")
-		}
+	c.says(c.machines[1], "tessel group release")
+	c.staysLeaderless(c.machines[1:]...)
+	c.eventually("they are released", func() bool { return c.machines[1].group().Release(t.Context()) == nil })
+	c.commit(1)
+	c.settle()
+}
+
+func TestWithOneGoneAndOneRestartedFiveMembersGoOn(t *testing.T) {
+	testmark.Slow(t)
+	for _, leaderIsGone := range []bool{false, true} {
+		t.Run(fmt.Sprint(leaderIsGone), func(t *testing.T) {
+			c := runningCluster(t, 5)
+			restarted, others := c.roles()
+			gone := others[0]
+			if leaderIsGone {
+				gone, restarted = restarted, gone
+			}
+			c.kill(gone, restarted)
+			c.start(restarted)
+			c.commit(1)
+			c.settle()
+		})
 	}
 }
 
-// To all three, this is the same as TestAWholeGroupComesBackFromAPowerCut.
-func TestNoConfirmedBlockIsLostWhenAMajorityReturnsOnOldDisks(t *testing.T) {
-	testmark.KnownBug(t, "B1013")
-	c := runningCluster(t, 3)
-	c.kill(c.machines[2])
-	old := []vfs.FS{c.machines[0].backup(), c.machines[1].backup()}
-	c.commit(3)
-	c.kill(c.machines...)
-	c.machines[0].cfg.FS, c.machines[1].cfg.FS = old[0], old[1]
-	c.start(c.machines...)
-	c.commit(1)
-	c.settle()
+// This is a limit; see docs/limits.md. To all three, it is the same as TestAWholeGroupComesBackFromAPowerCut.
+func TestAMajorityOnOldDisksLosesOnlyTheBlocksThatNoMemberHas(t *testing.T) {
+	testmark.Slow(t)
+	for _, thirdHasThem := range []bool{false, true} {
+		t.Run(fmt.Sprint(thirdHasThem), func(t *testing.T) {
+			c := runningCluster(t, 3)
+			if !thirdHasThem {
+				c.kill(c.machines[2])
+			}
+			old, kept := []vfs.FS{c.machines[0].backup(), c.machines[1].backup()}, len(c.confirmed)
+			c.commit(3)
+			c.settle()
+			c.kill(c.machines...)
+			c.machines[0].cfg.FS, c.machines[1].cfg.FS = old[0], old[1]
+			later := c.confirmed[kept]
+			if !thirdHasThem {
+				c.confirmed = c.confirmed[:kept]
+			}
+			c.start(c.machines...)
+			c.commit(1)
+			c.settle()
+			if _, held := c.machines[0].group().Journal().Find(later.Ref()); held != thirdHasThem {
+				t.Errorf("block %s is held: %t", later.Ref(), held)
+			}
+		})
+	}
 }

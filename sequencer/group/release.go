@@ -153,11 +153,8 @@ func (g *Group) chooseHolder(ctx context.Context, present roster, reports []repo
 			longest = i
 		}
 	}
-	// A member of an earlier release names no tip, and does not know the question.
-	if end := reports[longest].end(); end.Tip != [32]byte{} {
-		if got, _ := g.call(ctx, present[holder].Member, request{Op: opReach, End: end}); got.FallsShort {
-			return longest, true
-		}
+	if got, _ := g.call(ctx, present[holder].Member, request{Op: opReach, End: reports[longest].end()}); got.FallsShort {
+		return longest, true
 	}
 	return holder, false
 }

@@ -61,8 +61,7 @@ func (g *Group) callRoll(members roster, files [][]chain.Sequencer) error {
 	for needed, ticks := members.majority(), time.Tick(commitNotice); needed > 0; {
 		select {
 		case keys := <-answers:
-			// An earlier release answers zero, and counts as agreeing.
-			if keys == 0 || slices.ContainsFunc(files, func(file []chain.Sequencer) bool { return digestOf(file) == keys }) {
+			if slices.ContainsFunc(files, func(file []chain.Sequencer) bool { return digestOf(file) == keys }) {
 				needed--
 			} else {
 				failure = errOtherFiles

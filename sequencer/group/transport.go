@@ -94,8 +94,10 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 	if !known {
 		return errNotVoting
 	}
-	if !g.isMember(string(rpc.Command.(raft.WithRPCHeader).GetRPCHeader().ID)) {
+	if id := string(rpc.Command.(raft.WithRPCHeader).GetRPCHeader().ID); !g.isMember(id) {
 		return errors.New("the sender is no longer a member")
+	} else if g.isTooOld(id) {
+		return errTooOld
 	}
 	standing := bound // the log of a candidate
 	switch m := rpc.Command.(type) {
