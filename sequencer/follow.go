@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
@@ -30,6 +31,12 @@ func (s *Sequencer) follow(ctx context.Context, r *route, final uint64) error {
 		if err = s.resetState(proof); err == nil {
 			err = s.replayOrFetch(ctx, r, final)
 		}
+	}
+	if err == nil {
+		return s.dropKeptState()
+	}
+	if kept, _ := s.hasKeptState(); kept && errors.Is(err, syscall.ENOSPC) {
+		return fmt.Errorf("%w; the old state is kept in %s until the new one is checked, so free some disk, or delete that to give it up", err, s.inDir(keptDir))
 	}
 	return err
 }

@@ -43,6 +43,9 @@ func (s *Sequencer) stateOptions() (statedb.Options, *outage.FS) {
 // loadState is the first opening of the state.
 func (s *Sequencer) loadState(ctx context.Context) error {
 	if s.cfg.Dir != "" {
+		if err := s.takeBackKeptState(); err != nil {
+			return err
+		}
 		o, fence := s.stateOptions()
 		damage, err := migrate.Run(ctx, o)
 		hasHoles := damage != nil && len(statedb.Reached(o.FS, o.Dir)) == 0
@@ -186,13 +189,15 @@ func (s *Sequencer) salvageState(ctx context.Context, damage error) (bool, error
 	return true, nil
 }
 
-// resetState is the one place that empties the state. It takes the proof that the state is of no use.
+// resetState goes over to an empty state, and keeps the old one; see keptstate.go. It takes the proof that the state cannot go on.
 func (s *Sequencer) resetState(proof error) (err error) {
 	s.cfg.Log.Warn("building the state again, since it is damaged or of a branch that has lost", "reason", proof)
 	s.closeState()
 	s.unreadableAt = time.Time{}
 	if s.cfg.Dir != "" {
-		err = statedb.Reset(s.cfg.FS, s.cfg.Dir)
+		if err = s.keepState(); err == nil {
+			err = statedb.Reset(s.cfg.FS, s.cfg.Dir)
+		}
 	}
 	if err == nil {
 		err = s.openState()

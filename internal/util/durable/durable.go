@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -101,4 +102,21 @@ func LinkOrCopy(fs vfs.FS, from, to string) error {
 		return err
 	}
 	return vfs.Copy(fs, from, to)
+}
+
+// LinkFiles is LinkOrCopy for the wanted files of a directory, and makes their names in the other durable.
+func LinkFiles(fs vfs.FS, from, to string, wanted func(name string) bool) error {
+	names, err := fs.List(from)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if !wanted(name) {
+			continue
+		}
+		if err := LinkOrCopy(fs, fs.PathJoin(from, name), fs.PathJoin(to, name)); err != nil {
+			return err
+		}
+	}
+	return SyncDir(fs, to)
 }
