@@ -130,7 +130,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [runbooks-under-faults.md](runbooks-under-faults.md) | The group's procedures, followed with faults at their steps |
 | [settled-finality.md](settled-finality.md) | A watcher has the signers settle a block before it signs, and no node counts its peers |
 | [fitness-to-lead.md](fitness-to-lead.md) | A member keeps the lead only while it shows that it can build |
-| [emptying-a-state.md](emptying-a-state.md) | One place empties a state, and only on a named proof |
+| [emptying-a-state.md](emptying-a-state.md) | Replaced: one place emptied a state, and only on a named proof |
+| [replacing-a-state.md](replacing-a-state.md) | No state is deleted before its replacement's root is checked |
 | [fetching-beside-a-kept-state.md](fetching-beside-a-kept-state.md) | A state that has lost its history stays until another has been checked |
 | [five-stalls-and-a-crowded-site.md](five-stalls-and-a-crowded-site.md) | The causes of five stalls, and fixes that broke another case |
 | [last-check.md](last-check.md) | A record of clients' calls under faults, judged against every promise after the last fix |

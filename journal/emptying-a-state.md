@@ -1,5 +1,7 @@
 # Emptying a state
 
+**Replaced** by [replacing a state](replacing-a-state.md), which takes the second option below.
+
 ## The problem
 
 The state can be built again from blocks, so the stages treated emptying it as the answer to anything unexpected. Nine places called `Reset`. One was reached when *no* damage had been found, and another when a repair had failed.

@@ -12,14 +12,8 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | | What is left, and how to avoid it | State | Promise |
 |---|---|---|---|
 | [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
-| [B1127](bugs/B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the whole chain, if an old value that it has lost is overwritten before its repair. | partly open | 2: P13, P18 |
-| [B1136](bugs/B1136-wrong-checkpoint-costs-the-directory.md) | A node that has applied a losing branch under a wrong `--checkpoint` needs an empty directory. | partly open | P69 |
-| [B1177](bugs/B1177-damage-that-costs-sound-state.md) | If the same bytes are bad in both copies of the state's pages, sound keys below them may have to be fetched too. | partly open | 2: P13 |
-| [B1856](bugs/B1856-losing-branch-without-history.md) | A state that has lost its history is emptied if a reorg removes its last blocks, and those are gone too or wrote more than about 80,000 keys. | partly open | 2: P13 |
 | [B1900](bugs/B1900-geth-revives-a-cancelled-payment.md) | If a reorg of over 64 blocks removes a recent cancellation, and `tessel-engine` restarts, it can send the cancelled payment. geth's `--txpool.nolocals` avoids that. | partly open | docs/execution-clients.md |
 | [B1905](bugs/B1905-restart-just-after-a-deep-reorg.md) | If `tessel-engine` is killed within seconds of a reorg of over 64 blocks, it neither sends the removed payments again nor counts them in pending nonces. | partly open | docs/execution-clients.md |
-| [B1980](bugs/B1980-replaced-head-waits-for-finality.md) | A node without a checkpoint that loses its blocks and its state's history waits for finality, if a reorg has replaced its head. | partly open | P18 |
-| [B1981](bugs/B1981-older-state-waits-for-pruned-blocks.md) | A pruned node without a checkpoint that is given an older, damaged state waits for blocks that its peers may have pruned. | open | P18 |
 | [B2121](bugs/B2121-cancellation-between-two-rounds.md) | If a reorg removes a cancellation that was sent by another route within seconds of its block, `tessel-engine` can miss it, and send the cancelled payment. | open | docs/execution-clients.md |
 
 **These stop the chain or finality.**
@@ -69,7 +63,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) | About 46,000 addresses in hundreds of subnets can keep every new inbound peer out. | partly open | P55 |
 | [B1760](bugs/B1760-siege-passes-the-memory-bound.md) | With the least `--memory`, on many starved cores, hostile peers and callers together can take a node a few MiB past its bound. | partly open | P50 |
 | [B1769](bugs/B1769-no-state-at-height-0.md) | A chain cannot begin with a state at height 0, or above height 2^52. Such a genesis is refused with the reason, so begin at height 1. | open | The contract's "any height" |
-| [B2020](bugs/B2020-skip-ends-a-hold.md) | A node that skips ahead refuses the block that it was holding for a copy or a scan of its state. Begin that again once it is live. | open | docs/rpc.md |
 
 <!-- end of generated text -->
 

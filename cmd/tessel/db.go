@@ -26,6 +26,7 @@ type dbCommand struct {
 	Stats  dbStatsCommand  `cmd:"" help:"Show what the data directory holds, and its size."`
 	Check  dbCheckCommand  `cmd:"" help:"Verify every header, block and key on disk."`
 	Unwind dbUnwindCommand `cmd:"" help:"Forget the blocks above a height, so that they are fetched and judged afresh."`
+	Reset  dbResetCommand  `cmd:"" help:"Give up the state, so that the node builds or fetches it again. Without --yes, only say what that costs."`
 	Export dbExportCommand `cmd:"" help:"Write blocks to a file."`
 	Import dbImportCommand `cmd:"" help:"Read blocks from a file, checking them as if from a peer."`
 }
@@ -42,31 +43,39 @@ type access int
 
 const (
 	reads   access = iota // nothing
-	changes               // anything but to empty a damaged state
+	changes               // anything but to touch a damaged state
 	creates               // the same, and the directory may be new
 	repairs               // anything
 )
 
-// use opens the data for as long as f runs.
-func (d *dataDir) use(ctx context.Context, may access, f func(*offline.Data) error) error {
+// locate says where the data is, and whether its blocks are there.
+func (d *dataDir) locate(may access) (o offline.Options, exists bool, _ error) {
 	genesis, err := readGenesis(d.Genesis)
 	if err != nil {
-		return settingsError{err}
+		return o, false, settingsError{err}
 	}
 	blocks := filepath.Join(d.Datadir, node.BlocksDir)
 	_, err = os.Stat(blocks)
-	exists := err == nil
+	exists = err == nil
 	if errors.Is(outage.AsEIO(err), syscall.EIO) {
-		return err
+		return o, false, err
 	}
 	checksALoss := (may == reads || may == repairs) && slices.ContainsFunc(blockstore.PathsBeside(blocks), func(path string) bool {
 		_, err := os.Stat(path)
 		return err == nil
 	})
 	if !exists && may != creates && !checksALoss {
-		return settingsError{fmt.Errorf("%s holds no node's data; check --datadir", d.Datadir)}
+		return o, false, settingsError{fmt.Errorf("%s holds no node's data; check --datadir", d.Datadir)}
 	}
-	o := offline.Options{FS: vfs.Default, BlocksDir: blocks, StateDir: filepath.Join(d.Datadir, node.StateDir), Genesis: genesis, ReadOnly: true}
+	return offline.Options{FS: vfs.Default, BlocksDir: blocks, StateDir: filepath.Join(d.Datadir, node.StateDir), Genesis: genesis, ReadOnly: true}, exists, nil
+}
+
+// use opens the data for as long as f runs.
+func (d *dataDir) use(ctx context.Context, may access, f func(*offline.Data) error) error {
+	o, exists, err := d.locate(may)
+	if err != nil {
+		return err
+	}
 	_, err = os.Stat(o.StateDir)
 	if (exists || err == nil) && (may == changes || may == creates) {
 		if err := withData(ctx, o, refuseDamagedState); err != nil {
@@ -213,6 +222,30 @@ func (c *dbUnwindCommand) Run(ctx context.Context, out io.Writer) error {
 		}
 		return err
 	})
+}
+
+type dbResetCommand struct {
+	dataDir
+	// Yes is off so that a mistaken command loses nothing. Turn it on after reading what the command
+	// says without it. See journal/replacing-a-state.md.
+	Yes bool `help:"Delete the state."`
+}
+
+func (c *dbResetCommand) Run(out io.Writer) error {
+	o, _, err := c.locate(repairs)
+	if err != nil {
+		return err
+	}
+	err = offline.Reset(o, func(cost string) error {
+		if fmt.Fprintln(out, cost); !c.Yes {
+			return errors.New("nothing was changed; to give up the state, run this again with --yes")
+		}
+		return nil
+	})
+	if err == nil {
+		fmt.Fprintln(out, "The state is deleted. Start the node.")
+	}
+	return err
 }
 
 type dbExportCommand struct {

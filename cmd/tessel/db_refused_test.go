@@ -3,8 +3,6 @@ package main
 import (
 	"encoding/json"
 	"maps"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,23 +23,13 @@ func TestAToolWithTheWrongGenesisChangesNoFile(t *testing.T) {
 		s.check(err)
 		s.write(name, string(text))
 	}
-	contents := func() map[string]string {
-		all := map[string]string{}
-		paths, _ := filepath.Glob("*/*/*")
-		for _, path := range paths {
-			content, err := os.ReadFile(path)
-			s.check(err)
-			all[path] = string(content)
-		}
-		return all
-	}
-	before := contents()
+	before := s.contents()
 	s.expect("db import export --datadir new --genesis other.json", "another chain")
-	for _, tool := range []string{"stats", "check", "check --repair", "unwind --to 55", "export out", "import export"} {
+	for _, tool := range []string{"stats", "check", "check --repair", "unwind --to 55", "export out", "import export", "reset --yes"} {
 		s.expect("db "+tool+" --datadir archive --genesis other.json", "another chain")
 		s.expect("db "+tool+" --datadir archive --genesis rotated.json", "does not list")
 	}
-	if !maps.Equal(before, contents()) {
+	if !maps.Equal(before, s.contents()) {
 		t.Error("a file was made, changed or removed")
 	}
 }

@@ -808,8 +808,7 @@ func TestAWrongCheckpointTakesNoFinalBlockFromANodeThatHadTheRightOne(t *testing
 }
 
 // The node has reported those blocks as final, and finality is never taken back.
-func TestBugAWrongCheckpointThatWasReachedCostsTheDirectory(t *testing.T) {
-	testmark.KnownBug(t, "B1136")
+func TestAWrongCheckpointThatWasReachedHaltsTheNodeAndCostsADownload(t *testing.T) {
 	w, n, fork := following(t, 10)
 	lost, tip := w.grow(fork, 5), w.grow(fork, 10)
 	n.damaged = true
@@ -819,5 +818,13 @@ func TestBugAWrongCheckpointThatWasReachedCostsTheDirectory(t *testing.T) {
 	n.restartWith(tip.ref())
 	n.announce(tip)
 	n.pass(time.Minute)
-	n.wantHead(tip)
+	n.wantMode(stages.Halted)
+	if why := n.Status().Reason; !strings.Contains(why, "empty directory") || n.state.Head() != lost.ref() {
+		t.Fatalf("its state is at %s, and it says %q", n.state.Head(), why)
+	}
+	tip = w.grow(tip, 1)
+	fresh := start(t, w, stages.Config{Checkpoint: tip.parent.ref()})
+	fresh.certify(tip)
+	fresh.supply(source(t, w, tip), tip, 20*time.Second)
+	fresh.wantHead(tip)
 }

@@ -13,7 +13,7 @@ import (
 
 // These tests are of the cases in which a node might empty a state before it has checked another.
 
-func TestAnArchiveThatEmptiesItsStateNeedsNoPeerAndTakesNothingBackAtAnyPowerCut(t *testing.T) {
+func TestAnArchiveThatReplaysBesideItsStateNeedsNoPeerAndTakesNothingBackAtAnyPowerCut(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
 	first, tip := archive(t, 10)
@@ -29,7 +29,7 @@ func TestAnArchiveThatEmptiesItsStateNeedsNoPeerAndTakesNothingBackAtAnyPowerCut
 		n.wantBaseZero()
 		n.checkKept(first.promises)
 	}
-	if finish(first); !strings.Contains(first.log.String(), "the state is given up") {
+	if finish(first); !strings.Contains(first.log.String(), "will be built or fetched again") {
 		t.Fatal("it has not replayed")
 	}
 	for _, c := range cuts {
@@ -37,7 +37,7 @@ func TestAnArchiveThatEmptiesItsStateNeedsNoPeerAndTakesNothingBackAtAnyPowerCut
 	}
 }
 
-func TestAnArchiveReadsItsBlocksBeforeItGivesUpAStateThatItCouldNotSalvage(t *testing.T) {
+func TestAnArchiveKeepsAStateThatItCouldNotSalvageUntilItsReplayIsDone(t *testing.T) {
 	t.Parallel()
 	for _, bad := range []uint64{0, 5, 58} {
 		n, tip := archive(t, 10)
@@ -49,14 +49,17 @@ func TestAnArchiveReadsItsBlocksBeforeItGivesUpAStateThatItCouldNotSalvage(t *te
 		n.mustBoot()
 		n.wantRefused(keys)
 		n.pass(time.Minute)
-		if n.state.Head() != tip.ref() || (n.fatal != nil) != (bad > 0) {
-			t.Errorf("with block %d bad, the state is at %s, and the node has stopped with %v", bad, n.state.Head(), n.fatal)
+		if bad > 0 {
+			n.wantKept(tip)
+			n.serve()
 		}
+		n.wantState(tip)
+		n.wantOneState()
 	}
 }
 
-// strandedSalvage has taken a lost part from a peer that withholds the blocks up to that, and has skipped ahead.
-func strandedSalvage(t *testing.T, prepare func(*node)) (n, from *node, tip *block) {
+// salvageWithoutNextBlocks has taken a lost part from a peer that withholds the blocks up to that.
+func salvageWithoutNextBlocks(t *testing.T, prepare func(*node)) (n, from *node, tip *block) {
 	n, _, head := pruned(t, 30)
 	n.certify(head)
 	n.stop()
@@ -68,6 +71,12 @@ func strandedSalvage(t *testing.T, prepare func(*node)) (n, from *node, tip *blo
 	n.wantRefused(keys)
 	n.certify(tip.at(130))
 	n.supply(from, tip, 10*time.Second)
+	return n, from, tip
+}
+
+// strandedSalvage has then skipped ahead.
+func strandedSalvage(t *testing.T, prepare func(*node)) (n, from *node, tip *block) {
+	n, from, tip = salvageWithoutNextBlocks(t, prepare)
 	if n.hear(tip, 2*time.Minute); !n.Status().Snapshot || n.Status().SnapshotShare > 0 {
 		t.Fatalf("it has not skipped, and is %s", n.Status().Reason)
 	}
@@ -97,9 +106,12 @@ func TestASkipBesideASalvageGoesOnAfterARestart(t *testing.T) {
 	n.wantState(tip)
 }
 
-func TestASkipTakesTheRoomOfASalvageIfThereIsNoOther(t *testing.T) {
+func TestASkipWaitsForRoomBesideASalvage(t *testing.T) {
 	t.Parallel()
-	n, from, tip := strandedSalvage(t, func(n *node) { n.fs = nearlyFull{n.fs} })
+	n, from, tip := salvageWithoutNextBlocks(t, func(n *node) { n.free = func() int64 { return 1000 } })
+	n.supply(from, tip, 2*time.Minute)
+	n.wantWaitForRoom()
+	n.free = nil
 	n.supply(from, tip, 20*time.Second)
 	n.wantState(tip)
 }
@@ -232,11 +244,11 @@ func TestAStateWhoseHeadersAreMissingWaitsForThemOrForFinality(t *testing.T) {
 }
 
 // withAReplacedHead has lost its history and its blocks, and a reorg has replaced its head, block 80.
-// Finality has stalled at block 75. Its peer has every block, and has served it for three minutes.
-func withAReplacedHead(t *testing.T) (n, from *node, rival *block) {
+// Finality has stalled at block 75. Its peer has the blocks from a height, and has served it for three minutes.
+func withAReplacedHead(t *testing.T, firstBlock uint64) (n, from *node, rival *block) {
 	n, _, tip := withoutHistoryOrBlocks(t)
 	rival = n.world.grow(tip.at(79), 20, muchLater)
-	from, n.firstBlock = source(t, n.world, rival), 0
+	from, n.firstBlock = source(t, n.world, rival), firstBlock
 	n.withheld[tip.at(80).ref()] = true
 	n.supply(from, rival, 3*time.Minute)
 	return n, from, rival
@@ -244,10 +256,11 @@ func withAReplacedHead(t *testing.T) (n, from *node, rival *block) {
 
 func TestAStateWhoseLostHeadWasReplacedNamesTheCertificateThatEndsItsWait(t *testing.T) {
 	t.Parallel()
-	n, from, rival := withAReplacedHead(t)
+	n, from, rival := withAReplacedHead(t, 60)
 	if why := n.Status().Reason; !strings.Contains(why, "certificate at height 80") {
 		t.Errorf("it says %q", why)
 	}
+	n.firstBlock = 0
 	n.certify(rival.at(80))
 	n.supply(from, rival, time.Minute)
 	n.wantState(rival)
@@ -268,18 +281,30 @@ func TestAStateWhoseHeadersAreMissingOutlastsALongerBranchThatLoses(t *testing.T
 	n.wantBaseZero()
 }
 
-func TestBugAStateWhoseLostHeadWasReplacedWaitsForFinalityBesideAnArchive(t *testing.T) {
-	testmark.KnownBug(t, "B1980")
-	n, _, rival := withAReplacedHead(t)
+func TestAStateWhoseLostHeadWasReplacedIsReplayedBesideAndKeptUntilFinalityDecides(t *testing.T) {
+	t.Parallel()
+	n, _, rival := withAReplacedHead(t, 0)
 	n.wantState(rival)
+	if old, kept := n.state.Kept(); !kept || old.Height != 80 {
+		t.Fatal("it has given up its state for a branch that may lose")
+	}
+	n.certify(rival.at(80))
+	n.wantState(rival)
+	n.wantOneState()
 }
 
-func TestBugAnOlderStateWaitsForPrunedBlocksThoughPeersHaveAStateThatItHasChecked(t *testing.T) {
-	testmark.KnownBug(t, "B1981")
-	n, from, tip := withAnOlderState(t, true)
-	n.firstBlock = 130
-	n.mustBoot()
-	n.supply(source(t, n.world, tip.at(140)), tip.at(140), 3*time.Minute)
-	n.supply(from, tip, time.Minute)
-	n.wantState(tip)
+func TestAnOlderStateThatWaitsForPrunedBlocksIsKeptAndNamesACheckpoint(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	for _, damaged := range []bool{false, true} {
+		n, from, tip := withAnOlderState(t, damaged)
+		n.firstBlock = 130
+		n.mustBoot()
+		n.supply(source(t, n.world, tip.at(140)), tip.at(140), 3*time.Minute)
+		n.supply(from, tip, time.Minute)
+		if imported, _ := n.state.Importing(); n.state.Head() != tip.at(80).ref() && !imported.Salvaged {
+			t.Error("it has not kept its state")
+		}
+		n.takeCheckpointAdvice(from, tip)
+	}
 }

@@ -2,7 +2,6 @@ package stages_test
 
 import (
 	"context"
-	"strings"
 	"testing"
 	"time"
 
@@ -52,7 +51,7 @@ func TestAForkBelowWhatTheStateHadAsFinalWaitsForACertificate(t *testing.T) {
 	}
 }
 
-func TestAFailedSalvageStopsAPrunedNodeAndCostsItNothing(t *testing.T) {
+func TestAFailedSalvageCostsAPrunedNodeNothing(t *testing.T) {
 	t.Parallel()
 	n, from, tip := pruned(t, 100)
 	n.salvageErr = statedb.ErrCorrupt
@@ -61,9 +60,8 @@ func TestAFailedSalvageStopsAPrunedNodeAndCostsItNothing(t *testing.T) {
 	n.mustBoot()
 	n.wantRefused(keys)
 	n.serve()
-	if n.fatal == nil || !strings.Contains(n.fatal.Error(), "left as it is") || n.state.Head() != tip.ref() {
-		t.Fatalf("the state is at %s, and the node has stopped with %v", n.state.Head(), n.fatal)
-	}
+	n.wantKept(tip)
+	n.wantMode(stages.Syncing)
 
 	n.salvageErr = nil
 	_, _ = n.state.Close(), n.store.Close()
@@ -108,12 +106,15 @@ func TestADamagedStateKeepsItsSoundPartsThoughTheBlocksAreLostToo(t *testing.T) 
 }
 
 // Peers have the lost part only at a later block, which does not show whether the roots between are right.
-func TestBugAPrunedNodeWithoutACheckpointReplaysIfFinalityPassesItsDamagedState(t *testing.T) {
-	testmark.KnownBug(t, "B1127")
+func TestANodeThatMustReplayForALostValueKeepsItsStateAndNamesACheckpoint(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
 	n, from, tip := replayingBesideItsSalvage(t, 60)
 	n.supply(from, tip, time.Hour)
-	n.wantState(tip)
-	n.wantBaseZero()
+	n.wantMode(stages.Syncing)
+	if fetched := n.takeCheckpointAdvice(from, tip); fetched > stateBytes(tip)/8 {
+		t.Errorf("it has fetched %d of %d bytes", fetched, stateBytes(tip))
+	}
 }
 
 func TestAStateFileFromBelowTheBaseWithdrawsNoBase(t *testing.T) {

@@ -113,13 +113,16 @@ func TestARepairThatGetsNoLaterChunkTurnsToAReplay(t *testing.T) {
 }
 
 // The file has the only copy of its keys, and later blocks overwrite some of them.
-func TestBugAPrunedNodeWithoutACheckpointReplaysForALostFileOfBuckets(t *testing.T) {
-	testmark.KnownBug(t, "B1127")
+func TestANodeThatMustReplayForALostFileOfBucketsKeepsItsStateAndNamesACheckpoint(t *testing.T) {
+	t.Parallel()
 	n, from, tip := prunedFromGenesis(t, goesOn)
 	n.remove(slices.Max(repairBugFiles(n, "state", ".extents")))
 	n.startOvertaken(tip, nil)
 	n.supply(from, tip, 10*time.Minute)
-	n.wantState(tip)
+	if _, kept := n.state.Kept(); !kept {
+		t.Errorf("it has not kept its state\n%s", &n.log)
+	}
+	n.takeCheckpointAdvice(from, tip)
 }
 
 func TestALostFileOfBucketsCostsANodeWithoutACheckpointAtMostAReplay(t *testing.T) {

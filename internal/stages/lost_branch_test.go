@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -107,13 +108,32 @@ func TestAPowerCutAnywhereInLeavingABranchWithoutHistoryEndsInTheRightState(t *t
 	})
 }
 
-func TestBugAStateWithoutHistoryIsEmptiedIfTheBlocksOfItsLosingBranchAreGoneToo(t *testing.T) {
-	testmark.KnownBug(t, "B1856")
+func TestAStateWithoutHistoryIsKeptUntilItIsReplacedIfTheBlocksOfItsLosingBranchAreGoneToo(t *testing.T) {
+	t.Parallel()
 	n, _, head := pruned(t, 10)
 	n.stop()
 	n.removeAll(".history")
 	n.spoilBlock(head)
 	rival := n.world.grow(head.parent, 5, muchLater)
 	n.withheld[head.ref()] = true
-	n.reachRivalCheaply(source(t, n.world, rival), rival)
+	n.mustBoot()
+	n.certify(rival)
+	n.hear(rival, 5*time.Minute)
+	n.wantKept(head)
+	n.supply(source(t, n.world, rival), rival, 10*time.Second)
+	n.wantState(rival)
+	n.wantOneState()
+}
+
+func TestTheBlocksOfALosingBranchOutlastARestartUntilTheStateHasLeftThem(t *testing.T) {
+	onALosingBranch(t, func(t *testing.T, n *node, head, rival *block) {
+		n.mustBoot()
+		n.stuck[machine.Apply] = true // so that the certificate is saved, and the repair does not begin
+		n.certify(rival)
+		n.stop()
+		n.reachRivalCheaply(source(t, n.world, rival), rival)
+		if _, err := n.store.Diff(head.ref()); err == nil {
+			t.Error("it still has the losing blocks")
+		}
+	})
 }

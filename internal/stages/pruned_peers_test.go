@@ -1,6 +1,8 @@
 package stages_test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,17 +82,24 @@ func TestBugANodeWithASmallStateIdlesThoughEveryPeerHasPrunedItsNextBlock(t *tes
 	}
 }
 
-func TestBugAHeldBlockIsRefusedOnceTheNodeSkipsAhead(t *testing.T) {
-	testmark.KnownBug(t, "B2020")
-	n, _, tip := away(t, 100)
+func TestASkipEndsAScanWithAnErrorThatSaysSo(t *testing.T) {
+	t.Parallel()
+	n, from, tip := away(t, 100)
 	held, _, err := n.View().Held(stages.Selector{Finalized: true}, proof.Prefix{}, proof.MaxChunkBytes)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for end := n.now.Add(time.Minute); n.now.Before(end); {
-		n.hear(tip, time.Second)
-		if _, _, err := n.View().Held(stages.Selector{Hash: new(held.Hash())}, proof.Prefix{}, proof.MaxChunkBytes); err != nil {
-			t.Fatalf("the held block %s is refused: %v", held.Ref(), err)
+	check := func(skipped bool) {
+		_, _, err := n.View().Held(stages.Selector{Hash: new(held.Hash())}, proof.Prefix{}, proof.MaxChunkBytes)
+		if (err != nil) != skipped || (skipped && (!errors.Is(err, stages.ErrPruned) || !strings.Contains(err.Error(), "skipped ahead"))) {
+			t.Fatalf("skipped: %t; the held block gets %v", skipped, err)
 		}
 	}
+	for end := n.now.Add(time.Minute); n.now.Before(end); {
+		n.hear(tip, time.Second)
+		check(n.Status().Snapshot)
+	}
+	n.supply(from, tip, 10*time.Second)
+	n.wantHead(tip)
+	check(true)
 }

@@ -730,27 +730,25 @@ func TestACheckpointFinishesARepairFromWhatAReplayHasKept(t *testing.T) {
 func TestADamagedStateIsDeletedOnceReplayHasPassedIt(t *testing.T) {
 	t.Parallel()
 	n, from, tip := replayingBesideItsSalvage(t, 0)
-	if _, err := n.fs.Stat("state/incoming"); err != nil {
-		t.Fatal(err)
+	if _, kept := n.state.Kept(); !kept {
+		t.Fatal("it has not kept the damaged state")
 	}
 	clear(n.withheld)
 	n.supply(from, tip, time.Minute)
 	n.wantState(tip)
 	n.wantBaseZero()
-	if _, err := n.fs.Stat("state/incoming"); err == nil {
-		t.Error("it still takes up the disk")
-	}
+	n.wantOneState()
 }
 
-func TestAReplayTakesTheRoomOfASnapshotThatWasSetAside(t *testing.T) {
+func TestAReplayNeverTakesTheRoomOfASalvage(t *testing.T) {
 	t.Parallel()
 	n, from, tip := replayingBesideItsSalvage(t, 0)
 	n.free = func() int64 { return 1 << 10 }
 	delete(n.withheld, tip.at(20).ref())
 	n.supply(from, tip, 20*time.Second)
 	n.wantHead(tip.at(39))
-	if _, err := n.fs.Stat("state/incoming"); err == nil || strings.Contains(n.Status().Reason, "from the damaged state") {
-		t.Errorf("blocks were applied while the snapshot had the last of the room: %s", n.Status().Reason)
+	if _, kept := n.state.Kept(); !kept || !strings.Contains(n.Status().Reason, "from the damaged state") {
+		t.Errorf("it has given up the sound parts: %s", n.Status().Reason)
 	}
 }
 

@@ -28,7 +28,6 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/applier"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
-	"github.com/tessel-network/tessel/internal/stages/discard"
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/headers"
 	"github.com/tessel-network/tessel/internal/stages/history"
@@ -103,7 +102,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.liveness = liveness.New(shared, s.finality, s.headers, live)
 	s.applier = applier.New(shared, saved, s.payloads, s.liveness, applier.Config{Readers: config.Readers, ForkTime: config.ForkTime, StateHistory: config.StateHistory})
 	s.snapshot = snapshot.New(shared, s.finality, saved, s.applier, snapshot.Config{Genesis: s.genesis, Seed: config.Seed})
-	s.recovery = recovery.New(shared, s.finality, saved, s.headers, s.applier, s.snapshot, config.Offline)
+	s.recovery = recovery.New(shared, s.finality, saved, s.headers, s.applier, s.snapshot, s.liveness, config.Offline)
 	s.Reader = reader.New(env, shared, saved, s.payloads)
 
 	// The state has one job at a time, and recovery must see whether the applier has one for it. Liveness
@@ -189,18 +188,17 @@ func (s *Stages) publish() {
 func (s *Stages) handleError(err error) {
 	var lostHeaders *storage.LostHeaders
 	var lostPayload *storage.LostPayload
-	var unfit *discard.Proof
 	switch {
 	case errors.As(err, &lostHeaders):
 		s.repairer.LoseHeaders(lostHeaders)
 	case errors.As(err, &lostPayload):
 		s.repairer.LosePayload(*lostPayload)
-	case errors.As(err, &unfit):
-		s.recovery.StateUnfit(unfit)
+	case errors.Is(err, storage.ErrUnfit):
+		s.recovery.StateUnfit(err)
 	case errors.Is(err, statedb.ErrCorrupt):
 		s.recovery.StateDamaged(err)
 	default:
-		s.loop.Fail(err)
+		s.loop.Fail(s.recovery.Explain(err))
 	}
 }
 

@@ -1,12 +1,10 @@
 package storage
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,31 +19,16 @@ import (
 // until the directory is gone.
 const incomingDir = "incoming"
 
-// discardedDir is the name under which incomingDir is deleted or filled, as a part of it would look damaged.
+// discardedDir is the name under which a replacement is deleted, as a part of it would look damaged.
 const discardedDir = "discarded"
 
 const incomingDamaged = "an unfinished snapshot of the state is damaged, and will be repaired if it is needed; check the disk"
 
-func (d *OnDisk) incomingPath() string { return d.options.FS.PathJoin(d.options.Dir, incomingDir) }
-
 // current is the options of the store in use.
 func (d *OnDisk) current() statedb.Options {
 	o := d.options
-	if d.incoming {
-		o.Dir = d.incomingPath()
-	}
+	o.Dir = d.path(d.using)
 	return o
-}
-
-// KeepAside implements State. An empty state is not worth keeping, and stays in use unless a snapshot has been set aside.
-func (d *OnDisk) KeepAside() error {
-	d.swap.Lock()
-	defer d.swap.Unlock()
-	_, importing := d.Importing()
-	if d.incoming || importing || (d.Head().Height == 0 && d.aside.Load() == nil) {
-		return nil
-	}
-	return d.use(true)
 }
 
 // aside describes the incoming state while it is not in use.
@@ -66,39 +49,10 @@ func (d *OnDisk) Aside() (statedb.Progress, bool) {
 	if a := d.aside.Load(); a != nil {
 		return a.Progress, true
 	}
+	if k := d.kept.Load(); k != nil && k.imported != nil && d.ReplayBegun() {
+		return *k.imported, true
+	}
 	return statedb.Progress{}, false
-}
-
-// SetAside implements State. A crash may leave the import in both places.
-func (d *OnDisk) SetAside() error {
-	if err := d.CommitSalvage(); err != nil {
-		return err
-	}
-	d.swap.Lock()
-	defer d.swap.Unlock()
-	kept := asideOf(d.Store())
-	d.closed = true
-	if err := d.Store().Close(); err != nil {
-		return err
-	}
-	if !d.incoming {
-		files := d.options.FS
-		err := cmp.Or(d.removeIncoming(), d.removeDiscarded(), durable.MakeDir(files, d.discardedPath()))
-		if err == nil {
-			err = d.linkFiles(d.options.Dir, d.discardedPath())
-		}
-		if err == nil {
-			err = cmp.Or(files.Rename(d.discardedPath(), d.incomingPath()), durable.SyncDir(files, d.options.Dir))
-		} else if errors.Is(err, syscall.ENOSPC) { // without hard links there is no room for it
-			kept, err = nil, d.removeDiscarded()
-		}
-		if err != nil {
-			return err
-		}
-	}
-	d.incoming = false
-	d.aside.Store(kept)
-	return d.reset()
 }
 
 // A snapshot stays aside only while asideReserveBytes, or its size if that is less, and one part in
@@ -108,10 +62,10 @@ const (
 	asideReserveShare = 4
 )
 
-// makeRoom deletes a snapshot that is not in use, if the disk is short of room.
-func (d *OnDisk) makeRoom() error {
+// dropDownloadIfCramped deletes a download that is not in use, if the disk is short of room.
+func (d *OnDisk) dropDownloadIfCramped() error {
 	a := d.aside.Load()
-	if a == nil {
+	if a == nil || a.Salvaged {
 		return nil
 	}
 	usage, err := d.options.FS.GetDiskUsage(d.options.Dir)
@@ -125,9 +79,23 @@ func (d *OnDisk) makeRoom() error {
 func (d *OnDisk) DropIncoming() error {
 	d.swap.RLock()
 	defer d.swap.RUnlock()
+	return d.dropUnused()
+}
+
+// dropUnused deletes the unfinished replacements that are not in use. The caller holds swap.
+func (d *OnDisk) dropUnused() error {
 	d.dropping.Lock()
 	defer d.dropping.Unlock()
-	if d.incoming {
+	old, kept := d.Kept()
+	if !kept {
+		old = d.Head()
+	}
+	if _, height, _ := statedb.HeightOf(d.options.FS, d.path(replayDir)); d.using != replayDir && height <= old.Height { // or else it is the better state
+		if err := d.removeReplay(); err != nil {
+			return err
+		}
+	}
+	if d.using == incomingDir {
 		return nil
 	}
 	return d.removeIncoming()
@@ -136,11 +104,11 @@ func (d *OnDisk) DropIncoming() error {
 // CheckIncoming reads all of the snapshot that a skip has left beside the state, if there is one.
 // It returns statedb.ErrCorrupt if that is damaged.
 func (d *OnDisk) CheckIncoming(ctx context.Context) error {
-	if exists, err := d.hasIncoming(); !exists || d.incoming {
+	if exists, err := d.has(incomingDir); !exists || d.using == incomingDir {
 		return err
 	}
 	o := d.options
-	o.Dir = d.incomingPath()
+	o.Dir = d.path(incomingDir)
 	store, err := statedb.Open(o)
 	if err != nil {
 		return err
@@ -153,11 +121,11 @@ func (d *OnDisk) IncomingMendedAtOpen() error { return d.incomingMended }
 
 // SalvageIncoming gives up the damaged parts of that snapshot. After a read error it leaves that to the node.
 func (d *OnDisk) SalvageIncoming(ctx context.Context) error {
-	if exists, err := d.hasIncoming(); !exists || d.incoming {
+	if exists, err := d.has(incomingDir); !exists || d.using == incomingDir {
 		return err
 	}
 	o := d.options
-	o.Dir = d.incomingPath()
+	o.Dir = d.path(incomingDir)
 	store, err := statedb.Open(o)
 	switch corrupt := errors.Is(err, statedb.ErrCorrupt); {
 	case corrupt && d.MetReadError():
@@ -223,20 +191,12 @@ func (d *OnDisk) FinishImportBelow(ctx context.Context, blocks, saved statedb.Bl
 
 // takeOverIncoming makes a finished import the state, if it was made beside that.
 func (d *OnDisk) takeOverIncoming() error {
-	if !d.incoming {
+	if d.using != incomingDir {
 		return nil
 	}
 	d.swap.Lock()
 	defer d.swap.Unlock()
-	d.closed = true
-	if err := d.Store().Close(); err != nil {
-		return err
-	}
-	if err := d.promote(); err != nil {
-		return err
-	}
-	d.incoming = false
-	return d.open()
+	return d.takeOver()
 }
 
 // resumePromotion finishes a replacement that a crash has cut short.
@@ -244,11 +204,11 @@ func (d *OnDisk) resumePromotion() error {
 	if err := d.removeDiscarded(); err != nil {
 		return err
 	}
-	if exists, err := d.hasIncoming(); !exists {
+	if exists, err := d.has(incomingDir); !exists {
 		return err
 	}
 	o := d.options
-	o.Dir = d.incomingPath()
+	o.Dir = d.path(incomingDir)
 	store, err := statedb.Open(o)
 	if errors.Is(err, statedb.ErrCorrupt) {
 		d.report(incomingDamaged, err)
@@ -271,6 +231,9 @@ func (d *OnDisk) resumePromotion() error {
 // promote makes the incoming state's files the state's. Neither may be open.
 func (d *OnDisk) promote() error {
 	files, dir := d.options.FS, d.options.Dir
+	if err := d.removeReplay(); err != nil {
+		return err
+	}
 	old, err := files.List(dir)
 	if err != nil {
 		return err
@@ -283,28 +246,10 @@ func (d *OnDisk) promote() error {
 	if err != nil {
 		return err
 	}
-	if err := d.linkFiles(d.incomingPath(), dir); err != nil {
+	if err := durable.LinkFiles(files, d.path(incomingDir), dir, statedb.IsOwnFile); err != nil {
 		return err
 	}
 	return d.removeIncoming()
-}
-
-// linkFiles durably gives the files of a closed state second names in another directory.
-func (d *OnDisk) linkFiles(from, to string) error {
-	files := d.options.FS
-	names, err := files.List(from)
-	if err != nil {
-		return err
-	}
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		if !statedb.IsOwnFile(name) {
-			continue
-		}
-		if err := durable.LinkOrCopy(files, files.PathJoin(from, name), files.PathJoin(to, name)); err != nil {
-			return err
-		}
-	}
-	return durable.SyncDir(files, to)
 }
 
 func isDir(files vfs.FS, path string) bool {
@@ -312,39 +257,35 @@ func isDir(files vfs.FS, path string) bool {
 	return err == nil && info.IsDir()
 }
 
-func (d *OnDisk) hasIncoming() (bool, error) {
-	_, err := d.options.FS.Stat(d.incomingPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-// removeIncoming deletes the directory. A crash leaves all of it or none.
 func (d *OnDisk) removeIncoming() error {
 	d.aside.Store(nil)
-	if exists, err := d.hasIncoming(); !exists {
+	return d.remove(incomingDir)
+}
+
+func (d *OnDisk) removeReplay() error {
+	d.replaying.Store(false)
+	return d.remove(replayDir)
+}
+
+// remove deletes a directory. A crash leaves all of it or none.
+func (d *OnDisk) remove(dir string) error {
+	if exists, err := d.has(dir); !exists {
 		return err
 	}
 	if err := d.removeDiscarded(); err != nil {
 		return err
 	}
-	if err := d.options.FS.Rename(d.incomingPath(), d.discardedPath()); err != nil {
-		return err
-	}
-	if err := durable.SyncDir(d.options.FS, d.options.Dir); err != nil {
+	if err := d.rename(dir, discardedDir); err != nil {
 		return err
 	}
 	return d.removeDiscarded()
 }
 
-func (d *OnDisk) discardedPath() string { return d.options.FS.PathJoin(d.options.Dir, discardedDir) }
-
 func (d *OnDisk) removeDiscarded() error {
-	if _, err := d.options.FS.Stat(d.discardedPath()); errors.Is(err, fs.ErrNotExist) {
+	if _, err := d.options.FS.Stat(d.path(discardedDir)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err := d.options.FS.RemoveAll(d.discardedPath()); err != nil {
+	if err := d.options.FS.RemoveAll(d.path(discardedDir)); err != nil {
 		return err
 	}
 	return durable.SyncDir(d.options.FS, d.options.Dir)

@@ -89,3 +89,30 @@ func TestASnapshotIsPromotedOnADiskWithoutHardLinks(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestNoBlockIsAppliedWhereAStartWouldTakeItForAFinishedDownload(t *testing.T) {
+	d, err := OpenState(statedb.Options{FS: vfs.NewMem(), Dir: "state", Inline: true})
+	if err := errors.Join(err, d.FetchBeside()); err != nil {
+		t.Fatal(err)
+	}
+	if err := d.Apply(t.Context(), statedb.Each()); !errors.Is(err, ErrUnfit) {
+		t.Fatal(err)
+	}
+}
+
+func TestAReplayThatIsAheadOfTheOldStateOutlastsThatOnesReturn(t *testing.T) {
+	d, err := OpenState(statedb.Options{FS: vfs.NewMem(), Dir: "state", Inline: true})
+	applyUpTo := func(last uint64) (err error) {
+		for height := d.Head().Height + 1; height <= last && err == nil; height++ {
+			block := statedb.Block{Ref: chain.Ref{Height: height, Hash: chain.Hash{byte(height)}}, Diff: chain.NewDiff(nil)}
+			err = d.Apply(t.Context(), statedb.Each(block))
+		}
+		return err
+	}
+	if err := errors.Join(err, applyUpTo(2), d.Replace(), applyUpTo(3), d.TakeBack(), d.DropIncoming()); err != nil || !d.ReplayBegun() {
+		t.Fatal("the replay is gone:", err)
+	}
+	if err := errors.Join(applyUpTo(3), d.DropIncoming()); err != nil || d.ReplayBegun() {
+		t.Fatal("the replay still takes up the disk:", err)
+	}
+}

@@ -1,55 +1,261 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
-// KeepIfRoom implements State.
-func (d *OnDisk) KeepIfRoom() (lackingBytes int64, _ error) {
-	needed := d.Stats().DiskBytes
-	if a := d.aside.Load(); a != nil {
-		needed -= a.diskBytes
+// No state is deleted before its replacement's root is checked. One that cannot go on is kept where it is, at the
+// top of the state's directory, and its replacement is built in a directory inside that: a download in incomingDir,
+// or a replay in replayDir. Only one of the three is open at a time. A start opens the kept one, so that it goes
+// back into use if it can. Only promote deletes it.
+
+const (
+	topDir = ""
+	// replayDir is apart from incomingDir, since a start takes any head there for finished. A rename to that ends it.
+	replayDir = "replay"
+	// unfitName is an empty file beside a state whose fault a start would not find again, and has the start pass over it.
+	unfitName = "unfit"
+)
+
+// kept describes the state at the top while a replacement is in use.
+type kept struct {
+	block    chain.Ref // without a hash if it is incomplete or unread, and zero if not even its height is known
+	imported *statedb.Progress
+}
+
+func (d *OnDisk) path(dir string) string { return d.options.FS.PathJoin(d.options.Dir, dir) }
+
+// holdsState reports whether the store in use has more than the chunks of a download, which peers have just sent.
+func (d *OnDisk) holdsState() bool {
+	imported, _ := d.Importing()
+	return d.Head().Height > 0 || imported.Salvaged || imported.Refilling
+}
+
+// Kept implements State.
+func (d *OnDisk) Kept() (chain.Ref, bool) {
+	if k := d.kept.Load(); k != nil {
+		return k.block, true
 	}
-	if usage, err := d.options.FS.GetDiskUsage(d.options.Dir); err == nil && usage.AvailBytes < uint64(max(needed, 0)) {
-		return needed - int64(usage.AvailBytes), nil
+	return chain.Ref{}, false
+}
+
+// Replace implements State.
+func (d *OnDisk) Replace() error {
+	d.swap.Lock()
+	defer d.swap.Unlock()
+	if old, _ := d.Kept(); d.using == replayDir && d.Head().Height >= max(old.Height, 1) { // it has come further, and so is the one to keep
+		if err := d.takeOver(); err != nil {
+			return err
+		}
+	}
+	if d.using == topDir && d.holdsState() {
+		return d.use(replayDir)
+	}
+	if err := d.reset(); err != nil || d.using != incomingDir {
+		return err
+	}
+	return d.useReplay()
+}
+
+// useReplay goes over to a replay. That needs no directory of its own if the state at the top is empty.
+func (d *OnDisk) useReplay() error {
+	if k := d.kept.Load(); k != nil && !d.unfit && k.block.Height == 0 && k.imported == nil {
+		return d.use(topDir)
+	}
+	return d.use(replayDir)
+}
+
+// MarkUnfit implements State.
+func (d *OnDisk) MarkUnfit() error {
+	if d.damage == nil {
+		wasKept := d.using != topDir
+		if err := d.Replace(); err != nil || wasKept || d.using == topDir {
+			return err
+		}
+	}
+	d.damage, d.unfit = nil, true
+	return d.writeUnfit()
+}
+
+func (d *OnDisk) writeUnfit() error {
+	f, err := d.options.FS.Create(d.path(unfitName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(f.Sync(), f.Close(), durable.SyncDir(d.options.FS, d.options.Dir))
+}
+
+// passOver opens the replay in place of a state that cannot be opened, or is marked unfit.
+func (d *OnDisk) passOver() error {
+	_, height, _ := statedb.HeightOf(d.options.FS, d.options.Dir) // or else it is not known
+	d.kept.Store(&kept{block: chain.Ref{Height: height}})
+	d.unfit = true
+	return d.openIn(replayDir)
+}
+
+// SetAside implements State.
+func (d *OnDisk) SetAside() error {
+	if err := d.CommitSalvage(); err != nil {
+		return err
+	}
+	if d.using == replayDir || (!d.holdsState() && d.lackingBytes() > 0) {
+		return d.Replace()
 	}
 	d.swap.Lock()
 	defer d.swap.Unlock()
-	return 0, d.use(true)
+	return d.useReplay()
+}
+
+// KeepAside implements State. An empty state is not worth keeping, and stays in use unless a download has begun beside it.
+func (d *OnDisk) KeepAside() error {
+	_, importing := d.Importing()
+	if importing || (d.using == topDir && d.Head().Height == 0 && d.aside.Load() == nil) {
+		return nil
+	}
+	return d.FetchBeside()
+}
+
+// FetchBeside implements State.
+func (d *OnDisk) FetchBeside() error {
+	d.swap.Lock()
+	defer d.swap.Unlock()
+	return d.use(incomingDir)
 }
 
 // TakeBack implements State.
 func (d *OnDisk) TakeBack() error {
 	d.swap.Lock()
 	defer d.swap.Unlock()
-	return d.use(false)
+	if d.unfit {
+		return d.use(replayDir)
+	}
+	return d.use(topDir)
 }
 
-// use goes over to the incoming state, or back to the old one. The caller holds swap.
-func (d *OnDisk) use(incoming bool) error {
-	if d.incoming == incoming {
+// TakeOver implements State.
+func (d *OnDisk) TakeOver() error {
+	d.swap.Lock()
+	defer d.swap.Unlock()
+	if d.using != replayDir || d.Head().Height == 0 || d.holds.Load() > 0 {
 		return nil
 	}
-	if incoming {
-		d.aside.Store(nil)
-	} else {
+	return d.takeOver()
+}
+
+// takeOver makes the replacement that is in use the state. The caller holds swap.
+func (d *OnDisk) takeOver() error {
+	d.closed = true
+	if err := d.Store().Close(); err != nil && !errors.Is(err, statedb.ErrCorrupt) {
+		return err
+	}
+	if d.using == replayDir {
+		if err := d.removeIncoming(); err != nil {
+			return err
+		}
+		if err := d.rename(replayDir, incomingDir); err != nil {
+			return err
+		}
+	}
+	if err := d.promote(); err != nil {
+		return err
+	}
+	d.unfit, d.damage = false, nil
+	d.kept.Store(nil)
+	return d.openIn(topDir)
+}
+
+// use closes the store in use, and goes over to the one in another directory. The caller holds swap.
+func (d *OnDisk) use(dir string) error {
+	switch d.using {
+	case dir:
+		return nil
+	case incomingDir:
 		d.aside.Store(asideOf(d.Store()))
+	case topDir:
+		k := &kept{block: d.Head()}
+		if p, importing := d.Importing(); importing {
+			k.block, k.imported = chain.Ref{Height: p.Highest}, &p
+		}
+		d.kept.Store(k)
 	}
 	d.closed = true
 	if err := d.Store().Close(); err != nil && !errors.Is(err, statedb.ErrCorrupt) {
 		return err
 	}
-	d.incoming = incoming
+	return d.openIn(dir)
+}
+
+func (d *OnDisk) openIn(dir string) error {
+	d.using = dir
+	switch dir {
+	case topDir:
+		d.kept.Store(nil)
+	case incomingDir:
+		d.aside.Store(nil)
+	case replayDir:
+		d.replaying.Store(true)
+	}
 	err := d.open()
 	switch {
 	case !errors.Is(err, statedb.ErrCorrupt):
 		return err
-	case incoming:
+	case dir != topDir:
 		d.report(incomingDamaged, err)
 		return d.reset()
 	}
 	return fmt.Errorf("the state that was kept no longer opens, and has been left as it is: %v; start the node again", err)
+}
+
+// ReplayBegun implements State.
+func (d *OnDisk) ReplayBegun() bool { return d.replaying.Load() }
+
+// MakeRoom implements State.
+func (d *OnDisk) MakeRoom() (lackingBytes int64, _ error) {
+	d.swap.RLock()
+	defer d.swap.RUnlock()
+	if a := d.aside.Load(); d.using != topDir && (a == nil || !a.Salvaged) && d.lackingBytes() > 0 {
+		if err := d.dropUnused(); err != nil {
+			return 0, err
+		}
+	}
+	return d.lackingBytes(), nil
+}
+
+// lackingBytes is zero if the disk does not say what is free.
+func (d *OnDisk) lackingBytes() int64 {
+	usage, err := d.options.FS.GetDiskUsage(d.options.Dir)
+	if err != nil {
+		return 0
+	}
+	return max(d.bytesIn(topDir)-d.bytesIn(cmp.Or(d.using, incomingDir))-int64(min(usage.AvailBytes, 1<<62)), 0)
+}
+
+// bytesIn is the size of the state in a directory. It leaves out any file that cannot be measured.
+func (d *OnDisk) bytesIn(dir string) int64 {
+	bytes, _ := bytesOf(d.options.FS, d.path(dir), statedb.IsOwnFile)
+	return bytes
+}
+
+func (d *OnDisk) has(name string) (bool, error) {
+	_, err := d.options.FS.Stat(d.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (d *OnDisk) rename(from, to string) error {
+	if err := d.options.FS.Rename(d.path(from), d.path(to)); err != nil {
+		return err
+	}
+	return durable.SyncDir(d.options.FS, d.options.Dir)
 }

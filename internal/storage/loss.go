@@ -9,6 +9,14 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
+// ErrUnfit marks the fault of a state that shows no damage, but cannot go on. Another is built beside it.
+var ErrUnfit = errors.New("the state cannot go on")
+
+// RuledOut is the ErrUnfit of a state that cannot undo a block which finality excludes, or which is invalid.
+func RuledOut(block chain.Ref) error {
+	return fmt.Errorf("%w: it cannot leave the chain of block %s, which is invalid or ruled out by finality", ErrUnfit, block)
+}
+
 // LostHeaders is the error for final headers that should be on disk and are not.
 type LostHeaders struct {
 	Tip         chain.Ref // the block at Last

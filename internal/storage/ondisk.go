@@ -20,35 +20,39 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
-// OnDisk is the real State: a statedb.Store that can be emptied while in use.
+// OnDisk is the real State: a statedb.Store that can be replaced while in use.
 type OnDisk struct {
 	options        statedb.Options
-	store          atomic.Pointer[statedb.Store] // replaced by Reset
-	damage         error                         // for which OpenState emptied the state
+	store          atomic.Pointer[statedb.Store] // the one in use
+	damage         error                         // see DamageAtOpen
 	absent         bool                          // see WasAbsent
 	logged         atomic.Bool                   // some damage has been
 	incomingMended error                         // see IncomingMendedAtOpen
 	salvage        *statedb.Salvage              // of the store in use, until it is committed
 	aside          atomic.Pointer[aside]
+	kept           atomic.Pointer[kept] // nil while the state at the top is in use
+	replaying      atomic.Bool          // see ReplayBegun
+	unfit          bool                 // the state at the top is not to be opened
+	holds          atomic.Int64
 
 	// swap is held for reading while a view is open, so that its files stay open.
 	swap     sync.RWMutex
-	dropping sync.Mutex // held by DropIncoming
+	dropping sync.Mutex // held by dropUnused
 	closed   bool
-	incoming bool // the store in use is the one in incomingDir
+	using    string // the directory of the store in use; see kept.go
 }
 
 // CheckChain fails if any part of a data directory is of another chain or format. It only reads.
 // Opening either store writes to the directory, so this must come before both.
 func CheckChain(fs vfs.FS, blocksDir, stateDir string, genesis chain.Hash) error {
-	incoming := fs.PathJoin(stateDir, incomingDir)
+	incoming, replay := fs.PathJoin(stateDir, incomingDir), fs.PathJoin(stateDir, replayDir)
 	err := cmp.Or(blockstore.CheckCompatible(fs, genesis, blocksDir), migrate.CheckCompatible(fs, genesis, stateDir),
-		statedb.CheckCompatible(fs, genesis, stateDir), statedb.CheckCompatible(fs, genesis, incoming))
+		statedb.CheckCompatible(fs, genesis, stateDir), statedb.CheckCompatible(fs, genesis, incoming), statedb.CheckCompatible(fs, genesis, replay))
 	if err != nil || blockstore.NamesItsChain(fs, blocksDir) {
 		return err
 	}
 	// The block store would become this chain's, so even the worse copy of a manifest has a say.
-	return statedb.CheckChain(fs, genesis, stateDir, incoming)
+	return statedb.CheckChain(fs, genesis, stateDir, incoming, replay)
 }
 
 // OpenStore opens the block store of a state, and must have succeeded before OpenState is called.
@@ -56,8 +60,10 @@ func CheckChain(fs vfs.FS, blocksDir, stateDir string, genesis chain.Hash) error
 func OpenStore(o blockstore.Options, stateDir string) (*blockstore.Store, error) {
 	o.Witness = func() (string, error) {
 		// A state that has filled the disk gives back what it can, or the store would have no room to open.
-		if err := errors.Join(statedb.RemoveUnlisted(o.FS, stateDir), statedb.RemoveUnlisted(o.FS, o.FS.PathJoin(stateDir, incomingDir))); err != nil {
-			return "", fmt.Errorf("opening the state: %w", err)
+		for _, dir := range []string{topDir, incomingDir, replayDir} {
+			if err := statedb.RemoveUnlisted(o.FS, o.FS.PathJoin(stateDir, dir)); err != nil {
+				return "", fmt.Errorf("opening the state: %w", err)
+			}
 		}
 		return fileOfState(o.FS, stateDir)
 	}
@@ -72,15 +78,15 @@ func fileOfState(files vfs.FS, dir string) (path string, _ error) {
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		if statedb.IsOwnFile(name) || migrate.IsOwnFile(name) || name == incomingDir {
+		if isOfState(name) {
 			path = files.PathJoin(dir, name)
 		}
 	}
 	return path, nil
 }
 
-// OpenState opens the state. One that is corrupt is reported and emptied, and
-// the stages then build it again.
+// OpenState opens the state. One that is corrupt is reported and kept, and
+// the stages then build another beside it.
 func OpenState(o statedb.Options) (*OnDisk, error) { return OpenStateContext(context.Background(), o) }
 
 // OpenStateContext is OpenState with a way to interrupt a migration from an earlier format.
@@ -122,13 +128,18 @@ func openState(o statedb.Options) (*OnDisk, error) {
 	names, err := o.FS.List(o.Dir)
 	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }) // of a new volume
 	d.absent = errors.Is(err, fs.ErrNotExist) || (err == nil && len(names) == 0)
+	_, replayed, _ := statedb.HeightOf(o.FS, d.path(replayDir)) // one that cannot be read is begun again
+	d.replaying.Store(replayed > 0)
+	if slices.Contains(names, unfitName) {
+		return d, d.passOver()
+	}
 	err = d.open()
 	if !errors.Is(err, statedb.ErrCorrupt) {
 		return d, err
 	}
 	d.report("the state on disk is damaged and will be built again; check the disk", err)
 	d.damage = err
-	return d, d.reset()
+	return d, d.passOver()
 }
 
 func (d *OnDisk) report(damage string, err error) {
@@ -159,21 +170,14 @@ func (d *OnDisk) open() error {
 	return nil
 }
 
-// DamageAtOpen is why OpenState emptied the state, or nil if it did not or if
-// the state has been Reset since.
+// DamageAtOpen is why OpenState passed over the state, or nil if it did not or if
+// that has since been replaced or marked unfit.
 func (d *OnDisk) DamageAtOpen() error { return d.damage }
 
-// Store is the store in use, until the next Reset or snapshot.
+// Store is the store in use, until another replaces it.
 func (d *OnDisk) Store() *statedb.Store { return d.store.Load() }
 
-// Reset implements State.
-func (d *OnDisk) Reset() error {
-	d.swap.Lock()
-	defer d.swap.Unlock()
-	d.damage = nil
-	return d.reset()
-}
-
+// reset empties the store in use, which must be an unfinished download or replay.
 func (d *OnDisk) reset() error {
 	if !d.closed {
 		d.closed = true
@@ -240,7 +244,10 @@ const maxSpills = 3
 
 // Apply implements State. A spill that turns out damaged is written again from the blocks.
 func (d *OnDisk) Apply(ctx context.Context, blocks statedb.Blocks) error {
-	if err := d.makeRoom(); err != nil {
+	if d.using == incomingDir { // where a start would take the first block for a finished state
+		return fmt.Errorf("%w: it was to be fetched, and must be replayed instead", ErrUnfit)
+	}
+	if err := d.dropDownloadIfCramped(); err != nil {
 		return err
 	}
 	for spills := 1; ; spills++ {
@@ -262,7 +269,7 @@ func (d *OnDisk) Oldest() uint64 { return d.Store().Oldest() }
 // Flush makes the head durable.
 func (d *OnDisk) Flush() error { return d.Store().Flush() }
 
-// View opens the state at a height. It must be closed before any Reset.
+// View opens the state at a height. It must be closed before the store is replaced.
 func (d *OnDisk) View(height uint64) (*statedb.View, error) { return d.Store().View(height) }
 
 // Read implements State.
@@ -308,7 +315,17 @@ func (d *OnDisk) export(at chain.Ref, prefix proof.Prefix, maxBytes int, inSteps
 }
 
 // Hold implements State.
-func (d *OnDisk) Hold(height uint64) (func(), error) { return d.Store().Hold(height) }
+func (d *OnDisk) Hold(height uint64) (func(), error) {
+	release, err := d.Store().Hold(height)
+	if err != nil {
+		return nil, err
+	}
+	d.holds.Add(1)
+	return sync.OnceFunc(func() {
+		d.holds.Add(-1)
+		release()
+	}), nil
+}
 
 // crampedBytes take the history of a few minutes of full blocks.
 const crampedBytes = 1 << 30

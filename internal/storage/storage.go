@@ -94,8 +94,6 @@ type State interface {
 	// Damage returns, without waiting, the first statedb.ErrCorrupt since the state was opened or repaired.
 	// No call need have failed with it: the sound parts still answer, and the scrub runs by itself.
 	Damage() error
-	// Reset empties the state.
-	Reset() error
 	CheckHistory(height uint64) error
 	// Salvage is statedb's, and says how far the import would have come. The next Import, Refill,
 	// FinishImport or SetAside commits it. Until then the state is as it was.
@@ -115,21 +113,32 @@ type State interface {
 	// statedb.ErrNotRetained unless the state could be read at both.
 	Ancestor(of chain.Ref, height uint64) (chain.Ref, error)
 
-	// KeepAside leaves the state on disk as it is, and goes over to an incoming one,
-	// which is empty or a part of a snapshot. FinishImport replaces the old one with
-	// that, and until then a restart finds the old one.
-	KeepAside() error
-	// KeepIfRoom is KeepAside for an unfinished import too. If the disk has no room for
-	// another state of that size, it does nothing, and says how much is lacking.
-	KeepIfRoom() (lackingBytes int64, _ error)
-	// TakeBack undoes either. The incoming state stays aside.
-	TakeBack() error
-	// SetAside makes an unfinished import the incoming state, and goes over to an empty one.
+	// Replace keeps the state on disk as it is, and goes over to a replay beside it, which is empty or was begun
+	// earlier. Until TakeOver a restart finds the old one. An unfinished download or replay is no state yet, and is emptied.
+	Replace() error
+	// MarkUnfit is Replace for a fault that a restart would not find again. The old state never goes back into use.
+	MarkUnfit() error
+	// SetAside is Replace for an import that a checkpoint could finish. It keeps even a mere download, if there is room.
 	SetAside() error
-	// Aside reports, without waiting, on an incoming state that is not in use. Apply deletes that if it needs the room.
+	// FetchBeside is Replace with a download in the place of a replay. FinishImport takes over.
+	FetchBeside() error
+	// KeepAside is FetchBeside, unless the state is empty or is itself being imported.
+	KeepAside() error
+	// Kept names, without waiting, the block of the old state, if a replacement is in use. The
+	// hash is zero for a state that is incomplete or unread, and the height too if it is not known.
+	Kept() (chain.Ref, bool)
+	// TakeBack goes back to the old state. What there is of its replacement stays.
+	TakeBack() error
+	// TakeOver deletes the old state, and puts the replay in its place. It does nothing while a block is held.
+	TakeOver() error
+	// MakeRoom says how much disk is lacking to finish a replacement as large as the old state. It
+	// first deletes another, if that is unfinished and in the way. It may be called beside any other method.
+	MakeRoom() (lackingBytes int64, _ error)
+	// Aside reports, without waiting, on an import that is not in use. Apply deletes a mere download if it needs the room.
 	Aside() (statedb.Progress, bool)
-	// DropIncoming deletes an incoming state that is not in use. It may be called
-	// beside any other method.
+	// ReplayBegun reports, without waiting, that there is a replay beside the state, in use or not.
+	ReplayBegun() bool
+	// DropIncoming deletes the replacements that are not in use. It may be called beside any other method.
 	DropIncoming() error
 	// Import is statedb's ImportVerified.
 	Import(chunk *statedb.Verified) error

@@ -1,8 +1,6 @@
 # B1127. A pruned node without a checkpoint replays the chain, if a value that it has lost is overwritten before its repair
 
-**Partly open.** A pruned node without a checkpoint replays the whole chain, if an old value that it has lost is overwritten before its repair.
-
-Kind: data. Promise: 2: P13, P18.
+**A limit.** A pruned node without a checkpoint [replays the whole chain](../../docs/limits.md#a-replay-without-a-checkpoint), if an old value that it has lost is overwritten before its repair.
 
 If a lost value has been swept into its bucket, shared its group or lost its key too, is in no saved block, and a final block above the node's head has replaced it, the node fetches and replays every block, or waits for them, until its operator gives it the checkpoint that it names.
 
@@ -53,7 +51,7 @@ The repair also gives up beyond 4,096 lost values or 1 MiB of replaced ones, if 
 `lost_value_test.go` also cuts the power at every write, and offers blocks with a wrong root, a wrong weight and a broken rule.
 `statedb.TestTheHashOfAGroupOfOneKeyServesUntilABlockReplacesItsValue` failed without the fourth, and `TestARootThatDropsALostKeyForANeighbourIsNotPassedOver` offers that invalid block. Those four fixes were not run on real processes.
 
-`TestBugAPrunedNodeWithoutACheckpointReplaysIfFinalityPassesItsDamagedState` and `TestBugAPrunedNodeWithoutACheckpointReplaysForALostFileOfBuckets` show what is left.
+`TestANodeThatMustReplayForALostValueKeepsItsStateAndNamesACheckpoint` and `TestANodeThatMustReplayForALostFileOfBucketsKeepsItsStateAndNamesACheckpoint` hold the limit. `TestAReplayNeverTakesTheRoomOfASalvage` failed while a short disk cost the sound parts.
 The first used to lose a waiting value. That case is now `TestAValueThatWaitedForTheSweepMayBeOverwrittenBeforeItsRepair`, and the tests of the replay lose a swept one.
 `TestALostFileOfBucketsCostsANodeWithoutACheckpointAtMostAReplay` and `TestACheckpointFinishesARepairFromWhatAReplayHasKept` hold what it may cost.
 

@@ -1,8 +1,6 @@
 # B1136. A wrong `--checkpoint` can halt a node until its directory is emptied
 
-**Partly open.** A node that has applied a losing branch under a wrong `--checkpoint` needs an empty directory.
-
-Kind: data. Promise: P69.
+**A limit.** A node that has applied a losing branch under a wrong `--checkpoint` [halts, and must sync again](../../docs/limits.md#twin-faults-and-a-wrong-checkpoint).
 
 A node that has applied blocks of a losing branch under a wrong checkpoint still needs an empty directory.
 
@@ -28,8 +26,8 @@ The halt used to say only "check --checkpoint", to an operator who had just corr
 
 ## Tests
 
-`TestAHaltForAMistypedCheckpointEndsWithItThoughTheBlocksAreLost` was seen to fail without the fix. `TestBugAWrongCheckpointThatWasReachedCostsTheDirectory` is the first story, and is expected to fail.
-`TestAWrongCheckpointTakesNoFinalBlockFromANodeThatHadTheRightOne` is the second, with the same inputs, so no node can pass both.
+`TestAHaltForAMistypedCheckpointEndsWithItThoughTheBlocksAreLost` was seen to fail without the fix. `TestAWrongCheckpointThatWasReachedHaltsTheNodeAndCostsADownload` is the first story.
+`TestAWrongCheckpointTakesNoFinalBlockFromANodeThatHadTheRightOne` is the second, with the same inputs, so no node can follow the new checkpoint in only one.
 
 ## Cost
 

@@ -1,8 +1,6 @@
 # B1177. Some kinds of damage cost sound parts of the state
 
-**Partly open.** If the same bytes are bad in both copies of the state's pages, sound keys below them may have to be fetched too.
-
-Kind: data. Promise: 2: P13.
+**A limit.** If the same bytes are bad in both copies of the state's pages, [the keys below them may have to be fetched](../../docs/limits.md#twin-faults-and-a-wrong-checkpoint).
 
 If the same bytes of the pages are bad in both copies, the keys below that record may have to be fetched, though their buckets are sound.
 
@@ -44,7 +42,7 @@ And it is not safe. In a record of 1 MiB with 64 bad bytes, it took the damage f
 ## Tests
 
 `TestARecordThatIsBadInBothCopiesOfThePagesCostsAtMostAPage` failed without the fix. `TestScatteredLossesInAVeryLargeStateCostOnlyThemselves` lowers the 65,536 to zero, on a state of 6 MB; no state of hundreds of gigabytes was tried.
-`TestBugABadRecordCostsItsKeysIfTheDiffsOfItsWaitingLeavesArePruned` shows what is left of the first case, and `TestABadRecordCostsNoKeyOutsideIt` bounds it.
+`TestABadRecordCostsNoKeyOutsideIt` shows what is left of the first case, and bounds it.
 `TestARecordWhoseCopiesAreBadInDifferentPlacesCostsNothing` failed without the splicing.
 
 For the third case, `releases.TestAPrunedReleasedNodeWorksOutTheEndOfItsStateFromItsDiffsWithNoPeer` failed without `Mend`, and the case `replaying` of `migrate.TestWhatTheReleaseStoredIsMigratedWhole` without the remains.

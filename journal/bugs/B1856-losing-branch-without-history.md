@@ -1,10 +1,6 @@
 # B1856. A state that has lost its history can be emptied if its last blocks lose
 
-**Partly open.** A state that has lost its history is emptied if a reorg removes its last blocks, and those are gone too or wrote more than about 80,000 keys.
-
-Kind: data. Promise: 2: P13.
-
-The node still empties such a state if it cannot read the losing blocks, or if they wrote more than about 80,000 keys. It then needs a peer, a state file or a replay.
+**Fixed.** A state that had lost its history was emptied if a reorg removed its last blocks, and those were gone too or wrote more than about 80,000 keys.
 
 ## How it showed
 
@@ -20,18 +16,16 @@ Only the history led from the head to a final block, and a salvage must be of a 
 The state at the fork differs only in the keys that the losing blocks wrote, and their diffs name those (`recovery/fork.go`). The node salvages the head, and gives each such key its last value in the saved final diffs (`statedb/salvagefork.go`).
 It deletes the others. Unless the state then has the fork's root, those are missing parts, as after any salvage. The root is checked at the end as always, so a mistake here costs no more than the bug did.
 
-## What is left
+If a losing block's diff is gone, or they wrote too much, nothing says which keys differ. The state is then [kept until another has been checked](../replacing-a-state.md).
 
-Without a losing block's diff nothing on the disk says which keys it wrote. A peer could show where the hashes differ, but the protocol has no request for less than a whole subtree.
-
-The diff is gone if it is damaged too, or was never saved. It is also gone after a restart between the certificate that discards it and the end of the salvage, since the store remembers discarded blocks only in memory.
-To save that list would change the format of `blocks/`. The keys must fit in 8 MiB; more would need a sort on disk. Neither was tried.
+A restart between the certificate and the end of the salvage used to lose those diffs, since finality deleted them. The store now keeps the ruled-out blocks of the state's own branch until the state has left them (`keepLosingBlocks`), and a start takes up their deletion.
 
 ## Tests
 
 `TestAStateWithoutHistoryLeavesALosingBranchByItsDiffs` and `TestAStateWithoutHistoryNeedsNoPeerToLeaveABranchWhoseKeysAreInItsDiffs` failed without the fix. `lost_branch_test.go` also cuts the power at every write. The tester's script passes.
-`TestBugAStateWithoutHistoryIsEmptiedIfTheBlocksOfItsLosingBranchAreGoneToo` shows what is left.
+`TestAStateWithoutHistoryIsKeptUntilItIsReplacedIfTheBlocksOfItsLosingBranchAreGoneToo` and `TestTheBlocksOfALosingBranchOutlastARestartUntilTheStateHasLeftThem` hold the rest, and failed without it.
 
 ## Cost
 
 The search for a key that the losing blocks added reads all the saved diffs. This salvage is committed at once, so read errors that pass during it cost their parts.
+Without those diffs the node needs room for two states, and a peer, a state file or a replay.

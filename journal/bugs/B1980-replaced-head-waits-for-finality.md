@@ -1,10 +1,8 @@
 # B1980. A node without a checkpoint that loses its blocks and its state's history waits for finality, if a reorg has replaced its head
 
-**Partly open.** A node without a checkpoint that loses its blocks and its state's history waits for finality, if a reorg has replaced its head.
+**Fixed.** A node without a checkpoint that lost its blocks and its state's history waited for finality, if a reorg had replaced its head.
 
-Kind: data. Promise: P18.
-
-It refuses queries meanwhile.
+It refused queries meanwhile.
 
 ## How it showed
 
@@ -16,7 +14,7 @@ Since [B1851](B1851-state-emptied-for-missing-headers.md) it waits for its head'
 
 ## Fix
 
-The status names the right height.
+It [replays beside the old state](../replacing-a-state.md), and keeps that until finality decides. If its own head becomes final first, it repairs the old one instead.
 
 ## Failed attempt
 
@@ -24,13 +22,11 @@ End the wait once the saved headers pass that height on another branch. The test
 A longer branch does not show that the node's own has lost: its peer may be on the wrong side of the reorg. When the certificate then came for its own branch, and no peer had old blocks, the node stayed at height 0.
 Without the change that certificate repairs it, with no chunk from any peer. So it was not kept. Both cases ran on the stages' rig.
 
-A safe fix would replay beside the old state, which [needs a change of format](../emptying-a-state.md#where-a-state-still-goes-before-another-is-checked).
-
 ## Tests
 
-`TestAStateWhoseLostHeadWasReplacedNamesTheCertificateThatEndsItsWait` failed without the fix. `TestBugAStateWhoseLostHeadWasReplacedWaitsForFinalityBesideAnArchive` is expected to fail.
+`TestAStateWhoseLostHeadWasReplacedIsReplayedBesideAndKeptUntilFinalityDecides` was expected to fail before. `TestAReplayGoesOnAfterARestartAndGivesWayIfTheOldHeadBecomesFinal` holds the way back.
 `TestAStateWhoseHeadersAreMissingOutlastsALongerBranchThatLoses` failed with the attempt.
 
 ## Cost
 
-None.
+Room for two states.

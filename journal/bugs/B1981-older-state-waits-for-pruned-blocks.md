@@ -1,8 +1,6 @@
 # B1981. A pruned node without a checkpoint that is given an older, damaged state waits for blocks that its peers may have pruned
 
-**Open.** A pruned node without a checkpoint that is given an older, damaged state waits for blocks that its peers may have pruned.
-
-Kind: data. Promise: P18.
+**A limit.** A pruned node without a checkpoint that is given an older state [must replay from there](../../docs/limits.md#a-replay-without-a-checkpoint), so it waits for blocks that its peers may have pruned.
 
 It refuses queries meanwhile.
 
@@ -16,7 +14,7 @@ Since [B1852](B1852-stranded-state-emptied.md) it keeps that state. It used to e
 
 ## Fix
 
-None. Its status suggests a checkpoint, which ends the wait. A sound state of that age waits too.
+It keeps its state, and its status now names the checkpoint that ends the wait, where it only suggested one. A sound state of that age waits too.
 
 ## Failed attempt
 
@@ -28,7 +26,7 @@ It would help only while finality stays at or below the node's former head. In t
 
 ## Tests
 
-`TestBugAnOlderStateWaitsForPrunedBlocksThoughPeersHaveAStateThatItHasChecked` is expected to fail.
+`TestAnOlderStateThatWaitsForPrunedBlocksIsKeptAndNamesACheckpoint` holds the limit, and failed while no checkpoint was named.
 `TestAnOlderStateKeepsItsSoundPartsThoughPeersHaveAStateThatItHasChecked` failed with the attempt.
 
 ## Cost

@@ -1,10 +1,8 @@
 # B2020. A node that skips ahead refuses the block that it was holding for a copy of its state
 
-**Open.** A node that skips ahead refuses the block that it was holding for a copy or a scan of its state. Begin that again once it is live.
+**A limit.** [A skip ends a scan or a copy of the state](../../docs/limits.md#a-skip-ends-a-scan), with an error that says so.
 
-Kind: lesser. Promise: docs/rpc.md.
-
-The caller gets `-32001`, and no wrong answer. Begin the copy again once the node is live.
+The caller used to get `-32001`, which told it to ask again, and never a wrong answer.
 
 ## How it showed
 
@@ -22,14 +20,14 @@ The old state is still on disk, and sound. But `storage.OnDisk` has only one sta
 
 ## Fix
 
-None was tried, since neither way is both small and safe.
+A skip now ends every hold, and the next call for such a block gets `-32004` with the reason. To go on serving it was not tried, since neither way is both small and safe.
 
 - Putting the skip off while a block is held would let any caller of `tessel_getStateChunk` keep the node behind for good, against P43.
 - Serving from the old state needs two open states within the bound on memory, and the old files must outlast their replacement.
 
 ## Tests
 
-`TestBugAHeldBlockIsRefusedOnceTheNodeSkipsAhead` is expected to fail. It gets the same refusal on the stages' rig.
+`TestASkipEndsAScanWithAnErrorThatSaysSo` holds the limit, and failed with the old refusal.
 
 ## Cost
 

@@ -458,7 +458,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B1124](B1124-final-block-confirmed-unsaved.md) | Submitting the finalized block succeeded before its lost payload was saved again | fixed |
 | [B1125](B1125-failed-commit-in-a-stop.md) | A write that failed while the node was stopping went unreported | fixed |
 | [B1126](B1126-state-emptied-on-an-inference.md) | A node emptied its whole state on a guess | fixed |
-| [B1127](B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the chain, if a value that it has lost is overwritten before its repair | partly open |
+| [B1127](B1127-pruned-node-replays-for-one-bucket.md) | A pruned node without a checkpoint replays the chain, if a value that it has lost is overwritten before its repair | a limit |
 | [B1128](B1128-archive-forgets-its-blocks.md) | An archive that had begun from a fetched state stopped being one when it lost `blocks/` | fixed |
 | [B1129](B1129-old-state-file-lowers-the-base.md) | An old `--snapshot` lowered the base, and the node claimed roots that it had never checked | fixed |
 | [B1130](B1130-moved-chain-serves-block-0.md) | Nodes of a moved chain served an unsigned block 0 | fixed |
@@ -467,7 +467,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B1133](B1133-archive-waits-beside-its-state-file.md) | A moved chain's only archive waited for peers beside the file that could repair it | fixed |
 | [B1134](B1134-damaged-imported-block-stops-a-start.md) | After `db import`, one damaged final block kept an embedder's node from starting | fixed |
 | [B1135](B1135-dropped-rule-blames-the-checkpoint.md) | After an embedder's rule was dropped, a node stalled in silence, or halted and blamed its checkpoint | fixed |
-| [B1136](B1136-wrong-checkpoint-costs-the-directory.md) | A wrong `--checkpoint` can halt a node until its directory is emptied | partly open |
+| [B1136](B1136-wrong-checkpoint-costs-the-directory.md) | A wrong `--checkpoint` can halt a node until its directory is emptied | a limit |
 | [B1137](B1137-high-first-block-hangs.md) | A chain that had moved at a very great height hung every node | fixed |
 | [B1138](B1138-rule-judges-the-first-block.md) | An embedder's rule was given a moved chain's unsigned first block | fixed |
 | [B1139](B1139-node-publishes-what-its-rule-refuses.md) | `SubmitBlock` confirmed and published a block that the node's own rule refuses | fixed |
@@ -495,7 +495,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B1174](B1174-state-file-memory.md) | A bad state file, or a build on many cores, took more than `--memory` | fixed |
 | [B1175](B1175-block-store-keeps-quiet.md) | The block store said nothing of a deleted head record, nor at its close of a failed write | fixed |
 | [B1176](B1176-no-free-descriptor.md) | One second without a free descriptor stopped a node | fixed |
-| [B1177](B1177-damage-that-costs-sound-state.md) | Some kinds of damage cost sound parts of the state | partly open |
+| [B1177](B1177-damage-that-costs-sound-state.md) | Some kinds of damage cost sound parts of the state | a limit |
 | [B1200](B1200-judge-calls-lawful-runs-broken.md) | The outside check failed runs in which the node was right | fixed |
 | [B1201](B1201-verifier-takes-any-age.md) | Verifiers took an old, unsigned or post-dated block as the latest | fixed |
 | [B1202](B1202-server-writes-on-the-terminal.md) | A server could make `tessel get` show a forged value as proved | fixed |
@@ -656,7 +656,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B1853](B1853-offline-repair-gives-up-too-early.md) | `db check --repair` gave up sound parts that the node would have kept | fixed |
 | [B1854](B1854-refusals-name-the-file.md) | A refusal for damage told any caller the file's path | fixed |
 | [B1855](B1855-deleted-draft-leaves-key-readable.md) | If the draft of `node.key` was deleted, the key could be saved readable by everyone | fixed |
-| [B1856](B1856-losing-branch-without-history.md) | A state that has lost its history can be emptied if its last blocks lose | partly open |
+| [B1856](B1856-losing-branch-without-history.md) | A state that has lost its history can be emptied if its last blocks lose | fixed |
 | [B1880](B1880-full-block-outlasts-its-chunks.md) | One full block behind a thin publisher held every node back for nearly a minute | partly open |
 | [B1900](B1900-geth-revives-a-cancelled-payment.md) | After a deep reorg geth revived a cancelled payment, and `tessel-engine` sent it | partly open |
 | [B1901](B1901-removed-backlog-starves-resends.md) | A backlog of removed transactions held up wallets' resends for 30 s | fixed |
@@ -677,11 +677,11 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B1970](B1970-cancelled-for-good.md) | A transaction stayed cancelled though a later branch had executed it | fixed |
 | [B1971](B1971-queued-cancellation-skips-a-hung-client.md) | An accepted cancellation never reached a paused geth | fixed |
 | [B1972](B1972-slow-refill.md) | After a deep reorg, payments took 12 s to return to geth's pool | fixed |
-| [B1980](B1980-replaced-head-waits-for-finality.md) | A node without a checkpoint that loses its blocks and its state's history waits for finality, if a reorg has replaced its head | partly open |
-| [B1981](B1981-older-state-waits-for-pruned-blocks.md) | A pruned node without a checkpoint that is given an older, damaged state waits for blocks that its peers may have pruned | open |
+| [B1980](B1980-replaced-head-waits-for-finality.md) | A node without a checkpoint that loses its blocks and its state's history waits for finality, if a reorg has replaced its head | fixed |
+| [B1981](B1981-older-state-waits-for-pruned-blocks.md) | A pruned node without a checkpoint that is given an older, damaged state waits for blocks that its peers may have pruned | a limit |
 | [B2000](B2000-ports-picked-and-lost.md) | A port that was picked and let go was taken by another process | fixed |
 | [B2001](B2001-strangers-test-on-a-starved-machine.md) | A test of a crowded port failed on a starved machine | fixed |
-| [B2020](B2020-skip-ends-a-hold.md) | A node that skips ahead refuses the block that it was holding for a copy of its state | open |
+| [B2020](B2020-skip-ends-a-hold.md) | A node that skips ahead refuses the block that it was holding for a copy of its state | a limit |
 | [B2021](B2021-wait-before-a-skip.md) | A node whose next block every peer has pruned waits for 30 s or more before it fetches a state | open |
 | [B2040](B2040-scenarios-assume-a-directory.md) | Two scenarios of the outside check died if a node was slow to make its directory | fixed |
 | [B2041](B2041-group-check-waits-for-the-wrong-block.md) | The outside check of a group could wait for the wrong block, or miss its own doctored record | fixed |

@@ -78,8 +78,8 @@ func (s *State) Hold(uint64) (func(), error) { return nil, errors.ErrUnsupported
 // Cramped is false, as there is no disk.
 func (s *State) Cramped() bool { return false }
 
-// Reset empties the state.
-func (s *State) Reset() error {
+// Replace empties the state, since a model has nothing to lose.
+func (s *State) Replace() error {
 	s.head, s.durable, s.final = s.chain.genesis, s.chain.genesis, 0
 	return nil
 }
@@ -226,8 +226,23 @@ func (s *State) Aside() (statedb.Progress, bool) { return statedb.Progress{}, fa
 // KeepAside does nothing, as no snapshot will come.
 func (s *State) KeepAside() error { return nil }
 
-// KeepIfRoom always fails.
-func (s *State) KeepIfRoom() (int64, error) { return 0, errNoSnapshots }
+// FetchBeside always fails.
+func (s *State) FetchBeside() error { return errNoSnapshots }
+
+// MarkUnfit is Replace.
+func (s *State) MarkUnfit() error { return s.Replace() }
+
+// Kept reports that there is no old state.
+func (s *State) Kept() (chain.Ref, bool) { return chain.Ref{}, false }
+
+// ReplayBegun reports that there is no replay beside the state.
+func (s *State) ReplayBegun() bool { return false }
+
+// TakeOver has nothing to replace.
+func (s *State) TakeOver() error { return nil }
+
+// MakeRoom finds that nothing is lacking.
+func (s *State) MakeRoom() (int64, error) { return 0, nil }
 
 // TakeBack has nothing to take back.
 func (s *State) TakeBack() error { return nil }

@@ -56,7 +56,7 @@ type evidence struct {
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, diskSpace, slowDisk, slowWork, clock, signersClock, oldGenesis, sharedIdentity, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks,
+		halted, noRoom, diskSpace, slowDisk, slowWork, clock, signersClock, oldGenesis, sharedIdentity, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks,
 		oldFinality, neverFresh, noProof, invalidBlock, lagging, damage, gaps, smallBuffer, unreachable, costlyPeers, notReady,
 	} {
 		if f := check(e); f != nil {
@@ -111,6 +111,15 @@ func DiskSpace(d Disk) *api.Finding {
 		return finding(api.Problem, "disk-full", fmt.Sprintf("%s is all but full: %s is free.", d.name(), units.Bytes(d.FreeBytes)), advice)
 	}
 	return finding(api.Warning, "disk-low", fmt.Sprintf("%s is filling up: %s is free.", d.name(), units.Bytes(d.FreeBytes)), advice)
+}
+
+func noRoom(e evidence) *api.Finding {
+	if e.Chain.LacksRoomBytes == 0 {
+		return nil
+	}
+	return finding(api.Problem, "no-room-for-state",
+		fmt.Sprintf("The node must replace its state, and waits for %s more free disk, since it keeps the old one until the new one is checked.", units.Bytes(e.Chain.LacksRoomBytes)),
+		"Free that much, and the node goes on by itself. Or stop it and run `tessel db reset`, which says what it costs to give up the old state.")
 }
 
 func diskSpace(e evidence) *api.Finding {

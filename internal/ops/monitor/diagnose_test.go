@@ -45,6 +45,7 @@ var ailments = []struct {
 	{"", func(e *evidence) { e.Hidden, e.Peers.Outbound, e.Peers.Reachability = true, 1, peerset.Unreachable }},
 	{"halted", func(e *evidence) { e.Chain.Mode = stages.Halted; e.headIs(time.Hour) }},
 	{"disk-full", func(e *evidence) { e.Disk.FreeBytes = 1 << 20 }},
+	{"no-room-for-state", func(e *evidence) { e.Chain.LacksRoomBytes = 1 << 30 }},
 	{"disk-low", func(e *evidence) { e.Disk.FreeBytes = 1 << 30 }},
 	{"", func(e *evidence) { e.diskLackingBytes = -1 << 30 }},
 	{"disk-too-small", func(e *evidence) { e.Disk.FreeBytes, e.diskLackingBytes = 1<<30, 1<<30 }},

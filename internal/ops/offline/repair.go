@@ -52,10 +52,10 @@ func (d *Data) Repair(ctx context.Context, r Report) error {
 	return d.store.Commit(&blockstore.Batch{Pardons: pardons, Progress: &p})
 }
 
-// repairState keeps what verifies. A state that is sound in itself, but is not the one that its block names, is emptied.
+// repairState keeps what verifies. A state that is sound in itself, but is not the one that its block names, is left to be replaced.
 func (d *Data) repairState(ctx context.Context) error {
 	if d.state.Damage() == nil {
-		return d.state.Reset()
+		return d.state.MarkUnfit()
 	}
 	d.Progress("sound parts", 0, 1)
 	return stages.SalvageOffline(ctx, d.store, d.state, d.Genesis.Origin().Header, d.progress())

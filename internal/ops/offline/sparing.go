@@ -23,25 +23,27 @@ type sparingState struct {
 	store    storage.Store
 }
 
-// Reset fails unless the state holds nothing, or is damaged and can be replayed from blocks that are all sound.
-func (s sparingState) Reset() error {
+// Replace fails unless the state holds nothing, has a replay beside it, or is damaged and can be replayed from blocks that are all sound.
+func (s sparingState) Replace() error {
 	p := s.progress
 	_, importing := s.Importing()
 	replayable := p.Applied > 0 && p.Base.Height == 0 && p.Kept.From <= 1 && len(p.Gaps) == 0 && p.Final[0].First == 0 && p.Final[0].Last >= s.Oldest()
-	if !importing && s.Head().Height == 0 {
-		return s.OnDisk.Reset()
+	if _, kept := s.Kept(); (!importing && s.Head().Height == 0) || (s.ReplayBegun() && !kept) {
+		return s.OnDisk.Replace()
 	}
 	if !replayable || (!importing && s.Damage() == nil) || stages.CheckAppliedBlocks(s.ctx, s.store, p, s.Head()) != nil {
 		return errNeedsNode
 	}
-	return s.OnDisk.Reset()
+	return s.OnDisk.Replace()
 }
 
 func (s sparingState) Salvage(context.Context, uint64, statedb.Blocks) (statedb.Progress, error) {
 	return statedb.Progress{}, errNeedsNode
 }
 
-func (s sparingState) SetAside() error { return errNeedsNode }
+func (s sparingState) SetAside() error { return s.Replace() }
+
+func (s sparingState) MarkUnfit() error { return errNeedsNode }
 
 // DropIncoming leaves it for the node's next start.
 func (s sparingState) DropIncoming() error { return nil }

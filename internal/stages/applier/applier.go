@@ -21,7 +21,6 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
-	"github.com/tessel-network/tessel/internal/stages/discard"
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/stages/history"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
@@ -442,7 +441,7 @@ func (a *Applier) unwind() {
 	var err error
 	a.loop.DoState(machine.Cost{UndoneWrites: writesToUndo(from, to)}, func() {
 		if err = a.state.Unwind(height); errors.Is(err, statedb.ErrNotRetained) {
-			err = discard.RuledOut(a.state.Head())
+			err = storage.RuledOut(a.state.Head())
 		} else if err != nil {
 			err = fmt.Errorf("unwinding to height %d: %w", height, err)
 		}

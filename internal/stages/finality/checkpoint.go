@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/discard"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -327,7 +326,8 @@ func (p *Plan) forget() (err error) {
 		return nil
 	}
 	if f.imported {
-		err = discard.State(p.state, p.config.Log, discard.Disowned())
+		p.config.Log.Warn("the unfinished snapshot rests on a checkpoint that has been taken back, and will not be used")
+		err = p.state.MarkUnfit()
 	}
 	if err == nil {
 		err = p.state.DropIncoming()

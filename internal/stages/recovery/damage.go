@@ -11,12 +11,10 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/discard"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
-	"github.com/tessel-network/tessel/internal/util/units"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -24,7 +22,7 @@ import (
 // block, and the rest is fetched or built from the saved blocks. This file chooses that block.
 //
 // A state that has lost its history can be read only at its head. The node then waits for that
-// to become final, for about as long as a download would take, and then fetches another beside it; see kept.go.
+// to become final, for about as long as a download would take, and then gets another beside it; see kept.go.
 //
 // A pruned node without a checkpoint may have to replay instead. It sets the snapshot aside until
 // replay has passed it, so that a checkpoint which is given meanwhile finishes the repair from it.
@@ -49,17 +47,16 @@ func patienceFor(stateBytes int64) time.Duration {
 
 // repair is what Recovery is doing about a damaged state.
 type repair struct {
-	awaited      uint64 // the height that finality must reach, or zero
-	waited       bool
-	probing      bool          // peers are being asked to show that they have a state
-	replayable   bool          // see point
-	timer        machine.Timer // ends that wait, or has the state read again
-	aside        *chain.Header // see point
-	stall        stall
-	kept         uint64 // keptState.height
-	regain       regain
-	lackingBytes int64     // see point
-	checked      chain.Ref // the last head before the verdict futile
+	awaited    uint64 // the height that finality must reach, or zero
+	waited     bool
+	probing    bool          // peers are being asked to show that they have a state
+	replayable bool          // see point
+	timer      machine.Timer // ends that wait, or has the state read again
+	aside      *chain.Header // see point
+	stall      stall
+	kept       keptState
+	regain     regain
+	checked    chain.Ref // the last head before the verdict futile
 }
 
 func (r *Recovery) patienceForState() time.Duration {
@@ -83,21 +80,26 @@ func (r *Recovery) retryReads() {
 // describeRepair tells an operator what a damaged state is waiting for. It is empty if nothing.
 func (r *Recovery) describeRepair() string {
 	k := &r.repair
+	if r.room.lackingBytes > 0 && !r.head.HasState() {
+		return r.describeRoom()
+	}
 	if k.awaited > 0 {
-		why := fmt.Sprintf("waiting for a certificate at height %d, at which the damaged state can be read", k.awaited)
-		if k.lackingBytes > 0 {
-			why += fmt.Sprintf("; with %s more free disk it would fetch another meanwhile", units.Bytes(k.lackingBytes))
-		}
-		return why
+		return fmt.Sprintf("waiting for a certificate at height %d, at which the damaged state can be read", k.awaited)
+	}
+	if k.kept.height > r.head.Height() && !k.kept.fetching {
+		return fmt.Sprintf("building its state again from old blocks; a certificate at height %d would let it repair the damaged one instead", k.kept.height)
 	}
 	if _, kept := r.state.Aside(); kept && k.aside != nil && r.head.Height() < k.aside.Height {
 		return fmt.Sprintf("building its state again from old blocks, which it must fetch; with --checkpoint %d:%s it would finish at once from the damaged state", k.aside.Height, k.aside.Hash())
+	}
+	if r.head.HasState() && r.head.Recovered() && !r.history.MayMoveBase() && r.head.Height()+1 < r.history.Kept().From {
+		return "building its state again from old blocks, which it must fetch" + snapshot.CheckpointAdvice(r.saver.FinalRun())
 	}
 	return ""
 }
 
 // planSalvage has a snapshot begin with the sound parts of a damaged state, or wait until it can.
-// If nothing can be kept, its error is the *discard.Proof of that.
+// If no repair can begin there, it has the state replaced.
 func (s *search) planSalvage() (p point, err error) {
 	head := s.state.Head()
 	if s.isAhead() {
@@ -116,22 +118,18 @@ func (s *search) planSalvage() (p point, err error) {
 	if err != nil {
 		return p, err
 	}
-	if _, bytes := s.state.Work(); !whole && !s.waited && head.Height > s.progress.Final[0].Last {
+	if _, bytes := s.state.Work(); !whole && head.Height > s.progress.Final[0].Last {
 		quick := s.isArchive() && head.Height <= quickReplayBlocks && bytes <= quickReplayBytes
-		if !quick || CheckAppliedBlocks(s.ctx, s.store, s.progress, head) != nil {
+		if !s.waited && (!quick || CheckAppliedBlocks(s.ctx, s.store, s.progress, head) != nil) {
 			return point{awaitsHead: head.Height}, nil
 		}
-	}
-	if !whole && s.waited && head.Height > s.progress.Final[0].Last {
-		if p, ok, err := s.fetchBeside(head.Height); ok || err != nil {
-			return p, err
-		}
+		return s.replaceUntilFinal(head.Height)
 	}
 	if at == nil {
-		return p, discard.NoFinalBlock()
+		return s.replace(errors.New("it is damaged, and can be read at no final block"))
 	}
 	if s.mayMoveBase && (s.cutOffFromBase(at.Height) || s.prunedAbove(at.Height)) { // any other node fetches those blocks
-		return p, discard.Stranded(at.Height)
+		return s.replace(fmt.Errorf("it is damaged, and the blocks above %d have been pruned or skipped", at.Height))
 	}
 	if p.vouched, err = s.stateVouchesFor(at.Height); p.vouched && err == nil {
 		if s.progress.Rule == "" {
@@ -144,7 +142,7 @@ func (s *search) planSalvage() (p point, err error) {
 	}
 	checked := p.vouched || at.Height <= s.checkedHeight
 	if !checked && (s.isArchive() || !s.mayMoveBase) {
-		return p, discard.Unchecked(at.Height)
+		return s.replace(unchecked(at.Height))
 	}
 	p.root = at
 	p.snapshot = &snapshot.Start{
@@ -155,21 +153,6 @@ func (s *search) planSalvage() (p point, err error) {
 
 // isAhead reports that the state has forgotten blocks which the store does not know to be final. So the store has lost certificates.
 func (s *search) isAhead() bool { return s.state.Oldest() > s.progress.Final[0].Last }
-
-// giveUpSalvage follows a salvage that has failed. That alone does not show that nothing is sound.
-func (s *search) giveUpSalvage() error {
-	if s.isArchive() && CheckAppliedBlocks(s.ctx, s.store, s.progress, s.state.Head()) == nil {
-		return s.discard(discard.Replayable())
-	}
-	_, whole, err := s.salvageBlock()
-	switch {
-	case err != nil:
-		return err
-	case whole:
-		return unexplained(errors.New("it is damaged, and the search for its sound parts has failed"))
-	}
-	return s.discard(discard.NoFinalBlock())
-}
 
 // salvageBlock is the highest final block that the state can be read at, or nil. If the way back to it is
 // not whole, parts of the state are lost with it that would be sound at the head.
@@ -254,7 +237,7 @@ func SalvageOffline(ctx context.Context, store storage.Store, st *storage.OnDisk
 		case err != nil:
 			return err
 		case whole && at == nil:
-			return s.discard(discard.NoFinalBlock())
+			return st.MarkUnfit()
 		case whole:
 			height = at.Height
 		case s.hasAppliedInvalid():

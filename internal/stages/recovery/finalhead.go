@@ -16,7 +16,8 @@ import (
 func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 	k, wait := &r.repair, r.patienceForState()
 	k.awaited, k.waited, k.replayable, r.verdict = height, true, replayable, damaged
-	unread := replayable && !r.offline // a block may be bad though the scrub has not found it yet
+	replaying := r.state.ReplayBegun()
+	unread := replayable && !r.offline && !replaying // a block may be bad though the scrub has not found it yet
 	_, begun := r.state.Aside()
 	var expire func()
 	expire = func() {
@@ -31,7 +32,7 @@ func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 				unread, k.replayable = false, err == nil
 				expire()
 			})
-		case k.replayable || r.offline:
+		case k.replayable || r.offline || (replaying && !begun):
 			r.stopWaiting()
 		case begun || r.snapshot.SeedReplacesState():
 			r.turnToDownload()
@@ -44,7 +45,7 @@ func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
 		}
 	}
 	first := wait
-	if begun && !replayable && k.lackingBytes == 0 { // a restart carries on with it
+	if replaying || (begun && !replayable) { // a restart carries on with it
 		first = 0
 	}
 	k.timer = r.loop.After(first, expire)

@@ -15,6 +15,48 @@ import (
 // maxWrittenBytes bounds the memory for those keys, each of which takes keyOverheadBytes more than its length.
 const maxWrittenBytes, keyOverheadBytes = 8 << 20, 64
 
+// keepLosingBlocks has the store keep the blocks that finality rules out, for as long as a state may need them to leave their branch.
+func (r *Recovery) keepLosingBlocks() {
+	tip, kept := r.state.Kept()
+	if !kept && (!r.head.HasState() || r.head.Applied().Dead()) {
+		tip = r.state.Head()
+	}
+	if tip.Hash == (chain.Hash{}) || tip.Height == 0 {
+		r.saver.Spare(nil)
+		return
+	}
+	r.saver.Spare(func(discards []chain.Ref) (spared []chain.Ref) {
+		lowest, doomed := tip.Height, map[chain.Ref]bool{}
+		for _, block := range discards {
+			lowest, doomed[block] = min(lowest, block.Height), true
+		}
+		_, _ = walkDown(r.loop.Context(), r.store, tip, lowest-1, func(e blockstore.Entry) error { // beyond a lost header they are of no use
+			if doomed[e.Header.Ref()] {
+				spared = append(spared, e.Header.Ref())
+			}
+			return nil
+		})
+		return spared
+	})
+}
+
+// discardLosingBlocks takes up the deletions that an earlier run had put off.
+func (r *Recovery) discardLosingBlocks() {
+	run := r.saver.FinalRun()
+	at, err := walkDown(r.loop.Context(), r.store, r.state.Head(), run.Last, func(blockstore.Entry) error { return nil })
+	for err == nil && at.Height > run.First && at != run.End() {
+		var own, final []blockstore.Entry
+		if final, err = storage.ReadFinal(r.store, run, at.Height, at.Height); err != nil || final[0].Header.Ref() == at {
+			return
+		}
+		if own, err = storage.ReadLine(r.store, at, at.Height); err == nil {
+			r.saver.Discard(at)
+			r.saver.SaveProgress() // as deletions alone wait for some other commit
+			at = own[0].Header.ParentRef()
+		}
+	}
+}
+
 // findFork walks from the state's head down to the final chain. It returns nil unless finality has
 // ruled that head out, and also if a block on the way is gone, or they have written too much.
 func (s *search) findFork() (*chain.Header, *statedb.Fork, error) {

@@ -5,7 +5,7 @@
 // after a crash the state may be behind it, on a branch that has lost, or on a
 // block whose fsync never ended. Recovery takes the state back to a recovery point, a
 // block that the store vouches for, and the applier then replays the rest. If there is
-// no such point, it begins a snapshot.
+// no such point, it keeps the state, and has another replayed or fetched beside it (kept.go).
 package recovery
 
 import (
@@ -15,10 +15,10 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/applier"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
-	"github.com/tessel-network/tessel/internal/stages/discard"
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/headers"
 	"github.com/tessel-network/tessel/internal/stages/history"
+	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
@@ -48,16 +48,16 @@ type Recovery struct {
 	view     *view.Writer
 	applier  *applier.Applier
 	snapshot *snapshot.Syncer
+	liveness *liveness.Monitor
 	genesis  *chain.Header
 	check    func(*chain.Block) error // all but its root
 	offline  bool                     // no peer will ever be heard
 
 	allHavePruned func(height uint64) bool // see AskPeersWith; may be nil
 
-	wasMissing bool           // the state, at the start
-	unvouched  bool           // the state is at a block that the store cannot vouch for
-	verdict    verdict        // on the state, until a search has acted on it
-	proof      *discard.Proof // for the verdict unfit
+	wasMissing bool    // the state, at the start
+	unvouched  bool    // the state is at a block that the store cannot vouch for
+	verdict    verdict // on the state, until a search has acted on it
 	// awaited is the height of a state that is ahead of the saved certificates, and
 	// cannot go back. It is kept, and waits until finality has reached it again.
 	awaited uint64
@@ -69,8 +69,9 @@ type Recovery struct {
 	skipTimer   skipTimer
 	pace        pace
 	repair      repair
+	room        room
 	newFinality saver.Barrier // what the last search had not seen
-	cleanedUp   bool          // any import that a skip has left behind is gone
+	cleanedUp   bool          // any replacement that is not in use is gone
 }
 
 // verdict is why a state has been given up.
@@ -79,17 +80,16 @@ type verdict uint8
 const (
 	sound        verdict = iota
 	damaged              // what verifies is kept; see damage.go
-	unsalvaged           // it is damaged, and the search for its sound parts has failed
-	unfit                // it is proved to be of no use, and is emptied
+	unfit                // it cannot go on, and is replaced; see kept.go
 	futile               // it is a snapshot that only a checkpoint would let the node finish at its highest block
 	unrefillable         // its lost parts were being built from the blocks, of which one is not to be had
 )
 
 // New makes a Recovery. Call Resume once the saved headers are in the tree.
-func New(s *stage.Shared, f *finality.Tracker, h *history.History, hs *headers.Stage, a *applier.Applier, snap *snapshot.Syncer, offline bool) *Recovery {
+func New(s *stage.Shared, f *finality.Tracker, h *history.History, hs *headers.Stage, a *applier.Applier, snap *snapshot.Syncer, l *liveness.Monitor, offline bool) *Recovery {
 	return &Recovery{
 		loop: s.Loop, store: s.Store, state: s.State, tree: s.Tree, head: s.Head, saver: s.Saver, window: s.Window, view: s.View,
-		finality: f, history: h, repairer: h.Repairer(), headers: hs, applier: a, snapshot: snap, genesis: s.Genesis.Origin().Header, offline: offline, check: s.Check,
+		finality: f, history: h, repairer: h.Repairer(), headers: hs, applier: a, snapshot: snap, liveness: l, genesis: s.Genesis.Origin().Header, offline: offline, check: s.Check,
 	}
 }
 
@@ -97,6 +97,7 @@ func New(s *stage.Shared, f *finality.Tracker, h *history.History, hs *headers.S
 func (r *Recovery) Resume() {
 	r.reportMissingState(r.saver.Durable())
 	r.findLeftDamage()
+	r.discardLosingBlocks()
 	if err := r.state.Damage(); err != nil && r.state.Oldest() > r.saver.FinalRun().Last {
 		r.StateDamaged(err) // now, or the search would undo the blocks at which peers can still supply what is lost
 	}
@@ -131,7 +132,7 @@ func (r *Recovery) StateDamaged(err error) {
 	}
 	switch {
 	case last != nil && r.unsalvagedAt != nil && *last == *r.unsalvagedAt:
-		r.leaveState(unsalvaged, err)
+		r.leaveState(unfit, err)
 	case r.state.Damage() != nil:
 		r.leaveState(damaged, err)
 	default:
@@ -139,21 +140,20 @@ func (r *Recovery) StateDamaged(err error) {
 	}
 }
 
-// StateUnfit leaves a state that is of no use, and the next Step empties it. If it is
+// StateUnfit leaves a state that cannot go on, and the next Step has it replaced. If it is
 // damaged too, that may be what has misled the caller, and so it is repaired first.
-func (r *Recovery) StateUnfit(proof *discard.Proof) {
+func (r *Recovery) StateUnfit(why error) {
 	if r.state.Damage() != nil {
-		r.StateDamaged(proof)
+		r.StateDamaged(why)
 		return
 	}
-	r.proof = proof
-	r.leaveState(unfit, proof)
+	r.leaveState(unfit, why)
 }
 
 // unexplained stops a node that can neither use its state nor show that it is of no use. It wraps nothing, so that no repair is tried again.
 func unexplained(why error) error {
 	return fmt.Errorf("the state on disk cannot be used, and has been left as it is: %v; "+
-		"if another start fails too, move state/ away, and the node will build or fetch it again", why)
+		"if another start fails too, run `tessel db reset`, and the node will build or fetch it again", why)
 }
 
 func (r *Recovery) leaveState(v verdict, why error) {
@@ -176,22 +176,22 @@ func (r *Recovery) due() bool {
 	run := r.saver.FinalRun()
 	lost := r.corrupt() || (!r.head.HasState() && !r.snapshot.Active())
 	finalityIsSaved := run.First == r.finality.Runs()[0].First && run.Last >= max(r.awaited, r.repair.awaited) && r.saver.Passed(r.newFinality)
-	return lost && finalityIsSaved && !r.loop.StateBusy() && !r.finality.Unreadable() && !r.tree.Unfolding()
+	return lost && finalityIsSaved && !r.loop.StateBusy() && !r.finality.Unreadable() && !r.tree.Unfolding() && !r.room.resting
 }
 
 // attempt is one search for the recovery point, as a job and what follows it.
 func (r *Recovery) attempt() (run, done func()) {
 	s := search{
 		ctx: r.loop.Context(), store: r.store, state: r.state, genesis: r.genesis, progress: r.saver.Durable(),
-		log: r.loop.Log, verdict: r.verdict, proof: r.proof, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
+		log: r.loop.Log, verdict: r.verdict, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
 		mayMoveBase: r.history.MayMoveBase(), checkedHeight: r.history.CheckedHeight(), applied: r.history.Applied(), gaps: r.repairer.Gaps(),
 		check:        r.check,
 		waited:       r.repair.waited,
 		checked:      r.repair.checked,
 		keepsHistory: r.applier.KeepsHistory(),
 	}
-	if s.takeBack = r.keptStateIsDue(); s.takeBack { // any other verdict was on the download
-		s.verdict, s.stepBack, r.repair.kept = damaged, false, 0
+	if s.takeBack = r.keptStateIsDue(); s.takeBack { // any other verdict was on its replacement
+		s.verdict, s.stepBack, r.repair.kept = damaged, false, keptState{}
 	}
 	if s.verdict == futile && r.head.Rebuilding() {
 		s.heardFrom = max(r.head.FormerBottom(), 1)
@@ -201,7 +201,7 @@ func (r *Recovery) attempt() (run, done func()) {
 	}
 	r.stopWaiting()
 	r.repair.aside = nil
-	r.verdict, r.unvouched = sound, false
+	r.verdict, r.unvouched, r.cleanedUp = sound, false, false
 	r.head.Unroot()
 	r.snapshot.Abandon()
 	r.applier.DropBranch()
@@ -215,12 +215,11 @@ func (r *Recovery) attempt() (run, done func()) {
 	}
 	return run, func() {
 		// However a search ends, the disk may still have the blocks that it has undone.
-		// Only a state that it has emptied is empty on disk too.
-		if emptied := to == 0 && durable == 0; to < from && !emptied {
+		// A state that it has gone over to has none.
+		if to < from && !(to == durable && s.replaced || to == 0 && durable == 0) {
 			r.applier.NoteUnwind(from, to)
 		}
 		if r.loop.Succeeded(err) {
-			r.skippedFrom = nil
 			r.resumeFrom(found)
 		}
 	}
@@ -247,6 +246,10 @@ func (r *Recovery) resumeFrom(p point) {
 	if p.kept.height > 0 {
 		r.noteKept(p.kept)
 	}
+	if r.awaitRoom(p.lackingBytes) {
+		return
+	}
+	r.skippedFrom = nil
 	if p.ahead {
 		r.repairer.Report(fmt.Errorf("the state is at the final block %s, but the saved blocks and certificates end below it", p.at))
 		r.awaited = p.at.Height
@@ -256,7 +259,6 @@ func (r *Recovery) resumeFrom(p point) {
 		return
 	}
 	if p.awaitsHead > 0 {
-		r.repair.lackingBytes = p.lackingBytes
 		r.awaitFinalHead(p.awaitsHead, p.replayable)
 		return
 	}
@@ -280,7 +282,7 @@ func (r *Recovery) resumeFrom(p point) {
 			r.repairer.AddGap(p.lacksFrom, p.root.Height)
 		}
 		r.snapshot.Begin(*p.snapshot)
-		r.snapshot.HoldFor(r.repair.kept)
+		r.snapshot.HoldFor(r.repair.kept.height)
 		if p.invalid.Height > 0 {
 			r.finality.HaltOnInvalid(p.invalid)
 		}

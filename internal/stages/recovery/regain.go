@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/storage"
 )
@@ -17,7 +16,6 @@ const rereadGap = 5 * time.Second
 
 // regain is the check of those blocks.
 type regain struct {
-	head            chain.Ref // of the kept state
 	lost            *storage.LostPayload
 	passed, resting bool
 }
@@ -30,8 +28,8 @@ func (r *Recovery) checkWayBack() {
 		g.lost = nil
 		return
 	}
-	former := r.tree.Get(g.head)
-	reaches := tip.Height >= r.repair.kept || (former != nil && (former.Dead() || tip.Beats(former.Header)))
+	former := r.tree.Get(r.repair.kept.head)
+	reaches := tip.Height >= r.repair.kept.height || (former != nil && (former.Dead() || tip.Beats(former.Header)))
 	if g.passed || g.resting || g.lost != nil || !reaches || !r.snapshot.Fetched() {
 		return
 	}

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sort"
@@ -10,7 +11,6 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/applier"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
-	"github.com/tessel-network/tessel/internal/stages/discard"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -32,17 +32,16 @@ type search struct {
 	progress blockstore.Progress
 	log      *slog.Logger
 
-	verdict       verdict        // act on this before searching
-	proof         *discard.Proof // for the verdict unfit
-	checked       chain.Ref      // for the verdict futile
-	heardFrom     uint64         // likewise: listeners are owed the blocks from there up, if it is set
-	wentOn        bool           // acting on that verdict has taken the state above the blocks that were checked
-	stepBack      bool           // before searching, undo the state's last block, or all that finality has ruled out
-	skippedFrom   *uint64        // before searching, set the state aside; see Recovery.skippedFrom
-	needsSnapshot bool           // a snapshot has been begun, so replay is no longer an option
-	takeBack      bool           // before all else, go back to the state that was kept; see kept.go
-	beside        bool           // this search has kept a state, and gone over to the incoming one
-	waited        bool           // for finality to reach a damaged state
+	verdict       verdict   // act on this before searching
+	checked       chain.Ref // for the verdict futile
+	heardFrom     uint64    // likewise: listeners are owed the blocks from there up, if it is set
+	wentOn        bool      // acting on that verdict has taken the state above the blocks that were checked
+	stepBack      bool      // before searching, undo the state's last block, or all that finality has ruled out
+	skippedFrom   *uint64   // before searching, set the state aside; see Recovery.skippedFrom
+	needsSnapshot bool      // a snapshot has been begun, so replay is no longer an option
+	takeBack      bool      // before all else, go back to the state that was kept; see kept.go
+	replaced      bool      // this search has kept a state, and gone over to another
+	waited        bool      // for finality to reach a damaged state
 
 	mayMoveBase   bool // see history.History for both
 	checkedHeight uint64
@@ -79,7 +78,7 @@ type point struct {
 	aside *chain.Header
 	// awaitsHead, if set, is the only height at which a damaged state can be read, and is not final yet.
 	awaitsHead   uint64
-	lackingBytes int64 // with awaitsHead, for a download beside that state
+	lackingBytes int64 // of disk, for a replacement beside the kept state
 	kept         keptState
 	replayable   bool // with awaitsHead, the node needs no peer to build the state again
 	damaged      bool // with ahead, the state is to be repaired once finality has reached it
@@ -88,6 +87,9 @@ type point struct {
 
 func (s *search) run() (point, error) {
 	p, err := s.find()
+	if _, beside := s.state.Kept(); beside && err == nil {
+		p.lackingBytes, err = s.state.MakeRoom()
+	}
 	if err != nil || p.ahead || p.awaitsHead > 0 {
 		p.replayable = s.isArchive()
 		return p, err
@@ -116,27 +118,20 @@ func (s *search) find() (p point, err error) {
 	_, importing := s.state.Importing()
 	switch {
 	case s.verdict == unfit:
-		err = s.discard(s.proof)
+		return s.replace(nil)
 	case s.verdict == futile:
 		err = s.finishOrSetAside()
 	case s.verdict == unrefillable:
 		err = s.state.UndoRefill(s.ctx)
-	case s.verdict == unsalvaged:
-		err = s.giveUpSalvage()
 	case s.verdict == damaged && (importing || s.skippedFrom != nil): // locate resumes it, or the skip sets it aside
 	case s.verdict == damaged:
-		p, err := s.planSalvage()
-		useless, proved := errors.AsType[*discard.Proof](err)
-		if !proved {
-			return p, err
-		}
-		if err := s.discard(useless); err != nil {
-			return point{}, err
-		}
+		return s.planSalvage()
 	case !s.mayMoveBase && s.state.Base().Height > s.progress.Applied:
-		return p, discard.Unchecked(s.state.Base().Height)
+		return s.replace(unchecked(s.state.Base().Height))
 	case s.stepBack:
-		p, err = s.undoUnvouched()
+		if p, err = s.undoUnvouched(); errors.Is(err, storage.ErrUnfit) {
+			return s.replace(err)
+		}
 	}
 	if err == nil && s.skippedFrom != nil {
 		err = s.clearForSnapshot(*s.skippedFrom)
@@ -150,7 +145,9 @@ func (s *search) find() (p point, err error) {
 	return s.locate()
 }
 
-func (s *search) discard(because *discard.Proof) error { return discard.State(s.state, s.log, because) }
+func unchecked(height uint64) error {
+	return fmt.Errorf("it rests on blocks up to %d that this node has not checked, and that no checkpoint of this directory lets it skip", height)
+}
 
 // undoUnvouched takes a state that has left the final chain back to the fork, and any other by whole pages or else by one block.
 // A search reads all the final headers that are yet to be applied, so one for each block could take an hour.
@@ -218,11 +215,11 @@ func (s *search) undoLastBlock() (point, error) {
 	case at.Height > s.progress.Final[0].Last:
 		return point{at: at, ahead: true}, nil
 	}
-	return point{}, s.discardIfRuledOut(at)
+	return point{}, s.unfitIfRuledOut(at)
 }
 
-// discardIfRuledOut is for a state that cannot leave a block at a final height, for which the store does not vouch.
-func (s *search) discardIfRuledOut(at chain.Ref) error {
+// unfitIfRuledOut is for a state that cannot leave a block at a final height, for which the store does not vouch.
+func (s *search) unfitIfRuledOut(at chain.Ref) error {
 	invalid, err := storage.FirstInvalid(s.store, s.progress.Final[0].First, at.Height)
 	if err != nil {
 		return err
@@ -233,7 +230,7 @@ func (s *search) discardIfRuledOut(at chain.Ref) error {
 			return err
 		}
 	}
-	return s.discard(discard.RuledOut(at))
+	return storage.RuledOut(at)
 }
 
 // undoUnsaved takes the state back below any final block whose payload is not saved. A block
@@ -265,20 +262,19 @@ func (s *search) clearForSnapshot(height uint64) error {
 	return s.leaveImport(height)
 }
 
-// leaveImport gives up any import that needs the block above a height. What was salvaged
-// from the node's own state stays beside the next one, as a sound state would, if there is room.
+// leaveImport goes over to a new download, if the import in use needs the block above a height.
 func (s *search) leaveImport(height uint64) error {
-	imported, importing := s.state.Importing()
-	if importing && imported.Lowest <= height && imported.Salvaged {
-		if _, err := s.state.KeepIfRoom(); err != nil {
+	for {
+		if imported, importing := s.state.Importing(); !importing || imported.Lowest > height {
+			return nil
+		}
+		if err := s.state.Replace(); err != nil {
 			return err
 		}
-		imported, importing = s.state.Importing()
+		if err := s.state.KeepAside(); err != nil { // which may find another such import
+			return err
+		}
 	}
-	if importing && imported.Lowest <= height {
-		return s.discard(discard.Stranded(imported.Lowest))
-	}
-	return nil
 }
 
 // locate decides between replay and a snapshot, and finds the final block to start from.
@@ -307,17 +303,11 @@ func (s *search) locate() (p point, err error) {
 		}
 		imported, importing = s.state.Importing()
 	}
-	if importing && run.Last < imported.Highest && (imported.Highest <= s.checkedHeight || s.takeBack) { // see SalvageOffline; an earlier release's did so for any lost history
+	if importing && !s.replaced && run.Last < imported.Highest && (imported.Highest <= s.checkedHeight || s.takeBack) { // see SalvageOffline; an earlier release's did so for any lost history
 		if !s.waited {
 			return point{awaitsHead: imported.Highest}, nil
 		}
-		if p, ok, err := s.fetchBeside(imported.Highest); ok || err != nil {
-			return p, err
-		}
-		if err := s.discard(discard.NoFinalBlock()); err != nil {
-			return p, err
-		}
-		return s.locate()
+		return s.replaceUntilFinal(imported.Highest)
 	}
 	if importing {
 		refilling := imported.Lowest == 0 && s.keepsEveryBlock()

@@ -47,6 +47,7 @@ type skipTimer struct {
 	wait     time.Duration
 	overdue  bool // seekTime has passed
 	expired  bool
+	hasRoom  bool // for a second state, since it expired
 	heardAt  time.Time
 	restarts int // snapshots that have been given up
 	skips    int // states past the checkpoint that have been given up
@@ -56,7 +57,7 @@ func (k *skipTimer) stop() {
 	if k.timer != nil {
 		k.timer.Stop()
 	}
-	k.timer, k.overdue, k.expired = nil, false, false
+	k.timer, k.overdue, k.expired, k.hasRoom = nil, false, false, false
 }
 
 // nextBlockOverdue reports that the node will soon skip ahead, unless its next block comes.
@@ -117,6 +118,9 @@ func (r *Recovery) skipTarget() int {
 // WatchNextBlock skips ahead once the next block has been awaited for long enough.
 func (r *Recovery) WatchNextBlock() {
 	k := &r.skipTimer
+	if r.head.HasState() && !k.expired {
+		r.room.lackingBytes = 0
+	}
 	target := r.skipTarget()
 	r.watchPace(target)
 	ownDelay := r.loop.StateBusy() || r.applier.Gathering() || r.saver.StalledFor(outageTime)
@@ -144,10 +148,26 @@ func (r *Recovery) WatchNextBlock() {
 		// The state has outlived the blocks, and needs no header below the checkpoint.
 		k.stop()
 		r.finality.SkipTo(target)
+	case k.expired && r.head.HasState() && !k.hasRoom:
+		r.checkRoomToSkip()
 	case k.expired:
 		k.stop()
 		r.skipTo(target, whole, "no peer has sent the next block, so the node will fetch the state at a later one")
 	}
+}
+
+// checkRoomToSkip keeps a state in use for as long as no other would fit beside it.
+func (r *Recovery) checkRoomToSkip() {
+	if r.room.resting {
+		return
+	}
+	r.room.resting = true
+	var lacking int64
+	var err error
+	r.loop.Do(machine.Chore, machine.Cost{}, func() { lacking, err = r.state.MakeRoom() }, func() {
+		r.room.resting = false
+		r.skipTimer.hasRoom = r.loop.Succeeded(err) && r.skipTimer.expired && !r.awaitRoom(lacking)
+	})
 }
 
 // awaitNextBlock sets the timer for a wait that has begun.
@@ -227,16 +247,20 @@ func (r *Recovery) skipTo(target int, whole uint64, why string) {
 	r.unvouched = false
 	r.awaited = 0
 	r.skippedFrom = &whole
-	r.cleanedUp = false
 }
 
-// dropUnusedImport deletes an unfinished import, once the node has done without it.
+// dropUnusedImport deletes an unfinished replacement, once the node has done without it.
 func (r *Recovery) dropUnusedImport() {
 	maySkip := r.history.MayMoveBase() && r.head.Height() < r.saver.FinalRun().Last
-	if r.cleanedUp || maySkip || !r.pastCheckpoint() {
+	aside, _ := r.state.Aside()
+	if r.cleanedUp || maySkip || !r.pastCheckpoint() || (aside.Salvaged && r.head.Height() < aside.Lowest) {
 		return
 	}
 	r.cleanedUp = true
 	var err error
-	r.loop.Do(machine.Chore, machine.Cost{}, func() { err = r.state.DropIncoming() }, func() { r.loop.Succeeded(err) })
+	r.loop.Do(machine.Chore, machine.Cost{}, func() { err = r.state.DropIncoming() }, func() {
+		if _, kept := r.state.Kept(); r.loop.Succeeded(err) && !kept && r.state.ReplayBegun() { // which the state has yet to pass
+			r.loop.After(skipTimeout, func() { r.cleanedUp = false })
+		}
+	})
 }

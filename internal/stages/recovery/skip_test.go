@@ -24,7 +24,7 @@ func TestASalvageWaitsForABlockAsLongAsItsWholeStateIsWorth(t *testing.T) {
 	for stateBytes, waits := range map[int64]bool{1 << 20: false, 300 << 30: true} {
 		p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 9)
 		p.State = sized{p.State, stateBytes}
-		r := recovery.New(&p.Shared, p.Finality, p.History, p.Headers, p.Applier, p.Snapshot, false)
+		r := recovery.New(&p.Shared, p.Finality, p.History, p.Headers, p.Applier, p.Snapshot, p.Liveness, false)
 		p.Headers.Offer(blocks.Headers()...)
 		p.Finalize(blocks[8])
 		p.History.SetBase(blocks[0].Header.Ref(), false)

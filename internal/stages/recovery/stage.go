@@ -10,7 +10,9 @@ import (
 
 // Step finds a state that has been lost, gives up one that cannot go on, and lets the store drop what no recovery needs.
 func (r *Recovery) Step() {
+	r.keepLosingBlocks()
 	r.findState()
+	r.watchReplay()
 	r.WatchNextBlock()
 	r.watchPruning()
 	r.headers.SeekNext(r.nextBlockOverdue())
@@ -48,9 +50,9 @@ func (r *Recovery) findLeftDamage() {
 
 // Report adds what a state that cannot be used is waiting for.
 func (r *Recovery) Report(p *view.Picture) {
-	p.Doing.Repair = r.describeRepair()
+	p.Doing.Repair, p.LacksRoomBytes = r.describeRepair(), r.room.lackingBytes
 	if !p.HasState && r.awaited > r.repair.awaited { // a search is due at the higher of the two
-		p.Doing.Repair = fmt.Sprintf("the state is ahead of the saved blocks, and waits for a certificate at height %d or above; if it is not this node's, delete it", r.awaited)
+		p.Doing.Repair = fmt.Sprintf("the state is ahead of the saved blocks, and waits for a certificate at height %d or above; if it is not this node's, run `tessel db reset`", r.awaited)
 	}
 	if r.wasMissing { // which counts only if nothing else does, as a report may be of the same
 		p.Counters.Damaged = 1

@@ -44,7 +44,7 @@ func (r *Recovery) watchRepair() {
 		r.repair.checked = r.saver.Durable().Checked
 		r.history.ForgetChecked()
 		r.head.Unroot()
-		r.verdict, r.cleanedUp = futile, false
+		r.verdict = futile
 	case k.expired:
 		r.giveUpRefill()
 	case waiting && k.timer == nil:

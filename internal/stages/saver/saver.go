@@ -52,8 +52,10 @@ type Saver struct {
 	committing  *batch // nil unless a commit is under way
 	lastBarrier Barrier
 
-	reservedBytes  int // see Reserve
-	unsavedOutside int // puts for blocks that are not in the tree
+	reservedBytes  int                           // see Reserve
+	unsavedOutside int                           // puts for blocks that are not in the tree
+	spare          func([]chain.Ref) []chain.Ref // see Spare
+	spared         []chain.Ref
 	durable        blockstore.Progress
 	counters       Counters
 
@@ -71,8 +73,10 @@ type batch struct {
 	progressed bool
 	urgent     bool
 	hurriedAt  time.Time // when it became urgent
-	written    bool      // set by its job
-	err        error     // likewise
+	spare      func([]chain.Ref) []chain.Ref
+	spared     []chain.Ref // of Discards, by its job
+	written    bool        // set by its job
+	err        error       // likewise
 }
 
 func (b *batch) empty() bool { return len(b.Puts) == 0 && !b.progressed }
@@ -130,6 +134,15 @@ func (s *Saver) Put(n *blocktree.Node, p blockstore.Put) {
 
 // Discard has the next commit delete blocks that finality has ruled out.
 func (s *Saver) Discard(blocks ...chain.Ref) { s.next.Discards = append(s.next.Discards, blocks...) }
+
+// Spare has commits put off the deletion of the blocks that a function picks, until it is called with nil. The function runs in their jobs.
+func (s *Saver) Spare(pick func(discards []chain.Ref) []chain.Ref) {
+	if s.spare = pick; pick == nil && len(s.spared) > 0 {
+		s.Discard(s.spared...)
+		s.SaveProgress() // as deletions alone wait for some other commit
+		s.spared = nil
+	}
+}
 
 // SaveProgress has the next commit write the stages' progress.
 func (s *Saver) SaveProgress() { s.next.progressed = true }
@@ -198,6 +211,7 @@ func (s *Saver) Commit(progress blockstore.Progress, done func()) {
 			return
 		}
 		s.committed(b)
+		s.spared = append(s.spared, b.spared...)
 		done()
 		s.FindDetachedHeaders()
 	})
@@ -206,7 +220,7 @@ func (s *Saver) Commit(progress blockstore.Progress, done func()) {
 // takeNext ends the batch that is being gathered.
 func (s *Saver) takeNext(progress blockstore.Progress) *batch {
 	b := s.next
-	s.next = batch{}
+	s.next, b.spare = batch{}, s.spare
 	if b.progressed || progress.Kept != s.durable.Kept || !progress.HighWater.Equal(s.durable.HighWater) {
 		b.Progress = &progress
 	}
@@ -217,6 +231,10 @@ func (s *Saver) takeNext(progress blockstore.Progress) *batch {
 func (s *Saver) write(b *batch) error {
 	if !b.written {
 		b.written = true
+		if b.spare != nil && len(b.Discards) > 0 {
+			b.spared = b.spare(b.Discards)
+			b.Discards = slices.DeleteFunc(b.Discards, func(block chain.Ref) bool { return slices.Contains(b.spared, block) })
+		}
 		if err := s.store.Commit(&b.Batch); err != nil {
 			b.err = fmt.Errorf("saving blocks: %w", err)
 		}

@@ -2,12 +2,12 @@ package snapshot
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
-	"github.com/tessel-network/tessel/internal/stages/discard"
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -170,7 +170,7 @@ func (s *Syncer) blame(r *roll, err error) {
 	var wrong *statedb.WrongRootError
 	if errors.As(err, &wrong) && s.download.inherited {
 		// Those chunks may have been checked under another checkpoint, or by another node.
-		err = discard.WrongRoot(wrong.Block)
+		err = fmt.Errorf("%w: a snapshot that was begun earlier does not lead to the root of block %s", storage.ErrUnfit, wrong.Block)
 	}
 	if r.parent != nil { // the block must be in the tree, to be rejected or fetched again
 		s.head.Reroot(r.parent)

@@ -215,7 +215,7 @@ func (s *Syncer) describe() string {
 	case d.wait.began && !d.wait.passedOver && s.complete():
 		return s.describeWait()
 	case len(d.Missing) == 0 && !s.history.MayMoveBase() && s.saver.WholeHeight()+1 < s.history.Kept().From:
-		return "rolling its state forward with old blocks, which it must fetch; with a --checkpoint it would fetch the state if they do not come"
+		return "rolling its state forward with old blocks, which it must fetch" + CheckpointAdvice(s.saver.FinalRun())
 	case len(d.Missing) == 0:
 		return "rolling the fetched state forward"
 	case s.config.Seed > 0:
@@ -226,6 +226,11 @@ func (s *Syncer) describe() string {
 		return "fetching the lost parts of the damaged state"
 	}
 	return "fetching the state"
+}
+
+// CheckpointAdvice ends the reason of a node that waits for old blocks, and has no checkpoint.
+func CheckpointAdvice(final blockstore.Run) string {
+	return fmt.Sprintf("; with --checkpoint %d:%s it would fetch the state if they do not come", final.Last, final.Hash)
 }
 
 // Missing lists the parts of a snapshot that are neither imported nor being

@@ -19,8 +19,9 @@ const holdTime = 2 * time.Minute
 // holds are the blocks whose states are being read from end to end. Their later blocks are kept too, and
 // for as long again as the reading took, so that the reader can catch up.
 type holds struct {
-	mu     sync.Mutex
-	blocks map[chain.Hash]*hold
+	mu      sync.Mutex
+	blocks  map[chain.Hash]*hold
+	skipped map[chain.Hash]bool // those that the last skip ended
 
 	valuesRead sync.Map // a set of heights, for TakeValuesRead
 }
@@ -46,6 +47,27 @@ func (hs *holds) renew(block chain.Hash, now time.Time, keptFrom uint64) *chain.
 	return h.header
 }
 
+// endForSkip ends all holds, and remembers why.
+func (hs *holds) endForSkip() {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	if len(hs.blocks) > 0 {
+		hs.skipped = map[chain.Hash]bool{}
+	}
+	for hash, h := range hs.blocks {
+		if hs.skipped[hash] = true; h.release != nil {
+			h.release()
+		}
+	}
+	clear(hs.blocks)
+}
+
+func (hs *holds) endedBySkip(block chain.Hash) bool {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	return hs.skipped[block]
+}
+
 func (hs *holds) add(h *hold) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
@@ -57,6 +79,7 @@ func (hs *holds) add(h *hold) {
 		hs.blocks = map[chain.Hash]*hold{}
 	}
 	hs.blocks[h.header.Hash()] = h
+	delete(hs.skipped, h.header.Hash())
 }
 
 func (hs *holds) drop(block chain.Hash) {
@@ -159,6 +182,9 @@ func (v *View) hold(at Selector) (*chain.Header, error) {
 		p, now := v.latest.Load(), v.config.Now()
 		if at.Hash != nil {
 			h = v.holds.renew(*at.Hash, now, p.Finalized.Height-min(p.Finalized.Height, v.config.StateHistory))
+			if v.holds.endedBySkip(*at.Hash) {
+				return nil, fmt.Errorf("%w: the node has skipped ahead to a later state, which ends this reading of the old one; begin again", ErrPruned)
+			}
 		}
 		if p.Mode == Halted || !p.HasState {
 			return nil, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)

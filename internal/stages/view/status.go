@@ -51,6 +51,8 @@ type Status struct {
 	BaseUnjudged bool
 	// HeldByLoss says that a loss on disk keeps the node from answering, which a stale start does not lift.
 	HeldByLoss bool
+	// LacksRoomBytes more free disk would let the node get a new state beside the one that it keeps.
+	LacksRoomBytes int64
 	// Saved is the height up to which each stage is durable without a gap, on
 	// the best chain.
 	Saved struct{ Headers, Bodies, Diffs uint64 }

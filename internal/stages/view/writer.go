@@ -106,6 +106,7 @@ func (w *Writer) Publish(p *Picture) {
 // Freeze has later pictures repeat the latest one's head and saved heights, until Thaw.
 // So a node that skips ahead does not report less than a restart would find.
 func (w *Writer) Freeze() {
+	w.view.holds.endForSkip()
 	if w.frozen == nil {
 		w.frozen = w.Latest()
 	}

@@ -33,6 +33,9 @@ func IsOwnFile(name string) bool {
 	return state6.IsOwnFile(name) || name == state6.DamagedDir || name == committedDir
 }
 
+// IsByproduct reports whether a name in a state's directory is of an unfinished migration, or of what one has kept.
+func IsByproduct(name string) bool { return strings.HasPrefix(name, workPrefix) || name == keptDir }
+
 type directory struct {
 	fs   vfs.FS
 	path string
