@@ -109,15 +109,18 @@ func (c commands) checkSettleable(ctx context.Context, tip, block chain.Ref) err
 	if invalid := c.invalid.Load(); invalid != nil && invalid.Height <= block.Height { // or no Overrule could pass it
 		return fmt.Errorf("the node finds block %s invalid", invalid.Ref())
 	}
-	if kept, err := c.descends(ctx, tip, final); err != nil {
+	if kept, err := c.descends(ctx, tip, block); err != nil {
 		return err
 	} else if !kept {
-		return fmt.Errorf("block %s is final, and the signer's chain does not have it", final)
+		return fmt.Errorf("it is not on the signer's chain, which ends at block %s", tip)
 	}
-	if kept, err := c.descends(ctx, tip, block); err != nil || kept {
+	if block.Height >= final.Height { // so the chain is walked once
+		tip = block
+	}
+	if kept, err := c.descends(ctx, tip, final); err != nil || kept {
 		return err
 	}
-	return fmt.Errorf("it is not on the signer's chain, which ends at block %s", tip)
+	return fmt.Errorf("block %s is final, and the signer's chain does not have it", final)
 }
 
 // descends reports whether a block is another, or its descendant. It goes by hashes, so a reorg at the node cannot mislead it.
