@@ -3,6 +3,8 @@
 Package `group` replicates the journal. This page is about package `sequencer`, which stands between that journal and the embedder.
 At `d759740e` a failover took four steps by hand, and a signer that was cut off could confirm blocks that a standby then replaced ([B866](bugs/B866-signing-beyond-a-cut.md)).
 
+What this page says of `AllowRivals`, and of blocks below the high-water mark, has been [replaced](signing-rules.md).
+
 ## One journal for both
 
 A lone signer and a member use the same files, in the released format, with one new kind for a move of the tip. An entry names the count and the tip that it follows.

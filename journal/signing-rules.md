@@ -24,6 +24,7 @@ The position after such an entry is the hash of the whole entry. With the tip's 
 | **One file, which each such entry replaces** | Blocks are stored as before, and an export puts it in its place among them. Its name makes `28fb20fa` refuse a lone signer's journal |
 
 A watcher calls from another goroutine or process, while up to eight blocks are under way. So one type, `appender`, orders all entries for both kinds of signer. Blocks do not wait for a `Settle`, and a `Settle` waits for an `Unwind`.
+A signer with no journal walks its chain at its node. That was 900 calls for each block of a devnet (calculated), so it keeps the links above finality.
 A signer that would carry on from its node's chain stops if that lacks the settled block, since the certificate may be on its way.
 
 What it does not cover: a member whose file of decisions alone is deleted cannot tell, as with any entry that is lost from the middle of a journal.

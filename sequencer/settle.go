@@ -92,6 +92,11 @@ func (c commands) decide(ctx context.Context, decisions journal.Decisions) error
 func (c commands) checkSettleable(ctx context.Context, tip, block chain.Ref) error {
 	status, err := c.cfg.Node.Status(ctx)
 	final := highestFinal(status)
+	for known := range c.parents.Range {
+		if known.(chain.Ref).Height <= status.Finalized.Height {
+			c.parents.Delete(known)
+		}
+	}
 	switch {
 	case err != nil:
 		return err
@@ -129,14 +134,19 @@ func (s *Sequencer) descends(ctx context.Context, block, ancestor chain.Ref) (bo
 		return true, nil
 	}
 	for block.Height > ancestor.Height {
-		h := s.journal.Header(block)
-		if h == nil {
-			var err error
-			if h, err = s.cfg.Node.Header(ctx, api.AtHash(block.Hash)); err != nil {
+		if h := s.journal.Header(block); h != nil {
+			block = h.ParentRef()
+			continue
+		}
+		parent, known := s.parents.Load(block)
+		if !known {
+			h, err := s.cfg.Node.Header(ctx, api.AtHash(block.Hash))
+			if err != nil {
 				return false, fmt.Errorf("%w: it does not give block %s: %w", ErrNodeBehind, block, err)
 			}
+			parent, _ = s.parents.LoadOrStore(block, h.ParentRef())
 		}
-		block = h.ParentRef()
+		block = parent.(chain.Ref)
 	}
 	return block == ancestor, nil
 }

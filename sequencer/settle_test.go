@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -198,5 +199,35 @@ func TestAnotherProcessSettlesAtALoneSignersJournal(t *testing.T) {
 		if !errors.Is(err, api.ErrRejected) {
 			t.Error("it has answered", err)
 		}
+	}
+}
+
+// askedNode counts the headers that it is asked for by hash.
+type askedNode struct {
+	*treeNode
+	asked *int
+}
+
+func (n askedNode) Header(ctx context.Context, at api.BlockID) (*chain.Header, error) {
+	if at.Hash != nil {
+		*n.asked++
+	}
+	return n.treeNode.Header(ctx, at)
+}
+
+func TestASignerWithNoJournalAsksItsNodeForEachHeaderOnceToSettle(t *testing.T) {
+	g, node := newFakeGroup(t), askedNode{newTreeNode(), new(int)}
+	s, err := sequencer.Open(t.Context(), sequencer.Config{Genesis: network.Genesis, Key: network.SequencerKey, Node: node, NoJournal: true})
+	g.check(err)
+	defer s.Close()
+	var made []chain.Ref
+	for i := range 40 {
+		_, err := s.Extend(t.Context(), emptyDraft())
+		g.check(err)
+		made = append(made, s.Head().Ref())
+		g.check(s.Settle(t.Context(), made[i/2]))
+	}
+	if *node.asked > len(made) || s.Settle(t.Context(), chain.Ref{Height: 30}) == nil {
+		t.Errorf("it has asked for %d headers, or has settled a block that is none", *node.asked)
 	}
 }

@@ -1,5 +1,7 @@
 # B1950. A released or restored group waited for a branch that it had unwound
 
+The choice of a branch has since been [replaced](B1621-restore-loses-a-lighter-branch.md), and its code and the tests below are gone.
+
 ## How it showed
 
 Report `t-fixg/01`. Found by a tester (a model) of the signers' fixes, on real processes. One signer was down while the others unwound 3 blocks and confirmed 40. After a release the group signed nothing, and the status told how to keep the 3. That certificate removed the 40 (P90, P91).

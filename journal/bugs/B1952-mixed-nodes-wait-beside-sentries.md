@@ -1,5 +1,7 @@
 # B1952. Amid an upgrade of its nodes, a restarted group stopped though it heard two sentries
 
+Nodes of `3a3940b7` are [now refused as members' nodes](B1044-old-disks-sign-rivals.md), so the test below is gone.
+
 ## How it showed
 
 Report `t-fixg/03`. Found by a tester (a model) of the signers' fixes, on real processes. Hidden nodes, two of them of `3a3940b7`, were pinned to three sentries. With one sentry down, the signers restarted and made no block in 70 s (P91).

@@ -1,5 +1,7 @@
 # B2061. A restored group went on waiting for a silent node's branch that no longer mattered
 
+The choice of a branch has since been [replaced](B1621-restore-loses-a-lighter-branch.md), and its code and the tests below are gone.
+
 ## How it showed
 
 Reports `u-branch/01` and `u-branch/04`. Found by a tester (a model) of [B1621's memory of branches](B1621-restore-loses-a-lighter-branch.md), on real processes, each in two runs of two. It was never released.

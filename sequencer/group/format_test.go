@@ -124,8 +124,8 @@ func TestAnOpenConnectionToAnOlderMemberEndsWhenTheFormatRises(t *testing.T) {
 	if err = errors.Join(err, m.group().raiseFormat(journal.Format)); err != nil {
 		t.Fatal(err)
 	}
-	_, err = exchange(t.Context(), conn, request{Op: opReport})
-	c.refused(err, "is refused")
+	_, err = exchange(t.Context(), conn, request{Op: opReport, From: &m.Member})
+	c.refused(err, "does not know format 2")
 }
 
 func TestASettledBlockOutlastsSnapshotsForgettingPowerCutsAndEveryDisk(t *testing.T) {
