@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -26,7 +25,7 @@ import (
 	"github.com/tessel-network/tessel/sequencer/inbox"
 )
 
-// fakeClient serves the same methods in each namespace. Its pool has three transactions of one byte, which is their nonce.
+// fakeClient serves the same methods in each namespace.
 type fakeClient struct{}
 
 type revert struct{ error }
@@ -50,13 +49,14 @@ func (fakeClient) GetTransactionReceipt(hash common.Hash) (string, error) {
 
 func (fakeClient) GetBlockByNumber(rpc.BlockNumber, bool) any { return map[string]any{"number": "0x1"} }
 
-func (fakeClient) GetTransactionCount(common.Address, string) hexutil.Uint64 { return 9 }
+// GetTransactionCount has a transaction in its pool, which the sequencer may not have.
+func (fakeClient) GetTransactionCount(_ common.Address, at string) hexutil.Uint64 {
+	return map[string]hexutil.Uint64{"latest": 9, "pending": 10}[at]
+}
 
 func (fakeClient) Echo(value any) any { return value }
 
 func (fakeClient) GetCode() string { return strings.Repeat("0", 9_000_000) }
-
-func (fakeClient) GetRawTransactionByHash(hash common.Hash) hexutil.Bytes { return hash[:1] }
 
 // NewHeads notifies at once.
 func (fakeClient) NewHeads(ctx context.Context) (*rpc.Subscription, error) {
@@ -68,13 +68,8 @@ func (fakeClient) NewHeads(ctx context.Context) (*rpc.Subscription, error) {
 	return subscription, notifier.Notify(subscription.ID, "a head")
 }
 
-func (fakeClient) Content() any {
-	byNonce := map[byte]any{}
-	for _, nonce := range []byte{9, 10, 11} {
-		byNonce[nonce] = map[string]any{"hash": common.Hash{nonce}}
-	}
-	return map[string]any{"pending": map[common.Address]any{{}: byNonce}}
-}
+func (fakeClient) Content() string         { return "its pool" }
+func (fakeClient) FillTransaction() string { return "a nonce from its pool" }
 
 // proxyRig is a Proxy between a fakeClient and a node that takes any transaction but 0xba.
 type proxyRig struct {
@@ -84,7 +79,8 @@ type proxyRig struct {
 	checks     atomic.Int64 // of readiness
 
 	mu        sync.Mutex
-	elections int // how many more calls find no leader
+	elections int   // how many more calls find no leader
+	verdict   error // on any other
 	taken     []byte
 	caller    string
 }
@@ -97,7 +93,7 @@ func newProxyRig(t *testing.T) *proxyRig {
 	}
 	r.Proxy, err = NewProxy(ProxyConfig{
 		Node: client.New(serve(t, http.HandlerFunc(r.serveNode))), HTTP: serve(t, geth), WebSocket: serve(t, geth.WebsocketHandler(nil)),
-		Ready: r.ready, Log: slog.Default(),
+		Ready: r.ready,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -122,6 +118,8 @@ func (r *proxyRig) serveNode(w http.ResponseWriter, request *http.Request) {
 			return api.ErrNotLive
 		} else if transaction[0] == 0xba {
 			return errors.New("nonce too low")
+		} else if r.verdict != nil {
+			return r.verdict
 		}
 		r.taken, r.caller = append(r.taken, transaction...), request.Header.Get("X-Forwarded-For")
 		return nil
@@ -190,6 +188,11 @@ func TestEachCallGoesToTheNodeOrToTheClientOrNowhere(t *testing.T) {
 		},
 		"a transaction with options": {callOf(sendMethod, `"0x01",{}`), []string{hash}, []byte{1}},
 		"the pool":                   {callOf("txpool_content", ""), []string{"-32601"}, nil},
+		"a transaction to fill in":   {callOf("eth_fillTransaction", ""), []string{"-32601"}, nil},
+		"a filter of the pool":       {callOf("eth_newPendingTransactionFilter", ""), []string{"-32601", `\"eth_newPendingTransactionFilter`}, nil},
+		"a subscription to the pool": {callOf("eth_subscribe", `"newPendingTransactions",true`), []string{"-32601", `\"eth_subscribe`}, nil},
+		"the pending block":          {callOf("eth_echo", `"pending"`), []string{`"result":"latest"`}, nil},
+		"the same, as an object":     {callOf("eth_echo", `{"blockNumber":"pending"}`), []string{`"result":"latest"`}, nil},
 		"a key in the client":        {callOf("eth_sign", ""), []string{"-32601"}, nil},
 		"two methods":                {`{"jsonrpc":"2.0","id":1,"method":"admin_sign","METHOD":"eth_chainId"}`, []string{`"0x7"`}, nil},
 		"an empty batch":             {`[]`, []string{"-32600"}, nil},
@@ -220,20 +223,6 @@ func TestATransactionOutlastsAnElectionAndCountsAsItsSenders(t *testing.T) {
 	if r.caller != "192.0.2.1, 127.0.0.1" {
 		t.Errorf("the node was told that it is from %q", r.caller)
 	}
-}
-
-func TestOnlyTransactionsThatLingerAreSentAgainAndInOrder(t *testing.T) {
-	r := newProxyRig(t)
-	resending := resender{Proxy: r.Proxy}
-	err := resending.round(t.Context(), time.Now())
-	r.expectTaken(t)
-	if err == nil {
-		err = resending.round(t.Context(), time.Now().Add(resendPeriod))
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	r.expectTaken(t, 9, 9, 10, 11) // the repeat shows that this sequencer accepts what it has
 }
 
 func TestAClientThatHasNotCaughtUpIsNotRead(t *testing.T) {

@@ -2,7 +2,6 @@ package engineapi
 
 import (
 	"context"
-	"log/slog"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -34,25 +33,13 @@ func TestANewWebSocketIsRefusedWhileTheClientHangs(t *testing.T) {
 	}
 }
 
-func TestQueuedTransactionsWaitOnlyOnceForAClientThatHangs(t *testing.T) {
-	testmark.Slow(t)
+func TestATransactionNeverGoesToTheClientAndSoDoesNotWaitForOneThatHangs(t *testing.T) {
 	url, calls := hungClient(t)
-	proxy, err := NewProxy(ProxyConfig{Node: newForgetfulRollup(t).cfg.Node, HTTP: url, Log: slog.Default()})
+	proxy, err := NewProxy(ProxyConfig{Node: newProxyRig(t).cfg.Node, HTTP: url})
 	check(t, err)
-	ctx, arrived := context.WithValue(t.Context(), callersKey{}, "127.0.0.1"), time.Now()
-	var afterFirst context.Context
-	for nonce := range uint64(3) {
-		_, err := proxy.send(ctx, call{Method: sendMethod, Params: encode([]any{transfer(nonce)})}, arrived)
-		check(t, err)
-		if nonce == 0 {
-			afterFirst = testmark.Within(t, resendPeriod-firstPause)
-		}
-	}
-	if afterFirst.Err() != nil {
-		t.Error("they waited more than once")
-	}
-	if _ = proxy.unawaited.Wait(); calls.Load() != 3 { // each has timed out
-		t.Errorf("the client was sent %d of 3", calls.Load())
+	_, err = proxy.send(t.Context(), call{Method: sendMethod, Params: encode([]any{transfer(0)})}, time.Now())
+	if err != nil || calls.Load() != 0 {
+		t.Errorf("the client was called %d times: %v", calls.Load(), err)
 	}
 }
 

@@ -111,6 +111,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [time-left.md](time-left.md) | How long a catch-up has left, and why the estimate is a rough one |
 | [browser-verifier.md](browser-verifier.md) | Verifying reads in a browser, and why npm's ICS-23 library cannot |
 | [execution-clients.md](execution-clients.md) | Feeding a stock geth through the Engine API, and what killing it showed |
+| [removed-transactions.md](removed-transactions.md) | Why followers keep no transaction, and how signers offer removed ones again |
 | [second-client.md](second-client.md) | What writing a client from the specification alone found |
 | **The code** | |
 | [structure.md](structure.md) | Splitting the stages, and showing that nothing else changed |

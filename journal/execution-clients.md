@@ -2,6 +2,7 @@
 
 Of 22 ordinary operations of viem and ethers, 7 worked on a node. A trial showed that a geth behind the Engine API answers the reads, but keeps a transaction to itself.
 [The guide](../docs/execution-clients.md) has what was built, and the lag.
+What this page says of sending transactions again has been [replaced](removed-transactions.md).
 
 ## Choices
 

@@ -44,7 +44,7 @@ func TestACrashTakesGethBackOnlyByItsStatesInMemoryAlsoAfterADeepReorg(t *testin
 	p.awaitBalance(1)
 
 	crash = p.saveState()
-	p.check(p.sequencer.Client().Call(nil, "dev_reorg", statesInMemory+5))
+	p.reorgAndDrop(statesInMemory + 5)
 	p.awaitBalance(1)
 	crash()
 	p.startGeth("geth", p.ethereum)
@@ -90,7 +90,7 @@ func TestGethFollowsADeepReorgJustAfterARestart(t *testing.T) {
 	restart()
 	p.advance(3)
 	p.awaitBalance(0)
-	p.check(p.sequencer.Client().Call(nil, "dev_reorg", statesInMemory+12))
+	p.reorgAndDrop(statesInMemory + 12)
 	p.send(&payee, 1, nil)
 	p.awaitBalance(1)
 }
@@ -119,7 +119,7 @@ func TestGethFollowsAgainAfterACrashAmidAReorg(t *testing.T) {
 					rawdb.DeleteCanonicalHash(db, number)
 				}
 				if reorg {
-					p.check(p.sequencer.Client().Call(nil, "dev_reorg", 3))
+					p.reorgAndDrop(3)
 				}
 				p.awaitTip()
 			})

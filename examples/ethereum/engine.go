@@ -3,15 +3,19 @@ package main
 import (
 	"context"
 	"crypto/ecdsa"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"math/big"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/accounts/keystore"
+	beacon "github.com/ethereum/go-ethereum/beacon/engine"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -27,6 +31,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/engineapi"
 )
 
 // engine is go-ethereum, in memory and with no network of its own. It takes transactions
@@ -36,6 +41,7 @@ type engine struct {
 	db      ethdb.Database
 	chain   *core.BlockChain
 	backend *eth.Ethereum
+	own     *rpc.Client                         // which has every namespace
 	update  atomic.Pointer[tracing.StateUpdate] // of the last block that was executed
 }
 
@@ -60,13 +66,17 @@ func newEngine(dir string, genesis *core.Genesis, key *ecdsa.PrivateKey) (_ *eng
 	config.Genesis = genesis
 	config.SyncMode = ethconfig.FullSync
 	config.Miner.GasCeil = genesis.GasLimit
-	config.TxPool.NoLocals = true // or what a reorg took back would be sent again
+	config.TxPool.NoLocals = true // or a cancelled payment would return to the pool after a reorg
 	config.VMTrace = tracer
 	backend, err := eth.New(e.stack, &config)
 	if err != nil {
 		return nil, err
 	}
 	serveLogs(e.stack, backend)
+	if err := catalyst.Register(e.stack, backend); err != nil { // for testing_buildBlockV1
+		return nil, err
+	}
+	e.own = e.stack.Attach()
 	e.backend, e.db, e.chain = backend, backend.ChainDb(), backend.BlockChain()
 	e.chain.SetFinalized(e.chain.Genesis().Header()) // or a standby warns at every block that none is
 	return e, e.unlock(filepath.Join(dir, "keystore"), key)
@@ -77,6 +87,7 @@ func gethSettings(namespace string) *gethnode.Config {
 	return &gethnode.Config{
 		Name:             "geth",
 		HTTPHost:         loopback,
+		AuthAddr:         loopback,
 		HTTPModules:      []string{"eth", "net", "web3", namespace},
 		HTTPVirtualHosts: []string{"localhost"},
 		HTTPTimeouts:     rpc.DefaultHTTPTimeouts,
@@ -95,6 +106,7 @@ func (e *engine) unlock(dir string, key *ecdsa.PrivateKey) error {
 }
 
 func (e *engine) close() error {
+	e.own.Close()
 	err := e.stack.Close()
 	if errors.Is(err, gethnode.ErrNodeStopped) {
 		return nil // it closes itself if it fails to start
@@ -102,22 +114,35 @@ func (e *engine) close() error {
 	return err
 }
 
-// accept puts a transaction that a node has forwarded into the pool.
-func (e *engine) accept(ctx context.Context, transaction []byte) error {
-	own := e.stack.Attach()
-	defer own.Close()
-	return own.CallContext(ctx, nil, "eth_sendRawTransaction", hexutil.Bytes(transaction))
+// buildNext makes a new head, of the transactions that a reorg has removed if any waits, and otherwise of the pool's.
+func (e *engine) buildNext(ctx context.Context, from *engineapi.Requeue) (*types.Block, error) {
+	parent := e.chain.CurrentBlock()
+	attributes := beacon.PayloadAttributes{Timestamp: max(parent.Time+1, uint64(time.Now().Unix())), Withdrawals: []*types.Withdrawal{}}
+	rand.Read(attributes.Random[:])
+	if e.chain.Config().IsCancun(new(big.Int).Add(parent.Number, common.Big1), attributes.Timestamp) {
+		attributes.BeaconRoot = new(common.Hash)
+	}
+	built, err := from.Build(ctx, parent.Hash(), attributes, math.MaxInt) // since gasLimit bounds the bytes
+	if err != nil {
+		return nil, err
+	} else if built == nil {
+		return e.buildFromPool()
+	}
+	block, err := beacon.ExecutableDataToBlock(*built.ExecutionPayload, nil, attributes.BeaconRoot, built.Requests)
+	if err == nil {
+		_, err = e.chain.InsertChain(types.Blocks{block})
+	}
+	return block, err
 }
 
-// build executes the transactions that are waiting, as a new head.
-func (e *engine) build() (*types.Block, error) {
+func (e *engine) buildFromPool() (*types.Block, error) {
 	// A beacon remembers the time of its last block, and would not know of those that were imported since.
-	beacon, err := catalyst.NewSimulatedBeacon(0, common.Address{}, e.backend)
+	simulated, err := catalyst.NewSimulatedBeacon(0, common.Address{}, e.backend)
 	if err != nil {
 		return nil, err
 	}
 	parent := e.chain.CurrentBlock().Hash()
-	block := e.chain.GetBlockByHash(beacon.Commit())
+	block := e.chain.GetBlockByHash(simulated.Commit())
 	if block.ParentHash() != parent {
 		return nil, errors.New("go-ethereum built no block; its log says why")
 	}
@@ -134,14 +159,19 @@ func (e *engine) insert(encoded []byte) error {
 	return err
 }
 
-// rewind makes an ancestor the head, and drops all transactions that are not in its chain.
-func (e *engine) rewind(number uint64) error {
-	if number == e.chain.CurrentBlock().Number.Uint64() {
+// rewind makes an ancestor the head. The transactions of blocks that were never committed go back to the pool.
+func (e *engine) rewind(number, committed uint64) error {
+	head := e.chain.CurrentBlock().Number.Uint64()
+	if number == head {
 		return nil
 	}
+	var uncommitted types.Transactions
+	for n := committed + 1; n <= head; n++ {
+		uncommitted = append(uncommitted, e.chain.GetBlockByNumber(n).Transactions()...)
+	}
 	// The beacon calls every 32nd block final, and those up to it are soon frozen. Only SetHead takes them back.
-	err := e.chain.SetHead(number)
-	e.backend.TxPool().Clear()
+	err := errors.Join(e.chain.SetHead(number), e.backend.TxPool().Sync())
+	e.backend.TxPool().Add(uncommitted, true) // it may refuse any, as it may drop any
 	return err
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/big"
 	"os"
 	"os/exec"
@@ -108,6 +109,15 @@ func (r *rig) advance(blocks int) {
 	for range blocks {
 		r.order((*rollup).advance)
 	}
+}
+
+// reorgAndDrop has the signers forget all removed transactions, from now on, so that the new branch has another state.
+func (r *rig) reorgAndDrop(depth int) {
+	r.Helper()
+	for _, signer := range r.signers {
+		signer.requeue.Forget(math.MaxUint64)
+	}
+	r.check(r.sequencer.Client().Call(nil, "dev_reorg", depth))
 }
 
 func (r *rig) nonce() uint64 {
@@ -231,7 +241,7 @@ func TestWritesReachEveryNodeAndAReorgTakesThemBack(t *testing.T) {
 	r.expect(payee, big.NewInt(31), view{balance: "42"})
 	r.expect(contract, nil, view{"0", 1, storer, slot7(99)})
 
-	r.check(r.sequencer.Client().Call(nil, "dev_reorg", 3))
+	r.reorgAndDrop(3)
 	r.advance(1) // in which the transactions must not come back
 	r.awaitTip()
 	r.expectNumber(32)
@@ -257,7 +267,7 @@ func TestTheChainOutlivesAHandoverAndTheDeathOfItsLeader(t *testing.T) {
 	// This one is executed, and is never committed.
 	r.submit(&types.LegacyTx{Nonce: r.nonce(), To: &payee, Value: big.NewInt(1000), Gas: params.TxGas, GasPrice: big.NewInt(10 * params.GWei)})
 	r.order(func(leader *rollup, ctx context.Context) error {
-		err := leader.member.Close()
+		err := leader.crash()
 		if leader.advance(ctx) == nil {
 			t.Error("a block was confirmed without the group")
 		}
@@ -309,7 +319,7 @@ func TestAFinalBlockIsAnsweredAndCannotBeTakenBack(t *testing.T) {
 	if err := r.sequencer.Client().Call(nil, "dev_reorg", settlementBlocks+1); err == nil {
 		t.Error("a final block was taken back")
 	}
-	r.check(r.sequencer.Client().Call(nil, "dev_reorg", settlementBlocks))
+	r.reorgAndDrop(settlementBlocks)
 	r.awaitTip()
 	r.expect(payee, nil, view{balance: "1"})
 }
@@ -445,7 +455,7 @@ func TestAReorgTakesBackBlocksThatTheEngineHasFrozen(t *testing.T) {
 	r.advance(15)
 	db := reflect.ValueOf(r.engine().db).Elem().FieldByName("Database").Interface() // inside the node's wrapper
 	r.check(db.(interface{ Freeze() error }).Freeze())
-	r.check(r.sequencer.Client().Call(nil, "dev_reorg", 20))
+	r.reorgAndDrop(20)
 	r.advance(1)
 	r.awaitTip()
 	r.expectNumber(22)

@@ -185,7 +185,7 @@ func TestGethFollowsReorgsAndFinality(t *testing.T) {
 	p.advance(2)
 	p.awaitBalance(3)
 	p.await("readiness", p.follower.Ready)
-	p.check(p.sequencer.Client().Call(nil, "dev_reorg", 3)) // to a shorter chain
+	p.reorgAndDrop(3) // to a shorter chain
 	p.awaitBalance(1)
 	p.advance(settlementBlocks)
 	p.awaitFinal(2)
@@ -198,7 +198,7 @@ func TestGethFollowsAReorgDeeperThanItsStatesInMemory(t *testing.T) {
 	p.send(&payee, 2, nil)
 	p.advance(135)
 	p.awaitBalance(3)
-	p.check(p.sequencer.Client().Call(nil, "dev_reorg", 136))
+	p.reorgAndDrop(136)
 	p.awaitBalance(1)
 }
 
@@ -229,7 +229,7 @@ func TestFollowingResumesAfterEachSideRestarts(t *testing.T) {
 
 	t.Log("the follower misses a reorg")
 	p.stopFollower()
-	p.check(p.sequencer.Client().Call(nil, "dev_reorg", 1))
+	p.reorgAndDrop(1)
 	p.send(&payee, 1, nil)
 	p.startFollower()
 	p.awaitBalance(2)
@@ -284,7 +284,7 @@ func TestANodeThatIsBehindOrOnAnOldBranchNeverTakesGethBack(t *testing.T) {
 	p.awaitTip()
 	lost, err := p.nodes[0].Block(api.Latest)
 	p.check(err)
-	p.check(p.sequencer.Client().Call(nil, "dev_reorg", 1))
+	p.reorgAndDrop(1)
 	p.send(&payee, 1, nil)
 	p.awaitBalance(1)
 

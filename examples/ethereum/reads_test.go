@@ -33,16 +33,10 @@ import (
 // wallet puts a proxy in front of the present follower, and connects to it.
 func (p *provider) wallet() *ethclient.Client { return p.dial(p.startProxy()) }
 
-func (p *provider) newProxy() *engineapi.Proxy {
-	proxy, err := engineapi.NewProxy(engineapi.ProxyConfig{Node: p.follower.Node, HTTP: p.toHTTP.url, WebSocket: p.geth.WSEndpoint(), Ready: p.follower.Ready, Epoch: p.follower.Epoch, Reorgs: p.follower.Reorgs, Log: p.follower.Log})
-	p.check(err)
-	return proxy
-}
-
 func (p *provider) startProxy() (url string) {
-	proxy := p.newProxy()
-	p.background(p.Context(), proxy.Resend)
-	url, err := p.serve(0, proxy)
+	proxy, err := engineapi.NewProxy(engineapi.ProxyConfig{Node: p.follower.Node, HTTP: p.toHTTP.url, WebSocket: p.geth.WSEndpoint(), Ready: p.follower.Ready, Epoch: p.follower.Epoch})
+	p.check(err)
+	url, err = p.serve(0, proxy)
 	p.check(err)
 	return url
 }
@@ -87,7 +81,7 @@ func TestWalletsGetNothingOfABranchThatWasLeftWhileGethHadCrashed(t *testing.T) 
 	removed := p.send(&payee, 1, nil)
 	p.awaitHead(wallet)
 	crash()
-	p.check(p.sequencer.Client().Call(nil, "dev_reorg", 4))
+	p.reorgAndDrop(4)
 	p.awaitTip()
 	p.startGeth("geth", p.ethereum)
 	p.awaitHead(wallet)
@@ -187,7 +181,7 @@ func TestGethDoesNotGoBackForAReorgThatTheNodeHasTakenBack(t *testing.T) {
 	p.send(&payee, 1, nil)
 	p.awaitBalance(1)
 	left := p.nodes[0].Status()
-	p.check(p.sequencer.Client().Call(nil, "dev_reorg", 1))
+	p.reorgAndDrop(1)
 	p.advance(3)
 	p.awaitBalance(0)
 	heads := make(chan *types.Header, 16)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,6 +22,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/engineapi"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
@@ -43,9 +46,13 @@ func (n *network) startSigners(ctx context.Context, genesis *core.Genesis, inter
 	if err := n.openGroup(threeFreeAddresses); err != nil {
 		return err
 	}
+	requeues, err := n.serveRequeues()
+	if err != nil {
+		return err
+	}
 	for i, r := range n.signers {
 		r.watcher = seal.Watcher{Network: n.genesis.Network(), Key: finalKey}
-		if err := n.openSigner(ctx, r, fmt.Sprint("signer", i), genesis, blockKey); err != nil {
+		if err := n.openSigner(ctx, r, fmt.Sprint("signer", i), genesis, blockKey, requeues[i]); err != nil {
 			return err
 		}
 		n.background(ctx, func(ctx context.Context) {
@@ -112,8 +119,30 @@ func (n *network) openMembers(addresses []string) error {
 	return nil
 }
 
+// serveRequeues gives each member a URL at which the others copy transactions to it.
+func (n *network) serveRequeues() (configs []engineapi.RequeueConfig, _ error) {
+	var urls []string
+	for _, r := range n.signers {
+		url, err := n.serve(0, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if !r.up.Load() {
+				panic(http.ErrAbortHandler)
+			}
+			r.requeue.ServeHTTP(w, request)
+		}))
+		if err != nil {
+			return nil, err
+		}
+		urls = append(urls, url)
+	}
+	secret := rand.Text()
+	for i, r := range n.signers {
+		configs = append(configs, engineapi.RequeueConfig{Group: r.member, Others: slices.Concat(urls[:i], urls[i+1:]), Secret: secret, Log: slog.Default()})
+	}
+	return configs, nil
+}
+
 // openSigner gives a member its node, its engine and its sequencer.
-func (n *network) openSigner(ctx context.Context, r *rollup, name string, genesis *core.Genesis, key ed25519.PrivateKey) error {
+func (n *network) openSigner(ctx context.Context, r *rollup, name string, genesis *core.Genesis, key ed25519.PrivateKey, requeue engineapi.RequeueConfig) error {
 	own, err := n.startNode(name, node.Config{Submit: loopback + ":0", History: node.AllHistory})
 	if err != nil {
 		return err
@@ -124,6 +153,10 @@ func (n *network) openSigner(ctx context.Context, r *rollup, name string, genesi
 		return err
 	}
 	n.closers = append(n.closers, r.engine.close)
+	requeue.File, requeue.Client = filepath.Join(n.dir, name+"-removed"), r.engine.own
+	if r.requeue, err = engineapi.OpenRequeue(requeue); err != nil {
+		return err
+	}
 	// The key was made just now, so there is no earlier signer that the node could fail to hear of.
 	r.sequencer, err = sequencer.Open(ctx, sequencer.Config{Genesis: n.genesis, Key: key, Node: r.node, Group: r.member, Engine: r, AllowIsolated: true,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("signer", name)})
@@ -136,7 +169,8 @@ func (n *network) openSigner(ctx context.Context, r *rollup, name string, genesi
 	if err := r.engine.stack.Start(); err != nil {
 		return err
 	}
-	url, err := n.serve(0, inbox.Handler{Group: r.member, Accept: r.engine.accept})
+	r.up.Store(true)
+	url, err := n.serve(0, inbox.Handler{Group: r.member, Accept: r.requeue.Accept})
 	n.inboxes = append(n.inboxes, url)
 	return err
 }

@@ -1,13 +1,13 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"math/big"
 	"testing"
 
-	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
-	"github.com/ethereum/go-ethereum/ethdb"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -23,13 +23,9 @@ func TestATransactionThatWasAcceptedWhileGethWasDownOutlivesAHandover(t *testing
 	p.check(wallet.SendTransaction(t.Context(), tx))
 	p.check(p.sequencer.Client().Call(nil, "dev_handover"))
 	p.startGeth("geth", p.ethereum)
-	p.advance(1)
-	p.awaitHead(wallet)
 	p.expectPendingNonce(wallet, 1)
-	p.await("the new leader to have it", func() error {
-		_, _, err := p.sequencer.TransactionByHash(t.Context(), tx.Hash())
-		return err
-	})
+	p.advance(1)
+	p.awaitBalance(1)
 }
 
 func TestAPaymentOutlivesARestartOfTheProxyAndAReorgThatIsTooDeepForGethsPool(t *testing.T) {
@@ -38,22 +34,56 @@ func TestAPaymentOutlivesARestartOfTheProxyAndAReorgThatIsTooDeepForGethsPool(t 
 	p := newArchiveProvider(t)
 	p.stallFinality()
 	p.advance(1)
-	payment := p.send(&payee, 1, nil).TxHash
+	payment := p.send(&payee, 1, nil)
 	p.advance(depth - 1)
 	p.awaitBalance(1)
 	p.stopFollower()
 	p.check(p.sequencer.Client().Call(nil, "dev_reorg", depth))
 	p.startFollower()
-	p.awaitBalance(0) // so the proxy never sees the old branch
-
+	p.awaitBalance(1)
 	wallet := p.wallet()
-	p.await("the leader to have it", func() error {
-		_, _, err := p.sequencer.TransactionByHash(t.Context(), payment)
+	p.expectPendingNonce(wallet, 1)
+	p.await("its receipt in the new branch", func() error {
+		receipt, err := wallet.TransactionReceipt(t.Context(), payment.TxHash)
+		if err == nil && receipt.BlockHash == payment.BlockHash {
+			t.Fatal("it is of the old branch")
+		}
 		return err
 	})
-	if nonce, err := wallet.PendingNonceAt(t.Context(), faucet); err != nil || nonce != 1 {
-		t.Errorf("the pending nonce is %d, %v", nonce, err)
-	}
+}
+
+func TestAPaymentOutlivesTheDeathOfTheLeaderBetweenAnUnwindAndTheNextBlock(t *testing.T) {
+	r := newRig(t, developmentGenesis())
+	r.advance(1)
+	r.send(&payee, 42, nil)
+	r.order(func(leader *rollup, ctx context.Context) error {
+		return errors.Join(leader.advance(ctx), leader.unwind(ctx, 2), leader.crash())
+	})
+	r.advance(1)
+	r.awaitTip()
+	r.expectNumber(2)
+	r.expect(payee, nil, view{balance: "42"})
+}
+
+func TestACancellationByAnotherRouteOutlivesADeepReorgAndARestartOfTheProxy(t *testing.T) {
+	testmark.Slow(t)
+	const depth = 67
+	p := newArchiveProvider(t)
+	p.stallFinality()
+	p.advance(1)
+	wallet := p.wallet()
+	p.awaitHead(wallet)
+	p.advance(depth - 1)
+	p.check(wallet.SendTransaction(t.Context(), types.MustSignNewTx(faucetKey, types.LatestSigner(p.ethereum.Config),
+		&types.LegacyTx{To: &payee, Value: big.NewInt(1), Gas: params.TxGas, GasPrice: big.NewInt(params.GWei)})))
+	p.submit(&types.LegacyTx{To: &faucet, Gas: params.TxGas, GasPrice: big.NewInt(2 * params.GWei)})
+	p.advance(1)
+	p.check(p.sequencer.Client().Call(nil, "dev_reorg", depth))
+	p.stopFollower()
+	p.startFollower()
+	p.advance(2)
+	p.awaitBalance(0)
+	p.expectPendingNonce(p.wallet(), 1) // so the payment can never be made
 }
 
 // expectPendingNonce judges the first answer that is no refusal.
@@ -66,20 +96,6 @@ func (p *provider) expectPendingNonce(wallet *ethclient.Client, want uint64) {
 		}
 		return err
 	})
-}
-
-func TestARemovedBranchIsReadBeforeFinalityHasGethDeleteIt(t *testing.T) {
-	p := newArchiveProvider(t)
-	url, err := p.serve(0, p.newProxy()) // with no rounds, as if the next came too late
-	p.check(err)
-	p.advance(1)
-	removed := p.send(&payee, 1, nil)
-	p.awaitBalance(1)
-	p.check(p.sequencer.Client().Call(nil, "dev_reorg", 1))
-	p.advance(settlementBlocks)
-	p.awaitFinal(2)
-	p.crashGeth(func(db ethdb.Database) { rawdb.DeleteBlock(db, removed.BlockHash, removed.BlockNumber.Uint64()) }) // as its freezer does
-	p.expectPendingNonce(p.dial(url), 1)
 }
 
 func TestAPaymentOutlivesAReorgOfBlocksThatACrashHasLeftAboveGethsHead(t *testing.T) {
@@ -100,6 +116,7 @@ func TestAPaymentOutlivesAReorgOfBlocksThatACrashHasLeftAboveGethsHead(t *testin
 			p.startGeth("geth", p.ethereum)
 			p.startFollower()
 			p.expectPendingNonce(p.wallet(), 1)
+			p.awaitBalance(1)
 		})
 	}
 }

@@ -1,10 +1,6 @@
 # B1900. After a deep reorg geth revived a cancelled payment, and `tessel-engine` sent it
 
-**Partly open.** If a reorg of over 64 blocks removes a recent cancellation, and `tessel-engine` restarts, it can send the cancelled payment. geth's `--txpool.nolocals` avoids that.
-
-Kind: data. Promise: docs/execution-clients.md.
-
-A restart of `tessel-engine` forgets what was cancelled.
+**Fixed.** A follower puts nothing into its geth's pool, and sends nothing from it.
 
 ## How it showed
 
@@ -14,7 +10,7 @@ Report `t-clients/05` of the fourth search. Found by a tester (a model) of the E
 
 geth tracks what it is given by `eth_sendRawTransaction`, and each minute puts back into its pool any whose nonce is unspent. The ledger had dropped the payment (B1098), but took it from the pool as a new one.
 
-## Fix
+## The first fix
 
 The ledger remembers the hash of each version that lost its nonce to another in a block, for the latest 16,384 nonces (`engineapi/cancelled.go`). It takes none of those from the pool, unless [a later branch has had it](B1970-cancelled-for-good.md). A wallet may still send one again. geth counts the revived payment in its pending nonce, which would leave a gap that nobody fills, so the proxy discounts it.
 
@@ -22,10 +18,18 @@ The tester also read that a pending nonce between two reorgs made the later bran
 
 **What is left.** After a restart the proxy sees one transaction in the pool, and another with that nonce in a removed block. Either may be the cancellation: B1780's tests have the opposite case, with the same prices. Only saved state could tell them apart, and `tessel-engine` saves nothing. `--txpool.nolocals` avoids it. The guide's command leaves that out, since geth would then keep no transaction through its own restart.
 
-## Tests
+## Its tests, which went with that code
 
 `TestACancelledPaymentThatReturnsToTheClientsPoolIsNeitherSentNorCounted`, `TestACancelledPaymentDoesNotDisplaceACancellationThatCameFromThePool` and `TestALaterBranchsCancellationWinsThoughThePaymentWasReadFirst`, with a fake client. Each was seen to fail without the fix. The report's script no longer shows the bug. `TestBugACancelledPaymentInTheClientsPoolIsNotSentAfterARestart` is expected to fail.
 
-## Cost
+## Its cost
 
 By arithmetic about 3 MiB when full, and at most 12. After the first cancellation or speed-up, each pending nonce takes one more call to the client.
+
+## Fix
+
+[A follower keeps no transaction](../removed-transactions.md), and the signers offer removed ones again. That page has the cost.
+
+## Tests
+
+`TestATransactionNeverGoesToTheClientAndSoDoesNotWaitForOneThatHangs`, which fails on the old proxy. `TestACancellationByAnotherRouteOutlivesADeepReorgAndARestartOfTheProxy` has the whole history, with a real geth.

@@ -1,10 +1,6 @@
 # B1905. A restart of `tessel-engine` just after a deep reorg forgot the removed payments
 
-**Partly open.** If `tessel-engine` is killed within seconds of a reorg of over 64 blocks, it neither sends the removed payments again nor counts them in pending nonces.
-
-Kind: data. Promise: docs/execution-clients.md.
-
-A kill in those seconds still does.
+**Fixed.** The signers save the removed payments before they unwind, so no follower needs to.
 
 ## How it showed
 
@@ -14,13 +10,13 @@ A tester (a model) of the Ethereum connectors saw it once under random faults, a
 
 geth's pool takes nothing back from a reorg of over 64 blocks. Until a round refills it, only the proxy's memory has the payments, and the name of the removed branch.
 
-## Fix
+## The first fix
 
 At a clean stop, `Resend` reads the removed blocks and puts all that waits into the client's pool.
 
 **What is left.** A killed process cannot do that, and a clean stop has only 3 s. geth's `eth` methods list no side chains, so the next run cannot find the branch. Its pool refuses the payments before the reorg, since their nonces are spent. A full fix needs `tessel-engine` to save the branch's hash, and it has no directory.
 
-## Tests
+## Its tests, which went with that code
 
 `TestAPaymentOutlivesACleanStopJustAfterADeepReorg`, which was seen to fail without the fix. `TestBugAPaymentOutlivesAKillJustAfterADeepReorg` is expected to fail.
 
@@ -28,6 +24,14 @@ With the fix, the tester's seed had 44 faults and 18 reorgs, and no pending nonc
 
 A later tester's storm with kills lost three payments, which had been accepted while geth was down, before a deep reorg and a restart. That is probably this bug, but it was not traced.
 
-## Cost
+## Its cost
 
 A stop takes up to 3 s longer.
+
+## Fix
+
+[A follower keeps no transaction](../removed-transactions.md), and the signers offer removed ones again. That page has the cost.
+
+## Tests
+
+`TestAPaymentOutlivesARestartOfTheProxyAndAReorgThatIsTooDeepForGethsPool`, `TestAPaymentOutlivesTheDeathOfTheLeaderBetweenAnUnwindAndTheNextBlock` and `TestThousandsOfRemovedTransactionsReturnInTheirOldOrderBeforeDearerOnesThoughTheSignerRestarts`. Each fails if the signers offer nothing again.

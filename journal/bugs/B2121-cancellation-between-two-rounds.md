@@ -1,10 +1,6 @@
 # B2121. A cancellation whose block comes and goes between two rounds is missed
 
-**Open.** If a reorg removes a cancellation that was sent by another route within seconds of its block, `tessel-engine` can miss it, and send the cancelled payment.
-
-Kind: data. Promise: docs/execution-clients.md.
-
-The cancelled payment is made. Cancel through the same `tessel-engine`.
+**Fixed.** The signers put the removed cancellation back first, and no follower has the payment.
 
 ## How it showed
 
@@ -15,14 +11,14 @@ A wallet paid through `tessel-engine`, and spent that nonce by another route. A 
 
 Only a round notes a cancellation, by finding the nonce spent. A lone reorg's blocks are read only if they have a hash that is known to be cancelled, and what they have gives way to a wallet's entry.
 
-## Fix
+## A fix in the follower
 
 None was tried. Every removed block would have to be read, and to overrule a wallet's entry, though the wallet may have sent that later.
 
+## Fix
+
+[A follower keeps no transaction](../removed-transactions.md), and the signers offer removed ones again. That page has the cost.
+
 ## Tests
 
-`TestBugACancellationWhoseBlockCameAndWentBetweenTwoRoundsIsKept` is expected to fail.
-
-## Cost
-
-None, since no fix is in the code.
+`TestACancellationByAnotherRouteOutlivesADeepReorgAndARestartOfTheProxy` and `TestAReorgRevivesNoPaymentThatItsBlocksHadCancelledThoughAnotherPoolHasIt`. Each fails if the signers offer nothing again.

@@ -21,3 +21,5 @@ Such an entry no longer hides the cancelled one. The tester proposed that.
 
 If a sequencer refuses repeats in other words than Ethereum's clients use, a live payment can be taken for one that nobody accepts. That was so before. After this bug's history it now also lowers the pending nonce by one, until a block has the payment.
 A tester (a model) showed that once, with a mock that said "duplicate transaction" (`x-review/01`). With geth's words the nonce was right. The fix was kept, since the old bug needed no such sequencer.
+
+That cost has gone with the code: [a pending nonce no longer reads the client's pool](../removed-transactions.md), and no rejection lowers it. `TestThePendingNonceCountsWhatTheSequencerHasAcceptedAndNothingOfTheClientsPool` holds that, in place of the test above.

@@ -28,6 +28,7 @@ export async function withViem (url) {
       address = (await client.waitForTransactionReceipt({ hash })).contractAddress
     },
     set: (value, nonce) => client.writeContract({ address, abi, functionName: 'set', args: [value], nonce }),
+    pay: () => client.sendTransaction({ to: account.address, value: 1n }),
     get: blockNumber => client.readContract({ address, abi, functionName: 'get', blockNumber: blockNumber && BigInt(blockNumber) }),
     nextNonce: () => client.getTransactionCount({ address: account.address, blockTag: 'pending' }),
     async receipt (hash) {
@@ -52,6 +53,7 @@ export async function withEthers (url) {
       await contract.waitForDeployment()
     },
     set: async (value, nonce) => (await contract.set(value, { nonce })).hash,
+    pay: async () => (await wallet.sendTransaction({ to: wallet.address, value: 1n })).hash,
     get: blockTag => contract.connect(reader).get({ blockTag }),
     nextNonce: () => reader.getTransactionCount(wallet.address, 'pending'),
     async receipt (hash) {

@@ -54,6 +54,15 @@ function describeWallet (name, open, url, failover) {
       assert.deepEqual(await wallet.logs(), [1n, 2n, 3n])
     })
 
+    it('gives each of several transactions the next nonce, without waiting for a block', async () => {
+      const first = await wallet.nextNonce()
+      const hashes = []
+      for (let i = 0; i < 8; i++) hashes.push(await wallet.pay()) // which are alike but for their nonces
+      assert.equal(new Set(hashes).size, 8)
+      assert.equal(await wallet.nextNonce(), first + 8)
+      for (const hash of hashes) assert((await wallet.receipt(hash)).succeeded)
+    })
+
     it(`sends straight after ${failover}`, async () => {
       await call(rollup.sequencer[0], failover)
       await set(4n)

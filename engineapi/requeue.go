@@ -1,0 +1,245 @@
+package engineapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/sequencer/inbox"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+// errNonceTaken begins with geth's words, which wallets know.
+var errNonceTaken = errors.New(nonceTooLow + ": a transaction that a reorg has removed has this nonce, and goes first")
+
+// RequeueConfig says whose transactions a Requeue keeps.
+type RequeueConfig struct {
+	// File holds the removed transactions. Its directory must exist.
+	File string
+	// Client is the signer's own execution client, with the namespaces eth, txpool, debug and testing.
+	// geth needs --txpool.nolocals, or it puts cancelled payments back into its pool.
+	Client *rpc.Client
+	// Group is nil for a lone signer. Others are the URLs at which all its other members serve their Requeues,
+	// on a private network, and Secret is what the members know each other by.
+	Group  inbox.Group
+	Others []string
+	Secret string
+	Log    *slog.Logger
+}
+
+// Requeue is the sequencer's side of what wallets are promised. It keeps an accepted transaction through
+// a failover, and builds those that a reorg removes into blocks again, in their old order and before any other.
+//
+// A signer gives Accept to its inbox, and calls Gather after each Sequencer.Lead. It unwinds only through Unwind, calls Save
+// whenever its client is to go back, tries Build before it builds from the pool, and tells Forget what is final.
+// A member of a group also serves it by HTTP.
+type Requeue struct {
+	cfg    RequeueConfig
+	client Engine
+
+	admitting sync.RWMutex // is held by Unwind, so that no transaction enters the pool unsaved
+	gathering sync.Mutex
+	gathered  atomic.Pointer[journal.Lead] // the lead in which the other members were last asked
+
+	mu      sync.Mutex
+	saved   removedBlocks
+	final   uint64
+	waiting *backlog // nil until it has been made from saved
+}
+
+// OpenRequeue reads what an earlier run has saved.
+func OpenRequeue(cfg RequeueConfig) (*Requeue, error) {
+	if cfg.Group != nil && (len(cfg.Others) == 0 || cfg.Secret == "") {
+		return nil, errors.New("the Requeue of a group's member needs the other members' URLs, and a secret")
+	}
+	saved, err := readRemoved(cfg.File)
+	if err != nil {
+		return nil, err
+	}
+	return &Requeue{cfg: cfg, client: Engine{cfg.Client}, saved: saved}, nil
+}
+
+// Accept succeeds once a majority of the members have a transaction in their pools. A repeat succeeds too.
+func (q *Requeue) Accept(ctx context.Context, raw []byte) error {
+	if !q.hasGathered() {
+		return api.ErrNotLive.With("this signer has yet to hear from the others")
+	} else if !q.admitting.TryRLock() {
+		return api.ErrNotLive.With("the chain is being unwound")
+	}
+	saved, err := q.admit(ctx, raw)
+	if q.admitting.RUnlock(); saved || err != nil {
+		return err
+	}
+	return q.copyToMajority(raw)
+}
+
+// admit puts a transaction into the pool, unless a saved one is about to spend its nonce. It reports whether that is the same one.
+func (q *Requeue) admit(ctx context.Context, raw []byte) (saved bool, _ error) {
+	if t, ok := decodeTransaction(raw); ok {
+		if first := q.backlog().at(t.slot); first != nil && first.Hash() == t.Hash() {
+			return true, nil
+		} else if first != nil {
+			return false, errNonceTaken
+		}
+	}
+	return false, q.putInPool(ctx, raw)
+}
+
+func (q *Requeue) putInPool(ctx context.Context, raw []byte) error {
+	err := q.cfg.Client.CallContext(ctx, nil, sendMethod, hexutil.Bytes(raw))
+	if says(err, alreadyKnown) {
+		return nil
+	}
+	return err
+}
+
+// Unwind calls unwind once a majority has saved the transactions of the client's blocks above a number, and those of its
+// pool, which may depend on them. That function commits the unwind, and returns when the client has gone back.
+func (q *Requeue) Unwind(ctx context.Context, to uint64, unwind func() error) error {
+	q.admitting.Lock()
+	defer q.admitting.Unlock()
+	if err := q.saveAtMajority(ctx, to); err != nil {
+		return fmt.Errorf("not unwinding, since the transactions that would be removed are not saved: %w", err)
+	}
+	return unwind()
+}
+
+func (q *Requeue) saveAtMajority(ctx context.Context, to uint64) error {
+	if err := q.Gather(ctx); err != nil {
+		return err
+	}
+	head, err := q.client.blockAt(ctx, rpc.LatestBlockNumber)
+	if err != nil {
+		return err
+	}
+	blocks, err := q.readBlocks(ctx, to+1, head.number)
+	if err != nil {
+		return err
+	}
+	pool, err := q.readPool(ctx)
+	if err != nil {
+		return err
+	} else if len(pool) > 0 {
+		blocks = append(blocks, removedBlock{ID: removedID{Source: fromPool, Number: head.number, Hash: crypto.Keccak256Hash(pool...)}, Transactions: pool})
+	}
+	if err := q.add(q.snapshot().nextBranch(blocks)); err != nil {
+		return err
+	}
+	return q.withMajority(ctx, q.exchangeWith)
+}
+
+// Save is called before the client loses its blocks above one number, of which those up to another were committed.
+// Unwind has usually saved those already, but finality removes blocks too.
+func (q *Requeue) Save(ctx context.Context, to, committed uint64) error {
+	blocks, err := q.readBlocks(ctx, to+1, committed)
+	if err != nil {
+		return err
+	}
+	if saved := q.snapshot(); slices.ContainsFunc(blocks, saved.lacksHash) {
+		if err := q.add(saved.nextBranch(blocks)); err != nil {
+			return err
+		}
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = nil // since nonces that were spent may be free again
+	return nil
+}
+
+// Forget says which Ethereum block is final. The next save leaves out what that has made needless.
+func (q *Requeue) Forget(final uint64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.final = max(q.final, final)
+	if kept := q.saved.keptAt(q.final); len(kept) < len(q.saved) {
+		q.saved, q.waiting = kept, nil
+	}
+}
+
+// add returns once blocks are on the disk.
+func (q *Requeue) add(blocks removedBlocks) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	all := q.saved.with(blocks.keptAt(q.final))
+	if len(all) == len(q.saved) {
+		return nil
+	}
+	if err := all.write(q.cfg.File); err != nil {
+		return fmt.Errorf("saving removed transactions: %w", err)
+	}
+	q.saved, q.waiting = all, nil
+	return nil
+}
+
+func (q *Requeue) snapshot() removedBlocks {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.saved
+}
+
+func (q *Requeue) backlog() *backlog {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.waiting == nil {
+		q.waiting = newBacklog(q.saved)
+	}
+	return q.waiting
+}
+
+// readBlocks leaves out those with no transactions.
+func (q *Requeue) readBlocks(ctx context.Context, from, to uint64) (blocks removedBlocks, _ error) {
+	for number := from; number <= to; number++ {
+		var encoded hexutil.Bytes
+		if err := q.client.call(ctx, &encoded, "debug_getRawBlock", hexutil.Uint64(number)); err != nil {
+			return nil, err
+		}
+		var parts struct {
+			Header       rlp.RawValue
+			Transactions []rlp.RawValue
+			Rest         []rlp.RawValue `rlp:"tail"`
+		}
+		err := rlp.DecodeBytes(encoded, &parts)
+		transactions, _, unwrapErr := unwrap(parts.Transactions)
+		if err := errors.Join(err, unwrapErr); err != nil {
+			return nil, fmt.Errorf("reading the execution client's block %d: %w", number, err)
+		} else if len(transactions) > 0 {
+			blocks = append(blocks, removedBlock{ID: removedID{Number: number, Hash: crypto.Keccak256Hash(parts.Header)}, Transactions: transactions})
+		}
+	}
+	return blocks, nil
+}
+
+// readPool gives each sender's transactions in the order of their nonces.
+func (q *Requeue) readPool(ctx context.Context) (raws [][]byte, _ error) {
+	var content struct {
+		Pending, Queued map[common.Address]map[uint64]*types.Transaction
+	}
+	if err := q.client.call(ctx, &content, "txpool_content"); err != nil {
+		return nil, err
+	}
+	for _, part := range []map[common.Address]map[uint64]*types.Transaction{content.Pending, content.Queued} {
+		for _, byNonce := range part {
+			for _, nonce := range slices.Sorted(maps.Keys(byNonce)) {
+				raw, err := byNonce[nonce].MarshalBinary()
+				if err != nil {
+					return nil, err
+				}
+				raws = append(raws, raw)
+			}
+		}
+	}
+	return raws, nil
+}

@@ -1,0 +1,247 @@
+package engineapi
+
+import (
+	"bytes"
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/tessel-network/tessel/api"
+)
+
+const (
+	// copyTimeout is how long a transaction may take to reach a majority. A node waits 5 s for its verdict.
+	copyTimeout = 3 * time.Second
+	// stragglerWait is how long the others are waited for once a majority has answered. That covers one which has lost its disk.
+	stragglerWait = 250 * time.Millisecond
+
+	transactionPath, poolPath, removedPath = "/transaction", "/pool", "/removed"
+)
+
+var membersClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: callTimeout}}
+
+// holdings is what one member tells another: what it has, and those of its blocks that the other is known to lack.
+type holdings struct {
+	Final  uint64
+	Has    []removedID
+	Blocks removedBlocks
+}
+
+// ServeHTTP answers the other members.
+func (q *Requeue) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if q.cfg.Secret == "" || subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+q.cfg.Secret)) != 1 {
+		http.Error(w, "the members' secrets differ", http.StatusUnauthorized)
+		return
+	}
+	body, err := io.ReadAll(r.Body)
+	if err == nil {
+		body, err = q.answer(r.Context(), r.URL.Path, body)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	_, _ = w.Write(body) // if the other has gone, nobody is left to tell
+}
+
+func (q *Requeue) answer(ctx context.Context, request string, body []byte) ([]byte, error) {
+	switch request {
+	case transactionPath:
+		// A block, or a later version, may have overtaken the copy.
+		if err := q.putInPool(ctx, body); !says(err, nonceTooLow) && !says(err, outbid) {
+			return nil, err
+		}
+		return nil, nil
+	case poolPath:
+		pool, err := q.readPool(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return rlp.EncodeToBytes(pool)
+	case removedPath:
+		return q.merge(body)
+	}
+	return nil, errors.New("no such request")
+}
+
+// merge saves the blocks in another member's holdings, and returns this one's.
+func (q *Requeue) merge(encoded []byte) ([]byte, error) {
+	var theirs holdings
+	if err := rlp.DecodeBytes(encoded, &theirs); err != nil {
+		return nil, err
+	}
+	q.Forget(theirs.Final)
+	if err := q.add(theirs.Blocks); err != nil {
+		return nil, err
+	}
+	return q.holdingsFor(theirs.Has)
+}
+
+func (q *Requeue) holdingsFor(other []removedID) ([]byte, error) {
+	q.mu.Lock()
+	saved, final := q.saved, q.final
+	q.mu.Unlock()
+	return rlp.EncodeToBytes(holdings{final, saved.ids(), saved.without(other)})
+}
+
+// Gather has a new leader learn what a majority has saved, and what waits in their pools. Its own client may never have
+// had those. Call it with the client at the group's head. It returns at once if it has succeeded in this term.
+func (q *Requeue) Gather(ctx context.Context) error {
+	q.gathering.Lock()
+	defer q.gathering.Unlock()
+	if q.hasGathered() {
+		return nil
+	}
+	lead, _ := q.cfg.Group.Lead()
+	var mu sync.Mutex
+	var theirs [][]byte
+	err := q.withMajority(ctx, func(ctx context.Context, url string) error {
+		var pool [][]byte
+		encoded, err := q.postToMember(ctx, url+poolPath, nil)
+		if err == nil {
+			err = errors.Join(rlp.DecodeBytes(encoded, &pool), q.exchangeWith(ctx, url))
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		theirs = append(theirs, pool...)
+		return err
+	})
+	if err == nil {
+		err = q.fillPool(ctx, theirs)
+	}
+	if err == nil {
+		q.gathered.Store(&lead)
+	}
+	return err
+}
+
+func (q *Requeue) hasGathered() bool {
+	if q.cfg.Group == nil {
+		return true
+	}
+	lead, _ := q.cfg.Group.Lead()
+	gathered := q.gathered.Load()
+	return gathered != nil && *gathered == lead
+}
+
+// fillPool offers the client those that it lacks. It may refuse any.
+func (q *Requeue) fillPool(ctx context.Context, raws [][]byte) error {
+	own, err := q.readPool(ctx)
+	if err != nil {
+		return err
+	}
+	known := map[string]bool{}
+	for _, raw := range own {
+		known[string(raw)] = true
+	}
+	for _, raw := range raws {
+		if known[string(raw)] {
+			continue
+		}
+		known[string(raw)] = true
+		_, err := q.admit(ctx, raw)
+		if _, refused := errors.AsType[rpc.Error](err); err != nil && !refused && err != errNonceTaken {
+			return err
+		}
+	}
+	return nil
+}
+
+// othersNeeded is how many other members make a majority with this one.
+func (q *Requeue) othersNeeded() int { return (len(q.cfg.Others) + 1) / 2 }
+
+// withMajority calls ask for every other member, and fails unless that succeeds for enough of them.
+func (q *Requeue) withMajority(ctx context.Context, ask func(ctx context.Context, url string) error) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	results := make(chan error, len(q.cfg.Others))
+	for _, url := range q.cfg.Others {
+		go func() { results <- ask(ctx, url) }()
+	}
+	var failures error
+	needed := q.othersNeeded()
+	for range q.cfg.Others {
+		if err := <-results; err != nil {
+			failures = errors.Join(failures, err)
+		} else if needed--; needed == 0 {
+			defer time.AfterFunc(stragglerWait, cancel).Stop()
+		}
+	}
+	if needed > 0 {
+		return fmt.Errorf("sharing transactions with a majority of the group: %w", failures)
+	}
+	return nil
+}
+
+// exchangeWith leaves both members with all that either has saved. It first only names its own, and then sends those that the other lacks.
+func (q *Requeue) exchangeWith(ctx context.Context, url string) error {
+	ours, err := q.holdingsFor(q.snapshot().ids())
+	if err != nil {
+		return err
+	}
+	theirs, err := q.postToMember(ctx, url+removedPath, ours)
+	if err != nil {
+		return err
+	}
+	if ours, err = q.merge(theirs); err == nil {
+		_, err = q.postToMember(ctx, url+removedPath, ours)
+	}
+	return err
+}
+
+// copyToMajority returns once enough members have a transaction. The other copies go on, but are not tried again.
+func (q *Requeue) copyToMajority(raw []byte) error {
+	needed, answered := context.WithCancel(context.Background())
+	defer answered()
+	results := make(chan bool, len(q.cfg.Others))
+	for _, url := range q.cfg.Others {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), copyTimeout)
+			defer cancel()
+			for { // since a member that is a block behind may not yet see the sender's money
+				_, err := q.postToMember(ctx, url+transactionPath, raw)
+				if err != nil {
+					sleep(needed, firstPause)
+				}
+				if err == nil || ctx.Err() != nil || needed.Err() != nil {
+					results <- err == nil
+					return
+				}
+			}
+		}()
+	}
+	for missing, left := q.othersNeeded(), len(q.cfg.Others); missing > 0; left-- {
+		if left < missing {
+			return api.ErrOutcomeUnknown.With("the leader has the transaction, but a majority of the signers has not; send it again")
+		} else if <-results {
+			missing--
+		}
+	}
+	return nil
+}
+
+func (q *Requeue) postToMember(ctx context.Context, url string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+q.cfg.Secret)
+	response, err := membersClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	reply, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answers %s: %.200s", url, response.Status, bytes.TrimSpace(reply))
+	}
+	return reply, err
+}
