@@ -213,6 +213,13 @@ func TestEachCallGoesToTheNodeOrToTheClientOrNowhere(t *testing.T) {
 	}
 }
 
+func TestOnlyTheTagOfAReadAtThePendingBlockChanges(t *testing.T) {
+	const params = `{"data":"pending"},"pending",null,{}`
+	if got, want := string(parseMessage([]byte(callOf("eth_call", params))).encode()), callOf("eth_call", `{"data":"pending"},"latest",null,{}`); got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
 func TestATransactionOutlastsAnElectionAndCountsAsItsSenders(t *testing.T) {
 	r := newProxyRig(t)
 	r.elections = 2

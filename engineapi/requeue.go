@@ -65,16 +65,17 @@ func OpenRequeue(cfg RequeueConfig) (*Requeue, error) {
 	if cfg.Group != nil && (len(cfg.Others) == 0 || cfg.Secret == "") {
 		return nil, errors.New("the Requeue of a group's member needs the other members' URLs, and a secret")
 	}
-	saved, err := readRemoved(cfg.File)
+	file, err := readRemoved(cfg.File)
 	if err != nil {
 		return nil, err
 	}
-	return &Requeue{cfg: cfg, client: Engine{cfg.Client}, saved: saved}, nil
+	return &Requeue{cfg: cfg, client: Engine{cfg.Client}, saved: file.Blocks, final: file.Final}, nil
 }
 
 // Accept succeeds once a majority of the members have a transaction in their pools. A repeat succeeds too.
 func (q *Requeue) Accept(ctx context.Context, raw []byte) error {
-	if !q.hasGathered() {
+	lead := q.lead()
+	if !q.hasGathered(lead) {
 		return api.ErrNotLive.With("this signer has yet to hear from the others")
 	} else if !q.admitting.TryRLock() {
 		return api.ErrNotLive.With("the chain is being unwound")
@@ -83,7 +84,7 @@ func (q *Requeue) Accept(ctx context.Context, raw []byte) error {
 	if q.admitting.RUnlock(); saved || err != nil {
 		return err
 	}
-	return q.copyToMajority(raw)
+	return q.copyToMajority(lead.Term, raw)
 }
 
 // admit puts a transaction into the pool, unless a saved one is about to spend its nonce. It reports whether that is the same one.
@@ -159,13 +160,16 @@ func (q *Requeue) Save(ctx context.Context, to, committed uint64) error {
 	return nil
 }
 
-// Forget says which Ethereum block is final. The next save leaves out what that has made needless.
+// Forget drops what is far below a final Ethereum block.
 func (q *Requeue) Forget(final uint64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.final = max(q.final, final)
 	if kept := q.saved.keptAt(q.final); len(kept) < len(q.saved) {
 		q.saved, q.waiting = kept, nil
+		if err := (removedFile{q.final, kept}).write(q.cfg.File); err != nil {
+			q.cfg.Log.Warn("cannot delete old removed transactions", "error", err)
+		}
 	}
 }
 
@@ -177,7 +181,7 @@ func (q *Requeue) add(blocks removedBlocks) error {
 	if len(all) == len(q.saved) {
 		return nil
 	}
-	if err := all.write(q.cfg.File); err != nil {
+	if err := (removedFile{q.final, all}).write(q.cfg.File); err != nil {
 		return fmt.Errorf("saving removed transactions: %w", err)
 	}
 	q.saved, q.waiting = all, nil

@@ -95,7 +95,7 @@ func (q *Requeue) Build(ctx context.Context, parent common.Hash, attributes engi
 		return nil, err
 	}
 	for dropped := 0; dropped < maxDropped; dropped++ {
-		some, err := trial.unspent(ctx, waiting, int(built.ExecutionPayload.GasLimit/params.TxGas), maxBytes)
+		some, err := trial.candidates(ctx, waiting, built.ExecutionPayload, maxBytes)
 		if err != nil || some == nil {
 			return nil, err
 		}
@@ -106,7 +106,7 @@ func (q *Requeue) Build(ctx context.Context, parent common.Hash, attributes engi
 		block := built.ExecutionPayload
 		next := some[len(block.Transactions)]
 		lacksRoom := len(block.Transactions) > 0 && next.Gas() > block.GasLimit-block.GasUsed
-		if lacksRoom || (next.source == fromBlock && next.GasFeeCapIntCmp(block.BaseFeePerGas) < 0) {
+		if lacksRoom || next.GasFeeCapIntCmp(block.BaseFeePerGas) < 0 {
 			break
 		}
 		if next.source == fromBlock { // or it is still in the pool, if it is of any use
@@ -148,12 +148,14 @@ func (t trial) longest(ctx context.Context, some []*removedTransaction) (built *
 	return built, refusal, nil
 }
 
-// unspent returns the first of a backlog, after removing those whose nonces the parent's chain has spent.
-func (t trial) unspent(ctx context.Context, waiting *backlog, count, bytes int) ([]*removedTransaction, error) {
+// candidates returns as many of a backlog's first as might fit in a block. It removes those whose nonces the parent's
+// chain has spent. It leaves to the pool those of the pool that could not go in yet, since anyone can make thousands of them.
+func (t trial) candidates(ctx context.Context, waiting *backlog, block *engine.ExecutableData, maxBytes int) ([]*removedTransaction, error) {
 	nonces := map[common.Address]uint64{}
-	isSpent := func(each *removedTransaction) bool { return each.nonce < nonces[each.sender] }
 	for {
-		some := waiting.first(count, bytes)
+		some := waiting.first(int(block.GasLimit/params.TxGas), maxBytes)
+		stuck, next := map[slot]bool{}, map[common.Address]uint64{}
+		isGone := func(each *removedTransaction) bool { return each.nonce < nonces[each.sender] || stuck[each.slot] }
 		for _, each := range some {
 			if _, known := nonces[each.sender]; !known {
 				var nonce hexutil.Uint64
@@ -162,10 +164,15 @@ func (t trial) unspent(ctx context.Context, waiting *backlog, count, bytes int) 
 				}
 				nonces[each.sender] = uint64(nonce)
 			}
+			if each.source == fromPool && (each.nonce > max(next[each.sender], nonces[each.sender]) || each.GasFeeCapIntCmp(block.BaseFeePerGas) < 0) {
+				stuck[each.slot] = true
+			} else {
+				next[each.sender] = each.nonce + 1
+			}
 		}
-		if !slices.ContainsFunc(some, isSpent) {
+		if !slices.ContainsFunc(some, isGone) {
 			return some, nil
 		}
-		waiting.remove(isSpent)
+		waiting.remove(isGone)
 	}
 }

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// removedFormat begins the file. The blocks follow in RLP, and then the SHA-256 of both.
+	// removedFormat begins the file. A removedFile follows in RLP, and then the SHA-256 of both.
 	removedFormat = "tessel removed transactions 1\n"
 	// keptBlocks is how far finality must pass the top of a removed branch before that is forgotten. Its transactions are
 	// packed at least as tightly as they were, so by then they have long been offered.
@@ -97,7 +97,13 @@ func (saved removedBlocks) lacksHash(of removedBlock) bool {
 	return !slices.ContainsFunc(saved, func(b removedBlock) bool { return b.ID.Hash == of.ID.Hash })
 }
 
-func (saved removedBlocks) write(path string) error {
+// removedFile has the final block too, so that a member with an old file brings nothing back.
+type removedFile struct {
+	Final  uint64
+	Blocks removedBlocks
+}
+
+func (saved removedFile) write(path string) error {
 	encoded, err := rlp.EncodeToBytes(saved)
 	if err != nil {
 		return err
@@ -114,18 +120,19 @@ func (saved removedBlocks) write(path string) error {
 	return durable.SyncDir(vfs.Default, filepath.Dir(path))
 }
 
-func readRemoved(path string) (saved removedBlocks, _ error) {
+func readRemoved(path string) (saved removedFile, _ error) {
 	file, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return saved, nil
 	} else if err != nil {
-		return nil, err
+		return saved, err
 	}
 	end := max(0, len(file)-sha256.Size)
 	sum := sha256.Sum256(file[:end])
 	encoded, known := bytes.CutPrefix(file[:end], []byte(removedFormat))
 	if !known || !bytes.Equal(sum[:], file[end:]) {
-		return nil, fmt.Errorf("%s is damaged, or is from a later version; without it a member gets the removed transactions from its group, and a lone signer loses them", path)
+		return saved, fmt.Errorf("%s is damaged, or is from a later version; without it a member gets the removed transactions from its group, and a lone signer loses them", path)
 	}
-	return saved, rlp.DecodeBytes(encoded, &saved)
+	err = rlp.DecodeBytes(encoded, &saved)
+	return saved, err
 }

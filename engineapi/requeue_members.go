@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 	transactionPath, poolPath, removedPath = "/transaction", "/pool", "/removed"
 )
 
+var errNotCopied = api.ErrOutcomeUnknown.With("one signer has the transaction, but a majority has not confirmed it; send it again")
+
 var membersClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: callTimeout}}
 
 // holdings is what one member tells another: what it has, and those of its blocks that the other is known to lack.
@@ -33,6 +36,18 @@ type holdings struct {
 	Final  uint64
 	Has    []removedID
 	Blocks removedBlocks
+}
+
+// poolCall gives a member a transaction, or asks for its pool. It shows that to a leader only once it knows
+// the leader's term, and from then on confirms no copy for an earlier one. So no copy that counts is missed.
+type poolCall struct {
+	Term        uint64
+	Transaction []byte
+}
+
+func (c poolCall) encode() []byte {
+	encoded, _ := rlp.EncodeToBytes(c) // which cannot fail for these types
+	return encoded
 }
 
 // ServeHTTP answers the other members.
@@ -55,12 +70,24 @@ func (q *Requeue) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (q *Requeue) answer(ctx context.Context, request string, body []byte) ([]byte, error) {
 	switch request {
 	case transactionPath:
-		// A block, or a later version, may have overtaken the copy.
-		if err := q.putInPool(ctx, body); !says(err, nonceTooLow) && !says(err, outbid) {
+		var copied poolCall
+		if err := rlp.DecodeBytes(body, &copied); err != nil {
 			return nil, err
+		}
+		// A block, or a later version, may have overtaken the copy.
+		if err := q.putInPool(ctx, copied.Transaction); err != nil && !says(err, nonceTooLow) && !says(err, outbid) {
+			return nil, err
+		} else if q.lead().Term > copied.Term {
+			return nil, errors.New("a later leader has been elected")
 		}
 		return nil, nil
 	case poolPath:
+		var asked poolCall
+		if err := rlp.DecodeBytes(body, &asked); err != nil {
+			return nil, err
+		} else if q.lead().Term < asked.Term {
+			return nil, errors.New("it has yet to hear of this leader")
+		}
 		pool, err := q.readPool(ctx)
 		if err != nil {
 			return nil, err
@@ -97,15 +124,15 @@ func (q *Requeue) holdingsFor(other []removedID) ([]byte, error) {
 func (q *Requeue) Gather(ctx context.Context) error {
 	q.gathering.Lock()
 	defer q.gathering.Unlock()
-	if q.hasGathered() {
+	lead := q.lead()
+	if q.hasGathered(lead) {
 		return nil
 	}
-	lead, _ := q.cfg.Group.Lead()
 	var mu sync.Mutex
 	var theirs [][]byte
 	err := q.withMajority(ctx, func(ctx context.Context, url string) error {
 		var pool [][]byte
-		encoded, err := q.postToMember(ctx, url+poolPath, nil)
+		encoded, err := q.postToMember(ctx, url+poolPath, poolCall{Term: lead.Term}.encode())
 		if err == nil {
 			err = errors.Join(rlp.DecodeBytes(encoded, &pool), q.exchangeWith(ctx, url))
 		}
@@ -123,13 +150,16 @@ func (q *Requeue) Gather(ctx context.Context) error {
 	return err
 }
 
-func (q *Requeue) hasGathered() bool {
-	if q.cfg.Group == nil {
-		return true
+func (q *Requeue) lead() (lead journal.Lead) {
+	if q.cfg.Group != nil {
+		lead, _ = q.cfg.Group.Lead()
 	}
-	lead, _ := q.cfg.Group.Lead()
+	return lead
+}
+
+func (q *Requeue) hasGathered(lead journal.Lead) bool {
 	gathered := q.gathered.Load()
-	return gathered != nil && *gathered == lead
+	return q.cfg.Group == nil || (gathered != nil && *gathered == lead)
 }
 
 // fillPool offers the client those that it lacks. It may refuse any.
@@ -198,7 +228,11 @@ func (q *Requeue) exchangeWith(ctx context.Context, url string) error {
 }
 
 // copyToMajority returns once enough members have a transaction. The other copies go on, but are not tried again.
-func (q *Requeue) copyToMajority(raw []byte) error {
+func (q *Requeue) copyToMajority(term uint64, raw []byte) error {
+	if q.lead().Term != term { // so the next leader may have read this pool already
+		return errNotCopied
+	}
+	call := poolCall{term, raw}.encode()
 	needed, answered := context.WithCancel(context.Background())
 	defer answered()
 	results := make(chan bool, len(q.cfg.Others))
@@ -207,7 +241,7 @@ func (q *Requeue) copyToMajority(raw []byte) error {
 			ctx, cancel := context.WithTimeout(context.Background(), copyTimeout)
 			defer cancel()
 			for { // since a member that is a block behind may not yet see the sender's money
-				_, err := q.postToMember(ctx, url+transactionPath, raw)
+				_, err := q.postToMember(ctx, url+transactionPath, call)
 				if err != nil {
 					sleep(needed, firstPause)
 				}
@@ -220,7 +254,7 @@ func (q *Requeue) copyToMajority(raw []byte) error {
 	}
 	for missing, left := q.othersNeeded(), len(q.cfg.Others); missing > 0; left-- {
 		if left < missing {
-			return api.ErrOutcomeUnknown.With("the leader has the transaction, but a majority of the signers has not; send it again")
+			return errNotCopied
 		} else if <-results {
 			missing--
 		}

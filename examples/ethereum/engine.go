@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"math/big"
 	"path/filepath"
 	"sync/atomic"
@@ -122,7 +121,7 @@ func (e *engine) buildNext(ctx context.Context, from *engineapi.Requeue) (*types
 	if e.chain.Config().IsCancun(new(big.Int).Add(parent.Number, common.Big1), attributes.Timestamp) {
 		attributes.BeaconRoot = new(common.Hash)
 	}
-	built, err := from.Build(ctx, parent.Hash(), attributes, math.MaxInt) // since gasLimit bounds the bytes
+	built, err := from.Build(ctx, parent.Hash(), attributes, chain.MaxPayloadBytes) // gasLimit leaves room for the diff
 	if err != nil {
 		return nil, err
 	} else if built == nil {

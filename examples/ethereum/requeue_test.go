@@ -33,6 +33,7 @@ type builder struct {
 	*engine
 	cfg     engineapi.RequeueConfig
 	requeue atomic.Pointer[engineapi.Requeue]
+	group   []*builder
 	term    atomic.Uint64
 	cutOff  atomic.Bool
 }
@@ -75,7 +76,7 @@ func newBuilders(t *testing.T, count int) (all []*builder) {
 	}
 	for i, b := range all {
 		b.cfg = engineapi.RequeueConfig{File: filepath.Join(t.TempDir(), "removed"), Client: b.own, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
-		if count > 1 {
+		if b.group = all; count > 1 {
 			b.cfg.Group, b.cfg.Others, b.cfg.Secret = b, slices.Concat(urls[:i], urls[i+1:]), "a secret"
 		}
 		b.restart()
@@ -98,8 +99,14 @@ func (b *builder) restart() {
 	b.requeue.Store(requeue)
 }
 
+// lead has it elected by the members that are not cut off.
 func (b *builder) lead() {
-	b.term.Add(1)
+	term := b.term.Add(1)
+	for _, member := range b.group {
+		if !member.cutOff.Load() {
+			member.term.Store(term)
+		}
+	}
 	b.check(b.requeue.Load().Gather(b.Context()))
 }
 
@@ -241,6 +248,36 @@ func TestAnAcceptedTransactionOutlivesItsLeaderThoughTheNextMissedItsCopy(t *tes
 	all[2].expectNext(1, tx.Hash())
 }
 
+func TestALeaderThatHasBeenReplacedGivesNoHashThatTheNextWouldMiss(t *testing.T) {
+	all := newBuilders(t, 3)
+	all[0].cutOff.Store(true)
+	all[2].lead()
+	all[2].cutOff.Store(true)
+	if err := all[0].offer(pay(0, 0, payee, 1, 1)); !errors.Is(err, api.ErrOutcomeUnknown) {
+		t.Error("a transaction got", err)
+	}
+}
+
+func TestWhatIsStuckInThePoolAtAReorgHoldsUpNoBlock(t *testing.T) {
+	b := newBuilders(t, 1)[0]
+	const idlers = 60
+	for i := range idlers {
+		b.accept(pay(0, uint64(i), addressOf(funded+i), params.Ether, 1))
+	}
+	b.advance(1)
+	for i := range idlers {
+		b.accept(pay(funded+i, 1, payee, 1, 1))
+		if i%2 == 0 {
+			b.accept(signed(funded+i, &types.DynamicFeeTx{To: &payee, GasTipCap: common.Big1, GasFeeCap: common.Big1}))
+		}
+	}
+	b.advance(1)
+	b.check(b.unwind(1))
+	next := pay(1, 0, payee, 1, 1)
+	b.accept(next)
+	b.expectNext(1, next.Hash())
+}
+
 func TestAReorgRevivesNoPaymentThatItsBlocksHadCancelledThoughAnotherPoolHasIt(t *testing.T) {
 	all := newBuilders(t, 3)
 	payment, cancellation := pay(0, 0, payee, 1, 1), pay(0, 0, addressOf(0), 0, 2)
@@ -345,6 +382,7 @@ func TestRemovedTransactionsAreKeptUntilFinalityIsFarPastThem(t *testing.T) {
 		old := b.advance(1)
 		b.check(b.unwind(0))
 		b.requeue.Load().Forget(final)
+		b.restart()
 		b.expectNext(1, old[:kept]...)
 	}
 }
