@@ -1,0 +1,42 @@
+# Who keeps a wallet's transaction
+
+`tessel-engine` used to keep each accepted transaction in memory, and send it again after a failover or a reorg. Now a follower keeps none, and the signers do it: `engineapi.Requeue`.
+[The guide](../docs/execution-clients.md#what-a-wallet-is-promised) has what a wallet is promised.
+
+## The problem
+
+A follower cannot know what a sender did by another route, and it has no disk. Sixteen bug pages name that code, and three stayed open: it made a cancelled payment ([B1900](bugs/B1900-geth-revives-a-cancelled-payment.md), [B2121](bugs/B2121-cancellation-between-two-rounds.md)), or lost one ([B1905](bugs/B1905-restart-just-after-a-deep-reorg.md)).
+With real processes, a tester (a model) got the second and the third in three tries of three. By their source, op-geth and op-reth forward once and keep nothing, and Nitro's sequencer itself orders messages again after a reorg.
+
+## Options
+
+| Question | Chosen | Against |
+|---|---|---|
+| Who keeps them | The signers, who alone see every version and decide the unwind | A disk for each follower still cannot see a cancellation that went elsewhere |
+| How they return | As the exact list of a block, by `testing_buildBlockV1` | The tester's prototype fed them to the pool: 2,500 were back in 6.1 s. But a pool orders by price, lets a dearer payment replace a removed cancellation, and queues only 64 of a sender. The Engine API itself takes no list |
+| Where they are saved | At a majority, before the unwind commits. A new leader asks a majority | The prototype had each member save in `Rewind`. A member that is a block behind never applies the removed block, so has nothing to save, and may lead next. The group's log would serve too, but knows nothing of transactions and needs a new kind of entry |
+| What a hash means | A majority's pools have it, and a new leader asks a majority for theirs | The prototype answered after one copy or 500 ms, so a leader that was cut off gave hashes for nothing |
+| What is recorded of progress | Nothing: a transaction waits if its nonce is unspent at the head | A saved cursor can disagree with a block that was built but not committed |
+| Which version of a nonce wins | That of the latest branch, and any block's before a pool's | By price, a cancellation can lose to its payment |
+| When they are forgotten | Once finality is 1,024 blocks past them, and never before an earlier branch | At finality itself, a backlog that is longer than the wait for it would be cut off. By the clock, a long outage would lose them |
+
+## What was not expected
+
+- **Packing raises the base fee.** Thinly spread transactions fill a few blocks, and one that bid little is then invalid. So a block ends before it, and empty ones follow until the fee has fallen. That takes about as many blocks as the full ones.
+- **The pool is part of what a reorg removes.** It drops a waiting transaction whose sender's money is gone for a moment ([B3041](bugs/B3041-the-example-empties-its-pool.md)).
+- **A wallet is given a spent nonce just after a reorg.** The pool would take that transaction, and the removed one would then beat it. So the leader rejects it.
+- **A replaced leader can still reach a standby** after the new one has read that standby's pool. So a copy and a request for the pool each carry their term, as Raft's messages do.
+- **Anyone can fill a pool with transactions that cannot go in.** Finding each by trial would have held up dozens of blocks, so those with a gap or a low bid are left to the pool unseen.
+- **The client does not say which transaction of a list it refuses.** `Build` bisects, and reads the cause from the block before it, not from the error's words.
+
+## Measured
+
+MEASURED
+
+## Costs
+
+- Each transaction takes one round trip more, to the nearest majority, and is checked by every member's client.
+- A new leader takes no transaction until it has heard from a majority. It waits 250 ms for a member that hangs.
+- `testing_buildBlockV1` was run only on geth 1.17.10. A client without it builds no block while a removed transaction waits, and says so.
+- A pending nonce no longer counts a transaction that has waited for 30 s, and a pending transaction is not found by its hash.
+- A standby that misses both a cancellation and the block that had it still has the payment in its pool. If the removed cancellation then cannot be executed, and that member leads, the payment can be made.
