@@ -23,6 +23,8 @@ const (
 	copyTimeout = 3 * time.Second
 	// stragglerWait is how long the others are waited for once a majority has answered. That covers one which has lost its disk.
 	stragglerWait = 250 * time.Millisecond
+	// termPeriod is how often a member looks whether it knows a term yet.
+	termPeriod = 5 * time.Millisecond
 
 	transactionPath, poolPath, removedPath = "/transaction", "/pool", "/removed"
 )
@@ -85,7 +87,7 @@ func (q *Requeue) answer(ctx context.Context, request string, body []byte) ([]by
 		var asked poolCall
 		if err := rlp.DecodeBytes(body, &asked); err != nil {
 			return nil, err
-		} else if q.lead().Term < asked.Term {
+		} else if !q.awaitTerm(ctx, asked.Term) {
 			return nil, errors.New("it has yet to hear of this leader")
 		}
 		pool, err := q.readPool(ctx)
@@ -155,6 +157,16 @@ func (q *Requeue) lead() (lead journal.Lead) {
 		lead, _ = q.cfg.Group.Lead()
 	}
 	return lead
+}
+
+// awaitTerm is needed since a standby may announce a term a moment after its leader.
+func (q *Requeue) awaitTerm(ctx context.Context, term uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	for q.lead().Term < term && ctx.Err() == nil {
+		sleep(ctx, termPeriod)
+	}
+	return q.lead().Term >= term
 }
 
 func (q *Requeue) hasGathered(lead journal.Lead) bool {
