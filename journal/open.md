@@ -12,9 +12,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | | What is left, and how to avoid it | State | Promise |
 |---|---|---|---|
 | [B61](bugs/B61-unsaved-chunks.md) | With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it. | partly open | 2: P10 |
-| [B1900](bugs/B1900-geth-revives-a-cancelled-payment.md) | If a reorg of over 64 blocks removes a recent cancellation, and `tessel-engine` restarts, it can send the cancelled payment. geth's `--txpool.nolocals` avoids that. | partly open | docs/execution-clients.md |
-| [B1905](bugs/B1905-restart-just-after-a-deep-reorg.md) | If `tessel-engine` is killed within seconds of a reorg of over 64 blocks, it neither sends the removed payments again nor counts them in pending nonces. | partly open | docs/execution-clients.md |
-| [B2121](bugs/B2121-cancellation-between-two-rounds.md) | If a reorg removes a cancellation that was sent by another route within seconds of its block, `tessel-engine` can miss it, and send the cancelled payment. | open | docs/execution-clients.md |
 
 **These stop the chain or finality.**
 

@@ -658,12 +658,12 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B1855](B1855-deleted-draft-leaves-key-readable.md) | If the draft of `node.key` was deleted, the key could be saved readable by everyone | fixed |
 | [B1856](B1856-losing-branch-without-history.md) | A state that has lost its history can be emptied if its last blocks lose | fixed |
 | [B1880](B1880-full-block-outlasts-its-chunks.md) | One full block behind a thin publisher held every node back for nearly a minute | partly open |
-| [B1900](B1900-geth-revives-a-cancelled-payment.md) | After a deep reorg geth revived a cancelled payment, and `tessel-engine` sent it | partly open |
+| [B1900](B1900-geth-revives-a-cancelled-payment.md) | After a deep reorg geth revived a cancelled payment, and `tessel-engine` sent it | fixed |
 | [B1901](B1901-removed-backlog-starves-resends.md) | A backlog of removed transactions held up wallets' resends for 30 s | fixed |
 | [B1902](B1902-finality-deletes-the-removed-branch.md) | geth deleted a removed branch before `tessel-engine` had read it | fixed |
 | [B1903](B1903-crashed-geths-removed-blocks.md) | Removed blocks above the head of a crashed geth were not read | fixed |
 | [B1904](B1904-websockets-hang-while-geth-does.md) | While geth hung, WebSockets hung too | fixed |
-| [B1905](B1905-restart-just-after-a-deep-reorg.md) | A restart of `tessel-engine` just after a deep reorg forgot the removed payments | partly open |
+| [B1905](B1905-restart-just-after-a-deep-reorg.md) | A restart of `tessel-engine` just after a deep reorg forgot the removed payments | fixed |
 | [B1920](B1920-huge-memory-budget.md) | A huge `--memory` crashed the node | fixed |
 | [B1921](B1921-tools-misread-three-mistakes.md) | The tools did not explain three mistakes | fixed |
 | [B1922](B1922-interrupt-does-not-stop-a-migration.md) | Ctrl-C did not stop the migration in `db check --repair` | fixed |
@@ -696,11 +696,13 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B2084](B2084-judge-forbids-a-failing-disk-to-show.md) | The storm's judge blamed a node that saw its disk lose power | fixed |
 | [B2100](B2100-engine-ahead-stops-a-restored-group.md) | A certificate for a lighter branch stopped a group whose engines had followed the heavier | partly open |
 | [B2120](B2120-a-nonce-query-undoes-a-cancellation.md) | A query for a pending nonce between two quick reorgs had a cancelled payment made | fixed |
-| [B2121](B2121-cancellation-between-two-rounds.md) | A cancellation whose block comes and goes between two rounds is missed | open |
+| [B2121](B2121-cancellation-between-two-rounds.md) | A cancellation whose block comes and goes between two rounds is missed | fixed |
 | [B2122](B2122-overruled-version-is-not-barred.md) | A version of a payment that a later branch had overruled came back from geth's pool | fixed |
 | [B2123](B2123-barred-version-is-counted.md) | A cancelled payment in geth's pool was counted, behind a cancellation that nobody accepted | fixed |
 | [B2140](B2140-first-old-blocks-pass-for-new.md) | For 10 s, a signer's node that had restarted inside a cut still approved a dead branch | fixed |
 | [B3000](B3000-engine-is-restored-with-a-rivals-state.md) | An engine was restored to one block with a rival's state | fixed |
+| [B3040](B3040-viem-takes-its-nonce-from-the-pool.md) | viem took its nonce from the follower's geth, past the proxy's count | fixed |
+| [B3041](B3041-the-example-empties-its-pool.md) | The Ethereum example emptied its pool whenever its engine went back | fixed |
 | [B3060](B3060-absent-flag-deletes-an-archive.md) | One start without `--history all` deleted an archive's blocks | fixed |
 | [B3061](B3061-genesis-read-as-another-chain.md) | A hand-edited genesis file could start another chain | fixed |
 | [B3062](B3062-resigned-final-header.md) | A final header that a stolen key signed again cost a node its directory | fixed |
